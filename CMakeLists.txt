@@ -1,0 +1,20 @@
+cmake_minimum_required(VERSION 3.25)
+project(peerex VERSION 0.1.0 LANGUAGES C CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+# Fused multiply-add would make the history digest depend on the compiler's choices.
+# GCC 12 reports false -Wrestrict positives in std::string concatenation.
+add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers -ffp-contract=off -fno-math-errno
+                    $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
+
+include(CTest)
+include(cmake/dependencies.cmake)
+include(cmake/modules.cmake)
+
+peerex_add_subdirectories(src)
+if(BUILD_TESTING)
+  peerex_add_subdirectories(tests)
+  peerex_add_subdirectories(benchmarks)
+endif()

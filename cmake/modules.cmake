@@ -1,0 +1,39 @@
+# Adds each directory below `parent` that has a CMakeLists.txt.
+function(peerex_add_subdirectories parent)
+  file(GLOB_RECURSE list_files CONFIGURE_DEPENDS "${PROJECT_SOURCE_DIR}/${parent}/CMakeLists.txt")
+  foreach(list_file IN LISTS list_files)
+    cmake_path(GET list_file PARENT_PATH directory)
+    add_subdirectory("${directory}")
+  endforeach()
+endfunction()
+
+# Builds the current directory as the library peerex_<name>; src/runtime/host is the module runtime_host.
+# The build fails if a file includes a header of a module that MODULES does not list.
+function(peerex_add_module name)
+  cmake_parse_arguments(ARG "" "" "MODULES;LIBRARIES" ${ARGN})
+  file(GLOB files CONFIGURE_DEPENDS *.cpp *.h)
+  set(script "${PROJECT_SOURCE_DIR}/cmake/check_includes.cmake")
+  string(JOIN "," allowed ${name} ${ARG_MODULES})
+  add_custom_command(
+    OUTPUT includes.stamp
+    COMMAND ${CMAKE_COMMAND} -DDIRECTORY=${CMAKE_CURRENT_SOURCE_DIR} -DALLOWED=${allowed} -P ${script}
+    COMMAND ${CMAKE_COMMAND} -E touch includes.stamp
+    DEPENDS ${files} ${script}
+    COMMENT "Checking the includes of ${name}")
+  add_library(peerex_${name} STATIC ${files} includes.stamp)
+  set_target_properties(peerex_${name} PROPERTIES LINKER_LANGUAGE CXX)
+  target_include_directories(peerex_${name} PUBLIC "${PROJECT_SOURCE_DIR}/src")
+  list(TRANSFORM ARG_MODULES PREPEND peerex_)
+  target_link_libraries(peerex_${name} PUBLIC ${ARG_MODULES} ${ARG_LIBRARIES})
+endfunction()
+
+# Builds the current directory as the GoogleTest program <name>_test, linked to the remaining arguments.
+function(peerex_add_tests name)
+  file(GLOB files CONFIGURE_DEPENDS *.cpp)
+  add_executable(${name}_test ${files})
+  target_include_directories(${name}_test PRIVATE "${PROJECT_SOURCE_DIR}")
+  target_compile_definitions(${name}_test PRIVATE PEEREX_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main rapidcheck)
+  gtest_discover_tests(${name}_test TEST_PREFIX "${name}." DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                       NO_PRETTY_VALUES PROPERTIES TIMEOUT 900)
+endfunction()

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "config/topology.h"
+#include "core/setpoint.h"
+
+namespace peerex {
+
+enum class EventType : std::uint8_t {
+  kCrash,
+  kPause,
+  kIsolate,
+  kSlow,
+  kBabble,
+  kClockError,
+  kDiskFault,
+  kSensorFault,
+  kWrongOutput,
+  kLinkDown,
+  kLinkNoise,
+  kSwitchReboot,
+  kGridFault,
+  kGridVoltage,
+  kLineTrip,
+  kLoadRejection,
+  kSetpoint,
+  kTriggerRecord,
+};
+constexpr auto get_enum_names(EventType) {
+  return make_names("crash", "pause", "isolate", "slow", "babble", "clock_error", "disk_fault", "sensor_fault",
+                    "wrong_output", "link_down", "link_noise", "switch_reboot", "grid_fault", "grid_voltage",
+                    "line_trip", "load_rejection", "setpoint", "trigger_record");
+}
+
+enum class DiskState : std::uint8_t { kKept, kEmpty, kOld };
+constexpr auto get_enum_names(DiskState) { return make_names("kept", "empty", "old"); }
+
+/// kIn is towards the target node or switch.
+enum class Direction : std::uint8_t { kBoth, kIn, kOut };
+constexpr auto get_enum_names(Direction) { return make_names("both", "in", "out"); }
+
+enum class DiskFaultMode : std::uint8_t { kFull, kSlow, kSyncError };
+constexpr auto get_enum_names(DiskFaultMode) { return make_names("full", "slow", "sync_error"); }
+
+enum class SensorFaultMode : std::uint8_t { kGain, kFrozen, kNan };
+constexpr auto get_enum_names(SensorFaultMode) { return make_names("gain", "frozen", "nan"); }
+
+/// One occurrence of an [[event]] on one target: the loader expands globs, lists and repetitions.
+/// Events may overlap on a target. Its state is always that of the events that are active, the newest one winning.
+struct Event {
+  EventType type = EventType::kCrash;
+  /// Counts from the acknowledgement if after_acknowledgement is set.
+  TimeNs start_ns = 0;
+  /// kNever: to the end of the run. Unused by kSetpoint and kTriggerRecord, which are instantaneous.
+  TimeNs duration_ns = kNever;
+  /// By type: a NodeId, a UnitId, the DeviceId of a switch or link on `lan`, or a zero-based line index.
+  std::uint16_t target = 0;
+  LanId lan = 0;
+  std::string after_acknowledgement;
+
+  DiskState disk = DiskState::kKept;
+  Direction direction = Direction::kBoth;
+  /// Empty means all nodes.
+  std::vector<NodeId> from;
+  double delay_us = 0;
+  TrafficClass traffic_class = TrafficClass::kControl;
+  double rate_mbit_s = 0;
+  double offset_us = 0;
+  double drift_ppm = 0;
+  DiskFaultMode disk_fault_mode = DiskFaultMode::kFull;
+  SensorFaultMode sensor_fault_mode = SensorFaultMode::kGain;
+  double gain = 1;
+  double ramp_ms = 0;
+  double value_pu = 0;
+  double loss_ratio = 0;
+  double corrupt_ratio = 0;
+  double duplicate_ratio = 0;
+  double duplicate_delay_us = 0;
+  double reactance_pu = 0;
+  ControlMode control_mode = ControlMode::kVoltage;
+  /// kNoNode: the client chooses a gateway that is running.
+  NodeId gateway = kNoNode;
+  /// Empty: the client generates one.
+  std::string request_id;
+};
+
+}  // namespace peerex

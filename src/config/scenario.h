@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "config/event.h"
+#include "config/plant.h"
+
+namespace peerex {
+
+enum class StartMode : std::uint8_t { kSteady, kCold };
+constexpr auto get_enum_names(StartMode) { return make_names("steady", "cold"); }
+
+/// [operators]: generated setpoint traffic.
+struct OperatorsConfig {
+  int client_count = 1;
+  /// All clients together; 0 generates nothing.
+  double rate_per_s = 0;
+  double zipf_exponent = 0;
+  double step_pu = 0.0005;
+  /// The units that `target` names, or all units.
+  std::vector<UnitId> units;
+};
+
+struct Scenario {
+  /// kNever for a plant that keeps running.
+  TimeNs duration_ns = 0;
+  std::uint64_t seed = 1;
+  StartMode start = StartMode::kSteady;
+  PlantConfig plant;
+  OperatorsConfig operators;
+  /// In file order, which also orders events that start at the same instant.
+  std::vector<Event> events;
+};
+
+// Each override is "section.key=value". Invalid input throws InputError with the file, line, value and cause.
+
+[[nodiscard]] Scenario load_scenario(const std::filesystem::path& path, std::span<const std::string> overrides = {});
+[[nodiscard]] Scenario parse_scenario(std::string_view text, std::span<const std::string> overrides = {});
+/// Parses text that holds only [[event]] tables.
+[[nodiscard]] std::vector<Event> parse_events(std::string_view text, const PlantConfig& plant);
+
+/// Returns self-contained TOML that parses to exactly `scenario`. Appending format_event() text adds an event.
+[[nodiscard]] std::string format_scenario(const Scenario& scenario);
+[[nodiscard]] std::string format_event(const Event& event, const PlantConfig& plant);
+/// Returns the user-facing name of the event's target; empty for an event on the whole grid.
+[[nodiscard]] std::string get_target_name(const Event& event, const PlantConfig& plant);
+
+}  // namespace peerex

@@ -1,0 +1,1 @@
+peerex_add_module(control MODULES core config)

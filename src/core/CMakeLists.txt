@@ -1,0 +1,1 @@
+peerex_add_module(core LIBRARIES fmt::fmt tl::expected PkgConfig::isal Threads::Threads)

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <span>
+#include <type_traits>
+
+namespace peerex {
+
+using ByteView = std::span<const std::byte>;
+
+template <typename Value>
+[[nodiscard]] ByteView get_bytes(const Value& value) {
+  static_assert(std::is_trivially_copyable_v<Value>);
+  return std::as_bytes(std::span(&value, 1));
+}
+
+/// Reads a value from memory of any alignment.
+template <typename Value>
+[[nodiscard]] Value load_value(const std::byte* source) {
+  static_assert(std::is_trivially_copyable_v<Value>);
+  Value value;
+  std::memcpy(&value, source, sizeof value);
+  return value;
+}
+
+[[nodiscard]] std::uint32_t compute_crc32c(ByteView bytes);
+
+}  // namespace peerex

@@ -1,0 +1,48 @@
+#include "core/file.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <array>
+
+#include "core/error.h"
+
+namespace peerex {
+
+FileDescriptor::~FileDescriptor() {
+  if (descriptor_ >= 0) close(descriptor_);
+}
+
+FileDescriptor open_file(const std::filesystem::path& path, int flags, unsigned mode) {
+  const std::string operation = "cannot open " + path.string();
+  return FileDescriptor(check_system_call(open(path.c_str(), flags | O_CLOEXEC, mode), operation));
+}
+
+void write_all(const FileDescriptor& file, ByteView bytes) {
+  while (!bytes.empty()) {
+    bytes =
+        bytes.subspan(check_system_call(TEMP_FAILURE_RETRY(write(file.get(), bytes.data(), bytes.size())), "write"));
+  }
+}
+
+std::string read_file(const std::filesystem::path& path) {
+  const FileDescriptor file = open_file(path, O_RDONLY);
+  const std::string operation = "cannot read " + path.string();
+  std::string content;
+  std::array<char, 65536> buffer;
+  while (const auto size =
+             check_system_call(TEMP_FAILURE_RETRY(read(file.get(), buffer.data(), buffer.size())), operation)) {
+    content.append(buffer.data(), size);
+  }
+  return content;
+}
+
+void replace_file(const std::filesystem::path& path, std::string_view content, unsigned mode) {
+  const std::filesystem::path temporary_path = path.string() + ".tmp";
+  const FileDescriptor file = open_file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC, mode);
+  write_all(file, std::as_bytes(std::span(content)));
+  check_system_call(fdatasync(file.get()), "fdatasync");
+  std::filesystem::rename(temporary_path, path);
+}
+
+}  // namespace peerex

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "core/bytes.h"
+
+namespace peerex {
+
+/// Owns a file descriptor.
+class FileDescriptor {
+ public:
+  FileDescriptor() = default;
+  explicit FileDescriptor(int descriptor) : descriptor_(descriptor) {}
+  FileDescriptor(FileDescriptor&& other) noexcept : descriptor_(std::exchange(other.descriptor_, -1)) {}
+  FileDescriptor& operator=(FileDescriptor other) noexcept {
+    std::swap(descriptor_, other.descriptor_);
+    return *this;
+  }
+  ~FileDescriptor();
+
+  [[nodiscard]] int get() const { return descriptor_; }
+
+ private:
+  int descriptor_ = -1;
+};
+
+// These functions throw std::system_error on failure.
+
+/// Calls open(2) with `flags` and O_CLOEXEC.
+[[nodiscard]] FileDescriptor open_file(const std::filesystem::path& path, int flags, unsigned mode = 0666);
+void write_all(const FileDescriptor& file, ByteView bytes);
+[[nodiscard]] std::string read_file(const std::filesystem::path& path);
+/// Writes a temporary file, syncs it and renames it, so that readers see the old or the new content in full.
+void replace_file(const std::filesystem::path& path, std::string_view content, unsigned mode = 0666);
+
+}  // namespace peerex

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "core/identifiers.h"
+
+namespace peerex {
+
+/// kOff de-excites the machine. Leaving it starts field flashing and soft start.
+enum class ControlMode : std::uint8_t { kVoltage, kFieldCurrent, kReactivePower, kPowerFactor, kOff };
+constexpr auto get_enum_names(ControlMode) {
+  return make_names("voltage", "field_current", "reactive_power", "power_factor", "off");
+}
+
+/// The value of a unit's replicated register. Version 0 is the plant file's setpoint. Versions stay below 2^53.
+struct Setpoint {
+  std::uint64_t version = 0;
+  /// In the quantity that `mode` regulates.
+  double value_pu = 0;
+  ControlMode mode = ControlMode::kVoltage;
+  std::array<std::uint8_t, 7> padding{};
+
+  bool operator==(const Setpoint&) const = default;
+};
+
+/// One attempt of a client to change a setpoint.
+struct ClientRequest {
+  /// Unique in a run; the reply repeats it.
+  std::uint64_t attempt_id = 0;
+  /// Hash of the client's request id; a retry has the same key.
+  std::uint64_t request_key = 0;
+  double value_pu = 0;
+  UnitId unit = 0;
+  ControlMode mode = ControlMode::kVoltage;
+  std::array<std::uint8_t, 5> padding{};
+};
+
+enum class SetpointResult : std::uint8_t { kAcknowledged, kRefused, kUnknown };
+constexpr auto get_enum_names(SetpointResult) { return make_names("acknowledged", "refused", "unknown"); }
+
+enum class ReplyReason : std::uint8_t { kNone, kInvalidValue, kNoQuorum, kOverloaded, kTimeout, kRequestIdConflict };
+constexpr auto get_enum_names(ReplyReason) {
+  return make_names("", "invalid_value", "no_quorum", "overloaded", "timeout", "request_id_conflict");
+}
+
+struct ClientReply {
+  std::uint64_t attempt_id = 0;
+  /// 0 if the gateway assigned none.
+  std::uint64_t version = 0;
+  UnitId unit = 0;
+  SetpointResult result = SetpointResult::kUnknown;
+  ReplyReason reason = ReplyReason::kNone;
+  std::array<std::uint8_t, 4> padding{};
+};
+
+}  // namespace peerex

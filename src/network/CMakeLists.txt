@@ -1,0 +1,1 @@
+peerex_add_module(network MODULES core config pubsub)

@@ -1,0 +1,1 @@
+peerex_add_module(nodes_interface MODULES core config pubsub)

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <variant>
+
+#include "config/plant.h"
+#include "core/observations.h"
+#include "core/signals.h"
+#include "core/static_vector.h"
+#include "nodes/interface/storage.h"
+#include "pubsub/flow_table.h"
+#include "pubsub/frame.h"
+
+namespace peerex {
+
+/// Capacities of a node's receive queues. A frame that finds its queue full is dropped.
+inline constexpr std::size_t kMaxControlFramesPerStep = 256;
+inline constexpr std::size_t kMaxBackgroundFramesPerStep = 1024;
+inline constexpr std::size_t kMaxClientRequestsPerStep = 128;
+
+/// What the world outside the node's computer supplies to one step.
+struct StepInput {
+  /// The latch instant by the node's own clock, which can step in either direction.
+  TimeNs local_time_ns = 0;
+  /// The unit's cycle that contains local_time_ns. A bridge's step fires at the start of cycle + 1.
+  Cycle cycle = 0;
+  /// Control frames first. Frames of one class and LAN are in arrival order.
+  std::span<const ReceivedFrame> frames;
+  /// Sensors only.
+  const SensorReading* sensor_reading = nullptr;
+  /// Bridges only.
+  BridgeReading bridge_reading;
+  /// Gateways only.
+  std::span<const ClientRequest> client_requests;
+  /// Sensors and controllers: the unit's manual record trigger contact closed since the previous step.
+  bool manual_trigger = false;
+};
+
+/// What one step produces. The host clears it before the step and releases it at the step's release instant.
+struct StepOutput {
+  /// Every bridge step sets it.
+  std::optional<Firing> firing;
+  /// Every controller step sets it.
+  std::optional<ControllerObservation> controller;
+  std::optional<DiscoveryObservation> discovery;
+  /// A node that finds this list full reports the remainder in its next step.
+  StaticVector<std::variant<AlarmChange, RecordObservation, ClientReply>, 1024> notifications;
+  FrameBatch frames;
+
+  void clear() {
+    firing.reset();
+    controller.reset();
+    discovery.reset();
+    notifications.clear();
+    frames.clear();
+  }
+};
+
+/// All that a node knows when it starts. `plant`, `flows` and `storage` outlive the node.
+struct BootContext {
+  const PlantConfig& plant;
+  const FlowTable& flows;
+  NodeId node;
+  /// Seeded random boot id, compared only for equality. It also seeds the node's jitter.
+  std::uint64_t incarnation;
+  const BootDisk& disk;
+  StorageQueue& storage;
+};
+
+/// A deterministic state machine that does no I/O. The host calls step() once per cycle while the node runs.
+class Node {
+ public:
+  virtual ~Node() = default;
+  virtual void step(const StepInput& input, std::span<const StorageCompletion> completions, StepOutput& output) = 0;
+};
+
+using NodeFactory = std::function<std::unique_ptr<Node>(const BootContext&)>;
+
+}  // namespace peerex

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "core/bytes.h"
+#include "core/time.h"
+
+namespace peerex {
+
+enum class StorageOperation : std::uint8_t {
+  kWrite,   ///< Writes `data` at `offset`, creating the file and its directories if necessary.
+  kRename,  ///< Atomically renames `path` to `new_path`.
+  kRemove,
+  kRead,  ///< Reads up to `read_size` bytes at `offset`.
+};
+
+/// Paths are relative to the node's data directory. The host copies paths and data before submit() returns.
+struct StorageRequest {
+  /// Chosen by the node; the completion repeats it.
+  std::uint64_t tag = 0;
+  StorageOperation operation = StorageOperation::kWrite;
+  std::string_view path;
+  std::string_view new_path;
+  std::uint64_t offset = 0;
+  ByteView data;
+  std::uint64_t read_size = 0;
+  /// Write-back interval: the request completes no sooner than this. Bulk data sets it so that requests share syncs.
+  TimeNs write_back_ns = 0;
+};
+
+enum class StorageStatus : std::uint8_t { kOk, kNotFound, kNoSpace, kIoError };
+
+/// With kOk the request's effect is synced. A power loss before the completion time undoes the effect.
+struct StorageCompletion {
+  std::uint64_t tag = 0;
+  StorageStatus status = StorageStatus::kOk;
+  /// The result of kRead; valid during the step.
+  ByteView data;
+};
+
+/// A node's output queue of storage requests. Requests take effect and complete in submission order.
+class StorageQueue {
+ public:
+  virtual ~StorageQueue() = default;
+  /// Returns false if the queue is full. Does not block, and does not allocate for up to 4 KiB of data.
+  [[nodiscard]] virtual bool submit(const StorageRequest& request) = 0;
+};
+
+struct StoredFile {
+  std::string path;
+  std::uint64_t size = 0;
+};
+
+/// The content of a node's disk at boot. A node may use it only in its constructor.
+class BootDisk {
+ public:
+  virtual ~BootDisk() = default;
+  /// Lists all files, recursively, sorted by path.
+  [[nodiscard]] virtual std::vector<StoredFile> list_files() const = 0;
+  [[nodiscard]] virtual std::optional<std::vector<std::byte>> read_file(std::string_view path) const = 0;
+};
+
+}  // namespace peerex

@@ -1,0 +1,1 @@
+peerex_add_module(pubsub MODULES core config)

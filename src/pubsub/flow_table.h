@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "config/plant.h"
+#include "pubsub/frame.h"
+#include "pubsub/topics.h"
+
+namespace peerex {
+
+/// One writer's provisioned multicast stream. Control flows never leave their unit.
+struct Flow {
+  Topic topic = Topic::kSample;
+  TrafficClass traffic_class = TrafficClass::kControl;
+  NodeId source = kNoNode;
+  /// The unit that keys the flow, or kNoUnit.
+  UnitId unit = kNoUnit;
+  /// Ascending; never contains the source.
+  std::vector<NodeId> subscribers;
+  /// Sizes and rates are on the wire: they include network.frame_overhead_bytes.
+  int max_frame_bytes = 0;
+  /// The token bucket of the source shaper, and the contract that switches police on each LAN.
+  int burst_bytes = 0;
+  double rate_mbit_s = 0;
+  /// A control flow sends at most one frame, at its source's release instant, in the steps whose
+  /// floor_mod(cycle, period_cycles) equals phase_cycles. Other flows have period_cycles = 0.
+  int period_cycles = 0;
+  int phase_cycles = 0;
+};
+
+/// Every flow of a station, indexed by FlowId and sorted by source.
+using FlowTable = std::vector<Flow>;
+
+/// Expands the topic table. Shapers, forwarding tables and delay bounds all derive from the result.
+[[nodiscard]] FlowTable build_flow_table(const PlantConfig& plant);
+
+}  // namespace peerex

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <utility>
+
+#include "core/bytes.h"
+#include "core/identifiers.h"
+#include "core/static_vector.h"
+
+namespace peerex {
+
+/// Index into the FlowTable; it plays the part of a frame's multicast address and VLAN tag.
+using FlowId = std::uint16_t;
+
+/// A frame as a node's port received it: possibly corrupt, duplicated or stale. Valid during one step.
+struct ReceivedFrame {
+  const std::byte* data = nullptr;
+  std::uint16_t size = 0;
+  LanId lan = 0;
+
+  [[nodiscard]] ByteView get_payload() const { return {data, size}; }
+};
+
+/// The link-layer addressing of an outgoing frame.
+struct FrameEnvelope {
+  /// Time that the source shaper holds the frame after the step's release instant; less than one cycle.
+  std::uint32_t shaper_delay_ns = 0;
+  FlowId flow = 0;
+  /// One subscriber of the flow, or kNoNode for all.
+  NodeId destination = kNoNode;
+  /// Payload bytes, at most network.max_payload_bytes.
+  std::uint16_t size = 0;
+  LanMask lans = kBothLans;
+  std::uint8_t padding = 0;
+};
+
+/// The frames of one step, with their payloads back to back in the order of their envelopes.
+class FrameBatch {
+ public:
+  static constexpr std::size_t kMaxFrameCount = 512;
+  static constexpr std::size_t kMaxPayloadBytes = 131'072;
+
+  /// Returns envelope.size bytes for the caller to fill, or nullptr if the batch is full.
+  [[nodiscard]] std::byte* add_frame(const FrameEnvelope& envelope) {
+    if (envelopes_.size() == kMaxFrameCount || payload_size_ + envelope.size > kMaxPayloadBytes) return nullptr;
+    envelopes_.push_back(envelope);
+    return payloads_.data() + std::exchange(payload_size_, payload_size_ + envelope.size);
+  }
+
+  void clear() {
+    envelopes_.clear();
+    payload_size_ = 0;
+  }
+
+  [[nodiscard]] std::span<const FrameEnvelope> get_envelopes() const { return {envelopes_.data(), envelopes_.size()}; }
+  [[nodiscard]] ByteView get_payloads() const { return {payloads_.data(), payload_size_}; }
+
+ private:
+  std::size_t payload_size_ = 0;
+  StaticVector<FrameEnvelope, kMaxFrameCount> envelopes_;
+  std::array<std::byte, kMaxPayloadBytes> payloads_;
+};
+
+}  // namespace peerex

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+
+#include "core/enum_names.h"
+
+namespace peerex {
+
+enum class Topic : std::uint8_t {
+  kSample,           ///< Sensor to its unit's controllers.
+  kCommand,          ///< Controller to its unit's bridges.
+  kPeerState,        ///< Controller to its peers.
+  kWitness,          ///< Bridge to its unit's controllers.
+  kSetpointRequest,  ///< Gateway to one unit's controllers.
+  kSetpointReply,    ///< Controller to the gateways.
+  kRequestTable,     ///< Controller to its peers: recent request ids.
+  kStatus,           ///< Any node to the gateways.
+  kHeartbeat,        ///< Liveliness and path supervision where no periodic flow provides them.
+  kRecordTrigger,    ///< Sensor or controller to its unit's sensors and controllers, and to the archives.
+  kRecordCredit,     ///< Archive to sensors and controllers: credits and acknowledgements.
+  kAnnouncement,     ///< Any node to its discovery scope.
+  kRecordChunk,      ///< Sensor to the archives.
+  kArchiveRepair,    ///< Archive to the other archive.
+};
+constexpr auto get_enum_names(Topic) {
+  return make_names("sample", "command", "peer_state", "witness", "setpoint_request", "setpoint_reply", "request_table",
+                    "status", "heartbeat", "record_trigger", "record_credit", "announcement", "record_chunk",
+                    "archive_repair");
+}
+
+}  // namespace peerex

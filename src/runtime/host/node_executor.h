@@ -1,0 +1,83 @@
+#pragma once
+
+#include <filesystem>
+#include <span>
+#include <vector>
+
+#include "config/event.h"
+#include "nodes/interface/node.h"
+
+namespace peerex {
+
+/// What every node host of a run shares. The referenced objects outlive the hosts.
+struct HostEnvironment {
+  const PlantConfig& plant;
+  const FlowTable& flows;
+  /// Node data is in run_directory/nodes/NAME.
+  std::filesystem::path run_directory;
+  NodeFactory create_node;
+};
+
+/// The effect of the active disk_fault events on the storage requests of a step.
+struct DiskCondition {
+  TimeNs extra_delay_ns = 0;
+  bool is_full = false;
+  bool has_sync_error = false;
+};
+
+struct StepRequest {
+  NodeId node = kNoNode;
+  /// The latch instant in true time. The host's disk uses it; the node never sees it.
+  TimeNs true_time_ns = 0;
+  DiskCondition disk_condition;
+  StepInput input;
+};
+
+/// An unscripted change of a node's process.
+enum class ProcessChange : std::uint8_t { kKilled, kStopped, kContinued };
+
+/// Receives exactly one call for each request, in any order, on the thread that called run_steps().
+class StepSink {
+ public:
+  virtual ~StepSink() = default;
+  /// `cpu_time_ns` is the measured duration of Node::step(), or 0 if this step was not timed.
+  virtual void handle_output(const StepRequest& request, const StepOutput& output, TimeNs cpu_time_ns) = 0;
+  /// The process was killed or stopped from outside, and the step counts as not run.
+  virtual void handle_failure(const StepRequest& request, ProcessChange change) = 0;
+};
+
+/// Runs nodes for the simulator: in its own process, in one process each, or on other machines.
+///
+/// Different workers call run_steps() concurrently, and each node always runs on the same worker. The simulator calls
+/// the other functions only while no run_steps() call is in progress. Destruction ends every node.
+class NodeExecutor {
+ public:
+  virtual ~NodeExecutor() = default;
+
+  /// Boots the node from its data directory.
+  virtual void start_node(NodeId node, std::uint64_t incarnation) = 0;
+  /// Cuts the power of a running, paused or already dead node: undoes the storage requests that complete after
+  /// time_ns, and then applies `disk`.
+  virtual void crash_node(NodeId node, TimeNs time_ns, DiskState disk) = 0;
+  virtual void set_paused(NodeId node, bool is_paused) = 0;
+
+  /// Runs one step of each requested node. A node appears at most once.
+  virtual void run_steps(int worker_index, std::span<const StepRequest> requests, StepSink& sink) = 0;
+
+  /// Returns the present state of a node whose step failed: kContinued once a stopped process runs again, or once a
+  /// killed node may be restarted.
+  [[nodiscard]] virtual ProcessChange poll_failed_node(NodeId node) = 0;
+};
+
+/// How the simulator divides nodes among its worker threads.
+struct WorkerAssignment {
+  /// For each worker, the CPU to which its thread is pinned, or -1.
+  std::vector<int> worker_cpus;
+  /// For each node, its worker's index.
+  std::vector<int> node_workers;
+};
+
+/// The simulator calls it before it starts any thread, so it may fork.
+using ExecutorFactory = std::function<std::unique_ptr<NodeExecutor>(const HostEnvironment&, const WorkerAssignment&)>;
+
+}  // namespace peerex

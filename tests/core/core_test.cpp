@@ -1,0 +1,32 @@
+#include <gtest/gtest.h>
+
+#include "core/bytes.h"
+#include "core/identifiers.h"
+#include "core/random.h"
+#include "core/time.h"
+
+namespace peerex {
+namespace {
+
+TEST(Crc32c, MatchesTheCheckValue) {
+  const std::string_view text = "123456789";
+  EXPECT_EQ(compute_crc32c(std::as_bytes(std::span(text))), 0xe3069283);
+}
+
+TEST(IntegerDivision, RoundsNegativeDividends) {
+  EXPECT_EQ(floor_div(-1, 8), -1);
+  EXPECT_EQ(floor_div(-8, 8), -1);
+  EXPECT_EQ(ceil_div(-7, 8), 0);
+  EXPECT_EQ(ceil_div(9, 8), 2);
+  EXPECT_EQ(floor_mod(-1, 8), 7);
+}
+
+TEST(Random, MatchesSplitMix64) { EXPECT_EQ(Random(0).draw_bits(), 0xe220a8397b1dcdaf); }
+
+TEST(EnumNames, RoundTripAndRejectUnknownNames) {
+  EXPECT_EQ(parse_enum<TrafficClass>(get_name(TrafficClass::kRecord)), TrafficClass::kRecord);
+  EXPECT_EQ(parse_enum<TrafficClass>("bulk"), std::nullopt);
+}
+
+}  // namespace
+}  // namespace peerex
