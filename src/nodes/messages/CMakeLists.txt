@@ -1,0 +1,1 @@
+peerex_add_module(nodes_messages MODULES core control pubsub)
