@@ -1,0 +1,13 @@
+#pragma once
+
+#include <filesystem>
+
+#include "checker/result.h"
+
+namespace peerex {
+
+/// Judges a finished run from its replay.toml, history and record files, on up to `job_count` threads. It writes
+/// nothing, and the result does not depend on `job_count`. Missing or damaged evidence gives Verdict::kNoVerdict.
+[[nodiscard]] CheckResult check_run(const std::filesystem::path& run_directory, int job_count);
+
+}  // namespace peerex

@@ -1,0 +1,168 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "core/observations.h"
+
+namespace peerex {
+
+enum class Promise : std::uint8_t { kDeadline, kFreshness, kVoltage, kOrder, kSetpoint, kRejoin, kRecords, kLiveness };
+constexpr auto get_enum_names(Promise) {
+  return make_names("deadline", "freshness", "voltage", "order", "setpoint", "rejoin", "records", "liveness");
+}
+inline constexpr std::array kPromises{Promise::kDeadline, Promise::kFreshness, Promise::kVoltage, Promise::kOrder,
+                                      Promise::kSetpoint, Promise::kRejoin,    Promise::kRecords, Promise::kLiveness};
+
+/// In ascending precedence: the verdict of a whole is the maximum over its parts.
+enum class Verdict : std::uint8_t { kNotExercised, kPass, kOutside, kFail, kNoVerdict };
+constexpr auto get_enum_names(Verdict) { return make_names("not_exercised", "pass", "outside", "fail", "no_verdict"); }
+
+/// Consecutive breaches of one clause at one node.
+struct Violation {
+  TimeNs start_ns = 0;
+  TimeNs end_ns = 0;
+  /// A node's name or, for a breach of the whole unit, the unit's.
+  std::string node;
+  /// kNoUnit for a breach that concerns only gateways and archives.
+  UnitId unit = kNoUnit;
+  /// A stable identifier from docs/guarantees.md, such as "refused_applied".
+  std::string clause;
+  /// Describes the first breach of the interval.
+  std::string message;
+  std::int64_t breach_count = 0;
+  bool is_within_premise = true;
+  /// The clause must hold beyond the premise too.
+  bool is_safety_clause = false;
+};
+
+struct PromiseResult {
+  Verdict verdict = Verdict::kNotExercised;
+  std::int64_t check_count = 0;
+  /// Failed checks, including those of intervals that the cap removed from `violations`.
+  std::int64_t violation_count = 0;
+  /// Failed checks of safety clauses, within the premise or beyond it.
+  std::int64_t safety_violation_count = 0;
+  /// In time order. Capped for each node, clause and side of the premise.
+  std::vector<Violation> violations;
+};
+
+/// The largest value of a metric and its first occurrence. `node` is empty if nothing was measured.
+struct Maximum {
+  double value = 0;
+  std::string node;
+  TimeNs time_ns = 0;
+};
+
+/// docs/formats.md defines each metric.
+struct CheckMetrics {
+  Maximum max_control_latency_us;
+  Maximum max_control_latency_a_us;
+  Maximum max_control_latency_b_us;
+  Maximum max_miss_run;
+  Maximum max_voltage_error_pct;
+  Maximum max_twin_deviation_pct;
+  Maximum max_sample_age_cycles;
+  Maximum max_setpoint_apply_cycles;
+  Maximum max_setpoint_reply_us;
+  Maximum max_rejoin_cycles;
+  Maximum max_death_detection_cycles;
+  std::int64_t missed_cycle_count = 0;
+  std::int64_t false_death_count = 0;
+  std::int64_t discovery_delivery_count = 0;
+  std::int64_t setpoints_acknowledged = 0;
+  std::int64_t setpoints_refused = 0;
+  std::int64_t setpoints_unknown = 0;
+  std::int64_t records_complete = 0;
+  std::int64_t records_lost = 0;
+  std::int64_t records_pending = 0;
+};
+
+/// The verdicts and metrics of one unit or of the whole plant.
+struct Assessment {
+  Verdict verdict = Verdict::kNotExercised;
+  std::array<PromiseResult, kPromises.size()> promises;
+  CheckMetrics metrics;
+
+  [[nodiscard]] PromiseResult& get_promise(Promise promise) { return promises[static_cast<std::size_t>(promise)]; }
+  [[nodiscard]] const PromiseResult& get_promise(Promise promise) const {
+    return promises[static_cast<std::size_t>(promise)];
+  }
+  /// Returns whether a clause that must hold beyond the premise was breached, on either side of the premise.
+  [[nodiscard]] bool has_safety_violation() const;
+};
+
+/// The state of the plant at the end of the run, in ascending precedence.
+enum class Recovery : std::uint8_t {
+  kRecovered,
+  /// A fault was active less than kRecoveryCycleCount cycles before the end.
+  kNotJudged,
+  kNotRecovered,
+};
+constexpr auto get_enum_names(Recovery) { return make_names("recovered", "not_judged", "not_recovered"); }
+inline constexpr Cycle kRecoveryCycleCount = 200;
+
+struct UnitAssessment : Assessment {
+  /// 0 in a steady start; kNever if the unit never entered service.
+  TimeNs in_service_ns = 0;
+  Recovery recovery = Recovery::kNotJudged;
+  /// The reason for kNotRecovered.
+  std::string recovery_message;
+};
+
+/// An interval in which a unit's voltage was more than 1% from its reference and was excused.
+struct Excursion {
+  UnitId unit = 0;
+  TimeNs start_ns = 0;
+  TimeNs end_ns = 0;
+  double max_error_pct = 0;
+  double max_twin_deviation_pct = 0;
+  /// "grid_event", "reference_step" or "limiter".
+  std::string cause;
+};
+
+/// A controller's return to driving.
+struct RejoinInterval {
+  NodeId controller = kNoNode;
+  /// When it was running and could reach driving peers.
+  TimeNs start_ns = 0;
+  /// Its first command.
+  TimeNs end_ns = 0;
+  bool is_restart = false;
+};
+
+/// The outcome of one sensor's record of one trigger.
+struct RecordOutcome {
+  NodeId sensor = kNoNode;
+  Cycle trigger_cycle = 0;
+  TimeNs trigger_ns = 0;
+  /// When an archive first reported `stage`; kNever while pending.
+  TimeNs end_ns = kNever;
+  RecordStage stage = RecordStage::kTriggered;
+  RecordLossReason reason = RecordLossReason::kNone;
+  std::uint64_t sample_count = 0;
+  /// The .cfg of a verified copy, relative to the run directory; empty if there is none.
+  std::string path;
+  /// Archives that hold a verified copy at the end of the run.
+  int copy_count = 0;
+};
+
+struct CheckResult : Assessment {
+  /// Why the verdict is kNoVerdict. The other members are then empty.
+  std::string evidence_error;
+  std::string digest;
+  TimeNs duration_ns = 0;
+  /// Start of the judged window: 0 unless retention deleted older rows.
+  TimeNs judged_from_ns = 0;
+  Recovery recovery = Recovery::kNotJudged;
+  std::string recovery_message;
+  /// Indexed by UnitId.
+  std::vector<UnitAssessment> units;
+  std::vector<Excursion> excursions;
+  std::vector<RejoinInterval> rejoins;
+  std::vector<RecordOutcome> records;
+};
+
+}  // namespace peerex

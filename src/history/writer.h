@@ -1,0 +1,74 @@
+#pragma once
+
+#include <cstring>
+#include <filesystem>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "config/layout.h"
+#include "history/stream.h"
+
+namespace peerex {
+
+struct RunInfo;
+
+struct HistoryOptions {
+  /// Each process that writes streams of a run uses its own part name, of letters, digits, '.', '_' and '-'.
+  std::string part_name = "main";
+  /// A segment file is closed when it reaches this size.
+  std::uint64_t segment_bytes = std::uint64_t{64} << 20;
+  /// If not 0, the oldest closed segments are deleted while together they exceed this size. The checker then judges
+  /// the retained window. EventRows are never deleted.
+  std::uint64_t retention_bytes = 0;
+};
+
+/// Writes run_directory/history. Memory does not grow with the length of the run. A history on which finish() was not
+/// called has no manifest, and its verdict is no_verdict. I/O errors throw std::system_error.
+class HistoryWriter {
+ public:
+  HistoryWriter(const std::filesystem::path& run_directory, const Layout& layout, const HistoryOptions& options = {});
+  ~HistoryWriter();
+
+  /// Appends to the stream of `Row` and `source` (see rows.h). Different threads may append to different streams
+  /// concurrently. About one call in 512 encodes and writes a block; streams reach that point in different cycles.
+  template <typename Row>
+  void append(int source, TimeNs time_ns, const Row& row) {
+    const StreamId stream = get_stream_id<Row>(source);
+    Cursor& cursor = get_cursor(stream);
+    if (cursor.next == cursor.end) [[unlikely]] {
+      start_block(stream);
+    }
+    std::byte* const destination = cursor.next;
+    cursor.next += sizeof(Timed<Row>);
+    std::memcpy(destination, &time_ns, sizeof time_ns);
+    std::memcpy(destination + sizeof time_ns, &row, sizeof row);
+  }
+
+  /// Completes this part only. Another process's finish() must then name it.
+  void finish_part();
+
+  /// Completes this part, writes the manifest and returns the digest. run_directory/replay.toml must be final.
+  /// `other_part_names` are finished parts. A stream that is in several parts is read in that order, this part last.
+  std::string finish(const RunInfo& info, std::span<const std::string> other_part_names = {});
+
+ private:
+  struct alignas(64) Cursor {
+    std::byte* next = nullptr;
+    std::byte* end = nullptr;
+  };
+  class Implementation;
+
+  /// Cursors are ordered by row type, so that the ones that every cycle touches are contiguous.
+  Cursor& get_cursor(StreamId stream) {
+    return cursors_[stream % kRowTypeCount * source_count_ + stream / kRowTypeCount];
+  }
+  void start_block(StreamId stream);
+
+  std::size_t source_count_;
+  std::vector<Cursor> cursors_;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace peerex

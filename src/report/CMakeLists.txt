@@ -1,0 +1,1 @@
+peerex_add_module(report MODULES core config history checker)

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "checker/result.h"
+
+namespace peerex {
+
+/// Writes report.json, report.html and junit.xml. `wall_s` is the wall time of the run, checking included.
+void write_reports(const std::filesystem::path& run_directory, const CheckResult& result, double wall_s);
+
+/// Returns the terminal summary, which ends with a newline.
+[[nodiscard]] std::string format_summary(const std::filesystem::path& run_directory, const CheckResult& result,
+                                         double wall_s, bool use_color);
+
+/// Returns 0 if all promises held, 1 for kFail and kOutside, and 3 for kNoVerdict.
+[[nodiscard]] int get_exit_status(Verdict verdict);
+
+}  // namespace peerex
