@@ -32,7 +32,8 @@ struct FrameEnvelope {
   /// Payload bytes, at most network.max_payload_bytes.
   std::uint16_t size = 0;
   LanMask lans = kBothLans;
-  std::uint8_t padding = 0;
+  /// The frame repeats a record chunk. Only traffic statistics use it.
+  bool is_retransmission = false;
 };
 
 /// The frames of one step, with their payloads back to back in the order of their envelopes.

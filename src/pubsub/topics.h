@@ -21,11 +21,19 @@ enum class Topic : std::uint8_t {
   kAnnouncement,     ///< Any node to its discovery scope.
   kRecordChunk,      ///< Sensor to the archives.
   kArchiveRepair,    ///< Archive to the other archive.
+  kLiveliness,       ///< A unit's node to its control subscribers, while it publishes no control message.
 };
 constexpr auto get_enum_names(Topic) {
   return make_names("sample", "command", "peer_state", "witness", "setpoint_request", "setpoint_reply", "request_table",
                     "status", "heartbeat", "record_trigger", "record_credit", "announcement", "record_chunk",
-                    "archive_repair");
+                    "archive_repair", "liveliness");
 }
+inline constexpr std::size_t kTopicCount = get_enum_names(Topic{}).size();
+
+/// Bit n selects the topic with value n.
+using TopicMask = std::uint16_t;
+static_assert(kTopicCount <= 16);
+
+[[nodiscard]] constexpr TopicMask get_topic_bit(Topic topic) { return 1U << static_cast<unsigned>(topic); }
 
 }  // namespace peerex

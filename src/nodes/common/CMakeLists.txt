@@ -1,0 +1,1 @@
+peerex_add_module(nodes_common MODULES core config pubsub nodes_interface)

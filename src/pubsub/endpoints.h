@@ -1,0 +1,117 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+
+#include "pubsub/participant.h"
+#include "pubsub/topic_table.h"
+
+// Typed writers and readers. They refer to their participant, which must outlive them, and are used between its
+// begin_step() and end_step().
+
+namespace peerex {
+
+template <TopicMessage Message>
+class Writer {
+  static_assert(sizeof(Message) <= get_topic_spec(Message::kTopic).max_message_bytes, "see kTopicTable");
+
+ public:
+  explicit Writer(Participant& participant) : participant_(&participant) {}
+
+  /// Returns false, having sent nothing, if the shaper would exceed the latency budget or the step's batch is full.
+  bool write(const Message& message, const WriteOptions& options = {}) { return write_with_tail(message, {}, options); }
+
+  /// Appends `tail` to the message. Their total size must be within the topic table's and the network's limits.
+  bool write_with_tail(const Message& message, ByteView tail, const WriteOptions& options = {}) {
+    return participant_->write(Message::kTopic, get_bytes(message), tail, options);
+  }
+
+ private:
+  Participant* participant_;
+};
+
+struct MessageInfo {
+  NodeId source = kNoNode;
+  std::uint64_t incarnation = 0;
+  std::uint64_t sequence = 0;
+  /// The cycle of the step that published the message, by the source's clock.
+  Cycle cycle = kNoCycle;
+  /// The bytes after the message; valid during the step.
+  ByteView tail;
+};
+
+/// A reader that keeps nothing between steps.
+template <TopicMessage Message>
+class Reader {
+ public:
+  explicit Reader(const Participant& participant) : participant_(&participant) {}
+
+  /// Calls handle(const Message&, const MessageInfo&) for each message that this step received from a matched writer,
+  /// without duplicates and expired messages. The handler validates the message's fields. O(1) if there is none.
+  template <typename Handler>
+  void for_each(Handler&& handle) const {
+    for (const AcceptedFrame& frame : participant_->get_accepted_frames(Message::kTopic)) {
+      constexpr std::size_t kTailOffset = sizeof(FrameHeader) + sizeof(Message);
+      if (frame.topic != Message::kTopic || frame.size < kTailOffset) continue;
+      const auto header = load_value<FrameHeader>(frame.data);
+      handle(load_value<Message>(frame.data + sizeof(FrameHeader)),
+             MessageInfo{header.source, header.incarnation, header.sequence, header.cycle,
+                         ByteView(frame.data + kTailOffset, frame.size - kTailOffset)});
+    }
+  }
+
+ private:
+  const Participant* participant_;
+};
+
+template <TopicMessage Message>
+struct CachedMessage {
+  /// MessageInfo::cycle.
+  Cycle cycle = kNoCycle;
+  Message message{};
+};
+
+/// A reader whose history cache keeps the Depth newest messages of each key. Key k is the writer first_writer + k.
+template <TopicMessage Message, std::size_t KeyCount, std::size_t Depth = 1>
+class CachingReader {
+ public:
+  CachingReader(const Participant& participant, NodeId first_writer)
+      : participant_(&participant), first_writer_(first_writer) {}
+
+  /// Adds this step's messages to the cache. Call it once in every step, before the other functions.
+  void update_cache() {
+    Reader<Message>(*participant_).for_each([this](const Message& message, const MessageInfo& info) {
+      const auto key = static_cast<std::size_t>(info.source - first_writer_);
+      if (key >= KeyCount) return;
+      auto& history = histories_[key];
+      // An entry from the future, which a clock step leaves behind, must not displace current messages.
+      const auto position = std::ranges::find_if(history, [&](const CachedMessage<Message>& entry) {
+        return entry.cycle <= info.cycle || entry.cycle > participant_->get_cycle();
+      });
+      if (position == history.end()) return;
+      std::move_backward(position, history.end() - 1, history.end());
+      *position = {info.cycle, message};
+    });
+  }
+
+  /// Returns the key's newest message (history_index 0) or an older one, or nullptr if it is absent or has expired.
+  [[nodiscard]] const CachedMessage<Message>* find_message(std::size_t key, std::size_t history_index = 0) const {
+    const CachedMessage<Message>& entry = histories_[key][history_index];
+    return entry.cycle != kNoCycle && !is_expired(kQos, entry.cycle, participant_->get_cycle()) ? &entry : nullptr;
+  }
+
+  /// Returns whether the key's newest message is absent or older than the topic's deadline.
+  [[nodiscard]] bool is_deadline_missed(std::size_t key) const {
+    return kQos.deadline_cycles != kInfiniteCycles &&
+           histories_[key][0].cycle < participant_->get_cycle() - kQos.deadline_cycles;
+  }
+
+ private:
+  static constexpr Qos kQos = get_topic_spec(Message::kTopic).qos;
+
+  const Participant* participant_;
+  NodeId first_writer_;
+  std::array<std::array<CachedMessage<Message>, Depth>, KeyCount> histories_{};
+};
+
+}  // namespace peerex

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <array>
+
+#include "pubsub/qos.h"
+#include "pubsub/topics.h"
+
+namespace peerex {
+
+/// The message may fill network.max_payload_bytes.
+inline constexpr int kFullFrameMessageBytes = 1468;
+
+inline constexpr std::uint16_t kHeartbeatPeriodCycles = 50;
+inline constexpr std::uint16_t kStatusPeriodCycles = 100;
+
+struct TopicSpec {
+  Qos qos;
+  /// The largest message, with its tail and without the FrameHeader.
+  int max_message_bytes = 0;
+  /// Each flow's token bucket, in frames of the largest size. Control flows derive their rate from their period.
+  int burst_frames = 0;
+  double frames_per_cycle = 0;
+};
+
+[[nodiscard]] constexpr Qos make_control_qos(std::uint16_t deadline_cycles, std::uint16_t lease_cycles) {
+  return {.deadline_cycles = deadline_cycles,
+          .lifespan_cycles = static_cast<std::uint16_t>(deadline_cycles + 3),
+          .liveliness_lease_cycles = lease_cycles,
+          .latency_budget_pct = 20};
+}
+
+[[nodiscard]] constexpr Qos make_reliable_qos(TrafficClass priority) {
+  return {.reliability = Reliability::kReliable, .transport_priority = priority, .latency_budget_pct = 99};
+}
+
+/// The lease outlasts two lost messages.
+[[nodiscard]] constexpr Qos make_supervision_qos(std::uint16_t period_cycles, Durability durability) {
+  return {.durability = durability,
+          .transport_priority = TrafficClass::kStatus,
+          .deadline_cycles = period_cycles,
+          .liveliness_lease_cycles = static_cast<std::uint16_t>(period_cycles * 7 / 2),
+          .latency_budget_pct = 99};
+}
+
+/// Indexed by Topic. The routes of each topic are in flow_table.cpp.
+inline constexpr std::array<TopicSpec, kTopicCount> kTopicTable{{
+    /* sample */ {make_control_qos(1, 16), 48, 2},
+    /* command */ {make_control_qos(1, 16), 56, 2},
+    /* peer_state */ {make_control_qos(1, 16), 288, 2},
+    /* witness */ {make_control_qos(kMaxBridgesPerUnit, 40), 48, 2},
+    /* setpoint_request */ {make_reliable_qos(TrafficClass::kSetpoint), 224, 16, 4},
+    /* setpoint_reply */ {make_reliable_qos(TrafficClass::kSetpoint), 224, 16, 4},
+    /* request_table */ {make_reliable_qos(TrafficClass::kSetpoint), 480, 4, 1},
+    /* status */ {make_supervision_qos(kStatusPeriodCycles, Durability::kTransientLocal), 224, 2, 0.125},
+    /* heartbeat */ {make_supervision_qos(kHeartbeatPeriodCycles, Durability::kVolatile), 0, 2, 0.125},
+    /* record_trigger */ {make_reliable_qos(TrafficClass::kStatus), 224, 4, 1},
+    /* record_credit */ {make_reliable_qos(TrafficClass::kStatus), 224, 16, 4},
+    /* announcement */ {make_reliable_qos(TrafficClass::kDiscovery), 224, 16, 8},
+    /* record_chunk */ {make_reliable_qos(TrafficClass::kRecord), kFullFrameMessageBytes, 1, 6},
+    /* archive_repair */ {make_reliable_qos(TrafficClass::kRecord), kFullFrameMessageBytes, 2, 16},
+    /* liveliness */ {{.transport_priority = TrafficClass::kStatus, .latency_budget_pct = 99}, 0, 2, 0.5},
+}};
+
+[[nodiscard]] constexpr const TopicSpec& get_topic_spec(Topic topic) {
+  return kTopicTable[static_cast<std::size_t>(topic)];
+}
+
+}  // namespace peerex

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <tl/expected.hpp>
+
+#include "core/bytes.h"
+#include "core/identifiers.h"
+#include "core/time.h"
+#include "pubsub/topics.h"
+
+namespace peerex {
+
+inline constexpr std::uint8_t kWireVersion = 1;
+
+/// The first bytes of every frame's payload; the message follows. See docs/wire-format.md.
+struct FrameHeader {
+  /// CRC32C of all the bytes after this field.
+  std::uint32_t checksum = 0;
+  std::uint8_t version = kWireVersion;
+  Topic topic = Topic::kSample;
+  NodeId source = kNoNode;
+  std::uint64_t incarnation = 0;
+  /// Counts from 1 for each flow and incarnation.
+  std::uint64_t sequence = 0;
+  /// The cycle of the step that published the message, by the source's clock.
+  Cycle cycle = 0;
+};
+static_assert(sizeof(FrameHeader) == 32);
+
+/// A message type is trivially copyable, has no implicit padding, and names its topic.
+template <typename Message>
+concept TopicMessage = std::is_trivially_copyable_v<Message> && std::is_same_v<decltype(Message::kTopic), const Topic>;
+
+struct DecodedFrame {
+  FrameHeader header;
+  /// Points into the decoded payload.
+  ByteView body;
+};
+
+enum class DecodeError : std::uint8_t { kTruncated, kBadChecksum, kUnknownVersion, kUnknownTopic };
+constexpr auto get_enum_names(DecodeError) {
+  return make_names("truncated", "bad_checksum", "unknown_version", "unknown_topic");
+}
+
+/// Accepts any bytes.
+[[nodiscard]] inline tl::expected<DecodedFrame, DecodeError> decode_frame(ByteView payload) {
+  if (payload.size() < sizeof(FrameHeader)) return tl::unexpected(DecodeError::kTruncated);
+  const std::uint32_t checksum = compute_crc32c(payload.subspan(sizeof(FrameHeader::checksum)));
+  const auto header = load_value<FrameHeader>(payload.data());
+  if (header.checksum != checksum) return tl::unexpected(DecodeError::kBadChecksum);
+  if (header.version != kWireVersion) return tl::unexpected(DecodeError::kUnknownVersion);
+  if (static_cast<std::size_t>(header.topic) >= kTopicCount) return tl::unexpected(DecodeError::kUnknownTopic);
+  return DecodedFrame{header, payload.subspan(sizeof(FrameHeader))};
+}
+
+/// Returns nullopt if the frame has another topic or is too short for a Message.
+template <TopicMessage Message>
+[[nodiscard]] std::optional<Message> decode_message(const DecodedFrame& frame) {
+  if (frame.header.topic != Message::kTopic || frame.body.size() < sizeof(Message)) return std::nullopt;
+  return load_value<Message>(frame.body.data());
+}
+
+/// Stores the checksum of a new or modified payload. Requires payload.size() >= sizeof(FrameHeader).
+inline void seal_frame(std::span<std::byte> payload) {
+  const std::uint32_t checksum = compute_crc32c(payload.subspan(sizeof(FrameHeader::checksum)));
+  std::memcpy(payload.data(), &checksum, sizeof checksum);
+}
+
+/// Calls modify(Message&) and seals the payload again. Returns false, changing nothing, if it holds no valid Message.
+template <TopicMessage Message, typename Modifier>
+bool modify_message(std::span<std::byte> payload, Modifier modify) {
+  const auto frame = decode_frame(payload);
+  std::optional<Message> message = frame ? decode_message<Message>(*frame) : std::nullopt;
+  if (!message) return false;
+  modify(*message);
+  std::memcpy(payload.data() + sizeof(FrameHeader), &*message, sizeof(Message));
+  seal_frame(payload);
+  return true;
+}
+
+}  // namespace peerex
