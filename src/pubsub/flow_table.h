@@ -9,6 +9,13 @@
 
 namespace peerex {
 
+/// A control bucket fills this much faster than its flow sends; otherwise one late frame would delay all later ones.
+inline constexpr double kControlRateFactor = 1.25;
+
+/// The burst of a flow outside the control class includes this many cycles at its rate, which its source shaper leaves
+/// unused. They absorb queueing at the source's port and a step of its clock.
+inline constexpr int kJitterReserveCycles = 1;
+
 /// One writer's provisioned multicast stream. Control flows never leave their unit.
 struct Flow {
   Topic topic = Topic::kSample;
@@ -16,7 +23,7 @@ struct Flow {
   NodeId source = kNoNode;
   /// The unit that keys the flow, or kNoUnit.
   UnitId unit = kNoUnit;
-  /// Ascending; never contains the source.
+  /// Ascending; never contains the source. Empty if the source's only peer would be a second gateway or archive.
   std::vector<NodeId> subscribers;
   /// Sizes and rates are on the wire: they include network.frame_overhead_bytes.
   int max_frame_bytes = 0;
