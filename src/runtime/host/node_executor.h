@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <span>
 #include <vector>
 
@@ -9,6 +10,9 @@
 
 namespace peerex {
 
+/// Maps paths, relative to a node's data directory, to file contents.
+using InitialFiles = std::map<std::string, std::vector<std::byte>>;
+
 /// What every node host of a run shares. The referenced objects outlive the hosts.
 struct HostEnvironment {
   const PlantConfig& plant;
@@ -16,6 +20,8 @@ struct HostEnvironment {
   /// Node data is in run_directory/nodes/NAME.
   std::filesystem::path run_directory;
   NodeFactory create_node;
+  /// Returns a node's files in a new plant, which DiskState::kOld restores. Called from any thread.
+  std::function<InitialFiles(const PlantConfig&, NodeId)> get_initial_files;
 };
 
 /// The effect of the active disk_fault events on the storage requests of a step.

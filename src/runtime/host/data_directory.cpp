@@ -1,0 +1,75 @@
+#include "runtime/host/data_directory.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <future>
+
+#include "core/error.h"
+#include "core/file.h"
+
+namespace peerex {
+
+namespace fs = std::filesystem;
+
+DataDirectory::DataDirectory(const HostEnvironment& environment, NodeId node)
+    : path_(environment.run_directory / "nodes" / environment.plant.layout.get_node_name(node)) {}
+
+std::vector<StoredFile> DataDirectory::list_files() const {
+  std::vector<StoredFile> files;
+  if (!fs::exists(path_)) return files;
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(path_)) {
+    if (entry.is_regular_file()) files.push_back({entry.path().lexically_relative(path_), entry.file_size()});
+  }
+  std::ranges::sort(files, {}, &StoredFile::path);
+  return files;
+}
+
+std::optional<std::vector<std::byte>> DataDirectory::read_file(std::string_view path) const {
+  if (!fs::is_regular_file(path_ / path)) return std::nullopt;
+  const std::string content = peerex::read_file(path_ / path);
+  const ByteView bytes = std::as_bytes(std::span(content));
+  return std::vector(bytes.begin(), bytes.end());
+}
+
+void DataDirectory::replace_content(const InitialFiles& files) const {
+  fs::remove_all(path_);
+  fs::create_directories(path_);
+  for (const auto& [relative_path, content] : files) {
+    fs::path path = path_ / relative_path;
+    fs::create_directories(path.parent_path());
+    const FileDescriptor file = open_file(path, O_WRONLY | O_CREAT);
+    write_all(file, content);
+    check_system_call(fdatasync(file.get()), "fdatasync");
+    while (path != path_) sync_directory(path = path.parent_path());
+  }
+}
+
+void sync_directory(const fs::path& path) {
+  check_system_call(fsync(open_file(path, O_RDONLY | O_DIRECTORY).get()), "fsync");
+}
+
+void create_node_directories(const HostEnvironment& environment) {
+  constexpr int kNodesPerThread = 64;
+  const int node_count = environment.plant.layout.get_node_count();
+  const auto create_range = [&](int first_node) {
+    for (int node = first_node; node < std::min(node_count, first_node + kNodesPerThread); ++node) {
+      const DataDirectory directory(environment, node);
+      if (fs::exists(directory.get_path())) continue;
+      directory.replace_content(environment.get_initial_files(environment.plant, node));
+    }
+  };
+
+  fs::create_directories(environment.run_directory / "nodes");
+  std::vector<std::future<void>> results;
+  for (int first_node = kNodesPerThread; first_node < node_count; first_node += kNodesPerThread) {
+    results.push_back(std::async(std::launch::async, create_range, first_node));
+  }
+  create_range(0);
+  for (auto& result : results) result.get();
+  sync_directory(environment.run_directory / "nodes");
+  sync_directory(environment.run_directory);
+}
+
+}  // namespace peerex
