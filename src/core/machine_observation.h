@@ -7,10 +7,35 @@
 
 namespace peerex {
 
+/// The bit indices of a limiter mask.
+enum class Limiter : std::uint8_t {
+  kOverExcitation,
+  kUnderExcitation,
+  kVoltsPerHertz,
+  kStatorCurrent,
+  kFieldFlashing,
+  kSoftStart,
+  kDeExcitation,
+  kFieldCurrentFallback,
+};
+constexpr auto get_enum_names(Limiter) {
+  return make_names("over_excitation", "under_excitation", "volts_per_hertz", "stator_current", "field_flashing",
+                    "soft_start", "de_excitation", "field_current_fallback");
+}
+
+/// The bit indices of a trip mask.
+enum class Trip : std::uint8_t { kOvervoltage, kLossOfField };
+constexpr auto get_enum_names(Trip) { return make_names("overvoltage", "loss_of_field"); }
+
+[[nodiscard]] constexpr std::uint8_t get_mask(Limiter limiter) { return 1U << static_cast<unsigned>(limiter); }
+[[nodiscard]] constexpr std::uint8_t get_mask(Trip trip) { return 1U << static_cast<unsigned>(trip); }
+
 /// The true state of one machine and of its twin at the unit's sampling instant. Stored as bytes.
 struct MachineObservation {
   double voltage_pu = 0;
-  /// The terminal voltage that the setpoint asks for, after droop compensation.
+  /// The terminal voltage that the setpoint asks for, after the setpoint ramp and droop compensation. In
+  /// reactive-power and power-factor mode the twin's outer loop supplies it. In field-current mode and during
+  /// de-excitation, which ask for no voltage, it is the twin's voltage.
   double reference_pu = 0;
   double twin_voltage_pu = 0;
   double twin_reference_pu = 0;

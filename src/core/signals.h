@@ -16,6 +16,10 @@ struct Measurement {
   double field_current_pu = 0;
   double field_voltage_pu = 0;
   double speed_deviation_pu = 0;
+  /// The generator breaker's auxiliary contact, 0 or 1. It is a number so that it is voted like the other fields.
+  double breaker_closed = 1;
+
+  [[nodiscard]] bool is_breaker_closed() const { return breaker_closed >= 0.5; }
 };
 
 inline constexpr std::size_t kWaveformChannelCount = 8;

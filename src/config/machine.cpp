@@ -1,0 +1,67 @@
+#include "config/machine.h"
+
+#include <fmt/core.h>
+
+#include <array>
+#include <string_view>
+
+namespace peerex {
+namespace {
+
+struct Relation {
+  bool is_satisfied;
+  std::string_view key;
+  double value;
+  std::string_view requirement;
+  double bound;
+};
+
+}  // namespace
+
+std::optional<ParameterError> find_parameter_error(const UnitConfig& unit) {
+  const GeneratorConfig& machine = unit.generator;
+  const RegulatorConfig& regulator = unit.regulator;
+  const StabiliserConfig& pss = regulator.stabiliser;
+  const auto relations = std::to_array<Relation>({
+      {machine.xd_p <= machine.xd, "generator.xd_p", machine.xd_p, "must not exceed xd", machine.xd},
+      {machine.xd_pp <= machine.xd_p, "generator.xd_pp", machine.xd_pp, "must not exceed xd_p", machine.xd_p},
+      {machine.xl < machine.xd_pp, "generator.xl", machine.xl, "must be below xd_pp", machine.xd_pp},
+      {machine.xq <= machine.xd, "generator.xq", machine.xq, "must not exceed xd", machine.xd},
+      {machine.xq >= machine.xd_pp, "generator.xq", machine.xq, "must be at least xd_pp", machine.xd_pp},
+      // With xd_pp = xd_p the machine has no direct-axis damper, and tdo_pp has no effect.
+      {machine.tdo_pp < machine.tdo_p || machine.xd_pp == machine.xd_p, "generator.tdo_pp", machine.tdo_pp,
+       "must be below tdo_p", machine.tdo_p},
+      {machine.s12 >= 1.2 * machine.s10, "generator.s12", machine.s12, "must be at least 1.2 * s10", 1.2 * machine.s10},
+      {regulator.vrmax > 0, "regulator.vrmax", regulator.vrmax, "must exceed cos(90 degrees)", 0},
+      {regulator.kpr > 0 || regulator.kir > 0, "regulator.kpr", regulator.kpr, "must be positive when kir", 0},
+      {regulator.setpoint_min_pu <= regulator.setpoint_max_pu, "regulator.setpoint_min_pu", regulator.setpoint_min_pu,
+       "must not exceed setpoint_max_pu", regulator.setpoint_max_pu},
+      {machine.setpoint_pu >= regulator.setpoint_min_pu, "generator.setpoint_pu", machine.setpoint_pu,
+       "must be at least regulator.setpoint_min_pu", regulator.setpoint_min_pu},
+      {machine.setpoint_pu <= regulator.setpoint_max_pu, "generator.setpoint_pu", machine.setpoint_pu,
+       "must not exceed regulator.setpoint_max_pu", regulator.setpoint_max_pu},
+      {regulator.flashing_voltage_pu > regulator.flashing_end_pu, "regulator.flashing_voltage_pu",
+       regulator.flashing_voltage_pu, "must exceed flashing_end_pu", regulator.flashing_end_pu},
+      {pss.m * pss.n <= kMaxRampFilterOrder, "regulator.pss_m", static_cast<double>(pss.m),
+       "times pss_n must not exceed the maximum filter order", kMaxRampFilterOrder},
+      {pss.m > 0 || pss.n == 0 || pss.t8 == 0, "regulator.pss_m", 0, "must be positive when pss_t8", pss.t8},
+      {pss.t9 > 0 || pss.n == 0 || pss.t8 == 0, "regulator.pss_t9", pss.t9, "must be positive when pss_t8", pss.t8},
+      {pss.t2 > 0 || pss.t1 == 0, "regulator.pss_t2", pss.t2, "must be positive when pss_t1", pss.t1},
+      {pss.t4 > 0 || pss.t3 == 0, "regulator.pss_t4", pss.t4, "must be positive when pss_t3", pss.t3},
+      {pss.t11 > 0 || pss.t10 == 0, "regulator.pss_t11", pss.t11, "must be positive when pss_t10", pss.t10},
+      {pss.tw1 > 0 || pss.tw2 > 0, "regulator.pss_tw1", pss.tw1, "must be positive when pss_tw2", pss.tw2},
+      {pss.tw3 > 0 || pss.tw4 > 0, "regulator.pss_tw3", pss.tw3, "must be positive when pss_tw4", pss.tw4},
+      {pss.vsi1_min <= pss.vsi1_max, "regulator.pss_vsi1_min", pss.vsi1_min, "must not exceed pss_vsi1_max",
+       pss.vsi1_max},
+      {pss.vsi2_min <= pss.vsi2_max, "regulator.pss_vsi2_min", pss.vsi2_min, "must not exceed pss_vsi2_max",
+       pss.vsi2_max},
+  });
+  for (const Relation& relation : relations) {
+    if (relation.is_satisfied) continue;
+    return ParameterError{std::string(relation.key), fmt::format("{} = {} {} = {:g}", relation.key, relation.value,
+                                                                 relation.requirement, relation.bound)};
+  }
+  return std::nullopt;
+}
+
+}  // namespace peerex

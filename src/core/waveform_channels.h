@@ -1,0 +1,38 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+
+#include "core/signals.h"
+
+namespace peerex {
+
+/// Samples saturate at plus and minus this count.
+inline constexpr std::int16_t kMaxWaveformCount = 32767;
+/// The sample of a failed input. COMTRADE's binary format marks missing data with the same value.
+inline constexpr std::int16_t kMissingWaveformCount = -32768;
+
+struct WaveformChannel {
+  std::string_view name;
+  /// Empty for the field's quantities.
+  std::string_view phase;
+  std::string_view circuit;
+  std::string_view unit;
+  /// The value of one count, in `unit`.
+  double scale;
+};
+
+/// In the order of WaveformSample. A stator channel's RMS value is 1 at rated voltage or current.
+inline constexpr std::array<WaveformChannel, kWaveformChannelCount> kWaveformChannels{{
+    {"Va", "A", "stator", "pu", 0.0001},
+    {"Vb", "B", "stator", "pu", 0.0001},
+    {"Vc", "C", "stator", "pu", 0.0001},
+    {"Ia", "A", "stator", "pu", 0.0004},
+    {"Ib", "B", "stator", "pu", 0.0004},
+    {"Ic", "C", "stator", "pu", 0.0004},
+    {"Efd", "", "field", "pu", 0.0004},
+    {"Ifd", "", "field", "pu", 0.0004},
+}};
+
+}  // namespace peerex
