@@ -1,0 +1,108 @@
+#include "history/manifest.h"
+
+#include <fcntl.h>
+
+#include "history/evidence_error.h"
+
+namespace peerex {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentInfo, file_name, index_offset, block_count, index_checksum)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HistoryDigest, words)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HistoryPart, segments, digest, retained_from_ns)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInfo, runtime, clock, duration_ns, process_count, details)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HistoryManifest, run, scenario_checksum, content)
+
+namespace {
+
+constexpr std::uintmax_t kMaxDocumentBytes = std::uintmax_t{256} << 20;
+constexpr int kMaxDocumentDepth = 32;
+
+std::string read_evidence_file(const std::filesystem::path& path) {
+  std::error_code error;
+  const std::uintmax_t size = std::filesystem::file_size(path, error);
+  if (error) throw EvidenceError("{}: {}", path.string(), error.message());
+  if (size > kMaxDocumentBytes) {
+    throw EvidenceError("{} has {} bytes; the limit is {}", path.string(), size, kMaxDocumentBytes);
+  }
+  return read_file(path);
+}
+
+bool exceeds_depth(const nlohmann::json& value, int max_depth) {
+  if (!value.is_structured()) return false;
+  return max_depth == 0 || std::any_of(value.begin(), value.end(), [&](const nlohmann::json& child) {
+           return exceeds_depth(child, max_depth - 1);
+         });
+}
+
+/// Writes NAME.json and then NAME.xxh128. Neither is synced: a torn write fails the checksum, and the run can be
+/// repeated from replay.toml.
+void write_document(const std::filesystem::path& run_directory, const std::string& name, nlohmann::json document) {
+  const auto write_text = [&](const std::string& file_name, std::string_view text) {
+    write_all(open_file(get_history_directory(run_directory) / file_name, O_WRONLY | O_CREAT | O_TRUNC),
+              std::as_bytes(std::span(text)));
+  };
+  document["format_version"] = kHistoryFormatVersion;
+  const std::string text = document.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
+  write_text(name + ".json", text);
+  write_text(name + ".xxh128", compute_checksum_text(text));
+}
+
+template <typename Document>
+Document read_document(const std::filesystem::path& run_directory, const std::string& name) {
+  const std::filesystem::path path = get_history_directory(run_directory) / (name + ".json");
+  if (!std::filesystem::exists(path)) {
+    throw EvidenceError("{} is missing: the run did not finish, or the file was deleted", path.string());
+  }
+  const std::string text = read_verified_file(path, read_evidence_file(path.parent_path() / (name + ".xxh128")));
+  try {
+    const auto document = nlohmann::json::parse(text);
+    if (exceeds_depth(document, kMaxDocumentDepth)) {
+      throw EvidenceError("{} is nested more than {} levels deep", path.string(), kMaxDocumentDepth);
+    }
+    if (document.at("format_version") != kHistoryFormatVersion) {
+      throw EvidenceError("{} has format_version {}; this program reads version {}", path.string(),
+                          document.at("format_version").dump(), kHistoryFormatVersion);
+    }
+    return document.template get<Document>();
+  } catch (const nlohmann::json::exception& error) {
+    throw EvidenceError("{}: {}", path.string(), error.what());
+  }
+}
+
+}  // namespace
+
+void HistoryPart::append_part(const HistoryPart& other) {
+  segments.insert(segments.end(), other.segments.begin(), other.segments.end());
+  digest.add(other.digest);
+  retained_from_ns = std::max(retained_from_ns, other.retained_from_ns);
+}
+
+std::filesystem::path get_history_directory(const std::filesystem::path& run_directory) {
+  return run_directory / "history";
+}
+
+void write_history_part(const std::filesystem::path& run_directory, const std::string& name, const HistoryPart& part) {
+  write_document(run_directory, name + ".part", part);
+}
+
+void write_manifest(const std::filesystem::path& run_directory, const HistoryManifest& manifest) {
+  write_document(run_directory, "manifest", manifest);
+}
+
+HistoryPart read_history_part(const std::filesystem::path& run_directory, const std::string& name) {
+  return read_document<HistoryPart>(run_directory, name + ".part");
+}
+
+HistoryManifest read_manifest(const std::filesystem::path& run_directory) {
+  return read_document<HistoryManifest>(run_directory, "manifest");
+}
+
+std::string read_verified_file(const std::filesystem::path& path, std::string_view checksum) {
+  std::string text = read_evidence_file(path);
+  if (compute_checksum_text(text) != checksum) {
+    throw EvidenceError("{} does not match the checksum that was stored when the run finished", path.string());
+  }
+  return text;
+}
+
+}  // namespace peerex

@@ -1,0 +1,124 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <mutex>
+#include <unordered_map>
+#include <vector>
+
+#include "history/block_codec.h"
+#include "history/evidence_error.h"
+#include "history/segment.h"
+
+namespace peerex {
+
+/// The half-open interval [start_ns, end_ns).
+struct TimeInterval {
+  TimeNs start_ns = -kNever;
+  TimeNs end_ns = kNever;
+
+  [[nodiscard]] bool contains(TimeNs time_ns) const { return start_ns <= time_ns && time_ns < end_ns; }
+  [[nodiscard]] TimeNs get_duration_ns() const { return end_ns - start_ns; }
+  bool operator==(const TimeInterval&) const = default;
+};
+
+/// Random access to the blocks of a history. Thread-safe. Every function throws EvidenceError if what it reads is
+/// damaged. It keeps 12 bytes for each stream and segment, and no rows.
+class HistoryReader {
+ public:
+  /// Verifies the size and the index of each segment.
+  HistoryReader(std::filesystem::path directory, std::vector<SegmentInfo> segments);
+
+  [[nodiscard]] std::size_t get_segment_count() const { return segments_.size(); }
+  /// Verifies the checksum of every block of a segment, including those that no cursor visits.
+  void verify_segment(std::size_t segment_index) const;
+
+ private:
+  friend class BlockCursor;
+
+  /// The entries of one stream in one segment's index.
+  struct IndexRange {
+    std::uint32_t segment_index = 0;
+    std::uint32_t first_entry = 0;
+    std::uint32_t entry_count = 0;
+  };
+
+  void add_segment(std::uint32_t segment_index);
+  [[nodiscard]] std::string get_segment_path(std::size_t segment_index) const;
+  /// Cursors share descriptors, so that many threads stay within the limit of open files.
+  [[nodiscard]] std::shared_ptr<const FileDescriptor> open_segment(std::size_t segment_index) const;
+  [[nodiscard]] std::vector<BlockEntry> read_entries(const FileDescriptor& file, const IndexRange& range) const;
+  /// The result is valid until the calling thread reads another block.
+  ByteView read_block(const FileDescriptor& file, std::size_t segment_index, const BlockEntry& entry) const;
+
+  std::filesystem::path directory_;
+  std::vector<SegmentInfo> segments_;
+  std::unordered_map<StreamId, std::vector<IndexRange>> stream_ranges_;
+  mutable std::mutex mutex_;
+  mutable std::vector<std::weak_ptr<const FileDescriptor>> open_files_;
+  mutable std::shared_ptr<const FileDescriptor> last_opened_file_;
+};
+
+/// Visits the blocks of one stream that have rows in a time window.
+class BlockCursor {
+ public:
+  BlockCursor(const HistoryReader& reader, StreamId stream, TimeInterval window);
+
+  /// Moves to the next block and returns its row count, or 0 at the end.
+  [[nodiscard]] std::size_t find_next_block();
+  /// Decodes that block into `rows`, and returns the index range of the rows in the window.
+  [[nodiscard]] std::pair<std::size_t, std::size_t> read_rows(std::span<std::byte> rows);
+
+ private:
+  const HistoryReader* reader_;
+  TimeInterval window_;
+  std::span<const HistoryReader::IndexRange> remaining_ranges_;
+  std::size_t segment_index_ = 0;
+  std::shared_ptr<const FileDescriptor> file_;
+  std::vector<BlockEntry> entries_;
+  std::size_t next_entry_ = 0;
+  TimeNs last_time_ns_ = 0;
+};
+
+/// Reads the rows of one stream in a time window, holding one block at a time.
+template <typename Row>
+class RowCursor {
+ public:
+  static_assert(sizeof(Timed<Row>) <= kMaxRowBytes);
+
+  RowCursor(const HistoryReader& reader, int source, TimeInterval window = {})
+      : blocks_(reader, get_stream_id<Row>(source), window) {}
+
+  /// Returns nullptr at the end. The row is valid until the next call.
+  [[nodiscard]] const Timed<Row>* read_next() {
+    while (next_index_ == end_index_) {
+      const std::size_t row_count = blocks_.find_next_block();
+      if (row_count == 0) return nullptr;
+      rows_.resize(row_count);
+      std::tie(next_index_, end_index_) = blocks_.read_rows(std::as_writable_bytes(std::span(rows_)));
+    }
+    return &rows_[next_index_++];
+  }
+
+ private:
+  BlockCursor blocks_;
+  std::vector<Timed<Row>> rows_;
+  std::size_t next_index_ = 0;
+  std::size_t end_index_ = 0;
+};
+
+/// Calls visit(time_ns, row) for each row of a stream in `window`.
+template <typename Row, typename Visitor>
+void visit_rows(const HistoryReader& reader, int source, TimeInterval window, Visitor&& visit) {
+  RowCursor<Row> cursor(reader, source, window);
+  while (const Timed<Row>* const timed = cursor.read_next()) visit(timed->time_ns, timed->row);
+}
+
+template <typename Row>
+[[nodiscard]] std::vector<Timed<Row>> read_rows(const HistoryReader& reader, int source, TimeInterval window = {}) {
+  std::vector<Timed<Row>> rows;
+  visit_rows<Row>(reader, source, window, [&](TimeNs time_ns, const Row& row) { rows.push_back({time_ns, row}); });
+  return rows;
+}
+
+}  // namespace peerex

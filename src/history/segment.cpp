@@ -1,0 +1,78 @@
+#include "history/segment.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "core/error.h"
+#include "history/checksum.h"
+
+namespace peerex {
+namespace {
+
+void write_at(const FileDescriptor& file, ByteView bytes, std::uint64_t offset) {
+  while (!bytes.empty()) {
+    const ssize_t written_bytes = check_system_call(
+        pwrite(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)), "write a history segment");
+    bytes = bytes.subspan(written_bytes);
+    offset += written_bytes;
+  }
+}
+
+}  // namespace
+
+SegmentWriter::SegmentWriter(std::filesystem::path directory, HistoryOptions options)
+    : directory_(std::move(directory)), options_(std::move(options)) {
+  std::filesystem::create_directories(directory_);
+}
+
+void SegmentWriter::write_block(BlockEntry entry, ByteView block) {
+  entry.size = block.size();
+  entry.checksum = compute_block_checksum(block);
+  std::shared_ptr<const FileDescriptor> file;
+  {
+    const std::scoped_lock lock(mutex_);
+    if (file_size_ >= options_.segment_bytes) close_segment();
+    if (!file_) {
+      file_name_ = fmt::format("{}-{:06}.segment", options_.part_name, segment_count_++);
+      file_ = std::make_shared<FileDescriptor>(open_file(directory_ / file_name_, O_WRONLY | O_CREAT | O_TRUNC));
+    }
+    entry.offset = file_size_;
+    file_size_ += block.size();
+    index_.push_back(entry);
+    file = file_;
+  }
+  write_at(*file, block, entry.offset);
+}
+
+void SegmentWriter::close_segment() {
+  if (!file_) return;
+  std::ranges::stable_sort(index_, {}, &BlockEntry::stream);
+  const ByteView index_bytes = std::as_bytes(std::span(index_));
+  write_at(*file_, index_bytes, file_size_);
+  closed_segments_.push_back({.info = {file_name_, file_size_, index_.size(), compute_checksum_text(index_bytes)},
+                              .size = file_size_ + index_bytes.size(),
+                              .last_time_ns = std::ranges::max(index_, {}, &BlockEntry::last_time_ns).last_time_ns});
+  closed_bytes_ += closed_segments_.back().size;
+  file_.reset();
+  file_size_ = 0;
+  index_.clear();
+
+  while (options_.retention_bytes != 0 && closed_bytes_ > options_.retention_bytes && closed_segments_.size() > 1) {
+    const ClosedSegment& oldest = closed_segments_.front();
+    std::filesystem::remove(directory_ / oldest.info.file_name);
+    retained_from_ns_ = std::max(retained_from_ns_, oldest.last_time_ns + 1);
+    closed_bytes_ -= oldest.size;
+    closed_segments_.pop_front();
+  }
+}
+
+std::vector<SegmentInfo> SegmentWriter::finish() {
+  close_segment();
+  std::vector<SegmentInfo> segments;
+  std::ranges::transform(closed_segments_, std::back_inserter(segments), &ClosedSegment::info);
+  return segments;
+}
+
+}  // namespace peerex

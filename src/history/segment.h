@@ -1,0 +1,72 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "core/file.h"
+#include "history/stream.h"
+#include "history/writer.h"
+
+// A segment file holds encoded blocks followed by their index, which is sorted by stream and then by row order.
+
+namespace peerex {
+
+/// An entry of a segment's index. Stored as bytes.
+struct BlockEntry {
+  std::uint64_t offset = 0;
+  std::uint64_t checksum = 0;
+  TimeNs first_time_ns = 0;
+  TimeNs last_time_ns = 0;
+  StreamId stream = 0;
+  std::uint32_t size = 0;
+  std::uint64_t row_count = 0;
+};
+
+/// A segment's entry in the manifest.
+struct SegmentInfo {
+  std::string file_name;
+  std::uint64_t index_offset = 0;
+  std::uint64_t block_count = 0;
+  std::string index_checksum;
+};
+
+/// Appends blocks to the segment files of one part, and applies the retention limit.
+class SegmentWriter {
+ public:
+  SegmentWriter(std::filesystem::path directory, HistoryOptions options);
+
+  /// Sets the offset, size and checksum of `entry`. Thread-safe; the write itself holds no lock.
+  void write_block(BlockEntry entry, ByteView block);
+  /// From this call on, no segment is deleted.
+  void disable_retention() { options_.retention_bytes = 0; }
+  /// Closes the last segment and returns the retained ones, oldest first.
+  [[nodiscard]] std::vector<SegmentInfo> finish();
+  /// No row at or after this time has been deleted.
+  [[nodiscard]] TimeNs get_retained_from_ns() const { return retained_from_ns_; }
+
+ private:
+  struct ClosedSegment {
+    SegmentInfo info;
+    std::uint64_t size = 0;
+    TimeNs last_time_ns = 0;
+  };
+
+  void close_segment();
+
+  std::filesystem::path directory_;
+  HistoryOptions options_;
+  std::mutex mutex_;
+  std::shared_ptr<const FileDescriptor> file_;
+  std::string file_name_;
+  std::uint64_t file_size_ = 0;
+  std::vector<BlockEntry> index_;
+  std::uint64_t segment_count_ = 0;
+  std::deque<ClosedSegment> closed_segments_;
+  std::uint64_t closed_bytes_ = 0;
+  TimeNs retained_from_ns_ = 0;
+};
+
+}  // namespace peerex

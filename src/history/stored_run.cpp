@@ -1,0 +1,39 @@
+#include "history/stored_run.h"
+
+#include "core/error.h"
+#include "history/manifest.h"
+
+namespace peerex {
+namespace {
+
+Scenario read_scenario(const std::filesystem::path& path, std::string_view checksum) {
+  try {
+    return parse_scenario(read_verified_file(path, checksum));
+  } catch (const InputError& error) {
+    throw EvidenceError("{}: {}", path.string(), error.what());
+  }
+}
+
+}  // namespace
+
+StoredRun::StoredRun(const std::filesystem::path& run_directory)
+    : directory_(run_directory),
+      manifest_(std::make_unique<HistoryManifest>(read_manifest(run_directory))),
+      scenario_(read_scenario(run_directory / "replay.toml", manifest_->scenario_checksum)),
+      history_(get_history_directory(run_directory), manifest_->content.segments) {
+  const TimeInterval window = get_window();
+  if (window.start_ns < 0 || window.end_ns <= window.start_ns || window.end_ns >= kNever) {
+    throw EvidenceError("the history covers no plant time: retained_from_ns is {} and duration_ns is {}",
+                        window.start_ns, window.end_ns);
+  }
+}
+
+StoredRun::~StoredRun() = default;
+
+const RunInfo& StoredRun::get_info() const { return manifest_->run; }
+
+std::string StoredRun::get_digest() const { return manifest_->content.digest.format_text(); }
+
+TimeInterval StoredRun::get_window() const { return {manifest_->content.retained_from_ns, manifest_->run.duration_ns}; }
+
+}  // namespace peerex

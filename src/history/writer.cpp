@@ -1,0 +1,127 @@
+#include "history/writer.h"
+
+#include <algorithm>
+
+#include "history/block_codec.h"
+#include "history/manifest.h"
+
+namespace peerex {
+namespace {
+
+constexpr StreamId kEventStream = get_stream_id<EventRow>(0);
+constexpr std::size_t kMinFirstBlockRowCount = 32;
+
+/// Streams that get one row per cycle would all fill their blocks in the same cycle. First blocks of different lengths
+/// spread that work evenly.
+std::size_t get_first_block_row_count(StreamId stream) {
+  constexpr std::size_t kMultiplier = 179;
+  return kMinFirstBlockRowCount + stream * kMultiplier % (kMaxBlockRowCount - kMinFirstBlockRowCount + 1);
+}
+
+}  // namespace
+
+class HistoryWriter::Implementation {
+ public:
+  Implementation(const std::filesystem::path& run_directory, std::size_t stream_count, const HistoryOptions& options)
+      : run_directory_(run_directory),
+        part_name_(options.part_name),
+        segments_(get_history_directory(run_directory), options),
+        streams_(stream_count) {}
+
+  void start_block(StreamId stream, Cursor& cursor) {
+    const std::size_t row_size = get_row_size(stream);
+    std::size_t row_count = kMaxBlockRowCount;
+    if (streams_[stream]) {
+      flush_stream(stream, cursor);
+    } else {
+      streams_[stream] = std::make_unique<Stream>();
+      streams_[stream]->rows = std::make_unique_for_overwrite<std::byte[]>(kMaxBlockRowCount * row_size);
+      streams_[stream]->hasher.add_bytes(get_bytes(stream));
+      row_count = get_first_block_row_count(stream);
+    }
+    cursor.next = streams_[stream]->rows.get();
+    cursor.end = cursor.next + row_count * row_size;
+  }
+
+  HistoryPart finish_streams(HistoryWriter& writer) {
+    segments_.disable_retention();
+    HistoryPart part;
+    for (StreamId stream = 0; stream < streams_.size(); ++stream) {
+      if (!streams_[stream]) continue;
+      flush_stream(stream, std::exchange(writer.get_cursor(stream), {}));
+      part.digest.add(streams_[stream]->hasher.get_digest());
+      streams_[stream].reset();
+    }
+    write_blocks(kEventStream, event_rows_);
+    part.segments = segments_.finish();
+    part.retained_from_ns = segments_.get_retained_from_ns();
+    return part;
+  }
+
+  [[nodiscard]] const std::filesystem::path& get_run_directory() const { return run_directory_; }
+  [[nodiscard]] const std::string& get_part_name() const { return part_name_; }
+
+ private:
+  struct Stream {
+    std::unique_ptr<std::byte[]> rows;
+    StreamHasher hasher;
+  };
+
+  void flush_stream(StreamId stream, const Cursor& cursor) {
+    const ByteView rows(streams_[stream]->rows.get(), cursor.next);
+    streams_[stream]->hasher.add_bytes(rows);
+    if (stream == kEventStream) {
+      event_rows_.insert(event_rows_.end(), rows.begin(), rows.end());
+    } else {
+      write_blocks(stream, rows);
+    }
+  }
+
+  void write_blocks(StreamId stream, ByteView remaining_rows) {
+    const std::size_t row_size = get_row_size(stream);
+    while (!remaining_rows.empty()) {
+      const ByteView rows = remaining_rows.first(std::min(remaining_rows.size(), kMaxBlockRowCount * row_size));
+      remaining_rows = remaining_rows.subspan(rows.size());
+      segments_.write_block({.first_time_ns = load_value<TimeNs>(rows.data()),
+                             .last_time_ns = load_value<TimeNs>(rows.last(row_size).data()),
+                             .stream = stream,
+                             .row_count = rows.size() / row_size},
+                            encode_block(rows, row_size));
+    }
+  }
+
+  std::filesystem::path run_directory_;
+  std::string part_name_;
+  SegmentWriter segments_;
+  std::vector<std::unique_ptr<Stream>> streams_;
+  /// Written last, out of the reach of retention: a fault that began before the retained window can still be active.
+  /// They take less memory than the scenario's own list of events.
+  std::vector<std::byte> event_rows_;
+};
+
+HistoryWriter::HistoryWriter(const std::filesystem::path& run_directory, const Layout& layout,
+                             const HistoryOptions& options)
+    : source_count_(layout.get_node_count()),
+      cursors_(source_count_ * kRowTypeCount),
+      implementation_(std::make_unique<Implementation>(run_directory, cursors_.size(), options)) {}
+
+HistoryWriter::~HistoryWriter() = default;
+
+void HistoryWriter::start_block(StreamId stream) { implementation_->start_block(stream, get_cursor(stream)); }
+
+void HistoryWriter::finish_part() {
+  write_history_part(implementation_->get_run_directory(), implementation_->get_part_name(),
+                     implementation_->finish_streams(*this));
+}
+
+std::string HistoryWriter::finish(const RunInfo& info, std::span<const std::string> other_part_names) {
+  const std::filesystem::path& run_directory = implementation_->get_run_directory();
+  HistoryManifest manifest{.run = info,
+                           .scenario_checksum = compute_checksum_text(read_file(run_directory / "replay.toml"))};
+  for (const std::string& name : other_part_names) manifest.content.append_part(read_history_part(run_directory, name));
+  manifest.content.append_part(implementation_->finish_streams(*this));
+  write_manifest(run_directory, manifest);
+  return manifest.content.digest.format_text();
+}
+
+}  // namespace peerex
