@@ -33,15 +33,28 @@ struct ClientRequest {
   double value_pu = 0;
   UnitId unit = 0;
   ControlMode mode = ControlMode::kVoltage;
-  std::array<std::uint8_t, 5> padding{};
+  /// 1 if the client knows that this request id was never sent before. Only then can a gateway that has no quorum
+  /// answer kRefused; otherwise it answers kUnknown.
+  std::uint8_t is_first_attempt = 0;
+  /// Time since the first attempt of this request id, rounded up; 0 if the client does not know it.
+  std::uint32_t retry_age_ms = 0;
 };
 
 enum class SetpointResult : std::uint8_t { kAcknowledged, kRefused, kUnknown };
 constexpr auto get_enum_names(SetpointResult) { return make_names("acknowledged", "refused", "unknown"); }
 
-enum class ReplyReason : std::uint8_t { kNone, kInvalidValue, kNoQuorum, kOverloaded, kTimeout, kRequestIdConflict };
+enum class ReplyReason : std::uint8_t {
+  kNone,
+  kInvalidValue,
+  kNoQuorum,
+  kOverloaded,
+  kTimeout,
+  kRequestIdConflict,
+  kRequestIdExpired,
+};
 constexpr auto get_enum_names(ReplyReason) {
-  return make_names("", "invalid_value", "no_quorum", "overloaded", "timeout", "request_id_conflict");
+  return make_names("", "invalid_value", "no_quorum", "overloaded", "timeout", "request_id_conflict",
+                    "request_id_expired");
 }
 
 struct ClientReply {

@@ -44,13 +44,13 @@ struct TopicSpec {
 
 /// Indexed by Topic. The routes of each topic are in flow_table.cpp.
 inline constexpr std::array<TopicSpec, kTopicCount> kTopicTable{{
-    /* sample */ {make_control_qos(1, 16), 48, 2},
-    /* command */ {make_control_qos(1, 16), 56, 2},
-    /* peer_state */ {make_control_qos(1, 16), 288, 2},
-    /* witness */ {make_control_qos(kMaxBridgesPerUnit, 40), 48, 2},
-    /* setpoint_request */ {make_reliable_qos(TrafficClass::kSetpoint), 224, 16, 4},
-    /* setpoint_reply */ {make_reliable_qos(TrafficClass::kSetpoint), 224, 16, 4},
-    /* request_table */ {make_reliable_qos(TrafficClass::kSetpoint), 480, 4, 1},
+    /* sample */ {make_control_qos(1, 16), 24, 2},
+    /* command */ {make_control_qos(1, 16), 48, 2},
+    /* peer_state */ {make_control_qos(1, 16), 256, 2},
+    /* witness */ {make_control_qos(kMaxBridgesPerUnit, 40), 40, 2},
+    /* setpoint_request */ {make_reliable_qos(TrafficClass::kSetpoint), 328, 4, 1.25},
+    /* setpoint_reply */ {make_reliable_qos(TrafficClass::kSetpoint), 296, 16, 4},
+    /* request_table */ {make_reliable_qos(TrafficClass::kSetpoint), 392, 4, 1.25},
     /* status */ {make_supervision_qos(kStatusPeriodCycles, Durability::kTransientLocal), 224, 2, 0.125},
     /* heartbeat */ {make_supervision_qos(kHeartbeatPeriodCycles, Durability::kVolatile), 0, 2, 0.125},
     /* record_trigger */ {make_reliable_qos(TrafficClass::kStatus), 224, 4, 1},

@@ -1,13 +1,14 @@
 #pragma once
 
 #include "core/signals.h"
-#include "core/time.h"
+#include "pubsub/topics.h"
 
 namespace peerex {
 
-/// Topic::kSample: one sensor's measurement at the start of `cycle`, by the sensor's clock.
+/// One sensor's measurement at the start of the frame's cycle.
 struct Sample {
-  Cycle cycle = 0;
+  static constexpr Topic kTopic = Topic::kSample;
+
   float voltage_pu = 0;
   float active_power_pu = 0;
   float reactive_power_pu = 0;
@@ -16,14 +17,10 @@ struct Sample {
   float speed_deviation_pu = 0;
 };
 
-[[nodiscard]] inline Sample make_sample(Cycle cycle, const Measurement& measurement) {
-  return {cycle,
-          static_cast<float>(measurement.voltage_pu),
-          static_cast<float>(measurement.active_power_pu),
-          static_cast<float>(measurement.reactive_power_pu),
-          static_cast<float>(measurement.field_current_pu),
-          static_cast<float>(measurement.field_voltage_pu),
-          static_cast<float>(measurement.speed_deviation_pu)};
+[[nodiscard]] inline Sample make_sample(const Measurement& measurement) {
+  return {static_cast<float>(measurement.voltage_pu),        static_cast<float>(measurement.active_power_pu),
+          static_cast<float>(measurement.reactive_power_pu), static_cast<float>(measurement.field_current_pu),
+          static_cast<float>(measurement.field_voltage_pu),  static_cast<float>(measurement.speed_deviation_pu)};
 }
 
 }  // namespace peerex

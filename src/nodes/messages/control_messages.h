@@ -1,0 +1,66 @@
+#pragma once
+
+#include "control/regulator.h"
+#include "core/observations.h"
+#include "nodes/messages/protocol.h"
+#include "pubsub/topics.h"
+
+// A message's cycle is in its frame header.
+
+namespace peerex {
+
+/// A driving controller's output for the firing at the end of the frame's cycle.
+struct Command {
+  static constexpr Topic kTopic = Topic::kCommand;
+
+  /// The oldest sample behind the command.
+  Cycle sample_cycle = kNoCycle;
+  /// cos(firing angle).
+  double value = 0;
+  KeyedSetpoint target;
+};
+
+enum class SetpointOrigin : std::uint8_t {
+  kNone,    ///< The controller booted without a valid store.
+  kStore,   ///< It booted with a store, which may be old.
+  kMemory,  ///< It has driven since it booted.
+};
+
+/// A controller's state at the end of the frame's cycle. Joining controllers publish it too.
+struct PeerState {
+  static constexpr Topic kTopic = Topic::kPeerState;
+
+  ControllerState state = ControllerState::kJoining;
+  SetpointOrigin origin = SetpointOrigin::kNone;
+  std::array<std::uint8_t, 6> padding{};
+  /// While joining: the setpoint that the controller last drove with or read from its store.
+  KeyedSetpoint target;
+  /// Equal on peers whose request tables are equal.
+  std::uint64_t table_digest = 0;
+  double command = 0;
+  /// The cycle at whose end `regulator` was valid; kNoCycle if the controller has no regulator state.
+  Cycle regulator_cycle = kNoCycle;
+  RegulatorState regulator{};
+
+  [[nodiscard]] bool is_driving() const { return state == ControllerState::kDriving; }
+};
+
+enum class WitnessValidity : std::uint8_t {
+  kNone,     ///< The bridge knows no setpoint.
+  kExpired,  ///< No command carried the setpoint for kSetpointLifespanCycles. It counts only when no peer drives.
+  kCurrent,
+};
+
+/// What one bridge hears.
+struct Witness {
+  static constexpr Topic kTopic = Topic::kWitness;
+
+  /// The newest setpoint that recent commands carried.
+  KeyedSetpoint target;
+  WitnessValidity validity = WitnessValidity::kNone;
+  /// Bit k: a timely command of controller k arrived in this cycle.
+  std::uint8_t heard_mask = 0;
+  std::array<std::uint8_t, 6> padding{};
+};
+
+}  // namespace peerex

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "core/setpoint.h"
+#include "core/time.h"
+
+// What controllers, bridges and gateways must agree on. See docs/control-protocol.md.
+
+namespace peerex {
+
+inline constexpr int kQuorumSize = 3;
+
+/// A controller stops driving in the third consecutive cycle with neither a driving peer's state nor a witness.
+inline constexpr int kSilenceLimitCycles = 3;
+
+/// A write is accepted and acknowledged only this long after its quorum read.
+inline constexpr Cycle kSetpointLifespanCycles = 50;
+
+/// Returns how many consecutive witnesses must carry a version before three controllers may acknowledge it. A fourth
+/// that misses them all has stopped driving. A unit with fewer than four bridges gets a shorter fence, so that it
+/// accepts setpoints with one bridge out.
+[[nodiscard]] constexpr int get_fence_length(int bridge_count) {
+  return std::clamp(bridge_count - 1, 1, kSilenceLimitCycles);
+}
+
+/// Returns the index of the bridge that publishes the witness of `cycle`.
+[[nodiscard]] constexpr int get_witness_index(Cycle cycle, int bridge_count) {
+  return static_cast<int>(floor_mod(cycle, bridge_count));
+}
+
+/// A setpoint travels with its request's key, so that every controller that applies it recognises a retry.
+struct KeyedSetpoint {
+  Setpoint setpoint;
+  std::uint64_t request_key = 0;
+
+  bool operator==(const KeyedSetpoint&) const = default;
+
+  void adopt_if_newer(const KeyedSetpoint& other) {
+    if (other.setpoint.version > setpoint.version) *this = other;
+  }
+};
+
+}  // namespace peerex

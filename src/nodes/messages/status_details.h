@@ -1,0 +1,32 @@
+#pragma once
+
+#include "core/observations.h"
+#include "nodes/messages/sample.h"
+
+// The role-specific part of a status message. A sensor's is its Sample.
+
+namespace peerex {
+
+struct ControllerStatus {
+  Setpoint setpoint;
+  /// The median of the sensors. NaN where no sensor gives a valid value.
+  Sample measurement;
+  float command = 0;
+  ControllerState state = ControllerState::kJoining;
+  /// These three are as in ControllerObservation.
+  std::uint8_t limiter_mask = 0;
+  std::uint8_t peer_mask = 0;
+  std::uint8_t sensor_mask = 0;
+};
+
+struct BridgeStatus {
+  float command = 0;
+  float trim = 0;
+  float current_pu = 0;
+  HoldReason hold_reason = HoldReason::kNone;
+  /// As in Firing.
+  std::uint8_t heard_mask = 0;
+  std::array<std::uint8_t, 2> padding{};
+};
+
+}  // namespace peerex
