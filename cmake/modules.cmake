@@ -37,3 +37,13 @@ function(peerex_add_tests name)
   gtest_discover_tests(${name}_test TEST_PREFIX "${name}." DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
                        NO_PRETTY_VALUES PROPERTIES TIMEOUT 900)
 endfunction()
+
+# Compiles the file `path` into `target` as the function `std::string_view peerex::<function>()`, which the caller
+# declares. A relative path starts at the current source directory.
+function(peerex_embed_file target function path)
+  cmake_path(ABSOLUTE_PATH path)
+  set(source "${CMAKE_CURRENT_BINARY_DIR}/${function}.cpp")
+  configure_file("${PROJECT_SOURCE_DIR}/cmake/embedded_file.cpp.in" "${source}" @ONLY)
+  set_source_files_properties("${source}" PROPERTIES OBJECT_DEPENDS "${path}" COMPILE_OPTIONS -fno-lto)
+  target_sources(${target} PRIVATE "${source}")
+endfunction()

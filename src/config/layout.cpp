@@ -36,6 +36,13 @@ std::string Layout::get_node_name(NodeId node) const {
   return fmt::format("{}.{}{}", get_unit_name(get_unit(node)), role_name.front(), number);
 }
 
+std::vector<std::string> Layout::get_node_names(const std::vector<NodeId>& nodes) const {
+  std::vector<std::string> names;
+  names.reserve(nodes.size());
+  for (const NodeId node : nodes) names.push_back(get_node_name(node));
+  return names;
+}
+
 std::optional<NodeId> Layout::find_node(std::string_view name) const {
   for (int node = 0; node < get_node_count(); ++node) {
     if (get_node_name(node) == name) return node;

@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "core/identifiers.h"
 #include "core/time.h"
@@ -30,6 +31,7 @@ struct Layout {
   [[nodiscard]] UnitId get_unit(NodeId node) const;
   [[nodiscard]] int get_role_index(NodeId node) const;
   [[nodiscard]] std::string get_node_name(NodeId node) const;
+  [[nodiscard]] std::vector<std::string> get_node_names(const std::vector<NodeId>& nodes) const;
   [[nodiscard]] std::optional<NodeId> find_node(std::string_view name) const;
   [[nodiscard]] std::optional<UnitId> find_unit(std::string_view name) const;
 };

@@ -7,6 +7,7 @@
 #include "config/machine.h"
 #include "config/network.h"
 #include "config/topology.h"
+#include "core/signals.h"
 
 namespace peerex {
 
@@ -23,6 +24,20 @@ struct TimingConfig {
   Cycle first_cycle = 0;
   /// Spreads the units' phases evenly across the cycle.
   bool stagger = true;
+
+  template <typename Visitor>
+  void visit_fields(Visitor& visit) {
+    visit("cycle_us", cycle_us, Range{500, 10'000});
+    visit("deadline_us", deadline_us, Range{1, 10'000});
+    visit("sensor_execution_us", sensor_execution_us, Range{1, 10'000});
+    visit("controller_execution_us", controller_execution_us, Range{1, 10'000});
+    visit("bridge_execution_us", bridge_execution_us, Range{1, 10'000});
+    visit("stack_delay_us", stack_delay_us, Range{0, 10'000});
+    visit("clock_error_us", clock_error_us, Range{0, 100});
+    visit("disk_sync_us", disk_sync_us, Range{0, 1e6});
+    visit("first_cycle", first_cycle, Range{0, 1e15});
+    visit("stagger", stagger);
+  }
 };
 
 /// [recorder]
@@ -36,16 +51,38 @@ struct RecorderConfig {
   double trigger_above_pu = 1.15;
   /// The station's upload rate on the wire, which the archives' credits enforce.
   double dump_rate_mbit_s = 600;
+
+  template <typename Visitor>
+  void visit_fields(Visitor& visit) {
+    visit("sample_rate_hz", sample_rate_hz, Range{1000, 64'000});
+    visit("channel_count", channel_count, Range{kWaveformChannelCount, kWaveformChannelCount});
+    visit("pre_trigger_ms", pre_trigger_ms, Range{0, 10'000});
+    visit("post_trigger_ms", post_trigger_ms, Range{1, 20'000});
+    visit("trigger_below_pu", trigger_below_pu, Range{0, 1});
+    visit("trigger_above_pu", trigger_above_pu, Range{1, 10});
+    visit("dump_rate_mbit_s", dump_rate_mbit_s, Range{1, 100'000});
+  }
 };
 
 /// [sensor]
 struct SensorConfig {
   double noise_rms_pu = 0;
+
+  template <typename Visitor>
+  void visit_fields(Visitor& visit) {
+    visit("noise_rms_pu", noise_rms_pu, Range{0, 0.1});
+  }
 };
 
 struct LineConfig {
   double r_pu = 0;
   double x_pu = 0;
+
+  template <typename Visitor>
+  void visit_fields(Visitor& visit) {
+    visit("r_pu", r_pu, Range{0, 1e5});
+    visit("x_pu", x_pu, Range{0.001, 1e5});
+  }
 };
 
 /// [grid]
@@ -54,6 +91,14 @@ struct GridConfig {
   std::vector<LineConfig> lines;
   double fluctuation_pu = 0;
   double fluctuation_period_ms = 0;
+
+  template <typename Visitor>
+  void visit_fields(Visitor& visit) {
+    visit("voltage_pu", voltage_pu, Range{0.5, 1.5});
+    visit("lines", lines);
+    visit("fluctuation_pu", fluctuation_pu, Range{0, 0.5});
+    visit("fluctuation_period_ms", fluctuation_period_ms, Range{10, 1e9});
+  }
 };
 
 enum class DiscoveryScope : std::uint8_t { kUnit, kPlant };
@@ -62,6 +107,11 @@ constexpr auto get_enum_names(DiscoveryScope) { return make_names("unit", "plant
 /// [discovery]
 struct DiscoveryConfig {
   DiscoveryScope scope = DiscoveryScope::kUnit;
+
+  template <typename Visitor>
+  void visit_fields(Visitor& visit) {
+    visit("scope", scope);
+  }
 };
 
 /// The validated description of one station. It holds no events, so nodes may read it.
@@ -78,6 +128,38 @@ struct PlantConfig {
   GridConfig grid;
   /// Indexed by UnitId.
   std::vector<UnitConfig> units;
+
+  /// The keys of [plant].
+  template <typename Visitor>
+  void visit_fields(Visitor& visit) {
+    visit("station_count", station_count, Range{1, 16});
+    visit("unit_count", layout.unit_count, Range{1, kMaxUnitsPerStation});
+    visit("controllers_per_unit", layout.controllers_per_unit, Range{kControllersPerUnit, kControllersPerUnit});
+    visit("sensors_per_unit", layout.sensors_per_unit, Range{3, kMaxSensorsPerUnit});
+    visit("bridges_per_unit", layout.bridges_per_unit, Range{2, kMaxBridgesPerUnit});
+    visit("gateway_count", layout.gateway_count, Range{1, 2});
+    visit("archive_count", layout.archive_count, Range{1, 2});
+    visit("frequency_hz", frequency_hz, Range{50, 60});
+  }
+
+  /// The sections that apply to the whole station.
+  template <typename Visitor>
+  void visit_sections(Visitor& visit) {
+    visit("plant", *this);
+    visit("timing", timing);
+    visit("network", network);
+    visit("recorder", recorder);
+    visit("sensor", sensor);
+    visit("discovery", discovery);
+    visit("grid", grid);
+  }
 };
+
+/// The sections that [unit.NAME.SECTION] can override.
+template <typename Visitor>
+void visit_unit_sections(UnitConfig& unit, Visitor& visit) {
+  visit("generator", unit.generator);
+  visit("regulator", unit.regulator);
+}
 
 }  // namespace peerex

@@ -23,10 +23,18 @@ struct OperatorsConfig {
   double step_pu = 0.0005;
   /// The units that `target` names, or all units.
   std::vector<UnitId> units;
+
+  template <typename Visitor>
+  void visit_fields(Visitor& visit) {
+    visit("client_count", client_count, Range{1, 1000});
+    visit("rate_per_s", rate_per_s, Range{0, 10'000});
+    visit("zipf_exponent", zipf_exponent, Range{0, 10});
+    visit("step_pu", step_pu, Range{0, 0.2});
+  }
 };
 
 struct Scenario {
-  /// kNever for a plant that keeps running.
+  /// kNever (`duration_ms = inf`) for a plant that keeps running.
   TimeNs duration_ns = 0;
   std::uint64_t seed = 1;
   StartMode start = StartMode::kSteady;
@@ -43,7 +51,8 @@ struct Scenario {
 /// Parses text that holds only [[event]] tables.
 [[nodiscard]] std::vector<Event> parse_events(std::string_view text, const PlantConfig& plant);
 
-/// Returns self-contained TOML that parses to exactly `scenario`. Appending format_event() text adds an event.
+/// Returns TOML that refers to no other file and parses to exactly `scenario`, less the events that can never start.
+/// It holds only the values that differ from the defaults. Appending format_event() text adds an event.
 [[nodiscard]] std::string format_scenario(const Scenario& scenario);
 [[nodiscard]] std::string format_event(const Event& event, const PlantConfig& plant);
 /// Returns the user-facing name of the event's target; empty for an event on the whole grid.

@@ -1,0 +1,270 @@
+#include "config/event_file.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <set>
+
+#include "config/names.h"
+#include "config/scenario.h"
+#include "config/table_writer.h"
+
+namespace peerex {
+namespace {
+
+constexpr std::size_t kMaxRequestIdBytes = 64;
+constexpr Range kDelayRangeUs{0, 60e6};
+constexpr Range kRampRangeMs{0, 1e9};
+constexpr Range kRatioRange{0, 1};
+
+enum class TargetKind : std::uint8_t { kNode, kSensor, kController, kUnit, kLink, kSwitch, kLine, kGrid };
+
+TargetKind get_target_kind(EventType type) {
+  switch (type) {
+    case EventType::kSensorFault:
+      return TargetKind::kSensor;
+    case EventType::kWrongOutput:
+      return TargetKind::kController;
+    case EventType::kLinkDown:
+    case EventType::kLinkNoise:
+      return TargetKind::kLink;
+    case EventType::kSwitchReboot:
+      return TargetKind::kSwitch;
+    case EventType::kGridFault:
+    case EventType::kGridVoltage:
+      return TargetKind::kGrid;
+    case EventType::kLineTrip:
+      return TargetKind::kLine;
+    case EventType::kLoadRejection:
+    case EventType::kSetpoint:
+    case EventType::kTriggerRecord:
+      return TargetKind::kUnit;
+    default:
+      return TargetKind::kNode;
+  }
+}
+
+bool has_target_key(EventType type) { return get_target_kind(type) < TargetKind::kLine; }
+bool has_duration(EventType type) { return type != EventType::kSetpoint && type != EventType::kTriggerRecord; }
+
+/// Visits the keys that depend on the event's type, except those that name nodes.
+template <typename Visitor>
+void visit_parameters(Event& event, const PlantConfig& plant, Visitor& visit) {
+  const auto visit_required = [&](std::string_view key, auto& value, auto... range) {
+    visit.require_key(key);
+    visit(key, value, range...);
+  };
+  switch (event.type) {
+    case EventType::kCrash:
+      return visit("disk", event.disk);
+    case EventType::kIsolate:
+    case EventType::kLinkDown:
+      return visit("direction", event.direction);
+    case EventType::kSlow:
+      return visit_required("delay_us", event.delay_us, kDelayRangeUs);
+    case EventType::kBabble:
+      visit("traffic_class", event.traffic_class);
+      return visit_required("rate_mbit_s", event.rate_mbit_s, Range{0.001, 100'000});
+    case EventType::kClockError:
+      visit("offset_us", event.offset_us, Range{-1e11, 1e11});
+      return visit("drift_ppm", event.drift_ppm, Range{-100'000, 100'000});
+    case EventType::kDiskFault:
+      visit_required("mode", event.disk_fault_mode);
+      if (event.disk_fault_mode != DiskFaultMode::kSlow) return;
+      return visit_required("delay_us", event.delay_us, kDelayRangeUs);
+    case EventType::kSensorFault:
+      visit_required("mode", event.sensor_fault_mode);
+      if (event.sensor_fault_mode != SensorFaultMode::kGain) return;
+      visit_required("gain", event.gain, Range{-100, 100});
+      return visit("ramp_ms", event.ramp_ms, kRampRangeMs);
+    case EventType::kWrongOutput:
+      return visit_required("value_pu", event.value_pu, kAnyNumber);
+    case EventType::kLinkNoise:
+      visit("loss_ratio", event.loss_ratio, kRatioRange);
+      visit("corrupt_ratio", event.corrupt_ratio, kRatioRange);
+      visit("duplicate_ratio", event.duplicate_ratio, kRatioRange);
+      return visit("duplicate_delay_us", event.duplicate_delay_us, kDelayRangeUs);
+    case EventType::kGridFault:
+      return visit_required("reactance_pu", event.reactance_pu, Range{1e-6, 1e5});
+    case EventType::kGridVoltage:
+      visit_required("value_pu", event.value_pu, Range{0, 2});
+      return visit("ramp_ms", event.ramp_ms, kRampRangeMs);
+    case EventType::kLineTrip: {
+      int line = event.target + 1;
+      visit_required("line", line, Range{1, static_cast<double>(plant.grid.lines.size())});
+      event.target = line - 1;
+      return;
+    }
+    case EventType::kSetpoint:
+      visit_required("value_pu", event.value_pu, kAnyNumber);
+      visit("mode", event.control_mode);
+      return visit("request_id", event.request_id);
+    case EventType::kPause:
+    case EventType::kSwitchReboot:
+    case EventType::kLoadRejection:
+    case EventType::kTriggerRecord:
+      return;
+  }
+}
+
+class EventReader {
+ public:
+  EventReader(const PlantConfig& plant, TimeNs end_ns)
+      : plant_(plant),
+        end_ns_(end_ns),
+        gateway_names_(NameTable::list_nodes(plant.layout, NodeRole::kGateway)),
+        target_names_{{TargetKind::kNode, NameTable::list_nodes(plant.layout)},
+                      {TargetKind::kSensor, NameTable::list_nodes(plant.layout, NodeRole::kSensor)},
+                      {TargetKind::kController, NameTable::list_nodes(plant.layout, NodeRole::kController)},
+                      {TargetKind::kUnit, NameTable::list_units(plant.layout)},
+                      {TargetKind::kLink, NameTable::list_links(plant.topology)},
+                      {TargetKind::kSwitch, NameTable::list_switches(plant.layout, plant.topology)}} {}
+
+  /// Appends one event for each occurrence and target of `table`.
+  void expand_table(TableReader& table, std::vector<Event>& events) const {
+    Event event = read_first_occurrence(table);
+    std::vector<Target> targets{{event.target}};
+    if (has_target_key(event.type)) {
+      table.require_key("target");
+      targets = target_names_.at(get_target_kind(event.type)).read_targets(table, "target");
+    }
+    int repeat_count = 1;
+    TimeNs interval_ns = 0;
+    table("repeat_count", repeat_count, Range{1, kMaxEventCount});
+    table.read_time_ms("repeat_interval_ms", interval_ns, 1);
+    table.reject_unknown_keys();
+    if (repeat_count > 1) table.require_key("repeat_interval_ms");
+    if (interval_ns > 0) table.require_key("repeat_count");
+    if (event.start_ns > std::min(end_ns_, kMaxScenarioTimeNs)) {
+      table.reject("at_ms", fmt::format("the event starts after the end of the run; duration_ms = {}",
+                                        format_toml_time_ms(end_ns_)));
+    }
+    if (interval_ns > (kMaxScenarioTimeNs - event.start_ns) / repeat_count) {
+      table.reject("repeat_interval_ms",
+                   fmt::format("the repetitions exceed the limit of {} ms", to_ms(kMaxScenarioTimeNs)));
+    }
+    if (events.size() + targets.size() * repeat_count > kMaxEventCount) {
+      table.reject(repeat_count > 1 ? "repeat_count" : "target",
+                   fmt::format("targets and repetitions exceed the limit of {} events", kMaxEventCount));
+    }
+
+    for (int repetition = 0; repetition < repeat_count; ++repetition, event.start_ns += interval_ns) {
+      for (const Target target : targets) {
+        event.target = target.index;
+        event.lan = target.lan;
+        events.push_back(event);
+      }
+    }
+  }
+
+ private:
+  Event read_first_occurrence(TableReader& table) const {
+    Event event;
+    table.require_key("type");
+    table("type", event.type);
+    table.require_key("at_ms");
+    table.read_time_ms("at_ms", event.start_ns, 0);
+    if (has_duration(event.type)) table.read_time_ms("duration_ms", event.duration_ns, 1);
+    table("after_acknowledgement", event.after_acknowledgement);
+    visit_parameters(event, plant_, table);
+    if (event.type == EventType::kIsolate) {
+      for (const Target node : target_names_.at(TargetKind::kNode).read_targets(table, "from"))
+        event.from.push_back(node.index);
+    }
+    if (event.type == EventType::kSetpoint) {
+      const std::vector<Target> gateways = gateway_names_.read_targets(table, "gateway");
+      if (gateways.size() > 1) table.reject("gateway", "expected the name of one gateway");
+      if (!gateways.empty()) event.gateway = gateways.front().index;
+      if (event.request_id.size() > kMaxRequestIdBytes) {
+        table.reject("request_id", fmt::format("exceeds the limit of {} bytes", kMaxRequestIdBytes));
+      }
+    }
+    return event;
+  }
+
+  const PlantConfig& plant_;
+  TimeNs end_ns_;
+  NameTable gateway_names_;
+  std::map<TargetKind, NameTable> target_names_;
+};
+
+/// Returns the ids of the requests that can be sent by `end_ns`, and "", on which unconditional events wait.
+std::set<std::string> find_reachable_request_ids(const std::vector<Event>& events, TimeNs end_ns) {
+  std::map<std::string_view, std::vector<std::string_view>> dependent_ids;
+  for (const Event& event : events) {
+    if (event.start_ns <= end_ns) dependent_ids[event.after_acknowledgement].push_back(event.request_id);
+  }
+  std::set<std::string> reachable_ids;
+  std::vector<std::string_view> pending_ids{""};
+  while (!pending_ids.empty()) {
+    const std::string_view id = pending_ids.back();
+    pending_ids.pop_back();
+    if (reachable_ids.emplace(id).second) std::ranges::copy(dependent_ids[id], std::back_inserter(pending_ids));
+  }
+  return reachable_ids;
+}
+
+}  // namespace
+
+std::vector<Event> read_events(TableReader& root, const PlantConfig& plant, TimeNs end_ns) {
+  const EventReader reader(plant, end_ns);
+  std::vector<TableReader> tables = root.get_tables("event", kMaxEventCount);
+  std::vector<Event> events;
+  for (TableReader& table : tables) reader.expand_table(table, events);
+
+  const std::set<std::string> request_ids = find_reachable_request_ids(events, kNever);
+  for (TableReader& table : tables) {
+    std::string id;
+    table("after_acknowledgement", id);
+    if (request_ids.contains(id)) continue;
+    std::string cause = "no setpoint event that can start first has this request_id";
+    if (request_ids.size() > 1) cause += "; " + suggest_choice(id, {std::next(request_ids.begin()), request_ids.end()});
+    table.reject("after_acknowledgement", cause);
+  }
+  return events;
+}
+
+void remove_unreachable_events(std::vector<Event>& events, TimeNs end_ns) {
+  const std::set<std::string> request_ids = find_reachable_request_ids(events, end_ns);
+  std::erase_if(events, [&](const Event& event) {
+    return event.start_ns > end_ns || !request_ids.contains(event.after_acknowledgement);
+  });
+}
+
+std::string format_event(const Event& event, const PlantConfig& plant) {
+  Event fields = event;
+  TableWriter writer;
+  writer.add_value("at_ms", format_toml_time_ms(event.start_ns));
+  writer("after_acknowledgement", fields.after_acknowledgement);
+  writer("type", fields.type);
+  if (has_target_key(event.type)) writer.add_value("target", format_toml_string(get_target_name(event, plant)));
+  if (has_duration(event.type) && event.duration_ns != kNever)
+    writer.add_value("duration_ms", format_toml_time_ms(event.duration_ns));
+  visit_parameters(fields, plant, writer);
+  if (event.type == EventType::kIsolate && !event.from.empty()) {
+    writer.add_value("from", format_toml_strings(plant.layout.get_node_names(event.from)));
+  }
+  if (event.type == EventType::kSetpoint && event.gateway != kNoNode) {
+    writer.add_value("gateway", format_toml_string(plant.layout.get_node_name(event.gateway)));
+  }
+  return "\n[[event]]\n" + writer.format_table();
+}
+
+std::string get_target_name(const Event& event, const PlantConfig& plant) {
+  switch (get_target_kind(event.type)) {
+    case TargetKind::kGrid:
+      return "";
+    case TargetKind::kLine:
+      return fmt::format("line{}", event.target + 1);
+    case TargetKind::kUnit:
+      return get_unit_name(event.target);
+    case TargetKind::kLink:
+      return plant.topology[event.lan].devices[event.target].link_name;
+    case TargetKind::kSwitch:
+      return plant.topology[event.lan].devices[event.target].name;
+    default:
+      return plant.layout.get_node_name(event.target);
+  }
+}
+
+}  // namespace peerex

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "config/event.h"
+#include "config/plant.h"
+#include "config/table_reader.h"
+
+namespace peerex {
+
+/// Counts events after the expansion of targets and repetitions.
+inline constexpr std::size_t kMaxEventCount = 250'000;
+
+/// Reads and expands the [[event]] tables of `root`. Rejects an event whose first occurrence is after `end_ns`.
+[[nodiscard]] std::vector<Event> read_events(TableReader& root, const PlantConfig& plant, TimeNs end_ns);
+
+/// Removes the events that start after `end_ns`, and those that wait for a request that no remaining event sends.
+void remove_unreachable_events(std::vector<Event>& events, TimeNs end_ns);
+
+}  // namespace peerex

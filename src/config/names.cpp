@@ -1,0 +1,129 @@
+#include "config/names.h"
+
+#include <fmt/format.h>
+#include <fnmatch.h>
+
+#include <algorithm>
+#include <set>
+
+#include "config/table_reader.h"
+#include "config/text_input.h"
+
+namespace peerex {
+namespace {
+
+constexpr std::size_t kMaxListedChoiceCount = 20;
+constexpr std::size_t kMaxNameBytes = 64;
+constexpr std::size_t kMaxPatternCount = 4096;
+
+/// Counts insertions, deletions, substitutions and transpositions, ignoring case.
+std::size_t compute_edit_distance(std::string_view left, std::string_view right) {
+  left = left.substr(0, kMaxNameBytes);
+  std::vector distances(left.size() + 1, std::vector<std::size_t>(right.size() + 1));
+  for (std::size_t row = 0; row <= left.size(); ++row) {
+    for (std::size_t column = 0; column <= right.size(); ++column) {
+      std::size_t& distance = distances[row][column] = row + column;
+      if (row == 0 || column == 0) continue;
+      const std::size_t substitution_cost = std::tolower(left[row - 1]) == std::tolower(right[column - 1]) ? 0 : 1;
+      distance = std::min({distances[row - 1][column] + 1, distances[row][column - 1] + 1,
+                           distances[row - 1][column - 1] + substitution_cost});
+      if (row > 1 && column > 1 && left[row - 1] == right[column - 2] && left[row - 2] == right[column - 1]) {
+        distance = std::min(distance, distances[row - 2][column - 2] + 1);
+      }
+    }
+  }
+  return distances.back().back();
+}
+
+}  // namespace
+
+std::string suggest_choice(std::string_view name, std::vector<std::string> choices) {
+  std::ranges::sort(choices);
+  choices.erase(std::unique(choices.begin(), choices.end()), choices.end());
+  const auto nearest = std::ranges::min_element(choices, {}, [name](const std::string& choice) {
+    return std::pair(!is_misspelling(name, choice), compute_edit_distance(name, choice));
+  });
+  std::string suggestion = fmt::format("did you mean \"{}\"?", *nearest);
+  if (choices.size() <= kMaxListedChoiceCount) suggestion += fmt::format(" (valid: {})", fmt::join(choices, ", "));
+  return suggestion;
+}
+
+bool is_misspelling(std::string_view name, std::string_view expected) {
+  return expected.starts_with(std::string(name) + "_") || compute_edit_distance(name, expected) <= 1;
+}
+
+bool is_glob(std::string_view pattern) { return pattern.find_first_of("*?[") != std::string_view::npos; }
+
+NameTable NameTable::list_units(const Layout& layout) {
+  NameTable table("unit");
+  for (int unit = 0; unit < layout.unit_count; ++unit) table.targets_[get_unit_name(unit)].index = unit;
+  return table;
+}
+
+NameTable NameTable::list_nodes(const Layout& layout, std::optional<NodeRole> role) {
+  NameTable table(role ? get_name(*role) : "node");
+  for (int node = 0; node < layout.get_node_count(); ++node) {
+    if (!role || layout.get_role(node) == role) table.targets_[layout.get_node_name(node)].index = node;
+  }
+  return table;
+}
+
+NameTable NameTable::list_switches(const Layout& layout, const Topology& topology) {
+  NameTable table("switch");
+  for (LanId lan = 0; lan < kLanCount; ++lan) {
+    const std::vector<Device>& devices = topology[lan].devices;
+    for (std::size_t index = layout.get_node_count(); index < devices.size(); ++index) {
+      table.targets_[devices[index].name] = {static_cast<DeviceId>(index), lan};
+    }
+  }
+  return table;
+}
+
+NameTable NameTable::list_links(const Topology& topology) {
+  NameTable table("link");
+  for (LanId lan = 0; lan < kLanCount; ++lan) {
+    const std::vector<Device>& devices = topology[lan].devices;
+    for (std::size_t index = 0; index < devices.size(); ++index) {
+      if (devices[index].parent != kNoDevice)
+        table.targets_[devices[index].link_name] = {static_cast<DeviceId>(index), lan};
+    }
+  }
+  return table;
+}
+
+tl::expected<std::vector<Target>, std::string> NameTable::match_pattern(const std::string& pattern) const {
+  if (const auto entry = targets_.find(pattern); entry != targets_.end()) return std::vector{entry->second};
+  if (pattern.size() > kMaxNameBytes) {
+    return tl::make_unexpected(fmt::format("a name or glob exceeds the limit of {} bytes", kMaxNameBytes));
+  }
+  std::vector<Target> matches;
+  for (const auto& [name, target] : targets_) {
+    if (fnmatch(pattern.c_str(), name.c_str(), 0) == 0) matches.push_back(target);
+  }
+  if (!matches.empty()) return matches;
+
+  std::vector<std::string> names;
+  names.reserve(targets_.size());
+  for (const auto& [name, target] : targets_) names.push_back(name);
+  return tl::make_unexpected(fmt::format("\"{}\" matches no {}; {}", abbreviate_text(pattern), kind_,
+                                         suggest_choice(pattern, std::move(names))));
+}
+
+std::vector<Target> NameTable::read_targets(TableReader& reader, std::string_view key) const {
+  std::vector<std::string> patterns;
+  reader(key, patterns);
+  if (patterns.size() > kMaxPatternCount)
+    reader.reject(key, fmt::format("exceeds the limit of {} names", kMaxPatternCount));
+  std::vector<Target> targets;
+  std::set<Target> seen_targets;
+  for (const std::string& pattern : patterns) {
+    const auto matches = match_pattern(pattern);
+    if (!matches) reader.reject(key, matches.error());
+    for (const Target target : *matches) {
+      if (seen_targets.insert(target).second) targets.push_back(target);
+    }
+  }
+  return targets;
+}
+
+}  // namespace peerex

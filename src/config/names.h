@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <tl/expected.hpp>
+#include <vector>
+
+#include "config/layout.h"
+#include "config/topology.h"
+
+namespace peerex {
+
+class TableReader;
+
+/// Returns `did you mean "CHOICE"?` for the choice nearest to `name`, and lists the choices if they are few.
+[[nodiscard]] std::string suggest_choice(std::string_view name, std::vector<std::string> choices);
+/// True if `name` is `expected` with a typing error, or without its unit suffix.
+[[nodiscard]] bool is_misspelling(std::string_view name, std::string_view expected);
+[[nodiscard]] bool is_glob(std::string_view pattern);
+
+/// A unit, a node, or a switch or link on `lan`.
+struct Target {
+  std::uint16_t index = 0;
+  LanId lan = 0;
+
+  auto operator<=>(const Target&) const = default;
+};
+
+/// Resolves the names and globs of one kind of target.
+class NameTable {
+ public:
+  [[nodiscard]] static NameTable list_units(const Layout& layout);
+  [[nodiscard]] static NameTable list_nodes(const Layout& layout, std::optional<NodeRole> role = std::nullopt);
+  [[nodiscard]] static NameTable list_switches(const Layout& layout, const Topology& topology);
+  [[nodiscard]] static NameTable list_links(const Topology& topology);
+
+  /// Returns the targets that `pattern` matches, in name order, or an error message if it matches none.
+  [[nodiscard]] tl::expected<std::vector<Target>, std::string> match_pattern(const std::string& pattern) const;
+  /// Reads `key` as a name, a glob or a list of them, and returns each match once. An absent key gives no targets.
+  [[nodiscard]] std::vector<Target> read_targets(TableReader& reader, std::string_view key) const;
+
+ private:
+  explicit NameTable(std::string_view kind) : kind_(kind) {}
+
+  std::string_view kind_;
+  std::map<std::string, Target> targets_;
+};
+
+}  // namespace peerex

@@ -1,0 +1,115 @@
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "config/names.h"
+#include "config/plant_file.h"
+#include "config/text_input.h"
+#include "config/topology_builder.h"
+
+namespace peerex {
+
+std::string_view get_reference_plant_text();
+
+namespace {
+
+/// Calls apply(table, target) for each target that the name of a sub-table of `parent` matches.
+/// Globs come first, in file order, so that an exact name overrides them.
+template <typename Function>
+void apply_named_tables(TableReader parent, const NameTable& names, const Function& apply) {
+  std::vector<std::string> patterns = parent.get_keys();
+  std::stable_partition(patterns.begin(), patterns.end(), is_glob);
+  for (const std::string& pattern : patterns) {
+    const auto targets = names.match_pattern(pattern);
+    if (!targets) parent.reject(pattern, targets.error());
+    for (const Target target : *targets) apply(parent.get_table(pattern), target);
+  }
+}
+
+std::vector<UnitConfig> read_units(TableReader& root, const Layout& layout) {
+  UnitConfig common;
+  visit_unit_sections(common, root);
+
+  std::vector<std::vector<TableReader>> overrides(layout.unit_count);
+  apply_named_tables(root.get_table("unit"), NameTable::list_units(layout),
+                     [&](const TableReader& table, Target unit) { overrides[unit.index].push_back(table); });
+
+  std::vector units(layout.unit_count, common);
+  for (int unit = 0; unit < layout.unit_count; ++unit) {
+    if (overrides[unit].empty()) continue;
+    const auto read_section = [&](std::string_view key, auto& section) {
+      TableReader reader = root.get_table(key);
+      for (TableReader& table : overrides[unit]) reader = reader.apply_overrides(table.get_table(key));
+      reader.read_section(section);
+    };
+    visit_unit_sections(units[unit], read_section);
+    for (const TableReader& table : overrides[unit]) table.reject_unknown_keys();
+  }
+  return units;
+}
+
+Topology read_topology(TableReader& root, const PlantConfig& plant) {
+  TopologyKind kind{};
+  root.get_table("network")("topology", kind);
+  std::vector<TableReader> tables = root.get_tables("switch", kMaxSwitchTableCount);
+  if (kind != TopologyKind::kCustom) {
+    if (!tables.empty()) root.reject("switch", "[[switch]] tables require topology = \"custom\" in [network]");
+    return build_topology(generate_switches(kind, plant.layout, plant.network), plant.layout).value();
+  }
+
+  const NameTable node_names = NameTable::list_nodes(plant.layout);
+  std::vector<SwitchConfig> switches;
+  for (TableReader& table : tables) {
+    SwitchConfig& config = switches.emplace_back(get_default_switch(plant.network));
+    table.require_key("name");
+    table("name", config.name);
+    table.set_path("switch." + config.name);
+    for (const Target node : node_names.read_targets(table, "nodes")) config.nodes.push_back(node.index);
+    table.read_section(config);
+  }
+  auto topology = build_topology(switches, plant.layout);
+  if (topology) return std::move(*topology);
+  const TopologyError& error = topology.error();
+  if (error.switch_index) tables[*error.switch_index].reject(error.key, error.message);
+  root.reject("network.topology", error.message);
+}
+
+void check_plant(const TableReader& root, const PlantConfig& plant) {
+  const TimingConfig& timing = plant.timing;
+  root.check_relation(plant.frequency_hz == 50 || plant.frequency_hz == 60, {"plant.frequency_hz"},
+                      "expected 50 or 60");
+  root.check_relation(
+      timing.sensor_execution_us + timing.deadline_us + timing.controller_execution_us + timing.bridge_execution_us <
+          timing.cycle_us,
+      {"timing.cycle_us", "timing.deadline_us", "timing.sensor_execution_us", "timing.controller_execution_us",
+       "timing.bridge_execution_us"},
+      "commands must be published before the bridges latch, so deadline_us and the three execution times must add up "
+      "to less than cycle_us");
+  root.check_relation(plant.recorder.sample_rate_hz * timing.cycle_us <= kMaxWaveformSamplesPerCycle * 1e6,
+                      {"recorder.sample_rate_hz", "timing.cycle_us"},
+                      fmt::format("exceeds the limit of {} waveform samples per cycle", kMaxWaveformSamplesPerCycle));
+  root.check_relation(std::ranges::count(plant.grid.lines, 0, &LineConfig::x_pu) == 0, {"grid.lines"},
+                      "each line requires x_pu");
+}
+
+}  // namespace
+
+toml::table parse_reference_plant() {
+  return parse_document(get_reference_plant_text(), "built-in pelmora.plant.toml");
+}
+
+PlantConfig read_plant(TableReader& root) {
+  PlantConfig plant;
+  plant.visit_sections(root);
+  check_plant(root, plant);
+  plant.units = read_units(root, plant.layout);
+  plant.topology = read_topology(root, plant);
+  apply_named_tables(root.get_table("link"), NameTable::list_links(plant.topology),
+                     [&](TableReader table, Target link) {
+                       visit_link_fields(plant.topology[link.lan].devices[link.index], table);
+                       table.reject_unknown_keys();
+                     });
+  return plant;
+}
+
+}  // namespace peerex

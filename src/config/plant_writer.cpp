@@ -1,0 +1,87 @@
+#include <algorithm>
+
+#include "config/plant_file.h"
+#include "config/table_writer.h"
+#include "config/topology_builder.h"
+
+namespace peerex {
+namespace {
+
+PlantConfig read_reference_plant() {
+  const toml::table document = parse_reference_plant();
+  TableReader root({&document, 1});
+  return read_plant(root);
+}
+
+TableWriter write_sections(PlantConfig plant) {
+  TableWriter writer;
+  plant.visit_sections(writer);
+  return writer;
+}
+
+TableWriter write_unit(UnitConfig unit) {
+  TableWriter writer;
+  visit_unit_sections(unit, writer);
+  return writer;
+}
+
+TableWriter write_switch(SwitchConfig config, const Layout& layout) {
+  TableWriter writer;
+  config.visit_fields(writer);
+  if (!config.nodes.empty()) writer.add_value("nodes", format_toml_strings(layout.get_node_names(config.nodes)));
+  return writer;
+}
+
+TableWriter write_link(Device device) {
+  TableWriter writer;
+  visit_link_fields(device, writer);
+  return writer;
+}
+
+/// The most frequent configuration becomes the plant-wide sections, and the other units override it.
+std::string format_units(const std::vector<UnitConfig>& units, const UnitConfig& reference) {
+  std::vector<std::string> texts(units.size());
+  std::ranges::transform(units, texts.begin(), [defaults = write_unit(reference)](const UnitConfig& unit) {
+    return format_difference(write_unit(unit), defaults);
+  });
+  const auto most_frequent =
+      std::ranges::max_element(texts, {}, [&](const std::string& text) { return std::ranges::count(texts, text); });
+  const TableWriter common = write_unit(units[most_frequent - texts.begin()]);
+  std::string text = *most_frequent;
+  for (std::size_t unit = 0; unit < units.size(); ++unit) {
+    text += format_difference(write_unit(units[unit]), common, "unit." + get_unit_name(unit));
+  }
+  return text;
+}
+
+std::string format_topology(const PlantConfig& plant) {
+  const TopologyKind kind = parse_enum<TopologyKind>(plant.network.topology).value();
+  const bool is_custom = kind == TopologyKind::kCustom;
+  const auto switches = is_custom ? extract_switches(plant) : generate_switches(kind, plant.layout, plant.network);
+  std::string text;
+  if (is_custom) {
+    const TableWriter defaults = write_switch(get_default_switch(plant.network), plant.layout);
+    for (const SwitchConfig& config : switches)
+      text += "\n[[switch]]\n" + format_difference(write_switch(config, plant.layout), defaults);
+  }
+
+  const Topology default_topology = build_topology(switches, plant.layout).value();
+  for (LanId lan = 0; lan < kLanCount; ++lan) {
+    const std::vector<Device>& devices = plant.topology[lan].devices;
+    for (std::size_t index = 0; index < devices.size(); ++index) {
+      text += format_difference(write_link(devices[index]), write_link(default_topology[lan].devices.at(index)),
+                                "link." + format_toml_string(devices[index].link_name));
+    }
+  }
+  return text;
+}
+
+}  // namespace
+
+std::string format_plant(const PlantConfig& plant) {
+  const PlantConfig reference = read_reference_plant();
+  return format_difference(write_sections(plant), write_sections(reference)) +
+         format_units(plant.units, reference.units.front()) + format_topology(plant);
+}
+
+}  // namespace peerex

@@ -1,0 +1,231 @@
+#include "config/table_reader.h"
+
+#include <algorithm>
+#include <charconv>
+#include <map>
+#include <sstream>
+
+#include "config/names.h"
+#include "config/table_writer.h"
+#include "config/text_input.h"
+#include "core/error.h"
+
+namespace peerex {
+namespace {
+
+constexpr std::size_t kMaxStringBytes = 4096;
+
+std::string describe_value(const toml::node& node) {
+  if (const auto* number = node.as_floating_point()) return format_toml_number(number->get());
+  if (const auto* text = node.as_string()) return format_toml_string(text->get());
+  std::ostringstream stream;
+  stream << toml::toml_formatter(node, toml::format_flags::none);
+  return stream.str();
+}
+
+}  // namespace
+
+TableReader::TableReader(std::span<const toml::table> documents) {
+  for (const toml::table& document : documents) layers_.push_back({&document, layers_.size()});
+}
+
+void TableReader::operator()(std::string_view key, double& value, Range range) {
+  const toml::node* node = find_node(key);
+  if (node == nullptr) return;
+  if (!node->is_number()) reject(key, "expected a number");
+  value = node->is_integer() ? static_cast<double>(node->as_integer()->get()) : node->as_floating_point()->get();
+  check_range(key, value, range);
+}
+
+void TableReader::operator()(std::string_view key, std::int64_t& value, Range range) {
+  if (!contains(key)) return;
+  double number = 0;
+  (*this)(key, number, range);
+  if (number != std::trunc(number)) reject(key, "expected an integer");
+  value = find_node(key)->value_or(value);
+}
+
+void TableReader::operator()(std::string_view key, int& value, Range range) {
+  std::int64_t wide_value = value;
+  (*this)(key, wide_value, range);
+  value = static_cast<int>(wide_value);
+}
+
+void TableReader::operator()(std::string_view key, std::uint64_t& value) {
+  const toml::node* node = find_node(key);
+  if (node == nullptr) return;
+  const std::string digits = node->value_or(describe_value(*node));
+  const char* end = digits.data() + digits.size();
+  if (std::from_chars(digits.data(), end, value) != std::from_chars_result{end, std::errc()}) {
+    reject(key, "expected an integer from 0 to 2^64 - 1");
+  }
+}
+
+void TableReader::operator()(std::string_view key, bool& value) {
+  const toml::node* node = find_node(key);
+  if (node == nullptr) return;
+  if (!node->is_boolean()) reject(key, "expected true or false");
+  value = node->as_boolean()->get();
+}
+
+void TableReader::operator()(std::string_view key, std::string& value) {
+  if (const toml::node* node = find_node(key)) value = read_string(key, *node);
+}
+
+void TableReader::operator()(std::string_view key, std::vector<std::string>& values) {
+  const toml::node* node = find_node(key);
+  if (node == nullptr) return;
+  values.clear();
+  if (const toml::array* array = node->as_array()) {
+    for (const toml::node& element : *array) values.push_back(read_string(key, element));
+  } else {
+    values.push_back(read_string(key, *node));
+  }
+  if (values.empty()) reject(key, "expected at least one name");
+}
+
+void TableReader::read_time_ms(std::string_view key, TimeNs& time_ns, TimeNs minimum_ns) {
+  if (!contains(key)) return;
+  double time_ms = 0;
+  (*this)(key, time_ms, kAnyNumber);
+  if (time_ms == kAnyNumber.maximum) {
+    time_ns = kNever;
+    return;
+  }
+  check_range(key, time_ms, {to_ms(minimum_ns), to_ms(kMaxScenarioTimeNs)});
+  // Scaling the fraction alone keeps nanoseconds exact up to 2^33 ms.
+  const double whole_ms = std::floor(time_ms);
+  time_ns = static_cast<TimeNs>(whole_ms) * kMillisecond + from_ms(time_ms - whole_ms);
+}
+
+std::size_t TableReader::read_choice(std::string_view key, std::span<const std::string_view> choices) {
+  require_key(key);
+  const std::string name = read_string(key, *find_node(key));
+  const auto choice = std::ranges::find(choices, name);
+  if (choice == choices.end()) reject(key, "unknown value; " + suggest_choice(name, {choices.begin(), choices.end()}));
+  return choice - choices.begin();
+}
+
+TableReader TableReader::get_table(std::string_view key) {
+  known_keys_.emplace_back(key);
+  std::vector<Layer> layers;
+  for (const Layer& layer : layers_) {
+    const toml::node* node = layer.table->get(key);
+    if (node == nullptr) continue;
+    if (!node->is_table()) TableReader(path_, {layer}).reject(key, fmt::format("expected a table [{}]", get_path(key)));
+    layers.push_back({node->as_table(), layer.document_index});
+  }
+  return {get_path(key), std::move(layers)};
+}
+
+std::vector<TableReader> TableReader::get_tables(std::string_view key, std::size_t max_count) {
+  if (!contains(key)) return {};
+  const auto [node, document_index] = find_definition(key);
+  const toml::array* array = node->as_array();
+  if (array == nullptr || !(array->empty() || array->is_array_of_tables())) {
+    reject(key, fmt::format("expected an array of tables; write [[{}]] with double brackets", get_path(key)));
+  }
+  if (array->size() > max_count)
+    reject(key, fmt::format("{} elements exceed the limit of {}", array->size(), max_count));
+  std::vector<TableReader> readers;
+  for (const toml::node& element : *array) readers.push_back({get_path(key), {{element.as_table(), document_index}}});
+  return readers;
+}
+
+TableReader TableReader::apply_overrides(const TableReader& overrides) const {
+  TableReader result(overrides.path_, layers_);
+  result.layers_.insert(result.layers_.end(), overrides.layers_.begin(), overrides.layers_.end());
+  return result;
+}
+
+std::vector<std::string> TableReader::get_keys() const {
+  std::map<std::string, std::tuple<std::size_t, toml::source_index, toml::source_index>> positions;
+  for (const auto& [table, document_index] : layers_) {
+    for (const auto& [key, node] : *table) {
+      positions[std::string(key.str())] = {document_index, key.source().begin.line, key.source().begin.column};
+    }
+  }
+  std::vector<std::string> keys;
+  keys.reserve(positions.size());
+  for (const auto& [key, position] : positions) keys.push_back(key);
+  std::ranges::sort(keys, {}, [&](const std::string& key) { return positions[key]; });
+  return keys;
+}
+
+void TableReader::require_key(std::string_view key) {
+  if (contains(key)) return;
+  for (const std::string& other_key : get_keys()) {
+    if (is_misspelling(other_key, key) && std::ranges::count(known_keys_, other_key) == 0) {
+      reject(other_key, fmt::format("unknown key; did you mean \"{}\"?", key));
+    }
+  }
+  reject(key, "this required key is missing");
+}
+
+void TableReader::check_relation(bool condition, std::initializer_list<std::string_view> keys,
+                                 std::string_view message) const {
+  if (condition) return;
+  // The key from the last document is the one that the user changed.
+  const std::string_view changed_key =
+      std::ranges::max(keys, {}, [this](std::string_view key) { return find_definition(key).document_index; });
+  std::string cause(message);
+  for (const std::string_view key : keys) {
+    const toml::node* node = find_definition(key).node;
+    if (key != changed_key && node != nullptr)
+      cause += fmt::format("; {} = {}", key, abbreviate_text(describe_value(*node)));
+  }
+  reject(changed_key, cause);
+}
+
+void TableReader::reject_unknown_keys() const {
+  for (const std::string& key : get_keys()) {
+    if (std::ranges::count(known_keys_, key) == 0) reject(key, "unknown key; " + suggest_choice(key, known_keys_));
+  }
+}
+
+void TableReader::reject(std::string_view key, std::string_view cause) const {
+  const toml::node* node = find_definition(key).node;
+  std::string subject = abbreviate_text(get_path(key));
+  if (node != nullptr && !node->is_table() && !node->is_array_of_tables()) {
+    subject += " = " + abbreviate_text(describe_value(*node));
+  }
+  if (layers_.empty()) throw InputError("{}: {}", subject, cause);
+  throw InputError("{}: {}: {}", format_location((node != nullptr ? node : layers_.back().table)->source()), subject,
+                   cause);
+}
+
+const toml::node* TableReader::find_node(std::string_view key) {
+  known_keys_.emplace_back(key);
+  return find_definition(key).node;
+}
+
+TableReader::Definition TableReader::find_definition(std::string_view key_or_path) const {
+  Definition definition;
+  for (const auto& [table, document_index] : layers_) {
+    const toml::node* node =
+        table->contains(key_or_path) ? table->get(key_or_path) : table->at_path(key_or_path).node();
+    if (node != nullptr) definition = {node, document_index};
+  }
+  return definition;
+}
+
+std::string TableReader::get_path(std::string_view key) const {
+  return path_.empty() ? std::string(key) : fmt::format("{}.{}", path_, key);
+}
+
+std::string TableReader::read_string(std::string_view key, const toml::node& node) const {
+  if (!node.is_string()) reject(key, "expected a string in quotes");
+  const std::string& text = node.as_string()->get();
+  if (text.empty() || text.size() > kMaxStringBytes)
+    reject(key, fmt::format("expected 1 to {} bytes", kMaxStringBytes));
+  if (text.find('\0') != std::string::npos) reject(key, "a string cannot contain a NUL character");
+  return text;
+}
+
+void TableReader::check_range(std::string_view key, double value, Range range) const {
+  if (range.minimum == kAnyNumber.minimum || (value >= range.minimum && value <= range.maximum)) return;
+  if (range.minimum == range.maximum) reject(key, fmt::format("the only supported value is {}", range.minimum));
+  reject(key, fmt::format("out of range; expected {} to {}", range.minimum, range.maximum));
+}
+
+}  // namespace peerex

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <toml++/toml.h>
+
+#include <filesystem>
+#include <string>
+
+// Turns users' files and options into TOML documents. Invalid input throws InputError.
+
+namespace peerex {
+
+inline constexpr std::size_t kMaxInputBytes = std::size_t{32} << 20;
+
+/// Reads a file or a pipe of at most kMaxInputBytes.
+[[nodiscard]] std::string read_input_file(const std::filesystem::path& path);
+
+[[nodiscard]] toml::table parse_document(std::string_view text, const std::string& source_name);
+
+/// Parses "section.key=value". A value that is not valid TOML is a string, because shells remove quotes.
+[[nodiscard]] toml::table parse_override(const std::string& assignment);
+
+/// Returns "FILE:LINE", or "--set ASSIGNMENT" for an override.
+[[nodiscard]] std::string format_location(const toml::source_region& source);
+
+/// Shortens input for an error message and replaces its control characters.
+[[nodiscard]] std::string abbreviate_text(std::string_view text);
+
+}  // namespace peerex

@@ -1,0 +1,217 @@
+#include "config/topology_builder.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "config/names.h"
+
+namespace peerex {
+namespace {
+
+constexpr std::size_t kMaxSwitchNameBytes = 32;
+
+void attach_role(SwitchConfig& config, const Layout& layout, NodeRole role, UnitId unit) {
+  for (int index = 0; index < layout.get_role_count(role); ++index)
+    config.nodes.push_back(layout.get_node(role, unit, index));
+}
+
+bool is_valid_switch_name(std::string_view name) {
+  return name.size() <= kMaxSwitchNameBytes && std::ranges::all_of(name, [](unsigned char character) {
+           return std::isalnum(character) != 0 || character == '_' || character == '-';
+         });
+}
+
+/// Builds one LAN. Its steps take an index into the [[switch]] tables and return the first error.
+class LanBuilder {
+ public:
+  LanBuilder(const std::vector<SwitchConfig>& switches, const Layout& layout, LanSelection lan)
+      : switches_(switches), node_count_(layout.get_node_count()), lan_(lan) {
+    for (std::size_t node = 0; node < node_count_; ++node) {
+      const std::string name = layout.get_node_name(node);
+      devices_.push_back({name, fmt::format("{}/{}", name, get_name(lan_))});
+    }
+  }
+
+  tl::expected<LanTopology, TopologyError> build_lan() {
+    for (const auto step : {&LanBuilder::add_switch, &LanBuilder::connect_uplink, &LanBuilder::check_path_to_root,
+                            &LanBuilder::attach_nodes}) {
+      for (std::size_t index = 0; index < switches_.size(); ++index) {
+        if (switches_[index].lan != lan_ && switches_[index].lan != LanSelection::kBoth) continue;
+        if (const auto error = (this->*step)(index)) return tl::make_unexpected(*error);
+      }
+    }
+    for (std::size_t node = 0; node < node_count_; ++node) {
+      if (devices_[node].parent != kNoDevice) continue;
+      return tl::make_unexpected(
+          TopologyError{.message = fmt::format("node {} is unreachable on LAN {}: no [[switch]] lists it in nodes",
+                                               devices_[node].name, get_name(lan_))});
+    }
+    return LanTopology{devices_};
+  }
+
+ private:
+  [[nodiscard]] DeviceId find_switch(const std::string& name) const {
+    const auto entry = std::ranges::find(switch_names_, name);
+    return entry == switch_names_.end() ? kNoDevice : node_count_ + (entry - switch_names_.begin());
+  }
+
+  std::optional<TopologyError> add_switch(std::size_t index) {
+    const std::string& name = switches_[index].name;
+    if (!is_valid_switch_name(name)) {
+      return {
+          {index, "name",
+           fmt::format("expected at most {} letters, digits, '_' or '-', with no LAN prefix", kMaxSwitchNameBytes)}};
+    }
+    if (find_switch(name) != kNoDevice)
+      return {{index, "name", fmt::format("duplicate switch name on LAN {}", get_name(lan_))}};
+    switch_names_.push_back(name);
+    devices_.push_back({fmt::format("{}.{}", get_name(lan_), name)});
+    return std::nullopt;
+  }
+
+  std::optional<TopologyError> connect_uplink(std::size_t index) {
+    const SwitchConfig& config = switches_[index];
+    Device& device = devices_[find_switch(config.name)];
+    if (config.uplink.empty()) {
+      if (!root_name_.empty()) {
+        return {
+            {index, "name",
+             fmt::format("switch {} and its nodes are unreachable from {}: only one switch of a LAN may omit uplink",
+                         device.name, root_name_)}};
+      }
+      root_name_ = device.name;
+      return std::nullopt;
+    }
+    const DeviceId parent = find_switch(config.uplink);
+    if (parent == kNoDevice) {
+      return {
+          {index, "uplink",
+           fmt::format("no such switch on LAN {}; {}", get_name(lan_), suggest_choice(config.uplink, switch_names_))}};
+    }
+    device = {device.name, device.name + "/up", parent, config.rate_mbit_s, from_us(config.delay_us)};
+    return std::nullopt;
+  }
+
+  std::optional<TopologyError> check_path_to_root(std::size_t index) {
+    std::vector<std::string_view> path;
+    for (DeviceId device = find_switch(switches_[index].name); device != kNoDevice; device = devices_[device].parent) {
+      path.push_back(devices_[device].name);
+      if (std::ranges::count(path, path.back()) > 1) {
+        return {{index, "uplink", fmt::format("the uplinks form a loop: {}", fmt::join(path, " -> "))}};
+      }
+    }
+    if (path.size() <= kMaxSwitchDepth) return std::nullopt;
+    return {
+        {index, "uplink",
+         fmt::format("the path from {} to the root exceeds the limit of {} switches", path.front(), kMaxSwitchDepth)}};
+  }
+
+  std::optional<TopologyError> attach_nodes(std::size_t index) {
+    const SwitchConfig& config = switches_[index];
+    for (const NodeId node : config.nodes) {
+      Device& device = devices_[node];
+      if (device.parent != kNoDevice) {
+        return {{index, "nodes",
+                 fmt::format("duplicate attachment: node {} is already attached to {}", device.name,
+                             devices_[device.parent].name)}};
+      }
+      device.parent = find_switch(config.name);
+      device.rate_mbit_s = config.node_rate_mbit_s;
+      device.delay_ns = from_us(config.node_delay_us);
+    }
+    return std::nullopt;
+  }
+
+  const std::vector<SwitchConfig>& switches_;
+  std::size_t node_count_;
+  LanSelection lan_;
+  std::vector<Device> devices_;
+  std::vector<std::string> switch_names_;
+  std::string root_name_;
+};
+
+std::vector<SwitchConfig> extract_lan_switches(const PlantConfig& plant, LanId lan) {
+  const std::vector<Device>& devices = plant.topology[lan].devices;
+  const int node_count = plant.layout.get_node_count();
+  const auto remove_lan_prefix = [](const Device& device) { return device.name.substr(device.name.find('.') + 1); };
+  std::vector switches(devices.size() - node_count, get_default_switch(plant.network));
+  for (std::size_t index = 0; index < switches.size(); ++index) {
+    const Device& device = devices[node_count + index];
+    switches[index].name = remove_lan_prefix(device);
+    if (device.parent == kNoDevice) continue;
+    switches[index].uplink = remove_lan_prefix(devices[device.parent]);
+    switches[index].rate_mbit_s = device.rate_mbit_s;
+    switches[index].delay_us = to_us(device.delay_ns);
+  }
+  for (int node = 0; node < node_count; ++node) {
+    SwitchConfig& config = switches[devices[node].parent - node_count];
+    config.nodes.push_back(node);
+    config.node_rate_mbit_s = devices[config.nodes.front()].rate_mbit_s;
+    config.node_delay_us = to_us(devices[config.nodes.front()].delay_ns);
+  }
+  return switches;
+}
+
+}  // namespace
+
+SwitchConfig get_default_switch(const NetworkConfig& network) {
+  return {.rate_mbit_s = network.link_rate_mbit_s,
+          .delay_us = network.unit_uplink_delay_us,
+          .node_rate_mbit_s = network.link_rate_mbit_s,
+          .node_delay_us = network.field_link_delay_us};
+}
+
+std::vector<SwitchConfig> generate_switches(TopologyKind kind, const Layout& layout, const NetworkConfig& network) {
+  std::vector<SwitchConfig> switches;
+  const auto add_switch = [&](std::string name, std::string uplink, double delay_us, double node_delay_us) -> auto& {
+    SwitchConfig& config = switches.emplace_back(get_default_switch(network));
+    config.name = std::move(name);
+    config.uplink = std::move(uplink);
+    config.delay_us = delay_us;
+    config.node_delay_us = node_delay_us;
+    return config;
+  };
+
+  SwitchConfig& room = add_switch("room", "", 0, network.room_link_delay_us);
+  attach_role(room, layout, NodeRole::kGateway, kNoUnit);
+  attach_role(room, layout, NodeRole::kArchive, kNoUnit);
+  add_switch("hall", "room", network.trunk_delay_us, 0);
+  for (int index = 0; kind == TopologyKind::kSharedTrunk && index < layout.controllers_per_unit; ++index) {
+    SwitchConfig& rack =
+        add_switch(fmt::format("rack{}", index + 1), "room", network.room_link_delay_us, network.room_link_delay_us);
+    for (int unit = 0; unit < layout.unit_count; ++unit)
+      rack.nodes.push_back(layout.get_node(NodeRole::kController, unit, index));
+  }
+  for (int unit = 0; unit < layout.unit_count; ++unit) {
+    SwitchConfig& unit_switch =
+        add_switch(get_unit_name(unit), "hall", network.unit_uplink_delay_us, network.field_link_delay_us);
+    if (kind == TopologyKind::kUnitCells) attach_role(unit_switch, layout, NodeRole::kController, unit);
+    attach_role(unit_switch, layout, NodeRole::kSensor, unit);
+    attach_role(unit_switch, layout, NodeRole::kBridge, unit);
+  }
+  return switches;
+}
+
+tl::expected<Topology, TopologyError> build_topology(const std::vector<SwitchConfig>& switches, const Layout& layout) {
+  Topology topology;
+  for (LanId lan = 0; lan < kLanCount; ++lan) {
+    auto result = LanBuilder(switches, layout, static_cast<LanSelection>(lan)).build_lan();
+    if (!result) return tl::make_unexpected(result.error());
+    topology[lan] = std::move(*result);
+  }
+  return topology;
+}
+
+std::vector<SwitchConfig> extract_switches(const PlantConfig& plant) {
+  const std::array lan_switches{extract_lan_switches(plant, 0), extract_lan_switches(plant, 1)};
+  if (lan_switches[0] == lan_switches[1]) return lan_switches[0];
+  std::vector<SwitchConfig> switches;
+  for (LanId lan = 0; lan < kLanCount; ++lan) {
+    for (const SwitchConfig& config : lan_switches[lan])
+      switches.emplace_back(config).lan = static_cast<LanSelection>(lan);
+  }
+  return switches;
+}
+
+}  // namespace peerex

@@ -1,0 +1,1 @@
+peerex_add_tests(config peerex_config)
