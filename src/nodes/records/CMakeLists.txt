@@ -1,0 +1,1 @@
+peerex_add_module(nodes_records MODULES core config pubsub nodes_interface nodes_common)

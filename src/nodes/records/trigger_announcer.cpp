@@ -1,0 +1,164 @@
+#include "nodes/records/trigger_announcer.h"
+
+#include <algorithm>
+
+namespace peerex {
+namespace {
+
+constexpr std::int64_t kProposalTimeoutSteps = 20;
+constexpr std::int64_t kMinRepeatSteps = 16;
+/// Settled triggers are repeated too, so that archives which all lost their disks report the records as lost.
+constexpr std::int64_t kMaxRepeatSteps = 256;
+constexpr std::int64_t kSettledRepeatSteps = 1024;
+/// Spreads the announcements of all units, which would otherwise fill the archives' receive queues in one step.
+constexpr std::int64_t kJitterSteps = 31;
+
+}  // namespace
+
+TriggerAnnouncer::TriggerAnnouncer(const BootContext& context, NodeCore& core)
+    : core_(core),
+      is_sensor_(context.plant.layout.get_role(context.node) == NodeRole::kSensor),
+      node_(context.node),
+      unit_(context.plant.layout.get_unit(context.node)),
+      holdoff_cycles_(get_trigger_holdoff_cycles(context.plant)) {}
+
+bool TriggerAnnouncer::step(Cycle cycle, bool has_event, StepOutput& output) {
+  ++step_count_;
+  receive_messages();
+  if (has_event) propose_trigger(cycle);
+  previous_cycle_ = cycle;
+  if (step_count_ >= timer_step_) run_timers(output);
+  return std::exchange(has_changed_, false);
+}
+
+void TriggerAnnouncer::receive_messages() {
+  Reader<RecordCredit>(core_.get_participant()).for_each([this](const RecordCredit& credit, const MessageInfo&) {
+    if (credit.kind == CreditKind::kTriggerAccepted) add_trigger(credit.key.trigger_cycle, TriggerState::kAccepted);
+    if (credit.kind == CreditKind::kTriggerSettled) add_trigger(credit.key.trigger_cycle, TriggerState::kSettled);
+  });
+  Cycle proposed_cycle = kNever;
+  Reader<TriggerList>(core_.get_participant()).for_each([&](const TriggerList& list, const MessageInfo& info) {
+    proposed_cycle = std::min(proposed_cycle, receive_list(list, info.tail));
+  });
+  if (proposed_cycle != kNever && may_accept(proposed_cycle)) add_trigger(proposed_cycle, TriggerState::kAccepted);
+}
+
+Cycle TriggerAnnouncer::receive_list(const TriggerList& list, ByteView cycles) {
+  Cycle proposed_cycle = kNever;
+  for_each_trigger(list, cycles, [&](Cycle cycle, TriggerState state) {
+    if (state < TriggerState::kAccepted) {
+      if (may_accept(cycle)) proposed_cycle = std::min(proposed_cycle, cycle);
+      return;
+    }
+    // Adopting every settled trigger would bring back the ones that this node has evicted.
+    const auto is_related = [&](const Trigger& trigger) {
+      return trigger.is_accepted() ? trigger.cycle == cycle : is_covered_by(trigger, cycle);
+    };
+    if (state == TriggerState::kAccepted || std::ranges::any_of(triggers_, is_related)) add_trigger(cycle, state);
+  });
+  return proposed_cycle;
+}
+
+bool TriggerAnnouncer::may_accept(Cycle proposed_cycle) {
+  for (const Trigger& trigger : triggers_) {
+    if (std::abs(trigger.cycle - proposed_cycle) > holdoff_cycles_) continue;
+    // Of two proposals the earlier one wins. In both cases the proposer lacks this node's list.
+    if (trigger.is_accepted() || trigger.cycle < proposed_cycle) {
+      if (is_sensor_) schedule_announcement(0);
+      return false;
+    }
+  }
+  return is_sensor_;
+}
+
+void TriggerAnnouncer::propose_trigger(Cycle cycle) {
+  const Trigger proposal{.cycle = cycle,
+                         .earliest_cycle = std::min(previous_cycle_ + 1, cycle),
+                         .overdue_step = step_count_ + kProposalTimeoutSteps};
+  if (std::ranges::none_of(triggers_, [&](const Trigger& known) { return is_covered_by(proposal, known.cycle); })) {
+    insert_trigger(proposal);
+  }
+}
+
+bool TriggerAnnouncer::is_covered_by(const Trigger& proposal, Cycle trigger_cycle) const {
+  return trigger_cycle >= proposal.earliest_cycle - holdoff_cycles_ &&
+         trigger_cycle <= proposal.cycle + holdoff_cycles_;
+}
+
+void TriggerAnnouncer::add_trigger(Cycle cycle, TriggerState state) {
+  if (!is_valid_counter(cycle)) return;
+  const auto known = std::ranges::find(triggers_, cycle, &Trigger::cycle);
+  if (known != triggers_.end() && known->is_accepted()) {
+    known->state = std::max(known->state, state);
+    if (state == TriggerState::kSettled && std::exchange(is_overflowing_, false)) {
+      core_.set_alarm(Alarm::kCapacityExceeded, node_, false);
+    }
+    return;
+  }
+  const auto is_replaced = [&](const Trigger& own) { return !own.is_accepted() && is_covered_by(own, cycle); };
+  triggers_.erase(std::remove_if(triggers_.begin(), triggers_.end(), is_replaced), triggers_.end());
+  insert_trigger({.cycle = cycle, .earliest_cycle = cycle, .state = state});
+}
+
+void TriggerAnnouncer::insert_trigger(const Trigger& trigger) {
+  if (triggers_.size() == kMaxTriggerCount) {
+    const auto oldest_settled = std::ranges::find(triggers_, TriggerState::kSettled, &Trigger::state);
+    if (oldest_settled == triggers_.end()) {
+      is_overflowing_ = true;
+      core_.set_alarm(Alarm::kCapacityExceeded, node_, true);
+      return;
+    }
+    triggers_.erase(oldest_settled);
+  }
+  triggers_.push_back(trigger);
+  has_changed_ = true;
+  timer_step_ = step_count_;
+  repeat_steps_ = kMinRepeatSteps;
+  schedule_announcement(is_sensor_ ? 0 : node_ % kJitterSteps);
+}
+
+void TriggerAnnouncer::schedule_announcement(std::int64_t delay_steps) {
+  announcement_step_ = std::min(announcement_step_, step_count_ + delay_steps);
+  timer_step_ = std::min(timer_step_, announcement_step_);
+}
+
+void TriggerAnnouncer::run_timers(StepOutput& output) {
+  timer_step_ = kNever;
+  for (Trigger& trigger : triggers_) {
+    if (trigger.state == TriggerState::kProposed && step_count_ >= trigger.overdue_step) {
+      trigger.state = TriggerState::kOverdue;
+      has_changed_ = true;
+      schedule_announcement(0);
+    } else if (trigger.state == TriggerState::kProposed) {
+      timer_step_ = std::min(timer_step_, trigger.overdue_step);
+    } else if (trigger.is_accepted() && !trigger.is_reported) {
+      trigger.is_reported = output.notifications.size() < output.notifications.capacity();
+      if (trigger.is_reported) {
+        output.notifications.emplace_back(RecordObservation{.trigger_cycle = trigger.cycle, .unit = unit_});
+      } else {
+        timer_step_ = step_count_;
+      }
+    }
+  }
+  if (step_count_ >= announcement_step_) announce_triggers();
+  timer_step_ = std::min(timer_step_, announcement_step_);
+}
+
+void TriggerAnnouncer::announce_triggers() {
+  TriggerList list;
+  StaticVector<Cycle, kMaxTriggerCount> cycles;
+  bool is_settled = true;
+  for (const Trigger& trigger : triggers_) {
+    is_settled &= trigger.state == TriggerState::kSettled;
+    // A controller can see the trigger contact one cycle before the sensors do, so it lets them go first.
+    if (!is_sensor_ && trigger.state == TriggerState::kProposed) continue;
+    list.states[cycles.size()] = trigger.state;
+    cycles.push_back(trigger.cycle);
+  }
+  const ByteView tail = std::as_bytes(std::span(cycles.data(), cycles.size()));
+  if (!cycles.empty() && !Writer<TriggerList>(core_.get_participant()).write_with_tail(list, tail)) return;
+  announcement_step_ = step_count_ + (is_settled ? kSettledRepeatSteps : repeat_steps_) + node_ % kJitterSteps;
+  repeat_steps_ = std::min(2 * repeat_steps_, kMaxRepeatSteps);
+}
+
+}  // namespace peerex

@@ -1,0 +1,73 @@
+#pragma once
+
+#include "nodes/common/node_core.h"
+#include "nodes/records/messages.h"
+
+namespace peerex {
+
+/// Agrees on a unit's triggers and repeats them to the unit and the archives. Every sensor and controller embeds one.
+///
+/// An event that a node sees is only a proposal. It becomes a trigger when another node accepts it, and is dropped if
+/// a known trigger lies within the hold-off, so a node that was cut off adds no second trigger for the same event.
+/// Accepted triggers are never merged or withdrawn. Does not allocate; O(1) in a step without trigger traffic.
+class TriggerAnnouncer {
+ public:
+  struct Trigger {
+    Cycle cycle = 0;
+    /// A node that skipped steps knows only that its event lies in [earliest_cycle, cycle].
+    Cycle earliest_cycle = 0;
+    std::int64_t overdue_step = 0;
+    TriggerState state = TriggerState::kProposed;
+    bool is_reported = false;
+
+    [[nodiscard]] bool is_accepted() const { return state >= TriggerState::kAccepted; }
+  };
+
+  TriggerAnnouncer(const BootContext& context, NodeCore& core);
+
+  /// Call once in each step, between the core's begin_step() and end_step(). `has_event` proposes a trigger at
+  /// `cycle`. Returns whether get_triggers() changed since the previous call.
+  bool step(Cycle cycle, bool has_event, StepOutput& output);
+
+  /// Adds a trigger or advances its state. Raises capacity_exceeded if kMaxTriggerCount triggers are unsettled.
+  void add_trigger(Cycle cycle, TriggerState state);
+
+  [[nodiscard]] std::span<const Trigger> get_triggers() const { return {triggers_.data(), triggers_.size()}; }
+
+ private:
+  void receive_messages();
+  /// Returns the earliest proposal of the list that this node may accept, or kNever.
+  Cycle receive_list(const TriggerList& list, ByteView cycles);
+  [[nodiscard]] bool may_accept(Cycle proposed_cycle);
+  void propose_trigger(Cycle cycle);
+  [[nodiscard]] bool is_covered_by(const Trigger& proposal, Cycle trigger_cycle) const;
+  void insert_trigger(const Trigger& trigger);
+  void schedule_announcement(std::int64_t delay_steps);
+  void run_timers(StepOutput& output);
+  void announce_triggers();
+
+  NodeCore& core_;
+  std::int64_t step_count_ = 0;
+  std::int64_t timer_step_ = kNever;
+  Cycle previous_cycle_ = kNever;
+  bool has_changed_ = false;
+  bool is_sensor_;
+  bool is_overflowing_ = false;
+  NodeId node_;
+  UnitId unit_;
+  Cycle holdoff_cycles_;
+  std::int64_t announcement_step_ = kNever;
+  std::int64_t repeat_steps_ = 0;
+  StaticVector<Trigger, kMaxTriggerCount> triggers_;
+};
+
+/// Calls handle(Cycle, TriggerState) for each valid entry of a received list; `cycles` is the message's tail.
+template <typename Handler>
+void for_each_trigger(const TriggerList& list, ByteView cycles, Handler handle) {
+  for (std::size_t index = 0; index < std::min(cycles.size() / sizeof(Cycle), kMaxTriggerCount); ++index) {
+    const auto cycle = load_value<Cycle>(cycles.data() + index * sizeof(Cycle));
+    if (is_valid_counter(cycle) && list.states[index] <= TriggerState::kSettled) handle(cycle, list.states[index]);
+  }
+}
+
+}  // namespace peerex
