@@ -13,7 +13,7 @@ namespace peerex {
 
 template <TopicMessage Message>
 class Writer {
-  static_assert(sizeof(Message) <= get_topic_spec(Message::kTopic).max_message_bytes, "see kTopicTable");
+  static_assert(int{sizeof(Message)} <= get_topic_spec(Message::kTopic).max_message_bytes, "see kTopicTable");
 
  public:
   explicit Writer(Participant& participant) : participant_(&participant) {}

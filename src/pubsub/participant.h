@@ -1,39 +1,93 @@
 #pragma once
 
-#include <vector>
+#include <memory>
 
-#include "pubsub/flow_table.h"
+#include "pubsub/discovery.h"
+#include "pubsub/liveliness.h"
+#include "pubsub/publisher.h"
 #include "pubsub/wire.h"
 
 namespace peerex {
 
-struct WriteOptions {
-  /// The key. Required where a gateway or archive has one flow for each unit; ignored elsewhere.
-  UnitId unit = kNoUnit;
-  /// One subscriber of the flow, or kNoNode for all.
-  NodeId destination = kNoNode;
-  LanMask lans = kBothLans;
-  bool is_retransmission = false;
-};
-
 /// A frame that passed the checksum, matching, duplicate elimination and lifespan. Valid during one step.
 struct AcceptedFrame {
-  const std::byte* data = nullptr;
-  std::uint16_t size = 0;
-  Topic topic = Topic::kSample;
+  const std::byte* data;
+  std::uint16_t size;
+  Topic topic;
 };
 
-/// One node's publish-subscribe endpoint set. Nodes use it through Writer and Reader.
+/// One node's end of the publish-subscribe system. Nodes use it through the classes in endpoints.h.
+/// It does no I/O, and allocates only in its constructor.
 class Participant {
  public:
-  [[nodiscard]] Cycle get_cycle() const { return cycle_; }
+  /// A step that receives more frames ignores the excess and raises capacity_exceeded.
+  static constexpr std::size_t kMaxFramesPerStep = 1280;
+
+  explicit Participant(const ParticipantConfig& config);
+  Participant(const Participant&) = delete;
+  Participant& operator=(const Participant&) = delete;
+
+  /// Processes `received`, which may hold any bytes. Both it and `outgoing` stay valid until end_step().
+  void begin_step(Cycle cycle, std::span<const ReceivedFrame> received, FrameBatch& outgoing) {
+    publisher_.begin_step(cycle, outgoing);
+    accepted_topics_ = 0;
+    announcement_count_ = 0;
+    if (!received.empty()) receive_frames(received);
+    if (get_step() >= timer_step_) run_timers();
+  }
+
+  void end_step() { publisher_.end_step(); }
+
+  /// See Publisher::write().
+  bool write(Topic topic, ByteView message, ByteView tail, const WriteOptions& options) {
+    return publisher_.write(topic, message, tail, options);
+  }
+
+  /// Returns this step's accepted frames of all topics, or nothing if none has `topic`.
+  [[nodiscard]] std::span<const AcceptedFrame> get_accepted_frames(Topic topic) const {
+    return {accepted_frames_.get(), (accepted_topics_ & get_topic_bit(topic)) != 0 ? accepted_count_ : 0U};
+  }
+
+  [[nodiscard]] Cycle get_cycle() const { return publisher_.get_cycle(); }
+  [[nodiscard]] StepIndex get_step() const { return publisher_.get_step(); }
+
+  /// Returns whether `node` is a discovered neighbour that is not declared dead. False while this node is isolated.
   [[nodiscard]] bool is_alive(NodeId node) const;
+  /// Returns the matched incarnation of a neighbour.
   [[nodiscard]] std::optional<std::uint64_t> find_incarnation(NodeId node) const;
-  bool write(Topic topic, ByteView message, ByteView tail, const WriteOptions& options);
-  [[nodiscard]] std::span<const AcceptedFrame> get_accepted_frames(Topic topic) const;
+
+  /// Returns nullopt if this step processed no announcement.
+  [[nodiscard]] std::optional<DiscoveryObservation> get_discovery_observation() const {
+    if (announcement_count_ == 0) return std::nullopt;
+    return DiscoveryObservation{announcement_count_, discovery_.get_missing_node_counts()};
+  }
 
  private:
-  Cycle cycle_ = 0;
+  void receive_frames(std::span<const ReceivedFrame> frames);
+  void receive_message(const ReceivedFrame& frame, const FrameHeader& header);
+  void receive_announcement(const DecodedFrame& frame, LanId lan);
+  void record_reception(std::size_t index, LanId lan, bool is_first_copy);
+  void restore_neighbour(std::size_t index);
+  void set_down_lans(LanMask down_lans);
+  void run_timers();
+  [[nodiscard]] const Neighbour* find_discovered_neighbour(NodeId node) const;
+
+  // What an idle step touches comes first.
+  StepIndex timer_step_ = 0;
+  std::unique_ptr<AcceptedFrame[]> accepted_frames_;
+  std::uint16_t accepted_count_ = 0;
+  TopicMask accepted_topics_ = 0;
+  std::uint16_t announcement_count_ = 0;
+  LanMask down_lans_ = 0;
+  Publisher publisher_;
+  const TopicTable& topics_;
+  NeighbourTable neighbours_;
+  StepIndex liveliness_step_ = 0;
+  StepIndex discovery_step_ = 0;
+  AlarmSink& alarms_;
+  NodeId node_;
+  Discovery discovery_;
+  LivelinessMonitor liveliness_;
 };
 
 }  // namespace peerex

@@ -21,14 +21,14 @@ struct Qos {
   Reliability reliability = Reliability::kBestEffort;
   Durability durability = Durability::kVolatile;
   TrafficClass transport_priority = TrafficClass::kControl;
+  /// The longest time for which the source shaper may hold a message, as a percentage of a cycle below 100.
+  std::uint8_t latency_budget_pct = 0;
   /// The longest expected interval between two messages of one writer.
   std::uint16_t deadline_cycles = kInfiniteCycles;
   /// A reader discards a message whose cycle differs from its own by more than this, in either direction.
   std::uint16_t lifespan_cycles = kInfiniteCycles;
   /// A reader's node declares the writer's node dead after this many of its own steps without a new frame.
   std::uint16_t liveliness_lease_cycles = kInfiniteCycles;
-  /// The longest time for which the source shaper may hold a message, as a percentage of a cycle below 100.
-  std::uint8_t latency_budget_pct = 0;
 };
 
 /// Returns whether `offered` is at least as strong as `requested`. Lifespan and priority do not affect matching.

@@ -10,8 +10,10 @@ namespace peerex {
 /// The message may fill network.max_payload_bytes.
 inline constexpr int kFullFrameMessageBytes = 1468;
 
+/// Leaves time within 20 cycles for an observer that hears nobody else to confirm that its own links work.
+inline constexpr std::uint16_t kControlLeaseCycles = 14;
 inline constexpr std::uint16_t kHeartbeatPeriodCycles = 50;
-inline constexpr std::uint16_t kStatusPeriodCycles = 100;
+inline constexpr std::uint16_t kStatusPeriodCycles = 50;
 
 struct TopicSpec {
   Qos qos;
@@ -23,10 +25,10 @@ struct TopicSpec {
 };
 
 [[nodiscard]] constexpr Qos make_control_qos(std::uint16_t deadline_cycles, std::uint16_t lease_cycles) {
-  return {.deadline_cycles = deadline_cycles,
+  return {.latency_budget_pct = 20,
+          .deadline_cycles = deadline_cycles,
           .lifespan_cycles = static_cast<std::uint16_t>(deadline_cycles + 3),
-          .liveliness_lease_cycles = lease_cycles,
-          .latency_budget_pct = 20};
+          .liveliness_lease_cycles = lease_cycles};
 }
 
 [[nodiscard]] constexpr Qos make_reliable_qos(TrafficClass priority) {
@@ -37,16 +39,19 @@ struct TopicSpec {
 [[nodiscard]] constexpr Qos make_supervision_qos(std::uint16_t period_cycles, Durability durability) {
   return {.durability = durability,
           .transport_priority = TrafficClass::kStatus,
+          .latency_budget_pct = 99,
           .deadline_cycles = period_cycles,
-          .liveliness_lease_cycles = static_cast<std::uint16_t>(period_cycles * 7 / 2),
-          .latency_budget_pct = 99};
+          .liveliness_lease_cycles = static_cast<std::uint16_t>(period_cycles * 7 / 2)};
 }
 
-/// Indexed by Topic. The routes of each topic are in flow_table.cpp.
-inline constexpr std::array<TopicSpec, kTopicCount> kTopicTable{{
-    /* sample */ {make_control_qos(1, 16), 24, 2},
-    /* command */ {make_control_qos(1, 16), 48, 2},
-    /* peer_state */ {make_control_qos(1, 16), 256, 2},
+/// Indexed by Topic.
+using TopicTable = std::array<TopicSpec, kTopicCount>;
+
+/// The routes of each topic are in flow_table.cpp.
+inline constexpr TopicTable kTopicTable{{
+    /* sample */ {make_control_qos(1, kControlLeaseCycles), 24, 2},
+    /* command */ {make_control_qos(1, kControlLeaseCycles), 48, 2},
+    /* peer_state */ {make_control_qos(1, kControlLeaseCycles), 256, 2},
     /* witness */ {make_control_qos(kMaxBridgesPerUnit, 40), 40, 2},
     /* setpoint_request */ {make_reliable_qos(TrafficClass::kSetpoint), 328, 4, 1.25},
     /* setpoint_reply */ {make_reliable_qos(TrafficClass::kSetpoint), 296, 16, 4},

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <vector>
+
+#include "pubsub/endpoints.h"
+
+namespace peerex {
+
+inline constexpr std::size_t kMaxStatusAlarms = 28;
+inline constexpr std::size_t kMaxStatusDetailBytes = 96;
+
+struct ActiveAlarm {
+  NodeId subject = kNoNode;
+  Alarm alarm = Alarm::kNodeDead;
+  /// For kPathDown.
+  LanId lan = 0;
+
+  bool operator==(const ActiveAlarm&) const = default;
+};
+
+/// Followed by listed_alarm_count ActiveAlarms, and then by the role-specific detail.
+struct StatusMessage {
+  static constexpr Topic kTopic = Topic::kStatus;
+
+  /// The steps that the node has run since it booted.
+  std::int64_t uptime_cycles = 0;
+  std::uint16_t active_alarm_count = 0;
+  /// The lesser of active_alarm_count and kMaxStatusAlarms.
+  std::uint16_t listed_alarm_count = 0;
+  std::uint32_t padding = 0;
+};
+
+inline constexpr std::size_t kMaxStatusTailBytes = kMaxStatusAlarms * sizeof(ActiveAlarm) + kMaxStatusDetailBytes;
+static_assert(int{sizeof(StatusMessage) + kMaxStatusTailBytes} <= get_topic_spec(Topic::kStatus).max_message_bytes);
+
+/// A node's newest status.
+struct NodeStatus {
+  std::uint64_t incarnation = 0;
+  /// When the node published it, by its own clock.
+  Cycle cycle = kNoCycle;
+  std::int64_t uptime_cycles = 0;
+  /// Can exceed alarms.size().
+  int active_alarm_count = 0;
+  StaticVector<ActiveAlarm, kMaxStatusAlarms> alarms;
+  StaticVector<std::byte, kMaxStatusDetailBytes> detail;
+};
+
+/// A gateway's cache of the status of every other node. Participant::is_alive() tells whether an entry is current.
+class StatusTable {
+ public:
+  StatusTable(const Participant& participant, const Layout& layout)
+      : reader_(participant), statuses_(layout.get_node_count()) {}
+
+  /// Adds this step's messages. Call it once in every step.
+  void update_cache();
+
+  /// Returns nullptr if no status of `node` has arrived.
+  [[nodiscard]] const NodeStatus* find_status(NodeId node) const {
+    return node < statuses_.size() && statuses_[node].cycle != kNoCycle ? &statuses_[node] : nullptr;
+  }
+
+ private:
+  Reader<StatusMessage> reader_;
+  std::vector<NodeStatus> statuses_;
+};
+
+}  // namespace peerex

@@ -1,0 +1,255 @@
+#include "pubsub/discovery.h"
+
+#include <algorithm>
+
+namespace peerex {
+namespace {
+
+/// Both copies of this many announcements fill half of a gateway's background queue.
+constexpr int kNeighbourAnnouncementsPerCycle = 256;
+/// Sets what a plant-wide round adds to one step of every node.
+constexpr int kPlantAnnouncementsPerCycle = 24;
+/// The longest normal time from a write to the step that receives it.
+constexpr int kTransitCycles = 2;
+constexpr int kRoundTripCycles = 2 * kTransitCycles;
+/// Replies to other units wait this long, so that a plant-wide round is answered by one multicast.
+constexpr int kReplyBatchingCycles = 8;
+constexpr int kMaxRepairIntervalCycles = 8192;
+constexpr int kMaxUnicastsPerStep = 4;
+constexpr std::size_t kMaxRepairRecordsPerStep = 128;
+
+constexpr bool has_lan(LanMask lans, std::size_t lan) { return ((lans >> lan) & 1) != 0; }
+
+}  // namespace
+
+Discovery::Discovery(const ParticipantConfig& config, NeighbourTable& neighbours, Publisher& publisher)
+    : neighbours_(neighbours),
+      publisher_(publisher),
+      alarms_(config.alarms),
+      topics_(config.topics),
+      incarnation_(config.incarnation),
+      node_(config.node) {
+  const int node_count = config.plant.layout.get_node_count();
+  const auto add_group = [&](UnitId flow_key, std::size_t end_index, int nodes_per_cycle, int batching_cycles) {
+    const std::size_t begin_index = groups_.empty() ? 0 : groups_.back().end_index;
+    groups_.push_back({.flow_key = flow_key,
+                       .begin_index = begin_index,
+                       .end_index = end_index,
+                       .slot_cycles = node_ / nodes_per_cycle,
+                       .round_cycles = node_count / nodes_per_cycle + batching_cycles + 2 * kRoundTripCycles,
+                       .reply_delay_cycles = node_ / nodes_per_cycle + batching_cycles,
+                       .reply_queue = boost::circular_buffer<std::uint16_t>(end_index - begin_index)});
+  };
+  add_group(config.plant.layout.get_unit(node_), neighbours.get_neighbours().size(), kNeighbourAnnouncementsPerCycle,
+            0);
+  if (config.plant.discovery.scope == DiscoveryScope::kPlant && std::ssize(neighbours.get_neighbours()) < node_count) {
+    add_group(kNoUnit, node_count, kPlantAnnouncementsPerCycle, kReplyBatchingCycles);
+  }
+  records_.resize(groups_.back().end_index);
+  records_[neighbours.get_index(node_)].missing_lans = 0;
+  missing_node_counts_.fill(records_.size() - 1);
+
+  for (const Neighbour& neighbour : neighbours.get_neighbours()) reader_topics_ |= neighbour.provisioned_topics;
+  for (std::size_t topic_index = 0; topic_index < kTopicCount; ++topic_index) {
+    const auto topic = static_cast<Topic>(topic_index);
+    if (topic != Topic::kAnnouncement && publisher.has_topic(topic)) {
+      writers_.push_back({.topic = topic, .qos = topics_[topic_index].qos});
+    }
+  }
+  schedule_join(kBothLans, 0);
+}
+
+Discovery::Reception Discovery::process_announcement(const DecodedFrame& frame, LanId lan) {
+  const FrameHeader& header = frame.header;
+  const std::optional<Announcement> announcement = decode_message<Announcement>(frame);
+  if (!announcement || header.source == node_) return Reception::kDiscarded;
+  const std::size_t index = neighbours_.get_index(header.source);
+  if (index >= records_.size()) {
+    alarms_.set_condition({.subject = node_, .alarm = Alarm::kCapacityExceeded, .active = 1});
+    return Reception::kDiscarded;
+  }
+  if (announcement->known_incarnation != 0 && announcement->known_incarnation != incarnation_) {
+    superseded_incarnation_ = announcement->known_incarnation;
+  }
+
+  NodeRecord& record = records_[index];
+  const bool is_new_incarnation = record.cycle == kNoCycle || record.incarnation != header.incarnation;
+  if (is_new_incarnation) {
+    if (!is_newer_incarnation(record, header, *announcement)) {
+      request_announcement(index);
+      return Reception::kDiscarded;
+    }
+    record.previous_incarnation = std::exchange(record.incarnation, header.incarnation);
+    record.sequences = {};
+    if (index < groups_[0].end_index) match_endpoints(index, frame, *announcement);
+  } else if (header.sequence <= record.sequences[lan]) {
+    return Reception::kDiscarded;
+  }
+
+  const bool is_first_copy = header.sequence > std::ranges::max(record.sequences);
+  record.sequences[lan] = header.sequence;
+  if (is_first_copy) record.cycle = header.cycle;
+  if (has_lan(record.missing_lans, lan)) {
+    record.missing_lans &= ~(1U << lan);
+    --missing_node_counts_[lan];
+  }
+  if (announcement->kind != AnnouncementKind::kReply) queue_reply(index, *announcement, lan);
+  if (is_new_incarnation) return Reception::kNewIncarnation;
+  return is_first_copy ? Reception::kNew : Reception::kSecondCopy;
+}
+
+bool Discovery::is_newer_incarnation(const NodeRecord& record, const FrameHeader& header,
+                                     const Announcement& announcement) const {
+  // An incarnation can name another only if it ran after it. That proof needs no clock, but costs a round trip.
+  if (record.cycle == kNoCycle || announcement.superseded_incarnation == record.incarnation) return true;
+  return header.incarnation != record.previous_incarnation && header.cycle > record.cycle &&
+         header.cycle <= publisher_.get_cycle() + kTransitCycles;
+}
+
+void Discovery::match_endpoints(std::size_t index, const DecodedFrame& frame, const Announcement& announcement) {
+  TopicMask compatible_topics = 0;
+  for (ByteView writers = frame.body.subspan(sizeof(Announcement)); writers.size() >= sizeof(WriterAnnouncement);
+       writers = writers.subspan(sizeof(WriterAnnouncement))) {
+    const auto writer = load_value<WriterAnnouncement>(writers.data());
+    const auto topic_index = static_cast<std::size_t>(writer.topic);
+    if (topic_index < kTopicCount && is_compatible(writer.qos, topics_[topic_index].qos)) {
+      compatible_topics |= get_topic_bit(writer.topic);
+    }
+  }
+  neighbours_.match_incarnation(index, frame.header.incarnation, compatible_topics);
+  const Neighbour& neighbour = neighbours_.get_neighbours()[index];
+  alarms_.set_condition({.subject = frame.header.source,
+                         .alarm = Alarm::kIncompatibleQos,
+                         .active = neighbour.matched_topics != neighbour.provisioned_topics});
+  // The new reader discards this node's frames until it has matched them, and all nodes send to it.
+  publisher_.schedule_retained_frames(announcement.reader_topics, publisher_.get_step() + groups_[0].round_cycles +
+                                                                      node_ / kPlantAnnouncementsPerCycle);
+}
+
+void Discovery::queue_reply(std::size_t index, const Announcement& request, LanId lan) {
+  Group& group = get_group(index);
+  const StepIndex step = publisher_.get_step();
+  if (request.kind == AnnouncementKind::kJoin) {
+    const bool was_listening = step - group.multicast_steps[lan] <= request.listening_cycles + kTransitCycles;
+    if (was_listening || has_lan(group.join_lans, lan)) return;
+  }
+  // A query's LAN may work in one direction only.
+  group.reply_lans |= request.kind == AnnouncementKind::kJoin ? 1U << lan : kBothLans;
+  group.reply_step =
+      std::min(group.reply_step, step + (request.kind == AnnouncementKind::kJoin ? group.reply_delay_cycles : 0));
+  if (!std::exchange(records_[index].is_reply_queued, true)) group.reply_queue.push_back(index);
+}
+
+void Discovery::request_announcement(std::size_t index) {
+  const std::uint32_t elapsed_cycles = static_cast<std::uint32_t>(publisher_.get_step()) - records_[index].query_step;
+  if (elapsed_cycles > kRoundTripCycles) send_query(index);
+}
+
+bool Discovery::send_query(std::size_t index) {
+  NodeRecord& record = records_[index];
+  const Announcement query{.known_incarnation = record.incarnation, .kind = AnnouncementKind::kQuery};
+  if (!send_announcement(query, get_group(index), neighbours_.get_node(index), kBothLans)) return false;
+  record.query_step = publisher_.get_step();
+  return true;
+}
+
+void Discovery::set_down_lans(LanMask down_lans) {
+  const LanMask failed_lans = down_lans & ~down_lans_;
+  const LanMask restored_lans = down_lans_ & ~down_lans;
+  down_lans_ = down_lans;
+  if (restored_lans != 0) schedule_join(restored_lans, publisher_.get_step());
+  if (failed_lans == 0) return;
+  for (NodeRecord& record : records_) record.missing_lans |= failed_lans;
+  records_[neighbours_.get_index(node_)].missing_lans = 0;
+  for (std::size_t lan = 0; lan < kLanCount; ++lan) {
+    if (has_lan(failed_lans, lan)) missing_node_counts_[lan] = records_.size() - 1;
+  }
+}
+
+void Discovery::schedule_join(LanMask lans, StepIndex step) {
+  for (std::size_t lan = 0; lan < kLanCount; ++lan) {
+    if (has_lan(lans, lan)) listening_steps_[lan] = step;
+  }
+  for (Group& group : groups_) {
+    group.join_lans |= lans;
+    group.join_step = std::min(group.join_step, step + group.slot_cycles);
+    group.repair_step = kNoStep;
+    group.repair_interval_cycles = group.round_cycles;
+    group.repair_index = group.begin_index;
+  }
+}
+
+bool Discovery::send_announcement(Announcement announcement, const Group& group, NodeId destination, LanMask lans) {
+  announcement.superseded_incarnation = superseded_incarnation_;
+  announcement.reader_topics = reader_topics_;
+  return publisher_.write(Topic::kAnnouncement, get_bytes(announcement),
+                          std::as_bytes(std::span(writers_.data(), writers_.size())),
+                          {.unit = group.flow_key, .destination = destination, .lans = lans});
+}
+
+bool Discovery::send_multicast(Group& group, AnnouncementKind kind, LanMask lans) {
+  const StepIndex step = publisher_.get_step();
+  StepIndex listening_cycles = UINT16_MAX;
+  for (std::size_t lan = 0; lan < kLanCount; ++lan) {
+    if (has_lan(lans, lan)) listening_cycles = std::min(listening_cycles, step - listening_steps_[lan]);
+  }
+  const Announcement announcement{.listening_cycles = static_cast<std::uint16_t>(listening_cycles), .kind = kind};
+  if (!send_announcement(announcement, group, kNoNode, lans)) return false;
+  for (std::size_t lan = 0; lan < kLanCount; ++lan) {
+    if (has_lan(lans, lan)) group.multicast_steps[lan] = step;
+  }
+  return true;
+}
+
+void Discovery::send_replies(Group& group) {
+  const auto remove_first_reply = [&] {
+    records_[group.reply_queue.front()].is_reply_queued = false;
+    group.reply_queue.pop_front();
+  };
+  if (group.reply_queue.size() > std::max<std::size_t>(kMaxUnicastsPerStep, group.reply_queue.capacity() / 8)) {
+    if (!send_multicast(group, AnnouncementKind::kReply, group.reply_lans)) return;
+    while (!group.reply_queue.empty()) remove_first_reply();
+  }
+  for (int count = 0; count < kMaxUnicastsPerStep && !group.reply_queue.empty(); ++count) {
+    if (!send_announcement({}, group, neighbours_.get_node(group.reply_queue.front()), group.reply_lans)) return;
+    remove_first_reply();
+  }
+  if (group.reply_queue.empty()) {
+    group.reply_step = kNoStep;
+    group.reply_lans = 0;
+  }
+}
+
+void Discovery::query_missing_nodes(Group& group) {
+  if (missing_node_counts_ == decltype(missing_node_counts_){}) {
+    group.repair_step = kNoStep;
+    return;
+  }
+  const std::size_t end_index = std::min(group.repair_index + kMaxRepairRecordsPerStep, group.end_index);
+  for (int query_count = 0; group.repair_index < end_index; ++group.repair_index) {
+    const LanMask lans = records_[group.repair_index].missing_lans & ~down_lans_;
+    if (lans != 0 && (++query_count > kMaxUnicastsPerStep || !send_query(group.repair_index))) return;
+  }
+  if (group.repair_index < group.end_index) return;
+  group.repair_index = group.begin_index;
+  group.repair_interval_cycles = std::min(2 * group.repair_interval_cycles, kMaxRepairIntervalCycles);
+  group.repair_step = publisher_.get_step() + group.repair_interval_cycles;
+}
+
+StepIndex Discovery::run_timers() {
+  const StepIndex step = publisher_.get_step();
+  StepIndex due_step = kNoStep;
+  for (Group& group : groups_) {
+    if (step >= group.join_step && send_multicast(group, AnnouncementKind::kJoin, group.join_lans)) {
+      group.join_step = kNoStep;
+      group.join_lans = 0;
+      group.repair_step = step + group.round_cycles;
+    }
+    if (step >= group.reply_step) send_replies(group);
+    if (step >= group.repair_step) query_missing_nodes(group);
+    due_step = std::min({due_step, group.join_step, group.reply_step, group.repair_step});
+  }
+  return due_step;
+}
+
+}  // namespace peerex

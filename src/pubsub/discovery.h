@@ -1,0 +1,111 @@
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+#include <vector>
+
+#include "pubsub/announcement.h"
+#include "pubsub/neighbour_table.h"
+#include "pubsub/publisher.h"
+#include "pubsub/wire.h"
+
+namespace peerex {
+
+/// Announces a participant's endpoints, and matches those of the nodes in its scope. A match never expires: only a
+/// newer incarnation replaces it. The protocol is described in docs/publish-subscribe.md.
+class Discovery {
+ public:
+  enum class Reception : std::uint8_t {
+    kDiscarded,  ///< Malformed, out of scope, already received on this LAN, or from a doubtful incarnation.
+    kSecondCopy,
+    kNew,
+    kNewIncarnation,
+  };
+
+  /// `neighbours` and `publisher` outlive this object.
+  Discovery(const ParticipantConfig& config, NeighbourTable& neighbours, Publisher& publisher);
+
+  /// O(1). Call run_timers() in the same step.
+  Reception process_announcement(const DecodedFrame& frame, LanId lan);
+
+  /// Asks a neighbour whose incarnation is not matched to announce itself, at a limited rate.
+  void request_announcement(std::size_t index);
+
+  /// Returns false if the shaper refused the query.
+  bool send_query(std::size_t index);
+
+  /// A LAN that goes down makes every node missing on it; one that comes back is joined again. Call run_timers() in
+  /// the same step.
+  void set_down_lans(LanMask down_lans);
+
+  /// Sends a bounded number of announcements, and returns the next step in which it has work.
+  [[nodiscard]] StepIndex run_timers();
+
+  [[nodiscard]] std::array<std::uint16_t, kLanCount> get_missing_node_counts() const { return missing_node_counts_; }
+
+ private:
+  struct NodeRecord {
+    std::uint64_t incarnation = 0;
+    std::uint64_t previous_incarnation = 0;
+    /// The cycle of the newest announcement; kNoCycle until the first.
+    Cycle cycle = kNoCycle;
+    std::array<std::uint64_t, kLanCount> sequences{};
+    /// The low bits of the step of the last query.
+    std::uint32_t query_step = 0;
+    LanMask missing_lans = kBothLans;
+    bool is_reply_queued = false;
+  };
+
+  /// The nodes with indices in [begin_index, end_index), which one announcement flow serves.
+  struct Group {
+    UnitId flow_key = kNoUnit;
+    std::size_t begin_index = 0;
+    std::size_t end_index = 0;
+    /// This node's offset in a round of announcements, and the time in which a round normally ends.
+    int slot_cycles = 0;
+    int round_cycles = 0;
+    int reply_delay_cycles = 0;
+
+    StepIndex join_step = kNoStep;
+    LanMask join_lans = 0;
+    std::array<StepIndex, kLanCount> multicast_steps{-kNoStep, -kNoStep};
+
+    StepIndex reply_step = kNoStep;
+    LanMask reply_lans = 0;
+    boost::circular_buffer<std::uint16_t> reply_queue;
+
+    StepIndex repair_step = kNoStep;
+    int repair_interval_cycles = 0;
+    std::size_t repair_index = 0;
+  };
+
+  [[nodiscard]] bool is_newer_incarnation(const NodeRecord& record, const FrameHeader& header,
+                                          const Announcement& announcement) const;
+  void match_endpoints(std::size_t index, const DecodedFrame& frame, const Announcement& announcement);
+  void queue_reply(std::size_t index, const Announcement& request, LanId lan);
+  void schedule_join(LanMask lans, StepIndex step);
+  bool send_announcement(Announcement announcement, const Group& group, NodeId destination, LanMask lans);
+  bool send_multicast(Group& group, AnnouncementKind kind, LanMask lans);
+  void send_replies(Group& group);
+  void query_missing_nodes(Group& group);
+  [[nodiscard]] Group& get_group(std::size_t index) { return groups_[index < groups_[0].end_index ? 0 : 1]; }
+
+  NeighbourTable& neighbours_;
+  Publisher& publisher_;
+  AlarmSink& alarms_;
+  const TopicTable& topics_;
+  std::uint64_t incarnation_;
+  std::uint64_t superseded_incarnation_ = 0;
+  NodeId node_;
+  TopicMask reader_topics_ = 0;
+  LanMask down_lans_ = 0;
+  std::array<std::uint16_t, kLanCount> missing_node_counts_{};
+  /// For each LAN, the step at which this node booted or found that the LAN had come back.
+  std::array<StepIndex, kLanCount> listening_steps_{};
+  /// One for each node in scope, by NeighbourTable index.
+  std::vector<NodeRecord> records_;
+  /// The neighbours and, with discovery.scope = "plant", the other nodes.
+  StaticVector<Group, 2> groups_;
+  StaticVector<WriterAnnouncement, kTopicCount> writers_;
+};
+
+}  // namespace peerex

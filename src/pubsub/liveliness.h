@@ -1,0 +1,48 @@
+#pragma once
+
+#include "pubsub/discovery.h"
+#include "pubsub/neighbour_table.h"
+
+namespace peerex {
+
+/// A provisioned node that has never announced itself is declared dead this long after the observer's boot.
+inline constexpr int kDiscoveryLeaseCycles = 1000;
+
+/// Supervises the neighbours that have a lease and their paths on each LAN. It reports node_dead, path_down and
+/// observer_isolated, and never affects which messages a reader receives.
+class LivelinessMonitor {
+ public:
+  /// `neighbours` and `discovery` outlive this object.
+  LivelinessMonitor(const ParticipantConfig& config, NeighbourTable& neighbours, Discovery& discovery);
+
+  /// Handles a new frame from a new incarnation, or from a neighbour that is not kAlive.
+  void restore_neighbour(std::size_t index, StepIndex step);
+
+  /// Returns the next step in which a timer can expire. O(neighbours), with a bounded number of probes and deaths.
+  [[nodiscard]] StepIndex check_leases(StepIndex step);
+
+  /// The LANs on which the last check_leases() found the path of every supervised neighbour expired.
+  [[nodiscard]] LanMask get_silent_lans() const { return silent_lans_; }
+  [[nodiscard]] bool is_isolated() const { return is_isolated_; }
+
+ private:
+  void set_isolated(bool is_isolated, StepIndex step);
+  void probe_suspects(bool is_reference_heard);
+  void probe_reference();
+  void check_paths(std::size_t index);
+  void set_down_paths(std::size_t index, LanMask down_paths);
+
+  NeighbourTable& neighbours_;
+  Discovery& discovery_;
+  AlarmSink& alarms_;
+  /// The earliest step of the next round of probes.
+  StepIndex probe_step_ = 0;
+  /// The supervised neighbours, gateways and archives: a frame from one shows that the observer is not isolated.
+  std::vector<std::uint16_t> reference_indices_;
+  std::size_t reference_cursor_ = 0;
+  NodeId node_;
+  LanMask silent_lans_ = 0;
+  bool is_isolated_ = false;
+};
+
+}  // namespace peerex

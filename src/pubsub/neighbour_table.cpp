@@ -1,0 +1,59 @@
+#include "pubsub/neighbour_table.h"
+
+#include <algorithm>
+
+namespace peerex {
+
+NeighbourTable::NeighbourTable(const ParticipantConfig& config)
+    : local_count_(config.plant.layout.get_node(NodeRole::kGateway, kNoUnit, 0)),
+      first_service_node_(local_count_),
+      node_count_(config.plant.layout.get_node_count()) {
+  const Layout& layout = config.plant.layout;
+  const UnitId unit = layout.get_unit(config.node);
+  if (unit != kNoUnit) {
+    first_local_node_ = layout.get_node(NodeRole::kController, unit, 0);
+    local_count_ = layout.get_nodes_per_unit();
+  }
+  neighbours_.resize(local_count_ + node_count_ - first_service_node_);
+
+  for (const Flow& flow : config.flows) {
+    const std::size_t index = get_index(flow.source);
+    if (index >= neighbours_.size() || flow.topic == Topic::kAnnouncement) continue;
+    if (!std::ranges::binary_search(flow.subscribers, config.node)) continue;
+    const Qos& qos = config.topics[static_cast<std::size_t>(flow.topic)].qos;
+    neighbours_[index].provisioned_topics |= get_topic_bit(flow.topic);
+    neighbours_[index].lease_cycles = std::min(neighbours_[index].lease_cycles, qos.liveliness_lease_cycles);
+  }
+
+  int window_count = 0;
+  for (std::size_t topic_index = 0; topic_index < kTopicCount; ++topic_index) {
+    bool is_first_writer = true;
+    for (int index = 0; index < std::ssize(neighbours_); ++index) {
+      if ((neighbours_[index].provisioned_topics & get_topic_bit(static_cast<Topic>(topic_index))) == 0) continue;
+      if (is_first_writer) window_offsets_[topic_index] = static_cast<std::int16_t>(window_count - index);
+      is_first_writer = false;
+      window_count = window_offsets_[topic_index] + index + 1;
+    }
+  }
+  windows_.resize(window_count);
+}
+
+NodeId NeighbourTable::get_node(std::size_t index) const {
+  if (index < local_count_) return first_local_node_ + index;
+  if (index < neighbours_.size()) return first_service_node_ + index - local_count_;
+  const std::size_t remote_index = index - neighbours_.size();
+  return remote_index < first_local_node_ ? remote_index : remote_index + local_count_;
+}
+
+void NeighbourTable::match_incarnation(std::size_t index, std::uint64_t incarnation, TopicMask compatible_topics) {
+  Neighbour& neighbour = neighbours_[index];
+  neighbour.incarnation = incarnation;
+  neighbour.is_discovered = true;
+  neighbour.matched_topics = neighbour.provisioned_topics & compatible_topics;
+  for (std::size_t topic_index = 0; topic_index < kTopicCount; ++topic_index) {
+    const auto topic = static_cast<Topic>(topic_index);
+    if ((neighbour.matched_topics & get_topic_bit(topic)) != 0) get_window(index, topic) = {};
+  }
+}
+
+}  // namespace peerex

@@ -1,0 +1,144 @@
+#include "pubsub/publisher.h"
+
+#include <algorithm>
+
+#include "core/error.h"
+#include "core/random.h"
+#include "pubsub/wire.h"
+
+namespace peerex {
+namespace {
+
+/// A control writer asserts liveliness once it is this late.
+constexpr int kAssertionDelayCycles = 2;
+
+SourceShaper make_shaper(const PlantConfig& plant, const Flow& flow, const TopicSpec& spec) {
+  return plant.network.shaping ? SourceShaper(flow.rate_mbit_s, spec.burst_frames * flow.max_frame_bytes)
+                               : SourceShaper();
+}
+
+}  // namespace
+
+Publisher::Publisher(const ParticipantConfig& config)
+    : incarnation_(config.incarnation),
+      cycle_ns_(from_us(config.plant.timing.cycle_us)),
+      frame_overhead_bytes_(config.plant.network.frame_overhead_bytes),
+      node_(config.node) {
+  const auto own_flows = std::ranges::equal_range(config.flows, node_, {}, &Flow::source);
+  check_invariant(own_flows.size() <= UINT8_MAX, "a node has at most 255 flows");
+  flows_.reserve(own_flows.size());
+  for (const Flow& flow : own_flows) {
+    const auto topic_index = static_cast<std::size_t>(flow.topic);
+    const TopicSpec& spec = config.topics[topic_index];
+    const bool is_control = flow.traffic_class == TrafficClass::kControl;
+    const bool is_transient_local = spec.qos.durability == Durability::kTransientLocal;
+    if (flow_ranges_[topic_index].count++ == 0) flow_ranges_[topic_index].first = flows_.size();
+    if (is_transient_local) {
+      retained_frames_.push_back({flow.topic, flows_.size()});
+      retained_frames_.back().payload.reserve(flow.max_frame_bytes);
+    }
+    flows_.push_back({
+        .shaper = make_shaper(config.plant, flow, spec),
+        .latency_budget_ns = cycle_ns_ * spec.qos.latency_budget_pct / 100,
+        .id = static_cast<FlowId>(&flow - config.flows.data()),
+        .unit = flow.unit,
+        .max_payload_bytes = static_cast<std::uint16_t>(flow.max_frame_bytes - frame_overhead_bytes_),
+        .assertion_period_cycles =
+            static_cast<std::uint16_t>(is_control ? spec.qos.deadline_cycles + kAssertionDelayCycles : 0),
+        .is_transient_local = is_transient_local,
+    });
+  }
+  if (has_topic(Topic::kHeartbeat)) heartbeat_step_ = Random(incarnation_).draw_integer(1, kHeartbeatPeriodCycles);
+}
+
+std::size_t Publisher::find_flow_index(Topic topic, UnitId unit) const {
+  const FlowRange range = flow_ranges_[static_cast<std::size_t>(topic)];
+  if (range.count == 1) [[likely]] {
+    return range.first;
+  }
+  const std::span candidates(flows_.data() + range.first, range.count);
+  const auto flow = std::ranges::lower_bound(candidates, unit, {}, &OutgoingFlow::unit);
+  check_invariant(flow != candidates.end() && flow->unit == unit, "the node has a flow for the topic and unit");
+  return range.first + (flow - candidates.begin());
+}
+
+std::byte* Publisher::add_frame(OutgoingFlow& flow, std::size_t size, const WriteOptions& options) {
+  const auto delay_ns = flow.shaper.reserve_tokens(step_ * cycle_ns_, static_cast<int>(size) + frame_overhead_bytes_,
+                                                   flow.latency_budget_ns);
+  if (!delay_ns) return nullptr;
+  return frames_->add_frame({.shaper_delay_ns = static_cast<std::uint32_t>(*delay_ns),
+                             .flow = flow.id,
+                             .destination = options.destination,
+                             .size = static_cast<std::uint16_t>(size),
+                             .lans = options.lans,
+                             .is_retransmission = options.is_retransmission});
+}
+
+bool Publisher::write(Topic topic, ByteView message, ByteView tail, const WriteOptions& options) {
+  const std::size_t flow_index = find_flow_index(topic, options.unit);
+  OutgoingFlow& flow = flows_[flow_index];
+  const std::size_t size = sizeof(FrameHeader) + message.size() + tail.size();
+  check_invariant(size <= flow.max_payload_bytes, "the message fits the frame size of its flow");
+  std::byte* const payload = add_frame(flow, size, options);
+  if (payload == nullptr) return false;
+
+  // A neighbour subscribes to both announcement flows, so they share one sequence.
+  OutgoingFlow& counter =
+      topic == Topic::kAnnouncement ? flows_[flow_ranges_[static_cast<std::size_t>(topic)].first] : flow;
+  const FrameHeader header{
+      .topic = topic, .source = node_, .incarnation = incarnation_, .sequence = ++counter.sequence, .cycle = cycle_};
+  std::memcpy(payload, &header, sizeof header);
+  std::copy(tail.begin(), tail.end(), std::copy(message.begin(), message.end(), payload + sizeof header));
+  seal_frame({payload, size});
+  flow.assertion_step = step_;
+  if (flow.is_transient_local) {
+    std::ranges::find(retained_frames_, flow_index, &RetainedFrame::flow_index)
+        ->payload.assign(payload, payload + size);
+  }
+  return true;
+}
+
+void Publisher::schedule_retained_frames(TopicMask topics, StepIndex step) {
+  for (RetainedFrame& frame : retained_frames_) {
+    if ((topics & get_topic_bit(frame.topic)) == 0 || frame.payload.empty()) continue;
+    frame.due_step = step;
+    timer_step_ = std::min(timer_step_, step);
+  }
+}
+
+void Publisher::run_timers() {
+  if (step_ >= heartbeat_step_ && write(Topic::kHeartbeat, {}, {}, {}))
+    heartbeat_step_ = step_ + kHeartbeatPeriodCycles;
+  timer_step_ = std::min({heartbeat_step_, assert_liveliness(), send_retained_frames()});
+}
+
+StepIndex Publisher::assert_liveliness() {
+  StepIndex due_step = kNoStep;
+  bool is_asserted = false;
+  // The flow table lists a source's control flows first.
+  for (auto flow = flows_.begin(); flow != flows_.end() && flow->assertion_period_cycles != 0; ++flow) {
+    if (step_ >= flow->assertion_step + flow->assertion_period_cycles) {
+      is_asserted = is_asserted || write(Topic::kLiveliness, {}, {}, {});
+      if (is_asserted) flow->assertion_step = step_;
+    }
+    due_step = std::min(due_step, flow->assertion_step + flow->assertion_period_cycles);
+  }
+  return due_step;
+}
+
+StepIndex Publisher::send_retained_frames() {
+  StepIndex due_step = kNoStep;
+  for (RetainedFrame& frame : retained_frames_) {
+    // The frame keeps its sequence number, so readers that already have it discard it.
+    std::byte* const payload =
+        step_ >= frame.due_step ? add_frame(flows_[frame.flow_index], frame.payload.size(), {}) : nullptr;
+    if (payload != nullptr) {
+      std::ranges::copy(frame.payload, payload);
+      frame.due_step = kNoStep;
+    }
+    due_step = std::min(due_step, frame.due_step);
+  }
+  return due_step;
+}
+
+}  // namespace peerex

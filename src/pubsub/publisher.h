@@ -1,0 +1,97 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "pubsub/participant_config.h"
+#include "pubsub/source_shaper.h"
+
+namespace peerex {
+
+struct WriteOptions {
+  /// The key. Required where a gateway or archive has one flow for each unit; ignored where a node has one flow.
+  UnitId unit = kNoUnit;
+  /// One subscriber of the flow, or kNoNode for all.
+  NodeId destination = kNoNode;
+  LanMask lans = kBothLans;
+  bool is_retransmission = false;
+};
+
+/// The sending half of a participant: it numbers, shapes and encodes the frames of the node's flows.
+class Publisher {
+ public:
+  explicit Publisher(const ParticipantConfig& config);
+
+  /// `frames` receives what this step writes.
+  void begin_step(Cycle cycle, FrameBatch& frames) {
+    ++step_;
+    cycle_ = cycle;
+    frames_ = &frames;
+  }
+
+  /// Sends the heartbeats, liveliness assertions and retained messages that are due.
+  void end_step() {
+    if (step_ >= timer_step_) run_timers();
+  }
+
+  /// Returns false, having sent nothing, if the shaper would exceed the latency budget or the step's batch is full.
+  /// Aborts if the node has no such flow or the message exceeds the flow's frame size.
+  bool write(Topic topic, ByteView message, ByteView tail, const WriteOptions& options);
+
+  /// Sends the last frame of each transient-local topic in `topics` again at `step`.
+  void schedule_retained_frames(TopicMask topics, StepIndex step);
+
+  [[nodiscard]] StepIndex get_step() const { return step_; }
+  [[nodiscard]] Cycle get_cycle() const { return cycle_; }
+  [[nodiscard]] bool has_topic(Topic topic) const { return flow_ranges_[static_cast<std::size_t>(topic)].count != 0; }
+
+ private:
+  struct alignas(64) OutgoingFlow {
+    SourceShaper shaper;
+    std::uint64_t sequence = 0;
+    /// The step of the last message or liveliness assertion.
+    StepIndex assertion_step = 0;
+    TimeNs latency_budget_ns = 0;
+    FlowId id = 0;
+    UnitId unit = kNoUnit;
+    std::uint16_t max_payload_bytes = 0;
+    /// 0 except for control flows.
+    std::uint16_t assertion_period_cycles = 0;
+    bool is_transient_local = false;
+  };
+
+  /// The entries of flows_ that belong to one topic.
+  struct FlowRange {
+    std::uint8_t first = 0;
+    std::uint8_t count = 0;
+  };
+
+  struct RetainedFrame {
+    Topic topic;
+    std::size_t flow_index;
+    std::vector<std::byte> payload;
+    StepIndex due_step = kNoStep;
+  };
+
+  [[nodiscard]] std::size_t find_flow_index(Topic topic, UnitId unit) const;
+  /// Returns `size` bytes in the step's batch, or nullptr if the shaper or the batch refuses the frame.
+  [[nodiscard]] std::byte* add_frame(OutgoingFlow& flow, std::size_t size, const WriteOptions& options);
+  void run_timers();
+  [[nodiscard]] StepIndex assert_liveliness();
+  [[nodiscard]] StepIndex send_retained_frames();
+
+  StepIndex step_ = -1;
+  Cycle cycle_ = 0;
+  FrameBatch* frames_ = nullptr;
+  StepIndex timer_step_ = 0;
+  std::uint64_t incarnation_;
+  TimeNs cycle_ns_;
+  std::vector<OutgoingFlow> flows_;
+  int frame_overhead_bytes_;
+  NodeId node_;
+  std::array<FlowRange, kTopicCount> flow_ranges_{};
+  StepIndex heartbeat_step_ = kNoStep;
+  std::vector<RetainedFrame> retained_frames_;
+};
+
+}  // namespace peerex

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+
+namespace peerex {
+
+/// Eliminates the duplicates of one stream while accepting copies that arrive out of order.
+class SequenceWindow {
+ public:
+  static constexpr std::uint64_t kSize = 64;
+
+  /// Returns true at most once for each number, and false for a number kSize or more below the highest. O(1).
+  [[nodiscard]] bool accept_sequence(std::uint64_t sequence) {
+    if (sequence > highest_sequence_) {
+      const std::uint64_t advance = sequence - highest_sequence_;
+      bitmap_ = (advance < kSize ? bitmap_ << advance : 0) | 1;
+      highest_sequence_ = sequence;
+      return true;
+    }
+    const std::uint64_t age = highest_sequence_ - sequence;
+    if (age >= kSize || ((bitmap_ >> age) & 1) != 0) return false;
+    bitmap_ |= std::uint64_t{1} << age;
+    return true;
+  }
+
+ private:
+  std::uint64_t highest_sequence_ = 0;
+  /// Bit n: highest_sequence_ - n was accepted.
+  std::uint64_t bitmap_ = 0;
+};
+
+}  // namespace peerex
