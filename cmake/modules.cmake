@@ -7,6 +7,8 @@ function(peerex_add_subdirectories parent)
   endforeach()
 endfunction()
 
+add_library(peerex_all_modules INTERFACE)
+
 # Builds the current directory as the library peerex_<name>; src/runtime/host is the module runtime_host.
 # The build fails if a file includes a header of a module that MODULES does not list.
 function(peerex_add_module name)
@@ -25,6 +27,7 @@ function(peerex_add_module name)
   target_include_directories(peerex_${name} PUBLIC "${PROJECT_SOURCE_DIR}/src")
   list(TRANSFORM ARG_MODULES PREPEND peerex_)
   target_link_libraries(peerex_${name} PUBLIC ${ARG_MODULES} ${ARG_LIBRARIES})
+  target_link_libraries(peerex_all_modules INTERFACE peerex_${name})
 endfunction()
 
 # Builds the current directory as the GoogleTest program <name>_test, linked to the remaining arguments.

@@ -6,7 +6,7 @@
 #include <set>
 
 #include "config/names.h"
-#include "config/scenario.h"
+#include "config/schedule.h"
 #include "config/table_writer.h"
 
 namespace peerex {
@@ -109,8 +109,9 @@ void visit_parameters(Event& event, const PlantConfig& plant, Visitor& visit) {
 
 class EventReader {
  public:
-  EventReader(const PlantConfig& plant, TimeNs end_ns)
+  EventReader(const PlantConfig& plant, StartMode start, TimeNs end_ns)
       : plant_(plant),
+        has_warm_up_(start == StartMode::kSteady),
         end_ns_(end_ns),
         gateway_names_(NameTable::list_nodes(plant.layout, NodeRole::kGateway)),
         target_names_{{TargetKind::kNode, NameTable::list_nodes(plant.layout)},
@@ -163,9 +164,16 @@ class EventReader {
     table.require_key("type");
     table("type", event.type);
     table.require_key("at_ms");
-    table.read_time_ms("at_ms", event.start_ns, 0);
-    if (has_duration(event.type)) table.read_time_ms("duration_ms", event.duration_ns, 1);
     table("after_acknowledgement", event.after_acknowledgement);
+    bool is_during_warm_up = false;
+    if ((event.type == EventType::kCrash || event.type == EventType::kPause) && event.after_acknowledgement.empty() &&
+        has_warm_up_) {
+      table("during_warm_up", is_during_warm_up);
+    }
+    table.read_time_ms("at_ms", event.start_ns,
+                       is_during_warm_up ? -kWarmUpCycleCount * from_us(plant_.timing.cycle_us) : 0);
+    if (has_duration(event.type))
+      table.read_time_ms("duration_ms", event.duration_ns, std::max<TimeNs>(1, -event.start_ns));
     visit_parameters(event, plant_, table);
     if (event.type == EventType::kIsolate) {
       for (const Target node : target_names_.at(TargetKind::kNode).read_targets(table, "from"))
@@ -183,6 +191,7 @@ class EventReader {
   }
 
   const PlantConfig& plant_;
+  bool has_warm_up_;
   TimeNs end_ns_;
   NameTable gateway_names_;
   std::map<TargetKind, NameTable> target_names_;
@@ -206,8 +215,8 @@ std::set<std::string> find_reachable_request_ids(const std::vector<Event>& event
 
 }  // namespace
 
-std::vector<Event> read_events(TableReader& root, const PlantConfig& plant, TimeNs end_ns) {
-  const EventReader reader(plant, end_ns);
+std::vector<Event> read_events(TableReader& root, const PlantConfig& plant, StartMode start, TimeNs end_ns) {
+  const EventReader reader(plant, start, end_ns);
   std::vector<TableReader> tables = root.get_tables("event", kMaxEventCount);
   std::vector<Event> events;
   for (TableReader& table : tables) reader.expand_table(table, events);
@@ -235,6 +244,7 @@ std::string format_event(const Event& event, const PlantConfig& plant) {
   Event fields = event;
   TableWriter writer;
   writer.add_value("at_ms", format_toml_time_ms(event.start_ns));
+  if (event.start_ns < 0) writer.add_value("during_warm_up", "true");
   writer("after_acknowledgement", fields.after_acknowledgement);
   writer("type", fields.type);
   if (has_target_key(event.type)) writer.add_value("target", format_toml_string(get_target_name(event, plant)));

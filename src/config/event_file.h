@@ -1,7 +1,6 @@
 #pragma once
 
-#include "config/event.h"
-#include "config/plant.h"
+#include "config/scenario.h"
 #include "config/table_reader.h"
 
 namespace peerex {
@@ -10,7 +9,8 @@ namespace peerex {
 inline constexpr std::size_t kMaxEventCount = 250'000;
 
 /// Reads and expands the [[event]] tables of `root`. Rejects an event whose first occurrence is after `end_ns`.
-[[nodiscard]] std::vector<Event> read_events(TableReader& root, const PlantConfig& plant, TimeNs end_ns);
+[[nodiscard]] std::vector<Event> read_events(TableReader& root, const PlantConfig& plant, StartMode start,
+                                             TimeNs end_ns);
 
 /// Removes the events that start after `end_ns`, and those that wait for a request that no remaining event sends.
 void remove_unreachable_events(std::vector<Event>& events, TimeNs end_ns);

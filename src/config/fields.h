@@ -1,9 +1,5 @@
 #pragma once
 
-#include <functional>
-#include <initializer_list>
-#include <string_view>
-
 namespace peerex {
 
 /// Inclusive limits of a numeric key.
@@ -20,14 +16,5 @@ struct Range {
   double minimum;
   double maximum;
 };
-
-/// A section states the relations between its keys in an optional member
-///
-///     void check_fields(const FieldCheck& require) const { require(xd > xd_p, {"xd", "xd_p"}, "xd must exceed xd_p");
-///     }
-///
-/// If `condition` is false, the input is refused with `message` and with the location and values of `keys`.
-using FieldCheck =
-    std::function<void(bool condition, std::initializer_list<std::string_view> keys, std::string_view message)>;
 
 }  // namespace peerex

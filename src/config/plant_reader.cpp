@@ -6,6 +6,7 @@
 #include "config/plant_file.h"
 #include "config/text_input.h"
 #include "config/topology_builder.h"
+#include "core/error.h"
 
 namespace peerex {
 
@@ -26,25 +27,30 @@ void apply_named_tables(TableReader parent, const NameTable& names, const Functi
   }
 }
 
+/// `tables` holds the plant-wide sections under the unit's own.
+void check_unit(const TableReader& tables, const UnitConfig& config, UnitId unit) {
+  const std::optional<ParameterError> error = find_parameter_error(config);
+  if (!error) return;
+  // The message ends in "RELATED_KEY = BOUND", and either key can be the one that the user wrote.
+  std::string related_key = error->message.substr(0, error->message.rfind(" = "));
+  related_key.erase(0, related_key.rfind(' ') + 1);
+  if (related_key.find('.') == std::string::npos) related_key.insert(0, error->key, 0, error->key.find('.') + 1);
+  throw InputError("{}: unit {}: {}", tables.locate_keys({error->key, related_key}), get_unit_name(unit),
+                   error->message);
+}
+
 std::vector<UnitConfig> read_units(TableReader& root, const Layout& layout) {
   UnitConfig common;
   visit_unit_sections(common, root);
 
-  std::vector<std::vector<TableReader>> overrides(layout.unit_count);
-  apply_named_tables(root.get_table("unit"), NameTable::list_units(layout),
-                     [&](const TableReader& table, Target unit) { overrides[unit.index].push_back(table); });
-
   std::vector units(layout.unit_count, common);
-  for (int unit = 0; unit < layout.unit_count; ++unit) {
-    if (overrides[unit].empty()) continue;
-    const auto read_section = [&](std::string_view key, auto& section) {
-      TableReader reader = root.get_table(key);
-      for (TableReader& table : overrides[unit]) reader = reader.apply_overrides(table.get_table(key));
-      reader.read_section(section);
-    };
-    visit_unit_sections(units[unit], read_section);
-    for (const TableReader& table : overrides[unit]) table.reject_unknown_keys();
-  }
+  std::vector unit_tables(layout.unit_count, root);
+  apply_named_tables(root.get_table("unit"), NameTable::list_units(layout), [&](TableReader table, Target unit) {
+    visit_unit_sections(units[unit.index], table);
+    table.reject_unknown_keys();
+    unit_tables[unit.index].add_overrides(table);
+  });
+  for (int unit = 0; unit < layout.unit_count; ++unit) check_unit(unit_tables[unit], units[unit], unit);
   return units;
 }
 

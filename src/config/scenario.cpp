@@ -79,7 +79,7 @@ Scenario read_scenario(toml::table document, const std::filesystem::path& direct
   scenario.plant = read_plant(root);
   scenario.operators = read_operators(root.get_table("operators"), scenario.plant.layout);
   // An override may shorten the run, but an event beyond the file's own duration is a mistake.
-  scenario.events = read_events(root, scenario.plant, std::max(file_duration_ns, scenario.duration_ns));
+  scenario.events = read_events(root, scenario.plant, scenario.start, std::max(file_duration_ns, scenario.duration_ns));
   remove_unreachable_events(scenario.events, scenario.duration_ns);
   root.reject_unknown_keys();
   return scenario;
@@ -101,7 +101,7 @@ Scenario parse_scenario(std::string_view text, std::span<const std::string> over
 std::vector<Event> parse_events(std::string_view text, const PlantConfig& plant) {
   const toml::table document = parse_document(text, "events");
   TableReader root({&document, 1});
-  std::vector<Event> events = read_events(root, plant, kNever);
+  std::vector<Event> events = read_events(root, plant, StartMode::kSteady, kNever);
   root.reject_unknown_keys();
   return events;
 }

@@ -10,7 +10,7 @@ inline constexpr Cycle kWarmUpCycleCount = 128;
 
 /// A step receives the control frames that arrived by its latch instant, and the frames of other classes that arrived
 /// at least this long before it: a node polls its low-priority queues ahead of its control task.
-inline constexpr TimeNs kBackgroundPollLeadNs = 400 * kMicrosecond;
+inline constexpr TimeNs kBackgroundPollLeadNs = 350 * kMicrosecond;
 
 /// When a node runs, by its own clock. Its step for cycle c latches its inputs at
 /// (c - first_cycle) * cycle_ns + latch_offset_ns, and its outputs are released execution_ns later.

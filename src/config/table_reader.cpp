@@ -132,10 +132,8 @@ std::vector<TableReader> TableReader::get_tables(std::string_view key, std::size
   return readers;
 }
 
-TableReader TableReader::apply_overrides(const TableReader& overrides) const {
-  TableReader result(overrides.path_, layers_);
-  result.layers_.insert(result.layers_.end(), overrides.layers_.begin(), overrides.layers_.end());
-  return result;
+void TableReader::add_overrides(const TableReader& overrides) {
+  layers_.insert(layers_.end(), overrides.layers_.begin(), overrides.layers_.end());
 }
 
 std::vector<std::string> TableReader::get_keys() const {
@@ -165,9 +163,7 @@ void TableReader::require_key(std::string_view key) {
 void TableReader::check_relation(bool condition, std::initializer_list<std::string_view> keys,
                                  std::string_view message) const {
   if (condition) return;
-  // The key from the last document is the one that the user changed.
-  const std::string_view changed_key =
-      std::ranges::max(keys, {}, [this](std::string_view key) { return find_definition(key).document_index; });
+  const std::string_view changed_key = find_changed_key(keys);
   std::string cause(message);
   for (const std::string_view key : keys) {
     const toml::node* node = find_definition(key).node;
@@ -189,9 +185,16 @@ void TableReader::reject(std::string_view key, std::string_view cause) const {
   if (node != nullptr && !node->is_table() && !node->is_array_of_tables()) {
     subject += " = " + abbreviate_text(describe_value(*node));
   }
-  if (layers_.empty()) throw InputError("{}: {}", subject, cause);
-  throw InputError("{}: {}: {}", format_location((node != nullptr ? node : layers_.back().table)->source()), subject,
-                   cause);
+  throw InputError("{}: {}: {}", locate_keys({key}), subject, cause);
+}
+
+std::string TableReader::locate_keys(std::initializer_list<std::string_view> keys) const {
+  const toml::node* node = find_definition(find_changed_key(keys)).node;
+  return format_location((node != nullptr ? node : layers_.back().table)->source());
+}
+
+std::string_view TableReader::find_changed_key(std::initializer_list<std::string_view> keys) const {
+  return std::ranges::max(keys, {}, [this](std::string_view key) { return find_definition(key).document_index; });
 }
 
 const toml::node* TableReader::find_node(std::string_view key) {

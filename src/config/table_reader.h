@@ -51,14 +51,11 @@ class TableReader {
     if (sections.empty()) reject(key, "expected at least one element");
   }
 
-  /// Reads the fields of `section`, then rejects unknown keys and violated relations.
+  /// Reads the fields of `section`, then rejects unknown keys.
   template <typename Section>
   void read_section(Section& section) {
     section.visit_fields(*this);
     reject_unknown_keys();
-    if constexpr (requires { section.check_fields(FieldCheck()); }) {
-      section.check_fields(std::bind_front(&TableReader::check_relation, this));
-    }
   }
 
   /// Reads a time in milliseconds of at least `minimum_ns`; `inf` gives kNever.
@@ -70,8 +67,8 @@ class TableReader {
   [[nodiscard]] TableReader get_table(std::string_view key);
   /// Returns a reader for each element of an array of tables. A later array replaces an earlier one.
   [[nodiscard]] std::vector<TableReader> get_tables(std::string_view key, std::size_t max_count);
-  /// Returns a reader in which `overrides` take precedence over this reader's tables.
-  [[nodiscard]] TableReader apply_overrides(const TableReader& overrides) const;
+  /// Puts the tables of `overrides` on top of this reader's.
+  void add_overrides(const TableReader& overrides);
   /// Returns the keys in the order of their last definitions.
   [[nodiscard]] std::vector<std::string> get_keys() const;
   [[nodiscard]] bool contains(std::string_view key) { return find_node(key) != nullptr; }
@@ -79,8 +76,10 @@ class TableReader {
   /// Replaces the name by which error messages refer to this table.
   void set_path(std::string path) { path_ = std::move(path); }
   void require_key(std::string_view key);
-  /// See FieldCheck. A key may be a dotted path.
+  /// Unless `condition` holds, rejects the one of `keys` (dotted paths) from the last document and shows the others.
   void check_relation(bool condition, std::initializer_list<std::string_view> keys, std::string_view message) const;
+  /// Returns "FILE:LINE" of the one of `keys` (dotted paths) from the last document.
+  [[nodiscard]] std::string locate_keys(std::initializer_list<std::string_view> keys) const;
   /// Rejects any key that no call on this reader has named.
   void reject_unknown_keys() const;
   [[noreturn]] void reject(std::string_view key, std::string_view cause) const;
@@ -102,6 +101,8 @@ class TableReader {
   /// Also marks `key` as known.
   const toml::node* find_node(std::string_view key);
   [[nodiscard]] Definition find_definition(std::string_view key_or_path) const;
+  /// The key from the last document is the one that the user changed.
+  [[nodiscard]] std::string_view find_changed_key(std::initializer_list<std::string_view> keys) const;
   [[nodiscard]] std::string get_path(std::string_view key) const;
   [[nodiscard]] std::string read_string(std::string_view key, const toml::node& node) const;
   void check_range(std::string_view key, double value, Range range) const;

@@ -26,6 +26,7 @@ std::string format_toml_strings(std::span<const std::string> texts) {
 
 std::string format_toml_time_ms(TimeNs time_ns) {
   if (time_ns >= kNever) return "inf";
+  if (time_ns < 0) return "-" + format_toml_time_ms(-time_ns);
   if (time_ns % kMillisecond == 0) return std::to_string(time_ns / kMillisecond);
   std::string text = fmt::format("{}.{:06}", time_ns / kMillisecond, time_ns % kMillisecond);
   text.erase(text.find_last_not_of('0') + 1);

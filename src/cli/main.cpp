@@ -1,0 +1,90 @@
+#include <CLI/CLI.hpp>
+#include <cstdio>
+
+#include "cli/command.h"
+#include "core/error.h"
+
+namespace peerex {
+namespace {
+
+constexpr int kBadInputStatus = 2;
+constexpr int kNoVerdictStatus = 3;
+
+CLI::Option* bind_option(CLI::App& parser, const Option& option, bool* flag) {
+  return parser.add_flag(option.name, *flag, option.description);
+}
+
+template <typename Value>
+CLI::Option* bind_option(CLI::App& parser, const Option& option, std::optional<Value>* value) {
+  return parser.add_option<std::optional<Value>, Value>(option.name, *value, option.description);
+}
+
+CLI::Option* bind_option(CLI::App& parser, const Option& option, std::vector<std::string>* values) {
+  return parser.add_option(option.name, *values, option.description)->allow_extra_args(!option.name.starts_with('-'));
+}
+
+CLI::Option* bind_option(CLI::App& parser, const Option& option, std::filesystem::path* path) {
+  return parser.add_option<std::filesystem::path, std::string>(option.name, *path, option.description)
+      ->type_name("PATH")
+      ->default_str(*path)
+      ->check([](const std::string& text) { return text.empty() ? "the path is empty" : ""; });
+}
+
+template <typename Value>
+CLI::Option* bind_option(CLI::App& parser, const Option& option, Value* value) {
+  CLI::Option* bound_option = parser.add_option(option.name, *value, option.description);
+  return option.is_required ? bound_option : bound_option->capture_default_str();
+}
+
+/// CLI::Range admits NaN.
+std::string validate_range(Range range, const std::string& text) {
+  const double value = std::strtod(text.c_str(), nullptr);
+  if (value >= range.minimum && value <= range.maximum) return "";
+  return fmt::format("expected a number from {} to {}, got {}", range.minimum, range.maximum, text);
+}
+
+void add_options(CLI::App& parser, Subcommand& command) {
+  std::vector<Option> options;
+  command.add_options(options);
+  for (const Option& option : options) {
+    CLI::Option* bound_option =
+        std::visit([&](auto* destination) { return bind_option(parser, option, destination); }, option.destination);
+    bound_option->required(option.is_required);
+    if (option.range) bound_option->check(std::bind_front(validate_range, *option.range));
+    if (!option.choices.empty()) bound_option->check(CLI::IsMember(option.choices));
+  }
+}
+
+int run_program(int argument_count, char** arguments) {
+  CLI::App parser("Simulates the distributed excitation control of a hydro plant and checks its promises.", "peerex");
+  parser.set_version_flag("--version", "peerex " PEEREX_VERSION);
+  parser.footer("Exit status: 0 all promises held; 1 a promise was breached; 2 bad input; 3 no verdict.");
+  parser.require_subcommand(0, 1);
+  for (const auto& [name, entry] : get_command_registry()) {
+    CLI::App* command_parser = parser.add_subcommand(name, entry.description);
+    add_options(*command_parser, *entry.command);
+    if (entry.description.empty()) command_parser->group("");
+  }
+  try {
+    parser.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return parser.exit(error) == 0 ? 0 : kBadInputStatus;
+  }
+  if (parser.get_subcommands().empty()) throw InputError("a subcommand is required\n\n{}", parser.help());
+
+  const int status = get_command_registry().at(parser.get_subcommands().front()->get_name()).command->run_command();
+  check_system_call(std::fflush(stdout), "cannot write to standard output");
+  return status;
+}
+
+}  // namespace
+}  // namespace peerex
+
+int main(int argument_count, char** arguments) {
+  try {
+    return peerex::run_program(argument_count, arguments);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "peerex: %s\n", error.what());
+    return dynamic_cast<const peerex::InputError*>(&error) ? peerex::kBadInputStatus : peerex::kNoVerdictStatus;
+  }
+}

@@ -1,0 +1,32 @@
+#include "cli/shared_options.h"
+
+#include <sched.h>
+
+#include "core/error.h"
+
+namespace peerex {
+
+void ScenarioOptions::add_options(std::vector<Option>& options) {
+  options.push_back({.name = "SCENARIO", .destination = &path, .description = "Scenario file", .is_required = true});
+  options.push_back(make_set_option(overrides));
+  options.push_back({"--seed", &seed, "Overrides the scenario's seed"});
+}
+
+Scenario ScenarioOptions::load_scenario() const {
+  std::vector<std::string> all_overrides = overrides;
+  if (!seed.empty()) all_overrides.push_back("seed=" + seed);
+  return peerex::load_scenario(path, all_overrides);
+}
+
+Option make_set_option(std::vector<std::string>& overrides) {
+  return {"--set", &overrides, "Overrides one value, as section.key=value; repeatable"};
+}
+
+Option make_jobs_option(int& job_count) {
+  cpu_set_t cores;
+  check_system_call(sched_getaffinity(0, sizeof cores, &cores), "sched_getaffinity");
+  job_count = CPU_COUNT(&cores);
+  return {.name = "--jobs", .destination = &job_count, .description = "Cores to use", .range = Range{1, CPU_SETSIZE}};
+}
+
+}  // namespace peerex

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "cli/command.h"
+#include "config/scenario.h"
+
+namespace peerex {
+
+/// SCENARIO, --set and --seed.
+struct ScenarioOptions {
+  std::filesystem::path path;
+  std::vector<std::string> overrides;
+  std::string seed;
+
+  void add_options(std::vector<Option>& options);
+  [[nodiscard]] Scenario load_scenario() const;
+};
+
+[[nodiscard]] Option make_set_option(std::vector<std::string>& overrides);
+
+/// Returns --jobs, and sets `job_count` to its default: the number of cores in the affinity mask.
+[[nodiscard]] Option make_jobs_option(int& job_count);
+
+}  // namespace peerex
