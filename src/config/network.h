@@ -19,7 +19,27 @@ struct NetworkConfig {
   double trunk_delay_us = 0;
   double room_link_delay_us = 0;
   bool priority_queues = true;
+  /// False disables the source shapers, record flow control, `policing` and `asynchronous_shaping`.
   bool shaping = true;
+  /// Rate of the sensors' and bridges' links in a generated topology; 0 means link_rate_mbit_s.
+  double field_link_rate_mbit_s = 0;
+  /// Per-stream filtering and metering at a flow's first switch, modelled on IEEE 802.1Qci.
+  bool policing = true;
+  /// Per-flow reshaping in every switch, modelled on IEEE 802.1Qcr.
+  bool asynchronous_shaping = true;
+  /// The asynchronous shaper discards a frame that it would have to hold for longer.
+  double control_max_residence_us = 1'000;
+  double background_max_residence_us = 20'000;
+  /// A port discards a background frame that has been queued for longer.
+  double max_queue_time_ms = 250;
+  /// Control frames interrupt other frames, modelled on IEEE 802.1Qbu. It removes most of the blocking by record
+  /// frames. It is off because it needs hardware support at both ends of every link and gigabit links meet the
+  /// deadline without it. Turn it on for 100 Mbit/s links. See journal/network-mechanisms.md.
+  bool preemption = false;
+
+  [[nodiscard]] bool has_policing() const { return shaping && policing; }
+  [[nodiscard]] bool has_asynchronous_shaping() const { return shaping && asynchronous_shaping; }
+  [[nodiscard]] bool has_preemption() const { return priority_queues && preemption; }
 
   template <typename Visitor>
   void visit_fields(Visitor& visit) {
@@ -35,6 +55,13 @@ struct NetworkConfig {
     visit("room_link_delay_us", room_link_delay_us, Range{0, 100'000});
     visit("priority_queues", priority_queues);
     visit("shaping", shaping);
+    visit("field_link_rate_mbit_s", field_link_rate_mbit_s, Range{0, 100'000});
+    visit("policing", policing);
+    visit("asynchronous_shaping", asynchronous_shaping);
+    visit("control_max_residence_us", control_max_residence_us, Range{0, 1'000'000});
+    visit("background_max_residence_us", background_max_residence_us, Range{0, 1'000'000});
+    visit("max_queue_time_ms", max_queue_time_ms, Range{1, 4'000});
+    visit("preemption", preemption);
   }
 };
 

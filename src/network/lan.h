@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
@@ -32,7 +33,18 @@ struct Delivery {
   bool is_corrupt = false;
   /// If is_corrupt, the payload bit that the receiver sees inverted.
   std::uint16_t corrupt_bit_index = 0;
+  /// The network made this copy, and `packet` belongs to the LAN and is valid only until the next advance(). It is a
+  /// link_noise duplicate or a babbling port's repetition, with the original's tag and publish time, or a babbling
+  /// port's filler frame, which is always corrupt.
+  bool is_transient = false;
 };
+
+/// Receives each frame that reaches the far end of a link. `receiver` is the DeviceId of that end, and
+/// `arrival_time_ns` is the arrival of the last bit. A call made by advance() has an arrival time no earlier than the
+/// previous limit; calls are in arrival order for each direction.
+using LinkTap = std::function<void(const Delivery&)>;
+
+class LanCounters;
 
 /// Emulates the links and switches of one LAN. The two LANs share no state, so they can run on different threads.
 ///
@@ -56,8 +68,15 @@ class Lan {
   /// discards what the node has not yet transmitted.
   void set_active_events(std::span<const Event* const> events);
 
-  /// The LAN holds no reference to a packet of `traffic_class` published before the result. O(queued packets).
+  /// The LAN holds no reference to a caller's packet of `traffic_class` published before the result, which is at most
+  /// the last advance() limit. O(switches + queued packets of the class).
   [[nodiscard]] TimeNs find_oldest_publish_time(TrafficClass traffic_class) const;
+
+  /// Installs `tap` on both directions of the link of `device`, replacing any earlier tap on that link.
+  void set_link_tap(DeviceId device, const LinkTap& tap);
+
+  /// Live totals up to the last advance() limit; see network/counters.h and network/statistics.h.
+  [[nodiscard]] const LanCounters& get_counters() const;
 
  private:
   class Implementation;

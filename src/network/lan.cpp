@@ -1,0 +1,140 @@
+#include "network/lan.h"
+
+#include "core/error.h"
+#include "network/egress_ports.h"
+
+namespace peerex {
+
+/// A frame travels up the tree and then down, so the ports form an acyclic graph. Each advance() visits the port
+/// groups once in topological order, and needs no global event queue; see journal/lan-emulation.md.
+class Lan::Implementation {
+ public:
+  Implementation(const PlantConfig& plant, const FlowTable& flows, LanId lan, std::uint64_t seed)
+      : topology_(plant.topology[lan]),
+        lan_(lan),
+        flow_count_(flows.size()),
+        switches_(list_switches_bottom_up(topology_, plant.layout.get_node_count())),
+        counters_(plant, flows, lan),
+        ingress_(plant, flows, lan, counters_),
+        egress_(plant, flows, lan, seed, ingress_, counters_) {}
+
+  void send(const Packet& packet) {
+    check_invariant(packet.publish_time_ns >= now_ns_, "publish_time_ns is not before the last advance() limit");
+    check_invariant(packet.envelope.flow < flow_count_, "envelope.flow is an index into the flow table");
+    ingress_.add_packet(packet);
+  }
+
+  void advance(TimeNs limit_ns, std::vector<Delivery>& deliveries) {
+    egress_.release_packet_copies();
+    egress_.set_delivery_output(deliveries);
+    while (counters_.get_load_series().get_next_sample_time() <= limit_ns) {
+      sweep_ports(counters_.get_load_series().get_next_sample_time());
+      counters_.sample_load();
+    }
+    if (limit_ns > now_ns_) sweep_ports(limit_ns);
+  }
+
+  void set_active_events(std::span<const Event* const> events) {
+    const LanCondition previous = std::exchange(condition_, resolve_lan_condition(topology_, lan_, events));
+    for (const auto& [port, condition] : previous.ports) {
+      if (!condition_.ports.contains(port)) egress_.set_condition(port, {}, now_ns_);
+    }
+    for (const auto& [port, condition] : condition_.ports) egress_.set_condition(port, condition, now_ns_);
+    for (const DeviceId device : condition_.unpowered_devices) {
+      if (std::ranges::count(previous.unpowered_devices, device) == 0) cut_power(device);
+    }
+  }
+
+  [[nodiscard]] TimeNs find_oldest_publish_time(TrafficClass traffic_class) const {
+    TimeNs oldest_ns = now_ns_;
+    const FrameVisitor visit = [&](const TransitFrame& frame) {
+      if (frame.traffic_class != traffic_class || frame.is_copy()) return;
+      oldest_ns = std::min(oldest_ns, frame.packet->publish_time_ns);
+    };
+    ingress_.visit_frames(visit);
+    egress_.visit_queued_frames(traffic_class, visit);
+    return oldest_ns;
+  }
+
+  void set_link_tap(DeviceId device, const LinkTap& tap) {
+    egress_.set_tap(get_up_port(device), tap);
+    egress_.set_tap(get_down_port(topology_, device), tap);
+  }
+
+  [[nodiscard]] const LanCounters& get_counters() const { return counters_; }
+
+ private:
+  void sweep_ports(TimeNs limit_ns) {
+    now_ns_ = limit_ns;
+    for (const DeviceId device : switches_) {
+      run_group(device, PortGroup::kSources, [&](const TransitFrame& frame) {
+        egress_.offer_frame(get_up_port(frame.ingress_link), frame, frame.hop_index);
+      });
+      run_group(device, PortGroup::kUp, [&](const TransitFrame& frame) {
+        egress_.offer_frame(get_up_port(device), frame, ingress_.get_hop(frame).parent_hop_index);
+      });
+    }
+    const PortId first_down_port = get_down_port(topology_, 0);
+    for (auto device = switches_.rbegin(); device != switches_.rend(); ++device) {
+      run_group(*device, PortGroup::kDown, [&](const TransitFrame& frame) {
+        for (const RouteBranch branch : ingress_.get_branches(frame)) {
+          if (branch.device == frame.ingress_link) continue;
+          egress_.offer_frame(first_down_port + branch.device, frame, branch.hop_index);
+        }
+      });
+    }
+  }
+
+  template <typename Forwarder>
+  void run_group(DeviceId switch_device, PortGroup group, Forwarder forward_frame) {
+    ingress_.get_arrivals(switch_device, group).consume_frames(now_ns_, sort_scratch_, forward_frame);
+    egress_.flush_group(ingress_.get_group_index(switch_device, group), now_ns_);
+  }
+
+  void cut_power(DeviceId device) {
+    if (std::ranges::count(switches_, device) == 0) {
+      ingress_.get_arrivals(topology_.devices[device].parent, PortGroup::kSources).remove_frames_from(device);
+      egress_.clear_port(get_up_port(device));
+      return;
+    }
+    ingress_.reset_switch(device);
+    for (PortId port = 0; port < get_port_count(topology_); ++port) {
+      if (get_port_ends(topology_, port).transmitter == device) egress_.clear_port(port);
+    }
+  }
+
+  const LanTopology& topology_;
+  LanId lan_;
+  std::size_t flow_count_;
+  std::vector<DeviceId> switches_;
+  LanCounters counters_;
+  SwitchIngress ingress_;
+  EgressPorts egress_;
+  LanCondition condition_;
+  std::vector<TransitFrame> sort_scratch_;
+  /// The last advance() limit.
+  TimeNs now_ns_ = -kNever;
+};
+
+Lan::Lan(const PlantConfig& plant, const FlowTable& flows, LanId lan, std::uint64_t seed)
+    : implementation_(std::make_unique<Implementation>(plant, flows, lan, seed)) {}
+
+Lan::~Lan() = default;
+
+void Lan::send(const Packet& packet) { implementation_->send(packet); }
+
+void Lan::advance(TimeNs limit_ns, std::vector<Delivery>& deliveries) {
+  implementation_->advance(limit_ns, deliveries);
+}
+
+void Lan::set_active_events(std::span<const Event* const> events) { implementation_->set_active_events(events); }
+
+TimeNs Lan::find_oldest_publish_time(TrafficClass traffic_class) const {
+  return implementation_->find_oldest_publish_time(traffic_class);
+}
+
+void Lan::set_link_tap(DeviceId device, const LinkTap& tap) { implementation_->set_link_tap(device, tap); }
+
+const LanCounters& Lan::get_counters() const { return implementation_->get_counters(); }
+
+}  // namespace peerex

@@ -1,0 +1,153 @@
+#include "network/port_faults.h"
+
+#include "core/error.h"
+#include "core/random.h"
+
+namespace peerex {
+namespace {
+
+/// Returns the ports of the target's link that the event's direction selects.
+StaticVector<PortId, 2> get_target_ports(const LanTopology& topology, const Event& event) {
+  StaticVector<PortId, 2> ports;
+  if (event.direction != Direction::kIn) ports.push_back(get_up_port(event.target));
+  if (event.direction != Direction::kOut) ports.push_back(get_down_port(topology, event.target));
+  return ports;
+}
+
+/// A multicast frame must still reach its other subscribers, so both directions are filtered at the last hop.
+void add_partial_isolation(const LanTopology& topology, const Event& event, LanCondition& condition) {
+  for (const NodeId peer : event.from) {
+    if (event.direction != Direction::kIn) {
+      condition.ports[get_down_port(topology, peer)].blocked_sources.push_back(event.target);
+    }
+    if (event.direction != Direction::kOut) {
+      condition.ports[get_down_port(topology, event.target)].blocked_sources.push_back(peer);
+    }
+  }
+}
+
+}  // namespace
+
+LanCondition resolve_lan_condition(const LanTopology& topology, LanId lan, std::span<const Event* const> events) {
+  LanCondition condition;
+  for (const Event* event : events) {
+    const auto is_on_lan = [&](EventType type) { return event->type == type && event->lan == lan; };
+    if (event->type == EventType::kIsolate && !event->from.empty()) {
+      add_partial_isolation(topology, *event, condition);
+    } else if (event->type == EventType::kIsolate || is_on_lan(EventType::kLinkDown)) {
+      for (const PortId port : get_target_ports(topology, *event)) condition.ports[port].is_cut = true;
+    } else if (is_on_lan(EventType::kLinkNoise)) {
+      for (const PortId port : get_target_ports(topology, *event)) condition.ports[port].noise = event;
+    } else if (event->type == EventType::kBabble) {
+      condition.ports[get_up_port(event->target)].babbles[static_cast<std::size_t>(event->traffic_class)] = event;
+    } else if (is_on_lan(EventType::kSwitchReboot)) {
+      condition.unpowered_devices.push_back(event->target);
+      for (PortId port = 0; port < get_port_count(topology); ++port) {
+        if (get_port_ends(topology, port).receiver == event->target) condition.ports[port].is_cut = true;
+      }
+    }
+  }
+  // A crash also suspends babble that started after it.
+  for (const Event* event : events) {
+    if (event->type != EventType::kCrash) continue;
+    condition.unpowered_devices.push_back(event->target);
+    condition.ports[get_up_port(event->target)] = {.is_cut = true};
+  }
+  return condition;
+}
+
+void PortFaults::set_condition(const PortCondition& condition, TimeNs now_ns) {
+  condition_ = condition;
+  std::ranges::sort(condition_.blocked_sources);
+  for (std::size_t class_index = 0; class_index < kTrafficClassCount; ++class_index) {
+    Babble& babble = babbles_[class_index];
+    const Event* event = condition.babbles[class_index];
+    if (event == nullptr) {
+      babble = {};
+      continue;
+    }
+    if (babble.frame.time_ns == kNever) babble.frame = make_filler_frame(*event, std::max(now_ns, event->start_ns));
+    babble.rate = WireRate(event->rate_mbit_s);
+  }
+}
+
+bool PortFaults::impair_frame(TransitFrame& frame, TimeNs end_ns) {
+  if (condition_.is_cut || std::ranges::binary_search(condition_.blocked_sources, flows_[frame.flow].source)) {
+    return false;
+  }
+  const Event* noise = condition_.noise;
+  if (noise == nullptr) return true;
+  // No two frames of a port end at the same instant, so each frame has a random stream of its own.
+  Random random(mix_bits(seed_ + static_cast<std::uint64_t>(end_ns)));
+  if (random.draw_real() < noise->loss_ratio) return false;
+  if (random.draw_real() < noise->duplicate_ratio && !frame.is_duplicate) {
+    TransitFrame duplicate = frame;
+    duplicate.time_ns = end_ns + from_us(noise->duplicate_delay_us);
+    duplicate.packet = copies_.add_packet(*frame.packet, frame.packet->get_payload());
+    duplicate.is_duplicate = true;
+    duplicates_.emplace(duplicate.time_ns, duplicate);
+  }
+  const int bit_count = 8 * frame.packet->envelope.size;
+  if (random.draw_real() < noise->corrupt_ratio && bit_count > 0) {
+    frame.is_corrupt = true;
+    frame.corrupt_bit_index = static_cast<std::uint16_t>(random.draw_integer(0, bit_count - 1));
+  }
+  return true;
+}
+
+void PortFaults::set_recent_frame(const TransitFrame& frame) {
+  TransitFrame& repetition = babbles_[frame.get_class_index()].frame;
+  const TimeNs time_ns = repetition.time_ns;
+  if (time_ns == kNever) return;
+  repetition = frame;
+  repetition.time_ns = time_ns;
+  repetition.packet = copies_.add_packet(*frame.packet, frame.packet->get_payload());
+  repetition.is_babble = true;
+}
+
+TimeNs PortFaults::get_next_injection_time() const {
+  TimeNs time_ns = duplicates_.empty() ? kNever : duplicates_.begin()->first;
+  for (const Babble& babble : babbles_) time_ns = std::min(time_ns, babble.frame.time_ns);
+  return time_ns;
+}
+
+TransitFrame PortFaults::take_injection() {
+  Babble& babble = *std::ranges::min_element(babbles_, {}, [](const Babble& entry) { return entry.frame.time_ns; });
+  if (!duplicates_.empty() && duplicates_.begin()->first <= babble.frame.time_ns) {
+    return duplicates_.extract(duplicates_.begin()).mapped();
+  }
+  const TransitFrame frame = babble.frame;
+  babble.frame.time_ns += std::max<TimeNs>(babble.rate.get_duration_ns(frame.wire_bytes), 1);
+  return frame;
+}
+
+void PortFaults::visit_frames(const FrameVisitor& visit) const {
+  for (const auto& [time_ns, frame] : duplicates_) visit(frame);
+  for (const Babble& babble : babbles_) {
+    if (babble.frame.time_ns != kNever) visit(babble.frame);
+  }
+}
+
+TransitFrame PortFaults::make_filler_frame(const Event& event, TimeNs time_ns) {
+  const auto node_flows = std::ranges::equal_range(flows_, event.target, {}, &Flow::source);
+  check_invariant(!node_flows.empty(), "the target of a babble event is the source of a flow");
+  auto flow = std::ranges::find(node_flows, event.traffic_class, &Flow::traffic_class);
+  int wire_bytes = network_.max_payload_bytes + network_.frame_overhead_bytes;
+  if (flow == node_flows.end()) {
+    flow = node_flows.begin();
+  } else {
+    wire_bytes = flow->max_frame_bytes;
+  }
+  const std::vector<std::byte> payload(wire_bytes - network_.frame_overhead_bytes);
+  const FrameEnvelope envelope{.flow = static_cast<FlowId>(flow - flows_.begin()),
+                               .size = static_cast<std::uint16_t>(payload.size())};
+  return {.time_ns = time_ns,
+          .packet = copies_.add_packet({time_ns, envelope}, payload),
+          .flow = envelope.flow,
+          .wire_bytes = static_cast<std::uint16_t>(wire_bytes),
+          .traffic_class = event.traffic_class,
+          .is_corrupt = true,
+          .is_babble = true};
+}
+
+}  // namespace peerex

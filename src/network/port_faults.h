@@ -1,0 +1,78 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <vector>
+
+#include "network/packet_copies.h"
+#include "network/port_model.h"
+#include "network/transit_frame.h"
+
+namespace peerex {
+
+/// The combined effect of the active events on one port.
+struct PortCondition {
+  /// Every frame is lost.
+  bool is_cut = false;
+  /// The frames of these nodes are lost.
+  std::vector<NodeId> blocked_sources;
+  const Event* noise = nullptr;
+  /// Indexed by traffic class.
+  std::array<const Event*, kTrafficClassCount> babbles{};
+};
+
+struct LanCondition {
+  /// Only the ports that an event affects.
+  std::map<PortId, PortCondition> ports;
+  /// Crashed nodes and rebooting switches.
+  std::vector<DeviceId> unpowered_devices;
+};
+
+/// `events` are in start order. Losses accumulate; of two link_noise or babble events the later one applies.
+[[nodiscard]] LanCondition resolve_lan_condition(const LanTopology& topology, LanId lan,
+                                                 std::span<const Event* const> events);
+
+/// Loses and corrupts the frames of one port, and generates its duplicates and babble.
+class PortFaults {
+ public:
+  PortFaults(const NetworkConfig& network, const FlowTable& flows, PacketCopies& copies, std::uint64_t seed)
+      : network_(network), flows_(flows), copies_(copies), seed_(seed) {}
+
+  void set_condition(const PortCondition& condition, TimeNs now_ns);
+  [[nodiscard]] bool is_impaired() const {
+    return condition_.is_cut || !condition_.blocked_sources.empty() || condition_.noise != nullptr;
+  }
+
+  /// Applies the condition to a frame whose transmission ends at end_ns. Returns false if the frame is lost.
+  [[nodiscard]] bool impair_frame(TransitFrame& frame, TimeNs end_ns);
+  /// Makes `frame` the one that a babbling port repeats in its class.
+  void set_recent_frame(const TransitFrame& frame);
+
+  /// Returns when the next generated frame is offered to the port, or kNever.
+  [[nodiscard]] TimeNs get_next_injection_time() const;
+  /// Requires get_next_injection_time() != kNever.
+  [[nodiscard]] TransitFrame take_injection();
+
+  void discard_duplicates() { duplicates_.clear(); }
+  void visit_frames(const FrameVisitor& visit) const;
+
+ private:
+  struct Babble {
+    /// The next repetition; its time is kNever while the port does not babble in the class.
+    TransitFrame frame{.time_ns = kNever};
+    WireRate rate;
+  };
+
+  /// Returns what the port repeats until its node publishes a frame of the event's class.
+  [[nodiscard]] TransitFrame make_filler_frame(const Event& event, TimeNs time_ns);
+
+  const NetworkConfig& network_;
+  const FlowTable& flows_;
+  PacketCopies& copies_;
+  std::uint64_t seed_;
+  PortCondition condition_;
+  std::multimap<TimeNs, TransitFrame> duplicates_;
+  std::array<Babble, kTrafficClassCount> babbles_;
+};
+
+}  // namespace peerex

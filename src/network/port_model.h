@@ -1,0 +1,74 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <string>
+
+#include "config/topology.h"
+
+namespace peerex {
+
+/// The transmitter of one direction of a link. With N devices, port d sends from device d to its parent ("up") and
+/// port N + d sends from the parent to device d ("down"). The root's two ports are unused.
+using PortId = std::uint32_t;
+
+[[nodiscard]] inline std::size_t get_port_count(const LanTopology& topology) { return 2 * topology.devices.size(); }
+[[nodiscard]] inline PortId get_up_port(DeviceId device) { return device; }
+[[nodiscard]] inline PortId get_down_port(const LanTopology& topology, DeviceId device) {
+  return static_cast<PortId>(topology.devices.size()) + device;
+}
+
+struct PortEnds {
+  /// The device that identifies the link.
+  DeviceId link = kNoDevice;
+  DeviceId transmitter = kNoDevice;
+  DeviceId receiver = kNoDevice;
+
+  [[nodiscard]] bool is_connected() const { return transmitter != kNoDevice && receiver != kNoDevice; }
+};
+
+[[nodiscard]] inline PortEnds get_port_ends(const LanTopology& topology, PortId port) {
+  const auto link = static_cast<DeviceId>(port % topology.devices.size());
+  const DeviceId parent = topology.devices[link].parent;
+  return port == link ? PortEnds{link, link, parent} : PortEnds{link, parent, link};
+}
+
+/// Returns "TRANSMITTER>RECEIVER", such as "a.hall>a.room". Requires a connected port.
+[[nodiscard]] inline std::string get_port_name(const LanTopology& topology, PortId port) {
+  const PortEnds ends = get_port_ends(topology, port);
+  return topology.devices[ends.transmitter].name + ">" + topology.devices[ends.receiver].name;
+}
+
+/// Returns the switches so that each precedes its parent.
+[[nodiscard]] std::vector<DeviceId> list_switches_bottom_up(const LanTopology& topology, int node_count);
+
+/// A bit rate in fixed point, so that emulated times are integers and identical on every machine.
+class WireRate {
+ public:
+  WireRate() = default;
+  /// Requires rate_mbit_s > 0.
+  explicit WireRate(double rate_mbit_s)
+      : scaled_ns_per_byte_(static_cast<std::int64_t>(8000.0 * (1 << kFractionBits) / rate_mbit_s)) {}
+
+  /// Rounds down, so that rounding never makes a conforming flow exceed its contract or a bound.
+  [[nodiscard]] TimeNs get_duration_ns(std::int64_t byte_count) const {
+    return (byte_count * scaled_ns_per_byte_) >> kFractionBits;
+  }
+
+ private:
+  static constexpr int kFractionBits = 16;
+  std::int64_t scaled_ns_per_byte_ = 0;
+};
+
+// Frame preemption, in bytes on the wire.
+
+/// The preamble and 60 bytes of data precede an interruption.
+inline constexpr int kMinBytesBeforePreemption = 68;
+/// A minimum-size final fragment and the inter-frame gap must remain.
+inline constexpr int kMinBytesAfterPreemption = 76;
+/// An interrupted fragment ends with a checksum and an inter-frame gap.
+inline constexpr int kFragmentTrailerBytes = 16;
+inline constexpr int kFragmentPreambleBytes = 8;
+inline constexpr int kMaxNonPreemptableBytes = kMinBytesBeforePreemption + kMinBytesAfterPreemption;
+
+}  // namespace peerex

@@ -1,0 +1,150 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "network/counters.h"
+#include "network/forwarding_table.h"
+#include "network/meter_bucket.h"
+
+namespace peerex {
+
+/// The ports at a switch form three groups. Each group's traffic comes only from groups earlier in the sweep.
+enum class PortGroup : std::uint8_t {
+  kSources,  ///< The up ports of the attached nodes.
+  kUp,       ///< The switch's port to its parent.
+  kDown,     ///< The switch's ports to its children.
+};
+inline constexpr std::size_t kPortGroupCount = 3;
+
+/// The receiving half of every switch of a LAN: it polices and shapes each arriving frame, and adds it to the arrival
+/// lists of the port groups that forward it.
+class SwitchIngress {
+ public:
+  SwitchIngress(const PlantConfig& plant, const FlowTable& flows, LanId lan, LanCounters& counters);
+
+  [[nodiscard]] std::size_t get_group_count() const { return arrivals_.size(); }
+  [[nodiscard]] std::size_t get_group_index(DeviceId switch_device, PortGroup group) const {
+    return (switch_device - node_count_) * kPortGroupCount + static_cast<std::size_t>(group);
+  }
+  [[nodiscard]] ArrivalList& get_arrivals(DeviceId switch_device, PortGroup group) {
+    return arrivals_[get_group_index(switch_device, group)];
+  }
+
+  /// Adds a published packet to the arrivals of its source's port.
+  void add_packet(const Packet& packet);
+
+  /// Accepts a frame that `port` sent to the switch with index `hop_index` in the frame's route. `time_ns` includes
+  /// the switch delay, and ascends for each port and class.
+  void receive_frame(PortId port, const PortEnds& ends, const TransitFrame& frame, std::uint16_t hop_index,
+                     TimeNs time_ns) {
+    const Stream& stream = streams_[frame.flow];
+    // Duplicates bypass the meters: they exist to test the receivers, and must not displace the originals.
+    if (!frame.is_duplicate) [[likely]] {
+      if (has_policing_ && ends.transmitter < node_count_ && !police_frame(frame, time_ns)) [[unlikely]] {
+        return counters_.count_drop(port, frame, DropReason::kPoliced);
+      }
+      if (has_asynchronous_shaping_) time_ns = assign_eligibility_time(port, frame, hop_index, time_ns);
+      if (time_ns == kNever) [[unlikely]] {
+        return counters_.count_drop(port, frame, DropReason::kMaxResidence);
+      }
+    }
+    const auto add_arrival = [&](PortGroup group) {
+      TransitFrame& arrival = get_arrivals(ends.receiver, group).add_frame(frame);
+      arrival.time_ns = time_ns;
+      arrival.hop_index = hop_index;
+      arrival.ingress_link = ends.link;
+    };
+    if (ends.receiver == ends.link) return add_arrival(PortGroup::kDown);
+    const RouteHop& hop = forwarding_.get_hop(stream.route, hop_index);
+    const bool is_multicast = frame.destination == kNoNode;
+    const bool is_below = !is_multicast && find_child_towards(ends.receiver, frame.destination) != kNoDevice;
+    if (hop.parent_hop_index != kNoHop && !is_below) add_arrival(PortGroup::kUp);
+    if (is_multicast ? hop.branch_count > 1 : is_below) add_arrival(PortGroup::kDown);
+  }
+
+  [[nodiscard]] std::uint16_t get_source_hop_index(FlowId flow) const { return streams_[flow].route.source_hop_index; }
+  [[nodiscard]] const RouteHop& get_hop(const TransitFrame& frame) const {
+    return forwarding_.get_hop(streams_[frame.flow].route, frame.hop_index);
+  }
+
+  /// Returns the children to which the frame's switch forwards it. They can include the frame's ingress link.
+  [[nodiscard]] std::span<const RouteBranch> get_branches(const TransitFrame& frame) const {
+    const RouteHop& hop = get_hop(frame);
+    const std::span<const RouteBranch> branches = forwarding_.get_branches(hop);
+    if (frame.destination == kNoNode) return branches;
+    return std::ranges::equal_range(branches, find_child_towards(hop.device, frame.destination), {},
+                                    &RouteBranch::device);
+  }
+
+  /// Discards the frames that the switch holds, and refills its token buckets.
+  void reset_switch(DeviceId switch_device);
+  void visit_frames(const FrameVisitor& visit) const;
+
+ private:
+  /// What the data path needs of a Flow, in one cache line.
+  struct alignas(64) Stream {
+    Route route;
+    WireRate committed_rate;
+    TimeNs shaper_capacity_ns = 0;
+    TimeNs policer_capacity_ns = 0;
+    MeterBucket policer_bucket;
+    std::uint32_t first_shaper_bucket = 0;
+    int max_frame_bytes = 0;
+    NodeId source = kNoNode;
+    DeviceId source_switch = kNoDevice;
+    TrafficClass traffic_class = TrafficClass::kControl;
+  };
+
+  /// Returns true if the frame has its stream's priority, and is within its maximum size and its token bucket.
+  bool police_frame(const TransitFrame& frame, TimeNs time_ns) {
+    Stream& stream = streams_[frame.flow];
+    const TimeNs cost_ns = stream.committed_rate.get_duration_ns(frame.wire_bytes);
+    if (frame.traffic_class != stream.traffic_class || frame.wire_bytes > stream.max_frame_bytes ||
+        time_ns < stream.policer_bucket.get_conformance_time(cost_ns)) {
+      return false;
+    }
+    stream.policer_bucket.consume_tokens(time_ns, cost_ns, stream.policer_capacity_ns);
+    return true;
+  }
+
+  /// Returns the first instant at which the frame conforms to its token bucket and follows every earlier frame of its
+  /// shaper group (same ingress port and class), or kNever if that exceeds the maximum residence time.
+  TimeNs assign_eligibility_time(PortId port, const TransitFrame& frame, std::uint16_t hop_index, TimeNs time_ns) {
+    const Stream& stream = streams_[frame.flow];
+    MeterBucket& bucket = shaper_buckets_[stream.first_shaper_bucket + hop_index];
+    TimeNs& group_time_ns = group_eligibility_times_ns_[frame.get_class_index()][port];
+    const TimeNs cost_ns = stream.committed_rate.get_duration_ns(frame.wire_bytes);
+    const TimeNs eligibility_time_ns = std::max(std::max(time_ns, group_time_ns), bucket.get_conformance_time(cost_ns));
+    if (eligibility_time_ns - time_ns > max_residences_ns_[frame.get_class_index()]) return kNever;
+    group_time_ns = eligibility_time_ns;
+    bucket.consume_tokens(eligibility_time_ns, cost_ns, stream.shaper_capacity_ns);
+    return eligibility_time_ns;
+  }
+
+  /// Returns the child of `switch_device` whose subtree contains `node`, or kNoDevice.
+  [[nodiscard]] DeviceId find_child_towards(DeviceId switch_device, NodeId node) const;
+
+  const LanTopology& topology_;
+  LanCounters& counters_;
+  ForwardingTable forwarding_;
+  unsigned node_count_;
+  int frame_overhead_bytes_;
+  TimeNs stack_delay_ns_;
+  bool has_policing_;
+  bool has_asynchronous_shaping_;
+  std::array<TimeNs, kTrafficClassCount> max_residences_ns_{};
+  std::vector<Stream> streams_;
+  /// One for each flow and each switch of its route.
+  std::vector<MeterBucket> shaper_buckets_;
+  /// Indexed by class, then by the port that sends to the switch.
+  std::array<std::vector<TimeNs>, kTrafficClassCount> group_eligibility_times_ns_;
+  std::vector<ArrivalList> arrivals_;
+};
+
+/// Returns for each flow how much earlier than its token bucket allows the policer accepts a frame. The source's own
+/// port and clock add that much jitter after the source shaper, so a stricter policer would drop conforming traffic.
+[[nodiscard]] std::vector<TimeNs> compute_policer_tolerances(const PlantConfig& plant, const FlowTable& flows,
+                                                             LanId lan);
+
+}  // namespace peerex

@@ -1,0 +1,1 @@
+peerex_add_tests(network network_test_support)

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <vector>
+
+#include "network/lan.h"
+#include "network/packet_copies.h"
+
+namespace peerex {
+
+/// A network with an arbitrary topology and flow table, and the packets to send through it.
+struct TestNetwork {
+  /// Attaches the nodes to one root switch by 1 Gbit/s links. All fixed delays and the frame overhead are zero.
+  explicit TestNetwork(int node_count);
+
+  [[nodiscard]] DeviceId get_root() const { return static_cast<DeviceId>(plant.layout.get_node_count()); }
+  [[nodiscard]] Device& get_device(DeviceId device) { return plant.topology[0].devices[device]; }
+  DeviceId add_switch(DeviceId parent);
+  /// Sources must ascend from call to call. The default contract admits any traffic up to 1 Gbit/s.
+  FlowId add_flow(NodeId source, std::vector<NodeId> subscribers, TrafficClass traffic_class = TrafficClass::kControl);
+  const Packet& add_packet(TimeNs publish_time_ns, const FrameEnvelope& envelope);
+
+  PlantConfig plant;
+  FlowTable flows;
+  /// A packet's tag is its index.
+  std::vector<const Packet*> packets;
+  PacketCopies packet_storage;
+};
+
+/// Sends every packet, applies each event from its start_ns for its duration_ns, and advances to end_ns in steps of
+/// at most step_ns. The results point to `network`'s own packets, or to none for filler frames.
+[[nodiscard]] std::vector<Delivery> run_lan(Lan& lan, const TestNetwork& network, TimeNs end_ns,
+                                            const std::vector<Event>& events = {}, TimeNs step_ns = kNever);
+
+[[nodiscard]] std::vector<TimeNs> get_arrival_times(const std::vector<Delivery>& deliveries, NodeId receiver);
+
+}  // namespace peerex
