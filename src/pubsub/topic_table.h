@@ -49,9 +49,9 @@ using TopicTable = std::array<TopicSpec, kTopicCount>;
 
 /// The routes of each topic are in flow_table.cpp.
 inline constexpr TopicTable kTopicTable{{
-    /* sample */ {make_control_qos(1, kControlLeaseCycles), 24, 2},
+    /* sample */ {make_control_qos(1, kControlLeaseCycles), 28, 2},
     /* command */ {make_control_qos(1, kControlLeaseCycles), 48, 2},
-    /* peer_state */ {make_control_qos(1, kControlLeaseCycles), 256, 2},
+    /* peer_state */ {make_control_qos(1, kControlLeaseCycles), 272, 2},
     /* witness */ {make_control_qos(kMaxBridgesPerUnit, 40), 40, 2},
     /* setpoint_request */ {make_reliable_qos(TrafficClass::kSetpoint), 328, 4, 1.25},
     /* setpoint_reply */ {make_reliable_qos(TrafficClass::kSetpoint), 296, 16, 4},

@@ -29,6 +29,10 @@ struct RequestEntry {
   return mix_bits(std::bit_cast<std::uint64_t>(value_pu)) + static_cast<std::uint64_t>(mode);
 }
 
+[[nodiscard]] inline RequestEntry make_request_entry(const KeyedSetpoint& target) {
+  return {target.setpoint.version, target.request_key, hash_content(target.setpoint.mode, target.setpoint.value_pu)};
+}
+
 /// A gateway sends a unit one poll in every cycle in which it has requests for that unit.
 struct SetpointPoll {
   static constexpr Topic kTopic = Topic::kSetpointRequest;

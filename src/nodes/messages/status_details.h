@@ -17,6 +17,7 @@ struct ControllerStatus {
   std::uint8_t limiter_mask = 0;
   std::uint8_t peer_mask = 0;
   std::uint8_t sensor_mask = 0;
+  std::uint32_t padding = 0;
 };
 
 struct BridgeStatus {

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "control/regulator.h"
+#include "core/observations.h"
+
+// The three votes of a cycle: samples, peer states and commands. No result depends on the order of the candidates.
+
+namespace peerex {
+
+/// At the firing instant, the oldest sample behind a command is at most this old.
+inline constexpr Cycle kMaxSampleAgeCycles = 2;
+
+/// The members of Measurement, in their order, padded to a whole number of SIMD registers.
+using SampleValues = std::array<float, 8>;
+inline constexpr std::size_t kVoltageIndex = 0;
+
+struct SensorSample {
+  Cycle cycle = kNoCycle;
+  SampleValues values{};
+};
+
+struct SelectedMeasurement {
+  /// voltage_pu is NaN if no sensor gives a valid voltage and power.
+  Measurement measurement;
+  Cycle oldest_sample_cycle = kNoCycle;
+  /// Bit k: the voltage of sensor k entered the median.
+  std::uint8_t sensor_mask = 0;
+};
+
+/// Returns the median of each quantity over its valid values, or nullopt if no field measurement is valid.
+/// It uses the samples of `cycle` and, if they are too few to outvote one sensor, those of the cycle before.
+[[nodiscard]] std::optional<SelectedMeasurement> select_measurement(
+    const std::array<SensorSample, kMaxSensorsPerUnit>& samples, Cycle cycle);
+
+/// Returns the component-wise median of 1 to kControllersPerUnit states.
+[[nodiscard]] RegulatorState select_state(std::span<const RegulatorState* const> states);
+
+struct FiringCommand {
+  Cycle cycle = kNoCycle;
+  Cycle sample_cycle = kNoCycle;
+  double value = 0;
+  Setpoint setpoint;
+};
+
+/// What a bridge accepts at one firing instant.
+struct CommandLimits {
+  Cycle firing_cycle = 0;
+  Cycle last_applied_cycle = kNoCycle;
+  double min_value = -1;
+  double max_value = 1;
+};
+
+/// Returns why `command` must not be applied, or kNone. kOutOfOrder and kInvalidValue imply that it is timely:
+/// from before firing_cycle, with a sample age of at most kMaxSampleAgeCycles.
+[[nodiscard]] HoldReason check_command(const FiringCommand& command, const CommandLimits& limits);
+
+/// Returns the median of those of 1 to kControllersPerUnit valid commands that have the newest cycle. Of an even
+/// count it takes the middle command that is nearer to `last_value`.
+[[nodiscard]] const FiringCommand& select_command(std::span<const FiringCommand* const> commands, double last_value);
+
+}  // namespace peerex

@@ -1,0 +1,1 @@
+peerex_add_module(nodes_bridge MODULES core config control pubsub nodes_interface nodes_common nodes_messages)

@@ -1,0 +1,65 @@
+#include "nodes/bridge/bridge_node.h"
+
+#include "nodes/messages/status_details.h"
+
+namespace peerex {
+namespace {
+
+/// A bridge that has never had a command raises its alarm only after the time that a cold start may take.
+constexpr int kStartupCycles = 100;
+constexpr double kOutvotedRaiseDeviation = 0.01;
+constexpr double kOutvotedClearDeviation = 0.002;
+
+}  // namespace
+
+BridgeNode::BridgeNode(const BootContext& context)
+    : BridgeNode(context, context.plant.layout, context.plant.layout.get_unit(context.node)) {}
+
+BridgeNode::BridgeNode(const BootContext& context, const Layout& layout, UnitId unit)
+    : node_(context.node),
+      first_controller_(layout.get_node(NodeRole::kController, unit, 0)),
+      bridge_index_(layout.get_role_index(context.node)),
+      bridge_count_(layout.bridges_per_unit),
+      voter_(context.plant.units[unit].regulator),
+      current_sharing_(context.plant.units[unit].regulator, layout.bridges_per_unit),
+      core_(context) {}
+
+void BridgeNode::step(const StepInput& input, std::span<const StorageCompletion> /*completions*/, StepOutput& output) {
+  core_.begin_step(input, output);
+  voter_.begin_cycle(input.cycle);
+  // No history cache: a command from the future must not become valid by waiting.
+  Reader<Command>(core_.get_participant()).for_each([this](const Command& command, const MessageInfo& info) {
+    const auto controller_index = static_cast<std::size_t>(info.source - first_controller_);
+    if (controller_index < kControllersPerUnit) voter_.add_command(controller_index, info.cycle, command);
+  });
+  Firing& firing = output.firing.emplace(voter_.select_firing());
+  if (firing.has_command()) firing.trim = current_sharing_.update_trim(input.bridge_reading, firing.command);
+
+  if (get_witness_index(input.cycle, bridge_count_) == bridge_index_) {
+    Writer<Witness>(core_.get_participant()).write(voter_.make_witness());
+  }
+  update_alarms(firing);
+  if (core_.is_status_due()) {
+    core_.set_status_detail(get_bytes(BridgeStatus{static_cast<float>(firing.command), firing.trim,
+                                                   static_cast<float>(input.bridge_reading.bridge_current_pu),
+                                                   firing.hold_reason, firing.heard_mask}));
+  }
+  core_.end_step(output);
+}
+
+void BridgeNode::update_alarms(const Firing& firing) {
+  const bool is_starting = !firing.has_command() && startup_step_count_ < kStartupCycles;
+  if (is_starting) ++startup_step_count_;
+  const bool is_holding = firing.is_held() && !is_starting;
+  if (std::exchange(is_holding_, is_holding) != is_holding) core_.set_alarm(Alarm::kBridgeHolding, node_, is_holding);
+
+  for (std::size_t index = 0; index < kControllersPerUnit; ++index) {
+    const double limit = is_outvoted_[index] ? kOutvotedClearDeviation : kOutvotedRaiseDeviation;
+    const bool is_outvoted = voter_.get_deviation(index) > limit;
+    if (std::exchange(is_outvoted_[index], is_outvoted) != is_outvoted) {
+      core_.set_alarm(Alarm::kPeerOutvoted, static_cast<NodeId>(first_controller_ + index), is_outvoted);
+    }
+  }
+}
+
+}  // namespace peerex

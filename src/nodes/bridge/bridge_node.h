@@ -1,0 +1,34 @@
+#pragma once
+
+#include "control/current_sharing.h"
+#include "nodes/bridge/command_voter.h"
+#include "nodes/common/node_core.h"
+
+namespace peerex {
+
+/// Fires the median of the controllers' commands, and takes its turn as the unit's witness.
+class BridgeNode final : public Node {
+ public:
+  explicit BridgeNode(const BootContext& context);
+
+  void step(const StepInput& input, std::span<const StorageCompletion> completions, StepOutput& output) override;
+
+ private:
+  BridgeNode(const BootContext& context, const Layout& layout, UnitId unit);
+
+  void update_alarms(const Firing& firing);
+
+  NodeId node_;
+  NodeId first_controller_;
+  int bridge_index_;
+  int bridge_count_;
+  /// Counts only until the first command.
+  int startup_step_count_ = 0;
+  bool is_holding_ = false;
+  std::array<bool, kControllersPerUnit> is_outvoted_{};
+  CommandVoter voter_;
+  CurrentSharing current_sharing_;
+  NodeCore core_;
+};
+
+}  // namespace peerex

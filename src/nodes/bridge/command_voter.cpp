@@ -1,0 +1,87 @@
+#include "nodes/bridge/command_voter.h"
+
+#include <bit>
+#include <cmath>
+#include <limits>
+
+namespace peerex {
+
+CommandVoter::CommandVoter(const RegulatorConfig& config)
+    : limits_{.min_value = config.vrmin, .max_value = config.vrmax} {}
+
+void CommandVoter::begin_cycle(Cycle cycle) {
+  // The previous incarnation may have applied the command of the cycle before this one.
+  if (step_count_++ == 0 || out_of_order_cycle_count_ >= kOrderResetCycles) limits_.last_applied_cycle = cycle - 1;
+  limits_.firing_cycle = cycle + 1;
+  firing_.cycle = cycle + 1;
+  firing_.hold_reason = HoldReason::kNoCommand;
+  firing_.heard_mask = 0;
+  timely_mask_ = 0;
+  invalid_value_mask_ = 0;
+}
+
+void CommandVoter::add_command(std::size_t controller_index, Cycle command_cycle, const Command& command) {
+  const FiringCommand candidate{command_cycle, command.sample_cycle, command.value, command.target.setpoint};
+  const HoldReason rejection = check_command(candidate, limits_);
+  firing_.hold_reason = std::max(firing_.hold_reason, rejection);
+  if (rejection == HoldReason::kNoCommand || rejection == HoldReason::kStaleSample) return;
+
+  const unsigned controller_bit = 1U << controller_index;
+  timely_mask_ |= controller_bit;
+  record_target(command.target);
+  if (rejection == HoldReason::kInvalidValue) invalid_value_mask_ |= controller_bit;
+  if (rejection != HoldReason::kNone) return;
+  if ((firing_.heard_mask & controller_bit) != 0 && commands_[controller_index].cycle > command_cycle) return;
+  commands_[controller_index] = candidate;
+  firing_.heard_mask |= controller_bit;
+}
+
+const Firing& CommandVoter::select_firing() {
+  std::array<const FiringCommand*, kControllersPerUnit> candidates{};
+  std::size_t candidate_count = 0;
+  for (std::size_t index = 0; index < commands_.size(); ++index) {
+    if ((firing_.heard_mask >> index & 1U) != 0) candidates[candidate_count++] = &commands_[index];
+  }
+  if (candidate_count > 0) {
+    const FiringCommand& selected = select_command({candidates.data(), candidate_count}, firing_.command);
+    limits_.last_applied_cycle = selected.cycle;
+    firing_.command_cycle = selected.cycle;
+    firing_.sample_cycle = selected.sample_cycle;
+    firing_.command = selected.value;
+    firing_.setpoint = selected.setpoint;
+    firing_.hold_reason = HoldReason::kNone;
+  }
+  out_of_order_cycle_count_ = firing_.hold_reason == HoldReason::kOutOfOrder ? out_of_order_cycle_count_ + 1 : 0;
+  return firing_;
+}
+
+Witness CommandVoter::make_witness() const {
+  Witness witness{.target = target_, .heard_mask = timely_mask_};
+  if (target_cycle_ != kNoCycle) {
+    witness.validity = is_target_current() ? WitnessValidity::kCurrent : WitnessValidity::kExpired;
+  }
+  return witness;
+}
+
+double CommandVoter::get_deviation(std::size_t controller_index) const {
+  if ((invalid_value_mask_ >> controller_index & 1U) != 0) return std::numeric_limits<double>::infinity();
+  const FiringCommand& command = commands_[controller_index];
+  if ((firing_.heard_mask >> controller_index & 1U) == 0 || command.cycle != firing_.command_cycle) return 0;
+  if (command.value != firing_.command && std::popcount(firing_.heard_mask) < kQuorumSize) return 0;
+  return std::abs(command.value - firing_.command);
+}
+
+void CommandVoter::record_target(const KeyedSetpoint& target) {
+  // The previous incarnation may have been part of a fence that a controller with an older setpoint has not yet run
+  // into. Witnessing that older setpoint would confirm it.
+  if (step_count_ <= kSilenceLimitCycles) return;
+  if (target.setpoint.version < target_.setpoint.version && is_target_current()) return;
+  target_ = target;
+  target_cycle_ = limits_.firing_cycle;
+}
+
+bool CommandVoter::is_target_current() const {
+  return std::abs(limits_.firing_cycle - target_cycle_) <= kSetpointLifespanCycles;
+}
+
+}  // namespace peerex

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "control/selection.h"
+#include "nodes/messages/control_messages.h"
+
+namespace peerex {
+
+/// A bridge's decisions: which command to fire, and what to witness.
+/// In each step call begin_cycle(), add_command() for each received command, and select_firing().
+class CommandVoter {
+ public:
+  /// After this many consecutive cycles of timely commands that are all out of order, the bridge concludes that it
+  /// applied its last command by a wrong clock, and starts a new order.
+  static constexpr int kOrderResetCycles = 100;
+
+  explicit CommandVoter(const RegulatorConfig& config);
+
+  /// `cycle` ends at the firing instant.
+  void begin_cycle(Cycle cycle);
+  void add_command(std::size_t controller_index, Cycle command_cycle, const Command& command);
+  /// The result's trim is 0.
+  const Firing& select_firing();
+
+  [[nodiscard]] Witness make_witness() const;
+  /// Returns the difference between the controller's command and the selected one; infinity for an invalid value.
+  /// Returns 0 if the controller sent none, or if too few others did to tell which one is wrong.
+  [[nodiscard]] double get_deviation(std::size_t controller_index) const;
+
+ private:
+  void record_target(const KeyedSetpoint& target);
+  [[nodiscard]] bool is_target_current() const;
+
+  CommandLimits limits_;
+  Firing firing_;
+  std::int64_t step_count_ = 0;
+  int out_of_order_cycle_count_ = 0;
+  std::uint8_t timely_mask_ = 0;
+  std::uint8_t invalid_value_mask_ = 0;
+  KeyedSetpoint target_;
+  /// The last firing cycle for which a command carried target_.
+  Cycle target_cycle_ = kNoCycle;
+  /// Those in firing_.heard_mask are valid.
+  std::array<FiringCommand, kControllersPerUnit> commands_;
+};
+
+}  // namespace peerex

@@ -1,0 +1,113 @@
+#include "nodes/controller/controller_node.h"
+
+#include <limits>
+#include <numeric>
+
+#include "nodes/messages/status_details.h"
+
+namespace peerex {
+namespace {
+
+constexpr double kNan = std::numeric_limits<double>::quiet_NaN();
+constexpr Measurement kNoMeasurement{kNan, kNan, kNan, kNan, kNan, kNan, kNan};
+
+}  // namespace
+
+ControllerNode::ControllerNode(const BootContext& context)
+    : ControllerNode(context, context.plant.layout, context.plant.layout.get_unit(context.node)) {}
+
+ControllerNode::ControllerNode(const BootContext& context, const Layout& layout, UnitId unit)
+    : node_(context.node),
+      controller_index_(layout.get_role_index(context.node)),
+      core_(context),
+      sensors_(context.plant, context.node),
+      peer_states_(core_.get_participant(), layout.get_node(NodeRole::kController, unit, 0)),
+      store_(context.disk, context.storage),
+      replica_(Regulator(context.plant.units[unit], to_seconds(from_us(context.plant.timing.cycle_us))),
+               layout.bridges_per_unit, store_.get_target()),
+      server_(context.plant.units[unit].regulator, core_.get_participant(), replica_, store_),
+      triggers_(context, core_) {}
+
+void ControllerNode::step(const StepInput& input, std::span<const StorageCompletion> completions, StepOutput& output) {
+  core_.begin_step(input, output);
+  store_.handle_completions(completions);
+
+  const std::optional<SelectedMeasurement> selected = sensors_.read_measurement(core_);
+  const std::optional<Witness> witness = read_witness(input.cycle - 1);
+  ReplicaInput replica_input{.cycle = input.cycle,
+                             .measurement = selected ? &selected->measurement : nullptr,
+                             .witness = witness ? &*witness : nullptr};
+  std::uint8_t peer_mask = read_peer_states(replica_input);
+
+  const PeerState& state = replica_.get_state();
+  const bool was_driving = state.is_driving();
+  replica_.begin_cycle(replica_input);
+  if (state.is_driving()) server_.serve_polls();
+  const std::optional<RegulatorOutput> result = replica_.regulate(replica_input);
+
+  if (state.is_driving()) {
+    Writer<Command>(core_.get_participant()).write({selected->oldest_sample_cycle, state.command, state.target});
+    if (was_driving) peer_mask |= 1U << controller_index_;
+  }
+  PeerState published_state = state;
+  published_state.table_digest = store_.get_table().get_digest();
+  Writer<PeerState>(core_.get_participant()).write(published_state);
+
+  const Measurement& measurement = selected ? selected->measurement : kNoMeasurement;
+  output.controller = ControllerObservation{
+      .cycle = input.cycle,
+      .setpoint = replica_.get_setpoint(),
+      .integrator = state.regulator[kIntegratorIndex],
+      .command = state.command,
+      .measured_voltage_pu = static_cast<float>(measurement.voltage_pu),
+      .state_sum = static_cast<float>(std::accumulate(state.regulator.begin(), state.regulator.end(), 0.0)),
+      .state = state.state,
+      .limiter_mask = result.value_or(RegulatorOutput{}).limiter_mask,
+      .peer_mask = peer_mask,
+      .sensor_mask = selected ? selected->sensor_mask : std::uint8_t{0}};
+  if (was_driving != state.is_driving()) core_.request_status();
+  update_status(*output.controller, measurement);
+  triggers_.step(input.cycle, input.manual_trigger, output);
+  core_.end_step(output);
+}
+
+std::uint8_t ControllerNode::read_peer_states(ReplicaInput& input) {
+  peer_states_.update_cache();
+  std::uint8_t driving_mask = 0;
+  for (std::size_t index = 0; index < kControllersPerUnit; ++index) {
+    if (index == controller_index_) continue;
+    const CachedMessage<PeerState>* cached = peer_states_.find_message(index);
+    if (cached == nullptr || cached->cycle != input.cycle - 1) cached = peer_states_.find_message(index, 1);
+    if (cached == nullptr || cached->cycle != input.cycle - 1) continue;
+    const PeerState& peer = cached->message;
+    if (peer.is_driving()) {
+      input.driving_peers.push_back(&peer);
+      driving_mask |= 1U << index;
+      server_.compare_table_digest(index, peer.table_digest);
+    } else {
+      input.joining_peers.push_back(&peer);
+    }
+  }
+  return driving_mask;
+}
+
+std::optional<Witness> ControllerNode::read_witness(Cycle cycle) const {
+  std::optional<Witness> result;
+  Reader<Witness>(core_.get_participant()).for_each([&](const Witness& witness, const MessageInfo& info) {
+    if (info.cycle == cycle) result = witness;
+  });
+  return result;
+}
+
+void ControllerNode::update_status(const ControllerObservation& observation, const Measurement& measurement) {
+  if (has_disk_error_ != store_.has_disk_error()) {
+    has_disk_error_ = store_.has_disk_error();
+    core_.set_alarm(Alarm::kDiskError, node_, has_disk_error_);
+  }
+  if (!core_.is_status_due()) return;
+  core_.set_status_detail(get_bytes(
+      ControllerStatus{observation.setpoint, make_sample(measurement), static_cast<float>(observation.command),
+                       observation.state, observation.limiter_mask, observation.peer_mask, observation.sensor_mask}));
+}
+
+}  // namespace peerex

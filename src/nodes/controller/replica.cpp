@@ -1,0 +1,181 @@
+#include "nodes/controller/replica.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "control/selection.h"
+
+namespace peerex {
+namespace {
+
+using StateList = StaticVector<const PeerState*, kControllersPerUnit>;
+
+StateList list_states(const ReplicaInput::PeerStates& peers, const PeerState* own_state = nullptr) {
+  StateList states;
+  for (const PeerState* peer : peers) states.push_back(peer);
+  if (own_state != nullptr) states.push_back(own_state);
+  return states;
+}
+
+/// Sets the regulator state of `result` to the median of the newest ones in `states`.
+void adopt_regulator_state(const StateList& states, PeerState& result) {
+  const Cycle newest_cycle = std::ranges::max(states, {}, &PeerState::regulator_cycle)->regulator_cycle;
+  StaticVector<const RegulatorState*, kControllersPerUnit> newest_states;
+  for (const PeerState* state : states) {
+    if (state->regulator_cycle == newest_cycle) newest_states.push_back(&state->regulator);
+  }
+  result.regulator = select_state({newest_states.data(), newest_states.size()});
+  result.regulator_cycle = newest_cycle;
+}
+
+void keep_newest(std::optional<KeyedSetpoint>& newest, const KeyedSetpoint& candidate) {
+  if (!newest) newest = candidate;
+  newest->adopt_if_newer(candidate);
+}
+
+bool is_current(const Witness* witness) { return witness != nullptr && witness->validity == WitnessValidity::kCurrent; }
+
+}  // namespace
+
+Replica::Replica(const Regulator& regulator, int bridge_count, const std::optional<KeyedSetpoint>& stored_target)
+    : fence_length_(get_fence_length(bridge_count)),
+      listening_cycles_(bridge_count - fence_length_ + 1),
+      state_{.origin = stored_target ? SetpointOrigin::kStore : SetpointOrigin::kNone,
+             .target = stored_target.value_or(KeyedSetpoint{})},
+      regulator_(regulator) {}
+
+void Replica::begin_cycle(const ReplicaInput& input) {
+  if (input.cycle != cycle_ + 1) stop_driving();
+  cycle_ = input.cycle;
+
+  const bool has_contact = !input.driving_peers.empty() || input.witness != nullptr;
+  silent_cycle_count_ = has_contact || !state_.is_driving() ? 0 : silent_cycle_count_ + 1;
+  if (state_.is_driving() && (silent_cycle_count_ >= kSilenceLimitCycles || input.measurement == nullptr)) {
+    stop_driving();
+  }
+
+  if (state_.is_driving()) {
+    update_fence(input.witness);
+    merge_peers(input);
+  } else if (!input.driving_peers.empty()) {
+    standstill_ = {};
+    follow_peers(input);
+  } else {
+    shadow_.reset();
+    update_standstill(input);
+    if (can_start(input)) start_driving(input);
+  }
+  if (state_.is_driving() && is_current(input.witness)) adopt_target(input.witness->target);
+}
+
+std::optional<RegulatorOutput> Replica::regulate(const ReplicaInput& input) {
+  if (!state_.is_driving() && !shadow_) return std::nullopt;
+  const RegulatorOutput output = regulator_.step(*input.measurement, get_setpoint(), state_.regulator);
+  state_.command = output.command;
+  state_.regulator_cycle = cycle_;
+  return output;
+}
+
+void Replica::stop_driving() {
+  state_.state = ControllerState::kJoining;
+  fence_ = {};
+  standstill_ = {};
+  shadow_.reset();
+}
+
+void Replica::merge_peers(const ReplicaInput& input) {
+  for (const PeerState* peer : input.driving_peers) adopt_target(peer->target);
+  adopt_regulator_state(list_states(input.driving_peers, &state_), state_);
+}
+
+void Replica::update_fence(const Witness* witness) {
+  auto& versions = fence_.witnessed_versions;
+  std::shift_right(versions.begin(), versions.end(), 1);
+  // state_ is still what this controller published in the witness's cycle.
+  versions[0] = is_current(witness) ? std::min(witness->target.setpoint.version, state_.target.setpoint.version) : 0;
+  fence_.version = std::max(fence_.version, *std::min_element(versions.begin(), versions.begin() + fence_length_));
+}
+
+void Replica::follow_peers(const ReplicaInput& input) {
+  adopt_regulator_state(list_states(input.driving_peers), state_);
+  if (input.measurement == nullptr) {
+    shadow_.reset();
+    return;
+  }
+  std::optional<KeyedSetpoint> target;
+  for (const PeerState* peer : input.driving_peers) keep_newest(target, peer->target);
+
+  const int match_count = shadow_ && matches_peer(*shadow_, target->setpoint, input) ? shadow_->match_count + 1 : 0;
+  if (match_count < kShadowMatchCycles) {
+    shadow_ = Shadow{match_count, target->setpoint, *input.measurement, state_.regulator};
+    return;
+  }
+  // A peer that drove through the shadow cycles has every acknowledged version, so a higher one here is dropped.
+  state_.target = *target;
+  state_.origin = SetpointOrigin::kMemory;
+  state_.state = ControllerState::kDriving;
+  shadow_.reset();
+}
+
+bool Replica::matches_peer(const Shadow& shadow, const Setpoint& setpoint, const ReplicaInput& input) const {
+  // The previous cycle is recomputed with the setpoint that the peers had in it. Otherwise every write would restart
+  // the count, and a busy unit could not meet the time to rejoin.
+  RegulatorState state = shadow.initial_state;
+  const double command = regulator_.step(shadow.measurement, setpoint, state).command;
+  return std::ranges::any_of(input.driving_peers, [&](const PeerState* peer) {
+    return peer->target.setpoint == setpoint && std::abs(peer->command - command) <= kShadowTolerance &&
+           std::abs(peer->regulator[kIntegratorIndex] - state[kIntegratorIndex]) <= kShadowTolerance;
+  });
+}
+
+void Replica::update_standstill(const ReplicaInput& input) {
+  if (input.witness == nullptr) return;
+  if (input.witness->heard_mask != 0) {
+    standstill_ = {};
+    return;
+  }
+  if (standstill_.first_witness_cycle == kNoCycle) standstill_.first_witness_cycle = cycle_;
+  if (input.witness->validity == WitnessValidity::kNone) return;
+  if (cycle_ - standstill_.last_informed_cycle > fence_length_) standstill_.first_informed_cycle = cycle_;
+  standstill_.last_informed_cycle = cycle_;
+  keep_newest(standstill_.newest_target, input.witness->target);
+}
+
+bool Replica::can_start(const ReplicaInput& input) const {
+  if (input.measurement == nullptr) return false;
+  const StateList present = list_states(input.joining_peers, &state_);
+  const bool are_all_present = present.size() == kControllersPerUnit;
+  const auto memory_count = std::ranges::count(present, SetpointOrigin::kMemory, &PeerState::origin);
+  const auto copy_count = memory_count + std::ranges::count(present, SetpointOrigin::kStore, &PeerState::origin);
+  // Nobody else can be driving, and one of any two memories holds each acknowledged version.
+  if (are_all_present && memory_count >= 2) return true;
+
+  // Otherwise only the bridges can tell that no unreachable controller drives.
+  const auto has_listened_since = [this](Cycle first_cycle) {
+    return first_cycle != kNoCycle && cycle_ - first_cycle + 1 >= listening_cycles_;
+  };
+  if (input.witness == nullptr || !has_listened_since(standstill_.first_witness_cycle)) return false;
+
+  const bool is_confirmed_by_witnesses = state_.origin == SetpointOrigin::kMemory &&
+                                         standstill_.last_informed_cycle == cycle_ &&
+                                         has_listened_since(standstill_.first_informed_cycle);
+  return is_confirmed_by_witnesses || (present.size() >= kQuorumSize && copy_count >= 2) ||
+         (are_all_present && (copy_count >= 1 || standstill_.newest_target));
+}
+
+void Replica::start_driving(const ReplicaInput& input) {
+  const StateList present = list_states(input.joining_peers, &state_);
+  std::optional<KeyedSetpoint> target = standstill_.newest_target;
+  for (const PeerState* state : present) {
+    if (state->origin != SetpointOrigin::kNone) keep_newest(target, state->target);
+  }
+  state_.target = *target;
+  adopt_regulator_state(present, state_);
+  if (state_.regulator_cycle == kNoCycle) {
+    state_.regulator = regulator_.make_initial_state(*input.measurement, target->setpoint);
+  }
+  state_.origin = SetpointOrigin::kMemory;
+  state_.state = ControllerState::kDriving;
+}
+
+}  // namespace peerex

@@ -1,0 +1,90 @@
+#pragma once
+
+#include "core/static_vector.h"
+#include "nodes/messages/control_messages.h"
+
+namespace peerex {
+
+/// What a controller received for one cycle.
+struct ReplicaInput {
+  using PeerStates = StaticVector<const PeerState*, kControllersPerUnit - 1>;
+
+  Cycle cycle = 0;
+  /// nullptr without a fresh sample.
+  const Measurement* measurement = nullptr;
+  /// The peers' states, and the witness (or nullptr), of the previous cycle.
+  PeerStates driving_peers;
+  PeerStates joining_peers;
+  const Witness* witness = nullptr;
+};
+
+/// One controller's copy of the unit's regulator state and setpoint, and its decision whether to drive.
+/// In each step call begin_cycle(), then adopt_target() for any write of a gateway, then regulate().
+/// spec/peers.pml models these rules.
+class Replica {
+ public:
+  static constexpr int kShadowMatchCycles = 3;
+  static constexpr double kShadowTolerance = 0.002;
+
+  Replica(const Regulator& regulator, int bridge_count, const std::optional<KeyedSetpoint>& stored_target);
+
+  void begin_cycle(const ReplicaInput& input);
+  /// Takes `target` if its version is higher. Requires a driving replica.
+  void adopt_target(const KeyedSetpoint& target) { state_.target.adopt_if_newer(target); }
+  /// Advances the regulator, in shadow while joining. Returns nullopt if it has no measurement or no peer to follow.
+  std::optional<RegulatorOutput> regulate(const ReplicaInput& input);
+
+  /// The state to publish, but for its table_digest.
+  [[nodiscard]] const PeerState& get_state() const { return state_; }
+  /// The setpoint that regulate() uses.
+  [[nodiscard]] const Setpoint& get_setpoint() const { return shadow_ ? shadow_->setpoint : state_.target.setpoint; }
+  /// See SetpointReply::fenced_version.
+  [[nodiscard]] std::uint64_t get_fenced_version() const { return fence_.version; }
+
+ private:
+  /// What the witnesses have shown since this controller began to drive.
+  struct Fence {
+    /// Newest first; 0 for a missed witness.
+    std::array<std::uint64_t, kSilenceLimitCycles> witnessed_versions{};
+    std::uint64_t version = 0;
+  };
+
+  /// What the witnesses have shown since the last sign of a driving controller.
+  struct Standstill {
+    Cycle first_witness_cycle = kNoCycle;
+    /// The bounds of the latest run of witnesses with a setpoint that has no gap as long as a fence.
+    Cycle first_informed_cycle = kNoCycle;
+    Cycle last_informed_cycle = kNoCycle;
+    std::optional<KeyedSetpoint> newest_target;
+  };
+
+  /// The inputs of the latest shadow computation.
+  struct Shadow {
+    int match_count = 0;
+    Setpoint setpoint;
+    Measurement measurement;
+    RegulatorState initial_state{};
+  };
+
+  void stop_driving();
+  void merge_peers(const ReplicaInput& input);
+  void update_fence(const Witness* witness);
+  void follow_peers(const ReplicaInput& input);
+  [[nodiscard]] bool matches_peer(const Shadow& shadow, const Setpoint& setpoint, const ReplicaInput& input) const;
+  void update_standstill(const ReplicaInput& input);
+  [[nodiscard]] bool can_start(const ReplicaInput& input) const;
+  void start_driving(const ReplicaInput& input);
+
+  int fence_length_;
+  /// Any run of witnesses of this length overlaps every fence.
+  int listening_cycles_;
+  int silent_cycle_count_ = 0;
+  Cycle cycle_ = kNoCycle;
+  Fence fence_;
+  PeerState state_;
+  Regulator regulator_;
+  Standstill standstill_;
+  std::optional<Shadow> shadow_;
+};
+
+}  // namespace peerex

@@ -1,0 +1,84 @@
+#include "nodes/controller/setpoint_server.h"
+
+#include <bit>
+
+namespace peerex {
+namespace {
+
+/// Tables differ for a cycle or two whenever a write reaches the peers in different cycles.
+constexpr int kRepairDelayCycles = 3;
+
+}  // namespace
+
+void SetpointServer::compare_table_digest(std::size_t peer_index, std::uint64_t digest) {
+  if (digest == store_->get_table().get_digest()) {
+    matched_peer_mask_ |= 1U << peer_index;
+  } else {
+    has_table_mismatch_ = true;
+  }
+}
+
+void SetpointServer::serve_polls() {
+  repair_tables();
+  store_->set_target(replica_->get_state().target);
+  // All writes precede all replies, so that a read sees the other gateway's write of the same cycle.
+  const Reader<SetpointPoll> polls(*participant_);
+  polls.for_each([this](const SetpointPoll& /*poll*/, const MessageInfo& info) {
+    for (const SetpointPoll::Item& item : decode_items<SetpointPoll>(info.tail)) apply_write(item);
+  });
+  store_->sync_changes();
+  polls.for_each([this](const SetpointPoll& poll, const MessageInfo& info) { send_reply(poll, info); });
+}
+
+void SetpointServer::apply_write(const SetpointPoll::Item& write) {
+  const Setpoint& setpoint = write.target.setpoint;
+  const Cycle cycle = participant_->get_cycle();
+  const bool is_in_lifespan = write.read_cycle <= cycle && write.read_cycle >= cycle - kSetpointLifespanCycles;
+  if (setpoint.version == 0 || !is_in_lifespan || !is_valid_setpoint(*config_, setpoint.mode, setpoint.value_pu))
+    return;
+
+  // A request keeps the version under which it first arrived. The reply tells the gateway.
+  const RequestTable::Row* row = store_->get_table().find_row(write.target.request_key);
+  const RequestEntry entry = make_request_entry(write.target);
+  if (row != nullptr && row->entry != entry) return;
+  store_->get_table().insert_entry(entry);
+  replica_->adopt_target(write.target);
+  store_->set_target(replica_->get_state().target);
+}
+
+void SetpointServer::send_reply(const SetpointPoll& poll, const MessageInfo& info) {
+  // The disk may have lost requests that this controller vouched for. One of any two peers has each of them.
+  if (std::popcount(matched_peer_mask_) < kQuorumSize - 1) return;
+
+  const RequestTable& table = store_->get_table();
+  SetpointReply::Items items;
+  for (const SetpointPoll::Item& item : decode_items<SetpointPoll>(info.tail)) {
+    const RequestTable::Row* row = table.find_row(item.target.request_key);
+    if (row != nullptr) items.push_back({row->entry, store_->is_synced(*row)});
+  }
+  const SetpointReply reply{info.incarnation, poll.poll_number, replica_->get_setpoint().version,
+                            replica_->get_fenced_version(), table.get_eviction_version()};
+  Writer<SetpointReply>(*participant_).write_with_tail(reply, encode_items(items), {.destination = info.source});
+}
+
+void SetpointServer::repair_tables() {
+  RequestTable& table = store_->get_table();
+  Reader<RequestTablePage>(*participant_).for_each([&table](const RequestTablePage& page, const MessageInfo& info) {
+    if (page.table_digest == table.get_digest()) return;
+    for (const RequestEntry& entry : decode_items<RequestTablePage>(info.tail)) table.insert_entry(entry);
+  });
+
+  const bool has_mismatch = std::exchange(has_table_mismatch_, false);
+  mismatch_cycle_count_ = has_mismatch ? std::min(mismatch_cycle_count_ + 1, kRepairDelayCycles) : 0;
+  if (mismatch_cycle_count_ < kRepairDelayCycles || table.get_rows().empty()) return;
+
+  const std::span<const RequestTable::Row> rows = table.get_rows();
+  if (next_page_row_ >= rows.size()) next_page_row_ = 0;
+  RequestTablePage::Items entries;
+  while (next_page_row_ < rows.size() && entries.size() < kMaxEntriesPerPage) {
+    entries.push_back(rows[next_page_row_++].entry);
+  }
+  Writer<RequestTablePage>(*participant_).write_with_tail({table.get_digest()}, encode_items(entries));
+}
+
+}  // namespace peerex

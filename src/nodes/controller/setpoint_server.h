@@ -1,0 +1,37 @@
+#pragma once
+
+#include "nodes/controller/replica.h"
+#include "nodes/controller/setpoint_store.h"
+#include "pubsub/endpoints.h"
+
+namespace peerex {
+
+/// A controller's side of the setpoint register: it answers the gateways' polls, and keeps its request table equal to
+/// its peers'. The referenced objects outlive it.
+class SetpointServer {
+ public:
+  SetpointServer(const RegulatorConfig& config, Participant& participant, Replica& replica, SetpointStore& store)
+      : config_(&config), participant_(&participant), replica_(&replica), store_(&store) {}
+
+  /// Call it, before serve_polls(), with each driving peer's digest of the previous cycle.
+  void compare_table_digest(std::size_t peer_index, std::uint64_t digest);
+  /// Call it in each step in which the replica drives, between its begin_cycle() and regulate().
+  void serve_polls();
+
+ private:
+  void apply_write(const SetpointPoll::Item& write);
+  void send_reply(const SetpointPoll& poll, const MessageInfo& info);
+  void repair_tables();
+
+  const RegulatorConfig* config_;
+  Participant* participant_;
+  Replica* replica_;
+  SetpointStore* store_;
+  /// The peers whose table has equalled this one at some time since boot.
+  std::uint8_t matched_peer_mask_ = 0;
+  bool has_table_mismatch_ = false;
+  int mismatch_cycle_count_ = 0;
+  std::size_t next_page_row_ = 0;
+};
+
+}  // namespace peerex

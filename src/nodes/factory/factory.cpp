@@ -1,0 +1,41 @@
+#include "nodes/factory/factory.h"
+
+#include "nodes/bridge/bridge_node.h"
+#include "nodes/controller/controller_node.h"
+#include "nodes/gateway/gateway_node.h"
+
+namespace peerex {
+
+std::unique_ptr<Node> create_node(const BootContext& context) {
+  switch (context.plant.layout.get_role(context.node)) {
+    case NodeRole::kController:
+      return std::make_unique<ControllerNode>(context);
+    case NodeRole::kSensor:
+      break;
+    case NodeRole::kBridge:
+      return std::make_unique<BridgeNode>(context);
+    case NodeRole::kGateway:
+      return std::make_unique<GatewayNode>(context);
+    case NodeRole::kArchive:
+      break;
+  }
+  throw std::logic_error("sensor and archive nodes are not implemented");
+}
+
+std::map<std::string, std::vector<std::byte>> get_initial_files(const PlantConfig& plant, NodeId node) {
+  if (plant.layout.get_role(node) != NodeRole::kController) return {};
+  const Setpoint setpoint{.value_pu = plant.units[plant.layout.get_unit(node)].generator.setpoint_pu};
+  const StoreSlot slot = encode_store_slot(0, {setpoint}, RequestTable());
+  return {{std::string(kSetpointStorePath), {slot.begin(), slot.end()}}};
+}
+
+std::optional<Setpoint> decode_stored_setpoint(ByteView file) {
+  const std::optional<StoreSnapshot> snapshot = decode_store(file);
+  return snapshot ? std::optional(snapshot->target.setpoint) : std::nullopt;
+}
+
+void overwrite_command_value(std::span<std::byte> frame, double value) {
+  modify_message<Command>(frame, [value](Command& command) { command.value = value; });
+}
+
+}  // namespace peerex

@@ -1,0 +1,96 @@
+#include "nodes/gateway/gateway_node.h"
+
+#include "control/regulator.h"
+
+namespace peerex {
+namespace {
+
+/// Requests found after a longer pause may have been abandoned by their clients, and must not take effect now.
+constexpr std::int64_t kMaxQueuedRequestAgeCycles = 100;
+
+}  // namespace
+
+GatewayNode::GatewayNode(const BootContext& context)
+    : plant_(&context.plant),
+      node_(context.node),
+      incarnation_(context.incarnation),
+      core_(context),
+      statuses_(core_.get_participant(), context.plant.layout),
+      status_arrival_times_(context.plant.layout.get_node_count()),
+      queues_(context.plant.layout.unit_count,
+              RequestQueue(context.plant, context.plant.layout.get_role_index(node_))) {}
+
+void GatewayNode::step(const StepInput& input, std::span<const StorageCompletion> /*completions*/, StepOutput& output) {
+  const Cycle elapsed_cycles = previous_cycle_ == kNoCycle ? 1 : std::max<Cycle>(input.cycle - previous_cycle_, 1);
+  previous_cycle_ = input.cycle;
+  now_ += elapsed_cycles;
+
+  core_.begin_step(input, output);
+  statuses_.update_cache();
+  Reader<StatusMessage>(core_.get_participant())
+      .for_each([this](const StatusMessage& /*status*/, const MessageInfo& info) {
+        status_arrival_times_[info.source] = now_;
+      });
+  read_replies();
+  for (const ClientRequest& request : input.client_requests) {
+    accept_request(request, elapsed_cycles > kMaxQueuedRequestAgeCycles);
+  }
+  send_polls();
+  report_results(output);
+  core_.end_step(output);
+}
+
+PlantView GatewayNode::get_plant_view() const {
+  std::vector<ReceivedStatus> statuses;
+  for (std::size_t node = 0; node < status_arrival_times_.size(); ++node) {
+    statuses.push_back({statuses_.find_status(static_cast<NodeId>(node)), now_ - status_arrival_times_[node]});
+  }
+  PlantView view = build_plant_view(plant_->layout, statuses);
+
+  NodeView& own_view = view.nodes[node_];
+  own_view = {.age_cycles = 0, .uptime_cycles = core_.get_participant().get_step()};
+  for (const AlarmSet::Entry& entry : core_.get_alarms().get_entries()) {
+    if (entry.state.active != 0) own_view.alarms.push_back({entry.state.subject, entry.state.alarm, entry.state.lan});
+  }
+  own_view.active_alarm_count = static_cast<int>(own_view.alarms.size());
+  return view;
+}
+
+void GatewayNode::accept_request(const ClientRequest& request, bool is_expired) {
+  if (request.unit >= queues_.size() ||
+      !is_valid_setpoint(plant_->units[request.unit].regulator, request.mode, request.value_pu)) {
+    results_.push_back({request.attempt_id, 0, request.unit, SetpointResult::kRefused, ReplyReason::kInvalidValue});
+  } else if (is_expired) {
+    results_.push_back(make_unwritten_reply(request, ReplyReason::kTimeout));
+  } else if (!queues_[request.unit].add_request(request, now_)) {
+    results_.push_back(make_unwritten_reply(request, ReplyReason::kOverloaded));
+  }
+}
+
+void GatewayNode::read_replies() {
+  const Layout& layout = plant_->layout;
+  Reader<SetpointReply>(core_.get_participant()).for_each([&](const SetpointReply& reply, const MessageInfo& info) {
+    if (reply.gateway_incarnation != incarnation_ || layout.get_role(info.source) != NodeRole::kController) return;
+    queues_[layout.get_unit(info.source)].add_reply(layout.get_role_index(info.source), info.cycle, reply,
+                                                    decode_items<SetpointReply>(info.tail));
+  });
+}
+
+void GatewayNode::send_polls() {
+  for (std::size_t unit = 0; unit < queues_.size(); ++unit) {
+    if (queues_[unit].is_empty()) continue;
+    const SetpointPoll::Items items = queues_[unit].advance_requests(now_, results_);
+    if (items.empty()) continue;
+    Writer<SetpointPoll>(core_.get_participant())
+        .write_with_tail({now_}, encode_items(items), {.unit = static_cast<UnitId>(unit)});
+  }
+}
+
+void GatewayNode::report_results(StepOutput& output) {
+  const std::size_t free_count = output.notifications.capacity() - output.notifications.size();
+  const auto end = results_.begin() + static_cast<std::ptrdiff_t>(std::min(results_.size(), free_count));
+  output.notifications.insert(output.notifications.end(), results_.begin(), end);
+  results_.erase(results_.begin(), end);
+}
+
+}  // namespace peerex

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "nodes/common/node_core.h"
+#include "nodes/gateway/plant_view.h"
+#include "nodes/gateway/request_queue.h"
+
+namespace peerex {
+
+/// Carries clients' setpoint requests to the controllers' quorum, and collects the status of every node.
+/// It answers each request exactly once, unless it loses power first. It stores nothing.
+class GatewayNode final : public Node {
+ public:
+  explicit GatewayNode(const BootContext& context);
+
+  void step(const StepInput& input, std::span<const StorageCompletion> completions, StepOutput& output) override;
+
+  /// Builds the view as of the latest step. Call it between steps.
+  [[nodiscard]] PlantView get_plant_view() const;
+
+ private:
+  void accept_request(const ClientRequest& request, bool is_expired);
+  void read_replies();
+  void send_polls();
+  void report_results(StepOutput& output);
+
+  const PlantConfig* plant_;
+  NodeId node_;
+  std::uint64_t incarnation_;
+  Cycle previous_cycle_ = kNoCycle;
+  /// Cycles since boot. A backward clock step counts as one cycle.
+  std::int64_t now_ = 0;
+  NodeCore core_;
+  StatusTable statuses_;
+  /// For each node, now_ when its latest status arrived.
+  std::vector<std::int64_t> status_arrival_times_;
+  /// Indexed by UnitId.
+  std::vector<RequestQueue> queues_;
+  /// Not yet reported. Bounded, because a step reports more results than it can accept requests.
+  std::vector<ClientReply> results_;
+};
+
+}  // namespace peerex

@@ -1,0 +1,167 @@
+#include "nodes/gateway/request_queue.h"
+
+#include <algorithm>
+
+namespace peerex {
+namespace {
+
+/// More than a gateway can assign in one cycle, so that versions do not run ahead of plant time.
+constexpr std::uint64_t kTicksPerCycle = 16;
+static_assert(kTicksPerCycle > kMaxRequestsPerPoll);
+/// Leaves half of the range below 2^53 for counting, whatever the clocks say.
+constexpr std::uint64_t kMaxTimeVersion = std::uint64_t{1} << 52;
+
+ClientReply make_reply(const ClientRequest& request, std::uint64_t version, SetpointResult result, ReplyReason reason) {
+  return {request.attempt_id, version, request.unit, result, reason};
+}
+
+}  // namespace
+
+ClientReply make_unwritten_reply(const ClientRequest& request, ReplyReason reason) {
+  return make_reply(request, 0, request.is_first_attempt != 0 ? SetpointResult::kRefused : SetpointResult::kUnknown,
+                    reason);
+}
+
+const SetpointReply::Item* RequestQueue::Vote::find_item(std::uint64_t request_key) const {
+  const auto item = std::ranges::find(items, request_key, [](const auto& other) { return other.entry.request_key; });
+  return item == items.end() ? nullptr : &*item;
+}
+
+RequestQueue::RequestQueue(const PlantConfig& plant, int gateway_index)
+    : cycle_ns_(from_us(plant.timing.cycle_us)),
+      gateway_count_(plant.layout.gateway_count),
+      gateway_index_(gateway_index) {}
+
+bool RequestQueue::add_request(const ClientRequest& request, std::int64_t now) {
+  if (attempts_.size() == kCapacity) return false;
+  attempts_.push_back({.request = request, .arrival_time = now, .deadline = now + kReadTimeoutCycles});
+  return true;
+}
+
+void RequestQueue::add_reply(std::size_t controller_index, Cycle cycle, const SetpointReply& reply,
+                             const SetpointReply::Items& items) {
+  Vote& vote = votes_[controller_index];
+  if (vote.cycle == kNoCycle || reply.poll_number > vote.reply.poll_number) vote = {cycle, reply, items};
+}
+
+SetpointPoll::Items RequestQueue::advance_requests(std::int64_t now, std::vector<ClientReply>& results) {
+  SetpointPoll::Items items;
+  bool has_quorum = false;
+  for (auto attempt = attempts_.begin(); attempt != attempts_.end();) {
+    const ClientRequest& request = attempt->request;
+    const bool is_reading = attempt->version == 0;
+    // Waiting behind requests that make progress is no reason for a timeout.
+    if (is_reading && has_quorum) attempt->deadline = now + kReadTimeoutCycles;
+
+    std::optional<ClientReply> result;
+    if (now <= attempt->deadline) {
+      result = advance_attempt(*attempt, now);
+      has_quorum |= result && result->result == SetpointResult::kAcknowledged;
+    } else if (is_reading) {
+      result = make_unwritten_reply(request, ReplyReason::kNoQuorum);
+    } else {
+      result = make_reply(request, attempt->version, SetpointResult::kUnknown, ReplyReason::kTimeout);
+    }
+    if (result) {
+      results.push_back(*result);
+      attempt = attempts_.erase(attempt);
+      continue;
+    }
+    if (items.size() < kMaxRequestsPerPoll) {
+      if (!attempt->first_poll_number) attempt->first_poll_number = now;
+      items.push_back({{{attempt->version, request.value_pu, request.mode}, request.request_key}, attempt->read_cycle});
+    }
+    ++attempt;
+  }
+  return items;
+}
+
+RequestQueue::Votes RequestQueue::find_quorum(const Votes& votes, std::size_t size) {
+  for (std::size_t end = votes.size(); end >= size; --end) {
+    if (votes[end - 1]->cycle - votes[end - size]->cycle <= kVoteWindowCycles) {
+      return {votes.nth(end - size), votes.nth(end)};
+    }
+  }
+  return {};
+}
+
+bool RequestQueue::is_committed(const Attempt& attempt, const Votes& votes) {
+  Votes synced_votes;
+  Votes fenced_votes;
+  for (const Vote* vote : votes) {
+    const SetpointReply::Item* item = vote->find_item(attempt.request.request_key);
+    if (item == nullptr || item->entry.version != attempt.version || item->is_synced == 0) continue;
+    synced_votes.push_back(vote);
+    if (vote->reply.fenced_version >= attempt.version) fenced_votes.push_back(vote);
+  }
+  // Without the fourth vote, only the fence shows that the fourth controller does not drive with an older setpoint.
+  return !find_quorum(synced_votes, kControllersPerUnit).empty() || !find_quorum(fenced_votes, kQuorumSize).empty();
+}
+
+RequestQueue::Votes RequestQueue::collect_votes(const Attempt& attempt) const {
+  Votes votes;
+  if (!attempt.first_poll_number) return votes;
+  for (const Vote& vote : votes_) {
+    if (vote.cycle == kNoCycle || vote.reply.poll_number < *attempt.first_poll_number) continue;
+    votes.insert(std::ranges::upper_bound(votes, vote.cycle, {}, &Vote::cycle), &vote);
+  }
+  return votes;
+}
+
+std::optional<ClientReply> RequestQueue::advance_attempt(Attempt& attempt, std::int64_t now) {
+  const ClientRequest& request = attempt.request;
+  const Votes votes = collect_votes(attempt);
+  RequestEntry known_entry;
+  for (const Vote* vote : votes) {
+    const SetpointReply::Item* item = vote->find_item(request.request_key);
+    if (item != nullptr) known_entry = std::max(known_entry, item->entry);
+  }
+  if (known_entry.version != 0 && known_entry.content_hash != hash_content(request.mode, request.value_pu)) {
+    const SetpointResult result = attempt.version == 0 ? SetpointResult::kRefused : SetpointResult::kUnknown;
+    return make_reply(request, attempt.version, result, ReplyReason::kRequestIdConflict);
+  }
+
+  if (attempt.version == 0) {
+    const Votes quorum = find_quorum(votes, kQuorumSize);
+    return quorum.empty() ? std::nullopt : finish_read(attempt, quorum, known_entry.version, now);
+  }
+  // A concurrent attempt of the same request may have reached the controllers first.
+  if (known_entry.version != 0) attempt.version = known_entry.version;
+  if (!is_committed(attempt, votes)) return std::nullopt;
+  return make_reply(request, attempt.version, SetpointResult::kAcknowledged, ReplyReason::kNone);
+}
+
+std::optional<ClientReply> RequestQueue::finish_read(Attempt& attempt, const Votes& quorum, std::uint64_t known_version,
+                                                     std::int64_t now) {
+  attempt.read_cycle = quorum[kQuorumSize / 2]->cycle;
+  attempt.deadline = kNever;
+  std::uint64_t eviction_version = 0;
+  for (const Vote* vote : quorum) {
+    attempt.deadline = std::min(attempt.deadline, vote->reply.poll_number + kSetpointLifespanCycles);
+    last_version_ = std::max(last_version_, vote->reply.version);
+    eviction_version = std::max(eviction_version, vote->reply.eviction_version);
+  }
+  attempt.version = known_version;
+  if (known_version != 0) return std::nullopt;
+
+  if (attempt.request.retry_age_ms > 0) {
+    // The age was measured before the request waited in this queue.
+    const Cycle age_cycles =
+        ceil_div(attempt.request.retry_age_ms * kMillisecond, cycle_ns_) + now - attempt.arrival_time + 1;
+    if (get_first_version(attempt.read_cycle - age_cycles) < eviction_version) {
+      return make_reply(attempt.request, 0, SetpointResult::kUnknown, ReplyReason::kRequestIdExpired);
+    }
+  }
+  const std::uint64_t next_version = (last_version_ / gateway_count_ + 1) * gateway_count_;
+  last_version_ = std::max(next_version, get_first_version(attempt.read_cycle)) + gateway_index_;
+  attempt.version = last_version_;
+  return std::nullopt;
+}
+
+std::uint64_t RequestQueue::get_first_version(Cycle cycle) const {
+  const std::uint64_t versions_per_cycle = kTicksPerCycle * gateway_count_;
+  const auto max_cycle = static_cast<Cycle>(kMaxTimeVersion / versions_per_cycle);
+  return std::clamp(cycle, Cycle{0}, max_cycle) * versions_per_cycle;
+}
+
+}  // namespace peerex
