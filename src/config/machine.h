@@ -42,7 +42,7 @@ struct GeneratorConfig {
     visit("xl", xl, Range{0, 10});
     visit("s10", s10, Range{0, 2});
     visit("s12", s12, Range{0, 5});
-    visit("transformer_x_pu", transformer_x_pu, Range{0, 2});
+    visit("transformer_x_pu", transformer_x_pu, Range{0.001, 2});
     visit("active_power_pu", active_power_pu, Range{0, 1.5});
     visit("setpoint_pu", setpoint_pu, Range{0.5, 1.5});
     visit("parameter_spread", parameter_spread, Range{0, 0.5});
@@ -68,8 +68,8 @@ struct StabiliserConfig {
   bool enabled = true;
   double tw1 = 3, tw2 = 3, t6 = 0;
   double tw3 = 3, tw4 = 0, t7 = 3;
-  /// 0 selects t7 / (2 h), which makes the power path the integral of accelerating power.
-  double ks2 = 0;
+  /// A negative value selects t7 / (2 h), which makes the power path the integral of accelerating power.
+  double ks2 = -1;
   double ks3 = 1;
   /// Ramp-tracking filter ((1 + s t8) / (1 + s t9)^m)^n.
   double t8 = 0.5, t9 = 0.1;
@@ -87,7 +87,7 @@ struct StabiliserConfig {
     visit("pss_tw3", tw3, Range{0, 100});
     visit("pss_tw4", tw4, Range{0, 100});
     visit("pss_t7", t7, Range{0, 100});
-    visit("pss_ks2", ks2, Range{0, 100});
+    visit("pss_ks2", ks2, Range{-1, 100});
     visit("pss_ks3", ks3, Range{0, 100});
     visit("pss_t8", t8, Range{0, 10});
     visit("pss_t9", t9, Range{0, 10});

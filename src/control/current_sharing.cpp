@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "control/characteristics.h"
+
 namespace peerex {
 namespace {
 
@@ -17,7 +19,7 @@ constexpr double kMinCommutationFactor = 0.01;
 }  // namespace
 
 double get_bridge_resistance_pu(const RegulatorConfig& config, int bridge_count) {
-  return 0.577 * std::max(config.kc, kMinCommutationFactor) * bridge_count;
+  return kCommutationDropFactor * std::max(config.kc, kMinCommutationFactor) * bridge_count;
 }
 
 CurrentSharing::CurrentSharing(const RegulatorConfig& config, int bridge_count)

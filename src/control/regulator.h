@@ -4,12 +4,15 @@
 #include <cstdint>
 
 #include "config/machine.h"
+#include "control/filter.h"
+#include "control/limiters.h"
+#include "control/stabiliser.h"
 #include "core/setpoint.h"
 #include "core/signals.h"
 
 namespace peerex {
 
-inline constexpr std::size_t kRegulatorStateSize = 24;
+inline constexpr std::size_t kRegulatorStateSize = 7 + Limiters::kStateSize + Stabiliser::kStateSize;
 inline constexpr std::size_t kIntegratorIndex = 0;
 
 /// The regulator's whole memory. The component-wise median of several peers' states is a valid state.
@@ -18,7 +21,7 @@ using RegulatorState = std::array<double, kRegulatorStateSize>;
 struct RegulatorOutput {
   /// cos(firing angle), in [vrmin, vrmax].
   double command = 0;
-  /// One bit for each limiter or sequence that acts; 0 in normal regulation.
+  /// One bit for each Limiter that acts; 0 in normal regulation.
   std::uint8_t limiter_mask = 0;
 };
 
@@ -33,7 +36,40 @@ class Regulator {
   /// Advances `state` by one cycle. A NaN voltage_pu means that all voltage measurement is lost, and selects
   /// field-current control; active and reactive power are then ignored.
   RegulatorOutput step(const Measurement& measurement, const Setpoint& setpoint, RegulatorState& state) const;
+
+  /// Returns the control error of a machine with cold windings that is steady at `measurement`. It falls as the
+  /// excitation rises, and is 0 in equilibrium.
+  [[nodiscard]] double compute_steady_error(const Measurement& measurement, const Setpoint& setpoint) const;
+
+  /// Returns the terminal voltage that the voltage reference asks for at the measured load; during soft start, the
+  /// voltage at which it will end.
+  [[nodiscard]] double get_target_voltage_pu(const Measurement& measurement, const Setpoint& setpoint,
+                                             const RegulatorState& state) const;
+
+ private:
+  [[nodiscard]] double compensate_voltage(const Measurement& measurement) const;
+  [[nodiscard]] double get_final_reference_pu(const Setpoint& setpoint, double reference_pu) const;
+  [[nodiscard]] double get_no_load_command() const;
+  ControlError regulate_voltage(const Measurement& measurement, const Setpoint& setpoint, double voltage_pu,
+                                RegulatorState& state) const;
+  ControlError regulate_field_current(const Measurement& measurement, const Setpoint& setpoint,
+                                      RegulatorState& state) const;
+  RegulatorOutput run_open_loop(const Measurement& measurement, Limiter sequence, RegulatorState& state) const;
+  double run_pi_controller(double error_pu, RegulatorState& state) const;
+
+  RegulatorConfig config_;
+  double cycle_s_;
+  FirstOrderFilter voltage_filter_;
+  FirstOrderFilter output_filter_;
+  Limiters limiters_;
+  Stabiliser stabiliser_;
 };
+
+/// Returns whether the regulator de-excites the machine. With the breaker closed, kOff holds the voltage instead:
+/// a synchronised machine without excitation would slip poles.
+[[nodiscard]] inline bool is_de_exciting(const Measurement& measurement, const Setpoint& setpoint) {
+  return setpoint.mode == ControlMode::kOff && !measurement.is_breaker_closed();
+}
 
 /// Returns whether `value_pu` is finite and within the unit's limits for `mode`.
 [[nodiscard]] bool is_valid_setpoint(const RegulatorConfig& config, ControlMode mode, double value_pu);

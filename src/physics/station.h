@@ -1,31 +1,23 @@
 #pragma once
 
+#include <complex>
 #include <cstdint>
 #include <memory>
 #include <span>
 
 #include "config/scenario.h"
 #include "core/machine_observation.h"
-#include "core/observations.h"
 #include "core/signals.h"
+#include "physics/rectifier.h"
 
 namespace peerex {
 
-/// What one unit's bridges did at one firing instant.
-struct UnitFiring {
-  /// command + trim of each bridge in fired_mask.
-  std::array<double, kMaxBridgesPerUnit> commands{};
-  /// A bridge that does not fire does not conduct. Until a unit's first firing, all keep their initial angle.
-  std::uint8_t fired_mask = 0;
-  /// The highest version among the fired commands. The twin follows the highest version that it has been given.
-  Setpoint setpoint;
-
-  void add_firing(int bridge_index, const Firing& firing) {
-    if (!firing.has_command()) return;
-    if (fired_mask == 0 || firing.setpoint.version > setpoint.version) setpoint = firing.setpoint;
-    commands[bridge_index] = firing.command + firing.trim;
-    fired_mask |= 1U << bridge_index;
-  }
+/// The phasors and field quantities from which the waveforms of one instant follow.
+struct WaveformEnvelope {
+  std::complex<float> voltage_pu;
+  std::complex<float> current_pu;
+  float field_voltage_pu = 0;
+  float field_current_pu = 0;
 };
 
 /// One unit's true signals at one sampling instant. Trivially copyable.
@@ -33,7 +25,10 @@ struct UnitSnapshot {
   TimeNs time_ns = 0;
   MachineObservation machine;
   Measurement measurement;
-  std::array<BridgeReading, kMaxBridgesPerUnit> bridges;
+  BridgeReadings bridges;
+  /// One cycle before time_ns, and at time_ns.
+  WaveformEnvelope previous_envelope;
+  WaveformEnvelope envelope;
 };
 
 /// The machines, rectifiers and grid of one station, and their twin.

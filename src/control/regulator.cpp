@@ -1,0 +1,231 @@
+#include "control/regulator.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "control/characteristics.h"
+
+namespace peerex {
+namespace {
+
+// The state has no component for the mode, and no component whose meaning depends on the mode: peers can learn of a
+// mode change in different cycles, and their median must remain valid. Each loop has its own reference, which tracks
+// the measurement while the other loop is in control.
+constexpr std::size_t kVoltageFilterIndex = 1;
+constexpr std::size_t kOutputFilterIndex = 2;
+constexpr std::size_t kVoltageReferenceIndex = 3;
+constexpr std::size_t kFieldReferenceIndex = 4;
+/// 1 from any other mode until the voltage reference has reached the setpoint, otherwise 0.
+constexpr std::size_t kTransferIndex = 5;
+/// 1 from de-excitation until the voltage has reached the setpoint, otherwise 0.
+constexpr std::size_t kSoftStartIndex = 6;
+constexpr std::size_t kLimitersIndex = 7;
+
+/// The field-current reference tracks slowly, so that it still holds the operating point from before a failure of the
+/// voltage measurement.
+constexpr double kFieldTrackingTimeS = 1;
+constexpr double kSoftStartTolerancePu = 0.004;
+/// An unloaded machine that a regulator without state finds this far below its reference gets a soft start.
+constexpr double kSoftStartThresholdPu = 0.1;
+constexpr double kMinDivisorPu = 0.01;
+
+bool is_set(double flag) { return flag >= 0.5; }
+Limiters::State get_limiter_state(RegulatorState& state) {
+  return std::span(state).subspan<kLimitersIndex, Limiters::kStateSize>();
+}
+Stabiliser::State get_stabiliser_state(RegulatorState& state) {
+  return std::span(state).last<Stabiliser::kStateSize>();
+}
+
+/// Returns 0 unless the mode regulates reactive power and the breaker is closed.
+double get_reactive_power_error_pu(const Measurement& measurement, const Setpoint& setpoint) {
+  if (!measurement.is_breaker_closed()) return 0;
+  if (setpoint.mode == ControlMode::kReactivePower) return setpoint.value_pu - measurement.reactive_power_pu;
+  if (setpoint.mode != ControlMode::kPowerFactor) return 0;
+  const double tangent = std::sqrt(1 - setpoint.value_pu * setpoint.value_pu) / setpoint.value_pu;
+  return std::abs(measurement.active_power_pu) * tangent - measurement.reactive_power_pu;
+}
+
+/// Returns j * droop_pu * current, relative to the terminal voltage.
+std::complex<double> get_droop_voltage_pu(const Measurement& measurement, double droop_pu) {
+  return std::complex(measurement.reactive_power_pu, measurement.active_power_pu) *
+         (droop_pu / std::max(measurement.voltage_pu, kMinDivisorPu));
+}
+
+}  // namespace
+
+Regulator::Regulator(const UnitConfig& unit, double cycle_s)
+    : config_(unit.regulator),
+      cycle_s_(cycle_s),
+      voltage_filter_(0, config_.tr, cycle_s),
+      output_filter_(0, config_.ta, cycle_s),
+      limiters_(unit, cycle_s),
+      stabiliser_(unit, cycle_s) {}
+
+double Regulator::compensate_voltage(const Measurement& measurement) const {
+  if (config_.droop_pu == 0) return measurement.voltage_pu;
+  return std::sqrt(std::norm(measurement.voltage_pu + get_droop_voltage_pu(measurement, config_.droop_pu)));
+}
+
+double Regulator::get_final_reference_pu(const Setpoint& setpoint, double reference_pu) const {
+  if (setpoint.mode == ControlMode::kVoltage) return setpoint.value_pu;
+  return std::clamp(reference_pu, config_.setpoint_min_pu, config_.setpoint_max_pu);
+}
+
+double Regulator::get_no_load_command() const {
+  return std::min(1 / std::max(get_ceiling_voltage_pu(config_.kp, config_.kc), kMinDivisorPu), config_.vrmax);
+}
+
+double Regulator::get_target_voltage_pu(const Measurement& measurement, const Setpoint& setpoint,
+                                        const RegulatorState& state) const {
+  double reference_pu = state[kVoltageReferenceIndex];
+  if (is_set(state[kSoftStartIndex])) reference_pu = get_final_reference_pu(setpoint, reference_pu);
+  if (config_.droop_pu == 0) return reference_pu;
+  const std::complex<double> droop_pu = get_droop_voltage_pu(measurement, config_.droop_pu);
+  return std::sqrt(std::max(reference_pu * reference_pu - droop_pu.imag() * droop_pu.imag(), 0.0)) - droop_pu.real();
+}
+
+double Regulator::compute_steady_error(const Measurement& measurement, const Setpoint& setpoint) const {
+  const double voltage_pu = compensate_voltage(measurement);
+  const double error_pu =
+      setpoint.mode == ControlMode::kFieldCurrent
+          ? setpoint.value_pu - measurement.field_current_pu
+          : get_final_reference_pu(setpoint, voltage_pu + get_reactive_power_error_pu(measurement, setpoint)) -
+                voltage_pu;
+  RegulatorState state{};
+  return limiters_.step(measurement, error_pu, get_limiter_state(state)).value_pu;
+}
+
+RegulatorState Regulator::make_initial_state(const Measurement& measurement, const Setpoint& setpoint) const {
+  Measurement estimate = measurement;
+  if (std::isnan(measurement.voltage_pu)) {
+    estimate.voltage_pu = measurement.is_breaker_closed() ? 1 : std::min(measurement.field_current_pu, 1.0);
+    estimate.active_power_pu = estimate.reactive_power_pu = 0;
+  }
+  const double voltage_pu = compensate_voltage(estimate);
+  const bool needs_soft_start = !estimate.is_breaker_closed() &&
+                                voltage_pu < get_final_reference_pu(setpoint, voltage_pu) - kSoftStartThresholdPu;
+  const double ceiling_pu =
+      get_ceiling_voltage_pu(config_.kp * estimate.voltage_pu, config_.kc * estimate.field_current_pu);
+
+  RegulatorState state{};
+  state[kIntegratorIndex] = state[kOutputFilterIndex] =
+      needs_soft_start && setpoint.mode != ControlMode::kFieldCurrent
+          ? get_no_load_command()
+          : std::clamp(estimate.field_voltage_pu / std::max(ceiling_pu, kMinDivisorPu), config_.vrmin, config_.vrmax);
+  state[kVoltageFilterIndex] = voltage_pu;
+  const bool is_at_setpoint = setpoint.mode == ControlMode::kVoltage && !needs_soft_start;
+  state[kVoltageReferenceIndex] = is_at_setpoint ? setpoint.value_pu : voltage_pu;
+  state[kFieldReferenceIndex] = estimate.field_current_pu;
+  state[kSoftStartIndex] = needs_soft_start ? 1 : 0;
+  stabiliser_.reset_state(estimate, get_stabiliser_state(state));
+  return state;
+}
+
+RegulatorOutput Regulator::step(const Measurement& measurement, const Setpoint& setpoint, RegulatorState& state) const {
+  const bool has_voltage = !std::isnan(measurement.voltage_pu);
+  double voltage_pu = state[kVoltageFilterIndex];
+  double stabiliser_pu = 0;
+  if (has_voltage) {
+    voltage_pu = voltage_filter_.step(compensate_voltage(measurement), state[kVoltageFilterIndex]);
+    stabiliser_pu = stabiliser_.step(measurement, get_stabiliser_state(state));
+  }
+  if (is_de_exciting(measurement, setpoint)) return run_open_loop(measurement, Limiter::kDeExcitation, state);
+  if (has_voltage && is_set(state[kSoftStartIndex]) && voltage_pu < config_.flashing_end_pu) {
+    return run_open_loop(measurement, Limiter::kFieldFlashing, state);
+  }
+
+  if (setpoint.mode != ControlMode::kVoltage) state[kTransferIndex] = 1;
+  ControlError error;
+  if (has_voltage && setpoint.mode != ControlMode::kFieldCurrent) {
+    error = regulate_voltage(measurement, setpoint, voltage_pu, state);
+  } else {
+    if (has_voltage) state[kVoltageReferenceIndex] = voltage_pu;
+    error = regulate_field_current(measurement, setpoint, state);
+    if (!has_voltage) error.limiter_mask |= get_mask(Limiter::kFieldCurrentFallback);
+  }
+  // The stabiliser acts after the limiters, so that a limited machine keeps its damping.
+  return {run_pi_controller(error.value_pu + stabiliser_pu, state), error.limiter_mask};
+}
+
+RegulatorOutput Regulator::run_open_loop(const Measurement& measurement, Limiter sequence,
+                                         RegulatorState& state) const {
+  limiters_.step(measurement, 0, get_limiter_state(state));
+  state[kIntegratorIndex] = state[kOutputFilterIndex] = get_no_load_command();
+  state[kVoltageReferenceIndex] = std::max(state[kVoltageFilterIndex], config_.flashing_end_pu);
+  state[kFieldReferenceIndex] = measurement.field_current_pu;
+  state[kSoftStartIndex] = 1;
+  return {sequence == Limiter::kDeExcitation ? config_.vrmin : state[kIntegratorIndex], get_mask(sequence)};
+}
+
+ControlError Regulator::regulate_voltage(const Measurement& measurement, const Setpoint& setpoint, double voltage_pu,
+                                         RegulatorState& state) const {
+  state[kFieldReferenceIndex] +=
+      (measurement.field_current_pu - state[kFieldReferenceIndex]) * cycle_s_ / kFieldTrackingTimeS;
+
+  double& reference_pu = state[kVoltageReferenceIndex];
+  const double reactive_change_pu =
+      config_.reactive_power_gain_per_s * cycle_s_ * get_reactive_power_error_pu(measurement, setpoint);
+  const double previous_reference_pu = reference_pu;
+  const double target_pu = get_final_reference_pu(setpoint, reference_pu + reactive_change_pu);
+  const bool is_soft_start = is_set(state[kSoftStartIndex]);
+  double rate_pu_s = is_set(state[kTransferIndex]) ? config_.transfer_ramp_pu_s : config_.ramp_pu_s;
+  if (is_soft_start) rate_pu_s = config_.soft_start_ramp_pu_s;
+  reference_pu = rate_pu_s > 0 ? limit_rate(reference_pu, target_pu, rate_pu_s * cycle_s_) : target_pu;
+  const bool has_arrived = reference_pu == target_pu;
+  if (has_arrived && setpoint.mode == ControlMode::kVoltage) state[kTransferIndex] = 0;
+
+  const double voltage_error_pu = reference_pu - voltage_pu;
+  ControlError error = limiters_.step(measurement, voltage_error_pu, get_limiter_state(state));
+  // The outer loop must not wind up against a limiter.
+  if ((error.value_pu - voltage_error_pu) * reactive_change_pu < 0) reference_pu = previous_reference_pu;
+  if (is_soft_start) {
+    error.limiter_mask |= get_mask(Limiter::kSoftStart);
+    // An integrator that supplied the ramp's forcing would overshoot at its end.
+    if (!has_arrived) state[kIntegratorIndex] = get_no_load_command();
+    if (has_arrived && error.value_pu < kSoftStartTolerancePu) state[kSoftStartIndex] = 0;
+  }
+  return error;
+}
+
+ControlError Regulator::regulate_field_current(const Measurement& measurement, const Setpoint& setpoint,
+                                               RegulatorState& state) const {
+  double& reference_pu = state[kFieldReferenceIndex];
+  if (setpoint.mode == ControlMode::kFieldCurrent) {
+    reference_pu = limit_rate(reference_pu, setpoint.value_pu, config_.field_ramp_pu_s * cycle_s_);
+    if (reference_pu == setpoint.value_pu) state[kSoftStartIndex] = 0;
+  }
+  return limiters_.step(measurement, config_.field_current_gain * (reference_pu - measurement.field_current_pu),
+                        get_limiter_state(state));
+}
+
+double Regulator::run_pi_controller(double error_pu, RegulatorState& state) const {
+  double& integrator = state[kIntegratorIndex];
+  const double demand = config_.kpr * error_pu + integrator;
+  const double command = std::clamp(demand, config_.vrmin, config_.vrmax);
+  const double excess = demand - command;
+  if (config_.anti_windup == AntiWindup::kBackCalculation) {
+    integrator += config_.kir * cycle_s_ * error_pu - std::min(config_.kir * cycle_s_ * config_.ks, 1.0) * excess;
+  } else if (excess * error_pu <= 0) {
+    integrator += config_.kir * cycle_s_ * error_pu;
+  }
+  return std::clamp(output_filter_.step(command, state[kOutputFilterIndex]), config_.vrmin, config_.vrmax);
+}
+
+bool is_valid_setpoint(const RegulatorConfig& config, ControlMode mode, double value_pu) {
+  switch (mode) {
+    case ControlMode::kVoltage:
+      return value_pu >= config.setpoint_min_pu && value_pu <= config.setpoint_max_pu;
+    case ControlMode::kFieldCurrent:
+      return value_pu >= 0 && value_pu <= config.field_setpoint_max_pu;
+    case ControlMode::kReactivePower:
+      return std::abs(value_pu) <= config.reactive_setpoint_max_pu;
+    case ControlMode::kPowerFactor:
+      return std::abs(value_pu) >= config.power_factor_min && std::abs(value_pu) <= 1;
+    case ControlMode::kOff:
+      return std::isfinite(value_pu);
+  }
+  return false;
+}
+
+}  // namespace peerex

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <array>
+#include <span>
+
+#include "config/machine.h"
+#include "control/filter.h"
+#include "core/signals.h"
+
+namespace peerex {
+
+/// A dual-input power system stabiliser with the structure of PSS2B.
+class Stabiliser {
+ public:
+  /// Three stages for each input, three lead-lag stages and the ramp-tracking filter.
+  static constexpr std::size_t kStateSize = 9 + kMaxRampFilterOrder;
+  using State = std::span<double, kStateSize>;
+
+  Stabiliser(const UnitConfig& unit, double cycle_s);
+
+  /// Sets `state` to the steady state for `measurement`, in which the output is 0.
+  void reset_state(const Measurement& measurement, State state) const;
+
+  /// Advances `state` by one cycle and returns the signal that is added to the voltage error.
+  double step(const Measurement& measurement, State state) const;
+
+ private:
+  template <bool kIsReset>
+  double run_stages(const Measurement& measurement, State state) const;
+
+  StabiliserConfig config_;
+  std::array<FirstOrderFilter, kStateSize> stages_;
+};
+
+}  // namespace peerex

@@ -1,0 +1,101 @@
+#include "physics/grid.h"
+
+#include <algorithm>
+
+namespace peerex {
+namespace {
+
+/// Keeps the admittance of a bolted fault finite.
+constexpr double kMinFaultReactancePu = 1e-6;
+
+}  // namespace
+
+Phasor solve_bus_voltage(const GridEquivalent& grid, std::span<const Generator> generators) {
+  Phasor weighted_source_pu;
+  double susceptance_pu = 0;
+  for (const Generator& generator : generators) {
+    weighted_source_pu += generator.get_source_pu() * generator.get_susceptance_pu();
+    susceptance_pu += generator.get_susceptance_pu();
+  }
+  const Phasor current_pu =
+      grid.line_admittance_pu * grid.source_voltage_pu + multiply_phasors(weighted_source_pu, {0, -1});
+  const Phasor admittance_pu = grid.line_admittance_pu + grid.shunt_admittance_pu + Phasor(0, -susceptance_pu);
+  if (admittance_pu == 0.0) return 0;
+  return multiply_phasors(current_pu, std::conj(admittance_pu)) / std::norm(admittance_pu);
+}
+
+void advance_generators(std::span<Generator> generators, const GridEquivalent& start, const GridEquivalent& end,
+                        double step_s) {
+  const Phasor start_voltage_pu = solve_bus_voltage(start, generators);
+  for (Generator& generator : generators) generator.predict_state(start_voltage_pu, step_s);
+  const Phasor end_voltage_pu = solve_bus_voltage(end, generators);
+  for (Generator& generator : generators) generator.correct_state(end_voltage_pu, step_s);
+}
+
+GridSchedule::GridSchedule(const PlantConfig& plant) : config_(plant.grid), unit_count_(plant.layout.unit_count) {
+  update_circuit();
+}
+
+void GridSchedule::add_event(const Event& event) {
+  if (event.type != EventType::kGridFault && event.type != EventType::kGridVoltage &&
+      event.type != EventType::kLineTrip && event.type != EventType::kLoadRejection) {
+    return;
+  }
+  pending_events_.emplace(event.start_ns,
+                          ScheduledEvent{event.type, event.target, event.start_ns, event.start_ns + event.duration_ns,
+                                         from_ms(event.ramp_ms),
+                                         event.type == EventType::kGridFault ? event.reactance_pu : event.value_pu});
+  next_change_ns_ = std::min(next_change_ns_, event.start_ns);
+}
+
+void GridSchedule::apply_next_change() {
+  const TimeNs time_ns = next_change_ns_;
+  std::erase_if(active_events_, [&](const ScheduledEvent& event) { return event.end_ns <= time_ns; });
+  update_circuit();
+  while (!pending_events_.empty() && pending_events_.begin()->first <= time_ns) {
+    active_events_.push_back(pending_events_.extract(pending_events_.begin()).mapped());
+    active_events_.back().ramp_origin_pu = get_scheduled_voltage_pu(time_ns);
+  }
+  update_circuit();
+}
+
+void GridSchedule::update_circuit() {
+  circuit_ = {};
+  voltage_event_.reset();
+  rejected_units_.reset();
+  next_change_ns_ = pending_events_.empty() ? kNever : pending_events_.begin()->first;
+  for (const ScheduledEvent& event : active_events_) {
+    next_change_ns_ = std::min(next_change_ns_, event.end_ns);
+    if (event.type == EventType::kGridFault) {
+      circuit_.shunt_admittance_pu = {0, -unit_count_ / std::max(event.value_pu, kMinFaultReactancePu)};
+    }
+    if (event.type == EventType::kGridVoltage) voltage_event_ = event;
+    if (event.type == EventType::kLoadRejection) rejected_units_.set(event.target);
+  }
+  for (std::size_t index = 0; index < config_.lines.size(); ++index) {
+    const bool is_tripped = std::ranges::any_of(active_events_, [&](const ScheduledEvent& event) {
+      return event.type == EventType::kLineTrip && event.target == index;
+    });
+    const LineConfig& line = config_.lines[index];
+    if (!is_tripped) circuit_.line_admittance_pu += Phasor(unit_count_) / Phasor(line.r_pu, line.x_pu);
+  }
+}
+
+double GridSchedule::get_scheduled_voltage_pu(TimeNs time_ns) const {
+  if (!voltage_event_) return config_.voltage_pu;
+  const ScheduledEvent& event = *voltage_event_;
+  if (time_ns - event.start_ns >= event.ramp_ns) return event.value_pu;
+  return std::lerp(event.ramp_origin_pu, event.value_pu, to_ms(time_ns - event.start_ns) / to_ms(event.ramp_ns));
+}
+
+GridEquivalent GridSchedule::get_equivalent(TimeNs time_ns) const {
+  GridEquivalent equivalent = circuit_;
+  equivalent.source_voltage_pu = get_scheduled_voltage_pu(time_ns);
+  if (config_.fluctuation_pu > 0) {
+    equivalent.source_voltage_pu +=
+        config_.fluctuation_pu * make_unit_phasor(to_ms(time_ns) / config_.fluctuation_period_ms).imag();
+  }
+  return equivalent;
+}
+
+}  // namespace peerex

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <bitset>
+#include <map>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "config/event.h"
+#include "config/plant.h"
+#include "physics/generator.h"
+
+namespace peerex {
+
+/// The grid as the high-voltage bus sees it, on the base of one unit.
+struct GridEquivalent {
+  double source_voltage_pu = 0;
+  /// From the source to the bus.
+  Phasor line_admittance_pu;
+  /// From the bus to earth.
+  Phasor shunt_admittance_pu;
+};
+
+[[nodiscard]] Phasor solve_bus_voltage(const GridEquivalent& grid, std::span<const Generator> generators);
+
+/// Advances the machines of one bus by one step, during which the grid changes continuously from `start` to `end`.
+void advance_generators(std::span<Generator> generators, const GridEquivalent& start, const GridEquivalent& end,
+                        double step_s);
+
+/// The events that act on a station's primary circuit. It forgets an event when it ends.
+class GridSchedule {
+ public:
+  explicit GridSchedule(const PlantConfig& plant);
+
+  /// Ignores events of other types.
+  void add_event(const Event& event);
+  /// Returns the first start or end that has not been applied, or kNever.
+  [[nodiscard]] TimeNs get_next_change_ns() const { return next_change_ns_; }
+  /// Applies the ends and then the starts at get_next_change_ns().
+  void apply_next_change();
+
+  /// Requires `time_ns` to be between the last applied change and the next one.
+  [[nodiscard]] GridEquivalent get_equivalent(TimeNs time_ns) const;
+  [[nodiscard]] bool is_load_rejected(UnitId unit) const { return rejected_units_[unit]; }
+
+ private:
+  struct ScheduledEvent {
+    EventType type;
+    std::uint16_t target;
+    TimeNs start_ns, end_ns, ramp_ns;
+    /// The fault's reactance or the source's voltage.
+    double value_pu;
+    /// The source's voltage when a grid_voltage event started.
+    double ramp_origin_pu = 0;
+  };
+
+  [[nodiscard]] double get_scheduled_voltage_pu(TimeNs time_ns) const;
+  void update_circuit();
+
+  GridConfig config_;
+  int unit_count_;
+  /// By start time; equal times in the order of scheduling.
+  std::multimap<TimeNs, ScheduledEvent> pending_events_;
+  /// In the order in which they started.
+  std::vector<ScheduledEvent> active_events_;
+  TimeNs next_change_ns_ = kNever;
+  GridEquivalent circuit_;
+  std::optional<ScheduledEvent> voltage_event_;
+  std::bitset<kMaxUnitsPerStation> rejected_units_;
+};
+
+}  // namespace peerex

@@ -1,0 +1,175 @@
+#include "physics/load_flow.h"
+
+#include <algorithm>
+#include <boost/math/tools/toms748_solve.hpp>
+#include <optional>
+
+#include "control/regulator.h"
+#include "core/error.h"
+#include "core/random.h"
+
+namespace peerex {
+namespace {
+
+constexpr double kMaxVoltagePu = 2;
+constexpr double kMinVoltagePu = 0.01;
+constexpr double kScanStepPu = 0.02;
+
+/// Returns the highest voltage in [minimum_pu, kMaxVoltagePu] at which `residual` falls through 0. A load flow has a
+/// second, unstable solution at a lower voltage, so the search brackets from above.
+template <typename Function>
+std::optional<double> find_highest_root(const Function& residual, double minimum_pu) {
+  double upper_pu = kMaxVoltagePu;
+  if (!(residual(upper_pu) < 0)) return std::nullopt;
+  while (upper_pu > minimum_pu) {
+    const double lower_pu = std::max(upper_pu - kScanStepPu, minimum_pu);
+    if (residual(lower_pu) >= 0) {
+      std::uintmax_t max_iteration_count = 200;
+      return boost::math::tools::toms748_solve(residual, lower_pu, upper_pu,
+                                               boost::math::tools::eps_tolerance<double>(), max_iteration_count)
+          .first;
+    }
+    upper_pu = lower_pu;
+  }
+  return std::nullopt;
+}
+
+/// One unit's steady state as a function of the bus voltage, to which its phasors are relative.
+class UnitFlow {
+ public:
+  UnitFlow(const Scenario& scenario, UnitId unit, const Setpoint& setpoint)
+      : unit_(unit),
+        config_(scenario.plant.units[unit]),
+        regulator_(config_, scenario.plant.timing.cycle_us * 1e-6),
+        setpoint_(setpoint),
+        is_de_excited_(!config_.generator.breaker_closed &&
+                       (scenario.start == StartMode::kCold || setpoint.mode == ControlMode::kOff)) {
+    GeneratorConfig& machine = config_.generator;
+    Random random(derive_seed(scenario.seed, "parameter_spread", unit));
+    for (double* parameter : {&machine.h, &machine.tdo_p, &machine.active_power_pu}) {
+      *parameter *= 1 + random.draw_real(-machine.parameter_spread, machine.parameter_spread);
+    }
+  }
+
+  [[nodiscard]] double get_active_power_pu() const {
+    return config_.generator.breaker_closed ? config_.generator.active_power_pu : 0;
+  }
+
+  /// Without an operating point, returns the current at the lowest terminal voltage that transfers the power.
+  [[nodiscard]] Phasor solve_current_pu(double bus_pu) const {
+    return get_current_pu(find_voltage_pu(bus_pu).value_or(get_min_voltage_pu(bus_pu)), bus_pu);
+  }
+
+  [[nodiscard]] Generator create_generator(Phasor bus_voltage_pu, double frequency_hz) const {
+    const double bus_pu = get_magnitude(bus_voltage_pu);
+    const std::optional<double> magnitude_pu = find_voltage_pu(bus_pu);
+    if (!config_.generator.breaker_closed && (is_de_excited_ || !magnitude_pu)) return {config_, frequency_hz, 0, 0};
+    if (!magnitude_pu || solve_machine(*magnitude_pu, bus_pu).measurement.field_current_pu < 0) {
+      throw InputError(
+          "{}: no operating point with a positive field current has generator.setpoint_pu = {} and "
+          "generator.active_power_pu = {:.4g} at a bus voltage of {:.4g} pu",
+          get_unit_name(unit_), setpoint_.value_pu, get_active_power_pu(), bus_pu);
+    }
+    Generator generator(config_, frequency_hz, get_voltage_pu(*magnitude_pu, bus_pu) * bus_voltage_pu / bus_pu,
+                        get_power_pu(*magnitude_pu, bus_pu));
+    if (generator.get_supply().command > config_.regulator.vrmax) {
+      throw InputError(
+          "{}: the operating point needs a field voltage of {:.4g} pu, above the rectifier's ceiling with "
+          "regulator.kp = {}, regulator.kc = {} and regulator.vrmax = {}",
+          get_unit_name(unit_), generator.get_output(0).field_voltage_pu, config_.regulator.kp, config_.regulator.kc,
+          config_.regulator.vrmax);
+    }
+    return generator;
+  }
+
+ private:
+  [[nodiscard]] double get_quadrature_drop_pu(double bus_pu) const {
+    return get_active_power_pu() * config_.generator.transformer_x_pu / bus_pu;
+  }
+  [[nodiscard]] double get_min_voltage_pu(double bus_pu) const {
+    return get_quadrature_drop_pu(bus_pu) + kMinVoltagePu;
+  }
+
+  [[nodiscard]] Phasor get_voltage_pu(double magnitude_pu, double bus_pu) const {
+    const double drop_pu = get_quadrature_drop_pu(bus_pu);
+    return {std::sqrt(magnitude_pu * magnitude_pu - drop_pu * drop_pu), drop_pu};
+  }
+
+  [[nodiscard]] Phasor get_current_pu(double magnitude_pu, double bus_pu) const {
+    if (!config_.generator.breaker_closed) return 0;
+    return multiply_phasors(get_voltage_pu(magnitude_pu, bus_pu) - bus_pu,
+                            {0, -1 / config_.generator.transformer_x_pu});
+  }
+
+  [[nodiscard]] Phasor get_power_pu(double magnitude_pu, double bus_pu) const {
+    const Phasor power_pu =
+        multiply_phasors(get_voltage_pu(magnitude_pu, bus_pu), std::conj(get_current_pu(magnitude_pu, bus_pu)));
+    return {get_active_power_pu(), power_pu.imag()};
+  }
+
+  [[nodiscard]] SteadyState solve_machine(double magnitude_pu, double bus_pu) const {
+    return solve_steady_state(config_.generator, magnitude_pu, get_power_pu(magnitude_pu, bus_pu));
+  }
+
+  [[nodiscard]] std::optional<double> find_voltage_pu(double bus_pu) const {
+    return find_highest_root(
+        [&](double magnitude_pu) {
+          return regulator_.compute_steady_error(solve_machine(magnitude_pu, bus_pu).measurement, setpoint_);
+        },
+        get_min_voltage_pu(bus_pu));
+  }
+
+  UnitId unit_;
+  UnitConfig config_;
+  /// Has the nominal parameters, as the unit's controllers do.
+  Regulator regulator_;
+  Setpoint setpoint_;
+  bool is_de_excited_;
+};
+
+/// Returns the bus voltage relative to the grid's source.
+Phasor solve_steady_bus_voltage(const PlantConfig& plant, const GridEquivalent& grid, std::span<const UnitFlow> flows) {
+  const auto solve_source_pu = [&](double bus_pu) {
+    Phasor current_pu;
+    for (const UnitFlow& flow : flows) current_pu += flow.solve_current_pu(bus_pu);
+    return bus_pu - current_pu / grid.line_admittance_pu;
+  };
+  // The residual compares in-phase components, which excludes solutions with more than 90 degrees across the lines.
+  const std::optional<double> bus_pu = find_highest_root(
+      [&](double candidate_pu) {
+        const Phasor source_pu = solve_source_pu(candidate_pu);
+        const double squared_pu = grid.source_voltage_pu * grid.source_voltage_pu - source_pu.imag() * source_pu.imag();
+        return std::sqrt(std::max(squared_pu, 0.0)) - source_pu.real();
+      },
+      kMinVoltagePu);
+  const Phasor source_pu = bus_pu ? solve_source_pu(*bus_pu) : 0;
+  if (!bus_pu || std::abs(get_magnitude(source_pu) - grid.source_voltage_pu) > 1e-6) {
+    const auto unit =
+        static_cast<UnitId>(std::ranges::max_element(flows, {}, &UnitFlow::get_active_power_pu) - flows.begin());
+    const GeneratorConfig& machine = plant.units[unit].generator;
+    throw InputError(
+        "{}: no operating point exists: grid.lines cannot carry the station's output with "
+        "generator.active_power_pu = {}, generator.setpoint_pu = {}, generator.transformer_x_pu = {} and "
+        "grid.voltage_pu = {}",
+        get_unit_name(unit), machine.active_power_pu, machine.setpoint_pu, machine.transformer_x_pu,
+        plant.grid.voltage_pu);
+  }
+  return *bus_pu * std::conj(source_pu) / get_magnitude(source_pu);
+}
+
+}  // namespace
+
+std::vector<Generator> create_steady_generators(const Scenario& scenario, const GridEquivalent& grid,
+                                                std::span<const Setpoint> setpoints) {
+  std::vector<UnitFlow> flows;
+  flows.reserve(setpoints.size());
+  for (const Setpoint& setpoint : setpoints) flows.emplace_back(scenario, static_cast<UnitId>(flows.size()), setpoint);
+  const Phasor bus_voltage_pu = solve_steady_bus_voltage(scenario.plant, grid, flows);
+  std::vector<Generator> generators;
+  generators.reserve(flows.size());
+  for (const UnitFlow& flow : flows)
+    generators.push_back(flow.create_generator(bus_voltage_pu, scenario.plant.frequency_hz));
+  return generators;
+}
+
+}  // namespace peerex

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "config/scenario.h"
+#include "physics/grid.h"
+
+namespace peerex {
+
+/// Applies parameter_spread and returns the machines in the steady state in which no regulator has a control error.
+/// A machine with an open breaker is de-excited after a cold start, and in the mode kOff.
+/// Throws InputError, naming the unit and parameter, if no such state exists.
+[[nodiscard]] std::vector<Generator> create_steady_generators(const Scenario& scenario, const GridEquivalent& grid,
+                                                              std::span<const Setpoint> setpoints);
+
+}  // namespace peerex

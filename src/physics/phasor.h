@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cmath>
+#include <complex>
+#include <numbers>
+
+namespace peerex {
+
+using Phasor = std::complex<double>;
+
+inline constexpr double kRadiansPerTurn = 2 * std::numbers::pi;
+
+/// Unlike operator*, has no branch for infinite operands.
+[[nodiscard]] inline Phasor multiply_phasors(Phasor left, Phasor right) {
+  return {left.real() * right.real() - left.imag() * right.imag(),
+          left.real() * right.imag() + left.imag() * right.real()};
+}
+
+[[nodiscard]] inline double get_magnitude(Phasor phasor) { return std::sqrt(std::norm(phasor)); }
+
+/// Returns `turns` minus the nearest integer. Requires |turns| < 2^51.
+[[nodiscard]] inline double wrap_turns(double turns) {
+  constexpr double kRoundingOffset = 0x1.8p52;
+  return turns - ((turns + kRoundingOffset) - kRoundingOffset);
+}
+
+/// Returns exp(j 2 pi turns) within 1e-13. The C library's results depend on the CPU, and the history's digest must
+/// not.
+[[nodiscard]] inline Phasor make_unit_phasor(double turns) {
+  const double angle = wrap_turns(turns) * (kRadiansPerTurn / 8);
+  const double square = angle * angle;
+  double sine = 1;
+  double cosine = 1;
+#pragma GCC unroll 6
+  for (int order = 12; order > 0; order -= 2) {
+    sine = 1 - square * (1.0 / (order * (order + 1))) * sine;
+    cosine = 1 - square * (1.0 / (order * (order - 1))) * cosine;
+  }
+  Phasor phasor(cosine, angle * sine);
+  for (int doubling = 0; doubling < 3; ++doubling) phasor = multiply_phasors(phasor, phasor);
+  return phasor;
+}
+
+}  // namespace peerex

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+
+#include "config/machine.h"
+#include "physics/generator.h"
+
+namespace peerex {
+
+/// A machine's protection relay, which is independent of the excitation system and reads true values.
+///
+/// Overvoltage has a definite time. Loss of field is an offset mho circle of diameter xd, centred on the negative
+/// reactance axis xd_p / 2 below the origin.
+class Protection {
+ public:
+  explicit Protection(const GeneratorConfig& config);
+
+  void step(const GeneratorOutput& output, double cycle_s);
+  /// One bit for each Trip. A trip is permanent.
+  [[nodiscard]] std::uint8_t get_trip_mask() const { return trip_mask_; }
+
+ private:
+  struct Timer {
+    double delay_s;
+    double elapsed_s = 0;
+
+    /// Returns whether the element has been picked up without interruption for longer than delay_s.
+    bool step(bool is_picked_up, double cycle_s);
+  };
+
+  double overvoltage_trip_pu_;
+  double circle_centre_pu_;
+  double circle_radius_pu_;
+  Timer overvoltage_timer_;
+  Timer loss_of_field_timer_;
+  bool is_enabled_;
+  std::uint8_t trip_mask_ = 0;
+};
+
+}  // namespace peerex

@@ -1,0 +1,254 @@
+#include "physics/station.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "config/schedule.h"
+#include "control/regulator.h"
+#include "physics/grid.h"
+#include "physics/load_flow.h"
+#include "physics/protection.h"
+
+namespace peerex {
+namespace {
+
+/// What is attached to each machine of the plant and of the twin.
+struct Instruments {
+  Protection protection;
+  /// At the newest sampling instant.
+  GeneratorOutput output;
+  Measurement measurement;
+
+  void sample_generator(const Generator& generator, double fraction) {
+    output = generator.get_output(fraction);
+    const Phasor power_pu = output.get_power_pu();
+    measurement = {get_magnitude(output.voltage_pu),
+                   power_pu.real(),
+                   power_pu.imag(),
+                   output.field_current_pu,
+                   output.field_voltage_pu,
+                   output.speed_deviation_pu,
+                   generator.is_breaker_closed() ? 1.0 : 0.0};
+  }
+
+  [[nodiscard]] bool is_tripped() const { return protection.get_trip_mask() != 0; }
+};
+
+struct Unit {
+  TimeNs phase_ns;
+  bool is_normally_closed;
+  bool has_fired = false;
+  Instruments plant;
+  Rectifier rectifier;
+  WaveformEnvelope envelope;
+
+  Instruments twin;
+  /// The twin's sample of the cycle before twin.measurement: a command fires one cycle after its sample.
+  Measurement delayed_twin_measurement;
+  Setpoint setpoint;
+  std::uint8_t twin_limiter_mask = 0;
+  RegulatorState twin_state;
+  Regulator twin_regulator;
+
+  [[nodiscard]] double get_reference_pu(const Measurement& measurement) const {
+    if (setpoint.mode == ControlMode::kFieldCurrent || is_de_exciting(twin.measurement, setpoint)) {
+      return twin.measurement.voltage_pu;
+    }
+    return twin_regulator.get_target_voltage_pu(measurement, setpoint, twin_state);
+  }
+};
+
+WaveformEnvelope make_envelope(const GeneratorOutput& output) {
+  return {std::complex<float>(output.voltage_pu), std::complex<float>(output.current_pu),
+          static_cast<float>(output.field_voltage_pu), static_cast<float>(output.field_current_pu)};
+}
+
+void write_snapshot(Unit& unit, TimeNs time_ns, UnitSnapshot& snapshot) {
+  const Measurement& measurement = unit.plant.measurement;
+  snapshot.time_ns = time_ns;
+  snapshot.machine = {.voltage_pu = measurement.voltage_pu,
+                      .reference_pu = unit.get_reference_pu(measurement),
+                      .twin_voltage_pu = unit.twin.measurement.voltage_pu,
+                      .twin_reference_pu = unit.get_reference_pu(unit.twin.measurement),
+                      .field_voltage_pu = static_cast<float>(measurement.field_voltage_pu),
+                      .field_current_pu = static_cast<float>(measurement.field_current_pu),
+                      .active_power_pu = static_cast<float>(measurement.active_power_pu),
+                      .reactive_power_pu = static_cast<float>(measurement.reactive_power_pu),
+                      .speed_deviation_pu = static_cast<float>(measurement.speed_deviation_pu),
+                      .rotor_angle_rad = static_cast<float>(unit.plant.output.rotor_angle_turns * kRadiansPerTurn),
+                      .current_sharing_ratio = static_cast<float>(unit.rectifier.get_sharing_ratio()),
+                      .mode = unit.setpoint.mode,
+                      .twin_limiter_mask = unit.twin_limiter_mask,
+                      .trip_mask = unit.plant.protection.get_trip_mask(),
+                      .breaker_closed = static_cast<std::uint8_t>(measurement.breaker_closed)};
+  snapshot.measurement = measurement;
+  unit.rectifier.read_currents(unit.plant.is_tripped() ? 0 : measurement.field_current_pu, snapshot.bridges);
+  snapshot.previous_envelope = unit.envelope;
+  snapshot.envelope = unit.envelope = make_envelope(unit.plant.output);
+}
+
+}  // namespace
+
+/// Step n integrates all machines from n * cycle to (n + 1) * cycle with the firings of cycle n - 1, and interpolates
+/// each unit's sample at its phase. The next step corrects each field flux for the time after that unit's own firing.
+class StationPhysics::Implementation {
+ public:
+  Implementation(const Scenario& scenario, std::int64_t first_step, std::span<const Setpoint> initial_setpoints)
+      : cycle_ns_(from_us(scenario.plant.timing.cycle_us)),
+        cycle_s_(to_seconds(cycle_ns_)),
+        time_ns_(first_step * cycle_ns_),
+        is_cold_start_(scenario.start == StartMode::kCold),
+        schedule_(scenario.plant) {
+    std::vector<Setpoint> setpoints(initial_setpoints.begin(), initial_setpoints.end());
+    if (setpoints.empty()) {
+      for (const UnitConfig& unit : scenario.plant.units) setpoints.push_back({.value_pu = unit.generator.setpoint_pu});
+    }
+    generators_ =
+        create_steady_generators(scenario, schedule_.get_equivalent(std::max<TimeNs>(time_ns_, 0)), setpoints);
+    twin_generators_ = generators_;
+    for (const Setpoint& setpoint : setpoints) add_unit(scenario, setpoint);
+  }
+
+  void schedule_event(const Event& event) { schedule_.add_event(event); }
+
+  void step(std::span<const UnitFiring> firings, std::span<UnitSnapshot> snapshots) {
+    for (std::size_t index = 0; index < units_.size(); ++index) apply_firing(index, firings[index]);
+    if (time_ns_ >= 0) integrate_cycle();
+    for (std::size_t index = 0; index < units_.size(); ++index) {
+      write_snapshot(units_[index], time_ns_ + units_[index].phase_ns, snapshots[index]);
+    }
+    time_ns_ += cycle_ns_;
+  }
+
+ private:
+  void add_unit(const Scenario& scenario, const Setpoint& setpoint) {
+    const auto index = static_cast<UnitId>(units_.size());
+    const UnitConfig& config = scenario.plant.units[index];
+    const Generator& generator = generators_[index];
+    max_step_ns_ = std::min(max_step_ns_, from_ms(generator.get_max_step_s() * 1e3));
+    Instruments instruments{Protection(config.generator)};
+    instruments.sample_generator(generator, 0);
+
+    const int bridge_count = scenario.plant.layout.bridges_per_unit;
+    Rectifier rectifier(config.regulator, bridge_count, derive_seed(scenario.seed, "bridge_impedance", index));
+    FieldSupply supply = generator.get_supply();
+    UnitFiring firing{.fired_mask = static_cast<std::uint8_t>((1U << bridge_count) - 1)};
+    firing.commands.fill(supply.command);
+    rectifier.apply_firing(firing, instruments.measurement, supply);
+
+    const Regulator regulator(config, cycle_s_);
+    const bool awaits_flashing = instruments.measurement.voltage_pu == 0;
+    units_.push_back({.phase_ns = get_unit_phase_ns(scenario.plant, index),
+                      .is_normally_closed = config.generator.breaker_closed,
+                      .plant = instruments,
+                      .rectifier = rectifier,
+                      .envelope = make_envelope(instruments.output),
+                      .twin = instruments,
+                      .delayed_twin_measurement = instruments.measurement,
+                      .setpoint = setpoint,
+                      .twin_limiter_mask = awaits_flashing ? get_mask(Limiter::kFieldFlashing) : std::uint8_t{0},
+                      .twin_state = regulator.make_initial_state(instruments.measurement, setpoint),
+                      .twin_regulator = regulator});
+  }
+
+  void apply_firing(std::size_t index, const UnitFiring& firing) {
+    Unit& unit = units_[index];
+    if (firing.fired_mask != 0) {
+      unit.has_fired = true;
+      if (firing.setpoint.version > unit.setpoint.version) unit.setpoint = firing.setpoint;
+    }
+    const double elapsed_s = time_ns_ > 0 ? static_cast<double>(cycle_ns_ - unit.phase_ns) * 1e-9 : 0;
+    const auto set_supply = [&](Generator& generator, const Instruments& instruments, FieldSupply supply) {
+      supply.is_flashing_enabled = unit.setpoint.mode != ControlMode::kOff;
+      supply.is_field_breaker_open = instruments.is_tripped();
+      if (instruments.is_tripped() && generator.is_breaker_closed()) generator.open_breaker();
+      generator.set_supply(supply, elapsed_s);
+    };
+    if (unit.has_fired || unit.plant.is_tripped()) {
+      FieldSupply supply;
+      unit.rectifier.apply_firing(firing, unit.plant.measurement, supply);
+      set_supply(generators_[index], unit.plant, supply);
+    }
+    // After a cold start the twin enters service with the unit, so that their soft starts coincide.
+    if (time_ns_ >= 0 && (unit.has_fired || !is_cold_start_)) {
+      const RegulatorOutput output =
+          unit.twin_regulator.step(unit.delayed_twin_measurement, unit.setpoint, unit.twin_state);
+      unit.twin_limiter_mask = output.limiter_mask;
+      set_supply(twin_generators_[index], unit.twin, {.command = output.command});
+    }
+    unit.delayed_twin_measurement = unit.twin.measurement;
+  }
+
+  void update_breakers(const GridEquivalent& grid, std::span<Generator> generators, Instruments Unit::*instruments) {
+    for (std::size_t index = 0; index < units_.size(); ++index) {
+      const Unit& unit = units_[index];
+      const bool is_closed = unit.is_normally_closed && !(unit.*instruments).is_tripped() &&
+                             !schedule_.is_load_rejected(static_cast<UnitId>(index));
+      if (is_closed == generators[index].is_breaker_closed()) continue;
+      if (is_closed) {
+        generators[index].close_breaker(solve_bus_voltage(grid, generators));
+      } else {
+        generators[index].open_breaker();
+      }
+    }
+  }
+
+  /// Splits the cycle at every event, so that no integration step spans a discontinuity.
+  void integrate_cycle() {
+    const TimeNs cycle_end_ns = time_ns_ + cycle_ns_;
+    for (TimeNs start_ns = time_ns_; start_ns < cycle_end_ns;) {
+      const bool has_change = schedule_.get_next_change_ns() <= start_ns;
+      while (schedule_.get_next_change_ns() <= start_ns) schedule_.apply_next_change();
+      const TimeNs end_ns = std::min({cycle_end_ns, start_ns + max_step_ns_, schedule_.get_next_change_ns()});
+      const GridEquivalent start_grid = schedule_.get_equivalent(start_ns);
+      const GridEquivalent end_grid = schedule_.get_equivalent(end_ns);
+      if (has_change) {
+        update_breakers(start_grid, generators_, &Unit::plant);
+        update_breakers(start_grid, twin_generators_, &Unit::twin);
+      }
+      advance_generators(generators_, start_grid, end_grid, to_seconds(end_ns - start_ns));
+      advance_generators(twin_generators_, start_grid, end_grid, to_seconds(end_ns - start_ns));
+      sample_units(start_ns, end_ns);
+      start_ns = end_ns;
+    }
+  }
+
+  void sample_units(TimeNs start_ns, TimeNs end_ns) {
+    const double inverse_step_ns = 1 / static_cast<double>(end_ns - start_ns);
+    for (std::size_t index = 0; index < units_.size(); ++index) {
+      Unit& unit = units_[index];
+      const TimeNs sample_ns = time_ns_ + unit.phase_ns;
+      if (sample_ns < start_ns || sample_ns >= end_ns) continue;
+      const double fraction = static_cast<double>(sample_ns - start_ns) * inverse_step_ns;
+      unit.plant.sample_generator(generators_[index], fraction);
+      unit.twin.sample_generator(twin_generators_[index], fraction);
+      unit.plant.protection.step(unit.plant.output, cycle_s_);
+      unit.twin.protection.step(unit.twin.output, cycle_s_);
+    }
+  }
+
+  TimeNs cycle_ns_;
+  double cycle_s_;
+  TimeNs max_step_ns_ = kMillisecond;
+  /// The start of the next step.
+  TimeNs time_ns_;
+  bool is_cold_start_;
+  GridSchedule schedule_;
+  std::vector<Generator> generators_;
+  std::vector<Generator> twin_generators_;
+  std::vector<Unit> units_;
+};
+
+StationPhysics::StationPhysics(const Scenario& scenario, std::int64_t first_step,
+                               std::span<const Setpoint> initial_setpoints)
+    : implementation_(std::make_unique<Implementation>(scenario, first_step, initial_setpoints)) {}
+
+StationPhysics::~StationPhysics() = default;
+
+void StationPhysics::schedule_event(const Event& event) { implementation_->schedule_event(event); }
+
+void StationPhysics::step(std::span<const UnitFiring> firings, std::span<UnitSnapshot> snapshots) {
+  implementation_->step(firings, snapshots);
+}
+
+}  // namespace peerex
