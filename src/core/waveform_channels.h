@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "core/signals.h"
+#include "core/time.h"
 
 namespace peerex {
 
@@ -34,5 +35,11 @@ inline constexpr std::array<WaveformChannel, kWaveformChannelCount> kWaveformCha
     {"Efd", "", "field", "pu", 0.0004},
     {"Ifd", "", "field", "pu", 0.0004},
 }};
+
+/// Returns first_sample_index + sample_count of the WaveformBlock whose sampling instant is `time_ns`.
+[[nodiscard]] constexpr std::int64_t get_waveform_end_index(TimeNs time_ns, std::int64_t sample_rate_hz) {
+  // time_ns * sample_rate_hz would overflow after eight days.
+  return floor_div(time_ns, kSecond) * sample_rate_hz + floor_mod(time_ns, kSecond) * sample_rate_hz / kSecond + 1;
+}
 
 }  // namespace peerex

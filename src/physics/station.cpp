@@ -5,6 +5,7 @@
 
 #include "config/schedule.h"
 #include "control/regulator.h"
+#include "core/random.h"
 #include "physics/grid.h"
 #include "physics/load_flow.h"
 #include "physics/protection.h"

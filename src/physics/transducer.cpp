@@ -68,11 +68,6 @@ double draw_noise(Random& random) {
   return (parts[0] + parts[1] + parts[2] + parts[3] + 2) * (std::numbers::sqrt3 / 65536);
 }
 
-/// Returns the index of the last sample at or before time_ns. The split into seconds prevents overflow.
-std::int64_t get_sample_index(TimeNs time_ns, std::int64_t sample_rate_hz) {
-  return floor_div(time_ns, kSecond) * sample_rate_hz + floor_mod(time_ns, kSecond) * sample_rate_hz / kSecond;
-}
-
 }  // namespace
 
 Transducer::Transducer(const PlantConfig& plant, NodeId sensor, std::uint64_t seed)
@@ -134,8 +129,8 @@ double Transducer::apply_fault(TimeNs time_ns, Measurement& measurement) {
 void Transducer::synthesise_waveform(const UnitSnapshot& snapshot, float voltage_gain, float noise_rms_pu,
                                      Random& random, WaveformBlock& block) const {
   const TimeNs start_ns = snapshot.time_ns - cycle_ns_;
-  block.first_sample_index = get_sample_index(start_ns, sample_rate_hz_) + 1;
-  block.sample_count = get_sample_index(snapshot.time_ns, sample_rate_hz_) + 1 - block.first_sample_index;
+  block.first_sample_index = get_waveform_end_index(start_ns, sample_rate_hz_);
+  block.sample_count = get_waveform_end_index(snapshot.time_ns, sample_rate_hz_) - block.first_sample_index;
   check_invariant(block.sample_count <= kMaxWaveformSamplesPerCycle, "a cycle's samples fit in one WaveformBlock");
 
   // The envelope is interpolated linearly across the cycle.
