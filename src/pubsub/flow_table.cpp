@@ -24,7 +24,7 @@ constexpr RoleMask kServices = kGateways | kArchives;
 enum class RouteScope : std::uint8_t {
   kUnit,            ///< Keyed by unit: a unit's node has one flow, and a gateway or archive has one for each unit.
   kStation,         ///< One flow to the subscribers in all units.
-  kPlantDiscovery,  ///< As kStation, but only with discovery.scope = "plant".
+  kPlantDiscovery,  ///< One flow to the subscribers in the other units, if discovery.scope is "plant".
 };
 
 struct Route {
@@ -50,7 +50,7 @@ constexpr auto kRoutes = std::to_array<Route>({
     {Topic::kRecordTrigger, kControllers | kSensors, kControllers | kSensors | kArchives},
     {Topic::kRecordCredit, kArchives, kControllers | kSensors},
     {Topic::kAnnouncement, kUnitNodes, kUnitNodes | kServices},
-    {Topic::kAnnouncement, kUnitNodes, kUnitNodes | kServices, RouteScope::kPlantDiscovery},
+    {Topic::kAnnouncement, kUnitNodes, kUnitNodes, RouteScope::kPlantDiscovery},
     {Topic::kAnnouncement, kServices, kUnitNodes | kServices, RouteScope::kStation},
     {Topic::kRecordChunk, kSensors, kArchives},
     {Topic::kArchiveRepair, kArchives, kArchives, RouteScope::kStation},
@@ -83,6 +83,11 @@ Flow make_flow(const PlantConfig& plant, const Route& route, NodeId source, Unit
             .source = source,
             .unit = key,
             .subscribers = list_subscribers(plant.layout, route.subscribers, key, source)};
+  if (route.scope == RouteScope::kPlantDiscovery) {
+    const auto own_unit = std::ranges::lower_bound(
+        flow.subscribers, plant.layout.get_node(NodeRole::kController, plant.layout.get_unit(source), 0));
+    flow.subscribers.erase(own_unit, own_unit + plant.layout.get_nodes_per_unit() - 1);
+  }
   flow.max_frame_bytes = std::min(int{sizeof(FrameHeader)} + spec.max_message_bytes, plant.network.max_payload_bytes) +
                          plant.network.frame_overhead_bytes;
 

@@ -82,11 +82,8 @@ bool Publisher::write(Topic topic, ByteView message, ByteView tail, const WriteO
   std::byte* const payload = add_frame(flow, size, options);
   if (payload == nullptr) return false;
 
-  // A neighbour subscribes to both announcement flows, so they share one sequence.
-  OutgoingFlow& counter =
-      topic == Topic::kAnnouncement ? flows_[flow_ranges_[static_cast<std::size_t>(topic)].first] : flow;
   const FrameHeader header{
-      .topic = topic, .source = node_, .incarnation = incarnation_, .sequence = ++counter.sequence, .cycle = cycle_};
+      .topic = topic, .source = node_, .incarnation = incarnation_, .sequence = ++flow.sequence, .cycle = cycle_};
   std::memcpy(payload, &header, sizeof header);
   std::copy(tail.begin(), tail.end(), std::copy(message.begin(), message.end(), payload + sizeof header));
   seal_frame({payload, size});

@@ -1,0 +1,1 @@
+peerex_add_tests(nodes_common peerex_nodes_common)
