@@ -1,0 +1,45 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <string>
+#include <vector>
+
+namespace peerex {
+
+struct ChildDescription {
+  /// `ps` shows the process as peerex:NAME.
+  std::string name;
+  /// The CPU to which the process is pinned, or -1.
+  int cpu = -1;
+};
+
+struct SupervisorOptions {
+  /// A child is identified by its index in this list.
+  std::vector<ChildDescription> children;
+  /// A JSON object that maps the name of each existing child to its process id. It is replaced within milliseconds of
+  /// a change, and keeps its last content when the supervisor ends.
+  std::filesystem::path process_table_path;
+  /// The child's main function. It sees the caller's memory and open files as they were when the supervisor was
+  /// constructed, and may start threads. If it returns or throws, the child has failed.
+  std::function<void(std::size_t child_index, std::uint64_t argument)> run_child;
+};
+
+enum class ChildState : std::uint8_t {
+  kAbsent,  ///< Never started, or ended by kill_child().
+  kRunning,
+  kStopped,
+  kKilled,  ///< By a signal from outside.
+  kFailed,  ///< By its own error, or because fork() failed. The cause is on standard error.
+};
+
+/// In shared memory.
+struct ChildStatus {
+  std::atomic<ChildState> state;
+  /// SIGCONT signals that did not come from the supervisor.
+  std::atomic<std::uint32_t> outside_continue_count;
+};
+
+}  // namespace peerex

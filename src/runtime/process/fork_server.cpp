@@ -1,0 +1,244 @@
+#include "runtime/process/fork_server.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sched.h>
+#include <sys/prctl.h>
+#include <sys/signalfd.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <chrono>
+#include <csignal>
+#include <nlohmann/json.hpp>
+#include <optional>
+
+#include "core/error.h"
+#include "core/file.h"
+
+namespace peerex {
+namespace {
+
+/// Changes within this interval share one update of the process table.
+constexpr std::chrono::milliseconds kTableDelay{2};
+
+ChildStatus* own_status = nullptr;
+
+void count_continue_signal(int /*signal*/, siginfo_t* information, void* /*context*/) {
+  if (information->si_pid != getppid()) ++own_status->outside_continue_count;
+}
+
+/// SIGKILL also ends a stopped process, and needs no code to run in the parent.
+void link_to_parent(pid_t parent_id) {
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (getppid() != parent_id) _exit(EXIT_FAILURE);
+}
+
+bool is_program_error(int signal) {
+  return signal == SIGABRT || signal == SIGSEGV || signal == SIGBUS || signal == SIGFPE || signal == SIGILL;
+}
+
+class ForkServer {
+ public:
+  ForkServer(const SupervisorOptions& options, ChildStatus* statuses, int socket)
+      : options_(options), statuses_(statuses), socket_(socket), children_(options.children.size()) {
+    set_process_name("forks");
+    // Only the launcher handles the terminal's signals; Ctrl-C is not a fault of the nodes.
+    setpgid(0, 0);
+    for (const int signal : {SIGINT, SIGTERM, SIGHUP, SIGCHLD}) std::signal(signal, SIG_DFL);
+    sigset_t signals{};
+    sigaddset(&signals, SIGCHLD);
+    sigprocmask(SIG_SETMASK, &signals, nullptr);
+    child_signals_ = FileDescriptor(check_system_call(signalfd(-1, &signals, SFD_NONBLOCK), "signalfd"));
+  }
+
+  ~ForkServer() {
+    for (std::size_t index = 0; index < children_.size(); ++index) send_signal(index, SIGKILL, ChildState::kFailed);
+    for (const Child& child : children_) {
+      if (child.process_id != 0) waitpid(child.process_id, nullptr, 0);
+    }
+  }
+
+  void serve_commands() {
+    while (true) {
+      std::array<pollfd, 2> events{{{socket_.get(), POLLIN}, {child_signals_.get(), POLLIN}}};
+      poll(events.data(), events.size(), table_deadline_ ? static_cast<int>(kTableDelay.count()) : -1);
+      if (events[1].revents != 0) collect_state_changes();
+      if (events[0].revents != 0) {
+        ForkServerCommand command{};
+        if (recv(socket_.get(), &command, sizeof command, 0) <= 0) break;
+        execute_command(command);
+      } else if (table_deadline_ && *table_deadline_ <= std::chrono::steady_clock::now()) {
+        write_process_table();
+      }
+    }
+    if (table_deadline_) write_process_table();
+  }
+
+ private:
+  struct Child {
+    /// 0 once the child is reaped, so that a reused process id never gets a signal.
+    pid_t process_id = 0;
+    /// While a stop is suspended, the value of outside_continue_count from before.
+    std::optional<std::uint32_t> saved_continue_count;
+  };
+
+  void execute_command(const ForkServerCommand& command) {
+    const std::size_t index = command.child_index;
+    const std::uint32_t continue_count = statuses_[index].outside_continue_count;
+    switch (command.action) {
+      case ForkServerAction::kStart:
+        return start_child(index, command.argument);
+      case ForkServerAction::kKill:
+        kill_child(index);
+        break;
+      case ForkServerAction::kPause:
+        stop_child(index);
+        break;
+      case ForkServerAction::kResume:
+        send_signal(index, SIGCONT, ChildState::kRunning);
+        break;
+      case ForkServerAction::kSuspendStop:
+        collect_state_changes();
+        if (statuses_[index].state != ChildState::kStopped) break;
+        children_[index].saved_continue_count = continue_count;
+        send_signal(index, SIGCONT, ChildState::kRunning);
+        break;
+      case ForkServerAction::kRestoreStop:
+        if (std::exchange(children_[index].saved_continue_count, std::nullopt) == continue_count) stop_child(index);
+        break;
+    }
+    send(socket_.get(), "", 1, MSG_NOSIGNAL);
+  }
+
+  void start_child(std::size_t index, std::uint64_t argument) {
+    const pid_t server_id = getpid();
+    const pid_t process_id = fork();
+    if (process_id == 0) run_child(index, argument, server_id);
+    if (process_id < 0) return report_failure(index, fmt::format("cannot start: fork: {}", std::strerror(errno)));
+    set_process_id(index, process_id);
+  }
+
+  [[noreturn]] void run_child(std::size_t index, std::uint64_t argument, pid_t server_id) {
+    link_to_parent(server_id);
+    const ChildDescription& description = options_.children[index];
+    if (description.cpu >= 0) {
+      cpu_set_t cpus{};
+      CPU_SET(description.cpu, &cpus);
+      sched_setaffinity(0, sizeof cpus, &cpus);
+    }
+    set_process_name(description.name);
+    socket_ = {};
+    child_signals_ = {};
+    own_status = &statuses_[index];
+    struct sigaction action {};
+    action.sa_sigaction = count_continue_signal;
+    action.sa_flags = SA_SIGINFO | SA_RESTART;
+    sigaction(SIGCONT, &action, nullptr);
+    const sigset_t no_signals{};
+    sigprocmask(SIG_SETMASK, &no_signals, nullptr);
+    try {
+      options_.run_child(index, argument);
+    } catch (const std::exception& error) {
+      fmt::print(stderr, "peerex: {}: {}\n", description.name, error.what());
+    }
+    _exit(EXIT_FAILURE);
+  }
+
+  void kill_child(std::size_t index) {
+    send_signal(index, SIGKILL, ChildState::kAbsent);
+    if (children_[index].process_id != 0) waitpid(children_[index].process_id, nullptr, 0);
+    set_process_id(index, 0);
+    statuses_[index].state = ChildState::kAbsent;
+  }
+
+  void stop_child(std::size_t index) {
+    // The notice of an earlier SIGCONT must not override the new state.
+    collect_state_changes();
+    send_signal(index, SIGSTOP, ChildState::kStopped);
+  }
+
+  void send_signal(std::size_t index, int signal, ChildState new_state) {
+    if (children_[index].process_id == 0) return;
+    kill(children_[index].process_id, signal);
+    statuses_[index].state = new_state;
+  }
+
+  void collect_state_changes() {
+    signalfd_siginfo signal{};
+    std::ignore = read(child_signals_.get(), &signal, sizeof signal);
+    while (true) {
+      int status = 0;
+      const pid_t process_id = waitpid(-1, &status, WNOHANG | WUNTRACED | WCONTINUED);
+      if (process_id <= 0) return;
+      const std::size_t index = std::ranges::find(children_, process_id, &Child::process_id) - children_.begin();
+      if (WIFSTOPPED(status) || WIFCONTINUED(status)) {
+        statuses_[index].state = WIFSTOPPED(status) ? ChildState::kStopped : ChildState::kRunning;
+        continue;
+      }
+      set_process_id(index, 0);
+      if (WIFEXITED(status)) {
+        report_failure(index, fmt::format("exited with status {}", WEXITSTATUS(status)));
+      } else if (is_program_error(WTERMSIG(status))) {
+        report_failure(index, fmt::format("ended with SIG{}", sigabbrev_np(WTERMSIG(status))));
+      } else {
+        statuses_[index].state = ChildState::kKilled;
+      }
+    }
+  }
+
+  void report_failure(std::size_t index, std::string_view cause) {
+    fmt::print(stderr, "peerex: process {} {}\n", options_.children[index].name, cause);
+    statuses_[index].state = ChildState::kFailed;
+  }
+
+  void set_process_id(std::size_t index, pid_t process_id) {
+    children_[index] = {process_id};
+    if (!table_deadline_) table_deadline_ = std::chrono::steady_clock::now() + kTableDelay;
+  }
+
+  /// The table is not synced, because process ids mean nothing after a power loss.
+  void write_process_table() {
+    table_deadline_.reset();
+    auto table = nlohmann::json::object();
+    for (std::size_t index = 0; index < children_.size(); ++index) {
+      if (children_[index].process_id != 0) table[options_.children[index].name] = children_[index].process_id;
+    }
+    const std::string text = table.dump(1) + '\n';
+    const std::filesystem::path temporary_path = options_.process_table_path.string() + ".tmp";
+    write_all(open_file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC), std::as_bytes(std::span(text)));
+    std::filesystem::rename(temporary_path, options_.process_table_path);
+  }
+
+  /// Sets the command name, and overwrites the inherited command line.
+  void set_process_name(std::string_view name) const {
+    const std::string title = fmt::format("peerex:{}", name);
+    prctl(PR_SET_NAME, title.c_str());
+    std::strncpy(program_invocation_name, title.c_str(), command_line_size_ - 1);
+  }
+
+  const SupervisorOptions& options_;
+  ChildStatus* statuses_;
+  FileDescriptor socket_;
+  FileDescriptor child_signals_;
+  std::vector<Child> children_;
+  std::optional<std::chrono::steady_clock::time_point> table_deadline_;
+  std::size_t command_line_size_ = read_file("/proc/self/cmdline").size();
+};
+
+}  // namespace
+
+void run_fork_server(const SupervisorOptions& options, ChildStatus* statuses, int socket, pid_t parent_id) {
+  link_to_parent(parent_id);
+  try {
+    ForkServer(options, statuses, socket).serve_commands();
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "peerex: fork server: {}\n", error.what());
+    _exit(EXIT_FAILURE);
+  }
+  _exit(EXIT_SUCCESS);
+}
+
+}  // namespace peerex

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include "runtime/process/child_process.h"
+
+// The process behind ProcessSupervisor.
+
+namespace peerex {
+
+enum class ForkServerAction : std::uint32_t { kStart, kKill, kPause, kResume, kSuspendStop, kRestoreStop };
+
+/// The server answers every command except kStart with one byte, once the command has taken effect.
+struct ForkServerCommand {
+  ForkServerAction action;
+  std::uint32_t child_index;
+  std::uint64_t argument;
+};
+
+/// Serves commands from `socket` until its end of file, then kills and reaps every child and exits.
+[[noreturn]] void run_fork_server(const SupervisorOptions& options, ChildStatus* statuses, int socket, pid_t parent_id);
+
+}  // namespace peerex

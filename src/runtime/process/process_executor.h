@@ -1,0 +1,25 @@
+#pragma once
+
+#include "runtime/host/node_executor.h"
+
+namespace peerex {
+
+enum class Transport : std::uint8_t { kUdp, kSharedMemory };
+constexpr auto get_enum_names(Transport) { return make_names("udp", "shm"); }
+
+struct ProcessStatistics {
+  /// Nodes that ran as a process; a restart does not count again.
+  int process_count = 0;
+  /// Datagrams from outside the run, all dropped.
+  std::uint64_t foreign_datagram_count = 0;
+  std::uint64_t retransmission_count = 0;
+};
+
+/// Returns a factory of executors that run one process per node and keep run_directory/processes.json current.
+/// An executor's destructor adds to `statistics`, unless that is null.
+///
+/// A node that is killed from outside stays dead until start_node(). One that is stopped from outside has seen nothing
+/// of the step that fails. A node that dies of its own error is no fault of the plant: run_steps() throws.
+[[nodiscard]] ExecutorFactory make_process_executor(Transport transport, ProcessStatistics* statistics = nullptr);
+
+}  // namespace peerex
