@@ -8,6 +8,8 @@ function(peerex_add_subdirectories parent)
 endfunction()
 
 add_library(peerex_all_modules INTERFACE)
+add_custom_target(all_tests)
+add_custom_target(all_fuzzers)
 
 # Builds the current directory as the library peerex_<name>; src/runtime/host is the module runtime_host.
 # The build fails if a file includes a header of a module that MODULES does not list.
@@ -38,7 +40,27 @@ function(peerex_add_tests name)
   target_compile_definitions(${name}_test PRIVATE PEEREX_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main rapidcheck)
   gtest_discover_tests(${name}_test TEST_PREFIX "${name}." DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-                       NO_PRETTY_VALUES PROPERTIES TIMEOUT 900)
+                       NO_PRETTY_VALUES PROPERTIES TIMEOUT 900 LABELS gtest)
+  add_dependencies(all_tests ${name}_test)
+endfunction()
+
+# Builds the current directory as the libFuzzer program <name>_fuzzer. Its test runs it briefly from the files SEEDS.
+# Outside the preset `fuzz` the sources are only compiled.
+function(peerex_add_fuzzer name)
+  cmake_parse_arguments(ARG "" "" "LIBRARIES;SEEDS" ${ARGN})
+  file(GLOB files CONFIGURE_DEPENDS *.cpp)
+  if(PEEREX_FUZZ)
+    add_executable(${name}_fuzzer ${files})
+    target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
+    add_dependencies(all_fuzzers ${name}_fuzzer)
+    file(MAKE_DIRECTORY "${CMAKE_CURRENT_BINARY_DIR}/corpus")
+    file(COPY ${ARG_SEEDS} DESTINATION corpus)
+    add_test(NAME fuzz.${name} COMMAND ${name}_fuzzer -seed=1 -max_total_time=10 -timeout=120 corpus)
+  else()
+    add_library(${name}_fuzzer OBJECT ${files})
+  endif()
+  target_include_directories(${name}_fuzzer PRIVATE "${PROJECT_SOURCE_DIR}")
+  target_link_libraries(${name}_fuzzer PRIVATE ${ARG_LIBRARIES})
 endfunction()
 
 # Compiles the file `path` into `target` as the function `std::string_view peerex::<function>()`, which the caller

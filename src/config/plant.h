@@ -51,16 +51,19 @@ struct RecorderConfig {
   double trigger_above_pu = 1.15;
   /// The station's upload rate on the wire, which the archives' credits enforce.
   double dump_rate_mbit_s = 600;
+  /// An archive deletes a record once its sensor has this many newer complete ones; 0 keeps every record.
+  int retention_count = 0;
 
   template <typename Visitor>
   void visit_fields(Visitor& visit) {
     visit("sample_rate_hz", sample_rate_hz, Range{1000, 64'000});
     visit("channel_count", channel_count, Range{kWaveformChannelCount, kWaveformChannelCount});
-    visit("pre_trigger_ms", pre_trigger_ms, Range{0, 10'000});
-    visit("post_trigger_ms", post_trigger_ms, Range{1, 20'000});
+    visit("pre_trigger_ms", pre_trigger_ms, Range{0, 60'000});
+    visit("post_trigger_ms", post_trigger_ms, Range{1, 60'000});
     visit("trigger_below_pu", trigger_below_pu, Range{0, 1});
     visit("trigger_above_pu", trigger_above_pu, Range{1, 10});
     visit("dump_rate_mbit_s", dump_rate_mbit_s, Range{1, 100'000});
+    visit("retention_count", retention_count, Range{0, 65'536});
   }
 };
 

@@ -91,9 +91,16 @@ void check_plant(const TableReader& root, const PlantConfig& plant) {
        "timing.bridge_execution_us"},
       "commands must be published before the bridges latch, so deadline_us and the three execution times must add up "
       "to less than cycle_us");
-  root.check_relation(plant.recorder.sample_rate_hz * timing.cycle_us <= kMaxWaveformSamplesPerCycle * 1e6,
+  const RecorderConfig& recorder = plant.recorder;
+  const double samples_per_cycle = recorder.sample_rate_hz * timing.cycle_us / 1e6;
+  root.check_relation(samples_per_cycle >= 1 && samples_per_cycle <= kMaxWaveformSamplesPerCycle,
                       {"recorder.sample_rate_hz", "timing.cycle_us"},
-                      fmt::format("exceeds the limit of {} waveform samples per cycle", kMaxWaveformSamplesPerCycle));
+                      fmt::format("expected 1 to {} waveform samples per cycle", kMaxWaveformSamplesPerCycle));
+  root.check_relation((recorder.pre_trigger_ms + recorder.post_trigger_ms) / 1e3 * recorder.sample_rate_hz <= 1e6,
+                      {"recorder.pre_trigger_ms", "recorder.post_trigger_ms", "recorder.sample_rate_hz"},
+                      "a record exceeds the limit of 1000000 samples");
+  root.check_relation(recorder.post_trigger_ms * 1e3 >= 10 * timing.cycle_us,
+                      {"recorder.post_trigger_ms", "timing.cycle_us"}, "post_trigger_ms must span at least 10 cycles");
   root.check_relation(std::ranges::count(plant.grid.lines, 0, &LineConfig::x_pu) == 0, {"grid.lines"},
                       "each line requires x_pu");
 }

@@ -1,0 +1,56 @@
+# A thin wrapper over the CMake presets. Only the installation of missing packages needs root.
+
+# One job for each core, but at most one for each 1.5 GiB of available memory, which a compiler process can need.
+JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemAvailable/ { jobs = int($$2 / 1572864); \
+  print (jobs < 1 ? 1 : jobs < cores ? jobs : cores) }' /proc/meminfo)
+CMAKE_OPTIONS ?=
+# Debian's Python packages are installed for this interpreter.
+PYTHON := /usr/bin/python3
+
+list_files = $(wildcard $(shell git ls-files --cached --others --exclude-standard $(1)))
+
+.PHONY: build run test lint sanitize fuzz package configure-tests
+.NOTPARALLEL:
+
+build:
+	@packages/install.sh packages/build.txt
+	@test -f build/release/build.ninja || cmake --preset release -DBUILD_TESTING=OFF $(CMAKE_OPTIONS)
+	cmake --build --preset release --parallel $(JOBS) --target peerex
+
+run: build
+	build/release/peerex run scenarios/mission.toml --output runs/mission --force
+
+package: build
+	@packages/install.sh packages/deb.txt
+	cpack --config build/release/CPackConfig.cmake -B dist
+
+configure-tests:
+	@packages/install.sh packages/build.txt packages/test.txt packages/deb.txt
+	cmake --preset release $(CMAKE_OPTIONS)
+
+test: configure-tests
+	cmake --build --preset release --parallel $(JOBS)
+	ctest --preset release --parallel $(JOBS)
+	$(PYTHON) -m pytest --numprocesses $$(($(JOBS) / 8))
+
+sanitize: configure-tests
+	cmake --preset sanitize $(CMAKE_OPTIONS)
+	cmake --build --preset sanitize --parallel $(JOBS) --target all_tests
+	ctest --preset sanitize --parallel $(JOBS)
+
+fuzz: configure-tests
+	@packages/install.sh packages/lint.txt
+	cmake --preset fuzz
+	cmake --build --preset fuzz --parallel $(JOBS) --target all_fuzzers
+	ctest --preset fuzz --parallel $(JOBS)
+
+lint: configure-tests
+	@packages/install.sh packages/lint.txt
+	@clang-format-16 --dry-run --Werror $(call list_files,'*.cpp' '*.h')
+	shellcheck .ci/run $(call list_files,'*.sh')
+	$(PYTHON) -m flake8
+	$(PYTHON) -m mypy
+	npm ci --ignore-scripts --no-audit --no-fund
+	npm run lint
+	@printf '%s\n' $(call list_files,'*.cpp') | xargs --verbose --max-args 1 --max-procs $(JOBS) \
+	  clang-tidy-16 -p build/release --quiet --extra-arg=-Wno-unknown-warning-option
