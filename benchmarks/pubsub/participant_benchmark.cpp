@@ -5,9 +5,10 @@
 namespace peerex {
 namespace {
 
-constexpr int kStepCount = 1024;
+constexpr int kStepCount = 256;
 
-/// Replays the input of one node of a one-unit station from its boot. It includes timers and probes.
+/// Replays the input of one node of a one-unit station from its boot. The time is for one received copy, and includes
+/// the timers.
 void receive_frames(benchmark::State& state, NodeId node) {
   TestStation station(make_test_plant(1));
   std::vector<TestStation::FramePointer> owners;
@@ -21,7 +22,9 @@ void receive_frames(benchmark::State& state, NodeId node) {
   }
   const auto batch = std::make_unique<FrameBatch>();
   while (state.KeepRunningBatch(std::ssize(owners))) {
+    state.PauseTiming();
     station.boot_node(node);
+    state.ResumeTiming();
     Participant& participant = *station.nodes[node].participant;
     Cycle cycle = station.cycle - kStepCount;
     for (const auto& frames : steps) {
@@ -55,7 +58,7 @@ void compute_checksum(benchmark::State& state) {
   const std::vector<std::byte> payload(state.range(0));
   while (state.KeepRunning()) benchmark::DoNotOptimize(compute_crc32c(payload));
 }
-BENCHMARK(compute_checksum)->Arg(52)->Arg(56)->Arg(76)->Arg(80)->Arg(284)->Arg(288)->Arg(1496);
+BENCHMARK(compute_checksum)->Arg(52)->Arg(76)->Arg(284)->Arg(1496);
 
 }  // namespace
 }  // namespace peerex

@@ -54,25 +54,26 @@ void Participant::receive_frames(std::span<const ReceivedFrame> frames) {
   }
   accepted_count_ = 0;
   for (const ReceivedFrame& frame : frames) {
-    const auto decoded = decode_frame(frame.get_payload());
-    if (!decoded) continue;
-    if (decoded->header.topic == Topic::kAnnouncement) [[unlikely]] {
-      receive_announcement(*decoded, frame.lan);
+    if (!validate_frame(frame.get_payload())) continue;
+    const auto header = load_value<FrameHeader>(frame.data);
+    if (header.topic == Topic::kAnnouncement) [[unlikely]] {
+      receive_announcement(frame);
     } else {
-      receive_message(frame, decoded->header);
+      receive_message(frame, header);
     }
   }
 }
 
-void Participant::receive_announcement(const DecodedFrame& frame, LanId lan) {
-  const Discovery::Reception reception = discovery_.process_announcement(frame, lan);
+void Participant::receive_announcement(const ReceivedFrame& received) {
+  const DecodedFrame frame = split_frame(received.get_payload());
+  const Discovery::Reception reception = discovery_.process_announcement(frame, received.lan);
   if (reception == Discovery::Reception::kDiscarded) return;
   ++announcement_count_;
   timer_step_ = discovery_step_ = get_step();
   const std::size_t index = neighbours_.get_index(frame.header.source);
   if (index >= neighbours_.get_neighbours().size()) return;
   if (reception == Discovery::Reception::kNewIncarnation) restore_neighbour(index);
-  record_reception(index, lan, reception != Discovery::Reception::kSecondCopy);
+  record_reception(index, received.lan, reception != Discovery::Reception::kSecondCopy);
 }
 
 void Participant::restore_neighbour(std::size_t index) {

@@ -65,7 +65,7 @@ class Participant {
  private:
   void receive_frames(std::span<const ReceivedFrame> frames);
   void receive_message(const ReceivedFrame& frame, const FrameHeader& header);
-  void receive_announcement(const DecodedFrame& frame, LanId lan);
+  void receive_announcement(const ReceivedFrame& received);
   void record_reception(std::size_t index, LanId lan, bool is_first_copy);
   void restore_neighbour(std::size_t index);
   void set_down_lans(LanMask down_lans);

@@ -51,7 +51,7 @@ Publisher::Publisher(const ParticipantConfig& config)
   if (has_topic(Topic::kHeartbeat)) heartbeat_step_ = Random(incarnation_).draw_integer(1, kHeartbeatPeriodCycles);
 }
 
-std::size_t Publisher::find_flow_index(Topic topic, UnitId unit) const {
+inline std::size_t Publisher::find_flow_index(Topic topic, UnitId unit) const {
   const FlowRange range = flow_ranges_[static_cast<std::size_t>(topic)];
   if (range.count == 1) [[likely]] {
     return range.first;
@@ -62,7 +62,7 @@ std::size_t Publisher::find_flow_index(Topic topic, UnitId unit) const {
   return range.first + (flow - candidates.begin());
 }
 
-std::byte* Publisher::add_frame(OutgoingFlow& flow, std::size_t size, const WriteOptions& options) {
+inline std::byte* Publisher::add_frame(OutgoingFlow& flow, std::size_t size, const WriteOptions& options) {
   const auto delay_ns = flow.shaper.reserve_tokens(step_ * cycle_ns_, static_cast<int>(size) + frame_overhead_bytes_,
                                                    flow.latency_budget_ns);
   if (!delay_ns) return nullptr;
@@ -84,7 +84,7 @@ bool Publisher::write(Topic topic, ByteView message, ByteView tail, const WriteO
 
   const FrameHeader header{
       .topic = topic, .source = node_, .incarnation = incarnation_, .sequence = ++flow.sequence, .cycle = cycle_};
-  std::memcpy(payload, &header, sizeof header);
+  encode_header(header, payload);
   std::copy(tail.begin(), tail.end(), std::copy(message.begin(), message.end(), payload + sizeof header));
   seal_frame({payload, size});
   flow.assertion_step = step_;

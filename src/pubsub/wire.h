@@ -44,15 +44,25 @@ constexpr auto get_enum_names(DecodeError) {
   return make_names("truncated", "bad_checksum", "unknown_version", "unknown_topic");
 }
 
-/// Accepts any bytes.
-[[nodiscard]] inline tl::expected<DecodedFrame, DecodeError> decode_frame(ByteView payload) {
+/// Accepts any bytes. A valid payload begins with a FrameHeader.
+[[nodiscard]] inline tl::expected<void, DecodeError> validate_frame(ByteView payload) {
   if (payload.size() < sizeof(FrameHeader)) return tl::unexpected(DecodeError::kTruncated);
   const std::uint32_t checksum = compute_crc32c(payload.subspan(sizeof(FrameHeader::checksum)));
   const auto header = load_value<FrameHeader>(payload.data());
   if (header.checksum != checksum) return tl::unexpected(DecodeError::kBadChecksum);
   if (header.version != kWireVersion) return tl::unexpected(DecodeError::kUnknownVersion);
   if (static_cast<std::size_t>(header.topic) >= kTopicCount) return tl::unexpected(DecodeError::kUnknownTopic);
-  return DecodedFrame{header, payload.subspan(sizeof(FrameHeader))};
+  return {};
+}
+
+/// Requires a valid payload.
+[[nodiscard]] inline DecodedFrame split_frame(ByteView payload) {
+  return {load_value<FrameHeader>(payload.data()), payload.subspan(sizeof(FrameHeader))};
+}
+
+/// Accepts any bytes.
+[[nodiscard]] inline tl::expected<DecodedFrame, DecodeError> decode_frame(ByteView payload) {
+  return validate_frame(payload).map([&] { return split_frame(payload); });
 }
 
 /// Returns nullopt if the frame has another topic or is too short for a Message.
@@ -60,6 +70,19 @@ template <TopicMessage Message>
 [[nodiscard]] std::optional<Message> decode_message(const DecodedFrame& frame) {
   if (frame.header.topic != Message::kTopic || frame.body.size() < sizeof(Message)) return std::nullopt;
   return load_value<Message>(frame.body.data());
+}
+
+/// Stores all but the checksum. A copy of the whole structure would stall on the stores that had just built it.
+inline void encode_header(const FrameHeader& header, std::byte* payload) {
+  const auto store_field = [payload](std::size_t offset, auto value) {
+    std::memcpy(payload + offset, &value, sizeof value);
+  };
+  store_field(offsetof(FrameHeader, version), header.version);
+  store_field(offsetof(FrameHeader, topic), header.topic);
+  store_field(offsetof(FrameHeader, source), header.source);
+  store_field(offsetof(FrameHeader, incarnation), header.incarnation);
+  store_field(offsetof(FrameHeader, sequence), header.sequence);
+  store_field(offsetof(FrameHeader, cycle), header.cycle);
 }
 
 /// Stores the checksum of a new or modified payload. Requires payload.size() >= sizeof(FrameHeader).
