@@ -61,8 +61,8 @@ inline constexpr TopicTable kTopicTable{{
     /* record_trigger */ {make_reliable_qos(TrafficClass::kStatus), 224, 4, 1},
     /* record_credit */ {make_reliable_qos(TrafficClass::kStatus), 224, 16, 4},
     /* announcement */ {make_reliable_qos(TrafficClass::kDiscovery), 224, 16, 8},
-    /* record_chunk */ {make_reliable_qos(TrafficClass::kRecord), kFullFrameMessageBytes, 1, 6},
-    /* archive_repair */ {make_reliable_qos(TrafficClass::kRecord), kFullFrameMessageBytes, 2, 16},
+    /* record_chunk */ {make_reliable_qos(TrafficClass::kRecord), kFullFrameMessageBytes, 1, 3},
+    /* archive_repair */ {make_reliable_qos(TrafficClass::kRecord), kFullFrameMessageBytes, 2, 52},
     /* liveliness */ {{.transport_priority = TrafficClass::kStatus, .latency_budget_pct = 99}, 0, 2, 0.5},
 }};
 

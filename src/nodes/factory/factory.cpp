@@ -1,8 +1,10 @@
 #include "nodes/factory/factory.h"
 
+#include "nodes/archive/archive_node.h"
 #include "nodes/bridge/bridge_node.h"
 #include "nodes/controller/controller_node.h"
 #include "nodes/gateway/gateway_node.h"
+#include "nodes/sensor/sensor_node.h"
 
 namespace peerex {
 
@@ -11,7 +13,7 @@ std::unique_ptr<Node> create_node(const BootContext& context) {
     case NodeRole::kController:
       return std::make_unique<ControllerNode>(context);
     case NodeRole::kSensor:
-      break;
+      return create_sensor_node(context);
     case NodeRole::kBridge:
       return std::make_unique<BridgeNode>(context);
     case NodeRole::kGateway:
@@ -19,7 +21,7 @@ std::unique_ptr<Node> create_node(const BootContext& context) {
     case NodeRole::kArchive:
       break;
   }
-  throw std::logic_error("sensor and archive nodes are not implemented");
+  return create_archive_node(context);
 }
 
 std::map<std::string, std::vector<std::byte>> get_initial_files(const PlantConfig& plant, NodeId node) {

@@ -5,12 +5,20 @@
 
 #include "config/plant.h"
 #include "core/observations.h"
+#include "core/waveform_channels.h"
 
 namespace peerex {
 
 inline constexpr std::size_t kMaxArchiveCount = 2;
 /// Decoders refuse larger records: 96 MiB of COMTRADE rows.
 inline constexpr std::uint32_t kMaxRecordSampleCount = 1U << 22;
+
+/// Stands for a sample that the sensor does not have. A record that contains one is lost.
+inline constexpr WaveformSample kMissingSample = [] {
+  WaveformSample sample{};
+  sample.fill(kMissingWaveformCount);
+  return sample;
+}();
 
 /// Identifies one sensor's record of one trigger. Keys sort by sensor, then by age.
 struct RecordKey {
@@ -21,6 +29,10 @@ struct RecordKey {
 
   auto operator<=>(const RecordKey&) const = default;
 };
+
+[[nodiscard]] inline NodeId get_sensor_node(const Layout& layout, const RecordKey& key) {
+  return layout.get_node(NodeRole::kSensor, key.unit, key.sensor_index);
+}
 
 /// The samples of a record. It travels with the data, so that a record outlives a change of the plant file.
 struct RecordExtent {

@@ -1,0 +1,1 @@
+peerex_add_module(nodes_archive MODULES core config pubsub nodes_interface nodes_common nodes_records)

@@ -1,0 +1,216 @@
+#include "nodes/archive/archive_node.h"
+
+#include "nodes/archive/collector.h"
+#include "nodes/archive/repair_server.h"
+#include "nodes/archive/retention.h"
+#include "nodes/records/trigger_announcer.h"
+
+namespace peerex {
+namespace {
+
+constexpr int kMaxReportsPerStep = 64;
+
+class ArchiveNode final : public Node {
+ public:
+  explicit ArchiveNode(const BootContext& context)
+      : layout_(context.plant.layout),
+        node_(context.node),
+        retention_count_(context.plant.recorder.retention_count),
+        holdoff_cycles_(get_trigger_holdoff_cycles(context.plant)),
+        core_(context),
+        disk_(context, core_),
+        catalog_(layout_, context.disk.read_file(kIndexPath).value_or(std::vector<std::byte>())),
+        store_(context, disk_, catalog_),
+        exchange_(context.plant, core_.get_participant(), catalog_),
+        collector_(context, core_.get_participant(), disk_, catalog_, store_, exchange_),
+        repair_server_(context.plant, core_.get_participant(), catalog_, disk_) {
+    for (const auto& [key, record] : catalog_.get_records()) {
+      unreported_triggers_.insert({.unit = key.unit, .trigger_cycle = key.trigger_cycle});
+    }
+  }
+
+  void step(const StepInput& input, std::span<const StorageCompletion> completions, StepOutput& output) override {
+    core_.begin_step(input, output);
+    disk_.step(completions);
+    for (const CatalogEntry& entry : exchange_.step()) receive_peer_entry(entry);
+    receive_messages();
+    collector_.step(completions);
+    for (CatalogRecord* record : repair_server_.step(completions)) {
+      store_.discard_damaged_record(*record);
+      collector_.schedule_record(*record);
+    }
+    catalog_.step(completions, disk_);
+    report_records(output);
+    core_.end_step(output);
+  }
+
+ private:
+  void receive_messages() {
+    const Participant& participant = core_.get_participant();
+    // Before it has caught up, an archive would take the records that the retention rule has deleted for lost.
+    if (exchange_.has_caught_up()) {
+      Reader<TriggerList>(participant).for_each([this](const TriggerList& list, const MessageInfo& info) {
+        for_each_trigger(list, info.tail,
+                         [&](Cycle cycle, TriggerState state) { receive_trigger(info.source, cycle, state); });
+      });
+    }
+    Reader<RecordChunk>(participant).for_each([this](const RecordChunk& chunk, const MessageInfo& info) {
+      if (!is_valid(chunk.key, layout_) || get_sensor_node(layout_, chunk.key) != info.source) return;
+      if (chunk.kind == ChunkKind::kOffer) receive_offer(chunk, info.source);
+      collector_.receive_chunk(chunk, info.tail, false);
+    });
+    for_each_repair_message<RecordChunk>(participant, [this](const RecordChunk& chunk, const MessageInfo& info) {
+      if (is_valid(chunk.key, layout_)) collector_.receive_chunk(chunk, info.tail, true);
+    });
+  }
+
+  void receive_trigger(NodeId source, Cycle cycle, TriggerState state) {
+    RecordKey key{.unit = layout_.get_unit(source), .trigger_cycle = cycle};
+    if (state == TriggerState::kProposed || !is_valid(key, layout_)) return;
+    if (state == TriggerState::kOverdue) key.trigger_cycle = find_covering_trigger(key).value_or(cycle);
+    const bool is_settled = expect_unit_records(key);
+    if (state == TriggerState::kOverdue || (is_settled && state == TriggerState::kAccepted)) {
+      send_reply(source, key, is_settled ? CreditKind::kTriggerSettled : CreditKind::kTriggerAccepted);
+    }
+  }
+
+  std::optional<Cycle> find_covering_trigger(const RecordKey& proposal) {
+    const Catalog::RecordMap& records = catalog_.get_records();
+    const auto first =
+        records.lower_bound({.unit = proposal.unit, .trigger_cycle = proposal.trigger_cycle - holdoff_cycles_});
+    const RecordKey last_key{.unit = proposal.unit, .trigger_cycle = proposal.trigger_cycle + holdoff_cycles_};
+    return first != records.end() && first->first <= last_key ? std::optional(first->first.trigger_cycle)
+                                                              : std::nullopt;
+  }
+
+  /// Expects `key`'s trigger of every sensor in its unit. Returns whether each of them has an outcome or has expired.
+  bool expect_unit_records(RecordKey key) {
+    bool is_settled = true;
+    for (key.sensor_index = 0; key.sensor_index < layout_.sensors_per_unit; ++key.sensor_index) {
+      const CatalogRecord* record = expect_record(key, RecordStage::kLost);
+      is_settled &= record != nullptr ? record->has_synced_outcome() : !catalog_.is_full();
+    }
+    return is_settled;
+  }
+
+  /// Returns nullptr if the record is unknown and the catalog is full, or the record would expire in `expected_stage`.
+  CatalogRecord* expect_record(const RecordKey& key, RecordStage expected_stage) {
+    if (CatalogRecord* record = catalog_.find_record(key)) return record;
+    if (is_superseded(catalog_.get_records(), key, expected_stage, retention_count_)) return nullptr;
+    CatalogRecord* record = catalog_.add_record(key);
+    if (std::exchange(is_overflowing_, record == nullptr) != (record == nullptr)) {
+      core_.set_alarm(Alarm::kCapacityExceeded, node_, is_overflowing_);
+    }
+    if (record == nullptr) return nullptr;
+    unreported_triggers_.insert({.unit = key.unit, .trigger_cycle = key.trigger_cycle});
+    collector_.schedule_record(*record);
+    return record;
+  }
+
+  void receive_offer(const RecordChunk& offer, NodeId sensor) {
+    const bool has_gap = offer.reason != RecordLossReason::kNone;
+    CatalogRecord* record = expect_record(offer.key, has_gap ? RecordStage::kLost : RecordStage::kComplete);
+    if (record == nullptr) {
+      if (!catalog_.is_full()) send_reply(sensor, offer.key, CreditKind::kRelease);
+      return;
+    }
+    if (record->is_busy) return;
+    // A sensor whose disk was replaced by an older one can have more than it had when the record was closed.
+    if (offer.is_whole != 0 && record->entry.stage == RecordStage::kLost && record->entry.is_final != 0) {
+      store_.discard_damaged_record(*record);
+    }
+    if (record->entry.is_final != 0 && record->has_synced_outcome())
+      send_reply(sensor, offer.key, CreditKind::kRelease);
+    record->is_sensor_unreachable = false;
+    collector_.schedule_record(*record);
+  }
+
+  void receive_peer_entry(const CatalogEntry& entry) {
+    CatalogRecord* record = expect_record(entry.key, entry.stage);
+    if (record == nullptr) return;
+    record->peer_entry = entry;
+    collector_.schedule_record(*record);
+  }
+
+  void send_reply(NodeId destination, const RecordKey& key, CreditKind kind) {
+    Writer<RecordCredit>(core_.get_participant())
+        .write({.key = key, .kind = kind}, {.unit = key.unit, .destination = destination});
+  }
+
+  void report_records(StepOutput& output) {
+    const std::size_t end_size =
+        std::min(output.notifications.size() + kMaxReportsPerStep, output.notifications.capacity());
+    while (!unreported_triggers_.empty() && exchange_.has_caught_up() && output.notifications.size() < end_size) {
+      // An offer, the peer or a partly synced index may have named only some of the unit's sensors.
+      const RecordKey key = *unreported_triggers_.begin();
+      expect_unit_records(key);
+      unreported_triggers_.erase(key);
+      output.notifications.emplace_back(RecordObservation{.trigger_cycle = key.trigger_cycle, .unit = key.unit});
+    }
+    while (output.notifications.size() < end_size) {
+      const CatalogRecord* record = catalog_.find_next_revision(reported_revision_);
+      if (record == nullptr) {
+        // Only now has every outcome been reported that the retention rule may delete.
+        for (const RecordKey& key : std::exchange(retention_keys_, {})) delete_expired_records(key);
+        return;
+      }
+      reported_revision_ = record->revision;
+      if (record->has_synced_outcome()) report_outcome(record->entry, output);
+    }
+  }
+
+  void report_outcome(const CatalogEntry& entry, StepOutput& output) {
+    const RecordKey& key = entry.key;
+    const NodeId sensor = get_sensor_node(layout_, key);
+    output.notifications.emplace_back(RecordObservation{.trigger_cycle = key.trigger_cycle,
+                                                        .first_sample_index = entry.extent.first_sample_index,
+                                                        .sample_count = entry.rows.valid_count,
+                                                        .unit = key.unit,
+                                                        .sensor = sensor,
+                                                        .stage = entry.stage,
+                                                        .reason = entry.reason});
+    if (retention_count_ > 0) retention_keys_.push_back(key);
+    // The alarm lasts until the sensor's newest lost record, or a later one, is complete.
+    if (entry.stage == RecordStage::kLost) {
+      Cycle& lost_cycle = newest_lost_cycles_.try_emplace(sensor, kNoCycle).first->second;
+      lost_cycle = std::max(lost_cycle, key.trigger_cycle);
+      core_.set_alarm(Alarm::kRecordLost, sensor, true);
+    } else if (newest_lost_cycles_.contains(sensor) && newest_lost_cycles_[sensor] <= key.trigger_cycle) {
+      newest_lost_cycles_.erase(sensor);
+      core_.set_alarm(Alarm::kRecordLost, sensor, false);
+    }
+  }
+
+  void delete_expired_records(const RecordKey& sensor_key) {
+    for (const RecordKey& key : list_expired_records(catalog_.get_records(), sensor_key, retention_count_)) {
+      store_.remove_files(key, RecordStage::kComplete);
+      store_.remove_files(key, RecordStage::kLost);
+      catalog_.erase_record(key);
+    }
+  }
+
+  const Layout& layout_;
+  NodeId node_;
+  int retention_count_;
+  Cycle holdoff_cycles_;
+  NodeCore core_;
+  RecordDisk disk_;
+  Catalog catalog_;
+  RecordStore store_;
+  CatalogExchange exchange_;
+  Collector collector_;
+  RepairServer repair_server_;
+  bool is_overflowing_ = false;
+  /// Keys with sensor_index 0.
+  std::set<RecordKey> unreported_triggers_;
+  std::uint64_t reported_revision_ = 0;
+  /// Records whose outcomes may have made older ones expire.
+  std::vector<RecordKey> retention_keys_;
+  std::map<NodeId, Cycle> newest_lost_cycles_;
+};
+
+}  // namespace
+
+std::unique_ptr<Node> create_archive_node(const BootContext& context) { return std::make_unique<ArchiveNode>(context); }
+
+}  // namespace peerex

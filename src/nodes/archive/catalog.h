@@ -1,0 +1,74 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "nodes/archive/catalog_entry.h"
+#include "nodes/records/record_disk.h"
+
+namespace peerex {
+
+/// 1,092 dumps of the reference plant, or 240 GB.
+inline constexpr std::size_t kMaxCatalogSize = 1 << 18;
+inline constexpr std::string_view kIndexPath = "index.bin";
+
+/// The high bits of an archive's storage tag name the component that submitted the request.
+enum class TagOwner : std::uint8_t { kCatalog, kStoreJob, kStoreRemoval, kRepairServer };
+[[nodiscard]] constexpr std::uint64_t make_tag(TagOwner owner, std::uint64_t number = 0) {
+  return std::uint64_t{static_cast<std::uint8_t>(owner)} << 56 | number;
+}
+
+struct CatalogRecord {
+  CatalogEntry entry;
+  /// What the other archive last said about the record.
+  std::optional<CatalogEntry> peer_entry;
+  /// Position in the order in which this incarnation synced its entries; 0 while `entry` is not synced.
+  std::uint64_t revision = 0;
+  std::uint32_t slot_index = 0;
+  /// A transfer or its commit owns the record's files.
+  bool is_busy = false;
+  /// The sensor timed out, and has not offered the record since.
+  bool is_sensor_unreachable = false;
+
+  [[nodiscard]] bool has_synced_outcome() const { return revision != 0 && entry.stage != RecordStage::kTriggered; }
+};
+
+/// All the records that an archive knows of, and the index file that stores them. The file is an array of entries,
+/// each rewritten in place; an entry never spans two sectors. Pointers to records stay valid until erase_record().
+class Catalog {
+ public:
+  using RecordMap = std::map<RecordKey, CatalogRecord>;
+
+  /// A slot that does not decode is left as it is, unless it is empty.
+  Catalog(const Layout& layout, ByteView index_file, std::size_t capacity = kMaxCatalogSize);
+
+  /// Writes changed entries, repeating failed writes.
+  void step(std::span<const StorageCompletion> completions, RecordDisk& disk);
+
+  [[nodiscard]] CatalogRecord* find_record(const RecordKey& key);
+  /// Requires an unknown key. Returns nullptr if the catalog is full.
+  CatalogRecord* add_record(const RecordKey& key);
+  void update_entry(CatalogRecord& record, const CatalogEntry& entry);
+  void erase_record(const RecordKey& key);
+
+  [[nodiscard]] bool is_full() const { return free_slots_.empty() && slots_.size() >= capacity_; }
+  [[nodiscard]] RecordMap& get_records() { return records_; }
+  /// Returns the synced record with the lowest revision above `revision`, or nullptr.
+  [[nodiscard]] CatalogRecord* find_next_revision(std::uint64_t revision) const;
+
+ private:
+  void assign_revision(CatalogRecord& record);
+
+  RecordMap records_;
+  std::map<std::uint64_t, CatalogRecord*> revisions_;
+  std::uint64_t last_revision_ = 0;
+  /// nullptr for a free or undecodable slot.
+  std::vector<CatalogRecord*> slots_;
+  std::vector<std::uint32_t> free_slots_;
+  std::size_t capacity_;
+  std::set<std::uint32_t> dirty_slots_;
+  std::deque<std::pair<std::uint32_t, CatalogEntry>> pending_writes_;
+};
+
+}  // namespace peerex

@@ -1,0 +1,55 @@
+#include "nodes/archive/catalog_entry.h"
+
+#include <isa-l/crc.h>
+
+namespace peerex {
+
+void RowSummary::add_rows(std::span<const ComtradeRow> rows) {
+  crc32c = ~crc32_iscsi(const_cast<unsigned char*>(reinterpret_cast<const unsigned char*>(rows.data())),
+                        static_cast<int>(rows.size_bytes()), ~crc32c);
+  std::size_t missing_count = 0;
+  std::size_t first_missing_index = rows.size();
+  for (std::size_t index = 0; index < rows.size(); ++index) {
+    if (rows[index].values.back() == kMissingWaveformCount && rows[index].values == kMissingSample) [[unlikely]] {
+      if (missing_count++ == 0) first_missing_index = index;
+    }
+  }
+  if (prefix_count == row_count) prefix_count += first_missing_index;
+  valid_count += rows.size() - missing_count;
+  row_count += rows.size();
+}
+
+CatalogEntry seal_entry(CatalogEntry entry) {
+  entry.entry_crc = compute_crc32c(get_bytes(entry).subspan(sizeof entry.entry_crc));
+  return entry;
+}
+
+std::optional<CatalogEntry> decode_entry(ByteView bytes, const Layout& layout) {
+  if (bytes.size() < sizeof(CatalogEntry)) return std::nullopt;
+  const auto entry = load_value<CatalogEntry>(bytes.data());
+  const RowSummary& rows = entry.rows;
+  const bool has_valid_fields = entry == seal_entry(entry) && entry.version == kCatalogVersion &&
+                                entry.stage <= RecordStage::kLost && is_valid(entry.reason) &&
+                                is_valid(entry.key, layout) &&
+                                (is_valid(entry.extent) || entry.extent == RecordExtent{});
+  const bool is_whole = rows.valid_count > 0 && rows.valid_count == entry.extent.sample_count;
+  const bool is_consistent = rows.prefix_count <= rows.valid_count && rows.valid_count <= rows.row_count &&
+                             rows.row_count <= entry.extent.sample_count &&
+                             (entry.stage == RecordStage::kComplete) == is_whole &&
+                             (entry.stage == RecordStage::kLost) == (entry.reason != RecordLossReason::kNone);
+  return has_valid_fields && is_consistent ? std::optional(entry) : std::nullopt;
+}
+
+bool is_better_entry(const CatalogEntry& peer, const CatalogEntry& own) {
+  if (own.stage == RecordStage::kTriggered && peer.stage == RecordStage::kLost && peer.is_final != 0) return true;
+  return peer.rows.valid_count > own.rows.valid_count && peer.rows.prefix_count >= own.rows.prefix_count &&
+         peer.rows.row_count >= own.rows.row_count;
+}
+
+std::string get_stored_path(const Layout& layout, const RecordKey& key, RecordStage stage) {
+  std::string path = get_record_path(layout, get_sensor_node(layout, key), key.trigger_cycle);
+  if (stage != RecordStage::kComplete) path.replace(0, path.find('/'), "partial");
+  return path;
+}
+
+}  // namespace peerex

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "nodes/records/comtrade.h"
+
+namespace peerex {
+
+inline constexpr std::uint8_t kCatalogVersion = 1;
+
+/// Describes the first rows of a data file.
+struct RowSummary {
+  std::uint32_t row_count = 0;
+  /// Rows other than kMissingSample: in all, and before the first missing one.
+  std::uint32_t valid_count = 0;
+  std::uint32_t prefix_count = 0;
+  std::uint32_t crc32c = 0;
+
+  bool operator==(const RowSummary&) const = default;
+  void add_rows(std::span<const ComtradeRow> rows);
+};
+
+/// An archive's state of one record: one slot of its index file, and the unit of exchange between archives.
+struct CatalogEntry {
+  /// CRC32C of the rest of the entry; see seal_entry().
+  std::uint32_t entry_crc = 0;
+  std::uint8_t version = kCatalogVersion;
+  RecordStage stage = RecordStage::kTriggered;
+  RecordLossReason reason = RecordLossReason::kNone;
+  /// 1 if the sensor has nothing to add.
+  std::uint8_t is_final = 0;
+  RecordKey key;
+  /// Unset until the first chunk arrives.
+  RecordExtent extent;
+  RowSummary rows;
+
+  bool operator==(const CatalogEntry&) const = default;
+};
+static_assert(sizeof(CatalogEntry) == 64);
+
+[[nodiscard]] CatalogEntry seal_entry(CatalogEntry entry);
+
+/// Returns nullopt unless `bytes` begins with a sealed, consistent entry of a sensor in `layout`. Accepts any bytes.
+[[nodiscard]] std::optional<CatalogEntry> decode_entry(ByteView bytes, const Layout& layout);
+
+/// Returns whether replacing `own` with `peer` gains samples or an outcome.
+[[nodiscard]] bool is_better_entry(const CatalogEntry& peer, const CatalogEntry& own);
+
+/// Returns the path, without its extension, of the files of a complete record or, for any other stage, a partial one.
+[[nodiscard]] std::string get_stored_path(const Layout& layout, const RecordKey& key, RecordStage stage);
+
+}  // namespace peerex

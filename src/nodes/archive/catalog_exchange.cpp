@@ -1,0 +1,58 @@
+#include "nodes/archive/catalog_exchange.h"
+
+namespace peerex {
+namespace {
+
+constexpr std::int64_t kPollIntervalSteps = 100;
+constexpr std::int64_t kRetryIntervalSteps = 20;
+constexpr std::int64_t kPeerTimeoutSteps = 300;
+
+}  // namespace
+
+std::vector<CatalogEntry> CatalogExchange::step() {
+  std::vector<CatalogEntry> entries;
+  ++step_count_;
+  if (plant_.layout.archive_count == 1) {
+    has_caught_up_ = true;
+    return entries;
+  }
+  for_each_repair_message<CatalogQuery>(participant_,
+                                        [this](const CatalogQuery& query, const MessageInfo&) { answer_query(query); });
+  for_each_repair_message<CatalogPage>(
+      participant_, [&](const CatalogPage& page, const MessageInfo& info) { receive_page(page, info, entries); });
+  if (step_count_ >= query_step_ && write_repair_message(participant_, CatalogQuery{peer_revision_})) {
+    query_step_ = step_count_ + kRetryIntervalSteps;
+  }
+  has_caught_up_ |= step_count_ >= kPeerTimeoutSteps && !is_peer_reachable();
+  return entries;
+}
+
+void CatalogExchange::answer_query(const CatalogQuery& query) {
+  const std::size_t page_size =
+      (plant_.network.max_payload_bytes - sizeof(FrameHeader) - sizeof(RepairMessage<CatalogPage>)) /
+      sizeof(CatalogEntry);
+  CatalogPage page{query.after_revision, query.after_revision};
+  std::vector<CatalogEntry> entries;
+  while (entries.size() < page_size) {
+    const CatalogRecord* record = catalog_.find_next_revision(page.last_revision);
+    if (record == nullptr) break;
+    entries.push_back(record->entry);
+    page.last_revision = record->revision;
+  }
+  write_repair_message(participant_, page, std::as_bytes(std::span(entries)));
+}
+
+void CatalogExchange::receive_page(const CatalogPage& page, const MessageInfo& info,
+                                   std::vector<CatalogEntry>& entries) {
+  if (std::exchange(peer_incarnation_, info.incarnation) != info.incarnation) peer_revision_ = 0;
+  reachable_until_step_ = step_count_ + kPeerTimeoutSteps;
+  if (page.after_revision != peer_revision_) return;
+  for (std::size_t offset = 0; offset < info.tail.size(); offset += sizeof(CatalogEntry)) {
+    if (const auto entry = decode_entry(info.tail.subspan(offset), plant_.layout)) entries.push_back(*entry);
+  }
+  peer_revision_ = page.last_revision;
+  has_caught_up_ |= info.tail.empty();
+  query_step_ = step_count_ + (info.tail.empty() ? kPollIntervalSteps : 0);
+}
+
+}  // namespace peerex

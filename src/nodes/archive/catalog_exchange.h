@@ -1,0 +1,38 @@
+#pragma once
+
+#include "nodes/archive/catalog.h"
+#include "nodes/archive/repair_messages.h"
+
+namespace peerex {
+
+/// Follows the other archive's catalog, and answers its queries. When either archive restarts, the other's whole
+/// catalog is read again.
+class CatalogExchange {
+ public:
+  CatalogExchange(const PlantConfig& plant, Participant& participant, const Catalog& catalog)
+      : plant_(plant), participant_(participant), catalog_(catalog) {}
+
+  /// Returns the peer's entries that arrived in this step.
+  [[nodiscard]] std::vector<CatalogEntry> step();
+
+  /// Returns whether the peer has recently answered, which shows that the path works in both directions.
+  [[nodiscard]] bool is_peer_reachable() const { return step_count_ < reachable_until_step_; }
+  /// False after a start, until the peer's catalog has been read or the peer has failed to answer.
+  [[nodiscard]] bool has_caught_up() const { return has_caught_up_; }
+
+ private:
+  void answer_query(const CatalogQuery& query);
+  void receive_page(const CatalogPage& page, const MessageInfo& info, std::vector<CatalogEntry>& entries);
+
+  const PlantConfig& plant_;
+  Participant& participant_;
+  const Catalog& catalog_;
+  std::int64_t step_count_ = 0;
+  std::int64_t query_step_ = 0;
+  std::int64_t reachable_until_step_ = 0;
+  std::uint64_t peer_incarnation_ = 0;
+  std::uint64_t peer_revision_ = 0;
+  bool has_caught_up_ = false;
+};
+
+}  // namespace peerex

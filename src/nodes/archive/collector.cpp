@@ -1,0 +1,260 @@
+#include "nodes/archive/collector.h"
+
+#include <limits>
+
+namespace peerex {
+namespace {
+
+constexpr std::int64_t kRoundSteps = 10;
+constexpr int kCreditsPerStep = 8;
+/// Units detect a grid fault a few cycles apart. A round among only the first would grant them too large a share.
+constexpr std::int64_t kFirstRoundDelaySteps = 5;
+constexpr std::int64_t kRecentDataSteps = 30;
+
+float get_chunks_per_cycle(const PlantConfig& plant, double rate_mbit_s) {
+  const std::size_t frame_bytes = plant.network.frame_overhead_bytes + sizeof(FrameHeader) + sizeof(RecordChunk) +
+                                  get_chunk_sample_count(plant.network) * sizeof(WaveformSample);
+  return static_cast<float>(rate_mbit_s * plant.timing.cycle_us / 8 / static_cast<double>(frame_bytes));
+}
+
+/// Equal shares fill all segments at about the same time. Writing them at twice the mean rate keeps steps short, and
+/// frees each half of a window before the other half is full.
+int get_max_flushes_per_step(const PlantConfig& plant) {
+  const double rate_mbit_s = plant.network.shaping ? plant.recorder.dump_rate_mbit_s : plant.network.link_rate_mbit_s;
+  return std::max(1,
+                  static_cast<int>(2 * get_chunks_per_cycle(plant, rate_mbit_s) / ReceiveWindow::kSegmentChunkCount));
+}
+
+}  // namespace
+
+Collector::Collector(const BootContext& context, Participant& participant, const RecordDisk& disk, Catalog& catalog,
+                     RecordStore& store, const CatalogExchange& exchange)
+    : layout_(context.plant.layout),
+      participant_(participant),
+      disk_(disk),
+      catalog_(catalog),
+      store_(store),
+      exchange_(exchange),
+      archive_bit_(1U << layout_.get_role_index(context.node)),
+      chunks_per_cycle_(context.plant.network.shaping
+                            ? get_chunks_per_cycle(context.plant, context.plant.recorder.dump_rate_mbit_s)
+                            : std::numeric_limits<float>::infinity()),
+      max_flushes_per_step_(get_max_flushes_per_step(context.plant)) {
+  for (int index = 0; index < layout_.unit_count * layout_.sensors_per_unit; ++index) {
+    channels_.push_back({.window = ReceiveWindow(get_chunk_sample_count(context.plant.network))});
+  }
+  for (const auto& [key, record] : catalog_.get_records()) schedule_record(record);
+}
+
+Collector::Channel& Collector::get_channel(const RecordKey& key) {
+  return channels_[key.unit * layout_.sensors_per_unit + key.sensor_index];
+}
+
+std::optional<Collector::Source> Collector::choose_source(const CatalogRecord& record) const {
+  if (record.is_busy) return std::nullopt;
+  const bool can_peer_improve =
+      exchange_.is_peer_reachable() && record.peer_entry && is_better_entry(*record.peer_entry, record.entry);
+  if (can_peer_improve && record.peer_entry->is_final != 0) return Source::kPeer;
+  if (record.entry.is_final == 0 && !record.is_sensor_unreachable) return Source::kSensor;
+  return can_peer_improve ? std::optional(Source::kPeer) : std::nullopt;
+}
+
+void Collector::schedule_record(const CatalogRecord& record) {
+  const auto source = choose_source(record);
+  if (!source) return;
+  get_channel(record.entry.key).queues[static_cast<std::size_t>(*source)].insert(record.entry.key);
+  if (round_step_ == kNever) round_step_ = step_count_ + kFirstRoundDelaySteps;
+}
+
+void Collector::receive_chunk(const RecordChunk& chunk, ByteView samples, bool is_from_peer) {
+  Channel& channel = get_channel(chunk.key);
+  if (chunk.kind == ChunkKind::kData && !is_from_peer) channel.last_data_step = step_count_;
+  if (!channel.transfer) return;
+  Transfer& transfer = *channel.transfer;
+  if (transfer.ending != Ending::kNone || is_from_peer != (transfer.source == Source::kPeer)) return;
+
+  if (chunk.kind == ChunkKind::kOffer) {
+    if (is_from_peer || (chunk.credited_mask & archive_bit_) != 0) {
+      transfer.deadline_step = step_count_ + kSourceTimeoutSteps;
+    }
+    return;
+  }
+  if (chunk.key != transfer.key) return;
+  if (transfer.reason == RecordLossReason::kNone && is_valid(chunk.reason)) transfer.reason = chunk.reason;
+  if (chunk.kind == ChunkKind::kData && channel.window.add_chunk(chunk, samples)) {
+    transfer.deadline_step = step_count_ + kSourceTimeoutSteps;
+    if (!channel.window.get_ready_rows(false).empty()) queue_flush(channel);
+  } else if (chunk.kind == ChunkKind::kUnavailable || chunk.extent != channel.window.get_extent()) {
+    end_transfer(channel, Ending::kUnavailable);
+  }
+}
+
+void Collector::step(std::span<const StorageCompletion> completions) {
+  ++step_count_;
+  for (const RecordStore::Result& result : store_.step(completions)) {
+    CatalogRecord& record = *catalog_.find_record(result.key);
+    record.is_busy = false;
+    if (result.entry) catalog_.update_entry(record, *result.entry);
+    schedule_record(record);
+  }
+  if (std::exchange(was_peer_reachable_, exchange_.is_peer_reachable()) != exchange_.is_peer_reachable()) {
+    for (const auto& [key, record] : catalog_.get_records()) schedule_record(record);
+  }
+  flush_channels();
+  if (round_.empty() && step_count_ >= round_step_ && exchange_.has_caught_up()) start_round();
+  for (int count = 0; count < kCreditsPerStep && !round_.empty(); ++count, round_.pop_back()) {
+    if (round_.back()->transfer) send_credit(*round_.back());
+  }
+}
+
+void Collector::start_round() {
+  const auto is_repairing = [](const Channel& channel) {
+    return channel.transfer && channel.transfer->source == Source::kPeer;
+  };
+  std::size_t repair_count = std::ranges::count_if(channels_, is_repairing);
+  int sender_count = 0;
+  round_step_ = kNever;
+  for (Channel& channel : channels_) {
+    if (!channel.transfer && !disk_.is_failing()) {
+      // Sensors come first, because they may hold the only copy.
+      open_next_transfer(channel, Source::kSensor);
+      if (repair_count < kMaxRepairTransferCount) open_next_transfer(channel, Source::kPeer);
+      if (is_repairing(channel)) ++repair_count;
+    }
+    if (channel.transfer) round_.push_back(&channel);
+    // A sensor that sends to the other archive uses the same links.
+    if (channel.transfer || channel.last_data_step > step_count_ - kRecentDataSteps) ++sender_count;
+    if (channel.transfer || !channel.queues[0].empty() || !channel.queues[1].empty()) {
+      round_step_ = step_count_ + kRoundSteps;
+    }
+  }
+  round_share_ = chunks_per_cycle_ / static_cast<float>(std::max(sender_count, 1));
+}
+
+void Collector::open_next_transfer(Channel& channel, Source source) {
+  std::set<RecordKey>& queue = channel.queues[static_cast<std::size_t>(source)];
+  while (!channel.transfer && !queue.empty()) {
+    CatalogRecord* record = catalog_.find_record(queue.extract(queue.begin()).value());
+    if (record != nullptr && choose_source(*record) == source) open_transfer(channel, *record, source);
+  }
+}
+
+void Collector::open_transfer(Channel& channel, CatalogRecord& record, Source source) {
+  record.is_busy = true;
+  channel.transfer = Transfer{.record = &record,
+                              .key = record.entry.key,
+                              .source = source,
+                              .deadline_step = step_count_ + kSourceTimeoutSteps,
+                              .job_id = store_.open_job(record.entry, source == Source::kPeer)};
+  if (source == Source::kSensor) {
+    channel.window.start_transfer(record.entry.extent, record.entry.rows, record.entry.extent.sample_count);
+    return;
+  }
+  const CatalogEntry& expected_entry = channel.transfer->expected_entry = *record.peer_entry;
+  channel.window.start_transfer(expected_entry.extent, {}, expected_entry.rows.row_count);
+  if (expected_entry.rows.row_count == 0) commit_transfer(channel);
+}
+
+void Collector::send_credit(Channel& channel) {
+  const Transfer& transfer = *channel.transfer;
+  const bool is_from_peer = transfer.source == Source::kPeer;
+  if (store_.has_failed(transfer.job_id) ||
+      (is_from_peer && (!exchange_.is_peer_reachable() || transfer.record->peer_entry != transfer.expected_entry))) {
+    abort_transfer(channel);
+  } else if (transfer.ending != Ending::kNone) {
+    return;
+  } else if (step_count_ >= transfer.deadline_step) {
+    end_transfer(channel, Ending::kTimeout);
+  } else if (const RecordCredit credit = channel.window.make_credit(transfer.key, round_share_); is_from_peer) {
+    write_repair_message(participant_, credit);
+  } else {
+    Writer<RecordCredit>(participant_)
+        .write(credit, {.unit = transfer.key.unit, .destination = get_sensor_node(layout_, transfer.key)});
+  }
+}
+
+void Collector::end_transfer(Channel& channel, Ending ending) {
+  Transfer& transfer = *channel.transfer;
+  if (transfer.source == Source::kPeer) {
+    if (ending == Ending::kUnavailable) transfer.record->peer_entry.reset();
+    abort_transfer(channel);
+    return;
+  }
+  transfer.ending = ending;
+  queue_flush(channel);
+  if (ending == Ending::kTimeout) {
+    transfer.record->is_sensor_unreachable = true;
+    report_queue_unreachable(channel);
+  }
+}
+
+void Collector::report_queue_unreachable(Channel& channel) {
+  for (const RecordKey& key : std::exchange(channel.queues[static_cast<std::size_t>(Source::kSensor)], {})) {
+    CatalogRecord* record = catalog_.find_record(key);
+    if (record == nullptr || choose_source(*record) != Source::kSensor) continue;
+    record->is_sensor_unreachable = true;
+    if (record->entry.stage == RecordStage::kTriggered) {
+      catalog_.update_entry(*record,
+                            {.stage = RecordStage::kLost, .reason = RecordLossReason::kSourceUnreachable, .key = key});
+    }
+    schedule_record(*record);
+  }
+}
+
+void Collector::queue_flush(Channel& channel) {
+  if (!std::exchange(channel.is_flush_queued, true)) flush_queue_.push_back(&channel);
+}
+
+void Collector::flush_channels() {
+  for (int count = 0; count < max_flushes_per_step_ && !flush_queue_.empty();) {
+    Channel& channel = *flush_queue_.front();
+    if (channel.transfer) {
+      const bool is_closing = channel.transfer->ending != Ending::kNone;
+      if (const std::span rows = channel.window.get_ready_rows(is_closing); !rows.empty()) {
+        if (!store_.write_rows(channel.transfer->job_id, channel.window.get_summary().row_count, rows)) return;
+        channel.window.consume_rows(rows);
+        ++count;
+        continue;
+      }
+      if (is_closing || channel.window.is_finished()) commit_transfer(channel);
+    }
+    channel.is_flush_queued = false;
+    flush_queue_.pop_front();
+  }
+}
+
+void Collector::commit_transfer(Channel& channel) {
+  const Transfer& transfer = *channel.transfer;
+  const RowSummary& rows = channel.window.get_summary();
+  CatalogEntry entry = transfer.expected_entry;
+  if (transfer.source == Source::kSensor) {
+    const bool is_final = channel.window.is_finished() || transfer.ending == Ending::kUnavailable;
+    entry = {.stage = RecordStage::kLost,
+             .reason = transfer.reason,
+             .is_final = static_cast<std::uint8_t>(is_final),
+             .key = transfer.key,
+             .extent = channel.window.get_extent(),
+             .rows = rows};
+    if (channel.window.is_finished() && rows.valid_count == rows.row_count) {
+      entry.stage = RecordStage::kComplete;
+      entry.reason = RecordLossReason::kNone;
+    } else if (entry.reason == RecordLossReason::kNone) {
+      entry.reason = is_final ? RecordLossReason::kSampleGap : RecordLossReason::kSourceUnreachable;
+    }
+  } else if (rows != entry.rows) {
+    end_transfer(channel, Ending::kUnavailable);
+    return;
+  }
+  store_.commit_job(transfer.job_id, entry);
+  channel.transfer.reset();
+}
+
+void Collector::abort_transfer(Channel& channel) {
+  CatalogRecord& record = *channel.transfer->record;
+  store_.abort_job(channel.transfer->job_id);
+  channel.transfer.reset();
+  record.is_busy = false;
+  schedule_record(record);
+}
+
+}  // namespace peerex

@@ -1,0 +1,86 @@
+#pragma once
+
+#include "nodes/archive/catalog_exchange.h"
+#include "nodes/archive/receive_window.h"
+#include "nodes/archive/record_store.h"
+
+namespace peerex {
+
+/// A record whose sensor does not answer for this many of the archive's steps is reported lost.
+inline constexpr std::int64_t kSourceTimeoutSteps = 1000;
+
+/// Fetches the records that the catalog lacks, from their sensors or from the other archive.
+///
+/// Each sensor's records are fetched one at a time, oldest first. In each round every open transfer gets a credit for
+/// an equal share of recorder.dump_rate_mbit_s. O(1) in a step without a record to fetch.
+class Collector {
+ public:
+  Collector(const BootContext& context, Participant& participant, const RecordDisk& disk, Catalog& catalog,
+            RecordStore& store, const CatalogExchange& exchange);
+
+  /// Queues the record if a source can improve it. Call it whenever its entry or the knowledge of its sources changes.
+  void schedule_record(const CatalogRecord& record);
+  /// Requires a valid key.
+  void receive_chunk(const RecordChunk& chunk, ByteView samples, bool is_from_peer);
+  void step(std::span<const StorageCompletion> completions);
+
+ private:
+  enum class Source : std::uint8_t { kSensor, kPeer };
+  enum class Ending : std::uint8_t { kNone, kUnavailable, kTimeout };
+
+  struct Transfer {
+    CatalogRecord* record = nullptr;
+    RecordKey key;
+    Source source = Source::kSensor;
+    Ending ending = Ending::kNone;
+    RecordLossReason reason = RecordLossReason::kNone;
+    std::int64_t deadline_step = 0;
+    RecordStore::JobId job_id = 0;
+    /// What a transfer from the peer must result in.
+    CatalogEntry expected_entry;
+  };
+
+  /// The records of one sensor that are waiting or in transfer.
+  struct Channel {
+    ReceiveWindow window;
+    /// When the sensor last sent data, to either archive.
+    std::int64_t last_data_step = kNoCycle;
+    bool is_flush_queued = false;
+    std::optional<Transfer> transfer;
+    /// Indexed by Source.
+    std::array<std::set<RecordKey>, 2> queues;
+  };
+
+  [[nodiscard]] Channel& get_channel(const RecordKey& key);
+  [[nodiscard]] std::optional<Source> choose_source(const CatalogRecord& record) const;
+  void start_round();
+  void open_next_transfer(Channel& channel, Source source);
+  void open_transfer(Channel& channel, CatalogRecord& record, Source source);
+  void send_credit(Channel& channel);
+  void end_transfer(Channel& channel, Ending ending);
+  void queue_flush(Channel& channel);
+  void flush_channels();
+  void commit_transfer(Channel& channel);
+  void abort_transfer(Channel& channel);
+  void report_queue_unreachable(Channel& channel);
+
+  const Layout& layout_;
+  Participant& participant_;
+  const RecordDisk& disk_;
+  Catalog& catalog_;
+  RecordStore& store_;
+  const CatalogExchange& exchange_;
+  unsigned archive_bit_;
+  float chunks_per_cycle_;
+  int max_flushes_per_step_;
+  std::int64_t step_count_ = 0;
+  std::int64_t round_step_ = kNever;
+  bool was_peer_reachable_ = false;
+  std::vector<Channel> channels_;
+  /// The channels that this round has yet to credit, and the share of each.
+  std::vector<Channel*> round_;
+  float round_share_ = 0;
+  std::deque<Channel*> flush_queue_;
+};
+
+}  // namespace peerex

@@ -1,0 +1,53 @@
+#include "nodes/archive/receive_window.h"
+
+#include <bit>
+
+namespace peerex {
+
+void ReceiveWindow::start_transfer(const RecordExtent& extent, const RowSummary& stored_rows, std::uint32_t end_row) {
+  extent_ = extent;
+  end_row_ = end_row;
+  summary_ = stored_rows.row_count % chunk_sample_count_ == 0 ? stored_rows : RowSummary{};
+  first_chunk_ = origin_chunk_ = summary_.row_count / chunk_sample_count_;
+  received_mask_ = 0;
+}
+
+bool ReceiveWindow::add_chunk(const RecordChunk& chunk, ByteView samples) {
+  if (end_row_ == 0 && is_valid(chunk.extent)) {
+    extent_ = chunk.extent;
+    end_row_ = extent_.sample_count;
+  }
+  const std::uint32_t offset = chunk.chunk_index - first_chunk_;
+  if (chunk.extent != extent_ || offset >= kWindowChunkCount || (received_mask_ >> offset & 1) != 0) return false;
+  const std::uint32_t first_row = chunk.chunk_index * chunk_sample_count_;
+  if (first_row >= end_row_ ||
+      samples.size() != std::min(end_row_ - first_row, chunk_sample_count_) * sizeof(WaveformSample)) {
+    return false;
+  }
+  if (!rows_)
+    rows_ = std::make_unique_for_overwrite<ComtradeRow[]>(std::size_t{kWindowChunkCount} * chunk_sample_count_);
+  encode_comtrade_rows(samples, first_row, extent_.sample_rate_hz, get_chunk_rows(chunk.chunk_index));
+  received_mask_ |= std::uint64_t{1} << offset;
+  return true;
+}
+
+std::span<const ComtradeRow> ReceiveWindow::get_ready_rows(bool is_closing) const {
+  const auto chunk_count = std::min<std::uint32_t>(std::countr_one(received_mask_), kSegmentChunkCount);
+  const std::uint32_t remaining_count = end_row_ - summary_.row_count;
+  const std::uint32_t row_count = std::min(chunk_count * chunk_sample_count_, remaining_count);
+  if (row_count == 0 || (!is_closing && chunk_count < kSegmentChunkCount && row_count < remaining_count)) return {};
+  return {get_chunk_rows(first_chunk_), row_count};
+}
+
+void ReceiveWindow::consume_rows(std::span<const ComtradeRow> rows) {
+  summary_.add_rows(rows);
+  const auto chunk_count = static_cast<std::uint32_t>(ceil_div(std::ssize(rows), chunk_sample_count_));
+  first_chunk_ += chunk_count;
+  received_mask_ >>= chunk_count;
+}
+
+ComtradeRow* ReceiveWindow::get_chunk_rows(std::uint32_t chunk_index) const {
+  return rows_.get() + std::size_t{(chunk_index - origin_chunk_) % kWindowChunkCount} * chunk_sample_count_;
+}
+
+}  // namespace peerex

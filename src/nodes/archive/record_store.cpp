@@ -1,0 +1,178 @@
+#include "nodes/archive/record_store.h"
+
+#include <fmt/core.h>
+
+namespace peerex {
+namespace {
+
+constexpr std::string_view kTemporaryDirectory = "incoming/";
+constexpr int kMaxSubmissionsPerStep = 8;
+
+bool has_intact_files(const BootContext& context, const std::vector<StoredFile>& files, const CatalogEntry& entry) {
+  const auto get_size = [&files](const std::string& path) {
+    const auto file = std::ranges::lower_bound(files, path, {}, &StoredFile::path);
+    return file != files.end() && file->path == path ? file->size : 0;
+  };
+  const std::string path = get_stored_path(context.plant.layout, entry.key, entry.stage);
+  const std::size_t data_size = entry.rows.row_count * sizeof(ComtradeRow);
+  if (get_size(path + ".cfg") == 0) return false;
+  if (entry.is_final != 0) return get_size(path + ".dat") >= data_size;
+  // These rows can still become part of a complete record, and an interrupted job may have replaced them.
+  const auto data = context.disk.read_file(path + ".dat");
+  return data && data->size() >= data_size && compute_crc32c(std::span(*data).first(data_size)) == entry.rows.crc32c;
+}
+
+}  // namespace
+
+RecordStore::RecordStore(const BootContext& context, RecordDisk& disk, Catalog& catalog)
+    : plant_(context.plant), disk_(disk), catalog_(catalog), incarnation_(context.incarnation) {
+  const std::vector<StoredFile> files = context.disk.list_files();
+  for (const StoredFile& file : files) {
+    if (file.path.starts_with(kTemporaryDirectory)) queued_removals_.push_back(file.path);
+  }
+  for (auto& [key, record] : catalog.get_records()) {
+    if (record.entry.rows.row_count > 0 && !has_intact_files(context, files, record.entry)) {
+      discard_damaged_record(record);
+    }
+  }
+}
+
+std::vector<RecordStore::Result> RecordStore::step(std::span<const StorageCompletion> completions) {
+  std::vector<Result> results;
+  for (const StorageCompletion& completion : completions) {
+    if (const auto job = jobs_.find(completion.tag); job != jobs_.end()) {
+      complete_request(job->first, job->second, completion.status, results);
+    } else if (completion.tag == make_tag(TagOwner::kStoreRemoval)) {
+      if (completion.status == StorageStatus::kIoError) queued_removals_.push_back(pending_removals_.front());
+      pending_removals_.pop_front();
+    }
+  }
+  int budget = kMaxSubmissionsPerStep;
+  for (; budget > 0 && !queued_removals_.empty(); --budget, queued_removals_.pop_front()) {
+    if (!disk_.submit({.tag = make_tag(TagOwner::kStoreRemoval),
+                       .operation = StorageOperation::kRemove,
+                       .path = queued_removals_.front()})) {
+      return results;
+    }
+    pending_removals_.push_back(queued_removals_.front());
+  }
+  for (; budget > 0 && !ready_jobs_.empty(); --budget, ready_jobs_.pop_front()) {
+    Job& job = jobs_.at(ready_jobs_.front());
+    if (job.phase != Phase::kDone) {
+      if (!submit_phase(ready_jobs_.front(), job)) break;
+      continue;
+    }
+    if (job.has_partial_files && job.entry.stage == RecordStage::kComplete) {
+      remove_files(job.entry.key, RecordStage::kLost);
+    }
+    results.push_back({job.entry.key, job.entry});
+    jobs_.erase(ready_jobs_.front());
+  }
+  return results;
+}
+
+RecordStore::JobId RecordStore::open_job(const CatalogEntry& stored_entry, bool is_replacement) {
+  const JobId job_id = next_job_id_++;
+  jobs_[job_id] = {.entry = stored_entry,
+                   .data_path = is_replacement
+                                    ? get_temporary_path(job_id, ".dat")
+                                    : get_stored_path(plant_.layout, stored_entry.key, RecordStage::kLost) + ".dat",
+                   .has_partial_files = is_replacement || stored_entry.rows.row_count > 0};
+  return job_id;
+}
+
+bool RecordStore::write_rows(JobId job_id, std::uint32_t first_row_index, std::span<const ComtradeRow> rows) {
+  Job& job = jobs_.at(job_id);
+  job.has_new_rows = true;
+  return submit_request(
+      job_id, job,
+      {.path = job.data_path, .offset = first_row_index * sizeof(ComtradeRow), .data = std::as_bytes(rows)});
+}
+
+void RecordStore::commit_job(JobId job_id, const CatalogEntry& entry) {
+  Job& job = jobs_.at(job_id);
+  job.entry = entry;
+  job.phase = job.has_new_rows ? Phase::kSync : Phase::kDone;
+  // The extra count keeps the phase open until all its requests are submitted.
+  ++job.pending_count;
+  ready_jobs_.push_back(job_id);
+}
+
+void RecordStore::abort_job(JobId job_id) {
+  const Job job = jobs_.extract(job_id).mapped();
+  if (job.has_new_rows && job.data_path.starts_with(kTemporaryDirectory)) queued_removals_.push_back(job.data_path);
+  if (job.phase != Phase::kReceive) queued_removals_.push_back(get_temporary_path(job_id, ".cfg"));
+}
+
+void RecordStore::complete_request(JobId job_id, Job& job, StorageStatus status, std::vector<Result>& results) {
+  if (job.status == StorageStatus::kOk) job.status = status;
+  if (--job.pending_count > 0 || job.phase == Phase::kReceive) return;
+
+  if (job.status != StorageStatus::kOk && (job.phase == Phase::kSync || job.status == StorageStatus::kNotFound)) {
+    // A failed sync leaves the content of the new rows unknown, so they are fetched again. A missing file also
+    // invalidates the rows that the catalog lists.
+    const bool is_file_missing = job.status == StorageStatus::kNotFound;
+    results.push_back(
+        {job.entry.key, is_file_missing ? std::optional(CatalogEntry{.key = job.entry.key}) : std::nullopt});
+    abort_job(job_id);
+    return;
+  }
+  // A failed rename is repeated.
+  if (std::exchange(job.status, StorageStatus::kOk) == StorageStatus::kOk) {
+    job.phase = static_cast<Phase>(static_cast<int>(job.phase) + 1);
+  }
+  job.pending_count = 1;
+  ready_jobs_.push_back(job_id);
+}
+
+bool RecordStore::submit_phase(JobId job_id, Job& job) {
+  const CatalogEntry& entry = job.entry;
+  const std::string config_path = get_temporary_path(job_id, ".cfg");
+  const std::string final_path = get_stored_path(plant_.layout, entry.key, entry.stage);
+  if (job.phase == Phase::kRenameData && job.data_path == final_path + ".dat") job.phase = Phase::kRenameConfig;
+
+  bool is_submitted = false;
+  if (job.phase == Phase::kSync) {
+    const std::string config = format_comtrade_config(plant_, entry.key, entry.extent, entry.rows.row_count,
+                                                      entry.stage != RecordStage::kComplete);
+    is_submitted = submit_request(job_id, job, {.path = job.data_path}) &&
+                   submit_request(job_id, job, {.path = config_path, .data = std::as_bytes(std::span(config))});
+  } else {
+    const bool is_data = job.phase == Phase::kRenameData;
+    is_submitted = submit_request(job_id, job,
+                                  {.operation = StorageOperation::kRename,
+                                   .path = is_data ? job.data_path : config_path,
+                                   .new_path = final_path + (is_data ? ".dat" : ".cfg")});
+  }
+  if (is_submitted) --job.pending_count;
+  return is_submitted;
+}
+
+bool RecordStore::submit_request(JobId job_id, Job& job, StorageRequest request) {
+  // A removal that is still to be submitted, or repeated, would delete the new file.
+  const std::string_view created_path = request.new_path.empty() ? request.path : request.new_path;
+  if (std::ranges::count(queued_removals_, created_path) + std::ranges::count(pending_removals_, created_path) > 0) {
+    return false;
+  }
+  request.tag = job_id;
+  if (!disk_.submit(request)) return false;
+  ++job.pending_count;
+  return true;
+}
+
+void RecordStore::remove_files(const RecordKey& key, RecordStage stage) {
+  const std::string path = get_stored_path(plant_.layout, key, stage);
+  queued_removals_.insert(queued_removals_.end(), {path + ".cfg", path + ".dat"});
+}
+
+void RecordStore::discard_damaged_record(CatalogRecord& record) {
+  queued_removals_.push_back(get_stored_path(plant_.layout, record.entry.key, record.entry.stage) + ".cfg");
+  catalog_.update_entry(record, {.key = record.entry.key});
+}
+
+std::string RecordStore::get_temporary_path(JobId job_id, std::string_view extension) const {
+  // Files cannot be truncated, so a name is never used twice.
+  return fmt::format("{}{:016x}{}", kTemporaryDirectory, incarnation_ + job_id, extension);
+}
+
+}  // namespace peerex

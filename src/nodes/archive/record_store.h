@@ -1,0 +1,70 @@
+#pragma once
+
+#include "nodes/archive/catalog.h"
+
+namespace peerex {
+
+/// An archive's record files. A job writes one record's data file and then commits it: it syncs the data and the
+/// configuration file, renames the data file, and renames the configuration file, each after the previous step
+/// succeeded. So a configuration file under its final name always has its whole data file beside it.
+class RecordStore {
+ public:
+  using JobId = std::uint64_t;
+
+  struct Result {
+    RecordKey key;
+    /// What the files now hold; nullopt if the job failed and the catalog's entry still describes them.
+    std::optional<CatalogEntry> entry;
+  };
+
+  /// Removes temporary files, and resets the entries of `catalog` whose files are missing or damaged.
+  RecordStore(const BootContext& context, RecordDisk& disk, Catalog& catalog);
+
+  /// Returns the committed jobs that ended in this step.
+  [[nodiscard]] std::vector<Result> step(std::span<const StorageCompletion> completions);
+
+  /// A job either extends the record's partial data file, or writes a temporary file that replaces it on commit.
+  [[nodiscard]] JobId open_job(const CatalogEntry& stored_entry, bool is_replacement);
+  /// Returns false if the disk accepts no request now.
+  [[nodiscard]] bool write_rows(JobId job_id, std::uint32_t first_row_index, std::span<const ComtradeRow> rows);
+  [[nodiscard]] bool has_failed(JobId job_id) const { return jobs_.at(job_id).status != StorageStatus::kOk; }
+  void commit_job(JobId job_id, const CatalogEntry& entry);
+  void abort_job(JobId job_id);
+
+  void remove_files(const RecordKey& key, RecordStage stage);
+  /// Makes the record pending again. What is left of its data file stays, without a configuration file.
+  void discard_damaged_record(CatalogRecord& record);
+
+ private:
+  enum class Phase : std::uint8_t { kReceive, kSync, kRenameData, kRenameConfig, kDone };
+
+  struct Job {
+    CatalogEntry entry;
+    std::string data_path;
+    Phase phase = Phase::kReceive;
+    /// The first failure in this phase; kReceive and kSync count as one.
+    StorageStatus status = StorageStatus::kOk;
+    int pending_count = 0;
+    bool has_new_rows = false;
+    /// partial/ may hold files that the commit of a complete record leaves behind.
+    bool has_partial_files = false;
+  };
+
+  void complete_request(JobId job_id, Job& job, StorageStatus status, std::vector<Result>& results);
+  [[nodiscard]] bool submit_phase(JobId job_id, Job& job);
+  [[nodiscard]] bool submit_request(JobId job_id, Job& job, StorageRequest request);
+  [[nodiscard]] std::string get_temporary_path(JobId job_id, std::string_view extension) const;
+
+  const PlantConfig& plant_;
+  RecordDisk& disk_;
+  Catalog& catalog_;
+  std::uint64_t incarnation_;
+  JobId next_job_id_ = make_tag(TagOwner::kStoreJob);
+  std::map<JobId, Job> jobs_;
+  /// Jobs whose phase has not been submitted.
+  std::deque<JobId> ready_jobs_;
+  std::deque<std::string> queued_removals_;
+  std::deque<std::string> pending_removals_;
+};
+
+}  // namespace peerex

@@ -1,0 +1,48 @@
+#include "nodes/archive/retention.h"
+
+namespace peerex {
+namespace {
+
+struct OutcomeCounts {
+  int complete_count = 0;
+  int outcome_count = 0;
+
+  void add_stage(RecordStage stage) {
+    complete_count += stage == RecordStage::kComplete ? 1 : 0;
+    outcome_count += stage != RecordStage::kTriggered ? 1 : 0;
+  }
+  [[nodiscard]] bool expires(RecordStage stage, int retention_count) const {
+    return (stage == RecordStage::kLost ? outcome_count : complete_count) >= retention_count;
+  }
+};
+
+}  // namespace
+
+std::vector<RecordKey> list_expired_records(const Catalog::RecordMap& records, const RecordKey& key,
+                                            int retention_count) {
+  std::vector<RecordKey> expired_keys;
+  if (retention_count == 0) return expired_keys;
+  OutcomeCounts newer;
+  const auto oldest = records.lower_bound({key.unit, key.sensor_index, 0, kNoCycle});
+  for (auto position = records.lower_bound({key.unit, key.sensor_index, 0, -kNoCycle}); position != oldest;) {
+    const CatalogRecord& record = (--position)->second;
+    if (!record.is_busy && newer.expires(record.entry.stage, retention_count)) expired_keys.push_back(position->first);
+    if (record.has_synced_outcome()) newer.add_stage(record.entry.stage);
+  }
+  return expired_keys;
+}
+
+bool is_superseded(const Catalog::RecordMap& records, const RecordKey& key, RecordStage expected_stage,
+                   int retention_count) {
+  if (retention_count == 0) return false;
+  OutcomeCounts newer;
+  const auto end = records.lower_bound({key.unit, key.sensor_index, 0, -kNoCycle});
+  for (auto position = records.upper_bound(key); position != end; ++position) {
+    const CatalogRecord& record = position->second;
+    const bool is_pending = record.entry.stage == RecordStage::kTriggered;
+    newer.add_stage(is_pending && record.peer_entry ? record.peer_entry->stage : record.entry.stage);
+  }
+  return newer.expires(expected_stage, retention_count);
+}
+
+}  // namespace peerex

@@ -1,0 +1,51 @@
+#include "nodes/records/record_disk.h"
+
+namespace peerex {
+namespace {
+
+constexpr std::uint64_t kProbeTag = RecordDisk::kIgnoredTag + 1;
+constexpr int kProbeIntervalSteps = 200;
+constexpr std::string_view kProbePath = "disk_probe";
+constexpr std::array<std::byte, 4096> kProbeData{};
+
+/// A grid fault triggers all units together, so the number of requests that can share a sync grows with the station.
+TimeNs get_write_back_ns(const Layout& layout) { return (10 + 4 * layout.unit_count) * kMillisecond; }
+
+}  // namespace
+
+RecordDisk::RecordDisk(const BootContext& context, NodeCore& core)
+    : node_(context.node),
+      write_back_ns_(get_write_back_ns(context.plant.layout)),
+      storage_(context.storage),
+      core_(core) {}
+
+bool RecordDisk::submit(StorageRequest request) {
+  if (request.operation == StorageOperation::kRead) return storage_.submit(request);
+  request.write_back_ns = write_back_ns_;
+  // A removal may be what a full disk needs.
+  return (!is_failing_ || request.operation == StorageOperation::kRemove) && storage_.submit(request);
+}
+
+void RecordDisk::remove_file(std::string_view path) {
+  std::ignore = submit({.tag = kIgnoredTag, .operation = StorageOperation::kRemove, .path = path});
+}
+
+void RecordDisk::update_condition(std::span<const StorageCompletion> completions) {
+  const bool was_failing = is_failing_;
+  for (const StorageCompletion& completion : completions) {
+    if (completion.tag == kProbeTag) {
+      is_probe_pending_ = false;
+      is_failing_ = completion.status != StorageStatus::kOk;
+      if (!is_failing_) remove_file(kProbePath);
+    } else if (completion.status == StorageStatus::kNoSpace || completion.status == StorageStatus::kIoError) {
+      is_failing_ = true;
+    }
+  }
+  if (is_failing_ != was_failing) core_.set_alarm(Alarm::kDiskError, node_, is_failing_);
+  if (is_failing_ && !is_probe_pending_ && ++steps_since_probe_ >= kProbeIntervalSteps) {
+    steps_since_probe_ = 0;
+    is_probe_pending_ = storage_.submit({.tag = kProbeTag, .path = kProbePath, .data = kProbeData});
+  }
+}
+
+}  // namespace peerex

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "nodes/common/node_core.h"
+
+namespace peerex {
+
+/// The storage queue of a sensor or archive. After a failed request it raises disk_error and refuses writes and
+/// renames until a periodic test write succeeds, so its users need no retry timers of their own.
+class RecordDisk {
+ public:
+  /// The tag of a request whose submitter ignores the result. Other tags of users are below it.
+  static constexpr std::uint64_t kIgnoredTag = ~std::uint64_t{1};
+
+  RecordDisk(const BootContext& context, NodeCore& core);
+
+  /// Call it first in each step.
+  void step(std::span<const StorageCompletion> completions) {
+    if (is_failing_ || !completions.empty()) update_condition(completions);
+  }
+
+  /// Returns false if the caller must try again in a later step. Sets the request's write-back interval.
+  [[nodiscard]] bool submit(StorageRequest request);
+
+  /// Best effort: for files that do no harm if they stay.
+  void remove_file(std::string_view path);
+
+  [[nodiscard]] bool is_failing() const { return is_failing_; }
+
+ private:
+  void update_condition(std::span<const StorageCompletion> completions);
+
+  bool is_failing_ = false;
+  bool is_probe_pending_ = false;
+  NodeId node_;
+  int steps_since_probe_ = 0;
+  TimeNs write_back_ns_;
+  StorageQueue& storage_;
+  NodeCore& core_;
+};
+
+}  // namespace peerex

@@ -1,0 +1,1 @@
+peerex_add_module(nodes_sensor MODULES core config pubsub nodes_interface nodes_common nodes_messages nodes_records)

@@ -1,0 +1,176 @@
+#include "nodes/sensor/recorder.h"
+
+namespace peerex {
+namespace {
+
+/// A sensor that learns of a trigger up to this late still has the whole pre-trigger interval.
+constexpr int kRingReserveMs = 1000;
+
+std::size_t get_ring_capacity(const RecorderConfig& config) {
+  return static_cast<std::size_t>(config.pre_trigger_ms + kRingReserveMs) * config.sample_rate_hz / 1000 +
+         2 * kMaxWaveformSamplesPerCycle;
+}
+
+}  // namespace
+
+Recorder::Recorder(const BootContext& context, TriggerAnnouncer& announcer, RecordDisk& disk)
+    : ring_(get_ring_capacity(context.plant.recorder)),
+      announcer_(announcer),
+      disk_(disk),
+      timing_(context.plant, context.plant.layout.get_unit(context.node)),
+      holdoff_cycles_(get_trigger_holdoff_cycles(context.plant)),
+      // Capture ids serve as storage tags, so they stay below RecordDisk::kIgnoredTag.
+      next_capture_id_(context.incarnation >> 1),
+      closed_triggers_(2 * kMaxTriggerCount) {
+  const std::size_t sample_capacity = timing_.get_max_sample_count(
+      timing_.get_pre_trigger_cycles() + timing_.get_post_trigger_cycles() + 2 * holdoff_cycles_);
+  slots_.reserve(kCaptureSlotCount);
+  for (std::size_t index = 0; index < kCaptureSlotCount; ++index) {
+    Capture& slot = slots_.emplace_back(index, sample_capacity, context.disk);
+    if (slot.is_open()) open_captures_.push_back(&slot);
+  }
+}
+
+void Recorder::append_block(const WaveformBlock& block) {
+  const std::span samples(block.samples.data(), block.sample_count);
+  const std::int64_t expected_index = ring_.get_end_index();
+  ring_.append_samples(block.first_sample_index, samples);
+  RecordLossReason gap_reason = RecordLossReason::kSampleGap;
+  if (block.first_sample_index == expected_index) [[likely]] {
+    ++cycle_;
+  } else {
+    if (cycle_ == kNoCycle) {
+      boot_index_ = block.first_sample_index;
+      gap_reason = RecordLossReason::kSourceRestarted;
+      resume_spooled_captures();
+    }
+    if (block.first_sample_index > expected_index) resume_index_ = block.first_sample_index;
+    cycle_ = timing_.get_cycle(ring_.get_end_index());
+  }
+  for (Capture* capture : open_captures_) capture->append_samples(block.first_sample_index, samples, gap_reason);
+}
+
+void Recorder::resume_spooled_captures() {
+  for (Capture* capture : open_captures_) {
+    const CaptureInfo& info = capture->get_info();
+    if (info.trigger_cycle < timing_.get_first_cycle()) {
+      // Sample indices start again in each run of the plant, so nothing of this run belongs to the capture.
+      capture->append_samples(info.get_buffer_end_index(), {}, RecordLossReason::kSourceRestarted);
+      if (info.is_provisional != 0) capture->assign_trigger(info.trigger_cycle, info.extent);
+    }
+    announcer_.add_trigger(info.trigger_cycle,
+                           info.is_provisional != 0 ? TriggerState::kOverdue : TriggerState::kAccepted);
+  }
+}
+
+void Recorder::start_captures() {
+  for (const TriggerAnnouncer::Trigger& trigger : announcer_.get_triggers()) {
+    // The ring holds a proposal's samples until it is overdue.
+    if (trigger.state != TriggerState::kProposed) start_capture(trigger.cycle, !trigger.is_accepted());
+  }
+  for (Capture* capture : open_captures_) {
+    const CaptureInfo& info = capture->get_info();
+    // Samples are never discarded: if the trigger that replaced the proposal cannot use them, they get their own.
+    if (info.is_provisional != 0 &&
+        std::ranges::count(announcer_.get_triggers(), info.trigger_cycle, &TriggerAnnouncer::Trigger::cycle) == 0) {
+      capture->assign_trigger(info.trigger_cycle, info.extent);
+      announcer_.add_trigger(info.trigger_cycle, TriggerState::kAccepted);
+    }
+  }
+}
+
+Capture* Recorder::request_capture(Cycle trigger_cycle) {
+  if (Capture* capture = find_capture(trigger_cycle)) return capture;
+  announcer_.add_trigger(trigger_cycle, TriggerState::kAccepted);
+  start_capture(trigger_cycle, false);
+  return find_capture(trigger_cycle);
+}
+
+Capture* Recorder::find_capture(Cycle trigger_cycle) {
+  for (Capture* capture : open_captures_) {
+    if (capture->get_info().trigger_cycle == trigger_cycle && capture->get_info().is_provisional == 0) return capture;
+  }
+  return nullptr;
+}
+
+bool Recorder::is_recordable(Cycle trigger_cycle) const {
+  // Only a controller with a wrong clock proposes a trigger in the future.
+  return trigger_cycle >= timing_.get_first_cycle() && trigger_cycle <= cycle_ + holdoff_cycles_;
+}
+
+void Recorder::start_capture(Cycle trigger_cycle, bool is_provisional) {
+  if (!is_recordable(trigger_cycle) || find_capture(trigger_cycle) != nullptr) return;
+  if (!is_provisional && assign_provisional_capture(trigger_cycle)) return;
+  const auto get_trigger_cycle = [](const Capture* capture) { return capture->get_info().trigger_cycle; };
+  if (std::ranges::count(open_captures_, trigger_cycle, get_trigger_cycle) > 0 ||
+      std::ranges::count(closed_triggers_, trigger_cycle, &ClosedTrigger::cycle) > 0) {
+    return;
+  }
+  const RecordExtent extent = timing_.get_extent(trigger_cycle);
+  if (extent.get_end_index() <= ring_.get_first_index()) return;
+  Capture* capture = allocate_slot();
+  if (capture == nullptr) {
+    closed_triggers_.push_back({trigger_cycle, RecordLossReason::kSpoolFull});
+    return;
+  }
+  const RecordExtent buffer = timing_.get_extent(trigger_cycle, is_provisional ? holdoff_cycles_ : 0);
+  capture->open({.capture_id = next_capture_id_++,
+                 .trigger_cycle = trigger_cycle,
+                 .extent = extent,
+                 .buffer_first_index = buffer.first_sample_index,
+                 .buffer_sample_count = buffer.sample_count,
+                 .is_provisional = static_cast<std::uint8_t>(is_provisional)});
+  open_captures_.push_back(capture);
+  copy_ring(*capture);
+}
+
+bool Recorder::assign_provisional_capture(Cycle trigger_cycle) {
+  const RecordExtent extent = timing_.get_extent(trigger_cycle);
+  for (Capture* capture : open_captures_) {
+    if (capture->get_info().is_provisional == 0 || !capture->get_info().contains(extent)) continue;
+    capture->assign_trigger(trigger_cycle, extent);
+    return true;
+  }
+  return false;
+}
+
+Capture* Recorder::allocate_slot() {
+  if (open_captures_.size() == kCaptureSlotCount) {
+    const auto archived = std::ranges::find_if(
+        open_captures_, [](Capture* capture) { return capture->get_upload_state().released_mask != 0; });
+    if (archived == open_captures_.end()) return nullptr;
+    close_capture(**archived);
+  }
+  return &*std::ranges::find(slots_, false, &Capture::is_open);
+}
+
+void Recorder::close_capture(Capture& capture) {
+  // An archive that asks again for a released record has lost its disk.
+  closed_triggers_.push_back({capture.get_info().trigger_cycle, RecordLossReason::kDiskError});
+  capture.close(disk_);
+  open_captures_.erase(std::ranges::find(open_captures_, &capture));
+}
+
+void Recorder::copy_ring(Capture& capture) const {
+  const std::int64_t first_index = capture.get_info().buffer_first_index;
+  const RecordLossReason gap_reason = get_gap_reason(first_index);
+  ring_.for_each_part([&](std::int64_t part_index, std::span<const WaveformSample> samples) {
+    capture.append_samples(part_index, samples, gap_reason);
+  });
+  if (first_index < resume_index_) capture.set_gap_reason(gap_reason);
+}
+
+RecordLossReason Recorder::get_gap_reason(std::int64_t sample_index) const {
+  if (sample_index < boot_index_) return RecordLossReason::kSourceRestarted;
+  return sample_index < resume_index_ ? RecordLossReason::kSampleGap : RecordLossReason::kTriggerMissed;
+}
+
+RecordLossReason Recorder::get_loss_reason(Cycle trigger_cycle) const {
+  const auto closed = std::ranges::find(closed_triggers_, trigger_cycle, &ClosedTrigger::cycle);
+  if (closed != closed_triggers_.end()) return closed->reason;
+  if (is_recordable(trigger_cycle)) return get_gap_reason(timing_.get_extent(trigger_cycle).first_sample_index);
+  return trigger_cycle < timing_.get_first_cycle() ? RecordLossReason::kSourceRestarted
+                                                   : RecordLossReason::kTriggerMissed;
+}
+
+}  // namespace peerex

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+
+#include "nodes/records/trigger_announcer.h"
+#include "nodes/sensor/capture.h"
+#include "nodes/sensor/record_timing.h"
+#include "nodes/sensor/sample_ring.h"
+
+namespace peerex {
+
+/// The records that a sensor can hold until the archives release them.
+inline constexpr std::size_t kCaptureSlotCount = 8;
+
+/// Keeps a sensor's newest samples, and captures one record for each trigger.
+class Recorder {
+ public:
+  Recorder(const BootContext& context, TriggerAnnouncer& announcer, RecordDisk& disk);
+
+  /// Call it first in each step.
+  void append_block(const WaveformBlock& block);
+  /// The cycle of the newest block. It follows the converter's sample counter, not the node's clock.
+  [[nodiscard]] Cycle get_cycle() const { return cycle_; }
+
+  /// Starts the captures that the announcer's triggers lack.
+  void start_captures();
+  /// Learns an accepted trigger from an archive. Returns its capture, or nullptr if the sensor has none.
+  Capture* request_capture(Cycle trigger_cycle);
+  /// Returns nullptr for a provisional capture too.
+  [[nodiscard]] Capture* find_capture(Cycle trigger_cycle);
+  /// Returns why a trigger has no capture.
+  [[nodiscard]] RecordLossReason get_loss_reason(Cycle trigger_cycle) const;
+  void close_capture(Capture& capture);
+
+  void spool_captures(std::span<const StorageCompletion> completions) {
+    for (Capture* capture : open_captures_) capture->spool_samples(completions, disk_);
+  }
+
+  /// In the order in which they were started.
+  [[nodiscard]] std::span<Capture* const> get_open_captures() const {
+    return {open_captures_.data(), open_captures_.size()};
+  }
+
+ private:
+  /// A trigger that must not be captured again.
+  struct ClosedTrigger {
+    Cycle cycle;
+    RecordLossReason reason;
+  };
+
+  void resume_spooled_captures();
+  void start_capture(Cycle trigger_cycle, bool is_provisional);
+  bool assign_provisional_capture(Cycle trigger_cycle);
+  [[nodiscard]] bool is_recordable(Cycle trigger_cycle) const;
+  [[nodiscard]] Capture* allocate_slot();
+  void copy_ring(Capture& capture) const;
+  [[nodiscard]] RecordLossReason get_gap_reason(std::int64_t sample_index) const;
+
+  SampleRing ring_;
+  Cycle cycle_ = kNoCycle;
+  StaticVector<Capture*, kCaptureSlotCount> open_captures_;
+  TriggerAnnouncer& announcer_;
+  RecordDisk& disk_;
+  RecordTiming timing_;
+  Cycle holdoff_cycles_;
+  /// The first sample since the node started, and the first since it last skipped a step.
+  std::int64_t boot_index_ = 0;
+  std::int64_t resume_index_ = 0;
+  std::uint64_t next_capture_id_;
+  std::vector<Capture> slots_;
+  boost::circular_buffer<ClosedTrigger> closed_triggers_;
+};
+
+}  // namespace peerex

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "config/plant.h"
+
+namespace peerex {
+
+/// Detects that the voltage leaves the recorder's band. It is armed only after the voltage has stayed well inside
+/// the band, so a lasting excursion, a faulty input or a machine at standstill gives at most one event.
+class VoltageDetector {
+ public:
+  explicit VoltageDetector(const RecorderConfig& config)
+      : minimum_pu_(config.trigger_below_pu),
+        maximum_pu_(config.trigger_above_pu),
+        hysteresis_pu_(std::min(0.02, (maximum_pu_ - minimum_pu_) / 15)) {}
+
+  /// Call it once in each step. NaN is no excursion.
+  [[nodiscard]] bool detect_excursion(double voltage_pu) {
+    if (normal_step_count_ < kArmingStepCount) {
+      normal_step_count_ = is_normal(voltage_pu) ? normal_step_count_ + 1 : 0;
+      return false;
+    }
+    if (voltage_pu < minimum_pu_ || voltage_pu > maximum_pu_) normal_step_count_ = 0;
+    return normal_step_count_ == 0;
+  }
+
+  /// Call it when the unit has a new trigger: on a slow ramp, sensors cross the threshold more than a hold-off apart.
+  void disarm_near_threshold(double voltage_pu) {
+    if (!is_normal(voltage_pu)) normal_step_count_ = 0;
+  }
+
+ private:
+  static constexpr int kArmingStepCount = 20;
+
+  [[nodiscard]] bool is_normal(double voltage_pu) const {
+    return voltage_pu >= minimum_pu_ + hysteresis_pu_ && voltage_pu <= maximum_pu_ - hysteresis_pu_;
+  }
+
+  double minimum_pu_;
+  double maximum_pu_;
+  double hysteresis_pu_;
+  int normal_step_count_ = 0;
+};
+
+}  // namespace peerex
