@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/observations.h"
+#include "history/time_interval.h"
 
 namespace peerex {
 
@@ -36,6 +37,8 @@ struct Violation {
   bool is_within_premise = true;
   /// The clause must hold beyond the premise too.
   bool is_safety_clause = false;
+
+  [[nodiscard]] Verdict get_verdict() const { return is_within_premise ? Verdict::kFail : Verdict::kOutside; }
 };
 
 struct PromiseResult {
@@ -45,6 +48,8 @@ struct PromiseResult {
   std::int64_t violation_count = 0;
   /// Failed checks of safety clauses, within the premise or beyond it.
   std::int64_t safety_violation_count = 0;
+  /// The end of the last failed check; -1 if there is none.
+  TimeNs last_violation_ns = -1;
   /// In time order. Capped for each node, clause and side of the premise.
   std::vector<Violation> violations;
 };
@@ -107,6 +112,11 @@ inline constexpr Cycle kRecoveryCycleCount = 200;
 struct UnitAssessment : Assessment {
   /// 0 in a steady start; kNever if the unit never entered service.
   TimeNs in_service_ns = 0;
+  /// When the unit's faults exceeded the premise.
+  std::vector<TimeInterval> beyond_premise;
+  /// When protection first tripped the machine, or kNever, and the MachineObservation::trip_mask of that time.
+  TimeNs trip_ns = kNever;
+  std::uint8_t trip_mask = 0;
   Recovery recovery = Recovery::kNotJudged;
   /// The reason for kNotRecovered.
   std::string recovery_message;
@@ -141,7 +151,8 @@ struct RecordOutcome {
   /// When an archive first reported `stage`; kNever while pending.
   TimeNs end_ns = kNever;
   RecordStage stage = RecordStage::kTriggered;
-  RecordLossReason reason = RecordLossReason::kNone;
+  /// For kLost: the archive's RecordLossReason, or "archives_wiped" if faults erased every complete copy.
+  std::string reason;
   std::uint64_t sample_count = 0;
   /// The .cfg of a verified copy, relative to the run directory; empty if there is none.
   std::string path;

@@ -48,6 +48,8 @@ constexpr auto get_enum_names(DiskFaultMode) { return make_names("full", "slow",
 enum class SensorFaultMode : std::uint8_t { kGain, kFrozen, kNan };
 constexpr auto get_enum_names(SensorFaultMode) { return make_names("gain", "frozen", "nan"); }
 
+inline constexpr std::size_t kMaxRequestIdBytes = 64;
+
 /// One occurrence of an [[event]] on one target: the loader expands globs, lists and repetitions.
 /// Events may overlap on a target. Its state is always that of the events that are active, the newest one winning.
 struct Event {

@@ -12,7 +12,6 @@
 namespace peerex {
 namespace {
 
-constexpr std::size_t kMaxRequestIdBytes = 64;
 constexpr Range kDelayRangeUs{0, 60e6};
 constexpr Range kRampRangeMs{0, 1e9};
 constexpr Range kRatioRange{0, 1};

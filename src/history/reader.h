@@ -9,18 +9,9 @@
 #include "history/block_codec.h"
 #include "history/evidence_error.h"
 #include "history/segment.h"
+#include "history/time_interval.h"
 
 namespace peerex {
-
-/// The half-open interval [start_ns, end_ns).
-struct TimeInterval {
-  TimeNs start_ns = -kNever;
-  TimeNs end_ns = kNever;
-
-  [[nodiscard]] bool contains(TimeNs time_ns) const { return start_ns <= time_ns && time_ns < end_ns; }
-  [[nodiscard]] TimeNs get_duration_ns() const { return end_ns - start_ns; }
-  bool operator==(const TimeInterval&) const = default;
-};
 
 /// Random access to the blocks of a history. Thread-safe. Every function throws EvidenceError if what it reads is
 /// damaged. It keeps 12 bytes for each stream and segment, and no rows.

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 
+#include "config/event.h"
 #include "core/machine_observation.h"
 #include "core/observations.h"
 
@@ -57,8 +58,6 @@ struct DeliveryFailure {
   NodeId receiver = kNoNode;
   std::uint32_t latency_ns = kLost;
 };
-
-inline constexpr std::size_t kMaxRequestIdBytes = 64;
 
 struct RequestRow {
   ClientRequest request;

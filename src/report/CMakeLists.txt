@@ -1,1 +1,6 @@
 peerex_add_module(report MODULES core config history checker)
+find_path(DYGRAPHS_DIRECTORY dygraph.min.js PATHS /usr/share/javascript/dygraphs REQUIRED)
+peerex_embed_file(peerex_report get_dygraph_script "${DYGRAPHS_DIRECTORY}/dygraph.min.js")
+peerex_embed_file(peerex_report get_dygraph_style "${DYGRAPHS_DIRECTORY}/dygraph.min.css")
+peerex_embed_file(peerex_report get_page_script "${CMAKE_CURRENT_SOURCE_DIR}/page.js")
+peerex_embed_file(peerex_report get_page_style "${CMAKE_CURRENT_SOURCE_DIR}/page.css")

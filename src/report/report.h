@@ -8,7 +8,8 @@
 namespace peerex {
 
 /// Writes report.json, report.html and junit.xml. `wall_s` is the wall time of the run, checking included.
-void write_reports(const std::filesystem::path& run_directory, const CheckResult& result, double wall_s);
+void write_reports(const std::filesystem::path& run_directory, const CheckResult& result, double wall_s,
+                   int job_count = 1);
 
 /// Returns the terminal summary, which ends with a newline.
 [[nodiscard]] std::string format_summary(const std::filesystem::path& run_directory, const CheckResult& result,

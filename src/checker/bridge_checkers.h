@@ -1,0 +1,75 @@
+#pragma once
+
+#include "checker/promises.h"
+
+// `freshness` and `order` judge the same rows, which are the largest part of the history, so they share one pass.
+// Each add_firing() gets the cycle whose true firing instant is nearest to the row's time.
+
+namespace peerex {
+
+/// Returns when the first bridge of a unit applied a command: the window's start after a steady start, and kNever if
+/// none did.
+[[nodiscard]] TimeNs find_in_service_time(const UnitEvidence& evidence);
+
+/// Judges, under `freshness`, that a unit starts when it can.
+void check_start_up(const UnitEvidence& evidence, TimeNs in_service_ns, PromiseLog& log);
+
+/// Judges `freshness` for one bridge.
+class FreshnessChecker {
+ public:
+  FreshnessChecker(const UnitEvidence& evidence, NodeId bridge, UnitAssessment& assessment, PromiseLog& log);
+
+  void add_firing(Cycle cycle, const Firing& firing);
+  /// Counts the cycles after the last row as misses.
+  void finish() { add_missing_rows(end_cycle_); }
+
+ private:
+  void add_missing_rows(Cycle end_cycle);
+  /// Judges next_cycle_ and advances it. `miss_reason` is empty if the bridge applied a new valid command.
+  void add_cycle(std::string_view miss_reason);
+  void add_miss(TimeNs time_ns, std::string_view reason);
+
+  const UnitEvidence& evidence_;
+  NodeId bridge_;
+  const IntervalSet& unhealthy_;
+  CheckMetrics& metrics_;
+  PromiseLog& log_;
+  TimeNs clock_error_ns_;
+  Cycle next_cycle_;
+  Cycle end_cycle_;
+  Cycle last_command_cycle_ = kNoCycle;
+  std::int64_t miss_run_ = 0;
+};
+
+/// Judges `order` for one bridge.
+class OrderChecker {
+ public:
+  /// `command_cycles` are the cycles in which some controller of the unit published a command.
+  OrderChecker(const UnitEvidence& evidence, NodeId bridge, const IntervalSet& command_cycles, CheckMetrics& metrics,
+               PromiseLog& log);
+
+  void add_firing(TimeNs time_ns, Cycle cycle, const Firing& firing);
+
+ private:
+  [[nodiscard]] Breach make_breach(Clause clause, TimeNs time_ns) const;
+  void check_instant(TimeNs time_ns, Cycle cycle);
+  void check_command(TimeNs time_ns, Cycle cycle, const Firing& firing);
+  void check_hold(TimeNs time_ns, Cycle cycle, const Firing& firing);
+
+  const UnitEvidence& evidence_;
+  NodeId bridge_;
+  const IntervalSet& command_cycles_;
+  const NodeFaults& faults_;
+  IntervalSet wrong_clock_;
+  TimeNs clock_tolerance_ns_;
+  /// The history need not hold the commands of earlier cycles.
+  Cycle first_command_cycle_;
+  CheckMetrics& metrics_;
+  PromiseLog& log_;
+  Cycle last_cycle_ = kNoCycle;
+  double last_command_ = 0;
+  Cycle newest_command_cycle_ = kNoCycle;
+  std::int64_t hold_run_ = 0;
+};
+
+}  // namespace peerex

@@ -1,0 +1,180 @@
+#include "checker/checker.h"
+
+#include "checker/bridge_checkers.h"
+#include "checker/limits.h"
+#include "checker/metric_table.h"
+#include "checker/parallel_tasks.h"
+
+namespace peerex {
+namespace {
+
+/// A plant has recovered if nothing is wrong in this many final cycles.
+constexpr Cycle kFinalCycleCount = 20;
+
+/// What the check of one unit adds to the lists of CheckResult.
+struct UnitFindings {
+  std::vector<Excursion> excursions;
+  std::vector<RejoinInterval> rejoins;
+  std::vector<RecordOutcome> records;
+};
+
+template <typename Element>
+void append_all(std::vector<Element>& destination, const std::vector<Element>& source) {
+  destination.insert(destination.end(), source.begin(), source.end());
+}
+
+void check_bridges(const UnitEvidence& evidence, UnitAssessment& assessment) {
+  const StationEvidence& station = evidence.station;
+  PromiseLog freshness_log(station, evidence.unit, assessment.get_promise(Promise::kFreshness));
+  PromiseLog order_log(station, evidence.unit, assessment.get_promise(Promise::kOrder));
+  check_start_up(evidence, assessment.in_service_ns, freshness_log);
+  IntervalSet command_cycles;
+  for (const ControllerTrace& trace : evidence.controllers) command_cycles |= trace.command_cycles;
+  for (const NodeId bridge : evidence.get_nodes(NodeRole::kBridge)) {
+    FreshnessChecker freshness(evidence, bridge, assessment, freshness_log);
+    OrderChecker order(evidence, bridge, command_cycles, assessment.metrics, order_log);
+    visit_rows<Firing>(station.history, bridge, station.window, [&](TimeNs time_ns, const Firing& firing) {
+      const Cycle cycle = evidence.find_nearest_cycle(time_ns);
+      freshness.add_firing(cycle, firing);
+      order.add_firing(time_ns, cycle, firing);
+    });
+    freshness.finish();
+  }
+}
+
+std::int64_t count_discovery_deliveries(const StationEvidence& station, auto nodes) {
+  std::int64_t count = 0;
+  for (const NodeId node : nodes) {
+    visit_rows<DiscoveryObservation>(station.history, node, station.window,
+                                     [&](TimeNs, const DiscoveryObservation& row) { count += row.announcement_count; });
+  }
+  return count;
+}
+
+/// Returns what is still wrong with the unit at the end of the run, or an empty string.
+std::string find_final_defect(const UnitEvidence& evidence, const UnitAssessment& assessment) {
+  const TimeNs end_ns = evidence.station.window.end_ns;
+  const TimeInterval final_cycles{end_ns - kFinalCycleCount * evidence.cycle_ns, end_ns};
+  for (const ControllerTrace& trace : evidence.controllers) {
+    if (evidence.find_command_gaps(trace).overlaps(final_cycles)) {
+      return fmt::format("{} is not driving", evidence.get_node_name(trace.node));
+    }
+  }
+  const bool is_settling = evidence.station.faults.get_equipment_faults().overlaps({end_ns - kSettlingNs, end_ns});
+  for (const Promise promise : kPromises) {
+    const PromiseResult& result = assessment.get_promise(promise);
+    if (result.violation_count > 0 && result.last_violation_ns >= final_cycles.start_ns &&
+        !(promise == Promise::kVoltage && is_settling)) {
+      return fmt::format("{} still breaches {}", get_unit_name(evidence.unit), get_name(promise));
+    }
+  }
+  return {};
+}
+
+void finish_assessment(Assessment& assessment) {
+  for (PromiseResult& result : assessment.promises) {
+    // Clauses that hold trivially in a quiet run count a check only when they fail.
+    result.check_count = std::max(result.check_count, result.violation_count);
+    std::ranges::stable_sort(result.violations, {}, &Violation::start_ns);
+    assessment.verdict = std::max(assessment.verdict, result.verdict);
+  }
+}
+
+UnitFindings check_unit(const StationEvidence& station, UnitId unit, UnitAssessment& assessment) {
+  const UnitEvidence evidence(station, unit);
+  assessment.in_service_ns = find_in_service_time(evidence);
+  // The deliveries come first: they show that the history covers the whole window before the rest relies on it.
+  check_deadline(evidence, assessment);
+  check_bridges(evidence, assessment);
+  check_setpoint(evidence, assessment);
+  check_liveness(evidence, assessment);
+  UnitFindings findings{check_voltage(evidence, assessment), check_rejoin(evidence, assessment),
+                        check_records(evidence, assessment)};
+  assessment.metrics.discovery_delivery_count =
+      count_discovery_deliveries(station, get_unit_nodes(station.layout, unit));
+  finish_assessment(assessment);
+
+  const IntervalSet beyond_premise = evidence.beyond_premise & IntervalSet{station.window};
+  assessment.beyond_premise.assign(beyond_premise.begin(), beyond_premise.end());
+  const TimeNs end_ns = station.window.end_ns;
+  if (!station.faults.get_equipment_faults().overlaps({end_ns - kRecoveryCycleCount * station.cycle_ns, end_ns})) {
+    assessment.recovery_message = find_final_defect(evidence, assessment);
+    assessment.recovery = assessment.recovery_message.empty() ? Recovery::kRecovered : Recovery::kNotRecovered;
+  }
+  return findings;
+}
+
+void merge_unit(const UnitAssessment& unit, const UnitFindings& findings, CheckResult& result) {
+  for (const Promise promise : kPromises) {
+    PromiseResult& total = result.get_promise(promise);
+    const PromiseResult& part = unit.get_promise(promise);
+    total.verdict = std::max(total.verdict, part.verdict);
+    total.check_count += part.check_count;
+    total.violation_count += part.violation_count;
+    total.safety_violation_count += part.safety_violation_count;
+    total.last_violation_ns = std::max(total.last_violation_ns, part.last_violation_ns);
+    append_all(total.violations, part.violations);
+  }
+  for (const auto& field : kMaximumMetrics) {
+    const Maximum& part = unit.metrics.*field.member;
+    if (!part.node.empty())
+      raise_maximum(result.metrics.*field.member, part.value, part.time_ns, [&] { return part.node; });
+  }
+  for (const auto& field : kCountMetrics) result.metrics.*field.member += unit.metrics.*field.member;
+  if (unit.recovery > result.recovery) {
+    result.recovery = unit.recovery;
+    result.recovery_message = unit.recovery_message;
+  }
+  append_all(result.excursions, findings.excursions);
+  append_all(result.rejoins, findings.rejoins);
+  append_all(result.records, findings.records);
+}
+
+CheckResult check_stored_run(const StoredRun& run, int job_count) {
+  const StationEvidence station(run);
+  const std::size_t unit_count = station.layout.unit_count;
+  const std::size_t segment_count = station.history.get_segment_count();
+  CheckResult result;
+  result.digest = run.get_digest();
+  result.duration_ns = station.window.end_ns;
+  result.judged_from_ns = station.window.start_ns;
+  result.recovery = Recovery::kRecovered;
+  result.units.resize(unit_count);
+  std::vector<UnitFindings> findings(unit_count);
+  run_parallel_tasks(segment_count + unit_count, job_count, [&](std::size_t index) {
+    if (index < segment_count) return station.history.verify_segment(index);
+    // A local object, because threads would share the cache lines at the edges of the vector's elements.
+    UnitAssessment assessment;
+    findings[index - segment_count] = check_unit(station, index - segment_count, assessment);
+    result.units[index - segment_count] = std::move(assessment);
+  });
+
+  check_service_liveness(station, result);
+  for (const NodeRole role : {NodeRole::kGateway, NodeRole::kArchive}) {
+    result.metrics.discovery_delivery_count +=
+        count_discovery_deliveries(station, get_role_nodes(station.layout, role));
+  }
+  for (std::size_t unit = 0; unit < unit_count; ++unit) merge_unit(result.units[unit], findings[unit], result);
+  finish_assessment(result);
+  return result;
+}
+
+}  // namespace
+
+bool Assessment::has_safety_violation() const {
+  return std::ranges::any_of(promises, [](const PromiseResult& result) { return result.safety_violation_count > 0; });
+}
+
+CheckResult check_run(const std::filesystem::path& run_directory, int job_count) {
+  try {
+    return check_stored_run(StoredRun(run_directory), job_count);
+  } catch (const EvidenceError& error) {
+    CheckResult result;
+    result.evidence_error = error.what();
+    result.verdict = Verdict::kNoVerdict;
+    for (PromiseResult& promise : result.promises) promise.verdict = Verdict::kNoVerdict;
+    return result;
+  }
+}
+
+}  // namespace peerex

@@ -1,0 +1,130 @@
+#include <unordered_map>
+
+#include "checker/promises.h"
+
+namespace peerex {
+namespace {
+
+constexpr Clause kLate{"late"};
+constexpr Clause kLost{"lost"};
+
+/// Messages of the last cycles can still be in transit when the run ends, so these cycles need no summary.
+constexpr Cycle kUnsettledCycleCount = 2;
+
+class DeadlineChecker {
+ public:
+  DeadlineChecker(const UnitEvidence& evidence, UnitAssessment& assessment)
+      : evidence_(evidence),
+        station_(evidence.station),
+        deadline_ns_(from_us(station_.plant.timing.deadline_us)),
+        in_service_ns_(assessment.in_service_ns),
+        metrics_(assessment.metrics),
+        log_(station_, evidence.unit, assessment.get_promise(Promise::kDeadline)),
+        next_cycle_(evidence.find_next_cycle(station_.window.start_ns)) {}
+
+  void add_summary(TimeNs time_ns, const DeliverySummary& summary) {
+    if (time_ns != evidence_.get_cycle_start_ns(next_cycle_)) throw_missing_summary();
+    if (summary.delivered_count > summary.expected_count ||
+        (summary.max_latency_ns > deadline_ns_ && summary.late_count == 0)) {
+      throw EvidenceError("the counts in the deliveries row of {} at {} ns contradict each other", get_name(), time_ns);
+    }
+    ++next_cycle_;
+    unexplained_count_ += summary.expected_count - summary.delivered_count + summary.late_count;
+    if (time_ns < in_service_ns_) return;
+
+    pair_count_ += summary.expected_count;
+    // A late message enters the maximum through its failure row, if it was owed.
+    if (summary.delivered_count > 0 && summary.max_latency_ns <= deadline_ns_) {
+      raise_latency(summary.max_latency_ns, time_ns, summary.slowest_receiver);
+    }
+    const auto get_unit = [this] { return get_name(); };
+    raise_maximum(metrics_.max_control_latency_a_us, to_us(summary.max_lan_latency_ns[0]), time_ns, get_unit);
+    raise_maximum(metrics_.max_control_latency_b_us, to_us(summary.max_lan_latency_ns[1]), time_ns, get_unit);
+  }
+
+  void add_failure(TimeNs time_ns, const DeliveryFailure& failure) {
+    --unexplained_count_;
+    if (time_ns < in_service_ns_) return;
+    const Pair& pair = get_pair(failure.sender, failure.receiver);
+    if (pair.exempt.contains(time_ns)) {
+      --pair_count_;
+      return;
+    }
+    const TimeInterval interval{time_ns, time_ns + deadline_ns_};
+    const bool is_beyond_premise = evidence_.beyond_premise.overlaps(interval);
+    if (failure.latency_ns == DeliveryFailure::kLost) {
+      log_.add_breach({kLost, failure.receiver, interval, is_beyond_premise}, "a {} never arrived", pair.description);
+      return;
+    }
+    raise_latency(failure.latency_ns, time_ns, failure.receiver);
+    log_.add_breach({kLate, failure.receiver, interval, is_beyond_premise}, "a {} took {:.1f} us; deadline_us is {}",
+                    pair.description, to_us(failure.latency_ns), station_.plant.timing.deadline_us);
+  }
+
+  void finish() {
+    if (next_cycle_ < evidence_.find_next_cycle(station_.window.end_ns) - kUnsettledCycleCount) throw_missing_summary();
+    if (unexplained_count_ > 0) {
+      throw EvidenceError("{} lost or late messages of {} have no failure row", unexplained_count_, get_name());
+    }
+    log_.add_checks(std::max<std::int64_t>(pair_count_, 0));
+  }
+
+ private:
+  struct Pair {
+    /// The publish times at which the sender or the receiver is unhealthy, or no path works.
+    IntervalSet exempt;
+    std::string description;
+  };
+
+  [[nodiscard]] std::string get_name() const { return get_unit_name(evidence_.unit); }
+
+  [[noreturn]] void throw_missing_summary() const {
+    throw EvidenceError("the history has no deliveries row for {} in cycle {}", get_name(), next_cycle_);
+  }
+
+  void raise_latency(TimeNs latency_ns, TimeNs time_ns, NodeId receiver) {
+    raise_maximum(metrics_.max_control_latency_us, to_us(latency_ns), time_ns,
+                  [&] { return receiver == kNoNode ? get_name() : evidence_.get_node_name(receiver); });
+  }
+
+  const Pair& get_pair(NodeId sender, NodeId receiver) {
+    const auto [entry, is_new] = pairs_.try_emplace(std::uint32_t{sender} << 16 | receiver);
+    if (!is_new) return entry->second;
+    const Layout& layout = station_.layout;
+    if (layout.get_unit(sender) != evidence_.unit || layout.get_unit(receiver) != evidence_.unit) {
+      throw EvidenceError("a delivery failure of {} has sender {} and receiver {}", get_name(), sender, receiver);
+    }
+    std::string_view topic = layout.get_role(receiver) == NodeRole::kBridge ? "command" : "peer state";
+    if (layout.get_role(sender) == NodeRole::kSensor) topic = "sample";
+    const IntervalSet unhealthy = evidence_.get_unhealthy(sender) | evidence_.get_unhealthy(receiver);
+    entry->second = {unhealthy.widen(deadline_ns_, 0) | station_.faults.find_outages(sender, receiver),
+                     fmt::format("{} from {}", topic, layout.get_node_name(sender))};
+    return entry->second;
+  }
+
+  const UnitEvidence& evidence_;
+  const StationEvidence& station_;
+  TimeNs deadline_ns_;
+  TimeNs in_service_ns_;
+  CheckMetrics& metrics_;
+  PromiseLog log_;
+  Cycle next_cycle_;
+  std::int64_t pair_count_ = 0;
+  std::int64_t unexplained_count_ = 0;
+  std::unordered_map<std::uint32_t, Pair> pairs_;
+};
+
+}  // namespace
+
+void check_deadline(const UnitEvidence& evidence, UnitAssessment& assessment) {
+  const StationEvidence& station = evidence.station;
+  DeadlineChecker checker(evidence, assessment);
+  visit_rows<DeliverySummary>(station.history, evidence.unit, station.window,
+                              [&](TimeNs time_ns, const DeliverySummary& row) { checker.add_summary(time_ns, row); });
+  // The last summary counts messages that were published after the window's end.
+  visit_rows<DeliveryFailure>(station.history, evidence.unit, {station.window.start_ns, kNever},
+                              [&](TimeNs time_ns, const DeliveryFailure& row) { checker.add_failure(time_ns, row); });
+  checker.finish();
+}
+
+}  // namespace peerex

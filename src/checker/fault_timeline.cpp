@@ -1,0 +1,140 @@
+#include "checker/fault_timeline.h"
+
+#include "checker/limits.h"
+
+namespace peerex {
+namespace {
+
+/// Returns the devices from `device` to the root.
+std::vector<DeviceId> find_ancestry(const LanTopology& topology, DeviceId device) {
+  std::vector<DeviceId> ancestry;
+  for (; device != kNoDevice; device = topology.devices[device].parent) ancestry.push_back(device);
+  return ancestry;
+}
+
+}  // namespace
+
+bool is_node_fault(EventType type) { return type <= EventType::kWrongOutput; }
+
+bool is_equipment_fault(EventType type) { return type <= EventType::kSwitchReboot; }
+
+std::vector<EventSpan> read_event_spans(const StoredRun& run) {
+  const std::vector<Event>& events = run.get_scenario().events;
+  std::vector<EventSpan> spans;
+  std::vector<std::optional<std::size_t>> span_indices(events.size());
+  visit_rows<EventRow>(run.get_history(), 0, {0, run.get_window().end_ns}, [&](TimeNs time_ns, const EventRow& row) {
+    if (row.event_index >= events.size() || span_indices[row.event_index].has_value() == (row.active != 0)) {
+      throw EvidenceError("the event row at {} ns, with event_index {} and active {}, does not fit replay.toml",
+                          time_ns, row.event_index, row.active);
+    }
+    if (row.active == 0) {
+      spans[*span_indices[row.event_index]].interval.end_ns = time_ns;
+      return;
+    }
+    const Event& event = events[row.event_index];
+    const bool is_instantaneous = event.type == EventType::kSetpoint || event.type == EventType::kTriggerRecord;
+    span_indices[row.event_index] = spans.size();
+    spans.push_back({&event, {time_ns, is_instantaneous ? time_ns : kNever}});
+  });
+  return spans;
+}
+
+IntervalSet NodeFaults::get_intervals(EventType type) const {
+  IntervalSet intervals;
+  for (const EventSpan& span : spans) {
+    if (span.event->type == type) intervals.add(span.interval);
+  }
+  return intervals;
+}
+
+FaultTimeline::FaultTimeline(const StoredRun& run)
+    : plant_(&run.get_plant()),
+      deadline_ns_(from_us(plant_->timing.deadline_us)),
+      spans_(read_event_spans(run)),
+      nodes_(plant_->layout.get_node_count()) {
+  for (std::size_t lan = 0; lan < kLanCount; ++lan) devices_[lan].resize(plant_->topology[lan].devices.size());
+  if (run.get_scenario().start == StartMode::kCold) {
+    equipment_faults_ = {{-kNever, 0}};
+    for (NodeFaults& node : nodes_) node.faulted = node.crashed = node.stopped = equipment_faults_;
+  }
+  for (const EventSpan& span : spans_) {
+    if (!is_equipment_fault(span.event->type)) continue;
+    equipment_faults_.add(span.interval);
+    if (is_node_fault(span.event->type)) {
+      add_node_fault(span);
+    } else {
+      add_network_fault(span);
+    }
+  }
+  has_faults_on_both_lans_ = !(lan_faults_[0] & lan_faults_[1]).empty();
+  const TimeNs cycle_ns = from_us(plant_->timing.cycle_us);
+  for (NodeFaults& node : nodes_) {
+    node.faulted_or_rejoining =
+        node.faulted.widen(0, kResumeCycleCount * cycle_ns) | node.crashed.widen(0, kRestartCycleCount * cycle_ns);
+  }
+}
+
+void FaultTimeline::add_node_fault(const EventSpan& span) {
+  NodeFaults& node = nodes_[span.event->target];
+  const EventType type = span.event->type;
+  node.spans.push_back(span);
+  node.faulted.add(span.interval);
+  if (type == EventType::kCrash) node.crashed.add(span.interval);
+  if (type == EventType::kCrash || type == EventType::kPause) node.stopped.add(span.interval);
+}
+
+void FaultTimeline::add_network_fault(const EventSpan& span) {
+  const Event& event = *span.event;
+  if (event.type == EventType::kLinkNoise && event.loss_ratio == 0 && event.corrupt_ratio == 0) return;
+  // The fault also drops the frames that are in transit when it starts.
+  const TimeInterval publish_times{span.interval.start_ns - deadline_ns_, span.interval.end_ns};
+  lan_faults_[event.lan].add(publish_times);
+  DeviceFaults& device = devices_[event.lan][event.target];
+  if (event.type == EventType::kSwitchReboot) {
+    device.rebooting.add(publish_times);
+    return;
+  }
+  if (event.direction != Direction::kIn) device.upstream.add(publish_times);
+  if (event.direction != Direction::kOut) device.downstream.add(publish_times);
+}
+
+IntervalSet FaultTimeline::find_lan_outages(LanId lan, NodeId sender, NodeId receiver) const {
+  std::vector<DeviceId> ascent = find_ancestry(plant_->topology[lan], sender);
+  std::vector<DeviceId> descent = find_ancestry(plant_->topology[lan], receiver);
+  DeviceId common_switch = ascent.back();
+  while (!ascent.empty() && !descent.empty() && ascent.back() == descent.back()) {
+    common_switch = ascent.back();
+    ascent.pop_back();
+    descent.pop_back();
+  }
+  const std::vector<DeviceFaults>& devices = devices_[lan];
+  IntervalSet outages = devices[common_switch].rebooting;
+  for (const DeviceId device : ascent) (outages |= devices[device].upstream) |= devices[device].rebooting;
+  for (const DeviceId device : descent) (outages |= devices[device].downstream) |= devices[device].rebooting;
+  return outages;
+}
+
+IntervalSet FaultTimeline::find_isolations(NodeId node, Direction direction, NodeId other) const {
+  IntervalSet isolations;
+  for (const auto& [event, interval] : nodes_[node].spans) {
+    if (event->type == EventType::kIsolate && (event->direction == Direction::kBoth || event->direction == direction) &&
+        (event->from.empty() || std::ranges::find(event->from, other) != event->from.end())) {
+      isolations.add({interval.start_ns - deadline_ns_, interval.end_ns});
+    }
+  }
+  return isolations;
+}
+
+IntervalSet FaultTimeline::find_outages(NodeId sender, NodeId receiver) const {
+  IntervalSet outages = find_isolations(sender, Direction::kOut, receiver);
+  outages |= find_isolations(receiver, Direction::kIn, sender);
+  if (has_faults_on_both_lans_)
+    outages |= find_lan_outages(0, sender, receiver) & find_lan_outages(1, sender, receiver);
+  return outages;
+}
+
+IntervalSet FaultTimeline::find_mutual_outages(NodeId first, NodeId second) const {
+  return find_outages(first, second) | find_outages(second, first);
+}
+
+}  // namespace peerex

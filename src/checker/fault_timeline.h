@@ -1,0 +1,77 @@
+#pragma once
+
+#include <vector>
+
+#include "checker/interval_set.h"
+#include "history/stored_run.h"
+
+namespace peerex {
+
+/// When an event was active. An instantaneous event has an empty interval.
+struct EventSpan {
+  const Event* event = nullptr;
+  TimeInterval interval;
+};
+
+[[nodiscard]] bool is_node_fault(EventType type);
+/// Returns whether events of `type` target a node, a link or a switch.
+[[nodiscard]] bool is_equipment_fault(EventType type);
+
+/// Returns the events that occurred, in start order. They point into the scenario of `run`.
+[[nodiscard]] std::vector<EventSpan> read_event_spans(const StoredRun& run);
+
+/// The faults that target one node.
+struct NodeFaults {
+  std::vector<EventSpan> spans;
+  /// A fault of any type. Here and in `crashed`, a cold start counts as a crash that ends at time 0.
+  IntervalSet faulted;
+  IntervalSet crashed;
+  /// Crashed or paused.
+  IntervalSet stopped;
+  /// `faulted` and, after each fault, the whole time to rejoin.
+  IntervalSet faulted_or_rejoining;
+
+  [[nodiscard]] IntervalSet get_intervals(EventType type) const;
+};
+
+/// What the injected faults did to nodes and paths. It derives from the event rows, the scenario and the topology,
+/// and from nothing that a node reported.
+class FaultTimeline {
+ public:
+  /// `run` outlives the timeline.
+  explicit FaultTimeline(const StoredRun& run);
+
+  [[nodiscard]] const std::vector<EventSpan>& get_spans() const { return spans_; }
+  [[nodiscard]] const NodeFaults& get_node(NodeId node) const { return nodes_[node]; }
+  /// When any node, link or switch had a fault.
+  [[nodiscard]] const IntervalSet& get_equipment_faults() const { return equipment_faults_; }
+
+  /// Returns the publish times at which no path from `sender` to `receiver` works for the whole deadline.
+  [[nodiscard]] IntervalSet find_outages(NodeId sender, NodeId receiver) const;
+  /// Returns the outages in either direction.
+  [[nodiscard]] IntervalSet find_mutual_outages(NodeId first, NodeId second) const;
+
+ private:
+  /// When a device's link drops frames towards the root and from it, and when the device, a switch, is down.
+  struct DeviceFaults {
+    IntervalSet upstream;
+    IntervalSet downstream;
+    IntervalSet rebooting;
+  };
+
+  void add_node_fault(const EventSpan& span);
+  void add_network_fault(const EventSpan& span);
+  [[nodiscard]] IntervalSet find_lan_outages(LanId lan, NodeId sender, NodeId receiver) const;
+  [[nodiscard]] IntervalSet find_isolations(NodeId node, Direction direction, NodeId other) const;
+
+  const PlantConfig* plant_;
+  TimeNs deadline_ns_;
+  std::vector<EventSpan> spans_;
+  std::vector<NodeFaults> nodes_;
+  std::array<std::vector<DeviceFaults>, kLanCount> devices_;
+  std::array<IntervalSet, kLanCount> lan_faults_;
+  bool has_faults_on_both_lans_ = false;
+  IntervalSet equipment_faults_;
+};
+
+}  // namespace peerex

@@ -1,0 +1,104 @@
+#include "checker/bridge_checkers.h"
+#include "checker/limits.h"
+
+namespace peerex {
+namespace {
+
+constexpr Clause kConsecutiveMisses{"consecutive_misses"};
+constexpr Clause kMissWithoutFault{"miss_without_fault"};
+constexpr Clause kNotStarted{"not_started"};
+
+/// A firing depends on frames that were published up to this long before it.
+constexpr Cycle kDependencyCycleCount = 2;
+
+std::string_view find_miss_reason(const Firing& firing, Cycle last_command_cycle) {
+  if (firing.is_held()) return get_name(firing.hold_reason);
+  if (firing.command_cycle <= last_command_cycle) return "repeated_command";
+  return std::abs(firing.command) <= 1 ? "" : "command_out_of_range";
+}
+
+}  // namespace
+
+TimeNs find_in_service_time(const UnitEvidence& evidence) {
+  const StationEvidence& station = evidence.station;
+  if (station.run.get_scenario().start == StartMode::kSteady) return station.window.start_ns;
+  TimeNs first_firing_ns = station.window.end_ns;
+  for (const NodeId bridge : evidence.get_nodes(NodeRole::kBridge)) {
+    RowCursor<Firing> cursor(station.history, bridge, {station.window.start_ns, first_firing_ns});
+    const Timed<Firing>* timed = cursor.read_next();
+    while (timed != nullptr && !timed->row.has_command()) timed = cursor.read_next();
+    if (timed != nullptr) first_firing_ns = timed->time_ns;
+  }
+  return first_firing_ns == station.window.end_ns ? kNever : first_firing_ns;
+}
+
+void check_start_up(const UnitEvidence& evidence, TimeNs in_service_ns, PromiseLog& log) {
+  const TimeInterval window = evidence.station.window;
+  const IntervalSet out_of_service{{window.start_ns, std::min(in_service_ns, window.end_ns)}};
+  for (const TimeInterval& interval : out_of_service - evidence.unable_to_start) {
+    if (interval.get_duration_ns() <= kStartUpCycleCount * evidence.cycle_ns) continue;
+    log.add_checks(1);
+    log.add_breach({kNotStarted, kNoNode, interval}, "the unit could start for {} cycles but did not; the limit is {}",
+                   interval.get_duration_ns() / evidence.cycle_ns, kStartUpCycleCount);
+  }
+}
+
+FreshnessChecker::FreshnessChecker(const UnitEvidence& evidence, NodeId bridge, UnitAssessment& assessment,
+                                   PromiseLog& log)
+    : evidence_(evidence),
+      bridge_(bridge),
+      unhealthy_(evidence.get_unhealthy(bridge)),
+      metrics_(assessment.metrics),
+      log_(log),
+      clock_error_ns_(from_us(evidence.station.plant.timing.clock_error_us)) {
+  // The row of a firing instant at the edge of the window can lie outside it, by the bridge's clock error.
+  const TimeInterval window = evidence.station.window;
+  next_cycle_ = evidence.find_next_cycle(assessment.in_service_ns + (window.start_ns > 0 ? clock_error_ns_ : 0));
+  end_cycle_ = evidence.find_next_cycle(window.end_ns - clock_error_ns_);
+}
+
+void FreshnessChecker::add_firing(Cycle cycle, const Firing& firing) {
+  if (cycle >= next_cycle_ && cycle < end_cycle_) {
+    add_missing_rows(cycle);
+    add_cycle(find_miss_reason(firing, last_command_cycle_));
+  }
+  last_command_cycle_ = firing.command_cycle;
+}
+
+void FreshnessChecker::add_missing_rows(Cycle end_cycle) {
+  while (next_cycle_ < end_cycle) add_cycle("no_firing");
+}
+
+void FreshnessChecker::add_cycle(std::string_view miss_reason) {
+  const TimeNs time_ns = evidence_.get_cycle_start_ns(next_cycle_++);
+  // A fault that starts just after the nominal instant can still precede the firing, by the bridge's clock error.
+  if (unhealthy_.overlaps({time_ns, time_ns + clock_error_ns_ + 1})) {
+    miss_run_ = 0;
+    return;
+  }
+  log_.add_checks(1);
+  if (miss_reason.empty()) {
+    miss_run_ = 0;
+  } else {
+    add_miss(time_ns, miss_reason);
+  }
+}
+
+void FreshnessChecker::add_miss(TimeNs time_ns, std::string_view reason) {
+  ++metrics_.missed_cycle_count;
+  raise_maximum(metrics_.max_miss_run, static_cast<double>(++miss_run_), time_ns,
+                [&] { return evidence_.get_node_name(bridge_); });
+  const TimeNs cycle_ns = evidence_.cycle_ns;
+  const bool is_beyond_premise =
+      evidence_.beyond_premise.overlaps({time_ns - kDependencyCycleCount * cycle_ns, time_ns});
+  if (miss_run_ >= 2) {
+    log_.add_breach({kConsecutiveMisses, bridge_, {time_ns - cycle_ns, time_ns}, is_beyond_premise},
+                    "applied no new valid command in consecutive cycles: {}", reason);
+  } else if (!is_beyond_premise && !evidence_.station.faults.get_equipment_faults().overlaps(
+                                       {time_ns - kResumeCycleCount * cycle_ns, time_ns})) {
+    log_.add_breach({kMissWithoutFault, bridge_, {time_ns, time_ns}},
+                    "applied no new valid command although no equipment had a fault: {}", reason);
+  }
+}
+
+}  // namespace peerex

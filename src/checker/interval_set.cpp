@@ -1,0 +1,73 @@
+#include "checker/interval_set.h"
+
+namespace peerex {
+
+IntervalSet::IntervalSet(std::initializer_list<TimeInterval> intervals) {
+  for (const TimeInterval& interval : intervals) add(interval);
+}
+
+void IntervalSet::add(TimeInterval interval) {
+  interval = {std::max(interval.start_ns, -kNever), std::min(interval.end_ns, kNever)};
+  if (interval.start_ns >= interval.end_ns) return;
+  const auto first = std::ranges::lower_bound(intervals_, interval.start_ns, {}, &TimeInterval::end_ns);
+  const auto last = std::ranges::upper_bound(intervals_, interval.end_ns, {}, &TimeInterval::start_ns);
+  if (first != last) {
+    interval = {std::min(interval.start_ns, first->start_ns), std::max(interval.end_ns, std::prev(last)->end_ns)};
+  }
+  intervals_.insert(intervals_.erase(first, last), interval);
+}
+
+IntervalSet& IntervalSet::operator|=(const IntervalSet& other) {
+  if (!other.empty()) *this = *this | other;
+  return *this;
+}
+
+IntervalSet IntervalSet::operator|(const IntervalSet& other) const {
+  std::vector<TimeInterval> merged(intervals_.size() + other.intervals_.size());
+  std::ranges::merge(intervals_, other.intervals_, merged.begin(), {}, &TimeInterval::start_ns,
+                     &TimeInterval::start_ns);
+  IntervalSet result;
+  for (const TimeInterval& interval : merged) result.add(interval);
+  return result;
+}
+
+IntervalSet IntervalSet::operator&(const IntervalSet& other) const {
+  IntervalSet result;
+  for (auto left = begin(), right = other.begin(); left != end() && right != other.end();) {
+    result.add({std::max(left->start_ns, right->start_ns), std::min(left->end_ns, right->end_ns)});
+    ++(left->end_ns < right->end_ns ? left : right);
+  }
+  return result;
+}
+
+IntervalSet IntervalSet::operator-(const IntervalSet& other) const {
+  return empty() || other.empty() ? *this : *this & ~other;
+}
+
+IntervalSet IntervalSet::operator~() const {
+  IntervalSet result;
+  TimeNs start_ns = -kNever;
+  for (const TimeInterval& interval : intervals_)
+    result.add({std::exchange(start_ns, interval.end_ns), interval.start_ns});
+  result.add({start_ns, kNever});
+  return result;
+}
+
+IntervalSet IntervalSet::widen(TimeNs before_ns, TimeNs after_ns) const {
+  IntervalSet result;
+  for (const TimeInterval& interval : intervals_)
+    result.add({interval.start_ns - before_ns, interval.end_ns + after_ns});
+  return result;
+}
+
+IntervalSet find_overlaps(std::span<const IntervalSet> sets) {
+  IntervalSet seen;
+  IntervalSet overlaps;
+  for (const IntervalSet& set : sets) {
+    overlaps |= seen & set;
+    seen |= set;
+  }
+  return overlaps;
+}
+
+}  // namespace peerex

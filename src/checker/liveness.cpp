@@ -1,0 +1,131 @@
+#include "checker/limits.h"
+#include "checker/promises.h"
+
+namespace peerex {
+namespace {
+
+constexpr Clause kFalseDeath{"false_death"};
+constexpr Clause kDeathNotCleared{"death_not_cleared"};
+constexpr Clause kUndetectedDeath{"undetected_death"};
+
+constexpr Cycle kDetectionCycleCount = 20;
+/// An observer that hears a node only rarely may still miss it this long after an outage. It then has to ask.
+constexpr Cycle kSlowLeaseCycleCount = 400;
+constexpr Cycle kClearingCycleCount = 150;
+
+/// Returns whether faults explain why the observer heard nothing from `subject`. `silent` is when the subject was
+/// unhealthy or had no path to the observer.
+bool is_declaration_justified(const StationEvidence& station, NodeId subject, const AlarmSpan& alarm,
+                              const IntervalSet& silent) {
+  const auto get_preceding = [&](Cycle cycle_count) {
+    return TimeInterval{alarm.interval.start_ns - cycle_count * station.cycle_ns, alarm.interval.start_ns + 1};
+  };
+  if (silent.overlaps(get_preceding(kResumeCycleCount))) return true;
+  const IntervalSet cannot_ask =
+      station.faults.find_outages(alarm.observer, subject) | station.faults.get_node(alarm.observer).faulted;
+  return silent.overlaps(get_preceding(kSlowLeaseCycleCount)) && cannot_ask.overlaps(get_preceding(kResumeCycleCount));
+}
+
+void check_declarations(const StationEvidence& station, NodeId subject, const IntervalSet& unhealthy,
+                        const IntervalSet& beyond_premise, CheckMetrics& metrics, PromiseLog& log) {
+  // A node about which nothing was declared is one check that passed.
+  log.add_checks(1 + std::ssize(station.death_alarms[subject]));
+  for (const AlarmSpan& alarm : station.death_alarms[subject]) {
+    const TimeNs time_ns = alarm.interval.start_ns;
+    const IntervalSet silent = unhealthy | station.faults.find_outages(subject, alarm.observer);
+    if (!is_declaration_justified(station, subject, alarm, silent)) {
+      ++metrics.false_death_count;
+      log.add_breach({kFalseDeath, subject, alarm.interval, beyond_premise.contains(time_ns)},
+                     "{} declared it dead while it was healthy and reachable",
+                     station.layout.get_node_name(alarm.observer));
+      continue;
+    }
+    const IntervalSet active{{time_ns, std::min(alarm.interval.end_ns, station.window.end_ns)}};
+    for (const TimeInterval& interval : active - silent - station.faults.find_outages(alarm.observer, subject) -
+                                            station.faults.get_node(alarm.observer).faulted) {
+      if (interval.get_duration_ns() <= kClearingCycleCount * station.cycle_ns) continue;
+      log.add_breach({kDeathNotCleared, subject, interval, beyond_premise.covers(interval)},
+                     "{} kept the alarm node_dead for {} cycles in which it was healthy and reachable; the limit is {}",
+                     station.layout.get_node_name(alarm.observer), interval.get_duration_ns() / station.cycle_ns,
+                     kClearingCycleCount);
+    }
+  }
+}
+
+/// A controller is dead while it is crashed or paused, or all that it sends is lost.
+IntervalSet find_deaths(const NodeFaults& faults) {
+  IntervalSet deaths = faults.stopped;
+  for (const auto& [event, interval] : faults.spans) {
+    if (event->type == EventType::kIsolate && event->direction != Direction::kIn && event->from.empty())
+      deaths.add(interval);
+  }
+  return deaths;
+}
+
+/// Returns whether a peer heard `controller` just before `interval`, and was healthy and heard a sensor throughout.
+bool has_observer(const UnitEvidence& evidence, NodeId controller, TimeInterval interval) {
+  const TimeInterval before{interval.start_ns - 2 * evidence.cycle_ns, interval.start_ns - evidence.cycle_ns};
+  return std::ranges::any_of(evidence.get_nodes(NodeRole::kController), [&](NodeId peer) {
+    return peer != controller && !evidence.get_unhealthy(peer).overlaps({before.start_ns, interval.end_ns}) &&
+           !evidence.station.faults.find_outages(controller, peer).overlaps(before) &&
+           evidence.find_reception(NodeRole::kSensor, peer).covers(interval);
+  });
+}
+
+void check_detection(const UnitEvidence& evidence, NodeId controller, CheckMetrics& metrics, PromiseLog& log) {
+  const StationEvidence& station = evidence.station;
+  const NodeFaults& faults = station.faults.get_node(controller);
+  IntervalSet declared;
+  for (const AlarmSpan& alarm : station.death_alarms[controller]) declared.add(alarm.interval);
+
+  for (const TimeInterval& death : find_deaths(faults)) {
+    // The delayed outputs of a slow node keep arriving after its death.
+    TimeNs silent_from_ns = death.start_ns;
+    for (const auto& [event, interval] : faults.spans) {
+      if (event->type != EventType::kSlow || interval.start_ns > death.start_ns) continue;
+      silent_from_ns = std::max(silent_from_ns, std::min(death.start_ns, interval.end_ns) + from_us(event->delay_us));
+    }
+    const TimeNs limit_ns = silent_from_ns + kDetectionCycleCount * evidence.cycle_ns;
+    const TimeNs end_ns = std::min(death.end_ns, station.window.end_ns);
+    if (death.start_ns < station.window.start_ns || limit_ns >= end_ns ||
+        !has_observer(evidence, controller, {death.start_ns, limit_ns})) {
+      continue;
+    }
+    log.add_checks(1);
+    const TimeNs declared_ns = std::clamp(declared.find_next(silent_from_ns).start_ns, silent_from_ns, end_ns);
+    const Cycle cycle_count = ceil_div(declared_ns - silent_from_ns, evidence.cycle_ns);
+    raise_maximum(metrics.max_death_detection_cycles, static_cast<double>(cycle_count), declared_ns,
+                  [&] { return evidence.get_node_name(controller); });
+    if (declared_ns <= limit_ns) continue;
+    log.add_breach({kUndetectedDeath,
+                    controller,
+                    {death.start_ns, declared_ns},
+                    evidence.beyond_premise.overlaps({death.start_ns, limit_ns})},
+                   "was dead for {} cycles without the alarm node_dead; the limit is {}", cycle_count,
+                   kDetectionCycleCount);
+  }
+}
+
+}  // namespace
+
+void check_liveness(const UnitEvidence& evidence, UnitAssessment& assessment) {
+  PromiseLog log(evidence.station, evidence.unit, assessment.get_promise(Promise::kLiveness));
+  for (const NodeId node : get_unit_nodes(evidence.station.layout, evidence.unit)) {
+    check_declarations(evidence.station, node, evidence.get_unhealthy(node), evidence.beyond_premise,
+                       assessment.metrics, log);
+  }
+  for (const NodeId node : evidence.get_nodes(NodeRole::kController))
+    check_detection(evidence, node, assessment.metrics, log);
+}
+
+void check_service_liveness(const StationEvidence& station, Assessment& assessment) {
+  PromiseLog log(station, kNoUnit, assessment.get_promise(Promise::kLiveness));
+  for (const NodeRole role : {NodeRole::kGateway, NodeRole::kArchive}) {
+    for (const NodeId node : get_role_nodes(station.layout, role)) {
+      check_declarations(station, node, station.faults.get_node(node).faulted_or_rejoining, {}, assessment.metrics,
+                         log);
+    }
+  }
+}
+
+}  // namespace peerex

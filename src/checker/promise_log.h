@@ -1,0 +1,75 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include <map>
+#include <string_view>
+#include <tuple>
+
+#include "checker/result.h"
+#include "checker/station_evidence.h"
+
+namespace peerex {
+
+/// One testable statement of a promise.
+struct Clause {
+  std::string_view name;
+  /// It must hold beyond the premise too.
+  bool is_safety = false;
+};
+
+/// One failed check.
+struct Breach {
+  Clause clause;
+  /// kNoNode for the whole unit.
+  NodeId node = kNoNode;
+  TimeInterval interval;
+  bool is_beyond_premise = false;
+};
+
+/// Counts the checks of one promise for one unit, merges consecutive breaches into violations, and keeps the verdict
+/// current. The cap on violations never changes the verdict or a count.
+class PromiseLog {
+ public:
+  static constexpr int kMaxViolationsPerClause = 8;
+
+  /// `result` outlives the log. `unit` is kNoUnit for the gateways and archives.
+  PromiseLog(const StationEvidence& station, UnitId unit, PromiseResult& result)
+      : station_(station), unit_(unit), result_(result) {}
+
+  void add_checks(std::int64_t count) {
+    result_.check_count += count;
+    if (count > 0) result_.verdict = std::max(result_.verdict, Verdict::kPass);
+  }
+
+  /// Formats the message only if the breach starts a listed violation.
+  template <typename... Arguments>
+  void add_breach(const Breach& breach, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    if (Violation* const violation = merge_breach(breach)) {
+      violation->message = fmt::format(format, std::forward<Arguments>(arguments)...);
+    }
+  }
+
+ private:
+  struct Series {
+    int violation_count = 0;
+    std::size_t last_index = 0;
+  };
+
+  Violation* merge_breach(const Breach& breach);
+
+  const StationEvidence& station_;
+  UnitId unit_;
+  PromiseResult& result_;
+  std::map<std::tuple<NodeId, bool, std::string_view>, Series> series_;
+};
+
+/// Raises `maximum` to `value` if that is larger or is the first value. Calls get_node_name() only then.
+template <typename NameFunction>
+void raise_maximum(Maximum& maximum, double value, TimeNs time_ns, NameFunction&& get_node_name) {
+  if (value > maximum.value || maximum.node.empty()) [[unlikely]] {
+    maximum = {value, get_node_name(), time_ns};
+  }
+}
+
+}  // namespace peerex

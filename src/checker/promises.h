@@ -1,0 +1,22 @@
+#pragma once
+
+#include "checker/promise_log.h"
+#include "checker/unit_evidence.h"
+
+// One checker for each promise; bridge_checkers.h has those of `freshness` and `order`. Each sets its promise and its
+// metrics in `assessment`. docs/guarantees.md gives the exact readings.
+
+namespace peerex {
+
+void check_deadline(const UnitEvidence& evidence, UnitAssessment& assessment);
+/// Returns the excused excursions.
+std::vector<Excursion> check_voltage(const UnitEvidence& evidence, UnitAssessment& assessment);
+void check_setpoint(const UnitEvidence& evidence, UnitAssessment& assessment);
+std::vector<RejoinInterval> check_rejoin(const UnitEvidence& evidence, UnitAssessment& assessment);
+std::vector<RecordOutcome> check_records(const UnitEvidence& evidence, UnitAssessment& assessment);
+/// Judges the declarations about the unit's nodes.
+void check_liveness(const UnitEvidence& evidence, UnitAssessment& assessment);
+/// Judges the declarations about gateways and archives.
+void check_service_liveness(const StationEvidence& station, Assessment& assessment);
+
+}  // namespace peerex

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <map>
+
+#include "checker/promise_log.h"
+#include "checker/unit_evidence.h"
+
+namespace peerex {
+
+/// When one node knew of a trigger: from its report until it lost its memory.
+struct TriggerKnowledge {
+  NodeId node = kNoNode;
+  TimeInterval interval;
+};
+
+/// A unit's triggers by their cycle.
+using UnitTriggers = std::map<Cycle, std::vector<TriggerKnowledge>>;
+
+/// Returns every trigger that a sensor, a controller or an archive reported.
+[[nodiscard]] UnitTriggers read_triggers(const UnitEvidence& evidence);
+
+/// Judges that each trigger_record event, and each time that the true voltage left the trigger band, led to a trigger.
+void check_trigger_causes(const UnitEvidence& evidence, const UnitTriggers& triggers, PromiseLog& log);
+
+}  // namespace peerex

@@ -1,0 +1,302 @@
+#include "checker/promises.h"
+#include "checker/record_file.h"
+#include "checker/record_triggers.h"
+
+namespace peerex {
+namespace {
+
+constexpr Clause kFalseComplete{"false_complete", true};
+constexpr Clause kLostWithoutReason{"lost_without_reason", true};
+constexpr Clause kLostWithoutFault{"lost_without_fault"};
+constexpr Clause kStalled{"stalled"};
+constexpr Clause kNotReplicated{"not_replicated"};
+
+constexpr Cycle kCoverageToleranceCycleCount = 2;
+/// The time to finish a record is kTimeoutCycleCount, which covers the declaration of a silent sensor and the commit,
+/// plus kTransferFactor times the transfer time of the records that were triggered within kCompetitionNs of it.
+constexpr Cycle kTimeoutCycleCount = 2000;
+constexpr double kTransferFactor = 2;
+constexpr TimeNs kCompetitionNs = 30 * kSecond;
+constexpr double kSensorRateMbitS = 20;
+
+/// One sensor's record of one trigger.
+struct RecordEvidence {
+  NodeId sensor = kNoNode;
+  Cycle trigger_cycle = 0;
+  /// The plant time that the record must cover.
+  TimeInterval capture;
+  TimeNs time_limit_ns = 0;
+  std::span<const TriggerKnowledge> knowledge;
+  /// The reports of its outcome, in time order.
+  std::vector<const ArchiveReport*> reports;
+};
+
+class RecordChecker {
+ public:
+  RecordChecker(const UnitEvidence& evidence, PromiseLog& log)
+      : evidence_(evidence), station_(evidence.station), faults_(station_.faults), log_(log) {}
+
+  RecordOutcome check_record(const RecordEvidence& record) {
+    log_.add_checks(1);
+    RecordOutcome outcome{.sensor = record.sensor,
+                          .trigger_cycle = record.trigger_cycle,
+                          .trigger_ns = evidence_.get_cycle_start_ns(record.trigger_cycle)};
+    const ArchiveReport* const complete =
+        find_report(record, [](const ArchiveReport& report) { return is_complete(report); });
+    const ArchiveReport* const kept =
+        find_report(record, [&](const ArchiveReport& report) { return is_kept_copy(report); });
+    check_progress(record);
+    if (kept != nullptr) {
+      outcome.stage = RecordStage::kComplete;
+      outcome.end_ns = complete->time_ns;
+      outcome.sample_count = kept->row.sample_count;
+      check_copies(record, *kept, outcome);
+    } else if (complete != nullptr) {
+      outcome.stage = RecordStage::kLost;
+      outcome.end_ns = record.reports.back()->time_ns;
+      outcome.reason = "archives_wiped";
+    } else if (!record.reports.empty()) {
+      const ArchiveReport& lost = *record.reports.front();
+      outcome.stage = RecordStage::kLost;
+      outcome.end_ns = lost.time_ns;
+      outcome.reason = get_name(record.reports.back()->row.reason);
+      outcome.sample_count = record.reports.back()->row.sample_count;
+      check_loss(record, lost);
+    }
+    return outcome;
+  }
+
+ private:
+  static bool is_complete(const ArchiveReport& report) { return report.row.stage == RecordStage::kComplete; }
+
+  template <typename Predicate>
+  static const ArchiveReport* find_report(const RecordEvidence& record, Predicate matches) {
+    const auto found =
+        std::ranges::find_if(record.reports, [&](const ArchiveReport* report) { return matches(*report); });
+    return found == record.reports.end() ? nullptr : *found;
+  }
+
+  /// Returns whether the report is of a complete copy on a disk that no later fault wiped.
+  [[nodiscard]] bool is_kept_copy(const ArchiveReport& report) const {
+    return is_complete(report) &&
+           std::ranges::none_of(faults_.get_node(report.archive).spans, [&](const EventSpan& span) {
+             return span.event->type == EventType::kCrash && span.event->disk != DiskState::kKept &&
+                    span.interval.end_ns > report.time_ns;
+           });
+  }
+
+  [[nodiscard]] Breach make_breach(Clause clause, const RecordEvidence& record, TimeInterval interval) const {
+    return {clause, record.sensor, interval, evidence_.beyond_premise.covers(interval)};
+  }
+
+  /// Returns the converter's consecutive blocks that make up exactly the reported samples, or none.
+  [[nodiscard]] std::vector<WaveformChecksum> read_blocks(const RecordEvidence& record,
+                                                          const RecordObservation& row) const {
+    const TimeNs margin_ns = 2 * kCoverageToleranceCycleCount * evidence_.cycle_ns + get_clock_offset_ns(record.sensor);
+    std::vector<WaveformChecksum> blocks;
+    std::uint64_t sample_count = 0;
+    visit_rows<WaveformChecksum>(
+        station_.history, record.sensor, {record.capture.start_ns - margin_ns, record.capture.end_ns + margin_ns},
+        [&](TimeNs, const WaveformChecksum& block) {
+          if (sample_count >= row.sample_count ||
+              static_cast<std::uint64_t>(block.first_sample_index) != row.first_sample_index + sample_count) {
+            return;
+          }
+          blocks.push_back(block);
+          sample_count += block.sample_count;
+        });
+    if (sample_count != row.sample_count) blocks.clear();
+    return blocks;
+  }
+
+  /// A sensor cuts the record by its own clock. Returns the most by which faults have set that clock off.
+  [[nodiscard]] TimeNs get_clock_offset_ns(NodeId sensor) const {
+    double offset_us = 0;
+    for (const auto& [event, interval] : faults_.get_node(sensor).spans) {
+      const double duration_s = to_seconds(std::min(interval.end_ns, station_.window.end_ns) - interval.start_ns);
+      offset_us = std::max(offset_us, std::abs(event->offset_us) + std::abs(event->drift_ppm) * duration_s);
+    }
+    return from_us(offset_us);
+  }
+
+  [[nodiscard]] std::optional<std::string> find_range_defect(const RecordEvidence& record, const RecordObservation& row,
+                                                             std::span<const WaveformChecksum> blocks) const {
+    const double sample_ms = 1e3 / station_.plant.recorder.sample_rate_hz;
+    const double start_ms = static_cast<double>(row.first_sample_index) * sample_ms;
+    const double end_ms = start_ms + static_cast<double>(row.sample_count) * sample_ms;
+    const double cycle_ms = to_ms(evidence_.cycle_ns);
+    const double tolerance_ms = kCoverageToleranceCycleCount * cycle_ms + to_ms(get_clock_offset_ns(record.sensor));
+    // Only the start of the plant shortens a record, and the first block lies in the plant's second cycle.
+    const double min_duration_ms =
+        to_ms(record.capture.get_duration_ns()) - (record.capture.start_ns == 0 ? cycle_ms : 0) - 2 * sample_ms;
+    if (std::abs(end_ms - to_ms(record.capture.end_ns)) > tolerance_ms || end_ms - start_ms < min_duration_ms) {
+      return fmt::format("it covers {:.1f} to {:.1f} ms instead of {:.1f} to {:.1f} ms", start_ms, end_ms,
+                         to_ms(record.capture.start_ns), to_ms(record.capture.end_ns));
+    }
+    if (blocks.empty()) return "the sensor did not sample all of it";
+    return std::nullopt;
+  }
+
+  void check_copies(const RecordEvidence& record, const ArchiveReport& first_copy, RecordOutcome& outcome) {
+    const std::vector<WaveformChecksum> blocks = read_blocks(record, first_copy.row);
+    for (const NodeId archive : get_role_nodes(station_.layout, NodeRole::kArchive)) {
+      const ArchiveReport* const copy = find_report(
+          record, [&](const ArchiveReport& report) { return report.archive == archive && is_kept_copy(report); });
+      if (copy != &first_copy)
+        check_replication(record, first_copy, archive, copy != nullptr ? copy->time_ns : station_.window.end_ns);
+      if (copy == nullptr) continue;
+
+      log_.add_checks(1);
+      const std::string path = fmt::format("nodes/{}/{}", evidence_.get_node_name(archive),
+                                           get_record_path(station_.layout, record.sensor, record.trigger_cycle));
+      std::optional<std::string> defect = find_range_defect(record, copy->row, blocks);
+      if (!defect) defect = find_record_defect(station_.run.get_directory() / path, station_.plant.recorder, blocks);
+      if (defect) {
+        log_.add_breach(make_breach(kFalseComplete, record, {copy->time_ns, station_.window.end_ns}),
+                        "{} was reported complete, but {}", path, *defect);
+      } else if (++outcome.copy_count == 1) {
+        outcome.path = path + ".cfg";
+      }
+    }
+  }
+
+  void check_loss(const RecordEvidence& record, const ArchiveReport& lost) {
+    const TimeInterval instant{lost.time_ns, lost.time_ns};
+    if (lost.row.reason == RecordLossReason::kNone) {
+      log_.add_breach(make_breach(kLostWithoutReason, record, instant),
+                      "the record of trigger_cycle {} was reported lost without a reason", record.trigger_cycle);
+      return;
+    }
+    const TimeInterval lifetime{record.capture.start_ns - evidence_.cycle_ns, record.reports.back()->time_ns};
+    IntervalSet impaired = evidence_.get_unhealthy(record.sensor);
+    for (const NodeId archive : get_role_nodes(station_.layout, NodeRole::kArchive)) {
+      impaired |= evidence_.get_unhealthy(archive) | faults_.find_mutual_outages(record.sensor, archive);
+    }
+    if (lost.row.reason == RecordLossReason::kSpoolFull || impaired.overlaps(lifetime)) return;
+    log_.add_breach(
+        make_breach(kLostWithoutFault, record, instant),
+        "the record of trigger_cycle {} was lost ({}) although the sensor and the archives were healthy and reachable",
+        record.trigger_cycle, get_name(lost.row.reason));
+  }
+
+  /// Returns when a fault of `node` can hold up a transfer. A crashed node cannot, except at the instant of the crash,
+  /// from which the timeouts count.
+  [[nodiscard]] IntervalSet find_hindrances(NodeId node) const {
+    return evidence_.get_unhealthy(node) - faults_.get_node(node).crashed.widen(-1, 0);
+  }
+
+  /// Returns the first interval of `opportunities` that is longer than the record's time limit.
+  static std::optional<TimeInterval> find_overrun(const RecordEvidence& record, const IntervalSet& opportunities) {
+    const auto found = std::ranges::find_if(
+        opportunities, [&](const TimeInterval& interval) { return interval.get_duration_ns() > record.time_limit_ns; });
+    return found == opportunities.end() ? std::nullopt : std::optional(*found);
+  }
+
+  void check_progress(const RecordEvidence& record) {
+    const IntervalSet pending{
+        {record.capture.end_ns, record.reports.empty() ? station_.window.end_ns : record.reports.front()->time_ns}};
+    if (!find_overrun(record, pending)) return;
+    IntervalSet unhindered = pending - find_hindrances(record.sensor);
+    for (const NodeId archive : get_role_nodes(station_.layout, NodeRole::kArchive))
+      unhindered = unhindered - find_hindrances(archive);
+
+    for (const NodeId archive : get_role_nodes(station_.layout, NodeRole::kArchive)) {
+      IntervalSet informed;
+      for (const auto& [node, interval] : record.knowledge) {
+        informed |= IntervalSet{interval} - evidence_.get_unhealthy(node) - faults_.find_mutual_outages(node, archive);
+      }
+      const IntervalSet able = (unhindered & informed) - evidence_.get_unhealthy(archive) -
+                               faults_.find_mutual_outages(record.sensor, archive);
+      if (const auto overrun = find_overrun(record, able)) {
+        log_.add_breach(make_breach(kStalled, record, *overrun),
+                        "the record of trigger_cycle {} stayed pending for {:.0f} ms in which {} could end it; the "
+                        "limit is {:.0f} ms",
+                        record.trigger_cycle, to_ms(overrun->get_duration_ns()), evidence_.get_node_name(archive),
+                        to_ms(record.time_limit_ns));
+        return;
+      }
+    }
+  }
+
+  void check_replication(const RecordEvidence& record, const ArchiveReport& source, NodeId archive, TimeNs copied_ns) {
+    const IntervalSet able = IntervalSet{{source.time_ns, copied_ns}} - evidence_.get_unhealthy(archive) -
+                             evidence_.get_unhealthy(source.archive) -
+                             faults_.find_mutual_outages(source.archive, archive);
+    if (const auto overrun = find_overrun(record, able)) {
+      log_.add_breach(
+          make_breach(kNotReplicated, record, *overrun),
+          "{} lacked the record of trigger_cycle {} for {:.0f} ms in which it could copy it; the limit is {:.0f} ms",
+          evidence_.get_node_name(archive), record.trigger_cycle, to_ms(overrun->get_duration_ns()),
+          to_ms(record.time_limit_ns));
+    }
+  }
+
+  const UnitEvidence& evidence_;
+  const StationEvidence& station_;
+  const FaultTimeline& faults_;
+  PromiseLog& log_;
+};
+
+TimeNs compute_time_limit_ns(const StationEvidence& station, const UnitTriggers& triggers, Cycle trigger_cycle) {
+  const RecorderConfig& recorder = station.plant.recorder;
+  const Cycle first_cycle = trigger_cycle - kCompetitionNs / station.cycle_ns;
+  const Cycle end_cycle = trigger_cycle + kCompetitionNs / station.cycle_ns;
+  const auto unit_trigger_count = std::distance(triggers.lower_bound(first_cycle), triggers.lower_bound(end_cycle));
+  const auto station_trigger_count =
+      std::max(unit_trigger_count, std::ranges::lower_bound(station.trigger_cycles, end_cycle) -
+                                       std::ranges::lower_bound(station.trigger_cycles, first_cycle));
+  double station_rate_mbit_s = recorder.dump_rate_mbit_s;
+  for (const LanTopology& lan : station.plant.topology) {
+    for (const Device& device : lan.devices) {
+      if (device.parent != kNoDevice) station_rate_mbit_s = std::min(station_rate_mbit_s, device.rate_mbit_s);
+    }
+  }
+  const double record_mbit =
+      8e-9 * sizeof(WaveformSample) * recorder.sample_rate_hz * (recorder.pre_trigger_ms + recorder.post_trigger_ms);
+  const double transfer_s =
+      record_mbit *
+      std::max(static_cast<double>(unit_trigger_count) / kSensorRateMbitS,
+               static_cast<double>(station_trigger_count * station.layout.sensors_per_unit) / station_rate_mbit_s);
+  return kTimeoutCycleCount * station.cycle_ns + from_ms(1e3 * kTransferFactor * transfer_s);
+}
+
+}  // namespace
+
+std::vector<RecordOutcome> check_records(const UnitEvidence& evidence, UnitAssessment& assessment) {
+  const StationEvidence& station = evidence.station;
+  PromiseLog log(station, evidence.unit, assessment.get_promise(Promise::kRecords));
+  const UnitTriggers triggers = read_triggers(evidence);
+  check_trigger_causes(evidence, triggers, log);
+
+  std::map<std::pair<Cycle, NodeId>, std::vector<const ArchiveReport*>> reports;
+  for (const ArchiveReport& report : station.archive_reports[evidence.unit]) {
+    if (report.row.stage != RecordStage::kTriggered)
+      reports[{report.row.trigger_cycle, report.row.sensor}].push_back(&report);
+  }
+  RecordChecker checker(evidence, log);
+  std::vector<RecordOutcome> outcomes;
+  for (const auto& [trigger_cycle, knowledge] : triggers) {
+    // The history has no checksums for the records of an earlier run, or for those that begin before the window.
+    if (trigger_cycle < station.plant.timing.first_cycle) continue;
+    const TimeNs trigger_ns = evidence.get_cycle_start_ns(trigger_cycle);
+    const auto round_to_cycles = [&](int duration_ms) {
+      return duration_ms * kMillisecond / evidence.cycle_ns * evidence.cycle_ns;
+    };
+    const TimeInterval capture{std::max<TimeNs>(trigger_ns - round_to_cycles(station.plant.recorder.pre_trigger_ms), 0),
+                               trigger_ns + round_to_cycles(station.plant.recorder.post_trigger_ms)};
+    if (capture.start_ns < station.window.start_ns) continue;
+    const TimeNs time_limit_ns = compute_time_limit_ns(station, triggers, trigger_cycle);
+    for (const NodeId sensor : evidence.get_nodes(NodeRole::kSensor)) {
+      RecordEvidence record{sensor,        trigger_cycle, capture,
+                            time_limit_ns, knowledge,     std::move(reports[{trigger_cycle, sensor}])};
+      std::ranges::stable_sort(record.reports, {}, &ArchiveReport::time_ns);
+      outcomes.push_back(checker.check_record(record));
+    }
+  }
+  assessment.metrics.records_complete = std::ranges::count(outcomes, RecordStage::kComplete, &RecordOutcome::stage);
+  assessment.metrics.records_lost = std::ranges::count(outcomes, RecordStage::kLost, &RecordOutcome::stage);
+  assessment.metrics.records_pending = std::ranges::count(outcomes, RecordStage::kTriggered, &RecordOutcome::stage);
+  return outcomes;
+}
+
+}  // namespace peerex

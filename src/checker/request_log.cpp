@@ -1,0 +1,42 @@
+#include "checker/request_log.h"
+
+#include <algorithm>
+#include <unordered_map>
+
+namespace peerex {
+
+std::vector<RequestAttempt> read_request_attempts(const StoredRun& run) {
+  const Layout& layout = run.get_layout();
+  const TimeInterval window = run.get_window();
+  std::vector<RequestAttempt> attempts;
+  std::unordered_map<std::uint64_t, std::size_t> attempt_indices;
+  visit_rows<RequestRow>(run.get_history(), 0, window, [&](TimeNs time_ns, const RequestRow& row) {
+    if (row.request.unit >= layout.unit_count || row.gateway >= layout.get_node_count() ||
+        !attempt_indices.emplace(row.request.attempt_id, attempts.size()).second) {
+      throw EvidenceError(
+          "the request at {} ns has an invalid unit {}, an invalid gateway {} or a repeated attempt_id {}", time_ns,
+          row.request.unit, row.gateway, row.request.attempt_id);
+    }
+    attempts.push_back({.request = row.request,
+                        .request_id = {row.request_id.begin(), std::ranges::find(row.request_id, '\0')},
+                        .gateway = row.gateway,
+                        .sent_ns = time_ns});
+  });
+  for (int index = 0; index < layout.gateway_count; ++index) {
+    const NodeId gateway = layout.get_node(NodeRole::kGateway, kNoUnit, index);
+    visit_rows<ClientReply>(run.get_history(), gateway, window, [&](TimeNs time_ns, const ClientReply& reply) {
+      const auto found = attempt_indices.find(reply.attempt_id);
+      const bool precedes_window = found == attempt_indices.end() && window.start_ns > 0;
+      if (precedes_window) return;
+      if (found == attempt_indices.end() || attempts[found->second].has_reply()) {
+        throw EvidenceError("the reply of {} at {} ns has attempt_id {}, which no unanswered request has",
+                            layout.get_node_name(gateway), time_ns, reply.attempt_id);
+      }
+      attempts[found->second].replied_ns = time_ns;
+      attempts[found->second].reply = reply;
+    });
+  }
+  return attempts;
+}
+
+}  // namespace peerex

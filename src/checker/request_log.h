@@ -1,0 +1,28 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "history/stored_run.h"
+
+namespace peerex {
+
+/// One attempt of a client to change a setpoint, with the reply that it got.
+struct RequestAttempt {
+  ClientRequest request;
+  std::string request_id;
+  NodeId gateway = kNoNode;
+  TimeNs sent_ns = 0;
+  /// kNever without a reply; the result is then kUnknown.
+  TimeNs replied_ns = kNever;
+  ClientReply reply;
+
+  [[nodiscard]] bool has_reply() const { return replied_ns != kNever; }
+  [[nodiscard]] bool is_acknowledged() const { return reply.result == SetpointResult::kAcknowledged; }
+  [[nodiscard]] bool is_refused() const { return reply.result == SetpointResult::kRefused; }
+};
+
+/// Returns all attempts in the order in which they were sent. Throws EvidenceError for a reply without a request.
+[[nodiscard]] std::vector<RequestAttempt> read_request_attempts(const StoredRun& run);
+
+}  // namespace peerex

@@ -1,0 +1,188 @@
+#include <bit>
+#include <map>
+#include <unordered_map>
+
+#include "checker/promises.h"
+#include "checker/setpoint_replies.h"
+
+// The clauses about what the controllers drove towards. setpoint_replies.cpp has those about what clients were told.
+
+namespace peerex {
+namespace {
+
+constexpr Clause kAppliedLate{"applied_late", true};
+constexpr Clause kOlderReturned{"older_returned", true};
+constexpr Clause kRefusedApplied{"refused_applied", true};
+constexpr Clause kUnrequestedSetpoint{"unrequested_setpoint", true};
+constexpr Clause kVersionConflict{"version_conflict", true};
+constexpr Clause kSurfacedLate{"surfaced_late", true};
+
+constexpr Cycle kApplyCycleCount = 5;
+/// An unacknowledged version has expired this long after the last attempt of its request.
+constexpr Cycle kExpiryCycleCount = 200;
+
+class TargetChecker {
+ public:
+  TargetChecker(const UnitEvidence& evidence, CheckMetrics& metrics, PromiseLog& log)
+      : evidence_(evidence), station_(evidence.station), cycle_ns_(evidence.cycle_ns), metrics_(metrics), log_(log) {
+    for (const RequestAttempt& attempt : station_.attempts[evidence.unit]) {
+      attempts_by_value_[std::bit_cast<std::uint64_t>(attempt.request.value_pu)].push_back(&attempt);
+      if (!attempt.is_acknowledged()) continue;
+      const RequestAttempt*& first = acknowledgements_[attempt.reply.version];
+      if (first == nullptr || attempt.replied_ns < first->replied_ns) first = &attempt;
+    }
+    const RequestAttempt* earliest = nullptr;
+    for (auto entry = acknowledgements_.rbegin(); entry != acknowledgements_.rend(); ++entry) {
+      if (earliest == nullptr || entry->second->replied_ns < earliest->replied_ns) earliest = entry->second;
+      entry->second = earliest;
+    }
+  }
+
+  void check_all_spans() {
+    std::vector<std::pair<const DrivingSpan*, NodeId>> spans;
+    for (const ControllerTrace& trace : evidence_.controllers) {
+      const DrivingSpan* previous = nullptr;
+      for (const DrivingSpan& span : trace.driving_spans) {
+        check_currency(trace.node, span, std::exchange(previous, &span));
+        spans.emplace_back(&span, trace.node);
+      }
+    }
+    std::ranges::stable_sort(spans, {}, [](const auto& entry) { return entry.first->start_ns; });
+    for (const auto& [span, node] : spans) check_origin(node, *span);
+  }
+
+ private:
+  struct Origin {
+    Setpoint setpoint;
+    /// kNever if the version was acknowledged or did not come from a request.
+    TimeNs expiry_ns = kNever;
+  };
+
+  [[nodiscard]] Breach make_breach(Clause clause, NodeId node, TimeInterval interval) const {
+    return {clause, node, interval, evidence_.beyond_premise.contains(interval.start_ns)};
+  }
+
+  void check_currency(NodeId node, const DrivingSpan& span, const DrivingSpan* previous) {
+    const std::uint64_t version = span.setpoint.version;
+    const bool has_decreased = previous != nullptr && version < previous->setpoint.version;
+    if (has_decreased && span.is_continuation) {
+      log_.add_breach(make_breach(kOlderReturned, node, {span.start_ns, span.end_ns}),
+                      "went from setpoint_version {} back to {} while driving", previous->setpoint.version, version);
+      return;
+    }
+    const auto newer = acknowledgements_.upper_bound(version);
+    if (newer == acknowledgements_.end() || span.end_ns <= newer->second->replied_ns) return;
+    const RequestAttempt& acknowledged = *newer->second;
+    const Cycle cycle_count = ceil_div(span.end_ns - acknowledged.replied_ns, cycle_ns_);
+    raise_maximum(metrics_.max_setpoint_apply_cycles, static_cast<double>(cycle_count), span.end_ns,
+                  [&] { return evidence_.get_node_name(node); });
+    const bool has_returned = has_decreased && previous->setpoint.version >= acknowledged.reply.version;
+    if (cycle_count <= kApplyCycleCount && !(has_returned && span.start_ns > acknowledged.replied_ns)) return;
+
+    // The stale target is a violation for as long as it lasts, so it is `fail` if any of it is within the premise.
+    const TimeNs limit_ns = std::min(acknowledged.replied_ns + kApplyCycleCount * cycle_ns_, span.end_ns);
+    const TimeInterval interval{std::max(span.start_ns, limit_ns), span.end_ns};
+    log_.add_breach(
+        {has_returned ? kOlderReturned : kAppliedLate, node, interval, evidence_.beyond_premise.covers(interval)},
+        "drove with setpoint_version {} until {} cycles after version {} was acknowledged", version, cycle_count,
+        acknowledged.reply.version);
+  }
+
+  void check_origin(NodeId node, const DrivingSpan& span) {
+    const Setpoint& setpoint = span.setpoint;
+    const TimeInterval interval{span.start_ns, span.end_ns};
+    const auto [entry, is_new] = origins_.try_emplace(setpoint.version, Origin{setpoint});
+    Origin& origin = entry->second;
+    if (is_new) origin.expiry_ns = find_request(node, span);
+    if (setpoint != origin.setpoint) {
+      log_.add_breach(make_breach(kVersionConflict, node, interval),
+                      "drove with setpoint_version {} as {} {}, but that version was {} {}", setpoint.version,
+                      get_name(setpoint.mode), setpoint.value_pu, get_name(origin.setpoint.mode),
+                      origin.setpoint.value_pu);
+    } else if (span.start_ns > origin.expiry_ns && is_surfacing(node, span)) {
+      log_.add_breach(
+          make_breach(kSurfacedLate, node, interval),
+          "applied the unacknowledged setpoint_version {}, which two driving peers lacked, {:.0f} ms after it expired",
+          setpoint.version, to_ms(span.start_ns - origin.expiry_ns));
+    }
+  }
+
+  /// Judges the first appearance of a version, and returns when it expires.
+  TimeNs find_request(NodeId node, const DrivingSpan& span) {
+    const Setpoint& setpoint = span.setpoint;
+    const RequestAttempt* refused = nullptr;
+    std::optional<TimeNs> expiry_ns;
+    for (const RequestAttempt* attempt : attempts_by_value_[std::bit_cast<std::uint64_t>(setpoint.value_pu)]) {
+      if (attempt->request.mode != setpoint.mode || attempt->sent_ns > span.start_ns) continue;
+      if (attempt->is_refused()) {
+        refused = attempt;
+      } else if (attempt->reply.version == setpoint.version || attempt->reply.version == 0) {
+        expiry_ns = std::max(expiry_ns.value_or(0), get_expiry_time(*attempt));
+      }
+    }
+    if (expiry_ns && setpoint.version != 0) return *expiry_ns;
+    if (is_initial(span)) return kNever;
+    log_.add_breach(
+        make_breach(refused != nullptr ? kRefusedApplied : kUnrequestedSetpoint, node, {span.start_ns, span.end_ns}),
+        "drove with setpoint_version {} and setpoint_pu {}, {}", setpoint.version, setpoint.value_pu,
+        refused != nullptr ? "which was refused as request_id " + refused->request_id
+                           : "which no client had requested");
+    return kNever;
+  }
+
+  [[nodiscard]] TimeNs get_expiry_time(const RequestAttempt& attempt) const {
+    if (attempt.is_acknowledged()) return kNever;
+    // A fault of the gateway can delay the request for as long as it lasts.
+    const TimeNs lifetime_ns = kExpiryCycleCount * cycle_ns_;
+    const TimeInterval fault = station_.faults.get_node(attempt.gateway).faulted.find_next(attempt.sent_ns);
+    const bool is_delayed = fault.start_ns < attempt.sent_ns + lifetime_ns &&
+                            !station_.faults.get_node(attempt.gateway).crashed.covers(fault);
+    return std::max(attempt.has_reply() ? attempt.replied_ns : attempt.sent_ns, is_delayed ? fault.end_ns : 0) +
+           lifetime_ns;
+  }
+
+  /// A plant that starts on existing disks, or a retained window, begins with a version whose request is not in the
+  /// history.
+  [[nodiscard]] bool is_initial(const DrivingSpan& span) const {
+    const Setpoint& setpoint = span.setpoint;
+    if (setpoint.version == 0) return setpoint.value_pu == station_.plant.units[evidence_.unit].generator.setpoint_pu;
+    const TimeNs window_start_ns = station_.window.start_ns;
+    return origins_.size() == 1 ||
+           (window_start_ns > 0 && span.start_ns < window_start_ns + kExpiryCycleCount * cycle_ns_);
+  }
+
+  /// Returns whether no controller had the span's version just before, and two audible ones had an older version.
+  [[nodiscard]] bool is_surfacing(NodeId node, const DrivingSpan& span) const {
+    const TimeInterval recent{span.start_ns - kApplyCycleCount * cycle_ns_, span.start_ns - cycle_ns_ / 2};
+    int older_count = 0;
+    for (const ControllerTrace& peer : evidence_.controllers) {
+      const auto current = std::ranges::lower_bound(peer.driving_spans, recent.end_ns, {}, &DrivingSpan::end_ns);
+      if (current == peer.driving_spans.end() || current->start_ns > recent.end_ns) continue;
+      if (current->setpoint.version >= span.setpoint.version) return false;
+      const IntervalSet inaudible =
+          station_.faults.get_node(peer.node).faulted | station_.faults.find_outages(peer.node, node);
+      if (peer.commanding.covers(recent) && !inaudible.overlaps(recent)) ++older_count;
+    }
+    return older_count >= 2;
+  }
+
+  const UnitEvidence& evidence_;
+  const StationEvidence& station_;
+  TimeNs cycle_ns_;
+  CheckMetrics& metrics_;
+  PromiseLog& log_;
+  /// For each acknowledged version, the earliest acknowledgement of that version or of a newer one.
+  std::map<std::uint64_t, const RequestAttempt*> acknowledgements_;
+  std::unordered_map<std::uint64_t, std::vector<const RequestAttempt*>> attempts_by_value_;
+  std::unordered_map<std::uint64_t, Origin> origins_;
+};
+
+}  // namespace
+
+void check_setpoint(const UnitEvidence& evidence, UnitAssessment& assessment) {
+  PromiseLog log(evidence.station, evidence.unit, assessment.get_promise(Promise::kSetpoint));
+  check_setpoint_replies(evidence, assessment.metrics, log);
+  TargetChecker(evidence, assessment.metrics, log).check_all_spans();
+}
+
+}  // namespace peerex

@@ -1,0 +1,194 @@
+#include "checker/setpoint_replies.h"
+
+#include <unordered_map>
+
+namespace peerex {
+namespace {
+
+constexpr Clause kInvalidAcknowledged{"invalid_acknowledged", true};
+constexpr Clause kAcknowledgedWithoutQuorum{"acknowledged_without_quorum", true};
+constexpr Clause kVersionNotNewer{"version_not_newer", true};
+constexpr Clause kRetryChangedVersion{"retry_changed_version", true};
+constexpr Clause kRetryRefused{"retry_refused", true};
+constexpr Clause kNotAcknowledged{"not_acknowledged"};
+
+constexpr int kQuorumSize = 3;
+constexpr Cycle kReplyCycleCount = 100;
+/// The controllers' table of request ids is bounded. A retry is owed an acknowledgement while fewer attempts than this
+/// were sent to its unit since its first one.
+constexpr std::ptrdiff_t kRememberedAttemptCount = 128;
+
+bool is_valid_request(const RegulatorConfig& regulator, const ClientRequest& request) {
+  const double value_pu = request.value_pu;
+  switch (request.mode) {
+    case ControlMode::kVoltage:
+      return value_pu >= regulator.setpoint_min_pu && value_pu <= regulator.setpoint_max_pu;
+    case ControlMode::kFieldCurrent:
+      return value_pu >= 0 && value_pu <= regulator.field_setpoint_max_pu;
+    case ControlMode::kReactivePower:
+      return std::abs(value_pu) <= regulator.reactive_setpoint_max_pu;
+    case ControlMode::kPowerFactor:
+      return std::abs(value_pu) >= regulator.power_factor_min && std::abs(value_pu) <= 1;
+    case ControlMode::kOff:
+      return std::isfinite(value_pu);
+  }
+  return false;
+}
+
+class ReplyChecker {
+ public:
+  ReplyChecker(const UnitEvidence& evidence, CheckMetrics& metrics, PromiseLog& log)
+      : evidence_(evidence), faults_(evidence.station.faults), metrics_(metrics), log_(log) {
+    for (const RequestAttempt& attempt : evidence.station.attempts[evidence.unit]) {
+      attempts_by_key_[attempt.request.request_key].push_back(&attempt);
+      if (attempt.is_acknowledged()) acknowledgements_.push_back(&attempt);
+    }
+    std::ranges::stable_sort(acknowledgements_, {}, &RequestAttempt::replied_ns);
+    for (const NodeId node : evidence.get_nodes(NodeRole::kController)) {
+      IntervalSet& unable = unable_to_sync_.emplace_back(faults_.get_node(node).stopped);
+      for (const auto& [event, interval] : faults_.get_node(node).spans) {
+        if (event->type != EventType::kDiskFault) continue;
+        // The newest of overlapping disk faults applies.
+        unable = event->disk_fault_mode == DiskFaultMode::kSyncError
+                     ? unable | IntervalSet{interval}
+                     : (unable - IntervalSet{interval}) | faults_.get_node(node).stopped;
+      }
+    }
+  }
+
+  /// Requires the attempts in the order in which they were sent.
+  void check_attempt(const RequestAttempt& attempt) {
+    log_.add_checks(1);
+    count_result(attempt);
+    const RequestAttempt* first = nullptr;
+    bool has_conflict = false;
+    for (const RequestAttempt* other : attempts_by_key_[attempt.request.request_key]) {
+      const bool is_same_request = other == &attempt || (other->request.value_pu == attempt.request.value_pu &&
+                                                         other->request.mode == attempt.request.mode);
+      if (!is_same_request) {
+        has_conflict = has_conflict || other->sent_ns < attempt.replied_ns;
+        continue;
+      }
+      if (first == nullptr) first = other;
+      if (other->is_acknowledged() && other->sent_ns < attempt.sent_ns) check_retry(attempt, *other);
+    }
+
+    const bool is_valid = is_valid_request(evidence_.station.plant.units[evidence_.unit].regulator, attempt.request);
+    const bool is_forgotten =
+        attempt.reply.reason == ReplyReason::kRequestIdExpired && &attempt - first >= kRememberedAttemptCount;
+    if (attempt.is_acknowledged()) {
+      check_acknowledgement(attempt, *first, is_valid);
+    } else if (is_valid && !has_conflict && !is_forgotten) {
+      check_progress(attempt);
+    }
+  }
+
+ private:
+  [[nodiscard]] Breach make_breach(Clause clause, const RequestAttempt& attempt) const {
+    const TimeInterval interval{attempt.sent_ns, get_reply_limit(attempt)};
+    return {clause, attempt.gateway, interval, evidence_.beyond_premise.overlaps(interval)};
+  }
+
+  [[nodiscard]] TimeNs get_reply_limit(const RequestAttempt& attempt) const {
+    return std::min(attempt.replied_ns, attempt.sent_ns + kReplyCycleCount * evidence_.cycle_ns);
+  }
+
+  void count_result(const RequestAttempt& attempt) {
+    if (!attempt.is_acknowledged()) {
+      ++(attempt.is_refused() ? metrics_.setpoints_refused : metrics_.setpoints_unknown);
+      return;
+    }
+    ++metrics_.setpoints_acknowledged;
+    raise_maximum(metrics_.max_setpoint_reply_us, to_us(attempt.replied_ns - attempt.sent_ns), attempt.replied_ns,
+                  [&] { return evidence_.get_node_name(attempt.gateway); });
+    raise_maximum(metrics_.max_setpoint_apply_cycles, 0, attempt.replied_ns,
+                  [&] { return get_unit_name(evidence_.unit); });
+  }
+
+  void check_retry(const RequestAttempt& retry, const RequestAttempt& acknowledged) {
+    if (retry.is_refused()) {
+      log_.add_breach(make_breach(kRetryRefused, retry), "refused a retry of request_id {}, which was acknowledged",
+                      retry.request_id);
+    } else if (acknowledged.replied_ns < retry.sent_ns && retry.reply.version > acknowledged.reply.version) {
+      log_.add_breach(make_breach(kRetryChangedVersion, retry),
+                      "gave version {} to a retry of request_id {}, which was acknowledged with version {}",
+                      retry.reply.version, retry.request_id, acknowledged.reply.version);
+    }
+  }
+
+  void check_acknowledgement(const RequestAttempt& attempt, const RequestAttempt& first, bool is_valid) {
+    if (!is_valid) {
+      log_.add_breach(make_breach(kInvalidAcknowledged, attempt),
+                      "acknowledged request_id {}, whose value_pu {} is invalid", attempt.request_id,
+                      attempt.request.value_pu);
+    }
+    // The first attempt in the history can be a retry of one that precedes it.
+    const bool may_precede_history =
+        first.request.is_first_attempt == 0 && attempt.reply.version <= get_initial_version();
+    if (may_precede_history) return;
+
+    const auto able_count = std::ranges::count_if(unable_to_sync_, [&](const IntervalSet& unable) {
+      return !unable.covers({first.sent_ns, attempt.replied_ns});
+    });
+    if (able_count < kQuorumSize) {
+      log_.add_breach(make_breach(kAcknowledgedWithoutQuorum, attempt),
+                      "acknowledged request_id {} although only {} controllers could have synced it",
+                      attempt.request_id, able_count);
+    }
+    if (&first != &attempt) return;
+    while (acknowledged_count_ < acknowledgements_.size() &&
+           acknowledgements_[acknowledged_count_]->replied_ns < attempt.sent_ns) {
+      highest_version_ = std::max(highest_version_, acknowledgements_[acknowledged_count_++]->reply.version);
+    }
+    if (attempt.reply.version <= highest_version_) {
+      log_.add_breach(make_breach(kVersionNotNewer, attempt),
+                      "acknowledged request_id {} with version {}, but it was sent after version {} was acknowledged",
+                      attempt.request_id, attempt.reply.version, highest_version_);
+    }
+  }
+
+  [[nodiscard]] std::uint64_t get_initial_version() const {
+    std::uint64_t version = std::numeric_limits<std::uint64_t>::max();
+    for (const ControllerTrace& trace : evidence_.controllers) {
+      if (!trace.driving_spans.empty()) version = std::min(version, trace.driving_spans.front().setpoint.version);
+    }
+    return version;
+  }
+
+  void check_progress(const RequestAttempt& attempt) {
+    const TimeInterval interval{attempt.sent_ns, get_reply_limit(attempt)};
+    if (interval.end_ns >= evidence_.station.window.end_ns ||
+        evidence_.get_unhealthy(attempt.gateway).overlaps(interval))
+      return;
+    const auto healthy_count = std::ranges::count_if(evidence_.get_nodes(NodeRole::kController), [&](NodeId node) {
+      return !evidence_.get_unhealthy(node).overlaps(interval) &&
+             !faults_.find_mutual_outages(node, attempt.gateway).overlaps(interval);
+    });
+    if (healthy_count < kQuorumSize) return;
+    log_.add_breach(
+        make_breach(kNotAcknowledged, attempt),
+        "the result of the valid request_id {} was {} ({}) although {} controllers were healthy and reachable",
+        attempt.request_id, get_name(attempt.reply.result),
+        attempt.has_reply() ? get_name(attempt.reply.reason) : "no reply", healthy_count);
+  }
+
+  const UnitEvidence& evidence_;
+  const FaultTimeline& faults_;
+  CheckMetrics& metrics_;
+  PromiseLog& log_;
+  std::unordered_map<std::uint64_t, std::vector<const RequestAttempt*>> attempts_by_key_;
+  /// In reply order. highest_version_ is the maximum over the first acknowledged_count_ of them.
+  std::vector<const RequestAttempt*> acknowledgements_;
+  std::size_t acknowledged_count_ = 0;
+  std::uint64_t highest_version_ = 0;
+  std::vector<IntervalSet> unable_to_sync_;
+};
+
+}  // namespace
+
+void check_setpoint_replies(const UnitEvidence& evidence, CheckMetrics& metrics, PromiseLog& log) {
+  ReplyChecker checker(evidence, metrics, log);
+  for (const RequestAttempt& attempt : evidence.station.attempts[evidence.unit]) checker.check_attempt(attempt);
+}
+
+}  // namespace peerex

@@ -1,0 +1,74 @@
+#include "checker/station_evidence.h"
+
+#include <map>
+#include <set>
+
+namespace peerex {
+namespace {
+
+void read_alarms(NodeId observer, StationEvidence& station) {
+  const IntervalSet& crashed = station.faults.get_node(observer).crashed;
+  const auto add_span = [&](Alarm alarm, NodeId subject, TimeNs start_ns, TimeNs cleared_ns) {
+    const TimeInterval interval{start_ns, std::min(cleared_ns, crashed.find_next(start_ns).start_ns)};
+    if (alarm == Alarm::kNodeDead) {
+      station.death_alarms[subject].push_back({observer, interval});
+    } else {
+      station.holding_alarms[subject].add(interval);
+    }
+  };
+  std::map<std::pair<Alarm, NodeId>, TimeNs> raise_times;
+  visit_rows<AlarmChange>(station.history, observer, station.window, [&](TimeNs time_ns, const AlarmChange& change) {
+    if (change.alarm != Alarm::kNodeDead && change.alarm != Alarm::kBridgeHolding) return;
+    if (change.subject >= station.layout.get_node_count()) {
+      throw EvidenceError("the {} alarm of {} at {} ns has the invalid subject {}", get_name(change.alarm),
+                          station.layout.get_node_name(observer), time_ns, change.subject);
+    }
+    if (const auto raised = raise_times.extract({change.alarm, change.subject})) {
+      add_span(change.alarm, change.subject, raised.mapped(), time_ns);
+    }
+    if (change.active != 0) raise_times[{change.alarm, change.subject}] = time_ns;
+  });
+  for (const auto& [key, start_ns] : raise_times) add_span(key.first, key.second, start_ns, kNever);
+}
+
+void read_archive_reports(StationEvidence& station) {
+  const Layout& layout = station.layout;
+  std::set<std::pair<Cycle, UnitId>> triggers;
+  for (const NodeId archive : get_role_nodes(layout, NodeRole::kArchive)) {
+    for (const auto& [time_ns, row] : read_rows<RecordObservation>(station.history, archive, station.window)) {
+      const bool has_valid_sensor =
+          layout.get_unit(row.sensor) == row.unit && layout.get_role(row.sensor) == NodeRole::kSensor;
+      if (row.unit >= layout.unit_count || (row.stage != RecordStage::kTriggered && !has_valid_sensor)) {
+        throw EvidenceError("the record row of {} at {} ns has the invalid unit {} or sensor {}",
+                            layout.get_node_name(archive), time_ns, row.unit, row.sensor);
+      }
+      station.archive_reports[row.unit].push_back({archive, time_ns, row});
+      triggers.emplace(row.trigger_cycle, row.unit);
+    }
+  }
+  for (const auto& trigger : triggers) station.trigger_cycles.push_back(trigger.first);
+}
+
+}  // namespace
+
+StationEvidence::StationEvidence(const StoredRun& stored_run)
+    : run(stored_run),
+      plant(run.get_plant()),
+      layout(run.get_layout()),
+      history(run.get_history()),
+      window(run.get_window()),
+      cycle_ns(from_us(plant.timing.cycle_us)),
+      faults(run),
+      death_alarms(layout.get_node_count()),
+      holding_alarms(layout.get_node_count()),
+      attempts(layout.unit_count),
+      archive_reports(layout.unit_count) {
+  for (int node = 0; node < layout.get_node_count(); ++node) read_alarms(node, *this);
+  for (RequestAttempt& attempt : read_request_attempts(run)) {
+    const UnitId unit = attempt.request.unit;
+    attempts[unit].push_back(std::move(attempt));
+  }
+  read_archive_reports(*this);
+}
+
+}  // namespace peerex

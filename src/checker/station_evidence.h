@@ -1,0 +1,57 @@
+#pragma once
+
+#include <ranges>
+#include <vector>
+
+#include "checker/fault_timeline.h"
+#include "checker/request_log.h"
+
+namespace peerex {
+
+/// Returns the consecutive ids of the nodes of `role` in `unit` or, for gateways and archives, in the station.
+[[nodiscard]] inline auto get_role_nodes(const Layout& layout, NodeRole role, UnitId unit = kNoUnit) {
+  const NodeId first = layout.get_node(role, unit, 0);
+  return std::views::iota(first, static_cast<NodeId>(first + layout.get_role_count(role)));
+}
+
+[[nodiscard]] inline auto get_unit_nodes(const Layout& layout, UnitId unit) {
+  const NodeId first = layout.get_node(NodeRole::kController, unit, 0);
+  return std::views::iota(first, static_cast<NodeId>(first + layout.get_nodes_per_unit()));
+}
+
+/// From the raising of an alarm until its observer cleared it or crashed.
+struct AlarmSpan {
+  NodeId observer = kNoNode;
+  TimeInterval interval;
+};
+
+/// An archive's report of a trigger or of a record's outcome.
+struct ArchiveReport {
+  NodeId archive = kNoNode;
+  TimeNs time_ns = 0;
+  RecordObservation row;
+};
+
+/// The sparse streams, which concern several units. They are read once and shared by the threads that check the units.
+struct StationEvidence {
+  /// `stored_run` outlives this object.
+  explicit StationEvidence(const StoredRun& stored_run);
+
+  const StoredRun& run;
+  const PlantConfig& plant;
+  const Layout& layout;
+  const HistoryReader& history;
+  TimeInterval window;
+  TimeNs cycle_ns;
+  FaultTimeline faults;
+  /// node_dead and bridge_holding alarms, indexed by subject.
+  std::vector<std::vector<AlarmSpan>> death_alarms;
+  std::vector<IntervalSet> holding_alarms;
+  /// Indexed by UnitId.
+  std::vector<std::vector<RequestAttempt>> attempts;
+  std::vector<std::vector<ArchiveReport>> archive_reports;
+  /// One element for each trigger of each unit that an archive reported, in ascending order.
+  std::vector<Cycle> trigger_cycles;
+};
+
+}  // namespace peerex

@@ -1,0 +1,175 @@
+#include "checker/unit_evidence.h"
+
+#include "checker/limits.h"
+#include "config/schedule.h"
+
+namespace peerex {
+namespace {
+
+/// Rows this soon after a fault can stem from frames that were sent before it, so they do not show a rejoin.
+constexpr Cycle kPipelineCycleCount = 2;
+/// A controller stops driving at most this long after the fault that causes it.
+constexpr Cycle kStopDelayCycleCount = 5;
+
+template <typename Row, typename Predicate>
+std::optional<TimeNs> find_first_time(const HistoryReader& history, NodeId node, TimeInterval window,
+                                      Predicate matches) {
+  RowCursor<Row> cursor(history, node, window);
+  while (const Timed<Row>* const timed = cursor.read_next()) {
+    if (matches(timed->row)) return timed->time_ns;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+UnitEvidence::UnitEvidence(const StationEvidence& station_evidence, UnitId unit_id)
+    : station(station_evidence),
+      unit(unit_id),
+      cycle_ns(station.cycle_ns),
+      phase_ns_(get_unit_phase_ns(station.plant, unit)),
+      first_node_(get_unit_nodes(station.layout, unit).front()) {
+  for (const NodeId node : get_nodes(NodeRole::kController))
+    controllers.push_back(read_controller_trace(station, node));
+
+  for (const NodeId node : get_unit_nodes(station.layout, unit))
+    unhealthy_.push_back(station.faults.get_node(node).faulted);
+  unable_to_start = find_premise_breaches(unhealthy_) | find_missing_quorum();
+
+  // A controller's time to rejoin depends on the sensors' health, so controllers come last.
+  for (const NodeRole role : {NodeRole::kSensor, NodeRole::kBridge}) {
+    for (const NodeId node : get_nodes(role)) unhealthy_[node - first_node_] = find_unhealthy_field_node(node);
+  }
+  for (const ControllerTrace& trace : controllers)
+    unhealthy_[trace.node - first_node_] = find_unhealthy_controller(trace);
+  beyond_premise = find_premise_breaches(unhealthy_);
+}
+
+const IntervalSet& UnitEvidence::get_unhealthy(NodeId node) const {
+  const auto index = static_cast<std::size_t>(node - first_node_);
+  return index < unhealthy_.size() ? unhealthy_[index] : station.faults.get_node(node).faulted_or_rejoining;
+}
+
+IntervalSet UnitEvidence::find_reception(NodeRole role, NodeId receiver) const {
+  IntervalSet reception;
+  for (const NodeId sender : get_nodes(role)) {
+    if (sender != receiver) reception |= ~(get_unhealthy(sender) | station.faults.find_outages(sender, receiver));
+  }
+  return reception;
+}
+
+IntervalSet UnitEvidence::find_rejoin_opportunities(NodeId controller) const {
+  const FaultTimeline& faults = station.faults;
+  IntervalSet has_driving_peer;
+  for (const ControllerTrace& peer : controllers) {
+    if (peer.node == controller) continue;
+    has_driving_peer |=
+        peer.commanding - faults.get_node(peer.node).faulted - faults.find_mutual_outages(peer.node, controller);
+  }
+  return (has_driving_peer & find_reception(NodeRole::kSensor, controller)) - faults.get_node(controller).faulted;
+}
+
+Cycle UnitEvidence::get_rejoin_cycle_count(NodeId controller, TimeInterval gap) const {
+  const bool has_restarted =
+      station.faults.get_node(controller).crashed.overlaps({gap.start_ns - cycle_ns, gap.end_ns});
+  const bool may_precede_window = station.window.start_ns > 0 && gap.start_ns == station.window.start_ns;
+  return has_restarted || may_precede_window ? kRestartCycleCount : kResumeCycleCount;
+}
+
+IntervalSet UnitEvidence::find_command_gaps(const ControllerTrace& trace) const {
+  const TimeInterval window = station.window;
+  const TimeNs first_command_ns = trace.commanding.find_next(window.start_ns).start_ns;
+  const bool was_commanding = first_command_ns != kNever && (trace.first_commands.empty() ||
+                                                             trace.first_commands.front().time_ns != first_command_ns);
+  // The last command covers one nominal cycle, which a clock offset can end just before the window does.
+  return IntervalSet{{was_commanding ? first_command_ns : window.start_ns, window.end_ns - cycle_ns / 2}} -
+         trace.commanding;
+}
+
+IntervalSet UnitEvidence::find_premise_breaches(std::span<const IntervalSet> unhealthy) const {
+  IntervalSet breaches;
+  for (const NodeRole role : {NodeRole::kController, NodeRole::kSensor, NodeRole::kBridge}) {
+    breaches |= find_overlaps(unhealthy.subspan(get_nodes(role).front() - first_node_, get_nodes(role).size()));
+  }
+  for (const NodeId sender : get_unit_nodes(station.layout, unit)) {
+    for (const NodeId receiver : get_unit_nodes(station.layout, unit)) {
+      if (sender == receiver) continue;
+      const IntervalSet outages = station.faults.find_outages(sender, receiver);
+      if (outages.empty()) continue;
+      // Outages begin one deadline before their fault, so the isolation of one node is no breach.
+      const IntervalSet has_unhealthy_end = unhealthy[sender - first_node_] | unhealthy[receiver - first_node_];
+      breaches |= outages - has_unhealthy_end.widen(from_us(station.plant.timing.deadline_us), 0);
+    }
+  }
+  return breaches;
+}
+
+IntervalSet UnitEvidence::find_missing_quorum() const {
+  std::vector<IntervalSet> without_store;
+  IntervalSet has_faulted_controller;
+  for (const ControllerTrace& trace : controllers) {
+    const NodeFaults& faults = station.faults.get_node(trace.node);
+    has_faulted_controller |= faults.faulted;
+    IntervalSet wiped;
+    for (const auto& [event, interval] : faults.spans) {
+      if (event->type != EventType::kCrash || event->disk != DiskState::kEmpty) continue;
+      wiped.add({interval.start_ns, trace.commanding.find_next(interval.end_ns + cycle_ns).start_ns});
+    }
+    without_store.push_back(wiped - faults.faulted);
+  }
+  return find_overlaps(without_store) & has_faulted_controller;
+}
+
+IntervalSet UnitEvidence::find_unhealthy_field_node(NodeId node) const {
+  const NodeFaults& faults = station.faults.get_node(node);
+  IntervalSet unhealthy;
+  for (const TimeInterval& fault : faults.faulted) {
+    // A fault that interrupts a rejoin does not shorten the time for it.
+    const bool has_restarted = faults.crashed.overlaps(
+        {unhealthy.contains(fault.start_ns) ? unhealthy.find_next(fault.start_ns).start_ns : fault.start_ns,
+         fault.end_ns});
+    const TimeInterval rejoin_window{
+        fault.end_ns + kPipelineCycleCount * cycle_ns,
+        fault.end_ns + (has_restarted ? kRestartCycleCount : kResumeCycleCount) * cycle_ns};
+    unhealthy.add({fault.start_ns, find_rejoin_time(node, rejoin_window)});
+  }
+  return unhealthy;
+}
+
+TimeNs UnitEvidence::find_rejoin_time(NodeId node, TimeInterval window) const {
+  if (station.layout.get_role(node) == NodeRole::kBridge) {
+    return find_first_time<Firing>(station.history, node, window, [](const Firing& row) { return !row.is_held(); })
+        .value_or(window.end_ns);
+  }
+  const unsigned sensor_bit = 1U << station.layout.get_role_index(node);
+  std::optional<TimeNs> last_adoption_ns;
+  for (const NodeId controller : get_nodes(NodeRole::kController)) {
+    const auto uses_sensor = [&](const ControllerObservation& row) { return (row.sensor_mask & sensor_bit) != 0; };
+    last_adoption_ns = std::max(
+        last_adoption_ns, find_first_time<ControllerObservation>(station.history, controller, window, uses_sensor));
+  }
+  return last_adoption_ns.value_or(window.end_ns);
+}
+
+IntervalSet UnitEvidence::find_unhealthy_controller(const ControllerTrace& trace) const {
+  IntervalSet unhealthy = station.faults.get_node(trace.node).faulted;
+  const IntervalSet gaps = find_command_gaps(trace);
+  if (gaps.empty()) return unhealthy;
+
+  const IntervalSet obstructed = unhealthy | unable_to_start | ~find_reception(NodeRole::kSensor, trace.node);
+  const IntervalSet able = find_rejoin_opportunities(trace.node) | ~obstructed;
+  for (const TimeInterval& gap : gaps) {
+    // A controller that stops for no reason stays healthy: its silence never moves a violation outside the premise.
+    if (!obstructed.overlaps({gap.start_ns - kStopDelayCycleCount * cycle_ns, gap.start_ns + 1})) continue;
+    TimeNs end_ns = gap.end_ns;
+    for (const TimeInterval& attempt : able& IntervalSet{gap}) {
+      const TimeNs limit_ns =
+          attempt.start_ns + get_rejoin_cycle_count(trace.node, {gap.start_ns, attempt.end_ns}) * cycle_ns;
+      if (limit_ns < attempt.end_ns) end_ns = std::min(end_ns, limit_ns);
+    }
+    unhealthy.add({gap.start_ns, end_ns});
+  }
+  return unhealthy;
+}
+
+}  // namespace peerex

@@ -1,0 +1,170 @@
+#include <optional>
+
+#include "checker/limits.h"
+#include "checker/promises.h"
+
+namespace peerex {
+namespace {
+
+constexpr Clause kOutOfBand{"out_of_band"};
+
+constexpr double kMaxErrorPct = 1;
+constexpr double kMinTwinErrorPct = 0.8;
+constexpr double kMaxExcusedDeviationPct = 0.2;
+/// 0.5%, less the rounding error of a step such as 1.0 to 1.005.
+constexpr double kMinReferenceStepPct = 0.5 - 1e-9;
+/// Soft start and de-excitation take the reference to 0, where a relative error has no meaning. Below the lowest
+/// configurable setpoint, errors are therefore relative to that setpoint.
+constexpr double kMinBasePu = 0.5;
+
+/// NaN counts as an infinite difference.
+double compute_difference_pct(double value_pu, double expected_pu, double reference_pu) {
+  const double difference_pct = 100 * std::abs(value_pu - expected_pu) / std::max(reference_pu, kMinBasePu);
+  return std::isnan(difference_pct) ? std::numeric_limits<double>::infinity() : difference_pct;
+}
+
+bool is_step(double from_pu, double to_pu) {
+  return compute_difference_pct(to_pu, from_pu, std::min(from_pu, 1.0)) >= kMinReferenceStepPct;
+}
+
+IntervalSet find_grid_transients(const FaultTimeline& faults) {
+  IntervalSet transients;
+  for (const auto& [event, interval] : faults.get_spans()) {
+    const EventType type = event->type;
+    if (type == EventType::kGridFault) {
+      transients.add({interval.start_ns, interval.end_ns + kSettlingNs});
+    } else if (type == EventType::kGridVoltage || type == EventType::kLineTrip || type == EventType::kLoadRejection) {
+      // The new state of the grid is no disturbance; only the changes to it and from it are.
+      for (const TimeNs change_ns : {interval.start_ns, interval.end_ns}) {
+        transients.add({change_ns, change_ns + from_ms(event->ramp_ms) + kSettlingNs});
+      }
+    }
+  }
+  return transients;
+}
+
+/// With a setpoint ramp, a step shows in the controllers' setpoints but not in reference_pu.
+IntervalSet find_setpoint_transients(const UnitEvidence& evidence) {
+  IntervalSet transients;
+  for (const ControllerTrace& trace : evidence.controllers) {
+    for (std::size_t index = 1; index < trace.driving_spans.size(); ++index) {
+      const Setpoint& previous = trace.driving_spans[index - 1].setpoint;
+      const DrivingSpan& span = trace.driving_spans[index];
+      if (span.is_continuation &&
+          (span.setpoint.mode != previous.mode || is_step(previous.value_pu, span.setpoint.value_pu))) {
+        transients.add({span.start_ns, span.start_ns + kSettlingNs});
+      }
+    }
+  }
+  return transients;
+}
+
+class VoltageChecker {
+ public:
+  VoltageChecker(const UnitEvidence& evidence, UnitAssessment& assessment)
+      : evidence_(evidence),
+        unit_name_(get_unit_name(evidence.unit)),
+        in_service_ns_(assessment.in_service_ns),
+        grid_transients_(find_grid_transients(evidence.station.faults)),
+        setpoint_transients_(find_setpoint_transients(evidence)),
+        // The machine takes as long to settle after a loss of control as after a grid event.
+        beyond_premise_((evidence.beyond_premise - find_start_up(evidence)).widen(0, kSettlingNs)),
+        metrics_(assessment.metrics),
+        log_(evidence.station, evidence.unit, assessment.get_promise(Promise::kVoltage)),
+        next_cycle_(evidence.find_next_cycle(evidence.station.window.start_ns)) {}
+
+  void add_row(TimeNs time_ns, const MachineObservation& row) {
+    if (time_ns != evidence_.get_cycle_start_ns(next_cycle_)) throw_missing_row();
+    ++next_cycle_;
+    if (previous_reference_pu_ && is_step(*previous_reference_pu_, row.reference_pu)) last_step_ns_ = time_ns;
+    previous_reference_pu_ = row.reference_pu;
+    if (time_ns < in_service_ns_) return;
+
+    log_.add_checks(1);
+    const double error_pct = compute_difference_pct(row.voltage_pu, row.reference_pu, row.reference_pu);
+    const double deviation_pct = compute_difference_pct(row.voltage_pu, row.twin_voltage_pu, row.reference_pu);
+    const auto get_name = [this] { return unit_name_; };
+    raise_maximum(metrics_.max_voltage_error_pct, error_pct, time_ns, get_name);
+    raise_maximum(metrics_.max_twin_deviation_pct, deviation_pct, time_ns, get_name);
+    if (error_pct > kMaxErrorPct) judge_excursion(time_ns, row, error_pct, deviation_pct);
+  }
+
+  std::vector<Excursion> finish() && {
+    if (next_cycle_ != evidence_.find_next_cycle(evidence_.station.window.end_ns)) throw_missing_row();
+    return std::move(excursions_);
+  }
+
+ private:
+  /// Every node is unhealthy until it has booted, but a cold start is no fault.
+  static IntervalSet find_start_up(const UnitEvidence& evidence) {
+    const TimeInterval first = evidence.beyond_premise.find_next(-kNever);
+    if (first.start_ns != -kNever) return {};
+    return IntervalSet{first} - (evidence.unable_to_start & IntervalSet{{0, kNever}});
+  }
+
+  [[noreturn]] void throw_missing_row() const {
+    throw EvidenceError("the history has no machines row for {} in cycle {}", unit_name_, next_cycle_);
+  }
+
+  [[nodiscard]] std::string_view find_cause(TimeNs time_ns, const MachineObservation& row) const {
+    if (grid_transients_.contains(time_ns)) return "grid_event";
+    if (time_ns < last_step_ns_ + kSettlingNs || setpoint_transients_.contains(time_ns)) return "reference_step";
+    return row.twin_limiter_mask != 0 ? "limiter" : "";
+  }
+
+  void judge_excursion(TimeNs time_ns, const MachineObservation& row, double error_pct, double deviation_pct) {
+    const double twin_error_pct =
+        compute_difference_pct(row.twin_voltage_pu, row.twin_reference_pu, row.twin_reference_pu);
+    const std::string_view cause = find_cause(time_ns, row);
+    const TimeNs end_ns = time_ns + evidence_.cycle_ns;
+    if (twin_error_pct > kMinTwinErrorPct && deviation_pct <= kMaxExcusedDeviationPct && !cause.empty()) {
+      if (excursions_.empty() || excursions_.back().end_ns != time_ns) {
+        excursions_.push_back({.unit = evidence_.unit, .start_ns = time_ns, .cause = std::string(cause)});
+      }
+      Excursion& excursion = excursions_.back();
+      excursion.end_ns = end_ns;
+      excursion.max_error_pct = std::max(excursion.max_error_pct, error_pct);
+      excursion.max_twin_deviation_pct = std::max(excursion.max_twin_deviation_pct, deviation_pct);
+      return;
+    }
+    // A violation keeps the side of the premise on which it began.
+    if (violation_end_ns_ != time_ns) is_violation_beyond_premise_ = beyond_premise_.contains(time_ns);
+    violation_end_ns_ = end_ns;
+    log_.add_breach(
+        {kOutOfBand, kNoNode, {time_ns, end_ns}, is_violation_beyond_premise_},
+        "voltage_pu {:.4f} is {:.2f}% from reference_pu {:.4f} and {:.3f}% from the twin, whose own error is "
+        "{:.2f}% (excusing cause: {})",
+        row.voltage_pu, error_pct, row.reference_pu, deviation_pct, twin_error_pct, cause.empty() ? "none" : cause);
+  }
+
+  const UnitEvidence& evidence_;
+  std::string unit_name_;
+  TimeNs in_service_ns_;
+  IntervalSet grid_transients_;
+  IntervalSet setpoint_transients_;
+  IntervalSet beyond_premise_;
+  CheckMetrics& metrics_;
+  PromiseLog log_;
+  Cycle next_cycle_;
+  std::optional<double> previous_reference_pu_;
+  TimeNs last_step_ns_ = -kNever;
+  TimeNs violation_end_ns_ = -kNever;
+  bool is_violation_beyond_premise_ = false;
+  std::vector<Excursion> excursions_;
+};
+
+}  // namespace
+
+std::vector<Excursion> check_voltage(const UnitEvidence& evidence, UnitAssessment& assessment) {
+  VoltageChecker checker(evidence, assessment);
+  visit_rows<MachineObservation>(evidence.station.history, evidence.unit, evidence.station.window,
+                                 [&](TimeNs time_ns, const MachineObservation& row) {
+                                   checker.add_row(time_ns, row);
+                                   if (row.trip_mask == 0 || assessment.trip_mask != 0) return;
+                                   assessment.trip_ns = time_ns;
+                                   assessment.trip_mask = row.trip_mask;
+                                 });
+  return std::move(checker).finish();
+}
+
+}  // namespace peerex

@@ -1,0 +1,134 @@
+#include "report/charts.h"
+
+#include "checker/parallel_tasks.h"
+#include "checker/station_evidence.h"
+#include "config/schedule.h"
+
+namespace peerex {
+namespace {
+
+constexpr std::int64_t kBucketCount = 400;
+constexpr double kNoValue = std::numeric_limits<double>::quiet_NaN();
+
+/// Divides a window into equal buckets of whole cycles.
+class Buckets {
+ public:
+  Buckets(const StoredRun& run, TimeInterval window, std::int64_t max_count) : start_ns_(window.start_ns) {
+    const TimeNs cycle_ns = from_us(run.get_plant().timing.cycle_us);
+    width_ns_ = std::max<TimeNs>(ceil_div(window.get_duration_ns(), max_count * cycle_ns), 1) * cycle_ns;
+    count_ = std::max<std::int64_t>(ceil_div(window.get_duration_ns(), width_ns_), 0);
+  }
+
+  [[nodiscard]] std::size_t get_index(TimeNs time_ns) const { return (time_ns - start_ns_) / width_ns_; }
+  [[nodiscard]] std::vector<double> make_empty_values() const { return std::vector(count_, kNoValue); }
+  [[nodiscard]] std::vector<double> make_times_ms(TimeNs offset_ns) const {
+    std::vector<double> times_ms(count_);
+    for (std::int64_t index = 0; index < count_; ++index)
+      times_ms[index] = to_ms(start_ns_ + index * width_ns_ + offset_ns);
+    return times_ms;
+  }
+
+ private:
+  TimeNs start_ns_;
+  TimeNs width_ns_;
+  std::int64_t count_;
+};
+
+}  // namespace
+
+Chart make_voltage_chart(const StoredRun& run, UnitId unit, TimeInterval window) {
+  Chart chart{.title = get_unit_name(unit) + ": terminal voltage",
+              .y_label = "pu",
+              .series = {{"voltage"}, {"twin", {}, true}, {"reference", {}, true}}};
+  const Buckets buckets(run, window, kBucketCount);
+  std::optional<std::size_t> bucket;
+  // The rows of the bucket's lowest and highest voltage.
+  std::array<Timed<MachineObservation>, 2> extremes;
+  const auto add_extremes = [&] {
+    if (!bucket) return;
+    std::ranges::sort(extremes, {}, &Timed<MachineObservation>::time_ns);
+    for (const auto& [time_ns, row] : std::span(extremes).first(extremes[0].time_ns == extremes[1].time_ns ? 1 : 2)) {
+      chart.x_values.push_back(to_ms(time_ns));
+      chart.series[0].values.push_back(row.voltage_pu);
+      chart.series[1].values.push_back(row.twin_voltage_pu);
+      chart.series[2].values.push_back(row.reference_pu);
+    }
+  };
+  visit_rows<MachineObservation>(run.get_history(), unit, window, [&](TimeNs time_ns, const MachineObservation& row) {
+    if (bucket != buckets.get_index(time_ns)) {
+      add_extremes();
+      bucket = buckets.get_index(time_ns);
+      extremes.fill({time_ns, row});
+    }
+    if (row.voltage_pu < extremes[0].row.voltage_pu) extremes[0] = {time_ns, row};
+    if (row.voltage_pu > extremes[1].row.voltage_pu) extremes[1] = {time_ns, row};
+  });
+  add_extremes();
+  return chart;
+}
+
+Chart make_latency_chart(const StoredRun& run, std::span<const UnitId> units, TimeInterval window, int job_count) {
+  const Buckets buckets(run, window, 2 * kBucketCount);
+  const std::vector<double> empty = buckets.make_empty_values();
+  Chart chart{.title = fmt::format("Worst control latency (deadline {} us)", run.get_plant().timing.deadline_us),
+              .y_label = "us",
+              .x_values = buckets.make_times_ms(0),
+              .series = {{"first copy", empty}, {"LAN A", empty, true}, {"LAN B", empty, true}}};
+  std::vector unit_series(units.size(), chart.series);
+  run_parallel_tasks(units.size(), job_count, [&](std::size_t index) {
+    visit_rows<DeliverySummary>(
+        run.get_history(), units[index], window, [&](TimeNs time_ns, const DeliverySummary& row) {
+          const std::array latencies_ns{row.max_latency_ns, row.max_lan_latency_ns[0], row.max_lan_latency_ns[1]};
+          const std::size_t bucket = buckets.get_index(time_ns);
+          for (std::size_t series = 0; series < latencies_ns.size(); ++series) {
+            double& maximum_us = unit_series[index][series].values[bucket];
+            if (latencies_ns[series] > 0 && !(maximum_us >= to_us(latencies_ns[series])))
+              maximum_us = to_us(latencies_ns[series]);
+          }
+        });
+  });
+  for (const std::vector<ChartSeries>& series : unit_series) {
+    for (std::size_t index = 0; index < series.size(); ++index) {
+      std::vector<double>& total = chart.series[index].values;
+      std::ranges::transform(total, series[index].values, total.begin(),
+                             [](double left, double right) { return std::fmax(left, right); });
+    }
+  }
+  return chart;
+}
+
+Chart make_command_chart(const StoredRun& run, UnitId unit, NodeId highlighted_node, TimeInterval window) {
+  const Layout& layout = run.get_layout();
+  const auto controllers = get_role_nodes(layout, NodeRole::kController, unit);
+  // Each bucket is centred on an instant at which the controllers publish.
+  const auto [cycle_ns, latch_offset_ns, execution_ns] = get_node_schedule(run.get_plant(), controllers.front());
+  window.start_ns -= floor_mod(window.start_ns + cycle_ns / 2 - latch_offset_ns - execution_ns, cycle_ns);
+  const Buckets buckets(run, window, kBucketCount);
+  Chart chart{.title = get_unit_name(unit) + ": commands",
+              .y_label = "cos(firing angle)",
+              .x_values = buckets.make_times_ms(cycle_ns / 2)};
+  ChartSeries highlighted{.values = buckets.make_empty_values(), .is_dashed = true};
+  for (const NodeId node : controllers) {
+    ChartSeries& series =
+        chart.series.emplace_back(ChartSeries{layout.get_node_name(node), buckets.make_empty_values()});
+    visit_rows<ControllerObservation>(run.get_history(), node, window,
+                                      [&](TimeNs time_ns, const ControllerObservation& row) {
+                                        if (row.command_published != 0) {
+                                          series.values[buckets.get_index(time_ns)] = row.command;
+                                        } else if (node == highlighted_node && row.peer_mask != 0) {
+                                          highlighted.name = series.name + " joining";
+                                          highlighted.values[buckets.get_index(time_ns)] = row.command;
+                                        }
+                                      });
+  }
+  if (layout.get_unit(highlighted_node) == unit && layout.get_role(highlighted_node) == NodeRole::kBridge) {
+    highlighted.name = layout.get_node_name(highlighted_node) + " applied";
+    visit_rows<Firing>(run.get_history(), highlighted_node, window, [&](TimeNs time_ns, const Firing& row) {
+      if (row.has_command()) highlighted.values[buckets.get_index(time_ns)] = row.command;
+    });
+  }
+  if (!highlighted.name.empty()) chart.series.push_back(std::move(highlighted));
+  return chart;
+}
+
+}  // namespace peerex

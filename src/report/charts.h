@@ -1,0 +1,19 @@
+#pragma once
+
+#include "history/stored_run.h"
+#include "report/page.h"
+
+// Charts of a run's history. Each has a bounded number of points, and keeps the extreme values of its window.
+
+namespace peerex {
+
+/// Terminal voltage, the twin's voltage and the reference.
+[[nodiscard]] Chart make_voltage_chart(const StoredRun& run, UnitId unit, TimeInterval window);
+/// The worst control latency of `units`, to the first copy and on each LAN.
+[[nodiscard]] Chart make_latency_chart(const StoredRun& run, std::span<const UnitId> units, TimeInterval window,
+                                       int job_count);
+/// Each controller's published commands and, dashed, the shadow commands of `highlighted_node` if it is a controller,
+/// or its applied commands if it is a bridge. It has one point per cycle, so `window` must be short.
+[[nodiscard]] Chart make_command_chart(const StoredRun& run, UnitId unit, NodeId highlighted_node, TimeInterval window);
+
+}  // namespace peerex

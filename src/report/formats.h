@@ -1,0 +1,17 @@
+#pragma once
+
+#include <string>
+
+#include "checker/result.h"
+#include "history/stored_run.h"
+
+// The report files as text. `run` is nullptr if the verdict is no_verdict.
+
+namespace peerex {
+
+[[nodiscard]] std::string format_json_report(const StoredRun* run, const CheckResult& result, double wall_s);
+[[nodiscard]] std::string format_html_report(const StoredRun* run, const CheckResult& result, double wall_s,
+                                             int job_count);
+[[nodiscard]] std::string format_junit_report(const CheckResult& result, double wall_s);
+
+}  // namespace peerex

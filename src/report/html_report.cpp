@@ -1,0 +1,156 @@
+#include <fmt/format.h>
+
+#include <boost/algorithm/string/replace.hpp>
+#include <numeric>
+
+#include "checker/metric_table.h"
+#include "checker/parallel_tasks.h"
+#include "history/run_info.h"
+#include "report/charts.h"
+#include "report/formats.h"
+#include "report/html_sections.h"
+#include "report/wording.h"
+
+namespace peerex {
+namespace {
+
+constexpr std::size_t kMaxRecordRowCount = 2000;
+
+TableCell make_verdict_cell(Verdict verdict) { return {std::string(get_name(verdict)), get_severity(verdict)}; }
+
+void add_promise_table(const CheckResult& result, HtmlPage& page) {
+  PageTable table{{"Promise", "Verdict", "Checks", "Violations", "Figures"}};
+  for (const Promise promise : kPromises) {
+    const PromiseResult& outcome = result.get_promise(promise);
+    table.rows.push_back({std::string(get_name(promise)), make_verdict_cell(outcome.verdict),
+                          std::to_string(outcome.check_count), std::to_string(outcome.violation_count),
+                          describe_figures(promise, result)});
+  }
+  page.add_table(table);
+}
+
+void add_voltage_section(const StoredRun& run, const CheckResult& result, int job_count, HtmlPage& page) {
+  std::vector<Chart> charts(result.units.size());
+  run_parallel_tasks(charts.size(), job_count,
+                     [&](std::size_t unit) { charts[unit] = make_voltage_chart(run, unit, run.get_window()); });
+  for (const Excursion& excursion : result.excursions) {
+    charts[excursion.unit].bands.push_back({to_ms(excursion.start_ns), to_ms(excursion.end_ns)});
+  }
+  for (const Violation& violation : result.get_promise(Promise::kVoltage).violations) {
+    charts[violation.unit].bands.push_back(make_violation_band(violation));
+  }
+  const auto worst = std::ranges::max_element(result.units, {}, [](const UnitAssessment& unit) {
+    return std::pair(unit.get_promise(Promise::kVoltage).verdict, unit.metrics.max_twin_deviation_pct.value);
+  });
+  const auto worst_unit = static_cast<std::size_t>(worst - result.units.begin());
+
+  page.add_heading("Voltage against the twin");
+  page.add_paragraph(
+      "The unit furthest from its twin comes first. Excused excursions are grey and violations coloured. Drag to zoom; "
+      "double-click to reset.");
+  page.add_chart(charts[worst_unit]);
+  if (charts.size() == 1) return;
+  page.begin_details("The other units");
+  for (std::size_t unit = 0; unit < charts.size(); ++unit) {
+    if (unit != worst_unit) page.add_chart(charts[unit]);
+  }
+  page.end_details();
+}
+
+void add_record_section(const StoredRun& run, const CheckResult& result, HtmlPage& page) {
+  if (result.records.empty()) return;
+  std::vector<RecordOutcome> records = result.records;
+  std::ranges::stable_partition(records,
+                                [](const RecordOutcome& record) { return record.stage != RecordStage::kComplete; });
+  records.resize(std::min(records.size(), kMaxRecordRowCount));
+  PageTable table{{"Sensor", "Trigger (ms)", "State", "Ended (ms)", "Samples", "Verified copies", "File or reason"}};
+  for (const RecordOutcome& record : records) {
+    table.rows.push_back({run.get_layout().get_node_name(record.sensor),
+                          fmt::format("{:.3f}", to_ms(record.trigger_ns)),
+                          {std::string(get_name(record.stage)),
+                           record.stage == RecordStage::kLost ? Severity::kWarning : Severity::kNormal},
+                          record.end_ns == kNever ? "" : fmt::format("{:.1f}", to_ms(record.end_ns)),
+                          std::to_string(record.sample_count),
+                          std::to_string(record.copy_count),
+                          {record.path + record.reason, Severity::kNormal, record.path}});
+  }
+  page.add_heading("Records");
+  page.add_paragraph(fmt::format("{}. The table has {} of {}.", describe_figures(Promise::kRecords, result),
+                                 records.size(), result.records.size()));
+  page.add_table(table);
+}
+
+void add_unit_section(const CheckResult& result, HtmlPage& page) {
+  PageTable table{{"Unit"}};
+  for (const Promise promise : kPromises) table.headings.emplace_back(get_name(promise));
+  table.headings.insert(table.headings.end(), {"Latency (us)", "Missed", "From twin (%)"});
+  for (std::size_t index = 0; index < result.units.size(); ++index) {
+    const UnitAssessment& unit = result.units[index];
+    std::vector<TableCell>& row = table.rows.emplace_back(1, get_unit_name(index));
+    for (const PromiseResult& promise : unit.promises) row.push_back(make_verdict_cell(promise.verdict));
+    row.insert(row.end(), {fmt::format("{:.1f}", unit.metrics.max_control_latency_us.value),
+                           std::to_string(unit.metrics.missed_cycle_count),
+                           fmt::format("{:.4f}", unit.metrics.max_twin_deviation_pct.value)});
+  }
+  page.add_heading("Units");
+  page.add_table(table);
+}
+
+void add_metric_section(const RunInfo& info, const CheckResult& result, HtmlPage& page) {
+  PageTable table{{"Metric", "Value", "Node", "Time (ms)"}};
+  const auto add_row = [&](std::string_view name, const Maximum& metric) {
+    table.rows.push_back({std::string(name), fmt::to_string(std::round(metric.value * 1e4) / 1e4), metric.node,
+                          metric.node.empty() ? "" : fmt::format("{:.3f}", to_ms(metric.time_ns))});
+  };
+  for (const auto& [name, member] : kMaximumMetrics) add_row(name, result.metrics.*member);
+  const nlohmann::json no_members = nlohmann::json::object();
+  const nlohmann::json runtime_metrics = info.details.value("metrics", no_members);
+  for (const auto& [name, value] : runtime_metrics.items()) {
+    const nlohmann::json location = info.details.value("maxima", no_members).value(name, no_members);
+    if (value.is_number()) add_row(name, {value, location.value("node", ""), from_us(location.value("time_us", 0.0))});
+  }
+  for (const auto& [name, member] : kCountMetrics) add_row(name, {static_cast<double>(result.metrics.*member)});
+  page.add_heading("Metrics");
+  page.add_table(table);
+}
+
+std::string quote_shell_word(const std::string& word) {
+  return "'" + boost::replace_all_copy(word, "'", "'\\''") + "'";
+}
+
+void add_repeat_section(const StoredRun& run, const CheckResult& result, HtmlPage& page) {
+  const std::filesystem::path directory = std::filesystem::canonical(run.get_directory());
+  page.add_heading("Repeat this run");
+  page.add_code(fmt::format("peerex run {} --runtime {} --output {}", quote_shell_word(directory / "replay.toml"),
+                            quote_shell_word(run.get_info().runtime),
+                            quote_shell_word(directory.string() + "-replay")));
+  page.add_paragraph("History digest: " + result.digest);
+}
+
+}  // namespace
+
+std::string format_html_report(const StoredRun* run, const CheckResult& result, double wall_s, int job_count) {
+  HtmlPage page("peerex run report");
+  page.add_banner(get_name(result.verdict), describe_verdict(result), get_severity(result.verdict));
+  if (run == nullptr) return page.render_html();
+
+  page.add_paragraph(describe_run(*run, wall_s));
+  add_promise_table(result, page);
+  for (const std::string& note : list_notes(*run, result)) page.add_paragraph(note);
+  add_timeline_section(*run, result, page);
+  add_violation_section(*run, result, page);
+  add_voltage_section(*run, result, job_count, page);
+  add_rejoin_section(*run, result, page);
+  page.add_heading("Network");
+  std::vector<UnitId> units(result.units.size());
+  std::iota(units.begin(), units.end(), 0);
+  page.add_chart(make_latency_chart(*run, units, run->get_window(), job_count));
+  add_runtime_sections(run->get_info(), page);
+  add_record_section(*run, result, page);
+  add_unit_section(result, page);
+  add_metric_section(run->get_info(), result, page);
+  add_repeat_section(*run, result, page);
+  return page.render_html();
+}
+
+}  // namespace peerex

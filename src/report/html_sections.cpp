@@ -1,0 +1,230 @@
+#include "report/html_sections.h"
+
+#include <fmt/format.h>
+
+#include <map>
+#include <set>
+
+#include "checker/fault_timeline.h"
+#include "history/run_info.h"
+#include "report/charts.h"
+#include "report/wording.h"
+
+namespace peerex {
+namespace {
+
+// These limits keep the page small for any run. report.json and `peerex export` have the rest.
+constexpr std::size_t kMaxTimelineEventCount = 5000;
+constexpr std::size_t kMaxNamedTargetCount = 2;
+constexpr std::size_t kMaxViolationRowCount = 500;
+constexpr std::size_t kMaxViolationViewCount = 25;
+constexpr std::size_t kMaxRejoinViewCount = 200;
+constexpr Cycle kViewMarginCycleCount = 20;
+constexpr Cycle kMaxViewCycleCount = 300;
+
+TimeInterval get_view_window(const StoredRun& run, TimeNs start_ns, TimeNs end_ns, Cycle margin_cycle_count) {
+  const TimeNs cycle_ns = from_us(run.get_plant().timing.cycle_us);
+  return {std::max(start_ns - margin_cycle_count * cycle_ns, run.get_window().start_ns),
+          std::min(std::min(end_ns, start_ns + kMaxViewCycleCount * cycle_ns) + margin_cycle_count * cycle_ns,
+                   run.get_window().end_ns)};
+}
+
+/// Events of one type that start and end together share a row.
+std::vector<TimelineRow> make_event_rows(const StoredRun& run, std::span<const EventSpan> spans) {
+  const TimeInterval window = run.get_window();
+  std::map<std::tuple<TimeNs, TimeNs, EventType>, std::set<std::string>> groups;
+  for (const auto& [event, interval] : spans) {
+    if (interval.end_ns < window.start_ns) continue;
+    groups[{std::max(interval.start_ns, window.start_ns), std::min(interval.end_ns, window.end_ns), event->type}]
+        .insert(get_target_name(*event, run.get_plant()));
+  }
+  std::vector<TimelineRow> rows;
+  std::map<std::string, std::size_t> row_indices;
+  for (const auto& [key, targets] : groups) {
+    const auto [start_ns, end_ns, type] = key;
+    const std::string label =
+        targets.size() > kMaxNamedTargetCount
+            ? fmt::format("{} {} and {} more", get_name(type), *targets.begin(), targets.size() - 1)
+            : fmt::format("{} {}", get_name(type), fmt::join(targets, ", "));
+    const auto [entry, is_new] = row_indices.try_emplace(label, rows.size());
+    if (is_new) rows.push_back({label});
+    rows[entry->second].bands.push_back({to_ms(start_ns), to_ms(end_ns)});
+  }
+  return rows;
+}
+
+void add_bands(const IntervalSet& intervals, Severity severity, TimelineRow& row) {
+  for (const TimeInterval& interval : intervals)
+    row.bands.push_back({to_ms(interval.start_ns), to_ms(interval.end_ns), severity});
+}
+
+Chart make_violation_chart(const StoredRun& run, Promise promise, const Violation& violation) {
+  const TimeInterval window = get_view_window(run, violation.start_ns, violation.end_ns, kViewMarginCycleCount);
+  if (promise == Promise::kDeadline) return make_latency_chart(run, std::span(&violation.unit, 1), window, 1);
+  if (promise == Promise::kVoltage || promise == Promise::kSetpoint || promise == Promise::kRecords) {
+    return make_voltage_chart(run, violation.unit,
+                              get_view_window(run, violation.start_ns, violation.end_ns, 5 * kViewMarginCycleCount));
+  }
+  return make_command_chart(run, violation.unit, run.get_layout().find_node(violation.node).value_or(kNoNode), window);
+}
+
+void add_promise_violations(const StoredRun& run, Promise promise, const PromiseResult& result, HtmlPage& page) {
+  std::vector<Violation> violations = result.violations;
+  std::ranges::stable_partition(violations, &Violation::is_within_premise);
+  violations.resize(std::min(violations.size(), kMaxViolationRowCount));
+  page.add_heading(fmt::format("Violations of {}", get_name(promise)));
+  page.add_paragraph(fmt::format("{} of {} checks failed. The table has {} of the {} intervals in report.json.",
+                                 result.violation_count, result.check_count, violations.size(),
+                                 result.violations.size()));
+  PageTable table{{"Verdict", "Node", "Start (ms)", "End (ms)", "Clause", "Count", "First breach"}};
+  for (const Violation& violation : violations) {
+    const Verdict verdict = violation.get_verdict();
+    table.rows.push_back({{std::string(get_name(verdict)), get_severity(verdict)},
+                          violation.node,
+                          fmt::format("{:.3f}", to_ms(violation.start_ns)),
+                          fmt::format("{:.3f}", to_ms(violation.end_ns)),
+                          violation.clause,
+                          std::to_string(violation.breach_count),
+                          violation.message});
+  }
+  page.add_table(table);
+  for (const Violation& violation : std::span(violations).first(std::min(violations.size(), kMaxViolationViewCount))) {
+    if (violation.unit == kNoUnit) continue;
+    Chart chart = make_violation_chart(run, promise, violation);
+    chart.bands = {make_violation_band(violation)};
+    page.begin_details(
+        fmt::format("Close view: {} {}", violation.node, describe_interval(violation.start_ns, violation.end_ns)),
+        &violation == &violations.front());
+    page.add_chart(chart);
+    page.end_details();
+  }
+}
+
+/// Returns a table with one row for each object of `objects`. Its text fields come first.
+PageTable make_json_table(const nlohmann::json& objects) {
+  std::set<std::pair<bool, std::string>> columns;
+  for (const nlohmann::json& object : objects) {
+    for (const auto& [key, value] : object.items()) columns.insert({!value.is_string(), key});
+  }
+  PageTable table;
+  for (const auto& column : columns) table.headings.push_back(column.second);
+  for (const nlohmann::json& object : objects) {
+    std::vector<TableCell>& row = table.rows.emplace_back();
+    for (const std::string& key : table.headings) {
+      const nlohmann::json value = object.value(key, nlohmann::json(""));
+      if (value.is_number_float()) {
+        row.emplace_back(fmt::format("{:.2f}", value.get<double>()));
+      } else {
+        row.emplace_back(value.is_string() ? value.get<std::string>() : value.dump());
+      }
+    }
+  }
+  return table;
+}
+
+Chart make_load_chart(const nlohmann::json& load) {
+  Chart chart{.title = "Link load", .y_label = "Mbit/s"};
+  for (const nlohmann::json& series : load.at("series")) {
+    chart.series.push_back({series.at("name"), series.at("mbit_s")});
+    chart.x_values.resize(std::max(chart.x_values.size(), chart.series.back().values.size()));
+  }
+  const double interval_ms = load.at("interval_ms");
+  for (std::size_t index = 0; index < chart.x_values.size(); ++index) {
+    chart.x_values[index] = (static_cast<double>(index) + 0.5) * interval_ms;
+  }
+  return chart;
+}
+
+}  // namespace
+
+Severity get_severity(Verdict verdict) {
+  if (verdict >= Verdict::kFail) return Severity::kAlarm;
+  return verdict == Verdict::kOutside ? Severity::kWarning : Severity::kNormal;
+}
+
+ChartBand make_violation_band(const Violation& violation) {
+  return {to_ms(violation.start_ns), to_ms(violation.end_ns), get_severity(violation.get_verdict())};
+}
+
+void add_timeline_section(const StoredRun& run, const CheckResult& result, HtmlPage& page) {
+  const std::vector<EventSpan> spans = read_event_spans(run);
+  std::vector<TimelineRow> rows =
+      make_event_rows(run, std::span(spans).last(std::min(spans.size(), kMaxTimelineEventCount)));
+  IntervalSet beyond_premise;
+  for (const UnitAssessment& unit : result.units) {
+    for (const TimeInterval& interval : unit.beyond_premise) beyond_premise.add(interval);
+  }
+  add_bands(beyond_premise, Severity::kWarning, rows.emplace_back(TimelineRow{"a unit beyond the premise"}));
+  for (const Promise promise : kPromises) {
+    std::map<Verdict, IntervalSet> intervals;
+    for (const Violation& violation : result.get_promise(promise).violations) {
+      intervals[violation.get_verdict()].add(
+          {violation.start_ns, std::max(violation.end_ns, violation.start_ns + kMicrosecond)});
+    }
+    TimelineRow& row = rows.emplace_back(TimelineRow{fmt::format("violations of {}", get_name(promise))});
+    for (const auto& [verdict, set] : intervals) add_bands(set, get_severity(verdict), row);
+  }
+  std::erase_if(rows, [](const TimelineRow& row) { return row.bands.empty(); });
+
+  page.add_heading("Timeline");
+  if (spans.empty()) page.add_paragraph("The run had no events.");
+  if (spans.size() > kMaxTimelineEventCount) {
+    page.add_paragraph(fmt::format("The last {} of {} events.", kMaxTimelineEventCount, spans.size()));
+  }
+  if (!rows.empty()) page.add_timeline(rows, to_ms(result.judged_from_ns), to_ms(result.duration_ns));
+}
+
+void add_violation_section(const StoredRun& run, const CheckResult& result, HtmlPage& page) {
+  for (const Promise promise : kPromises) {
+    if (result.get_promise(promise).violation_count > 0)
+      add_promise_violations(run, promise, result.get_promise(promise), page);
+  }
+}
+
+void add_rejoin_section(const StoredRun& run, const CheckResult& result, HtmlPage& page) {
+  if (result.rejoins.empty()) return;
+  std::vector<RejoinInterval> rejoins = result.rejoins;
+  std::ranges::stable_sort(rejoins, {}, &RejoinInterval::start_ns);
+  rejoins.resize(std::min(rejoins.size(), kMaxRejoinViewCount));
+  page.add_heading("Rejoins");
+  page.add_paragraph(
+      "Shaded: from when the controller could reach a driving peer to its first command. Equal peers' lines coincide.");
+  for (std::size_t index = 0; index < rejoins.size(); ++index) {
+    const auto [controller, start_ns, end_ns, is_restart] = rejoins[index];
+    if (index == 1) page.begin_details(fmt::format("Rejoins 2 to {} of {}", rejoins.size(), result.rejoins.size()));
+    Chart chart = make_command_chart(run, run.get_layout().get_unit(controller), controller,
+                                     get_view_window(run, start_ns, end_ns, kViewMarginCycleCount));
+    chart.bands = {{to_ms(start_ns), to_ms(end_ns)}};
+    page.begin_details(fmt::format("{} after {}, {}", run.get_layout().get_node_name(controller),
+                                   is_restart ? "restarting" : "resuming", describe_interval(start_ns, end_ns)),
+                       index == 0);
+    page.add_chart(chart);
+    page.end_details();
+  }
+  if (rejoins.size() > 1) page.end_details();
+}
+
+void add_runtime_sections(const RunInfo& info, HtmlPage& page) {
+  const auto find_detail = [&](const char* path) {
+    const nlohmann::json::json_pointer pointer(path);
+    return info.details.contains(pointer) && !info.details[pointer].empty() ? &info.details[pointer] : nullptr;
+  };
+  if (const auto* const load = find_detail("/network/load")) page.add_chart(make_load_chart(*load));
+  if (const auto* const ports = find_detail("/network/ports")) {
+    page.begin_details(fmt::format("Port statistics ({} rows)", ports->size()));
+    page.add_table(make_json_table(*ports));
+    page.end_details();
+  }
+  if (const auto* const step_cpu = find_detail("/step_cpu")) {
+    page.add_heading("CPU time per step");
+    page.add_paragraph(
+        "Measured on this host. budget_us is the execution time that the plant file charges for a step.");
+    page.add_table(make_json_table(*step_cpu));
+  }
+  if (const auto* const pacing = find_detail("/pacing")) {
+    page.add_heading("Lag behind the wall clock");
+    page.add_table(make_json_table(nlohmann::json::array({*pacing})));
+  }
+}
+
+}  // namespace peerex

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "checker/result.h"
+#include "history/stored_run.h"
+#include "report/page.h"
+
+// The larger sections of report.html.
+
+namespace peerex {
+
+[[nodiscard]] Severity get_severity(Verdict verdict);
+[[nodiscard]] ChartBand make_violation_band(const Violation& violation);
+
+/// The events, the times beyond the premise and the violations, on one time axis.
+void add_timeline_section(const StoredRun& run, const CheckResult& result, HtmlPage& page);
+/// A table of the violations, and close views.
+void add_violation_section(const StoredRun& run, const CheckResult& result, HtmlPage& page);
+/// A close view of each rejoin.
+void add_rejoin_section(const StoredRun& run, const CheckResult& result, HtmlPage& page);
+/// Link load, port statistics, CPU time per step and pacing lag, from RunInfo::details.
+void add_runtime_sections(const RunInfo& info, HtmlPage& page);
+
+}  // namespace peerex

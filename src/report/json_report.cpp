@@ -1,0 +1,113 @@
+#include "checker/fault_timeline.h"
+#include "checker/metric_table.h"
+#include "history/run_info.h"
+#include "report/formats.h"
+
+namespace peerex {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr int kReportFormatVersion = 1;
+
+Json convert_time(TimeNs time_ns) { return time_ns == kNever ? Json() : Json(to_us(time_ns)); }
+
+Json convert_promise(const PromiseResult& result) {
+  Json violations = Json::array();
+  for (const Violation& violation : result.violations) {
+    violations.push_back({{"start_us", to_us(violation.start_ns)},
+                          {"end_us", to_us(violation.end_ns)},
+                          {"node", violation.node},
+                          {"message", violation.message},
+                          {"clause", violation.clause},
+                          {"count", violation.breach_count},
+                          {"verdict", get_name(violation.get_verdict())},
+                          {"safety", violation.is_safety_clause}});
+  }
+  return {{"verdict", get_name(result.verdict)},
+          {"check_count", result.check_count},
+          {"violation_count", result.violation_count},
+          {"safety_violation_count", result.safety_violation_count},
+          {"violations", std::move(violations)}};
+}
+
+void add_assessment(const Assessment& assessment, Json& object) {
+  for (const Promise promise : kPromises) {
+    object["promises"][get_name(promise)] = convert_promise(assessment.get_promise(promise));
+  }
+  object["metrics"] = Json::object();
+  object["maxima"] = Json::object();
+  if (assessment.verdict == Verdict::kNoVerdict) return;
+  for (const auto& [name, member] : kMaximumMetrics) {
+    const Maximum& maximum = assessment.metrics.*member;
+    const bool is_count = name.ends_with("_cycles") || name.ends_with("_run");
+    object["metrics"][name] = is_count ? Json(std::llround(maximum.value)) : Json(maximum.value);
+    if (!maximum.node.empty()) object["maxima"][name] = {{"node", maximum.node}, {"time_us", to_us(maximum.time_ns)}};
+  }
+  for (const auto& [name, member] : kCountMetrics) object["metrics"][name] = assessment.metrics.*member;
+}
+
+Json convert_unit(const UnitAssessment& unit) {
+  Json object{{"verdict", get_name(unit.verdict)},
+              {"recovery", get_name(unit.recovery)},
+              {"in_service_us", convert_time(unit.in_service_ns)},
+              {"trip_us", convert_time(unit.trip_ns)},
+              {"beyond_premise", Json::array()}};
+  for (const TimeInterval& interval : unit.beyond_premise) {
+    object["beyond_premise"].push_back({{"start_us", to_us(interval.start_ns)}, {"end_us", to_us(interval.end_ns)}});
+  }
+  add_assessment(unit, object);
+  return object;
+}
+
+void add_lists(const StoredRun& run, const CheckResult& result, Json& report) {
+  for (const Excursion& excursion : result.excursions) {
+    report["excursions"].push_back({{"unit", get_unit_name(excursion.unit)},
+                                    {"start_us", to_us(excursion.start_ns)},
+                                    {"end_us", to_us(excursion.end_ns)},
+                                    {"max_error_pct", excursion.max_error_pct},
+                                    {"max_twin_deviation_pct", excursion.max_twin_deviation_pct},
+                                    {"cause", excursion.cause}});
+  }
+  for (const RejoinInterval& rejoin : result.rejoins) {
+    report["rejoins"].push_back({{"node", run.get_layout().get_node_name(rejoin.controller)},
+                                 {"start_us", to_us(rejoin.start_ns)},
+                                 {"end_us", to_us(rejoin.end_ns)},
+                                 {"restart", rejoin.is_restart}});
+  }
+  for (const auto& [event, interval] : read_event_spans(run)) {
+    report["events"].push_back({{"type", get_name(event->type)},
+                                {"target", get_target_name(*event, run.get_plant())},
+                                {"start_us", to_us(interval.start_ns)},
+                                {"end_us", convert_time(interval.end_ns)}});
+  }
+}
+
+}  // namespace
+
+std::string format_json_report(const StoredRun* run, const CheckResult& result, double wall_s) {
+  const RunInfo no_info;
+  const RunInfo& info = run != nullptr ? run->get_info() : no_info;
+  Json report{{"format_version", kReportFormatVersion},
+              {"verdict", get_name(result.verdict)},
+              {"runtime", info.runtime},
+              {"clock", info.clock},
+              {"digest", result.digest},
+              {"plant_ms", to_ms(result.duration_ns)},
+              {"judged_from_ms", to_ms(result.judged_from_ns)},
+              {"wall_s", wall_s},
+              {"process_count", info.process_count},
+              {"recovery", get_name(result.recovery)}};
+  if (!result.evidence_error.empty()) report["evidence_error"] = result.evidence_error;
+  add_assessment(result, report);
+  report["units"] = Json::object();
+  for (std::size_t unit = 0; unit < result.units.size(); ++unit) {
+    report["units"][get_unit_name(unit)] = convert_unit(result.units[unit]);
+  }
+  for (const char* const key : {"excursions", "rejoins", "events"}) report[key] = Json::array();
+  if (run != nullptr) add_lists(*run, result, report);
+  report.update(Json(info.details), true);
+  return report.dump(1, ' ', false, Json::error_handler_t::replace) + "\n";
+}
+
+}  // namespace peerex

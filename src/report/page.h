@@ -1,0 +1,84 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "core/enum_names.h"
+
+namespace peerex {
+
+/// Normal states have no colour, as in a control room.
+enum class Severity : std::uint8_t { kNormal, kWarning, kAlarm };
+constexpr auto get_enum_names(Severity) { return make_names("normal", "warning", "alarm"); }
+
+struct TableCell {
+  TableCell(std::string cell_text, Severity cell_severity = Severity::kNormal, std::string cell_link = {})
+      : text(std::move(cell_text)), severity(cell_severity), link(std::move(cell_link)) {}
+
+  std::string text;
+  Severity severity;
+  /// A path relative to the page; empty for plain text.
+  std::string link;
+};
+
+struct PageTable {
+  std::vector<std::string> headings;
+  std::vector<std::vector<TableCell>> rows;
+};
+
+struct ChartSeries {
+  std::string name;
+  /// One for each of Chart::x_values. NaN leaves a gap.
+  std::vector<double> values;
+  bool is_dashed = false;
+};
+
+/// A shaded range of the x axis.
+struct ChartBand {
+  double start = 0;
+  double end = 0;
+  Severity severity = Severity::kNormal;
+};
+
+struct Chart {
+  std::string title;
+  std::string x_label = "Plant time (ms)";
+  std::string y_label;
+  /// Ascending.
+  std::vector<double> x_values;
+  std::vector<ChartSeries> series;
+  std::vector<ChartBand> bands;
+};
+
+struct TimelineRow {
+  std::string label;
+  std::vector<ChartBand> bands;
+};
+
+/// Builds one self-contained HTML file with zoomable charts and sortable tables. Every argument is plain text.
+class HtmlPage {
+ public:
+  explicit HtmlPage(std::string_view title);
+
+  void add_heading(std::string_view text);
+  void add_banner(std::string_view headline, std::string_view text, Severity severity);
+  void add_paragraph(std::string_view text);
+  void add_code(std::string_view text);
+  void add_table(const PageTable& table);
+  void add_chart(const Chart& chart);
+  /// The bands are in milliseconds.
+  void add_timeline(const std::vector<TimelineRow>& rows, double start_ms, double end_ms);
+  /// What is added until end_details() can be collapsed.
+  void begin_details(std::string_view summary, bool is_open = false, Severity severity = Severity::kNormal);
+  void end_details();
+
+  [[nodiscard]] std::string render_html() const;
+
+ private:
+  std::string escaped_title_;
+  std::string body_;
+};
+
+}  // namespace peerex

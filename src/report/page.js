@@ -1,0 +1,76 @@
+// Draws the charts and sorts the tables of a page that HtmlPage wrote.
+
+/**
+ * @typedef {{name: string, isDashed: boolean, values: (number | null)[]}} Series
+ * @typedef {{start: number, end: number, severity: "normal" | "warning" | "alarm"}} Band
+ * @typedef {{xLabel: string, yLabel: string, xValues: number[], series: Series[], bands: Band[]}} Chart
+ * @typedef {{toDomXCoord: (value: number) => number}} Graph
+ */
+
+/** @type {new (element: Element, rows: (number | null)[][], options: object) => Graph} */
+const GraphClass = Reflect.get(window, "Dygraph");
+
+const SERIES_COLORS = ["#1f4e79", "#5aa0a8", "#7d858c", "#8a6fa8", "#6b8e4e", "#2b2f33", "#a08060", "#7f9fd0"];
+const BAND_COLORS = { normal: "#5b667026", warning: "#d99a1c40", alarm: "#b3261e33" };
+const MAX_MARKED_POINT_COUNT = 200;
+
+/** @param {Element} figure */
+function drawChart(figure) {
+  const plot = figure.querySelector(".plot");
+  // dygraphs needs the element's size, so a collapsed chart is drawn when it is opened.
+  if (!plot || plot.hasChildNodes() || figure.closest("details:not([open])")) return;
+  /** @type {Chart} */
+  const chart = JSON.parse(figure.querySelector("script")?.textContent ?? "");
+  const rows = chart.xValues.map((x, index) => [x, ...chart.series.map((series) => series.values[index])]);
+  new GraphClass(plot, rows, {
+    labels: [chart.xLabel, ...chart.series.map((series) => series.name)],
+    series: Object.fromEntries(
+      chart.series.map((series) => [series.name, { strokePattern: series.isDashed ? [5, 4] : null }]),
+    ),
+    colors: SERIES_COLORS,
+    xlabel: chart.xLabel,
+    ylabel: chart.yLabel,
+    legend: "always",
+    labelsDiv: figure.querySelector(".legend"),
+    digitsAfterDecimal: 6,
+    maxNumberWidth: 12,
+    strokeWidth: 1.5,
+    drawPoints: rows.length <= MAX_MARKED_POINT_COUNT,
+    pointSize: 2,
+    gridLineColor: "#d4d8dc",
+    axes: { y: { axisLabelWidth: 72 } },
+    rightGap: 24,
+    /** @type {(context: CanvasRenderingContext2D, area: {y: number, h: number}, graph: Graph) => void} */
+    underlayCallback: (context, area, graph) => {
+      for (const band of chart.bands) {
+        const left = graph.toDomXCoord(band.start);
+        context.fillStyle = BAND_COLORS[band.severity];
+        context.fillRect(left, area.y, Math.max(graph.toDomXCoord(band.end) - left, 2), area.h);
+      }
+    },
+  });
+}
+
+/** @param {HTMLTableCellElement} heading */
+function sortTable(heading) {
+  const table = heading.closest("table");
+  if (!table) return;
+  const sign = heading.getAttribute("aria-sort") === "descending" ? 1 : -1;
+  table.querySelectorAll("th").forEach((other) => other.removeAttribute("aria-sort"));
+  heading.setAttribute("aria-sort", sign > 0 ? "ascending" : "descending");
+  const rows = Array.from(table.tBodies[0].rows).sort((first, second) => {
+    const [left, right] = [first, second].map((row) => row.cells[heading.cellIndex].textContent ?? "");
+    return sign * (Number(left) - Number(right) || left.localeCompare(right));
+  });
+  rows.forEach((row) => table.tBodies[0].append(row));
+}
+
+function drawVisibleCharts() {
+  document.querySelectorAll("figure").forEach(drawChart);
+}
+
+document.addEventListener("toggle", drawVisibleCharts, true);
+document.querySelectorAll("th").forEach((heading) => heading.addEventListener("click", () => sortTable(heading)));
+drawVisibleCharts();
+
+export {};

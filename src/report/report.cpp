@@ -1,0 +1,77 @@
+#include "report/report.h"
+
+#include <fmt/color.h>
+
+#include <algorithm>
+
+#include "core/file.h"
+#include "report/formats.h"
+#include "report/wording.h"
+
+namespace peerex {
+namespace {
+
+constexpr std::size_t kMaxSummaryViolationCount = 3;
+
+std::unique_ptr<StoredRun> open_checked_run(const std::filesystem::path& run_directory, const CheckResult& result) {
+  return result.verdict == Verdict::kNoVerdict ? nullptr : std::make_unique<StoredRun>(run_directory);
+}
+
+std::string format_verdict(Verdict verdict, int width, bool use_color) {
+  using fmt::terminal_color;
+  constexpr std::array kColors{terminal_color::bright_black, terminal_color::green, terminal_color::yellow,
+                               terminal_color::red, terminal_color::red};
+  const fmt::text_style style =
+      use_color ? fg(kColors[static_cast<std::size_t>(verdict)]) | fmt::emphasis::bold : fmt::text_style{};
+  return fmt::format(style, "{:<{}}", get_name(verdict), width);
+}
+
+std::string format_first_violations(const PromiseResult& result) {
+  std::vector<const Violation*> violations;
+  for (const Violation& violation : result.violations) violations.push_back(&violation);
+  std::ranges::stable_partition(violations, &Violation::is_within_premise);
+  violations.resize(std::min(violations.size(), kMaxSummaryViolationCount));
+  std::string text;
+  for (const Violation* violation : violations)
+    text += fmt::format("      {}\n", make_printable(describe_violation(*violation)));
+  if (result.violations.size() > violations.size()) {
+    text += fmt::format("      {} of {} checks failed in all\n", result.violation_count, result.check_count);
+  }
+  return text;
+}
+
+}  // namespace
+
+void write_reports(const std::filesystem::path& run_directory, const CheckResult& result, double wall_s,
+                   int job_count) {
+  const auto run = open_checked_run(run_directory, result);
+  replace_file(run_directory / "junit.xml", format_junit_report(result, wall_s));
+  replace_file(run_directory / "report.html", format_html_report(run.get(), result, wall_s, job_count));
+  replace_file(run_directory / "report.json", format_json_report(run.get(), result, wall_s));
+}
+
+std::string format_summary(const std::filesystem::path& run_directory, const CheckResult& result, double wall_s,
+                           bool use_color) {
+  std::string text;
+  if (const auto run = open_checked_run(run_directory, result)) {
+    text = describe_run(*run, wall_s) + "\n\n";
+    for (const Promise promise : kPromises) {
+      const PromiseResult& outcome = result.get_promise(promise);
+      text += fmt::format("  {:<11}{}{}\n{}", get_name(promise), format_verdict(outcome.verdict, 9, use_color),
+                          describe_figures(promise, result), format_first_violations(outcome));
+    }
+    text += "\n";
+    for (const std::string& note : list_notes(*run, result)) text += note + "\n";
+    text += fmt::format("Digest: {}\nReport: {}\n", result.digest,
+                        make_printable((run_directory / "report.html").string()));
+  }
+  return text + fmt::format("Verdict: {} ({})\n", format_verdict(result.verdict, 0, use_color),
+                            make_printable(describe_verdict(result)));
+}
+
+int get_exit_status(Verdict verdict) {
+  if (verdict == Verdict::kNoVerdict) return 3;
+  return verdict >= Verdict::kOutside ? 1 : 0;
+}
+
+}  // namespace peerex

@@ -1,0 +1,156 @@
+#include "report/wording.h"
+
+#include <fmt/format.h>
+
+#include <boost/locale/utf.hpp>
+
+#include "history/run_info.h"
+
+namespace peerex {
+namespace {
+
+constexpr std::size_t kMaxListedItemCount = 4;
+
+void add_list_note(std::vector<std::string>& notes, std::string_view heading, const std::vector<std::string>& items) {
+  if (items.empty()) return;
+  const std::size_t listed_count = std::min(items.size(), kMaxListedItemCount);
+  notes.push_back(fmt::format("{}: {}", heading, fmt::join(std::span(items).first(listed_count), ", ")));
+  if (items.size() > listed_count) notes.back() += fmt::format(" and {} more", items.size() - listed_count);
+}
+
+}  // namespace
+
+std::string describe_verdict(const CheckResult& result) {
+  if (result.verdict == Verdict::kNoVerdict) return result.evidence_error;
+  const auto list_promises = [&](Verdict verdict) {
+    std::vector<std::string_view> names;
+    for (const Promise promise : kPromises) {
+      if (result.get_promise(promise).verdict == verdict) names.push_back(get_name(promise));
+    }
+    return fmt::to_string(fmt::join(names, ", "));
+  };
+  if (result.verdict == Verdict::kFail) return "breached within the premise: " + list_promises(Verdict::kFail);
+  if (result.verdict == Verdict::kOutside) {
+    return "breached while the faults exceeded the premise: " + list_promises(Verdict::kOutside);
+  }
+  const std::string not_exercised = list_promises(Verdict::kNotExercised);
+  return not_exercised.empty() ? "all eight promises held" : "no promise was breached; not exercised: " + not_exercised;
+}
+
+std::string describe_run(const StoredRun& run, double wall_s) {
+  const RunInfo& info = run.get_info();
+  return fmt::format("{:g} s of plant time in {:.2f} s; {} nodes in {} process{}; {} runtime, {} clock, seed {}",
+                     to_seconds(info.duration_ns), wall_s, run.get_layout().get_node_count(), info.process_count,
+                     info.process_count == 1 ? "" : "es", info.runtime, info.clock, run.get_scenario().seed);
+}
+
+std::string describe_figures(Promise promise, const CheckResult& result) {
+  const Verdict verdict = result.get_promise(promise).verdict;
+  if (verdict == Verdict::kNoVerdict || verdict == Verdict::kNotExercised) return {};
+  const CheckMetrics& metrics = result.metrics;
+  const auto describe_cycles = [](std::string_view label, const Maximum& maximum) {
+    return maximum.node.empty() ? ""
+                                : fmt::format("{} {} cycle{}", label, maximum.value, maximum.value == 1 ? "" : "s");
+  };
+  switch (promise) {
+    case Promise::kDeadline:
+      return fmt::format("worst {:.1f} us (LAN A {:.1f}, LAN B {:.1f})", metrics.max_control_latency_us.value,
+                         metrics.max_control_latency_a_us.value, metrics.max_control_latency_b_us.value);
+    case Promise::kFreshness:
+      return fmt::format("{} missed{}", metrics.missed_cycle_count,
+                         describe_cycles(", longest run", metrics.max_miss_run));
+    case Promise::kVoltage:
+      return fmt::format("within {:.4f}% of the twin; worst error {:.2f}%, {} excused",
+                         metrics.max_twin_deviation_pct.value, metrics.max_voltage_error_pct.value,
+                         result.excursions.size());
+    case Promise::kOrder:
+      return describe_cycles("oldest sample", metrics.max_sample_age_cycles);
+    case Promise::kSetpoint:
+      return fmt::format("{} acknowledged, {} refused, {} unknown{}", metrics.setpoints_acknowledged,
+                         metrics.setpoints_refused, metrics.setpoints_unknown,
+                         describe_cycles("; applied within", metrics.max_setpoint_apply_cycles));
+    case Promise::kRejoin:
+      return fmt::format("{} rejoined{}", result.rejoins.size(),
+                         describe_cycles(", slowest", metrics.max_rejoin_cycles));
+    case Promise::kRecords:
+      return fmt::format("{} complete, {} lost, {} pending", metrics.records_complete, metrics.records_lost,
+                         metrics.records_pending);
+    case Promise::kLiveness:
+      return fmt::format("{} falsely declared dead{}", metrics.false_death_count,
+                         describe_cycles("; deaths declared within", metrics.max_death_detection_cycles));
+  }
+  return {};
+}
+
+std::string describe_interval(TimeNs start_ns, TimeNs end_ns) {
+  const auto round_ms = [](TimeNs time_ns) { return std::round(to_us(time_ns)) / 1e3; };
+  if (start_ns == end_ns) return fmt::format("at {} ms", round_ms(start_ns));
+  return fmt::format("from {} to {} ms", round_ms(start_ns), round_ms(end_ns));
+}
+
+std::string describe_violation(const Violation& violation) {
+  return fmt::format("{} {}{}: {}", violation.node, describe_interval(violation.start_ns, violation.end_ns),
+                     violation.is_within_premise ? "" : " (beyond the premise)", violation.message);
+}
+
+std::vector<std::string> list_notes(const StoredRun& run, const CheckResult& result) {
+  std::vector<std::string> notes;
+  if (result.judged_from_ns > 0) {
+    notes.push_back("Judged the retained history only, " +
+                    describe_interval(result.judged_from_ns, result.duration_ns));
+  }
+  std::vector<std::string> beyond_premise;
+  std::vector<std::string> trips;
+  std::vector<std::string> out_of_service;
+  for (std::size_t index = 0; index < result.units.size(); ++index) {
+    const UnitAssessment& unit = result.units[index];
+    const std::string name = get_unit_name(index);
+    for (const TimeInterval& interval : unit.beyond_premise) {
+      beyond_premise.push_back(fmt::format("{} {}", name, describe_interval(interval.start_ns, interval.end_ns)));
+    }
+    if (unit.trip_mask != 0) {
+      trips.push_back(fmt::format("{} {} ({})", name, describe_interval(unit.trip_ns, unit.trip_ns),
+                                  get_name(static_cast<Trip>(std::countr_zero(unit.trip_mask)))));
+    }
+    if (unit.in_service_ns == kNever) out_of_service.push_back(name);
+  }
+  std::vector<std::string> lost_records;
+  for (const RecordOutcome& record : result.records) {
+    if (record.stage != RecordStage::kLost) continue;
+    lost_records.push_back(fmt::format("{} ({})", run.get_layout().get_node_name(record.sensor), record.reason));
+  }
+  add_list_note(notes, "Tripped by protection", trips);
+  add_list_note(notes, "Never in service", out_of_service);
+  add_list_note(notes, "Faults beyond the premise", beyond_premise);
+  add_list_note(notes, "Lost records", lost_records);
+  if (result.recovery == Recovery::kNotRecovered)
+    notes.push_back("Not recovered at the end: " + result.recovery_message);
+  return notes;
+}
+
+std::string make_printable(std::string_view text) {
+  using Utf8 = boost::locale::utf::utf_traits<char>;
+  constexpr boost::locale::utf::code_point kReplacement = 0xfffd;
+  std::string printable;
+  for (const auto* next = text.begin(); next != text.end();) {
+    const auto code = Utf8::decode(next, text.end());
+    const bool is_control = code < 0x20 || (code >= 0x7f && code < 0xa0) || code == 0xfffe || code == 0xffff;
+    Utf8::encode(is_control || !boost::locale::utf::is_valid_codepoint(code) ? kReplacement : code,
+                 std::back_inserter(printable));
+  }
+  return printable;
+}
+
+std::string escape_markup(std::string_view text) {
+  std::string escaped;
+  for (const char character : make_printable(text)) {
+    if (character == '&' || character == '<' || character == '>' || character == '"' || character == '\'') {
+      escaped += fmt::format("&#{};", static_cast<int>(character));
+    } else {
+      escaped += character;
+    }
+  }
+  return escaped;
+}
+
+}  // namespace peerex
