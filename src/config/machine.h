@@ -66,16 +66,16 @@ inline constexpr int kMaxRampFilterOrder = 8;
 /// A washout or lag with time constant 0 is bypassed.
 struct StabiliserConfig {
   bool enabled = true;
-  double tw1 = 3, tw2 = 3, t6 = 0;
-  double tw3 = 3, tw4 = 0, t7 = 3;
+  double tw1 = 2, tw2 = 2, t6 = 0;
+  double tw3 = 2, tw4 = 0, t7 = 2;
   /// A negative value selects t7 / (2 h), which makes the power path the integral of accelerating power.
   double ks2 = -1;
   double ks3 = 1;
   /// Ramp-tracking filter ((1 + s t8) / (1 + s t9)^m)^n.
-  double t8 = 0.5, t9 = 0.1;
+  double t8 = 1.5, t9 = 0.3;
   int m = 5, n = 1;
   /// Gain and the lead-lag stages t1/t2, t3/t4 and t10/t11.
-  double ks1 = 10, t1 = 0.15, t2 = 0.03, t3 = 0.15, t4 = 0.03, t10 = 0, t11 = 0;
+  double ks1 = 6, t1 = 0.14, t2 = 0.02, t3 = 0.14, t4 = 0.02, t10 = 0, t11 = 0;
   double vsi1_max = 0.1, vsi1_min = -0.1, vsi2_max = 2, vsi2_min = -2, vst_max = 0.05, vst_min = -0.05;
 
   template <typename Visitor>

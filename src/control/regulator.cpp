@@ -122,12 +122,15 @@ RegulatorState Regulator::make_initial_state(const Measurement& measurement, con
   return state;
 }
 
-RegulatorOutput Regulator::step(const Measurement& measurement, const Setpoint& setpoint, RegulatorState& state) const {
+RegulatorOutput Regulator::step(Measurement measurement, const Setpoint& setpoint, RegulatorState& state) const {
   const bool has_voltage = !std::isnan(measurement.voltage_pu);
   double voltage_pu = state[kVoltageFilterIndex];
   double stabiliser_pu = 0;
   if (has_voltage) {
-    voltage_pu = voltage_filter_.step(compensate_voltage(measurement), state[kVoltageFilterIndex]);
+    const double unfiltered_pu = compensate_voltage(measurement);
+    voltage_pu = voltage_filter_.step(unfiltered_pu, state[kVoltageFilterIndex]);
+    // The limiters need the same lag as the voltage loop, or they take over for a moment whenever a fault clears.
+    measurement.voltage_pu += voltage_pu - unfiltered_pu;
     stabiliser_pu = stabiliser_.step(measurement, get_stabiliser_state(state));
   }
   if (is_de_exciting(measurement, setpoint)) return run_open_loop(measurement, Limiter::kDeExcitation, state);

@@ -35,7 +35,7 @@ class Regulator {
 
   /// Advances `state` by one cycle. A NaN voltage_pu means that all voltage measurement is lost, and selects
   /// field-current control; active and reactive power are then ignored.
-  RegulatorOutput step(const Measurement& measurement, const Setpoint& setpoint, RegulatorState& state) const;
+  RegulatorOutput step(Measurement measurement, const Setpoint& setpoint, RegulatorState& state) const;
 
   /// Returns the control error of a machine with cold windings that is steady at `measurement`. It falls as the
   /// excitation rises, and is 0 in equilibrium.

@@ -47,7 +47,7 @@ double Stabiliser::run_stages(const Measurement& measurement, State state) const
 }
 
 void Stabiliser::reset_state(const Measurement& measurement, State state) const {
-  run_stages<true>(measurement, state);
+  run_stages<true>({.active_power_pu = measurement.active_power_pu}, state);
 }
 
 double Stabiliser::step(const Measurement& measurement, State state) const {

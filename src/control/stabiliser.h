@@ -18,7 +18,8 @@ class Stabiliser {
 
   Stabiliser(const UnitConfig& unit, double cycle_s);
 
-  /// Sets `state` to the steady state for `measurement`, in which the output is 0.
+  /// Sets `state` to the steady state at the measured power and rated speed, in which the output is 0.
+  /// One sample's speed noise would remain in the washouts for seconds.
   void reset_state(const Measurement& measurement, State state) const;
 
   /// Advances `state` by one cycle and returns the signal that is added to the voltage error.

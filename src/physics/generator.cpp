@@ -9,8 +9,11 @@ namespace {
 
 /// In multiples of the field's resistance. A crowbar also connects it while the field current is negative.
 constexpr double kDischargeResistance = 3;
-/// The governor of an unloaded machine: torque per unit of speed deviation, and the braking by losses.
-constexpr double kNoLoadGovernorGain = 5;
+/// Torque per unit of speed deviation. On the grid the governor acts only on an overspeed beyond its deadband.
+constexpr double kGovernorGain = 5;
+constexpr double kGovernorDeadbandPu = 0.04;
+constexpr double kLoadingRatePuS = 0.01;
+/// Braking by losses, with the guide vanes closed.
 constexpr double kMinTurbineOutputPu = -0.1;
 /// The flashing source stays connected a little beyond the voltage at which the regulator takes over.
 constexpr double kFlashingOverlapPu = 0.005;
@@ -117,12 +120,18 @@ void Generator::correct_state(Phasor bus_voltage_pu, double step_s) {
   state_.add_scaled(compute_rate(bus_voltage_pu, end_output_), step_s / 2);
   state_.add_scaled(start_rate_, -step_s / 2);
   update_source();
-  const double demand_pu = is_breaker_closed()
-                               ? config_.active_power_pu
-                               : std::max(-kNoLoadGovernorGain * state_.speed_deviation, kMinTurbineOutputPu);
-  if (demand_pu != turbine_output_pu_) {
-    turbine_output_pu_ = limit_rate(turbine_output_pu_, demand_pu, step_s / config_.gate_stroke_s);
-  }
+  advance_turbine(step_s);
+}
+
+void Generator::advance_turbine(double step_s) {
+  const double demand_pu =
+      is_breaker_closed()
+          ? config_.active_power_pu - kGovernorGain * std::max(state_.speed_deviation - kGovernorDeadbandPu, 0.0)
+          : -kGovernorGain * state_.speed_deviation;
+  if (demand_pu == turbine_output_pu_) return;
+  const bool is_loading = is_breaker_closed() && demand_pu > turbine_output_pu_;
+  turbine_output_pu_ = limit_rate(turbine_output_pu_, std::max(demand_pu, kMinTurbineOutputPu),
+                                  step_s * (is_loading ? kLoadingRatePuS : 1 / config_.gate_stroke_s));
 }
 
 GeneratorOutput Generator::get_output(double fraction) const {
@@ -154,7 +163,7 @@ void Generator::close_breaker(Phasor bus_voltage_pu) {
   state_ = {.field_flux = state_.field_flux * speed_pu,
             .direct_damper_flux = state_.direct_damper_flux * speed_pu,
             .angle_turns = std::arg(bus_voltage_pu) / kRadiansPerTurn};
-  turbine_output_pu_ = std::max(turbine_output_pu_, 0.0);
+  turbine_output_pu_ = 0;
   update_source();
 }
 

@@ -30,6 +30,17 @@ struct GeneratorOutput {
   double rotor_angle_turns = 0;
 
   [[nodiscard]] Phasor get_power_pu() const { return multiply_phasors(voltage_pu, std::conj(current_pu)); }
+
+  [[nodiscard]] Measurement get_measurement(bool is_breaker_closed) const {
+    const Phasor power_pu = get_power_pu();
+    return {get_magnitude(voltage_pu),
+            power_pu.real(),
+            power_pu.imag(),
+            field_current_pu,
+            field_voltage_pu,
+            speed_deviation_pu,
+            is_breaker_closed ? 1.0 : 0.0};
+  }
 };
 
 /// A GENSAL machine with its transformer, turbine and terminal-fed rectifier, integrated by Heun's method.
@@ -58,7 +69,7 @@ class Generator {
   void set_supply(const FieldSupply& supply, double elapsed_s);
 
   void open_breaker();
-  /// Closes the breaker as an ideal synchroniser does: at rated speed, and in phase with `bus_voltage_pu`.
+  /// Closes the breaker as an ideal synchroniser does: unloaded, at rated speed and in phase with `bus_voltage_pu`.
   void close_breaker(Phasor bus_voltage_pu);
 
  private:
@@ -74,6 +85,7 @@ class Generator {
   [[nodiscard]] double compute_field_voltage_pu(const GeneratorOutput& output) const;
   [[nodiscard]] State compute_rate(Phasor bus_voltage_pu, GeneratorOutput& output) const;
   void update_source();
+  void advance_turbine(double step_s);
 
   State state_;
   State start_rate_;

@@ -22,14 +22,7 @@ struct Instruments {
 
   void sample_generator(const Generator& generator, double fraction) {
     output = generator.get_output(fraction);
-    const Phasor power_pu = output.get_power_pu();
-    measurement = {get_magnitude(output.voltage_pu),
-                   power_pu.real(),
-                   power_pu.imag(),
-                   output.field_current_pu,
-                   output.field_voltage_pu,
-                   output.speed_deviation_pu,
-                   generator.is_breaker_closed() ? 1.0 : 0.0};
+    measurement = output.get_measurement(generator.is_breaker_closed());
   }
 
   [[nodiscard]] bool is_tripped() const { return protection.get_trip_mask() != 0; }

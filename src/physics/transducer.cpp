@@ -18,8 +18,6 @@ using Words = std::uint64_t __attribute__((vector_size(16)));
 using Channels = std::array<Floats, 2>;
 
 constexpr std::size_t kPhaseCount = 3;
-/// A speed measurement times zero crossings, and is more precise than an amplitude measurement.
-constexpr double kSpeedNoiseRatio = 1;
 
 constexpr float get_counts_per_pu(std::size_t channel) {
   return static_cast<float>(1 / kWaveformChannels[channel].scale);
@@ -91,11 +89,11 @@ void Transducer::read(const UnitSnapshot& snapshot, SensorReading& reading) {
   const double noise_rms_pu = snapshot.time_ns < 0 ? 0 : noise_rms_pu_;
   Measurement& measurement = reading.measurement;
   measurement = snapshot.measurement;
-  for (double* value : {&measurement.voltage_pu, &measurement.active_power_pu, &measurement.reactive_power_pu,
-                        &measurement.field_current_pu, &measurement.field_voltage_pu}) {
+  for (double* value :
+       {&measurement.voltage_pu, &measurement.active_power_pu, &measurement.reactive_power_pu,
+        &measurement.field_current_pu, &measurement.field_voltage_pu, &measurement.speed_deviation_pu}) {
     *value += noise_rms_pu * draw_noise(random);
   }
-  measurement.speed_deviation_pu += kSpeedNoiseRatio * noise_rms_pu * draw_noise(random);
 
   const double voltage_gain = fault_ ? apply_fault(snapshot.time_ns, measurement) : 1;
   WaveformBlock& block = reading.waveform;

@@ -1,0 +1,203 @@
+#include <gtest/gtest.h>
+
+#include "control/regulator.h"
+#include "physics/load_flow.h"
+#include "tests/physics/reference_case.h"
+
+namespace peerex {
+namespace {
+
+/// The references model a continuous regulator, so the sampled one runs at their integration step.
+constexpr TimeNs kStepNs = 250 * kMicrosecond;
+constexpr double kStepS = to_seconds(kStepNs);
+constexpr TimeNs kRowIntervalNs = kReferenceRowIntervalMs * kMillisecond;
+
+struct ErrorStatistics {
+  double maximum = 0;
+  double sum_of_squares = 0;
+  int count = 0;
+
+  void add_error(double error) {
+    ASSERT_TRUE(std::isfinite(error));
+    maximum = std::max(maximum, std::abs(error));
+    sum_of_squares += error * error;
+    ++count;
+  }
+  [[nodiscard]] double get_rms() const { return std::sqrt(sum_of_squares / count); }
+};
+
+/// Compares a generator with those reference columns that exist, and prints the errors for docs/models.md.
+struct Comparison : std::map<std::string, ErrorStatistics> {
+  ~Comparison() {
+    for (const auto& [name, error] : *this)
+      fmt::print("{}: max {:.1e} rms {:.1e}\n", name, error.maximum, error.get_rms());
+  }
+
+  void add_row(const Generator& generator, const ReferenceColumns& columns, const std::string& suffix, TimeNs time_ns) {
+    if (time_ns % kRowIntervalNs != 0) return;
+    const GeneratorOutput output = generator.get_output(1);
+    const std::map<std::string, double> values{{"vt", get_magnitude(output.voltage_pu)},
+                                               {"p", output.get_power_pu().real()},
+                                               {"q", output.get_power_pu().imag()},
+                                               {"efd", output.field_voltage_pu},
+                                               {"ifd", output.field_current_pu},
+                                               {"delta", output.rotor_angle_turns * kRadiansPerTurn},
+                                               {"delta_deg", output.rotor_angle_turns * 360}};
+    for (const auto& [name, value] : values) {
+      const auto column = columns.find(name + suffix);
+      if (column != columns.end()) (*this)[name].add_error(value - column->second.at(time_ns / kRowIntervalNs));
+    }
+  }
+};
+
+class AndesReference : public testing::TestWithParam<std::string> {};
+
+TEST_P(AndesReference, MatchesWithinTolerance) {
+  const AndesCase reference(GetParam());
+  const Scenario scenario = parse_scenario(reference.format_scenario());
+  GridSchedule schedule(scenario.plant);
+  for (const Event& event : scenario.events) schedule.add_event(event);
+  std::vector<Setpoint> setpoints;
+  std::vector<Regulator> regulators;
+  for (const UnitConfig& unit : scenario.plant.units) {
+    setpoints.push_back({.value_pu = unit.generator.setpoint_pu});
+    regulators.emplace_back(unit, kStepS);
+  }
+  std::vector<Generator> generators = create_steady_generators(scenario, schedule.get_equivalent(0), setpoints);
+  std::vector<RegulatorState> states(generators.size());
+  const bool has_regulator = !reference.parameters["units"][0]["exciter"].is_null();
+  const nlohmann::json& first_event = reference.parameters["events"][0];
+  double field_voltage_pu = generators[0].get_output(0).field_voltage_pu;
+
+  Comparison errors;
+  for (TimeNs time_ns = 0; time_ns < scenario.duration_ns; time_ns += kStepNs) {
+    if (schedule.get_next_change_ns() == time_ns) schedule.apply_next_change();
+    for (const Event& event : scenario.events) {
+      if (event.type == EventType::kSetpoint && event.start_ns == time_ns)
+        setpoints[event.target].value_pu = event.value_pu;
+    }
+    if (time_ns == kSecond && first_event["type"] == "efd_step") field_voltage_pu += first_event.value("delta", 0.0);
+    for (std::size_t unit = 0; unit < generators.size(); ++unit) {
+      errors.add_row(generators[unit], reference.columns, std::to_string(unit + 1), time_ns);
+      const Measurement measurement = generators[unit].get_output(1).get_measurement(true);
+      if (time_ns == 0) states[unit] = regulators[unit].make_initial_state(measurement, setpoints[unit]);
+      const double command = regulators[unit].step(measurement, setpoints[unit], states[unit]).command;
+      generators[unit].set_supply(
+          has_regulator ? FieldSupply{command} : FieldSupply{.series_voltage_pu = field_voltage_pu}, 0);
+    }
+    const GridEquivalent grid = schedule.get_equivalent(time_ns);
+    advance_generators(generators, grid, grid, kStepS);
+  }
+  EXPECT_LE(errors.at("vt").maximum, 5e-4);
+  EXPECT_LE(errors.at("p").maximum, 2e-3);
+  EXPECT_LE(errors.at("q").maximum, 2e-3);
+  EXPECT_LE(errors.at("ifd").maximum, GetParam() == "noload_saturation" ? 3e-2 : 3e-3);
+  EXPECT_LE(errors.at("delta").maximum, 1e-3);
+  EXPECT_LE(errors.at("efd").get_rms(), 1e-2);
+}
+
+INSTANTIATE_TEST_SUITE_P(, AndesReference,
+                         testing::Values("efd_step", "fault_avr", "fault_const_efd", "noload_saturation",
+                                         "noload_vref_step", "two_unit_droop", "vref_step"),
+                         [](const auto& parameter) { return parameter.param; });
+
+class PsseReference : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (directory_.empty()) GTEST_SKIP() << "the CMake variable PEEREX_PSSE_DIRECTORY is not set";
+  }
+
+  std::filesystem::path directory_ = PEEREX_PSSE_DIRECTORY;
+};
+
+constexpr double kRadiansPerDegree = kRadiansPerTurn / 360;
+
+TEST_F(PsseReference, GensalLineTripMatchesWithinTolerance) {
+  const ReferenceColumns columns = read_reference_columns(directory_ / "psse_gensal_line_trip.csv");
+  UnitConfig unit = parse_scenario("plant.unit_count = 1").plant.units[0];
+  unit.generator = {.tdo_p = 5,
+                    .tdo_pp = 0.05,
+                    .tqo_pp = 0.2,
+                    .h = 5,
+                    .xd = 1,
+                    .xq = 0.75,
+                    .xd_p = 0.4,
+                    .xd_pp = 0.25,
+                    .xl = 0.1,
+                    .s10 = 0.11,
+                    .s12 = 0.62,
+                    .active_power_pu = 1,
+                    .turbine = TurbineModel::kConstantPower};
+  Generator generator(unit, 60, std::polar(1.02, -0.9440 * kRadiansPerDegree), {1, -0.03247});
+  generator.set_supply({.series_voltage_pu = generator.get_output(0).field_voltage_pu}, 0);
+
+  // The load's bus is eliminated by a star-delta transformation.
+  const Phasor line_pu = 1.0 / Phasor(0.01, 0.12);
+  const Phasor load_pu = Phasor(2.5, -0.3) / (0.99341 * 0.99341);
+  const Phasor factor = line_pu / (2.0 * line_pu + load_pu);
+  GridEquivalent grid{1.05, line_pu + line_pu * factor, load_pu * factor};
+  Comparison errors;
+  for (TimeNs time_ns = 0; time_ns < 20 * kSecond; time_ns += kMillisecond) {
+    errors.add_row(generator, columns, "", time_ns);
+    if (time_ns == kSecond) grid.line_admittance_pu -= line_pu;
+    advance_generators({&generator, 1}, grid, grid, to_seconds(kMillisecond));
+  }
+  EXPECT_LE(errors.at("delta_deg").maximum, 0.02);
+}
+
+TEST_F(PsseReference, Pss2bReferenceStepMatchesWithinTolerance) {
+  const ReferenceColumns columns = read_reference_columns(directory_ / "psse_pss2b_vref_step.csv");
+  UnitConfig unit = parse_scenario("plant.unit_count = 1").plant.units[0];
+  unit.generator = {.tdo_p = 7,
+                    .tdo_pp = 999,
+                    .tqo_pp = 0.4,
+                    .h = 4,
+                    .xd = 2.2,
+                    .xq = 2.2,
+                    .xd_p = 0.3,
+                    .xd_pp = 0.3,
+                    .xl = 0.2,
+                    .active_power_pu = 0.9,
+                    .turbine = TurbineModel::kConstantPower};
+  unit.regulator.stabiliser = {.tw1 = 1.5,
+                               .tw2 = 1.5,
+                               .tw3 = 1.5,
+                               .t7 = 1.5,
+                               .ks2 = 0.1875,
+                               .t8 = 0.5,
+                               .t9 = 0.1,
+                               .ks1 = 2,
+                               .t1 = 0.59451,
+                               .t2 = 0.0447,
+                               .t3 = 0.59451,
+                               .t4 = 0.0447,
+                               .vsi1_max = 0.00035,
+                               .vsi1_min = -0.00055,
+                               .vsi2_max = 0.915,
+                               .vsi2_min = 0.895,
+                               .vst_max = 0.1,
+                               .vst_min = -0.1};
+  Generator generator(unit, 60, std::polar(1.0, 25.085 * kRadiansPerDegree), {0.9, 0.29993});
+  const GridEquivalent grid{0.95512, 1.0 / Phasor(0, 0.45)};
+  const Stabiliser stabiliser(unit, kStepS);
+  std::array<double, Stabiliser::kStateSize> state{};
+  stabiliser.reset_state(generator.get_output(0).get_measurement(true), state);
+  // The case's SEXS exciter is not a model of the product.
+  const FirstOrderFilter exciter(0, 0.4, kStepS);
+  double exciter_state = generator.get_output(0).field_voltage_pu;
+
+  Comparison errors;
+  for (TimeNs time_ns = 0; time_ns < 20 * kSecond; time_ns += kStepNs) {
+    errors.add_row(generator, columns, "", time_ns);
+    const Measurement measurement = generator.get_output(1).get_measurement(true);
+    const double error_pu =
+        (time_ns < kSecond ? 1.02153 : 1.04691) - measurement.voltage_pu + stabiliser.step(measurement, state);
+    generator.set_supply({.series_voltage_pu = exciter.step(120 * error_pu, exciter_state)}, 0);
+    advance_generators({&generator, 1}, grid, grid, kStepS);
+  }
+  EXPECT_LE(errors.at("vt").maximum, 5e-4);
+  EXPECT_LE(errors.at("p").maximum, 2e-3);
+}
+
+}  // namespace
+}  // namespace peerex
