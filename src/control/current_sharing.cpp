@@ -11,8 +11,9 @@ namespace {
 constexpr double kCorrectionPerCycle = 0.1;
 /// Removes the common part of the trims that remains when a bridge restarts. It leaves 2% of an imbalance.
 constexpr double kLeakPerCycle = 0.002;
-/// About 0.6 degrees of firing angle.
-constexpr double kMaxTrim = 0.01;
+/// The most current that a trim may move, relative to bridge_impedance_spread. It must be small: beside a holding
+/// bridge, all other trims go to their limit together and oppose the regulator (journal/bridge-current-sharing.md).
+constexpr double kAuthorityRatio = 1.5;
 /// Busbars and thyristors have an impedance even if the user's model neglects it with kc = 0.
 constexpr double kMinCommutationFactor = 0.01;
 
@@ -24,6 +25,7 @@ double get_bridge_resistance_pu(const RegulatorConfig& config, int bridge_count)
 
 CurrentSharing::CurrentSharing(const RegulatorConfig& config, int bridge_count)
     : gain_(kCorrectionPerCycle * get_bridge_resistance_pu(config, bridge_count) / config.kp),
+      max_trim_per_pu_(kAuthorityRatio * config.bridge_impedance_spread * gain_ / kCorrectionPerCycle),
       min_command_(config.vrmin),
       max_command_(config.vrmax) {}
 
@@ -32,7 +34,8 @@ float CurrentSharing::update_trim(const BridgeReading& reading, double command) 
   const bool is_conducting = reading.bridge_current_pu > 0;
   const double error_pu = reading.mean_bridge_current_pu - reading.bridge_current_pu;
   // The limit is symmetric because one-sided trims would lower the ceiling voltage.
-  const double limit = std::clamp(std::min(max_command_ - command, command - min_command_) / 2, 0.0, kMaxTrim);
+  const double headroom = std::min(max_command_ - command, command - min_command_) / 2;
+  const double limit = std::max(std::min(headroom, max_trim_per_pu_ * reading.mean_bridge_current_pu), 0.0);
   trim_ = is_conducting ? std::clamp(trim_ * (1 - kLeakPerCycle) + gain_ * error_pu, -limit, limit) : 0;
   return static_cast<float>(trim_);
 }

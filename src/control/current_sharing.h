@@ -19,6 +19,7 @@ class CurrentSharing {
 
  private:
   double gain_;
+  double max_trim_per_pu_;
   double min_command_;
   double max_command_;
   double trim_ = 0;

@@ -10,11 +10,14 @@ namespace {
 
 constexpr std::size_t kFieldHeatIndex = 0;
 constexpr std::size_t kStatorHeatIndex = 1;
+constexpr std::size_t kActiveCurrentIndex = 2;
 
 /// Time constant with which an overloaded winding's current returns to its continuous value.
 constexpr double kRunbackTimeS = 1;
 /// Excitation cannot reduce active current, so the stator-current limiter leaves this band around unity power factor.
 constexpr double kReactiveDeadbandPu = 0.1;
+/// With the instantaneous active current, the stator-current limiter sustains rotor swings when under-excited.
+constexpr double kActiveCurrentFilterS = 2;
 constexpr double kMinDivisorVoltagePu = 0.1;
 
 constexpr double compute_square(double value) { return value * value; }
@@ -43,6 +46,11 @@ Limiters::Limiters(const UnitConfig& unit, double cycle_s)
                    (compute_square(config_.oel_peak_ratio) - 1) * config_.oel_peak_time_s},
       stator_limit_{config_.scl_limit_pu, (compute_square(1.5) - 1) * config_.scl_time_s} {}
 
+void Limiters::reset_state(const Measurement& measurement, State state) {
+  state[kFieldHeatIndex] = state[kStatorHeatIndex] = 0;
+  state[kActiveCurrentIndex] = measurement.active_power_pu / std::max(measurement.voltage_pu, kMinDivisorVoltagePu);
+}
+
 ControlError Limiters::step(const Measurement& measurement, double error_pu, State state) const {
   ControlError error{error_pu};
   if (!config_.enabled) return error;
@@ -56,7 +64,9 @@ ControlError Limiters::step(const Measurement& measurement, double error_pu, Sta
   // Where limits conflict, the one that is applied later wins.
   if (!std::isnan(measurement.voltage_pu)) {
     const double inverse_voltage = 1 / std::max(measurement.voltage_pu, kMinDivisorVoltagePu);
-    const double squared_active_pu = compute_square(measurement.active_power_pu * inverse_voltage);
+    double& active_pu = state[kActiveCurrentIndex];
+    active_pu += (measurement.active_power_pu * inverse_voltage - active_pu) * (cycle_s_ / kActiveCurrentFilterS);
+    const double squared_active_pu = compute_square(active_pu);
     const double reactive_pu = measurement.reactive_power_pu * inverse_voltage;
     const double squared_allowed_pu =
         stator_limit_.step(squared_active_pu + compute_square(reactive_pu), cycle_s_, state[kStatorHeatIndex]);

@@ -31,10 +31,13 @@ struct ThermalLimit {
 /// is continuous in the measurements, so noise cannot make peers, or plant and twin, take different paths.
 class Limiters {
  public:
-  static constexpr std::size_t kStateSize = 2;
+  static constexpr std::size_t kStateSize = 3;
   using State = std::span<double, kStateSize>;
 
   Limiters(const UnitConfig& unit, double cycle_s);
+
+  /// Sets `state` to that of cold windings at the measured load. Requires a voltage that is not NaN.
+  static void reset_state(const Measurement& measurement, State state);
 
   /// Advances `state` by one cycle and returns the bounded error. A NaN voltage leaves only the field-current limit.
   ControlError step(const Measurement& measurement, double error_pu, State state) const;

@@ -93,6 +93,7 @@ double Regulator::compute_steady_error(const Measurement& measurement, const Set
           : get_final_reference_pu(setpoint, voltage_pu + get_reactive_power_error_pu(measurement, setpoint)) -
                 voltage_pu;
   RegulatorState state{};
+  Limiters::reset_state(measurement, get_limiter_state(state));
   return limiters_.step(measurement, error_pu, get_limiter_state(state)).value_pu;
 }
 
@@ -118,6 +119,7 @@ RegulatorState Regulator::make_initial_state(const Measurement& measurement, con
   state[kVoltageReferenceIndex] = is_at_setpoint ? setpoint.value_pu : voltage_pu;
   state[kFieldReferenceIndex] = estimate.field_current_pu;
   state[kSoftStartIndex] = needs_soft_start ? 1 : 0;
+  Limiters::reset_state(estimate, get_limiter_state(state));
   stabiliser_.reset_state(estimate, get_stabiliser_state(state));
   return state;
 }

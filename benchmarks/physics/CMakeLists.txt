@@ -1,0 +1,2 @@
+add_executable(physics_benchmark physics_benchmark.cpp)
+target_link_libraries(physics_benchmark PRIVATE peerex_physics benchmark::benchmark_main)
