@@ -28,7 +28,7 @@ struct NetworkConfig {
   /// Per-flow reshaping in every switch, modelled on IEEE 802.1Qcr.
   bool asynchronous_shaping = true;
   /// The asynchronous shaper discards a frame that it would have to hold for longer.
-  double control_max_residence_us = 1'000;
+  double control_max_residence_us = 5'000;
   double background_max_residence_us = 20'000;
   /// A port discards a background frame that has been queued for longer.
   double max_queue_time_ms = 250;

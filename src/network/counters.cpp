@@ -68,7 +68,11 @@ void LanCounters::count_record_transmission(PortId port, const TransitFrame& fra
     window.byte_count -= window.transmissions.front().second;
     window.transmissions.pop_front();
   }
-  if (window.byte_count > shared_record_peak_.byte_count) shared_record_peak_ = {window.byte_count, port, start_ns};
+  // The earliest of equal peaks is kept, whatever the order in which the ports are swept.
+  const SharedRecordPeak& peak = shared_record_peak_;
+  if (std::tie(window.byte_count, peak.end_time_ns, peak.port) > std::tie(peak.byte_count, start_ns, port)) {
+    shared_record_peak_ = {window.byte_count, port, start_ns};
+  }
 }
 
 }  // namespace peerex

@@ -3,6 +3,7 @@
 #include <array>
 #include <bit>
 #include <boost/container/deque.hpp>
+#include <numeric>
 #include <vector>
 
 #include "network/port_model.h"
@@ -45,6 +46,8 @@ struct PortClassTotals {
   double max_backlog_bytes = 0;
   std::array<std::uint64_t, kDropReasonCount> drop_counts{};
   std::array<std::uint64_t, QueueDelayBuckets::kCount> queue_delay_histogram{};
+
+  [[nodiscard]] std::uint64_t get_drop_count() const { return std::reduce(drop_counts.begin(), drop_counts.end()); }
 };
 
 /// The most first-transmission record traffic in any 100 ms on one port that also carries control frames.

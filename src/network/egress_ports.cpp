@@ -46,7 +46,7 @@ void EgressPorts::set_condition(PortId port, const PortCondition& condition, Tim
   update_deferred_state(port);
 }
 
-void EgressPorts::set_tap(PortId port, const LinkTap& tap) {
+void EgressPorts::set_tap(PortId port, const std::function<void(const Delivery&)>& tap) {
   storages_[port].tap = tap;
   ports_[port].is_intercepted = true;
 }

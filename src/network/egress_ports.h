@@ -36,7 +36,7 @@ class EgressPorts {
 
   /// A condition applies to the frames whose departure is computed while it is set.
   void set_condition(PortId port, const PortCondition& condition, TimeNs now_ns);
-  void set_tap(PortId port, const LinkTap& tap);
+  void set_tap(PortId port, const std::function<void(const Delivery&)>& tap);
   /// Discards what the port stores.
   void clear_port(PortId port);
   /// Visits at least the frames of `traffic_class` that are queued or being transmitted.
@@ -90,7 +90,7 @@ class EgressPorts {
     TimeNs fragment_start_ns = 0;
     /// While kInterrupted.
     TimeNs remaining_ns = 0;
-    LinkTap tap;
+    std::function<void(const Delivery&)> tap;
   };
 
   [[gnu::always_inline]] void admit_frame(PortId port, const TransitFrame& frame, std::uint16_t hop_index) {

@@ -57,15 +57,16 @@ class Lan::Implementation {
   }
 
   void set_link_tap(DeviceId device, const LinkTap& tap) {
-    egress_.set_tap(get_up_port(device), tap);
-    egress_.set_tap(get_down_port(topology_, device), tap);
+    for (const PortId port : {get_up_port(device), get_down_port(topology_, device)}) {
+      egress_.set_tap(port, [this, tap](const Delivery& delivery) { tap(delivery, previous_limit_ns_); });
+    }
   }
 
   [[nodiscard]] const LanCounters& get_counters() const { return counters_; }
 
  private:
   void sweep_ports(TimeNs limit_ns) {
-    now_ns_ = limit_ns;
+    previous_limit_ns_ = std::exchange(now_ns_, limit_ns);
     for (const DeviceId device : switches_) {
       run_group(device, PortGroup::kSources, [&](const TransitFrame& frame) {
         egress_.offer_frame(get_up_port(frame.ingress_link), frame, frame.hop_index);
@@ -114,6 +115,7 @@ class Lan::Implementation {
   std::vector<TransitFrame> sort_scratch_;
   /// The last advance() limit.
   TimeNs now_ns_ = -kNever;
+  TimeNs previous_limit_ns_ = -kNever;
 };
 
 Lan::Lan(const PlantConfig& plant, const FlowTable& flows, LanId lan, std::uint64_t seed)

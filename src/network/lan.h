@@ -40,9 +40,9 @@ struct Delivery {
 };
 
 /// Receives each frame that reaches the far end of a link. `receiver` is the DeviceId of that end, and
-/// `arrival_time_ns` is the arrival of the last bit. A call made by advance() has an arrival time no earlier than the
-/// previous limit; calls are in arrival order for each direction.
-using LinkTap = std::function<void(const Delivery&)>;
+/// `arrival_time_ns` is the arrival of the last bit. Calls are not in arrival order, but neither this call nor a later
+/// one has an arrival before watermark_ns.
+using LinkTap = std::function<void(const Delivery&, TimeNs watermark_ns)>;
 
 class LanCounters;
 

@@ -8,6 +8,10 @@
 
 namespace peerex {
 
+inline constexpr std::array<TrafficClass, kTrafficClassCount> kAllTrafficClasses{
+    TrafficClass::kControl, TrafficClass::kSetpoint, TrafficClass::kStatus, TrafficClass::kDiscovery,
+    TrafficClass::kRecord};
+
 /// The transmitter of one direction of a link. With N devices, port d sends from device d to its parent ("up") and
 /// port N + d sends from the parent to device d ("down"). The root's two ports are unused.
 using PortId = std::uint32_t;

@@ -2,10 +2,13 @@
 
 #include <algorithm>
 
+#include "config/scenario.h"
+#include "config/schedule.h"
+
 namespace peerex {
 
 TestNetwork::TestNetwork(int node_count) {
-  plant.layout.gateway_count = node_count;
+  plant.layout = {.controllers_per_unit = kControllersPerUnit, .gateway_count = node_count};
   plant.network.queue_capacity_bytes = 262'144;
   plant.network.max_payload_bytes = 1542;
   for (int node = 0; node < node_count; ++node) {
@@ -13,6 +16,9 @@ TestNetwork::TestNetwork(int node_count) {
   }
   add_switch(kNoDevice);
 }
+
+TestNetwork::TestNetwork(std::string_view scenario_text)
+    : plant(parse_scenario(scenario_text).plant), flows(build_flow_table(plant)) {}
 
 DeviceId TestNetwork::add_switch(DeviceId parent) {
   auto& devices = plant.topology[0].devices;
@@ -34,6 +40,31 @@ const Packet& TestNetwork::add_packet(TimeNs publish_time_ns, const FrameEnvelop
   const auto tag = static_cast<std::uint32_t>(packets.size());
   const std::vector payload(envelope.size, static_cast<std::byte>(tag | 1));
   return *packets.emplace_back(packet_storage.add_packet({publish_time_ns, envelope, tag}, payload));
+}
+
+FrameEnvelope TestNetwork::make_full_envelope(std::size_t flow) const {
+  return {.flow = static_cast<FlowId>(flow),
+          .size = static_cast<std::uint16_t>(flows[flow].max_frame_bytes - plant.network.frame_overhead_bytes)};
+}
+
+void TestNetwork::add_control_cycle(Cycle cycle) {
+  for (std::size_t index = 0; index < flows.size(); ++index) {
+    const Flow& flow = flows[index];
+    if (flow.period_cycles == 0 || cycle % flow.period_cycles != flow.phase_cycles) continue;
+    const NodeSchedule schedule = get_node_schedule(plant, flow.source);
+    add_packet(cycle * schedule.cycle_ns + schedule.latch_offset_ns + schedule.execution_ns, make_full_envelope(index));
+  }
+}
+
+void TestNetwork::add_even_load(Topic topic, double total_rate_mbit_s, TimeNs end_ns, Random& random) {
+  const auto flow_count = static_cast<double>(std::ranges::count(flows, topic, &Flow::topic));
+  for (std::size_t index = 0; index < flows.size(); ++index) {
+    if (flows[index].topic != topic) continue;
+    const TimeNs interval_ns = from_us(8 * flows[index].max_frame_bytes * flow_count / total_rate_mbit_s);
+    for (TimeNs time_ns = random.draw_integer(0, interval_ns); time_ns < end_ns; time_ns += interval_ns) {
+      add_packet(time_ns, make_full_envelope(index));
+    }
+  }
 }
 
 std::vector<Delivery> run_lan(Lan& lan, const TestNetwork& network, TimeNs end_ns, const std::vector<Event>& events,

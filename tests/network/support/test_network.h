@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "core/random.h"
 #include "network/lan.h"
 #include "network/packet_copies.h"
 
@@ -11,6 +12,8 @@ namespace peerex {
 struct TestNetwork {
   /// Attaches the nodes to one root switch by 1 Gbit/s links. All fixed delays and the frame overhead are zero.
   explicit TestNetwork(int node_count);
+  /// Takes the plant and its flow table from the text of a scenario.
+  explicit TestNetwork(std::string_view scenario_text);
 
   [[nodiscard]] DeviceId get_root() const { return static_cast<DeviceId>(plant.layout.get_node_count()); }
   [[nodiscard]] Device& get_device(DeviceId device) { return plant.topology[0].devices[device]; }
@@ -18,6 +21,11 @@ struct TestNetwork {
   /// Sources must ascend from call to call. The default contract admits any traffic up to 1 Gbit/s.
   FlowId add_flow(NodeId source, std::vector<NodeId> subscribers, TrafficClass traffic_class = TrafficClass::kControl);
   const Packet& add_packet(TimeNs publish_time_ns, const FrameEnvelope& envelope);
+  /// Adds the control frames of one cycle at their release instants, each as large as its flow allows.
+  void add_control_cycle(Cycle cycle);
+  /// Adds full-size frames that load the flows of `topic` evenly, each flow with a random phase, until end_ns.
+  void add_even_load(Topic topic, double total_rate_mbit_s, TimeNs end_ns, Random& random);
+  [[nodiscard]] FrameEnvelope make_full_envelope(std::size_t flow) const;
 
   PlantConfig plant;
   FlowTable flows;

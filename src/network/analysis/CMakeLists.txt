@@ -1,0 +1,1 @@
+peerex_add_module(network_analysis MODULES core config pubsub network)

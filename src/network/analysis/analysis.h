@@ -1,0 +1,95 @@
+#pragma once
+
+#include <array>
+#include <limits>
+#include <string>
+#include <vector>
+
+#include "network/port_model.h"
+#include "pubsub/flow_table.h"
+
+// Worst-case bounds for control traffic; docs/network-analysis.md derives them.
+
+namespace peerex {
+
+/// No bound exists, or a frame can be lost.
+inline constexpr double kUnbounded = std::numeric_limits<double>::infinity();
+
+struct BoundPair {
+  /// Holds while every control source keeps to its release instants, within timing.clock_error_us.
+  double scheduled = 0;
+  /// Holds for any traffic within the token buckets. Never less than `scheduled`.
+  double unscheduled = 0;
+};
+
+struct PortAnalysis {
+  /// Control: the periodic load. Other classes: the most that their contracts and the link admit.
+  std::array<double, kTrafficClassCount> utilisation_pct{};
+  int control_flow_count = 0;
+  /// A control frame's queueing and transmission. The scheduled figure is the most that the port adds to a flow's
+  /// scheduled bound.
+  BoundPair delay_us;
+  /// Propagation, plus the receiver's switch delay or stack delay.
+  double fixed_delay_us = 0;
+  /// Of the queue that holds control frames.
+  BoundPair backlog_bytes;
+  /// The port is on the path to a subscriber whose scheduled bound exceeds the deadline.
+  bool is_on_late_path = false;
+};
+
+/// From the publish call to the delivery at the flow's slowest subscriber.
+struct FlowAnalysis {
+  FlowId flow = 0;
+  BoundPair latency_us;
+  /// The ports on the way to the subscriber with the largest scheduled bound.
+  std::vector<PortId> worst_path;
+};
+
+/// A link or switch whose failure interrupts control flows on its LAN.
+struct FailureImpact {
+  std::string name;
+  int control_flow_count = 0;
+  int unit_count = 0;
+  /// The interrupted flows whose scheduled bound on the other LAN exceeds the deadline.
+  int unprotected_flow_count = 0;
+};
+
+struct LanAnalysis {
+  /// The maxima over `flows`.
+  BoundPair latency_us;
+  /// The control flows, in table order.
+  std::vector<FlowAnalysis> flows;
+  /// Indexed by PortId.
+  std::vector<PortAnalysis> ports;
+  /// The port with the largest scheduled delay; of unbounded ones, the one with the most control load.
+  PortId bottleneck_port = 0;
+  /// By descending control_flow_count.
+  std::vector<FailureImpact> failure_impacts;
+};
+
+struct SinglePointOfFailure {
+  std::string name;
+  std::string reason;
+};
+
+/// It refers to the arguments of analyze_network().
+struct NetworkAnalysis {
+  const PlantConfig& plant;
+  const FlowTable& flows;
+  std::array<LanAnalysis, kLanCount> lans;
+  /// Of the plant with both of its LANs.
+  std::vector<SinglePointOfFailure> single_points_of_failure;
+
+  /// Returns the scheduled bound of the slower LAN, which holds whichever LAN fails.
+  [[nodiscard]] double get_latency_bound_us() const {
+    return std::max(lans[0].latency_us.scheduled, lans[1].latency_us.scheduled);
+  }
+  [[nodiscard]] bool is_deadline_met() const { return get_latency_bound_us() <= plant.timing.deadline_us; }
+};
+
+[[nodiscard]] NetworkAnalysis analyze_network(const PlantConfig& plant, const FlowTable& flows);
+
+/// Returns lines that name the links on late paths, or an empty string if the deadline is met.
+[[nodiscard]] std::string format_deadline_warning(const NetworkAnalysis& analysis);
+
+}  // namespace peerex

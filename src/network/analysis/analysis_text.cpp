@@ -1,0 +1,174 @@
+#include <fmt/format.h>
+
+#include <map>
+
+#include "network/analysis/analysis_output.h"
+
+namespace peerex {
+namespace {
+
+/// The warning names only the ports that add the most delay; the JSON output marks all.
+constexpr std::size_t kMaxWarningPortCount = 12;
+
+/// A table in which names with identical cells share one row.
+class GroupedTable {
+ public:
+  void add_row(const std::string& name, const std::string& cells) {
+    const auto [entry, is_new] = row_indices_.try_emplace(cells, rows_.size());
+    if (is_new) rows_.push_back({cells});
+    rows_[entry->second].names.push_back(name);
+  }
+
+  [[nodiscard]] std::string format_rows(const std::string& name_heading, const std::string& cell_headings) const {
+    std::vector<std::pair<std::string, std::string>> lines{{name_heading, cell_headings}};
+    std::size_t width = name_heading.size();
+    for (const auto& [cells, names] : rows_) {
+      const std::string label = names.size() <= 2 ? fmt::format("{}", fmt::join(names, ", "))
+                                                  : fmt::format("{} and {} more", names.front(), names.size() - 1);
+      width = std::max(width, label.size());
+      lines.emplace_back(label, cells);
+    }
+    std::string text;
+    for (const auto& [label, cells] : lines) text += fmt::format("  {:{}}{}\n", label, width, cells);
+    return text;
+  }
+
+ private:
+  struct Row {
+    std::string cells;
+    std::vector<std::string> names;
+  };
+  std::vector<Row> rows_;
+  std::map<std::string, std::size_t> row_indices_;
+};
+
+/// Rounds up, so that the printed figure is a bound too.
+std::string format_bound(double value, int decimal_count, std::string_view unit) {
+  if (value == kUnbounded) return "unbounded";
+  const double scale = std::pow(10, decimal_count);
+  return fmt::format("{:.{}f} {}", std::ceil(value * scale - 1e-6) / scale, decimal_count, unit);
+}
+
+std::string format_time_bound(double time_us) { return format_bound(time_us, 1, "µs"); }
+
+char get_lan_letter(LanId lan) { return lan == 0 ? 'A' : 'B'; }
+
+std::string format_flow_table(const NetworkAnalysis& analysis, LanId lan) {
+  struct TopicSummary {
+    int flow_count = 0;
+    double unscheduled_us = 0;
+    const FlowAnalysis* worst_flow = nullptr;
+  };
+  std::map<Topic, TopicSummary> summaries;
+  for (const FlowAnalysis& flow : analysis.lans[lan].flows) {
+    TopicSummary& summary = summaries[analysis.flows[flow.flow].topic];
+    summary.unscheduled_us = std::max(summary.unscheduled_us, flow.latency_us.unscheduled);
+    if (summary.flow_count++ == 0 || flow.latency_us.scheduled > summary.worst_flow->latency_us.scheduled) {
+      summary.worst_flow = &flow;
+    }
+  }
+  const LanTopology& topology = analysis.plant.topology[lan];
+  constexpr std::string_view kRowFormat = "  {:12}{:>6}{:>12}{:>13}  {}\n";
+  std::string text = fmt::format(kRowFormat, "Topic", "Flows", "Scheduled", "Unscheduled", "Worst path");
+  for (const auto& [topic, summary] : summaries) {
+    std::string path = topology.devices[analysis.flows[summary.worst_flow->flow].source].name;
+    for (const PortId port : summary.worst_flow->worst_path) {
+      path += " > " + topology.devices[get_port_ends(topology, port).receiver].name;
+    }
+    text += fmt::format(kRowFormat, get_name(topic), summary.flow_count,
+                        format_time_bound(summary.worst_flow->latency_us.scheduled),
+                        format_time_bound(summary.unscheduled_us), path);
+  }
+  return text;
+}
+
+std::string format_port_table(const LanTopology& topology, const LanAnalysis& result) {
+  GroupedTable table;
+  for (PortId port = 0; port < result.ports.size(); ++port) {
+    const PortEnds ends = get_port_ends(topology, port);
+    if (!ends.is_connected()) continue;
+    const PortAnalysis& row = result.ports[port];
+    const bool has_control = row.control_flow_count > 0;
+    table.add_row(
+        get_port_name(topology, port),
+        fmt::format("{:8g}{:10.1f}{:>11}{:>11}", topology.devices[ends.link].rate_mbit_s,
+                    fmt::join(row.utilisation_pct, ""), has_control ? format_time_bound(row.delay_us.scheduled) : "-",
+                    has_control ? format_bound(row.backlog_bytes.scheduled, 0, "B") : "-"));
+  }
+  return "  Utilisation in % (control: periodic load; other classes: the most that their contracts admit),\n"
+         "  and the scheduled delay and backlog of control frames:\n" +
+         table.format_rows("Port", fmt::format("{:>8}{:>10}{:>11}{:>11}", "Mbit/s",
+                                               fmt::join(get_enum_names(TrafficClass{}), ""), "Delay", "Backlog"));
+}
+
+std::string format_lan(const NetworkAnalysis& analysis, LanId lan) {
+  const LanTopology& topology = analysis.plant.topology[lan];
+  const LanAnalysis& result = analysis.lans[lan];
+  const PortId bottleneck = result.bottleneck_port;
+  GroupedTable impacts;
+  for (const FailureImpact& impact : result.failure_impacts) {
+    impacts.add_row(impact.name, fmt::format("{:15}{:7}", impact.control_flow_count, impact.unit_count));
+  }
+  return fmt::format(
+      "LAN {}: scheduled bound {}, unscheduled bound {}\n  Bottleneck: port {} of link {}, delay {}\n\n{}\n{}\n{}\n",
+      get_lan_letter(lan), format_time_bound(result.latency_us.scheduled),
+      format_time_bound(result.latency_us.unscheduled), get_port_name(topology, bottleneck),
+      topology.devices[get_port_ends(topology, bottleneck).link].link_name,
+      format_time_bound(result.ports[bottleneck].delay_us.scheduled), format_flow_table(analysis, lan),
+      format_port_table(topology, result),
+      impacts.format_rows("Single points of failure of this LAN", "  Control flows  Units"));
+}
+
+std::string describe_late_port(const LanTopology& topology, PortId port, const PortAnalysis& result) {
+  const Device& link = topology.devices[get_port_ends(topology, port).link];
+  return fmt::format("  link {} ({}, {:g} Mbit/s, {:.0f}% control): queueing {}, fixed delay {}\n", link.link_name,
+                     get_port_name(topology, port), link.rate_mbit_s, result.utilisation_pct.front(),
+                     format_time_bound(result.delay_us.scheduled), format_time_bound(result.fixed_delay_us));
+}
+
+std::string format_lan_warning(const NetworkAnalysis& analysis, LanId lan) {
+  const LanAnalysis& result = analysis.lans[lan];
+  std::vector<PortId> late_ports;
+  for (PortId port = 0; port < result.ports.size(); ++port) {
+    if (result.ports[port].is_on_late_path) late_ports.push_back(port);
+  }
+  if (late_ports.empty()) return "";
+  std::ranges::stable_sort(late_ports, std::greater{}, [&](PortId port) {
+    const PortAnalysis& row = result.ports[port];
+    return std::pair(std::round(row.delay_us.scheduled + row.fixed_delay_us), row.utilisation_pct.front());
+  });
+
+  const double deadline_us = analysis.plant.timing.deadline_us;
+  const auto late_flow_count = std::ranges::count_if(
+      result.flows, [&](const FlowAnalysis& flow) { return flow.latency_us.scheduled > deadline_us; });
+  std::string text = fmt::format(
+      "LAN {}: the scheduled bound ({}) exceeds the {:g} µs deadline for {} of {} control flows, on these links:\n",
+      get_lan_letter(lan), format_time_bound(result.latency_us.scheduled), deadline_us, late_flow_count,
+      result.flows.size());
+  for (const PortId port : std::span(late_ports).first(std::min(late_ports.size(), kMaxWarningPortCount))) {
+    text += describe_late_port(analysis.plant.topology[lan], port, result.ports[port]);
+  }
+  if (late_ports.size() > kMaxWarningPortCount) {
+    text += fmt::format("  and {} more ports, none slower; `peerex analyze --json` marks each with on_late_path\n",
+                        late_ports.size() - kMaxWarningPortCount);
+  }
+  return text;
+}
+
+}  // namespace
+
+std::string format_deadline_warning(const NetworkAnalysis& analysis) {
+  return format_lan_warning(analysis, 0) + format_lan_warning(analysis, 1);
+}
+
+std::string format_analysis(const NetworkAnalysis& analysis) {
+  std::string text = format_lan(analysis, 0) + format_lan(analysis, 1) + "Single points of failure with both LANs:";
+  GroupedTable points;
+  for (const auto& [name, reason] : analysis.single_points_of_failure) points.add_row(name, "  " + reason);
+  text += analysis.single_points_of_failure.empty() ? " none\n" : "\n" + points.format_rows("Name", "  Reason");
+  if (!analysis.is_deadline_met()) return text + "\n" + format_deadline_warning(analysis);
+  return text + fmt::format("\nEach LAN by itself meets the {:g} µs deadline: the scheduled bound is {}.\n",
+                            analysis.plant.timing.deadline_us, format_time_bound(analysis.get_latency_bound_us()));
+}
+
+}  // namespace peerex

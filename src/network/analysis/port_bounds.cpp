@@ -1,0 +1,239 @@
+#include "network/analysis/port_bounds.h"
+
+#include <cmath>
+#include <map>
+
+#include "config/schedule.h"
+#include "network/analysis/periodic_queue.h"
+#include "pubsub/wire.h"
+
+namespace peerex {
+namespace {
+
+class PortBoundSolver {
+ public:
+  PortBoundSolver(const PlantConfig& plant, const FlowTable& flows, LanId lan, const TrafficMap& map)
+      : plant_(plant),
+        network_(plant.network),
+        topology_(plant.topology[lan]),
+        flows_(flows),
+        map_(map),
+        bounds_{std::vector<PortAnalysis>(map.ports.size()), std::vector<BoundPair>(map.crossings.size())},
+        min_latencies_us_(map.crossings.size()),
+        output_jitters_us_(map.ports.size()),
+        can_hold_frames_(map.ports.size()) {}
+
+  PortBounds solve_ports() && {
+    for (const PortId port : map_.ordered_ports) {
+      const PortEnds ends = get_port_ends(topology_, port);
+      PortAnalysis& result = bounds_.ports[port];
+      result.utilisation_pct = compute_utilisation(port);
+      result.control_flow_count = static_cast<int>(map_.ports[port].crossing_indices.size());
+      result.fixed_delay_us =
+          to_us(topology_.devices[ends.link].delay_ns + from_us(ends.receiver < plant_.layout.get_node_count()
+                                                                    ? plant_.timing.stack_delay_us
+                                                                    : network_.switch_delay_us));
+      bound_unscheduled(port);
+      if (result.control_flow_count > 0) bound_crossings(port);
+    }
+    return std::move(bounds_);
+  }
+
+ private:
+  [[nodiscard]] double get_rate_mbit_s(PortId port) const {
+    return topology_.devices[get_port_ends(topology_, port).link].rate_mbit_s;
+  }
+  [[nodiscard]] double get_wire_time_us(PortId port, double byte_count) const {
+    return 8 * byte_count / get_rate_mbit_s(port);
+  }
+  /// As the emulator rounds it.
+  [[nodiscard]] double get_min_wire_time_us(PortId port) const {
+    const int min_frame_bytes = int{sizeof(FrameHeader)} + network_.frame_overhead_bytes;
+    return to_us(WireRate(get_rate_mbit_s(port)).get_duration_ns(min_frame_bytes));
+  }
+
+  [[nodiscard]] std::array<double, kTrafficClassCount> compute_utilisation(PortId port) const {
+    const PortTraffic& traffic = map_.ports[port];
+    std::array<double, kTrafficClassCount> utilisation_pct{};
+    for (std::size_t index = 0; index < kTrafficClassCount; ++index) {
+      double rate_mbit_s = traffic.contracts[index].rate_mbit_s;
+      if (kAllTrafficClasses[index] == TrafficClass::kRecord) {
+        rate_mbit_s -= std::max(0.0, traffic.upload_rate_mbit_s - plant_.recorder.dump_rate_mbit_s);
+      }
+      if (rate_mbit_s > 0 && !network_.shaping) rate_mbit_s = kUnbounded;
+      utilisation_pct[index] = 100 * std::min(1.0, rate_mbit_s / get_rate_mbit_s(port));
+    }
+    double control_us_per_cycle = 0;
+    for (const std::size_t index : traffic.crossing_indices) {
+      const Flow& flow = flows_[map_.crossings[index].flow];
+      control_us_per_cycle += get_wire_time_us(port, flow.max_frame_bytes) / flow.period_cycles;
+    }
+    utilisation_pct.front() = 100 * control_us_per_cycle / plant_.timing.cycle_us;
+    return utilisation_pct;
+  }
+
+  /// Returns the longest wait of a control frame for a frame of lower priority.
+  [[nodiscard]] double get_blocking_us(PortId port) const {
+    if (!network_.priority_queues) return 0;
+    const auto lower_classes = std::span(map_.ports[port].contracts).subspan(1);
+    const int byte_count = std::ranges::max(lower_classes, {}, &ClassContract::max_frame_bytes).max_frame_bytes;
+    return get_wire_time_us(port, network_.preemption ? std::min(byte_count, kMaxNonPreemptableBytes) : byte_count);
+  }
+
+  /// Total flow analysis: the sum of the token buckets against a rate-latency server. An asynchronous shaper restores
+  /// each bucket without adding to the bound of the port before it. Without one, bursts grow with upstream jitter.
+  void bound_unscheduled(PortId port) {
+    const PortTraffic& traffic = map_.ports[port];
+    double burst_bytes = traffic.contracts.front().burst_bytes;
+    double rate_mbit_s = traffic.contracts.front().rate_mbit_s;
+    for (const ClassContract& contract : std::span(traffic.contracts).subspan(1)) {
+      if (network_.priority_queues || contract.max_frame_bytes == 0) continue;
+      burst_bytes += contract.burst_bytes;
+      rate_mbit_s += network_.shaping ? contract.rate_mbit_s : kUnbounded;
+    }
+    double jitter_us = 0;
+    for (const PortId upstream : traffic.upstream_ports) jitter_us = std::max(jitter_us, output_jitters_us_[upstream]);
+
+    double delay_us = kUnbounded;
+    double backlog_bytes = kUnbounded;
+    if (rate_mbit_s <= get_rate_mbit_s(port)) {
+      burst_bytes += rate_mbit_s * jitter_us / 8;
+      delay_us = get_blocking_us(port) + get_wire_time_us(port, burst_bytes);
+      backlog_bytes = burst_bytes + rate_mbit_s * get_blocking_us(port) / 8;
+    }
+    output_jitters_us_[port] = network_.has_asynchronous_shaping() ? 0 : jitter_us + delay_us;
+    const bool can_lose_frames =
+        backlog_bytes > network_.queue_capacity_bytes ||
+        (network_.has_asynchronous_shaping() && delay_us > network_.control_max_residence_us) ||
+        (!network_.priority_queues && delay_us > 1000 * network_.max_queue_time_ms);
+    bounds_.ports[port].delay_us.unscheduled = can_lose_frames ? kUnbounded : delay_us;
+    bounds_.ports[port].backlog_bytes.unscheduled = backlog_bytes;
+  }
+
+  /// The latency up to the crossing's port.
+  [[nodiscard]] BoundPair get_max_input_latency(const PortCrossing& crossing) const {
+    if (crossing.upstream_index) return bounds_.latencies_us[*crossing.upstream_index];
+    // The earliest publication and the latest one are two clock errors apart.
+    return {plant_.timing.stack_delay_us + 2 * plant_.timing.clock_error_us, plant_.timing.stack_delay_us};
+  }
+  [[nodiscard]] double get_min_input_latency(const PortCrossing& crossing) const {
+    return crossing.upstream_index ? min_latencies_us_[*crossing.upstream_index] : plant_.timing.stack_delay_us;
+  }
+
+  [[nodiscard]] ArrivalWindow get_arrival_window(const PortCrossing& crossing) const {
+    const Flow& flow = flows_[crossing.flow];
+    const NodeSchedule schedule = get_node_schedule(plant_, flow.source);
+    const double publish_us = to_us(schedule.latch_offset_ns + schedule.execution_ns) - plant_.timing.clock_error_us;
+    return {publish_us + get_min_input_latency(crossing), publish_us + get_max_input_latency(crossing).scheduled,
+            get_wire_time_us(crossing.port, flow.max_frame_bytes)};
+  }
+
+  /// True if the window is finite, and so short that no meter holds or drops a frame that keeps to it.
+  [[nodiscard]] bool is_window_valid(const Flow& flow, const ArrivalWindow& window) const {
+    const double period_us = flow.period_cycles * plant_.timing.cycle_us;
+    const double slack_us = 8.0 * (flow.burst_bytes - 2 * flow.max_frame_bytes) / flow.rate_mbit_s;
+    return window.latest_us - window.earliest_us < (network_.shaping ? period_us + slack_us : kUnbounded);
+  }
+
+  [[nodiscard]] IngressLimit get_ingress_limit(PortId upstream, PortId port) const {
+    // The emulator rounds transmission times down, which makes a link faster by up to 1 ns per frame.
+    const double rounding_factor = 1 + to_us(1) / get_min_wire_time_us(upstream);
+    return {can_hold_frames_[upstream] ? kUnbounded : 0,
+            rounding_factor * get_rate_mbit_s(upstream) / get_rate_mbit_s(port)};
+  }
+
+  /// Returns nullopt if the schedule says nothing about the port's queue.
+  [[nodiscard]] std::optional<PeriodicQueue> make_periodic_queue(PortId port) const {
+    if (!network_.priority_queues) return std::nullopt;
+    const PortTraffic& traffic = map_.ports[port];
+    std::vector<IngressLimit> limits;
+    for (const PortId upstream : traffic.upstream_ports) limits.push_back(get_ingress_limit(upstream, port));
+    const std::size_t unlimited_index = limits.size();
+    limits.push_back({kUnbounded, 1});
+
+    // The writers of one unit and topic that have different phases take turns, so they share one window.
+    std::map<std::tuple<UnitId, Topic, int>, std::pair<std::size_t, int>> last_index_and_phase;
+    std::vector<ArrivalWindow> windows;
+    for (const std::size_t index : traffic.crossing_indices) {
+      const PortCrossing& crossing = map_.crossings[index];
+      const Flow& flow = flows_[crossing.flow];
+      ArrivalWindow window = get_arrival_window(crossing);
+      if (!is_window_valid(flow, window)) return std::nullopt;
+      window.ingress_index = unlimited_index;
+      if (crossing.upstream_index) {
+        const PortId upstream = map_.crossings[*crossing.upstream_index].port;
+        window.ingress_index = traffic.upstream_ports.index_of(traffic.upstream_ports.find(upstream));
+      }
+      limits[window.ingress_index].burst_us = std::max(limits[window.ingress_index].burst_us, window.work_us);
+
+      const auto [entry, is_first] = last_index_and_phase.try_emplace({flow.unit, flow.topic, flow.period_cycles});
+      auto& [window_index, phase_cycles] = entry->second;
+      if (is_first || flow.phase_cycles <= phase_cycles) {
+        window_index = windows.size();
+        windows.push_back(window);
+      }
+      phase_cycles = flow.phase_cycles;
+      ArrivalWindow& shared = windows[window_index];
+      shared = {std::min(shared.earliest_us, window.earliest_us), std::max(shared.latest_us, window.latest_us),
+                std::max(shared.work_us, window.work_us),
+                shared.ingress_index == window.ingress_index ? window.ingress_index : unlimited_index};
+    }
+    PeriodicQueue queue(std::move(windows), std::move(limits), plant_.timing.cycle_us, get_blocking_us(port));
+    return queue.is_stable() ? std::optional(std::move(queue)) : std::nullopt;
+  }
+
+  void bound_crossings(PortId port) {
+    PortAnalysis& result = bounds_.ports[port];
+    std::optional<PeriodicQueue> queue = make_periodic_queue(port);
+    const double backlog_bytes = queue ? queue->find_max_backlog() * get_rate_mbit_s(port) / 8 : kUnbounded;
+    result.backlog_bytes.scheduled = std::min(backlog_bytes, result.backlog_bytes.unscheduled);
+    if (result.backlog_bytes.scheduled > network_.queue_capacity_bytes) queue.reset();
+
+    std::vector<double> delays_us;
+    bool can_be_held = false;
+    for (const std::size_t index : map_.ports[port].crossing_indices) {
+      ArrivalWindow window = get_arrival_window(map_.crossings[index]);
+      delays_us.push_back(queue ? queue->find_latest_departure(window.latest_us) - window.latest_us : kUnbounded);
+      window.latest_us += delays_us.back();
+      can_be_held = can_be_held || !is_window_valid(flows_[map_.crossings[index].flow], window);
+    }
+    // One frame that the next shaper holds delays its whole group, and only the unscheduled bound covers that.
+    if (can_be_held) std::ranges::fill(delays_us, kUnbounded);
+    can_hold_frames_[port] = can_be_held;
+
+    for (auto delay_us = delays_us.begin(); const std::size_t index : map_.ports[port].crossing_indices) {
+      const PortCrossing& crossing = map_.crossings[index];
+      const double scheduled_us = std::min(*delay_us++, result.delay_us.unscheduled);
+      const BoundPair input_us = get_max_input_latency(crossing);
+      result.delay_us.scheduled = std::max(result.delay_us.scheduled, scheduled_us);
+      bounds_.latencies_us[index] = {input_us.scheduled + scheduled_us + result.fixed_delay_us,
+                                     input_us.unscheduled + result.delay_us.unscheduled + result.fixed_delay_us};
+      min_latencies_us_[index] = get_min_input_latency(crossing) + get_min_wire_time_us(port) + result.fixed_delay_us;
+    }
+  }
+
+  const PlantConfig& plant_;
+  const NetworkConfig& network_;
+  const LanTopology& topology_;
+  const FlowTable& flows_;
+  const TrafficMap& map_;
+  PortBounds bounds_;
+  /// Indexed like TrafficMap::crossings.
+  std::vector<double> min_latencies_us_;
+  /// For each port, the most queueing delay since the last shaper that a frame leaving it can have had.
+  std::vector<double> output_jitters_us_;
+  /// For each port, whether the shaper behind it can hold scheduled frames and then release them together.
+  std::vector<bool> can_hold_frames_;
+};
+
+}  // namespace
+
+PortBounds compute_port_bounds(const PlantConfig& plant, const FlowTable& flows, LanId lan, const TrafficMap& map) {
+  PortBounds bounds = PortBoundSolver(plant, flows, lan, map).solve_ports();
+  for (BoundPair& latency_us : bounds.latencies_us) {
+    latency_us.scheduled = std::min(latency_us.scheduled, latency_us.unscheduled);
+  }
+  return bounds;
+}
+
+}  // namespace peerex

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <memory>
+
+#include "config/names.h"
+#include "network/lan.h"
+
+struct pcap_dumper;
+
+namespace peerex {
+
+/// Returns the link with this name. Throws InputError, with the nearest valid name, if there is not exactly one.
+[[nodiscard]] Target find_link(const Topology& topology, const std::string& link_name);
+
+/// Writes both directions of one link to a pcap file in arrival order. Timestamps are plant time in nanoseconds, so
+/// the warm-up before time 0 is omitted. docs/network.md describes the Ethernet header.
+class LinkCapture {
+ public:
+  /// `flows` outlives the capture. Throws like find_link(), or if `path` cannot be created.
+  LinkCapture(const PlantConfig& plant, const FlowTable& flows, const std::string& link_name,
+              std::filesystem::path path);
+
+  [[nodiscard]] LanId get_lan() const { return link_.lan; }
+  /// `lan` is the LAN get_lan(). The capture must not move or end while the LAN advances.
+  void attach(Lan& lan);
+  /// Writes the remaining frames. Throws if any write has failed.
+  void finish();
+
+ private:
+  void add_frame(const Delivery& delivery);
+  void write_frames_before(TimeNs limit_ns);
+
+  const FlowTable& flows_;
+  Target link_;
+  std::filesystem::path path_;
+  std::unique_ptr<pcap_dumper, void (*)(pcap_dumper*)> dumper_;
+  std::multimap<TimeNs, std::vector<std::uint8_t>> pending_frames_;
+};
+
+}  // namespace peerex

@@ -1,0 +1,139 @@
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "network/analysis/bound_check.h"
+#include "network/counters.h"
+#include "pubsub/wire.h"
+#include "tests/network/support/test_network.h"
+
+namespace peerex {
+namespace {
+
+constexpr Cycle kCycleCount = 12;
+constexpr int kShardCount = 4;
+constexpr int kNetworksPerShard = 300;
+
+template <typename Value>
+Value draw_choice(Random& random, std::initializer_list<Value> choices) {
+  return std::data(choices)[random.draw_integer(0, std::ssize(choices) - 1)];
+}
+
+void randomise_topology(TestNetwork& network, Random& random) {
+  const DeviceId root = network.get_root();
+  network.plant.topology[0].devices.resize(root);
+  DeviceId last_switch = network.add_switch(kNoDevice);
+  const auto draw_switch = [&] { return static_cast<DeviceId>(random.draw_integer(root, last_switch)); };
+  for (std::int64_t count = random.draw_integer(0, 8); count > 0; --count) {
+    last_switch = network.add_switch(draw_switch());
+  }
+  for (NodeId node = 0; node < root; ++node) network.get_device(node).parent = draw_switch();
+
+  const double base_rate_mbit_s = draw_choice(random, {15.0, 30.0, 100.0, 1000.0});
+  const TimeNs max_delay_ns = draw_choice(random, {0, 3, 100, 1500}) * kMicrosecond;
+  for (Device& device : network.plant.topology[0].devices) {
+    device.rate_mbit_s = base_rate_mbit_s * draw_choice(random, {1.0, 1.0, 10.0, random.draw_real(1, 4)});
+    device.delay_ns = random.draw_integer(0, max_delay_ns);
+  }
+  network.plant.topology[1] = network.plant.topology[0];
+}
+
+/// Clock errors are often extreme, and frames are often of the largest or the smallest size.
+void add_control_traffic(TestNetwork& network, Random& random) {
+  for (Cycle cycle = 0; cycle < kCycleCount; ++cycle) network.add_control_cycle(cycle);
+  const TimeNs error_ns = from_us(network.plant.timing.clock_error_us);
+  for (const Packet* packet : std::exchange(network.packets, {})) {
+    FrameEnvelope envelope = packet->envelope;
+    if (random.draw_real() < 0.05) envelope.size = sizeof(FrameHeader);
+    const TimeNs offset_ns = draw_choice(random, {-error_ns, error_ns, random.draw_integer(-error_ns, error_ns)});
+    network.add_packet(packet->publish_time_ns + offset_ns, envelope);
+  }
+}
+
+/// Each active flow empties its token bucket at a random instant and then sends at its committed rate.
+void add_background_traffic(TestNetwork& network, Random& random) {
+  const double active_ratio = random.draw_real();
+  for (std::size_t index = 0; index < network.flows.size(); ++index) {
+    const Flow& flow = network.flows[index];
+    if (flow.period_cycles > 0 || random.draw_real() > active_ratio) continue;
+    const TimeNs start_ns = random.draw_integer(0, kCycleCount * kMillisecond);
+    for (int byte_count = flow.max_frame_bytes;; byte_count += flow.max_frame_bytes) {
+      const TimeNs time_ns = start_ns + from_us(8 * std::max(0, byte_count - flow.burst_bytes) / flow.rate_mbit_s);
+      if (time_ns > kCycleCount * kMillisecond) break;
+      network.add_packet(time_ns, network.make_full_envelope(index));
+    }
+  }
+}
+
+TestNetwork make_random_plant(Random& random) {
+  const auto draw_flag = [&](double probability) { return random.draw_real() < probability; };
+  const std::vector<std::string> lines{
+      fmt::format("plant.unit_count = {}", random.draw_integer(1, 4)),
+      fmt::format("timing.stagger = {}", draw_flag(0.7)),
+      fmt::format("timing.clock_error_us = {}", draw_choice(random, {0, 1, 20})),
+      fmt::format("network.priority_queues = {}", draw_flag(0.85)),
+      fmt::format("network.shaping = {}", draw_flag(0.9)),
+      fmt::format("network.policing = {}", draw_flag(0.8)),
+      fmt::format("network.asynchronous_shaping = {}", draw_flag(0.8)),
+      fmt::format("network.preemption = {}", draw_flag(0.4)),
+      fmt::format("network.queue_capacity_bytes = {}", draw_choice(random, {4096, 262'144, 262'144})),
+  };
+  TestNetwork network(fmt::format("{}", fmt::join(lines, "\n")));
+  randomise_topology(network, random);
+  // With the full contracts, the background classes overload every port of a network without priorities.
+  const double rate_factor = draw_choice(random, {0.01, 0.1, 0.5});
+  for (Flow& flow : network.flows) {
+    if (flow.period_cycles > 0) continue;
+    flow.rate_mbit_s *= rate_factor;
+    flow.burst_bytes = 2 * flow.max_frame_bytes;
+  }
+  add_control_traffic(network, random);
+  add_background_traffic(network, random);
+  return network;
+}
+
+std::uint64_t count_control_drops(const LanCounters& counters) {
+  std::uint64_t drop_count = 0;
+  for (PortId port = 0; port < get_port_count(counters.get_topology()); ++port) {
+    drop_count += counters.get_port_totals(port, TrafficClass::kControl).get_drop_count();
+  }
+  return drop_count;
+}
+
+class AnalysisProperty : public testing::TestWithParam<int> {};
+
+TEST_P(AnalysisProperty, NoMeasurementExceedsItsBound) {
+  int bounded_count = 0;
+  double max_latency_ratio = 0;
+  for (int index = 0; index < kNetworksPerShard; ++index) {
+    const int seed = GetParam() * kNetworksPerShard + index;
+    Random random(derive_seed(seed, "analysis"));
+    const TestNetwork network = make_random_plant(random);
+    std::vector<Event> events;
+    if (random.draw_real() < 0.1) {
+      events.push_back({.type = EventType::kBabble,
+                        .duration_ns = kCycleCount * kMillisecond,
+                        .target = static_cast<NodeId>(random.draw_integer(0, network.get_root() - 1)),
+                        .traffic_class = draw_choice(random, {TrafficClass::kControl, TrafficClass::kRecord}),
+                        .rate_mbit_s = 1000});
+    }
+    const NetworkAnalysis analysis = analyze_network(network.plant, network.flows);
+    Lan lan(network.plant, network.flows, 0, seed);
+    ASSERT_FALSE(run_lan(lan, network, 100 * kMillisecond, events).empty());
+
+    const BoundCheck check = check_bounds(analysis, 0, lan, events);
+    ASSERT_EQ(check.violation_count, 0) << "seed " << seed << ": " << check.violations.front();
+    max_latency_ratio = std::max(max_latency_ratio, check.max_latency_ratio);
+    if (analysis.get_latency_bound_us() == kUnbounded || !events.empty()) continue;
+    ++bounded_count;
+    ASSERT_EQ(count_control_drops(lan.get_counters()), 0) << "seed " << seed;
+  }
+  // Bounds that are mostly absent or loose would make the comparison vacuous.
+  EXPECT_GT(bounded_count, kNetworksPerShard / 2);
+  EXPECT_GT(max_latency_ratio, 0.95);
+  RecordProperty("bounded_count", bounded_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(Shards, AnalysisProperty, testing::Range(0, kShardCount));
+
+}  // namespace
+}  // namespace peerex
