@@ -11,7 +11,7 @@ namespace {
 
 constexpr Cycle kCycleCount = 12;
 constexpr int kShardCount = 4;
-constexpr int kNetworksPerShard = 300;
+constexpr int kNetworksPerShard = 500;
 
 template <typename Value>
 Value draw_choice(Random& random, std::initializer_list<Value> choices) {
@@ -28,7 +28,7 @@ void randomise_topology(TestNetwork& network, Random& random) {
   }
   for (NodeId node = 0; node < root; ++node) network.get_device(node).parent = draw_switch();
 
-  const double base_rate_mbit_s = draw_choice(random, {15.0, 30.0, 100.0, 1000.0});
+  const double base_rate_mbit_s = draw_choice(random, {15.0, 30.0, 60.0, 100.0, 300.0, 1000.0});
   const TimeNs max_delay_ns = draw_choice(random, {0, 3, 100, 1500}) * kMicrosecond;
   for (Device& device : network.plant.topology[0].devices) {
     device.rate_mbit_s = base_rate_mbit_s * draw_choice(random, {1.0, 1.0, 10.0, random.draw_real(1, 4)});

@@ -1,0 +1,2 @@
+add_executable(network_benchmark lan_benchmark.cpp)
+target_link_libraries(network_benchmark PRIVATE network_test_support peerex_network_analysis benchmark::benchmark_main)
