@@ -1,0 +1,46 @@
+# Discovery and liveliness
+
+Counts marked "measured" are from the tests in `tests/pubsub/`, whose network delivers in the next cycle. The options
+that lost were rejected on paper.
+
+## Which incarnation is newer
+
+Incarnations are random, and the network can deliver an old incarnation's announcement after the new one's.
+
+| Option | Problem |
+|---|---|
+| The last announcement wins | One delayed frame unmatches a driving controller. |
+| Remember retired incarnations | The list is bounded, and a restarted observer has none. |
+| Compare timestamps | A node that restarts with its clock behind is never matched. |
+| Wait for the old lease to expire | A restart inside the lease becomes a death, and takes 175 cycles at a gateway. |
+| Always ask the node to name the old incarnation | Needs no clock, but a restarted gateway would get 720 queries. |
+| Timestamps where they are plausible, otherwise ask | Chosen. Measured: matched within 4 cycles, and within 6 with a clock error of 100 s either way. |
+
+## Replies
+
+If every unmatched sender got a unicast reply, a simultaneous boot with plant scope would send about 523,000 frames.
+A join therefore says how long its sender has been listening, and a node whose own multicast falls in that time, or is
+still pending, does not reply. Measured with the default scope: exactly one delivery for each ordered pair and LAN,
+`2 * (450 * units + 12)`, at 1, 10 and 40 units.
+
+The plant-wide flow first included the sender's neighbours, who had already had its join and answered again. A LAN's
+return then gave 550,440 processed announcements; without them it gives 535,320. The minimum is 724 * 723 = 523,452.
+
+## When a LAN has come back
+
+"Any frame on it" is wrong. Behind a failed trunk the 560 field nodes still reach each other, so one announcement would
+make them all announce, find the LAN down again, and repeat. Only a supervised neighbour's frame counts. In the same way
+a LAN is down only when each neighbour's own lease has expired on it: with the shortest lease alone, a controller that
+hears only 50-cycle heartbeats on a LAN would rejoin it at every heartbeat.
+
+## Leases
+
+A plain lease declares a reachable node dead whenever a partition heals between the last lost heartbeat and the expiry.
+With a period of 50 cycles and a lease of 175, that window is 25 cycles. Heartbeats in every cycle would close it, but
+would add 200 copies to a unit's 144 in each cycle; at 50 cycles they and the status add 2.8% (measured: 32,720 on
+1,175,040). So the last 8 cycles of a lease are spent probing. Measured over outages of 1 to 233 cycles, in each
+direction and for each role: no declaration later than 2 cycles after the outage. No protocol removes the last round trip.
+
+"Everyone is silent, so I am isolated" conflicts with declaring the last controller dead, because a bridge hears only
+controllers. A silent observer therefore also probes the gateways and archives. That takes up to 4 more cycles, which is
+why the control lease is 14 cycles and not the 16 first planned.

@@ -1,0 +1,34 @@
+# The cost of a frame
+
+A unit receives 144 control copies and publishes 15 frames in each cycle, and all its node steps together have 7 µs.
+The target was 20 ns for a received copy. The first run of `pubsub_benchmark` gave 49 ns at a bridge, 78 ns at a
+controller and 67 ns for a publication.
+
+Half of that was other jobs on the same cores: the same binary varied by a factor of two. Three alternating runs could
+not rank the variants, so each figure below is the best, and in brackets the worst, of 36 alternating 10 ms runs.
+
+| Variant | Bridge, ns a copy | Controller, ns a copy | Publication, ns |
+|---|---|---|---|
+| First version | 20.1 (53.8) | 21.6 (64.9) | 52.1 (74.6) |
+| No whole-header copies | 18.6 (44.6) | 19.6 (56.7) | 43.9 (60.8) |
+| And ISA-L's `crc32_iscsi_00` | 13.6 (32.3) | 17.3 (43.6) | 28.8 (49.7) |
+| The same without `-fno-tree-slp-vectorize` (kept) | 13.8 (28.9) | 17.2 (43.5) | 28.9 (48.0) |
+
+- **Header copies.** `perf annotate` put 48% of the receive loop on one 16-byte load from the stack, which copied the
+  decoded header into `tl::expected` just after smaller stores had written it. Two such loads were 66% of
+  `Publisher::write`. The loop now validates and then reads the fields, and the header is stored field by field.
+- **The compiler flag** in rows 2 and 3 was meant to remove a similar pattern in the sequence window, with 9% of the
+  loop's samples. It gained nothing and was dropped.
+- **The checksum.** ISA-L's dispatcher selects its AVX-512 kernel here, which is slow on short buffers. One run, in ns:
+
+| Bytes | 52 | 76 | 204 | 284 | 1,496 |
+|---|---|---|---|---|---|
+| `crc32_iscsi` (dispatcher) | 8.3 | 9.5 | 25.6 | 12.3 | 61.1 |
+| `crc32_iscsi_00` | 6.4 | 7.1 | 9.9 | 15.2 | 59.3 |
+| `crc32_iscsi_01` | 6.5 | 8.1 | 11.7 | 17.5 | 81.7 |
+| A loop of `crc32` instructions, for comparison | 5.6 | 7.0 | 16.5 | 20.1 | 203 |
+| `memcmp` with a verified copy | 3.7 | 4.9 | 5.1 | 7.0 | 24.7 |
+
+Comparing the second copy with the first would save under 3 ns on a sample or command, before the cost of finding the
+first copy, so it was not built. Discarding a duplicate without its checksum would let a link that corrupts every frame
+pass path supervision. Every copy is checksummed.

@@ -1,0 +1,1 @@
+peerex_add_fuzzer(frame LIBRARIES peerex_nodes_common)
