@@ -30,6 +30,9 @@ struct StorageRequest {
   std::uint64_t read_size = 0;
   /// Write-back interval: the request completes no sooner than this. Bulk data sets it so that requests share syncs.
   TimeNs write_back_ns = 0;
+  /// kWrite only: the completion does not imply a sync, and after a power loss the data may be present or absent.
+  /// The file's next write without this flag, which may be empty, syncs the whole file.
+  bool defers_sync = false;
 };
 
 enum class StorageStatus : std::uint8_t { kOk, kNotFound, kNoSpace, kIoError };
@@ -46,7 +49,7 @@ struct StorageCompletion {
 class StorageQueue {
  public:
   virtual ~StorageQueue() = default;
-  /// Returns false if the queue is full. Does not block, and does not allocate for up to 4 KiB of data.
+  /// Returns false if the queue is full, or if the node has not yet run a step. Does not block or allocate.
   [[nodiscard]] virtual bool submit(const StorageRequest& request) = 0;
 };
 

@@ -21,6 +21,7 @@ struct QueuedRequest {
   std::uint32_t path_size;
   std::uint32_t new_path_size;
   StorageOperation operation;
+  bool defers_sync;
   /// A request that is submitted with a status other than kOk is not executed.
   StorageStatus status;
 };

@@ -128,17 +128,21 @@ void NodeDisk::execute_transfers(Job& job) const {
   const fs::path path = directory_ / queue_.get_path(queue_.get_request(job.request_numbers.front()));
   const StorageStatus status = run_for_status([&] {
     FileDescriptor file = fs::exists(path) ? open_file(path, O_RDWR) : FileDescriptor();
+    bool needs_sync = false;
     for (const std::uint32_t number : job.request_numbers) {
       QueuedRequest& request = queue_.get_request(number);
       if (request.operation == StorageOperation::kWrite) {
         execute_write(number, path, file, job);
+        needs_sync |= !request.defers_sync;
       } else if (file.get() < 0) {
         request.status = StorageStatus::kNotFound;
       } else {
         request.result_size = read_at(file, request.file_offset, queue_.get_data(request));
       }
     }
-    if (!job.undo_records.empty()) check_system_call(fdatasync(file.get()), "fdatasync");
+    if (job.undo_records.empty()) return;
+    check_system_call(needs_sync ? fdatasync(file.get()) : sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE),
+                      "sync");
   });
   if (status == StorageStatus::kOk) return;
   for (const std::uint32_t number : job.request_numbers) queue_.get_request(number).status = status;

@@ -46,6 +46,7 @@ bool NodeStorage::submit(const StorageRequest& request) {
             .path_size = static_cast<std::uint32_t>(request.path.size()),
             .new_path_size = static_cast<std::uint32_t>(request.new_path.size()),
             .operation = request.operation,
+            .defers_sync = request.defers_sync,
             .status = get_injected_status(request.operation, step_->disk_condition)};
   std::byte* destination = queue_.arena.data() + *arena_offset;
   for (const ByteView part : {std::as_bytes(std::span(request.path)), std::as_bytes(std::span(request.new_path)),

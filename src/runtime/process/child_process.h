@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <atomic>
 #include <cstdint>
 #include <filesystem>
@@ -38,6 +40,8 @@ enum class ChildState : std::uint8_t {
 /// In shared memory.
 struct ChildStatus {
   std::atomic<ChildState> state;
+  /// 0 before the fork and once the child is reaped, so that a reused process id never gets a signal.
+  std::atomic<pid_t> process_id;
   /// SIGCONT signals that did not come from the supervisor.
   std::atomic<std::uint32_t> outside_continue_count;
 };

@@ -9,9 +9,9 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <chrono>
 #include <csignal>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <optional>
 
@@ -43,7 +43,7 @@ bool is_program_error(int signal) {
 class ForkServer {
  public:
   ForkServer(const SupervisorOptions& options, ChildStatus* statuses, int socket)
-      : options_(options), statuses_(statuses), socket_(socket), children_(options.children.size()) {
+      : options_(options), statuses_(statuses), socket_(socket) {
     set_process_name("forks");
     // Only the launcher handles the terminal's signals; Ctrl-C is not a fault of the nodes.
     setpgid(0, 0);
@@ -55,10 +55,8 @@ class ForkServer {
   }
 
   ~ForkServer() {
-    for (std::size_t index = 0; index < children_.size(); ++index) send_signal(index, SIGKILL, ChildState::kFailed);
-    for (const Child& child : children_) {
-      if (child.process_id != 0) waitpid(child.process_id, nullptr, 0);
-    }
+    for (const auto& [process_id, index] : child_indices_) kill(process_id, SIGKILL);
+    for (const auto& [process_id, index] : child_indices_) waitpid(process_id, nullptr, 0);
   }
 
   void serve_commands() {
@@ -78,13 +76,6 @@ class ForkServer {
   }
 
  private:
-  struct Child {
-    /// 0 once the child is reaped, so that a reused process id never gets a signal.
-    pid_t process_id = 0;
-    /// While a stop is suspended, the value of outside_continue_count from before.
-    std::optional<std::uint32_t> saved_continue_count;
-  };
-
   void execute_command(const ForkServerCommand& command) {
     const std::size_t index = command.child_index;
     const std::uint32_t continue_count = statuses_[index].outside_continue_count;
@@ -103,11 +94,11 @@ class ForkServer {
       case ForkServerAction::kSuspendStop:
         collect_state_changes();
         if (statuses_[index].state != ChildState::kStopped) break;
-        children_[index].saved_continue_count = continue_count;
+        saved_continue_counts_[index] = continue_count;
         send_signal(index, SIGCONT, ChildState::kRunning);
         break;
       case ForkServerAction::kRestoreStop:
-        if (std::exchange(children_[index].saved_continue_count, std::nullopt) == continue_count) stop_child(index);
+        if (std::exchange(saved_continue_counts_[index], std::nullopt) == continue_count) stop_child(index);
         break;
     }
     send(socket_.get(), "", 1, MSG_NOSIGNAL);
@@ -149,7 +140,7 @@ class ForkServer {
 
   void kill_child(std::size_t index) {
     send_signal(index, SIGKILL, ChildState::kAbsent);
-    if (children_[index].process_id != 0) waitpid(children_[index].process_id, nullptr, 0);
+    if (statuses_[index].process_id != 0) waitpid(statuses_[index].process_id, nullptr, 0);
     set_process_id(index, 0);
     statuses_[index].state = ChildState::kAbsent;
   }
@@ -161,8 +152,8 @@ class ForkServer {
   }
 
   void send_signal(std::size_t index, int signal, ChildState new_state) {
-    if (children_[index].process_id == 0) return;
-    kill(children_[index].process_id, signal);
+    if (statuses_[index].process_id == 0) return;
+    kill(statuses_[index].process_id, signal);
     statuses_[index].state = new_state;
   }
 
@@ -173,7 +164,7 @@ class ForkServer {
       int status = 0;
       const pid_t process_id = waitpid(-1, &status, WNOHANG | WUNTRACED | WCONTINUED);
       if (process_id <= 0) return;
-      const std::size_t index = std::ranges::find(children_, process_id, &Child::process_id) - children_.begin();
+      const std::size_t index = child_indices_.at(process_id);
       if (WIFSTOPPED(status) || WIFCONTINUED(status)) {
         statuses_[index].state = WIFSTOPPED(status) ? ChildState::kStopped : ChildState::kRunning;
         continue;
@@ -195,21 +186,35 @@ class ForkServer {
   }
 
   void set_process_id(std::size_t index, pid_t process_id) {
-    children_[index] = {process_id};
+    child_indices_.erase(statuses_[index].process_id.exchange(process_id));
+    if (process_id != 0) child_indices_[process_id] = index;
     if (!table_deadline_) table_deadline_ = std::chrono::steady_clock::now() + kTableDelay;
   }
 
+  /// Returns an empty string while a server has yet to fork a child; that server then writes the table.
+  [[nodiscard]] std::string format_process_table() const {
+    auto table = nlohmann::json::object();
+    for (std::size_t index = 0; index < options_.children.size(); ++index) {
+      if (const pid_t process_id = statuses_[index].process_id) {
+        table[options_.children[index].name] = process_id;
+      } else if (statuses_[index].state == ChildState::kRunning) {
+        return {};
+      }
+    }
+    return table.dump(1) + '\n';
+  }
+
+  /// Repeats until the text is current, because it may replace the newer text of another server.
   /// The table is not synced, because process ids mean nothing after a power loss.
   void write_process_table() {
     table_deadline_.reset();
-    auto table = nlohmann::json::object();
-    for (std::size_t index = 0; index < children_.size(); ++index) {
-      if (children_[index].process_id != 0) table[options_.children[index].name] = children_[index].process_id;
+    const std::string temporary_path = fmt::format("{}.{}.tmp", options_.process_table_path.string(), getpid());
+    std::string written_text;
+    for (auto text = format_process_table(); !text.empty() && text != written_text; text = format_process_table()) {
+      write_all(open_file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC), std::as_bytes(std::span(text)));
+      std::filesystem::rename(temporary_path, options_.process_table_path);
+      written_text = text;
     }
-    const std::string text = table.dump(1) + '\n';
-    const std::filesystem::path temporary_path = options_.process_table_path.string() + ".tmp";
-    write_all(open_file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC), std::as_bytes(std::span(text)));
-    std::filesystem::rename(temporary_path, options_.process_table_path);
   }
 
   /// Sets the command name, and overwrites the inherited command line.
@@ -223,7 +228,9 @@ class ForkServer {
   ChildStatus* statuses_;
   FileDescriptor socket_;
   FileDescriptor child_signals_;
-  std::vector<Child> children_;
+  std::map<pid_t, std::size_t> child_indices_;
+  /// For each child whose stop is suspended, its outside_continue_count from before.
+  std::map<std::size_t, std::optional<std::uint32_t>> saved_continue_counts_;
   std::optional<std::chrono::steady_clock::time_point> table_deadline_;
   std::size_t command_line_size_ = read_file("/proc/self/cmdline").size();
 };

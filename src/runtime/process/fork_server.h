@@ -4,7 +4,7 @@
 
 #include "runtime/process/child_process.h"
 
-// The process behind ProcessSupervisor.
+// The processes behind ProcessSupervisor.
 
 namespace peerex {
 
@@ -17,7 +17,7 @@ struct ForkServerCommand {
   std::uint64_t argument;
 };
 
-/// Serves commands from `socket` until its end of file, then kills and reaps every child and exits.
+/// Serves commands from `socket` until its end of file, then kills and reaps its children and exits.
 [[noreturn]] void run_fork_server(const SupervisorOptions& options, ChildStatus* statuses, int socket, pid_t parent_id);
 
 }  // namespace peerex

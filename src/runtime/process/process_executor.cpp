@@ -52,7 +52,7 @@ class WorkerDriver final : public ReplyHandler {
   }
 
   bool handle_delay(const StepRequest& request) override {
-    supervisor_.check_server();
+    supervisor_.check_server(request.node);
     const ChildState state = supervisor_.get_state(request.node);
     if (state == ChildState::kRunning) {
       report_stall(request);

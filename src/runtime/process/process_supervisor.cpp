@@ -12,26 +12,32 @@
 namespace peerex {
 namespace {
 
-[[noreturn]] void throw_server_error() { throw std::runtime_error("the fork server has died, and every node with it"); }
+/// A fork takes about 0.5 ms, so a large plant starts from several servers in parallel.
+constexpr std::size_t kChildrenPerServer = 96;
+
+[[noreturn]] void throw_server_error() { throw std::runtime_error("a fork server has died, and its nodes with it"); }
 
 }  // namespace
 
 ProcessSupervisor::ProcessSupervisor(const SupervisorOptions& options)
     : statuses_(options.children.size() * sizeof(ChildStatus)) {
-  std::array<int, 2> sockets{};
-  check_system_call(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets.data()), "socketpair");
-  socket_ = FileDescriptor(sockets[0]);
-  const FileDescriptor server_socket(sockets[1]);
   const pid_t own_id = getpid();
-  server_id_ = check_system_call(fork(), "cannot start the fork server");
-  if (server_id_ != 0) return;
-  socket_ = {};
-  run_fork_server(options, statuses_.get_pointer<ChildStatus>(), server_socket.get(), own_id);
+  while (servers_.size() * kChildrenPerServer < options.children.size()) {
+    std::array<int, 2> sockets{};
+    check_system_call(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets.data()), "socketpair");
+    Server& server = servers_.emplace_back();
+    server.socket = FileDescriptor(sockets[0]);
+    const FileDescriptor server_socket(sockets[1]);
+    server.process_id = check_system_call(fork(), "cannot start a fork server");
+    if (server.process_id != 0) continue;
+    servers_.clear();
+    run_fork_server(options, statuses_.get_pointer<ChildStatus>(), server_socket.get(), own_id);
+  }
 }
 
 ProcessSupervisor::~ProcessSupervisor() {
-  shutdown(socket_.get(), SHUT_WR);
-  TEMP_FAILURE_RETRY(waitpid(server_id_, nullptr, 0));
+  for (const Server& server : servers_) shutdown(server.socket.get(), SHUT_WR);
+  for (const Server& server : servers_) TEMP_FAILURE_RETRY(waitpid(server.process_id, nullptr, 0));
 }
 
 void ProcessSupervisor::start_child(std::size_t index, std::uint64_t argument) {
@@ -39,18 +45,19 @@ void ProcessSupervisor::start_child(std::size_t index, std::uint64_t argument) {
   send_command(ForkServerAction::kStart, index, argument);
 }
 
-void ProcessSupervisor::check_server() const {
-  pollfd hangup{socket_.get(), POLLHUP};
+void ProcessSupervisor::check_server(std::size_t index) const {
+  pollfd hangup{servers_[index / kChildrenPerServer].socket.get(), POLLHUP};
   if (poll(&hangup, 1, 0) > 0) throw_server_error();
 }
 
 void ProcessSupervisor::send_command(ForkServerAction action, std::size_t index, std::uint64_t argument) {
-  const std::lock_guard lock(mutex_);
+  Server& server = servers_[index / kChildrenPerServer];
+  const std::lock_guard lock(server.mutex);
   const ForkServerCommand command{action, static_cast<std::uint32_t>(index), argument};
-  if (TEMP_FAILURE_RETRY(send(socket_.get(), &command, sizeof command, MSG_NOSIGNAL)) < 0) throw_server_error();
+  if (TEMP_FAILURE_RETRY(send(server.socket.get(), &command, sizeof command, MSG_NOSIGNAL)) < 0) throw_server_error();
   if (action == ForkServerAction::kStart) return;
   char reply = 0;
-  if (TEMP_FAILURE_RETRY(recv(socket_.get(), &reply, 1, 0)) <= 0) throw_server_error();
+  if (TEMP_FAILURE_RETRY(recv(server.socket.get(), &reply, 1, 0)) <= 0) throw_server_error();
 }
 
 }  // namespace peerex

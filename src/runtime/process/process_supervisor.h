@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <mutex>
 
 #include "core/file.h"
@@ -8,13 +9,13 @@
 
 namespace peerex {
 
-/// Starts, signals and watches child processes through a single-threaded fork server, so that a threaded caller can
+/// Starts, signals and watches child processes through single-threaded fork servers, so that a threaded caller can
 /// start a child at any time. No child, running or stopped, outlives the supervisor or the thread that constructed it.
 ///
-/// Member functions are thread-safe, and throw std::runtime_error if the fork server has died.
+/// Member functions are thread-safe, and throw std::runtime_error if a fork server has died.
 class ProcessSupervisor {
  public:
-  /// Forks the server, so no other thread may hold a lock that the children need.
+  /// Forks the servers, so no other thread may hold a lock that the children need.
   explicit ProcessSupervisor(const SupervisorOptions& options);
   /// Returns once every child is killed and reaped.
   ~ProcessSupervisor();
@@ -35,15 +36,20 @@ class ProcessSupervisor {
   [[nodiscard]] ChildState get_state(std::size_t index) const {
     return statuses_.get_pointer<ChildStatus>()[index].state;
   }
-  void check_server() const;
+  /// Throws if the child's fork server has died.
+  void check_server(std::size_t index) const;
 
  private:
+  struct Server {
+    FileDescriptor socket;
+    pid_t process_id = 0;
+    std::mutex mutex;
+  };
+
   void send_command(ForkServerAction action, std::size_t index, std::uint64_t argument = 0);
 
   SharedMemory statuses_;
-  FileDescriptor socket_;
-  pid_t server_id_ = 0;
-  std::mutex mutex_;
+  std::deque<Server> servers_;
 };
 
 }  // namespace peerex

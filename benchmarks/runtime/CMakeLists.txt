@@ -1,0 +1,7 @@
+add_executable(executor_benchmark executor_benchmark.cpp)
+target_include_directories(executor_benchmark PRIVATE "${PROJECT_SOURCE_DIR}")
+target_link_libraries(executor_benchmark PRIVATE peerex_runtime_process benchmark::benchmark_main)
+
+pkg_check_modules(liburing REQUIRED IMPORTED_TARGET liburing)
+add_executable(activation_benchmark activation_benchmark.cpp)
+target_link_libraries(activation_benchmark PRIVATE peerex_runtime_host benchmark::benchmark_main PkgConfig::liburing)

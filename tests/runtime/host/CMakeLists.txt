@@ -1,0 +1,1 @@
+peerex_add_tests(runtime_host peerex_runtime_host)

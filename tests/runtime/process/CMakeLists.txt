@@ -1,0 +1,1 @@
+peerex_add_tests(runtime_process peerex_runtime_process)
