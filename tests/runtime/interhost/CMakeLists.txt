@@ -1,0 +1,1 @@
+peerex_add_tests(runtime_interhost peerex_runtime_interhost)
