@@ -1,3 +1,5 @@
+#include <set>
+
 #include "checker/promises.h"
 #include "checker/record_file.h"
 #include "checker/record_triggers.h"
@@ -29,6 +31,8 @@ struct RecordEvidence {
   std::span<const TriggerKnowledge> knowledge;
   /// The reports of its outcome, in time order.
   std::vector<const ArchiveReport*> reports;
+  /// The sensor has recorder.retention_count newer complete records, so the archives may delete this one.
+  bool is_expired = false;
 };
 
 class RecordChecker {
@@ -45,7 +49,7 @@ class RecordChecker {
         find_report(record, [](const ArchiveReport& report) { return is_complete(report); });
     const ArchiveReport* const kept =
         find_report(record, [&](const ArchiveReport& report) { return is_kept_copy(report); });
-    check_progress(record);
+    if (!record.is_expired) check_progress(record);
     if (kept != nullptr) {
       outcome.stage = RecordStage::kComplete;
       outcome.end_ns = complete->time_ns;
@@ -142,13 +146,18 @@ class RecordChecker {
     for (const NodeId archive : get_role_nodes(station_.layout, NodeRole::kArchive)) {
       const ArchiveReport* const copy = find_report(
           record, [&](const ArchiveReport& report) { return report.archive == archive && is_kept_copy(report); });
-      if (copy != &first_copy)
+      if (copy != &first_copy && !record.is_expired) {
         check_replication(record, first_copy, archive, copy != nullptr ? copy->time_ns : station_.window.end_ns);
+      }
       if (copy == nullptr) continue;
 
       log_.add_checks(1);
       const std::string path = fmt::format("nodes/{}/{}", evidence_.get_node_name(archive),
                                            get_record_path(station_.layout, record.sensor, record.trigger_cycle));
+      const auto has_file = [&](const char* extension) {
+        return exists(station_.run.get_directory() / (path + extension));
+      };
+      if (record.is_expired && !(has_file(".cfg") && has_file(".dat"))) continue;
       std::optional<std::string> defect = find_range_defect(record, copy->row, blocks);
       if (!defect) defect = find_record_defect(station_.run.get_directory() / path, station_.plant.recorder, blocks);
       if (defect) {
@@ -269,9 +278,11 @@ std::vector<RecordOutcome> check_records(const UnitEvidence& evidence, UnitAsses
   check_trigger_causes(evidence, triggers, log);
 
   std::map<std::pair<Cycle, NodeId>, std::vector<const ArchiveReport*>> reports;
+  std::map<NodeId, std::set<Cycle>> complete_cycles;
   for (const ArchiveReport& report : station.archive_reports[evidence.unit]) {
-    if (report.row.stage != RecordStage::kTriggered)
-      reports[{report.row.trigger_cycle, report.row.sensor}].push_back(&report);
+    const RecordObservation& row = report.row;
+    if (row.stage != RecordStage::kTriggered) reports[{row.trigger_cycle, row.sensor}].push_back(&report);
+    if (row.stage == RecordStage::kComplete) complete_cycles[row.sensor].insert(row.trigger_cycle);
   }
   RecordChecker checker(evidence, log);
   std::vector<RecordOutcome> outcomes;
@@ -289,6 +300,10 @@ std::vector<RecordOutcome> check_records(const UnitEvidence& evidence, UnitAsses
     for (const NodeId sensor : evidence.get_nodes(NodeRole::kSensor)) {
       RecordEvidence record{sensor,        trigger_cycle, capture,
                             time_limit_ns, knowledge,     std::move(reports[{trigger_cycle, sensor}])};
+      const std::set<Cycle>& cycles = complete_cycles[sensor];
+      const int retention_count = station.plant.recorder.retention_count;
+      record.is_expired =
+          retention_count > 0 && std::distance(cycles.upper_bound(trigger_cycle), cycles.end()) >= retention_count;
       std::ranges::stable_sort(record.reports, {}, &ArchiveReport::time_ns);
       outcomes.push_back(checker.check_record(record));
     }

@@ -50,6 +50,7 @@ void HistoryReader::add_segment(std::uint32_t segment_index) {
       range = &stream_ranges_[index[entry].stream].emplace_back(IndexRange{segment_index, entry, 0});
     }
     ++range->entry_count;
+    range->last_time_ns = index[entry].last_time_ns;
   }
 }
 
@@ -103,7 +104,8 @@ ByteView HistoryReader::read_block(const FileDescriptor& file, std::size_t segme
 BlockCursor::BlockCursor(const HistoryReader& reader, StreamId stream, TimeInterval window)
     : reader_(&reader), window_(window) {
   if (const auto found = reader.stream_ranges_.find(stream); found != reader.stream_ranges_.end()) {
-    remaining_ranges_ = found->second;
+    const auto reaches_window = [&](const auto& range) { return range.last_time_ns >= window.start_ns; };
+    remaining_ranges_ = {std::ranges::find_if(found->second, reaches_window), found->second.end()};
   }
 }
 

@@ -14,7 +14,7 @@
 namespace peerex {
 
 /// Random access to the blocks of a history. Thread-safe. Every function throws EvidenceError if what it reads is
-/// damaged. It keeps 12 bytes for each stream and segment, and no rows.
+/// damaged. It keeps 24 bytes for each stream and segment, and no rows.
 class HistoryReader {
  public:
   /// Verifies the size and the index of each segment.
@@ -32,6 +32,7 @@ class HistoryReader {
     std::uint32_t segment_index = 0;
     std::uint32_t first_entry = 0;
     std::uint32_t entry_count = 0;
+    TimeNs last_time_ns = 0;
   };
 
   void add_segment(std::uint32_t segment_index);

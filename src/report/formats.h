@@ -5,7 +5,7 @@
 #include "checker/result.h"
 #include "history/stored_run.h"
 
-// The report files as text. `run` is nullptr if the verdict is no_verdict.
+// The report files as text. Without `run`, which no_verdict implies, they hold only what `result` has.
 
 namespace peerex {
 

@@ -3,6 +3,7 @@
 #include <fmt/color.h>
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 
 #include "core/file.h"
 #include "report/formats.h"
@@ -48,6 +49,26 @@ void write_reports(const std::filesystem::path& run_directory, const CheckResult
   replace_file(run_directory / "junit.xml", format_junit_report(result, wall_s));
   replace_file(run_directory / "report.html", format_html_report(run.get(), result, wall_s, job_count));
   replace_file(run_directory / "report.json", format_json_report(run.get(), result, wall_s));
+}
+
+double refresh_reports(const std::filesystem::path& run_directory, const CheckResult& result, int job_count) {
+  constexpr std::array kFileNames{"report.json", "report.html", "junit.xml"};
+  const auto exists = [&](const std::string& name) { return std::filesystem::exists(run_directory / name); };
+  auto stored =
+      nlohmann::json::parse(exists("report.json") ? read_file(run_directory / "report.json") : "", nullptr, false);
+  if (!stored.is_object()) stored = nlohmann::json::object();
+  const double wall_s = stored["wall_s"].is_number() ? stored["wall_s"].get<double>() : 0;
+  const auto current = nlohmann::json::parse(format_json_report(nullptr, result, wall_s));
+  const bool is_current = stored["verdict"] == current["verdict"] && stored["promises"] == current["promises"];
+  if (is_current && std::ranges::all_of(kFileNames, exists)) return wall_s;
+
+  for (const std::string name : kFileNames) {
+    if (!is_current && exists(name) && !exists("original." + name)) {
+      std::filesystem::rename(run_directory / name, run_directory / ("original." + name));
+    }
+  }
+  write_reports(run_directory, result, wall_s, job_count);
+  return wall_s;
 }
 
 std::string format_summary(const std::filesystem::path& run_directory, const CheckResult& result, double wall_s,

@@ -11,6 +11,10 @@ namespace peerex {
 void write_reports(const std::filesystem::path& run_directory, const CheckResult& result, double wall_s,
                    int job_count = 1);
 
+/// For a second check of a run: writes the reports unless they exist and state the same verdicts. Reports that it
+/// replaces for the first time are kept as original.NAME. Returns the wall time of the run, or 0 if that is not known.
+double refresh_reports(const std::filesystem::path& run_directory, const CheckResult& result, int job_count);
+
 /// Returns the terminal summary, which ends with a newline.
 [[nodiscard]] std::string format_summary(const std::filesystem::path& run_directory, const CheckResult& result,
                                          double wall_s, bool use_color);

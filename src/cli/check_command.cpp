@@ -1,0 +1,34 @@
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include "checker/checker.h"
+#include "cli/stored_run_options.h"
+#include "report/report.h"
+
+namespace peerex {
+namespace {
+
+class CheckCommand : public Subcommand {
+ public:
+  void add_options(std::vector<Option>& options) override {
+    options.push_back(make_run_directory_option("DIR", run_directory_));
+    options.push_back(make_jobs_option(job_count_));
+  }
+
+  int run_command() override {
+    require_run_directory(run_directory_);
+    const CheckResult result = check_run(run_directory_, job_count_);
+    const double wall_s = refresh_reports(run_directory_, result, job_count_);
+    fmt::print("{}", format_summary(run_directory_, result, wall_s, isatty(STDOUT_FILENO) != 0));
+    return get_exit_status(result.verdict);
+  }
+
+ private:
+  std::filesystem::path run_directory_;
+  int job_count_ = 1;
+};
+
+const CommandRegistration<CheckCommand> kRegistration("check", "Checks a stored run again, record files included");
+
+}  // namespace
+}  // namespace peerex

@@ -1,0 +1,61 @@
+#include "cli/stored_run_options.h"
+#include "core/error.h"
+#include "report/export.h"
+
+namespace peerex {
+namespace {
+
+class ExportCommand : public Subcommand {
+ public:
+  void add_options(std::vector<Option>& options) override {
+    constexpr Range kTimeRangeMs{0, 1e12};
+    options.push_back(make_run_directory_option("DIR", run_directory_));
+    options.push_back({"TABLE", &table_name_, "The table to print", true, {}, list_choices<HistoryTable>()});
+    options.push_back({"--unit", &unit_name_, "Only rows of this unit, such as u07"});
+    options.push_back({"--node", &node_name_, "Only rows of this node, such as u07.c2"});
+    options.push_back({"--from-ms", &from_ms_, "Only rows at or after this plant time", false, kTimeRangeMs});
+    options.push_back({"--to-ms", &to_ms_, "Only rows before this plant time", false, kTimeRangeMs});
+    options.push_back(make_jobs_option(job_count_));
+  }
+
+  int run_command() override {
+    require_run_directory(run_directory_);
+    const StoredRun run(run_directory_);
+    export_table(run, *parse_enum<HistoryTable>(table_name_), make_filter(run.get_layout()), job_count_,
+                 [](std::string_view text) {
+                   check_system_call(std::fwrite(text.data(), 1, text.size(), stdout) == text.size() ? 0 : -1,
+                                     "cannot write to standard output");
+                 });
+    return 0;
+  }
+
+ private:
+  [[nodiscard]] ExportFilter make_filter(const Layout& layout) const {
+    const ExportFilter filter{layout.find_unit(unit_name_),
+                              layout.find_node(node_name_),
+                              {from_ms(from_ms_), to_ms_ ? from_ms(*to_ms_) : kNever}};
+    const std::string last_unit = get_unit_name(layout.unit_count - 1);
+    if (!unit_name_.empty() && !filter.unit)
+      throw InputError("--unit {}: the run's units are u01 to {}", unit_name_, last_unit);
+    if (!node_name_.empty() && !filter.node) {
+      throw InputError(
+          "--node {}: the run has no such node; its names are like {}.c1, {}.s1, {}.b1, gateway1 and archive1",
+          node_name_, last_unit, last_unit, last_unit);
+    }
+    if (to_ms_ && *to_ms_ < from_ms_) throw InputError("--to-ms {} is less than --from-ms {}", *to_ms_, from_ms_);
+    return filter;
+  }
+
+  std::filesystem::path run_directory_;
+  std::string table_name_;
+  std::string unit_name_;
+  std::string node_name_;
+  double from_ms_ = 0;
+  std::optional<double> to_ms_;
+  int job_count_ = 1;
+};
+
+const CommandRegistration<ExportCommand> kRegistration("export", "Prints one history table of a run as CSV");
+
+}  // namespace
+}  // namespace peerex

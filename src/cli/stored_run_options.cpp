@@ -1,0 +1,19 @@
+#include "cli/stored_run_options.h"
+
+#include "core/error.h"
+
+namespace peerex {
+
+Option make_run_directory_option(std::string name, std::filesystem::path& run_directory) {
+  return {std::move(name), &run_directory, "The --output directory of a run", true};
+}
+
+void require_run_directory(const std::filesystem::path& run_directory) {
+  if (!std::filesystem::is_directory(run_directory)) throw InputError("{} is not a directory", run_directory.string());
+  for (const char* const name : {"history", "replay.toml", "report.json"}) {
+    if (std::filesystem::exists(run_directory / name)) return;
+  }
+  throw InputError("{} holds no run: it has no history, replay.toml or report.json", run_directory.string());
+}
+
+}  // namespace peerex

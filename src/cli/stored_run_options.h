@@ -1,0 +1,12 @@
+#pragma once
+
+#include "cli/shared_options.h"
+
+namespace peerex {
+
+[[nodiscard]] Option make_run_directory_option(std::string name, std::filesystem::path& run_directory);
+
+/// Throws InputError unless `run_directory` holds some file of a run, however damaged.
+void require_run_directory(const std::filesystem::path& run_directory);
+
+}  // namespace peerex

@@ -1,0 +1,255 @@
+#include "report/export.h"
+
+#include "checker/parallel_tasks.h"
+#include "checker/promises.h"
+#include "report/csv_writer.h"
+
+namespace peerex {
+namespace {
+
+/// One task formats this many cycles of one stream.
+constexpr Cycle kTaskCycleCount = 16384;
+
+template <typename Value>
+std::optional<Value> make_cell(bool is_present, Value value) {
+  return is_present ? std::optional(value) : std::nullopt;
+}
+
+class TableExporter {
+ public:
+  TableExporter(const StoredRun& run, const ExportFilter& filter, int job_count, const TextSink& sink)
+      : run_(run),
+        layout_(run.get_layout()),
+        filter_(filter),
+        window_{std::max(filter.window.start_ns, run.get_window().start_ns),
+                std::min(filter.window.end_ns, run.get_window().end_ns)},
+        job_count_(job_count),
+        sink_(sink) {}
+
+  void export_bridges() const {
+    sink_("time_us,node,cycle,held,command_cycle,sample_cycle,command,hold_reason,heard_mask,trim,setpoint_version\n");
+    export_streams<Firing>(select_nodes(), [](CsvWriter& csv, double time_us, const Source& source, const Firing& row) {
+      const bool has_command = row.has_command();
+      csv.add_row(time_us, source.name, row.cycle, row.is_held(), make_cell(has_command, row.command_cycle),
+                  make_cell(has_command, row.sample_cycle), make_cell(has_command, row.command), row.hold_reason,
+                  row.heard_mask, row.trim, make_cell(has_command, row.setpoint.version));
+    });
+  }
+
+  void export_controllers() const {
+    sink_(
+        "time_us,node,cycle,state,setpoint_version,setpoint_pu,integrator,command,mode,measured_voltage_pu,limiter_"
+        "mask,peer_mask,sensor_mask,state_sum\n");
+    export_streams<ControllerObservation>(
+        select_nodes(), [](CsvWriter& csv, double time_us, const Source& source, const auto& row) {
+          csv.add_row(time_us, source.name, row.cycle, row.state, row.setpoint.version, row.setpoint.value_pu,
+                      row.integrator, make_cell(row.command_published != 0, row.command), row.setpoint.mode,
+                      row.measured_voltage_pu, row.limiter_mask, row.peer_mask, row.sensor_mask, row.state_sum);
+        });
+  }
+
+  void export_machines() const {
+    sink_(
+        "time_us,unit,voltage_pu,reference_pu,twin_voltage_pu,field_voltage_pu,active_power_pu,reactive_power_pu,field_"
+        "current_pu,speed_deviation_pu,rotor_angle_rad,current_sharing_ratio,mode,twin_reference_pu,twin_limiter_mask,"
+        "trip_mask,breaker_closed\n");
+    export_streams<MachineObservation>(
+        select_units(), [](CsvWriter& csv, double time_us, const Source& source, const auto& row) {
+          csv.add_row(time_us, source.name, row.voltage_pu, row.reference_pu, row.twin_voltage_pu, row.field_voltage_pu,
+                      row.active_power_pu, row.reactive_power_pu, row.field_current_pu, row.speed_deviation_pu,
+                      row.rotor_angle_rad, row.current_sharing_ratio, row.mode, row.twin_reference_pu,
+                      row.twin_limiter_mask, row.trip_mask, row.breaker_closed);
+        });
+  }
+
+  void export_setpoints() const {
+    sink_("request_id,unit,value_pu,sent_us,replied_us,result,version,mode,gateway,reason\n");
+    for (const RequestAttempt& attempt : read_request_attempts(run_)) {
+      const ClientRequest& request = attempt.request;
+      const bool is_selected = matches_unit(request.unit) ||
+                               (filter_.node == attempt.gateway && filter_.unit.value_or(request.unit) == request.unit);
+      if (!is_selected || !window_.contains(attempt.sent_ns)) continue;
+      export_row(attempt.request_id, get_unit_name(request.unit), request.value_pu, to_us(attempt.sent_ns),
+                 make_cell(attempt.has_reply(), to_us(attempt.replied_ns)), attempt.reply.result, attempt.reply.version,
+                 request.mode, layout_.get_node_name(attempt.gateway),
+                 attempt.has_reply() ? get_name(attempt.reply.reason) : "no_reply");
+    }
+  }
+
+  void export_records() const {
+    sink_("node,trigger_us,state,sample_count,path,reason,trigger_cycle,ended_us,copy_count\n");
+    const StationEvidence station(run_);
+    const std::vector<Source> units = select_units();
+    export_in_order(units.size(), [&](std::size_t index, CsvWriter& csv) {
+      UnitAssessment assessment;
+      for (const RecordOutcome& record : check_records(UnitEvidence(station, units[index].id), assessment)) {
+        if (!matches_node(record.sensor) || !window_.contains(record.trigger_ns)) continue;
+        csv.add_row(layout_.get_node_name(record.sensor), to_us(record.trigger_ns), record.stage, record.sample_count,
+                    record.path, record.reason, record.trigger_cycle,
+                    make_cell(record.end_ns != kNever, to_us(record.end_ns)), record.copy_count);
+      }
+    });
+  }
+
+  void export_deliveries() const {
+    sink_(
+        "time_us,unit,expected_count,delivered_count,max_latency_us,max_latency_a_us,max_latency_b_us,late_count,"
+        "slowest_receiver\n");
+    export_streams<DeliverySummary>(
+        select_units(), [&](CsvWriter& csv, double time_us, const Source& source, const auto& row) {
+          csv.add_row(time_us, source.name, row.expected_count, row.delivered_count, to_us(row.max_latency_ns),
+                      to_us(row.max_lan_latency_ns[0]), to_us(row.max_lan_latency_ns[1]), row.late_count,
+                      get_node_cell(row.slowest_receiver));
+        });
+  }
+
+  void export_events() const {
+    sink_("time_us,type,target,active\n");
+    visit_rows<EventRow>(
+        run_.get_history(), 0, {filter_.window.start_ns, window_.end_ns}, [&](TimeNs time_ns, const EventRow& row) {
+          const Event& event = run_.get_scenario().events.at(row.event_index);
+          if (matches_event(event))
+            export_row(to_us(time_ns), event.type, get_target_name(event, run_.get_plant()), row.active);
+        });
+  }
+
+  void export_alarms() const {
+    sink_("time_us,observer,subject,alarm,active,lan\n");
+    const std::vector<TimeInterval> slices = divide_window();
+    export_in_order(slices.size(), [&](std::size_t index, CsvWriter& csv) {
+      std::vector<std::pair<Timed<AlarmChange>, NodeId>> changes;
+      for (int observer = 0; observer < layout_.get_node_count(); ++observer) {
+        for (const auto& change : read_rows<AlarmChange>(run_.get_history(), observer, slices[index])) {
+          if (matches_node(observer) || matches_node(change.row.subject)) changes.emplace_back(change, observer);
+        }
+      }
+      std::ranges::stable_sort(changes, {}, [](const auto& entry) { return entry.first.time_ns; });
+      for (const auto& [change, observer] : changes) {
+        const AlarmChange& row = change.row;
+        csv.add_row(to_us(change.time_ns), get_node_cell(observer), get_node_cell(row.subject), row.alarm, row.active,
+                    make_cell(row.alarm == Alarm::kPathDown, row.lan == 0 ? "a" : "b"));
+      }
+    });
+  }
+
+  void export_delivery_failures() const {
+    sink_("time_us,sender,receiver,latency_us\n");
+    export_streams<DeliveryFailure>(
+        select_units(), [&](CsvWriter& csv, double time_us, const Source&, const auto& row) {
+          if (!matches_node(row.sender) && !matches_node(row.receiver)) return;
+          csv.add_row(time_us, get_node_cell(row.sender), get_node_cell(row.receiver),
+                      make_cell(row.latency_ns != DeliveryFailure::kLost, to_us(row.latency_ns)));
+        });
+  }
+
+  void export_discovery() const {
+    sink_("time_us,node,announcement_count,missing_count_a,missing_count_b\n");
+    export_streams<DiscoveryObservation>(select_nodes(), [](CsvWriter& csv, double time_us, const Source& source,
+                                                            const auto& row) {
+      csv.add_row(time_us, source.name, row.announcement_count, row.missing_node_count[0], row.missing_node_count[1]);
+    });
+  }
+
+ private:
+  /// A node or a unit.
+  struct Source {
+    int id = 0;
+    std::string name;
+  };
+
+  [[nodiscard]] std::string get_node_cell(NodeId node) const {
+    return node == kNoNode ? "" : layout_.get_node_name(node);
+  }
+
+  [[nodiscard]] bool matches_node(NodeId node) const {
+    return (!filter_.node || filter_.node == node) && (!filter_.unit || filter_.unit == layout_.get_unit(node));
+  }
+
+  [[nodiscard]] bool matches_unit(UnitId unit) const {
+    return (!filter_.unit || filter_.unit == unit) && (!filter_.node || layout_.get_unit(*filter_.node) == unit);
+  }
+
+  [[nodiscard]] bool matches_event(const Event& event) const {
+    if (!filter_.unit && !filter_.node) return true;
+    if (!is_equipment_fault(event.type)) return event.type >= EventType::kLoadRejection && matches_unit(event.target);
+    if (event.target < layout_.get_node_count()) return matches_node(event.target);
+    const std::string& switch_name = run_.get_plant().topology[event.lan].devices[event.target].name;
+    return !filter_.node && switch_name.ends_with("." + get_unit_name(*filter_.unit));
+  }
+
+  [[nodiscard]] std::vector<Source> select_nodes() const {
+    std::vector<Source> nodes;
+    for (int node = 0; node < layout_.get_node_count(); ++node) {
+      if (matches_node(node)) nodes.push_back({node, layout_.get_node_name(node)});
+    }
+    return nodes;
+  }
+
+  [[nodiscard]] std::vector<Source> select_units() const {
+    std::vector<Source> units;
+    for (int unit = 0; unit < layout_.unit_count; ++unit) {
+      if (matches_unit(unit)) units.push_back({unit, get_unit_name(unit)});
+    }
+    return units;
+  }
+
+  [[nodiscard]] std::vector<TimeInterval> divide_window() const {
+    const TimeNs slice_ns = kTaskCycleCount * from_us(run_.get_plant().timing.cycle_us);
+    std::vector<TimeInterval> slices;
+    for (TimeNs start_ns = window_.start_ns; start_ns < window_.end_ns; start_ns += slice_ns) {
+      slices.push_back({start_ns, std::min(start_ns + slice_ns, window_.end_ns)});
+    }
+    return slices;
+  }
+
+  void export_row(const auto&... cells) const {
+    CsvWriter csv;
+    csv.add_row(cells...);
+    sink_(csv.get_text());
+  }
+
+  /// Runs job_count_ tasks at a time, and passes their text to the sink in index order.
+  void export_in_order(std::size_t task_count, const std::function<void(std::size_t, CsvWriter&)>& run_task) const {
+    std::vector<CsvWriter> writers(job_count_);
+    for (std::size_t first = 0; first < task_count; first += writers.size()) {
+      run_parallel_tasks(std::min(writers.size(), task_count - first), job_count_,
+                         [&](std::size_t index) { run_task(first + index, writers[index]); });
+      for (CsvWriter& writer : writers) {
+        sink_(writer.get_text());
+        writer.clear();
+      }
+    }
+  }
+
+  template <typename Row>
+  void export_streams(const std::vector<Source>& sources, auto add_row) const {
+    const std::vector<TimeInterval> slices = divide_window();
+    export_in_order(sources.size() * slices.size(), [&](std::size_t index, CsvWriter& csv) {
+      const Source& source = sources[index / slices.size()];
+      visit_rows<Row>(run_.get_history(), source.id, slices[index % slices.size()],
+                      [&](TimeNs time_ns, const Row& row) { add_row(csv, to_us(time_ns), source, row); });
+    });
+  }
+
+  const StoredRun& run_;
+  const Layout& layout_;
+  const ExportFilter& filter_;
+  TimeInterval window_;
+  int job_count_;
+  const TextSink& sink_;
+};
+
+}  // namespace
+
+void export_table(const StoredRun& run, HistoryTable table, const ExportFilter& filter, int job_count,
+                  const TextSink& sink) {
+  constexpr std::array kFunctions{
+      &TableExporter::export_bridges,   &TableExporter::export_controllers, &TableExporter::export_machines,
+      &TableExporter::export_setpoints, &TableExporter::export_records,     &TableExporter::export_deliveries,
+      &TableExporter::export_events,    &TableExporter::export_alarms,      &TableExporter::export_delivery_failures,
+      &TableExporter::export_discovery};
+  static_assert(kFunctions.size() == get_enum_names(HistoryTable{}).size());
+  std::invoke(kFunctions[static_cast<std::size_t>(table)], TableExporter(run, filter, job_count, sink));
+}
+
+}  // namespace peerex
