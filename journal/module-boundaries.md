@@ -16,9 +16,10 @@ A second activation per cycle would therefore put UDP below real time before any
 |---|---|---|
 | Execution time only (50 µs) | 20 | Barriers would dominate. |
 | A controller latches as soon as its expected inputs are in | about 3 | One dead sensor brings back the 50 µs windows, and behaviour depends on arrival times. |
-| Fixed latch; low-priority frames are polled 400 µs earlier | about 3 | Chosen. The simulator may run a step early once no control frame of that unit can still arrive, and the result is the same whether it does or not. |
+| Fixed latch; low-priority frames are polled 350 µs earlier | about 3 | Chosen. The simulator may run a step early once no control frame of that unit can still arrive, and the result is the same whether it does or not. |
 
-The cost is up to 400 µs more on each hop of a setpoint.
+The cost is up to 350 µs more on each hop of a setpoint. The first choice, 400 µs, added a cycle to each gateway round
+trip of three units.
 
 ## A steady start is a warm-up
 

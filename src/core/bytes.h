@@ -25,6 +25,7 @@ template <typename Value>
   return value;
 }
 
-[[nodiscard]] std::uint32_t compute_crc32c(ByteView bytes);
+/// `previous_crc` is the checksum of the bytes that precede `bytes`.
+[[nodiscard]] std::uint32_t compute_crc32c(ByteView bytes, std::uint32_t previous_crc = 0);
 
 }  // namespace peerex

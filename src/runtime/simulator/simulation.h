@@ -6,19 +6,23 @@
 #include <vector>
 
 #include "config/scenario.h"
+#include "core/histogram.h"
+#include "history/writer.h"
 #include "network/lan.h"
 #include "physics/station.h"
 #include "runtime/host/node_executor.h"
 
 namespace peerex {
 
-/// Access to a running simulation. Valid only inside SimulationOptions::on_cycle, while no worker runs.
+/// Access to a running simulation. Valid only inside the callbacks of SimulationOptions, while no worker runs.
 class SimulationControl {
  public:
   virtual ~SimulationControl() = default;
   [[nodiscard]] virtual TimeNs get_time_ns() const = 0;
   [[nodiscard]] virtual Lan& get_lan(LanId lan) = 0;
   [[nodiscard]] virtual StationPhysics& get_physics() = 0;
+  /// The events that have started and that affect nodes or the network.
+  [[nodiscard]] virtual std::span<const Event> get_past_faults() const = 0;
   /// Adds an event at the earliest instant that keeps the run reproducible, or at its start_ns if that is later.
   /// Writes it to replay.toml and returns its start time.
   virtual TimeNs inject_event(Event event) = 0;
@@ -27,19 +31,30 @@ class SimulationControl {
 };
 
 struct SimulationOptions {
-  /// An existing directory whose node data directories have been created.
-  std::filesystem::path run_directory;
-  NodeFactory create_node;
   ExecutorFactory create_executor;
-  /// Threads, the calling one included.
-  int job_count = 1;
-  bool pin_workers = false;
+  WorkerAssignment assignment;
   /// Plant seconds per wall second; 0 runs unpaced.
   double speed = 0;
   /// See StationPhysics.
   std::vector<Setpoint> initial_setpoints;
-  /// Called before the first step, about once per cycle, and after the last step.
-  std::function<void(SimulationControl&)> on_cycle;
+  /// Called before the first step, once per cycle, and after the last delivery.
+  std::function<void(SimulationControl&)> on_start = [](SimulationControl&) {};
+  std::function<void(SimulationControl&)> on_cycle = [](SimulationControl&) {};
+  std::function<void(SimulationControl&)> on_finish = [](SimulationControl&) {};
 };
+
+struct SimulationResult {
+  TimeNs duration_ns = 0;
+  std::int64_t window_count = 0;
+  /// Measured durations of Node::step(), indexed by NodeRole.
+  std::vector<DurationHistogram> step_times;
+  /// Lag behind the wall clock in each cycle of a paced run.
+  DurationHistogram lags;
+};
+
+/// Runs the scenario in plant time, writes replay.toml and appends to `history`.
+/// The nodes' data directories must exist.
+[[nodiscard]] SimulationResult simulate(const Scenario& scenario, const HostEnvironment& environment,
+                                        const SimulationOptions& options, HistoryWriter& history);
 
 }  // namespace peerex

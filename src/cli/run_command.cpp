@@ -1,0 +1,82 @@
+#include "cli/run_command.h"
+
+#include <unistd.h>
+
+#include <chrono>
+
+#include "cli/progress_bar.h"
+#include "core/error.h"
+#include "report/report.h"
+
+namespace peerex {
+namespace {
+
+CheckResult run_with_progress(const Scenario& scenario, RunOptions options) {
+  ProgressBar progress(to_ms(scenario.duration_ns), "plant ms");
+  options.simulation.on_cycle = [&progress, on_cycle = options.simulation.on_cycle](SimulationControl& control) {
+    progress.set_progress(to_ms(control.get_time_ns()));
+    on_cycle(control);
+  };
+  return run_scenario(scenario, options);
+}
+
+class RunCommand : public Subcommand {
+ public:
+  void add_options(std::vector<Option>& options) override { arguments_.add_options(options); }
+  int run_command() override { return run_and_report(arguments_.load_scenario(), arguments_.get_run_options()); }
+
+ private:
+  RunArguments arguments_;
+};
+
+const CommandRegistration<RunCommand> kRegistration("run", "Run a scenario and check every promise");
+
+}  // namespace
+
+void RunArguments::add_options(std::vector<Option>& options) {
+  scenario_.add_options(options);
+  options.push_back({"--output", &run_.output_directory, "Run directory", true});
+  options.push_back({"--force", &force_, "Replace the run that the directory holds"});
+  options.push_back({.name = "--runtime",
+                     .destination = &runtime_,
+                     .description = "Where the nodes run, and on which clock",
+                     .choices = list_choices<Runtime>()});
+  options.push_back({.name = "--transport",
+                     .destination = &transport_,
+                     .description = "Between the simulator and the node processes of lockstep",
+                     .choices = list_choices<Transport>()});
+  options.push_back({.name = "--speed",
+                     .destination = &speed_,
+                     .description = "Plant seconds per wall second (default: unpaced)",
+                     .range = Range{0.001, 1000}});
+  options.push_back({"--capture", &run_.captured_links, "Write the frames of this link to DIR/captures as pcap"});
+  options.push_back(make_jobs_option(run_.job_count));
+}
+
+Scenario RunArguments::load_scenario() const {
+  Scenario scenario = scenario_.load_scenario();
+  if (scenario.duration_ns == kNever)
+    throw InputError("{}: duration_ms = inf: a run needs a finite duration", scenario_.path.string());
+  return scenario;
+}
+
+RunOptions RunArguments::get_run_options() const {
+  RunOptions options = run_;
+  options.existing_run = force_ ? ExistingRun::kReplace : ExistingRun::kRefuse;
+  options.runtime = *parse_enum<Runtime>(runtime_);
+  options.transport = *parse_enum<Transport>(transport_);
+  options.simulation.speed = speed_.value_or(0);
+  options.on_warning = [](const std::string& text) { fmt::print(stderr, "peerex: warning: {}", text); };
+  return options;
+}
+
+int run_and_report(const Scenario& scenario, const RunOptions& options) {
+  const auto start_time = std::chrono::steady_clock::now();
+  const CheckResult result = run_with_progress(scenario, options);
+  const double wall_s = std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
+  write_reports(options.output_directory, result, wall_s, options.job_count);
+  fmt::print("{}", format_summary(options.output_directory, result, wall_s, isatty(STDOUT_FILENO)));
+  return get_exit_status(result.verdict);
+}
+
+}  // namespace peerex

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "cli/shared_options.h"
+#include "runtime/runner/runner.h"
+
+namespace peerex {
+
+/// The arguments of the commands that run a scenario.
+class RunArguments {
+ public:
+  void add_options(std::vector<Option>& options);
+  [[nodiscard]] Scenario load_scenario() const;
+  [[nodiscard]] RunOptions get_run_options() const;
+
+ private:
+  ScenarioOptions scenario_;
+  RunOptions run_;
+  bool force_ = false;
+  std::string runtime_ = "lockstep";
+  std::string transport_ = "udp";
+  std::optional<double> speed_;
+};
+
+/// Runs the scenario with a progress bar, writes the reports, prints the summary and returns the exit status.
+[[nodiscard]] int run_and_report(const Scenario& scenario, const RunOptions& options);
+
+}  // namespace peerex

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <filesystem>
+
+#include "core/file.h"
+
+namespace peerex {
+
+/// What to do with a directory that already holds a run.
+enum class ExistingRun : std::uint8_t {
+  kRefuse,
+  kReplace,
+  /// Keeps the nodes' data and deletes the rest of the run.
+  kKeepNodeData,
+};
+
+/// Creates the directory and prepares it for a run. Files that no run writes are never touched. Throws InputError if
+/// the directory cannot be used. No other run can claim it until the returned descriptor is closed.
+[[nodiscard]] FileDescriptor claim_run_directory(const std::filesystem::path& directory, ExistingRun policy);
+
+}  // namespace peerex

@@ -1,0 +1,122 @@
+#include "runtime/runner/runner.h"
+
+#include "checker/checker.h"
+#include "config/schedule.h"
+#include "core/cpus.h"
+#include "history/run_info.h"
+#include "nodes/factory/factory.h"
+#include "runtime/host/data_directory.h"
+#include "runtime/host/inprocess_executor.h"
+#include "runtime/runner/network_monitor.h"
+
+namespace peerex {
+namespace {
+
+/// In one process a step is cheaper than moving its frames to another core, so each worker gets whole units.
+WorkerAssignment assign_units(const Layout& layout, int job_count) {
+  constexpr std::int64_t kMinUnitsPerWorker = 2;
+  const int units_per_worker = static_cast<int>(std::max(kMinUnitsPerWorker, ceil_div(layout.unit_count, job_count)));
+  const int unit_worker_count = static_cast<int>(ceil_div(layout.unit_count, units_per_worker));
+  const int worker_count = unit_worker_count == 1 ? 1 : std::min(job_count, unit_worker_count + layout.archive_count);
+  WorkerAssignment assignment{std::vector(worker_count, -1)};
+  for (int node = 0; node < layout.get_node_count(); ++node) {
+    const UnitId unit = layout.get_unit(node);
+    assignment.node_workers.push_back(unit == kNoUnit ? (unit_worker_count + layout.get_role_index(node)) % worker_count
+                                                      : unit / units_per_worker);
+  }
+  return assignment;
+}
+
+/// With a process for each node the context switches dominate, so each window's nodes are spread over all workers.
+WorkerAssignment assign_processes(const Layout& layout, int job_count) {
+  constexpr int kMinNodesPerWorker = 18;
+  std::vector<int> cpus = get_allowed_cpus();
+  // Small plants that run side by side then tend to use different cores.
+  std::ranges::rotate(cpus, std::ranges::find(cpus, sched_getcpu()));
+  cpus.resize(std::clamp(layout.get_node_count() / kMinNodesPerWorker, 1, job_count));
+  WorkerAssignment assignment{cpus};
+  for (int node = 0; node < layout.get_node_count(); ++node)
+    assignment.node_workers.push_back(node % static_cast<int>(cpus.size()));
+  return assignment;
+}
+
+nlohmann::json describe_step_times(const PlantConfig& plant, const SimulationResult& result) {
+  nlohmann::json rows = nlohmann::json::array();
+  for (std::size_t index = 0; index < result.step_times.size(); ++index) {
+    const auto role = static_cast<NodeRole>(index);
+    const DurationHistogram& times = result.step_times[index];
+    rows.push_back({{"role", get_name(role)},
+                    {"budget_us", to_us(get_node_schedule(plant, plant.layout.get_node(role, 0, 0)).execution_ns)},
+                    {"sample_count", times.get_count()},
+                    {"p50_us", to_us(times.get_quantile(0.5))},
+                    {"p99_us", to_us(times.get_quantile(0.99))},
+                    {"p999_us", to_us(times.get_quantile(0.999))},
+                    {"max_us", to_us(times.get_maximum())}});
+  }
+  return rows;
+}
+
+nlohmann::json describe_pacing(double speed, const DurationHistogram& lags) {
+  return {{"speed", speed},
+          {"lag_p50_us", to_us(lags.get_quantile(0.5))},
+          {"lag_p99_us", to_us(lags.get_quantile(0.99))},
+          {"lag_max_us", to_us(lags.get_maximum())}};
+}
+
+void record_run(const Scenario& scenario, const RunOptions& options) {
+  const PlantConfig& plant = scenario.plant;
+  const bool is_lockstep = options.runtime == Runtime::kLockstep;
+  const FlowTable flows = build_flow_table(plant);
+  const HostEnvironment environment{plant, flows, options.output_directory,
+                                    options.create_node ? options.create_node : create_node, get_initial_files};
+  create_node_directories(environment);
+
+  RunInfo info{std::string(get_name(options.runtime)), "plant"};
+  ProcessStatistics processes;
+  SimulationOptions simulation = options.simulation;
+  const int job_count = std::min(options.job_count, static_cast<int>(get_allowed_cpus().size()));
+  simulation.assignment = (is_lockstep ? assign_processes : assign_units)(plant.layout, job_count);
+  if (options.edit_assignment) options.edit_assignment(simulation.assignment);
+  if (!simulation.create_executor) {
+    simulation.create_executor =
+        is_lockstep ? make_process_executor(options.transport, &processes) : make_inprocess_executor;
+  }
+  NetworkMonitor network_monitor(plant, flows, options);
+  simulation.on_start = [&](SimulationControl& control) {
+    network_monitor.attach_captures(control);
+    options.simulation.on_start(control);
+  };
+  simulation.on_finish = [&](SimulationControl& control) {
+    network_monitor.finish(control, info.details);
+    options.simulation.on_finish(control);
+  };
+
+  HistoryWriter history(options.output_directory, plant.layout, options.history);
+  const SimulationResult result = simulate(scenario, environment, simulation, history);
+  info.duration_ns = result.duration_ns;
+  info.process_count = is_lockstep ? processes.process_count : 1;
+  info.details["step_cpu"] = describe_step_times(plant, result);
+  info.details["simulator"] = {{"worker_count", simulation.assignment.worker_cpus.size()},
+                               {"window_count", result.window_count}};
+  if (simulation.speed > 0) info.details["pacing"] = describe_pacing(simulation.speed, result.lags);
+  if (is_lockstep) {
+    info.details["transport"] = {{"name", get_name(options.transport)},
+                                 {"foreign_datagram_count", processes.foreign_datagram_count},
+                                 {"retransmission_count", processes.retransmission_count}};
+  }
+  if (options.edit_run_info) options.edit_run_info(info);
+  history.finish(info);
+}
+
+}  // namespace
+
+CheckResult run_scenario(const Scenario& scenario, const RunOptions& options) {
+  const StationPhysics validated_operating_point(scenario, 0, options.simulation.initial_setpoints);
+  for (const std::string& link_name : options.captured_links)
+    std::ignore = find_link(scenario.plant.topology, link_name);
+  const FileDescriptor lock = claim_run_directory(options.output_directory, options.existing_run);
+  record_run(scenario, options);
+  return check_run(options.output_directory, options.job_count);
+}
+
+}  // namespace peerex

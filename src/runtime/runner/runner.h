@@ -1,0 +1,39 @@
+#pragma once
+
+#include "checker/result.h"
+#include "runtime/process/process_executor.h"
+#include "runtime/runner/run_directory.h"
+#include "runtime/simulator/simulation.h"
+
+namespace peerex {
+
+enum class Runtime : std::uint8_t { kLockstep, kInprocess };
+constexpr auto get_enum_names(Runtime) { return make_names("lockstep", "inprocess"); }
+
+struct RunOptions {
+  std::filesystem::path output_directory;
+  ExistingRun existing_run = ExistingRun::kRefuse;
+  Runtime runtime = Runtime::kInprocess;
+  Transport transport = Transport::kUdp;
+  /// The most threads to use. With 1, the simulation stays on the calling thread, and several can run in parallel.
+  int job_count = 1;
+  HistoryOptions history;
+  /// Links whose frames are written to captures/NAME.pcap.
+  std::vector<std::string> captured_links;
+  /// Receives whole lines: a delay bound above the deadline, or a measurement above its bound.
+  std::function<void(const std::string&)> on_warning = [](const std::string&) {};
+  /// Replaces the product's nodes, if set.
+  NodeFactory create_node;
+  /// Optional; for an executor that runs nodes on other machines.
+  std::function<void(WorkerAssignment&)> edit_assignment;
+  /// Optional; called before the history is finished.
+  std::function<void(RunInfo&)> edit_run_info;
+  /// The runner sets `assignment` and, unless it is given, `create_executor`.
+  SimulationOptions simulation;
+};
+
+/// Runs the scenario in plant time and checks the result. It writes no report.
+/// Throws InputError, before it changes anything, if the plant has no operating point or the directory is unusable.
+[[nodiscard]] CheckResult run_scenario(const Scenario& scenario, const RunOptions& options);
+
+}  // namespace peerex

@@ -1,0 +1,209 @@
+#include "runtime/simulator/event_injector.h"
+
+#include "runtime/world/incarnation.h"
+
+namespace peerex {
+namespace {
+
+/// The backlog of a paused gateway's sockets. Further requests get no reply.
+constexpr std::size_t kMaxQueuedClientRequests = 4096;
+
+bool affects_lans(EventType type) {
+  using enum EventType;
+  return type == kCrash || type == kIsolate || type == kBabble || type == kLinkDown || type == kLinkNoise ||
+         type == kSwitchReboot;
+}
+
+}  // namespace
+
+EventInjector::EventInjector(SimulatedPlant& plant, StepScheduler& scheduler, NodeExecutor& executor,
+                             DeferredOutputs& deferred, ReplayLog& replay_log)
+    : plant_(plant),
+      scheduler_(scheduler),
+      executor_(executor),
+      deferred_(deferred),
+      replay_log_(replay_log),
+      operators_(plant.scenario),
+      clients_(plant.scenario, plant.history),
+      boot_counts_(plant.nodes.size()) {
+  for (const Event& event : plant.scenario.events) {
+    timeline_.add_event(event);
+    if (event.after_acknowledgement.empty()) plant.physics.get_physics().schedule_event(event);
+  }
+  for (std::size_t node = 0; node < plant.nodes.size(); ++node) {
+    boot_node(node);
+    scheduler.start_node(node, plant.progress.network_ns);
+  }
+}
+
+TimeNs EventInjector::get_event_limit_ns() const {
+  return std::min(get_next_event_time_ns(), get_acknowledgement_limit_ns());
+}
+
+TimeNs EventInjector::get_next_event_time_ns() const {
+  return std::min({timeline_.get_next_time_ns(), operators_.get_next_time_ns(), plant_.end_ns});
+}
+
+TimeNs EventInjector::get_acknowledgement_limit_ns() const {
+  const Layout& layout = plant_.scenario.plant.layout;
+  TimeNs limit_ns = kNever;
+  for (int index = 0; timeline_.is_waiting_for_acknowledgement() && index < layout.gateway_count; ++index) {
+    limit_ns = std::min(limit_ns, scheduler_.get_next_release_ns(layout.get_node(NodeRole::kGateway, kNoUnit, index)));
+  }
+  return limit_ns;
+}
+
+void EventInjector::apply_events(TimeNs time_ns) {
+  while (get_next_event_time_ns() <= std::min(time_ns, plant_.end_ns - 1)) {
+    if (timeline_.get_next_time_ns() <= operators_.get_next_time_ns()) {
+      timeline_.apply_next(std::bind_front(&EventInjector::apply_transition, this));
+    } else {
+      const OperatorTraffic::Request request = operators_.generate_request();
+      send_request(request.event, request.client_index);
+    }
+  }
+}
+
+void EventInjector::apply_transition(const EventTimeline::Transition& transition, const Event& event) {
+  plant_.history.append(0, std::max<TimeNs>(transition.time_ns, 0),
+                        EventRow{transition.event_index, transition.is_start});
+  if (transition.is_start && (affects_node_condition(event.type) || affects_lans(event.type)))
+    past_faults_.push_back(event);
+  if (affects_node_condition(event.type)) update_node(transition, event);
+  if (affects_lans(event.type)) {
+    for (Lan& lan : plant_.lans) lan.set_active_events(timeline_.get_active_events());
+  }
+  if (event.type == EventType::kSetpoint) {
+    operators_.follow_setpoint(event.target, event.control_mode, event.value_pu);
+    send_request(event, static_cast<int>(transition.event_index % plant_.scenario.plant.layout.gateway_count));
+  }
+  if (event.type == EventType::kTriggerRecord) {
+    for (SimulatedNode& node : plant_.nodes)
+      node.manual_trigger |= node.unit == event.target && node.condition.is_running();
+  }
+}
+
+void EventInjector::update_node(const EventTimeline::Transition& transition, const Event& event) {
+  const NodeId id = event.target;
+  const TimeNs now_ns = transition.time_ns;
+  SimulatedNode& node = plant_.nodes[id];
+  const NodeCondition previous = std::exchange(node.condition, get_node_condition(id, timeline_.get_active_events()));
+  const NodeCondition& condition = node.condition;
+  const auto is_own = [id](const auto& output) { return output.node == id; };
+  const bool is_observed_pause = transition.is_start ? observed_pauses_.contains(transition.event_index)
+                                                     : observed_pauses_.erase(transition.event_index) > 0;
+
+  if (event.type == EventType::kCrash && transition.is_start) {
+    executor_.crash_node(id, now_ns, event.disk);
+    std::erase_if(deferred_.evidence, is_own);
+    std::erase_if(deferred_.frames, is_own);
+    node.client_requests.clear();
+    node.manual_trigger = false;
+  } else if (previous.is_crashed && !condition.is_crashed) {
+    node.boot_time_ns = now_ns;
+    node.inbox.discard_before(now_ns);
+    boot_node(id);
+    if (condition.is_paused && !process_faults_.contains(id)) executor_.set_paused(id, true);
+  } else if (previous.is_paused != condition.is_paused && !condition.is_crashed && !is_observed_pause) {
+    executor_.set_paused(id, condition.is_paused);
+  }
+  if (event.type == EventType::kClockError) scheduler_.set_clock_fault(id, condition.clock_error, now_ns);
+  if (event.type == EventType::kSensorFault) node.transducer->set_fault(condition.sensor_fault);
+
+  node.inbox.copy_payloads();
+  if (!condition.is_running()) {
+    scheduler_.stop_node(id);
+    // A bridge that is paused between choosing and firing has not armed its gate timer.
+    for (StepEvidence& evidence : deferred_.evidence) {
+      if (is_own(evidence)) evidence.firing.reset();
+    }
+  } else if (!previous.is_running()) {
+    scheduler_.start_node(id, now_ns);
+    for (DeferredFrames& frames : deferred_.frames) {
+      if (!is_own(frames)) continue;
+      frames.publish_ns = std::max(frames.publish_ns, now_ns);
+      scheduler_.add_late_publication(id, frames.publish_ns);
+    }
+  }
+}
+
+void EventInjector::boot_node(NodeId node) {
+  executor_.start_node(node, make_incarnation(plant_.scenario, node, boot_counts_[node]++));
+}
+
+void EventInjector::send_request(const Event& event, int client_index) {
+  const RequestRow row = clients_.send_request(event, client_index,
+                                               [&](NodeId node) { return plant_.nodes[node].condition.is_running(); });
+  SimulatedNode& gateway = plant_.nodes[row.gateway];
+  if (!gateway.condition.is_crashed && gateway.client_requests.size() < kMaxQueuedClientRequests) {
+    gateway.client_requests.push_back(row.request);
+  }
+}
+
+void EventInjector::release_evidence() {
+  // At one instant gateways come first, because their acknowledgements can start events at that instant.
+  std::ranges::sort(deferred_.evidence, {},
+                    [](const StepEvidence& step) { return std::pair(-step.release_ns, step.node); });
+  for (; !deferred_.evidence.empty(); deferred_.evidence.pop_back()) {
+    const StepEvidence& evidence = deferred_.evidence.back();
+    if (evidence.release_ns >= get_event_limit_ns()) return;
+    plant_.apply_evidence(evidence);
+    for (const StepEvidence::Notification& notification : evidence.notifications) {
+      const auto* reply = std::get_if<ClientReply>(&notification);
+      const std::optional<std::string> request_id = reply ? clients_.handle_reply(*reply) : std::nullopt;
+      if (!request_id) continue;
+      timeline_.handle_acknowledgement(*request_id, evidence.release_ns, [&](Event& event) {
+        if (event.type < EventType::kGridFault || event.type > EventType::kLoadRejection) return;
+        event.start_ns = std::max(event.start_ns, plant_.physics.get_earliest_event_time_ns(evidence.release_ns));
+        plant_.physics.get_physics().schedule_event(event);
+      });
+    }
+  }
+}
+
+TimeNs EventInjector::find_injection_time_ns() const {
+  const TimeNs time_ns = std::max({plant_.progress.network_ns + 1, scheduler_.find_last_release_ns() + 1,
+                                   plant_.physics.get_next_step_time_ns(), TimeNs{0}});
+  return ceil_div(time_ns, kMicrosecond) * kMicrosecond;
+}
+
+TimeNs EventInjector::inject_event(Event event) {
+  event.after_acknowledgement.clear();
+  event.start_ns = std::max(event.start_ns, find_injection_time_ns());
+  replay_log_.append_event(event);
+  plant_.physics.get_physics().schedule_event(event);
+  timeline_.add_event(event);
+  return event.start_ns;
+}
+
+void EventInjector::add_process_fault(const Activation& activation, ProcessChange change) {
+  scheduler_.cancel_last_step(activation.node);
+  // A pause must precede the latch to prevent the step. A crash anywhere up to the release discards the step, and must
+  // not precede the network's time, because it also discards the frames in the node's ports.
+  const TimeNs start_ns =
+      std::max(activation.latch_ns, change == ProcessChange::kKilled ? plant_.progress.network_ns : -kNever);
+  process_faults_.insert_or_assign(activation.node, open_process_fault(activation.node, change, start_ns));
+}
+
+void EventInjector::poll_process_faults() {
+  for (auto& [node, fault] : process_faults_) {
+    const ProcessChange change = executor_.poll_failed_node(node);
+    if (change == fault.change || fault.replay_entry.start_ns >= plant_.progress.network_ns) continue;
+    const TimeNs end_ns = find_injection_time_ns();
+    timeline_.end_event(fault.event_index, end_ns);
+    replay_log_.close_event(fault.replay_entry, end_ns);
+    fault = change == ProcessChange::kContinued ? ProcessFault{change} : open_process_fault(node, change, end_ns);
+  }
+  std::erase_if(process_faults_, [](const auto& entry) { return entry.second.change == ProcessChange::kContinued; });
+}
+
+EventInjector::ProcessFault EventInjector::open_process_fault(NodeId node, ProcessChange change, TimeNs start_ns) {
+  const Event event{.type = change == ProcessChange::kKilled ? EventType::kCrash : EventType::kPause,
+                    .start_ns = start_ns,
+                    .target = node};
+  const std::uint32_t event_index = timeline_.add_event(event);
+  if (event.type == EventType::kPause) observed_pauses_.insert(event_index);
+  return {change, event_index, replay_log_.open_event(event)};
+}
+
+}  // namespace peerex

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <map>
+
+#include "runtime/simulator/deferred_outputs.h"
+#include "runtime/simulator/simulated_plant.h"
+#include "runtime/world/event_timeline.h"
+#include "runtime/world/operator_traffic.h"
+#include "runtime/world/replay_log.h"
+#include "runtime/world/setpoint_clients.h"
+
+namespace peerex {
+
+/// Applies scripted, generated and unscripted events to the simulated plant. It runs only between windows.
+class EventInjector {
+ public:
+  /// Starts every node. The references outlive the injector.
+  EventInjector(SimulatedPlant& plant, StepScheduler& scheduler, NodeExecutor& executor, DeferredOutputs& deferred,
+                ReplayLog& replay_log);
+
+  /// No event starts or ends before the result, which is at most the end of the run.
+  [[nodiscard]] TimeNs get_event_limit_ns() const;
+
+  /// Applies each event up to time_ns. Requires that the network and every earlier step have reached that time.
+  void apply_events(TimeNs time_ns);
+
+  /// Applies the deferred evidence that no event can affect any more.
+  void release_evidence();
+
+  /// The earliest time at which a new event affects nothing that has already been computed.
+  [[nodiscard]] TimeNs find_injection_time_ns() const;
+  TimeNs inject_event(Event event);
+
+  [[nodiscard]] std::span<const Event> get_past_faults() const { return past_faults_; }
+
+  /// Turns a step that failed because of an outside signal into a crash or pause event that has the same effect.
+  void add_process_fault(const Activation& activation, ProcessChange change);
+  /// Ends the events of processes that have been continued or may be restarted.
+  void poll_process_faults();
+
+ private:
+  struct ProcessFault {
+    ProcessChange change;
+    std::uint32_t event_index;
+    ReplayLog::OpenEvent replay_entry;
+  };
+
+  void apply_transition(const EventTimeline::Transition& transition, const Event& event);
+  void update_node(const EventTimeline::Transition& transition, const Event& event);
+  void boot_node(NodeId node);
+  void send_request(const Event& event, int client_index);
+  [[nodiscard]] ProcessFault open_process_fault(NodeId node, ProcessChange change, TimeNs start_ns);
+  /// While events wait for an acknowledgement, the release instant of the next gateway step; otherwise kNever.
+  [[nodiscard]] TimeNs get_acknowledgement_limit_ns() const;
+  [[nodiscard]] TimeNs get_next_event_time_ns() const;
+
+  SimulatedPlant& plant_;
+  StepScheduler& scheduler_;
+  NodeExecutor& executor_;
+  DeferredOutputs& deferred_;
+  ReplayLog& replay_log_;
+  EventTimeline timeline_;
+  OperatorTraffic operators_;
+  SetpointClients clients_;
+  std::vector<Event> past_faults_;
+  std::vector<std::uint64_t> boot_counts_;
+  std::map<NodeId, ProcessFault> process_faults_;
+  /// The pause events that mirror an outside SIGSTOP; the executor must not signal their processes.
+  std::set<std::uint32_t> observed_pauses_;
+};
+
+}  // namespace peerex

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <chrono>
+#include <optional>
+
+#include "core/histogram.h"
+
+namespace peerex {
+
+/// Keeps plant time from running ahead of the wall clock, and measures how far it lags. The warm-up is not paced.
+class Pacer {
+ public:
+  /// `speed` is in plant seconds per wall second; 0 disables pacing.
+  explicit Pacer(double speed) : speed_(speed) {}
+
+  void wait_until(TimeNs plant_time_ns);
+
+  [[nodiscard]] const DurationHistogram& get_lags() const { return lags_; }
+
+ private:
+  double speed_;
+  std::optional<std::chrono::steady_clock::time_point> origin_;
+  DurationHistogram lags_;
+};
+
+}  // namespace peerex

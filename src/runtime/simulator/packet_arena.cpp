@@ -1,0 +1,34 @@
+#include "runtime/simulator/packet_arena.h"
+
+namespace peerex {
+
+Packet& PacketArena::create_packet(TimeNs publish_time_ns, const FrameEnvelope& envelope, const std::byte* payload) {
+  const std::size_t size = sizeof(Packet) + (envelope.size + alignof(Packet) - 1) / alignof(Packet) * alignof(Packet);
+  if (used_bytes_ + size > kBlockBytes) start_block();
+  std::byte* address = current_.bytes.get() + used_bytes_;
+  used_bytes_ += size;
+  current_.last_publish_ns = std::max(current_.last_publish_ns, publish_time_ns);
+  std::memcpy(address + sizeof(Packet), payload, envelope.size);
+  return *new (address) Packet{publish_time_ns, envelope};
+}
+
+void PacketArena::start_block() {
+  if (current_.bytes) full_blocks_.push_back(std::move(current_));
+  if (free_blocks_.empty()) free_blocks_.push_back(std::make_unique<std::byte[]>(kBlockBytes));
+  current_ = {std::move(free_blocks_.back())};
+  free_blocks_.pop_back();
+  used_bytes_ = 0;
+}
+
+void PacketArena::reclaim_blocks(TimeNs oldest_publish_ns, TimeNs now_ns, TimeNs inbox_retention_ns) {
+  while (!full_blocks_.empty() && full_blocks_.front().reuse_time_ns <= now_ns) {
+    free_blocks_.push_back(std::move(full_blocks_.front().bytes));
+    full_blocks_.pop_front();
+  }
+  for (Block& block : full_blocks_) {
+    if (block.last_publish_ns >= oldest_publish_ns) break;
+    block.reuse_time_ns = std::min(block.reuse_time_ns, now_ns + inbox_retention_ns);
+  }
+}
+
+}  // namespace peerex

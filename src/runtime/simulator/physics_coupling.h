@@ -1,0 +1,80 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "history/writer.h"
+#include "physics/station.h"
+
+namespace peerex {
+
+/// Connects nodes, which act at the instants of their own clocks, to the fixed steps of the physics.
+///
+/// A firing takes effect at the unit's first nominal instant that is not more than a tolerance before it, and a sensor
+/// reads the last nominal instant that is not more than that tolerance after it. The tolerance is at most half the
+/// distance between two units' phases, so every firing that a step needs precedes every reading of its result.
+class PhysicsCoupling {
+ public:
+  /// `history` outlives the coupling.
+  PhysicsCoupling(const Scenario& scenario, TimeNs start_ns, std::span<const Setpoint> initial_setpoints,
+                  HistoryWriter& history);
+
+  [[nodiscard]] StationPhysics& get_physics() { return physics_; }
+
+  /// Returns the step whose snapshot a sensor or bridge reads if it latches at latch_ns.
+  [[nodiscard]] std::int64_t get_reading_step(NodeRole role, UnitId unit, TimeNs latch_ns) const {
+    return floor_div(latch_ns - phases_ns_[unit] + (role == NodeRole::kSensor ? tolerance_ns_ : 0), cycle_ns_);
+  }
+
+  /// A sensor or bridge that latches before the result can be given its reading.
+  [[nodiscard]] TimeNs get_reading_limit_ns(NodeRole role, UnitId unit) const {
+    return get_next_step_time_ns() + phases_ns_[unit] - (role == NodeRole::kSensor ? tolerance_ns_ : 0);
+  }
+
+  [[nodiscard]] const UnitSnapshot& get_snapshot(std::int64_t step, UnitId unit) const {
+    return snapshots_[get_ring_index(step) + unit];
+  }
+
+  /// Different threads may add the firings of different bridges.
+  void add_firing(UnitId unit, int bridge_index, TimeNs time_ns, const Firing& firing) {
+    const std::int64_t step = floor_div(time_ns - phases_ns_[unit] - tolerance_ns_, cycle_ns_) + 1;
+    firings_[get_ring_index(step) + unit][bridge_index] = {step, firing};
+  }
+
+  [[nodiscard]] TimeNs get_next_step_time_ns() const { return next_step_ * cycle_ns_; }
+
+  /// Returns whether the next step is due, if the network is at now_ns and all firings before fired_ns are added.
+  [[nodiscard]] bool can_step(TimeNs now_ns, TimeNs fired_ns) const {
+    return get_next_step_time_ns() < get_earliest_event_time_ns(now_ns) &&
+           fired_ns >= get_next_step_time_ns() - tolerance_ns_;
+  }
+
+  /// Returns a start time that the physics can accept for a new event, on any schedule, while the network is at now_ns.
+  [[nodiscard]] TimeNs get_earliest_event_time_ns(TimeNs now_ns) const;
+
+  /// Computes the next step and records its rows that lie before end_ns.
+  void step(TimeNs end_ns);
+
+ private:
+  struct FiringSlot {
+    std::int64_t step = kNoCycle;
+    Firing firing;
+  };
+
+  [[nodiscard]] std::size_t get_ring_index(std::int64_t step) const {
+    return (static_cast<std::size_t>(step) & (ring_size_ - 1)) * phases_ns_.size();
+  }
+
+  HistoryWriter& history_;
+  TimeNs cycle_ns_;
+  TimeNs tolerance_ns_;
+  std::size_t ring_size_;
+  std::vector<TimeNs> phases_ns_;
+  std::vector<UnitSnapshot> snapshots_;
+  std::vector<std::array<FiringSlot, kMaxBridgesPerUnit>> firings_;
+  std::vector<UnitFiring> unit_firings_;
+  std::int64_t next_step_;
+  StationPhysics physics_;
+};
+
+}  // namespace peerex

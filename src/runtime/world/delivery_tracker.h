@@ -1,0 +1,72 @@
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "history/writer.h"
+#include "network/lan.h"
+
+namespace peerex {
+
+/// Measures each sample, command and peer state of one unit from its publish call to each subscriber, and writes the
+/// unit's DeliverySummary and DeliveryFailure rows.
+class alignas(64) DeliveryTracker {
+ public:
+  /// `flows` and `history` outlive the tracker.
+  DeliveryTracker(const PlantConfig& plant, const FlowTable& flows, UnitId unit, HistoryWriter& history);
+
+  [[nodiscard]] static bool is_tracked(Topic topic) { return topic <= Topic::kPeerState; }
+
+  /// Starts tracking a packet and sets its tag, which is never 0. Ignores packets from before the unit's first cycle.
+  void add_message(Packet& packet, bool is_sender_babbling);
+
+  /// Requires a good copy of a packet that add_message() has tagged.
+  void add_arrival(const Delivery& delivery, LanId lan) {
+    const std::uint32_t tag = delivery.packet->tag;
+    Message& message = get_bucket(tag >> kIndexBits)[(tag & kIndexMask) - 1];
+    const TimeNs latency_ns = std::min<TimeNs>(delivery.arrival_time_ns - message.publish_time_ns, kLost - 1);
+    std::uint32_t& first_ns = message.latencies_ns[lan][delivery.receiver % kSlotCount];
+    first_ns = std::min(first_ns, static_cast<std::uint32_t>(latency_ns));
+  }
+
+  /// Writes the rows of each cycle that ends by resolved_ns. All copies of earlier packets must have been added.
+  void write_rows(TimeNs resolved_ns) {
+    while (first_start_ns_ + cycle_ns_ <= resolved_ns) write_first_bucket();
+  }
+
+ private:
+  static constexpr std::uint32_t kLost = DeliveryFailure::kLost;
+  /// A tag is the low bits of the cycle, followed by the message's one-based index in that cycle.
+  static constexpr int kIndexBits = 14;
+  static constexpr std::uint32_t kIndexMask = (1U << kIndexBits) - 1;
+  /// The subscribers of a control flow lie within this many consecutive NodeIds.
+  static constexpr std::size_t kSlotCount = kMaxBridgesPerUnit;
+
+  struct Message {
+    TimeNs publish_time_ns;
+    FlowId flow;
+    bool is_sender_babbling;
+    std::array<std::array<std::uint32_t, kSlotCount>, kLanCount> latencies_ns;
+  };
+  using Bucket = std::vector<Message>;
+
+  [[nodiscard]] Bucket& get_bucket(std::size_t cycle_index) { return buckets_[cycle_index & bucket_mask_]; }
+  void grow_buckets();
+  void summarize_message(const Message& message, DeliverySummary& summary);
+  void write_first_bucket();
+
+  const FlowTable& flows_;
+  HistoryWriter& history_;
+  UnitId unit_;
+  TimeNs cycle_ns_;
+  TimeNs deadline_ns_;
+  /// The oldest cycle without rows.
+  std::size_t first_cycle_index_ = 0;
+  TimeNs first_start_ns_;
+  /// A ring with one bucket for each unresolved cycle.
+  std::vector<Bucket> buckets_{2};
+  std::size_t bucket_mask_ = 1;
+  std::vector<std::pair<TimeNs, DeliveryFailure>> failures_;
+};
+
+}  // namespace peerex

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <set>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "config/event.h"
+
+namespace peerex {
+
+/// Orders the starts and ends of events, and knows which are active. An event is forgotten when it has ended.
+class EventTimeline {
+ public:
+  /// Ordered by time, then endings first, then by event index.
+  struct Transition {
+    TimeNs time_ns;
+    bool is_start;
+    std::uint32_t event_index;
+
+    auto operator<=>(const Transition&) const = default;
+  };
+
+  /// Returns the event's index: the number of events added before it.
+  std::uint32_t add_event(Event event);
+
+  /// Ends an event that was added without a duration.
+  void end_event(std::uint32_t event_index, TimeNs end_ns) { transitions_.insert({end_ns, false, event_index}); }
+
+  /// Schedules the events that wait for the acknowledgement of `request_id`. `prepare` receives each with its absolute
+  /// start time, which it may postpone.
+  void handle_acknowledgement(const std::string& request_id, TimeNs time_ns,
+                              const std::function<void(Event&)>& prepare);
+
+  [[nodiscard]] bool is_waiting_for_acknowledgement() const { return !waiting_events_.empty(); }
+
+  /// kNever if no transition is scheduled.
+  [[nodiscard]] TimeNs get_next_time_ns() const {
+    return transitions_.empty() ? kNever : transitions_.begin()->time_ns;
+  }
+
+  /// Updates the active events for the next transition, and then calls `handle`.
+  void apply_next(const std::function<void(const Transition&, const Event&)>& handle);
+
+  /// In start order.
+  [[nodiscard]] std::span<const Event* const> get_active_events() const { return active_events_; }
+
+ private:
+  void schedule_transitions(std::uint32_t event_index);
+
+  std::uint32_t event_count_ = 0;
+  std::map<std::uint32_t, Event> events_;
+  std::multimap<std::string, std::uint32_t> waiting_events_;
+  std::set<Transition> transitions_;
+  std::vector<const Event*> active_events_;
+};
+
+}  // namespace peerex

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "config/event.h"
+#include "config/plant.h"
+
+namespace peerex {
+
+/// Converts between true time and one node's clock: a seeded offset within timing.clock_error_us, plus the offset and
+/// drift of a clock_error event.
+class NodeClock {
+ public:
+  NodeClock(const PlantConfig& plant, NodeId node, std::uint64_t seed);
+
+  /// Applies a clock_error event, or removes it if `fault` is nullptr.
+  void set_fault(const Event* fault);
+
+  [[nodiscard]] TimeNs to_local(TimeNs true_ns) const { return true_ns + offset_ns_ + get_drift_ns(true_ns, drift_); }
+
+  [[nodiscard]] TimeNs to_true(TimeNs local_ns) const {
+    const TimeNs undrifted_ns = local_ns - offset_ns_;
+    return drift_ == 0 ? undrifted_ns : undrifted_ns - get_drift_ns(undrifted_ns, drift_ / (1 + drift_));
+  }
+
+ private:
+  [[nodiscard]] TimeNs get_drift_ns(TimeNs time_ns, double rate) const {
+    return static_cast<TimeNs>(static_cast<double>(time_ns - drift_start_ns_) * rate);
+  }
+
+  TimeNs base_offset_ns_;
+  TimeNs offset_ns_;
+  TimeNs drift_start_ns_ = 0;
+  double drift_ = 0;
+};
+
+}  // namespace peerex

@@ -1,0 +1,47 @@
+#include "runtime/world/replay_log.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "core/error.h"
+
+namespace peerex {
+namespace {
+
+constexpr std::size_t kDurationLineWidth = 40;
+
+}  // namespace
+
+ReplayLog::ReplayLog(const std::filesystem::path& run_directory, const Scenario& scenario)
+    : scenario_(scenario), path_(run_directory / "replay.toml"), file_(open_file(path_, O_WRONLY | O_CREAT | O_TRUNC)) {
+  append_text(format_scenario(scenario));
+  scenario_size_ = file_size_;
+}
+
+void ReplayLog::append_event(const Event& event) { append_text(format_event(event, scenario_.plant)); }
+
+ReplayLog::OpenEvent ReplayLog::open_event(const Event& event) {
+  append_event(event);
+  const OpenEvent result{event.start_ns, file_size_};
+  append_text(std::string(kDurationLineWidth, ' ') + '\n');
+  return result;
+}
+
+void ReplayLog::close_event(const OpenEvent& event, TimeNs end_ns) {
+  const std::string line = fmt::format("duration_ms = {:.6f}", to_ms(end_ns - event.start_ns));
+  check_system_call(pwrite(file_.get(), line.data(), line.size(), event.duration_offset), "cannot write replay.toml");
+}
+
+void ReplayLog::finish(TimeNs duration_ns) {
+  if (duration_ns == scenario_.duration_ns) return;
+  Scenario shortened = scenario_;
+  shortened.duration_ns = duration_ns;
+  replace_file(path_, format_scenario(shortened) + read_file(path_).substr(scenario_size_));
+}
+
+void ReplayLog::append_text(std::string_view text) {
+  write_all(file_, std::as_bytes(std::span(text)));
+  file_size_ += std::ssize(text);
+}
+
+}  // namespace peerex

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+
+#include "config/scenario.h"
+#include "core/file.h"
+
+namespace peerex {
+
+/// Keeps replay.toml current while a plant runs. Appended events are held on disk only.
+class ReplayLog {
+ public:
+  /// Identifies an event whose duration is still unknown.
+  struct OpenEvent {
+    TimeNs start_ns;
+    std::int64_t duration_offset;
+  };
+
+  /// `scenario` outlives the log.
+  ReplayLog(const std::filesystem::path& run_directory, const Scenario& scenario);
+
+  void append_event(const Event& event);
+  /// Appends an event without a duration, and a blank line that close_event() overwrites.
+  [[nodiscard]] OpenEvent open_event(const Event& event);
+  void close_event(const OpenEvent& event, TimeNs end_ns);
+
+  /// Records the run's actual duration. No call may follow.
+  void finish(TimeNs duration_ns);
+
+ private:
+  void append_text(std::string_view text);
+
+  const Scenario& scenario_;
+  std::filesystem::path path_;
+  FileDescriptor file_;
+  std::int64_t file_size_ = 0;
+  std::int64_t scenario_size_ = 0;
+};
+
+}  // namespace peerex

@@ -1,0 +1,55 @@
+#include "runtime/world/setpoint_clients.h"
+
+#include <fmt/core.h>
+
+#include "core/random.h"
+
+namespace peerex {
+
+SetpointClients::SetpointClients(const Scenario& scenario, HistoryWriter& history)
+    : scenario_(scenario), history_(history) {
+  for (const Event& event : scenario.events) awaited_request_ids_.insert(event.after_acknowledgement);
+}
+
+RequestRow SetpointClients::send_request(const Event& event, int client_index,
+                                         const std::function<bool(NodeId)>& is_running) {
+  const Layout& layout = scenario_.plant.layout;
+  const std::uint64_t attempt_id = ++attempt_count_;
+  // The cycle keeps generated ids distinct from those of an earlier run on the same stores.
+  const TimingConfig& timing = scenario_.plant.timing;
+  const Cycle cycle = timing.first_cycle + event.start_ns / from_us(timing.cycle_us);
+  const std::string request_id =
+      event.request_id.empty() ? fmt::format("auto-{}-{}", cycle, attempt_id) : event.request_id;
+  if (awaited_request_ids_.contains(request_id)) awaited_attempts_.emplace(attempt_id, request_id);
+
+  RequestRow row{.request = {attempt_id, derive_seed(0, request_id), event.value_pu, event.target, event.control_mode},
+                 .gateway = event.gateway};
+  describe_attempt(row.request, event.start_ns);
+  request_id.copy(row.request_id.data(), row.request_id.size());
+  for (int offset = 0; event.gateway == kNoNode && offset < layout.gateway_count; ++offset) {
+    row.gateway = layout.get_node(NodeRole::kGateway, kNoUnit, (client_index + offset) % layout.gateway_count);
+    if (is_running(row.gateway)) break;
+  }
+  history_.append(0, event.start_ns, row);
+  return row;
+}
+
+void SetpointClients::describe_attempt(ClientRequest& request, TimeNs time_ns) {
+  constexpr std::size_t kMaxRequestKeyCount = 250'000;
+  const auto [first_attempt, is_new] = first_attempts_ns_.emplace(request.request_key, time_ns);
+  request.is_first_attempt = is_new;
+  request.retry_age_ms = ceil_div(time_ns - first_attempt->second, kMillisecond);
+  if (is_new) request_keys_.push_back(request.request_key);
+  if (request_keys_.size() > kMaxRequestKeyCount) {
+    first_attempts_ns_.erase(request_keys_.front());
+    request_keys_.pop_front();
+  }
+}
+
+std::optional<std::string> SetpointClients::handle_reply(const ClientReply& reply) {
+  const auto attempt = awaited_attempts_.extract(reply.attempt_id);
+  if (attempt.empty() || reply.result != SetpointResult::kAcknowledged) return std::nullopt;
+  return attempt.mapped();
+}
+
+}  // namespace peerex
