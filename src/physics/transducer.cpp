@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstring>
 #include <limits>
 
 #include "core/error.h"
@@ -10,54 +11,87 @@
 namespace peerex {
 namespace {
 
-/// Half of a WaveformSample: the widest vector that every x86-64 CPU has.
-using Floats = float __attribute__((vector_size(16)));
-using Integers = std::int32_t __attribute__((vector_size(16)));
-using Counts = std::int16_t __attribute__((vector_size(16)));
-using Words = std::uint64_t __attribute__((vector_size(16)));
-using Channels = std::array<Floats, 2>;
+// Both versions do the same operations on each lane, so their results are bit-identical.
+#ifdef __x86_64__
+#define PEEREX_CLONE_FOR_AVX2 __attribute__((target_clones("avx2", "default")))
+#else
+#define PEEREX_CLONE_FOR_AVX2
+#endif
+
+// One lane for each channel.
+using Floats = float __attribute__((vector_size(4 * kWaveformChannelCount)));
+using Integers = std::int32_t __attribute__((vector_size(sizeof(Floats))));
+using Counts = std::int16_t __attribute__((vector_size(sizeof(WaveformSample))));
+using RandomWords = std::uint64_t __attribute__((vector_size(sizeof(Floats))));
 
 constexpr std::size_t kPhaseCount = 3;
 
-constexpr float get_counts_per_pu(std::size_t channel) {
-  return static_cast<float>(1 / kWaveformChannels[channel].scale);
-}
-constexpr Channels kCountsPerPu{
-    Floats{get_counts_per_pu(0), get_counts_per_pu(1), get_counts_per_pu(2), get_counts_per_pu(3)},
-    Floats{get_counts_per_pu(4), get_counts_per_pu(5), get_counts_per_pu(6), get_counts_per_pu(7)}};
-
-/// A sample in counts is cosine * cos(carrier) + sine * sin(carrier) + offset.
-struct Coefficients {
-  Channels cosine, sine, offset;
+/// The envelope is interpolated linearly across the cycle; a fraction is a position within the cycle.
+struct BlockParameters {
+  std::array<WaveformEnvelope, 2> envelopes;
+  float first_fraction;
+  float fraction_step;
+  std::complex<float> first_carrier;
+  std::complex<float> carrier_rotation;
+  float noise_rms_pu;
 };
 
-Channels project_phases(std::complex<float> voltage_pu, std::complex<float> current_pu) {
-  constexpr float kPeak = std::numbers::sqrt2_v<float>;
-  constexpr float kReal = -kPeak / 2;
-  constexpr float kImaginary = kPeak * std::numbers::sqrt3_v<float> / 2;
-  const Floats first = Floats{voltage_pu.real(), voltage_pu.real(), voltage_pu.real(), current_pu.real()} *
-                           Floats{kPeak, kReal, kReal, kPeak} +
-                       voltage_pu.imag() * Floats{0, kImaginary, -kImaginary, 0};
-  const Floats second =
-      current_pu.real() * Floats{kReal, kReal, 0, 0} + current_pu.imag() * Floats{kImaginary, -kImaginary, 0, 0};
-  return {first * kCountsPerPu[0], second * kCountsPerPu[1]};
-}
+PEEREX_CLONE_FOR_AVX2 void synthesise_samples(const BlockParameters& block, Random random,
+                                              std::span<WaveformSample> samples) {
+  constexpr auto kInverseScales = [] {
+    std::array<float, kWaveformChannelCount> values{};
+    std::ranges::transform(kWaveformChannels, values.begin(),
+                           [](const auto& channel) { return static_cast<float>(1 / channel.scale); });
+    return values;
+  }();
+  Floats counts_per_pu;
+  std::memcpy(&counts_per_pu, kInverseScales.data(), sizeof counts_per_pu);
+  constexpr float kSine = std::numbers::sqrt3_v<float> / 2;
+  const Floats phase_real = Floats{1, -0.5, -0.5, 1, -0.5, -0.5} * std::numbers::sqrt2_v<float> * counts_per_pu;
+  const Floats phase_imaginary =
+      Floats{0, -kSine, kSine, 0, -kSine, kSine} * std::numbers::sqrt2_v<float> * counts_per_pu;
 
-Coefficients get_coefficients(const WaveformEnvelope& envelope, float voltage_gain) {
-  const std::complex<float> voltage_pu = envelope.voltage_pu * voltage_gain;
-  const std::complex<float> current_pu = envelope.current_pu;
-  return {project_phases(voltage_pu, current_pu),
-          project_phases({-voltage_pu.imag(), voltage_pu.real()}, {-current_pu.imag(), current_pu.real()}),
-          {Floats{}, Floats{0, 0, envelope.field_voltage_pu, envelope.field_current_pu} * kCountsPerPu[1]}};
-}
-
-/// Saturates and rounds. The low 16 bits of each lane are the count.
-Counts quantise_values(Floats values) {
+  // At each end of the cycle, a sample is in_phase * cos(carrier) - quadrature * sin(carrier) + offset.
+  std::array<Floats, 2> in_phase, quadrature, offset;
+  for (std::size_t end = 0; end < 2; ++end) {
+    const auto& [voltage, current, field_voltage, field_current] = block.envelopes[end];
+    const Floats real{voltage.real(), voltage.real(), voltage.real(), current.real(), current.real(), current.real()};
+    const Floats imaginary{voltage.imag(), voltage.imag(), voltage.imag(),
+                           current.imag(), current.imag(), current.imag()};
+    in_phase[end] = real * phase_real - imaginary * phase_imaginary;
+    quadrature[end] = real * phase_imaginary + imaginary * phase_real;
+    offset[end] = Floats{0, 0, 0, 0, 0, 0, field_voltage, field_current} * counts_per_pu;
+  }
+  // The noise of one value is the difference of two uniform bytes from xorshift64.
+  constexpr float kByteDifferenceRms = 104.51F;
+  const Floats noise_scale = block.noise_rms_pu / kByteDifferenceRms * counts_per_pu;
+  RandomWords noise_state{random.draw_bits(), random.draw_bits(), random.draw_bits(), random.draw_bits()};
   constexpr Floats kLimit = Floats{} + static_cast<float>(kMaxWaveformCount);
-  constexpr float kRoundingOffset = 0x1.8p23F;
-  values = values < kLimit ? values : kLimit;
-  values = values > -kLimit ? values : -kLimit;
-  return std::bit_cast<Counts>(values + kRoundingOffset);
+  const std::complex<float> rotation = block.carrier_rotation;
+  Floats cosine = Floats{} + block.first_carrier.real();
+  Floats sine = Floats{} + block.first_carrier.imag();
+  float fraction = block.first_fraction;
+
+  for (WaveformSample& sample : samples) {
+    noise_state ^= noise_state << 13;
+    noise_state ^= noise_state >> 7;
+    noise_state ^= noise_state << 17;
+    const auto bits = reinterpret_cast<Integers>(noise_state);
+    Floats values = (in_phase[0] + (in_phase[1] - in_phase[0]) * fraction) * cosine -
+                    (quadrature[0] + (quadrature[1] - quadrature[0]) * fraction) * sine +
+                    (offset[0] + (offset[1] - offset[0]) * fraction) +
+                    __builtin_convertvector((bits & 0xff) - (bits >> 16 & 0xff), Floats) * noise_scale;
+    values = values < kLimit ? values : kLimit;
+    values = values > -kLimit ? values : -kLimit;
+    // After this offset is added, the low 16 bits of each lane are the rounded count.
+    constexpr float kRoundingOffset = 0x1.8p23F;
+    sample = std::bit_cast<WaveformSample>(
+        __builtin_convertvector(reinterpret_cast<Integers>(values + kRoundingOffset), Counts));
+    const Floats next_cosine = cosine * rotation.real() - sine * rotation.imag();
+    sine = sine * rotation.real() + cosine * rotation.imag();
+    cosine = next_cosine;
+    fraction += block.fraction_step;
+  }
 }
 
 /// Returns the sum of four uniform values, which has variance 1 and is nearly normal.
@@ -131,38 +165,17 @@ void Transducer::synthesise_waveform(const UnitSnapshot& snapshot, float voltage
   block.sample_count = get_waveform_end_index(snapshot.time_ns, sample_rate_hz_) - block.first_sample_index;
   check_invariant(block.sample_count <= kMaxWaveformSamplesPerCycle, "a cycle's samples fit in one WaveformBlock");
 
-  // The envelope is interpolated linearly across the cycle.
   const float fraction_step = 1e9F / static_cast<float>(sample_rate_hz_ * cycle_ns_);
   const std::int64_t remainder = floor_mod(start_ns, kSecond) * sample_rate_hz_ % kSecond;
-  float fraction = (1 - static_cast<float>(remainder) * 1e-9F) * fraction_step;
-  const Coefficients start = get_coefficients(snapshot.previous_envelope, voltage_gain);
-  const Coefficients end = get_coefficients(snapshot.envelope, voltage_gain);
-  const std::complex<float> carrier(
-      make_unit_phasor(static_cast<double>(block.first_sample_index) * turns_per_sample_));
-  Floats cosine = Floats{} + carrier.real();
-  Floats sine = Floats{} + carrier.imag();
-  // The noise of one value is the difference of two uniform bytes.
-  constexpr float kByteDifferenceRms = 104.51F;
-  const float noise_scale = noise_rms_pu / kByteDifferenceRms;
-
-  for (WaveformSample& sample : std::span(block.samples).first(block.sample_count)) {
-    auto bits = std::bit_cast<Integers>(Words{random.draw_bits(), random.draw_bits()});
-    std::array<Counts, 2> counts;
-    for (std::size_t half = 0; half < counts.size(); ++half, bits >>= 16) {
-      const auto interpolate = [&](const Channels& first, const Channels& last) {
-        return first[half] + (last[half] - first[half]) * fraction;
-      };
-      const Floats noise = __builtin_convertvector((bits & 0xff) - (bits >> 8 & 0xff), Floats);
-      counts[half] =
-          quantise_values(interpolate(start.cosine, end.cosine) * cosine + interpolate(start.sine, end.sine) * sine +
-                          interpolate(start.offset, end.offset) + noise * (noise_scale * kCountsPerPu[half]));
-    }
-    sample = std::bit_cast<WaveformSample>(__builtin_shufflevector(counts[0], counts[1], 0, 2, 4, 6, 8, 10, 12, 14));
-    const Floats next_cosine = cosine * sample_rotation_.real() - sine * sample_rotation_.imag();
-    sine = sine * sample_rotation_.real() + cosine * sample_rotation_.imag();
-    cosine = next_cosine;
-    fraction += fraction_step;
-  }
+  BlockParameters parameters{.envelopes = {snapshot.previous_envelope, snapshot.envelope},
+                             .first_fraction = (1 - static_cast<float>(remainder) * 1e-9F) * fraction_step,
+                             .fraction_step = fraction_step,
+                             .first_carrier = std::complex<float>(
+                                 make_unit_phasor(static_cast<double>(block.first_sample_index) * turns_per_sample_)),
+                             .carrier_rotation = sample_rotation_,
+                             .noise_rms_pu = noise_rms_pu};
+  for (WaveformEnvelope& envelope : parameters.envelopes) envelope.voltage_pu *= voltage_gain;
+  synthesise_samples(parameters, random, std::span(block.samples).first(block.sample_count));
 }
 
 }  // namespace peerex
