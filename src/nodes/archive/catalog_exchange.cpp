@@ -6,6 +6,7 @@ namespace {
 constexpr std::int64_t kPollIntervalSteps = 100;
 constexpr std::int64_t kRetryIntervalSteps = 20;
 constexpr std::int64_t kPeerTimeoutSteps = 300;
+constexpr std::int64_t kRescanDelaySteps = 5000;
 
 }  // namespace
 
@@ -26,6 +27,8 @@ std::vector<CatalogEntry> CatalogExchange::step() {
   has_caught_up_ |= step_count_ >= kPeerTimeoutSteps && !is_peer_reachable();
   return entries;
 }
+
+void CatalogExchange::schedule_rescan() { rescan_step_ = std::min(rescan_step_, step_count_ + kRescanDelaySteps); }
 
 void CatalogExchange::answer_query(const CatalogQuery& query) {
   const std::size_t page_size =
@@ -52,6 +55,10 @@ void CatalogExchange::receive_page(const CatalogPage& page, const MessageInfo& i
   }
   peer_revision_ = page.last_revision;
   has_caught_up_ |= info.tail.empty();
+  if (info.tail.empty() && step_count_ >= rescan_step_) {
+    rescan_step_ = kNever;
+    peer_revision_ = 0;
+  }
   query_step_ = step_count_ + (info.tail.empty() ? kPollIntervalSteps : 0);
 }
 

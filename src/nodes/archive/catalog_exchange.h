@@ -20,6 +20,9 @@ class CatalogExchange {
   /// False after a start, until the peer's catalog has been read or the peer has failed to answer.
   [[nodiscard]] bool has_caught_up() const { return has_caught_up_; }
 
+  /// Reads the peer's whole catalog again after a delay, which restores the entries that the caller has dropped.
+  void schedule_rescan();
+
  private:
   void answer_query(const CatalogQuery& query);
   void receive_page(const CatalogPage& page, const MessageInfo& info, std::vector<CatalogEntry>& entries);
@@ -29,6 +32,7 @@ class CatalogExchange {
   const Catalog& catalog_;
   std::int64_t step_count_ = 0;
   std::int64_t query_step_ = 0;
+  std::int64_t rescan_step_ = kNever;
   std::int64_t reachable_until_step_ = 0;
   std::uint64_t peer_incarnation_ = 0;
   std::uint64_t peer_revision_ = 0;

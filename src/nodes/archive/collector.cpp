@@ -28,7 +28,7 @@ int get_max_flushes_per_step(const PlantConfig& plant) {
 }  // namespace
 
 Collector::Collector(const BootContext& context, Participant& participant, const RecordDisk& disk, Catalog& catalog,
-                     RecordStore& store, const CatalogExchange& exchange)
+                     RecordStore& store, CatalogExchange& exchange)
     : layout_(context.plant.layout),
       participant_(participant),
       disk_(disk),
@@ -176,7 +176,9 @@ void Collector::send_credit(Channel& channel) {
 void Collector::end_transfer(Channel& channel, Ending ending) {
   Transfer& transfer = *channel.transfer;
   if (transfer.source == Source::kPeer) {
-    if (ending == Ending::kUnavailable) transfer.record->peer_entry.reset();
+    // Without the peer's entry, the sensor is asked instead.
+    transfer.record->peer_entry.reset();
+    exchange_.schedule_rescan();
     abort_transfer(channel);
     return;
   }

@@ -16,7 +16,7 @@ inline constexpr std::int64_t kSourceTimeoutSteps = 1000;
 class Collector {
  public:
   Collector(const BootContext& context, Participant& participant, const RecordDisk& disk, Catalog& catalog,
-            RecordStore& store, const CatalogExchange& exchange);
+            RecordStore& store, CatalogExchange& exchange);
 
   /// Queues the record if a source can improve it. Call it whenever its entry or the knowledge of its sources changes.
   void schedule_record(const CatalogRecord& record);
@@ -69,7 +69,7 @@ class Collector {
   const RecordDisk& disk_;
   Catalog& catalog_;
   RecordStore& store_;
-  const CatalogExchange& exchange_;
+  CatalogExchange& exchange_;
   unsigned archive_bit_;
   float chunks_per_cycle_;
   int max_flushes_per_step_;

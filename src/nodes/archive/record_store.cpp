@@ -84,9 +84,11 @@ RecordStore::JobId RecordStore::open_job(const CatalogEntry& stored_entry, bool 
 bool RecordStore::write_rows(JobId job_id, std::uint32_t first_row_index, std::span<const ComtradeRow> rows) {
   Job& job = jobs_.at(job_id);
   job.has_new_rows = true;
-  return submit_request(
-      job_id, job,
-      {.path = job.data_path, .offset = first_row_index * sizeof(ComtradeRow), .data = std::as_bytes(rows)});
+  return submit_request(job_id, job,
+                        {.path = job.data_path,
+                         .offset = first_row_index * sizeof(ComtradeRow),
+                         .data = std::as_bytes(rows),
+                         .defers_sync = true});
 }
 
 void RecordStore::commit_job(JobId job_id, const CatalogEntry& entry) {

@@ -1,6 +1,11 @@
 #include "nodes/archive/repair_server.h"
 
 namespace peerex {
+namespace {
+
+constexpr int kMaxReadCount = 3;
+
+}  // namespace
 
 std::vector<CatalogRecord*> RepairServer::step(std::span<const StorageCompletion> completions) {
   ++step_count_;
@@ -31,21 +36,27 @@ void RepairServer::receive_credit(const RecordCredit& credit) {
   if (const auto session = std::ranges::find(sessions_, entry, &Session::entry); session != sessions_.end()) {
     sessions_.splice(sessions_.end(), sessions_, session);
   } else {
-    if (record->is_busy || !disk_.submit({.tag = next_read_tag_,
-                                          .operation = StorageOperation::kRead,
-                                          .path = get_stored_path(plant_.layout, entry.key, entry.stage) + ".dat",
-                                          .read_size = entry.rows.row_count * sizeof(ComtradeRow)})) {
-      return;
-    }
+    if (record->is_busy) return;
     // The peer does not say when a transfer ends, so finished sessions stay until they expire or are evicted.
     if (sessions_.size() == 2 * kMaxRepairTransferCount) sessions_.pop_front();
-    sessions_.push_back({.entry = entry, .read_tag = next_read_tag_++});
+    sessions_.push_back({.entry = entry});
   }
   sessions_.back().window.apply_credit(credit, step_count_);
+  if (!sessions_.back().read_tag) submit_read(sessions_.back());
+}
+
+void RepairServer::submit_read(Session& session) {
+  const CatalogEntry& entry = session.entry;
+  if (disk_.submit({.tag = next_read_tag_,
+                    .operation = StorageOperation::kRead,
+                    .path = get_stored_path(plant_.layout, entry.key, entry.stage) + ".dat",
+                    .read_size = entry.rows.row_count * sizeof(ComtradeRow)})) {
+    session.read_tag = next_read_tag_++;
+  }
 }
 
 CatalogRecord* RepairServer::complete_read(const StorageCompletion& completion) {
-  const auto session = std::ranges::find(sessions_, completion.tag, &Session::read_tag);
+  const auto session = std::ranges::find(sessions_, std::optional(completion.tag), &Session::read_tag);
   if (session == sessions_.end()) return nullptr;
   const CatalogEntry entry = session->entry;
   if (completion.status == StorageStatus::kOk && completion.data.size() == entry.rows.row_count * sizeof(ComtradeRow) &&
@@ -54,6 +65,10 @@ CatalogRecord* RepairServer::complete_read(const StorageCompletion& completion) 
     for (std::size_t offset = 0; offset < completion.data.size(); offset += sizeof(ComtradeRow)) {
       session->samples.push_back(load_value<ComtradeRow>(completion.data.data() + offset).values);
     }
+    return nullptr;
+  }
+  if (completion.status == StorageStatus::kIoError && ++session->failed_read_count < kMaxReadCount) {
+    session->read_tag.reset();
     return nullptr;
   }
   sessions_.erase(session);

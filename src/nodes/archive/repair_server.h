@@ -20,7 +20,9 @@ class RepairServer {
  private:
   struct Session {
     CatalogEntry entry;
-    std::uint64_t read_tag = 0;
+    /// Unset while the read has yet to be submitted.
+    std::optional<std::uint64_t> read_tag;
+    int failed_read_count = 0;
     /// Empty until the read completes.
     std::vector<WaveformSample> samples;
     SendWindow window;
@@ -31,6 +33,7 @@ class RepairServer {
   void receive_credit(const RecordCredit& credit);
   /// Returns the record if its file is missing or damaged.
   CatalogRecord* complete_read(const StorageCompletion& completion);
+  void submit_read(Session& session);
   void send_chunks(Session& session);
 
   const PlantConfig& plant_;

@@ -13,9 +13,9 @@ class RecordDisk {
 
   RecordDisk(const BootContext& context, NodeCore& core);
 
-  /// Call it first in each step.
-  void step(std::span<const StorageCompletion> completions) {
-    if (is_failing_ || !completions.empty()) update_condition(completions);
+  /// Call it first in each step. Returns whether the disk has just recovered.
+  bool step(std::span<const StorageCompletion> completions) {
+    return (is_failing_ || !completions.empty()) && update_condition(completions);
   }
 
   /// Returns false if the caller must try again in a later step. Sets the request's write-back interval.
@@ -27,7 +27,7 @@ class RecordDisk {
   [[nodiscard]] bool is_failing() const { return is_failing_; }
 
  private:
-  void update_condition(std::span<const StorageCompletion> completions);
+  bool update_condition(std::span<const StorageCompletion> completions);
 
   bool is_failing_ = false;
   bool is_probe_pending_ = false;

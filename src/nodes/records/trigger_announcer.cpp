@@ -72,6 +72,9 @@ bool TriggerAnnouncer::may_accept(Cycle proposed_cycle) {
 }
 
 void TriggerAnnouncer::propose_trigger(Cycle cycle) {
+  // After a long gap a controller cannot tell when the contact closed, and it has no samples to preserve.
+  const bool is_time_unknown = std::abs(cycle - previous_cycle_) > holdoff_cycles_;
+  if (!is_sensor_ && (is_time_unknown || step_count_ - acceptance_step_ <= holdoff_cycles_)) return;
   const Trigger proposal{.cycle = cycle,
                          .earliest_cycle = std::min(previous_cycle_ + 1, cycle),
                          .overdue_step = step_count_ + kProposalTimeoutSteps};
@@ -95,7 +98,11 @@ void TriggerAnnouncer::add_trigger(Cycle cycle, TriggerState state) {
     }
     return;
   }
-  const auto is_replaced = [&](const Trigger& own) { return !own.is_accepted() && is_covered_by(own, cycle); };
+  // A controller's cycle follows its clock, which may be wrong, so it also relates events to triggers by its steps.
+  acceptance_step_ = step_count_;
+  const auto is_replaced = [&](const Trigger& own) {
+    return (!own.is_accepted() && is_covered_by(own, cycle)) || (!is_sensor_ && own.state == TriggerState::kProposed);
+  };
   triggers_.erase(std::remove_if(triggers_.begin(), triggers_.end(), is_replaced), triggers_.end());
   insert_trigger({.cycle = cycle, .earliest_cycle = cycle, .state = state});
 }

@@ -58,6 +58,8 @@ class TriggerAnnouncer {
   Cycle holdoff_cycles_;
   std::int64_t announcement_step_ = kNever;
   std::int64_t repeat_steps_ = 0;
+  /// When this node last learned of an accepted trigger.
+  std::int64_t acceptance_step_ = kNoCycle;
   StaticVector<Trigger, kMaxTriggerCount> triggers_;
 };
 

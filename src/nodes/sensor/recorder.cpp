@@ -151,6 +151,12 @@ void Recorder::close_capture(Capture& capture) {
   open_captures_.erase(std::ranges::find(open_captures_, &capture));
 }
 
+void Recorder::remove_closed_spools() {
+  for (Capture& slot : slots_) {
+    if (!slot.is_open()) slot.close(disk_);
+  }
+}
+
 void Recorder::copy_ring(Capture& capture) const {
   const std::int64_t first_index = capture.get_info().buffer_first_index;
   const RecordLossReason gap_reason = get_gap_reason(first_index);

@@ -31,6 +31,8 @@ class Recorder {
   /// Returns why a trigger has no capture.
   [[nodiscard]] RecordLossReason get_loss_reason(Cycle trigger_cycle) const;
   void close_capture(Capture& capture);
+  /// Repeats the removals that a disk fault may have prevented.
+  void remove_closed_spools();
 
   void spool_captures(std::span<const StorageCompletion> completions) {
     for (Capture* capture : open_captures_) capture->spool_samples(completions, disk_);

@@ -23,7 +23,7 @@ class SensorNode final : public Node {
     const Sample sample = make_sample(reading.measurement);
     Writer<Sample>(core_.get_participant()).write(sample);
 
-    disk_.step(completions);
+    if (disk_.step(completions)) recorder_.remove_closed_spools();
     recorder_.append_block(reading.waveform);
     const bool has_event = detector_.detect_excursion(reading.measurement.voltage_pu) || input.manual_trigger;
     if (announcer_.step(recorder_.get_cycle(), has_event, output)) {

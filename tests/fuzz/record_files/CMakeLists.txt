@@ -1,0 +1,1 @@
+peerex_add_fuzzer(record_files LIBRARIES peerex_nodes_archive peerex_nodes_sensor)
