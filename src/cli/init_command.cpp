@@ -1,8 +1,6 @@
-#include <fcntl.h>
+#include <fmt/core.h>
 
-#include "cli/command.h"
-#include "core/error.h"
-#include "core/file.h"
+#include "cli/shared_options.h"
 
 namespace peerex {
 
@@ -17,11 +15,7 @@ class InitCommand : public Subcommand {
   }
 
   int run_command() override {
-    try {
-      write_all(open_file(path_, O_WRONLY | O_CREAT | O_EXCL), std::as_bytes(std::span(get_starter_scenario_text())));
-    } catch (const std::system_error& error) {
-      throw InputError("{}", error.what());
-    }
+    create_output_file(path_, get_starter_scenario_text());
     fmt::print("Wrote {}. Its first lines say how to run it.\n", path_.string());
     return 0;
   }

@@ -1,8 +1,10 @@
 #include "cli/shared_options.h"
 
+#include <fcntl.h>
 #include <sched.h>
 
 #include "core/error.h"
+#include "core/file.h"
 
 namespace peerex {
 
@@ -27,6 +29,14 @@ Option make_jobs_option(int& job_count) {
   check_system_call(sched_getaffinity(0, sizeof cores, &cores), "sched_getaffinity");
   job_count = CPU_COUNT(&cores);
   return {.name = "--jobs", .destination = &job_count, .description = "Cores to use", .range = Range{1, CPU_SETSIZE}};
+}
+
+void create_output_file(const std::filesystem::path& path, std::string_view content) {
+  try {
+    write_all(open_file(path, O_WRONLY | O_CREAT | O_EXCL), std::as_bytes(std::span(content)));
+  } catch (const std::system_error& error) {
+    throw InputError("{}", error.what());
+  }
 }
 
 }  // namespace peerex

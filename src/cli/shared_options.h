@@ -20,4 +20,7 @@ struct ScenarioOptions {
 /// Returns --jobs, and sets `job_count` to its default: the number of cores in the affinity mask.
 [[nodiscard]] Option make_jobs_option(int& job_count);
 
+/// Writes a new file that an option names. Throws InputError if `path` exists or is not writable.
+void create_output_file(const std::filesystem::path& path, std::string_view content);
+
 }  // namespace peerex

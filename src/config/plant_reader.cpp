@@ -58,10 +58,15 @@ Topology read_topology(TableReader& root, const PlantConfig& plant) {
   TopologyKind kind{};
   root.get_table("network")("topology", kind);
   std::vector<TableReader> tables = root.get_tables("switch", kMaxSwitchTableCount);
+  const double field_rate_mbit_s = plant.network.field_link_rate_mbit_s;
   if (kind != TopologyKind::kCustom) {
     if (!tables.empty()) root.reject("switch", "[[switch]] tables require topology = \"custom\" in [network]");
-    return build_topology(generate_switches(kind, plant.layout, plant.network), plant.layout).value();
+    root.check_relation(field_rate_mbit_s == 0 || field_rate_mbit_s >= kLinkRateRangeMbitS.minimum,
+                        {"network.field_link_rate_mbit_s"}, "expected 0, or at least 1");
+    return generate_topology(kind, plant.layout, plant.network);
   }
+  root.check_relation(field_rate_mbit_s == 0, {"network.field_link_rate_mbit_s"},
+                      "a custom topology sets node_rate_mbit_s in [[switch]] instead");
 
   const NameTable node_names = NameTable::list_nodes(plant.layout);
   std::vector<SwitchConfig> switches;

@@ -57,15 +57,15 @@ std::string format_units(const std::vector<UnitConfig>& units, const UnitConfig&
 std::string format_topology(const PlantConfig& plant) {
   const TopologyKind kind = parse_enum<TopologyKind>(plant.network.topology).value();
   const bool is_custom = kind == TopologyKind::kCustom;
-  const auto switches = is_custom ? extract_switches(plant) : generate_switches(kind, plant.layout, plant.network);
+  const auto switches = is_custom ? extract_switches(plant) : std::vector<SwitchConfig>();
   std::string text;
-  if (is_custom) {
-    const TableWriter defaults = write_switch(get_default_switch(plant.network), plant.layout);
-    for (const SwitchConfig& config : switches)
-      text += "\n[[switch]]\n" + format_difference(write_switch(config, plant.layout), defaults);
-  }
 
-  const Topology default_topology = build_topology(switches, plant.layout).value();
+  const TableWriter defaults = write_switch(get_default_switch(plant.network), plant.layout);
+  for (const SwitchConfig& config : switches)
+    text += "\n[[switch]]\n" + format_difference(write_switch(config, plant.layout), defaults);
+
+  const Topology default_topology =
+      is_custom ? build_topology(switches, plant.layout).value() : generate_topology(kind, plant.layout, plant.network);
   for (LanId lan = 0; lan < kLanCount; ++lan) {
     const std::vector<Device>& devices = plant.topology[lan].devices;
     for (std::size_t index = 0; index < devices.size(); ++index) {

@@ -13,6 +13,10 @@ namespace {
 constexpr std::string_view kOverridePrefix = "--set ";
 constexpr int kMaxKeyDepth = 16;
 
+std::ptrdiff_t get_line_number(std::string_view text, std::size_t index) {
+  return std::ranges::count(text.substr(0, index), '\n') + 1;
+}
+
 /// Returns the index of the last character of the string literal that opens at `start`.
 std::size_t skip_string(std::string_view text, std::size_t start) {
   const char quote = text[start];
@@ -35,7 +39,7 @@ void check_key_depth(std::string_view text, const std::string& source_name) {
     if (character == '\n' || character == '=' || character == ',') depth = 1;
     if (character == '.' && ++depth > kMaxKeyDepth) {
       throw InputError("{}:{}: a dotted key exceeds the limit of {} components", source_name,
-                       std::ranges::count(text.substr(0, index), '\n') + 1, kMaxKeyDepth);
+                       get_line_number(text, index), kMaxKeyDepth);
     }
   }
 }
@@ -70,7 +74,15 @@ std::string read_input_file(const std::filesystem::path& path) {
   return content;
 }
 
+void check_text_encoding(std::string_view text, const std::string& source_name) {
+  const std::size_t index = text.find('\0');
+  if (index == std::string_view::npos) return;
+  throw InputError("{}:{}: found a NUL byte, as in a UTF-16 or binary file; save the file as UTF-8", source_name,
+                   get_line_number(text, index));
+}
+
 toml::table parse_document(std::string_view text, const std::string& source_name) {
+  check_text_encoding(text, source_name);
   check_key_depth(text, source_name);
   try {
     return toml::parse(text, std::string_view(source_name));

@@ -14,6 +14,9 @@ inline constexpr std::size_t kMaxInputBytes = std::size_t{32} << 20;
 /// Reads a file or a pipe of at most kMaxInputBytes.
 [[nodiscard]] std::string read_input_file(const std::filesystem::path& path);
 
+/// Rejects UTF-16 and binary files.
+void check_text_encoding(std::string_view text, const std::string& source_name);
+
 [[nodiscard]] toml::table parse_document(std::string_view text, const std::string& source_name);
 
 /// Parses "section.key=value". A value that is not valid TOML is a string, because shells remove quotes.

@@ -162,7 +162,7 @@ SwitchConfig get_default_switch(const NetworkConfig& network) {
           .node_delay_us = network.field_link_delay_us};
 }
 
-std::vector<SwitchConfig> generate_switches(TopologyKind kind, const Layout& layout, const NetworkConfig& network) {
+Topology generate_topology(TopologyKind kind, const Layout& layout, const NetworkConfig& network) {
   std::vector<SwitchConfig> switches;
   const auto add_switch = [&](std::string name, std::string uplink, double delay_us, double node_delay_us) -> auto& {
     SwitchConfig& config = switches.emplace_back(get_default_switch(network));
@@ -190,7 +190,13 @@ std::vector<SwitchConfig> generate_switches(TopologyKind kind, const Layout& lay
     attach_role(unit_switch, layout, NodeRole::kSensor, unit);
     attach_role(unit_switch, layout, NodeRole::kBridge, unit);
   }
-  return switches;
+
+  Topology topology = build_topology(switches, layout).value();
+  for (int node = 0; network.field_link_rate_mbit_s > 0 && node < layout.get_node_count(); ++node) {
+    if (layout.get_role(node) != NodeRole::kSensor && layout.get_role(node) != NodeRole::kBridge) continue;
+    for (LanTopology& lan : topology) lan.devices[node].rate_mbit_s = network.field_link_rate_mbit_s;
+  }
+  return topology;
 }
 
 tl::expected<Topology, TopologyError> build_topology(const std::vector<SwitchConfig>& switches, const Layout& layout) {

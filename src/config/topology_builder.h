@@ -70,14 +70,13 @@ struct TopologyError {
 /// Returns the values of the keys that a [[switch]] table omits.
 [[nodiscard]] SwitchConfig get_default_switch(const NetworkConfig& network);
 
-/// Requires kind != kCustom.
-[[nodiscard]] std::vector<SwitchConfig> generate_switches(TopologyKind kind, const Layout& layout,
-                                                          const NetworkConfig& network);
-
 /// Fails unless, on each LAN, `switches` form one tree to which each node is attached once.
 /// Each LAN's switches get their DeviceIds in the order of `switches`.
 [[nodiscard]] tl::expected<Topology, TopologyError> build_topology(const std::vector<SwitchConfig>& switches,
                                                                    const Layout& layout);
+
+/// Generates the switches of a built-in topology and builds them. Requires kind != kCustom.
+[[nodiscard]] Topology generate_topology(TopologyKind kind, const Layout& layout, const NetworkConfig& network);
 
 /// The inverse of build_topology(), except that all node links of a switch get the values of its first one.
 [[nodiscard]] std::vector<SwitchConfig> extract_switches(const PlantConfig& plant);
