@@ -65,15 +65,16 @@ struct Event {
 
   DiskState disk = DiskState::kKept;
   Direction direction = Direction::kBoth;
+  TrafficClass traffic_class = TrafficClass::kControl;
+  DiskFaultMode disk_fault_mode = DiskFaultMode::kFull;
+  SensorFaultMode sensor_fault_mode = SensorFaultMode::kGain;
+  ControlMode control_mode = ControlMode::kVoltage;
   /// Empty means all nodes.
   std::vector<NodeId> from;
   double delay_us = 0;
-  TrafficClass traffic_class = TrafficClass::kControl;
   double rate_mbit_s = 0;
   double offset_us = 0;
   double drift_ppm = 0;
-  DiskFaultMode disk_fault_mode = DiskFaultMode::kFull;
-  SensorFaultMode sensor_fault_mode = SensorFaultMode::kGain;
   double gain = 1;
   double ramp_ms = 0;
   double value_pu = 0;
@@ -82,7 +83,6 @@ struct Event {
   double duplicate_ratio = 0;
   double duplicate_delay_us = 0;
   double reactance_pu = 0;
-  ControlMode control_mode = ControlMode::kVoltage;
   /// kNoNode: the client chooses a gateway that is running.
   NodeId gateway = kNoNode;
   /// Empty: the client generates one.

@@ -119,8 +119,9 @@ TableReader TableReader::get_table(std::string_view key) {
 }
 
 std::vector<TableReader> TableReader::get_tables(std::string_view key, std::size_t max_count) {
-  if (!contains(key)) return {};
+  known_keys_.emplace_back(key);
   const auto [node, document_index] = find_definition(key);
+  if (node == nullptr) return {};
   const toml::array* array = node->as_array();
   if (array == nullptr || !(array->empty() || array->is_array_of_tables())) {
     reject(key, fmt::format("expected an array of tables; write [[{}]] with double brackets", get_path(key)));

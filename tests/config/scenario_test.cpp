@@ -25,16 +25,11 @@ TEST(Scenario, LoadsTheMission) {
 }
 
 TEST(Scenario, OverridesApplyToTopLevelAndNestedKeys) {
-  const std::vector<std::string> overrides{"seed=18446744073709551615",
-                                           "start=cold",
-                                           "network.shaping=false",
-                                           "network.topology=unit-cells",
-                                           "unit.u02.generator.h=3",
-                                           "link.u01.c1/b.delay_us=7",
-                                           "link.\"u01.c1/a\".delay_us=8",
-                                           "plant.unit_count=3",
-                                           "plant.unit_count=2.0",
-                                           "grid.lines=[{x_pu=0.3}]"};
+  const std::vector<std::string> overrides{"seed=18446744073709551615",    "start=cold",
+                                           "network.shaping=false",        "network.topology=unit-cells",
+                                           "unit.u02.generator.h=3",       "link.u01.c1/b.delay_us=7",
+                                           "link.\"u01.c1/a\".delay_us=8", "plant.unit_count=3",
+                                           "plant.unit_count=2.0",         "grid.lines=[{x_pu=0.3}]"};
   const Scenario scenario = parse_scenario("seed = 5", overrides);
   EXPECT_EQ(scenario.seed, UINT64_MAX);
   EXPECT_EQ(scenario.start, StartMode::kCold);
@@ -145,8 +140,8 @@ TEST(FormatEvent, PreservesTheParametersOfEveryType) {
            R"("wrong_output";target = "u01.c4";value_pu = -inf)",
            R"("wrong_output";target = "u01.c4";value_pu = -0.0)",
            R"("link_down";target = "b.rack2/up";direction = "out")",
-           R"("link_noise";target = "u01.c1/b";loss_ratio = 0.1;corrupt_ratio = 1e-05;duplicate_ratio = 1;)"
-           "duplicate_delay_us = 4",
+           R"("link_noise";target = "u01.c1/b";loss_ratio = 0.1;corrupt_ratio = 1e-05;duplicate_ratio = 1
+duplicate_delay_us = 4)",
            R"("switch_reboot";target = "b.u07")",
            R"("grid_fault";reactance_pu = 0.1)",
            R"("grid_voltage";value_pu = 0.95;ramp_ms = 10)",
