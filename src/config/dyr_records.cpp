@@ -27,9 +27,14 @@ bool split_line(std::string_view line, int line_number, const std::string& file_
       throw InputError("{}:{}: {}: the closing quote is missing", file_name, line_number, abbreviate_text(line));
     }
     const std::string text = abbreviate_text(line.substr(quote_size, end - quote_size));
-    record.push_back({boost::to_upper_copy(boost::trim_copy(text)), line_number});
+    record.push_back({boost::to_upper_copy(boost::trim_copy(text)), line_number, is_quoted});
     line.remove_prefix(end + quote_size);
   }
+}
+
+/// A record starts with a bus number, or with a name and a quoted model.
+bool has_valid_start(const DyrRecord& record) {
+  return boost::all(record[0].text, boost::is_any_of("-0123456789")) || (record.size() > 1 && record[1].is_quoted);
 }
 
 }  // namespace
@@ -54,7 +59,7 @@ std::vector<DyrRecord> split_dyr_records(std::string text, const std::string& fi
     if (field_count + record.size() > kMaxFieldCount) {
       throw InputError("{}:{}: the file exceeds the limit of {} fields", file_name, line_number, kMaxFieldCount);
     }
-    if (record.front().text.empty() || !boost::all(record.front().text, boost::is_digit() || boost::is_any_of("-"))) {
+    if (!has_valid_start(record)) {
       throw InputError("{}:{}: {}: expected a bus number at the start of a record, or // before a comment", file_name,
                        line_number, abbreviate_text(line));
     }

@@ -9,6 +9,7 @@ struct DyrField {
   /// Without quotes or padding, in upper case.
   std::string text;
   int line_number = 0;
+  bool is_quoted = false;
 };
 
 /// The fields of one record: bus, model, machine id and the model's parameters. It has at least two.

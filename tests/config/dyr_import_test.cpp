@@ -67,6 +67,8 @@ TEST(ImportDyr, SpellingsOfOneFileGiveOnePlant) {
                                                                {"0.045", "+.45D-01"},
                                                                {"// Two", "\xef\xbb\xbf@! Two"},
                                                                {"// Two", "/ Two"},
+                                                               {"  /", "/"},
+                                                               {"101 'HYGOV'", "Line 'Switching'"},
                                                                {"upper", "\xd8vre 'R\xf8ss\xe5ga"},
                                                                {"0.95\n", "0.95\n// Xq, X'd\n\n"}};
   for (const auto& [old_text, new_text] : edits) {
