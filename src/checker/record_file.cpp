@@ -23,12 +23,15 @@ struct DataRow {
 
 constexpr std::uintmax_t kMaxConfigurationBytes = 1 << 16;
 constexpr std::size_t kBlocksPerRead = 256;
+constexpr double kSecondsPerDay = 86'400;
 
 /// Zero-based line numbers of a .cfg file with one sampling rate.
 constexpr std::size_t kFirstChannelLine = 2;
 constexpr std::size_t kRateCountLine = kFirstChannelLine + kWaveformChannelCount + 1;
 constexpr std::size_t kRateLine = kRateCountLine + 1;
-constexpr std::size_t kFileTypeLine = kRateLine + 3;
+constexpr std::size_t kStartTimeLine = kRateLine + 1;
+constexpr std::size_t kTriggerTimeLine = kStartTimeLine + 1;
+constexpr std::size_t kFileTypeLine = kTriggerTimeLine + 1;
 constexpr std::size_t kTimeMultiplierLine = kFileTypeLine + 1;
 constexpr std::size_t kLineCount = kTimeMultiplierLine + 3;
 
@@ -43,20 +46,26 @@ std::vector<std::string_view> split_text(std::string_view text, std::string_view
 }
 
 /// Returns NaN unless the line has a field `index` that is a number.
-double parse_field(std::string_view line, std::size_t index) {
-  const std::vector<std::string_view> fields = split_text(line, ",");
+double parse_field(std::string_view line, std::size_t index, std::string_view separator = ",") {
+  const std::vector<std::string_view> fields = split_text(line, separator);
   double value = std::numeric_limits<double>::quiet_NaN();
   if (index < fields.size()) std::from_chars(fields[index].begin(), fields[index].end(), value);
   return value;
 }
 
-std::optional<std::string> find_configuration_defect(std::span<const std::string_view> lines, int sample_rate_hz,
-                                                     std::uint64_t sample_count) {
+/// Parses "dd/mm/yyyy,hh:mm:ss.ssssss".
+double parse_time_of_day_s(std::string_view line) {
+  const std::string_view time = split_text(line, ",").back();
+  return 3600 * parse_field(time, 0, ":") + 60 * parse_field(time, 1, ":") + parse_field(time, 2, ":");
+}
+
+std::optional<std::string> find_configuration_defect(std::span<const std::string_view> lines,
+                                                     const ExpectedRecord& expected, std::uint64_t sample_count) {
   if (lines.size() != kLineCount + 1 || !lines.back().empty()) {
     return fmt::format("the .cfg file does not have {} lines that end with CRLF", kLineCount);
   }
   std::array<bool, kLineCount> is_wrong{};
-  is_wrong[0] = parse_field(lines[0], 2) != 2013;
+  is_wrong[0] = !lines[0].ends_with("," + expected.sensor_name + ",2013");
   is_wrong[1] = lines[1] != fmt::format("{0},{0}A,0D", kWaveformChannelCount);
   for (std::size_t index = 0; index < kWaveformChannelCount; ++index) {
     const std::string_view line = lines[kFirstChannelLine + index];
@@ -65,8 +74,12 @@ std::optional<std::string> find_configuration_defect(std::span<const std::string
         parse_field(line, 5) != kWaveformChannels[index].scale || parse_field(line, 6) != 0;
   }
   is_wrong[kRateCountLine] = lines[kRateCountLine] != "1";
-  is_wrong[kRateLine] = parse_field(lines[kRateLine], 0) != sample_rate_hz ||
+  is_wrong[kRateLine] = parse_field(lines[kRateLine], 0) != expected.sample_rate_hz ||
                         parse_field(lines[kRateLine], 1) != static_cast<double>(sample_count);
+  const double pre_trigger_s =
+      parse_time_of_day_s(lines[kTriggerTimeLine]) - parse_time_of_day_s(lines[kStartTimeLine]);
+  const double error_s = std::remainder(pre_trigger_s - to_seconds(expected.pre_trigger_ns), kSecondsPerDay);
+  is_wrong[kTriggerTimeLine] = !(std::abs(error_s) <= to_seconds(expected.tolerance_ns));
   is_wrong[kFileTypeLine] = lines[kFileTypeLine] != "BINARY";
   const auto wrong_index = static_cast<std::size_t>(std::ranges::find(is_wrong, true) - is_wrong.begin());
   if (wrong_index == kLineCount) return std::nullopt;
@@ -106,10 +119,9 @@ std::optional<std::string> find_data_defect(const FileDescriptor& file, std::spa
 
 }  // namespace
 
-std::optional<std::string> find_record_defect(const std::filesystem::path& base_path, const RecorderConfig& recorder,
-                                              std::span<const WaveformChecksum> blocks) {
+std::optional<std::string> find_record_defect(const std::filesystem::path& base_path, const ExpectedRecord& expected) {
   std::uint64_t sample_count = 0;
-  for (const WaveformChecksum& block : blocks) {
+  for (const WaveformChecksum& block : expected.blocks) {
     if (block.sample_count > kMaxWaveformSamplesPerCycle)
       return fmt::format("a block has {} samples", block.sample_count);
     sample_count += block.sample_count;
@@ -125,9 +137,9 @@ std::optional<std::string> find_record_defect(const std::filesystem::path& base_
   }
   const std::string configuration = read_file(configuration_path);
   const std::vector<std::string_view> lines = split_text(configuration, "\r\n");
-  if (auto defect = find_configuration_defect(lines, recorder.sample_rate_hz, sample_count)) return defect;
+  if (auto defect = find_configuration_defect(lines, expected, sample_count)) return defect;
   const double tick_us = parse_field(lines[kTimeMultiplierLine], 0);
-  return find_data_defect(open_file(data_path, O_RDONLY), blocks, 1e6 / recorder.sample_rate_hz / tick_us);
+  return find_data_defect(open_file(data_path, O_RDONLY), expected.blocks, 1e6 / expected.sample_rate_hz / tick_us);
 }
 
 }  // namespace peerex

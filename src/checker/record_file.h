@@ -5,15 +5,22 @@
 #include <span>
 #include <string>
 
-#include "config/plant.h"
 #include "history/rows.h"
 
 namespace peerex {
 
-/// Reads the COMTRADE 2013 files `base_path`.cfg and .dat, and returns the first way in which they differ from a record
-/// of exactly `blocks`, or nullopt. It shares no code with the archive that wrote them.
+struct ExpectedRecord {
+  std::string sensor_name;
+  int sample_rate_hz = 0;
+  /// From the first sample to the trigger, and the tolerance of that time.
+  TimeNs pre_trigger_ns = 0;
+  TimeNs tolerance_ns = 0;
+  std::span<const WaveformChecksum> blocks;
+};
+
+/// Reads the COMTRADE 2013 files `base_path`.cfg and .dat, and returns the first way in which they differ from
+/// `expected`, or nullopt. It shares no code with the archive that wrote them.
 [[nodiscard]] std::optional<std::string> find_record_defect(const std::filesystem::path& base_path,
-                                                            const RecorderConfig& recorder,
-                                                            std::span<const WaveformChecksum> blocks);
+                                                            const ExpectedRecord& expected);
 
 }  // namespace peerex

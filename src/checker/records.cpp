@@ -1,7 +1,7 @@
 #include <set>
 
 #include "checker/promises.h"
-#include "checker/record_file.h"
+#include "checker/record_content.h"
 #include "checker/record_triggers.h"
 
 namespace peerex {
@@ -93,56 +93,8 @@ class RecordChecker {
     return {clause, record.sensor, interval, evidence_.beyond_premise.covers(interval)};
   }
 
-  /// Returns the converter's consecutive blocks that make up exactly the reported samples, or none.
-  [[nodiscard]] std::vector<WaveformChecksum> read_blocks(const RecordEvidence& record,
-                                                          const RecordObservation& row) const {
-    const TimeNs margin_ns = 2 * kCoverageToleranceCycleCount * evidence_.cycle_ns + get_clock_offset_ns(record.sensor);
-    std::vector<WaveformChecksum> blocks;
-    std::uint64_t sample_count = 0;
-    visit_rows<WaveformChecksum>(
-        station_.history, record.sensor, {record.capture.start_ns - margin_ns, record.capture.end_ns + margin_ns},
-        [&](TimeNs, const WaveformChecksum& block) {
-          if (sample_count >= row.sample_count ||
-              static_cast<std::uint64_t>(block.first_sample_index) != row.first_sample_index + sample_count) {
-            return;
-          }
-          blocks.push_back(block);
-          sample_count += block.sample_count;
-        });
-    if (sample_count != row.sample_count) blocks.clear();
-    return blocks;
-  }
-
-  /// A sensor cuts the record by its own clock. Returns the most by which faults have set that clock off.
-  [[nodiscard]] TimeNs get_clock_offset_ns(NodeId sensor) const {
-    double offset_us = 0;
-    for (const auto& [event, interval] : faults_.get_node(sensor).spans) {
-      const double duration_s = to_seconds(std::min(interval.end_ns, station_.window.end_ns) - interval.start_ns);
-      offset_us = std::max(offset_us, std::abs(event->offset_us) + std::abs(event->drift_ppm) * duration_s);
-    }
-    return from_us(offset_us);
-  }
-
-  [[nodiscard]] std::optional<std::string> find_range_defect(const RecordEvidence& record, const RecordObservation& row,
-                                                             std::span<const WaveformChecksum> blocks) const {
-    const double sample_ms = 1e3 / station_.plant.recorder.sample_rate_hz;
-    const double start_ms = static_cast<double>(row.first_sample_index) * sample_ms;
-    const double end_ms = start_ms + static_cast<double>(row.sample_count) * sample_ms;
-    const double cycle_ms = to_ms(evidence_.cycle_ns);
-    const double tolerance_ms = kCoverageToleranceCycleCount * cycle_ms + to_ms(get_clock_offset_ns(record.sensor));
-    // Only the start of the plant shortens a record, and the first block lies in the plant's second cycle.
-    const double min_duration_ms =
-        to_ms(record.capture.get_duration_ns()) - (record.capture.start_ns == 0 ? cycle_ms : 0) - 2 * sample_ms;
-    if (std::abs(end_ms - to_ms(record.capture.end_ns)) > tolerance_ms || end_ms - start_ms < min_duration_ms) {
-      return fmt::format("it covers {:.1f} to {:.1f} ms instead of {:.1f} to {:.1f} ms", start_ms, end_ms,
-                         to_ms(record.capture.start_ns), to_ms(record.capture.end_ns));
-    }
-    if (blocks.empty()) return "the sensor did not sample all of it";
-    return std::nullopt;
-  }
-
   void check_copies(const RecordEvidence& record, const ArchiveReport& first_copy, RecordOutcome& outcome) {
-    const std::vector<WaveformChecksum> blocks = read_blocks(record, first_copy.row);
+    const RecordContent content(evidence_, first_copy.row, record.capture);
     for (const NodeId archive : get_role_nodes(station_.layout, NodeRole::kArchive)) {
       const ArchiveReport* const copy = find_report(
           record, [&](const ArchiveReport& report) { return report.archive == archive && is_kept_copy(report); });
@@ -158,9 +110,7 @@ class RecordChecker {
         return exists(station_.run.get_directory() / (path + extension));
       };
       if (record.is_expired && !(has_file(".cfg") && has_file(".dat"))) continue;
-      std::optional<std::string> defect = find_range_defect(record, copy->row, blocks);
-      if (!defect) defect = find_record_defect(station_.run.get_directory() / path, station_.plant.recorder, blocks);
-      if (defect) {
+      if (const std::optional<std::string> defect = content.find_copy_defect(path)) {
         log_.add_breach(make_breach(kFalseComplete, record, {copy->time_ns, station_.window.end_ns}),
                         "{} was reported complete, but {}", path, *defect);
       } else if (++outcome.copy_count == 1) {

@@ -6,7 +6,6 @@
 #include <set>
 
 #include "checker/fault_timeline.h"
-#include "history/run_info.h"
 #include "report/charts.h"
 #include "report/wording.h"
 
@@ -100,41 +99,6 @@ void add_promise_violations(const StoredRun& run, Promise promise, const Promise
   }
 }
 
-/// Returns a table with one row for each object of `objects`. Its text fields come first.
-PageTable make_json_table(const nlohmann::json& objects) {
-  std::set<std::pair<bool, std::string>> columns;
-  for (const nlohmann::json& object : objects) {
-    for (const auto& [key, value] : object.items()) columns.insert({!value.is_string(), key});
-  }
-  PageTable table;
-  for (const auto& column : columns) table.headings.push_back(column.second);
-  for (const nlohmann::json& object : objects) {
-    std::vector<TableCell>& row = table.rows.emplace_back();
-    for (const std::string& key : table.headings) {
-      const nlohmann::json value = object.value(key, nlohmann::json(""));
-      if (value.is_number_float()) {
-        row.emplace_back(fmt::format("{:.2f}", value.get<double>()));
-      } else {
-        row.emplace_back(value.is_string() ? value.get<std::string>() : value.dump());
-      }
-    }
-  }
-  return table;
-}
-
-Chart make_load_chart(const nlohmann::json& load) {
-  Chart chart{.title = "Link load", .y_label = "Mbit/s"};
-  for (const nlohmann::json& series : load.at("series")) {
-    chart.series.push_back({series.at("name"), series.at("mbit_s")});
-    chart.x_values.resize(std::max(chart.x_values.size(), chart.series.back().values.size()));
-  }
-  const double interval_ms = load.at("interval_ms");
-  for (std::size_t index = 0; index < chart.x_values.size(); ++index) {
-    chart.x_values[index] = (static_cast<double>(index) + 0.5) * interval_ms;
-  }
-  return chart;
-}
-
 }  // namespace
 
 Severity get_severity(Verdict verdict) {
@@ -202,29 +166,6 @@ void add_rejoin_section(const StoredRun& run, const CheckResult& result, HtmlPag
     page.end_details();
   }
   if (rejoins.size() > 1) page.end_details();
-}
-
-void add_runtime_sections(const RunInfo& info, HtmlPage& page) {
-  const auto find_detail = [&](const char* path) {
-    const nlohmann::json::json_pointer pointer(path);
-    return info.details.contains(pointer) && !info.details[pointer].empty() ? &info.details[pointer] : nullptr;
-  };
-  if (const auto* const load = find_detail("/network/load")) page.add_chart(make_load_chart(*load));
-  if (const auto* const ports = find_detail("/network/ports")) {
-    page.begin_details(fmt::format("Port statistics ({} rows)", ports->size()));
-    page.add_table(make_json_table(*ports));
-    page.end_details();
-  }
-  if (const auto* const step_cpu = find_detail("/step_cpu")) {
-    page.add_heading("CPU time per step");
-    page.add_paragraph(
-        "Measured on this host. budget_us is the execution time that the plant file charges for a step.");
-    page.add_table(make_json_table(*step_cpu));
-  }
-  if (const auto* const pacing = find_detail("/pacing")) {
-    page.add_heading("Lag behind the wall clock");
-    page.add_table(make_json_table(nlohmann::json::array({*pacing})));
-  }
 }
 
 }  // namespace peerex

@@ -1,0 +1,102 @@
+#include <fmt/format.h>
+
+#include <set>
+
+#include "history/run_info.h"
+#include "report/html_sections.h"
+
+namespace peerex {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::size_t kMaxPortRowCount = 300;
+constexpr std::size_t kLoadChartCount = 3;
+
+std::string format_value(const json& value) {
+  if (value.is_number_float()) return fmt::format("{:.2f}", value.get<double>());
+  return value.is_string() ? value.get<std::string>() : value.dump();
+}
+
+/// Returns a table with one row for each element of `objects`, and its text fields first.
+PageTable make_table(const json& objects) {
+  std::set<std::pair<bool, std::string>> columns;
+  for (const json& object : objects) {
+    for (const auto& [key, value] : object.items()) columns.insert({!value.is_string(), key});
+  }
+  PageTable table;
+  for (const auto& column : columns) table.headings.push_back(column.second);
+  for (const json& object : objects) {
+    std::vector<TableCell>& row = table.rows.emplace_back();
+    for (const std::string& key : table.headings) row.emplace_back(format_value(object.value(key, json(""))));
+  }
+  return table;
+}
+
+Chart make_load_chart(const json& port, double interval_ms) {
+  Chart chart{.title = "Load of port " + port.at("port").get<std::string>(), .y_label = "Mbit/s"};
+  for (const std::string_view class_name : get_enum_names(TrafficClass{})) {
+    chart.series.push_back({std::string(class_name), port.at("mbit_s").value(class_name, std::vector<double>{})});
+    chart.x_values.resize(std::max(chart.x_values.size(), chart.series.back().values.size()));
+  }
+  for (ChartSeries& series : chart.series) series.values.resize(chart.x_values.size());
+  for (std::size_t index = 0; index < chart.x_values.size(); ++index) {
+    chart.x_values[index] = (static_cast<double>(index) + 0.5) * interval_ms;
+  }
+  return chart;
+}
+
+PageTable make_port_table(const json& ports) {
+  std::vector<std::pair<std::array<std::uint64_t, 3>, const json*>> ranking;
+  for (const json& port : ports)
+    ranking.push_back({{port.at("drop_count"), port.at("max_backlog_bytes"), port.at("byte_count")}, &port});
+  std::ranges::stable_sort(ranking, std::greater(), [](const auto& entry) { return entry.first; });
+  ranking.resize(std::min(ranking.size(), kMaxPortRowCount));
+  PageTable table{{"port", "class", "frame_count", "byte_count", "max_backlog_bytes", "drop_count", "drops"}};
+  for (const auto& entry : ranking) {
+    std::vector<TableCell>& row = table.rows.emplace_back();
+    for (const std::string& key : table.headings) row.emplace_back(format_value(entry.second->value(key, json(""))));
+  }
+  return table;
+}
+
+void add_lan(std::string_view name, const json& lan, HtmlPage& page) {
+  const json& loads = lan.at("load").at("ports");
+  const double interval_ms = lan.at("load").at("interval_ms");
+  if (!loads.empty()) page.add_chart(make_load_chart(loads.front(), interval_ms));
+  for (const json& violation : lan.value("/bound_check/violations"_json_pointer, json::array())) {
+    page.add_banner("Bound exceeded", format_value(violation), Severity::kWarning);
+  }
+  page.begin_details(fmt::format("{}: more ports, and their statistics", name));
+  for (std::size_t index = 1; index < std::min(loads.size(), kLoadChartCount); ++index) {
+    page.add_chart(make_load_chart(loads[index], interval_ms));
+  }
+  const PageTable table = make_port_table(lan.at("ports"));
+  page.add_paragraph(fmt::format("The {} queues with the most drops and the largest backlogs. report.json has all {}.",
+                                 table.rows.size(), lan.at("ports").size()));
+  page.add_table(table);
+  page.end_details();
+}
+
+}  // namespace
+
+void add_runtime_sections(const RunInfo& info, HtmlPage& page) {
+  const auto find_detail = [&](const char* path) {
+    const json::json_pointer pointer(path);
+    return info.details.contains(pointer) && !info.details[pointer].empty() ? &info.details[pointer] : nullptr;
+  };
+  if (const json* const lan = find_detail("/network/a")) add_lan("LAN A", *lan, page);
+  if (const json* const lan = find_detail("/network/b")) add_lan("LAN B", *lan, page);
+  if (const json* const step_cpu = find_detail("/step_cpu")) {
+    page.add_heading("CPU time per step");
+    page.add_paragraph(
+        "Measured on this host. budget_us is the execution time that the plant file charges for a step.");
+    page.add_table(make_table(*step_cpu));
+  }
+  if (const json* const pacing = find_detail("/pacing")) {
+    page.add_heading("Lag behind the wall clock");
+    page.add_table(make_table(json::array({*pacing})));
+  }
+}
+
+}  // namespace peerex

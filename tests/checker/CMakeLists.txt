@@ -1,0 +1,1 @@
+peerex_add_tests(checker checker_test_support)

@@ -1,0 +1,121 @@
+#include "tests/checker/expectations.h"
+
+namespace peerex {
+namespace {
+
+constexpr std::string_view kOneLanDown = "event = [{at_ms = 50, type = 'link_down', target = 'a.hall/up'}]";
+constexpr std::string_view kBridgeCutOff =
+    "event = [{at_ms = 99.5, type = 'link_down', target = 'u01.b1/*', duration_ms = 10}]";
+
+TEST(Freshness, FailsForTwoMissesInARow) {
+  SyntheticRun run(kOneLanDown);
+  run.set_holding("u01.b3", 100, 102);
+  run.add_alarm("u01.b3", Alarm::kBridgeHolding, "u01.b3", 101, 102);
+  const CheckResult result = expect_violations(run, {"freshness consecutive_misses fail"});
+  EXPECT_EQ(result.metrics.missed_cycle_count, 2);
+  EXPECT_EQ(result.metrics.max_miss_run.value, 2);
+  EXPECT_EQ(result.metrics.max_miss_run.node, "u01.b3");
+}
+
+TEST(Freshness, CountsASingleMissDuringAFault) {
+  SyntheticRun run(kOneLanDown);
+  run.set_holding("u01.b3", 100, 101);
+  EXPECT_EQ(expect_violations(run, {}).metrics.missed_cycle_count, 1);
+}
+
+TEST(Freshness, FailsForASingleMissWithoutAFault) {
+  SyntheticRun run;
+  run.set_holding("u01.b3", 100, 101);
+  expect_violations(run, {"freshness miss_without_fault fail"});
+}
+
+TEST(Freshness, CountsMissingRowsAndInvalidCommandsAsMisses) {
+  SyntheticRun run(kOneLanDown);
+  run.erase_rows<Firing>("u01.b1", 390, 400);
+  run.edit_rows<Firing>("u01.b2", 100, 103, [](Firing& row) { row.command = std::nan(""); });
+  EXPECT_EQ(expect_violations(run, {"freshness consecutive_misses fail"}).metrics.missed_cycle_count, 13);
+}
+
+TEST(Freshness, IsOutsideWhileCutOffAndFailsIfTheHoldOutlastsTheCut) {
+  SyntheticRun run(kBridgeCutOff);
+  run.add_alarm("u01.b1", Alarm::kBridgeHolding, "u01.b1", 100, 120);
+  run.set_holding("u01.b1", 100, 111);
+  EXPECT_EQ(expect_violations(run, {"freshness consecutive_misses outside"}).verdict, Verdict::kOutside);
+  run.set_holding("u01.b1", 111, 120);
+  EXPECT_EQ(
+      expect_violations(run, {"freshness consecutive_misses outside", "freshness consecutive_misses fail"}).verdict,
+      Verdict::kFail);
+}
+
+TEST(Freshness, ExemptsARestartedBridgeFor100Cycles) {
+  SyntheticRun run("event = [{at_ms = 50, type = 'crash', target = 'u01.b1', duration_ms = 50}]");
+  run.erase_rows<Firing>("u01.b1", 100, 200);
+  EXPECT_EQ(expect_violations(run, {}).metrics.missed_cycle_count, 0);
+  run.erase_rows<Firing>("u01.b1", 200, 202);
+  expect_violations(run, {"freshness miss_without_fault fail", "freshness consecutive_misses fail"});
+}
+
+TEST(Freshness, CountsFromTheInServiceTimeAndRequiresAColdUnitToStart) {
+  SyntheticRun run("start = 'cold'", {"plant.bridges_per_unit=2"});
+  run.edit_rows<MachineObservation>("u01", 0, 150, [](MachineObservation& row) { row.voltage_pu = 0.9; });
+  for (const char* const bridge : {"u01.b1", "u01.b2"}) run.erase_rows<Firing>(bridge, 0, 150);
+  EXPECT_EQ(expect_violations(run, {}).units[0].in_service_ns, from_ms(150));
+  for (const char* const bridge : {"u01.b1", "u01.b2"}) run.erase_rows<Firing>(bridge, 150, 400);
+  expect_violations(run, {"freshness not_started fail"});
+}
+
+TEST(Order, FailsForAnOlderCommandAfterARestart) {
+  SyntheticRun run("event = [{at_ms = 100.1, type = 'crash', target = 'u01.b1', duration_ms = 0.1}]");
+  run.edit_rows<Firing>("u01.b1", 101, 102, [](Firing& row) { row.sample_cycle = --row.command_cycle; });
+  EXPECT_TRUE(expect_violations(run, {"order command_out_of_order fail"}).has_safety_violation());
+}
+
+TEST(Order, AllowsSamplesOfTwoCyclesAndNotOfThree) {
+  SyntheticRun run("", {"timing.first_cycle=4294967200"});
+  const auto add_age = [](Firing& row) { --row.sample_cycle; };
+  run.edit_rows<Firing>("u01.b1", 90, 110, add_age);
+  EXPECT_EQ(expect_violations(run, {}).metrics.max_sample_age_cycles.value, 2);
+  run.edit_rows<Firing>("u01.b1", 100, 101, add_age);
+  expect_violations(run, {"order stale_sample fail"});
+}
+
+TEST(Order, MeasuresAgeFromTrueTimeAndNotFromTheReportedCycle) {
+  SyntheticRun run;
+  run.edit_rows<Firing>("u01.b1", 0, 400, [](Firing& row) {
+    row.cycle -= 2;
+    row.sample_cycle = row.command_cycle -= 2;
+  });
+  expect_violations(run, {"order stale_sample fail"});
+}
+
+TEST(Order, FailsForAFiringWhilePausedOrLate) {
+  for (const double time_ms : {100.0, 100.3}) {
+    SyntheticRun run("event = [{at_ms = 99.97, type = 'pause', target = 'u01.b1', duration_ms = 0.33}]");
+    run.add_row("u01.b1", time_ms, Firing{100, 99, 99, 0.25});
+    expect_violations(run, {"order mistimed_firing fail"});
+  }
+}
+
+TEST(Order, IsASafetyBreachBeyondThePremiseForACommandThatNobodyPublished) {
+  SyntheticRun run("event = [{at_ms = 100, type = 'pause', target = 'u01.c*', duration_ms = 10}]");
+  EXPECT_TRUE(expect_violations(run, {"order unpublished_command outside"}).has_safety_violation());
+}
+
+TEST(Order, RequiresAHoldToKeepItsValueAndRaiseAnAlarm) {
+  SyntheticRun run("event = [{at_ms = 99, type = 'isolate', target = 'u01.b1', duration_ms = 10}]");
+  run.set_holding("u01.b1", 100, 110);
+  expect_violations(run, {"order hold_without_alarm fail"});
+  run.add_alarm("u01.b1", Alarm::kBridgeHolding, "u01.b1", 101, 110);
+  run.edit_rows<Firing>("u01.b1", 105, 110, [](Firing& row) { row.command = 0; });
+  expect_violations(run, {"order hold_changed_value fail"});
+}
+
+TEST(Order, AssumesThatTheClockOfTheBridgeIsRight) {
+  SyntheticRun run(
+      "event = [{at_ms = 99, type = 'clock_error', target = 'u01.b1', offset_us = -200, duration_ms = 11}]");
+  run.edit_rows<Firing>("u01.b1", 100, 110, [](TimeNs& time_ns, Firing&) { time_ns += 200 * kMicrosecond; });
+  expect_violations(run, {});
+}
+
+}  // namespace
+}  // namespace peerex

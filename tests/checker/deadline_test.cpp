@@ -1,0 +1,88 @@
+#include <fmt/core.h>
+
+#include "tests/checker/expectations.h"
+
+namespace peerex {
+namespace {
+
+TEST(Deadline, FailsForALateMessageAndReportsItsLatency) {
+  SyntheticRun run;
+  run.add_delivery_failure("u01.s1", "u01.c2", 100.05, 400'001);
+  const CheckResult result = expect_violations(run, {"deadline late fail"});
+  EXPECT_EQ(result.metrics.max_control_latency_us.value, 400.001);
+  EXPECT_EQ(result.metrics.max_control_latency_us.node, "u01.c2");
+  EXPECT_EQ(result.metrics.max_control_latency_us.time_ns, from_ms(100.05));
+  EXPECT_EQ(result.metrics.max_control_latency_b_us.value, 45);
+}
+
+TEST(Deadline, HasNoVerdictIfALossHasNoFailureRow) {
+  SyntheticRun run;
+  run.edit_rows<DeliverySummary>("u01", 100, 101, [](DeliverySummary& row) { --row.delivered_count; });
+  expect_no_verdict(run.write_and_check(), "no failure row");
+}
+
+TEST(Deadline, HasNoVerdictIfACycleHasNoSummary) {
+  for (const double start_ms : {0, 100, 390}) {
+    SyntheticRun run;
+    run.erase_rows<DeliverySummary>("u01", start_ms, start_ms + 10);
+    expect_no_verdict(run.write_and_check(), "no deliveries row");
+  }
+}
+
+struct LossCase {
+  const char* name;
+  /// Each is active from 100 to 110 ms unless it sets at_ms itself.
+  std::vector<std::string> events;
+  /// Of the loss of a command from u01.c1 to u01.b1 at 105.55 ms; empty if the command was not owed.
+  std::string verdict;
+};
+
+class LostCommand : public testing::TestWithParam<LossCase> {};
+
+TEST_P(LostCommand, IsJudgedByHealthPathsAndPremise) {
+  std::string events;
+  for (const std::string& event : GetParam().events) {
+    events += fmt::format("{{{}{}}},", event,
+                          event.find("at_ms") == std::string::npos ? ", at_ms = 100, duration_ms = 10" : "");
+  }
+  SyntheticRun run("event = [" + events + "]", {"plant.unit_count=2"});
+  run.add_delivery_failure("u01.c1", "u01.b1", 105.55);
+  const std::string& verdict = GetParam().verdict;
+  expect_violations(run, verdict.empty() ? std::set<std::string>{} : std::set{"deadline lost " + verdict});
+}
+
+const std::string kTrunkADown = "type = 'link_down', target = 'a.hall/up'";
+
+INSTANTIATE_TEST_SUITE_P(
+    Deadline, LostCommand,
+    testing::ValuesIn(std::vector<LossCase>{
+        {"NoFault", {}, "fail"},
+        {"OneLanDown", {kTrunkADown}, "fail"},
+        {"BothLansCut", {kTrunkADown, "type = 'switch_reboot', target = 'b.rack1'"}, ""},
+        {"RootSwitchDown", {kTrunkADown, "type = 'switch_reboot', target = 'b.room'"}, ""},
+        {"OtherPairCut", {kTrunkADown, "type = 'switch_reboot', target = 'b.rack2'"}, "outside"},
+        {"OtherUnitCut", {kTrunkADown, "type = 'switch_reboot', target = 'b.u02'"}, "fail"},
+        {"CutInItsDirection", {kTrunkADown, "type = 'link_down', target = 'u01.b1/b', direction = 'in'"}, ""},
+        {"CutInTheOtherDirection",
+         {kTrunkADown, "type = 'link_down', target = 'u01.b1/b', direction = 'out'"},
+         "outside"},
+        {"Lossy", {kTrunkADown, "type = 'link_noise', target = 'b.hall/up', loss_ratio = 0.1"}, ""},
+        {"OnlyDuplicating", {kTrunkADown, "type = 'link_noise', target = 'b.hall/up', duplicate_ratio = 0.1"}, "fail"},
+        {"CutWhileInTransit", {kTrunkADown, "type = 'link_down', target = 'b.hall/up', at_ms = 105.6"}, ""},
+        {"CutAfterTheDeadline", {kTrunkADown, "type = 'link_down', target = 'b.hall/up', at_ms = 106.5"}, "fail"},
+        {"UnhealthySender", {"type = 'slow', target = 'u01.c1', delay_us = 500"}, ""},
+        {"UnhealthyReceiver", {"type = 'pause', target = 'u01.b1'"}, ""},
+        {"OneOtherNodeOfEachRole", {"type = 'isolate', target = ['u01.c2', 'u01.s1', 'u01.b2', 'u02.c3']"}, "fail"},
+        {"TwoOtherControllers", {"type = 'pause', target = ['u01.c2', 'u01.c3']"}, "outside"},
+        {"TwoSensors", {"type = 'crash', target = ['u01.s1', 'u01.s2']"}, "outside"},
+        {"SecondControllerStillRejoining",
+         {"type = 'pause', target = 'u01.c2'", "type = 'crash', target = 'u01.c3', at_ms = 90, duration_ms = 13"},
+         "outside"},
+        {"SecondControllerHasRejoined",
+         {"type = 'pause', target = 'u01.c2'", "type = 'crash', target = 'u01.c3', at_ms = 90, duration_ms = 9"},
+         "fail"},
+    }),
+    [](const auto& parameter) { return parameter.param.name; });
+
+}  // namespace
+}  // namespace peerex

@@ -1,0 +1,112 @@
+#include "tests/checker/expectations.h"
+
+namespace peerex {
+namespace {
+
+constexpr std::string_view kPause = "event = [{at_ms = 50, type = 'pause', target = 'u01.c2', duration_ms = 50}]";
+constexpr std::string_view kCrash = "event = [{at_ms = 50, type = 'crash', target = 'u01.c2', duration_ms = 50}]";
+
+TEST(Rejoin, AllowsTenCyclesAfterAPauseAndAHundredAfterACrash) {
+  for (const auto& [scenario, limit] : {std::pair(kPause, 10), std::pair(kCrash, 100)}) {
+    SyntheticRun run(scenario);
+    run.set_joining("u01.c2", 100, 99 + limit);
+    const CheckResult result = expect_violations(run, {});
+    EXPECT_EQ(result.metrics.max_rejoin_cycles.value, limit);
+    ASSERT_EQ(result.rejoins.size(), 1);
+    EXPECT_EQ(result.rejoins[0].is_restart, scenario == kCrash);
+    run.set_joining("u01.c2", 100, 100 + limit);
+    expect_violations(run, {"rejoin slow_rejoin fail"});
+  }
+}
+
+TEST(Rejoin, CountsFromWhenPeersAreReachable) {
+  SyntheticRun run("event = [{at_ms = 50, type = 'link_down', target = 'u01.c2/*', duration_ms = 100}]");
+  run.set_joining("u01.c2", 53, 155);
+  EXPECT_EQ(expect_violations(run, {}).metrics.max_rejoin_cycles.value, 6);
+}
+
+TEST(Rejoin, FailsForAControllerWhoseRowsEndWithoutAFault) {
+  for (const double time_ms : {0, 300}) {
+    SyntheticRun run;
+    run.erase_rows<ControllerObservation>("u01.c2", time_ms, 400);
+    EXPECT_EQ(expect_violations(run, {"rejoin slow_rejoin fail"}).recovery, Recovery::kNotRecovered);
+  }
+}
+
+TEST(Rejoin, FailsForACommandWhileJoining) {
+  SyntheticRun run(kPause);
+  run.edit_rows<ControllerObservation>("u01.c2", 102, 103,
+                                       [](ControllerObservation& row) { row.command_published = 1; });
+  expect_violations(run, {"rejoin command_while_joining fail"});
+}
+
+TEST(Rejoin, ComparesTheWholeStateAtTheFirstCommand) {
+  const std::vector<void (*)(ControllerObservation&)> edits{
+      [](ControllerObservation& row) { row.integrator += 0.0021; },
+      [](ControllerObservation& row) { row.command -= 0.0021; },
+      [](ControllerObservation& row) { row.state_sum += 0.02F; }, [](ControllerObservation& row) { row.cycle -= 50; }};
+  for (const auto edit : edits) {
+    SyntheticRun run(kPause);
+    run.edit_rows<ControllerObservation>("u01.c2", 100, 105, edit);
+    EXPECT_TRUE(expect_violations(run, {"rejoin state_mismatch fail"}).has_safety_violation());
+  }
+}
+
+TEST(Rejoin, ComparesTheSetpointAtTheFirstCommand) {
+  SyntheticRun run(kPause);
+  run.add_request("first", 99, 1.001, SetpointResult::kAcknowledged, 7);
+  run.set_target("", 101, 7, 1.001);
+  run.edit_rows<ControllerObservation>("u01.c2", 100, 106, [](ControllerObservation& row) { row.setpoint = {0, 1}; });
+  expect_violations(run, {"rejoin state_mismatch fail"});
+}
+
+TEST(Rejoin, CatchesAStaleControllerThatNeverReportsJoining) {
+  SyntheticRun run(kPause);
+  run.edit_rows<ControllerObservation>("u01.c2", 100, 104, [](ControllerObservation& row) {
+    row.state = ControllerState::kDriving;
+    row.command_published = 1;
+    row.integrator += 0.1;
+  });
+  expect_violations(run, {"rejoin state_mismatch fail"});
+}
+
+TEST(Liveness, FailsIfAHealthyNodeIsDeclaredDead) {
+  for (const char* const subject : {"u01.s1", "archive2"}) {
+    SyntheticRun run("event = [{at_ms = 50, type = 'link_down', target = 'a.hall/up'}]");
+    run.add_alarm("u01.c1", Alarm::kNodeDead, subject, 100, 101);
+    EXPECT_EQ(expect_violations(run, {"liveness false_death fail"}).metrics.false_death_count, 1);
+  }
+}
+
+TEST(Liveness, DoesNotExcuseAnObserverThatWasPaused) {
+  SyntheticRun run(kPause);
+  run.add_alarm("u01.c2", Alarm::kNodeDead, "u01.c1", 100.55, 101.55);
+  expect_violations(run, {"liveness false_death fail"});
+}
+
+TEST(Liveness, ExcusesOnlyTheDirectionThatIsCut) {
+  SyntheticRun run("event = [{at_ms = 50, type = 'isolate', target = 'u01.c1', direction = 'in', from = ['u01.s1']}]");
+  run.add_alarm("u01.c1", Alarm::kNodeDead, "u01.s1", 100, 500);
+  expect_violations(run, {});
+  run.add_alarm("u01.c1", Alarm::kNodeDead, "u01.s2", 100, 500);
+  expect_violations(run, {"liveness false_death fail"});
+}
+
+TEST(Liveness, RequiresADeclarationWithinTwentyCycles) {
+  SyntheticRun run(kCrash);
+  run.erase_rows<AlarmChange>("u01.b8", 0, 400);
+  expect_violations(run, {"liveness undetected_death fail"});
+  run.add_alarm("u01.c1", Alarm::kNodeDead, "u01.c2", 70.1, 101);
+  expect_violations(run, {"liveness undetected_death fail"});
+  run.add_alarm("u01.c3", Alarm::kNodeDead, "u01.c2", 70, 101);
+  EXPECT_EQ(expect_violations(run, {}).metrics.max_death_detection_cycles.value, 20);
+}
+
+TEST(Liveness, FailsIfTheAlarmOutlastsTheDeath) {
+  SyntheticRun run(kCrash);
+  run.erase_rows<AlarmChange>("u01.b8", 100, 400);
+  expect_violations(run, {"liveness death_not_cleared fail"});
+}
+
+}  // namespace
+}  // namespace peerex

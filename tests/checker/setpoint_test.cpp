@@ -1,0 +1,150 @@
+#include "tests/checker/expectations.h"
+
+namespace peerex {
+namespace {
+
+using enum SetpointResult;
+
+/// Adds a request that is applied after 3 ms and acknowledged after 6.
+void add_applied_request(SyntheticRun& run, std::string_view request_id, double sent_ms, double value_pu,
+                         std::uint64_t version) {
+  run.add_request(request_id, sent_ms, value_pu, kAcknowledged, version);
+  run.set_target("", sent_ms + 3, version, value_pu);
+}
+
+TEST(Setpoint, AllowsFiveCyclesAfterTheAcknowledgement) {
+  SyntheticRun run;
+  run.add_request("first", 100, 1.001, kAcknowledged, 7);
+  run.set_target("", 111, 7, 1.001);
+  EXPECT_EQ(expect_violations(run, {"setpoint applied_late fail"}).metrics.max_setpoint_apply_cycles.value, 6);
+  run.set_target("", 110, 7, 1.001);
+  EXPECT_EQ(expect_violations(run, {}).metrics.max_setpoint_apply_cycles.value, 5);
+}
+
+TEST(Setpoint, AcceptsANewerSetpointInPlaceOfAConcurrentOne) {
+  SyntheticRun run;
+  add_applied_request(run, "newer", 100, 1.002, 8);
+  run.add_request("superseded", 101, 1.001, kAcknowledged, 7);
+  EXPECT_EQ(expect_violations(run, {}).metrics.setpoints_acknowledged, 2);
+}
+
+TEST(Setpoint, FailsIfAVersionDecreasesWhileDriving) {
+  SyntheticRun run;
+  run.add_request("first", 100, 1.001, kAcknowledged, 7);
+  run.set_target("", 101, 7, 1.001);
+  run.set_target("u01.c2", 102, 0, 1);
+  run.set_target("u01.c2", 103, 7, 1.001);
+  expect_violations(run, {"setpoint older_returned fail"});
+}
+
+TEST(Setpoint, FailsIfAnAcknowledgedVersionIsLostWithThePower) {
+  SyntheticRun run(
+      "event = [{at_ms = 200, type = 'crash', target = 'u01.c*', duration_ms = 10}, {at_ms = 200, type = 'crash', "
+      "target = 'u01.b*', duration_ms = 20}]");
+  add_applied_request(run, "first", 100, 1.001, 7);
+  expect_violations(run, {});
+  run.set_target("", 200, 0, 1);
+  EXPECT_TRUE(expect_violations(run, {"setpoint older_returned fail"}).has_safety_violation());
+}
+
+TEST(Setpoint, FailsIfARefusedRequestIsApplied) {
+  SyntheticRun run;
+  run.add_request("too_high", 100, 1.2, kRefused, 0);
+  run.add_request("nan", 100, std::nan(""), kRefused, 0);
+  EXPECT_EQ(expect_violations(run, {}).metrics.setpoints_refused, 2);
+  run.set_target("", 103, 7, 1.2);
+  expect_violations(run, {"setpoint refused_applied fail"});
+}
+
+TEST(Setpoint, FailsIfAnInvalidRequestIsAcknowledged) {
+  SyntheticRun run;
+  add_applied_request(run, "too_high", 100, 1.2, 7);
+  expect_violations(run, {"setpoint invalid_acknowledged fail"});
+}
+
+TEST(Setpoint, FailsForATargetThatNobodyRequested) {
+  SyntheticRun run;
+  run.set_target("", 100, 7, 1.001);
+  expect_violations(run, {"setpoint unrequested_setpoint fail"});
+}
+
+TEST(Setpoint, FailsIfOneVersionHasTwoValues) {
+  SyntheticRun run;
+  add_applied_request(run, "first", 100, 1.001, 7);
+  run.set_target("u01.c3", 200, 7, 1.002);
+  expect_violations(run, {"setpoint version_conflict fail"});
+}
+
+TEST(Setpoint, FailsIfALaterRequestGetsAnOlderVersion) {
+  SyntheticRun run;
+  add_applied_request(run, "first", 100, 1.001, 7);
+  run.add_request("second", 110, 1.002, kAcknowledged, 6);
+  expect_violations(run, {"setpoint version_not_newer fail"});
+}
+
+TEST(Setpoint, RequiresARetryToKeepItsVersion) {
+  SyntheticRun run;
+  add_applied_request(run, "first", 100, 1.001, 7);
+  add_applied_request(run, "second", 110, 1.002, 8);
+  run.add_request("first", 120, 1.001, kAcknowledged, 7);
+  expect_violations(run, {});
+  add_applied_request(run, "first", 130, 1.001, 9);
+  expect_violations(run, {"setpoint retry_changed_version fail"});
+}
+
+TEST(Setpoint, AllowsRefusingAReusedIdButNotARetry) {
+  SyntheticRun run("event = [{at_ms = 200, type = 'crash', target = ['u01.c1', 'u01.c2']}]");
+  add_applied_request(run, "first", 100, 1.001, 7);
+  run.add_request("first", 150, 1.003, kRefused, 0);
+  expect_violations(run, {});
+  run.add_request("first", 250, 1.001, kRefused, 0);
+  EXPECT_TRUE(expect_violations(run, {"setpoint retry_refused outside"}).has_safety_violation());
+}
+
+TEST(Setpoint, RequiresAnAcknowledgementOnlyWithThreeHealthyPeers) {
+  SyntheticRun run(
+      "event = [{at_ms = 50, type = 'crash', target = 'u01.c1'}, {at_ms = 200, type = 'crash', target = 'u01.c2'}]");
+  run.add_request("two_healthy", 250, 1.001, kRefused, 0);
+  expect_violations(run, {});
+  run.add_request("three_healthy", 100, 1.002, kUnknown, 0);
+  EXPECT_FALSE(expect_violations(run, {"setpoint not_acknowledged fail"}).has_safety_violation());
+}
+
+TEST(Setpoint, TreatsAMissingReplyAsUnknownUnlessTheRunEndedFirst) {
+  SyntheticRun run;
+  run.add_request("in_flight", 398, 1.001, kAcknowledged, 7);
+  EXPECT_EQ(expect_violations(run, {}).metrics.setpoints_unknown, 1);
+  run.add_request("unanswered", 100, 1.001, kAcknowledged, 6);
+  run.erase_rows<ClientReply>("gateway1", 0, 400);
+  expect_violations(run, {"setpoint not_acknowledged fail"});
+}
+
+TEST(Setpoint, RejectsAnAcknowledgementThatThreeDisksCannotHaveSynced) {
+  SyntheticRun run(
+      "event = [{at_ms = 50, type = 'crash', target = 'u01.c1'}, {at_ms = 50, type = 'disk_fault', target = 'u01.c2', "
+      "mode = 'sync_error'}]");
+  add_applied_request(run, "first", 100, 1.001, 7);
+  EXPECT_TRUE(expect_violations(run, {"setpoint acknowledged_without_quorum outside"}).has_safety_violation());
+}
+
+TEST(Setpoint, LetsAJoinerDropAnUnacknowledgedVersionButNotSpreadItLate) {
+  SyntheticRun run(
+      R"(event = [{at_ms = 50, type = 'isolate', target = 'gateway1', from = ['u01.c2', 'u01.c3', 'u01.c4'], duration_ms = 10},
+                               {at_ms = 54, type = 'crash', target = 'u01.c1', duration_ms = 246}])");
+  run.add_request("first", 50, 1.001, kUnknown, 7);
+  run.set_target("u01.c1", 53, 7, 1.001);
+  run.set_target("u01.c1", 300, 0, 1);
+  expect_violations(run, {});
+  run.set_target("", 310, 7, 1.001);
+  expect_violations(run, {"setpoint surfaced_late fail"});
+}
+
+TEST(Setpoint, HasNoVerdictForAReplyWithoutARequest) {
+  SyntheticRun run;
+  add_applied_request(run, "first", 100, 1.001, 7);
+  run.erase_rows<RequestRow>("", 0, 400);
+  expect_no_verdict(run.write_and_check(), "attempt_id");
+}
+
+}  // namespace
+}  // namespace peerex

@@ -1,0 +1,99 @@
+#include "tests/checker/expectations.h"
+
+namespace peerex {
+namespace {
+
+constexpr std::string_view kGridFault =
+    "event = [{at_ms = 50, type = 'grid_fault', reactance_pu = 1, duration_ms = 50}]";
+
+void set_voltages(SyntheticRun& run, double start_ms, double end_ms, double voltage_pu, double twin_voltage_pu) {
+  run.edit_rows<MachineObservation>("u01", start_ms, end_ms, [&](MachineObservation& row) {
+    row.voltage_pu = voltage_pu;
+    row.twin_voltage_pu = twin_voltage_pu;
+  });
+}
+
+TEST(Voltage, AllowsOnePercentAndNoMoreWithoutACause) {
+  SyntheticRun run;
+  set_voltages(run, 100, 110, 0.9901, 1);
+  expect_violations(run, {});
+  set_voltages(run, 100, 110, 0.9899, 0.9899);
+  expect_violations(run, {"voltage out_of_band fail"});
+}
+
+TEST(Voltage, ExcusesAndListsAnExcursionThatTheTwinShares) {
+  SyntheticRun run(kGridFault);
+  set_voltages(run, 100, 110, 0.95, 0.9519);
+  const CheckResult result = expect_violations(run, {});
+  ASSERT_EQ(result.excursions.size(), 1);
+  EXPECT_EQ(result.excursions[0].start_ns, from_ms(100));
+  EXPECT_EQ(result.excursions[0].end_ns, from_ms(110));
+  EXPECT_EQ(result.excursions[0].cause, "grid_event");
+  EXPECT_NEAR(result.metrics.max_voltage_error_pct.value, 5, 1e-9);
+  EXPECT_NEAR(result.metrics.max_twin_deviation_pct.value, 0.19, 1e-9);
+}
+
+TEST(Voltage, FailsAwayFromTheTwinOrForNan) {
+  for (const double voltage_pu : {0.9479, std::nan("")}) {
+    SyntheticRun run(kGridFault);
+    set_voltages(run, 100, 110, voltage_pu, 0.95);
+    expect_violations(run, {"voltage out_of_band fail"});
+  }
+}
+
+TEST(Voltage, FailsIfTheTwinIsNearItsOwnReference) {
+  SyntheticRun run(kGridFault);
+  set_voltages(run, 100, 110, 0.95, 0.95);
+  run.edit_rows<MachineObservation>("u01", 100, 110, [](MachineObservation& row) { row.twin_reference_pu = 0.957; });
+  expect_violations(run, {"voltage out_of_band fail"});
+}
+
+TEST(Voltage, ExcusesOnlyFiveSecondsOfALastingEvent) {
+  SyntheticRun run("event = [{at_ms = 50, type = 'line_trip', line = 1}]", {"duration_ms=5100"});
+  set_voltages(run, 50, 5050, 0.95, 0.95);
+  expect_violations(run, {});
+  set_voltages(run, 5050, 5051, 0.95, 0.95);
+  expect_violations(run, {"voltage out_of_band fail"});
+}
+
+TEST(Voltage, ExcusesAReferenceStepOfHalfAPercentOrALimiter) {
+  const auto find_cause = [](double reference_pu, std::uint8_t limiter_mask) {
+    SyntheticRun run;
+    run.edit_rows<MachineObservation>("u01", 90, 400, [&](MachineObservation& row) {
+      row.reference_pu = row.twin_reference_pu = reference_pu;
+      row.twin_limiter_mask = limiter_mask;
+    });
+    set_voltages(run, 100, 110, 0.95, 0.95);
+    const CheckResult result = run.write_and_check();
+    return result.verdict == Verdict::kPass ? result.excursions.at(0).cause : "none";
+  };
+  EXPECT_EQ(find_cause(1.005, 0), "reference_step");
+  EXPECT_EQ(find_cause(1.0049, 0), "none");
+  EXPECT_EQ(find_cause(1, 1), "limiter");
+}
+
+TEST(Voltage, IsOutsideWhileTheMachineSettlesFromFaultsBeyondThePremise) {
+  SyntheticRun run("event = [{at_ms = 50, type = 'crash', target = ['u01.b1', 'u01.b2'], duration_ms = 20}]",
+                   {"duration_ms=5200"});
+  set_voltages(run, 300, 310, 0.95, 1);
+  expect_violations(run, {"voltage out_of_band outside"});
+  set_voltages(run, 5100, 5110, 0.95, 1);
+  expect_violations(run, {"voltage out_of_band outside", "voltage out_of_band fail"});
+}
+
+TEST(Voltage, DoesNotTakeAColdStartForAFault) {
+  SyntheticRun run("start = 'cold'");
+  set_voltages(run, 300, 310, 0.95, 1);
+  expect_violations(run, {"voltage out_of_band fail"});
+}
+
+TEST(Voltage, HasNoVerdictIfARowIsMissing) {
+  for (const double time_ms : {0, 100, 399}) {
+    SyntheticRun run;
+    run.erase_rows<MachineObservation>("u01", time_ms, time_ms + 1);
+    expect_no_verdict(run.write_and_check(), "no machines row");
+  }
+}
+
+}  // namespace
+}  // namespace peerex

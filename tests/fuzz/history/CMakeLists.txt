@@ -1,0 +1,1 @@
+peerex_add_fuzzer(history LIBRARIES peerex_history)

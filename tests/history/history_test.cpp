@@ -1,0 +1,149 @@
+#include <gtest/gtest.h>
+#include <rapidcheck.h>
+
+#include <thread>
+
+#include "core/random.h"
+#include "core/temporary_directory.h"
+#include "history/manifest.h"
+#include "history/stored_run.h"
+
+namespace peerex {
+namespace {
+
+constexpr int kSourceCount = 4;
+constexpr std::int64_t kRowCount = 3000;
+const Layout kLayout{1, 4, 6, 8, 2, 2};
+const RunInfo kRunInfo{.duration_ns = kRowCount};
+
+class RunDirectory : public TemporaryDirectory {
+ public:
+  RunDirectory() { replace_file(get_path() / "replay.toml", "plant.unit_count = 1"); }
+};
+
+WaveformChecksum make_row(int source, std::int64_t index) {
+  return {index * index, 13, static_cast<std::uint32_t>(mix_bits(index * kSourceCount + source))};
+}
+
+void append_stream(HistoryWriter& writer, int source) {
+  for (std::int64_t index = 0; index < kRowCount; ++index) writer.append(source, index, make_row(source, index));
+}
+
+std::string write_interleaved(const RunDirectory& directory, const HistoryOptions& options = {}) {
+  HistoryWriter writer(directory.get_path(), kLayout, options);
+  for (std::int64_t index = 0; index < kRowCount; ++index) {
+    for (int source = 0; source < kSourceCount; ++source) writer.append(source, index, make_row(source, index));
+  }
+  return writer.finish(kRunInfo);
+}
+
+bool has_all_rows(const StoredRun& run, TimeInterval window) {
+  for (int source = 0; source < kSourceCount; ++source) {
+    std::vector<Timed<WaveformChecksum>> expected;
+    for (TimeNs index = window.start_ns; index < window.end_ns; ++index)
+      expected.push_back({index, make_row(source, index)});
+    const auto rows = read_rows<WaveformChecksum>(run.get_history(), source, window);
+    if (!std::ranges::equal(std::as_bytes(std::span(rows)), std::as_bytes(std::span(expected)))) return false;
+  }
+  return true;
+}
+
+TEST(BlockCodec, RestoresAnyRowsAndRejectsATruncatedBlock) {
+  EXPECT_TRUE(rc::check([] {
+    const auto word_count = *rc::gen::inRange<std::size_t>(1, kMaxRowBytes / 8 + 1);
+    const auto row_count = *rc::gen::inRange<std::size_t>(1, kMaxBlockRowCount + 1);
+    const auto noise_masks =
+        *rc::gen::container<std::vector<std::uint64_t>>(word_count, rc::gen::arbitrary<std::uint64_t>());
+    const auto stride = *rc::gen::arbitrary<std::uint64_t>();
+    std::vector<std::uint64_t> words(word_count * row_count);
+    for (std::size_t index = 0; index < words.size(); ++index)
+      words[index] = index * stride + (mix_bits(index) & noise_masks[index % word_count]);
+    const ByteView block = encode_block(std::as_bytes(std::span(words)), word_count * 8);
+    std::vector<std::uint64_t> decoded(words.size());
+    RC_ASSERT(decode_block(block, word_count * 8, std::as_writable_bytes(std::span(decoded))));
+    RC_ASSERT(decoded == words);
+    RC_ASSERT(!decode_block(block.first(block.size() - 1), word_count * 8, std::as_writable_bytes(std::span(decoded))));
+  }));
+}
+
+TEST(History, ReadsExactlyTheRowsOfAnyWindow) {
+  const RunDirectory directory;
+  write_interleaved(directory, {.segment_bytes = 10'000});
+  const StoredRun run(directory.get_path());
+  EXPECT_GT(run.get_history().get_segment_count(), 3);
+  EXPECT_TRUE(rc::check([&] {
+    const TimeNs start_ns = *rc::gen::inRange<TimeNs>(0, kRowCount);
+    RC_ASSERT(has_all_rows(run, {start_ns, *rc::gen::inRange(start_ns, kRowCount + 1)}));
+  }));
+}
+
+TEST(History, DigestIsIndependentOfThreadsSegmentsAndParts) {
+  const std::string digest = write_interleaved(RunDirectory());
+  const RunDirectory directory;
+  HistoryWriter part(directory.get_path(), kLayout, {.part_name = "other"});
+  append_stream(part, 0);
+  part.finish_part();
+  HistoryWriter writer(directory.get_path(), kLayout, {.segment_bytes = 1});
+  {
+    std::vector<std::jthread> threads;
+    for (int source = 1; source < kSourceCount; ++source) threads.emplace_back(append_stream, std::ref(writer), source);
+  }
+  EXPECT_EQ(writer.finish(kRunInfo, std::array{std::string("other")}), digest);
+  EXPECT_TRUE(has_all_rows(StoredRun(directory.get_path()), {0, kRowCount}));
+}
+
+TEST(History, DigestDependsOnValueTimeAndSource) {
+  const auto compute_digest = [](int source, TimeNs time_ns, std::uint32_t value) {
+    const RunDirectory directory;
+    HistoryWriter writer(directory.get_path(), kLayout);
+    writer.append(source, time_ns, DiscoveryObservation{value});
+    return writer.finish(kRunInfo);
+  };
+  EXPECT_EQ(
+      std::set({compute_digest(0, 0, 0), compute_digest(1, 0, 0), compute_digest(0, 1, 0), compute_digest(0, 0, 1)})
+          .size(),
+      4);
+}
+
+TEST(History, RetentionBoundsTheFilesAndKeepsAWholeWindow) {
+  const RunDirectory directory;
+  EXPECT_EQ(write_interleaved(directory, {.segment_bytes = 5'000, .retention_bytes = 15'000}),
+            write_interleaved(RunDirectory()));
+  std::uintmax_t total_bytes = 0;
+  for (const auto& file : std::filesystem::directory_iterator(get_history_directory(directory.get_path())))
+    total_bytes += file.file_size();
+  EXPECT_LT(total_bytes, 40'000);
+  const StoredRun run(directory.get_path());
+  EXPECT_GT(run.get_window().start_ns, kRowCount / 3);
+  EXPECT_TRUE(has_all_rows(run, run.get_window()));
+}
+
+TEST(History, RejectsDescendingTimes) {
+  const RunDirectory directory;
+  HistoryWriter writer(directory.get_path(), kLayout);
+  for (const TimeNs time_ns : {5, 4}) writer.append(0, time_ns, EventRow{});
+  writer.finish(kRunInfo);
+  EXPECT_THROW(std::ignore = read_rows<EventRow>(StoredRun(directory.get_path()).get_history(), 0), EvidenceError);
+}
+
+TEST(History, RejectsAnUnfinishedRunAndAnUnfinishedPart) {
+  const RunDirectory directory;
+  HistoryWriter writer(directory.get_path(), kLayout);
+  append_stream(writer, 0);
+  EXPECT_THROW(writer.finish(kRunInfo, std::array{std::string("other")}), EvidenceError);
+  EXPECT_THROW(StoredRun{directory.get_path()}, EvidenceError);
+}
+
+TEST(History, RejectsAnotherFormatVersion) {
+  const RunDirectory directory;
+  write_interleaved(directory);
+  const std::filesystem::path history = get_history_directory(directory.get_path());
+  auto manifest = nlohmann::json::parse(read_file(history / "manifest.json"));
+  manifest["format_version"] = kHistoryFormatVersion + 1;
+  replace_file(history / "manifest.json", manifest.dump());
+  replace_file(history / "manifest.xxh128", compute_checksum_text(manifest.dump()));
+  EXPECT_THROW(StoredRun{directory.get_path()}, EvidenceError);
+}
+
+}  // namespace
+}  // namespace peerex

@@ -1,0 +1,1 @@
+peerex_add_tests(report peerex_report checker_test_support)
