@@ -68,7 +68,6 @@ struct Event {
   TrafficClass traffic_class = TrafficClass::kControl;
   DiskFaultMode disk_fault_mode = DiskFaultMode::kFull;
   SensorFaultMode sensor_fault_mode = SensorFaultMode::kGain;
-  ControlMode control_mode = ControlMode::kVoltage;
   /// Empty means all nodes.
   std::vector<NodeId> from;
   double delay_us = 0;
@@ -83,6 +82,7 @@ struct Event {
   double duplicate_ratio = 0;
   double duplicate_delay_us = 0;
   double reactance_pu = 0;
+  ControlMode control_mode = ControlMode::kVoltage;
   /// kNoNode: the client chooses a gateway that is running.
   NodeId gateway = kNoNode;
   /// Empty: the client generates one.
