@@ -15,6 +15,7 @@
 #include <csignal>
 #include <functional>
 
+#include "core/cpus.h"
 #include "core/error.h"
 #include "core/file.h"
 #include "runtime/host/shared_memory.h"
@@ -44,9 +45,7 @@ class NodeProcesses {
  public:
   NodeProcesses(unsigned options, const std::function<void(int)>& run_node) {
     sched_getaffinity(0, sizeof original_cpus_, &original_cpus_);
-    cpu_set_t cpus{};
-    CPU_SET(sched_getcpu(), &cpus);
-    if (options & kPinned) sched_setaffinity(0, sizeof cpus, &cpus);
+    if (options & kPinned) pin_thread(sched_getcpu());
     if (options & kBatchPolicy) sched_setscheduler(0, SCHED_BATCH, &kParameters);
     for (int node = 0; node < kNodeCount; ++node) {
       process_ids_[node] = check_system_call(fork(), "fork");

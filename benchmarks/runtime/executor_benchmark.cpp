@@ -1,9 +1,9 @@
 // The executors' own cost, with the 724 nodes of the reference plant doing no work.
 #include <benchmark/benchmark.h>
-#include <sched.h>
 
 #include <thread>
 
+#include "core/cpus.h"
 #include "runtime/host/inprocess_executor.h"
 #include "runtime/process/process_executor.h"
 #include "tests/runtime/support/executor_fixture.h"
@@ -50,9 +50,7 @@ class EmptyPlant {
   void run_cycles(NodeExecutor& executor, int cycle_count) const {
     std::atomic<std::size_t> arrival_count = 0;
     const auto run_worker = [&](int worker_index) {
-      cpu_set_t cpus{};
-      CPU_SET(worker_index, &cpus);
-      sched_setaffinity(0, sizeof cpus, &cpus);
+      pin_thread(worker_index);
       NullSink sink;
       for (int window = 0; window < cycle_count * kWindowsPerCycle; ++window) {
         executor.run_steps(worker_index, windows_[worker_index][window % kWindowsPerCycle], sink);

@@ -101,7 +101,7 @@ HostSessionId HostNetwork::wait_for_session(HostId peer) {
       lock.unlock();
       // The peer learns of the mismatch from the reply to its next hello.
       std::this_thread::sleep_for(std::chrono::nanoseconds(4 * kMaxHeartbeatIntervalNs));
-      throw InputError("host {} has a different scenario, runtime, placement or program version", host.name);
+      throw InputError("host {} has a different scenario, runtime, placement or executable", host.name);
     }
     if (read_clock_ns() < report_ns) continue;
     report_ns += kWaitReportIntervalNs;

@@ -41,6 +41,8 @@ struct RejectedDatagramCounts {
   /// Without the key, or from an ended session.
   std::uint64_t unauthenticated_count = 0;
   std::uint64_t replayed_count = 0;
+
+  [[nodiscard]] std::uint64_t get_total() const { return unauthenticated_count + replayed_count; }
 };
 
 /// One host's UDP port: it keeps an authenticated session with every other host of the placement, which may start in

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <poll.h>
-#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
@@ -15,6 +14,7 @@
 #include <nlohmann/json.hpp>
 #include <optional>
 
+#include "core/cpus.h"
 #include "core/error.h"
 #include "core/file.h"
 
@@ -115,11 +115,7 @@ class ForkServer {
   [[noreturn]] void run_child(std::size_t index, std::uint64_t argument, pid_t server_id) {
     link_to_parent(server_id);
     const ChildDescription& description = options_.children[index];
-    if (description.cpu >= 0) {
-      cpu_set_t cpus{};
-      CPU_SET(description.cpu, &cpus);
-      sched_setaffinity(0, sizeof cpus, &cpus);
-    }
+    pin_thread(description.cpu);
     set_process_name(description.name);
     socket_ = {};
     child_signals_ = {};

@@ -2,9 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include "config/scenario.h"
 #include "core/error.h"
 #include "core/file.h"
-#include "tests/runtime/support/executor_fixture.h"
+#include "core/temporary_directory.h"
 
 namespace peerex {
 namespace {
@@ -18,20 +19,19 @@ auto throws_input_error(const std::string& text) {
 class PlacementFile : public testing::Test {
  protected:
   PlacementFile() { generate_key_file(key_path_); }
-  ~PlacementFile() override { std::filesystem::remove_all(directory_); }
 
   /// Loads a file with the host "control" for station 1, and a host "rack" with `rack_keys` from line 8.
   Placement load_with_rack(const std::string& rack_keys) {
-    replace_file(directory_ / "placement.toml",
+    replace_file(directory_.get_path() / "placement.toml",
                  "[[host]]\nname = 'control'\naddress = '127.0.0.1'\nstations = 1\n"
                  "[[host]]\nname = 'rack'\naddress = '127.0.0.2'\n" +
                      rack_keys);
-    return load_placement(directory_ / "placement.toml", plant_);
+    return load_placement(directory_.get_path() / "placement.toml", plant_);
   }
 
   PlantConfig plant_ = parse_scenario("plant.unit_count = 2").plant;
-  std::filesystem::path directory_ = ExecutorFixture::create_temporary_directory();
-  std::filesystem::path key_path_ = directory_ / "plant.key";
+  TemporaryDirectory directory_;
+  std::filesystem::path key_path_ = directory_.get_path() / "plant.key";
 };
 
 TEST_F(PlacementFile, LeavesUnassignedNodesOnTheStationsHost) {

@@ -1,8 +1,7 @@
 #pragma once
 
-#include <cstdlib>
-
 #include "config/scenario.h"
+#include "core/temporary_directory.h"
 #include "runtime/host/data_directory.h"
 
 namespace peerex {
@@ -29,16 +28,9 @@ inline std::string to_text(ByteView bytes) { return {reinterpret_cast<const char
 struct ExecutorFixture {
   explicit ExecutorFixture(NodeFactory create_node, int unit_count = 1)
       : plant(parse_scenario("plant.unit_count = " + std::to_string(unit_count)).plant),
-        environment{plant, flows, create_temporary_directory(), std::move(create_node), get_initial_files},
+        environment{plant, flows, run_directory.get_path(), std::move(create_node), get_initial_files},
         assignment{{-1}, std::vector<int>(plant.layout.get_node_count())} {
     create_node_directories(environment);
-  }
-  ExecutorFixture(ExecutorFixture&&) = delete;
-  ~ExecutorFixture() { std::filesystem::remove_all(environment.run_directory); }
-
-  static std::filesystem::path create_temporary_directory() {
-    std::string pattern = std::filesystem::temp_directory_path() / "peerex-executor-XXXXXX";
-    return mkdtemp(pattern.data());
   }
 
   static InitialFiles get_initial_files(const PlantConfig& plant, NodeId node) {
@@ -54,6 +46,7 @@ struct ExecutorFixture {
     return files;
   }
 
+  TemporaryDirectory run_directory;
   PlantConfig plant;
   FlowTable flows;
   HostEnvironment environment;

@@ -1,0 +1,49 @@
+#include "cli/run_command.h"
+#include "runtime/remote/node_server.h"
+#include "runtime/remote/remote_nodes.h"
+
+namespace peerex {
+namespace {
+
+/// Messages between hosts hold the program's own structures, so the hosts must run the same executable.
+std::string describe_run(const Scenario& scenario, Runtime runtime) {
+  return fmt::format("{}\n{}\n{}", get_name(runtime), format_scenario(scenario), read_file("/proc/self/exe"));
+}
+
+int run_lockstep_share(HostNetwork& network, const Scenario& scenario, RunOptions options) {
+  if (network.get_placement().station_hosts.front() == network.get_own_id()) {
+    RemoteNodes remote_nodes(network, 0, options);
+    return run_and_report(scenario, options);
+  }
+  serve_remote_nodes(network, 0, scenario.plant, options);
+  const Placement& placement = network.get_placement();
+  fmt::print("The run has ended. Its verdict is on host {}.\n", placement.hosts[placement.station_hosts.front()].name);
+  return 0;
+}
+
+class HostCommand : public Subcommand {
+ public:
+  void add_options(std::vector<Option>& options) override {
+    arguments_.add_options(options);
+    options.push_back({"--placement", &placement_path_, "The file that assigns stations and nodes to hosts", true});
+    options.push_back({"--name", &name_, "This host's name in the placement file", true});
+  }
+
+  int run_command() override {
+    const Scenario scenario = arguments_.load_scenario();
+    const RunOptions options = arguments_.get_run_options();
+    const Placement placement = load_placement(placement_path_, scenario.plant);
+    HostNetwork network(placement, placement.find_host(name_), describe_run(scenario, options.runtime));
+    return run_lockstep_share(network, scenario, options);
+  }
+
+ private:
+  RunArguments arguments_;
+  std::filesystem::path placement_path_;
+  std::string name_;
+};
+
+const CommandRegistration<HostCommand> kRegistration("host", "Run this machine's share of a plant that spans several");
+
+}  // namespace
+}  // namespace peerex

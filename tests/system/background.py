@@ -1,0 +1,64 @@
+"""Runs the program in the background, and inspects its processes and results."""
+
+import json
+import subprocess
+import tomllib
+from contextlib import contextmanager
+from pathlib import Path
+
+from program import PROGRAM, run_peerex, wait_until
+
+# The last bridge of u02 leaves processes.json at 10 ms, which tells a test that the warm-up is over.
+MARKER_EVENT = '[[event]]\nat_ms = 10\ntype = "crash"\ntarget = "u02.b8"\n'
+
+
+@contextmanager
+def start_peerex(*arguments, program=PROGRAM, **options):
+    """Yields the process, which leads its own process group, and kills it on exit."""
+    command = [str(program), *map(str, arguments)]
+    options.update(stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, start_new_session=True)
+    with subprocess.Popen(command, **options) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def wait_for_exit(process, expected_status=0):
+    output = process.communicate(timeout=600)[0]
+    assert process.returncode == expected_status, output
+    return output
+
+
+def read_process_table(run_directory):
+    path = Path(run_directory, "processes.json")
+    return json.loads(path.read_text()) if path.exists() else {}
+
+
+def wait_for_marker(run_directory):
+    """Returns the process table once MARKER_EVENT has started."""
+    return wait_until(lambda: "u02.b8" not in (table := read_process_table(run_directory)) and table)
+
+
+def is_process_alive(process_id):
+    try:
+        return Path(f"/proc/{process_id}/stat").read_text().rpartition(") ")[2][0] not in "ZX"
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+def read_report(run_directory):
+    return json.loads(Path(run_directory, "report.json").read_text())
+
+
+def read_replay_events(run_directory):
+    return tomllib.loads(Path(run_directory, "replay.toml").read_text()).get("event", [])
+
+
+def wait_for_fault(run_directory, node):
+    wait_until(lambda: node in Path(run_directory, "replay.toml").read_text())
+
+
+def compute_inprocess_digest(scenario_path):
+    run_peerex("run", scenario_path, "--output", "inprocess", "--runtime", "inprocess", "--jobs", 1)
+    return read_report("inprocess")["digest"]

@@ -1,0 +1,178 @@
+"""One station whose nodes are on two hosts, joined on loopback by a proxy that damages their traffic."""
+
+import os
+import random
+import select
+import shutil
+import signal
+import socket
+import threading
+from pathlib import Path
+
+import pytest
+from background import (
+    MARKER_EVENT,
+    compute_inprocess_digest,
+    is_process_alive,
+    read_process_table,
+    read_replay_events,
+    read_report,
+    start_peerex,
+    wait_for_exit,
+    wait_for_fault,
+    wait_for_marker,
+)
+from program import run_peerex, wait_until, write_scenario
+
+HOST_NAMES = ("control", "rack")
+
+
+def bind_socket():
+    udp_socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+    udp_socket.bind(("127.0.0.1", 0))
+    return udp_socket
+
+
+class Proxy(threading.Thread):
+    """Forwards datagrams from 127.0.0.1:PORT to the host at 127.0.0.2:PORT."""
+
+    def __init__(self):
+        super().__init__()
+        self.sockets = {name: bind_socket() for name in HOST_NAMES}
+        self.fault_ratio = 0
+        self.is_cut = False
+        self.is_stopping = False
+        self.max_datagram_size = 0
+
+    def run(self):
+        generator = random.Random(1)
+        delayed = []
+        while not self.is_stopping:
+            for udp_socket in select.select(self.sockets.values(), [], [], 0.05)[0]:
+                datagram = (udp_socket.recv(65536), ("127.0.0.2", udp_socket.getsockname()[1]))
+                self.max_datagram_size = max(self.max_datagram_size, len(datagram[0]))
+                fault = generator.random() < self.fault_ratio and generator.choice(["drop", "delay", "repeat"])
+                if fault == "delay":
+                    delayed.append(datagram)
+                elif fault != "drop" and not self.is_cut:
+                    for payload, address in [datagram] * (2 if fault == "repeat" else 1) + delayed:
+                        udp_socket.sendto(payload, address)
+                    delayed.clear()
+
+    def start_host(self, name, *arguments, rack_share="racks = [2]", settings="failure_timeout_ms = 1000"):
+        text = settings + "\n"
+        for host, share in zip(HOST_NAMES, ["stations = [1]", rack_share]):
+            address = "127.0.0.2" if host == name else "127.0.0.1"
+            port = self.sockets[host].getsockname()[1]
+            text += f'[[host]]\nname = "{host}"\naddress = "{address}"\nport = {port}\n{share}\n'
+        placement = write_scenario(text, f"{name}.toml")
+        return start_peerex(
+            "host", "scenario.toml", "--placement", placement, "--name", name, "--output", name, "--jobs", 1, *arguments
+        )
+
+
+@pytest.fixture
+def proxy():
+    run_peerex("keygen", "plant.key")
+    thread = Proxy()
+    thread.start()
+    yield thread
+    thread.is_stopping = True
+    thread.join()
+    for udp_socket in thread.sockets.values():
+        udp_socket.close()
+
+
+def write_dump_scenario(duration_ms, events=""):
+    write_scenario(
+        f"duration_ms = {duration_ms}\nplant.unit_count = 2\noperators.rate_per_s = 100\n"
+        f"recorder = {{ pre_trigger_ms = 50, post_trigger_ms = 100 }}\n{MARKER_EVENT}{events}"
+        '[[event]]\nat_ms = 5\ntype = "trigger_record"\ntarget = "u*"\n'
+    )
+
+
+@pytest.mark.parametrize("start_order", [HOST_NAMES, HOST_NAMES[::-1]])
+def test_start_order_loss_and_reordering_leave_the_digest_unchanged(proxy, start_order):
+    write_dump_scenario(
+        600,
+        '[[event]]\nat_ms = 50\ntype = "crash"\ntarget = "u01.c2"\nduration_ms = 20\ndisk = "old"\n'
+        '[[event]]\nat_ms = 60\ntype = "pause"\ntarget = "u02.c2"\nduration_ms = 20\n',
+    )
+    proxy.fault_ratio = 0.1
+    options = {"rack_share": 'racks = [2]\nnodes = ["archive*", "u01.s1"]', "settings": "failure_timeout_ms = 10000"}
+    with proxy.start_host(start_order[0], **options) as first:
+        assert f"waiting for host {start_order[1]}" in first.stdout.readline()
+        with proxy.start_host(start_order[1], **options) as second:
+            wait_for_exit(first)
+            wait_for_exit(second)
+
+    report = read_report("control")
+    assert report["digest"] == compute_inprocess_digest("scenario.toml")
+    assert report["metrics"]["records_complete"] == 12
+    assert report["process_count"] == 40
+    assert report["hosts"][0]["retransmission_count"] > 0
+    assert report["transport"]["foreign_datagram_count"] > 0
+    assert set(read_process_table("rack")) == {"u01.c2", "u02.c2", "u01.s1", "archive1", "archive2"}
+    assert proxy.max_datagram_size == 1472
+
+
+@pytest.mark.parametrize("fault", ["cut", "pause", "power_loss", "power_loss_and_empty_disk"])
+def test_failed_host_breaks_no_promise_and_rejoins(proxy, fault):
+    write_dump_scenario(2000)
+    with proxy.start_host("control", "--speed", 0.25) as control, proxy.start_host("rack") as rack:
+        wait_for_marker("control")
+        proxy.is_cut = fault == "cut"
+        if fault != "cut":
+            rack.send_signal(signal.SIGSTOP if fault == "pause" else signal.SIGKILL)
+        wait_for_fault("control", "u02.c2")
+        proxy.is_cut = False
+        rack.send_signal(signal.SIGCONT)
+        if fault == "power_loss_and_empty_disk":
+            shutil.rmtree("rack")
+        if fault.startswith("power_loss"):
+            with proxy.start_host("rack") as restarted_rack:
+                wait_for_exit(control)
+                wait_for_exit(restarted_rack)
+        else:
+            wait_for_exit(control)
+            wait_for_exit(rack)
+
+    report = read_report("control")
+    assert report["hosts"][0]["rejoin_count"] >= 1
+    assert report["promises"]["rejoin"]["verdict"] == "pass"
+    assert ",driving," in run_peerex("export", "control", "controllers", "--node", "u01.c2", "--from-ms", 1998).stdout
+    emptied_nodes = {event["target"] for event in read_replay_events("control") if event.get("disk") == "empty"}
+    assert emptied_nodes == ({"u01.c2", "u02.c2"} if fault == "power_loss_and_empty_disk" else set())
+    # A power loss also loses the undo records, so a kept disk can hold a write that the replay discards.
+    if fault != "power_loss":
+        assert report["digest"] == compute_inprocess_digest("control/replay.toml")
+
+
+def test_node_host_reports_a_killed_node_and_ends_without_the_simulator(proxy):
+    write_dump_scenario(600_000)
+    options = {"settings": "shutdown_timeout_ms = 2000"}
+    with proxy.start_host("control", **options) as control, proxy.start_host("rack", **options) as rack:
+        wait_for_marker("control")
+        table = wait_until(lambda: len(table := read_process_table("rack")) == 2 and table)
+        os.kill(table["u01.c2"], signal.SIGKILL)
+        wait_for_fault("control", "u01.c2")
+        control.kill()
+        assert "host control has been silent" in wait_for_exit(rack, expected_status=3)
+    assert not is_process_alive(table["u02.c2"])
+
+
+def test_hosts_with_different_scenarios_refuse_to_run(proxy):
+    write_dump_scenario(100)
+    with proxy.start_host("control") as control, proxy.start_host("rack", "--seed", 2) as rack:
+        assert "host rack has a different scenario" in wait_for_exit(control, expected_status=2)
+        assert "host control has a different scenario" in wait_for_exit(rack, expected_status=2)
+    assert not Path("rack").exists()
+
+
+def test_node_host_never_overwrites_another_run_without_force(proxy):
+    write_dump_scenario(20)
+    run_peerex("run", "scenario.toml", "--output", "rack", "--runtime", "inprocess")
+    with proxy.start_host("control") as control, proxy.start_host("rack") as rack:
+        assert "--force" in wait_for_exit(rack, expected_status=2)
+        assert "host rack: output directory" in wait_for_exit(control, expected_status=3)
+    run_peerex("check", "rack")
