@@ -1,1 +1,1 @@
-peerex_add_tests(pubsub peerex_pubsub)
+peerex_add_tests(pubsub peerex_pubsub peerex_test_support)
