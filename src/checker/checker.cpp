@@ -131,6 +131,8 @@ void merge_unit(const UnitAssessment& unit, const UnitFindings& findings, CheckR
 }
 
 CheckResult check_stored_run(const StoredRun& run, int job_count) {
+  // The report quotes the details, so they are evidence too.
+  std::ignore = run.read_details();
   const StationEvidence station(run);
   const std::size_t unit_count = station.layout.unit_count;
   const std::size_t segment_count = station.history.get_segment_count();

@@ -9,8 +9,8 @@ namespace peerex {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentInfo, file_name, index_offset, block_count, index_checksum)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HistoryDigest, words)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HistoryPart, segments, digest, retained_from_ns)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInfo, runtime, clock, duration_ns, process_count, details)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HistoryManifest, run, scenario_checksum, content)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInfo, runtime, clock, duration_ns, process_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HistoryManifest, run, scenario_checksum, details_checksum, content)
 
 namespace {
 
@@ -34,17 +34,14 @@ bool exceeds_depth(const nlohmann::json& value, int max_depth) {
          });
 }
 
-/// Writes NAME.json and then NAME.xxh128. Neither is synced: a torn write fails the checksum, and the run can be
-/// repeated from replay.toml.
+void write_text(const std::filesystem::path& path, std::string_view text) {
+  write_all(open_file(path, O_WRONLY | O_CREAT | O_TRUNC), std::as_bytes(std::span(text)));
+}
+
 void write_document(const std::filesystem::path& run_directory, const std::string& name, nlohmann::json document) {
-  const auto write_text = [&](const std::string& file_name, std::string_view text) {
-    write_all(open_file(get_history_directory(run_directory) / file_name, O_WRONLY | O_CREAT | O_TRUNC),
-              std::as_bytes(std::span(text)));
-  };
   document["format_version"] = kHistoryFormatVersion;
-  const std::string text = document.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
-  write_text(name + ".json", text);
-  write_text(name + ".xxh128", compute_checksum_text(text));
+  write_text(get_history_directory(run_directory) / (name + ".xxh128"),
+             write_history_json(run_directory, name, document));
 }
 
 template <typename Document>
@@ -79,6 +76,13 @@ void HistoryPart::append_part(const HistoryPart& other) {
 
 std::filesystem::path get_history_directory(const std::filesystem::path& run_directory) {
   return run_directory / "history";
+}
+
+std::string write_history_json(const std::filesystem::path& run_directory, const std::string& name,
+                               const nlohmann::json& document) {
+  const std::string text = document.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
+  write_text(get_history_directory(run_directory) / (name + ".json"), text);
+  return compute_checksum_text(text);
 }
 
 void write_history_part(const std::filesystem::path& run_directory, const std::string& name, const HistoryPart& part) {

@@ -21,16 +21,22 @@ struct HistoryPart {
   void append_part(const HistoryPart& other);
 };
 
-/// The root of a run's evidence: it holds the checksums of replay.toml and of each segment's index, and each index
-/// holds the checksums of its blocks.
+/// The root of a run's evidence: it holds the checksums of replay.toml, details.json and each segment's index, and each
+/// index holds the checksums of its blocks.
 struct HistoryManifest {
+  /// Without its details, which are large and which only the reports need.
   RunInfo run;
   std::string scenario_checksum;
+  std::string details_checksum;
   HistoryPart content;
 };
 
 [[nodiscard]] std::filesystem::path get_history_directory(const std::filesystem::path& run_directory);
 
+/// Writes history/NAME.json and returns its checksum. The file is not synced: a torn write fails the checksum, and
+/// replay.toml repeats the run.
+std::string write_history_json(const std::filesystem::path& run_directory, const std::string& name,
+                               const nlohmann::json& document);
 void write_history_part(const std::filesystem::path& run_directory, const std::string& name, const HistoryPart& part);
 void write_manifest(const std::filesystem::path& run_directory, const HistoryManifest& manifest);
 

@@ -7,7 +7,7 @@
 
 namespace peerex {
 
-/// How a run was executed. It is stored in the manifest and is not part of the digest.
+/// How a run was executed. It is not part of the digest.
 struct RunInfo {
   /// "lockstep", "inprocess" or "realtime".
   std::string runtime;

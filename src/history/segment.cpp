@@ -33,7 +33,7 @@ void SegmentWriter::write_block(BlockEntry entry, ByteView block) {
   std::shared_ptr<const FileDescriptor> file;
   {
     const std::scoped_lock lock(mutex_);
-    if (file_size_ >= options_.segment_bytes) close_segment();
+    if (file_size_ + index_.size() * sizeof(BlockEntry) >= options_.segment_bytes) close_segment();
     if (!file_) {
       file_name_ = fmt::format("{}-{:06}.segment", options_.part_name, segment_count_++);
       file_ = std::make_shared<FileDescriptor>(open_file(directory_ / file_name_, O_WRONLY | O_CREAT | O_TRUNC));

@@ -32,6 +32,10 @@ StoredRun::~StoredRun() = default;
 
 const RunInfo& StoredRun::get_info() const { return manifest_->run; }
 
+std::string StoredRun::read_details() const {
+  return read_verified_file(get_history_directory(directory_) / "details.json", manifest_->details_checksum);
+}
+
 std::string StoredRun::get_digest() const { return manifest_->content.digest.format_text(); }
 
 TimeInterval StoredRun::get_window() const { return {manifest_->content.retained_from_ns, manifest_->run.duration_ns}; }

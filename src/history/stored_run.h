@@ -23,7 +23,9 @@ class StoredRun {
   [[nodiscard]] const PlantConfig& get_plant() const { return scenario_.plant; }
   [[nodiscard]] const Layout& get_layout() const { return scenario_.plant.layout; }
   [[nodiscard]] const HistoryReader& get_history() const { return history_; }
+  /// Its `details` are empty; read_details() returns them as JSON text.
   [[nodiscard]] const RunInfo& get_info() const;
+  [[nodiscard]] std::string read_details() const;
   [[nodiscard]] std::string get_digest() const;
   /// The plant time of which the history holds every row.
   [[nodiscard]] TimeInterval get_window() const;

@@ -116,8 +116,9 @@ void HistoryWriter::finish_part() {
 
 std::string HistoryWriter::finish(const RunInfo& info, std::span<const std::string> other_part_names) {
   const std::filesystem::path& run_directory = implementation_->get_run_directory();
-  HistoryManifest manifest{.run = info,
-                           .scenario_checksum = compute_checksum_text(read_file(run_directory / "replay.toml"))};
+  HistoryManifest manifest{.run = {info.runtime, info.clock, info.duration_ns, info.process_count},
+                           .scenario_checksum = compute_checksum_text(read_file(run_directory / "replay.toml")),
+                           .details_checksum = write_history_json(run_directory, "details", info.details)};
   for (const std::string& name : other_part_names) manifest.content.append_part(read_history_part(run_directory, name));
   manifest.content.append_part(implementation_->finish_streams(*this));
   write_manifest(run_directory, manifest);

@@ -131,4 +131,20 @@ Chart make_command_chart(const StoredRun& run, UnitId unit, NodeId highlighted_n
   return chart;
 }
 
+std::vector<TimelineRow> make_state_rows(const StoredRun& run, UnitId unit, TimeInterval window) {
+  const TimeNs cycle_ns = from_us(run.get_plant().timing.cycle_us);
+  std::vector<TimelineRow> rows;
+  for (const NodeId node : get_role_nodes(run.get_layout(), NodeRole::kController, unit)) {
+    std::vector<ChartBand>& bands = rows.emplace_back(TimelineRow{run.get_layout().get_node_name(node)}).bands;
+    visit_rows<ControllerObservation>(run.get_history(), node, window, [&](TimeNs time_ns, const auto& row) {
+      const Severity severity = row.command_published != 0 ? Severity::kNormal : Severity::kWarning;
+      if (bands.empty() || bands.back().severity != severity || bands.back().end < to_ms(time_ns - cycle_ns / 2)) {
+        bands.push_back({to_ms(time_ns), 0, severity});
+      }
+      bands.back().end = to_ms(time_ns + cycle_ns);
+    });
+  }
+  return rows;
+}
+
 }  // namespace peerex

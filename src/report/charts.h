@@ -16,4 +16,7 @@ namespace peerex {
 /// or its applied commands if it is a bridge. It has one point per cycle, so `window` must be short.
 [[nodiscard]] Chart make_command_chart(const StoredRun& run, UnitId unit, NodeId highlighted_node, TimeInterval window);
 
+/// One row for each controller: grey while it published commands, amber while it ran without publishing.
+[[nodiscard]] std::vector<TimelineRow> make_state_rows(const StoredRun& run, UnitId unit, TimeInterval window);
+
 }  // namespace peerex

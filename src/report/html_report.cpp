@@ -96,7 +96,7 @@ void add_unit_section(const CheckResult& result, HtmlPage& page) {
   page.add_table(table);
 }
 
-void add_metric_section(const RunInfo& info, const CheckResult& result, HtmlPage& page) {
+void add_metric_section(const nlohmann::json& details, const CheckResult& result, HtmlPage& page) {
   PageTable table{{"Metric", "Value", "Node", "Time (ms)"}};
   const auto add_row = [&](std::string_view name, const Maximum& metric) {
     table.rows.push_back({std::string(name), fmt::to_string(std::round(metric.value * 1e4) / 1e4), metric.node,
@@ -104,9 +104,9 @@ void add_metric_section(const RunInfo& info, const CheckResult& result, HtmlPage
   };
   for (const auto& [name, member] : kMaximumMetrics) add_row(name, result.metrics.*member);
   const nlohmann::json no_members = nlohmann::json::object();
-  const nlohmann::json runtime_metrics = info.details.value("metrics", no_members);
+  const nlohmann::json runtime_metrics = details.value("metrics", no_members);
   for (const auto& [name, value] : runtime_metrics.items()) {
-    const nlohmann::json location = info.details.value("maxima", no_members).value(name, no_members);
+    const nlohmann::json location = details.value("maxima", no_members).value(name, no_members);
     if (value.is_number()) add_row(name, {value, location.value("node", ""), from_us(location.value("time_us", 0.0))});
   }
   for (const auto& [name, member] : kCountMetrics) add_row(name, {static_cast<double>(result.metrics.*member)});
@@ -145,10 +145,11 @@ std::string format_html_report(const StoredRun* run, const CheckResult& result, 
   std::vector<UnitId> units(result.units.size());
   std::iota(units.begin(), units.end(), 0);
   page.add_chart(make_latency_chart(*run, units, run->get_window(), job_count));
-  add_runtime_sections(run->get_info(), page);
+  const auto details = nlohmann::json::parse(run->read_details());
+  add_runtime_sections(details, page);
   add_record_section(*run, result, page);
   add_unit_section(result, page);
-  add_metric_section(run->get_info(), result, page);
+  add_metric_section(details, result, page);
   add_repeat_section(*run, result, page);
   return page.render_html();
 }

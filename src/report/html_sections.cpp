@@ -152,16 +152,19 @@ void add_rejoin_section(const StoredRun& run, const CheckResult& result, HtmlPag
   rejoins.resize(std::min(rejoins.size(), kMaxRejoinViewCount));
   page.add_heading("Rejoins");
   page.add_paragraph(
-      "Shaded: from when the controller could reach a driving peer to its first command. Equal peers' lines coincide.");
+      "A controller's bar is grey while it drives and amber while it joins. The chart is shaded from when it could "
+      "reach a driving peer to its first command. Equal peers' commands coincide.");
   for (std::size_t index = 0; index < rejoins.size(); ++index) {
     const auto [controller, start_ns, end_ns, is_restart] = rejoins[index];
     if (index == 1) page.begin_details(fmt::format("Rejoins 2 to {} of {}", rejoins.size(), result.rejoins.size()));
-    Chart chart = make_command_chart(run, run.get_layout().get_unit(controller), controller,
-                                     get_view_window(run, start_ns, end_ns, kViewMarginCycleCount));
+    const UnitId unit = run.get_layout().get_unit(controller);
+    const TimeInterval window = get_view_window(run, start_ns, end_ns, kViewMarginCycleCount);
+    Chart chart = make_command_chart(run, unit, controller, window);
     chart.bands = {{to_ms(start_ns), to_ms(end_ns)}};
     page.begin_details(fmt::format("{} after {}, {}", run.get_layout().get_node_name(controller),
                                    is_restart ? "restarting" : "resuming", describe_interval(start_ns, end_ns)),
                        index == 0);
+    page.add_timeline(make_state_rows(run, unit, window), to_ms(window.start_ns), to_ms(window.end_ns));
     page.add_chart(chart);
     page.end_details();
   }

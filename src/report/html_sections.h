@@ -1,5 +1,7 @@
 #pragma once
 
+#include <nlohmann/json_fwd.hpp>
+
 #include "checker/result.h"
 #include "history/stored_run.h"
 #include "report/page.h"
@@ -18,6 +20,6 @@ void add_violation_section(const StoredRun& run, const CheckResult& result, Html
 /// A close view of each rejoin.
 void add_rejoin_section(const StoredRun& run, const CheckResult& result, HtmlPage& page);
 /// Link load, port statistics, CPU time per step and pacing lag, from RunInfo::details.
-void add_runtime_sections(const RunInfo& info, HtmlPage& page);
+void add_runtime_sections(const nlohmann::json& details, HtmlPage& page);
 
 }  // namespace peerex

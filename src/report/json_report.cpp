@@ -83,6 +83,20 @@ void add_lists(const StoredRun& run, const CheckResult& result, Json& report) {
   }
 }
 
+/// Never replaces a value, so the runtime's details cannot overrule the checker.
+void add_new_members(Json source, Json& destination) {
+  if (!source.is_object() || !destination.is_object()) return;
+  // An ordered_json object copies all its members when it grows.
+  destination.get_ref<Json::object_t&>().reserve(destination.size() + source.size());
+  for (const auto& [key, value] : source.items()) {
+    if (destination.contains(key)) {
+      add_new_members(std::move(value), destination[key]);
+    } else {
+      destination[key] = std::move(value);
+    }
+  }
+}
+
 }  // namespace
 
 std::string format_json_report(const StoredRun* run, const CheckResult& result, double wall_s) {
@@ -105,8 +119,10 @@ std::string format_json_report(const StoredRun* run, const CheckResult& result, 
     report["units"][get_unit_name(unit)] = convert_unit(result.units[unit]);
   }
   for (const char* const key : {"excursions", "rejoins", "events"}) report[key] = Json::array();
-  if (run != nullptr) add_lists(*run, result, report);
-  report.update(Json(info.details), true);
+  if (run != nullptr) {
+    add_lists(*run, result, report);
+    add_new_members(Json::parse(run->read_details()), report);
+  }
   return report.dump(1, ' ', false, Json::error_handler_t::replace) + "\n";
 }
 

@@ -104,7 +104,8 @@ void HtmlPage::add_timeline(const std::vector<TimelineRow>& rows, double start_m
   }
   body_ += "<div>Plant time (ms)</div><div class=\"axis\">";
   for (int tick = 0; tick < kTimelineTickCount; ++tick) {
-    body_ += fmt::format("<span>{:.9g}</span>", start_ms + (end_ms - start_ms) * tick / kTimelineTickCount);
+    body_ += fmt::format("<span>{}</span>",
+                         std::round(10 * (start_ms + (end_ms - start_ms) * tick / kTimelineTickCount)) / 10);
   }
   body_ += "</div></div>\n";
 }

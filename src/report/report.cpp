@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "checker/parallel_tasks.h"
 #include "core/file.h"
 #include "report/formats.h"
 #include "report/wording.h"
@@ -12,6 +13,7 @@
 namespace peerex {
 namespace {
 
+constexpr std::array kFileNames{"report.json", "report.html", "junit.xml"};
 constexpr std::size_t kMaxSummaryViolationCount = 3;
 
 std::unique_ptr<StoredRun> open_checked_run(const std::filesystem::path& run_directory, const CheckResult& result) {
@@ -46,13 +48,15 @@ std::string format_first_violations(const PromiseResult& result) {
 void write_reports(const std::filesystem::path& run_directory, const CheckResult& result, double wall_s,
                    int job_count) {
   const auto run = open_checked_run(run_directory, result);
-  replace_file(run_directory / "junit.xml", format_junit_report(result, wall_s));
-  replace_file(run_directory / "report.html", format_html_report(run.get(), result, wall_s, job_count));
-  replace_file(run_directory / "report.json", format_json_report(run.get(), result, wall_s));
+  const std::array<std::function<std::string()>, kFileNames.size()> formatters{
+      [&] { return format_json_report(run.get(), result, wall_s); },
+      [&] { return format_html_report(run.get(), result, wall_s, job_count); },
+      [&] { return format_junit_report(result, wall_s); }};
+  run_parallel_tasks(formatters.size(), job_count,
+                     [&](std::size_t index) { replace_file(run_directory / kFileNames[index], formatters[index]()); });
 }
 
 double refresh_reports(const std::filesystem::path& run_directory, const CheckResult& result, int job_count) {
-  constexpr std::array kFileNames{"report.json", "report.html", "junit.xml"};
   const auto exists = [&](const std::string& name) { return std::filesystem::exists(run_directory / name); };
   auto stored =
       nlohmann::json::parse(exists("report.json") ? read_file(run_directory / "report.json") : "", nullptr, false);

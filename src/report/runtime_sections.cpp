@@ -1,8 +1,8 @@
 #include <fmt/format.h>
 
+#include <nlohmann/json.hpp>
 #include <set>
 
-#include "history/run_info.h"
 #include "report/html_sections.h"
 
 namespace peerex {
@@ -11,7 +11,6 @@ namespace {
 using nlohmann::json;
 
 constexpr std::size_t kMaxPortRowCount = 300;
-constexpr std::size_t kLoadChartCount = 3;
 
 std::string format_value(const json& value) {
   if (value.is_number_float()) return fmt::format("{:.2f}", value.get<double>());
@@ -20,12 +19,14 @@ std::string format_value(const json& value) {
 
 /// Returns a table with one row for each element of `objects`, and its text fields first.
 PageTable make_table(const json& objects) {
-  std::set<std::pair<bool, std::string>> columns;
+  // Ordering by the first word puts p99_us before p999_us.
+  std::set<std::tuple<bool, std::string, std::string>> columns;
   for (const json& object : objects) {
-    for (const auto& [key, value] : object.items()) columns.insert({!value.is_string(), key});
+    for (const auto& [key, value] : object.items())
+      columns.insert({!value.is_string(), key.substr(0, key.find('_')), key});
   }
   PageTable table;
-  for (const auto& column : columns) table.headings.push_back(column.second);
+  for (const auto& column : columns) table.headings.push_back(std::get<2>(column));
   for (const json& object : objects) {
     std::vector<TableCell>& row = table.rows.emplace_back();
     for (const std::string& key : table.headings) row.emplace_back(format_value(object.value(key, json(""))));
@@ -61,15 +62,19 @@ PageTable make_port_table(const json& ports) {
 }
 
 void add_lan(std::string_view name, const json& lan, HtmlPage& page) {
-  const json& loads = lan.at("load").at("ports");
+  const auto& loads = lan.at("load").at("ports").get_ref<const json::array_t&>();
   const double interval_ms = lan.at("load").at("interval_ms");
-  if (!loads.empty()) page.add_chart(make_load_chart(loads.front(), interval_ms));
+  // The port on which records and control frames compete is the one to look at; without records, the busiest.
+  const std::string shared_port = lan.value("peak_shared_record_port", "");
+  const auto main_port =
+      std::ranges::max_element(loads, {}, [&](const json& port) { return port.at("port") == shared_port; });
+  if (main_port != loads.end()) page.add_chart(make_load_chart(*main_port, interval_ms));
   for (const json& violation : lan.value("/bound_check/violations"_json_pointer, json::array())) {
     page.add_banner("Bound exceeded", format_value(violation), Severity::kWarning);
   }
   page.begin_details(fmt::format("{}: more ports, and their statistics", name));
-  for (std::size_t index = 1; index < std::min(loads.size(), kLoadChartCount); ++index) {
-    page.add_chart(make_load_chart(loads[index], interval_ms));
+  for (const json& port : loads) {
+    if (&port != &*main_port) page.add_chart(make_load_chart(port, interval_ms));
   }
   const PageTable table = make_port_table(lan.at("ports"));
   page.add_paragraph(fmt::format("The {} queues with the most drops and the largest backlogs. report.json has all {}.",
@@ -80,10 +85,10 @@ void add_lan(std::string_view name, const json& lan, HtmlPage& page) {
 
 }  // namespace
 
-void add_runtime_sections(const RunInfo& info, HtmlPage& page) {
+void add_runtime_sections(const json& details, HtmlPage& page) {
   const auto find_detail = [&](const char* path) {
     const json::json_pointer pointer(path);
-    return info.details.contains(pointer) && !info.details[pointer].empty() ? &info.details[pointer] : nullptr;
+    return details.contains(pointer) && !details[pointer].empty() ? &details[pointer] : nullptr;
   };
   if (const json* const lan = find_detail("/network/a")) add_lan("LAN A", *lan, page);
   if (const json* const lan = find_detail("/network/b")) add_lan("LAN B", *lan, page);

@@ -68,7 +68,7 @@ std::string describe_figures(Promise promise, const CheckResult& result) {
     case Promise::kSetpoint:
       return fmt::format("{} acknowledged, {} refused, {} unknown{}", metrics.setpoints_acknowledged,
                          metrics.setpoints_refused, metrics.setpoints_unknown,
-                         describe_cycles("; applied within", metrics.max_setpoint_apply_cycles));
+                         describe_cycles("; worst lag", metrics.max_setpoint_apply_cycles));
     case Promise::kRejoin:
       return fmt::format("{} rejoined{}", result.rejoins.size(),
                          describe_cycles(", slowest", metrics.max_rejoin_cycles));

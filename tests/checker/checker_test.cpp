@@ -51,12 +51,12 @@ TEST(Checker, MergesAndCapsIntervalsWithoutHidingAFailure) {
 TEST(Checker, HasNoVerdictIfAnyFileIsAlteredTruncatedOrMissing) {
   SyntheticRun run;
   run.write_run();
-  for (const char* const name :
-       {"replay.toml", "history/manifest.json", "history/manifest.xxh128", "history/main-000000.segment"}) {
+  for (const char* const name : {"replay.toml", "history/manifest.json", "history/manifest.xxh128",
+                                 "history/details.json", "history/main-000000.segment"}) {
     SCOPED_TRACE(name);
     const std::filesystem::path path = run.get_directory() / name;
     const std::string original = read_file(path);
-    for (std::size_t offset = 0; offset < original.size(); offset += original.size() / 16) {
+    for (std::size_t offset = 0; offset < original.size(); offset += original.size() / 16 + 1) {
       std::string altered = original;
       altered[offset] ^= 1;
       replace_file(path, altered);
