@@ -5,3 +5,4 @@ set_target_properties(peerex PROPERTIES RUNTIME_OUTPUT_DIRECTORY "${PROJECT_BINA
 set_source_files_properties(main.cpp PROPERTIES COMPILE_DEFINITIONS PEEREX_VERSION="${PROJECT_VERSION}")
 target_link_libraries(peerex PRIVATE peerex_all_modules CLI11::CLI11)
 peerex_embed_file(peerex get_starter_scenario_text "${PROJECT_SOURCE_DIR}/scenarios/starter.toml")
+include("${PROJECT_SOURCE_DIR}/cmake/packaging.cmake")

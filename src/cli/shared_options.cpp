@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sched.h>
 
+#include "core/cpus.h"
 #include "core/error.h"
 #include "core/file.h"
 
@@ -25,9 +26,7 @@ Option make_set_option(std::vector<std::string>& overrides) {
 }
 
 Option make_jobs_option(int& job_count) {
-  cpu_set_t cores;
-  check_system_call(sched_getaffinity(0, sizeof cores, &cores), "sched_getaffinity");
-  job_count = CPU_COUNT(&cores);
+  job_count = static_cast<int>(get_allowed_cpus().size());
   return {.name = "--jobs", .destination = &job_count, .description = "Cores to use", .range = Range{1, CPU_SETSIZE}};
 }
 

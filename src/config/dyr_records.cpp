@@ -11,6 +11,7 @@ namespace peerex {
 namespace {
 
 constexpr std::size_t kMaxFieldCount = 4'000'000;
+constexpr std::size_t kMaxLineBytes = 65'536;
 
 /// Appends the fields of `line` to `record`, and returns true if the line ends the record.
 bool split_line(std::string_view line, int line_number, const std::string& file_name, DyrRecord& record) {
@@ -54,6 +55,9 @@ std::vector<DyrRecord> split_dyr_records(std::string text, const std::string& fi
   std::istringstream stream(std::move(text));
   std::string line;
   for (int line_number = 1; std::getline(stream, line); ++line_number) {
+    if (line.size() > kMaxLineBytes) {
+      throw InputError("{}:{}: the line exceeds the limit of {} bytes", file_name, line_number, kMaxLineBytes);
+    }
     const bool is_complete = split_line(line, line_number, file_name, record);
     if (record.empty()) continue;
     if (field_count + record.size() > kMaxFieldCount) {

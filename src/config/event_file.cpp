@@ -121,7 +121,7 @@ class EventReader {
                       {TargetKind::kSwitch, NameTable::list_switches(plant.layout, plant.topology)}} {}
 
   /// Appends one event for each occurrence and target of `table`.
-  void expand_table(TableReader& table, std::vector<Event>& events) const {
+  void expand_table(TableReader& table, std::vector<Event>& events) {
     Event event = read_first_occurrence(table);
     std::vector<Target> targets{{event.target}};
     if (has_target_key(event.type)) {
@@ -143,7 +143,8 @@ class EventReader {
       table.reject("repeat_interval_ms",
                    fmt::format("the repetitions exceed the limit of {} ms", to_ms(kMaxScenarioTimeNs)));
     }
-    if (events.size() + targets.size() * repeat_count > kMaxEventCount) {
+    expanded_count_ += targets.size() * repeat_count * std::max<std::size_t>(event.from.size(), 1);
+    if (expanded_count_ > kMaxEventCount) {
       table.reject(repeat_count > 1 ? "repeat_count" : "target",
                    fmt::format("targets and repetitions exceed the limit of {} events", kMaxEventCount));
     }
@@ -158,7 +159,7 @@ class EventReader {
   }
 
  private:
-  Event read_first_occurrence(TableReader& table) const {
+  Event read_first_occurrence(TableReader& table) {
     Event event;
     table.require_key("type");
     table("type", event.type);
@@ -192,6 +193,7 @@ class EventReader {
   const PlantConfig& plant_;
   bool has_warm_up_;
   TimeNs end_ns_;
+  std::size_t expanded_count_ = 0;
   NameTable gateway_names_;
   std::map<TargetKind, NameTable> target_names_;
 };
@@ -215,7 +217,7 @@ std::set<std::string> find_reachable_request_ids(const std::vector<Event>& event
 }  // namespace
 
 std::vector<Event> read_events(TableReader& root, const PlantConfig& plant, StartMode start, TimeNs end_ns) {
-  const EventReader reader(plant, start, end_ns);
+  EventReader reader(plant, start, end_ns);
   std::vector<TableReader> tables = root.get_tables("event", kMaxEventCount);
   std::vector<Event> events;
   for (TableReader& table : tables) reader.expand_table(table, events);

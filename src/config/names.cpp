@@ -14,7 +14,7 @@ namespace {
 
 constexpr std::size_t kMaxListedChoiceCount = 20;
 constexpr std::size_t kMaxNameBytes = 64;
-constexpr std::size_t kMaxPatternCount = 4096;
+constexpr int kMaxGlobCount = 2048;
 
 /// Counts insertions, deletions, substitutions and transpositions, ignoring case.
 std::size_t compute_edit_distance(std::string_view left, std::string_view right) {
@@ -91,10 +91,13 @@ NameTable NameTable::list_links(const Topology& topology) {
   return table;
 }
 
-tl::expected<std::vector<Target>, std::string> NameTable::match_pattern(const std::string& pattern) const {
+tl::expected<std::vector<Target>, std::string> NameTable::match_pattern(const std::string& pattern) {
   if (const auto entry = targets_.find(pattern); entry != targets_.end()) return std::vector{entry->second};
   if (pattern.size() > kMaxNameBytes) {
     return tl::make_unexpected(fmt::format("a name or glob exceeds the limit of {} bytes", kMaxNameBytes));
+  }
+  if (++glob_count_ > kMaxGlobCount) {
+    return tl::make_unexpected(fmt::format("exceeds the limit of {} {} globs", kMaxGlobCount, kind_));
   }
   std::vector<Target> matches;
   for (const auto& [name, target] : targets_) {
@@ -109,11 +112,9 @@ tl::expected<std::vector<Target>, std::string> NameTable::match_pattern(const st
                                          suggest_choice(pattern, std::move(names))));
 }
 
-std::vector<Target> NameTable::read_targets(TableReader& reader, std::string_view key) const {
+std::vector<Target> NameTable::read_targets(TableReader& reader, std::string_view key) {
   std::vector<std::string> patterns;
   reader(key, patterns);
-  if (patterns.size() > kMaxPatternCount)
-    reader.reject(key, fmt::format("exceeds the limit of {} names", kMaxPatternCount));
   std::vector<Target> targets;
   std::set<Target> seen_targets;
   for (const std::string& pattern : patterns) {

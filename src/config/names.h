@@ -35,15 +35,17 @@ class NameTable {
   [[nodiscard]] static NameTable list_links(const Topology& topology);
 
   /// Returns the targets that `pattern` matches, in name order, or an error message if it matches none.
-  [[nodiscard]] tl::expected<std::vector<Target>, std::string> match_pattern(const std::string& pattern) const;
+  [[nodiscard]] tl::expected<std::vector<Target>, std::string> match_pattern(const std::string& pattern);
   /// Reads `key` as a name, a glob or a list of them, and returns each match once. An absent key gives no targets.
-  [[nodiscard]] std::vector<Target> read_targets(TableReader& reader, std::string_view key) const;
+  [[nodiscard]] std::vector<Target> read_targets(TableReader& reader, std::string_view key);
 
  private:
   explicit NameTable(std::string_view kind) : kind_(kind) {}
 
   std::string_view kind_;
   std::map<std::string, Target> targets_;
+  /// Each glob scans all names, so their number is limited.
+  int glob_count_ = 0;
 };
 
 }  // namespace peerex

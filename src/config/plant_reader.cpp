@@ -17,13 +17,14 @@ namespace {
 /// Calls apply(table, target) for each target that the name of a sub-table of `parent` matches.
 /// Globs come first, in file order, so that an exact name overrides them.
 template <typename Function>
-void apply_named_tables(TableReader parent, const NameTable& names, const Function& apply) {
+void apply_named_tables(TableReader parent, NameTable names, const Function& apply) {
   std::vector<std::string> patterns = parent.get_keys();
   std::stable_partition(patterns.begin(), patterns.end(), is_glob);
   for (const std::string& pattern : patterns) {
     const auto targets = names.match_pattern(pattern);
     if (!targets) parent.reject(pattern, targets.error());
-    for (const Target target : *targets) apply(parent.get_table(pattern), target);
+    const TableReader table = parent.get_table(pattern);
+    for (const Target target : *targets) apply(table, target);
   }
 }
 
@@ -68,7 +69,7 @@ Topology read_topology(TableReader& root, const PlantConfig& plant) {
   root.check_relation(field_rate_mbit_s == 0, {"network.field_link_rate_mbit_s"},
                       "a custom topology sets node_rate_mbit_s in [[switch]] instead");
 
-  const NameTable node_names = NameTable::list_nodes(plant.layout);
+  NameTable node_names = NameTable::list_nodes(plant.layout);
   std::vector<SwitchConfig> switches;
   for (TableReader& table : tables) {
     SwitchConfig& config = switches.emplace_back(get_default_switch(plant.network));

@@ -14,6 +14,7 @@ namespace peerex {
 namespace {
 
 constexpr std::size_t kMaxStringBytes = 4096;
+constexpr std::size_t kMaxKeyCount = 8192;
 
 std::string describe_value(const toml::node& node) {
   if (const auto* number = node.as_floating_point()) return format_toml_number(number->get());
@@ -140,6 +141,9 @@ void TableReader::add_overrides(const TableReader& overrides) {
 std::vector<std::string> TableReader::get_keys() const {
   std::map<std::string, std::tuple<std::size_t, toml::source_index, toml::source_index>> positions;
   for (const auto& [table, document_index] : layers_) {
+    if (table->size() > kMaxKeyCount) {
+      throw InputError("{}: the table exceeds the limit of {} keys", format_location(table->source()), kMaxKeyCount);
+    }
     for (const auto& [key, node] : *table) {
       positions[std::string(key.str())] = {document_index, key.source().begin.line, key.source().begin.column};
     }

@@ -89,6 +89,15 @@ TEST(Validation, NegativeTimeRequiresTheWarmUp) {
 TEST(Validation, RefusesInputBeyondTheLimits) {
   expect_event_refusal("type = 'pause';target = '*';repeat_count = 1000;repeat_interval_ms = 1", "250000 events");
   expect_event_refusal("type = 'pause';target = '*';repeat_count = 99;repeat_interval_ms = inf", "exceed the limit");
+  expect_event_refusal("type = 'isolate';target = '*';from = '*'", "250000 events");
+  std::string globs;
+  std::string keys;
+  for (int index = 0; index < 9000; ++index) {
+    globs += "'u0?',";
+    keys += fmt::format("k{} = 1;", index);
+  }
+  expect_refusal("operators.target = [" + globs + "]", "limit of 2048 unit globs");
+  expect_refusal(keys, "limit of 8192 keys");
   std::string key;
   for (int depth = 0; depth < 100'000; ++depth) key += "',#'.";
   expect_refusal(key + "a = 1", "limit of 16 components");
