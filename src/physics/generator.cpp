@@ -9,6 +9,8 @@ namespace {
 
 /// In multiples of the field's resistance. A crowbar also connects it while the field current is negative.
 constexpr double kDischargeResistance = 3;
+/// The excitation transformer saturates, which bounds a runaway self-excitation.
+constexpr double kMaxSupplyVoltagePu = 2;
 /// Torque per unit of speed deviation. On the grid the governor acts only on an overspeed beyond its deadband.
 constexpr double kGovernorGain = 5;
 constexpr double kGovernorDeadbandPu = 0.04;
@@ -75,7 +77,7 @@ void Generator::update_source() {
 double Generator::compute_field_voltage_pu(const GeneratorOutput& output) const {
   const double discharge_voltage_pu = -kDischargeResistance * output.field_current_pu;
   if (supply_.is_field_breaker_open) return discharge_voltage_pu;
-  const double voltage_pu = get_magnitude(output.voltage_pu);
+  const double voltage_pu = std::min(get_magnitude(output.voltage_pu), kMaxSupplyVoltagePu);
   double field_voltage_pu = supply_.command * get_ceiling_voltage_pu(kp_ * voltage_pu, kc_ * supply_.loading_factor *
                                                                                            output.field_current_pu);
   if (output.field_current_pu < 0) field_voltage_pu = std::max(field_voltage_pu, discharge_voltage_pu);
@@ -153,6 +155,7 @@ void Generator::set_supply(const FieldSupply& supply, double elapsed_s) {
 }
 
 void Generator::open_breaker() {
+  if (!is_breaker_closed()) return;
   susceptance_pu_ = 0;
   update_source();
 }

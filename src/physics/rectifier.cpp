@@ -11,6 +11,8 @@ namespace {
 
 /// The imbalance protection's threshold, in multiples of the mean current of the bridges that fire.
 constexpr double kMaxCurrentRatio = 2.25;
+/// Below 2, so that a holding bridge yields even if it is one of only two.
+constexpr double kMaxHeldCurrentRatio = 1.5;
 constexpr double kMinFieldCurrentPu = 0.01;
 
 bool has_bridge(unsigned mask, std::size_t index) { return (mask >> index & 1U) != 0; }
@@ -53,6 +55,7 @@ void Rectifier::apply_firing(const UnitFiring& firing, const Measurement& measur
     commands[index] = std::min(std::max(min_command_, firing.commands[index]), max_command_);
   }
   const double supply_ratio = kp_ * measurement.voltage_pu / std::max(measurement.field_current_pu, kMinFieldCurrentPu);
+  const auto find_bridge = [&](double share) { return std::ranges::find(shares_, share) - shares_.begin(); };
   const int fired_count = std::popcount(mask);
   int conducting_count = fired_count;
   double max_share = 0;
@@ -63,11 +66,13 @@ void Rectifier::apply_firing(const UnitFiring& firing, const Measurement& measur
       min_share = std::min(min_share, share);
       max_share = std::max(max_share, share);
     }
-    const bool is_overloaded = max_share * fired_count > kMaxCurrentRatio;
+    const bool is_overloaded =
+        max_share * fired_count > kMaxHeldCurrentRatio &&
+        (max_share * fired_count > kMaxCurrentRatio || has_bridge(firing.held_mask, find_bridge(max_share)));
     if (conducting_count == 1 || (min_share >= 0 && !is_overloaded)) break;
     // An outlier distorts every other share, so the bridge that is farthest from the mean goes first.
     const bool is_highest_outlier = is_overloaded && (min_share >= 0 || (max_share + min_share) * conducting_count > 2);
-    mask &= ~(1U << (std::ranges::find(shares_, is_highest_outlier ? max_share : min_share) - shares_.begin()));
+    mask &= ~(1U << find_bridge(is_highest_outlier ? max_share : min_share));
   }
   double command_sum = 0;
   for (std::size_t index = 0; index < kMaxBridgesPerUnit; ++index) {

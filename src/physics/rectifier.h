@@ -16,6 +16,8 @@ struct UnitFiring {
   std::array<double, kMaxBridgesPerUnit> commands{};
   /// A bridge that does not fire does not conduct. Until a unit's first firing, all keep their initial angle.
   std::uint8_t fired_mask = 0;
+  /// The bridges in fired_mask that repeated an earlier command.
+  std::uint8_t held_mask = 0;
   /// The highest version among the fired commands. The twin follows the highest version that it has been given.
   Setpoint setpoint;
 
@@ -24,6 +26,7 @@ struct UnitFiring {
     if (fired_mask == 0 || firing.setpoint.version > setpoint.version) setpoint = firing.setpoint;
     commands[bridge_index] = firing.command + firing.trim;
     fired_mask |= 1U << bridge_index;
+    if (firing.is_held()) held_mask |= 1U << bridge_index;
   }
 };
 

@@ -31,6 +31,7 @@ struct Instruments {
 struct Unit {
   TimeNs phase_ns;
   bool is_normally_closed;
+  double min_synchronising_voltage_pu;
   bool has_fired = false;
   Instruments plant;
   Rectifier rectifier;
@@ -134,6 +135,7 @@ class StationPhysics::Implementation {
     const bool awaits_flashing = instruments.measurement.voltage_pu == 0;
     units_.push_back({.phase_ns = get_unit_phase_ns(scenario.plant, index),
                       .is_normally_closed = config.generator.breaker_closed,
+                      .min_synchronising_voltage_pu = 0.98 * config.regulator.setpoint_min_pu,
                       .plant = instruments,
                       .rectifier = rectifier,
                       .envelope = make_envelope(instruments.output),
@@ -155,7 +157,7 @@ class StationPhysics::Implementation {
     const auto set_supply = [&](Generator& generator, const Instruments& instruments, FieldSupply supply) {
       supply.is_flashing_enabled = unit.setpoint.mode != ControlMode::kOff;
       supply.is_field_breaker_open = instruments.is_tripped();
-      if (instruments.is_tripped() && generator.is_breaker_closed()) generator.open_breaker();
+      if (instruments.is_tripped()) generator.open_breaker();
       generator.set_supply(supply, elapsed_s);
     };
     if (unit.has_fired || unit.plant.is_tripped()) {
@@ -173,17 +175,22 @@ class StationPhysics::Implementation {
     unit.delayed_twin_measurement = unit.twin.measurement;
   }
 
-  void update_breakers(const GridEquivalent& grid, std::span<Generator> generators, Instruments Unit::*instruments) {
+  void update_breakers(const GridEquivalent& grid) {
+    awaits_synchronisation_ = false;
     for (std::size_t index = 0; index < units_.size(); ++index) {
       const Unit& unit = units_[index];
-      const bool is_closed = unit.is_normally_closed && !(unit.*instruments).is_tripped() &&
-                             !schedule_.is_load_rejected(static_cast<UnitId>(index));
-      if (is_closed == generators[index].is_breaker_closed()) continue;
-      if (is_closed) {
-        generators[index].close_breaker(solve_bus_voltage(grid, generators));
-      } else {
-        generators[index].open_breaker();
-      }
+      const bool is_closing_requested =
+          unit.is_normally_closed && !schedule_.is_load_rejected(static_cast<UnitId>(index));
+      // The twin's voltage decides for both breakers, so that noise cannot make them close in different cycles.
+      const bool is_excited = unit.twin.measurement.voltage_pu >= unit.min_synchronising_voltage_pu;
+      const auto update_breaker = [&](std::span<Generator> generators, const Instruments& instruments) {
+        if (!is_closing_requested || instruments.is_tripped()) return generators[index].open_breaker();
+        if (generators[index].is_breaker_closed()) return;
+        if (is_excited) return generators[index].close_breaker(solve_bus_voltage(grid, generators));
+        awaits_synchronisation_ = true;
+      };
+      update_breaker(generators_, unit.plant);
+      update_breaker(twin_generators_, unit.twin);
     }
   }
 
@@ -196,10 +203,7 @@ class StationPhysics::Implementation {
       const TimeNs end_ns = std::min({cycle_end_ns, start_ns + max_step_ns_, schedule_.get_next_change_ns()});
       const GridEquivalent start_grid = schedule_.get_equivalent(start_ns);
       const GridEquivalent end_grid = schedule_.get_equivalent(end_ns);
-      if (has_change) {
-        update_breakers(start_grid, generators_, &Unit::plant);
-        update_breakers(start_grid, twin_generators_, &Unit::twin);
-      }
+      if (has_change || awaits_synchronisation_) update_breakers(start_grid);
       advance_generators(generators_, start_grid, end_grid, to_seconds(end_ns - start_ns));
       advance_generators(twin_generators_, start_grid, end_grid, to_seconds(end_ns - start_ns));
       sample_units(start_ns, end_ns);
@@ -227,6 +231,8 @@ class StationPhysics::Implementation {
   /// The start of the next step.
   TimeNs time_ns_;
   bool is_cold_start_;
+  /// A load rejection has ended for a machine that is still de-excited.
+  bool awaits_synchronisation_ = false;
   GridSchedule schedule_;
   std::vector<Generator> generators_;
   std::vector<Generator> twin_generators_;

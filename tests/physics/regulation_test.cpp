@@ -207,6 +207,15 @@ TEST(Sequences, OffDeExcitesOnlyOnceTheBreakerIsOpen) {
   EXPECT_NEAR(unit.back().voltage_pu, 1, 0.002);
 }
 
+TEST(Sequences, DeExcitedUnitResynchronisesOnlyAfterItsSoftStart) {
+  const Trajectory unit = run_unit(20000, "",
+                                   format_setpoint(0, 0, "off") + format_setpoint(3000, 1) +
+                                       "{ at_ms = 0, type = 'load_rejection', target = 'u01', duration_ms = 2000 }");
+  EXPECT_EQ(unit[6000].breaker_closed, 0);
+  EXPECT_EQ(unit.back().breaker_closed, 1);
+  EXPECT_NEAR(unit.back().voltage_pu, 1, 0.008);
+}
+
 TEST(Sequences, UnitResynchronisesAndReloadsWhenALoadRejectionEnds) {
   const Trajectory unit =
       run_unit(12000, "", "{ at_ms = 0, type = 'load_rejection', target = 'u01', duration_ms = 2000 }");

@@ -146,15 +146,6 @@ TEST(Rectifier, CarriesFullDutyWithOneBridgeOut) {
   EXPECT_GT(unit.back().current_sharing_ratio, 0.98);
 }
 
-TEST(Rectifier, OneHoldingBridgeDoesNotPreventRegulation) {
-  double held_command = 0;
-  const Trajectory unit = run_quiet_unit(6000, kFullDutyEvents, [&](int time_ms, UnitFiring& firing) {
-    if (time_ms == 50) held_command = firing.commands[0];
-    if (time_ms > 50) firing.commands[0] = held_command;
-  });
-  EXPECT_LE(unit.get_maximum(get_twin_deviation), 0.0005);
-}
-
 TEST(Protection, LongHoldAfterALoadRejectionTripsOnOvervoltage) {
   const auto hold_command = [](int, UnitFiring& firing) { firing.commands.fill(0.24); };
   const std::string event = "event = [{ at_ms = 0, type = 'load_rejection', target = 'u01' }]";

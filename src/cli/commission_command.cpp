@@ -1,0 +1,45 @@
+#include "cli/shared_options.h"
+#include "commission/commissioning.h"
+#include "core/error.h"
+
+namespace peerex {
+namespace {
+
+class CommissionCommand : public Subcommand {
+ public:
+  void add_options(std::vector<Option>& options) override {
+    scenario_options_.add_options(options);
+    options.push_back({"--output", &options_.output_directory, "Directory for the results and the runs", true});
+    options.push_back({"--force", &options_.replace_existing, "Replace the results that the directory holds"});
+    options.push_back({"--unit", &unit_name_, "The unit to test"});
+    options.push_back({.name = "--procedure",
+                       .destination = &options_.procedure_names,
+                       .description = "Run only this procedure; may be repeated",
+                       .choices = list_procedure_names()});
+    options.push_back(make_jobs_option(options_.job_count));
+  }
+
+  int run_command() override {
+    const Scenario scenario = scenario_options_.load_scenario();
+    const std::optional<UnitId> unit = scenario.plant.layout.find_unit(unit_name_);
+    if (!unit)
+      throw InputError("--unit {}: the plant's units are u01 to {}", unit_name_,
+                       get_unit_name(scenario.plant.layout.unit_count - 1));
+    options_.unit = *unit;
+    const CommissioningResult result = commission_unit(scenario, options_);
+    fmt::print("{}Plots: {}\n", format_commissioning_summary(result),
+               (options_.output_directory / "commission.html").string());
+    return result.is_accepted() ? 0 : 1;
+  }
+
+ private:
+  ScenarioOptions scenario_options_;
+  CommissioningOptions options_;
+  std::string unit_name_ = "u01";
+};
+
+const CommandRegistration<CommissionCommand> kRegistration(
+    "commission", "Run step, load-rejection, limiter and changeover tests on a unit");
+
+}  // namespace
+}  // namespace peerex

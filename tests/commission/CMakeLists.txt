@@ -1,0 +1,1 @@
+peerex_add_tests(commission peerex_commission peerex_test_support)

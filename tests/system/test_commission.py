@@ -1,0 +1,51 @@
+"""`peerex commission` from outside."""
+
+import json
+from pathlib import Path
+
+from program import MISSION, run_peerex, write_scenario
+
+
+def read_figure(procedure, name):
+    return json.loads(Path("out/commission.json").read_text())["procedures"][procedure]["figures"][name]["value"]
+
+
+def test_reference_unit_meets_every_limit():
+    result = run_peerex("commission", MISSION, "--output", "out")
+    assert "14 of 14 commissioning procedures passed" in result.stdout
+    assert 0 < read_figure("steady_state", "max_error_pct") <= 0.05
+    assert read_figure("steady_state", "current_sharing_ratio") >= 0.9
+    assert 0 < read_figure("no_load_step", "overshoot_pct") <= 15
+    assert 0 < read_figure("no_load_step", "settling_time_s") <= 3
+    assert 1.05 < read_figure("load_rejection", "peak_voltage_pu") <= 1.15
+    for procedure in ("stabiliser_local_mode", "stabiliser_inter_unit_mode"):
+        assert read_figure(procedure, "on_damping_ratio") >= 2 * read_figure(procedure, "off_damping_ratio") > 0
+    for procedure in ("changeover", "changeover_in_load_rejection"):
+        assert read_figure(procedure, "controller_bump_pct") <= 0.01
+        assert 0 < read_figure(procedure, "sensor_bump_pct") <= 0.01
+    assert "Terminal voltage (pu)" in Path("out/commission.html").read_text()
+    run_peerex("check", "out/runs/load_rejection")
+
+
+def test_badly_tuned_unit_fails():
+    scenario = write_scenario("plant = { unit_count = 2, frequency_hz = 60 }\nunit.u02.regulator.kpr = 1")
+    arguments = ("commission", scenario, "--output", "out", "--procedure", "no_load_step")
+    assert "FAIL" in run_peerex(*arguments, "--unit", "u02", expected_status=1).stdout
+    assert "--force" in run_peerex(*arguments, expected_status=2).stderr
+    assert read_figure("no_load_step", "overshoot_pct") > 15
+    run_peerex(*arguments, "--force")
+    assert read_figure("no_load_step", "overshoot_pct") < 15
+
+
+def test_procedure_that_the_unit_cannot_perform_fails_with_its_cause():
+    scenario = write_scenario("regulator.kp = 1.7")
+    result = run_peerex("commission", scenario, "--output", "out", "--procedure", "load_rejection", expected_status=1)
+    assert "regulator.kp = 1.7" in result.stdout
+
+
+def test_bad_input_writes_nothing():
+    arguments = ("commission", MISSION, "--output", "out")
+    assert "u01 to u40" in run_peerex(*arguments, "--unit", "u41", expected_status=2).stderr
+    message = run_peerex(*arguments, "--set", "unit.u07.regulator.kp=1", expected_status=2).stderr
+    assert "u07" in message and "regulator.kp" in message
+    assert not Path("out").exists()
