@@ -104,8 +104,8 @@ RegulatorState Regulator::make_initial_state(const Measurement& measurement, con
     estimate.active_power_pu = estimate.reactive_power_pu = 0;
   }
   const double voltage_pu = compensate_voltage(estimate);
-  const bool needs_soft_start = !estimate.is_breaker_closed() &&
-                                voltage_pu < get_final_reference_pu(setpoint, voltage_pu) - kSoftStartThresholdPu;
+  const bool needs_soft_start =
+      !estimate.is_breaker_closed() && compute_steady_error(estimate, setpoint) > kSoftStartThresholdPu;
   const double ceiling_pu =
       get_ceiling_voltage_pu(config_.kp * estimate.voltage_pu, config_.kc * estimate.field_current_pu);
 
