@@ -27,7 +27,7 @@ Experiment::Experiment(const Scenario& source, UnitId unit) {
   TopologyKind kind = parse_enum<TopologyKind>(plant.network.topology).value();
   if (kind == TopologyKind::kCustom) kind = TopologyKind::kSharedTrunk;
   plant.network.topology = get_name(kind);
-  plant.topology = build_topology(generate_switches(kind, plant.layout, plant.network), plant.layout).value();
+  plant.topology = generate_topology(kind, plant.layout, plant.network);
 }
 
 void Experiment::set_load(double active_power_pu, double reactive_power_pu) {

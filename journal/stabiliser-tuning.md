@@ -1,0 +1,36 @@
+# Tuning the stabiliser
+
+## Problem
+
+Four requirements conflict: double the damping, keep voltage within 3% from 100 ms after the mission's fault, stay within
+0.05% of the twin, and settle a line trip within 5 s. Without a stabiliser the plant is unstable on one line.
+
+## Options
+
+Measured with `tests/physics/direct_loop.h`. Damping ratios are matrix-pencil fits of the speed after a 1% step.
+"Twin" and "recovery" are the worst of 40 units in the mission's fault. Lead-lags have T2 = T4 = 0.02 s, and T8 = 5 T9.
+
+| Ks1 | Tw | T1, T3 | T9 | Station against grid | Unit against station | One line | Twin | Recovery |
+|---|---|---|---|---|---|---|---|---|
+| off | | | | 0.035 | 0.095 | -0.006 | 0.004% | 1.85% |
+| 10 (T2 = 0.03) | 3 | 0.15 | 0.1 | | | | 0.056% | 2.73% |
+| 2 | 3 | 0.18 | 0.1 | 0.075 | 0.142 | 0.028 | 0.016% | 1.64% |
+| 4 | 3 | 0.12 | 0.1 | 0.099 | 0.159 | 0.053 | 0.023% | 1.48% |
+| 7 | 3 | 0.25 | 0.1 | 0.162 | 0.272 | 0.093 | 0.061% | 4.14% |
+| 6 | 2 | 0.14 | 0.1 | 0.137 | 0.204 | 0.083 | 0.035% | 2.08% |
+| 6 | 2 | 0.14 | 0.2 | 0.142 | 0.203 | 0.090 | 0.024% | 2.06% |
+| **6** | **2** | **0.14** | **0.3** | 0.139 | 0.201 | 0.089 | 0.019% | 2.06% |
+| 6 | 2 | 0.14 | 0.4 | 0.139 | 0.201 | 0.088 | 0.016% | 2.05% |
+
+The first guess (Ks1 = 10) missed the twin target, because speed noise passes the ramp-tracking filter. Assuming a more
+precise speed sensor would have hidden that, so speed keeps the full `noise_rms_pu`. A slower filter nearly halves the
+deviation at no cost in damping.
+
+## Costs
+
+- The stabiliser is still the main source of deviation. Over 60 s and 40 units, with the grid's fluctuation, the largest
+  twin deviation is 0.025% (0.004% without it), and the largest voltage error 0.040% (0.034%).
+- It responds to changes of turbine power. Reloading at 0.125 pu/s after a load rejection moved the voltage by 5.7%, so
+  the turbine model reloads at 0.01 pu/s. A unit that ramps its load quickly needs a shorter T9.
+- Initialising the speed washouts from one noisy sample gave 0.054% of twin deviation after a cold start. Initialising
+  them at rated speed gives 0.015%.
