@@ -70,8 +70,11 @@ void Rectifier::apply_firing(const UnitFiring& firing, const Measurement& measur
         max_share * fired_count > kMaxHeldCurrentRatio &&
         (max_share * fired_count > kMaxCurrentRatio || has_bridge(firing.held_mask, find_bridge(max_share)));
     if (conducting_count == 1 || (min_share >= 0 && !is_overloaded)) break;
-    // An outlier distorts every other share, so the bridge that is farthest from the mean goes first.
-    const bool is_highest_outlier = is_overloaded && (min_share >= 0 || (max_share + min_share) * conducting_count > 2);
+    // An outlier distorts every other share, so the bridge that is farthest from the mean goes first. Two bridges are
+    // equally far from it, and then a holding one goes.
+    const bool is_highest_farthest = conducting_count == 2 ? has_bridge(firing.held_mask, find_bridge(max_share))
+                                                           : (max_share + min_share) * conducting_count > 2;
+    const bool is_highest_outlier = is_overloaded && (min_share >= 0 || is_highest_farthest);
     mask &= ~(1U << find_bridge(is_highest_outlier ? max_share : min_share));
   }
   double command_sum = 0;
