@@ -77,9 +77,11 @@ std::uint8_t ControllerNode::read_peer_states(ReplicaInput& input) {
   for (std::size_t index = 0; index < kControllersPerUnit; ++index) {
     if (index == controller_index_) continue;
     const CachedMessage<PeerState>* cached = peer_states_.find_message(index);
-    if (cached == nullptr || cached->cycle != input.cycle - 1) cached = peer_states_.find_message(index, 1);
-    if (cached == nullptr || cached->cycle != input.cycle - 1) continue;
+    if (cached == nullptr || cached->cycle >= input.cycle) cached = peer_states_.find_message(index, 1);
+    if (cached == nullptr) continue;
     const PeerState& peer = cached->message;
+    if (cached->cycle == input.cycle - 2 && peer.is_driving()) input.late_peers.push_back(&peer);
+    if (cached->cycle != input.cycle - 1) continue;
     if (peer.is_driving()) {
       input.driving_peers.push_back(&peer);
       driving_mask |= 1U << index;

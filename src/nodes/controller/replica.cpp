@@ -39,7 +39,7 @@ bool is_current(const Witness* witness) { return witness != nullptr && witness->
 
 Replica::Replica(const Regulator& regulator, int bridge_count, const std::optional<KeyedSetpoint>& stored_target)
     : fence_length_(get_fence_length(bridge_count)),
-      listening_cycles_(bridge_count - fence_length_ + 1),
+      listening_cycles_(std::max(bridge_count - fence_length_, kVoteWindowCycles) + 1),
       state_{.origin = stored_target ? SetpointOrigin::kStore : SetpointOrigin::kNone,
              .target = stored_target.value_or(KeyedSetpoint{})},
       regulator_(regulator) {}
@@ -58,14 +58,19 @@ void Replica::begin_cycle(const ReplicaInput& input) {
     update_fence(input.witness);
     merge_peers(input);
   } else if (!input.driving_peers.empty()) {
-    standstill_ = {};
     follow_peers(input);
+  } else if (!input.late_peers.empty() && previous_measurement_) {
+    follow_late_peers(input);
   } else {
     shadow_.reset();
     update_standstill(input);
     if (can_start(input)) start_driving(input);
   }
-  if (state_.is_driving() && is_current(input.witness)) adopt_target(input.witness->target);
+  if (!state_.is_driving()) {
+    previous_measurement_ = input.measurement != nullptr ? std::optional(*input.measurement) : std::nullopt;
+  } else if (is_current(input.witness)) {
+    adopt_target(input.witness->target);
+  }
 }
 
 std::optional<RegulatorOutput> Replica::regulate(const ReplicaInput& input) {
@@ -79,6 +84,7 @@ std::optional<RegulatorOutput> Replica::regulate(const ReplicaInput& input) {
 void Replica::stop_driving() {
   state_.state = ControllerState::kJoining;
   fence_ = {};
+  previous_measurement_.reset();
   standstill_ = {};
   shadow_.reset();
 }
@@ -96,7 +102,23 @@ void Replica::update_fence(const Witness* witness) {
   fence_.version = std::max(fence_.version, *std::min_element(versions.begin(), versions.begin() + fence_length_));
 }
 
+void Replica::follow_late_peers(const ReplicaInput& input) {
+  // The bridges still apply a peer's commands when they are a cycle late, so it prevents a start and must be joinable.
+  StaticVector<PeerState, kControllersPerUnit - 1> projected_states;
+  ReplicaInput projected_input{.cycle = input.cycle, .measurement = input.measurement};
+  for (const PeerState* late_peer : input.late_peers) {
+    PeerState& peer = projected_states.emplace_back(*late_peer);
+    peer.command = regulator_.step(*previous_measurement_, peer.target.setpoint, peer.regulator).command;
+    ++peer.regulator_cycle;
+    projected_input.driving_peers.push_back(&peer);
+  }
+  follow_peers(projected_input);
+  // The late state predates this cycle's witness, which may be the first of a fence.
+  if (input.witness == nullptr) silent_cycle_count_ = 1;
+}
+
 void Replica::follow_peers(const ReplicaInput& input) {
+  standstill_ = {};
   adopt_regulator_state(list_states(input.driving_peers), state_);
   if (input.measurement == nullptr) {
     shadow_.reset();
@@ -107,7 +129,7 @@ void Replica::follow_peers(const ReplicaInput& input) {
 
   const int match_count = shadow_ && matches_peer(*shadow_, target->setpoint, input) ? shadow_->match_count + 1 : 0;
   if (match_count < kShadowMatchCycles) {
-    shadow_ = Shadow{match_count, target->setpoint, *input.measurement, state_.regulator};
+    shadow_ = Shadow{match_count, target->setpoint, state_.regulator};
     return;
   }
   // A peer that drove through the shadow cycles has every acknowledged version, so a higher one here is dropped.
@@ -121,7 +143,7 @@ bool Replica::matches_peer(const Shadow& shadow, const Setpoint& setpoint, const
   // The previous cycle is recomputed with the setpoint that the peers had in it. Otherwise every write would restart
   // the count, and a busy unit could not meet the time to rejoin.
   RegulatorState state = shadow.initial_state;
-  const double command = regulator_.step(shadow.measurement, setpoint, state).command;
+  const double command = regulator_.step(*previous_measurement_, setpoint, state).command;
   return std::ranges::any_of(input.driving_peers, [&](const PeerState* peer) {
     return peer->target.setpoint == setpoint && std::abs(peer->command - command) <= kShadowTolerance &&
            std::abs(peer->regulator[kIntegratorIndex] - state[kIntegratorIndex]) <= kShadowTolerance;
@@ -145,10 +167,12 @@ bool Replica::can_start(const ReplicaInput& input) const {
   if (input.measurement == nullptr) return false;
   const StateList present = list_states(input.joining_peers, &state_);
   const bool are_all_present = present.size() == kControllersPerUnit;
+  const bool has_memory = state_.origin == SetpointOrigin::kMemory;
   const auto memory_count = std::ranges::count(present, SetpointOrigin::kMemory, &PeerState::origin);
   const auto copy_count = memory_count + std::ranges::count(present, SetpointOrigin::kStore, &PeerState::origin);
   // Nobody else can be driving, and one of any two memories holds each acknowledged version.
-  if (are_all_present && memory_count >= 2) return true;
+  // A restarted controller always waits, until any vote of its previous incarnation has left the vote window.
+  if (are_all_present && has_memory && memory_count >= 2) return true;
 
   // Otherwise only the bridges can tell that no unreachable controller drives.
   const auto has_listened_since = [this](Cycle first_cycle) {
@@ -156,9 +180,8 @@ bool Replica::can_start(const ReplicaInput& input) const {
   };
   if (input.witness == nullptr || !has_listened_since(standstill_.first_witness_cycle)) return false;
 
-  const bool is_confirmed_by_witnesses = state_.origin == SetpointOrigin::kMemory &&
-                                         standstill_.last_informed_cycle == cycle_ &&
-                                         has_listened_since(standstill_.first_informed_cycle);
+  const bool is_confirmed_by_witnesses =
+      has_memory && standstill_.last_informed_cycle == cycle_ && has_listened_since(standstill_.first_informed_cycle);
   return is_confirmed_by_witnesses || (present.size() >= kQuorumSize && copy_count >= 2) ||
          (are_all_present && (copy_count >= 1 || standstill_.newest_target));
 }

@@ -16,6 +16,8 @@ struct ReplicaInput {
   PeerStates driving_peers;
   PeerStates joining_peers;
   const Witness* witness = nullptr;
+  /// Driving peers whose newest state is one cycle older still.
+  PeerStates late_peers;
 };
 
 /// One controller's copy of the unit's regulator state and setpoint, and its decision whether to drive.
@@ -58,11 +60,10 @@ class Replica {
     std::optional<KeyedSetpoint> newest_target;
   };
 
-  /// The inputs of the latest shadow computation.
+  /// With previous_measurement_, the inputs of the latest shadow computation.
   struct Shadow {
     int match_count = 0;
     Setpoint setpoint;
-    Measurement measurement;
     RegulatorState initial_state{};
   };
 
@@ -70,6 +71,7 @@ class Replica {
   void merge_peers(const ReplicaInput& input);
   void update_fence(const Witness* witness);
   void follow_peers(const ReplicaInput& input);
+  void follow_late_peers(const ReplicaInput& input);
   [[nodiscard]] bool matches_peer(const Shadow& shadow, const Setpoint& setpoint, const ReplicaInput& input) const;
   void update_standstill(const ReplicaInput& input);
   [[nodiscard]] bool can_start(const ReplicaInput& input) const;
@@ -85,6 +87,8 @@ class Replica {
   Regulator regulator_;
   Standstill standstill_;
   std::optional<Shadow> shadow_;
+  /// Kept only while joining.
+  std::optional<Measurement> previous_measurement_;
 };
 
 }  // namespace peerex

@@ -59,6 +59,7 @@ SetpointPoll::Items RequestQueue::advance_requests(std::int64_t now, std::vector
       has_quorum |= result && result->result == SetpointResult::kAcknowledged;
     } else if (is_reading) {
       result = make_unwritten_reply(request, ReplyReason::kNoQuorum);
+      if (attempt->is_known) result->result = SetpointResult::kUnknown;
     } else {
       result = make_reply(request, attempt->version, SetpointResult::kUnknown, ReplyReason::kTimeout);
     }
@@ -121,6 +122,7 @@ std::optional<ClientReply> RequestQueue::advance_attempt(Attempt& attempt, std::
     return make_reply(request, attempt.version, result, ReplyReason::kRequestIdConflict);
   }
 
+  attempt.is_known |= known_entry.version != 0;
   if (attempt.version == 0) {
     const Votes quorum = find_quorum(votes, kQuorumSize);
     return quorum.empty() ? std::nullopt : finish_read(attempt, quorum, known_entry.version, now);

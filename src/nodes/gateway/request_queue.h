@@ -19,8 +19,6 @@ class RequestQueue {
   static constexpr std::size_t kCapacity = 128;
   /// A request fails if the unit has had no quorum for this long since it arrived.
   static constexpr std::int64_t kReadTimeoutCycles = 40;
-  /// The replies of a quorum are at most this far apart, so that no voter restarts and rejoins between them.
-  static constexpr Cycle kVoteWindowCycles = 2;
 
   RequestQueue(const PlantConfig& plant, int gateway_index);
 
@@ -41,6 +39,8 @@ class RequestQueue {
     std::int64_t deadline = 0;
     /// The first poll that contains the request.
     std::optional<std::int64_t> first_poll_number;
+    /// A controller reported an attempt of the same request.
+    bool is_known = false;
     /// 0 during the read.
     std::uint64_t version = 0;
     Cycle read_cycle = kNoCycle;

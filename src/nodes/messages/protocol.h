@@ -12,6 +12,9 @@ namespace peerex {
 
 inline constexpr int kQuorumSize = 3;
 
+/// The replies of a quorum are at most this far apart, so that no voter restarts and drives again between them.
+inline constexpr int kVoteWindowCycles = 2;
+
 /// A controller stops driving in the third consecutive cycle with neither a driving peer's state nor a witness.
 inline constexpr int kSilenceLimitCycles = 3;
 

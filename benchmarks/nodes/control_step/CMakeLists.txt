@@ -1,0 +1,2 @@
+add_executable(control_step_benchmark control_step_benchmark.cpp)
+target_link_libraries(control_step_benchmark PRIVATE peerex_test_support peerex_nodes_factory benchmark::benchmark_main)

@@ -1,0 +1,1 @@
+peerex_add_tests(control peerex_control)

@@ -1,0 +1,1 @@
+peerex_add_tests(control_protocol peerex_test_support peerex_nodes_factory)

@@ -1,0 +1,175 @@
+#include "tests/control_protocol/unit_run.h"
+
+namespace peerex {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+
+TEST(Setpoints, InvalidValuesAreRefused) {
+  const UnitRun run(30, {make_request(2, std::nan(""), "a"), make_request(2, 1.2, "b"), make_request(2, -HUGE_VAL, "c"),
+                         make_request(2, 1.05, "d") + ", mode = 'power_factor'"});
+  EXPECT_TRUE(run.has_passed());
+  EXPECT_EQ(run.get_results(), std::vector<std::string>(4, "refused/invalid_value"));
+  EXPECT_THAT(run.get_final_setpoints(), Each(1.0));
+}
+
+TEST(Setpoints, WithoutQuorumAFirstAttemptIsRefusedAndARetryIsNot) {
+  const UnitRun run(250, {make_request(2, 1.001, "a"), make_event(20, "crash", "u01.c[12]", 150),
+                          make_request(30, 1.002, "b"), make_request(31, 1.001, "a", 2)});
+  EXPECT_TRUE(run.has_passed());
+  EXPECT_THAT(run.get_results(), ElementsAre("acknowledged", "refused/no_quorum", "unknown/no_quorum"));
+  EXPECT_THAT(run.get_final_setpoints(), Each(1.001));
+}
+
+TEST(Setpoints, EightyConflictingRequestsAtOnceAreAllAcknowledged) {
+  EventList events{make_event(1, "crash", "u01.c1", 100)};
+  for (int index = 0; index < 80; ++index)
+    events.push_back(make_request(5, 1 + index * 1e-5, std::to_string(index), 1 + index % 2));
+  const UnitRun run(150, events);
+  EXPECT_TRUE(run.has_passed());
+  EXPECT_EQ(run.get_results(), std::vector<std::string>(80, "acknowledged"));
+  EXPECT_THAT(run.get_final_setpoints(), Each(1 + 79 * 1e-5));
+}
+
+TEST(Setpoints, RetryKeepsItsVersionAtAnyDelay) {
+  for (int delay_ms = 0; delay_ms < 10; ++delay_ms) {
+    const UnitRun run(
+        50, {make_request(5, 1.001, "a"), make_request(5 + delay_ms, 1.001, "a", 2), make_request(6.5, 1.002, "b")});
+    EXPECT_TRUE(run.has_passed());
+    EXPECT_THAT(run.get_results(), Each("acknowledged"));
+    EXPECT_THAT(run.get_final_setpoints(), Each(1.002));
+  }
+}
+
+TEST(Setpoints, RetryKeepsItsVersionAfterRestarts) {
+  const auto wipe_disk = [](double at_ms, const char* node) {
+    return make_event(at_ms, "crash", node, 1, "disk = 'empty'");
+  };
+  const std::vector<EventList> restarts{
+      {make_event(40, "crash", "u01.c*", 10)},
+      {wipe_disk(40, "u01.c1"), wipe_disk(80, "u01.c2"), wipe_disk(120, "u01.c3"), wipe_disk(160, "u01.c4")}};
+  for (EventList events : restarts) {
+    events.insert(events.end(),
+                  {make_request(2, 1.001, "a"), make_request(20, 1.002, "b"), make_request(200, 1.001, "a", 2)});
+    const UnitRun run(230, events);
+    EXPECT_TRUE(run.is_safe());
+    EXPECT_THAT(run.get_results(), Each("acknowledged"));
+    EXPECT_EQ(run.get_attempts().at(2).reply.version, run.get_attempts().at(0).reply.version);
+    EXPECT_THAT(run.get_final_setpoints(), Each(1.002));
+  }
+}
+
+TEST(Setpoints, RetryAfterTheGatewayDiedInEachPhaseIsAcknowledged) {
+  for (int delay_ms = 0; delay_ms < 8; ++delay_ms) {
+    const UnitRun run(80, {make_request(5, 1.001, "a"), make_event(5.5 + delay_ms, "crash", "gateway1"),
+                           make_request(20, 1.002, "b", 2), make_request(40, 1.001, "a", 2)});
+    EXPECT_TRUE(run.has_passed());
+    EXPECT_EQ(run.get_results().at(2), "acknowledged");
+    const bool was_applied =
+        run.read_rows<ControllerObservation>("u01.c1", {from_ms(19)}).front().row.setpoint.version != 0;
+    EXPECT_THAT(run.get_final_setpoints(), Each(was_applied ? 1.002 : 1.001));
+  }
+}
+
+TEST(Setpoints, RetryOfAnEvictedRequestIsNotAppliedAgain) {
+  const UnitRun run(
+      260, {make_request(2, 1.001, "a"),
+            make_event(20, "setpoint", "u01", 0, "value_pu = 1.002, repeat_count = 170, repeat_interval_ms = 1"),
+            make_request(230, 1.001, "a")});
+  EXPECT_TRUE(run.has_passed());
+  EXPECT_EQ(run.get_results().back(), "unknown/request_id_expired");
+  EXPECT_THAT(run.get_final_setpoints(), Each(1.002));
+}
+
+TEST(Setpoints, ReusedRequestIdWithAnotherValueIsRefused) {
+  const UnitRun run(50, {make_request(2, 1.001, "a"), make_request(20, 1.002, "a", 2)});
+  EXPECT_TRUE(run.has_passed());
+  EXPECT_THAT(run.get_results(), ElementsAre("acknowledged", "refused/request_id_conflict"));
+  EXPECT_THAT(run.get_final_setpoints(), Each(1.001));
+}
+
+TEST(Setpoints, GatewayClockDoesNotAffectTheOrder) {
+  const UnitRun run(80, {make_event(1, "clock_error", "gateway1", 0, "offset_us = 3.6e9"),
+                         make_event(1, "clock_error", "gateway2", 0, "offset_us = -3.6e9"),
+                         make_request(10, 1.001, "a"), make_request(30, 1.002, "b", 2)});
+  EXPECT_TRUE(run.has_passed());
+  EXPECT_THAT(run.get_results(), ElementsAre("acknowledged", "acknowledged"));
+  EXPECT_THAT(run.get_final_setpoints(), Each(1.002));
+}
+
+TEST(Setpoints, PausedGatewayWritesNothingLate) {
+  const UnitRun run(260, {make_request(5, 1.001, "a"), make_event(6.5, "pause", "gateway1", 200),
+                          make_request(10, 1.003, "b"), make_request(50, 1.002, "c", 2)});
+  EXPECT_TRUE(run.has_passed());
+  EXPECT_THAT(run.get_final_setpoints(), Each(1.002));
+}
+
+TEST(Setpoints, UnacknowledgedVersionOnOneDiskNeverSurfaces) {
+  // Only c1 receives the write, and nobody hears c1 before it loses power.
+  const UnitRun run(
+      300, {make_request(4.9, 1.003, "a"), make_event(6.9, "isolate", "gateway1", 100, "from = 'u01.c[234]'"),
+            make_event(6.9, "isolate", "u01.c1", 20, "direction = 'out'"), make_event(20, "crash", "u01.c1", 200)});
+  ASSERT_EQ(run.read_rows<ControllerObservation>("u01.c1", {from_ms(220)}).front().row.setpoint.value_pu, 1.003);
+  EXPECT_TRUE(run.is_safe());
+  EXPECT_THAT(run.get_results(), ElementsAre("unknown/timeout"));
+  EXPECT_THAT(run.get_final_setpoints(), Each(1.0));
+}
+
+TEST(Setpoints, ControllerCutFromPeersAndGatewaysFollowsTheWitness) {
+  const UnitRun run(
+      50, {make_event(2, "isolate", "u01.c4", 0, "from = ['u01.c[123]', 'gateway*']"), make_request(10, 1.002, "a")});
+  EXPECT_TRUE(run.has_passed());
+  EXPECT_THAT(run.get_final_setpoints(), Each(1.002));
+}
+
+TEST(Setpoints, ThreeVotesDoNotCountWhileTheFourthDrivesTheBridgesAlone) {
+  const UnitRun run(120, {make_event(2, "isolate", "u01.c4", 0, "from = ['u01.c[123]', 'gateway*']"),
+                          make_event(2, "isolate", "u01.c[123]", 0, "from = 'u01.b*'"), make_request(10, 1.002, "a")});
+  EXPECT_TRUE(run.is_safe());
+  EXPECT_THAT(run.get_final_setpoints(), ElementsAre(1.002, 1.002, 1.002, 1.0));
+  EXPECT_THAT(run.get_results(), ElementsAre("unknown/timeout"));
+}
+
+TEST(Setpoints, AreAcknowledgedWithAControllerAndABridgeDownForEachBridgeCount) {
+  for (int bridge_count = 2; bridge_count <= 8; ++bridge_count) {
+    const UnitRun run(50, {make_event(2, "crash", "u01.[cb]2"), make_request(10, 1.002, "a")},
+                      fmt::format("plant.bridges_per_unit = {}", bridge_count));
+    EXPECT_THAT(run.get_results(), ElementsAre("acknowledged"));
+  }
+}
+
+TEST(Setpoints, FaultyDisksNeverVoteAndNeverDelayControl) {
+  for (const char* fault : {"mode = 'full'", "mode = 'sync_error'", "mode = 'slow', delay_us = 120000"}) {
+    const UnitRun run(400, {make_event(2, "disk_fault", "u01.c1", 100, fault), make_request(5, 1.001, "a"),
+                            make_event(20, "disk_fault", "u01.c2", 82, fault), make_request(25, 1.002, "b"),
+                            make_event(200, "crash", "u01.c3"), make_request(205, 1.003, "c")});
+    EXPECT_TRUE(run.is_safe());
+    EXPECT_TRUE(run.is_bumpless());
+    EXPECT_THAT(run.get_results(), ElementsAre("acknowledged", "unknown/timeout", "acknowledged"));
+    EXPECT_THAT(run.get_alarm_changes("u01.c1", Alarm::kDiskError), ElementsAre("+u01.c1", "-u01.c1"));
+  }
+}
+
+TEST(Setpoints, P99IsWithin10MsUnderStressWithAGatewayAndAControllerDown) {
+  // Every phase of the cycle is present only with 40 units.
+  const UnitRun run(1000,
+                    {make_event(1, "trigger_record", "u*"), make_event(1, "crash", "gateway1"),
+                     make_event(1, "crash", "u*.c2"), make_event(500.01, "setpoint", "u*", 0, "value_pu = 1.001")},
+                    "plant.unit_count = 40\noperators = {client_count = 20, rate_per_s = 200, zipf_exponent = 1.1}");
+  EXPECT_TRUE(run.has_passed());
+  std::vector<TimeNs> latencies_ns;
+  for (const Attempt& attempt : run.get_attempts()) {
+    if (attempt.sent_ns < from_ms(1) || attempt.sent_ns > from_ms(950)) continue;
+    EXPECT_EQ(attempt.reply.result, SetpointResult::kAcknowledged);
+    latencies_ns.push_back(attempt.replied_ns - attempt.sent_ns);
+  }
+  ASSERT_GE(latencies_ns.size(), 200);
+  std::ranges::sort(latencies_ns);
+  const double p99_ms = to_ms(latencies_ns[latencies_ns.size() * 99 / 100]);
+  EXPECT_LE(p99_ms, 10);
+  RecordProperty("p99_ms", std::to_string(p99_ms));
+}
+
+}  // namespace
+}  // namespace peerex

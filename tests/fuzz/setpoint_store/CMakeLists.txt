@@ -1,0 +1,1 @@
+peerex_add_fuzzer(setpoint_store LIBRARIES peerex_nodes_controller)

@@ -1,0 +1,1 @@
+peerex_add_tests(nodes_bridge peerex_nodes_bridge)

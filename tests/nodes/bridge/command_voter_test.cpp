@@ -1,0 +1,62 @@
+#include "nodes/bridge/command_voter.h"
+
+#include <gtest/gtest.h>
+
+namespace peerex {
+namespace {
+
+class CommandVoterTest : public testing::Test {
+ protected:
+  /// Runs the cycles from `first_cycle` to `last_cycle`, each with one command, and returns the last firing.
+  Firing run_cycles(Cycle first_cycle, Cycle last_cycle, std::uint64_t version = 0, Cycle delay_cycles = 0) {
+    Firing firing;
+    for (Cycle cycle = first_cycle; cycle <= last_cycle; ++cycle) {
+      voter_.begin_cycle(cycle);
+      voter_.add_command(0, cycle - delay_cycles, {cycle - delay_cycles, 0.3, {{version, 1.0}}});
+      firing = voter_.select_firing();
+    }
+    return firing;
+  }
+
+  CommandVoter voter_{RegulatorConfig{.vrmax = 1, .vrmin = -0.87}};
+};
+
+TEST_F(CommandVoterTest, AfterBootRejectsACommandThatItsPredecessorMayHaveApplied) {
+  EXPECT_EQ(run_cycles(10, 10, 0, 1).hold_reason, HoldReason::kOutOfOrder);
+  EXPECT_EQ(run_cycles(11, 11, 0, 1).command_cycle, 10);
+}
+
+TEST_F(CommandVoterTest, HoldRepeatsTheLastCommand) {
+  run_cycles(10, 10);
+  const Firing firing = run_cycles(13, 13, 0, 2);
+  EXPECT_EQ(firing.hold_reason, HoldReason::kStaleSample);
+  EXPECT_EQ(firing.command_cycle, 10);
+  EXPECT_EQ(firing.command, 0.3);
+}
+
+TEST_F(CommandVoterTest, RecoversAfterEveryClockOfTheUnitStepsBack) {
+  run_cycles(1'000'000, 1'000'000);
+  constexpr Cycle kLastHeldCycle = CommandVoter::kOrderResetCycles;
+  EXPECT_TRUE(run_cycles(1, kLastHeldCycle).is_held());
+  EXPECT_FALSE(run_cycles(kLastHeldCycle + 1, kLastHeldCycle + 1).is_held());
+}
+
+TEST_F(CommandVoterTest, WitnessesNoSetpointDuringItsQuarantine) {
+  run_cycles(1, kSilenceLimitCycles);
+  EXPECT_EQ(voter_.make_witness().validity, WitnessValidity::kNone);
+  run_cycles(kSilenceLimitCycles + 1, kSilenceLimitCycles + 1);
+  EXPECT_EQ(voter_.make_witness().validity, WitnessValidity::kCurrent);
+}
+
+TEST_F(CommandVoterTest, WitnessesTheHighestVersionForOneLifespan) {
+  run_cycles(1, 10, 7);
+  run_cycles(11, 10 + kSetpointLifespanCycles, 5);
+  EXPECT_EQ(voter_.make_witness().target.setpoint.version, 7);
+  run_cycles(11 + kSetpointLifespanCycles, 11 + kSetpointLifespanCycles, 5);
+  EXPECT_EQ(voter_.make_witness().target.setpoint.version, 5);
+  voter_.begin_cycle(1000);
+  EXPECT_EQ(voter_.make_witness().validity, WitnessValidity::kExpired);
+}
+
+}  // namespace
+}  // namespace peerex

@@ -1,0 +1,2 @@
+peerex_add_tests(nodes_controller peerex_nodes_factory peerex_test_support)
+target_link_options(nodes_controller_test PRIVATE LINKER:--wrap=_Znwm)
