@@ -32,3 +32,19 @@ not rank the variants, so each figure below is the best, and in brackets the wor
 Comparing the second copy with the first would save under 3 ns on a sample or command, before the cost of finding the
 first copy, so it was not built. Discarding a duplicate without its checksum would let a link that corrupts every frame
 pass path supervision. Every copy is checksummed.
+
+## In the whole plant
+
+The benchmark misled: with 724 nodes a participant's state has left the cache by its next step. In a profile of the
+mission, 68% of the receive loop was the first load of the neighbour, and 84% of `Publisher::write` the first load of the
+flow. The table gives shares of all `perf` samples in the first second of the mission (`inprocess`, one job) for three
+alternating runs. Total times varied too much with other load to compare. The digest did not change.
+
+| Variant | Reception and checksums, % | Publication, % | History cache, % |
+|---|---|---|---|
+| Before | 11.4, 10.7, 10.3 | 3.4, 3.0, 3.4 | 2.4, 2.3, 2.4 |
+| Prefetch neighbours, windows and flows when the step begins | 10.2, 7.7, 7.6 | 1.6, 1.7, 1.6 | 2.5, 2.2, 2.4 |
+| And the cache reorders slot indices instead of messages | 7.4, 7.5, 7.6 | 1.3, 1.2, 1.5 | 1.4, 1.4, 1.4 |
+
+The neighbour load is still 41% of the receive loop, because only one checksum runs between the prefetch and the use.
+Hiding the rest needs a prefetch during the previous node's step.

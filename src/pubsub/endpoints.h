@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <numeric>
 
 #include "pubsub/participant.h"
 #include "pubsub/topic_table.h"
@@ -76,34 +77,39 @@ template <TopicMessage Message, std::size_t KeyCount, std::size_t Depth = 1>
 class CachingReader {
  public:
   CachingReader(const Participant& participant, NodeId first_writer)
-      : participant_(&participant), first_writer_(first_writer) {}
+      : participant_(&participant), first_writer_(first_writer) {
+    for (auto& order : slot_orders_) std::iota(order.begin(), order.end(), 0);
+  }
 
   /// Adds this step's messages to the cache. Call it once in every step, before the other functions.
   void update_cache() {
     Reader<Message>(*participant_).for_each([this](const Message& message, const MessageInfo& info) {
       const auto key = static_cast<std::size_t>(info.source - first_writer_);
       if (key >= KeyCount) return;
-      auto& history = histories_[key];
+      auto& order = slot_orders_[key];
       // An entry from the future, which a clock step leaves behind, must not displace current messages.
-      const auto position = std::ranges::find_if(history, [&](const CachedMessage<Message>& entry) {
-        return entry.cycle <= info.cycle || entry.cycle > participant_->get_cycle();
+      const auto position = std::ranges::find_if(order, [&](std::uint8_t slot) {
+        const Cycle cycle = slots_[key][slot].cycle;
+        return cycle <= info.cycle || cycle > participant_->get_cycle();
       });
-      if (position == history.end()) return;
-      std::move_backward(position, history.end() - 1, history.end());
-      *position = {info.cycle, message};
+      if (position == order.end()) return;
+      for (auto slot = order.end() - 1; slot != position; --slot) std::iter_swap(slot, slot - 1);
+      CachedMessage<Message>& entry = slots_[key][*position];
+      entry.cycle = info.cycle;
+      entry.message = message;
     });
   }
 
   /// Returns the key's newest message (history_index 0) or an older one, or nullptr if it is absent or has expired.
   [[nodiscard]] const CachedMessage<Message>* find_message(std::size_t key, std::size_t history_index = 0) const {
-    const CachedMessage<Message>& entry = histories_[key][history_index];
+    const CachedMessage<Message>& entry = slots_[key][slot_orders_[key][history_index]];
     return entry.cycle != kNoCycle && !is_expired(kQos, entry.cycle, participant_->get_cycle()) ? &entry : nullptr;
   }
 
   /// Returns whether the key's newest message is absent or older than the topic's deadline.
   [[nodiscard]] bool is_deadline_missed(std::size_t key) const {
     return kQos.deadline_cycles != kInfiniteCycles &&
-           histories_[key][0].cycle < participant_->get_cycle() - kQos.deadline_cycles;
+           slots_[key][slot_orders_[key][0]].cycle < participant_->get_cycle() - kQos.deadline_cycles;
   }
 
  private:
@@ -111,7 +117,9 @@ class CachingReader {
 
   const Participant* participant_;
   NodeId first_writer_;
-  std::array<std::array<CachedMessage<Message>, Depth>, KeyCount> histories_{};
+  /// For each key, its slots from the newest message to the oldest. Messages are never moved.
+  std::array<std::array<std::uint8_t, Depth>, KeyCount> slot_orders_{};
+  std::array<std::array<CachedMessage<Message>, Depth>, KeyCount> slots_{};
 };
 
 }  // namespace peerex

@@ -20,6 +20,7 @@ NeighbourTable::NeighbourTable(const ParticipantConfig& config)
     const std::size_t index = get_index(flow.source);
     if (index >= neighbours_.size() || flow.topic == Topic::kAnnouncement) continue;
     if (!std::ranges::binary_search(flow.subscribers, config.node)) continue;
+    if (flow.period_cycles == 1) control_writer_count_ = index + 1;
     const Qos& qos = config.topics[static_cast<std::size_t>(flow.topic)].qos;
     neighbours_[index].provisioned_topics |= get_topic_bit(flow.topic);
     neighbours_[index].lease_cycles = std::min(neighbours_[index].lease_cycles, qos.liveliness_lease_cycles);

@@ -58,6 +58,17 @@ class NeighbourTable {
   [[nodiscard]] std::span<Neighbour> get_neighbours() { return neighbours_; }
   [[nodiscard]] std::span<const Neighbour> get_neighbours() const { return neighbours_; }
 
+  /// Starts to load the state of the periodic control writers, which other nodes' steps have evicted from the cache.
+  /// Unless it is inlined, GCC may remove the call as having no effect.
+  [[gnu::always_inline]] void prefetch_control_state() const {
+    for (const ByteView bytes : {std::as_bytes(std::span(neighbours_.data(), control_writer_count_)),
+                                 std::as_bytes(std::span(windows_.data(), control_writer_count_))}) {
+      for (std::size_t offset = 0; offset < bytes.size(); offset += kCacheLineBytes)
+        __builtin_prefetch(&bytes[offset], 1);
+      if (!bytes.empty()) __builtin_prefetch(&bytes.back(), 1);
+    }
+  }
+
   /// Requires that `topic` is provisioned for the neighbour.
   [[nodiscard]] SequenceWindow& get_window(std::size_t index, Topic topic) {
     return windows_[index + window_offsets_[static_cast<std::size_t>(topic)]];
@@ -67,11 +78,15 @@ class NeighbourTable {
   void match_incarnation(std::size_t index, std::uint64_t incarnation, TopicMask compatible_topics);
 
  private:
+  static constexpr std::size_t kCacheLineBytes = 64;
+
   /// The neighbours other than gateways and archives are local_count_ consecutive nodes.
   NodeId first_local_node_ = 0;
   NodeId local_count_;
   NodeId first_service_node_;
   NodeId node_count_;
+  /// The neighbours that send to this node in every cycle have indices below it, as do their windows.
+  std::size_t control_writer_count_ = 0;
   std::vector<Neighbour> neighbours_;
   /// Grouped by topic.
   std::vector<SequenceWindow> windows_;

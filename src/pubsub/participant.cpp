@@ -52,6 +52,8 @@ void Participant::receive_frames(std::span<const ReceivedFrame> frames) {
     alarms_.set_condition({.subject = node_, .alarm = Alarm::kCapacityExceeded, .active = 1});
     frames = frames.first(kMaxFramesPerStep);
   }
+  neighbours_.prefetch_control_state();
+  __builtin_prefetch(accepted_frames_.get(), 1);
   accepted_count_ = 0;
   for (const ReceivedFrame& frame : frames) {
     if (!validate_frame(frame.get_payload())) continue;

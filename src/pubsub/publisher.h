@@ -27,6 +27,9 @@ class Publisher {
     ++step_;
     cycle_ = cycle;
     frames_ = &frames;
+    // The control flows come first, and there are at most two.
+    __builtin_prefetch(flows_.data(), 1);
+    __builtin_prefetch(flows_.data() + 1, 1);
   }
 
   /// Sends the heartbeats, liveliness assertions and retained messages that are due.
