@@ -39,6 +39,7 @@ class FreshnessChecker {
   Cycle end_cycle_;
   Cycle last_command_cycle_ = kNoCycle;
   std::int64_t miss_run_ = 0;
+  bool is_miss_beyond_premise_ = false;
 };
 
 /// Judges `order` for one bridge.

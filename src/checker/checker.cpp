@@ -1,5 +1,7 @@
 #include "checker/checker.h"
 
+#include <numeric>
+
 #include "checker/bridge_checkers.h"
 #include "checker/limits.h"
 #include "checker/metric_table.h"
@@ -80,18 +82,18 @@ void finish_assessment(Assessment& assessment) {
   }
 }
 
-UnitFindings check_unit(const StationEvidence& station, UnitId unit, UnitAssessment& assessment) {
-  const UnitEvidence evidence(station, unit);
+UnitFindings check_unit(const UnitEvidence& evidence, const IntervalSet& bus_disturbances, UnitAssessment& assessment) {
+  const StationEvidence& station = evidence.station;
   assessment.in_service_ns = find_in_service_time(evidence);
   // The deliveries come first: they show that the history covers the whole window before the rest relies on it.
   check_deadline(evidence, assessment);
   check_bridges(evidence, assessment);
   check_setpoint(evidence, assessment);
   check_liveness(evidence, assessment);
-  UnitFindings findings{check_voltage(evidence, assessment), check_rejoin(evidence, assessment),
+  UnitFindings findings{check_voltage(evidence, bus_disturbances, assessment), check_rejoin(evidence, assessment),
                         check_records(evidence, assessment)};
   assessment.metrics.discovery_delivery_count =
-      count_discovery_deliveries(station, get_unit_nodes(station.layout, unit));
+      count_discovery_deliveries(station, get_unit_nodes(station.layout, evidence.unit));
   finish_assessment(assessment);
 
   const IntervalSet beyond_premise = evidence.beyond_premise & IntervalSet{station.window};
@@ -142,13 +144,21 @@ CheckResult check_stored_run(const StoredRun& run, int job_count) {
   result.judged_from_ns = station.window.start_ns;
   result.recovery = Recovery::kRecovered;
   result.units.resize(unit_count);
-  std::vector<UnitFindings> findings(unit_count);
+  std::vector<std::optional<UnitEvidence>> units(unit_count);
+  std::vector<IntervalSet> disturbances(unit_count);
   run_parallel_tasks(segment_count + unit_count, job_count, [&](std::size_t index) {
     if (index < segment_count) return station.history.verify_segment(index);
+    const std::size_t unit = index - segment_count;
+    disturbances[unit] = find_bus_disturbances(units[unit].emplace(station, unit));
+  });
+  const IntervalSet bus_disturbances =
+      std::reduce(disturbances.begin(), disturbances.end(), IntervalSet{}, std::bit_or());
+  std::vector<UnitFindings> findings(unit_count);
+  run_parallel_tasks(unit_count, job_count, [&](std::size_t unit) {
     // A local object, because threads would share the cache lines at the edges of the vector's elements.
     UnitAssessment assessment;
-    findings[index - segment_count] = check_unit(station, index - segment_count, assessment);
-    result.units[index - segment_count] = std::move(assessment);
+    findings[unit] = check_unit(*units[unit], bus_disturbances, assessment);
+    result.units[unit] = std::move(assessment);
   });
 
   check_service_liveness(station, result);

@@ -78,7 +78,11 @@ void FaultTimeline::add_node_fault(const EventSpan& span) {
   NodeFaults& node = nodes_[span.event->target];
   const EventType type = span.event->type;
   node.spans.push_back(span);
-  node.faulted.add(span.interval);
+  // A slow node is still emitting delayed outputs for delay_us after the event.
+  const TimeInterval effect{span.interval.start_ns,
+                            span.interval.end_ns + (type == EventType::kSlow ? from_us(span.event->delay_us) : 0)};
+  node.faulted.add(effect);
+  equipment_faults_.add(effect);
   if (type == EventType::kCrash) node.crashed.add(span.interval);
   if (type == EventType::kCrash || type == EventType::kPause) node.stopped.add(span.interval);
 }

@@ -89,13 +89,15 @@ void FreshnessChecker::add_miss(TimeNs time_ns, std::string_view reason) {
   raise_maximum(metrics_.max_miss_run, static_cast<double>(++miss_run_), time_ns,
                 [&] { return evidence_.get_node_name(bridge_); });
   const TimeNs cycle_ns = evidence_.cycle_ns;
-  const bool is_beyond_premise =
-      evidence_.beyond_premise.overlaps({time_ns - kDependencyCycleCount * cycle_ns, time_ns});
+  // A bridge that has been holding since a breach of the premise has its time to rejoin, as after a fault of its own.
+  const Cycle recent_cycle_count =
+      miss_run_ >= 2 && is_miss_beyond_premise_ ? kResumeCycleCount : kDependencyCycleCount;
+  is_miss_beyond_premise_ = evidence_.beyond_premise.overlaps({time_ns - recent_cycle_count * cycle_ns, time_ns});
   if (miss_run_ >= 2) {
-    log_.add_breach({kConsecutiveMisses, bridge_, {time_ns - cycle_ns, time_ns}, is_beyond_premise},
+    log_.add_breach({kConsecutiveMisses, bridge_, {time_ns - cycle_ns, time_ns}, is_miss_beyond_premise_},
                     "applied no new valid command in consecutive cycles: {}", reason);
-  } else if (!is_beyond_premise && !evidence_.station.faults.get_equipment_faults().overlaps(
-                                       {time_ns - kResumeCycleCount * cycle_ns, time_ns})) {
+  } else if (!is_miss_beyond_premise_ && !evidence_.station.faults.get_equipment_faults().overlaps(
+                                             {time_ns - kResumeCycleCount * cycle_ns, time_ns})) {
     log_.add_breach({kMissWithoutFault, bridge_, {time_ns, time_ns}},
                     "applied no new valid command although no equipment had a fault: {}", reason);
   }

@@ -9,8 +9,12 @@
 namespace peerex {
 
 void check_deadline(const UnitEvidence& evidence, UnitAssessment& assessment);
-/// Returns the excused excursions.
-std::vector<Excursion> check_voltage(const UnitEvidence& evidence, UnitAssessment& assessment);
+/// Returns when this unit, driven away from its twin by faults beyond the premise, disturbs the bus that all units
+/// share.
+[[nodiscard]] IntervalSet find_bus_disturbances(const UnitEvidence& evidence);
+/// `bus_disturbances` are those of all units. Returns the excused excursions.
+std::vector<Excursion> check_voltage(const UnitEvidence& evidence, const IntervalSet& bus_disturbances,
+                                     UnitAssessment& assessment);
 void check_setpoint(const UnitEvidence& evidence, UnitAssessment& assessment);
 std::vector<RejoinInterval> check_rejoin(const UnitEvidence& evidence, UnitAssessment& assessment);
 std::vector<RecordOutcome> check_records(const UnitEvidence& evidence, UnitAssessment& assessment);

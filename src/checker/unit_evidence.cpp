@@ -152,11 +152,12 @@ TimeNs UnitEvidence::find_rejoin_time(NodeId node, TimeInterval window) const {
 }
 
 IntervalSet UnitEvidence::find_unhealthy_controller(const ControllerTrace& trace) const {
-  IntervalSet unhealthy = station.faults.get_node(trace.node).faulted;
+  const IntervalSet& faulted = station.faults.get_node(trace.node).faulted;
+  IntervalSet unhealthy = faulted.widen(0, kPipelineCycleCount * cycle_ns);
   const IntervalSet gaps = find_command_gaps(trace);
   if (gaps.empty()) return unhealthy;
 
-  const IntervalSet obstructed = unhealthy | unable_to_start | ~find_reception(NodeRole::kSensor, trace.node);
+  const IntervalSet obstructed = faulted | unable_to_start | ~find_reception(NodeRole::kSensor, trace.node);
   const IntervalSet able = find_rejoin_opportunities(trace.node) | ~obstructed;
   for (const TimeInterval& gap : gaps) {
     // A controller that stops for no reason stays healthy: its silence never moves a violation outside the premise.

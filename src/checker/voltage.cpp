@@ -59,16 +59,27 @@ IntervalSet find_setpoint_transients(const UnitEvidence& evidence) {
   return transients;
 }
 
+/// Returns when the unit was beyond the premise or was still settling from that, which takes as long as after a grid
+/// event.
+IntervalSet find_control_losses(const UnitEvidence& evidence) {
+  // Every node is unhealthy until it has booted, but a cold start is no fault.
+  const TimeInterval first = evidence.beyond_premise.find_next(-kNever);
+  const IntervalSet start_up = first.start_ns == -kNever
+                                   ? IntervalSet{first} - (evidence.unable_to_start & IntervalSet{{0, kNever}})
+                                   : IntervalSet{};
+  return (evidence.beyond_premise - start_up).widen(0, kSettlingNs);
+}
+
 class VoltageChecker {
  public:
-  VoltageChecker(const UnitEvidence& evidence, UnitAssessment& assessment)
+  VoltageChecker(const UnitEvidence& evidence, const IntervalSet& bus_disturbances, UnitAssessment& assessment)
       : evidence_(evidence),
         unit_name_(get_unit_name(evidence.unit)),
         in_service_ns_(assessment.in_service_ns),
         grid_transients_(find_grid_transients(evidence.station.faults)),
         setpoint_transients_(find_setpoint_transients(evidence)),
-        // The machine takes as long to settle after a loss of control as after a grid event.
-        beyond_premise_((evidence.beyond_premise - find_start_up(evidence)).widen(0, kSettlingNs)),
+        control_losses_(find_control_losses(evidence)),
+        bus_disturbances_(bus_disturbances),
         metrics_(assessment.metrics),
         log_(evidence.station, evidence.unit, assessment.get_promise(Promise::kVoltage)),
         next_cycle_(evidence.find_next_cycle(evidence.station.window.start_ns)) {}
@@ -95,13 +106,6 @@ class VoltageChecker {
   }
 
  private:
-  /// Every node is unhealthy until it has booted, but a cold start is no fault.
-  static IntervalSet find_start_up(const UnitEvidence& evidence) {
-    const TimeInterval first = evidence.beyond_premise.find_next(-kNever);
-    if (first.start_ns != -kNever) return {};
-    return IntervalSet{first} - (evidence.unable_to_start & IntervalSet{{0, kNever}});
-  }
-
   [[noreturn]] void throw_missing_row() const {
     throw EvidenceError("the history has no machines row for {} in cycle {}", unit_name_, next_cycle_);
   }
@@ -128,7 +132,12 @@ class VoltageChecker {
       return;
     }
     // A violation keeps the side of the premise on which it began.
-    if (violation_end_ns_ != time_ns) is_violation_beyond_premise_ = beyond_premise_.contains(time_ns);
+    if (violation_end_ns_ != time_ns) {
+      // The twin's bus is free of equipment faults, so they explain only a breach that the twin does not share.
+      const bool has_twin_held = twin_error_pct <= kMaxErrorPct || !cause.empty();
+      is_violation_beyond_premise_ =
+          control_losses_.contains(time_ns) || (has_twin_held && bus_disturbances_.contains(time_ns));
+    }
     violation_end_ns_ = end_ns;
     log_.add_breach(
         {kOutOfBand, kNoNode, {time_ns, end_ns}, is_violation_beyond_premise_},
@@ -142,7 +151,8 @@ class VoltageChecker {
   TimeNs in_service_ns_;
   IntervalSet grid_transients_;
   IntervalSet setpoint_transients_;
-  IntervalSet beyond_premise_;
+  IntervalSet control_losses_;
+  const IntervalSet& bus_disturbances_;
   CheckMetrics& metrics_;
   PromiseLog log_;
   Cycle next_cycle_;
@@ -155,8 +165,22 @@ class VoltageChecker {
 
 }  // namespace
 
-std::vector<Excursion> check_voltage(const UnitEvidence& evidence, UnitAssessment& assessment) {
-  VoltageChecker checker(evidence, assessment);
+IntervalSet find_bus_disturbances(const UnitEvidence& evidence) {
+  IntervalSet disturbances;
+  for (const TimeInterval& interval : find_control_losses(evidence)) {
+    visit_rows<MachineObservation>(
+        evidence.station.history, evidence.unit, interval, [&](TimeNs time_ns, const auto& row) {
+          if (compute_difference_pct(row.voltage_pu, row.twin_voltage_pu, row.reference_pu) > kMaxExcusedDeviationPct) {
+            disturbances.add({time_ns, time_ns + kSettlingNs});
+          }
+        });
+  }
+  return disturbances;
+}
+
+std::vector<Excursion> check_voltage(const UnitEvidence& evidence, const IntervalSet& bus_disturbances,
+                                     UnitAssessment& assessment) {
+  VoltageChecker checker(evidence, bus_disturbances, assessment);
   visit_rows<MachineObservation>(evidence.station.history, evidence.unit, evidence.station.window,
                                  [&](TimeNs time_ns, const MachineObservation& row) {
                                    checker.add_row(time_ns, row);

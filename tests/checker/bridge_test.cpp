@@ -38,10 +38,10 @@ TEST(Freshness, CountsMissingRowsAndInvalidCommandsAsMisses) {
 
 TEST(Freshness, IsOutsideWhileCutOffAndFailsIfTheHoldOutlastsTheCut) {
   SyntheticRun run(kBridgeCutOff);
-  run.add_alarm("u01.b1", Alarm::kBridgeHolding, "u01.b1", 100, 120);
-  run.set_holding("u01.b1", 100, 111);
+  run.add_alarm("u01.b1", Alarm::kBridgeHolding, "u01.b1", 100, 121);
+  run.set_holding("u01.b1", 100, 120);
   EXPECT_EQ(expect_violations(run, {"freshness consecutive_misses outside"}).verdict, Verdict::kOutside);
-  run.set_holding("u01.b1", 111, 120);
+  run.set_holding("u01.b1", 120, 121);
   EXPECT_EQ(
       expect_violations(run, {"freshness consecutive_misses outside", "freshness consecutive_misses fail"}).verdict,
       Verdict::kFail);

@@ -81,6 +81,16 @@ TEST(Voltage, IsOutsideWhileTheMachineSettlesFromFaultsBeyondThePremise) {
   expect_violations(run, {"voltage out_of_band outside", "voltage out_of_band fail"});
 }
 
+TEST(Voltage, IsOutsideForANeighbourOnlyIfAnUncontrolledUnitMovedTheBus) {
+  SyntheticRun run("event = [{at_ms = 50, type = 'crash', target = 'u02.b*'}]", {"plant.unit_count=2"});
+  set_voltages(run, 300, 310, 0.98, 1);
+  expect_violations(run, {"voltage out_of_band fail"});
+  run.edit_rows<MachineObservation>("u02", 200, 400, [](MachineObservation& row) { row.voltage_pu = 0.95; });
+  expect_violations(run, {"voltage out_of_band outside"});
+  set_voltages(run, 300, 310, 0.98, 0.98);
+  expect_violations(run, {"voltage out_of_band outside", "voltage out_of_band fail"});
+}
+
 TEST(Voltage, DoesNotTakeAColdStartForAFault) {
   SyntheticRun run("start = 'cold'");
   set_voltages(run, 300, 310, 0.95, 1);
