@@ -23,6 +23,8 @@ Experiment::Experiment(const Scenario& source, UnitId unit) {
   plant.units = {source.plant.units.at(unit)};
   plant.grid.fluctuation_pu = get_generator().parameter_spread = 0;
   get_generator().breaker_closed = true;
+  // Test steps bypass the operators' setpoint ramp.
+  get_regulator().ramp_pu_s = 0;
 
   TopologyKind kind = parse_enum<TopologyKind>(plant.network.topology).value();
   if (kind == TopologyKind::kCustom) kind = TopologyKind::kSharedTrunk;

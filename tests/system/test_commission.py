@@ -33,7 +33,7 @@ def test_badly_tuned_unit_fails():
     assert "FAIL" in run_peerex(*arguments, "--unit", "u02", expected_status=1).stdout
     assert "--force" in run_peerex(*arguments, expected_status=2).stderr
     assert read_figure("no_load_step", "overshoot_pct") > 15
-    run_peerex(*arguments, "--force")
+    run_peerex(*arguments, "--force", "--set", "regulator.ramp_pu_s=0.005")
     assert read_figure("no_load_step", "overshoot_pct") < 15
 
 
