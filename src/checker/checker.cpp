@@ -1,7 +1,5 @@
 #include "checker/checker.h"
 
-#include <numeric>
-
 #include "checker/bridge_checkers.h"
 #include "checker/limits.h"
 #include "checker/metric_table.h"
@@ -151,10 +149,13 @@ CheckResult check_stored_run(const StoredRun& run, int job_count) {
     const std::size_t unit = index - segment_count;
     disturbances[unit] = find_bus_disturbances(units[unit].emplace(station, unit));
   });
-  const IntervalSet bus_disturbances =
-      std::reduce(disturbances.begin(), disturbances.end(), IntervalSet{}, std::bit_or());
+
   std::vector<UnitFindings> findings(unit_count);
   run_parallel_tasks(unit_count, job_count, [&](std::size_t unit) {
+    IntervalSet bus_disturbances;
+    for (std::size_t other = 0; other < unit_count; ++other) {
+      if (other != unit) bus_disturbances |= disturbances[other];
+    }
     // A local object, because threads would share the cache lines at the edges of the vector's elements.
     UnitAssessment assessment;
     findings[unit] = check_unit(*units[unit], bus_disturbances, assessment);

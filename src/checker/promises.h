@@ -12,7 +12,7 @@ void check_deadline(const UnitEvidence& evidence, UnitAssessment& assessment);
 /// Returns when this unit, driven away from its twin by faults beyond the premise, disturbs the bus that all units
 /// share.
 [[nodiscard]] IntervalSet find_bus_disturbances(const UnitEvidence& evidence);
-/// `bus_disturbances` are those of all units. Returns the excused excursions.
+/// `bus_disturbances` are those of the other units. Returns the excused excursions.
 std::vector<Excursion> check_voltage(const UnitEvidence& evidence, const IntervalSet& bus_disturbances,
                                      UnitAssessment& assessment);
 void check_setpoint(const UnitEvidence& evidence, UnitAssessment& assessment);
