@@ -72,18 +72,18 @@ void measure_port_sweep(benchmark::State& state, Load load) {
   state.counters["transmissions"] = Counter(transmission_count, Counter::kAvgIterations);
   state.counters["per_transmission"] = Counter(transmission_count, Counter::kIsRate | Counter::kInvert);
 }
-BENCHMARK_CAPTURE(measure_port_sweep, steady, Load::kSteady);
-BENCHMARK_CAPTURE(measure_port_sweep, dump, Load::kDump);
-BENCHMARK_CAPTURE(measure_port_sweep, discovery, Load::kDumpAndDiscovery);
+BENCHMARK_CAPTURE(measure_port_sweep, steady, Load::kSteady)->Iterations(kPatternCycleCount);
+BENCHMARK_CAPTURE(measure_port_sweep, dump, Load::kDump)->Iterations(kPatternCycleCount);
+BENCHMARK_CAPTURE(measure_port_sweep, discovery, Load::kDumpAndDiscovery)->Iterations(kPatternCycleCount);
 
 void measure_event_heap(benchmark::State& state, Load load) {
   TrafficSource source(load);
   EventHeapLan lan(source.get_network().plant, source.get_network().flows);
   for ([[maybe_unused]] const auto iteration : state) source.run_cycle(lan);
 }
-BENCHMARK_CAPTURE(measure_event_heap, steady, Load::kSteady);
-BENCHMARK_CAPTURE(measure_event_heap, dump, Load::kDump);
-BENCHMARK_CAPTURE(measure_event_heap, discovery, Load::kDumpAndDiscovery);
+BENCHMARK_CAPTURE(measure_event_heap, steady, Load::kSteady)->Iterations(kPatternCycleCount);
+BENCHMARK_CAPTURE(measure_event_heap, dump, Load::kDump)->Iterations(kPatternCycleCount);
+BENCHMARK_CAPTURE(measure_event_heap, discovery, Load::kDumpAndDiscovery)->Iterations(kPatternCycleCount);
 
 void measure_construction(benchmark::State& state) {
   const TestNetwork network(kScenarioText);

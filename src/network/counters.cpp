@@ -5,28 +5,31 @@ namespace peerex {
 LanCounters::LanCounters(const PlantConfig& plant, const FlowTable& flows, LanId lan)
     : topology_(plant.topology[lan]),
       flows_(flows),
-      port_count_(static_cast<PortId>(get_port_count(topology_))),
-      usages_(kTrafficClassCount * port_count_),
-      drop_counts_(usages_.size()),
       max_latencies_ns_(flows.size()),
-      record_windows_(port_count_) {
-  for (auto& counts : queue_delay_counts_) counts.resize(usages_.size());
+      record_windows_(get_port_count(topology_)) {
+  const std::size_t port_count = get_port_count(topology_);
+  for (ClassCounters& counters : classes_) {
+    counters.usages.resize(port_count);
+    counters.drop_counts.resize(port_count);
+    for (auto& counts : counters.queue_delay_counts) counts.resize(port_count);
+  }
   const int unit_node_count = plant.layout.unit_count * plant.layout.get_nodes_per_unit();
-  for (PortId port = 0; port < port_count_; ++port) {
+  for (PortId port = 0; port < port_count; ++port) {
     const PortEnds ends = get_port_ends(topology_, port);
     if (ends.is_connected() && ends.link >= unit_node_count) load_series_.ports.push_back(port);
   }
 }
 
 PortClassTotals LanCounters::get_port_totals(PortId port, TrafficClass traffic_class) const {
-  const std::size_t index = get_index(port, traffic_class);
+  const ClassCounters& counters = get_class(traffic_class);
   const double rate_mbit_s = topology_.devices[get_port_ends(topology_, port).link].rate_mbit_s;
-  PortClassTotals totals{.byte_count = usages_[index].byte_count,
-                         .max_backlog_bytes = static_cast<double>(usages_[index].max_backlog_ns) * rate_mbit_s / 8000,
-                         .drop_counts = drop_counts_[index]};
+  PortClassTotals totals{
+      .byte_count = counters.usages[port].byte_count,
+      .max_backlog_bytes = static_cast<double>(counters.usages[port].max_backlog_ns) * rate_mbit_s / 8000,
+      .drop_counts = counters.drop_counts[port]};
   for (std::size_t bucket = 0; bucket < QueueDelayBuckets::kCount; ++bucket) {
-    totals.queue_delay_histogram[bucket] = queue_delay_counts_[bucket][index];
-    totals.frame_count += queue_delay_counts_[bucket][index];
+    totals.queue_delay_histogram[bucket] = counters.queue_delay_counts[bucket][port];
+    totals.frame_count += counters.queue_delay_counts[bucket][port];
   }
   return totals;
 }
@@ -40,7 +43,7 @@ TimeNs LanCounters::find_max_latency(TrafficClass traffic_class) const {
 }
 
 void LanCounters::count_drop(PortId port, const TransitFrame& frame, DropReason reason) {
-  ++drop_counts_[get_index(port, frame.traffic_class)][static_cast<std::size_t>(reason)];
+  ++get_class(frame.traffic_class).drop_counts[port][static_cast<std::size_t>(reason)];
 }
 
 void LanCounters::sample_load() {
@@ -48,8 +51,7 @@ void LanCounters::sample_load() {
   auto& sample = samples.emplace_back(load_series_.ports.size());
   for (std::size_t index = 0; index < sample.size(); ++index) {
     for (std::size_t class_index = 0; class_index < kTrafficClassCount; ++class_index) {
-      sample[index][class_index] =
-          usages_[get_index(load_series_.ports[index], static_cast<TrafficClass>(class_index))].byte_count;
+      sample[index][class_index] = classes_[class_index].usages[load_series_.ports[index]].byte_count;
     }
   }
   if (samples.size() <= LoadSeries::kMaxIntervalCount) return;
@@ -59,8 +61,8 @@ void LanCounters::sample_load() {
 }
 
 void LanCounters::count_record_transmission(PortId port, const TransitFrame& frame, TimeNs start_ns) {
-  const bool carries_control = usages_[get_index(port, TrafficClass::kControl)].byte_count > 0;
-  if (!carries_control || frame.is_copy() || frame.packet->envelope.is_retransmission) return;
+  const bool carries_control = get_class(TrafficClass::kControl).usages[port].byte_count > 0;
+  if (!carries_control || frame.is_copy || frame.packet->envelope.is_retransmission) return;
   RecordWindow& window = record_windows_[port];
   window.transmissions.emplace_back(start_ns, frame.wire_bytes);
   window.byte_count += frame.wire_bytes;

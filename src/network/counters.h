@@ -23,10 +23,23 @@ template <int SubdivisionBits>
 struct LogarithmicBuckets {
   static constexpr std::size_t kCount = std::size_t{20} << SubdivisionBits;
 
-  [[nodiscard]] static std::size_t get_index(TimeNs duration_ns) {
-    const std::uint64_t duration_us = static_cast<std::uint64_t>(duration_ns) / kMicrosecond;
+  [[nodiscard]] static constexpr std::size_t compute_index(std::uint64_t duration_us) {
     const std::size_t shift = std::bit_width((duration_us >> SubdivisionBits) | 1) - 1;
     return std::min((shift << SubdivisionBits) + (duration_us >> shift), kCount - 1);
+  }
+
+  [[nodiscard]] static std::size_t get_index(TimeNs duration_ns) {
+    static constexpr auto kShortIndices = [] {
+      std::array<std::uint8_t, 256> indices{};
+      for (std::size_t duration_us = 0; duration_us < indices.size(); ++duration_us) {
+        indices[duration_us] = compute_index(duration_us);
+      }
+      return indices;
+    }();
+    if (duration_ns >= std::ssize(kShortIndices) * kMicrosecond) [[unlikely]] {
+      return compute_index(duration_ns / kMicrosecond);
+    }
+    return kShortIndices[static_cast<std::uint32_t>(duration_ns) / std::uint32_t{kMicrosecond}];
   }
 
   /// Returns the inclusive lower limit of a bucket.
@@ -88,29 +101,32 @@ class LanCounters {
   [[nodiscard]] TimeNs get_max_flow_latency(FlowId flow) const { return max_latencies_ns_[flow]; }
   [[nodiscard]] TimeNs find_max_latency(TrafficClass traffic_class) const;
   [[nodiscard]] const LatencyHistogram& get_latency_histogram(TrafficClass traffic_class) const {
-    return latency_histograms_[static_cast<std::size_t>(traffic_class)];
+    return get_class(traffic_class).latency_histogram;
   }
   [[nodiscard]] const SharedRecordPeak& get_shared_record_peak() const { return shared_record_peak_; }
   [[nodiscard]] const LoadSeries& get_load_series() const { return load_series_; }
 
-  /// `backlog_ns` is the transmission time of the queue's contents.
-  void count_backlog(PortId port, const TransitFrame& frame, TimeNs backlog_ns) {
-    TimeNs& max_backlog_ns = usages_[get_index(port, frame.traffic_class)].max_backlog_ns;
-    max_backlog_ns = std::max(max_backlog_ns, backlog_ns);
+  /// A backlog is the transmission time of a queue's contents.
+  [[nodiscard]] TimeNs get_max_backlog(PortId port, TrafficClass traffic_class) const {
+    return get_class(traffic_class).usages[port].max_backlog_ns;
+  }
+  void set_max_backlog(PortId port, TrafficClass traffic_class, TimeNs backlog_ns) {
+    get_class(traffic_class).usages[port].max_backlog_ns = backlog_ns;
   }
 
-  void count_transmission(PortId port, const TransitFrame& frame, TimeNs start_ns) {
-    const std::size_t index = get_index(port, frame.traffic_class);
-    usages_[index].byte_count += frame.wire_bytes;
-    ++queue_delay_counts_[QueueDelayBuckets::get_index(start_ns - frame.time_ns)][index];
-    if (frame.traffic_class == TrafficClass::kRecord) count_record_transmission(port, frame, start_ns);
+  [[gnu::always_inline]] void count_transmission(PortId port, const FrameOffer& offer, TimeNs start_ns) {
+    ClassCounters& counters = get_class(offer.traffic_class);
+    ++counters.queue_delay_counts[QueueDelayBuckets::get_index(start_ns - offer.time_ns)][port];
+    counters.usages[port].byte_count += offer.wire_bytes;
+    if (offer.traffic_class == TrafficClass::kRecord) count_record_transmission(port, offer.frame, start_ns);
   }
 
-  void count_delivery(const TransitFrame& frame, TimeNs arrival_time_ns) {
-    if (frame.is_copy()) return;
+  [[gnu::always_inline]] void count_delivery(const FrameOffer& offer, TimeNs arrival_time_ns) {
+    const TransitFrame& frame = offer.frame;
+    if (frame.is_copy) return;
     const TimeNs latency_ns = arrival_time_ns - frame.packet->publish_time_ns;
-    ++latency_histograms_[frame.get_class_index()][LatencyBuckets::get_index(latency_ns)];
-    max_latencies_ns_[frame.flow] = std::max(max_latencies_ns_[frame.flow], latency_ns);
+    ++get_class(offer.traffic_class).latency_histogram[LatencyBuckets::get_index(latency_ns)];
+    if (latency_ns > max_latencies_ns_[frame.flow]) max_latencies_ns_[frame.flow] = latency_ns;
   }
 
   void count_drop(PortId port, const TransitFrame& frame, DropReason reason);
@@ -122,26 +138,31 @@ class LanCounters {
     std::uint64_t byte_count = 0;
     TimeNs max_backlog_ns = 0;
   };
+  /// The vectors are indexed by port, so that the counters which one cycle touches are contiguous.
+  struct ClassCounters {
+    std::vector<Usage> usages;
+    std::array<std::vector<std::uint64_t>, QueueDelayBuckets::kCount> queue_delay_counts;
+    std::vector<std::array<std::uint64_t, kDropReasonCount>> drop_counts;
+    LatencyHistogram latency_histogram{};
+  };
   struct RecordWindow {
     /// Start time and size of each transmission.
     boost::container::deque<std::pair<TimeNs, int>> transmissions;
     std::int64_t byte_count = 0;
   };
 
-  /// Class-major, so that the counters of control traffic are contiguous.
-  [[nodiscard]] std::size_t get_index(PortId port, TrafficClass traffic_class) const {
-    return static_cast<std::size_t>(traffic_class) * port_count_ + port;
+  [[nodiscard]] ClassCounters& get_class(TrafficClass traffic_class) {
+    return classes_[get_class_index(traffic_class)];
+  }
+  [[nodiscard]] const ClassCounters& get_class(TrafficClass traffic_class) const {
+    return classes_[get_class_index(traffic_class)];
   }
   void count_record_transmission(PortId port, const TransitFrame& frame, TimeNs start_ns);
 
   const LanTopology& topology_;
   const FlowTable& flows_;
-  PortId port_count_;
-  std::vector<Usage> usages_;
-  std::array<std::vector<std::uint64_t>, QueueDelayBuckets::kCount> queue_delay_counts_;
-  std::vector<std::array<std::uint64_t, kDropReasonCount>> drop_counts_;
+  std::array<ClassCounters, kTrafficClassCount> classes_;
   std::vector<TimeNs> max_latencies_ns_;
-  std::array<LatencyHistogram, kTrafficClassCount> latency_histograms_{};
   std::vector<RecordWindow> record_windows_;
   SharedRecordPeak shared_record_peak_;
   LoadSeries load_series_;

@@ -22,10 +22,14 @@ class EgressPorts {
   /// Sets where offer_frame() and flush_group() append the frames that reach a node.
   void set_delivery_output(std::vector<Delivery>& deliveries) { deliveries_ = &deliveries; }
 
-  /// Offers a frame at frame.time_ns, which ascends for each port. `hop_index` identifies the receiver in its route.
-  void offer_frame(PortId port, const TransitFrame& frame, std::uint16_t hop_index) {
-    if (ports_[port].has_deferred_work) prepare_offer(port, frame);
-    admit_frame(port, frame, hop_index);
+  /// Offers a frame to a port of `group`. Times ascend for each port. `hop_index` identifies the receiver in its route.
+  [[gnu::always_inline]] void offer_frame(PortGroup group, PortId port, const FrameOffer& offer,
+                                          std::uint16_t hop_index) {
+    Port& state = ports_[port];
+    if (!state.is_plain || !can_bypass_queue(state, offer)) [[unlikely]] {
+      return offer_to_busy_port(port, offer.frame, hop_index);
+    }
+    if (reserve_link(port, state, offer)) propagate_frame(group, port, state, offer, hop_index);
   }
 
   /// Starts every transmission of the group's ports that begins before limit_ns. Requires that all frames with earlier
@@ -47,34 +51,17 @@ class EgressPorts {
  private:
   enum class Preemptable : std::uint8_t { kNone, kTransmitting, kInterrupted };
 
-  /// The state that every transmission touches, in one cache line.
-  struct alignas(64) Port {
+  /// The state that every transmission touches.
+  struct alignas(32) Port {
     TimeNs busy_until_ns = -kNever;
     /// The end of the last transmission of a frame that is not express.
     TimeNs background_end_ns = -kNever;
     WireRate rate;
     /// Propagation, plus the receiver's switch delay or stack delay.
-    TimeNs delay_ns = 0;
-    /// Queue contents are measured in transmission time.
-    TimeNs queue_capacity_ns = 0;
-    std::uint32_t group_index = 0;
-    PortEnds ends;
-    /// Bit n is set if queue n is not empty.
-    std::uint8_t queue_mask = 0;
-    Preemptable preemptable = Preemptable::kNone;
-    bool is_receiver_node = false;
-    bool has_deferred_work = false;
-    /// The port is in deferred_ports_.
-    bool is_listed = false;
-    /// The port has a tap or an impairment.
-    bool is_intercepted = false;
-
-    [[nodiscard]] TimeNs get_duration_ns(const TransitFrame& frame) const {
-      return std::max<TimeNs>(rate.get_duration_ns(frame.wire_bytes), 1);
-    }
-    [[nodiscard]] bool is_idle(TimeNs time_ns) const {
-      return busy_until_ns <= time_ns && queue_mask == 0 && preemptable == Preemptable::kNone;
-    }
+    std::uint32_t delay_ns = 0;
+    DeviceId receiver = kNoDevice;
+    /// The port has no deferred work and is not intercepted.
+    bool is_plain = true;
   };
 
   struct Queue {
@@ -82,7 +69,18 @@ class EgressPorts {
     TimeNs backlog_ns = 0;
   };
 
-  struct PortStorage {
+  /// The state that a plain port does not touch.
+  struct alignas(64) PortDetail {
+    /// Bit n is set if queue n is not empty.
+    std::uint8_t queue_mask = 0;
+    Preemptable preemptable = Preemptable::kNone;
+    bool has_deferred_work = false;
+    /// The port is in deferred_ports_.
+    bool is_listed = false;
+    /// The port has a tap or an impairment.
+    bool is_intercepted = false;
+    PortGroup group = PortGroup::kSources;
+    std::size_t group_index = 0;
     std::unique_ptr<PortFaults> faults;
     std::array<Queue, kTrafficClassCount> queues;
     TransitFrame preemptable_frame;
@@ -91,51 +89,60 @@ class EgressPorts {
     /// While kInterrupted.
     TimeNs remaining_ns = 0;
     std::function<void(const Delivery&)> tap;
+
+    [[nodiscard]] bool is_empty() const { return queue_mask == 0 && preemptable == Preemptable::kNone; }
   };
 
-  [[gnu::always_inline]] void admit_frame(PortId port, const TransitFrame& frame, std::uint16_t hop_index) {
-    Port& state = ports_[port];
-    const bool is_express = has_priority_queues_ && frame.traffic_class == TrafficClass::kControl;
-    if (!is_express && (has_preemption_ || !state.is_idle(frame.time_ns))) return enqueue_frame(port, frame, hop_index);
-    if (state.preemptable == Preemptable::kTransmitting) [[unlikely]] {
-      preempt_transmission(port, frame.time_ns);
+  [[nodiscard]] bool is_express(TrafficClass traffic_class) const {
+    return traffic_class == TrafficClass::kControl && has_priority_queues_;
+  }
+
+  /// Requires that the frame is express, or that the port stores no frame.
+  [[nodiscard]] bool can_bypass_queue(const Port& state, const FrameOffer& offer) const {
+    return is_express(offer.traffic_class) || (!has_preemption_ && state.busy_until_ns <= offer.time_ns);
+  }
+
+  /// Returns false, and counts a drop, if backlog_ns of transmission time exceeds the capacity of a queue.
+  [[gnu::always_inline]] bool accept_backlog(PortId port, const FrameOffer& offer, TimeNs backlog_ns) {
+    if (backlog_ns <= counters_.get_max_backlog(port, offer.traffic_class)) [[likely]] {
+      return true;
     }
-    const TimeNs start_ns = std::max(frame.time_ns, state.busy_until_ns);
-    const TimeNs end_ns = start_ns + state.get_duration_ns(frame);
-    const TimeNs backlog_ns = end_ns - std::max(frame.time_ns, state.background_end_ns);
-    if (backlog_ns > state.queue_capacity_ns) [[unlikely]] {
-      return counters_.count_drop(port, frame, DropReason::kQueueFull);
-    }
+    return raise_max_backlog(port, offer.frame, backlog_ns);
+  }
+
+  /// Schedules the frame directly after everything that the port has scheduled. Returns false if it is dropped.
+  [[gnu::always_inline]] bool reserve_link(PortId port, Port& state, const FrameOffer& offer) {
+    const TimeNs start_ns = std::max(offer.time_ns, state.busy_until_ns);
+    const TimeNs end_ns = start_ns + state.rate.get_duration_ns(offer.wire_bytes);
+    if (!accept_backlog(port, offer, end_ns - std::max(offer.time_ns, state.background_end_ns))) return false;
+    counters_.count_transmission(port, offer, start_ns);
+    if (!is_express(offer.traffic_class)) state.background_end_ns = end_ns;
     state.busy_until_ns = end_ns;
-    if (!is_express) state.background_end_ns = end_ns;
-    counters_.count_backlog(port, frame, backlog_ns);
-    counters_.count_transmission(port, frame, start_ns);
-    complete_transmission(port, frame, hop_index);
+    return true;
   }
 
   /// Sends the frame whose transmission ends at busy_until_ns across the link.
-  [[gnu::always_inline]] void complete_transmission(PortId port, const TransitFrame& frame, std::uint16_t hop_index) {
-    if (ports_[port].is_intercepted) [[unlikely]] {
-      return intercept_frame(port, frame, hop_index);
-    }
-    propagate_frame(port, frame, hop_index);
-  }
-
-  [[gnu::always_inline]] void propagate_frame(PortId port, const TransitFrame& frame, std::uint16_t hop_index) {
-    const Port& state = ports_[port];
+  [[gnu::always_inline]] void propagate_frame(PortGroup group, PortId port, const Port& state, const FrameOffer& offer,
+                                              std::uint16_t hop_index) {
     const TimeNs arrival_time_ns = state.busy_until_ns + state.delay_ns;
-    if (!state.is_receiver_node) return ingress_.receive_frame(port, state.ends, frame, hop_index, arrival_time_ns);
-    counters_.count_delivery(frame, arrival_time_ns);
-    deliveries_->emplace_back() = frame.make_delivery(state.ends.receiver, arrival_time_ns);
+    if (group != PortGroup::kDown || hop_index != kNoHop) {
+      return ingress_.receive_frame(group, port, state.receiver, offer, hop_index, arrival_time_ns);
+    }
+    counters_.count_delivery(offer, arrival_time_ns);
+    deliveries_->emplace_back() = offer.frame.make_delivery(state.receiver, arrival_time_ns);
   }
 
   [[nodiscard]] std::size_t get_queue_index(TrafficClass traffic_class) const {
-    return has_priority_queues_ ? static_cast<std::size_t>(traffic_class) : 0;
+    return has_priority_queues_ ? get_class_index(traffic_class) : 0;
   }
-  void prepare_offer(PortId port, const TransitFrame& frame);
-  void enqueue_frame(PortId port, const TransitFrame& frame, std::uint16_t hop_index);
+  bool raise_max_backlog(PortId port, const TransitFrame& frame, TimeNs backlog_ns);
+  void offer_to_busy_port(PortId port, const TransitFrame& frame, std::uint16_t hop_index);
+  /// Here and below, frame.hop_index identifies the receiver.
+  void admit_frame(PortId port, const TransitFrame& frame);
+  void enqueue_frame(PortId port, const TransitFrame& frame);
   TransitFrame dequeue_frame(PortId port, int queue_index);
-  void intercept_frame(PortId port, const TransitFrame& frame, std::uint16_t hop_index);
+  /// Applies faults and the tap, and then calls propagate_frame().
+  void complete_transmission(PortId port, TransitFrame frame);
   void preempt_transmission(PortId port, TimeNs time_ns);
   /// Runs the port's transmissions, generated frames and expiries that precede limit_ns.
   void run_deferred_work(PortId port, TimeNs limit_ns);
@@ -145,7 +152,7 @@ class EgressPorts {
   void start_fragment(PortId port, TimeNs start_ns, TimeNs duration_ns);
   /// Discards the waiting frames that were offered before cutoff_ns.
   void discard_frames(PortId port, TimeNs cutoff_ns, DropReason reason);
-  void update_deferred_state(PortId port);
+  void update_port_flags(PortId port);
   void flush_ports(std::vector<PortId>& ports, TimeNs limit_ns);
 
   const NetworkConfig& network_;
@@ -159,7 +166,7 @@ class EgressPorts {
   bool has_preemption_;
   PacketCopies copies_;
   std::vector<Port> ports_;
-  std::vector<PortStorage> storages_;
+  std::vector<PortDetail> details_;
   /// For each port group, a superset of the ports that have deferred work.
   std::vector<std::vector<PortId>> deferred_ports_;
   std::vector<Delivery>* deliveries_ = nullptr;

@@ -13,6 +13,7 @@ class Lan::Implementation {
       : topology_(plant.topology[lan]),
         lan_(lan),
         flow_count_(flows.size()),
+        first_down_port_(get_down_port(topology_, 0)),
         switches_(list_switches_bottom_up(topology_, plant.layout.get_node_count())),
         counters_(plant, flows, lan),
         ingress_(plant, flows, lan, counters_),
@@ -48,7 +49,7 @@ class Lan::Implementation {
   [[nodiscard]] TimeNs find_oldest_publish_time(TrafficClass traffic_class) const {
     TimeNs oldest_ns = now_ns_;
     const FrameVisitor visit = [&](const TransitFrame& frame) {
-      if (frame.traffic_class != traffic_class || frame.is_copy()) return;
+      if (frame.traffic_class != traffic_class || frame.is_copy) return;
       oldest_ns = std::min(oldest_ns, frame.packet->publish_time_ns);
     };
     ingress_.visit_frames(visit);
@@ -68,28 +69,39 @@ class Lan::Implementation {
   void sweep_ports(TimeNs limit_ns) {
     previous_limit_ns_ = std::exchange(now_ns_, limit_ns);
     for (const DeviceId device : switches_) {
-      run_group(device, PortGroup::kSources, [&](const TransitFrame& frame) {
-        egress_.offer_frame(get_up_port(frame.ingress_link), frame, frame.hop_index);
-      });
-      run_group(device, PortGroup::kUp, [&](const TransitFrame& frame) {
-        egress_.offer_frame(get_up_port(device), frame, ingress_.get_hop(frame).parent_hop_index);
-      });
+      run_group<PortGroup::kSources>(device);
+      run_group<PortGroup::kUp>(device);
     }
-    const PortId first_down_port = get_down_port(topology_, 0);
-    for (auto device = switches_.rbegin(); device != switches_.rend(); ++device) {
-      run_group(*device, PortGroup::kDown, [&](const TransitFrame& frame) {
-        for (const RouteBranch branch : ingress_.get_branches(frame)) {
-          if (branch.device == frame.ingress_link) continue;
-          egress_.offer_frame(first_down_port + branch.device, frame, branch.hop_index);
-        }
-      });
-    }
+    std::for_each(switches_.rbegin(), switches_.rend(), [&](DeviceId device) { run_group<PortGroup::kDown>(device); });
   }
 
-  template <typename Forwarder>
-  void run_group(DeviceId switch_device, PortGroup group, Forwarder forward_frame) {
-    ingress_.get_arrivals(switch_device, group).consume_frames(now_ns_, sort_scratch_, forward_frame);
-    egress_.flush_group(ingress_.get_group_index(switch_device, group), now_ns_);
+  template <PortGroup Group>
+  void run_group(DeviceId switch_device) {
+    ArrivalList& arrivals = ingress_.get_arrivals(switch_device, Group);
+    const std::span<const TransitFrame> frames = arrivals.sort_frames(now_ns_, sort_scratch_);
+    for (const TransitFrame& frame : frames) {
+      if (frame.traffic_class == TrafficClass::kControl) {
+        forward_frame<Group>(switch_device, {frame, TrafficClass::kControl});
+      } else {
+        forward_frame<Group>(switch_device, {frame});
+      }
+    }
+    arrivals.remove_first_frames(frames.size());
+    egress_.flush_group(ingress_.get_group_index(switch_device, Group), now_ns_);
+  }
+
+  template <PortGroup Group>
+  [[gnu::always_inline]] void forward_frame(DeviceId switch_device, const FrameOffer& offer) {
+    const DeviceId ingress_link = offer.frame.ingress_link;
+    if constexpr (Group == PortGroup::kDown) {
+      for (const RouteBranch& branch : ingress_.get_branches(offer.frame)) {
+        if (branch.device == ingress_link) continue;
+        egress_.offer_frame(Group, first_down_port_ + branch.device, offer, branch.hop_index);
+      }
+    } else {
+      const PortId port = get_up_port(Group == PortGroup::kUp ? switch_device : ingress_link);
+      egress_.offer_frame(Group, port, offer, offer.frame.hop_index);
+    }
   }
 
   void cut_power(DeviceId device) {
@@ -107,6 +119,7 @@ class Lan::Implementation {
   const LanTopology& topology_;
   LanId lan_;
   std::size_t flow_count_;
+  PortId first_down_port_;
   std::vector<DeviceId> switches_;
   LanCounters counters_;
   SwitchIngress ingress_;

@@ -39,7 +39,7 @@ LanCondition resolve_lan_condition(const LanTopology& topology, LanId lan, std::
     } else if (is_on_lan(EventType::kLinkNoise)) {
       for (const PortId port : get_target_ports(topology, *event)) condition.ports[port].noise = event;
     } else if (event->type == EventType::kBabble) {
-      condition.ports[get_up_port(event->target)].babbles[static_cast<std::size_t>(event->traffic_class)] = event;
+      condition.ports[get_up_port(event->target)].babbles[get_class_index(event->traffic_class)] = event;
     } else if (is_on_lan(EventType::kSwitchReboot)) {
       condition.unpowered_devices.push_back(event->target);
       for (PortId port = 0; port < get_port_count(topology); ++port) {
@@ -84,7 +84,7 @@ bool PortFaults::impair_frame(TransitFrame& frame, TimeNs end_ns) {
     TransitFrame duplicate = frame;
     duplicate.time_ns = end_ns + from_us(noise->duplicate_delay_us);
     duplicate.packet = copies_.add_packet(*frame.packet, frame.packet->get_payload());
-    duplicate.is_duplicate = true;
+    duplicate.is_copy = duplicate.is_duplicate = true;
     duplicates_.emplace(duplicate.time_ns, duplicate);
   }
   const int bit_count = 8 * frame.packet->envelope.size;
@@ -96,13 +96,13 @@ bool PortFaults::impair_frame(TransitFrame& frame, TimeNs end_ns) {
 }
 
 void PortFaults::set_recent_frame(const TransitFrame& frame) {
-  TransitFrame& repetition = babbles_[frame.get_class_index()].frame;
+  TransitFrame& repetition = babbles_[get_class_index(frame.traffic_class)].frame;
   const TimeNs time_ns = repetition.time_ns;
   if (time_ns == kNever) return;
   repetition = frame;
   repetition.time_ns = time_ns;
   repetition.packet = copies_.add_packet(*frame.packet, frame.packet->get_payload());
-  repetition.is_babble = true;
+  repetition.is_copy = true;
 }
 
 TimeNs PortFaults::get_next_injection_time() const {
@@ -147,7 +147,7 @@ TransitFrame PortFaults::make_filler_frame(const Event& event, TimeNs time_ns) {
           .wire_bytes = static_cast<std::uint16_t>(wire_bytes),
           .traffic_class = event.traffic_class,
           .is_corrupt = true,
-          .is_babble = true};
+          .is_copy = true};
 }
 
 }  // namespace peerex

@@ -4,13 +4,17 @@
 #include <cstdint>
 #include <string>
 
-#include "config/topology.h"
+#include "config/plant.h"
 
 namespace peerex {
 
 inline constexpr std::array<TrafficClass, kTrafficClassCount> kAllTrafficClasses{
     TrafficClass::kControl, TrafficClass::kSetpoint, TrafficClass::kStatus, TrafficClass::kDiscovery,
     TrafficClass::kRecord};
+
+[[nodiscard]] constexpr std::size_t get_class_index(TrafficClass traffic_class) {
+  return static_cast<std::size_t>(traffic_class);
+}
 
 /// The transmitter of one direction of a link. With N devices, port d sends from device d to its parent ("up") and
 /// port N + d sends from the parent to device d ("down"). The root's two ports are unused.
@@ -42,6 +46,9 @@ struct PortEnds {
   const PortEnds ends = get_port_ends(topology, port);
   return topology.devices[ends.transmitter].name + ">" + topology.devices[ends.receiver].name;
 }
+
+/// Returns the propagation delay of a connected port, plus its receiver's switch delay or stack delay.
+[[nodiscard]] TimeNs get_fixed_delay_ns(const PlantConfig& plant, const LanTopology& topology, PortId port);
 
 /// Returns the switches so that each precedes its parent.
 [[nodiscard]] std::vector<DeviceId> list_switches_bottom_up(const LanTopology& topology, int node_count);

@@ -96,6 +96,11 @@ void SwitchIngress::visit_frames(const FrameVisitor& visit) const {
   for (const ArrivalList& arrivals : arrivals_) arrivals.visit_frames(visit);
 }
 
+std::span<const RouteBranch> SwitchIngress::find_branch_towards(const RouteHop& hop, NodeId node) const {
+  return std::ranges::equal_range(forwarding_.get_branches(hop), find_child_towards(hop.device, node), {},
+                                  &RouteBranch::device);
+}
+
 DeviceId SwitchIngress::find_child_towards(DeviceId switch_device, NodeId node) const {
   DeviceId device = node < node_count_ ? node : kNoDevice;
   while (device != kNoDevice && topology_.devices[device].parent != switch_device) {

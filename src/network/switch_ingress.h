@@ -34,47 +34,42 @@ class SwitchIngress {
   /// Adds a published packet to the arrivals of its source's port.
   void add_packet(const Packet& packet);
 
-  /// Accepts a frame that `port` sent to the switch with index `hop_index` in the frame's route. `time_ns` includes
-  /// the switch delay, and ascends for each port and class.
-  void receive_frame(PortId port, const PortEnds& ends, const TransitFrame& frame, std::uint16_t hop_index,
-                     TimeNs time_ns) {
-    const Stream& stream = streams_[frame.flow];
+  /// Accepts a frame that `port` sent to `switch_device`, which has `hop_index` in the frame's route. `time_ns`
+  /// includes the switch delay, and ascends for each port and class.
+  [[gnu::always_inline]] void receive_frame(PortGroup sender_group, PortId port, DeviceId switch_device,
+                                            const FrameOffer& offer, std::uint16_t hop_index, TimeNs time_ns) {
+    const TransitFrame& frame = offer.frame;
+    Stream& stream = streams_[frame.flow];
     // Duplicates bypass the meters: they exist to test the receivers, and must not displace the originals.
     if (!frame.is_duplicate) [[likely]] {
-      if (has_policing_ && ends.transmitter < node_count_ && !police_frame(frame, time_ns)) [[unlikely]] {
+      if (sender_group == PortGroup::kSources && has_policing_ && !police_frame(stream, offer, time_ns)) [[unlikely]] {
         return counters_.count_drop(port, frame, DropReason::kPoliced);
       }
-      if (has_asynchronous_shaping_) time_ns = assign_eligibility_time(port, frame, hop_index, time_ns);
-      if (time_ns == kNever) [[unlikely]] {
+      if (has_asynchronous_shaping_ && !shape_frame(stream, port, offer, hop_index, time_ns)) [[unlikely]] {
         return counters_.count_drop(port, frame, DropReason::kMaxResidence);
       }
     }
-    const auto add_arrival = [&](PortGroup group) {
-      TransitFrame& arrival = get_arrivals(ends.receiver, group).add_frame(frame);
-      arrival.time_ns = time_ns;
-      arrival.hop_index = hop_index;
-      arrival.ingress_link = ends.link;
-    };
-    if (ends.receiver == ends.link) return add_arrival(PortGroup::kDown);
+    if (sender_group == PortGroup::kDown) {
+      return get_arrivals(switch_device, PortGroup::kDown).add_frame(frame, time_ns, hop_index, switch_device);
+    }
+    const auto link = static_cast<DeviceId>(port);
     const RouteHop& hop = forwarding_.get_hop(stream.route, hop_index);
-    const bool is_multicast = frame.destination == kNoNode;
-    const bool is_below = !is_multicast && find_child_towards(ends.receiver, frame.destination) != kNoDevice;
-    if (hop.parent_hop_index != kNoHop && !is_below) add_arrival(PortGroup::kUp);
-    if (is_multicast ? hop.branch_count > 1 : is_below) add_arrival(PortGroup::kDown);
+    bool goes_up = hop.parent_hop_index != kNoHop;
+    bool goes_down = hop.branch_count > 1;
+    if (frame.destination != kNoNode) [[unlikely]] {
+      goes_down = find_child_towards(switch_device, frame.destination) != kNoDevice;
+      goes_up = goes_up && !goes_down;
+    }
+    if (goes_up) get_arrivals(switch_device, PortGroup::kUp).add_frame(frame, time_ns, hop.parent_hop_index, link);
+    if (goes_down) get_arrivals(switch_device, PortGroup::kDown).add_frame(frame, time_ns, hop_index, link);
   }
 
   [[nodiscard]] std::uint16_t get_source_hop_index(FlowId flow) const { return streams_[flow].route.source_hop_index; }
-  [[nodiscard]] const RouteHop& get_hop(const TransitFrame& frame) const {
-    return forwarding_.get_hop(streams_[frame.flow].route, frame.hop_index);
-  }
 
   /// Returns the children to which the frame's switch forwards it. They can include the frame's ingress link.
   [[nodiscard]] std::span<const RouteBranch> get_branches(const TransitFrame& frame) const {
-    const RouteHop& hop = get_hop(frame);
-    const std::span<const RouteBranch> branches = forwarding_.get_branches(hop);
-    if (frame.destination == kNoNode) return branches;
-    return std::ranges::equal_range(branches, find_child_towards(hop.device, frame.destination), {},
-                                    &RouteBranch::device);
+    const RouteHop& hop = forwarding_.get_hop(streams_[frame.flow].route, frame.hop_index);
+    return frame.destination == kNoNode ? forwarding_.get_branches(hop) : find_branch_towards(hop, frame.destination);
   }
 
   /// Discards the frames that the switch holds, and refills its token buckets.
@@ -97,10 +92,9 @@ class SwitchIngress {
   };
 
   /// Returns true if the frame has its stream's priority, and is within its maximum size and its token bucket.
-  bool police_frame(const TransitFrame& frame, TimeNs time_ns) {
-    Stream& stream = streams_[frame.flow];
-    const TimeNs cost_ns = stream.committed_rate.get_duration_ns(frame.wire_bytes);
-    if (frame.traffic_class != stream.traffic_class || frame.wire_bytes > stream.max_frame_bytes ||
+  [[gnu::always_inline]] static bool police_frame(Stream& stream, const FrameOffer& offer, TimeNs time_ns) {
+    const TimeNs cost_ns = stream.committed_rate.get_duration_ns(offer.wire_bytes);
+    if (offer.traffic_class != stream.traffic_class || offer.wire_bytes > stream.max_frame_bytes ||
         time_ns < stream.policer_bucket.get_conformance_time(cost_ns)) {
       return false;
     }
@@ -108,22 +102,28 @@ class SwitchIngress {
     return true;
   }
 
-  /// Returns the first instant at which the frame conforms to its token bucket and follows every earlier frame of its
-  /// shaper group (same ingress port and class), or kNever if that exceeds the maximum residence time.
-  TimeNs assign_eligibility_time(PortId port, const TransitFrame& frame, std::uint16_t hop_index, TimeNs time_ns) {
-    const Stream& stream = streams_[frame.flow];
+  /// Advances time_ns to the frame's eligibility time: the first instant at which it conforms to its token bucket and
+  /// follows every earlier frame of its shaper group (same ingress port and class). Returns false, and changes
+  /// nothing, if that wait exceeds the maximum residence time.
+  [[gnu::always_inline]] bool shape_frame(const Stream& stream, PortId port, const FrameOffer& offer,
+                                          std::uint16_t hop_index, TimeNs& time_ns) {
     MeterBucket& bucket = shaper_buckets_[stream.first_shaper_bucket + hop_index];
-    TimeNs& group_time_ns = group_eligibility_times_ns_[frame.get_class_index()][port];
-    const TimeNs cost_ns = stream.committed_rate.get_duration_ns(frame.wire_bytes);
-    const TimeNs eligibility_time_ns = std::max(std::max(time_ns, group_time_ns), bucket.get_conformance_time(cost_ns));
-    if (eligibility_time_ns - time_ns > max_residences_ns_[frame.get_class_index()]) return kNever;
-    group_time_ns = eligibility_time_ns;
-    bucket.consume_tokens(eligibility_time_ns, cost_ns, stream.shaper_capacity_ns);
-    return eligibility_time_ns;
+    TimeNs& group_time_ns = group_eligibility_times_ns_[get_class_index(offer.traffic_class)][port];
+    const TimeNs cost_ns = stream.committed_rate.get_duration_ns(offer.wire_bytes);
+    const TimeNs eligibility_time_ns = std::max(group_time_ns, bucket.get_conformance_time(cost_ns));
+    if (eligibility_time_ns > time_ns) [[unlikely]] {
+      if (eligibility_time_ns - time_ns > max_residences_ns_[get_class_index(offer.traffic_class)]) return false;
+      time_ns = eligibility_time_ns;
+    }
+    bucket.consume_tokens(time_ns, cost_ns, stream.shaper_capacity_ns);
+    group_time_ns = time_ns;
+    return true;
   }
 
   /// Returns the child of `switch_device` whose subtree contains `node`, or kNoDevice.
   [[nodiscard]] DeviceId find_child_towards(DeviceId switch_device, NodeId node) const;
+  /// Returns at most one branch.
+  [[nodiscard]] std::span<const RouteBranch> find_branch_towards(const RouteHop& hop, NodeId node) const;
 
   const LanTopology& topology_;
   LanCounters& counters_;

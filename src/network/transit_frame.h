@@ -15,23 +15,30 @@ struct TransitFrame {
   FlowId flow = 0;
   std::uint16_t wire_bytes = 0;
   NodeId destination = kNoNode;
-  std::uint16_t corrupt_bit_index = 0;
-  /// Index, within the flow's route, of the switch that holds the frame or, in a port, of the one that receives it.
+  /// Index, within the flow's route, of the next switch; among the arrivals of down ports, of the present one.
   std::uint16_t hop_index = 0;
   /// The link on which the frame arrived; at the source, the source's link.
   DeviceId ingress_link = kNoDevice;
   TrafficClass traffic_class = TrafficClass::kControl;
   bool is_corrupt = false;
-  /// A babbling port generated the frame.
-  bool is_babble = false;
+  std::uint16_t corrupt_bit_index = 0;
+  /// A babbling port or a noisy link generated the frame.
+  bool is_copy = false;
   /// A noisy link generated the frame.
   bool is_duplicate = false;
 
-  [[nodiscard]] bool is_copy() const { return is_babble || is_duplicate; }
-  [[nodiscard]] std::size_t get_class_index() const { return static_cast<std::size_t>(traffic_class); }
   [[nodiscard]] Delivery make_delivery(DeviceId receiver, TimeNs arrival_time_ns) const {
-    return {packet, arrival_time_ns, receiver, traffic_class, is_corrupt, corrupt_bit_index, is_copy()};
+    return {packet, arrival_time_ns, receiver, traffic_class, is_corrupt, corrupt_bit_index, is_copy};
   }
+};
+
+/// A frame on the inlined path through a port. The repeated fields stay in registers, and a constant `traffic_class`
+/// lets the compiler specialise that path.
+struct FrameOffer {
+  const TransitFrame& frame;
+  TrafficClass traffic_class = frame.traffic_class;
+  TimeNs time_ns = frame.time_ns;
+  std::int64_t wire_bytes = frame.wire_bytes;
 };
 
 using FrameVisitor = std::function<void(const TransitFrame&)>;
@@ -39,19 +46,24 @@ using FrameVisitor = std::function<void(const TransitFrame&)>;
 /// The frames bound for one group of egress ports. They are added as a few ascending runs, one per ingress link.
 class ArrivalList {
  public:
-  TransitFrame& add_frame(const TransitFrame& frame) { return frames_.emplace_back(frame); }
+  void add_frame(const TransitFrame& frame) { frames_.push_back(frame); }
 
-  /// Removes each frame with time_ns < limit_ns and passes it to `consume`, ordered by time, then by ingress link,
-  /// then by insertion. `consume` must not add to this list. O(frames * log(runs)).
-  template <typename Consumer>
-  void consume_frames(TimeNs limit_ns, std::vector<TransitFrame>& scratch, Consumer consume) {
-    if (frames_.empty()) return;
-    sort_frames(scratch);
-    auto frame = frames_.begin();
-    for (const auto end = frames_.end(); frame != end && frame->time_ns < limit_ns; ++frame) consume(*frame);
-    frames_.erase(frames_.begin(), frame);
+  /// Adds a copy of `frame` with the given fields replaced.
+  [[gnu::always_inline]] void add_frame(const TransitFrame& frame, TimeNs time_ns, std::uint16_t hop_index,
+                                        DeviceId ingress_link) {
+    frames_.push_back(frame);
+    TransitFrame& copy = frames_.back();
+    copy.time_ns = time_ns;
+    copy.hop_index = hop_index;
+    copy.ingress_link = ingress_link;
   }
 
+  /// Orders the frames by time, then by ingress link, then by insertion, and returns those with time_ns < limit_ns.
+  /// O(frames * log(runs)).
+  [[nodiscard]] std::span<const TransitFrame> sort_frames(TimeNs limit_ns, std::vector<TransitFrame>& scratch);
+  void remove_first_frames(std::size_t count) {
+    frames_.erase(frames_.begin(), frames_.begin() + static_cast<std::ptrdiff_t>(count));
+  }
   void remove_frames_from(DeviceId ingress_link) {
     std::erase_if(frames_, [&](const TransitFrame& frame) { return frame.ingress_link == ingress_link; });
   }
@@ -59,8 +71,6 @@ class ArrivalList {
   void visit_frames(const FrameVisitor& visit) const { std::ranges::for_each(frames_, std::cref(visit)); }
 
  private:
-  void sort_frames(std::vector<TransitFrame>& scratch);
-
   std::vector<TransitFrame> frames_;
 };
 

@@ -25,14 +25,10 @@ class PortBoundSolver {
 
   PortBounds solve_ports() && {
     for (const PortId port : map_.ordered_ports) {
-      const PortEnds ends = get_port_ends(topology_, port);
       PortAnalysis& result = bounds_.ports[port];
       result.utilisation_pct = compute_utilisation(port);
       result.control_flow_count = static_cast<int>(map_.ports[port].crossing_indices.size());
-      result.fixed_delay_us =
-          to_us(topology_.devices[ends.link].delay_ns + from_us(ends.receiver < plant_.layout.get_node_count()
-                                                                    ? plant_.timing.stack_delay_us
-                                                                    : network_.switch_delay_us));
+      result.fixed_delay_us = to_us(get_fixed_delay_ns(plant_, topology_, port));
       bound_unscheduled(port);
       if (result.control_flow_count > 0) bound_crossings(port);
     }

@@ -30,7 +30,7 @@ struct RouteWalker {
   void add_crossings(const PortCrossing& crossing, DeviceId link, std::uint16_t hop_index) {
     const Flow& flow = flows[crossing.flow];
     PortTraffic& traffic = map.ports[crossing.port];
-    ClassContract& contract = traffic.contracts[static_cast<std::size_t>(flow.traffic_class)];
+    ClassContract& contract = traffic.contracts[get_class_index(flow.traffic_class)];
     contract.burst_bytes += flow.burst_bytes;
     contract.rate_mbit_s += flow.rate_mbit_s;
     contract.max_frame_bytes = std::max(contract.max_frame_bytes, flow.max_frame_bytes);
