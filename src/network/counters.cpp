@@ -13,6 +13,7 @@ LanCounters::LanCounters(const PlantConfig& plant, const FlowTable& flows, LanId
     counters.drop_counts.resize(port_count);
     for (auto& counts : counters.queue_delay_counts) counts.resize(port_count);
   }
+  earlier_maxima_.fill({max_latencies_ns_, std::vector<double>(port_count)});
   const int unit_node_count = plant.layout.unit_count * plant.layout.get_nodes_per_unit();
   for (PortId port = 0; port < port_count; ++port) {
     const PortEnds ends = get_port_ends(topology_, port);
@@ -22,11 +23,13 @@ LanCounters::LanCounters(const PlantConfig& plant, const FlowTable& flows, LanId
 
 PortClassTotals LanCounters::get_port_totals(PortId port, TrafficClass traffic_class) const {
   const ClassCounters& counters = get_class(traffic_class);
-  const double rate_mbit_s = topology_.devices[get_port_ends(topology_, port).link].rate_mbit_s;
-  PortClassTotals totals{
-      .byte_count = counters.usages[port].byte_count,
-      .max_backlog_bytes = static_cast<double>(counters.usages[port].max_backlog_ns) * rate_mbit_s / 8000,
-      .drop_counts = counters.drop_counts[port]};
+  PortClassTotals totals{.byte_count = counters.usages[port].byte_count,
+                         .max_backlog_bytes = get_max_backlog_bytes(port, traffic_class),
+                         .drop_counts = counters.drop_counts[port]};
+  if (traffic_class == TrafficClass::kControl) {
+    totals.max_backlog_bytes = std::max(
+        {totals.max_backlog_bytes, earlier_maxima_[0].backlogs_bytes[port], earlier_maxima_[1].backlogs_bytes[port]});
+  }
   for (std::size_t bucket = 0; bucket < QueueDelayBuckets::kCount; ++bucket) {
     totals.queue_delay_histogram[bucket] = counters.queue_delay_counts[bucket][port];
     totals.frame_count += counters.queue_delay_counts[bucket][port];
@@ -37,9 +40,40 @@ PortClassTotals LanCounters::get_port_totals(PortId port, TrafficClass traffic_c
 TimeNs LanCounters::find_max_latency(TrafficClass traffic_class) const {
   TimeNs max_latency_ns = 0;
   for (std::size_t flow = 0; flow < flows_.size(); ++flow) {
-    if (flows_[flow].traffic_class == traffic_class) max_latency_ns = std::max(max_latency_ns, max_latencies_ns_[flow]);
+    if (flows_[flow].traffic_class != traffic_class) continue;
+    max_latency_ns = std::max({max_latency_ns, max_latencies_ns_[flow], earlier_maxima_[0].latencies_ns[flow],
+                               earlier_maxima_[1].latencies_ns[flow]});
   }
   return max_latency_ns;
+}
+
+ControlMaxima LanCounters::find_control_maxima(bool is_disturbed) const {
+  ControlMaxima maxima = earlier_maxima_[is_disturbed ? 1 : 0];
+  if (is_disturbed != is_disturbed_) return maxima;
+  for (std::size_t flow = 0; flow < flows_.size(); ++flow) {
+    if (flows_[flow].traffic_class != TrafficClass::kControl) continue;
+    maxima.latencies_ns[flow] = std::max(maxima.latencies_ns[flow], max_latencies_ns_[flow]);
+  }
+  for (PortId port = 0; port < maxima.backlogs_bytes.size(); ++port) {
+    maxima.backlogs_bytes[port] =
+        std::max(maxima.backlogs_bytes[port], get_max_backlog_bytes(port, TrafficClass::kControl));
+  }
+  return maxima;
+}
+
+void LanCounters::set_disturbed(bool is_disturbed) {
+  if (is_disturbed == is_disturbed_) return;
+  earlier_maxima_[is_disturbed_ ? 1 : 0] = find_control_maxima(is_disturbed_);
+  is_disturbed_ = is_disturbed;
+  for (std::size_t flow = 0; flow < flows_.size(); ++flow) {
+    if (flows_[flow].traffic_class == TrafficClass::kControl) max_latencies_ns_[flow] = 0;
+  }
+  for (Usage& usage : get_class(TrafficClass::kControl).usages) usage.max_backlog_ns = 0;
+}
+
+double LanCounters::get_max_backlog_bytes(PortId port, TrafficClass traffic_class) const {
+  const double rate_mbit_s = topology_.devices[get_port_ends(topology_, port).link].rate_mbit_s;
+  return static_cast<double>(get_max_backlog(port, traffic_class)) * rate_mbit_s / 8000;
 }
 
 void LanCounters::count_drop(PortId port, const TransitFrame& frame, DropReason reason) {

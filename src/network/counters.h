@@ -19,6 +19,7 @@ constexpr auto get_enum_names(DropReason) {
 inline constexpr std::size_t kDropReasonCount = get_enum_names(DropReason{}).size();
 
 /// Histogram buckets over whole microseconds, with 2^SubdivisionBits buckets per power of two. The last is unbounded.
+/// A DurationHistogram (15 KB) for each port and class would not fit in the cache.
 template <int SubdivisionBits>
 struct LogarithmicBuckets {
   static constexpr std::size_t kCount = std::size_t{20} << SubdivisionBits;
@@ -88,6 +89,14 @@ struct LoadSeries {
   [[nodiscard]] TimeNs get_next_sample_time() const { return static_cast<TimeNs>(samples.size()) * interval_ns; }
 };
 
+/// The largest measurements of control traffic during part of a run.
+struct ControlMaxima {
+  /// Indexed by FlowId.
+  std::vector<TimeNs> latencies_ns;
+  /// Indexed by PortId.
+  std::vector<double> backlogs_bytes;
+};
+
 /// What one LAN has measured since its construction. Its size does not depend on the length of the run.
 class LanCounters {
  public:
@@ -98,13 +107,17 @@ class LanCounters {
   [[nodiscard]] const LanTopology& get_topology() const { return topology_; }
   [[nodiscard]] PortClassTotals get_port_totals(PortId port, TrafficClass traffic_class) const;
   /// Latencies run from the publish call to each delivery. Copies that the network made are excluded.
-  [[nodiscard]] TimeNs get_max_flow_latency(FlowId flow) const { return max_latencies_ns_[flow]; }
   [[nodiscard]] TimeNs find_max_latency(TrafficClass traffic_class) const;
   [[nodiscard]] const LatencyHistogram& get_latency_histogram(TrafficClass traffic_class) const {
     return get_class(traffic_class).latency_histogram;
   }
   [[nodiscard]] const SharedRecordPeak& get_shared_record_peak() const { return shared_record_peak_; }
   [[nodiscard]] const LoadSeries& get_load_series() const { return load_series_; }
+
+  /// Returns the maxima during the disturbances (see ScheduleMonitor), or those outside them.
+  [[nodiscard]] ControlMaxima find_control_maxima(bool is_disturbed) const;
+  [[nodiscard]] bool is_disturbed() const { return is_disturbed_; }
+  void set_disturbed(bool is_disturbed);
 
   /// A backlog is the transmission time of a queue's contents.
   [[nodiscard]] TimeNs get_max_backlog(PortId port, TrafficClass traffic_class) const {
@@ -157,12 +170,17 @@ class LanCounters {
   [[nodiscard]] const ClassCounters& get_class(TrafficClass traffic_class) const {
     return classes_[get_class_index(traffic_class)];
   }
+  [[nodiscard]] double get_max_backlog_bytes(PortId port, TrafficClass traffic_class) const;
   void count_record_transmission(PortId port, const TransitFrame& frame, TimeNs start_ns);
 
   const LanTopology& topology_;
   const FlowTable& flows_;
   std::array<ClassCounters, kTrafficClassCount> classes_;
+  /// Indexed by flow. Like Usage::max_backlog_ns, it restarts for control traffic when is_disturbed_ changes.
   std::vector<TimeNs> max_latencies_ns_;
+  /// Up to that restart, indexed by is_disturbed_.
+  std::array<ControlMaxima, 2> earlier_maxima_;
+  bool is_disturbed_ = false;
   std::vector<RecordWindow> record_windows_;
   SharedRecordPeak shared_record_peak_;
   LoadSeries load_series_;

@@ -2,6 +2,7 @@
 
 #include "core/error.h"
 #include "network/egress_ports.h"
+#include "network/schedule_monitor.h"
 
 namespace peerex {
 
@@ -15,6 +16,7 @@ class Lan::Implementation {
         flow_count_(flows.size()),
         first_down_port_(get_down_port(topology_, 0)),
         switches_(list_switches_bottom_up(topology_, plant.layout.get_node_count())),
+        schedule_monitor_(plant, flows, lan),
         counters_(plant, flows, lan),
         ingress_(plant, flows, lan, counters_),
         egress_(plant, flows, lan, seed, ingress_, counters_) {}
@@ -22,10 +24,12 @@ class Lan::Implementation {
   void send(const Packet& packet) {
     check_invariant(packet.publish_time_ns >= now_ns_, "publish_time_ns is not before the last advance() limit");
     check_invariant(packet.envelope.flow < flow_count_, "envelope.flow is an index into the flow table");
+    schedule_monitor_.observe_packet(packet);
     ingress_.add_packet(packet);
   }
 
   void advance(TimeNs limit_ns, std::vector<Delivery>& deliveries) {
+    update_disturbance();
     egress_.release_packet_copies();
     egress_.set_delivery_output(deliveries);
     while (counters_.get_load_series().get_next_sample_time() <= limit_ns) {
@@ -36,6 +40,7 @@ class Lan::Implementation {
   }
 
   void set_active_events(std::span<const Event* const> events) {
+    schedule_monitor_.observe_events(events, now_ns_);
     const LanCondition previous = std::exchange(condition_, resolve_lan_condition(topology_, lan_, events));
     for (const auto& [port, condition] : previous.ports) {
       if (!condition_.ports.contains(port)) egress_.set_condition(port, {}, now_ns_);
@@ -64,8 +69,15 @@ class Lan::Implementation {
   }
 
   [[nodiscard]] const LanCounters& get_counters() const { return counters_; }
+  [[nodiscard]] const ScheduleMonitor& get_schedule_monitor() const { return schedule_monitor_; }
 
  private:
+  void update_disturbance() {
+    const TimeNs end_ns = schedule_monitor_.get_disturbance_end();
+    counters_.set_disturbed(now_ns_ < end_ns ||
+                            (counters_.is_disturbed() && find_oldest_publish_time(TrafficClass::kControl) < end_ns));
+  }
+
   void sweep_ports(TimeNs limit_ns) {
     previous_limit_ns_ = std::exchange(now_ns_, limit_ns);
     for (const DeviceId device : switches_) {
@@ -121,6 +133,7 @@ class Lan::Implementation {
   std::size_t flow_count_;
   PortId first_down_port_;
   std::vector<DeviceId> switches_;
+  ScheduleMonitor schedule_monitor_;
   LanCounters counters_;
   SwitchIngress ingress_;
   EgressPorts egress_;
@@ -151,5 +164,7 @@ TimeNs Lan::find_oldest_publish_time(TrafficClass traffic_class) const {
 void Lan::set_link_tap(DeviceId device, const LinkTap& tap) { implementation_->set_link_tap(device, tap); }
 
 const LanCounters& Lan::get_counters() const { return implementation_->get_counters(); }
+
+const ScheduleMonitor& Lan::get_schedule_monitor() const { return implementation_->get_schedule_monitor(); }
 
 }  // namespace peerex

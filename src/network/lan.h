@@ -45,6 +45,7 @@ struct Delivery {
 using LinkTap = std::function<void(const Delivery&, TimeNs watermark_ns)>;
 
 class LanCounters;
+class ScheduleMonitor;
 
 /// Emulates the links and switches of one LAN. The two LANs share no state, so they can run on different threads.
 ///
@@ -77,6 +78,7 @@ class Lan {
 
   /// Live totals up to the last advance() limit; see network/counters.h and network/statistics.h.
   [[nodiscard]] const LanCounters& get_counters() const;
+  [[nodiscard]] const ScheduleMonitor& get_schedule_monitor() const;
 
  private:
   class Implementation;

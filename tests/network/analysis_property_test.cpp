@@ -3,6 +3,7 @@
 
 #include "network/analysis/bound_check.h"
 #include "network/counters.h"
+#include "network/schedule_monitor.h"
 #include "pubsub/wire.h"
 #include "tests/network/support/test_network.h"
 
@@ -41,11 +42,14 @@ void randomise_topology(TestNetwork& network, Random& random) {
 void add_control_traffic(TestNetwork& network, Random& random) {
   for (Cycle cycle = 0; cycle < kCycleCount; ++cycle) network.add_control_cycle(cycle);
   const TimeNs error_ns = from_us(network.plant.timing.clock_error_us);
+  const NodeId slow_node = random.draw_real() < 0.1 ? random.draw_integer(0, network.get_root() - 1) : kNoNode;
   for (const Packet* packet : std::exchange(network.packets, {})) {
     FrameEnvelope envelope = packet->envelope;
     if (random.draw_real() < 0.05) envelope.size = sizeof(FrameHeader);
     const TimeNs offset_ns = draw_choice(random, {-error_ns, error_ns, random.draw_integer(-error_ns, error_ns)});
-    network.add_packet(packet->publish_time_ns + offset_ns, envelope);
+    const TimeNs lateness_ns =
+        network.flows[envelope.flow].source == slow_node ? random.draw_integer(0, 3 * kMillisecond) : 0;
+    network.add_packet(packet->publish_time_ns + offset_ns + lateness_ns, envelope);
   }
 }
 
@@ -120,10 +124,11 @@ TEST_P(AnalysisProperty, NoMeasurementExceedsItsBound) {
     Lan lan(network.plant, network.flows, 0, seed);
     ASSERT_FALSE(run_lan(lan, network, 100 * kMillisecond, events).empty());
 
-    const BoundCheck check = check_bounds(analysis, 0, lan, events);
+    const BoundCheck check = check_bounds(analysis, 0, lan);
     ASSERT_EQ(check.violation_count, 0) << "seed " << seed << ": " << check.violations.front();
     max_latency_ratio = std::max(max_latency_ratio, check.max_latency_ratio);
-    if (analysis.get_latency_bound_us() == kUnbounded || !events.empty()) continue;
+    if (analysis.get_latency_bound_us() == kUnbounded || !lan.get_schedule_monitor().get_irregular_sources().empty())
+      continue;
     ++bounded_count;
     ASSERT_EQ(count_control_drops(lan.get_counters()), 0) << "seed " << seed;
   }

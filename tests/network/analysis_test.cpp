@@ -74,23 +74,36 @@ TEST(Analysis, OverloadAndPossibleOverflowHaveNoBound) {
   }
 }
 
-TEST(BoundCheck, ReportsANetworkSlowerThanTheAnalysedOneUnlessAnEventVoidsTheBound) {
-  TestNetwork network("plant.unit_count = 1\nlink.'u01.s1/a'.delay_us = 200");
-  network.add_control_cycle(0);
+/// Runs `network`, and compares it with the bounds of a one-unit reference plant.
+BoundCheck run_and_check(const TestNetwork& network) {
   Lan lan(network.plant, network.flows, 0, 1);
-  ASSERT_FALSE(run_lan(lan, network, 2 * kMillisecond).empty());
+  EXPECT_FALSE(run_lan(lan, network, kSecond, {}, kMillisecond).empty());
   const TestNetwork analysed("plant.unit_count = 1");
-  const NetworkAnalysis analysis = analyze_network(analysed.plant, analysed.flows);
-  const auto check_with_event = [&](const Event& event) { return check_bounds(analysis, 0, lan, {&event, 1}); };
+  return check_bounds(analyze_network(analysed.plant, analysed.flows), 0, lan);
+}
 
-  EXPECT_THAT(check_with_event({.type = EventType::kCrash}).violations,
-              testing::ElementsAre(HasSubstr("sample from u01.s1/a")));
-  const BoundCheck slow_sensor =
-      check_with_event({.type = EventType::kSlow, .target = *network.plant.layout.find_node("u01.s1")});
-  EXPECT_EQ(slow_sensor.bound, ApplicableBound::kUnscheduled);
-  EXPECT_GT(slow_sensor.check_count, 0);
-  EXPECT_EQ(slow_sensor.violation_count, 0);
-  EXPECT_EQ(check_with_event({.type = EventType::kLinkNoise, .duplicate_ratio = 1}).check_count, 0);
+TEST(BoundCheck, ReportsANetworkSlowerThanTheAnalysedOne) {
+  TestNetwork network("plant.unit_count = 1\nlink.'u01.s1/a'.delay_us = 200\nlink.'u01.b1/a'.rate_mbit_s = 3");
+  for (Cycle cycle = 0; cycle < 8; ++cycle) network.add_control_cycle(cycle);
+  const BoundCheck check = run_and_check(network);
+  EXPECT_THAT(check.violations, Contains(HasSubstr("latency_us of sample from u01.s1/a")));
+  EXPECT_THAT(check.violations, Contains(HasSubstr("backlog_bytes of port a.u01>u01.b1")));
+  EXPECT_THAT(check.violations, Not(Contains(HasSubstr("peer_state"))));
+  EXPECT_EQ(check.unscheduled_check_count, 0);
+}
+
+TEST(BoundCheck, UsesTheUnscheduledBoundOnlyWhileASourceIsOffSchedule) {
+  TestNetwork network("plant.unit_count = 1");
+  for (int count = 0; count < 100; ++count) network.add_packet(540 * kMicrosecond, network.make_full_envelope(0));
+  network.add_control_cycle(0);
+  const BoundCheck disturbed = run_and_check(network);
+  EXPECT_EQ(disturbed.scheduled_check_count, 0);
+  EXPECT_GT(disturbed.unscheduled_check_count, 0);
+
+  network.add_control_cycle(200);
+  const BoundCheck recovered = run_and_check(network);
+  EXPECT_GT(recovered.scheduled_check_count, 0);
+  EXPECT_EQ(recovered.violation_count, 0);
 }
 
 }  // namespace

@@ -7,17 +7,13 @@
 
 namespace peerex {
 
-/// The tightest bound whose premise a run's events leave intact.
-enum class ApplicableBound : std::uint8_t { kScheduled, kUnscheduled, kNone };
-constexpr auto get_enum_names(ApplicableBound) { return make_names("scheduled", "unscheduled", "none"); }
-
-/// A violation means that the analysis or the emulator is wrong, or that a node left its schedule without a fault.
+/// A violation means that the analysis or the emulator is wrong.
 struct BoundCheck {
   static constexpr std::size_t kMaxListedViolationCount = 20;
 
-  ApplicableBound bound = ApplicableBound::kScheduled;
   /// Flow latencies and port backlogs that were compared with a finite bound.
-  int check_count = 0;
+  int scheduled_check_count = 0;
+  int unscheduled_check_count = 0;
   int violation_count = 0;
   std::vector<std::string> violations;
   /// The largest measurements as fractions of their bounds.
@@ -25,10 +21,9 @@ struct BoundCheck {
   double max_backlog_ratio = 0;
 };
 
-/// Compares each control flow's largest latency and each port's largest control backlog with its bound.
-/// `events` are all the events of the run, scripted or not.
-[[nodiscard]] BoundCheck check_bounds(const NetworkAnalysis& analysis, LanId lan_id, const Lan& lan,
-                                      std::span<const Event> events);
+/// Compares each control flow's largest latency and each port's largest control backlog with its bound: the scheduled
+/// one outside disturbances (see ScheduleMonitor), and the unscheduled one, where its premise held, during them.
+[[nodiscard]] BoundCheck check_bounds(const NetworkAnalysis& analysis, LanId lan_id, const Lan& lan);
 
 void to_json(nlohmann::json& document, const BoundCheck& check);
 

@@ -31,7 +31,7 @@ void NetworkMonitor::finish(SimulationControl& control, nlohmann::json& details)
   int violation_count = 0;
   for (std::size_t id = 0; id < kLanCount; ++id) {
     const Lan& lan = control.get_lan(id);
-    const BoundCheck check = check_bounds(analysis_, id, lan, control.get_past_faults());
+    const BoundCheck check = check_bounds(analysis_, id, lan);
     for (const std::string& violation : check.violations) options_.on_warning("bound exceeded: " + violation + "\n");
     violation_count += check.violation_count;
 

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdlib>
+#include <set>
+#include <vector>
+
+#include "network/lan.h"
+
+namespace peerex {
+
+/// Observes whether a LAN's traffic meets the premises of the delay bounds.
+///
+/// A disturbance begins with a control frame off its schedule (from a slow or resumed node, or a wrong clock), with
+/// babble, or with duplicating link noise. It ends when the token buckets have refilled after the last of those.
+class ScheduleMonitor {
+ public:
+  ScheduleMonitor(const PlantConfig& plant, const FlowTable& flows, LanId lan);
+
+  void observe_packet(const Packet& packet) {
+    Release& release = releases_[packet.envelope.flow];
+    if (release.period_ns == 0) return;
+    if (!is_on_time(packet, release.next_time_ns)) return resynchronise_flow(packet);
+    release.next_time_ns += release.period_ns;
+  }
+  void observe_events(std::span<const Event* const> active_events, TimeNs now_ns);
+
+  /// The disturbance lasts while the LAN holds a control frame published before the result.
+  [[nodiscard]] TimeNs get_disturbance_end() const { return is_fault_active_ ? kNever : disturbance_end_ns_; }
+  /// The nodes that may have exceeded their token buckets.
+  [[nodiscard]] const std::set<NodeId>& get_irregular_sources() const { return irregular_sources_; }
+  /// True if traffic beyond the token buckets may have passed a flow's first switch.
+  [[nodiscard]] bool has_unmetered_traffic() const { return has_unmetered_traffic_; }
+
+ private:
+  struct Release {
+    TimeNs next_time_ns = -kNever;
+    /// 0 for a flow without a schedule.
+    TimeNs period_ns = 0;
+  };
+
+  [[nodiscard]] bool is_on_time(const Packet& packet, TimeNs release_time_ns) const {
+    return std::abs(packet.publish_time_ns - release_time_ns) <= clock_error_ns_ &&
+           packet.envelope.shaper_delay_ns == 0;
+  }
+  /// Handles a frame that is not the flow's next scheduled one: either periods were skipped, or it is off schedule.
+  void resynchronise_flow(const Packet& packet);
+  void add_irregular_source(NodeId node);
+
+  const PlantConfig& plant_;
+  const FlowTable& flows_;
+  LanId lan_;
+  TimeNs clock_error_ns_;
+  TimeNs refill_time_ns_ = 0;
+  TimeNs max_duplicate_delay_ns_ = 0;
+  double min_link_rate_mbit_s_ = std::numeric_limits<double>::infinity();
+  std::vector<Release> releases_;
+  std::set<NodeId> irregular_sources_;
+  TimeNs disturbance_end_ns_ = -kNever;
+  bool is_fault_active_ = false;
+  bool has_unmetered_traffic_ = false;
+};
+
+}  // namespace peerex
