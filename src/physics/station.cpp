@@ -150,8 +150,12 @@ class StationPhysics::Implementation {
   void apply_firing(std::size_t index, const UnitFiring& firing) {
     Unit& unit = units_[index];
     if (firing.fired_mask != 0) {
-      unit.has_fired = true;
       if (firing.setpoint.version > unit.setpoint.version) unit.setpoint = firing.setpoint;
+      // Like the controllers, the twin knows nothing of the time before its first sample.
+      if (is_cold_start_ && !unit.has_fired) {
+        unit.twin_state = unit.twin_regulator.make_initial_state(unit.delayed_twin_measurement, unit.setpoint);
+      }
+      unit.has_fired = true;
     }
     const double elapsed_s = time_ns_ > 0 ? static_cast<double>(cycle_ns_ - unit.phase_ns) * 1e-9 : 0;
     const auto set_supply = [&](Generator& generator, const Instruments& instruments, FieldSupply supply) {

@@ -122,6 +122,16 @@ TEST(HoldingBridge, DoesNotPreventRegulation) {
   }
 }
 
+TEST(ColdStart, TwinEntersServiceWithTheUnitDuringAGridFault) {
+  for (int at_ms = 3; at_ms <= 9; ++at_ms) {
+    const PlantRun run(
+        fmt::format("start = 'cold'\nplant.unit_count = 1\n"
+                    "event = [{{ at_ms = {}, type = 'grid_fault', duration_ms = 50, reactance_pu = 0.1 }}]",
+                    at_ms));
+    EXPECT_TRUE(run.has_passed()) << at_ms;
+  }
+}
+
 TEST(VoltageMeasurementLoss, RaisesAnAlarmAndKeepsTheBridgesFiring) {
   const PlantRun run(
       "plant.unit_count = 1\nevent = [{ at_ms = 100, type = 'sensor_fault', target = 'u01.s*', mode = 'nan', "
