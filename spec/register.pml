@@ -320,12 +320,14 @@ inline count_votes(gateway, absent_controller) {
 /* Process n acts on the nth word of the sorted array. */
 active [CONTROLLER_COUNT] proctype run_controller() {
   do
-  :: pause_controller(_pid)
-  :: restart_all_controllers()
-  :: restart_controller(_pid, KEPT_DISK)
   :: restart_controller(_pid, OLD_DISK)
+#ifndef ONLY_OLD_DISK_FAULTS
   :: restart_controller(_pid, EMPTY_DISK)
+  :: restart_controller(_pid, KEPT_DISK)
   :: restart_controller(_pid, SYNCED_DISK)
+  :: restart_all_controllers()
+  :: pause_controller(_pid)
+#endif
   :: compare_tables(_pid)
   :: apply_write(_pid, gateways[0])
   :: apply_write(_pid, gateways[1])

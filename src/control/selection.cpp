@@ -1,6 +1,7 @@
 #include "control/selection.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <limits>
 #include <tuple>
@@ -18,7 +19,12 @@ constexpr int kMinVotingSampleCount = 3;
 constexpr SampleValues kMinValues{-0.5F, -50, -50, -100, -500, -1, 0};
 constexpr SampleValues kMaxValues{3, 50, 50, 100, 500, 2, 1};
 
-using SampleRows = std::array<SampleValues, kMaxSensorsPerUnit>;
+using FloatLanes [[gnu::vector_size(16)]] = float;
+using IntegerLanes [[gnu::vector_size(16)]] = int;
+constexpr std::size_t kLaneCount = 4;
+constexpr std::size_t kVectorCount = sizeof(SampleValues) / sizeof(FloatLanes);
+using SampleRow = std::array<FloatLanes, kVectorCount>;
+using SampleRows = std::array<SampleRow, kMaxSensorsPerUnit>;
 
 /// Sorts each column with Batcher's network, which has no branch that noise could make unpredictable.
 void sort_columns(SampleRows& rows) {
@@ -30,11 +36,11 @@ void sort_columns(SampleRows& rows) {
   // clang-format on
 #pragma GCC unroll 19
   for (const auto& [low_index, high_index] : kComparators) {
-    const SampleValues first = rows[low_index];
-    const SampleValues second = rows[high_index];
-    for (std::size_t column = 0; column < first.size(); ++column) {
-      rows[low_index][column] = std::min(first[column], second[column]);
-      rows[high_index][column] = std::max(first[column], second[column]);
+    for (std::size_t index = 0; index < kVectorCount; ++index) {
+      const FloatLanes first = rows[low_index][index];
+      const FloatLanes second = rows[high_index][index];
+      rows[low_index][index] = first < second ? first : second;
+      rows[high_index][index] = first > second ? first : second;
     }
   }
 }
@@ -48,26 +54,29 @@ std::optional<SelectedMeasurement> select_measurement(const std::array<SensorSam
 
   SelectedMeasurement selected{.oldest_sample_cycle = cycle};
   SampleRows rows;
-  std::array<int, SampleValues{}.size()> valid_counts{};
+  std::array<IntegerLanes, kVectorCount> valid_counts{};
   for (std::size_t sensor = 0; sensor < samples.size(); ++sensor) {
     const SensorSample& sample = samples[sensor];
-    rows[sensor].fill(kInfinity);
+    rows[sensor].fill(FloatLanes{} + kInfinity);
     if (sample.cycle < min_cycle || sample.cycle > cycle) continue;
-    for (std::size_t column = 0; column < valid_counts.size(); ++column) {
-      const float value = sample.values[column];
-      const int is_valid =
-          static_cast<int>(value >= kMinValues[column]) & static_cast<int>(value <= kMaxValues[column]);
-      rows[sensor][column] = is_valid != 0 ? value : kInfinity;
-      valid_counts[column] += is_valid;
+    for (std::size_t index = 0; index < kVectorCount; ++index) {
+      const FloatLanes values = std::bit_cast<SampleRow>(sample.values)[index];
+      // A true lane is -1.
+      const IntegerLanes is_valid = (values >= std::bit_cast<SampleRow>(kMinValues)[index]) &
+                                    (values <= std::bit_cast<SampleRow>(kMaxValues)[index]);
+      rows[sensor][index] = is_valid ? values : rows[sensor][index];
+      valid_counts[index] -= is_valid;
     }
     selected.oldest_sample_cycle = std::min(selected.oldest_sample_cycle, sample.cycle);
-    if (rows[sensor][kVoltageIndex] != kInfinity) selected.sensor_mask |= 1U << sensor;
+    if (rows[sensor][0][kVoltageIndex] != kInfinity) selected.sensor_mask |= 1U << sensor;
   }
 
   sort_columns(rows);
   const auto get_median = [&](std::size_t column) {
-    const int count = valid_counts[column];
-    return count == 0 ? kNan : (double{rows[(count - 1) / 2][column]} + rows[count / 2][column]) / 2;
+    const std::size_t index = column / kLaneCount;
+    const std::size_t lane = column % kLaneCount;
+    const int count = valid_counts[index][lane];
+    return count == 0 ? kNan : (double{rows[(count - 1) / 2][index][lane]} + rows[count / 2][index][lane]) / 2;
   };
   Measurement& median = selected.measurement;
   median = {get_median(0), get_median(1), get_median(2), get_median(3), get_median(4), get_median(5), get_median(6)};
@@ -80,7 +89,7 @@ std::optional<SelectedMeasurement> select_measurement(const std::array<SensorSam
 RegulatorState select_state(std::span<const RegulatorState* const> states) {
   RegulatorState median = *states.front();
   const auto is_identical = [&](const RegulatorState* state) {
-    return std::ranges::equal(get_bytes(*state), get_bytes(median));
+    return std::memcmp(get_bytes(*state).data(), get_bytes(*states.front()).data(), sizeof median) == 0;
   };
   if (std::ranges::all_of(states.subspan(1), is_identical)) return median;
 
@@ -103,10 +112,15 @@ HoldReason check_command(const FiringCommand& command, const CommandLimits& limi
 }
 
 const FiringCommand& select_command(std::span<const FiringCommand* const> commands, double last_value) {
-  const Cycle newest_cycle = std::ranges::max(commands, {}, &FiringCommand::cycle)->cycle;
   const auto get_sort_key = [](const FiringCommand* command) {
     return std::tuple(command->value, command->setpoint.version, command->sample_cycle);
   };
+  const auto is_identical = [&](const FiringCommand* command) {
+    return command->cycle == commands.front()->cycle && get_sort_key(command) == get_sort_key(commands.front());
+  };
+  if (std::ranges::all_of(commands.subspan(1), is_identical)) return *commands.front();
+
+  const Cycle newest_cycle = std::ranges::max(commands, {}, &FiringCommand::cycle)->cycle;
   StaticVector<const FiringCommand*, kControllersPerUnit> sorted;
   for (const FiringCommand* command : commands) {
     if (command->cycle != newest_cycle) continue;

@@ -76,6 +76,15 @@ TEST(ClockStep, AnHourInEitherDirectionBreaksNoPromise) {
   }
 }
 
+TEST(ClockStep, PeerThatIsAFifthOfACycleOffStaysInTheMedian) {
+  for (const char* offset : {"offset_us = 200", "offset_us = -200"}) {
+    const UnitRun run(40, {make_event(10, "clock_error", "u01.c1", 0, offset)});
+    for (const char* controller : {"u01.c1", "u01.c2"}) {
+      EXPECT_EQ(run.read_rows<ControllerObservation>(controller).back().row.peer_mask, 0b1111);
+    }
+  }
+}
+
 TEST(CycleNumbers, FaultsAndSetpointsCross31And32Bits) {
   for (const int exponent : {31, 32}) {
     const UnitRun run(150,

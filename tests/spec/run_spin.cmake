@@ -8,6 +8,7 @@ function(run_command)
 endfunction()
 
 run_command(spin ${options} -a "${MODEL}")
-run_command(gcc -O1 -w -DSAFETY -DNOREDUCE -DMEMLIM=${MEMORY_LIMIT_MB} -o pan pan.c)
+# T_REVERSE tries the last option of each choice first, which finds the defects of the broken variants sooner.
+run_command(gcc -O1 -w -DT_REVERSE -DSAFETY -DNOREDUCE -DMEMLIM=${MEMORY_LIMIT_MB} -o pan pan.c)
 # -b makes it an error to reach the depth limit, which would leave states unvisited.
 run_command(./pan -n -b -m2000000)

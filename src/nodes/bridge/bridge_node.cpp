@@ -27,18 +27,19 @@ BridgeNode::BridgeNode(const BootContext& context, const Layout& layout, UnitId 
 void BridgeNode::step(const StepInput& input, std::span<const StorageCompletion> /*completions*/, StepOutput& output) {
   core_.begin_step(input, output);
   voter_.begin_cycle(input.cycle);
+  CommandSet commands;
   // No history cache: a command from the future must not become valid by waiting.
-  Reader<Command>(core_.get_participant()).for_each([this](const Command& command, const MessageInfo& info) {
+  Reader<Command>(core_.get_participant()).for_each([&](const Command& command, const MessageInfo& info) {
     const auto controller_index = static_cast<std::size_t>(info.source - first_controller_);
-    if (controller_index < kControllersPerUnit) voter_.add_command(controller_index, info.cycle, command);
+    if (controller_index < kControllersPerUnit) voter_.add_command(controller_index, info.cycle, command, commands);
   });
-  Firing& firing = output.firing.emplace(voter_.select_firing());
+  Firing& firing = output.firing.emplace(voter_.select_firing(commands));
   if (firing.has_command()) firing.trim = current_sharing_.update_trim(input.bridge_reading, firing.command);
 
   if (get_witness_index(input.cycle, bridge_count_) == bridge_index_) {
     Writer<Witness>(core_.get_participant()).write(voter_.make_witness());
   }
-  update_alarms(firing);
+  update_alarms(firing, commands);
   if (core_.is_status_due()) {
     core_.set_status_detail(get_bytes(BridgeStatus{static_cast<float>(firing.command), firing.trim,
                                                    static_cast<float>(input.bridge_reading.bridge_current_pu),
@@ -47,7 +48,7 @@ void BridgeNode::step(const StepInput& input, std::span<const StorageCompletion>
   core_.end_step(output);
 }
 
-void BridgeNode::update_alarms(const Firing& firing) {
+void BridgeNode::update_alarms(const Firing& firing, const CommandSet& commands) {
   const bool is_starting = !firing.has_command() && startup_step_count_ < kStartupCycles;
   if (is_starting) ++startup_step_count_;
   const bool is_holding = firing.is_held() && !is_starting;
@@ -55,7 +56,7 @@ void BridgeNode::update_alarms(const Firing& firing) {
 
   for (std::size_t index = 0; index < kControllersPerUnit; ++index) {
     const double limit = is_outvoted_[index] ? kOutvotedClearDeviation : kOutvotedRaiseDeviation;
-    const bool is_outvoted = voter_.get_deviation(index) > limit;
+    const bool is_outvoted = voter_.get_deviation(index, commands) > limit;
     if (std::exchange(is_outvoted_[index], is_outvoted) != is_outvoted) {
       core_.set_alarm(Alarm::kPeerOutvoted, static_cast<NodeId>(first_controller_ + index), is_outvoted);
     }

@@ -16,7 +16,7 @@ class BridgeNode final : public Node {
  private:
   BridgeNode(const BootContext& context, const Layout& layout, UnitId unit);
 
-  void update_alarms(const Firing& firing);
+  void update_alarms(const Firing& firing, const CommandSet& commands);
 
   NodeId node_;
   NodeId first_controller_;

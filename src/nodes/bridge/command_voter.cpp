@@ -17,10 +17,10 @@ void CommandVoter::begin_cycle(Cycle cycle) {
   firing_.hold_reason = HoldReason::kNoCommand;
   firing_.heard_mask = 0;
   timely_mask_ = 0;
-  invalid_value_mask_ = 0;
 }
 
-void CommandVoter::add_command(std::size_t controller_index, Cycle command_cycle, const Command& command) {
+void CommandVoter::add_command(std::size_t controller_index, Cycle command_cycle, const Command& command,
+                               CommandSet& set) {
   const FiringCommand candidate{command_cycle, command.sample_cycle, command.value, command.target.setpoint};
   const HoldReason rejection = check_command(candidate, limits_);
   firing_.hold_reason = std::max(firing_.hold_reason, rejection);
@@ -29,18 +29,18 @@ void CommandVoter::add_command(std::size_t controller_index, Cycle command_cycle
   const unsigned controller_bit = 1U << controller_index;
   timely_mask_ |= controller_bit;
   record_target(command.target);
-  if (rejection == HoldReason::kInvalidValue) invalid_value_mask_ |= controller_bit;
+  if (rejection == HoldReason::kInvalidValue) set.invalid_value_mask |= controller_bit;
   if (rejection != HoldReason::kNone) return;
-  if ((firing_.heard_mask & controller_bit) != 0 && commands_[controller_index].cycle > command_cycle) return;
-  commands_[controller_index] = candidate;
+  if ((firing_.heard_mask & controller_bit) != 0 && set.commands[controller_index].cycle > command_cycle) return;
+  set.commands[controller_index] = candidate;
   firing_.heard_mask |= controller_bit;
 }
 
-const Firing& CommandVoter::select_firing() {
+const Firing& CommandVoter::select_firing(const CommandSet& set) {
   std::array<const FiringCommand*, kControllersPerUnit> candidates{};
   std::size_t candidate_count = 0;
-  for (std::size_t index = 0; index < commands_.size(); ++index) {
-    if ((firing_.heard_mask >> index & 1U) != 0) candidates[candidate_count++] = &commands_[index];
+  for (std::size_t index = 0; index < set.commands.size(); ++index) {
+    if ((firing_.heard_mask >> index & 1U) != 0) candidates[candidate_count++] = &set.commands[index];
   }
   if (candidate_count > 0) {
     const FiringCommand& selected = select_command({candidates.data(), candidate_count}, firing_.command);
@@ -63,9 +63,9 @@ Witness CommandVoter::make_witness() const {
   return witness;
 }
 
-double CommandVoter::get_deviation(std::size_t controller_index) const {
-  if ((invalid_value_mask_ >> controller_index & 1U) != 0) return std::numeric_limits<double>::infinity();
-  const FiringCommand& command = commands_[controller_index];
+double CommandVoter::get_deviation(std::size_t controller_index, const CommandSet& set) const {
+  if ((set.invalid_value_mask >> controller_index & 1U) != 0) return std::numeric_limits<double>::infinity();
+  const FiringCommand& command = set.commands[controller_index];
   if ((firing_.heard_mask >> controller_index & 1U) == 0 || command.cycle != firing_.command_cycle) return 0;
   if (command.value != firing_.command && std::popcount(firing_.heard_mask) < kQuorumSize) return 0;
   return std::abs(command.value - firing_.command);

@@ -5,6 +5,13 @@
 
 namespace peerex {
 
+/// The commands of one cycle, by controller. It lives on the step's stack, which is in the cache when the node is not.
+struct CommandSet {
+  /// Those in Firing::heard_mask are valid.
+  std::array<FiringCommand, kControllersPerUnit> commands;
+  std::uint8_t invalid_value_mask = 0;
+};
+
 /// A bridge's decisions: which command to fire, and what to witness.
 /// In each step call begin_cycle(), add_command() for each received command, and select_firing().
 class CommandVoter {
@@ -17,14 +24,14 @@ class CommandVoter {
 
   /// `cycle` ends at the firing instant.
   void begin_cycle(Cycle cycle);
-  void add_command(std::size_t controller_index, Cycle command_cycle, const Command& command);
+  void add_command(std::size_t controller_index, Cycle command_cycle, const Command& command, CommandSet& set);
   /// The result's trim is 0.
-  const Firing& select_firing();
+  const Firing& select_firing(const CommandSet& set);
 
   [[nodiscard]] Witness make_witness() const;
   /// Returns the difference between the controller's command and the selected one; infinity for an invalid value.
   /// Returns 0 if the controller sent none, or if too few others did to tell which one is wrong.
-  [[nodiscard]] double get_deviation(std::size_t controller_index) const;
+  [[nodiscard]] double get_deviation(std::size_t controller_index, const CommandSet& set) const;
 
  private:
   void record_target(const KeyedSetpoint& target);
@@ -35,12 +42,10 @@ class CommandVoter {
   std::int64_t step_count_ = 0;
   int out_of_order_cycle_count_ = 0;
   std::uint8_t timely_mask_ = 0;
-  std::uint8_t invalid_value_mask_ = 0;
+
   KeyedSetpoint target_;
   /// The last firing cycle for which a command carried target_.
   Cycle target_cycle_ = kNoCycle;
-  /// Those in firing_.heard_mask are valid.
-  std::array<FiringCommand, kControllersPerUnit> commands_;
 };
 
 }  // namespace peerex

@@ -21,7 +21,7 @@ ControllerNode::ControllerNode(const BootContext& context, const Layout& layout,
       controller_index_(layout.get_role_index(context.node)),
       core_(context),
       sensors_(context.plant, context.node),
-      peer_states_(core_.get_participant(), layout.get_node(NodeRole::kController, unit, 0)),
+      early_states_(core_.get_participant(), layout.get_node(NodeRole::kController, unit, 0)),
       store_(context.disk, context.storage),
       replica_(Regulator(context.plant.units[unit], to_seconds(from_us(context.plant.timing.cycle_us))),
                layout.bridges_per_unit, store_.get_target()),
@@ -37,7 +37,8 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
   ReplicaInput replica_input{.cycle = input.cycle,
                              .measurement = selected ? &selected->measurement : nullptr,
                              .witness = witness ? &*witness : nullptr};
-  std::uint8_t peer_mask = read_peer_states(replica_input);
+  const ReceivedStates peer_states = read_peer_states(input.cycle);
+  std::uint8_t peer_mask = classify_peers(peer_states, replica_input);
 
   const PeerState& state = replica_.get_state();
   const bool was_driving = state.is_driving();
@@ -49,9 +50,8 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
     Writer<Command>(core_.get_participant()).write({selected->oldest_sample_cycle, state.command, state.target});
     if (was_driving) peer_mask |= 1U << controller_index_;
   }
-  PeerState published_state = state;
-  published_state.table_digest = store_.get_table().get_digest();
-  Writer<PeerState>(core_.get_participant()).write(published_state);
+  replica_.set_table_digest(store_.get_table().get_digest());
+  Writer<PeerState>(core_.get_participant()).write(state);
 
   const Measurement& measurement = selected ? selected->measurement : kNoMeasurement;
   output.controller = ControllerObservation{
@@ -71,17 +71,33 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
   core_.end_step(output);
 }
 
-std::uint8_t ControllerNode::read_peer_states(ReplicaInput& input) {
-  peer_states_.update_cache();
+ControllerNode::ReceivedStates ControllerNode::read_peer_states(Cycle cycle) {
+  ReceivedStates received;
+  const auto add_state = [&](std::size_t index, Cycle state_cycle, const PeerState& state) {
+    if (index >= kControllersPerUnit || state_cycle >= cycle || state_cycle < received.cycles[index]) return;
+    received.cycles[index] = state_cycle;
+    received.states[index] = state;
+  };
+  if (std::exchange(has_early_state_, false)) {
+    for (std::size_t index = 0; index < kControllersPerUnit; ++index) {
+      if (const auto* cached = early_states_.find_message(index)) add_state(index, cached->cycle, cached->message);
+    }
+  }
+  Reader<PeerState>(core_.get_participant()).for_each([&](const PeerState& state, const MessageInfo& info) {
+    add_state(info.source + controller_index_ - node_, info.cycle, state);
+    has_early_state_ |= info.cycle == cycle;
+  });
+  if (has_early_state_) early_states_.update_cache();
+  return received;
+}
+
+std::uint8_t ControllerNode::classify_peers(const ReceivedStates& received, ReplicaInput& input) {
   std::uint8_t driving_mask = 0;
   for (std::size_t index = 0; index < kControllersPerUnit; ++index) {
-    if (index == controller_index_) continue;
-    const CachedMessage<PeerState>* cached = peer_states_.find_message(index);
-    if (cached == nullptr || cached->cycle >= input.cycle) cached = peer_states_.find_message(index, 1);
-    if (cached == nullptr) continue;
-    const PeerState& peer = cached->message;
-    if (cached->cycle == input.cycle - 2 && peer.is_driving()) input.late_peers.push_back(&peer);
-    if (cached->cycle != input.cycle - 1) continue;
+    if (!received.states[index]) continue;
+    const PeerState& peer = *received.states[index];
+    if (received.cycles[index] == input.cycle - 2 && peer.is_driving()) input.late_peers.push_back(&peer);
+    if (received.cycles[index] != input.cycle - 1) continue;
     if (peer.is_driving()) {
       input.driving_peers.push_back(&peer);
       driving_mask |= 1U << index;

@@ -14,20 +14,31 @@ class ControllerNode final : public Node {
   void step(const StepInput& input, std::span<const StorageCompletion> completions, StepOutput& output) override;
 
  private:
+  struct ReceivedStates {
+    /// A user-provided constructor leaves the storage of the empty states uninitialised.
+    ReceivedStates() { cycles.fill(kNoCycle); }
+
+    std::array<Cycle, kControllersPerUnit> cycles;
+    std::array<std::optional<PeerState>, kControllersPerUnit> states;
+  };
+
   ControllerNode(const BootContext& context, const Layout& layout, UnitId unit);
 
+  /// Returns the newest state of each peer from before `cycle`.
+  [[nodiscard]] ReceivedStates read_peer_states(Cycle cycle);
   /// Fills the peer lists of `input`, and returns the mask of the driving peers.
-  std::uint8_t read_peer_states(ReplicaInput& input);
+  std::uint8_t classify_peers(const ReceivedStates& received, ReplicaInput& input);
   [[nodiscard]] std::optional<Witness> read_witness(Cycle cycle) const;
   void update_status(const ControllerObservation& observation, const Measurement& measurement);
 
   NodeId node_;
   std::size_t controller_index_;
   bool has_disk_error_ = false;
+  bool has_early_state_ = false;
   NodeCore core_;
   SensorInputs sensors_;
-  /// Two states of each peer, because one whose clock is early publishes before its previous state is used.
-  CachingReader<PeerState, kControllersPerUnit, 2> peer_states_;
+  /// Updated only when a peer's clock is so early that its state arrives a step before it is needed.
+  CachingReader<PeerState, kControllersPerUnit> early_states_;
   SetpointStore store_;
   Replica replica_;
   SetpointServer server_;

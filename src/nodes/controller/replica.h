@@ -36,7 +36,8 @@ class Replica {
   /// Advances the regulator, in shadow while joining. Returns nullopt if it has no measurement or no peer to follow.
   std::optional<RegulatorOutput> regulate(const ReplicaInput& input);
 
-  /// The state to publish, but for its table_digest.
+  void set_table_digest(std::uint64_t digest) { state_.table_digest = digest; }
+  /// The state to publish.
   [[nodiscard]] const PeerState& get_state() const { return state_; }
   /// The setpoint that regulate() uses.
   [[nodiscard]] const Setpoint& get_setpoint() const { return shadow_ ? shadow_->setpoint : state_.target.setpoint; }

@@ -12,8 +12,9 @@ class CommandVoterTest : public testing::Test {
     Firing firing;
     for (Cycle cycle = first_cycle; cycle <= last_cycle; ++cycle) {
       voter_.begin_cycle(cycle);
-      voter_.add_command(0, cycle - delay_cycles, {cycle - delay_cycles, 0.3, {{version, 1.0}}});
-      firing = voter_.select_firing();
+      CommandSet commands;
+      voter_.add_command(0, cycle - delay_cycles, {cycle - delay_cycles, 0.3, {{version, 1.0}}}, commands);
+      firing = voter_.select_firing(commands);
     }
     return firing;
   }
