@@ -46,5 +46,18 @@ alternating runs. Total times varied too much with other load to compare. The di
 | Prefetch neighbours, windows and flows when the step begins | 10.2, 7.7, 7.6 | 1.6, 1.7, 1.6 | 2.5, 2.2, 2.4 |
 | And the cache reorders slot indices instead of messages | 7.4, 7.5, 7.6 | 1.3, 1.2, 1.5 | 1.4, 1.4, 1.4 |
 
-The neighbour load is still 41% of the receive loop, because only one checksum runs between the prefetch and the use.
-Hiding the rest needs a prefetch during the previous node's step.
+The neighbour load was still 41% of the receive loop, because only one checksum runs between the prefetch and the use.
+So the state was made smaller: 32 bytes for each neighbour, which include its first topic's window and 16-bit step stamps
+(before: 40 bytes and a separate 16), and 4 bytes for each accepted frame (before: 16). Cachegrind with a 1 MB last-level
+cache, for each unit and cycle:
+
+| Function | Instructions before | After | Misses before | After |
+|---|---|---|---|---|
+| `Participant::receive_frames` | 15,676 | 13,357 | 149 | 82 |
+| `Publisher::write` | 2,133 | 2,149 | 22 | 19 |
+| `LivelinessMonitor::check_leases` | 1,379 | 1,764 | 15 | 20 |
+| The cache of peer states | 1,738 | 2,066 | 68 | 67 |
+
+The lease check got worse, because it now reads two arrays. Together with `crc32_iscsi_00`, which the runs above did not
+have, reception and checksums fell from 7.1, 7.4 and 6.6% of the samples to 5.4, 5.2 and 4.6% (first 500 ms, same
+digest). The peer states' misses are the 12 copies of 280 bytes themselves; only a smaller state would reduce them.

@@ -53,11 +53,13 @@ class Reader {
   void for_each(Handler&& handle) const {
     for (const AcceptedFrame& frame : participant_->get_accepted_frames(Message::kTopic)) {
       constexpr std::size_t kTailOffset = sizeof(FrameHeader) + sizeof(Message);
-      if (frame.topic != Message::kTopic || frame.size < kTailOffset) continue;
-      const auto header = load_value<FrameHeader>(frame.data);
-      handle(load_value<Message>(frame.data + sizeof(FrameHeader)),
-             MessageInfo{header.source, header.incarnation, header.sequence, header.cycle,
-                         ByteView(frame.data + kTailOffset, frame.size - kTailOffset)});
+      if (frame.topic != Message::kTopic) continue;
+      const ByteView payload = participant_->get_payload(frame);
+      if (payload.size() < kTailOffset) continue;
+      const HeaderView header(payload);
+      handle(load_value<Message>(&payload[sizeof(FrameHeader)]),
+             MessageInfo{header.get_source(), header.get_incarnation(), header.get_sequence(), header.get_cycle(),
+                         payload.subspan(kTailOffset)});
     }
   }
 
@@ -83,7 +85,7 @@ class CachingReader {
 
   /// Adds this step's messages to the cache. Call it once in every step, before the other functions.
   void update_cache() {
-    Reader<Message>(*participant_).for_each([this](const Message& message, const MessageInfo& info) {
+    Reader<Message>(*participant_).for_each([this](const Message&, const MessageInfo& info) {
       const auto key = static_cast<std::size_t>(info.source - first_writer_);
       if (key >= KeyCount) return;
       auto& order = slot_orders_[key];
@@ -96,7 +98,8 @@ class CachingReader {
       for (auto slot = order.end() - 1; slot != position; --slot) std::iter_swap(slot, slot - 1);
       CachedMessage<Message>& entry = slots_[key][*position];
       entry.cycle = info.cycle;
-      entry.message = message;
+      // The message precedes its tail; copying it from there saves a copy by way of the stack.
+      std::memcpy(&entry.message, info.tail.data() - sizeof(Message), sizeof(Message));
     });
   }
 

@@ -19,9 +19,9 @@ int get_lease_cycles(const Neighbour& neighbour) {
   return neighbour.is_discovered ? neighbour.lease_cycles : kDiscoveryLeaseCycles;
 }
 
-void renew_lease(Neighbour& neighbour, StepIndex step) {
-  neighbour.assertion_step = step;
-  neighbour.reception_steps.fill(step);
+void renew_lease(NeighbourActivity& activity, StepIndex step) {
+  activity.assertion.set_step(step);
+  activity.receptions.fill(activity.assertion);
 }
 
 }  // namespace
@@ -40,12 +40,13 @@ LivelinessMonitor::LivelinessMonitor(const ParticipantConfig& config, NeighbourT
 void LivelinessMonitor::restore_neighbour(std::size_t index, StepIndex step) {
   if (is_isolated_ && std::ranges::binary_search(reference_indices_, index)) set_isolated(false, step);
   Neighbour& neighbour = neighbours_.get_neighbours()[index];
-  if (neighbour.state == NeighbourState::kDead) {
+  NeighbourActivity& activity = neighbours_.get_activities()[index];
+  if (activity.state == NeighbourState::kDead) {
     alarms_.set_condition({.subject = neighbours_.get_node(index), .alarm = Alarm::kNodeDead, .active = 0});
   }
   // A path that is known to be down stays down until a frame arrives on it.
-  if (neighbour.down_paths == 0) renew_lease(neighbour, step);
-  neighbour.state = NeighbourState::kAlive;
+  if (neighbour.down_paths == 0) renew_lease(activity, step);
+  activity.state = NeighbourState::kAlive;
   neighbour.probe_count = 0;
 }
 
@@ -54,68 +55,77 @@ void LivelinessMonitor::set_isolated(bool is_isolated, StepIndex step) {
   alarms_.set_condition({.subject = node_, .alarm = Alarm::kObserverIsolated, .active = is_isolated});
   for (const std::size_t index : reference_indices_) {
     Neighbour& neighbour = neighbours_.get_neighbours()[index];
-    if (neighbour.state == NeighbourState::kDead) continue;
+    NeighbourActivity& activity = neighbours_.get_activities()[index];
+    if (activity.state == NeighbourState::kDead) continue;
     // A suspect's first frame calls restore_neighbour(), which ends the isolation.
-    neighbour.state = is_isolated ? NeighbourState::kSuspected : NeighbourState::kAlive;
+    activity.state = is_isolated ? NeighbourState::kSuspected : NeighbourState::kAlive;
     neighbour.probe_count = 0;
-    if (!is_isolated) renew_lease(neighbour, step);
+    if (!is_isolated) renew_lease(activity, step);
   }
 }
 
 StepIndex LivelinessMonitor::check_leases(StepIndex step) {
   if (is_isolated_) return kNoStep;
-  StepIndex due_step = kNoStep;
-  StepIndex reference_step = 0;
+  StepIndex wait_cycles = StepStamp::kMaxAgeCycles;
+  StepIndex reference_age_cycles = StepStamp::kMaxAgeCycles;
   StepIndex shortest_lease_cycles = kNoStep;
   bool has_suspect = false;
   silent_lans_ = kBothLans;
 
-  const std::span<Neighbour> neighbours = neighbours_.get_neighbours();
+  const std::span<const Neighbour> neighbours = neighbours_.get_neighbours();
+  const std::span<NeighbourActivity> activities = neighbours_.get_activities();
   for (const std::size_t index : reference_indices_) {
-    Neighbour& neighbour = neighbours[index];
-    reference_step = std::max(reference_step, neighbour.assertion_step);
-    if (!neighbour.is_supervised() || neighbour.state == NeighbourState::kDead) continue;
-    const StepIndex lease_cycles = get_lease_cycles(neighbour);
+    NeighbourActivity& activity = activities[index];
+    if (activity.state == NeighbourState::kDead) continue;
+    activity.assertion.limit_age(step);
+    const StepIndex age_cycles = activity.assertion.get_age_cycles(step);
+    reference_age_cycles = std::min(reference_age_cycles, age_cycles);
+    if (!neighbours[index].is_supervised()) continue;
+    const StepIndex lease_cycles = get_lease_cycles(neighbours[index]);
     shortest_lease_cycles = std::min(shortest_lease_cycles, lease_cycles);
 
-    const StepIndex suspicion_step = neighbour.assertion_step + lease_cycles - kProbingCycles;
-    if (step >= suspicion_step) {
-      neighbour.state = NeighbourState::kSuspected;
+    if (age_cycles >= lease_cycles - kProbingCycles) {
+      activity.state = NeighbourState::kSuspected;
       has_suspect = true;
     } else {
-      due_step = std::min(due_step, suspicion_step);
+      wait_cycles = std::min(wait_cycles, lease_cycles - kProbingCycles - age_cycles);
     }
     for (std::size_t lan = 0; lan < kLanCount; ++lan) {
-      const StepIndex expiry_step = neighbour.reception_steps[lan] + lease_cycles;
-      if (step < expiry_step) silent_lans_ &= ~(1U << lan);
-      due_step = std::min(due_step, step < expiry_step ? expiry_step : step + kPathPollCycles);
+      const StepIndex remaining_cycles = lease_cycles - activity.receptions[lan].get_age_cycles(step);
+      if (remaining_cycles > 0) {
+        silent_lans_ &= ~(1U << lan);
+      } else {
+        activity.receptions[lan].limit_age(step);
+      }
+      wait_cycles = std::min(wait_cycles, remaining_cycles > 0 ? remaining_cycles : kPathPollCycles);
     }
-    check_paths(index);
+    check_paths(index, step);
   }
-  if (!has_suspect) return due_step;
+  if (!has_suspect) return step + wait_cycles;
 
-  if (step - reference_step >= shortest_lease_cycles) {
+  if (reference_age_cycles >= shortest_lease_cycles) {
     set_isolated(true, step);
     silent_lans_ = kBothLans;
     return kNoStep;
   }
   if (step >= probe_step_) {
     probe_step_ = step + kProbeIntervalCycles;
-    if (reference_step < step) probe_reference();
-    probe_suspects(step - reference_step <= kMaxReferenceAgeCycles);
+    if (reference_age_cycles > 0) probe_reference();
+    probe_suspects(reference_age_cycles <= kMaxReferenceAgeCycles);
   }
-  return std::min(due_step, probe_step_);
+  return std::min(step + wait_cycles, probe_step_);
 }
 
 void LivelinessMonitor::probe_suspects(bool is_reference_heard) {
   int probe_count = 0;
   for (const std::size_t index : reference_indices_) {
     Neighbour& neighbour = neighbours_.get_neighbours()[index];
-    if (neighbour.state != NeighbourState::kSuspected) continue;
+    NeighbourActivity& activity = neighbours_.get_activities()[index];
+    if (activity.state != NeighbourState::kSuspected) continue;
     if (!is_reference_heard) {
       neighbour.probe_count = 0;
     } else if (neighbour.probe_count == kProbeCount) {
-      neighbour.state = NeighbourState::kDead;
+      activity.state = NeighbourState::kDead;
       alarms_.set_condition({.subject = neighbours_.get_node(index), .alarm = Alarm::kNodeDead, .active = 1});
       set_down_paths(index, 0);
     } else {
@@ -130,17 +140,18 @@ void LivelinessMonitor::probe_reference() {
   for (std::size_t attempt = 0; attempt < reference_indices_.size(); ++attempt) {
     reference_cursor_ = (reference_cursor_ + 1) % reference_indices_.size();
     const std::size_t index = reference_indices_[reference_cursor_];
-    if (neighbours_.get_neighbours()[index].state == NeighbourState::kAlive) {
+    if (neighbours_.get_activities()[index].state == NeighbourState::kAlive) {
       discovery_.send_query(index);
       return;
     }
   }
 }
 
-void LivelinessMonitor::check_paths(std::size_t index) {
+inline void LivelinessMonitor::check_paths(std::size_t index, StepIndex step) {
   const Neighbour& neighbour = neighbours_.get_neighbours()[index];
+  const auto& receptions = neighbours_.get_activities()[index].receptions;
   // A node's death silences both paths together, so only their difference shows a path failure.
-  const StepIndex lag_cycles = neighbour.reception_steps[1] - neighbour.reception_steps[0];
+  const StepIndex lag_cycles = receptions[0].get_age_cycles(step) - receptions[1].get_age_cycles(step);
   const LanMask down_paths =
       (lag_cycles >= neighbour.lease_cycles ? 0b01 : 0) | (-lag_cycles >= neighbour.lease_cycles ? 0b10 : 0);
   if (down_paths != neighbour.down_paths) set_down_paths(index, down_paths);

@@ -29,7 +29,7 @@ class LivelinessMonitor {
   void set_isolated(bool is_isolated, StepIndex step);
   void probe_suspects(bool is_reference_heard);
   void probe_reference();
-  void check_paths(std::size_t index);
+  void check_paths(std::size_t index, StepIndex step);
   void set_down_paths(std::size_t index, LanMask down_paths);
 
   NeighbourTable& neighbours_;

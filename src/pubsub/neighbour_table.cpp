@@ -1,6 +1,7 @@
 #include "pubsub/neighbour_table.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace peerex {
 
@@ -15,6 +16,7 @@ NeighbourTable::NeighbourTable(const ParticipantConfig& config)
     local_count_ = layout.get_nodes_per_unit();
   }
   neighbours_.resize(local_count_ + node_count_ - first_service_node_);
+  activities_.resize(neighbours_.size());
 
   for (const Flow& flow : config.flows) {
     const std::size_t index = get_index(flow.source);
@@ -46,14 +48,22 @@ NodeId NeighbourTable::get_node(std::size_t index) const {
   return remote_index < first_local_node_ ? remote_index : remote_index + local_count_;
 }
 
+SequenceWindow* NeighbourTable::find_secondary_window(std::size_t index, Topic topic) {
+  if ((neighbours_[index].matched_topics & get_topic_bit(topic)) == 0) return nullptr;
+  return &windows_[index + window_offsets_[static_cast<std::size_t>(topic)]];
+}
+
 void NeighbourTable::match_incarnation(std::size_t index, std::uint64_t incarnation, TopicMask compatible_topics) {
   Neighbour& neighbour = neighbours_[index];
-  neighbour.incarnation = incarnation;
   neighbour.is_discovered = true;
   neighbour.matched_topics = neighbour.provisioned_topics & compatible_topics;
+  NeighbourActivity& activity = activities_[index];
+  activity.incarnation = incarnation;
+  activity.primary_window = {};
+  activity.primary_topic =
+      neighbour.matched_topics == 0 ? kNoTopic : static_cast<Topic>(std::countr_zero(neighbour.matched_topics));
   for (std::size_t topic_index = 0; topic_index < kTopicCount; ++topic_index) {
-    const auto topic = static_cast<Topic>(topic_index);
-    if ((neighbour.matched_topics & get_topic_bit(topic)) != 0) get_window(index, topic) = {};
+    if (SequenceWindow* window = find_secondary_window(index, static_cast<Topic>(topic_index))) *window = {};
   }
 }
 

@@ -9,23 +9,49 @@
 
 namespace peerex {
 
+inline constexpr auto kNoTopic = static_cast<Topic>(kTopicCount);
+
 enum class NeighbourState : std::uint8_t { kAlive, kSuspected, kDead };
 
-/// What a participant knows of a node that can share a topic with it.
-struct Neighbour {
-  /// Meaningful if is_discovered.
+/// A recent step in 16 bits. Its owner calls limit_age() at least every kMaxAgeCycles steps.
+class StepStamp {
+ public:
+  static constexpr StepIndex kMaxAgeCycles = 30'000;
+
+  void set_step(StepIndex step) { low_bits_ = static_cast<std::uint16_t>(step); }
+  [[nodiscard]] StepIndex get_age_cycles(StepIndex step) const { return static_cast<std::uint16_t>(step - low_bits_); }
+
+  void limit_age(StepIndex step) {
+    if (get_age_cycles(step) > kMaxAgeCycles) set_step(step - kMaxAgeCycles);
+  }
+
+ private:
+  std::uint16_t low_bits_ = 0;
+};
+
+/// All that the reception of a neighbour's control frame touches: half a cache line.
+struct alignas(32) NeighbourActivity {
+  /// Meaningful if the neighbour is discovered.
   std::uint64_t incarnation = 0;
-  /// The step of the last frame that was no duplicate.
-  StepIndex assertion_step = 0;
-  /// For each LAN, the step of the last valid copy.
-  std::array<StepIndex, kLanCount> reception_steps{};
+  SequenceWindow primary_window;
+  /// The last frame that was no duplicate.
+  StepStamp assertion;
+  /// For each LAN, the last valid copy.
+  std::array<StepStamp, kLanCount> receptions;
+  /// The first matched topic.
+  Topic primary_topic = kNoTopic;
+  NeighbourState state = NeighbourState::kAlive;
+};
+static_assert(sizeof(NeighbourActivity) == 32);
+
+/// The rest of what a participant knows of a node that can share a topic with it.
+struct Neighbour {
   /// Topics on which the flow table forwards the neighbour's frames to this node.
   TopicMask provisioned_topics = 0;
   /// The provisioned topics that this incarnation announced with compatible QoS.
   TopicMask matched_topics = 0;
   /// The shortest lease of the provisioned topics.
   std::uint16_t lease_cycles = kInfiniteCycles;
-  NeighbourState state = NeighbourState::kAlive;
   bool is_discovered : 1 = false;
   LanMask down_paths : kLanCount = 0;
   std::uint8_t probe_count : 4 = 0;
@@ -58,35 +84,26 @@ class NeighbourTable {
   [[nodiscard]] std::span<Neighbour> get_neighbours() { return neighbours_; }
   [[nodiscard]] std::span<const Neighbour> get_neighbours() const { return neighbours_; }
 
-  /// Starts to load the state of the periodic control writers, which other nodes' steps have evicted from the cache.
-  /// Unless it is inlined, GCC may remove the call as having no effect.
-  [[gnu::always_inline]] void prefetch_control_state() const {
-    for (const ByteView bytes : {std::as_bytes(std::span(neighbours_.data(), control_writer_count_)),
-                                 std::as_bytes(std::span(windows_.data(), control_writer_count_))}) {
-      for (std::size_t offset = 0; offset < bytes.size(); offset += kCacheLineBytes)
-        __builtin_prefetch(&bytes[offset], 1);
-      if (!bytes.empty()) __builtin_prefetch(&bytes.back(), 1);
-    }
-  }
+  [[nodiscard]] std::span<NeighbourActivity> get_activities() { return activities_; }
+  [[nodiscard]] std::span<const NeighbourActivity> get_activities() const { return activities_; }
 
-  /// Requires that `topic` is provisioned for the neighbour.
-  [[nodiscard]] SequenceWindow& get_window(std::size_t index, Topic topic) {
-    return windows_[index + window_offsets_[static_cast<std::size_t>(topic)]];
-  }
+  /// The neighbours that send to this node in every cycle have indices below it.
+  [[nodiscard]] std::size_t get_control_writer_count() const { return control_writer_count_; }
+
+  /// Returns the window of a matched topic other than the primary one, or nullptr if `topic` is not matched.
+  [[nodiscard]] SequenceWindow* find_secondary_window(std::size_t index, Topic topic);
 
   /// Starts the streams of a new incarnation on those `compatible_topics` that are provisioned.
   void match_incarnation(std::size_t index, std::uint64_t incarnation, TopicMask compatible_topics);
 
  private:
-  static constexpr std::size_t kCacheLineBytes = 64;
-
   /// The neighbours other than gateways and archives are local_count_ consecutive nodes.
   NodeId first_local_node_ = 0;
   NodeId local_count_;
   NodeId first_service_node_;
   NodeId node_count_;
-  /// The neighbours that send to this node in every cycle have indices below it, as do their windows.
   std::size_t control_writer_count_ = 0;
+  std::vector<NeighbourActivity> activities_;
   std::vector<Neighbour> neighbours_;
   /// Grouped by topic.
   std::vector<SequenceWindow> windows_;

@@ -3,8 +3,7 @@
 namespace peerex {
 
 Participant::Participant(const ParticipantConfig& config)
-    : accepted_frames_(std::make_unique_for_overwrite<AcceptedFrame[]>(kMaxFramesPerStep)),
-      publisher_(config),
+    : publisher_(config),
       topics_(config.topics),
       neighbours_(config),
       alarms_(config.alarms),
@@ -12,38 +11,19 @@ Participant::Participant(const ParticipantConfig& config)
       discovery_(config, neighbours_, publisher_),
       liveliness_(config, neighbours_, discovery_) {}
 
-inline void Participant::record_reception(std::size_t index, LanId lan, bool is_first_copy) {
-  Neighbour& neighbour = neighbours_.get_neighbours()[index];
-  neighbour.reception_steps[lan] = get_step();
+inline void Participant::record_reception(NeighbourActivity& activity, std::size_t index, LanId lan,
+                                          bool is_first_copy) {
+  activity.receptions[lan].set_step(get_step());
   // Only a supervised neighbour restores a LAN. If any frame did, the nodes behind a failed trunk would restore it for
   // each other, and announce for ever.
-  if (((down_lans_ >> lan) & 1) != 0 && neighbour.is_supervised()) [[unlikely]] {
+  if (((down_lans_ >> lan) & 1) != 0 && neighbours_.get_neighbours()[index].is_supervised()) [[unlikely]] {
     set_down_lans(down_lans_ & ~(1U << lan));
   }
   // The network can repeat the frames of a dead node.
   if (!is_first_copy) return;
-  neighbour.assertion_step = get_step();
-  if (neighbour.state != NeighbourState::kAlive) [[unlikely]] {
+  activity.assertion.set_step(get_step());
+  if (activity.state != NeighbourState::kAlive) [[unlikely]] {
     restore_neighbour(index);
-  }
-}
-
-inline void Participant::receive_message(const ReceivedFrame& frame, const FrameHeader& header) {
-  const std::size_t index = neighbours_.get_index(header.source);
-  if (index >= neighbours_.get_neighbours().size()) return;
-  const Neighbour& neighbour = neighbours_.get_neighbours()[index];
-  const TopicMask topic_bit = get_topic_bit(header.topic);
-  if (neighbour.incarnation != header.incarnation) [[unlikely]] {
-    if ((neighbour.provisioned_topics & topic_bit) != 0) discovery_.request_announcement(index);
-    return;
-  }
-  if ((neighbour.matched_topics & topic_bit) == 0) return;
-
-  const bool is_first_copy = neighbours_.get_window(index, header.topic).accept_sequence(header.sequence);
-  record_reception(index, frame.lan, is_first_copy);
-  if (is_first_copy && !is_expired(topics_[static_cast<std::size_t>(header.topic)].qos, header.cycle, get_cycle())) {
-    accepted_frames_[accepted_count_++] = {frame.data, frame.size, header.topic};
-    accepted_topics_ |= topic_bit;
   }
 }
 
@@ -52,18 +32,48 @@ void Participant::receive_frames(std::span<const ReceivedFrame> frames) {
     alarms_.set_condition({.subject = node_, .alarm = Alarm::kCapacityExceeded, .active = 1});
     frames = frames.first(kMaxFramesPerStep);
   }
-  neighbours_.prefetch_control_state();
-  __builtin_prefetch(accepted_frames_.get(), 1);
+  const std::span<NeighbourActivity> activities = neighbours_.get_activities();
+  // Other nodes' steps have evicted this state from the cache. A line holds two entries.
+  for (std::size_t index = 0; index < neighbours_.get_control_writer_count(); index += 2) {
+    __builtin_prefetch(&activities[index], 1);
+  }
+  received_frames_ = frames.data();
   accepted_count_ = 0;
   for (const ReceivedFrame& frame : frames) {
-    if (!validate_frame(frame.get_payload())) continue;
-    const auto header = load_value<FrameHeader>(frame.data);
-    if (header.topic == Topic::kAnnouncement) [[unlikely]] {
-      receive_announcement(frame);
-    } else {
-      receive_message(frame, header);
+    const ByteView payload = frame.get_payload();
+    if (!validate_frame(payload)) continue;
+    const HeaderView header(payload);
+    const Topic topic = header.get_topic();
+    const std::size_t index = neighbours_.get_index(header.get_source());
+    const bool is_primary = index < activities.size() && activities[index].incarnation == header.get_incarnation() &&
+                            activities[index].primary_topic == topic;
+    SequenceWindow* const window = is_primary ? &activities[index].primary_window : classify_frame(frame);
+    if (window == nullptr) continue;
+
+    const bool is_first_copy = window->accept_sequence(header.get_sequence());
+    record_reception(activities[index], index, frame.lan, is_first_copy);
+    if (is_first_copy && !is_expired(topics_[static_cast<std::size_t>(topic)].qos, header.get_cycle(), get_cycle())) {
+      accepted_frames_[accepted_count_++] = {static_cast<std::uint16_t>(&frame - frames.data()), topic};
+      accepted_topics_ |= get_topic_bit(topic);
     }
   }
+}
+
+[[gnu::noinline]] SequenceWindow* Participant::classify_frame(const ReceivedFrame& received) {
+  const HeaderView header(received.get_payload());
+  if (header.get_topic() == Topic::kAnnouncement) {
+    receive_announcement(received);
+    return nullptr;
+  }
+  const std::size_t index = neighbours_.get_index(header.get_source());
+  if (index >= neighbours_.get_activities().size()) return nullptr;
+  if (neighbours_.get_activities()[index].incarnation == header.get_incarnation()) {
+    return neighbours_.find_secondary_window(index, header.get_topic());
+  }
+  if ((neighbours_.get_neighbours()[index].provisioned_topics & get_topic_bit(header.get_topic())) != 0) {
+    discovery_.request_announcement(index);
+  }
+  return nullptr;
 }
 
 void Participant::receive_announcement(const ReceivedFrame& received) {
@@ -75,7 +85,8 @@ void Participant::receive_announcement(const ReceivedFrame& received) {
   const std::size_t index = neighbours_.get_index(frame.header.source);
   if (index >= neighbours_.get_neighbours().size()) return;
   if (reception == Discovery::Reception::kNewIncarnation) restore_neighbour(index);
-  record_reception(index, received.lan, reception != Discovery::Reception::kSecondCopy);
+  record_reception(neighbours_.get_activities()[index], index, received.lan,
+                   reception != Discovery::Reception::kSecondCopy);
 }
 
 void Participant::restore_neighbour(std::size_t index) {
@@ -99,19 +110,19 @@ void Participant::run_timers() {
   timer_step_ = std::min(liveliness_step_, discovery_step_);
 }
 
-const Neighbour* Participant::find_discovered_neighbour(NodeId node) const {
+const NeighbourActivity* Participant::find_discovered_neighbour(NodeId node) const {
   const std::span<const Neighbour> neighbours = neighbours_.get_neighbours();
   const std::size_t index = neighbours_.get_index(node);
-  return index < neighbours.size() && neighbours[index].is_discovered ? &neighbours[index] : nullptr;
+  return index < neighbours.size() && neighbours[index].is_discovered ? &neighbours_.get_activities()[index] : nullptr;
 }
 
 bool Participant::is_alive(NodeId node) const {
-  const Neighbour* neighbour = find_discovered_neighbour(node);
+  const NeighbourActivity* neighbour = find_discovered_neighbour(node);
   return neighbour != nullptr && neighbour->state != NeighbourState::kDead && !liveliness_.is_isolated();
 }
 
 std::optional<std::uint64_t> Participant::find_incarnation(NodeId node) const {
-  const Neighbour* neighbour = find_discovered_neighbour(node);
+  const NeighbourActivity* neighbour = find_discovered_neighbour(node);
   return neighbour != nullptr ? std::optional(neighbour->incarnation) : std::nullopt;
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <memory>
+#include <array>
 
 #include "pubsub/discovery.h"
 #include "pubsub/liveliness.h"
@@ -11,8 +11,8 @@ namespace peerex {
 
 /// A frame that passed the checksum, matching, duplicate elimination and lifespan. Valid during one step.
 struct AcceptedFrame {
-  const std::byte* data;
-  std::uint16_t size;
+  /// Index into the step's received frames.
+  std::uint16_t index;
   Topic topic;
 };
 
@@ -45,8 +45,10 @@ class Participant {
 
   /// Returns this step's accepted frames of all topics, or nothing if none has `topic`.
   [[nodiscard]] std::span<const AcceptedFrame> get_accepted_frames(Topic topic) const {
-    return {accepted_frames_.get(), (accepted_topics_ & get_topic_bit(topic)) != 0 ? accepted_count_ : 0U};
+    return {accepted_frames_.data(), (accepted_topics_ & get_topic_bit(topic)) != 0 ? accepted_count_ : 0U};
   }
+
+  [[nodiscard]] ByteView get_payload(AcceptedFrame frame) const { return received_frames_[frame.index].get_payload(); }
 
   [[nodiscard]] Cycle get_cycle() const { return publisher_.get_cycle(); }
   [[nodiscard]] StepIndex get_step() const { return publisher_.get_step(); }
@@ -64,17 +66,18 @@ class Participant {
 
  private:
   void receive_frames(std::span<const ReceivedFrame> frames);
-  void receive_message(const ReceivedFrame& frame, const FrameHeader& header);
+  /// Handles a valid frame that is not on its source's primary stream. Returns its window if it is a matched message.
+  [[nodiscard]] SequenceWindow* classify_frame(const ReceivedFrame& received);
   void receive_announcement(const ReceivedFrame& received);
-  void record_reception(std::size_t index, LanId lan, bool is_first_copy);
+  void record_reception(NeighbourActivity& activity, std::size_t index, LanId lan, bool is_first_copy);
   void restore_neighbour(std::size_t index);
   void set_down_lans(LanMask down_lans);
   void run_timers();
-  [[nodiscard]] const Neighbour* find_discovered_neighbour(NodeId node) const;
+  [[nodiscard]] const NeighbourActivity* find_discovered_neighbour(NodeId node) const;
 
   // What an idle step touches comes first.
   StepIndex timer_step_ = 0;
-  std::unique_ptr<AcceptedFrame[]> accepted_frames_;
+  const ReceivedFrame* received_frames_ = nullptr;
   std::uint16_t accepted_count_ = 0;
   TopicMask accepted_topics_ = 0;
   std::uint16_t announcement_count_ = 0;
@@ -82,6 +85,8 @@ class Participant {
   Publisher publisher_;
   const TopicTable& topics_;
   NeighbourTable neighbours_;
+  /// Only the first accepted_count_ entries are initialised.
+  std::array<AcceptedFrame, kMaxFramesPerStep> accepted_frames_;
   StepIndex liveliness_step_ = 0;
   StepIndex discovery_step_ = 0;
   AlarmSink& alarms_;

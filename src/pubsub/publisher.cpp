@@ -33,6 +33,7 @@ Publisher::Publisher(const ParticipantConfig& config)
     const bool is_control = flow.traffic_class == TrafficClass::kControl;
     const bool is_transient_local = spec.qos.durability == Durability::kTransientLocal;
     if (flow_ranges_[topic_index].count++ == 0) flow_ranges_[topic_index].first = flows_.size();
+    if (is_control) ++control_flow_count_;
     if (is_transient_local) {
       retained_frames_.push_back({flow.topic, flows_.size()});
       retained_frames_.back().payload.reserve(flow.max_frame_bytes);
@@ -112,8 +113,7 @@ void Publisher::run_timers() {
 StepIndex Publisher::assert_liveliness() {
   StepIndex due_step = kNoStep;
   bool is_asserted = false;
-  // The flow table lists a source's control flows first.
-  for (auto flow = flows_.begin(); flow != flows_.end() && flow->assertion_period_cycles != 0; ++flow) {
+  for (auto flow = flows_.begin(); flow != flows_.begin() + control_flow_count_; ++flow) {
     if (step_ >= flow->assertion_step + flow->assertion_period_cycles) {
       is_asserted = is_asserted || write(Topic::kLiveliness, {}, {}, {});
       if (is_asserted) flow->assertion_step = step_;

@@ -27,9 +27,7 @@ class Publisher {
     ++step_;
     cycle_ = cycle;
     frames_ = &frames;
-    // The control flows come first, and there are at most two.
-    __builtin_prefetch(flows_.data(), 1);
-    __builtin_prefetch(flows_.data() + 1, 1);
+    for (std::size_t index = 0; index < control_flow_count_; ++index) __builtin_prefetch(&flows_[index], 1);
   }
 
   /// Sends the heartbeats, liveliness assertions and retained messages that are due.
@@ -92,6 +90,8 @@ class Publisher {
   std::vector<OutgoingFlow> flows_;
   int frame_overhead_bytes_;
   NodeId node_;
+  /// The control flows come first in flows_.
+  std::uint8_t control_flow_count_ = 0;
   std::array<FlowRange, kTopicCount> flow_ranges_{};
   StepIndex heartbeat_step_ = kNoStep;
   std::vector<RetainedFrame> retained_frames_;

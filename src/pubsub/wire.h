@@ -29,6 +29,31 @@ struct FrameHeader {
 };
 static_assert(sizeof(FrameHeader) == 32);
 
+/// Reads the fields of a header in place, which is cheaper than copying a FrameHeader.
+class HeaderView {
+ public:
+  explicit HeaderView(ByteView payload) : data_(payload.data()) {}
+
+  [[nodiscard]] std::uint32_t get_checksum() const {
+    return load_value<std::uint32_t>(data_ + offsetof(FrameHeader, checksum));
+  }
+  [[nodiscard]] std::uint8_t get_version() const {
+    return load_value<std::uint8_t>(data_ + offsetof(FrameHeader, version));
+  }
+  [[nodiscard]] Topic get_topic() const { return load_value<Topic>(data_ + offsetof(FrameHeader, topic)); }
+  [[nodiscard]] NodeId get_source() const { return load_value<NodeId>(data_ + offsetof(FrameHeader, source)); }
+  [[nodiscard]] std::uint64_t get_incarnation() const {
+    return load_value<std::uint64_t>(data_ + offsetof(FrameHeader, incarnation));
+  }
+  [[nodiscard]] std::uint64_t get_sequence() const {
+    return load_value<std::uint64_t>(data_ + offsetof(FrameHeader, sequence));
+  }
+  [[nodiscard]] Cycle get_cycle() const { return load_value<Cycle>(data_ + offsetof(FrameHeader, cycle)); }
+
+ private:
+  const std::byte* data_;
+};
+
 /// A message type is trivially copyable, has no implicit padding, and names its topic.
 template <typename Message>
 concept TopicMessage = std::is_trivially_copyable_v<Message> && std::is_same_v<decltype(Message::kTopic), const Topic>;
@@ -48,10 +73,10 @@ constexpr auto get_enum_names(DecodeError) {
 [[nodiscard]] inline tl::expected<void, DecodeError> validate_frame(ByteView payload) {
   if (payload.size() < sizeof(FrameHeader)) return tl::unexpected(DecodeError::kTruncated);
   const std::uint32_t checksum = compute_crc32c(payload.subspan(sizeof(FrameHeader::checksum)));
-  const auto header = load_value<FrameHeader>(payload.data());
-  if (header.checksum != checksum) return tl::unexpected(DecodeError::kBadChecksum);
-  if (header.version != kWireVersion) return tl::unexpected(DecodeError::kUnknownVersion);
-  if (static_cast<std::size_t>(header.topic) >= kTopicCount) return tl::unexpected(DecodeError::kUnknownTopic);
+  const HeaderView header(payload);
+  if (header.get_checksum() != checksum) return tl::unexpected(DecodeError::kBadChecksum);
+  if (header.get_version() != kWireVersion) return tl::unexpected(DecodeError::kUnknownVersion);
+  if (static_cast<std::size_t>(header.get_topic()) >= kTopicCount) return tl::unexpected(DecodeError::kUnknownTopic);
   return {};
 }
 

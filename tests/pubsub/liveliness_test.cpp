@@ -93,6 +93,18 @@ TEST_F(LivelinessTest, OneWayLinkFailureRaisesPathDownOnce) {
   EXPECT_EQ(station.count_raised(Alarm::kPathDown), 8);
 }
 
+TEST_F(LivelinessTest, AlarmsAreStableBeyondTheRangeOfAStepStamp) {
+  for (NodeId node = kController2 + 1; node < kGateway1; ++node) station.nodes[node].participant.reset();
+  station.is_dropped = [](NodeId, NodeId, LanId lan) { return lan == 1; };
+  station.run_cycles(500);
+  const auto conditions = station.nodes[kController1].conditions;
+  const auto raise_counts = station.nodes[kController1].raise_counts;
+  ASSERT_TRUE(station.nodes[kController1].has_condition(Alarm::kPathDown, kController2, 1));
+  station.run_cycles(66'000);
+  EXPECT_EQ(station.nodes[kController1].conditions, conditions);
+  EXPECT_EQ(station.nodes[kController1].raise_counts, raise_counts);
+}
+
 TEST_F(LivelinessTest, IsolatedObserverSuspectsItself) {
   for (const NodeId observer : {kController1, kSensor1, kBridge1, kGateway1, kArchive1}) {
     station.nodes[observer].raise_counts.clear();
