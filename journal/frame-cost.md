@@ -60,4 +60,5 @@ cache, for each unit and cycle:
 
 The lease check got worse, because it now reads two arrays. Together with `crc32_iscsi_00`, which the runs above did not
 have, reception and checksums fell from 7.1, 7.4 and 6.6% of the samples to 5.4, 5.2 and 4.6% (first 500 ms, same
-digest). The peer states' misses are the 12 copies of 280 bytes themselves; only a smaller state would reduce them.
+digest). The peer states' misses are the 12 copies of 280 bytes themselves, so the controller now caches a peer's
+state only if it arrives early.

@@ -83,7 +83,7 @@ class CachingReader {
     for (auto& order : slot_orders_) std::iota(order.begin(), order.end(), 0);
   }
 
-  /// Adds this step's messages to the cache. Call it once in every step, before the other functions.
+  /// Adds this step's messages to the cache. Call it at most once in a step; other steps' messages are not cached.
   void update_cache() {
     Reader<Message>(*participant_).for_each([this](const Message&, const MessageInfo& info) {
       const auto key = static_cast<std::size_t>(info.source - first_writer_);
