@@ -6,8 +6,8 @@
    its disk. A node that is down looks like one that has just restarted and loses all its messages.
 
    Every way to drive with OLD follows the rules in src/nodes. The rest is more permissive than the code, which keeps
-   the search small and only adds behaviours: a controller may start driving with NEW at any time, witnesses of
-   a driving peer prevent no start, and an empty disk counts as an old one.
+   the search small: a controller may start driving with NEW at any time, witnesses of a driving peer prevent no start,
+   and an empty disk counts as an old one.
 
    Each BREAK_ macro removes one rule, and must make the search fail. */
 

@@ -298,7 +298,8 @@ inline count_votes(gateway, absent_controller) {
     :: match_count >= QUORUM_SIZE ->
        acknowledged_version = MAX(acknowledged_version, gateway.version);
        first_acknowledged_version =
-           (gateway.attempt == FIRST_ATTEMPT && sent_attempt_count < RETRY -> gateway.version : first_acknowledged_version);
+           (gateway.attempt == FIRST_ATTEMPT && sent_attempt_count < RETRY -> gateway.version :
+            first_acknowledged_version);
        end_attempt(gateway)
     :: else
     fi;

@@ -120,6 +120,14 @@ TEST(PowerLoss, FourEmptyDisksTakeTheBridgesSetpointAndNeverTheDefault) {
   EXPECT_THAT(UnitRun(150, events).get_final_setpoints(), Each(0));
 }
 
+TEST(PowerLoss, OperatorRestartsAUnitThatLostEveryCopyOfItsSetpoint) {
+  const UnitRun run(150, {make_request(2, 1.003, "a"), make_event(20, "crash", "u01.[cb]*", 5, "disk = 'empty'"),
+                          make_request(80, 1.002, "b", 2)});
+  EXPECT_TRUE(run.is_safe());
+  EXPECT_THAT(run.get_results(), ElementsAre("acknowledged", "acknowledged"));
+  EXPECT_THAT(run.get_final_setpoints(), Each(1.002));
+}
+
 TEST(ColdStart, UnitEntersServiceWithOneNodeOfEachRoleDown) {
   const UnitRun run(200, {make_event(0, "crash", "u01.?1"), make_request(100, 1.001, "a")}, "start = 'cold'");
   EXPECT_TRUE(run.has_passed());

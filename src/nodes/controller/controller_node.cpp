@@ -43,7 +43,7 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
   const PeerState& state = replica_.get_state();
   const bool was_driving = state.is_driving();
   replica_.begin_cycle(replica_input);
-  if (state.is_driving()) server_.serve_polls();
+  server_.serve_polls();
   const std::optional<RegulatorOutput> result = replica_.regulate(replica_input);
 
   if (state.is_driving()) {

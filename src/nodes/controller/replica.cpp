@@ -47,6 +47,7 @@ Replica::Replica(const Regulator& regulator, int bridge_count, const std::option
 void Replica::begin_cycle(const ReplicaInput& input) {
   if (input.cycle != cycle_ + 1) stop_driving();
   cycle_ = input.cycle;
+  is_unit_blank_ = false;
 
   const bool has_contact = !input.driving_peers.empty() || input.witness != nullptr;
   silent_cycle_count_ = has_contact || !state_.is_driving() ? 0 : silent_cycle_count_ + 1;
@@ -65,12 +66,20 @@ void Replica::begin_cycle(const ReplicaInput& input) {
     shadow_.reset();
     update_standstill(input);
     if (can_start(input)) start_driving(input);
+    is_unit_blank_ = has_listened_since(standstill_.first_witness_cycle) && !standstill_.newest_target &&
+                     std::ranges::count(list_states(input.joining_peers, &state_), SetpointOrigin::kNone,
+                                        &PeerState::origin) == kControllersPerUnit;
   }
   if (!state_.is_driving()) {
     previous_measurement_ = input.measurement != nullptr ? std::optional(*input.measurement) : std::nullopt;
   } else if (is_current(input.witness)) {
     adopt_target(input.witness->target);
   }
+}
+
+void Replica::initialise_target(const KeyedSetpoint& target) {
+  state_.target.adopt_if_newer(target);
+  state_.origin = SetpointOrigin::kStore;
 }
 
 std::optional<RegulatorOutput> Replica::regulate(const ReplicaInput& input) {
@@ -163,6 +172,10 @@ void Replica::update_standstill(const ReplicaInput& input) {
   keep_newest(standstill_.newest_target, input.witness->target);
 }
 
+bool Replica::has_listened_since(Cycle first_cycle) const {
+  return first_cycle != kNoCycle && cycle_ - first_cycle + 1 >= listening_cycles_;
+}
+
 bool Replica::can_start(const ReplicaInput& input) const {
   if (input.measurement == nullptr) return false;
   const StateList present = list_states(input.joining_peers, &state_);
@@ -175,9 +188,6 @@ bool Replica::can_start(const ReplicaInput& input) const {
   if (are_all_present && has_memory && memory_count >= 2) return true;
 
   // Otherwise only the bridges can tell that no unreachable controller drives.
-  const auto has_listened_since = [this](Cycle first_cycle) {
-    return first_cycle != kNoCycle && cycle_ - first_cycle + 1 >= listening_cycles_;
-  };
   if (input.witness == nullptr || !has_listened_since(standstill_.first_witness_cycle)) return false;
 
   const bool is_confirmed_by_witnesses =

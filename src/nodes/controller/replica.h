@@ -33,6 +33,10 @@ class Replica {
   void begin_cycle(const ReplicaInput& input);
   /// Takes `target` if its version is higher. Requires a driving replica.
   void adopt_target(const KeyedSetpoint& target) { state_.target.adopt_if_newer(target); }
+  /// Returns whether all four controllers are present and neither they nor the witnesses have a setpoint.
+  [[nodiscard]] bool is_unit_blank() const { return is_unit_blank_; }
+  /// Gives a blank unit the setpoint to start with.
+  void initialise_target(const KeyedSetpoint& target);
   /// Advances the regulator, in shadow while joining. Returns nullopt if it has no measurement or no peer to follow.
   std::optional<RegulatorOutput> regulate(const ReplicaInput& input);
 
@@ -75,6 +79,7 @@ class Replica {
   void follow_late_peers(const ReplicaInput& input);
   [[nodiscard]] bool matches_peer(const Shadow& shadow, const Setpoint& setpoint, const ReplicaInput& input) const;
   void update_standstill(const ReplicaInput& input);
+  [[nodiscard]] bool has_listened_since(Cycle first_cycle) const;
   [[nodiscard]] bool can_start(const ReplicaInput& input) const;
   void start_driving(const ReplicaInput& input);
 
@@ -82,6 +87,7 @@ class Replica {
   /// Any run of witnesses of this length overlaps every fence.
   int listening_cycles_;
   int silent_cycle_count_ = 0;
+  bool is_unit_blank_ = false;
   Cycle cycle_ = kNoCycle;
   Fence fence_;
   PeerState state_;

@@ -19,14 +19,16 @@ void SetpointServer::compare_table_digest(std::size_t peer_index, std::uint64_t 
 }
 
 void SetpointServer::serve_polls() {
+  const bool is_driving = replica_->get_state().is_driving();
+  if (!is_driving && !replica_->is_unit_blank()) return;
   repair_tables();
-  store_->set_target(replica_->get_state().target);
+  if (is_driving) store_->set_target(replica_->get_state().target);
   // All writes precede all replies, so that a read sees the other gateway's write of the same cycle.
   const Reader<SetpointPoll> polls(*participant_);
   polls.for_each([this](const SetpointPoll& /*poll*/, const MessageInfo& info) {
     for (const SetpointPoll::Item& item : decode_items<SetpointPoll>(info.tail)) apply_write(item);
   });
-  store_->sync_changes();
+  if (is_driving) store_->sync_changes();
   polls.for_each([this](const SetpointPoll& poll, const MessageInfo& info) { send_reply(poll, info); });
 }
 
@@ -36,6 +38,11 @@ void SetpointServer::apply_write(const SetpointPoll::Item& write) {
   const bool is_in_lifespan = write.read_cycle <= cycle && write.read_cycle >= cycle - kSetpointLifespanCycles;
   if (setpoint.version == 0 || !is_in_lifespan || !is_valid_setpoint(*config_, setpoint.mode, setpoint.value_pu))
     return;
+
+  if (replica_->is_unit_blank()) {
+    replica_->initialise_target(write.target);
+    return;
+  }
 
   // A request keeps the version under which it first arrived. The reply tells the gateway.
   const RequestTable::Row* row = store_->get_table().find_row(write.target.request_key);
@@ -48,7 +55,7 @@ void SetpointServer::apply_write(const SetpointPoll::Item& write) {
 
 void SetpointServer::send_reply(const SetpointPoll& poll, const MessageInfo& info) {
   // The disk may have lost requests that this controller vouched for. One of any two peers has each of them.
-  if (std::popcount(matched_peer_mask_) < kQuorumSize - 1) return;
+  if (std::popcount(matched_peer_mask_) < kQuorumSize - 1 && !replica_->is_unit_blank()) return;
 
   const RequestTable& table = store_->get_table();
   SetpointReply::Items items;
