@@ -68,7 +68,10 @@ class ArchiveNode final : public Node {
     RecordKey key{.unit = layout_.get_unit(source), .trigger_cycle = cycle};
     if (state == TriggerState::kProposed || !is_valid(key, layout_)) return;
     if (state == TriggerState::kOverdue) key.trigger_cycle = find_covering_trigger(key).value_or(cycle);
-    const bool is_settled = expect_unit_records(key);
+    // Most announcements are repetitions, which the first sensor's record shows without looking up the others.
+    const CatalogRecord* first_record = catalog_.find_record(key);
+    if (first_record != nullptr && state == TriggerState::kSettled) return;
+    const bool is_settled = (first_record == nullptr || first_record->has_synced_outcome()) && expect_unit_records(key);
     if (state == TriggerState::kOverdue || (is_settled && state == TriggerState::kAccepted)) {
       send_reply(source, key, is_settled ? CreditKind::kTriggerSettled : CreditKind::kTriggerAccepted);
     }

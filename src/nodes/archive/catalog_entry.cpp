@@ -1,12 +1,9 @@
 #include "nodes/archive/catalog_entry.h"
 
-#include <isa-l/crc.h>
-
 namespace peerex {
 
 void RowSummary::add_rows(std::span<const ComtradeRow> rows) {
-  crc32c = ~crc32_iscsi(const_cast<unsigned char*>(reinterpret_cast<const unsigned char*>(rows.data())),
-                        static_cast<int>(rows.size_bytes()), ~crc32c);
+  crc32c = compute_crc32c(std::as_bytes(rows), crc32c);
   std::size_t missing_count = 0;
   std::size_t first_missing_index = rows.size();
   for (std::size_t index = 0; index < rows.size(); ++index) {

@@ -55,7 +55,8 @@ std::optional<Collector::Source> Collector::choose_source(const CatalogRecord& r
   const bool can_peer_improve =
       exchange_.is_peer_reachable() && record.peer_entry && is_better_entry(*record.peer_entry, record.entry);
   if (can_peer_improve && record.peer_entry->is_final != 0) return Source::kPeer;
-  if (record.entry.is_final == 0 && !record.is_sensor_unreachable) return Source::kSensor;
+  const bool is_pending = record.entry.stage == RecordStage::kTriggered;
+  if (is_pending || (record.entry.is_final == 0 && !record.is_sensor_unreachable)) return Source::kSensor;
   return can_peer_improve ? std::optional(Source::kPeer) : std::nullopt;
 }
 
@@ -158,8 +159,10 @@ void Collector::open_transfer(Channel& channel, CatalogRecord& record, Source so
 void Collector::send_credit(Channel& channel) {
   const Transfer& transfer = *channel.transfer;
   const bool is_from_peer = transfer.source == Source::kPeer;
-  if (store_.has_failed(transfer.job_id) ||
-      (is_from_peer && (!exchange_.is_peer_reachable() || transfer.record->peer_entry != transfer.expected_entry))) {
+  const bool is_sensor_waiting = !channel.queues[static_cast<std::size_t>(Source::kSensor)].empty();
+  const bool must_stop_repair = is_from_peer && (is_sensor_waiting || !exchange_.is_peer_reachable() ||
+                                                 transfer.record->peer_entry != transfer.expected_entry);
+  if (store_.has_failed(transfer.job_id) || must_stop_repair) {
     abort_transfer(channel);
   } else if (transfer.ending != Ending::kNone) {
     return;

@@ -30,7 +30,7 @@ void RecordDisk::remove_file(std::string_view path) {
   std::ignore = submit({.tag = kIgnoredTag, .operation = StorageOperation::kRemove, .path = path});
 }
 
-bool RecordDisk::update_condition(std::span<const StorageCompletion> completions) {
+void RecordDisk::step(std::span<const StorageCompletion> completions) {
   const bool was_failing = is_failing_;
   for (const StorageCompletion& completion : completions) {
     if (completion.tag == kProbeTag) {
@@ -46,7 +46,6 @@ bool RecordDisk::update_condition(std::span<const StorageCompletion> completions
     steps_since_probe_ = 0;
     is_probe_pending_ = storage_.submit({.tag = kProbeTag, .path = kProbePath, .data = kProbeData});
   }
-  return was_failing && !is_failing_;
 }
 
 }  // namespace peerex

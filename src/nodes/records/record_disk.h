@@ -13,10 +13,8 @@ class RecordDisk {
 
   RecordDisk(const BootContext& context, NodeCore& core);
 
-  /// Call it first in each step. Returns whether the disk has just recovered.
-  bool step(std::span<const StorageCompletion> completions) {
-    return (is_failing_ || !completions.empty()) && update_condition(completions);
-  }
+  /// Call it before submit() in each step that has completions or finds the disk failing.
+  void step(std::span<const StorageCompletion> completions);
 
   /// Returns false if the caller must try again in a later step. Sets the request's write-back interval.
   [[nodiscard]] bool submit(StorageRequest request);
@@ -27,8 +25,6 @@ class RecordDisk {
   [[nodiscard]] bool is_failing() const { return is_failing_; }
 
  private:
-  bool update_condition(std::span<const StorageCompletion> completions);
-
   bool is_failing_ = false;
   bool is_probe_pending_ = false;
   NodeId node_;

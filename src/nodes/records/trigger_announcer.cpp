@@ -22,15 +22,6 @@ TriggerAnnouncer::TriggerAnnouncer(const BootContext& context, NodeCore& core)
       unit_(context.plant.layout.get_unit(context.node)),
       holdoff_cycles_(get_trigger_holdoff_cycles(context.plant)) {}
 
-bool TriggerAnnouncer::step(Cycle cycle, bool has_event, StepOutput& output) {
-  ++step_count_;
-  receive_messages();
-  if (has_event) propose_trigger(cycle);
-  previous_cycle_ = cycle;
-  if (step_count_ >= timer_step_) run_timers(output);
-  return std::exchange(has_changed_, false);
-}
-
 void TriggerAnnouncer::receive_messages() {
   Reader<RecordCredit>(core_.get_participant()).for_each([this](const RecordCredit& credit, const MessageInfo&) {
     if (credit.kind == CreditKind::kTriggerAccepted) add_trigger(credit.key.trigger_cycle, TriggerState::kAccepted);
@@ -74,10 +65,10 @@ bool TriggerAnnouncer::may_accept(Cycle proposed_cycle) {
 void TriggerAnnouncer::propose_trigger(Cycle cycle) {
   // After a long gap a controller cannot tell when the contact closed, and it has no samples to preserve.
   const bool is_time_unknown = std::abs(cycle - previous_cycle_) > holdoff_cycles_;
-  if (!is_sensor_ && (is_time_unknown || step_count_ - acceptance_step_ <= holdoff_cycles_)) return;
+  if (!is_sensor_ && (is_time_unknown || get_step() - acceptance_step_ <= holdoff_cycles_)) return;
   const Trigger proposal{.cycle = cycle,
                          .earliest_cycle = std::min(previous_cycle_ + 1, cycle),
-                         .overdue_step = step_count_ + kProposalTimeoutSteps};
+                         .overdue_step = get_step() + kProposalTimeoutSteps};
   if (std::ranges::none_of(triggers_, [&](const Trigger& known) { return is_covered_by(proposal, known.cycle); })) {
     insert_trigger(proposal);
   }
@@ -99,7 +90,7 @@ void TriggerAnnouncer::add_trigger(Cycle cycle, TriggerState state) {
     return;
   }
   // A controller's cycle follows its clock, which may be wrong, so it also relates events to triggers by its steps.
-  acceptance_step_ = step_count_;
+  acceptance_step_ = get_step();
   const auto is_replaced = [&](const Trigger& own) {
     return (!own.is_accepted() && is_covered_by(own, cycle)) || (!is_sensor_ && own.state == TriggerState::kProposed);
   };
@@ -119,20 +110,20 @@ void TriggerAnnouncer::insert_trigger(const Trigger& trigger) {
   }
   triggers_.push_back(trigger);
   has_changed_ = true;
-  timer_step_ = step_count_;
+  timer_step_ = get_step();
   repeat_steps_ = kMinRepeatSteps;
   schedule_announcement(is_sensor_ ? 0 : node_ % kJitterSteps);
 }
 
 void TriggerAnnouncer::schedule_announcement(std::int64_t delay_steps) {
-  announcement_step_ = std::min(announcement_step_, step_count_ + delay_steps);
+  announcement_step_ = std::min(announcement_step_, get_step() + delay_steps);
   timer_step_ = std::min(timer_step_, announcement_step_);
 }
 
 void TriggerAnnouncer::run_timers(StepOutput& output) {
   timer_step_ = kNever;
   for (Trigger& trigger : triggers_) {
-    if (trigger.state == TriggerState::kProposed && step_count_ >= trigger.overdue_step) {
+    if (trigger.state == TriggerState::kProposed && get_step() >= trigger.overdue_step) {
       trigger.state = TriggerState::kOverdue;
       has_changed_ = true;
       schedule_announcement(0);
@@ -143,11 +134,11 @@ void TriggerAnnouncer::run_timers(StepOutput& output) {
       if (trigger.is_reported) {
         output.notifications.emplace_back(RecordObservation{.trigger_cycle = trigger.cycle, .unit = unit_});
       } else {
-        timer_step_ = step_count_;
+        timer_step_ = get_step();
       }
     }
   }
-  if (step_count_ >= announcement_step_) announce_triggers();
+  if (get_step() >= announcement_step_) announce_triggers();
   timer_step_ = std::min(timer_step_, announcement_step_);
 }
 
@@ -164,7 +155,7 @@ void TriggerAnnouncer::announce_triggers() {
   }
   const ByteView tail = std::as_bytes(std::span(cycles.data(), cycles.size()));
   if (!cycles.empty() && !Writer<TriggerList>(core_.get_participant()).write_with_tail(list, tail)) return;
-  announcement_step_ = step_count_ + (is_settled ? kSettledRepeatSteps : repeat_steps_) + node_ % kJitterSteps;
+  announcement_step_ = get_step() + (is_settled ? kSettledRepeatSteps : repeat_steps_) + node_ % kJitterSteps;
   repeat_steps_ = std::min(2 * repeat_steps_, kMaxRepeatSteps);
 }
 

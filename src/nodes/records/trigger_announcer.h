@@ -27,7 +27,17 @@ class TriggerAnnouncer {
 
   /// Call once in each step, between the core's begin_step() and end_step(). `has_event` proposes a trigger at
   /// `cycle`. Returns whether get_triggers() changed since the previous call.
-  bool step(Cycle cycle, bool has_event, StepOutput& output);
+  bool step(Cycle cycle, bool has_event, StepOutput& output) {
+    const Participant& participant = core_.get_participant();
+    if (!participant.get_accepted_frames(TriggerList::kTopic).empty() ||
+        !participant.get_accepted_frames(RecordCredit::kTopic).empty()) {
+      receive_messages();
+    }
+    if (has_event) propose_trigger(cycle);
+    previous_cycle_ = cycle;
+    if (get_step() >= timer_step_) run_timers(output);
+    return std::exchange(has_changed_, false);
+  }
 
   /// Adds a trigger or advances its state. Raises capacity_exceeded if kMaxTriggerCount triggers are unsettled.
   void add_trigger(Cycle cycle, TriggerState state);
@@ -35,6 +45,7 @@ class TriggerAnnouncer {
   [[nodiscard]] std::span<const Trigger> get_triggers() const { return {triggers_.data(), triggers_.size()}; }
 
  private:
+  [[nodiscard]] std::int64_t get_step() const { return core_.get_participant().get_step(); }
   void receive_messages();
   /// Returns the earliest proposal of the list that this node may accept, or kNever.
   Cycle receive_list(const TriggerList& list, ByteView cycles);
@@ -47,7 +58,6 @@ class TriggerAnnouncer {
   void announce_triggers();
 
   NodeCore& core_;
-  std::int64_t step_count_ = 0;
   std::int64_t timer_step_ = kNever;
   Cycle previous_cycle_ = kNever;
   bool has_changed_ = false;

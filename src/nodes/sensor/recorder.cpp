@@ -25,6 +25,7 @@ Recorder::Recorder(const BootContext& context, TriggerAnnouncer& announcer, Reco
   const std::size_t sample_capacity = timing_.get_max_sample_count(
       timing_.get_pre_trigger_cycles() + timing_.get_post_trigger_cycles() + 2 * holdoff_cycles_);
   slots_.reserve(kCaptureSlotCount);
+  open_captures_.reserve(kCaptureSlotCount);
   for (std::size_t index = 0; index < kCaptureSlotCount; ++index) {
     Capture& slot = slots_.emplace_back(index, sample_capacity, context.disk);
     if (slot.is_open()) open_captures_.push_back(&slot);

@@ -39,9 +39,7 @@ class Recorder {
   }
 
   /// In the order in which they were started.
-  [[nodiscard]] std::span<Capture* const> get_open_captures() const {
-    return {open_captures_.data(), open_captures_.size()};
-  }
+  [[nodiscard]] std::span<Capture* const> get_open_captures() const { return open_captures_; }
 
  private:
   /// A trigger that must not be captured again.
@@ -60,7 +58,7 @@ class Recorder {
 
   SampleRing ring_;
   Cycle cycle_ = kNoCycle;
-  StaticVector<Capture*, kCaptureSlotCount> open_captures_;
+  std::vector<Capture*> open_captures_;
   TriggerAnnouncer& announcer_;
   RecordDisk& disk_;
   RecordTiming timing_;

@@ -22,6 +22,10 @@ class SampleRing {
       samples = samples.subspan(std::min(end_index_ - first_index, std::ssize(samples)));
     }
     push_samples(samples);
+    // The next block goes to memory that left every cache long ago; see journal/record-cost.md.
+    for (std::int64_t offset = 0; offset < 16; offset += 4) {
+      __builtin_prefetch(samples_.get() + std::min(write_offset_ + offset, capacity_), 1, 1);
+    }
   }
 
   [[nodiscard]] std::int64_t get_first_index() const { return std::max(first_index_, end_index_ - capacity_); }

@@ -10,10 +10,10 @@ namespace {
 class SensorNode final : public Node {
  public:
   explicit SensorNode(const BootContext& context)
-      : core_(context),
-        detector_(context.plant.recorder),
-        disk_(context, core_),
+      : detector_(context.plant.recorder),
         announcer_(context, core_),
+        core_(context),
+        disk_(context, core_),
         recorder_(context, announcer_, disk_),
         uploader_(context, core_.get_participant(), recorder_) {}
 
@@ -23,26 +23,36 @@ class SensorNode final : public Node {
     const Sample sample = make_sample(reading.measurement);
     Writer<Sample>(core_.get_participant()).write(sample);
 
-    if (disk_.step(completions)) recorder_.remove_closed_spools();
     recorder_.append_block(reading.waveform);
-    const bool has_event = detector_.detect_excursion(reading.measurement.voltage_pu) || input.manual_trigger;
+    const bool has_event = detector_.detect_excursion(sample.voltage_pu) || input.manual_trigger;
     if (announcer_.step(recorder_.get_cycle(), has_event, output)) {
-      detector_.disarm_near_threshold(reading.measurement.voltage_pu);
+      detector_.disarm_near_threshold(sample.voltage_pu);
       recorder_.start_captures();
     }
-    recorder_.spool_captures(completions);
-    uploader_.step();
+    if (is_disk_failing_ || !completions.empty() || !recorder_.get_open_captures().empty() ||
+        !core_.get_participant().get_accepted_frames(RecordCredit::kTopic).empty()) {
+      transfer_records(completions);
+    }
 
     if (core_.is_status_due()) core_.set_status_detail(get_bytes(sample));
     core_.end_step(output);
   }
 
  private:
-  NodeCore core_;
+  void transfer_records(std::span<const StorageCompletion> completions) {
+    disk_.step(completions);
+    if (std::exchange(is_disk_failing_, disk_.is_failing()) && !is_disk_failing_) recorder_.remove_closed_spools();
+    recorder_.spool_captures(completions);
+    uploader_.step();
+  }
+
+  // Besides the core, a step without a record touches only the first cache line of this object and of the recorder.
+  bool is_disk_failing_ = false;
   VoltageDetector detector_;
-  RecordDisk disk_;
   TriggerAnnouncer announcer_;
-  Recorder recorder_;
+  NodeCore core_;
+  RecordDisk disk_;
+  alignas(64) Recorder recorder_;
   Uploader uploader_;
 };
 

@@ -5,8 +5,7 @@ namespace peerex {
 Uploader::Uploader(const BootContext& context, Participant& participant, Recorder& recorder)
     : participant_(participant),
       recorder_(recorder),
-      // The initial count spreads the offers of different sensors over their interval.
-      step_count_(context.node),
+      step_offset_(context.node),
       chunk_sample_count_(get_chunk_sample_count(context.plant.network)),
       unit_(context.plant.layout.get_unit(context.node)),
       sensor_index_(context.plant.layout.get_role_index(context.node)),
@@ -14,7 +13,7 @@ Uploader::Uploader(const BootContext& context, Participant& participant, Recorde
       windows_(context.plant.layout.archive_count) {}
 
 void Uploader::step() {
-  ++step_count_;
+  step_count_ = participant_.get_step() + step_offset_;
   Reader<RecordCredit>(participant_).for_each([this](const RecordCredit& credit, const MessageInfo& info) {
     receive_credit(credit, info.source);
   });

@@ -11,7 +11,7 @@ class Uploader {
  public:
   Uploader(const BootContext& context, Participant& participant, Recorder& recorder);
 
-  /// O(1) while the sensor holds no capture.
+  /// Call it in each step that has a credit or an open capture.
   void step();
 
  private:
@@ -24,6 +24,8 @@ class Uploader {
 
   Participant& participant_;
   Recorder& recorder_;
+  /// Added to the step count; it spreads the offers of different sensors over their interval.
+  std::int64_t step_offset_;
   std::int64_t step_count_ = 0;
   std::int64_t offer_step_ = 0;
   std::size_t offer_count_ = 0;

@@ -9,12 +9,12 @@ namespace peerex {
 class VoltageDetector {
  public:
   explicit VoltageDetector(const RecorderConfig& config)
-      : minimum_pu_(config.trigger_below_pu),
-        maximum_pu_(config.trigger_above_pu),
-        hysteresis_pu_(std::min(0.02, (maximum_pu_ - minimum_pu_) / 15)) {}
+      : minimum_pu_(static_cast<float>(config.trigger_below_pu)),
+        maximum_pu_(static_cast<float>(config.trigger_above_pu)),
+        hysteresis_pu_(std::min(0.02F, (maximum_pu_ - minimum_pu_) / 15)) {}
 
   /// Call it once in each step. NaN is no excursion.
-  [[nodiscard]] bool detect_excursion(double voltage_pu) {
+  [[nodiscard]] bool detect_excursion(float voltage_pu) {
     if (normal_step_count_ < kArmingStepCount) {
       normal_step_count_ = is_normal(voltage_pu) ? normal_step_count_ + 1 : 0;
       return false;
@@ -24,20 +24,20 @@ class VoltageDetector {
   }
 
   /// Call it when the unit has a new trigger: on a slow ramp, sensors cross the threshold more than a hold-off apart.
-  void disarm_near_threshold(double voltage_pu) {
+  void disarm_near_threshold(float voltage_pu) {
     if (!is_normal(voltage_pu)) normal_step_count_ = 0;
   }
 
  private:
   static constexpr int kArmingStepCount = 20;
 
-  [[nodiscard]] bool is_normal(double voltage_pu) const {
+  [[nodiscard]] bool is_normal(float voltage_pu) const {
     return voltage_pu >= minimum_pu_ + hysteresis_pu_ && voltage_pu <= maximum_pu_ - hysteresis_pu_;
   }
 
-  double minimum_pu_;
-  double maximum_pu_;
-  double hysteresis_pu_;
+  float minimum_pu_;
+  float maximum_pu_;
+  float hysteresis_pu_;
   int normal_step_count_ = 0;
 };
 

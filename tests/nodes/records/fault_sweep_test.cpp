@@ -135,7 +135,7 @@ void run_random_faults(RecordStation& station, std::uint64_t seed, bool may_lose
     return delays;
   };
   std::multimap<Cycle, std::function<void()>> actions;
-  for (int count = 0; count < 3; ++count) {
+  for (Cycle count = 0; count < 3; ++count) {
     actions.emplace(count * 700 + random.draw_integer(0, 400), [&] { station.close_trigger_contact(); });
   }
   for (std::int64_t count = random.draw_integer(1, 16); count > 0; --count) {

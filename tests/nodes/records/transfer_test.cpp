@@ -202,6 +202,28 @@ TEST_F(TransferTest, ArchivesWithFailingDisksReportNothingUntilTheyRecover) {
   EXPECT_EQ(station_.lost_report_count, 0);
 }
 
+TEST_F(TransferTest, ADiskFaultWhileALossIsCommittedOnlyDelaysTheReport) {
+  station_.run_cycles(200);
+  RecordStation::crash_node(sensor_);
+  RecordStation::crash_node(archive2_);
+  station_.run_cycles(kSourceTimeoutSteps - 100);
+  archive1_.disk.fault = StorageStatus::kIoError;
+  station_.run_cycles(200);
+  archive1_.disk.fault = StorageStatus::kOk;
+  station_.run_cycles(kSourceTimeoutSteps + 300);
+  EXPECT_EQ(get_outcome().reason, RecordLossReason::kSourceUnreachable);
+}
+
+TEST_F(TransferTest, AStalledRepairDoesNotDelayANewRecord) {
+  finish_dump();
+  archive2_.disk.extra_delay_cycles = 60'000;
+  station_.restart_with_empty_disk(archive1_);
+  station_.run_cycles(200);
+  const Cycle trigger_cycle = station_.close_trigger_contact();
+  station_.run_cycles(600);
+  EXPECT_EQ(station_.get_outcome(0, 0, trigger_cycle).stage, RecordStage::kComplete);
+}
+
 TEST_F(TransferTest, SlowDisksWithShortQueuesOnlyCostTime) {
   for (auto& [id, node] : station_.nodes) {
     node.disk.extra_delay_cycles = 300;

@@ -1,0 +1,2 @@
+add_executable(records_benchmark records_benchmark.cpp)
+target_link_libraries(records_benchmark PRIVATE peerex_nodes_archive peerex_nodes_sensor benchmark::benchmark_main)
