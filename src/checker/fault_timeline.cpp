@@ -27,11 +27,13 @@ std::vector<EventSpan> read_event_spans(const StoredRun& run) {
       throw EvidenceError("the event row at {} ns, with event_index {} and active {}, does not fit replay.toml",
                           time_ns, row.event_index, row.active);
     }
+    // The start of a fault in the warm-up is stamped 0, and replay.toml has its true time.
+    const Event& event = events[row.event_index];
+    if (row.active != 0 && event.start_ns < 0) time_ns = event.start_ns;
     if (row.active == 0) {
       spans[*span_indices[row.event_index]].interval.end_ns = time_ns;
       return;
     }
-    const Event& event = events[row.event_index];
     const bool is_instantaneous = event.type == EventType::kSetpoint || event.type == EventType::kTriggerRecord;
     span_indices[row.event_index] = spans.size();
     spans.push_back({&event, {time_ns, is_instantaneous ? time_ns : kNever}});
@@ -78,9 +80,8 @@ void FaultTimeline::add_node_fault(const EventSpan& span) {
   NodeFaults& node = nodes_[span.event->target];
   const EventType type = span.event->type;
   node.spans.push_back(span);
-  // A slow node is still emitting delayed outputs for delay_us after the event.
-  const TimeInterval effect{span.interval.start_ns,
-                            span.interval.end_ns + (type == EventType::kSlow ? from_us(span.event->delay_us) : 0)};
+  // The outputs that a slow node delayed, and the writes that a slow disk did, are outstanding for delay_us longer.
+  const TimeInterval effect{span.interval.start_ns, span.interval.end_ns + from_us(span.event->delay_us)};
   node.faulted.add(effect);
   equipment_faults_.add(effect);
   if (type == EventType::kCrash) node.crashed.add(span.interval);

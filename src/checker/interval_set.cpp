@@ -60,14 +60,14 @@ IntervalSet IntervalSet::widen(TimeNs before_ns, TimeNs after_ns) const {
   return result;
 }
 
-IntervalSet find_overlaps(std::span<const IntervalSet> sets) {
-  IntervalSet seen;
-  IntervalSet overlaps;
+IntervalSet find_overlaps(std::span<const IntervalSet> sets, std::size_t min_count) {
+  // levels[n] holds the instants that are in at least n of the sets so far.
+  std::vector<IntervalSet> levels(min_count + 1);
+  levels[0] = ~IntervalSet{};
   for (const IntervalSet& set : sets) {
-    overlaps |= seen & set;
-    seen |= set;
+    for (std::size_t count = min_count; count > 0; --count) levels[count] |= levels[count - 1] & set;
   }
-  return overlaps;
+  return levels[min_count];
 }
 
 }  // namespace peerex

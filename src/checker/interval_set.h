@@ -49,7 +49,7 @@ class IntervalSet {
   std::vector<TimeInterval> intervals_;
 };
 
-/// Returns the instants that are in two or more of `sets`.
-[[nodiscard]] IntervalSet find_overlaps(std::span<const IntervalSet> sets);
+/// Returns the instants that are in at least `min_count` of `sets`.
+[[nodiscard]] IntervalSet find_overlaps(std::span<const IntervalSet> sets, std::size_t min_count);
 
 }  // namespace peerex

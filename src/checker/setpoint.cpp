@@ -70,22 +70,33 @@ class TargetChecker {
                       "went from setpoint_version {} back to {} while driving", previous->setpoint.version, version);
       return;
     }
-    const auto newer = acknowledgements_.upper_bound(version);
-    if (newer == acknowledgements_.end() || span.end_ns <= newer->second->replied_ns) return;
-    const RequestAttempt& acknowledged = *newer->second;
+    // An erased setpoint must not hide that a later acknowledgement was not applied either.
+    auto newer = acknowledgements_.upper_bound(version);
+    for (; newer != acknowledgements_.end() && span.end_ns > newer->second->replied_ns;
+         newer = acknowledgements_.upper_bound(newer->second->reply.version)) {
+      const RequestAttempt& acknowledged = *newer->second;
+      const bool is_erased = evidence_.erasures.overlaps({acknowledged.sent_ns, span.start_ns});
+      judge_stale_span(node, span, acknowledged,
+                       has_decreased && previous->setpoint.version >= acknowledged.reply.version, is_erased);
+      if (!is_erased) break;
+    }
+  }
+
+  void judge_stale_span(NodeId node, const DrivingSpan& span, const RequestAttempt& acknowledged, bool has_returned,
+                        bool is_erased) {
     const Cycle cycle_count = ceil_div(span.end_ns - acknowledged.replied_ns, cycle_ns_);
     raise_maximum(metrics_.max_setpoint_apply_cycles, static_cast<double>(cycle_count), span.end_ns,
                   [&] { return evidence_.get_node_name(node); });
-    const bool has_returned = has_decreased && previous->setpoint.version >= acknowledged.reply.version;
     if (cycle_count <= kApplyCycleCount && !(has_returned && span.start_ns > acknowledged.replied_ns)) return;
 
     // The stale target is a violation for as long as it lasts, so it is `fail` if any of it is within the premise.
     const TimeNs limit_ns = std::min(acknowledged.replied_ns + kApplyCycleCount * cycle_ns_, span.end_ns);
     const TimeInterval interval{std::max(span.start_ns, limit_ns), span.end_ns};
-    log_.add_breach(
-        {has_returned ? kOlderReturned : kAppliedLate, node, interval, evidence_.beyond_premise.covers(interval)},
-        "drove with setpoint_version {} until {} cycles after version {} was acknowledged", version, cycle_count,
-        acknowledged.reply.version);
+    Breach breach{has_returned ? kOlderReturned : kAppliedLate, node, interval,
+                  evidence_.beyond_premise.covers(interval)};
+    if (is_erased) breach = {kSetpointErased, node, interval, true};
+    log_.add_breach(breach, "drove with setpoint_version {} until {} cycles after version {} was acknowledged",
+                    span.setpoint.version, cycle_count, acknowledged.reply.version);
   }
 
   void check_origin(NodeId node, const DrivingSpan& span) {

@@ -110,8 +110,11 @@ class ReplyChecker {
       log_.add_breach(make_breach(kRetryRefused, retry), "refused a retry of request_id {}, which was acknowledged",
                       retry.request_id);
     } else if (acknowledged.replied_ns < retry.sent_ns && retry.reply.version > acknowledged.reply.version) {
-      log_.add_breach(make_breach(kRetryChangedVersion, retry),
-                      "gave version {} to a retry of request_id {}, which was acknowledged with version {}",
+      Breach breach = make_breach(kRetryChangedVersion, retry);
+      if (evidence_.erasures.overlaps({acknowledged.sent_ns, retry.replied_ns})) {
+        breach = {kSetpointErased, breach.node, breach.interval, true};
+      }
+      log_.add_breach(breach, "gave version {} to a retry of request_id {}, which was acknowledged with version {}",
                       retry.reply.version, retry.request_id, acknowledged.reply.version);
     }
   }

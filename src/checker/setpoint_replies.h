@@ -5,6 +5,9 @@
 
 namespace peerex {
 
+/// Replaces a safety clause whose breach follows one of UnitEvidence::erasures. It is always beyond the premise.
+inline constexpr Clause kSetpointErased{"setpoint_erased"};
+
 /// Judges the clauses of `setpoint` that concern the results that clients got.
 void check_setpoint_replies(const UnitEvidence& evidence, CheckMetrics& metrics, PromiseLog& log);
 

@@ -35,6 +35,7 @@ UnitEvidence::UnitEvidence(const StationEvidence& station_evidence, UnitId unit_
   for (const NodeId node : get_unit_nodes(station.layout, unit))
     unhealthy_.push_back(station.faults.get_node(node).faulted);
   unable_to_start = find_premise_breaches(unhealthy_) | find_missing_quorum();
+  erasures = find_erasures();
 
   // A controller's time to rejoin depends on the sensors' health, so controllers come last.
   for (const NodeRole role : {NodeRole::kSensor, NodeRole::kBridge}) {
@@ -89,7 +90,7 @@ IntervalSet UnitEvidence::find_command_gaps(const ControllerTrace& trace) const 
 IntervalSet UnitEvidence::find_premise_breaches(std::span<const IntervalSet> unhealthy) const {
   IntervalSet breaches;
   for (const NodeRole role : {NodeRole::kController, NodeRole::kSensor, NodeRole::kBridge}) {
-    breaches |= find_overlaps(unhealthy.subspan(get_nodes(role).front() - first_node_, get_nodes(role).size()));
+    breaches |= find_overlaps(unhealthy.subspan(get_nodes(role).front() - first_node_, get_nodes(role).size()), 2);
   }
   for (const NodeId sender : get_unit_nodes(station.layout, unit)) {
     for (const NodeId receiver : get_unit_nodes(station.layout, unit)) {
@@ -104,20 +105,37 @@ IntervalSet UnitEvidence::find_premise_breaches(std::span<const IntervalSet> unh
   return breaches;
 }
 
-IntervalSet UnitEvidence::find_missing_quorum() const {
-  std::vector<IntervalSet> without_store;
-  IntervalSet has_faulted_controller;
+std::vector<IntervalSet> UnitEvidence::find_lost_stores(std::initializer_list<DiskState> disk_states) const {
+  std::vector<IntervalSet> lost_stores;
   for (const ControllerTrace& trace : controllers) {
-    const NodeFaults& faults = station.faults.get_node(trace.node);
-    has_faulted_controller |= faults.faulted;
-    IntervalSet wiped;
-    for (const auto& [event, interval] : faults.spans) {
-      if (event->type != EventType::kCrash || event->disk != DiskState::kEmpty) continue;
-      wiped.add({interval.start_ns, trace.commanding.find_next(interval.end_ns + cycle_ns).start_ns});
+    IntervalSet& lost = lost_stores.emplace_back();
+    for (const auto& [event, interval] : station.faults.get_node(trace.node).spans) {
+      if (std::ranges::find(disk_states, event->disk) == disk_states.end()) continue;
+      lost.add({interval.start_ns, trace.commanding.find_next(interval.end_ns + cycle_ns).start_ns});
     }
-    without_store.push_back(wiped - faults.faulted);
   }
-  return find_overlaps(without_store) & has_faulted_controller;
+  return lost_stores;
+}
+
+IntervalSet UnitEvidence::find_missing_quorum() const {
+  std::vector<IntervalSet> running_without_store = find_lost_stores({DiskState::kEmpty});
+  IntervalSet has_faulted_controller;
+  for (std::size_t index = 0; index < controllers.size(); ++index) {
+    const IntervalSet& faulted = station.faults.get_node(controllers[index].node).faulted;
+    has_faulted_controller |= faulted;
+    running_without_store[index] = running_without_store[index] - faulted;
+  }
+  return (find_overlaps(running_without_store, 2) & has_faulted_controller) |
+         find_overlaps(running_without_store, kControllersPerUnit);
+}
+
+IntervalSet UnitEvidence::find_erasures() const {
+  // An acknowledged setpoint is on three disks. An old disk is worse than an empty one, because it passes for a store.
+  const std::vector<IntervalSet> lost_stores = find_lost_stores({DiskState::kEmpty, DiskState::kOld});
+  IntervalSet result = find_overlaps(lost_stores, 3) |
+                       (find_overlaps(lost_stores, 2) & find_overlaps(find_lost_stores({DiskState::kOld}), 1));
+  for (const ControllerTrace& trace : controllers) result = result - trace.commanding;
+  return result;
 }
 
 IntervalSet UnitEvidence::find_unhealthy_field_node(NodeId node) const {

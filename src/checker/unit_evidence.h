@@ -43,10 +43,15 @@ class UnitEvidence {
   /// When the faults alone exceed the premise, or wiped disks leave no quorum from which the unit can start.
   IntervalSet unable_to_start;
   IntervalSet beyond_premise;
+  /// When no controller drives and faults have erased so many stores that an acknowledged setpoint can be gone.
+  IntervalSet erasures;
 
  private:
   [[nodiscard]] IntervalSet find_premise_breaches(std::span<const IntervalSet> unhealthy) const;
+  /// Returns, for each controller, the times from a crash that leaves one of `disk_states` until it drives again.
+  [[nodiscard]] std::vector<IntervalSet> find_lost_stores(std::initializer_list<DiskState> disk_states) const;
   [[nodiscard]] IntervalSet find_missing_quorum() const;
+  [[nodiscard]] IntervalSet find_erasures() const;
   [[nodiscard]] IntervalSet find_unhealthy_field_node(NodeId node) const;
   [[nodiscard]] IntervalSet find_unhealthy_controller(const ControllerTrace& trace) const;
   /// Returns the first instant of `window` at which a sensor or a bridge is back in use, or the window's end.

@@ -38,7 +38,7 @@ TEST(IntervalSet, AgreesWithABitSet) {
     RC_ASSERT(convert_to_model(first.first - second.first) == (first.second & ~second.second));
     RC_ASSERT(convert_to_model(~first.first) == ~first.second);
     RC_ASSERT(convert_to_model(first.first.widen(1, 1)) == (first.second | first.second << 1 | first.second >> 1));
-    RC_ASSERT(convert_to_model(find_overlaps(std::array{first.first, second.first, third.first})) ==
+    RC_ASSERT(convert_to_model(find_overlaps(std::array{first.first, second.first, third.first}, 2)) ==
               ((first.second & second.second) | (third.second & (first.second | second.second))));
     const int start = *rc::gen::inRange(0, kInstantCount - 3);
     const std::size_t member_count = (first.second & Model(0b111) << start).count();

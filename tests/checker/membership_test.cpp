@@ -92,6 +92,16 @@ TEST(Liveness, ExcusesOnlyTheDirectionThatIsCut) {
   expect_violations(run, {"liveness false_death fail"});
 }
 
+TEST(Liveness, KnowsOfAFaultInTheWarmUp) {
+  SyntheticRun run(
+      "event = [{at_ms = -100, during_warm_up = true, type = 'pause', target = 'u01.s1', duration_ms = 100}]");
+  run.edit_rows<EventRow>("", -100, 0, [](TimeNs& time_ns, EventRow&) { time_ns = 0; });
+  run.add_alarm("u01.c1", Alarm::kNodeDead, "u01.s1", 0, 0);
+  expect_violations(run, {});
+  run.add_alarm("u01.c1", Alarm::kNodeDead, "u01.s2", 0, 0);
+  expect_violations(run, {"liveness false_death fail"});
+}
+
 TEST(Liveness, RequiresADeclarationWithinTwentyCycles) {
   SyntheticRun run(kCrash);
   run.erase_rows<AlarmChange>("u01.b8", 0, 400);

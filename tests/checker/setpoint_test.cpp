@@ -47,6 +47,26 @@ TEST(Setpoint, FailsIfAnAcknowledgedVersionIsLostWithThePower) {
   EXPECT_TRUE(expect_violations(run, {"setpoint older_returned fail"}).has_safety_violation());
 }
 
+TEST(Setpoint, IsErasedOnlyIfTheRemainingDisksCannotShowIt) {
+  const auto check_loss = [](std::array<std::string, 4> disks, const std::string& expected) {
+    std::string events = "event = [{at_ms = 200, type = 'crash', target = 'u01.b*', duration_ms = 20}";
+    for (int number = 1; const std::string& disk : disks) {
+      events += fmt::format(", {{at_ms = 200, type = 'crash', target = 'u01.c{}', duration_ms = 10, disk = '{}'}}",
+                            number++, disk);
+    }
+    SyntheticRun run(events + "]");
+    add_applied_request(run, "first", 100, 1.001, 7);
+    run.set_target("", 200, 0, 1);
+    expect_violations(run, {expected});
+    run.add_request("ignored", 300, 1.002, kAcknowledged, 8);
+    EXPECT_TRUE(run.write_and_check().has_safety_violation());
+  };
+  check_loss({"old", "kept", "kept", "kept"}, "setpoint older_returned fail");
+  check_loss({"empty", "empty", "kept", "kept"}, "setpoint older_returned fail");
+  check_loss({"empty", "old", "kept", "kept"}, "setpoint setpoint_erased outside");
+  check_loss({"empty", "empty", "empty", "kept"}, "setpoint setpoint_erased outside");
+}
+
 TEST(Setpoint, FailsIfARefusedRequestIsApplied) {
   SyntheticRun run;
   run.add_request("too_high", 100, 1.2, kRefused, 0);
