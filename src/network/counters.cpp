@@ -3,17 +3,16 @@
 namespace peerex {
 
 LanCounters::LanCounters(const PlantConfig& plant, const FlowTable& flows, LanId lan)
-    : topology_(plant.topology[lan]),
-      flows_(flows),
-      max_latencies_ns_(flows.size()),
-      record_windows_(get_port_count(topology_)) {
+    : topology_(plant.topology[lan]), max_latencies_ns_(flows.size()), record_windows_(get_port_count(topology_)) {
   const std::size_t port_count = get_port_count(topology_);
   for (ClassCounters& counters : classes_) {
     counters.usages.resize(port_count);
     counters.drop_counts.resize(port_count);
-    for (auto& counts : counters.queue_delay_counts) counts.resize(port_count);
+    counters.queue_delay_counts.resize(port_count);
   }
-  earlier_maxima_.fill({max_latencies_ns_, std::vector<double>(port_count)});
+  for (const FlowId flow : list_stream_flows(flows)) stream_classes_.push_back(flows[flow].traffic_class);
+  const auto control_flow_count = std::ranges::count(stream_classes_, TrafficClass::kControl);
+  earlier_maxima_.fill({std::vector<TimeNs>(control_flow_count), std::vector<double>(port_count)});
   const int unit_node_count = plant.layout.unit_count * plant.layout.get_nodes_per_unit();
   for (PortId port = 0; port < port_count; ++port) {
     const PortEnds ends = get_port_ends(topology_, port);
@@ -25,24 +24,28 @@ PortClassTotals LanCounters::get_port_totals(PortId port, TrafficClass traffic_c
   const ClassCounters& counters = get_class(traffic_class);
   PortClassTotals totals{.byte_count = counters.usages[port].byte_count,
                          .max_backlog_bytes = get_max_backlog_bytes(port, traffic_class),
-                         .drop_counts = counters.drop_counts[port]};
+                         .drop_counts = counters.drop_counts[port],
+                         .queue_delay_histogram = counters.queue_delay_counts[port]};
   if (traffic_class == TrafficClass::kControl) {
     totals.max_backlog_bytes = std::max(
         {totals.max_backlog_bytes, earlier_maxima_[0].backlogs_bytes[port], earlier_maxima_[1].backlogs_bytes[port]});
   }
-  for (std::size_t bucket = 0; bucket < QueueDelayBuckets::kCount; ++bucket) {
-    totals.queue_delay_histogram[bucket] = counters.queue_delay_counts[bucket][port];
-    totals.frame_count += counters.queue_delay_counts[bucket][port];
+  for (std::size_t bucket = 0; const std::uint16_t count : counters.usages[port].short_delay_counts) {
+    totals.queue_delay_histogram[bucket++] += count;
   }
+  totals.frame_count = std::reduce(totals.queue_delay_histogram.begin(), totals.queue_delay_histogram.end());
   return totals;
 }
 
 TimeNs LanCounters::find_max_latency(TrafficClass traffic_class) const {
   TimeNs max_latency_ns = 0;
-  for (std::size_t flow = 0; flow < flows_.size(); ++flow) {
-    if (flows_[flow].traffic_class != traffic_class) continue;
-    max_latency_ns = std::max({max_latency_ns, max_latencies_ns_[flow], earlier_maxima_[0].latencies_ns[flow],
-                               earlier_maxima_[1].latencies_ns[flow]});
+  for (std::size_t stream = 0; stream < stream_classes_.size(); ++stream) {
+    if (stream_classes_[stream] != traffic_class) continue;
+    max_latency_ns = std::max(max_latency_ns, max_latencies_ns_[stream]);
+    if (traffic_class != TrafficClass::kControl) continue;
+    for (const ControlMaxima& maxima : earlier_maxima_) {
+      max_latency_ns = std::max(max_latency_ns, maxima.latencies_ns[stream]);
+    }
   }
   return max_latency_ns;
 }
@@ -50,9 +53,8 @@ TimeNs LanCounters::find_max_latency(TrafficClass traffic_class) const {
 ControlMaxima LanCounters::find_control_maxima(bool is_disturbed) const {
   ControlMaxima maxima = earlier_maxima_[is_disturbed ? 1 : 0];
   if (is_disturbed != is_disturbed_) return maxima;
-  for (std::size_t flow = 0; flow < flows_.size(); ++flow) {
-    if (flows_[flow].traffic_class != TrafficClass::kControl) continue;
-    maxima.latencies_ns[flow] = std::max(maxima.latencies_ns[flow], max_latencies_ns_[flow]);
+  for (std::size_t stream = 0; stream < maxima.latencies_ns.size(); ++stream) {
+    maxima.latencies_ns[stream] = std::max(maxima.latencies_ns[stream], max_latencies_ns_[stream]);
   }
   for (PortId port = 0; port < maxima.backlogs_bytes.size(); ++port) {
     maxima.backlogs_bytes[port] =
@@ -65,9 +67,7 @@ void LanCounters::set_disturbed(bool is_disturbed) {
   if (is_disturbed == is_disturbed_) return;
   earlier_maxima_[is_disturbed_ ? 1 : 0] = find_control_maxima(is_disturbed_);
   is_disturbed_ = is_disturbed;
-  for (std::size_t flow = 0; flow < flows_.size(); ++flow) {
-    if (flows_[flow].traffic_class == TrafficClass::kControl) max_latencies_ns_[flow] = 0;
-  }
+  std::fill_n(max_latencies_ns_.begin(), earlier_maxima_.front().latencies_ns.size(), 0);
   for (Usage& usage : get_class(TrafficClass::kControl).usages) usage.max_backlog_ns = 0;
 }
 

@@ -91,7 +91,7 @@ struct LoadSeries {
 
 /// The largest measurements of control traffic during part of a run.
 struct ControlMaxima {
-  /// Indexed by FlowId.
+  /// One for each control flow, in table order.
   std::vector<TimeNs> latencies_ns;
   /// Indexed by PortId.
   std::vector<double> backlogs_bytes;
@@ -129,8 +129,14 @@ class LanCounters {
 
   [[gnu::always_inline]] void count_transmission(PortId port, const FrameOffer& offer, TimeNs start_ns) {
     ClassCounters& counters = get_class(offer.traffic_class);
-    ++counters.queue_delay_counts[QueueDelayBuckets::get_index(start_ns - offer.time_ns)][port];
-    counters.usages[port].byte_count += offer.wire_bytes;
+    Usage& usage = counters.usages[port];
+    usage.byte_count += offer.wire_bytes;
+    const std::size_t bucket = QueueDelayBuckets::get_index(start_ns - offer.time_ns);
+    if (bucket >= usage.short_delay_counts.size()) [[unlikely]] {
+      ++counters.queue_delay_counts[port][bucket];
+    } else if (++usage.short_delay_counts[bucket] == 0) [[unlikely]] {
+      counters.queue_delay_counts[port][bucket] += 1 << 16;
+    }
     if (offer.traffic_class == TrafficClass::kRecord) count_record_transmission(port, offer.frame, start_ns);
   }
 
@@ -139,7 +145,7 @@ class LanCounters {
     if (frame.is_copy) return;
     const TimeNs latency_ns = arrival_time_ns - frame.packet->publish_time_ns;
     ++get_class(offer.traffic_class).latency_histogram[LatencyBuckets::get_index(latency_ns)];
-    if (latency_ns > max_latencies_ns_[frame.flow]) max_latencies_ns_[frame.flow] = latency_ns;
+    if (latency_ns > max_latencies_ns_[frame.stream]) max_latencies_ns_[frame.stream] = latency_ns;
   }
 
   void count_drop(PortId port, const TransitFrame& frame, DropReason reason);
@@ -147,14 +153,16 @@ class LanCounters {
   void sample_load();
 
  private:
-  struct Usage {
+  struct alignas(32) Usage {
     std::uint64_t byte_count = 0;
     TimeNs max_backlog_ns = 0;
+    /// The low 16 bits of the first queue_delay_counts, which keeps that larger table out of the cache.
+    std::array<std::uint16_t, 8> short_delay_counts{};
   };
   /// The vectors are indexed by port, so that the counters which one cycle touches are contiguous.
   struct ClassCounters {
     std::vector<Usage> usages;
-    std::array<std::vector<std::uint64_t>, QueueDelayBuckets::kCount> queue_delay_counts;
+    std::vector<std::array<std::uint64_t, QueueDelayBuckets::kCount>> queue_delay_counts;
     std::vector<std::array<std::uint64_t, kDropReasonCount>> drop_counts;
     LatencyHistogram latency_histogram{};
   };
@@ -174,9 +182,10 @@ class LanCounters {
   void count_record_transmission(PortId port, const TransitFrame& frame, TimeNs start_ns);
 
   const LanTopology& topology_;
-  const FlowTable& flows_;
+  /// Indexed by StreamId.
+  std::vector<TrafficClass> stream_classes_;
   std::array<ClassCounters, kTrafficClassCount> classes_;
-  /// Indexed by flow. Like Usage::max_backlog_ns, it restarts for control traffic when is_disturbed_ changes.
+  /// Indexed by StreamId. Like Usage::max_backlog_ns, it restarts for control traffic when is_disturbed_ changes.
   std::vector<TimeNs> max_latencies_ns_;
   /// Up to that restart, indexed by is_disturbed_.
   std::array<ControlMaxima, 2> earlier_maxima_;

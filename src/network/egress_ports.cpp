@@ -55,7 +55,7 @@ void EgressPorts::clear_port(PortId port) {
 }
 
 void EgressPorts::visit_queued_frames(TrafficClass traffic_class, const FrameVisitor& visit) const {
-  if (has_priority_queues_ && traffic_class == TrafficClass::kControl) return;
+  if (is_express(traffic_class)) return;
   for (const std::vector<PortId>& ports : deferred_ports_) {
     for (const PortId port : ports) {
       const PortDetail& detail = details_[port];
@@ -101,9 +101,9 @@ void EgressPorts::offer_to_busy_port(PortId port, const TransitFrame& frame, std
 }
 
 void EgressPorts::admit_frame(PortId port, const TransitFrame& frame) {
-  const FrameOffer offer{frame};
+  const FrameOffer offer{frame, is_express(frame.traffic_class)};
   const PortDetail& detail = details_[port];
-  if (!(is_express(frame.traffic_class) || detail.is_empty()) || !can_bypass_queue(ports_[port], offer)) {
+  if (!(offer.is_express || detail.is_empty()) || !can_bypass_queue(ports_[port], offer)) {
     return enqueue_frame(port, frame);
   }
   if (detail.preemptable == Preemptable::kTransmitting) preempt_transmission(port, frame.time_ns);
@@ -174,7 +174,8 @@ void EgressPorts::run_deferred_work(PortId port, TimeNs limit_ns) {
     if (step_transmitter(port, next_offer_ns)) continue;
     if (faults == nullptr || injection_time_ns >= limit_ns) break;
     TransitFrame frame = faults->take_injection();
-    if (!frame.is_duplicate) frame.hop_index = ingress_.get_source_hop_index(frame.flow);
+    frame.stream = ingress_.get_stream_id(frame.packet->envelope.flow);
+    if (!frame.is_duplicate) frame.hop_index = ingress_.get_source_hop_index(frame.stream);
     admit_frame(port, frame);
   }
 }

@@ -22,6 +22,10 @@ class EgressPorts {
   /// Sets where offer_frame() and flush_group() append the frames that reach a node.
   void set_delivery_output(std::vector<Delivery>& deliveries) { deliveries_ = &deliveries; }
 
+  [[nodiscard]] bool is_express(TrafficClass traffic_class) const {
+    return traffic_class == TrafficClass::kControl && has_priority_queues_;
+  }
+
   /// Offers a frame to a port of `group`. Times ascend for each port. `hop_index` identifies the receiver in its route.
   [[gnu::always_inline]] void offer_frame(PortGroup group, PortId port, const FrameOffer& offer,
                                           std::uint16_t hop_index) {
@@ -93,13 +97,9 @@ class EgressPorts {
     [[nodiscard]] bool is_empty() const { return queue_mask == 0 && preemptable == Preemptable::kNone; }
   };
 
-  [[nodiscard]] bool is_express(TrafficClass traffic_class) const {
-    return traffic_class == TrafficClass::kControl && has_priority_queues_;
-  }
-
   /// Requires that the frame is express, or that the port stores no frame.
   [[nodiscard]] bool can_bypass_queue(const Port& state, const FrameOffer& offer) const {
-    return is_express(offer.traffic_class) || (!has_preemption_ && state.busy_until_ns <= offer.time_ns);
+    return offer.is_express || (!has_preemption_ && state.busy_until_ns <= offer.time_ns);
   }
 
   /// Returns false, and counts a drop, if backlog_ns of transmission time exceeds the capacity of a queue.
@@ -116,7 +116,7 @@ class EgressPorts {
     const TimeNs end_ns = start_ns + state.rate.get_duration_ns(offer.wire_bytes);
     if (!accept_backlog(port, offer, end_ns - std::max(offer.time_ns, state.background_end_ns))) return false;
     counters_.count_transmission(port, offer, start_ns);
-    if (!is_express(offer.traffic_class)) state.background_end_ns = end_ns;
+    if (!offer.is_express) state.background_end_ns = end_ns;
     state.busy_until_ns = end_ns;
     return true;
   }

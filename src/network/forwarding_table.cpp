@@ -1,50 +1,66 @@
 #include "network/forwarding_table.h"
 
 #include <algorithm>
-#include <boost/container/flat_set.hpp>
 #include <unordered_map>
+
+#include "network/transit_frame.h"
 
 namespace peerex {
 namespace {
 
 struct MemberHash {
-  std::size_t operator()(const std::vector<NodeId>& members) const {
+  std::size_t operator()(const std::vector<DeviceId>& members) const {
     return compute_crc32c(std::as_bytes(std::span(members)));
   }
 };
 
+/// True if the source receives the flow's topic from one of the subscribers.
+bool is_source_subscribed(const FlowTable& flows, const Flow& flow) {
+  if (flow.subscribers.empty()) return false;
+  return std::ranges::any_of(
+      std::ranges::equal_range(flows, flow.subscribers.front(), {}, &Flow::source), [&](const Flow& other) {
+        return other.topic == flow.topic && std::ranges::binary_search(other.subscribers, flow.source);
+      });
+}
+
 }  // namespace
 
-ForwardingTable::ForwardingTable(const LanTopology& topology, const FlowTable& flows) {
-  std::unordered_map<std::vector<NodeId>, Route, MemberHash> routes_by_members;
-  std::vector<NodeId> members;
-  for (const Flow& flow : flows) {
+ForwardingTable::ForwardingTable(const LanTopology& topology, const FlowTable& flows) : routes_(flows.size()) {
+  std::unordered_map<std::vector<DeviceId>, Route, MemberHash> routes_by_members;
+  std::vector<DeviceId> members;
+  for (const FlowId flow_id : list_stream_flows(flows)) {
+    const Flow& flow = flows[flow_id];
+    const DeviceId source_switch = topology.devices[flow.source].parent;
+    const bool has_source_branch = is_source_subscribed(flows, flow);
     members.assign(flow.subscribers.begin(), flow.subscribers.end());
-    members.insert(std::ranges::lower_bound(members, flow.source), flow.source);
+    if (has_source_branch) members.insert(std::ranges::lower_bound(members, flow.source), flow.source);
+    members.push_back(has_source_branch ? kNoDevice : source_switch);
     const auto [entry, is_new] = routes_by_members.try_emplace(members);
     if (is_new) entry->second = add_route(topology, members);
-    Route route = entry->second;
-    const DeviceId source_switch = topology.devices[flow.source].parent;
+    Route& route = routes_[flow_id] = entry->second;
+    route.has_source_branch = has_source_branch;
     while (get_hop(route, route.source_hop_index).device != source_switch) ++route.source_hop_index;
-    routes_.push_back(route);
   }
 }
 
-Route ForwardingTable::add_route(const LanTopology& topology, std::span<const NodeId> members) {
+Route ForwardingTable::add_route(const LanTopology& topology, std::span<const DeviceId> members) {
   // The (parent, child) pairs on the paths from the members to the root.
-  boost::container::flat_set<std::pair<DeviceId, DeviceId>> edges;
+  using Edge = std::pair<DeviceId, DeviceId>;
+  std::vector<Edge> edges;
+  std::vector<bool> is_included(topology.devices.size());
   for (DeviceId device : members) {
-    while (device != kNoDevice && edges.emplace(topology.devices[device].parent, device).second) {
-      device = topology.devices[device].parent;
+    for (; device != kNoDevice && !is_included[device]; device = topology.devices[device].parent) {
+      is_included[device] = true;
+      edges.emplace_back(topology.devices[device].parent, device);
     }
   }
+  std::ranges::sort(edges);
   const auto get_child_edges = [&](DeviceId parent) {
-    return std::ranges::equal_range(std::span(&*edges.begin(), edges.size()), parent, {},
-                                    &std::pair<DeviceId, DeviceId>::first);
+    return std::ranges::equal_range(edges, parent, {}, &Edge::first);
   };
 
-  DeviceId top_switch = get_child_edges(kNoDevice).front().second;
-  while (get_child_edges(top_switch).size() == 1 && top_switch != topology.devices[members.front()].parent) {
+  DeviceId top_switch = edges.back().second;
+  while (get_child_edges(top_switch).size() == 1 && top_switch != members.back()) {
     top_switch = get_child_edges(top_switch).front().second;
   }
 
@@ -55,7 +71,7 @@ Route ForwardingTable::add_route(const LanTopology& topology, std::span<const No
     for (const auto& [parent, child] : get_child_edges(hops_[hop].device)) {
       ++hops_[hop].branch_count;
       branches_.push_back({.device = child});
-      if (get_child_edges(child).empty()) continue;
+      if (get_child_edges(child).empty() && child != members.back()) continue;
       branches_.back().hop_index = static_cast<std::uint16_t>(hops_.size() - first_hop);
       hops_.push_back({.parent_hop_index = static_cast<std::uint16_t>(hop - first_hop), .device = child});
     }

@@ -33,10 +33,13 @@ struct Route {
   std::uint16_t hop_count = 0;
   /// The index of the source's switch.
   std::uint16_t source_hop_index = 0;
+  /// The source is among the branches of its switch.
+  bool has_source_branch = false;
 };
 
-/// The provisioned multicast routes of one LAN. Flows with the same members share their hops and branches, so the
-/// plant-wide discovery flows together store one tree.
+/// The provisioned multicast routes of one LAN. Flows that reach the same nodes from the same switch share their hops
+/// and branches, as do the flows of a group of nodes that all send to each other. So the samples of a unit store one
+/// tree, and so do all the plant-wide announcements.
 class ForwardingTable {
  public:
   ForwardingTable(const LanTopology& topology, const FlowTable& flows);
@@ -51,7 +54,8 @@ class ForwardingTable {
   }
 
  private:
-  Route add_route(const LanTopology& topology, std::span<const NodeId> members);
+  /// The last of `members` is the switch that must be included, or kNoDevice.
+  Route add_route(const LanTopology& topology, std::span<const DeviceId> members);
 
   std::vector<Route> routes_;
   std::vector<RouteHop> hops_;

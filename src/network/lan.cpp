@@ -24,8 +24,9 @@ class Lan::Implementation {
   void send(const Packet& packet) {
     check_invariant(packet.publish_time_ns >= now_ns_, "publish_time_ns is not before the last advance() limit");
     check_invariant(packet.envelope.flow < flow_count_, "envelope.flow is an index into the flow table");
-    schedule_monitor_.observe_packet(packet);
-    ingress_.add_packet(packet);
+    const StreamId stream = ingress_.get_stream_id(packet.envelope.flow);
+    schedule_monitor_.observe_packet(packet, stream);
+    ingress_.add_packet(packet, stream);
   }
 
   void advance(TimeNs limit_ns, std::vector<Delivery>& deliveries) {
@@ -92,8 +93,8 @@ class Lan::Implementation {
     ArrivalList& arrivals = ingress_.get_arrivals(switch_device, Group);
     const std::span<const TransitFrame> frames = arrivals.sort_frames(now_ns_, sort_scratch_);
     for (const TransitFrame& frame : frames) {
-      if (frame.traffic_class == TrafficClass::kControl) {
-        forward_frame<Group>(switch_device, {frame, TrafficClass::kControl});
+      if (egress_.is_express(frame.traffic_class)) {
+        forward_frame<Group>(switch_device, {.frame = frame, .is_express = true});
       } else {
         forward_frame<Group>(switch_device, {frame});
       }

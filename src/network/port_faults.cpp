@@ -72,7 +72,8 @@ void PortFaults::set_condition(const PortCondition& condition, TimeNs now_ns) {
 }
 
 bool PortFaults::impair_frame(TransitFrame& frame, TimeNs end_ns) {
-  if (condition_.is_cut || std::ranges::binary_search(condition_.blocked_sources, flows_[frame.flow].source)) {
+  if (condition_.is_cut ||
+      std::ranges::binary_search(condition_.blocked_sources, flows_[frame.packet->envelope.flow].source)) {
     return false;
   }
   const Event* noise = condition_.noise;
@@ -143,7 +144,6 @@ TransitFrame PortFaults::make_filler_frame(const Event& event, TimeNs time_ns) {
                                .size = static_cast<std::uint16_t>(payload.size())};
   return {.time_ns = time_ns,
           .packet = copies_.add_packet({time_ns, envelope}, payload),
-          .flow = envelope.flow,
           .wire_bytes = static_cast<std::uint16_t>(wire_bytes),
           .traffic_class = event.traffic_class,
           .is_corrupt = true,

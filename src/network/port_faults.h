@@ -50,7 +50,7 @@ class PortFaults {
 
   /// Returns when the next generated frame is offered to the port, or kNever.
   [[nodiscard]] TimeNs get_next_injection_time() const;
-  /// Requires get_next_injection_time() != kNever.
+  /// Requires get_next_injection_time() != kNever. The stream and hop_index of a filler frame are not set.
   [[nodiscard]] TransitFrame take_injection();
 
   void discard_duplicates() { duplicates_.clear(); }

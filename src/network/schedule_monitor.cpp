@@ -9,7 +9,8 @@ ScheduleMonitor::ScheduleMonitor(const PlantConfig& plant, const FlowTable& flow
   for (const Device& device : plant.topology[lan].devices) {
     if (device.parent != kNoDevice) min_link_rate_mbit_s_ = std::min(min_link_rate_mbit_s_, device.rate_mbit_s);
   }
-  for (const Flow& flow : flows) {
+  for (const FlowId flow_id : list_stream_flows(flows)) {
+    const Flow& flow = flows[flow_id];
     const TimeNs period_ns = flow.period_cycles * from_us(plant.timing.cycle_us);
     releases_.push_back({.period_ns = period_ns});
     if (period_ns == 0) continue;
@@ -44,9 +45,8 @@ void ScheduleMonitor::observe_events(std::span<const Event* const> active_events
   if (has_reboot && now_ns < get_disturbance_end()) has_unmetered_traffic_ = true;
 }
 
-void ScheduleMonitor::resynchronise_flow(const Packet& packet) {
+void ScheduleMonitor::resynchronise_flow(const Packet& packet, Release& release) {
   const Flow& flow = flows_[packet.envelope.flow];
-  Release& release = releases_[packet.envelope.flow];
   const NodeSchedule schedule = get_node_schedule(plant_, flow.source);
   const TimeNs offset_ns =
       schedule.latch_offset_ns + schedule.execution_ns +

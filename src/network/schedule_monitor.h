@@ -4,7 +4,7 @@
 #include <set>
 #include <vector>
 
-#include "network/lan.h"
+#include "network/transit_frame.h"
 
 namespace peerex {
 
@@ -16,10 +16,10 @@ class ScheduleMonitor {
  public:
   ScheduleMonitor(const PlantConfig& plant, const FlowTable& flows, LanId lan);
 
-  void observe_packet(const Packet& packet) {
-    Release& release = releases_[packet.envelope.flow];
+  void observe_packet(const Packet& packet, StreamId stream) {
+    Release& release = releases_[stream];
     if (release.period_ns == 0) return;
-    if (!is_on_time(packet, release.next_time_ns)) return resynchronise_flow(packet);
+    if (!is_on_time(packet, release.next_time_ns)) return resynchronise_flow(packet, release);
     release.next_time_ns += release.period_ns;
   }
   void observe_events(std::span<const Event* const> active_events, TimeNs now_ns);
@@ -43,7 +43,7 @@ class ScheduleMonitor {
            packet.envelope.shaper_delay_ns == 0;
   }
   /// Handles a frame that is not the flow's next scheduled one: either periods were skipped, or it is off schedule.
-  void resynchronise_flow(const Packet& packet);
+  void resynchronise_flow(const Packet& packet, Release& release);
   void add_irregular_source(NodeId node);
 
   const PlantConfig& plant_;

@@ -28,17 +28,21 @@ SwitchIngress::SwitchIngress(const PlantConfig& plant, const FlowTable& flows, L
       stack_delay_ns_(from_us(plant.timing.stack_delay_us)),
       has_policing_(plant.network.has_policing()),
       has_asynchronous_shaping_(plant.network.has_asynchronous_shaping()),
-      streams_(flows.size()),
+      stream_ids_(flows.size()),
       arrivals_((topology_.devices.size() - node_count_) * kPortGroupCount) {
   max_residences_ns_.fill(from_us(plant.network.background_max_residence_us));
   max_residences_ns_.front() = from_us(plant.network.control_max_residence_us);
   for (auto& times_ns : group_eligibility_times_ns_) times_ns.assign(get_port_count(topology_), -kNever);
 
   const std::vector<TimeNs> tolerances_ns = compute_policer_tolerances(plant, flows, lan);
-  for (std::size_t index = 0; index < flows.size(); ++index) {
-    const Flow& flow = flows[index];
-    Stream& stream = streams_[index];
-    stream = {.route = forwarding_.get_route(static_cast<FlowId>(index)),
+  std::uint32_t bucket_count = 0;
+  for (const FlowId flow_id : list_stream_flows(flows)) {
+    const Flow& flow = flows[flow_id];
+    const Route& route = forwarding_.get_route(flow_id);
+    stream_ids_[flow_id] = static_cast<StreamId>(streams_.size());
+    Stream& stream = streams_.emplace_back();
+    stream = {.route = route,
+              .first_shaper_bucket = std::exchange(bucket_count, bucket_count + route.hop_count),
               .max_frame_bytes = flow.max_frame_bytes,
               .source = flow.source,
               .source_switch = topology_.devices[flow.source].parent,
@@ -46,27 +50,18 @@ SwitchIngress::SwitchIngress(const PlantConfig& plant, const FlowTable& flows, L
     if (!plant.network.shaping) continue;
     stream.committed_rate = WireRate(flow.rate_mbit_s);
     stream.shaper_capacity_ns = stream.committed_rate.get_duration_ns(flow.burst_bytes);
-    stream.policer_capacity_ns = stream.shaper_capacity_ns + tolerances_ns[index];
-  }
-
-  // The buckets of control flows come first, so that the ones used in every cycle are contiguous.
-  std::uint32_t bucket_count = 0;
-  for (const bool is_control : {true, false}) {
-    for (Stream& stream : streams_) {
-      if ((stream.traffic_class == TrafficClass::kControl) != is_control) continue;
-      stream.first_shaper_bucket = std::exchange(bucket_count, bucket_count + stream.route.hop_count);
-    }
+    stream.policer_capacity_ns = stream.shaper_capacity_ns + tolerances_ns[flow_id];
   }
   shaper_buckets_.resize(bucket_count);
 }
 
-void SwitchIngress::add_packet(const Packet& packet) {
+void SwitchIngress::add_packet(const Packet& packet, StreamId stream_id) {
   const FrameEnvelope& envelope = packet.envelope;
-  const Stream& stream = streams_[envelope.flow];
+  const Stream& stream = streams_[stream_id];
   get_arrivals(stream.source_switch, PortGroup::kSources)
       .add_frame({.time_ns = packet.publish_time_ns + envelope.shaper_delay_ns + stack_delay_ns_,
                   .packet = &packet,
-                  .flow = envelope.flow,
+                  .stream = stream_id,
                   .wire_bytes = static_cast<std::uint16_t>(envelope.size + frame_overhead_bytes_),
                   .destination = envelope.destination,
                   .hop_index = stream.route.source_hop_index,

@@ -32,14 +32,15 @@ class SwitchIngress {
   }
 
   /// Adds a published packet to the arrivals of its source's port.
-  void add_packet(const Packet& packet);
+  void add_packet(const Packet& packet, StreamId stream_id);
+  [[nodiscard]] StreamId get_stream_id(FlowId flow) const { return stream_ids_[flow]; }
 
   /// Accepts a frame that `port` sent to `switch_device`, which has `hop_index` in the frame's route. `time_ns`
   /// includes the switch delay, and ascends for each port and class.
   [[gnu::always_inline]] void receive_frame(PortGroup sender_group, PortId port, DeviceId switch_device,
                                             const FrameOffer& offer, std::uint16_t hop_index, TimeNs time_ns) {
     const TransitFrame& frame = offer.frame;
-    Stream& stream = streams_[frame.flow];
+    Stream& stream = streams_[frame.stream];
     // Duplicates bypass the meters: they exist to test the receivers, and must not displace the originals.
     if (!frame.is_duplicate) [[likely]] {
       if (sender_group == PortGroup::kSources && has_policing_ && !police_frame(stream, offer, time_ns)) [[unlikely]] {
@@ -55,7 +56,8 @@ class SwitchIngress {
     const auto link = static_cast<DeviceId>(port);
     const RouteHop& hop = forwarding_.get_hop(stream.route, hop_index);
     bool goes_up = hop.parent_hop_index != kNoHop;
-    bool goes_down = hop.branch_count > 1;
+    const bool has_ingress_branch = sender_group == PortGroup::kUp || stream.route.has_source_branch;
+    bool goes_down = hop.branch_count > (has_ingress_branch ? 1 : 0);
     if (frame.destination != kNoNode) [[unlikely]] {
       goes_down = find_child_towards(switch_device, frame.destination) != kNoDevice;
       goes_up = goes_up && !goes_down;
@@ -64,11 +66,13 @@ class SwitchIngress {
     if (goes_down) get_arrivals(switch_device, PortGroup::kDown).add_frame(frame, time_ns, hop_index, link);
   }
 
-  [[nodiscard]] std::uint16_t get_source_hop_index(FlowId flow) const { return streams_[flow].route.source_hop_index; }
+  [[nodiscard]] std::uint16_t get_source_hop_index(StreamId stream) const {
+    return streams_[stream].route.source_hop_index;
+  }
 
   /// Returns the children to which the frame's switch forwards it. They can include the frame's ingress link.
   [[nodiscard]] std::span<const RouteBranch> get_branches(const TransitFrame& frame) const {
-    const RouteHop& hop = forwarding_.get_hop(streams_[frame.flow].route, frame.hop_index);
+    const RouteHop& hop = forwarding_.get_hop(streams_[frame.stream].route, frame.hop_index);
     return frame.destination == kNoNode ? forwarding_.get_branches(hop) : find_branch_towards(hop, frame.destination);
   }
 
@@ -80,11 +84,11 @@ class SwitchIngress {
   /// What the data path needs of a Flow, in one cache line.
   struct alignas(64) Stream {
     Route route;
+    std::uint32_t first_shaper_bucket = 0;
     WireRate committed_rate;
     TimeNs shaper_capacity_ns = 0;
     TimeNs policer_capacity_ns = 0;
     MeterBucket policer_bucket;
-    std::uint32_t first_shaper_bucket = 0;
     int max_frame_bytes = 0;
     NodeId source = kNoNode;
     DeviceId source_switch = kNoDevice;
@@ -134,6 +138,8 @@ class SwitchIngress {
   bool has_policing_;
   bool has_asynchronous_shaping_;
   std::array<TimeNs, kTrafficClassCount> max_residences_ns_{};
+  /// Indexed by FlowId.
+  std::vector<StreamId> stream_ids_;
   std::vector<Stream> streams_;
   /// One for each flow and each switch of its route.
   std::vector<MeterBucket> shaper_buckets_;

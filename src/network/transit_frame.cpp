@@ -1,5 +1,7 @@
 #include "network/transit_frame.h"
 
+#include <numeric>
+
 namespace peerex {
 namespace {
 
@@ -40,6 +42,14 @@ TransitFrame* merge_runs(TransitFrame* first, TransitFrame* last, int level, std
 }
 
 }  // namespace
+
+std::vector<FlowId> list_stream_flows(const FlowTable& flows) {
+  std::vector<FlowId> stream_flows(flows.size());
+  std::iota(stream_flows.begin(), stream_flows.end(), 0);
+  std::ranges::stable_partition(stream_flows,
+                                [&](FlowId flow) { return flows[flow].traffic_class == TrafficClass::kControl; });
+  return stream_flows;
+}
 
 // A natural merge sort. std::stable_sort allocates on every call and does not exploit existing runs.
 std::span<const TransitFrame> ArrivalList::sort_frames(TimeNs limit_ns, std::vector<TransitFrame>& scratch) {

@@ -7,12 +7,18 @@
 
 namespace peerex {
 
+/// A LAN's own number for a flow. Control flows come first, so that the state which every cycle touches is contiguous.
+using StreamId = std::uint16_t;
+
+/// Returns the flow of each StreamId: the control flows and then the others, both in table order.
+[[nodiscard]] std::vector<FlowId> list_stream_flows(const FlowTable& flows);
+
 /// One copy of a packet inside the LAN. It repeats the fields that every hop needs, to avoid loading the packet.
 struct TransitFrame {
   /// When the frame is offered to its next egress ports.
   TimeNs time_ns = 0;
   const Packet* packet = nullptr;
-  FlowId flow = 0;
+  StreamId stream = 0;
   std::uint16_t wire_bytes = 0;
   NodeId destination = kNoNode;
   /// Index, within the flow's route, of the next switch; among the arrivals of down ports, of the present one.
@@ -32,11 +38,13 @@ struct TransitFrame {
   }
 };
 
-/// A frame on the inlined path through a port. The repeated fields stay in registers, and a constant `traffic_class`
+/// A frame on the inlined path through a port. The repeated fields stay in registers, and a constant `is_express`
 /// lets the compiler specialise that path.
 struct FrameOffer {
   const TransitFrame& frame;
-  TrafficClass traffic_class = frame.traffic_class;
+  /// The frame has strict priority over all others.
+  bool is_express = false;
+  TrafficClass traffic_class = is_express ? TrafficClass::kControl : frame.traffic_class;
   TimeNs time_ns = frame.time_ns;
   std::int64_t wire_bytes = frame.wire_bytes;
 };

@@ -1,6 +1,9 @@
 #include <gmock/gmock.h>
 
+#include <nlohmann/json.hpp>
+
 #include "network/counters.h"
+#include "network/statistics.h"
 #include "tests/network/support/test_network.h"
 
 // Closed-form cases. At 1 Gbit/s a byte takes 8 ns, so 125 bytes take 1 us.
@@ -143,6 +146,18 @@ TEST_F(LanTiming, FullQueueDropsTheNewestFramesOfItsClassOnly) {
   run_network();
   EXPECT_THAT(get_delivered_tags(), ElementsAre(0, 5, 1, 2));
   EXPECT_EQ(get_drop_count(get_up_port(0), TrafficClass::kRecord, DropReason::kQueueFull), 2);
+}
+
+TEST_F(LanTiming, CountersCarryPast16BitsAndTheLoadSeriesStaysBounded) {
+  const FlowId flow = network.add_flow(0, {kReceiver});
+  for (TimeNs index = 0; index < 140'000; ++index) network.add_packet(index / 2 * 100'000, {.flow = flow, .size = 625});
+  lan.emplace(network.plant, network.flows, 0, 1);
+  ASSERT_EQ(run_lan(*lan, network, 7 * kSecond, {}, kMillisecond).size(), 140'000);
+  const nlohmann::json statistics = make_lan_statistics(*lan);
+  EXPECT_EQ(statistics["ports"][0]["queue_delay_histogram"], nlohmann::json({70'000, 0, 0, 70'000}));
+  EXPECT_EQ(statistics["queue_delay_bucket_lower_us"][3], 4);
+  EXPECT_EQ(statistics["load"]["interval_ms"], 40);
+  EXPECT_EQ(statistics["load"]["ports"][0]["mbit_s"]["control"], nlohmann::json(std::vector(175, 100.0)));
 }
 
 TEST_F(LanTiming, SharedRecordPeakExcludesRetransmissionsAndPortsWithoutControl) {

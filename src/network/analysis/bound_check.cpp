@@ -33,11 +33,12 @@ void check_maxima(const NetworkAnalysis& analysis, LanId lan_id, const Lan& lan,
                                            is_disturbed ? "unscheduled" : "scheduled", bound));
   };
 
-  for (const FlowAnalysis& result : analysis.lans[lan_id].flows) {
+  for (std::size_t index = 0; index < maxima.latencies_ns.size(); ++index) {
+const FlowAnalysis& result = analysis.lans[lan_id].flows[index];
     const Flow& flow = analysis.flows[result.flow];
     if (is_exempt(flow.source)) continue;
     compare_with_bound(
-        to_us(maxima.latencies_ns[result.flow]), result.latency_us, kRoundingToleranceUs, check.max_latency_ratio,
+        to_us(maxima.latencies_ns[index]), result.latency_us, kRoundingToleranceUs, check.max_latency_ratio,
         fmt::format("latency_us of {} from {}", get_name(flow.topic), topology.devices[flow.source].link_name));
   }
   for (PortId port = 0; port < get_port_count(topology); ++port) {
