@@ -65,6 +65,12 @@ void EgressPorts::visit_queued_frames(TrafficClass traffic_class, const FrameVis
   }
 }
 
+bool EgressPorts::has_pending_injections() const {
+  return std::ranges::any_of(deferred_ports_, [&](const std::vector<PortId>& ports) {
+    return std::ranges::any_of(ports, [&](PortId port) { return details_[port].has_injections(); });
+  });
+}
+
 void EgressPorts::release_packet_copies() {
   if (!copies_.is_collection_due()) return;
   std::vector<const Packet*> referenced_packets;
@@ -234,8 +240,7 @@ void EgressPorts::discard_frames(PortId port, TimeNs cutoff_ns, DropReason reaso
 
 void EgressPorts::update_port_flags(PortId port) {
   PortDetail& detail = details_[port];
-  detail.has_deferred_work =
-      !detail.is_empty() || (detail.faults && detail.faults->get_next_injection_time() != kNever);
+  detail.has_deferred_work = !detail.is_empty() || detail.has_injections();
   ports_[port].is_plain = !detail.has_deferred_work && !detail.is_intercepted;
   if (detail.has_deferred_work && !detail.is_listed) {
     detail.is_listed = true;

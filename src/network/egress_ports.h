@@ -49,6 +49,9 @@ class EgressPorts {
   void clear_port(PortId port);
   /// Visits at least the frames of `traffic_class` that are queued or being transmitted.
   void visit_queued_frames(TrafficClass traffic_class, const FrameVisitor& visit) const;
+  [[nodiscard]] bool has_packet_copies() const { return !copies_.is_empty(); }
+  /// True if a port babbles, or holds a duplicate that is not yet due.
+  [[nodiscard]] bool has_pending_injections() const;
   /// Frees the packets of the duplicates and babble that have left the LAN. Amortised O(1) per packet.
   void release_packet_copies();
 
@@ -94,6 +97,7 @@ class EgressPorts {
     TimeNs remaining_ns = 0;
     std::function<void(const Delivery&)> tap;
 
+    [[nodiscard]] bool has_injections() const { return faults && faults->get_next_injection_time() != kNever; }
     [[nodiscard]] bool is_empty() const { return queue_mask == 0 && preemptable == Preemptable::kNone; }
   };
 

@@ -54,13 +54,20 @@ class Lan::Implementation {
 
   [[nodiscard]] TimeNs find_oldest_publish_time(TrafficClass traffic_class) const {
     TimeNs oldest_ns = now_ns_;
-    const FrameVisitor visit = [&](const TransitFrame& frame) {
+    visit_frames(traffic_class, [&](const TransitFrame& frame) {
       if (frame.traffic_class != traffic_class || frame.is_copy) return;
       oldest_ns = std::min(oldest_ns, frame.packet->publish_time_ns);
-    };
-    ingress_.visit_frames(visit);
-    egress_.visit_queued_frames(traffic_class, visit);
+    });
     return oldest_ns;
+  }
+
+  [[nodiscard]] bool holds_control_copies() const {
+    if (!egress_.has_packet_copies()) return false;
+    bool holds_copy = egress_.has_pending_injections();
+    visit_frames(TrafficClass::kControl, [&](const TransitFrame& frame) {
+      holds_copy = holds_copy || (frame.is_copy && frame.traffic_class == TrafficClass::kControl);
+    });
+    return holds_copy;
   }
 
   void set_link_tap(DeviceId device, const LinkTap& tap) {
@@ -73,6 +80,12 @@ class Lan::Implementation {
   [[nodiscard]] const ScheduleMonitor& get_schedule_monitor() const { return schedule_monitor_; }
 
  private:
+  /// Visits at least the frames of `traffic_class`.
+  void visit_frames(TrafficClass traffic_class, const FrameVisitor& visit) const {
+    ingress_.visit_frames(visit);
+    egress_.visit_queued_frames(traffic_class, visit);
+  }
+
   void update_disturbance() {
     const TimeNs end_ns = schedule_monitor_.get_disturbance_end();
     counters_.set_disturbed(now_ns_ < end_ns ||
@@ -161,6 +174,8 @@ void Lan::set_active_events(std::span<const Event* const> events) { implementati
 TimeNs Lan::find_oldest_publish_time(TrafficClass traffic_class) const {
   return implementation_->find_oldest_publish_time(traffic_class);
 }
+
+bool Lan::holds_control_copies() const { return implementation_->holds_control_copies(); }
 
 void Lan::set_link_tap(DeviceId device, const LinkTap& tap) { implementation_->set_link_tap(device, tap); }
 

@@ -73,6 +73,10 @@ class Lan {
   /// the last advance() limit. O(switches + queued packets of the class).
   [[nodiscard]] TimeNs find_oldest_publish_time(TrafficClass traffic_class) const;
 
+  /// False only if no later advance() can deliver a transient control frame that the LAN has already made or
+  /// scheduled. O(1) until the first duplicate or babble, and then as find_oldest_publish_time().
+  [[nodiscard]] bool holds_control_copies() const;
+
   /// Installs `tap` on both directions of the link of `device`, replacing any earlier tap on that link.
   void set_link_tap(DeviceId device, const LinkTap& tap);
 

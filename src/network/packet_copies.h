@@ -12,6 +12,7 @@ class PacketCopies {
   /// Returns a packet that is valid until a collect_garbage() call that does not list it.
   const Packet* add_packet(const Packet& header, ByteView payload);
 
+  [[nodiscard]] bool is_empty() const { return packets_.empty(); }
   /// True when enough packets were added since the last collection to amortise the next one.
   [[nodiscard]] bool is_collection_due() const { return packets_.size() >= 2 * surviving_count_ + 64; }
   void collect_garbage(std::vector<const Packet*> referenced_packets);

@@ -93,6 +93,16 @@ TEST_F(LanFault, NoiseLosesCorruptsAndDuplicatesAtItsRatios) {
   }
 }
 
+TEST_F(LanFault, ReportsADelayedControlDuplicateUntilItIsDelivered) {
+  network.add_packet(0, {.destination = 1, .size = 125});
+  const std::vector<Event> events{
+      {.type = EventType::kLinkNoise, .duration_ns = kMillisecond, .duplicate_ratio = 1, .duplicate_delay_us = 3000}};
+  EXPECT_EQ(run_network(events, 2 * kMillisecond).size(), 1);
+  EXPECT_TRUE(lan->holds_control_copies());
+  EXPECT_EQ(run_network(events, 4 * kMillisecond).size(), 2);
+  EXPECT_FALSE(lan->holds_control_copies());
+}
+
 TEST_F(LanFault, BabbleSendsFillerAndThenRepeatsTheNewestFrame) {
   network.plant.network.shaping = false;
   network.flows[0].max_frame_bytes = 125;

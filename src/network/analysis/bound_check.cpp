@@ -34,7 +34,7 @@ void check_maxima(const NetworkAnalysis& analysis, LanId lan_id, const Lan& lan,
   };
 
   for (std::size_t index = 0; index < maxima.latencies_ns.size(); ++index) {
-const FlowAnalysis& result = analysis.lans[lan_id].flows[index];
+    const FlowAnalysis& result = analysis.lans[lan_id].flows[index];
     const Flow& flow = analysis.flows[result.flow];
     if (is_exempt(flow.source)) continue;
     compare_with_bound(
