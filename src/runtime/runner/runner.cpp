@@ -8,36 +8,16 @@
 #include "runtime/host/data_directory.h"
 #include "runtime/host/inprocess_executor.h"
 #include "runtime/runner/network_monitor.h"
+#include "runtime/simulator/task_placement.h"
 
 namespace peerex {
 namespace {
 
-/// In one process a step is cheaper than moving its frames to another core, so each worker gets whole units.
-WorkerAssignment assign_units(const Layout& layout, int job_count) {
-  constexpr std::int64_t kMinUnitsPerWorker = 2;
-  const int units_per_worker = static_cast<int>(std::max(kMinUnitsPerWorker, ceil_div(layout.unit_count, job_count)));
-  const int unit_worker_count = static_cast<int>(ceil_div(layout.unit_count, units_per_worker));
-  const int worker_count = unit_worker_count == 1 ? 1 : std::min(job_count, unit_worker_count + layout.archive_count);
-  WorkerAssignment assignment{std::vector(worker_count, -1)};
-  for (int node = 0; node < layout.get_node_count(); ++node) {
-    const UnitId unit = layout.get_unit(node);
-    assignment.node_workers.push_back(unit == kNoUnit ? (unit_worker_count + layout.get_role_index(node)) % worker_count
-                                                      : unit / units_per_worker);
-  }
-  return assignment;
-}
-
-/// With a process for each node the context switches dominate, so each window's nodes are spread over all workers.
-WorkerAssignment assign_processes(const Layout& layout, int job_count) {
-  constexpr int kMinNodesPerWorker = 18;
-  std::vector<int> cpus = get_allowed_cpus();
-  // Small plants that run side by side then tend to use different cores.
-  std::ranges::rotate(cpus, std::ranges::find(cpus, sched_getcpu()));
-  cpus.resize(std::clamp(layout.get_node_count() / kMinNodesPerWorker, 1, job_count));
-  WorkerAssignment assignment{cpus};
-  for (int node = 0; node < layout.get_node_count(); ++node)
-    assignment.node_workers.push_back(node % static_cast<int>(cpus.size()));
-  return assignment;
+/// With few workers every core is busy anyway, and long windows and batches cost the least.
+SchedulingPolicy choose_policy(Runtime runtime, std::size_t worker_count) {
+  if (worker_count < 5) return {};
+  return {.max_batch_size = runtime == Runtime::kLockstep ? 128 / worker_count + 1 : 16,
+          .max_window_ns = 120 * kMicrosecond};
 }
 
 nlohmann::json describe_step_times(const PlantConfig& plant, const SimulationResult& result) {
@@ -76,6 +56,7 @@ void record_run(const Scenario& scenario, const RunOptions& options) {
   SimulationOptions simulation = options.simulation;
   const int job_count = std::min(options.job_count, static_cast<int>(get_allowed_cpus().size()));
   simulation.assignment = (is_lockstep ? assign_processes : assign_units)(plant.layout, job_count);
+  simulation.policy = options.policy.value_or(choose_policy(options.runtime, simulation.assignment.worker_cpus.size()));
   if (options.edit_assignment) options.edit_assignment(simulation.assignment);
   if (!simulation.create_executor) {
     simulation.create_executor =
@@ -96,8 +77,7 @@ void record_run(const Scenario& scenario, const RunOptions& options) {
   info.duration_ns = result.duration_ns;
   info.process_count = is_lockstep ? processes.process_count : 1;
   info.details["step_cpu"] = describe_step_times(plant, result);
-  info.details["simulator"] = {{"worker_count", simulation.assignment.worker_cpus.size()},
-                               {"window_count", result.window_count}};
+  info.details["simulator"] = {{"worker_busy_pct", result.worker_busy_pct}, {"window_count", result.window_count}};
   if (simulation.speed > 0) info.details["pacing"] = describe_pacing(simulation.speed, result.lags);
   if (is_lockstep) {
     info.details["transport"] = {{"name", get_name(options.transport)},

@@ -28,7 +28,9 @@ struct RunOptions {
   std::function<void(WorkerAssignment&)> edit_assignment;
   /// Optional; called before the history is finished.
   std::function<void(RunInfo&)> edit_run_info;
-  /// The runner sets `assignment` and, unless it is given, `create_executor`.
+  /// Replaces the policy that suits the runtime and the number of workers.
+  std::optional<SchedulingPolicy> policy;
+  /// The runner sets `assignment`, `policy` and, unless it is given, `create_executor`.
   SimulationOptions simulation;
 };
 

@@ -8,6 +8,10 @@ namespace {
 /// The backlog of a paused gateway's sockets. Further requests get no reply.
 constexpr std::size_t kMaxQueuedClientRequests = 4096;
 
+bool is_off_schedule(const NodeCondition& condition) {
+  return condition.clock_error || condition.output_delay_ns > 0 || condition.is_babbling;
+}
+
 bool affects_lans(EventType type) {
   using enum EventType;
   return type == kCrash || type == kIsolate || type == kBabble || type == kLinkDown || type == kLinkNoise ||
@@ -16,15 +20,16 @@ bool affects_lans(EventType type) {
 
 }  // namespace
 
-EventInjector::EventInjector(SimulatedPlant& plant, StepScheduler& scheduler, NodeExecutor& executor,
-                             DeferredOutputs& deferred, ReplayLog& replay_log)
+EventInjector::EventInjector(SimulatedPlant& plant, NodeExecutor& executor, DeferredOutputs& deferred,
+                             ReplayLog& replay_log)
     : plant_(plant),
-      scheduler_(scheduler),
+
       executor_(executor),
       deferred_(deferred),
       replay_log_(replay_log),
       operators_(plant.scenario),
       clients_(plant.scenario, plant.history),
+      ended_irregular_until_ns_(plant.irregular_until_ns),
       boot_counts_(plant.nodes.size()) {
   for (const Event& event : plant.scenario.events) {
     timeline_.add_event(event);
@@ -32,7 +37,7 @@ EventInjector::EventInjector(SimulatedPlant& plant, StepScheduler& scheduler, No
   }
   for (std::size_t node = 0; node < plant.nodes.size(); ++node) {
     boot_node(node);
-    scheduler.start_node(node, plant.progress.network_ns);
+    plant.nodes[node].timer.start(plant.start_ns);
   }
 }
 
@@ -48,7 +53,8 @@ TimeNs EventInjector::get_acknowledgement_limit_ns() const {
   const Layout& layout = plant_.scenario.plant.layout;
   TimeNs limit_ns = kNever;
   for (int index = 0; timeline_.is_waiting_for_acknowledgement() && index < layout.gateway_count; ++index) {
-    limit_ns = std::min(limit_ns, scheduler_.get_next_release_ns(layout.get_node(NodeRole::kGateway, kNoUnit, index)));
+    limit_ns =
+        std::min(limit_ns, plant_.nodes[layout.get_node(NodeRole::kGateway, kNoUnit, index)].timer.get_release_ns());
   }
   return limit_ns;
 }
@@ -67,8 +73,7 @@ void EventInjector::apply_events(TimeNs time_ns) {
 void EventInjector::apply_transition(const EventTimeline::Transition& transition, const Event& event) {
   plant_.history.append(0, std::max<TimeNs>(transition.time_ns, 0),
                         EventRow{transition.event_index, transition.is_start});
-  if (transition.is_start && (affects_node_condition(event.type) || affects_lans(event.type)))
-    past_faults_.push_back(event);
+
   if (affects_node_condition(event.type)) update_node(transition, event);
   if (affects_lans(event.type)) {
     for (Lan& lan : plant_.lans) lan.set_active_events(timeline_.get_active_events());
@@ -100,31 +105,49 @@ void EventInjector::update_node(const EventTimeline::Transition& transition, con
     node.client_requests.clear();
     node.manual_trigger = false;
   } else if (previous.is_crashed && !condition.is_crashed) {
-    node.boot_time_ns = now_ns;
     node.inbox.discard_before(now_ns);
     boot_node(id);
     if (condition.is_paused && !process_faults_.contains(id)) executor_.set_paused(id, true);
   } else if (previous.is_paused != condition.is_paused && !condition.is_crashed && !is_observed_pause) {
     executor_.set_paused(id, condition.is_paused);
   }
-  if (event.type == EventType::kClockError) scheduler_.set_clock_fault(id, condition.clock_error, now_ns);
+  if (event.type == EventType::kClockError) node.timer.set_clock_fault(condition.clock_error, now_ns);
   if (event.type == EventType::kSensorFault) node.transducer->set_fault(condition.sensor_fault);
 
+  if (node.unit != kNoUnit) {
+    plant_.trackers[node.unit].set_babbling(id, condition.is_babbling);
+    update_irregular_time(id, previous, now_ns);
+  }
+
+  node.has_fault = condition.has_fault;
   node.inbox.copy_payloads();
   if (!condition.is_running()) {
-    scheduler_.stop_node(id);
+    node.timer.stop();
     // A bridge that is paused between choosing and firing has not armed its gate timer.
     for (StepEvidence& evidence : deferred_.evidence) {
       if (is_own(evidence)) evidence.firing.reset();
     }
   } else if (!previous.is_running()) {
-    scheduler_.start_node(id, now_ns);
+    node.timer.start(now_ns);
     for (DeferredFrames& frames : deferred_.frames) {
-      if (!is_own(frames)) continue;
-      frames.publish_ns = std::max(frames.publish_ns, now_ns);
-      scheduler_.add_late_publication(id, frames.publish_ns);
+      if (is_own(frames)) frames.publish_ns = std::max(frames.publish_ns, now_ns);
     }
   }
+}
+
+void EventInjector::update_irregular_time(NodeId node, const NodeCondition& previous, TimeNs now_ns) {
+  const Layout& layout = plant_.scenario.plant.layout;
+  const UnitId unit = layout.get_unit(node);
+  // Held frames leave at once, delayed ones within their delay, and a timer returns to its schedule within two cycles.
+  TimeNs& ended_ns = ended_irregular_until_ns_[unit];
+  if (previous.is_paused || is_off_schedule(previous)) {
+    ended_ns = std::max(ended_ns, now_ns + previous.output_delay_ns + 2 * plant_.cycle_ns);
+  }
+  const std::span unit_nodes(&plant_.nodes[layout.get_node(NodeRole::kController, unit, 0)],
+                             layout.get_nodes_per_unit());
+  const bool is_irregular =
+      std::ranges::any_of(unit_nodes, [](const SimulatedNode& member) { return is_off_schedule(member.condition); });
+  plant_.irregular_until_ns[unit] = is_irregular ? kNever : ended_ns;
 }
 
 void EventInjector::boot_node(NodeId node) {
@@ -162,8 +185,9 @@ void EventInjector::release_evidence() {
 }
 
 TimeNs EventInjector::find_injection_time_ns() const {
-  const TimeNs time_ns = std::max({plant_.progress.network_ns + 1, scheduler_.find_last_release_ns() + 1,
-                                   plant_.physics.get_next_step_time_ns(), TimeNs{0}});
+  // A step that latched before the end of the segment releases its outputs within a cycle.
+  const TimeNs time_ns =
+      std::max({plant_.segment_end_ns + plant_.cycle_ns, plant_.physics.get_next_step_time_ns(), TimeNs{0}});
   return ceil_div(time_ns, kMicrosecond) * kMicrosecond;
 }
 
@@ -176,19 +200,19 @@ TimeNs EventInjector::inject_event(Event event) {
   return event.start_ns;
 }
 
-void EventInjector::add_process_fault(const Activation& activation, ProcessChange change) {
-  scheduler_.cancel_last_step(activation.node);
-  // A pause must precede the latch to prevent the step. A crash anywhere up to the release discards the step, and must
-  // not precede the network's time, because it also discards the frames in the node's ports.
-  const TimeNs start_ns =
-      std::max(activation.latch_ns, change == ProcessChange::kKilled ? plant_.progress.network_ns : -kNever);
-  process_faults_.insert_or_assign(activation.node, open_process_fault(activation.node, change, start_ns));
+void EventInjector::add_process_fault(NodeId node, ProcessChange change) {
+  // A pause must precede the latch to prevent the step. A crash at the release instant discards the step, and the LANs,
+  // in which it discards the frames in the node's ports, have not passed that instant.
+  NodeTimer& timer = plant_.nodes[node].timer;
+  const TimeNs start_ns = change == ProcessChange::kKilled ? timer.get_release_ns() : timer.get_latch_ns();
+  timer.stop();
+  process_faults_.insert_or_assign(node, open_process_fault(node, change, start_ns));
 }
 
 void EventInjector::poll_process_faults() {
   for (auto& [node, fault] : process_faults_) {
     const ProcessChange change = executor_.poll_failed_node(node);
-    if (change == fault.change || fault.replay_entry.start_ns >= plant_.progress.network_ns) continue;
+    if (change == fault.change || fault.replay_entry.start_ns >= plant_.segment_end_ns) continue;
     const TimeNs end_ns = find_injection_time_ns();
     timeline_.end_event(fault.event_index, end_ns);
     replay_log_.close_event(fault.replay_entry, end_ns);

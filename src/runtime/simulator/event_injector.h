@@ -11,12 +11,11 @@
 
 namespace peerex {
 
-/// Applies scripted, generated and unscripted events to the simulated plant. It runs only between windows.
+/// Applies scripted, generated and unscripted events to the simulated plant. It runs only between segments.
 class EventInjector {
  public:
   /// Starts every node. The references outlive the injector.
-  EventInjector(SimulatedPlant& plant, StepScheduler& scheduler, NodeExecutor& executor, DeferredOutputs& deferred,
-                ReplayLog& replay_log);
+  EventInjector(SimulatedPlant& plant, NodeExecutor& executor, DeferredOutputs& deferred, ReplayLog& replay_log);
 
   /// No event starts or ends before the result, which is at most the end of the run.
   [[nodiscard]] TimeNs get_event_limit_ns() const;
@@ -31,10 +30,8 @@ class EventInjector {
   [[nodiscard]] TimeNs find_injection_time_ns() const;
   TimeNs inject_event(Event event);
 
-  [[nodiscard]] std::span<const Event> get_past_faults() const { return past_faults_; }
-
   /// Turns a step that failed because of an outside signal into a crash or pause event that has the same effect.
-  void add_process_fault(const Activation& activation, ProcessChange change);
+  void add_process_fault(NodeId node, ProcessChange change);
   /// Ends the events of processes that have been continued or may be restarted.
   void poll_process_faults();
 
@@ -47,6 +44,7 @@ class EventInjector {
 
   void apply_transition(const EventTimeline::Transition& transition, const Event& event);
   void update_node(const EventTimeline::Transition& transition, const Event& event);
+  void update_irregular_time(NodeId node, const NodeCondition& previous, TimeNs now_ns);
   void boot_node(NodeId node);
   void send_request(const Event& event, int client_index);
   [[nodiscard]] ProcessFault open_process_fault(NodeId node, ProcessChange change, TimeNs start_ns);
@@ -55,14 +53,14 @@ class EventInjector {
   [[nodiscard]] TimeNs get_next_event_time_ns() const;
 
   SimulatedPlant& plant_;
-  StepScheduler& scheduler_;
   NodeExecutor& executor_;
   DeferredOutputs& deferred_;
   ReplayLog& replay_log_;
   EventTimeline timeline_;
   OperatorTraffic operators_;
   SetpointClients clients_;
-  std::vector<Event> past_faults_;
+  /// For each unit, SimulatedPlant::irregular_until_ns for the faults that have ended.
+  std::vector<TimeNs> ended_irregular_until_ns_;
   std::vector<std::uint64_t> boot_counts_;
   std::map<NodeId, ProcessFault> process_faults_;
   /// The pause events that mirror an outside SIGSTOP; the executor must not signal their processes.

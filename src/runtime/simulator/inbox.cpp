@@ -32,7 +32,9 @@ void Inbox::Entry::copy_payload() {
 }
 
 void Inbox::add_delivery(const Delivery& delivery, LanId lan, bool copy_payload) {
-  Queue& queue = queues_[(delivery.traffic_class == TrafficClass::kControl ? 0 : kLanCount) + lan];
+  const std::size_t index = (delivery.traffic_class == TrafficClass::kControl ? 0 : kLanCount) + lan;
+  occupied_queues_ |= 1U << index;
+  Queue& queue = queues_[index];
   const ByteView payload = delivery.packet->get_payload();
   Entry& added = queue.emplace_back();
   added.arrival_time_ns = delivery.arrival_time_ns;
@@ -50,28 +52,32 @@ void Inbox::add_delivery(const Delivery& delivery, LanId lan, bool copy_payload)
   }
 }
 
-void Inbox::collect_frames(TimeNs latch_ns, std::vector<ReceivedFrame>& frames) const {
+std::span<const ReceivedFrame> Inbox::collect_frames(TimeNs latch_ns, std::vector<ReceivedFrame>& buffer) const {
+  if (buffer.empty()) buffer.resize(kMaxControlFramesPerStep + kMaxBackgroundFramesPerStep);
+  ReceivedFrame* next = buffer.data();
   for (std::size_t index = 0; index < queues_.size(); ++index) {
+    const LanId lan = index % kLanCount;
+    const std::ptrdiff_t due_count = index < kLanCount ? due_counts_[lan] : 0;
+    for (const auto& packets : std::span(due_frames_).first(due_count)) {
+      *next++ = {packets[lan]->get_payload().data(), packets[lan]->envelope.size, lan};
+    }
+    if ((occupied_queues_ >> index & 1) == 0) continue;
     const Queue& queue = queues_[index];
-    if (queue.empty()) continue;
     const std::ptrdiff_t arrived_count = find_first_after(queue, get_poll_time_ns(index, latch_ns)) - queue.begin();
-    for (const Entry& entry : std::span(queue).first(std::min(arrived_count, get_capacity(index)))) {
-      ReceivedFrame& frame = frames.emplace_back();
-      frame.data = entry.data;
-      frame.size = entry.size;
-      frame.lan = index % kLanCount;
+    for (const Entry& entry : std::span(queue).first(std::min(arrived_count, get_capacity(index) - due_count))) {
+      *next++ = {entry.data, entry.size, lan};
     }
   }
-}
-
-void Inbox::consume_frames(TimeNs latch_ns) {
-  for (std::size_t index = 0; index < queues_.size(); ++index) {
-    Queue& queue = queues_[index];
-    if (!queue.empty()) queue.erase(queue.begin(), find_first_after(queue, get_poll_time_ns(index, latch_ns)));
-  }
+  return {buffer.data(), next};
 }
 
 void Inbox::copy_payloads() {
+  due_time_ns_ = -kNever;
+  for (std::size_t lan = 0; lan < kLanCount; ++lan) {
+    for (const auto& packets : std::span(due_frames_).first(std::exchange(due_counts_[lan], 0))) {
+      add_delivery({packets[lan], -kNever}, lan, true);
+    }
+  }
   for (Queue& queue : queues_) std::ranges::for_each(queue, &Entry::copy_payload);
 }
 
@@ -84,8 +90,12 @@ void Inbox::discard_overflow(TimeNs now_ns) {
   }
 }
 
-void Inbox::discard_before(TimeNs time_ns) {
-  for (Queue& queue : queues_) queue.erase(queue.begin(), find_first_after(queue, time_ns - 1));
+void Inbox::discard_arrived(TimeNs control_time_ns, TimeNs background_time_ns) {
+  for (std::size_t index = 0; index < queues_.size(); ++index) {
+    Queue& queue = queues_[index];
+    queue.erase(queue.begin(), find_first_after(queue, index < kLanCount ? control_time_ns : background_time_ns));
+    if (queue.empty()) occupied_queues_ &= ~(1U << index);
+  }
 }
 
 }  // namespace peerex

@@ -11,14 +11,17 @@ namespace peerex {
 class Pacer {
  public:
   /// `speed` is in plant seconds per wall second; 0 disables pacing.
-  explicit Pacer(double speed) : speed_(speed) {}
+  Pacer(double speed, TimeNs cycle_ns) : speed_(speed), cycle_ns_(cycle_ns) {}
 
+  /// Acts on the first call in each cycle.
   void wait_until(TimeNs plant_time_ns);
 
   [[nodiscard]] const DurationHistogram& get_lags() const { return lags_; }
 
  private:
   double speed_;
+  TimeNs cycle_ns_;
+  TimeNs next_cycle_ns_ = 0;
   std::optional<std::chrono::steady_clock::time_point> origin_;
   DurationHistogram lags_;
 };

@@ -3,9 +3,10 @@
 namespace peerex {
 
 Packet& PacketArena::create_packet(TimeNs publish_time_ns, const FrameEnvelope& envelope, const std::byte* payload) {
-  const std::size_t size = sizeof(Packet) + (envelope.size + alignof(Packet) - 1) / alignof(Packet) * alignof(Packet);
+  // Whole cache lines, because other cores read a packet while the next one is written.
+  const std::size_t size = (sizeof(Packet) + envelope.size + kCacheLineBytes - 1) / kCacheLineBytes * kCacheLineBytes;
   if (used_bytes_ + size > kBlockBytes) start_block();
-  std::byte* address = current_.bytes.get() + used_bytes_;
+  std::byte* address = current_.bytes->data() + used_bytes_;
   used_bytes_ += size;
   current_.last_publish_ns = std::max(current_.last_publish_ns, publish_time_ns);
   std::memcpy(address + sizeof(Packet), payload, envelope.size);
@@ -14,7 +15,7 @@ Packet& PacketArena::create_packet(TimeNs publish_time_ns, const FrameEnvelope& 
 
 void PacketArena::start_block() {
   if (current_.bytes) full_blocks_.push_back(std::move(current_));
-  if (free_blocks_.empty()) free_blocks_.push_back(std::make_unique<std::byte[]>(kBlockBytes));
+  if (free_blocks_.empty()) free_blocks_.push_back(std::make_unique<BlockBytes>());
   current_ = {std::move(free_blocks_.back())};
   free_blocks_.pop_back();
   used_bytes_ = 0;

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "core/prefetch.h"
 #include "network/lan.h"
 
 namespace peerex {
@@ -20,8 +21,10 @@ class PacketArena {
  private:
   static constexpr std::size_t kBlockBytes = 16'384;
 
+  struct alignas(kCacheLineBytes) BlockBytes : std::array<std::byte, kBlockBytes> {};
+
   struct Block {
-    std::unique_ptr<std::byte[]> bytes;
+    std::unique_ptr<BlockBytes> bytes;
     TimeNs last_publish_ns = -kNever;
     TimeNs reuse_time_ns = kNever;
   };
@@ -31,7 +34,7 @@ class PacketArena {
   Block current_;
   std::size_t used_bytes_ = kBlockBytes;
   std::deque<Block> full_blocks_;
-  std::vector<std::unique_ptr<std::byte[]>> free_blocks_;
+  std::vector<std::unique_ptr<BlockBytes>> free_blocks_;
 };
 
 }  // namespace peerex

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "config/schedule.h"
+#include "core/prefetch.h"
 
 namespace peerex {
 namespace {
@@ -34,16 +35,20 @@ TimeNs PhysicsCoupling::get_earliest_event_time_ns(TimeNs now_ns) const {
 
 void PhysicsCoupling::step(TimeNs end_ns) {
   const std::int64_t firing_step = next_step_ - 1;
+  prefetch_bytes(std::as_bytes(std::span(&firings_[get_ring_index(firing_step)], unit_firings_.size())));
   for (std::size_t unit = 0; unit < unit_firings_.size(); ++unit) {
     unit_firings_[unit] = {};
     const auto& slots = firings_[get_ring_index(firing_step) + unit];
     for (int bridge_index = 0; bridge_index < std::ssize(slots); ++bridge_index) {
       const FiringSlot& slot = slots[bridge_index];
-      if (slot.step == firing_step) unit_firings_[unit].add_firing(bridge_index, slot.firing);
+      if (slot.step == firing_step)
+        unit_firings_[unit].add_firing(
+            bridge_index, {.command_cycle = 0, .command = slot.command, .setpoint = slot.setpoint, .trim = slot.trim});
     }
   }
-  const std::span snapshots(&snapshots_[get_ring_index(next_step_++)], unit_firings_.size());
+  const std::span snapshots(&snapshots_[get_ring_index(next_step_)], unit_firings_.size());
   physics_.step(unit_firings_, snapshots);
+  ++next_step_;
   for (int unit = 0; unit < std::ssize(snapshots); ++unit) {
     const UnitSnapshot& snapshot = snapshots[unit];
     if (snapshot.time_ns >= 0 && snapshot.time_ns < end_ns) history_.append(unit, snapshot.time_ns, snapshot.machine);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <optional>
+#include <atomic>
 #include <vector>
 
 #include "history/writer.h"
@@ -21,44 +21,44 @@ class PhysicsCoupling {
 
   [[nodiscard]] StationPhysics& get_physics() { return physics_; }
 
-  /// Returns the step whose snapshot a sensor or bridge reads if it latches at latch_ns.
-  [[nodiscard]] std::int64_t get_reading_step(NodeRole role, UnitId unit, TimeNs latch_ns) const {
-    return floor_div(latch_ns - phases_ns_[unit] + (role == NodeRole::kSensor ? tolerance_ns_ : 0), cycle_ns_);
+  /// A sensor or bridge that latches at latch_ns reads the last step that starts by the result.
+  [[nodiscard]] TimeNs get_reading_time_ns(NodeRole role, UnitId unit, TimeNs latch_ns) const {
+    return latch_ns - phases_ns_[unit] + (role == NodeRole::kSensor ? tolerance_ns_ : 0);
   }
 
-  /// A sensor or bridge that latches before the result can be given its reading.
-  [[nodiscard]] TimeNs get_reading_limit_ns(NodeRole role, UnitId unit) const {
-    return get_next_step_time_ns() + phases_ns_[unit] - (role == NodeRole::kSensor ? tolerance_ns_ : 0);
-  }
-
-  [[nodiscard]] const UnitSnapshot& get_snapshot(std::int64_t step, UnitId unit) const {
-    return snapshots_[get_ring_index(step) + unit];
+  /// Requires get_reading_time_ns() < get_next_step_time_ns().
+  [[nodiscard]] const UnitSnapshot& get_snapshot(NodeRole role, UnitId unit, TimeNs latch_ns) const {
+    return snapshots_[get_ring_index(floor_div(get_reading_time_ns(role, unit, latch_ns), cycle_ns_)) + unit];
   }
 
   /// Different threads may add the firings of different bridges.
   void add_firing(UnitId unit, int bridge_index, TimeNs time_ns, const Firing& firing) {
     const std::int64_t step = floor_div(time_ns - phases_ns_[unit] - tolerance_ns_, cycle_ns_) + 1;
-    firings_[get_ring_index(step) + unit][bridge_index] = {step, firing};
+    if (firing.has_command())
+      firings_[get_ring_index(step) + unit][bridge_index] = {step, firing.command, firing.trim, firing.setpoint};
   }
 
   [[nodiscard]] TimeNs get_next_step_time_ns() const { return next_step_ * cycle_ns_; }
 
-  /// Returns whether the next step is due, if the network is at now_ns and all firings before fired_ns are added.
+  /// Returns whether the next step is due, once every step that releases before now_ns, and every bridge step that
+  /// releases before fired_ns, has run.
   [[nodiscard]] bool can_step(TimeNs now_ns, TimeNs fired_ns) const {
     return get_next_step_time_ns() < get_earliest_event_time_ns(now_ns) &&
            fired_ns >= get_next_step_time_ns() - tolerance_ns_;
   }
 
-  /// Returns a start time that the physics can accept for a new event, on any schedule, while the network is at now_ns.
+  /// Returns a start time that the physics can accept for a new event, on any schedule, if the segment ends at now_ns.
   [[nodiscard]] TimeNs get_earliest_event_time_ns(TimeNs now_ns) const;
 
   /// Computes the next step and records its rows that lie before end_ns.
   void step(TimeNs end_ns);
 
  private:
-  struct FiringSlot {
+  struct alignas(64) FiringSlot {
     std::int64_t step = kNoCycle;
-    Firing firing;
+    double command = 0;
+    float trim = 0;
+    Setpoint setpoint;
   };
 
   [[nodiscard]] std::size_t get_ring_index(std::int64_t step) const {
@@ -73,7 +73,7 @@ class PhysicsCoupling {
   std::vector<UnitSnapshot> snapshots_;
   std::vector<std::array<FiringSlot, kMaxBridgesPerUnit>> firings_;
   std::vector<UnitFiring> unit_firings_;
-  std::int64_t next_step_;
+  alignas(64) std::atomic<std::int64_t> next_step_;
   StationPhysics physics_;
 };
 

@@ -2,29 +2,33 @@
 
 namespace peerex {
 
+SimulatedNode::SimulatedNode(const Scenario& scenario, NodeId node)
+    : timer(scenario.plant, node, scenario.seed),
+      role(scenario.plant.layout.get_role(node)),
+      role_index(scenario.plant.layout.get_role_index(node)),
+      unit(scenario.plant.layout.get_unit(node)),
+      clock_offset_ns(NodeClock(scenario.plant, node, scenario.seed).to_local(0)),
+      transducer(role == NodeRole::kSensor ? std::make_unique<Transducer>(scenario.plant, node, scenario.seed)
+                                           : nullptr) {}
+
 SimulatedPlant::SimulatedPlant(const Scenario& plant_scenario, const FlowTable& flow_table,
                                HistoryWriter& history_writer, std::span<const Setpoint> initial_setpoints)
     : scenario(plant_scenario),
       flows(flow_table),
       history(history_writer),
       cycle_ns(from_us(scenario.plant.timing.cycle_us)),
+      start_ns(scenario.start == StartMode::kSteady ? -kWarmUpCycleCount * cycle_ns : 0),
       end_ns(scenario.duration_ns),
-      progress{scenario.start == StartMode::kSteady ? -kWarmUpCycleCount * cycle_ns : 0, -kNever},
-      physics(scenario, progress.network_ns, initial_setpoints, history),
+      segment_end_ns(start_ns),
       lans{Lan(scenario.plant, flows, 0, scenario.seed), Lan(scenario.plant, flows, 1, scenario.seed)},
-      nodes(scenario.plant.layout.get_node_count()) {
-  const PlantConfig& plant = scenario.plant;
-  for (int id = 0; id < plant.layout.get_node_count(); ++id) {
-    SimulatedNode& node = nodes[id];
-    node.role = plant.layout.get_role(id);
-    node.role_index = plant.layout.get_role_index(id);
-    node.unit = plant.layout.get_unit(id);
-    node.clock_offset_ns = NodeClock(plant, id, scenario.seed).to_local(0);
-    if (node.role == NodeRole::kSensor) node.transducer = std::make_unique<Transducer>(plant, id, scenario.seed);
-  }
+      irregular_until_ns(scenario.plant.units.size(), -kNever),
+      physics(scenario, start_ns, initial_setpoints, history) {
+  const Layout& layout = scenario.plant.layout;
+  for (int node = 0; node < layout.get_node_count(); ++node) nodes.emplace_back(scenario, node);
+  for (int unit = 0; unit < layout.unit_count; ++unit) trackers.emplace_back(scenario.plant, flows, unit, history);
+  for (const Flow& flow : flows) flow_topics.push_back(flow.topic);
   std::vector<Delivery> no_deliveries;
-  for (Lan& lan : lans) lan.advance(progress.network_ns, no_deliveries);
-  for (int unit = 0; unit < plant.layout.unit_count; ++unit) trackers.emplace_back(plant, flows, unit, history);
+  for (Lan& lan : lans) lan.advance(start_ns, no_deliveries);
 }
 
 void SimulatedPlant::apply_evidence(const StepEvidence& evidence) {

@@ -5,31 +5,35 @@
 
 #include "physics/transducer.h"
 #include "runtime/simulator/inbox.h"
+#include "runtime/simulator/node_timer.h"
 #include "runtime/simulator/physics_coupling.h"
-#include "runtime/simulator/step_scheduler.h"
 #include "runtime/world/delivery_tracker.h"
 #include "runtime/world/node_condition.h"
 #include "runtime/world/step_evidence.h"
 
 namespace peerex {
 
-/// The hardware around one node's program.
+/// The hardware around one node's program. What every step needs is contiguous; the rest is at both ends.
 struct alignas(64) SimulatedNode {
-  Inbox inbox;
-  NodeRole role = NodeRole::kController;
-  std::uint8_t role_index = 0;
-  UnitId unit = kNoUnit;
-  bool manual_trigger = false;
-  TimeNs clock_offset_ns = 0;
-  /// Frames that arrived before the node last started are lost.
-  TimeNs boot_time_ns = -kNever;
-  std::unique_ptr<Transducer> transducer;
+  SimulatedNode(const Scenario& scenario, NodeId node);
+
+  NodeTimer timer;
   NodeCondition condition;
   std::vector<ClientRequest> client_requests;
+
+  alignas(64) NodeRole role;
+  std::uint8_t role_index;
+  UnitId unit;
+  /// False implies that `condition` has its default value.
+  bool has_fault = false;
+  bool manual_trigger = false;
+  TimeNs clock_offset_ns;
+  std::unique_ptr<Transducer> transducer;
+  Inbox inbox;
 };
 
-/// The state that the simulator's threads share. While workers run, each node and each tracker belongs to one worker,
-/// each LAN to one thread, and everything else is constant.
+/// The state that the simulator's threads share. Time advances in segments, between which events are applied. During a
+/// segment each node, tracker and LAN, and the physics, belongs to one thread, and everything else is constant.
 struct SimulatedPlant {
   /// The references outlive the plant.
   SimulatedPlant(const Scenario& plant_scenario, const FlowTable& flow_table, HistoryWriter& history_writer,
@@ -42,12 +46,17 @@ struct SimulatedPlant {
   const FlowTable& flows;
   HistoryWriter& history;
   TimeNs cycle_ns;
+  TimeNs start_ns;
   TimeNs end_ns;
-  Progress progress;
-  PhysicsCoupling physics;
+  /// The current segment runs the steps that latch before this time, and the LANs up to it.
+  TimeNs segment_end_ns;
   std::array<Lan, kLanCount> lans;
   std::vector<SimulatedNode> nodes;
   std::vector<DeliveryTracker> trackers;
+  /// For each unit, the last time at which a fault can make it publish control frames off its schedule.
+  std::vector<TimeNs> irregular_until_ns;
+  std::vector<Topic> flow_topics;
+  PhysicsCoupling physics;
 };
 
 }  // namespace peerex

@@ -11,6 +11,7 @@
 #include "network/lan.h"
 #include "physics/station.h"
 #include "runtime/host/node_executor.h"
+#include "runtime/simulator/scheduling_policy.h"
 
 namespace peerex {
 
@@ -21,8 +22,6 @@ class SimulationControl {
   [[nodiscard]] virtual TimeNs get_time_ns() const = 0;
   [[nodiscard]] virtual Lan& get_lan(LanId lan) = 0;
   [[nodiscard]] virtual StationPhysics& get_physics() = 0;
-  /// The events that have started and that affect nodes or the network.
-  [[nodiscard]] virtual std::span<const Event> get_past_faults() const = 0;
   /// Adds an event at the earliest instant that keeps the run reproducible, or at its start_ns if that is later.
   /// Writes it to replay.toml and returns its start time.
   virtual TimeNs inject_event(Event event) = 0;
@@ -33,11 +32,14 @@ class SimulationControl {
 struct SimulationOptions {
   ExecutorFactory create_executor;
   WorkerAssignment assignment;
+  SchedulingPolicy policy;
   /// Plant seconds per wall second; 0 runs unpaced.
   double speed = 0;
   /// See StationPhysics.
   std::vector<Setpoint> initial_setpoints;
-  /// Called before the first step, once per cycle, and after the last delivery.
+  /// All threads stop this often, so that on_cycle can run and stopped processes can be polled.
+  int callback_interval_cycles = 16;
+  /// Called before the first step, at each callback interval, and after the last delivery.
   std::function<void(SimulationControl&)> on_start = [](SimulationControl&) {};
   std::function<void(SimulationControl&)> on_cycle = [](SimulationControl&) {};
   std::function<void(SimulationControl&)> on_finish = [](SimulationControl&) {};
@@ -46,6 +48,8 @@ struct SimulationOptions {
 struct SimulationResult {
   TimeNs duration_ns = 0;
   std::int64_t window_count = 0;
+  /// For each worker, the percentage of the run in which it had work.
+  std::vector<int> worker_busy_pct;
   /// Measured durations of Node::step(), indexed by NodeRole.
   std::vector<DurationHistogram> step_times;
   /// Lag behind the wall clock in each cycle of a paced run.

@@ -1,41 +1,27 @@
 #include "runtime/simulator/worker_pool.h"
 
-#include <chrono>
+#include <linux/futex.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <boost/atomic/detail/pause.hpp>
 #include <utility>
 
 #include "core/cpus.h"
 
 namespace peerex {
-namespace {
 
-/// Longer than a typical phase of a window, because waking a sleeping core takes about as long as the phase itself.
-constexpr std::chrono::microseconds kMaxSpinTime{300};
-
-}  // namespace
-
-void WorkerPool::Counter::increment() {
-  ++value_;
-  value_.notify_all();
-}
-
-void WorkerPool::Counter::wait_for(std::uint32_t expected) {
-  if (value_ == expected) return;
-  const auto spin_end = std::chrono::steady_clock::now() + kMaxSpinTime;
-  for (std::uint32_t value = value_; value != expected; value = value_) {
-    if (std::chrono::steady_clock::now() > spin_end) value_.wait(value);
-  }
-}
-
-WorkerPool::WorkerPool(std::span<const int> worker_cpus) {
+WorkerPool::WorkerPool(std::span<const int> worker_cpus) : workers_(worker_cpus.size()) {
   sched_getaffinity(0, sizeof original_affinity_, &original_affinity_);
-  for (int worker_index = 1; worker_index < std::ssize(worker_cpus); ++worker_index) {
-    threads_.emplace_back([this, worker_index, cpu = worker_cpus[worker_index]] {
+  for (std::size_t index = 1; index < workers_.size(); ++index) {
+    threads_.emplace_back([this, &worker = workers_[index], cpu = worker_cpus[index]] {
       pin_thread(cpu);
-      for (std::uint32_t generation = 1;; ++generation) {
-        start_count_.wait_for(generation);
-        if (!task_) return;
-        run_share(worker_index);
-        finish_count_.increment();
+      for (std::uint64_t segment_index = 0;; ++segment_index) {
+        wait_until(worker, [&] { return segment_count_ > segment_index || is_closing_; });
+        if (is_closing_) return;
+        run_tasks(worker);
+        if (--running_count_ == 0) wake_workers(false);
       }
     });
   }
@@ -43,27 +29,77 @@ WorkerPool::WorkerPool(std::span<const int> worker_cpus) {
 }
 
 WorkerPool::~WorkerPool() {
-  task_ = nullptr;
-  start_count_.increment();
+  is_closing_ = true;
+  wake_workers(false);
   sched_setaffinity(0, sizeof original_affinity_, &original_affinity_);
 }
 
-void WorkerPool::run_task(const std::function<void(int)>& task) {
-  if (threads_.empty()) return task(0);
-  task_ = &task;
-  start_count_.increment();
-  run_share(0);
-  expected_finish_count_ += threads_.size();
-  finish_count_.wait_for(expected_finish_count_);
+void WorkerPool::add_task(int worker_index, Task& task, bool is_central) {
+  workers_[worker_index].tasks.push_back(&task);
+  workers_[worker_index].is_central |= is_central;
+}
+
+void WorkerPool::run_segment() {
+  is_interrupted_ = false;
+  running_count_ = threads_.size();
+  ++segment_count_;
+  wake_workers(false);
+  run_tasks(workers_.front());
+  wait_until(workers_.front(), [&] { return running_count_ == 0; });
   if (error_) std::rethrow_exception(std::exchange(error_, nullptr));
 }
 
-void WorkerPool::run_share(int worker_index) {
-  try {
-    (*task_)(worker_index);
-  } catch (...) {
-    const std::scoped_lock lock(error_mutex_);
-    if (!error_) error_ = std::current_exception();
+void WorkerPool::interrupt() {
+  is_interrupted_ = true;
+  wake_workers(false);
+}
+
+void WorkerPool::run_tasks(Worker& worker) try {
+  const std::function<bool()> poll_tasks = [&] {
+    bool has_advanced = false;
+    for (Task* task : worker.tasks) {
+      if (!task->poll()) continue;
+      has_advanced = true;
+      wake_workers(!worker.is_central);
+    }
+    return has_advanced || is_interrupted_;
+  };
+  while (!is_interrupted_ && !std::ranges::all_of(worker.tasks, &Task::is_finished)) wait_until(worker, poll_tasks);
+} catch (...) {
+  const std::scoped_lock lock(error_mutex_);
+  if (!error_) error_ = std::current_exception();
+  interrupt();
+}
+
+void WorkerPool::wait_until(Worker& worker, const std::function<bool()>& poll) {
+  using Clock = std::chrono::steady_clock;
+  constexpr std::chrono::microseconds kMaxSpinTime{400};
+  if (poll()) return;
+  const Clock::time_point start_time = Clock::now();
+  Clock::duration idle_time{};
+  for (; !poll(); idle_time = Clock::now() - start_time) {
+    if (idle_time < worker.spin_time) {
+      boost::atomics::detail::pause();
+    } else if (worker.is_sleeping.exchange(1) == 1) {
+      // A poll has failed since the flag was set, so no wake-up can be missed. std::atomic::wait() would yield first,
+      // which costs a whole time slice on a busy core.
+      syscall(SYS_futex, &worker.is_sleeping, FUTEX_WAIT_PRIVATE, 1, nullptr);
+    }
+  }
+  if (worker.is_sleeping) worker.is_sleeping = 0;
+  worker.idle_time.store(worker.idle_time.load() + idle_time, std::memory_order_relaxed);
+  // Long waits mean that cores are oversubscribed or the run is paced. Spinning then only takes time from others.
+  worker.spin_time = idle_time < kMaxSpinTime
+                         ? std::min<Clock::duration>(worker.spin_time + kMaxSpinTime / 32, kMaxSpinTime)
+                         : worker.spin_time / 2;
+}
+
+void WorkerPool::wake_workers(bool only_central) {
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  for (Worker& worker : workers_) {
+    if ((worker.is_central || !only_central) && worker.is_sleeping && worker.is_sleeping.exchange(0)) {
+      syscall(SYS_futex, &worker.is_sleeping, FUTEX_WAKE_PRIVATE, 1);
+    }
   }
 }
 

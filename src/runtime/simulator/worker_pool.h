@@ -3,6 +3,8 @@
 #include <sched.h>
 
 #include <atomic>
+#include <chrono>
+#include <deque>
 #include <exception>
 #include <functional>
 #include <mutex>
@@ -12,37 +14,58 @@
 
 namespace peerex {
 
-/// Threads that run one task together, thousands of times a second. The calling thread is worker 0.
+/// A part of the simulation that advances whenever its inputs allow.
+class Task {
+ public:
+  virtual ~Task() = default;
+  /// Does some of the work that is possible now, and returns whether there was any.
+  virtual bool poll() = 0;
+  /// Returns whether the task has reached the end of the current segment.
+  [[nodiscard]] virtual bool is_finished() const = 0;
+};
+
+/// Threads that each poll their own tasks. An idle thread spins briefly and then sleeps until a task on which it
+/// depends has advanced. The calling thread is worker 0.
 class WorkerPool {
  public:
   /// Has one worker for each entry of `worker_cpus`, pinned to that CPU unless it is -1.
   explicit WorkerPool(std::span<const int> worker_cpus);
   ~WorkerPool();
 
-  /// Calls task(worker_index) on every worker, waits for all, and rethrows the first exception.
-  void run_task(const std::function<void(int)>& task);
+  /// A central task exchanges data with every task; other tasks only with central ones.
+  void add_task(int worker_index, Task& task, bool is_central);
+
+  /// Polls until every task is finished or interrupt() is called. Rethrows the first exception of a task.
+  void run_segment();
+  void interrupt();
+
+  /// Returns the time that the worker has spent without work.
+  [[nodiscard]] std::chrono::nanoseconds get_idle_time(int worker_index) const {
+    return workers_[worker_index].idle_time;
+  }
 
  private:
-  /// A counter whose waiters spin briefly and then sleep.
-  class alignas(64) Counter {
-   public:
-    void increment();
-    void wait_for(std::uint32_t expected);
-
-   private:
-    std::atomic<std::uint32_t> value_ = 0;
+  struct Worker {
+    alignas(64) std::atomic<int> is_sleeping = 0;
+    bool is_central = false;
+    std::vector<Task*> tasks;
+    alignas(64) std::chrono::nanoseconds spin_time{};
+    std::atomic<std::chrono::nanoseconds> idle_time{};
   };
 
-  void run_share(int worker_index);
+  void run_tasks(Worker& worker);
+  /// Returns when `poll` has returned true.
+  static void wait_until(Worker& worker, const std::function<bool()>& poll);
+  void wake_workers(bool only_central);
 
-  Counter start_count_;
-  Counter finish_count_;
-  /// nullptr ends the threads.
-  const std::function<void(int)>* task_ = nullptr;
-  std::uint32_t expected_finish_count_ = 0;
+  std::deque<Worker> workers_;
+  cpu_set_t original_affinity_{};
   std::mutex error_mutex_;
   std::exception_ptr error_;
-  cpu_set_t original_affinity_{};
+  alignas(64) std::atomic<std::uint64_t> segment_count_ = 0;
+  std::atomic<bool> is_interrupted_ = false;
+  std::atomic<bool> is_closing_ = false;
+  alignas(64) std::atomic<std::size_t> running_count_ = 0;
   std::vector<std::jthread> threads_;
 };
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bitset>
 #include <vector>
 
 #include "history/writer.h"
@@ -12,20 +13,24 @@ namespace peerex {
 /// unit's DeliverySummary and DeliveryFailure rows.
 class alignas(64) DeliveryTracker {
  public:
-  /// `flows` and `history` outlive the tracker.
+  /// `history` outlives the tracker.
   DeliveryTracker(const PlantConfig& plant, const FlowTable& flows, UnitId unit, HistoryWriter& history);
 
   [[nodiscard]] static bool is_tracked(Topic topic) { return topic <= Topic::kPeerState; }
 
   /// Starts tracking a packet and sets its tag, which is never 0. Ignores packets from before the unit's first cycle.
-  void add_message(Packet& packet, bool is_sender_babbling);
+  void add_message(Packet& packet);
+
+  /// The maxima omit the messages that a node of the unit publishes while it babbles.
+  void set_babbling(NodeId node, bool is_babbling) { babbling_nodes_[node - first_node_] = is_babbling; }
 
   /// Requires a good copy of a packet that add_message() has tagged.
   void add_arrival(const Delivery& delivery, LanId lan) {
     const std::uint32_t tag = delivery.packet->tag;
     Message& message = get_bucket(tag >> kIndexBits)[(tag & kIndexMask) - 1];
     const TimeNs latency_ns = std::min<TimeNs>(delivery.arrival_time_ns - message.publish_time_ns, kLost - 1);
-    std::uint32_t& first_ns = message.latencies_ns[lan][delivery.receiver % kSlotCount];
+    std::uint32_t& first_ns =
+        message.latencies_ns[lan][delivery.receiver - first_node_ - message.route.first_subscriber];
     first_ns = std::min(first_ns, static_cast<std::uint32_t>(latency_ns));
   }
 
@@ -42,9 +47,18 @@ class alignas(64) DeliveryTracker {
   /// The subscribers of a control flow lie within this many consecutive NodeIds.
   static constexpr std::size_t kSlotCount = kMaxBridgesPerUnit;
 
+  /// A flow's nodes, as offsets from the unit's first node.
+  struct Route {
+    std::uint8_t source = 0;
+    std::uint8_t first_subscriber = 0;
+    /// Bit n: first_subscriber + n subscribes.
+    std::uint8_t subscriber_mask = 0;
+    std::uint8_t subscriber_count = 0;
+  };
+
   struct Message {
     TimeNs publish_time_ns;
-    FlowId flow;
+    Route route;
     bool is_sender_babbling;
     std::array<std::array<std::uint32_t, kSlotCount>, kLanCount> latencies_ns;
   };
@@ -53,11 +67,14 @@ class alignas(64) DeliveryTracker {
   [[nodiscard]] Bucket& get_bucket(std::size_t cycle_index) { return buckets_[cycle_index & bucket_mask_]; }
   void grow_buckets();
   void summarize_message(const Message& message, DeliverySummary& summary);
+  void add_failures(const Message& message, DeliverySummary& summary);
   void write_first_bucket();
 
-  const FlowTable& flows_;
   HistoryWriter& history_;
   UnitId unit_;
+  NodeId first_node_;
+  FlowId first_flow_;
+  std::bitset<kControllersPerUnit + kMaxSensorsPerUnit + kMaxBridgesPerUnit> babbling_nodes_;
   TimeNs cycle_ns_;
   TimeNs deadline_ns_;
   /// The oldest cycle without rows.
@@ -66,6 +83,7 @@ class alignas(64) DeliveryTracker {
   /// A ring with one bucket for each unresolved cycle.
   std::vector<Bucket> buckets_{2};
   std::size_t bucket_mask_ = 1;
+  std::vector<Route> routes_;
   std::vector<std::pair<TimeNs, DeliveryFailure>> failures_;
 };
 

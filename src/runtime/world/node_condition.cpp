@@ -11,7 +11,8 @@ bool affects_node_condition(EventType type) {
 NodeCondition get_node_condition(NodeId node, std::span<const Event* const> active_events) {
   NodeCondition condition;
   for (const Event* event : active_events) {
-    if (event->target != node) continue;
+    if (event->target != node || !affects_node_condition(event->type)) continue;
+    condition.has_fault = true;
     switch (event->type) {
       case EventType::kCrash:
         condition.is_crashed = true;

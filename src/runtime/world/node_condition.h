@@ -10,6 +10,7 @@ namespace peerex {
 
 /// The combined effect of the active events on one node's computer. The LANs apply isolate and babble.
 struct NodeCondition {
+  bool has_fault = false;
   bool is_crashed = false;
   bool is_paused = false;
   bool is_babbling = false;

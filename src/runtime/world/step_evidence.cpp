@@ -4,14 +4,14 @@
 
 namespace peerex {
 
-void StepEvidence::collect_rows(const StepInput& input, const StepOutput& output, const FlowTable& flows) {
+void StepEvidence::collect_rows(const StepInput& input, const StepOutput& output, std::span<const Topic> flow_topics) {
   firing = output.firing;
   controller = output.controller;
   discovery = output.discovery;
   notifications.assign(output.notifications.begin(), output.notifications.end());
   if (controller) {
     controller->command_published = std::ranges::any_of(output.frames.get_envelopes(), [&](const FrameEnvelope& frame) {
-      return flows[frame.flow].topic == Topic::kCommand;
+      return flow_topics[frame.flow] == Topic::kCommand;
     });
   }
   waveform.reset();

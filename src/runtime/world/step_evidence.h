@@ -22,7 +22,7 @@ struct StepEvidence {
   std::vector<Notification> notifications;
 
   /// Replaces the rows with those of a step; the caller sets the node and the times.
-  void collect_rows(const StepInput& input, const StepOutput& output, const FlowTable& flows);
+  void collect_rows(const StepInput& input, const StepOutput& output, std::span<const Topic> flow_topics);
 
   /// Appends the rows. For a step outside the run, such as one of the warm-up, it appends only the notifications and
   /// waveform checksums, on which rows inside the run can depend. Negative times become 0.

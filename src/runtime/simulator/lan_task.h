@@ -1,0 +1,60 @@
+#pragma once
+
+#include <functional>
+
+#include "runtime/simulator/node_task.h"
+
+namespace peerex {
+
+/// Advances one LAN as far as every node's publications are known, and sends each delivery to the task that needs it.
+class alignas(64) LanTask : public Task {
+ public:
+  /// `node_tasks` has one task for each worker. `before_window` is called with the start of each window.
+  /// The references outlive the task.
+  LanTask(SimulatedPlant& plant, LanId lan, std::deque<NodeTask>& node_tasks, const TaskPlacement& placement,
+          TimeNs max_window_ns, std::function<void(TimeNs)> before_window);
+
+  bool poll() override;
+  [[nodiscard]] bool is_finished() const override { return published_ns_ >= plant_.segment_end_ns; }
+
+  /// The LAN has delivered or dropped every control frame that was published before the result.
+  [[nodiscard]] TimeNs get_control_resolved_ns() const { return control_resolved_ns_; }
+  [[nodiscard]] std::int64_t get_window_count() const { return window_count_; }
+
+ private:
+  /// The channels of a node's inbox and of its unit's tracker; nullptr if no second copy or no channel is needed.
+  struct Route {
+    DeliveryChannel* inbox = nullptr;
+    DeliveryChannel* tracker = nullptr;
+  };
+
+  bool send_packets();
+  void advance_lan(TimeNs limit_ns);
+  void publish_deliveries();
+
+  SimulatedPlant& plant_;
+  LanId id_;
+  Lan& lan_;
+  TimeNs max_window_ns_;
+  std::function<void(TimeNs)> before_window_;
+  /// The task on this thread is called directly.
+  NodeTask& local_task_;
+  std::vector<PacketChannel*> inputs_;
+  std::vector<DeliveryChannel*> outputs_;
+  std::vector<Route> node_routes_;
+  /// The worker whose tracker follows each flow, or -1.
+  std::vector<std::int16_t> flow_trackers_;
+  int worker_index_;
+
+  std::vector<Packet*> packets_;
+  std::vector<Delivery> deliveries_;
+  TimeNs now_ns_;
+  TimeNs published_ns_;
+  TimeNs control_resolved_ns_;
+  TimeNs background_resolved_ns_;
+  TimeNs copies_resolved_ns_;
+  TimeNs next_background_search_ns_;
+  std::int64_t window_count_ = 0;
+};
+
+}  // namespace peerex

@@ -1,0 +1,90 @@
+// The history must not depend on how the simulator divides its work.
+#include "runtime/simulator/task_placement.h"
+#include "tests/support/plant_run.h"
+
+namespace peerex {
+namespace {
+
+/// Repetitions at intervals that are not whole cycles move each fault through every part of the cycle.
+constexpr std::string_view kEveryFault = R"(
+  duration_ms = 400
+  plant.unit_count = 5
+  discovery.scope = "plant"
+  operators = { client_count = 4, rate_per_s = 200 }
+  recorder = { pre_trigger_ms = 50, post_trigger_ms = 100 }
+  event = [
+    { at_ms = 5, type = "pause", target = ["u01.c1", "u01.b1", "u01.s1"], duration_ms = 2.37, repeat_count = 25, repeat_interval_ms = 11.041 },
+    { at_ms = 6, type = "crash", target = ["u02.c2", "u02.b2", "u02.s2"], duration_ms = 0.3, repeat_count = 25, repeat_interval_ms = 12.041 },
+    { at_ms = 7, type = "slow", target = ["u03.c3", "u03.s3"], delay_us = 330, duration_ms = 3.3, repeat_count = 25, repeat_interval_ms = 13.041 },
+    { at_ms = 8, type = "clock_error", target = ["u04.c4", "u04.s4"], offset_us = 270, drift_ppm = 500, duration_ms = 4.1, repeat_count = 20, repeat_interval_ms = 17.053 },
+    { at_ms = 9, type = "clock_error", target = ["u05.b1", "gateway2"], offset_us = -1040, duration_ms = 5.2, repeat_count = 10, repeat_interval_ms = 31.11 },
+    { at_ms = 20, type = "link_noise", target = "?.hall/up", loss_ratio = 0.05, corrupt_ratio = 0.05, duplicate_ratio = 0.1, duplicate_delay_us = 7300, duration_ms = 60 },
+    { at_ms = 30, type = "pause", target = ["u05.c1", "archive1"], duration_ms = 150.5 },
+    { at_ms = 90.3, type = "grid_fault", reactance_pu = 0.1, duration_ms = 50 },
+    { at_ms = 100, type = "babble", target = "u02.s5", traffic_class = "control", rate_mbit_s = 900, duration_ms = 20 },
+    { at_ms = 120.6, type = "switch_reboot", target = "b.room", duration_ms = 200 },
+    { at_ms = 130, type = "wrong_output", target = "u01.c3", value_pu = 0.9, duration_ms = 20.5 },
+    { at_ms = 140, type = "sensor_fault", target = "u01.s3", mode = "frozen", duration_ms = 20 },
+    { at_ms = 150, type = "disk_fault", target = "u01.c4", mode = "slow", delay_us = 4000, duration_ms = 80 },
+    { at_ms = 160, type = "isolate", target = "u03.c1", duration_ms = 30 },
+    { at_ms = 3, type = "setpoint", target = "u05", value_pu = 1.002, request_id = "first" },
+    { at_ms = 0, after_acknowledgement = "first", type = "crash", target = "u05.c2", duration_ms = 5 },
+    { at_ms = 0, after_acknowledgement = "first", type = "grid_voltage", value_pu = 1.002 },
+  ])";
+
+void use_five_workers(WorkerAssignment& assignment) {
+  assignment.worker_cpus.assign(5, -1);
+  for (int node = 0; node < std::ssize(assignment.node_workers); ++node) assignment.node_workers[node] = node % 5;
+}
+
+class ScheduleIndependence : public testing::TestWithParam<std::vector<std::string>> {};
+
+TEST_P(ScheduleIndependence, EveryScheduleGivesTheDigestOfTheCausalOne) {
+  const Scenario scenario = parse_scenario(kEveryFault, GetParam());
+  const auto get_digest = [&](const RunOptions& options) { return PlantRun(scenario, options).get_result().digest; };
+  const std::string expected =
+      get_digest({.policy = {{1, 10 * kMicrosecond, false}}, .simulation = {.callback_interval_cycles = 1}});
+  ASSERT_FALSE(expected.empty());
+
+  EXPECT_EQ(get_digest({}), expected);
+  EXPECT_EQ(get_digest({.job_count = 2}), expected);
+  EXPECT_EQ(get_digest({.edit_assignment = use_five_workers, .policy = {{3, 70 * kMicrosecond}}}), expected);
+  EXPECT_EQ(get_digest({.runtime = Runtime::kLockstep, .job_count = 2}), expected);
+  EXPECT_EQ(get_digest({.runtime = Runtime::kLockstep, .transport = Transport::kSharedMemory}), expected);
+}
+
+INSTANTIATE_TEST_SUITE_P(Plants, ScheduleIndependence,
+                         testing::ValuesIn(std::vector<std::vector<std::string>>{
+                             {},
+                             {"start=cold", "timing.clock_error_us=0"},
+                             {"network.link_rate_mbit_s=100", "network.priority_queues=false",
+                              "network.shaping=false"}}));
+
+TEST(Digest, DependsOnTheSeed) {
+  EXPECT_NE(PlantRun("duration_ms = 5\nplant.unit_count = 1\nseed = 1").get_result().digest,
+            PlantRun("duration_ms = 5\nplant.unit_count = 1\nseed = 2").get_result().digest);
+}
+
+TEST(Replay, ReproducesInjectedEventsAndAnEarlyStop) {
+  const Scenario scenario = parse_scenario("duration_ms = inf\nplant.unit_count = 2");
+  std::vector<Event> events = parse_events(R"(event = [
+    { at_ms = 0, type = "grid_fault", reactance_pu = 0.5, duration_ms = 10 },
+    { at_ms = 0, type = "setpoint", target = "u02", value_pu = 1.001 },
+    { at_ms = 0, type = "crash", target = "u01.c1", duration_ms = 20 }])",
+                                           scenario.plant);
+  RunOptions options;
+  options.simulation.on_cycle = [&](SimulationControl& control) {
+    if (control.get_time_ns() > 150 * kMillisecond) control.request_stop();
+    if (control.get_time_ns() < 0 || events.empty()) return;
+    control.inject_event(events.back());
+    events.pop_back();
+  };
+  const PlantRun run(scenario, options);
+
+  EXPECT_EQ(run.read_rows<EventRow>().size(), 5);
+  EXPECT_EQ(run.get_metrics().setpoints_acknowledged, 1);
+  EXPECT_EQ(PlantRun(load_scenario(run.get_directory() / "replay.toml")).get_result().digest, run.get_result().digest);
+}
+
+}  // namespace
+}  // namespace peerex
