@@ -1,6 +1,9 @@
 #include "history/writer.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
+#include <atomic>
 
 #include "history/block_codec.h"
 #include "history/manifest.h"
@@ -18,6 +21,34 @@ std::size_t get_first_block_row_count(StreamId stream) {
   return kMinFirstBlockRowCount + stream * kMultiplier % (kMaxBlockRowCount - kMinFirstBlockRowCount + 1);
 }
 
+/// The streams' buffers. Each cycle appends to some 800 of them, so with ordinary pages nearly every append misses the
+/// TLB (journal/history-encoding.md). Pages that no stream reaches are never committed.
+class BufferArena {
+ public:
+  explicit BufferArena(std::size_t stream_count)
+      : size_(kSmallPageBytes + stream_count * kMaxBlockRowCount * kMaxRowBytes),
+        memory_(mmap(nullptr, size_, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0)) {
+    if (memory_ == MAP_FAILED) throw std::bad_alloc();
+    madvise(static_cast<std::byte*>(memory_) + kSmallPageBytes, size_ - kSmallPageBytes, MADV_HUGEPAGE);
+  }
+  BufferArena(const BufferArena&) = delete;
+  BufferArena& operator=(const BufferArena&) = delete;
+  ~BufferArena() { munmap(memory_, size_); }
+
+  /// Thread-safe; at most one call for each stream.
+  std::byte* allocate_buffer(std::size_t row_size) {
+    return static_cast<std::byte*>(memory_) + used_bytes_.fetch_add(kMaxBlockRowCount * row_size);
+  }
+
+ private:
+  /// A small plant stays within this prefix, and does not pay for clearing a huge page.
+  static constexpr std::size_t kSmallPageBytes = 4 << 20;
+
+  std::size_t size_;
+  void* memory_;
+  std::atomic<std::size_t> used_bytes_ = 0;
+};
+
 }  // namespace
 
 class HistoryWriter::Implementation {
@@ -26,6 +57,7 @@ class HistoryWriter::Implementation {
       : run_directory_(run_directory),
         part_name_(options.part_name),
         segments_(get_history_directory(run_directory), options),
+        arena_(stream_count),
         streams_(stream_count) {}
 
   void start_block(StreamId stream, Cursor& cursor) {
@@ -35,11 +67,11 @@ class HistoryWriter::Implementation {
       flush_stream(stream, cursor);
     } else {
       streams_[stream] = std::make_unique<Stream>();
-      streams_[stream]->rows = std::make_unique_for_overwrite<std::byte[]>(kMaxBlockRowCount * row_size);
+      streams_[stream]->rows = arena_.allocate_buffer(row_size);
       streams_[stream]->hasher.add_bytes(get_bytes(stream));
       row_count = get_first_block_row_count(stream);
     }
-    cursor.next = streams_[stream]->rows.get();
+    cursor.next = streams_[stream]->rows;
     cursor.end = cursor.next + row_count * row_size;
   }
 
@@ -63,12 +95,12 @@ class HistoryWriter::Implementation {
 
  private:
   struct Stream {
-    std::unique_ptr<std::byte[]> rows;
+    std::byte* rows = nullptr;
     StreamHasher hasher;
   };
 
   void flush_stream(StreamId stream, const Cursor& cursor) {
-    const ByteView rows(streams_[stream]->rows.get(), cursor.next);
+    const ByteView rows(streams_[stream]->rows, cursor.next);
     streams_[stream]->hasher.add_bytes(rows);
     if (stream == kEventStream) {
       event_rows_.insert(event_rows_.end(), rows.begin(), rows.end());
@@ -93,6 +125,7 @@ class HistoryWriter::Implementation {
   std::filesystem::path run_directory_;
   std::string part_name_;
   SegmentWriter segments_;
+  BufferArena arena_;
   std::vector<std::unique_ptr<Stream>> streams_;
   /// Written last, out of the reach of retention: a fault that began before the retained window can still be active.
   /// They take less memory than the scenario's own list of events.

@@ -54,15 +54,18 @@ class HistoryWriter {
   std::string finish(const RunInfo& info, std::span<const std::string> other_part_names = {});
 
  private:
-  struct alignas(64) Cursor {
+  struct Cursor {
     std::byte* next = nullptr;
     std::byte* end = nullptr;
   };
   class Implementation;
 
-  /// Cursors are ordered by row type, so that the ones that every cycle touches are contiguous.
+  /// A unit's nodes of one role share cache lines, and the streams that every cycle appends to share none between
+  /// units. One thread writes all machines' rows, but each unit's deliveries need a line of their own.
   Cursor& get_cursor(StreamId stream) {
-    return cursors_[stream % kRowTypeCount * source_count_ + stream / kRowTypeCount];
+    const std::size_t row_type = stream % kRowTypeCount;
+    const std::size_t stride = row_type == get_stream_id<DeliverySummary>(0) ? 64 / sizeof(Cursor) : 1;
+    return cursors_[row_type * source_count_ + stream / kRowTypeCount * stride];
   }
   void start_block(StreamId stream);
 
