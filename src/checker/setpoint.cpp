@@ -127,7 +127,7 @@ class TargetChecker {
       if (attempt->request.mode != setpoint.mode || attempt->sent_ns > span.start_ns) continue;
       if (attempt->is_refused()) {
         refused = attempt;
-      } else if (attempt->reply.version == setpoint.version || attempt->reply.version == 0) {
+      } else if (may_have_assigned(*attempt, span)) {
         expiry_ns = std::max(expiry_ns.value_or(0), get_expiry_time(*attempt));
       }
     }
@@ -139,6 +139,19 @@ class TargetChecker {
         refused != nullptr ? "which was refused as request_id " + refused->request_id
                            : "which no client had requested");
     return kNever;
+  }
+
+  /// Concurrent attempts of one request can each assign a version, and their replies report only the highest.
+  [[nodiscard]] bool may_have_assigned(const RequestAttempt& attempt, const DrivingSpan& span) const {
+    if (attempt.reply.version == span.setpoint.version || attempt.reply.version == 0) return true;
+    const auto is_concurrent = [&](const RequestAttempt* other) {
+      return other != &attempt && other->request.request_key == attempt.request.request_key &&
+             other->sent_ns < attempt.replied_ns && attempt.sent_ns < other->replied_ns;
+    };
+    return attempt.reply.version > span.setpoint.version &&
+           span.start_ns <= attempt.replied_ns + kApplyCycleCount * cycle_ns_ &&
+           std::ranges::any_of(attempts_by_value_.at(std::bit_cast<std::uint64_t>(attempt.request.value_pu)),
+                               is_concurrent);
   }
 
   [[nodiscard]] TimeNs get_expiry_time(const RequestAttempt& attempt) const {

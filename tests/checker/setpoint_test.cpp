@@ -112,6 +112,15 @@ TEST(Setpoint, RequiresARetryToKeepItsVersion) {
   expect_violations(run, {"setpoint retry_changed_version fail"});
 }
 
+TEST(Setpoint, AllowsAnUnreportedVersionOnlyForConcurrentAttempts) {
+  SyntheticRun run;
+  run.set_target("u01.c1", 102, 6, 1.001);
+  add_applied_request(run, "first", 100, 1.001, 7);
+  expect_violations(run, {"setpoint unrequested_setpoint fail"});
+  run.add_request("first", 100.1, 1.001, kAcknowledged, 7);
+  expect_violations(run, {});
+}
+
 TEST(Setpoint, AllowsRefusingAReusedIdButNotARetry) {
   SyntheticRun run("event = [{at_ms = 200, type = 'crash', target = ['u01.c1', 'u01.c2']}]");
   add_applied_request(run, "first", 100, 1.001, 7);
