@@ -14,7 +14,8 @@ namespace {
 using Word = std::uint64_t;
 using Residuals = std::array<Word, kMaxBlockRowCount>;
 
-constexpr int kZstdLevel = -1;
+/// The planes are either noise or long runs, so slower levels gain little.
+constexpr int kZstdLevel = -50;
 /// The first value, the stride and the mask of the byte planes that follow.
 constexpr std::size_t kColumnHeaderBytes = 2 * sizeof(Word) + 1;
 constexpr std::size_t kMaxColumnsBytes = kMaxRowBytes / sizeof(Word) * (kColumnHeaderBytes + sizeof(Residuals));

@@ -114,6 +114,34 @@ void add_metric_section(const nlohmann::json& details, const CheckResult& result
   page.add_table(table);
 }
 
+void add_latency_section(const StoredRun& run, int job_count, HtmlPage& page) {
+  std::vector<UnitId> units(run.get_layout().unit_count);
+  std::iota(units.begin(), units.end(), 0);
+  page.add_heading("Network");
+  page.add_chart(make_latency_chart(run, units, run.get_window(), job_count));
+}
+
+void add_sections(const StoredRun& run, const CheckResult& result, int job_count, HtmlPage& page) {
+  // Two of the sections start threads of their own.
+  const int section_job_count = std::max(job_count / 3, 1);
+  const std::vector<std::function<void(HtmlPage&)>> sections{
+      [&](HtmlPage& part) { add_timeline_section(run, result, part); },
+      [&](HtmlPage& part) { add_violation_section(run, result, part); },
+      [&](HtmlPage& part) { add_voltage_section(run, result, section_job_count, part); },
+      [&](HtmlPage& part) { add_rejoin_section(run, result, part); },
+      [&](HtmlPage& part) { add_latency_section(run, section_job_count, part); },
+      [&](HtmlPage& part) {
+        const auto details = nlohmann::json::parse(run.read_details());
+        add_runtime_sections(details, part);
+        add_record_section(run, result, part);
+        add_unit_section(result, part);
+        add_metric_section(details, result, part);
+      }};
+  std::vector parts(sections.size(), HtmlPage(""));
+  run_parallel_tasks(parts.size(), job_count, [&](std::size_t index) { sections[index](parts[index]); });
+  for (const HtmlPage& part : parts) page.add_content(part);
+}
+
 std::string quote_shell_word(const std::string& word) {
   return "'" + boost::replace_all_copy(word, "'", "'\\''") + "'";
 }
@@ -137,19 +165,7 @@ std::string format_html_report(const StoredRun* run, const CheckResult& result, 
   page.add_paragraph(describe_run(*run, wall_s));
   add_promise_table(result, page);
   for (const std::string& note : list_notes(*run, result)) page.add_paragraph(note);
-  add_timeline_section(*run, result, page);
-  add_violation_section(*run, result, page);
-  add_voltage_section(*run, result, job_count, page);
-  add_rejoin_section(*run, result, page);
-  page.add_heading("Network");
-  std::vector<UnitId> units(result.units.size());
-  std::iota(units.begin(), units.end(), 0);
-  page.add_chart(make_latency_chart(*run, units, run->get_window(), job_count));
-  const auto details = nlohmann::json::parse(run->read_details());
-  add_runtime_sections(details, page);
-  add_record_section(*run, result, page);
-  add_unit_section(result, page);
-  add_metric_section(details, result, page);
+  add_sections(*run, result, job_count, page);
   add_repeat_section(*run, result, page);
   return page.render_html();
 }

@@ -73,6 +73,8 @@ class HtmlPage {
   /// What is added until end_details() can be collapsed.
   void begin_details(std::string_view summary, bool is_open = false, Severity severity = Severity::kNormal);
   void end_details();
+  /// Appends all that was added to `other`.
+  void add_content(const HtmlPage& other) { body_ += other.body_; }
 
   [[nodiscard]] std::string render_html() const;
 

@@ -1,0 +1,112 @@
+"""Tests check, export and compare, and the report files, on short runs."""
+
+import csv
+import json
+import shlex
+from pathlib import Path
+from xml.etree import ElementTree
+
+import pytest
+from program import run_peerex, wait_until, write_scenario
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.common.by import By
+
+SCENARIO = """
+duration_ms = 300
+plant.unit_count = 2
+recorder = { pre_trigger_ms = 20, post_trigger_ms = 30 }
+event = [
+  { at_ms = 30, type = "setpoint", target = "u01", value_pu = 1.002, request_id = "=1+1" },
+  { at_ms = 40, type = "trigger_record", target = "u01" },
+  { at_ms = 50, type = "pause", target = "u02.c2", duration_ms = 50 },
+]
+"""
+
+REQUIRED_COLUMNS = {
+    "bridges": "time_us,node,cycle,held,command_cycle,sample_cycle,command",
+    "controllers": "time_us,node,cycle,state,setpoint_version,setpoint_pu,integrator,command",
+    "machines": "time_us,unit,voltage_pu,reference_pu,twin_voltage_pu,field_voltage_pu,active_power_pu,"
+    "reactive_power_pu",
+    "setpoints": "request_id,unit,value_pu,sent_us,replied_us,result,version",
+    "records": "node,trigger_us,state,sample_count,path,reason",
+    "deliveries": "time_us,unit,expected_count,delivered_count,max_latency_us,max_latency_a_us,max_latency_b_us",
+    "events": "time_us,type,target,active",
+    "alarms": "time_us,observer,subject,alarm,active",
+}
+
+
+def make_run(name="run", *arguments, expected_status=0):
+    scenario = write_scenario(SCENARIO)
+    run_peerex("run", scenario, "--runtime", "inprocess", "--output", name, *arguments, expected_status=expected_status)
+    return Path(name).resolve()
+
+
+def export_rows(*arguments):
+    return list(csv.DictReader(run_peerex("export", *arguments).stdout.splitlines()))
+
+
+def test_export_has_the_required_columns_and_whole_rows():
+    run = make_run()
+    for table, columns in REQUIRED_COLUMNS.items():
+        rows = export_rows(run, table)
+        assert ",".join(rows[0]).startswith(columns)
+        assert all(None not in row and None not in row.values() for row in rows)
+    assert export_rows(run, "setpoints")[0]["request_id"] == "'=1+1"
+    rows = export_rows(run, "controllers", "--node", "u02.c2", "--from-ms", 49, "--to-ms", 102)
+    assert [(row["state"], row["command"] != "") for row in rows] == [("driving", True)] * 2 + [("joining", False)]
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        (["export", "run", "bridge"], "bridges"),
+        (["export", "run", "bridges", "--unit", "u03"], "u01 to u02"),
+        (["export", "run", "bridges", "--node", "u01.b9"], "u01.b9"),
+        (["export", "run", "bridges", "--from-ms", 2, "--to-ms", 1], "--to-ms"),
+        (["check", "absent"], "not a directory"),
+        (["compare", "run", "."], "holds no run"),
+    ],
+)
+def test_bad_arguments_get_status_2(arguments, message):
+    make_run("run", "--set", "duration_ms=10")
+    assert message in run_peerex(*arguments, expected_status=2).stderr
+
+
+def test_check_never_passes_damaged_evidence():
+    run = make_run()
+    run_peerex("check", run)
+    record = (run / export_rows(run, "records")[0]["path"]).with_suffix(".dat")
+    data = bytearray(record.read_bytes())
+    data[-1] ^= 1
+    record.write_bytes(data)
+    assert "differ from what the converter sampled" in run_peerex("check", run, expected_status=1).stdout
+    assert ElementTree.parse(run / "junit.xml").find(".//testcase[@name='records']/failure") is not None
+
+    segment = next(run.glob("history/*.segment"))
+    segment.write_bytes(segment.read_bytes()[:-1])
+    assert segment.name in run_peerex("check", run, expected_status=3).stdout
+    assert json.loads((run / "report.json").read_text())["verdict"] == "no_verdict"
+    run_peerex("export", run, "bridges", expected_status=3)
+
+
+def test_compare_names_the_first_difference():
+    output = run_peerex("compare", make_run(), make_run("other", "--seed", 2), "--exit-code", expected_status=1).stdout
+    assert "First difference" in output
+    assert "Largest difference in command: 0\n" not in output
+
+
+def test_report_draws_its_charts_and_its_command_repeats_the_run():
+    run = make_run("it's a <b>run")
+    options = webdriver.ChromeOptions()
+    for argument in ("--headless", "--no-sandbox", "--disable-dev-shm-usage", "--disable-background-networking"):
+        options.add_argument(argument)
+    with webdriver.Chrome(service=Service("/usr/bin/chromedriver"), options=options) as browser:
+        browser.get((run / "report.html").as_uri())
+        canvas_count = wait_until(lambda: len(browser.find_elements(By.TAG_NAME, "canvas")))
+        browser.find_element(By.XPATH, "//summary[text()='The other units']").click()
+        wait_until(lambda: len(browser.find_elements(By.TAG_NAME, "canvas")) > canvas_count)
+        assert browser.get_log("browser") == []
+        command = shlex.split(browser.find_element(By.TAG_NAME, "pre").text)
+    run_peerex(*command[1:])
+    assert "identical" in run_peerex("compare", run, command[-1], "--exit-code").stdout
