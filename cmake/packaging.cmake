@@ -1,6 +1,7 @@
 include(GNUInstallDirs)
 install(TARGETS peerex)
 install(DIRECTORY "${PROJECT_SOURCE_DIR}/scenarios" DESTINATION "${CMAKE_INSTALL_DATADIR}/peerex")
+install(FILES "${PROJECT_SOURCE_DIR}/tools/peerex.lua" DESTINATION "${CMAKE_INSTALL_DATADIR}/peerex")
 install(DIRECTORY "${PROJECT_SOURCE_DIR}/docs" TYPE DOC)
 install(FILES "${PROJECT_SOURCE_DIR}/CHANGELOG.md" TYPE DOC)
 

@@ -37,13 +37,11 @@ void EgressPorts::set_condition(PortId port, const PortCondition& condition, Tim
   if (!detail.faults)
     detail.faults = std::make_unique<PortFaults>(network_, flows_, copies_, derive_seed(seed_, "port", port));
   detail.faults->set_condition(condition, now_ns);
-  details_[port].is_intercepted = detail.tap || detail.faults->is_impaired();
   update_port_flags(port);
 }
 
 void EgressPorts::set_tap(PortId port, const std::function<void(const Delivery&)>& tap) {
   details_[port].tap = tap;
-  details_[port].is_intercepted = true;
   update_port_flags(port);
 }
 
@@ -144,7 +142,7 @@ TransitFrame EgressPorts::dequeue_frame(PortId port, int queue_index) {
 void EgressPorts::complete_transmission(PortId port, TransitFrame frame) {
   const Port& state = ports_[port];
   const PortDetail& detail = details_[port];
-  if (detail.is_intercepted) {
+  if (detail.is_intercepted()) {
     if (detail.faults && !detail.faults->impair_frame(frame, state.busy_until_ns)) {
       return counters_.count_drop(port, frame, DropReason::kFault);
     }
@@ -241,7 +239,7 @@ void EgressPorts::discard_frames(PortId port, TimeNs cutoff_ns, DropReason reaso
 void EgressPorts::update_port_flags(PortId port) {
   PortDetail& detail = details_[port];
   detail.has_deferred_work = !detail.is_empty() || detail.has_injections();
-  ports_[port].is_plain = !detail.has_deferred_work && !detail.is_intercepted;
+  ports_[port].is_plain = !detail.has_deferred_work && !detail.is_intercepted();
   if (detail.has_deferred_work && !detail.is_listed) {
     detail.is_listed = true;
     deferred_ports_[detail.group_index].push_back(port);

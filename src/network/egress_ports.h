@@ -84,19 +84,18 @@ class EgressPorts {
     bool has_deferred_work = false;
     /// The port is in deferred_ports_.
     bool is_listed = false;
-    /// The port has a tap or an impairment.
-    bool is_intercepted = false;
     PortGroup group = PortGroup::kSources;
     std::size_t group_index = 0;
     std::unique_ptr<PortFaults> faults;
+    std::function<void(const Delivery&)> tap;
     std::array<Queue, kTrafficClassCount> queues;
     TransitFrame preemptable_frame;
     /// While kTransmitting.
     TimeNs fragment_start_ns = 0;
     /// While kInterrupted.
     TimeNs remaining_ns = 0;
-    std::function<void(const Delivery&)> tap;
 
+    [[nodiscard]] bool is_intercepted() const { return tap || (faults && faults->is_impaired()); }
     [[nodiscard]] bool has_injections() const { return faults && faults->get_next_injection_time() != kNever; }
     [[nodiscard]] bool is_empty() const { return queue_mask == 0 && preemptable == Preemptable::kNone; }
   };

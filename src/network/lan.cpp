@@ -71,9 +71,10 @@ class Lan::Implementation {
   }
 
   void set_link_tap(DeviceId device, const LinkTap& tap) {
-    for (const PortId port : {get_up_port(device), get_down_port(topology_, device)}) {
-      egress_.set_tap(port, [this, tap](const Delivery& delivery) { tap(delivery, previous_limit_ns_); });
-    }
+    std::function<void(const Delivery&)> port_tap;
+    if (tap) port_tap = [this, tap](const Delivery& delivery) { tap(delivery, previous_limit_ns_); };
+    egress_.set_tap(get_up_port(device), port_tap);
+    egress_.set_tap(get_down_port(topology_, device), port_tap);
   }
 
   [[nodiscard]] const LanCounters& get_counters() const { return counters_; }

@@ -77,7 +77,7 @@ class Lan {
   /// scheduled. O(1) until the first duplicate or babble, and then as find_oldest_publish_time().
   [[nodiscard]] bool holds_control_copies() const;
 
-  /// Installs `tap` on both directions of the link of `device`, replacing any earlier tap on that link.
+  /// Installs `tap` on both directions of the link of `device`, replacing any earlier one. nullptr removes it.
   void set_link_tap(DeviceId device, const LinkTap& tap);
 
   /// Live totals up to the last advance() limit; see network/counters.h and network/statistics.h.

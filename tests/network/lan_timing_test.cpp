@@ -160,6 +160,20 @@ TEST_F(LanTiming, CountersCarryPast16BitsAndTheLoadSeriesStaysBounded) {
   EXPECT_EQ(statistics["load"]["ports"][0]["mbit_s"]["control"], nlohmann::json(std::vector(175, 100.0)));
 }
 
+TEST_F(LanTiming, TapSeesArrivalsAtTheEndOfItsLinkUntilItIsRemoved) {
+  network.get_device(0).delay_ns = 250;
+  const FlowId flow = network.add_flow(0, {kReceiver});
+  lan.emplace(network.plant, network.flows, 0, 1);
+  for (const TimeNs time_ns : {0, 20'000}) lan->send(network.add_packet(time_ns, {.flow = flow, .size = 125}));
+  std::vector<TimeNs> times_ns;
+  lan->set_link_tap(0, [&](const Delivery& delivery, TimeNs) { times_ns.push_back(delivery.arrival_time_ns); });
+  lan->advance(10'000, deliveries);
+  lan->set_link_tap(0, nullptr);
+  lan->advance(30'000, deliveries);
+  EXPECT_THAT(times_ns, ElementsAre(1250));
+  EXPECT_EQ(deliveries.size(), 2);
+}
+
 TEST_F(LanTiming, SharedRecordPeakExcludesRetransmissionsAndPortsWithoutControl) {
   const FlowId shared_flow = network.add_flow(0, {kReceiver}, TrafficClass::kRecord);
   network.add_packet(0, {.flow = network.add_flow(0, {kReceiver}), .size = 125});

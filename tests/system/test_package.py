@@ -17,6 +17,7 @@ def test_packaged_program_runs_its_examples():
     scenarios = Path("root/usr/share/peerex/scenarios")
     assert (scenarios / "mission.toml").read_bytes() == MISSION.read_bytes()
     assert Path("root/usr/share/doc/peerex/docs/scenarios.md").is_file()
+    assert Path("root/usr/share/peerex/peerex.lua").is_file()
 
     subprocess.run([program, "init"], check=True)
     subprocess.run([program, "import", scenarios / "example.dyr", "--output", "imported.toml"], check=True)

@@ -1,0 +1,117 @@
+"""`peerex analyze`, the run's own bound check, containment of babble, and captures read by tshark."""
+
+import csv
+import io
+import json
+import subprocess
+from decimal import Decimal
+from pathlib import Path
+
+import pytest
+
+from program import MISSION, SOURCE_DIRECTORY, run_peerex, write_scenario
+
+
+def run_scenario(text, *arguments, expected_status=0):
+    """Returns the process result and the report."""
+    result = run_peerex("run", write_scenario(text), "--output", "run", "--runtime", "inprocess", "--jobs", 1,
+                        *arguments, expected_status=expected_status)
+    return result, json.loads(Path("run/report.json").read_text())
+
+
+def export_rows(table, *arguments):
+    return list(csv.DictReader(io.StringIO(run_peerex("export", "run", table, *arguments).stdout)))
+
+
+def read_capture(display_filter, *fields):
+    [capture] = Path("run/captures").iterdir()
+    command = ["tshark", "-r", capture, "-Y", display_filter]
+    command += ["-X", f"lua_script:{SOURCE_DIRECTORY}/tools/peerex.lua", "-o", "peerex.unit_count:1", "-T", "fields"]
+    output = subprocess.check_output(command + [f"-e{field}" for field in fields], text=True)
+    return [line.split("\t") for line in output.splitlines()]
+
+
+def test_reference_plant_has_a_bound_of_half_the_deadline():
+    assert "meets the 400 µs deadline" in run_peerex("analyze", MISSION).stdout
+    analysis = json.loads(run_peerex("analyze", MISSION, "--json").stdout)
+    assert analysis["latency_bound_us"] <= 200 < analysis["unscheduled_latency_bound_us"]
+    assert analysis["single_points_of_failure"] == []
+    for name, lan in analysis["lans"].items():
+        assert len(lan["flows"]) == 40 * (6 + 4 + 4 + 8)
+        assert lan["single_points_of_failure"][0]["name"] == f"{name}.room"
+
+
+def test_slow_link_fails_analyze_and_run_warns_but_continues():
+    text = 'duration_ms = 50\nplant.unit_count = 1\nlink."u01.b3/b".delay_us = 500'
+    warning = run_peerex("analyze", write_scenario(text), "--json", expected_status=1).stderr
+    assert "link u01.b3/b" in warning.splitlines()[1]
+    result, report = run_scenario(text)
+    assert warning in result.stderr
+    assert 500 < report["network"]["b"]["max_control_latency_us"] <= report["metrics"]["latency_bound_us"]
+    assert report["network"]["b"]["bound_check"]["scheduled_check_count"] > 0
+    assert report["metrics"]["bound_violation_count"] == 0
+
+
+@pytest.mark.parametrize("node", ["u01.c2", "u01.s1", "u02.b4", "archive1"])
+@pytest.mark.parametrize("traffic_class", ["control", "setpoint", "status", "discovery", "record"])
+def test_babble_at_line_rate_makes_no_other_control_frame_late(node, traffic_class):
+    _, report = run_scenario(f"""
+        duration_ms = 150
+        plant.unit_count = 2
+        [[event]]
+        at_ms = 1
+        type = "trigger_record"
+        target = "u*"
+        [[event]]
+        at_ms = 30
+        duration_ms = 80
+        type = "babble"
+        target = "{node}"
+        traffic_class = "{traffic_class}"
+        rate_mbit_s = 1000""")
+    assert report["promises"]["deadline"]["verdict"] == "pass"
+    assert report["metrics"]["max_control_latency_us"] <= 100
+    assert report["metrics"]["bound_violation_count"] == 0
+    for lan in report["network"].values():
+        assert sum(row.get("drops", {}).get("policed", 0) for row in lan["ports"]) > 1000
+
+
+def test_capture_matches_the_history_and_the_counters():
+    _, report = run_scenario("""
+        duration_ms = 60
+        plant.unit_count = 1
+        event = [{ at_ms = 5, type = "setpoint", target = "u01", value_pu = 1.002 },
+                 { at_ms = 5, type = "trigger_record", target = "u01" }]""", "--capture", "a.hall/up")
+    fields = ["frame.time_epoch", "peerex.topic", "peerex.source_name", "peerex.cycle", "peerex.command.value",
+              "peerex.command.setpoint_pu", "peerex.sample.voltage_pu", "peerex.record_chunk.sample_rate_hz"]
+    times, topics, sources, cycles, commands, setpoints, voltages, rates = zip(*read_capture("peerex", *fields))
+
+    times_ns = [int(Decimal(time) * 10**9) for time in times]
+    assert times_ns == sorted(times_ns) and any(time_ns % 1000 for time_ns in times_ns)
+    sample_indices = [index for index, topic in enumerate(topics) if topic == "0" and int(cycles[index]) < 60]
+    assert len(sample_indices) == 6 * 60
+    for index in sample_indices:
+        assert float(voltages[index]) == pytest.approx(1, abs=0.01)
+        latency_ns = times_ns[index] - int(cycles[index]) * 1_000_000 - 50_000
+        assert 10_000 < latency_ns < 1000 * report["network"]["a"]["max_control_latency_us"]
+    assert {"archive1", "u01.b8"} <= set(sources) and "12800" in rates
+
+    captured = {(sources[index], cycles[index]): (float(commands[index]), float(setpoints[index]))
+                for index, topic in enumerate(topics) if topic == "1"}
+    rows = [row for row in export_rows("controllers") if int(row["cycle"]) < 59]
+    assert len(rows) == 4 * 59 and float(rows[-1]["setpoint_pu"]) == pytest.approx(1.002)
+    for row in rows:
+        expected = (float(row["command"]), float(row["setpoint_pu"]))
+        assert captured[row["node"], row["cycle"]] == pytest.approx(expected, abs=1e-6)
+
+
+def test_dissector_flags_corrupt_frames_only():
+    run_scenario("""
+        duration_ms = 30
+        plant.unit_count = 1
+        event = [{ at_ms = 10, duration_ms = 10, type = "link_noise", target = "u01.c1/a", corrupt_ratio = 1 }]""",
+                 "--capture", "u01.c1/a")
+    frames = read_capture("peerex", "frame.time_epoch", "_ws.expert.message")
+    assert len(frames) > 300
+    for time, message in frames:
+        assert message == ("Bad checksum" if 0.01 <= float(time) < 0.02 else "")

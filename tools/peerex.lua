@@ -1,0 +1,165 @@
+-- Wireshark dissector for wire format 1 (docs/wire-format.md):
+--   tshark -X lua_script:peerex.lua -r CAPTURE.pcap
+
+local protocol = Proto("peerex", "peerex publish-subscribe")
+
+local WIRE_VERSION = 1
+local HEADER_BYTES = 32
+
+local function enumerate(names)
+  local values = {}
+  for index, name in ipairs(names) do values[index - 1] = name end
+  return values
+end
+
+local TOPICS = enumerate({
+  "sample", "command", "peer_state", "witness", "setpoint_request", "setpoint_reply", "request_table", "status",
+  "heartbeat", "record_trigger", "record_credit", "announcement", "record_chunk", "archive_repair", "liveliness",
+})
+local MODES = enumerate({ "voltage", "field_current", "reactive_power", "power_factor", "off" })
+local TYPE_BYTES = { uint8 = 1, uint16 = 2, uint32 = 4, uint64 = 8, int64 = 8, float = 4, double = 8 }
+
+-- A layout lists { offset, type, name, optional value names }. The type "bytes" takes the rest of the frame.
+local HEADER = {
+  { 0, "uint32", "checksum" }, { 4, "uint8", "version" }, { 5, "uint8", "topic", TOPICS }, { 6, "uint16", "source" },
+  { 8, "uint64", "incarnation" }, { 16, "uint64", "sequence" }, { 24, "int64", "cycle" },
+}
+
+local MESSAGES = {
+  sample = {
+    { 0, "float", "voltage_pu" }, { 4, "float", "active_power_pu" }, { 8, "float", "reactive_power_pu" },
+    { 12, "float", "field_current_pu" }, { 16, "float", "field_voltage_pu" }, { 20, "float", "speed_deviation_pu" },
+    { 24, "float", "breaker_closed" },
+  },
+  command = {
+    { 0, "int64", "sample_cycle" }, { 8, "double", "value" }, { 16, "uint64", "setpoint_version" },
+    { 24, "double", "setpoint_pu" }, { 32, "uint8", "mode", MODES }, { 40, "uint64", "request_key" },
+  },
+  peer_state = {
+    { 0, "uint8", "state", enumerate({ "joining", "driving" }) },
+    { 1, "uint8", "origin", enumerate({ "none", "store", "memory" }) },
+    { 8, "uint64", "setpoint_version" }, { 16, "double", "setpoint_pu" }, { 24, "uint8", "mode", MODES },
+    { 32, "uint64", "request_key" }, { 40, "uint64", "table_digest" }, { 48, "double", "command" },
+    { 56, "int64", "regulator_cycle" }, { 64, "bytes", "regulator" },
+  },
+  witness = {
+    { 0, "uint64", "setpoint_version" }, { 8, "double", "setpoint_pu" }, { 16, "uint8", "mode", MODES },
+    { 24, "uint64", "request_key" }, { 32, "uint8", "validity", enumerate({ "none", "expired", "current" }) },
+    { 33, "uint8", "heard_mask" },
+  },
+  setpoint_request = { { 0, "int64", "poll_number" }, { 8, "bytes", "items" } },
+  setpoint_reply = {
+    { 0, "uint64", "gateway_incarnation" }, { 8, "int64", "poll_number" }, { 16, "uint64", "version" },
+    { 24, "uint64", "fenced_version" }, { 32, "uint64", "eviction_version" }, { 40, "bytes", "items" },
+  },
+  request_table = { { 0, "uint64", "table_digest" }, { 8, "bytes", "items" } },
+  status = {
+    { 0, "int64", "uptime_cycles" }, { 8, "uint16", "active_alarm_count" }, { 10, "uint16", "listed_alarm_count" },
+    { 16, "bytes", "alarms_and_detail" },
+  },
+  record_trigger = { { 24, "bytes", "triggers" } },
+  record_credit = {
+    { 0, "uint16", "unit" }, { 2, "uint16", "sensor_index" }, { 8, "int64", "trigger_cycle" },
+    { 16, "uint64", "received_mask" }, { 24, "uint32", "first_chunk" }, { 28, "float", "chunks_per_cycle" },
+    { 32, "uint8", "kind", enumerate({ "grant", "release", "trigger_accepted", "trigger_settled" }) },
+  },
+  announcement = {
+    { 0, "uint64", "known_incarnation" }, { 8, "uint64", "superseded_incarnation" },
+    { 16, "uint16", "listening_cycles" }, { 18, "uint16", "reader_topics" },
+    { 20, "uint8", "kind", enumerate({ "reply", "join", "query" }) }, { 24, "bytes", "writers" },
+  },
+  record_chunk = {
+    { 0, "uint16", "unit" }, { 2, "uint16", "sensor_index" }, { 8, "int64", "trigger_cycle" },
+    { 16, "int64", "first_sample_index" }, { 24, "int64", "pre_trigger_ns" }, { 32, "uint32", "sample_count" },
+    { 36, "uint32", "sample_rate_hz" }, { 40, "uint32", "chunk_index" },
+    { 44, "uint8", "kind", enumerate({ "data", "offer", "unavailable" }) }, { 48, "bytes", "tail" },
+  },
+  archive_repair = { { 0, "bytes", "message" } },
+}
+
+local source_name_field = ProtoField.string("peerex.source_name", "source_name")
+local fields = { source_name_field }
+
+local function declare_fields(layout, prefix)
+  for _, entry in ipairs(layout) do
+    local create_field, name, value_names = ProtoField[entry[2]], entry[3], entry[4]
+    entry.field = value_names and create_field(prefix .. name, name, base.DEC, value_names)
+      or create_field(prefix .. name, name)
+    table.insert(fields, entry.field)
+  end
+end
+
+declare_fields(HEADER, "peerex.")
+for topic, layout in pairs(MESSAGES) do declare_fields(layout, "peerex." .. topic .. ".") end
+protocol.fields = fields
+
+local bad_checksum = ProtoExpert.new("peerex.bad_checksum", "Bad checksum", expert.group.CHECKSUM, expert.severity.ERROR)
+local undecodable = ProtoExpert.new("peerex.undecodable", "Truncated header or unknown version",
+  expert.group.MALFORMED, expert.severity.ERROR)
+protocol.experts = { bad_checksum, undecodable }
+
+-- Frames carry node numbers; these preferences give the layout that names them.
+protocol.prefs.unit_count = Pref.uint("Units", 40, "plant.unit_count")
+protocol.prefs.sensors_per_unit = Pref.uint("Sensors per unit", 6, "plant.sensors_per_unit")
+protocol.prefs.bridges_per_unit = Pref.uint("Bridges per unit", 8, "plant.bridges_per_unit")
+protocol.prefs.gateway_count = Pref.uint("Gateways", 2, "plant.gateway_count")
+
+local function get_node_name(node)
+  local prefs = protocol.prefs
+  local nodes_per_unit = 4 + prefs.sensors_per_unit + prefs.bridges_per_unit
+  local service_number = node - prefs.unit_count * nodes_per_unit + 1
+  if service_number > prefs.gateway_count then return "archive" .. (service_number - prefs.gateway_count) end
+  if service_number > 0 then return "gateway" .. service_number end
+  local index = node % nodes_per_unit
+  for _, role in ipairs({ { "c", 4 }, { "s", prefs.sensors_per_unit }, { "b", prefs.bridges_per_unit } }) do
+    if index < role[2] then
+      return string.format("u%02d.%s%d", math.floor(node / nodes_per_unit) + 1, role[1], index + 1)
+    end
+    index = index - role[2]
+  end
+end
+
+local CRC_TABLE = {}
+for byte = 0, 255 do
+  local crc = byte
+  for _ = 1, 8 do crc = bit.bxor(bit.rshift(crc, 1), bit.band(crc, 1) * 0x82f63b78) end
+  CRC_TABLE[byte] = crc
+end
+
+local function compute_crc32c(bytes)
+  local crc = -1
+  for index = 1, #bytes do
+    crc = bit.bxor(bit.rshift(crc, 8), CRC_TABLE[bit.band(bit.bxor(crc, bytes:byte(index)), 0xff)])
+  end
+  return bit.bnot(crc) % 0x100000000
+end
+
+local function add_fields(tree, buffer, base_offset, layout)
+  for _, entry in ipairs(layout) do
+    local offset = base_offset + entry[1]
+    local length = TYPE_BYTES[entry[2]] or buffer:len() - offset
+    if length <= 0 or offset + length > buffer:len() then return end
+    tree:add_le(entry.field, buffer(offset, length))
+  end
+end
+
+function protocol.dissector(buffer, packet, root)
+  packet.cols.protocol = "PEEREX"
+  local tree = root:add(protocol, buffer())
+  add_fields(tree, buffer, 0, HEADER)
+  local has_header = buffer:len() >= HEADER_BYTES
+  if has_header and compute_crc32c(buffer:raw(4)) ~= buffer(0, 4):le_uint() then
+    packet.cols.info = "Bad checksum"
+    tree:add_proto_expert_info(bad_checksum)
+  elseif not has_header or buffer(4, 1):uint() ~= WIRE_VERSION then
+    tree:add_proto_expert_info(undecodable)
+  else
+    local topic = TOPICS[buffer(5, 1):uint()] or "unknown"
+    local source_name = get_node_name(buffer(6, 2):le_uint())
+    tree:add(source_name_field, buffer(6, 2), source_name):set_generated()
+    packet.cols.info = string.format("%s from %s, cycle %s", topic, source_name, tostring(buffer(24, 8):le_int64()))
+    add_fields(tree, buffer, HEADER_BYTES, MESSAGES[topic] or {})
+  end
+end
+
+DissectorTable.get("ethertype"):add(0x88b5, protocol)
