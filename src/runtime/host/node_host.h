@@ -18,6 +18,8 @@ class NodeHost {
            CompletionMode mode = CompletionMode::kBlocking);
   NodeHost(NodeHost&&) = delete;
 
+  void prefetch_node() const { __builtin_prefetch(node_.get()); }
+
   /// Clears `output` and runs one step. Returns the duration of Node::step(), or 0 if this step was not timed.
   TimeNs run_step(const StepRequest& request, StepOutput& output) {
     output.clear();
