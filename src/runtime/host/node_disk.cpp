@@ -13,6 +13,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+/// Data whose sync is deferred goes to the device in pieces of this size, so that the final sync is short.
+constexpr std::uint64_t kWriteBackBytes = 256 << 10;
+
 void write_at(const FileDescriptor& file, std::uint64_t offset, ByteView bytes) {
   check_system_call(lseek(file.get(), static_cast<off_t>(offset), SEEK_SET), "lseek");
   write_all(file, bytes);
@@ -86,6 +89,7 @@ std::uint32_t NodeDisk::execute_batch(std::uint32_t first_number, std::uint32_t 
   std::map<std::string_view, std::size_t> job_indices;
   Job unlink_job;
   std::set<std::string_view> unlinked_paths;
+  bool has_data_sync = false;
   std::uint32_t next_number = first_number;
   for (; next_number != end_number; ++next_number) {
     const QueuedRequest& request = queue_.get_request(next_number);
@@ -98,11 +102,17 @@ std::uint32_t NodeDisk::execute_batch(std::uint32_t first_number, std::uint32_t 
     } else {
       const auto [entry, is_new] = job_indices.try_emplace(path, jobs.size());
       if (is_new) jobs.emplace_back();
+      has_data_sync |= request.operation == StorageOperation::kWrite && !request.defers_sync;
       jobs[entry->second].request_numbers.push_back(next_number);
     }
   }
 
-  run_in_parallel_(jobs.size(), [&](std::size_t index) { execute_transfers(jobs[index]); });
+  // Waking a thread costs about as much as a write that does not wait for the device.
+  if (has_data_sync) {
+    run_in_parallel_(jobs.size(), [&](std::size_t index) { execute_transfers(jobs[index]); });
+  } else {
+    for (Job& job : jobs) execute_transfers(job);
+  }
   for (const std::uint32_t number : unlink_job.request_numbers) {
     queue_.get_request(number).status = run_for_status([&] { execute_unlink(number, unlink_job); });
   }
@@ -129,20 +139,24 @@ void NodeDisk::execute_transfers(Job& job) const {
   const StorageStatus status = run_for_status([&] {
     FileDescriptor file = fs::exists(path) ? open_file(path, O_RDWR) : FileDescriptor();
     bool needs_sync = false;
+    bool needs_write_back = false;
     for (const std::uint32_t number : job.request_numbers) {
       QueuedRequest& request = queue_.get_request(number);
       if (request.operation == StorageOperation::kWrite) {
         execute_write(number, path, file, job);
         needs_sync |= !request.defers_sync;
+        needs_write_back |= request.file_offset % kWriteBackBytes + request.data_size >= kWriteBackBytes;
       } else if (file.get() < 0) {
         request.status = StorageStatus::kNotFound;
       } else {
         request.result_size = read_at(file, request.file_offset, queue_.get_data(request));
       }
     }
-    if (job.undo_records.empty()) return;
-    check_system_call(needs_sync ? fdatasync(file.get()) : sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE),
-                      "sync");
+    if (needs_sync) {
+      check_system_call(fdatasync(file.get()), "fdatasync");
+    } else if (needs_write_back) {
+      check_system_call(sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE), "sync_file_range");
+    }
   });
   if (status == StorageStatus::kOk) return;
   for (const std::uint32_t number : job.request_numbers) queue_.get_request(number).status = status;

@@ -157,7 +157,8 @@ StorageRequest draw_request(Random& random, std::string& data) {
                          .operation = kOperations[random.draw_bits() % kOperations.size()],
                          .path = kPaths[random.draw_bits() % kPaths.size()],
                          .offset = random.draw_bits() % 100,
-                         .write_back_ns = random.draw_integer(0, 3) * 4 * kMillisecond};
+                         .write_back_ns = random.draw_integer(0, 3) * 4 * kMillisecond,
+                         .defers_sync = random.draw_bits() % 2 == 0};
   // The large requests fill the queue's arena and make it wrap around.
   data.assign(random.draw_integer(1, random.draw_bits() % 3 == 0 ? 400'000 : 50), static_cast<char>(request.tag));
   if (request.operation == kWrite) request.data = to_bytes(data);
