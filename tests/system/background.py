@@ -3,8 +3,10 @@
 import json
 import subprocess
 import tomllib
+from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 
 from program import PROGRAM, run_peerex, wait_until
 
@@ -13,7 +15,7 @@ MARKER_EVENT = '[[event]]\nat_ms = 10\ntype = "crash"\ntarget = "u02.b8"\n'
 
 
 @contextmanager
-def start_peerex(*arguments, program=PROGRAM, **options):
+def start_peerex(*arguments: object, program: Path = PROGRAM, **options: Any) -> Iterator[subprocess.Popen[str]]:
     """Yields the process, which leads its own process group, and kills it on exit."""
     command = [str(program), *map(str, arguments)]
     options.update(stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, start_new_session=True)
@@ -24,41 +26,41 @@ def start_peerex(*arguments, program=PROGRAM, **options):
             process.kill()
 
 
-def wait_for_exit(process, expected_status=0):
+def wait_for_exit(process: subprocess.Popen[str], expected_status: int = 0) -> str:
     output = process.communicate(timeout=600)[0]
     assert process.returncode == expected_status, output
     return output
 
 
-def read_process_table(run_directory):
+def read_process_table(run_directory: str | Path) -> dict[str, int]:
     path = Path(run_directory, "processes.json")
-    return json.loads(path.read_text()) if path.exists() else {}
+    return dict(json.loads(path.read_text())) if path.exists() else {}
 
 
-def wait_for_marker(run_directory):
+def wait_for_marker(run_directory: str | Path) -> dict[str, int]:
     """Returns the process table once MARKER_EVENT has started."""
-    return wait_until(lambda: "u02.b8" not in (table := read_process_table(run_directory)) and table)
+    return wait_until(lambda: None if "u02.b8" in (table := read_process_table(run_directory)) else table)
 
 
-def is_process_alive(process_id):
+def is_process_alive(process_id: int) -> bool:
     try:
         return Path(f"/proc/{process_id}/stat").read_text().rpartition(") ")[2][0] not in "ZX"
     except (FileNotFoundError, ProcessLookupError):
         return False
 
 
-def read_report(run_directory):
+def read_report(run_directory: str | Path) -> Any:
     return json.loads(Path(run_directory, "report.json").read_text())
 
 
-def read_replay_events(run_directory):
+def read_replay_events(run_directory: str | Path) -> Any:
     return tomllib.loads(Path(run_directory, "replay.toml").read_text()).get("event", [])
 
 
-def wait_for_fault(run_directory, node):
+def wait_for_fault(run_directory: str | Path, node: str) -> None:
     wait_until(lambda: node in Path(run_directory, "replay.toml").read_text())
 
 
-def compute_inprocess_digest(scenario_path):
+def compute_inprocess_digest(scenario_path: str | Path) -> str:
     run_peerex("run", scenario_path, "--output", "inprocess", "--runtime", "inprocess", "--jobs", 1)
-    return read_report("inprocess")["digest"]
+    return str(read_report("inprocess")["digest"])

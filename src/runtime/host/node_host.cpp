@@ -1,13 +1,22 @@
 #include "runtime/host/node_host.h"
 
+#include "config/schedule.h"
 #include "runtime/host/data_directory.h"
 
 namespace peerex {
+namespace {
+
+/// A request never completes by its step's release instant, so a crash that discards a step discards its requests.
+TimeNs get_sync_time_ns(const PlantConfig& plant, NodeId node) {
+  return std::max(from_us(plant.timing.disk_sync_us), get_node_schedule(plant, node).execution_ns + 1);
+}
+
+}  // namespace
 
 NodeHost::NodeHost(const HostEnvironment& environment, const DiskQueues& queues, NodeId node, std::uint64_t incarnation,
                    CompletionMode mode)
     : steps_until_timed_(1 + node % kTimedStepInterval),
-      storage_(queues, node, from_us(environment.plant.timing.disk_sync_us), mode) {
+      storage_(queues, node, get_sync_time_ns(environment.plant, node), mode) {
   const DataDirectory directory(environment, node);
   node_ = environment.create_node({environment.plant, environment.flows, node, incarnation, directory, storage_});
 }

@@ -18,11 +18,7 @@ StorageStatus get_injected_status(StorageOperation operation, const DiskConditio
 }  // namespace
 
 NodeStorage::NodeStorage(const DiskQueues& queues, NodeId node, TimeNs sync_time_ns, CompletionMode mode)
-    : queues_(queues),
-      queue_(queues.get_queue(node)),
-      sync_time_ns_(std::max<TimeNs>(sync_time_ns, 1)),
-      node_(node),
-      mode_(mode) {
+    : queues_(queues), queue_(queues.get_queue(node)), sync_time_ns_(sync_time_ns), node_(node), mode_(mode) {
   completions_.reserve(queue_.requests.size());
 }
 

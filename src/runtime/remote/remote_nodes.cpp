@@ -54,6 +54,7 @@ RemoteNodes::RemoteNodes(HostNetwork& network, int station, RunOptions& options)
   if (options.runtime != Runtime::kLockstep) {
     throw InputError("--runtime {} cannot run nodes on other hosts", get_name(options.runtime));
   }
+  options.policy = SchedulingPolicy{.max_batch_size = network.get_placement().node_hosts[station].size()};
   options.edit_assignment = std::bind_front(&RemoteNodes::add_workers, this);
   options.simulation.create_executor = std::bind_front(&RemoteNodes::create_executor, this);
   prepend_callback(options.simulation.on_cycle, std::bind_front(&RemoteNodes::rejoin_hosts, this));
