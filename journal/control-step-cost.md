@@ -14,3 +14,6 @@ the table also gives Cachegrind's counts for one unit and cycle (4 controllers, 
 
 After the first two changes, 44% of the remaining time was the frames' checksums, which is also where the replay first
 touches each frame.
+
+With all five changes, three runs at a load average of 27 gave 1,381 to 1,952 ns for a controller and 305 to 402 ns for
+a bridge, publish-subscribe included. The controller's target is missed.

@@ -24,7 +24,7 @@ higher version on the word of one driving peer, with no expiry time and no clock
 | Finding | Fix |
 |---|---|
 | A voter restarts with an old disk and starts from a quorum of joiners, while its vote still counts. It needed the start without a standstill, which the code allowed when all four were present. | A restarted controller always waits for a standstill of at least 3 cycles. |
-| A joiner that follows a peer state which is a cycle late counted it as fresh contact, and so outlived a fence by one cycle. | It starts with one silent cycle unless it has this cycle's witness. |
+| A joiner that follows a peer state which is a cycle late counted it as fresh contact, and so outlived a fence by one cycle. | It follows a late peer only in cycles in which it has the witness. |
 | A first attempt is refused after a concurrent retry through the other gateway was applied. | The result is `unknown` if any controller reports the request. With no answer at all no protocol can tell, so the limit is documented. |
 | A vote window of 3 cycles is unsafe; 2 is safe. | None needed: the constant has no slack. |
 

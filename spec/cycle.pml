@@ -144,14 +144,12 @@ inline continue_with_old() {
    has_memory && (has_old_quorum || witness == OLD && old_run_cycles == LISTENING_CYCLES) || \
    setpoint == OLD && has_old_quorum && joining_cycles + 1 >= MIN_LISTENING_CYCLES)
 
-inline follow_late_peer() {
-#ifdef BREAK_LATE_STATE_COUNTS_AS_FRESH
-  start_driving(OLD)
+/* Replica::follow_late_peers. */
+#ifdef BREAK_LATE_PEER_WITHOUT_WITNESS
+#define CAN_FOLLOW_LATE_OLD_PEER (had_old_driver && joining_cycles >= SHADOW_MATCH_CYCLES)
 #else
-  start_driving(OLD);
-  silent_cycles = (witness == NEW)
+#define CAN_FOLLOW_LATE_OLD_PEER (had_old_driver && joining_cycles >= SHADOW_MATCH_CYCLES && witness != NEW)
 #endif
-}
 
 /* SetpointServer::send_reply. */
 inline send_vote() {
@@ -183,7 +181,7 @@ inline run_controller() {
   if
   :: is_driving
   :: d_step { !is_driving && CAN_START_WITH_OLD -> start_driving(OLD) }
-  :: d_step { !is_driving && had_old_driver && joining_cycles >= SHADOW_MATCH_CYCLES -> follow_late_peer() }
+  :: d_step { !is_driving && CAN_FOLLOW_LATE_OLD_PEER -> start_driving(OLD) }
   :: d_step { !is_driving -> joining_cycles = MIN(joining_cycles + 1, MAX_JOINING_CYCLES) }
   :: d_step { !is_driving || setpoint == OLD -> start_driving(NEW) }
   fi;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <numeric>
 
 #include "pubsub/participant.h"
 #include "pubsub/topic_table.h"
@@ -74,45 +73,28 @@ struct CachedMessage {
   Message message{};
 };
 
-/// A reader whose history cache keeps the Depth newest messages of each key. Key k is the writer first_writer + k.
-template <TopicMessage Message, std::size_t KeyCount, std::size_t Depth = 1>
+/// A reader whose history cache keeps the newest message of each key. Key k is the writer first_writer + k.
+template <TopicMessage Message, std::size_t KeyCount>
 class CachingReader {
  public:
   CachingReader(const Participant& participant, NodeId first_writer)
-      : participant_(&participant), first_writer_(first_writer) {
-    for (auto& order : slot_orders_) std::iota(order.begin(), order.end(), 0);
-  }
+      : participant_(&participant), first_writer_(first_writer) {}
 
   /// Adds this step's messages to the cache. Call it at most once in a step; other steps' messages are not cached.
   void update_cache() {
-    Reader<Message>(*participant_).for_each([this](const Message&, const MessageInfo& info) {
+    Reader<Message>(*participant_).for_each([this](const Message& message, const MessageInfo& info) {
       const auto key = static_cast<std::size_t>(info.source - first_writer_);
       if (key >= KeyCount) return;
-      auto& order = slot_orders_[key];
+      CachedMessage<Message>& entry = entries_[key];
       // An entry from the future, which a clock step leaves behind, must not displace current messages.
-      const auto position = std::ranges::find_if(order, [&](std::uint8_t slot) {
-        const Cycle cycle = slots_[key][slot].cycle;
-        return cycle <= info.cycle || cycle > participant_->get_cycle();
-      });
-      if (position == order.end()) return;
-      for (auto slot = order.end() - 1; slot != position; --slot) std::iter_swap(slot, slot - 1);
-      CachedMessage<Message>& entry = slots_[key][*position];
-      entry.cycle = info.cycle;
-      // The message precedes its tail; copying it from there saves a copy by way of the stack.
-      std::memcpy(&entry.message, info.tail.data() - sizeof(Message), sizeof(Message));
+      if (entry.cycle <= info.cycle || entry.cycle > participant_->get_cycle()) entry = {info.cycle, message};
     });
   }
 
-  /// Returns the key's newest message (history_index 0) or an older one, or nullptr if it is absent or has expired.
-  [[nodiscard]] const CachedMessage<Message>* find_message(std::size_t key, std::size_t history_index = 0) const {
-    const CachedMessage<Message>& entry = slots_[key][slot_orders_[key][history_index]];
+  /// Returns nullptr if the key's message is absent or has expired.
+  [[nodiscard]] const CachedMessage<Message>* find_message(std::size_t key) const {
+    const CachedMessage<Message>& entry = entries_[key];
     return entry.cycle != kNoCycle && !is_expired(kQos, entry.cycle, participant_->get_cycle()) ? &entry : nullptr;
-  }
-
-  /// Returns whether the key's newest message is absent or older than the topic's deadline.
-  [[nodiscard]] bool is_deadline_missed(std::size_t key) const {
-    return kQos.deadline_cycles != kInfiniteCycles &&
-           slots_[key][slot_orders_[key][0]].cycle < participant_->get_cycle() - kQos.deadline_cycles;
   }
 
  private:
@@ -120,9 +102,7 @@ class CachingReader {
 
   const Participant* participant_;
   NodeId first_writer_;
-  /// For each key, its slots from the newest message to the oldest. Messages are never moved.
-  std::array<std::array<std::uint8_t, Depth>, KeyCount> slot_orders_{};
-  std::array<std::array<CachedMessage<Message>, Depth>, KeyCount> slots_{};
+  std::array<CachedMessage<Message>, KeyCount> entries_{};
 };
 
 }  // namespace peerex

@@ -49,6 +49,15 @@ TEST(Rejoin, MeetsItsTimeWhileTheSetpointChangesInEveryCycle) {
   EXPECT_LE(run.get_metrics().max_rejoin_cycles.value, 6);
 }
 
+TEST(Rejoin, WaitsForACycleInWhichItHadThePeersVersion) {
+  const UnitRun run(100,
+                    {make_event(20, "pause", "u01.c2", 50), make_event(1, "isolate", "gateway1", 0, "from = 'u01.c2'"),
+                     make_request(69.5, 1.001, "a"), make_request(70.5, 1.002, "b"), make_request(71.5, 1.003, "c"),
+                     make_request(72.5, 1.004, "d")});
+  EXPECT_TRUE(run.has_passed());
+  EXPECT_THAT(run.get_final_setpoints(), Each(1.004));
+}
+
 TEST(Rejoin, JoinersWaitWhileAnUnreachablePeerDrives) {
   const UnitRun run(300, {make_transient(), make_event(10, "crash", "u01.c[123]", 10),
                           make_event(15, "isolate", "u01.c4", 200, "from = 'u01.c[123]'")});

@@ -85,6 +85,20 @@ TEST(ClockStep, PeerThatIsAFifthOfACycleOffStaysInTheMedian) {
   }
 }
 
+TEST(ClockStep, BridgeThatBootedWithAFastClockFiresOnceItIsCorrected) {
+  const UnitRun run(
+      200, {make_event(10, "crash", "u01.b1", 10), make_event(15, "clock_error", "u01.b1", 120, "offset_us = 1e9")});
+  EXPECT_TRUE(run.has_passed());
+  EXPECT_FALSE(run.read_rows<Firing>("u01.b1", {from_ms(138)}).front().row.is_held());
+}
+
+TEST(ClockStep, ControllerThatIsACycleEarlyStaysJoining) {
+  const UnitRun run(60, {make_event(10, "clock_error", "u01.c1", 0, "offset_us = 1120")});
+  const auto rows = run.read_rows<ControllerObservation>("u01.c1", {from_ms(15)});
+  ASSERT_GE(rows.size(), 40);
+  for (const auto& [time_ns, row] : rows) ASSERT_EQ(row.state, ControllerState::kJoining) << time_ns;
+}
+
 TEST(CycleNumbers, FaultsAndSetpointsCross31And32Bits) {
   for (const int exponent : {31, 32}) {
     const UnitRun run(150,

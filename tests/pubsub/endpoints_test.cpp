@@ -77,8 +77,8 @@ TEST_F(EndpointsTest, KeyedWriterReachesOnlyThatUnit) {
   EXPECT_THAT(receptions, testing::ElementsAre("u02.c1 42 2", "u02.c2 42 2", "u02.c3 42 2", "u02.c4 42 2"));
 }
 
-TEST_F(EndpointsTest, HistoryCacheOrdersExpiresAndReportsDeadlines) {
-  CachingReader<TestSample, 6, 2> reader(*station.nodes[kController1].participant, kSensor1);
+TEST_F(EndpointsTest, HistoryCacheKeepsTheNewestMessageUntilItExpires) {
+  CachingReader<TestSample, 6> reader(*station.nodes[kController1].participant, kSensor1);
   station.step_hook = [&](NodeId node, Participant&) {
     if (node == kController1) reader.update_cache();
   };
@@ -89,13 +89,8 @@ TEST_F(EndpointsTest, HistoryCacheOrdersExpiresAndReportsDeadlines) {
   station.nodes[kSensor1].publishes_control = false;
   station.run_cycles(1);
   EXPECT_EQ(reader.find_message(0)->message.value, withheld_cycle + 1);
-  EXPECT_EQ(reader.find_message(0, 1)->message.value, withheld_cycle);
-  EXPECT_FALSE(reader.is_deadline_missed(0));
 
-  station.run_cycles(1);
-  EXPECT_TRUE(reader.is_deadline_missed(0));
-  EXPECT_FALSE(reader.is_deadline_missed(1));
-  station.run_cycles(3);
+  station.run_cycles(4);
   EXPECT_EQ(reader.find_message(0), nullptr);
   EXPECT_NE(reader.find_message(1), nullptr);
 }

@@ -10,8 +10,11 @@ CommandVoter::CommandVoter(const RegulatorConfig& config)
     : limits_{.min_value = config.vrmin, .max_value = config.vrmax} {}
 
 void CommandVoter::begin_cycle(Cycle cycle) {
+  const bool has_booted_in_future = !firing_.has_command() && limits_.last_applied_cycle >= cycle;
   // The previous incarnation may have applied the command of the cycle before this one.
-  if (step_count_++ == 0 || out_of_order_cycle_count_ >= kOrderResetCycles) limits_.last_applied_cycle = cycle - 1;
+  if (step_count_++ == 0 || has_booted_in_future || out_of_order_cycle_count_ >= kOrderResetCycles) {
+    limits_.last_applied_cycle = cycle - 1;
+  }
   limits_.firing_cycle = cycle + 1;
   firing_.cycle = cycle + 1;
   firing_.hold_reason = HoldReason::kNoCommand;

@@ -60,7 +60,8 @@ void Replica::begin_cycle(const ReplicaInput& input) {
     merge_peers(input);
   } else if (!input.driving_peers.empty()) {
     follow_peers(input);
-  } else if (!input.late_peers.empty() && previous_measurement_) {
+  } else if (!input.late_peers.empty() && previous_measurement_ && input.witness != nullptr) {
+    // The timely witness shows that the peer is late, and not this clock early, and that no fence began since.
     follow_late_peers(input);
   } else {
     shadow_.reset();
@@ -75,6 +76,13 @@ void Replica::begin_cycle(const ReplicaInput& input) {
   } else if (is_current(input.witness)) {
     adopt_target(input.witness->target);
   }
+}
+
+void Replica::preview_setpoint(const Setpoint& setpoint) {
+  // Only once, because a write that reaches no peer is repeated for its whole lifespan and would prevent a match.
+  if (!shadow_ || setpoint.version <= std::max(shadow_->setpoint.version, previewed_version_)) return;
+  previewed_version_ = setpoint.version;
+  shadow_->setpoint = setpoint;
 }
 
 void Replica::initialise_target(const KeyedSetpoint& target) {
@@ -122,8 +130,6 @@ void Replica::follow_late_peers(const ReplicaInput& input) {
     projected_input.driving_peers.push_back(&peer);
   }
   follow_peers(projected_input);
-  // The late state predates this cycle's witness, which may be the first of a fence.
-  if (input.witness == nullptr) silent_cycle_count_ = 1;
 }
 
 void Replica::follow_peers(const ReplicaInput& input) {
@@ -136,8 +142,10 @@ void Replica::follow_peers(const ReplicaInput& input) {
   std::optional<KeyedSetpoint> target;
   for (const PeerState* peer : input.driving_peers) keep_newest(target, peer->target);
 
-  const int match_count = shadow_ && matches_peer(*shadow_, target->setpoint, input) ? shadow_->match_count + 1 : 0;
-  if (match_count < kShadowMatchCycles) {
+  const int match_count = shadow_ && matches_peer(*shadow_, target->setpoint, input)
+                              ? std::min(shadow_->match_count + 1, kShadowMatchCycles)
+                              : 0;
+  if (match_count < kShadowMatchCycles || shadow_->setpoint != target->setpoint) {
     shadow_ = Shadow{match_count, target->setpoint, state_.regulator};
     return;
   }

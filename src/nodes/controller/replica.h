@@ -33,6 +33,8 @@ class Replica {
   void begin_cycle(const ReplicaInput& input);
   /// Takes `target` if its version is higher. Requires a driving replica.
   void adopt_target(const KeyedSetpoint& target) { state_.target.adopt_if_newer(target); }
+  /// Uses a gateway's write in this cycle's shadow computation, as the driving peers presumably do.
+  void preview_setpoint(const Setpoint& setpoint);
   /// Returns whether all four controllers are present and neither they nor the witnesses have a setpoint.
   [[nodiscard]] bool is_unit_blank() const { return is_unit_blank_; }
   /// Gives a blank unit the setpoint to start with.
@@ -94,6 +96,7 @@ class Replica {
   Regulator regulator_;
   Standstill standstill_;
   std::optional<Shadow> shadow_;
+  std::uint64_t previewed_version_ = 0;
   /// Kept only while joining.
   std::optional<Measurement> previous_measurement_;
 };

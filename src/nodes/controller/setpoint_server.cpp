@@ -20,9 +20,10 @@ void SetpointServer::compare_table_digest(std::size_t peer_index, std::uint64_t 
 
 void SetpointServer::serve_polls() {
   const bool is_driving = replica_->get_state().is_driving();
-  if (!is_driving && !replica_->is_unit_blank()) return;
-  repair_tables();
-  if (is_driving) store_->set_target(replica_->get_state().target);
+  if (is_driving) {
+    repair_tables();
+    store_->set_target(replica_->get_state().target);
+  }
   // All writes precede all replies, so that a read sees the other gateway's write of the same cycle.
   const Reader<SetpointPoll> polls(*participant_);
   polls.for_each([this](const SetpointPoll& /*poll*/, const MessageInfo& info) {
@@ -48,6 +49,10 @@ void SetpointServer::apply_write(const SetpointPoll::Item& write) {
   const RequestTable::Row* row = store_->get_table().find_row(write.target.request_key);
   const RequestEntry entry = make_request_entry(write.target);
   if (row != nullptr && row->entry != entry) return;
+  if (!replica_->get_state().is_driving()) {
+    replica_->preview_setpoint(setpoint);
+    return;
+  }
   store_->get_table().insert_entry(entry);
   replica_->adopt_target(write.target);
   store_->set_target(replica_->get_state().target);
@@ -55,7 +60,8 @@ void SetpointServer::apply_write(const SetpointPoll::Item& write) {
 
 void SetpointServer::send_reply(const SetpointPoll& poll, const MessageInfo& info) {
   // The disk may have lost requests that this controller vouched for. One of any two peers has each of them.
-  if (std::popcount(matched_peer_mask_) < kQuorumSize - 1 && !replica_->is_unit_blank()) return;
+  const bool is_caught_up = replica_->get_state().is_driving() && std::popcount(matched_peer_mask_) >= kQuorumSize - 1;
+  if (!is_caught_up && !replica_->is_unit_blank()) return;
 
   const RequestTable& table = store_->get_table();
   SetpointReply::Items items;

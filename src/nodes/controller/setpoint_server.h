@@ -15,7 +15,7 @@ class SetpointServer {
 
   /// Call it, before serve_polls(), with each driving peer's digest of the previous cycle.
   void compare_table_digest(std::size_t peer_index, std::uint64_t digest);
-  /// Call it in each step, between the replica's begin_cycle() and regulate(). A joining controller ignores polls,
+  /// Call it in each step, between the replica's begin_cycle() and regulate(). A joining controller answers no poll,
   /// unless its unit is blank and only an operator can restart it.
   void serve_polls();
 
