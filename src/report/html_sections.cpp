@@ -87,16 +87,20 @@ void add_promise_violations(const StoredRun& run, Promise promise, const Promise
                           violation.message});
   }
   page.add_table(table);
-  for (const Violation& violation : std::span(violations).first(std::min(violations.size(), kMaxViolationViewCount))) {
-    if (violation.unit == kNoUnit) continue;
+  std::erase_if(violations, [](const Violation& violation) { return violation.unit == kNoUnit; });
+  violations.resize(std::min(violations.size(), kMaxViolationViewCount));
+  for (std::size_t index = 0; index < violations.size(); ++index) {
+    const Violation& violation = violations[index];
+    if (index == 1) page.begin_details(fmt::format("Close views 2 to {}", violations.size()));
     Chart chart = make_violation_chart(run, promise, violation);
     chart.bands = {make_violation_band(violation)};
     page.begin_details(
         fmt::format("Close view: {} {}", violation.node, describe_interval(violation.start_ns, violation.end_ns)),
-        &violation == &violations.front());
+        index == 0);
     page.add_chart(chart);
     page.end_details();
   }
+  if (violations.size() > 1) page.end_details();
 }
 
 }  // namespace

@@ -1,0 +1,37 @@
+# Reading the promises
+
+Each promise is a few sentences, and a checker needs an answer for every history. `docs/guarantees.md` has the result.
+
+## Structure
+
+Health, paths and the premise are sets of intervals, computed once for each unit from the event rows. A state machine
+stepped through every cycle and pair of nodes was the alternative; it was not built, because it does 306 path tests per
+unit and cycle to learn what changes a few times in a run. With sets, each stream is read by itself in one pass. A
+controller's rows are first reduced to their changes, from which `setpoint` and `rejoin` are judged.
+
+## Readings that had to be chosen
+
+- **One miss.** The promise asks for a new command in every cycle, and for no two misses in a row, and calls no miss at all
+  a design target. If one miss were always a breach, the last two would say nothing; if it never were, the first would not.
+  So one miss is a breach without a fault, and is counted but allowed during one.
+- **A controller that stops by itself stays healthy.** Otherwise an overloaded network would stop all four, break the
+  premise and turn its own `fail` into `outside`. With FIFO queues the mission does stop all four, and it fails.
+- **Regression is judged against acknowledged versions.** A joiner must drop an unacknowledged version that its peers
+  lack, so "a version never decreases" is wrong across a restart.
+
+## False alarms that random schedules found
+
+3,000 random schedules of 1 to 9 faults on 1 or 2 units gave `fail` verdicts of three kinds. The smallest schedules of each were examined.
+
+| Finding | Runs | Decision |
+|---|---|---|
+| Peer states lost just after a `slow` event | 50 | Checker. The delayed outputs are still leaving, on top of the new ones. The fault now lasts `delay_us` longer. That alone was not enough; a controller is also unhealthy for the 2 cycles in which its shaper drains |
+| Voltage away from the twin | 29 | Two causes. A unit without bridges drags its neighbour through the common bus: now `outside`. After a cold start the twin regulated before the unit could: the physics was wrong, and the verdict stood |
+| A bridge held for 3 cycles after its links came back | 1 | Checker. The controllers had restarted meanwhile; the bridge now has its time to rejoin |
+
+The first fix for the common bus let a unit's own deviation extend its own settling time. An existing test caught it.
+
+Tests of the protocol raised four more. A slow disk's last write outlasts its fault; two concurrent attempts of one
+request can each assign a version; and no protocol keeps a setpoint once three of its four disks are gone. The checker
+changed for those. The fourth was a joiner that drove one version behind its peers. Its last shadow cycle had differed
+by 0.048 in the command, and it could have seen that, so the verdict stood.
