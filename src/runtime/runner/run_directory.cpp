@@ -15,7 +15,9 @@ namespace {
 constexpr std::array<std::string_view, 8> kRunEntries{"report.json", "report.html", "junit.xml", "processes.json",
                                                       "history",     "captures",    "nodes",     "replay.toml"};
 
-FileDescriptor lock_directory(const std::filesystem::path& directory) try {
+}  // namespace
+
+FileDescriptor lock_output_directory(const std::filesystem::path& directory) try {
   std::filesystem::create_directories(directory);
   FileDescriptor lock = open_file(directory, O_RDONLY | O_DIRECTORY);
   check_system_call(access(directory.c_str(), W_OK), "access");
@@ -26,10 +28,8 @@ FileDescriptor lock_directory(const std::filesystem::path& directory) try {
   throw InputError("cannot use output directory {}: {}", directory.string(), error.code().message());
 }
 
-}  // namespace
-
 FileDescriptor claim_run_directory(const std::filesystem::path& directory, ExistingRun policy) {
-  FileDescriptor lock = lock_directory(directory);
+  FileDescriptor lock = lock_output_directory(directory);
   const bool holds_run = exists(directory / "replay.toml");
   if (holds_run && policy == ExistingRun::kRefuse) {
     throw InputError("output directory {} already holds a run; choose another, or pass --force to replace it",

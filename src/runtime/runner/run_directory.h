@@ -14,6 +14,9 @@ enum class ExistingRun : std::uint8_t {
   kKeepNodeData,
 };
 
+/// Creates the directory and locks it until the returned descriptor is closed. Throws InputError if it cannot be used.
+[[nodiscard]] FileDescriptor lock_output_directory(const std::filesystem::path& directory);
+
 /// Creates the directory and prepares it for a run. Files that no run writes are never touched. Throws InputError if
 /// the directory cannot be used. No other run can claim it until the returned descriptor is closed.
 [[nodiscard]] FileDescriptor claim_run_directory(const std::filesystem::path& directory, ExistingRun policy);

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "campaign/run_outcome.h"
+#include "checker/result.h"
+
+namespace peerex {
+
+/// Returns one run's part of the tables "totals", "events", "variants", "circumstances" and "features", which
+/// docs/campaigns.md defines. It counts the events that the history shows to have started.
+[[nodiscard]] std::map<std::string, CountTable> measure_coverage(const FaultSchedule& schedule,
+                                                                 const std::filesystem::path& run_directory,
+                                                                 const CheckResult& result);
+
+}  // namespace peerex

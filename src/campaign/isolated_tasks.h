@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+
+namespace peerex {
+
+enum class TaskStatus : std::uint8_t { kCompleted, kCrashed, kTimedOut };
+
+struct TaskResult {
+  TaskStatus status = TaskStatus::kCompleted;
+  /// The task's return value or, if it did not complete, the cause and the start of its standard error.
+  std::string text;
+};
+
+using Heartbeat = std::function<void()>;
+
+struct IsolatedTasks {
+  int task_count = 1;
+  int job_count = 1;
+  /// A task that sends no heartbeat for this long is killed. Time in which the caller is suspended does not count.
+  int timeout_s = 0;
+  /// Runs in a child process.
+  std::function<std::string(int index, const Heartbeat& send_heartbeat)> run_task;
+  /// Runs in the caller's process, in index order.
+  std::function<void(int index, const TaskResult&)> on_result;
+  /// Runs in the caller's process, at least once a second.
+  std::function<void()> on_poll = [] {};
+};
+
+/// Runs each task in a forked process of its own, so that a crash or a hang affects no other task. No child outlives
+/// the call or the caller. Requires that the caller has only one thread.
+void run_isolated_tasks(const IsolatedTasks& tasks);
+
+}  // namespace peerex

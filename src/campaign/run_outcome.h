@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+
+#include "campaign/isolated_tasks.h"
+#include "campaign/schedule.h"
+#include "nodes/interface/node.h"
+
+namespace peerex {
+
+/// Something that must hold and did not.
+struct RunDefect {
+  /// "PROMISE.CLAUSE", "no_verdict", "not_recovered", "bound_exceeded", "crash" or "hang".
+  std::string cause;
+  std::string message;
+  /// kNoUnit and kNever if they are unknown.
+  UnitId unit = kNoUnit;
+  TimeNs time_ns = kNever;
+};
+
+using CountTable = std::map<std::string, std::int64_t>;
+
+struct RunOutcome {
+  /// The first defect of each cause, earliest first.
+  std::vector<RunDefect> defects;
+  /// The tables of campaign.json, by name.
+  std::map<std::string, CountTable> counts;
+  /// Empty for a schedule beyond the premise.
+  std::map<std::string, double> maxima;
+};
+
+/// Runs and checks `schedule` in `run_directory`, which it then deletes. Returns the serialised RunOutcome.
+[[nodiscard]] std::string run_schedule(const FaultSchedule& schedule, const std::filesystem::path& run_directory,
+                                       const NodeFactory& create_node, const Heartbeat& send_heartbeat);
+
+/// Returns the outcome of a task that called run_schedule(). A crash or a timeout is its only defect.
+[[nodiscard]] RunOutcome decode_outcome(const TaskResult& result);
+
+}  // namespace peerex

@@ -1,0 +1,116 @@
+#include <fmt/core.h>
+
+#include "campaign/schedule_builder.h"
+#include "checker/limits.h"
+#include "checker/result.h"
+
+namespace peerex {
+namespace {
+
+/// Plant settings and a setpoint that put the regulator in one mode, or on one limiter.
+struct OperatingCondition {
+  const char* name;
+  const char* settings;
+  ControlMode mode;
+  double value_pu;
+};
+
+constexpr auto kOperatingConditions = std::to_array<OperatingCondition>({
+    {"voltage_step", "", ControlMode::kVoltage, 1.05},
+    {"ramp_and_droop", "regulator = { ramp_pu_s = 0.02, droop_pu = 0.05 }", ControlMode::kVoltage, 1.05},
+    {"field_current", "", ControlMode::kFieldCurrent, 1.8},
+    {"reactive_power", "", ControlMode::kReactivePower, 0.3},
+    {"power_factor", "", ControlMode::kPowerFactor, -0.98},
+    {"over_excitation", "regulator = { oel_limit_pu = 1.6, oel_peak_time_s = 0.02 }", ControlMode::kVoltage, 1.1},
+    {"under_excitation", "regulator = { uel_q0_pu = 0, uel_q1_pu = 0 }", ControlMode::kVoltage, 0.9},
+    {"volts_per_hertz", "regulator.vhz_limit_pu = 1.03", ControlMode::kVoltage, 1.08},
+    {"stator_current", "regulator = { scl_limit_pu = 0.3, scl_time_s = 0.1 }\ngenerator.active_power_pu = 0.25",
+     ControlMode::kVoltage, 1.1},
+    {"de_excitation", "generator.breaker_closed = false", ControlMode::kOff, 0},
+    {"no_load", "generator.breaker_closed = false\nregulator.flashing_voltage_pu = 2", ControlMode::kVoltage, 1.02},
+});
+
+/// One run in this many has the reference plant's 40 units. It is odd, so that they fall on both sides of the premise.
+constexpr int kFullPlantRunInterval = 199;
+
+int draw_unit_count(ScheduleRandom& random, int run_index) {
+  if (run_index % kFullPlantRunInterval == kFullPlantRunInterval / 2) return 40;
+  return random.draw_boolean(0.03) ? 4 + random.draw_index(7) : random.draw_choice({1, 1, 1, 1, 2, 2, 3});
+}
+
+std::string draw_settings(ScheduleBuilder& builder, int run_index) {
+  ScheduleRandom& random = builder.random;
+  std::string text = fmt::format("seed = {}\n", random.draw_index(1'000'000'000));
+  text += fmt::format("plant.unit_count = {}\n", draw_unit_count(random, run_index));
+  const auto add_variant = [&](double probability, const char* feature, const std::string& settings) {
+    if (!random.draw_boolean(probability)) return;
+    builder.features.insert(fmt::format("plant.{}", feature));
+    text += settings + "\n";
+  };
+  add_variant(0.15, "cold_start", "start = 'cold'");
+  add_variant(0.3, "unit_cells", "network.topology = 'unit-cells'");
+  add_variant(0.1, "preemption", "network.preemption = true");
+  add_variant(0.2, "plant_discovery", "discovery.scope = 'plant'");
+  add_variant(0.1, "60_hz", "plant.frequency_hz = 60");
+  add_variant(0.1, "cycle_2^31", fmt::format("timing.first_cycle = {}", (Cycle{1} << 31) - random.draw_index(300)));
+  if (!builder.features.contains("plant.cycle_2^31"))
+    add_variant(0.1, "cycle_2^32", fmt::format("timing.first_cycle = {}", (Cycle{1} << 32) - random.draw_index(300)));
+  add_variant(0.05, "record_retention", fmt::format("recorder.retention_count = {}", 1 + random.draw_index(3)));
+  const double pre_trigger_ms = random.draw_magnitude(10, 300);
+  add_variant(0.8, "short_records",
+              fmt::format("recorder.pre_trigger_ms = {:.0f}\nrecorder.post_trigger_ms = {:.0f}", pre_trigger_ms,
+                          random.draw_magnitude(100, 400)));
+  // Larger steps at these rates make the setpoint's random walk faster than the machine can follow within 1%.
+  const auto [rate_per_s, step_pu] =
+      random.draw_choice<std::pair<int, double>>({{5, 5e-4}, {20, 3e-4}, {50, 2e-4}, {200, 1e-4}, {200, 1e-4}});
+  add_variant(0.6, "operator_traffic",
+              fmt::format("operators = {{ client_count = 20, rate_per_s = {}, step_pu = {}, zipf_exponent = {} }}",
+                          rate_per_s, step_pu, random.draw_choice({0.0, 1.1, 3.0})));
+  if (random.draw_boolean(0.4)) {
+    const OperatingCondition& condition = kOperatingConditions[random.draw_index(kOperatingConditions.size())];
+    builder.features.insert(fmt::format("regulator.{}", condition.name));
+    builder.operating_point = {.version = 1, .value_pu = condition.value_pu, .mode = condition.mode};
+    text += condition.settings;
+  }
+  return text;
+}
+
+/// Some runs continue for long enough that the checker judges the progress of records and the recovery of voltage.
+TimeNs draw_recovery_time_ns(ScheduleBuilder& builder) {
+  constexpr TimeNs kRecordProgressNs = 3 * kSecond;
+  const TimeNs minimum_ns = 3 * kRecoveryCycleCount * builder.get_cycle_ns();
+  const double quantile = builder.random.draw_real();
+  if (quantile < 0.05) return minimum_ns + kSettlingNs;
+  if (quantile < 0.2) return builder.scenario.plant.recorder.post_trigger_ms * kMillisecond + kRecordProgressNs;
+  return minimum_ns;
+}
+
+}  // namespace
+
+FaultSchedule generate_schedule(std::uint64_t seed, int run_index, std::span<const std::string> overrides) {
+  ScheduleBuilder builder{{.is_within_premise = run_index % 2 == 0},
+                          ScheduleRandom(derive_seed(seed, "campaign", run_index))};
+  Scenario& scenario = builder.scenario;
+  scenario = parse_scenario("duration_ms = inf\n" + draw_settings(builder, run_index), overrides);
+  if (builder.operating_point.version == 0)
+    builder.operating_point.value_pu = scenario.plant.units.front().generator.setpoint_pu;
+
+  const TimeNs recovery_ns = draw_recovery_time_ns(builder);
+  if (scenario.duration_ns == kNever) {
+    const int max_fault_end_ms = 1500 + scenario.plant.recorder.post_trigger_ms;
+    scenario.duration_ns = builder.random.draw_integer(400, max_fault_end_ms) * kMillisecond + recovery_ns;
+    builder.fault_end_ns = scenario.duration_ns - recovery_ns;
+  } else {
+    builder.fault_end_ns = std::max(scenario.duration_ns / 2, scenario.duration_ns - recovery_ns);
+  }
+
+  add_workload(builder);
+  if (builder.is_within_premise || builder.random.draw_boolean(0.3)) add_faults_within_premise(builder);
+  if (!builder.is_within_premise) add_faults_beyond_premise(builder);
+  std::ranges::stable_sort(scenario.events, {}, &Event::start_ns);
+  // The run must equal that of its scenario file.
+  scenario = parse_scenario(format_scenario(scenario));
+  return builder;
+}
+
+}  // namespace peerex

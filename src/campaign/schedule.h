@@ -1,0 +1,23 @@
+#pragma once
+
+#include <set>
+
+#include "config/scenario.h"
+
+namespace peerex {
+
+/// The input of one run of a campaign.
+struct FaultSchedule {
+  Scenario scenario;
+  /// The faults never exceed the premise, so all eight promises must hold.
+  bool is_within_premise = true;
+  /// The plant variants, workloads and fault patterns that the generator chose.
+  std::set<std::string> features;
+};
+
+/// Returns a schedule that depends only on the arguments. Even run indices are within the premise. `overrides` take
+/// precedence over the generated settings; invalid ones throw InputError.
+[[nodiscard]] FaultSchedule generate_schedule(std::uint64_t seed, int run_index,
+                                              std::span<const std::string> overrides = {});
+
+}  // namespace peerex

@@ -1,0 +1,106 @@
+#include "campaign/schedule_builder.h"
+
+// docs/campaigns.md gives the physical limits of these events.
+
+namespace peerex {
+namespace {
+
+using enum EventType;
+
+bool can_trip_line(const PlantConfig& plant) {
+  return plant.grid.lines.size() > 1 &&
+         std::ranges::all_of(plant.units, [](const UnitConfig& unit) { return unit.regulator.stabiliser.enabled; });
+}
+
+void add_grid_events(ScheduleBuilder& builder) {
+  ScheduleRandom& random = builder.random;
+  const PlantConfig& plant = builder.scenario.plant;
+  // Early events put most faults into their transients.
+  const TimeNs latest_start_ns = builder.fault_end_ns / 2;
+  if (random.draw_boolean(0.6)) {
+    builder.add_event({.type = kGridFault,
+                       .start_ns = random.draw_time_ns(latest_start_ns),
+                       .duration_ns = random.draw_duration_ns(20, 120),
+                       .reactance_pu = random.draw_magnitude(5, 50) / 100});
+  }
+  if (random.draw_boolean(0.25)) {
+    builder.add_event({.type = kGridVoltage,
+                       .start_ns = random.draw_time_ns(latest_start_ns),
+                       .duration_ns = random.draw_duration_ns(50, 1000),
+                       .ramp_ms = random.draw_choice({0.0, 20.0, 200.0}),
+                       .value_pu = random.draw_decimal(plant.grid.voltage_pu - 0.08, plant.grid.voltage_pu + 0.08)});
+  }
+  if (random.draw_boolean(0.2) && can_trip_line(plant)) {
+    builder.add_event({.type = kLineTrip,
+                       .start_ns = random.draw_time_ns(latest_start_ns),
+                       .duration_ns = random.draw_boolean() ? kNever : random.draw_duration_ns(100, 1000),
+                       .target = static_cast<std::uint16_t>(random.draw_index(plant.grid.lines.size()))});
+  }
+  if (random.draw_boolean(0.15)) {
+    builder.add_event(
+        {.type = kLoadRejection, .start_ns = random.draw_time_ns(latest_start_ns), .target = builder.draw_unit()});
+  }
+}
+
+/// Adds a request and, usually, others that compete with it.
+void add_request_group(ScheduleBuilder& builder) {
+  ScheduleRandom& random = builder.random;
+  const UnitId unit = builder.draw_unit();
+  const Event first = builder.draw_request(unit, builder.draw_start_ns());
+  builder.add_event(first);
+  while (random.draw_boolean(0.7)) {
+    const TimeNs delay_ns = random.draw_boolean(0.2) ? 0 : random.draw_duration_ns(0.1, 800);
+    Event next = builder.draw_request(unit, first.start_ns + delay_ns);
+    if (next.start_ns >= builder.fault_end_ns) continue;
+    const double quantile = random.draw_real();
+    if (quantile < 0.45) {
+      builder.features.insert("setpoint.retry");
+      next.request_id = first.request_id;
+      next.value_pu = first.value_pu;
+    } else if (quantile < 0.5) {
+      builder.features.insert("setpoint.reused_request_id");
+      next.request_id = first.request_id;
+    } else if (quantile < 0.6) {
+      builder.features.insert("setpoint.invalid");
+      next.control_mode = ControlMode::kVoltage;
+      next.value_pu = random.draw_choice<double>({NAN, INFINITY, -1, 0, 1.6});
+    } else if (quantile < 0.7 && next.control_mode != ControlMode::kVoltage) {
+      builder.features.insert("setpoint.mode_change");
+      next.control_mode = ControlMode::kVoltage;
+      next.value_pu = builder.scenario.plant.units[unit].generator.setpoint_pu;
+    } else {
+      builder.features.insert("setpoint.conflict");
+    }
+    builder.add_event(next);
+  }
+}
+
+void add_record_triggers(ScheduleBuilder& builder) {
+  ScheduleRandom& random = builder.random;
+  const TimeNs post_trigger_ns = builder.scenario.plant.recorder.post_trigger_ms * kMillisecond;
+  Event trigger{.type = kTriggerRecord, .start_ns = builder.draw_start_ns(), .target = builder.draw_unit()};
+  builder.add_event(trigger);
+  while (random.draw_boolean()) {
+    // Either at any time, or within 3 ms of the end of the previous capture.
+    trigger.start_ns += random.draw_boolean()
+                            ? random.draw_duration_ns(0.2, 500)
+                            : post_trigger_ns - 3 * kMillisecond + random.draw_time_ns(6 * kMillisecond);
+    if (trigger.start_ns >= builder.fault_end_ns) return;
+    builder.features.insert("record.retrigger");
+    builder.add_event(trigger);
+  }
+}
+
+}  // namespace
+
+void add_workload(ScheduleBuilder& builder) {
+  ScheduleRandom& random = builder.random;
+  const int unit_count = builder.get_layout().unit_count;
+  for (int unit = 0; builder.operating_point.version > 0 && unit < unit_count; ++unit)
+    builder.add_event(builder.draw_request(unit, random.draw_time_ns(builder.fault_end_ns / 4)));
+  add_grid_events(builder);
+  for (int count = random.draw_index(6 + 2 * unit_count); count > 0; --count) add_request_group(builder);
+  for (int count = random.draw_index(3); count > 0; --count) add_record_triggers(builder);
+}
+
+}  // namespace peerex
