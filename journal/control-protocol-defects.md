@@ -1,9 +1,11 @@
 # Defects that random fault schedules found in the control protocol
 
-Each has a regression test in `tests/control_protocol`. Those that the model found are in `setpoint-fence.md`.
+Each has a regression test in `tests/control_protocol` or a scenario in `tests/campaign/regressions`.
+Those that the model found are in `setpoint-fence.md`.
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
 | A joiner's first command was 0.005 from its peers', after a shadow cycle that was 0.048 off. | So that writes would not restart the count, each shadow cycle was recomputed with the peers' setpoint. A joiner that did not hear the gateway then matched while always one version behind. The first guess, that the checker was too strict, was wrong. | The last shadow cycle must have had the peers' version. The shadow also uses a gateway's write, so a busy unit still rejoins in time. | `WaitsForACycleInWhichItHadThePeersVersion` |
 | A healthy bridge held for 100 cycles with `out_of_order`. | It had booted with a clock 1,000 s fast, and its lower bound on command cycles came from that clock. | Until its first command, a backward step renews the bound. | `BridgeThatBootedWithAFastClockFiresOnceItIsCorrected` |
 | A controller whose clock was 1.1 ms early alternated between driving and joining. | To it, every peer looked one cycle late, so it followed them, and then lost contact. | Following a late peer requires a timely witness. | `ControllerThatIsACycleEarlyStaysJoining` |
+| A controller that heard only a frozen sensor rejoined during a grid fault, with filter states 0.4 off. | Command and integrator were compared, and at the ceiling both are clamped. | Every component of the state must match. | Campaign scenario |

@@ -39,7 +39,7 @@ joining for ever: the witnesses showed a driver, and its states were never timel
 | Exact only for the ways to drive with the old setpoint, 8 bridges | Stopped at 21 million after 99 s |
 | And one shared listening counter, 4 bridges | 7.2 million, 26 s |
 | And only voters wait in full | 2.1 million, 7 s; 22 million and 69 s with 8 bridges |
-| And late peer states (kept) | 5.9 million; 40 million and 209 s with 8 bridges |
+| And late peer states (kept) | 5.4 million, 19 s; 39 million and 171 s with 8 bridges |
 
 Requests, retries and two gateways did not fit in the same search, so `register.pml` takes this model's result as one
 atomic action. Its variant without table catch-up passed at first. With one lost disk the rule is redundant; it matters

@@ -161,9 +161,11 @@ bool Replica::matches_peer(const Shadow& shadow, const Setpoint& setpoint, const
   // the count, and a busy unit could not meet the time to rejoin.
   RegulatorState state = shadow.initial_state;
   const double command = regulator_.step(*previous_measurement_, setpoint, state).command;
+  const auto is_close = [](double first, double second) { return std::abs(first - second) <= kShadowTolerance; };
+  // The whole state counts: at the ceiling, command and integrator match whatever the measurement is.
   return std::ranges::any_of(input.driving_peers, [&](const PeerState* peer) {
-    return peer->target.setpoint == setpoint && std::abs(peer->command - command) <= kShadowTolerance &&
-           std::abs(peer->regulator[kIntegratorIndex] - state[kIntegratorIndex]) <= kShadowTolerance;
+    return peer->target.setpoint == setpoint && is_close(peer->command, command) &&
+           std::ranges::equal(peer->regulator, state, is_close);
   });
 }
 
