@@ -148,14 +148,26 @@ def test_failed_host_breaks_no_promise_and_rejoins(proxy, fault):
         assert report["digest"] == compute_inprocess_digest("control/replay.toml")
 
 
-def test_node_host_reports_a_killed_node_and_ends_without_the_simulator(proxy):
+def test_host_whose_processes_are_terminated_in_turn_rejoins(proxy):
+    write_dump_scenario(2000)
+    with proxy.start_host("control", "--speed", 0.25) as control, proxy.start_host("rack") as rack:
+        wait_for_marker("control")
+        os.kill(wait_until(lambda: read_process_table("rack").get("u01.c2")), signal.SIGTERM)
+        wait_for_fault("control", "u01.c2")
+        fork_server_id = int(Path(f"/proc/{rack.pid}/task/{rack.pid}/children").read_text())
+        os.kill(fork_server_id, signal.SIGTERM)
+        assert "fork server has died" in wait_for_exit(rack, expected_status=3)
+        with proxy.start_host("rack"):
+            wait_for_exit(control)
+    assert ",driving," in run_peerex("export", "control", "controllers", "--node", "u01.c2", "--from-ms", 1998).stdout
+
+
+def test_node_host_ends_without_the_simulator(proxy):
     write_dump_scenario(600_000)
     options = {"settings": "shutdown_timeout_ms = 2000"}
     with proxy.start_host("control", **options) as control, proxy.start_host("rack", **options) as rack:
         wait_for_marker("control")
         table = wait_until(lambda: len(table := read_process_table("rack")) == 2 and table)
-        os.kill(table["u01.c2"], signal.SIGKILL)
-        wait_for_fault("control", "u01.c2")
         control.kill()
         assert "host control has been silent" in wait_for_exit(rack, expected_status=3)
     assert not is_process_alive(table["u02.c2"])

@@ -71,8 +71,8 @@ class WorkerDriver final : public ReplyHandler {
  private:
   void report_failure(const StepRequest& request, ChildState state) {
     if (state == ChildState::kFailed) {
-      throw std::runtime_error(fmt::format("the process of node {} failed at plant time {:.3f} ms",
-                                           layout_.get_node_name(request.node), to_ms(request.true_time_ns)));
+      throw NodeProcessError(fmt::format("the process of node {} failed at plant time {:.3f} ms",
+                                         layout_.get_node_name(request.node), to_ms(request.true_time_ns)));
     }
     sink_->handle_failure(request, state == ChildState::kStopped ? ProcessChange::kStopped : ProcessChange::kKilled);
   }

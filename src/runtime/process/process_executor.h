@@ -1,5 +1,7 @@
 #pragma once
 
+#include <stdexcept>
+
 #include "runtime/host/node_executor.h"
 
 namespace peerex {
@@ -15,11 +17,18 @@ struct ProcessStatistics {
   std::uint64_t retransmission_count = 0;
 };
 
+/// A node's process ended by its own error, such as an abort. That is a defect of the program, not a fault of the
+/// plant.
+class NodeProcessError : public std::runtime_error {
+ public:
+  using runtime_error::runtime_error;
+};
+
 /// Returns a factory of executors that run one process per node and keep run_directory/processes.json current.
 /// An executor's destructor adds to `statistics`, unless that is null.
 ///
 /// A node that is killed from outside stays dead until start_node(). One that is stopped from outside has seen nothing
-/// of the step that fails. A node that dies of its own error is no fault of the plant: run_steps() throws.
+/// of the step that fails. run_steps() can throw NodeProcessError.
 [[nodiscard]] ExecutorFactory make_process_executor(Transport transport, ProcessStatistics* statistics = nullptr);
 
 }  // namespace peerex

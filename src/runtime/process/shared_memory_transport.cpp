@@ -64,7 +64,8 @@ class SharedMemoryTransport final : public StepTransport {
     while (true) {
       mailbox.group->wait_until_due(mailbox.bit);
       *mailbox.message_size = run_step(mailbox.get_message(), mailbox.buffer).size();
-      if ((mailbox.group->due_mask &= ~mailbox.bit) == 0) mailbox.group->wake_waiters(kWorkerBit);
+      const std::uint32_t remaining_mask = mailbox.group->due_mask &= ~mailbox.bit;
+      if (remaining_mask == 0) mailbox.group->wake_waiters(kWorkerBit);
     }
   }
 

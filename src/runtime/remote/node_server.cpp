@@ -36,20 +36,29 @@ class NodeServer final : StepSink {
   }
 
  private:
+  /// An error always ends this host. Only a node's defect or a failed start also ends the run; after any other error
+  /// the simulator finds the host silent and carries on.
   void handle_message(const HostMessage& message) {
+    ByteStreamReader reader(message.content);
+    const auto command = reader.read_value<RemoteCommand>();
     try {
       begin_reply(RemoteStatus::kOk);
-      ByteStreamReader reader(message.content);
-      const auto command = reader.read_value<RemoteCommand>();
       execute_command(command, reader);
       if (command.action >= RemoteAction::kCreateRun) channel_.send_message(message.session, reply_);
+    } catch (const NodeProcessError& error) {
+      send_error(message.session, error.what());
+      throw;
     } catch (const std::exception& error) {
-      begin_reply(RemoteStatus::kError);
-      append_bytes(reply_, std::as_bytes(std::span(error.what(), std::strlen(error.what()))));
-      channel_.send_message(message.session, reply_);
-      network_.flush_messages();
+      if (command.action == RemoteAction::kCreateRun) send_error(message.session, error.what());
       throw;
     }
+  }
+
+  void send_error(HostSessionId session, std::string_view text) {
+    begin_reply(RemoteStatus::kError);
+    append_bytes(reply_, std::as_bytes(std::span(text)));
+    channel_.send_message(session, reply_);
+    network_.flush_messages();
   }
 
   void begin_reply(RemoteStatus status) {

@@ -173,6 +173,8 @@ void RemoteHost::handle_host_failure(double wait_ms) {
   network_.end_session(channel_.get_peer(), std::exchange(session_, kNoHostSession));
   for (auto& [node, remote] : nodes_) {
     if (remote.state == NodeState::kOnHost) remote.state = NodeState::kLost;
+    // A machine that shuts down may kill its nodes first.
+    if (remote.state == NodeState::kKilled) remote.state = NodeState::kRestartable;
   }
   ++failure_count_;
   fmt::print(stderr,

@@ -38,7 +38,7 @@ class RemoteHost final : public NodeExecutor {
   enum class NodeState : std::uint8_t {
     kOnHost,
     kLost,         ///< Its host has failed, and the simulator has not yet crashed it.
-    kRestartable,  ///< Crashed after kLost.
+    kRestartable,  ///< Crashed; it restarts when its host rejoins.
     kKilled,       ///< Its process was killed from outside.
   };
 

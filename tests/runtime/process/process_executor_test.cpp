@@ -41,7 +41,7 @@ void perform_action(const StepInput& input, StorageQueue& storage) {
   if (input.cycle == kWrite) std::ignore = storage.submit({.path = "store", .data = to_bytes("written")});
   if (input.cycle == kWriteAndKill && storage.submit({.path = "lost"})) raise(SIGKILL);
   if (input.cycle == kStop) raise(SIGSTOP);
-  if (input.cycle == kSleep) std::this_thread::sleep_for(std::chrono::milliseconds(300));
+  if (input.cycle == kSleep) std::this_thread::sleep_for(std::chrono::seconds(7));
   if (input.cycle == kAbort) std::abort();
   if (input.cycle == kKillServer && kill(getppid(), SIGKILL) == 0) pause();
   if (input.cycle == kSendForeignDatagram) send_foreign_datagram();
@@ -92,8 +92,10 @@ TEST_P(ProcessExecutor, CarriesStepsUpToTheLargestSize) {
   EXPECT_EQ(read_file(fmt::format("/proc/{}/comm", process_id_)), "peerex:u01.c2\n");
 }
 
-TEST_P(ProcessExecutor, SlowStepIsNoFailureAndRunsOnce) {
+TEST_P(ProcessExecutor, StalledStepIsNamedButIsNoFailureAndRunsOnce) {
+  testing::internal::CaptureStderr();
   EXPECT_EQ(count_steps(kSleep), 1);
+  EXPECT_THAT(testing::internal::GetCapturedStderr(), testing::HasSubstr("still waiting for node u01.c2"));
   EXPECT_EQ(count_steps(), 2);
 }
 
