@@ -1,7 +1,6 @@
 #include "checker/checker.h"
 
 #include "checker/bridge_checkers.h"
-#include "checker/limits.h"
 #include "checker/metric_table.h"
 #include "checker/parallel_tasks.h"
 
@@ -60,11 +59,11 @@ std::string find_final_defect(const UnitEvidence& evidence, const UnitAssessment
       return fmt::format("{} is not driving", evidence.get_node_name(trace.node));
     }
   }
-  const bool is_settling = evidence.station.faults.get_equipment_faults().overlaps({end_ns - kSettlingNs, end_ns});
+
   for (const Promise promise : kPromises) {
     const PromiseResult& result = assessment.get_promise(promise);
-    if (result.violation_count > 0 && result.last_violation_ns >= final_cycles.start_ns &&
-        !(promise == Promise::kVoltage && is_settling)) {
+    if (result.last_violation_ns >= std::max<TimeNs>(final_cycles.start_ns, 0) &&
+        !(promise == Promise::kVoltage && is_voltage_settling(evidence))) {
       return fmt::format("{} still breaches {}", get_unit_name(evidence.unit), get_name(promise));
     }
   }

@@ -8,7 +8,7 @@ Violation* PromiseLog::merge_breach(const Breach& breach) {
   result_.verdict = std::max(result_.verdict, breach.is_beyond_premise ? Verdict::kOutside : Verdict::kFail);
   const TimeNs start_ns = breach.interval.start_ns;
   const TimeNs end_ns = std::max(start_ns, std::min(breach.interval.end_ns, station_.window.end_ns));
-  result_.last_violation_ns = std::max(result_.last_violation_ns, end_ns);
+  if (!breach.clause.is_irreparable) result_.last_violation_ns = std::max(result_.last_violation_ns, end_ns);
 
   Series& series = series_[{breach.node, breach.is_beyond_premise, breach.clause.name}];
   if (series.violation_count > 0) {

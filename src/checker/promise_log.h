@@ -16,6 +16,8 @@ struct Clause {
   std::string_view name;
   /// It must hold beyond the premise too.
   bool is_safety = false;
+  /// Nothing that the plant does can end the breach, so it does not count against recovery.
+  bool is_irreparable = false;
 };
 
 /// One failed check.

@@ -15,6 +15,8 @@ void check_deadline(const UnitEvidence& evidence, UnitAssessment& assessment);
 /// `bus_disturbances` are those of the other units. Returns the excused excursions.
 std::vector<Excursion> check_voltage(const UnitEvidence& evidence, const IntervalSet& bus_disturbances,
                                      UnitAssessment& assessment);
+/// Returns whether, at the end of the run, the unit may still be catching up with its twin after the last fault.
+[[nodiscard]] bool is_voltage_settling(const UnitEvidence& evidence);
 void check_setpoint(const UnitEvidence& evidence, UnitAssessment& assessment);
 std::vector<RejoinInterval> check_rejoin(const UnitEvidence& evidence, UnitAssessment& assessment);
 std::vector<RecordOutcome> check_records(const UnitEvidence& evidence, UnitAssessment& assessment);

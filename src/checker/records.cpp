@@ -13,7 +13,6 @@ constexpr Clause kLostWithoutFault{"lost_without_fault"};
 constexpr Clause kStalled{"stalled"};
 constexpr Clause kNotReplicated{"not_replicated"};
 
-constexpr Cycle kCoverageToleranceCycleCount = 2;
 /// The time to finish a record is kTimeoutCycleCount, which covers the declaration of a silent sensor and the commit,
 /// plus kTransferFactor times the transfer time of the records that were triggered within kCompetitionNs of it.
 constexpr Cycle kTimeoutCycleCount = 2000;

@@ -48,7 +48,7 @@ struct PromiseResult {
   std::int64_t violation_count = 0;
   /// Failed checks of safety clauses, within the premise or beyond it.
   std::int64_t safety_violation_count = 0;
-  /// The end of the last failed check; -1 if there is none.
+  /// The end of the last breach that the plant could repair; -1 if there is none.
   TimeNs last_violation_ns = -1;
   /// In time order. Capped for each node, clause and side of the premise.
   std::vector<Violation> violations;

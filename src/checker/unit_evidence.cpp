@@ -176,7 +176,10 @@ IntervalSet UnitEvidence::find_unhealthy_controller(const ControllerTrace& trace
   if (gaps.empty()) return unhealthy;
 
   const IntervalSet obstructed = faulted | unable_to_start | ~find_reception(NodeRole::kSensor, trace.node);
-  const IntervalSet able = find_rejoin_opportunities(trace.node) | ~obstructed;
+  // While a peer drives, the only way back is to match that peer, so one that is out of reach blocks the start.
+  IntervalSet able_to_start = ~obstructed;
+  for (const ControllerTrace& peer : controllers) able_to_start = able_to_start - peer.commanding;
+  const IntervalSet able = find_rejoin_opportunities(trace.node) | able_to_start;
   for (const TimeInterval& gap : gaps) {
     // A controller that stops for no reason stays healthy: its silence never moves a violation outside the premise.
     if (!obstructed.overlaps({gap.start_ns - kStopDelayCycleCount * cycle_ns, gap.start_ns + 1})) continue;

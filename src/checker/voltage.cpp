@@ -16,6 +16,9 @@ constexpr double kMinReferenceStepPct = 0.5 - 1e-9;
 /// Soft start and de-excitation take the reference to 0, where a relative error has no meaning. Below the lowest
 /// configurable setpoint, errors are therefore relative to that setpoint.
 constexpr double kMinBasePu = 0.5;
+/// A reference that moves this fast in this many consecutive cycles is on a ramp.
+constexpr double kMinRampPuS = 0.0009;
+constexpr Cycle kMinRampCycleCount = 100;
 
 /// NaN counts as an infinite difference.
 double compute_difference_pct(double value_pu, double expected_pu, double reference_pu) {
@@ -176,6 +179,24 @@ IntervalSet find_bus_disturbances(const UnitEvidence& evidence) {
         });
   }
   return disturbances;
+}
+
+bool is_voltage_settling(const UnitEvidence& evidence) {
+  const StationEvidence& station = evidence.station;
+  const TimeInterval recent{station.window.end_ns - kSettlingNs, station.window.end_ns};
+  if (station.faults.get_equipment_faults().overlaps(recent)) return true;
+  // A unit that lost time on a rate-limited ramp cannot catch up before the ramp ends.
+  double previous_pu = 0;
+  Cycle ramp_cycle_count = 0;
+  bool has_ramped = false;
+  visit_rows<MachineObservation>(station.history, evidence.unit, recent, [&](TimeNs, const MachineObservation& row) {
+    const double change_pu = std::abs(row.twin_reference_pu - std::exchange(previous_pu, row.twin_reference_pu));
+    const bool is_ramping = change_pu >= kMinRampPuS * to_seconds(evidence.cycle_ns) ||
+                            (row.twin_limiter_mask & get_mask(Limiter::kSoftStart)) != 0;
+    ramp_cycle_count = is_ramping ? ramp_cycle_count + 1 : 0;
+    has_ramped = has_ramped || ramp_cycle_count >= kMinRampCycleCount;
+  });
+  return has_ramped;
 }
 
 std::vector<Excursion> check_voltage(const UnitEvidence& evidence, const IntervalSet& bus_disturbances,

@@ -54,10 +54,11 @@ TEST(Setpoint, IsErasedOnlyIfTheRemainingDisksCannotShowIt) {
       events += fmt::format(", {{at_ms = 200, type = 'crash', target = 'u01.c{}', duration_ms = 10, disk = '{}'}}",
                             number++, disk);
     }
-    SyntheticRun run(events + "]");
+    SyntheticRun run(events + "]", {"duration_ms=500"});
     add_applied_request(run, "first", 100, 1.001, 7);
     run.set_target("", 200, 0, 1);
-    expect_violations(run, {expected});
+    const CheckResult result = expect_violations(run, {expected});
+    EXPECT_EQ(result.recovery, result.has_safety_violation() ? Recovery::kNotRecovered : Recovery::kRecovered);
     run.add_request("ignored", 300, 1.002, kAcknowledged, 8);
     EXPECT_TRUE(run.write_and_check().has_safety_violation());
   };

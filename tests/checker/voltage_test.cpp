@@ -91,6 +91,16 @@ TEST(Voltage, IsOutsideForANeighbourOnlyIfAnUncontrolledUnitMovedTheBus) {
   expect_violations(run, {"voltage out_of_band outside", "voltage out_of_band fail"});
 }
 
+TEST(Voltage, MustRecoverUnlessTheReferenceIsStillOnARamp) {
+  SyntheticRun run("event = [{at_ms = 50, type = 'crash', target = 'u01.b*', duration_ms = 20}]", {"duration_ms=5200"});
+  set_voltages(run, 60, 5200, 0.95, 1);
+  EXPECT_EQ(expect_violations(run, {"voltage out_of_band outside"}).recovery, Recovery::kNotRecovered);
+  run.edit_rows<MachineObservation>("u01", 0, 5200, [](TimeNs time_ns, MachineObservation& row) {
+    row.twin_reference_pu += 0.01 * to_seconds(time_ns);
+  });
+  EXPECT_EQ(expect_violations(run, {"voltage out_of_band outside"}).recovery, Recovery::kRecovered);
+}
+
 TEST(Voltage, DoesNotTakeAColdStartForAFault) {
   SyntheticRun run("start = 'cold'");
   set_voltages(run, 300, 310, 0.95, 1);
