@@ -32,9 +32,9 @@ class TargetChecker {
       if (first == nullptr || attempt.replied_ns < first->replied_ns) first = &attempt;
     }
     const RequestAttempt* earliest = nullptr;
-    for (auto entry = acknowledgements_.rbegin(); entry != acknowledgements_.rend(); ++entry) {
-      if (earliest == nullptr || entry->second->replied_ns < earliest->replied_ns) earliest = entry->second;
-      entry->second = earliest;
+    for (auto& [version, attempt] : std::views::reverse(acknowledgements_)) {
+      if (earliest == nullptr || attempt->replied_ns < earliest->replied_ns) earliest = attempt;
+      attempt = earliest;
     }
   }
 

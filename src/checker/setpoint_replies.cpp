@@ -111,7 +111,7 @@ class ReplyChecker {
                       retry.request_id);
     } else if (acknowledged.replied_ns < retry.sent_ns && retry.reply.version > acknowledged.reply.version) {
       Breach breach = make_breach(kRetryChangedVersion, retry);
-      if (evidence_.erasures.overlaps({acknowledged.sent_ns, retry.replied_ns})) {
+      if (evidence_.request_id_erasures.overlaps({acknowledged.sent_ns, retry.replied_ns})) {
         breach = {kSetpointErased, breach.node, breach.interval, true};
       }
       log_.add_breach(breach, "gave version {} to a retry of request_id {}, which was acknowledged with version {}",

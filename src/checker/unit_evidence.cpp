@@ -36,6 +36,7 @@ UnitEvidence::UnitEvidence(const StationEvidence& station_evidence, UnitId unit_
     unhealthy_.push_back(station.faults.get_node(node).faulted);
   unable_to_start = find_premise_breaches(unhealthy_) | find_missing_quorum();
   erasures = find_erasures();
+  request_id_erasures = erasures | find_overlaps(find_lost_stores({DiskState::kEmpty, DiskState::kOld}), 3);
 
   // A controller's time to rejoin depends on the sensors' health, so controllers come last.
   for (const NodeRole role : {NodeRole::kSensor, NodeRole::kBridge}) {

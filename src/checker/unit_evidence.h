@@ -45,6 +45,8 @@ class UnitEvidence {
   IntervalSet beyond_premise;
   /// When no controller drives and faults have erased so many stores that an acknowledged setpoint can be gone.
   IntervalSet erasures;
+  /// The same for a request id, which a driving controller outside the request's quorum need not know.
+  IntervalSet request_id_erasures;
 
  private:
   [[nodiscard]] IntervalSet find_premise_breaches(std::span<const IntervalSet> unhealthy) const;

@@ -31,6 +31,7 @@ std::string format_verdict(Verdict verdict, int width, bool use_color) {
 
 std::string format_first_violations(const PromiseResult& result) {
   std::vector<const Violation*> violations;
+  violations.reserve(result.violations.size());
   for (const Violation& violation : result.violations) violations.push_back(&violation);
   std::ranges::stable_partition(violations, &Violation::is_within_premise);
   violations.resize(std::min(violations.size(), kMaxSummaryViolationCount));

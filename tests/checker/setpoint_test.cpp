@@ -48,7 +48,7 @@ TEST(Setpoint, FailsIfAnAcknowledgedVersionIsLostWithThePower) {
 }
 
 TEST(Setpoint, IsErasedOnlyIfTheRemainingDisksCannotShowIt) {
-  const auto check_loss = [](std::array<std::string, 4> disks, const std::string& expected) {
+  const auto check_loss = [](const std::array<std::string, 4>& disks, const std::string& expected) {
     std::string events = "event = [{at_ms = 200, type = 'crash', target = 'u01.b*', duration_ms = 20}";
     for (int number = 1; const std::string& disk : disks) {
       events += fmt::format(", {{at_ms = 200, type = 'crash', target = 'u01.c{}', duration_ms = 10, disk = '{}'}}",
@@ -120,6 +120,17 @@ TEST(Setpoint, AllowsAnUnreportedVersionOnlyForConcurrentAttempts) {
   expect_violations(run, {"setpoint unrequested_setpoint fail"});
   run.add_request("first", 100.1, 1.001, kAcknowledged, 7);
   expect_violations(run, {});
+}
+
+TEST(Setpoint, ForgetsARequestIdOnlyWithThreeStores) {
+  for (const auto& [target, expected] : {std::pair("u01.c[12]", "setpoint retry_changed_version fail"),
+                                         std::pair("u01.c[123]", "setpoint setpoint_erased outside")}) {
+    SyntheticRun run(
+        fmt::format("event = [{{at_ms = 200, type = 'crash', target = '{}', disk = 'old', duration_ms = 5}}]", target));
+    add_applied_request(run, "first", 100, 1.001, 7);
+    add_applied_request(run, "first", 300, 1.001, 8);
+    expect_violations(run, {expected});
+  }
 }
 
 TEST(Setpoint, AllowsRefusingAReusedIdButNotARetry) {

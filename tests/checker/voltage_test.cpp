@@ -79,6 +79,8 @@ TEST(Voltage, IsOutsideWhileTheMachineSettlesFromFaultsBeyondThePremise) {
   expect_violations(run, {"voltage out_of_band outside"});
   set_voltages(run, 5100, 5110, 0.95, 1);
   expect_violations(run, {"voltage out_of_band outside", "voltage out_of_band fail"});
+  set_voltages(run, 310, 5100, 0.995, 1);
+  expect_violations(run, {"voltage out_of_band outside"});
 }
 
 TEST(Voltage, IsOutsideForANeighbourOnlyIfAnUncontrolledUnitMovedTheBus) {
