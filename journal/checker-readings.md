@@ -35,3 +35,14 @@ Tests of the protocol raised four more. A slow disk's last write outlasts its fa
 request can each assign a version; and no protocol keeps a setpoint once three of its four disks are gone. The checker
 changed for those. The fourth was a joiner that drove one version behind its peers. Its last shadow cycle had differed
 by 0.048 in the command, and it could have seen that, so the verdict stood.
+
+## Findings of the campaign
+
+All were beyond the premise, where the checker demanded what no controller can do.
+
+- Three joiners rightly waited for a driving peer that they could not reach, and were counted as healthy.
+- A unit that lost 0.5 s on a 10 s ramp stayed 1% behind its twin, and crossed the limit again after the 5 s of settling.
+  A loss of control now lasts until the voltage is back within 0.2% of the twin's.
+- Recovery had borrowed the 5 s of grid events. A stabiliser that loses its state in a swing needs up to 11.8 s, so
+  recovery of the voltage is judged after 15 s. The 5 s that decide between `fail` and `outside` did not change.
+- An erased setpoint counted against recovery for ever, and a request id can vanish while a fourth controller drives.

@@ -64,22 +64,6 @@ std::size_t compress_rows(const RawBlock& block, bool uses_delta, int level) {
   return ZSTD_compressCCtx(context.get(), output.data(), output.size(), input, block.rows.size(), level);
 }
 
-void register_encoding(const std::string& name, std::span<const RawBlock> blocks,
-                       const std::function<std::size_t(const RawBlock&)>& encode) {
-  benchmark::RegisterBenchmark(name.c_str(), [=](benchmark::State& state) {
-    double raw_bytes = 0;
-    double encoded_bytes = 0;
-    while (state.KeepRunning()) {
-      for (const RawBlock& block : blocks) {
-        raw_bytes += static_cast<double>(block.rows.size());
-        encoded_bytes += static_cast<double>(encode(block));
-      }
-    }
-    state.counters["raw_bytes"] = {raw_bytes, benchmark::Counter::kAvgIterations};
-    state.counters["encoded_bytes"] = {encoded_bytes, benchmark::Counter::kAvgIterations};
-  });
-}
-
 /// Appends one row to each stream in turn, as the simulator does.
 void write_history(const StoredRun& run, const AllStreams& streams) {
   const TemporaryDirectory directory;
@@ -98,36 +82,67 @@ void write_history(const StoredRun& run, const AllStreams& streams) {
   writer.finish(run.get_info());
 }
 
-void register_stage(const std::string& name, const std::function<void()>& run_stage) {
-  benchmark::RegisterBenchmark(name.c_str(), [=](benchmark::State& state) {
-    while (state.KeepRunning()) run_stage();
-  })->UseRealTime();
-}
+struct Input {
+  explicit Input(const std::filesystem::path& run_directory) : run(run_directory) {}
 
-void run_benchmarks(const std::filesystem::path& run_directory) {
-  const StoredRun run(run_directory);
-  const AllStreams streams = read_all_streams(run);
-  const std::vector<RawBlock> blocks = divide_into_blocks(streams);
-  for (const bool uses_delta : {false, true}) {
-    for (const int level : {-1, 1}) {
-      register_encoding(fmt::format("encode/{}/zstd:{}", uses_delta ? "row_deltas" : "rows", level), blocks,
-                        [=](const RawBlock& block) { return compress_rows(block, uses_delta, level); });
+  StoredRun run;
+  AllStreams streams = read_all_streams(run);
+  std::vector<RawBlock> blocks = divide_into_blocks(streams);
+  CheckResult result = check_run(run.get_directory(), 1);
+};
+std::optional<Input> benchmark_input;
+
+void measure_encoding(benchmark::State& state, const std::function<std::size_t(const RawBlock&)>& encode) {
+  double raw_bytes = 0;
+  double encoded_bytes = 0;
+  while (state.KeepRunning()) {
+    for (const RawBlock& block : benchmark_input->blocks) {
+      raw_bytes += static_cast<double>(block.rows.size());
+      encoded_bytes += static_cast<double>(encode(block));
     }
   }
-  register_encoding("encode/byte_planes", blocks,
-                    [](const RawBlock& block) { return encode_block(block.rows, block.row_size).size(); });
-  register_stage("write_history", [&] { write_history(run, streams); });
-  const CheckResult result = check_run(run_directory, 1);
-  for (const int job_count : {1, static_cast<int>(get_allowed_cpus().size())}) {
-    register_stage(fmt::format("check/jobs:{}", job_count),
-                   [&, job_count] { benchmark::DoNotOptimize(check_run(run_directory, job_count)); });
-    register_stage(fmt::format("html/jobs:{}", job_count),
-                   [&, job_count] { benchmark::DoNotOptimize(format_html_report(&run, result, 0, job_count)); });
-  }
-  register_stage("json", [&] { benchmark::DoNotOptimize(format_json_report(&run, result, 0)); });
-  benchmark::SetDefaultTimeUnit(benchmark::kMillisecond);
-  benchmark::RunSpecifiedBenchmarks();
+  state.counters["raw_bytes"] = {raw_bytes, benchmark::Counter::kAvgIterations};
+  state.counters["encoded_bytes"] = {encoded_bytes, benchmark::Counter::kAvgIterations};
 }
+
+void measure_row_encoding(benchmark::State& state) {
+  measure_encoding(state, [&](const RawBlock& block) {
+    return compress_rows(block, state.range(0) != 0, static_cast<int>(state.range(1)));
+  });
+}
+
+void measure_plane_encoding(benchmark::State& state) {
+  measure_encoding(state, [](const RawBlock& block) { return encode_block(block.rows, block.row_size).size(); });
+}
+
+void measure_writing(benchmark::State& state) {
+  while (state.KeepRunning()) write_history(benchmark_input->run, benchmark_input->streams);
+}
+
+void measure_check(benchmark::State& state) {
+  const auto job_count = static_cast<int>(state.range(0));
+  while (state.KeepRunning()) benchmark::DoNotOptimize(check_run(benchmark_input->run.get_directory(), job_count));
+}
+
+void measure_html(benchmark::State& state) {
+  const auto job_count = static_cast<int>(state.range(0));
+  while (state.KeepRunning()) {
+    benchmark::DoNotOptimize(format_html_report(&benchmark_input->run, benchmark_input->result, 0, job_count));
+  }
+}
+
+void measure_json(benchmark::State& state) {
+  while (state.KeepRunning()) {
+    benchmark::DoNotOptimize(format_json_report(&benchmark_input->run, benchmark_input->result, 0));
+  }
+}
+
+BENCHMARK(measure_row_encoding)->ArgsProduct({{0, 1}, {-1, 1}})->ArgNames({"delta", "zstd"});
+BENCHMARK(measure_plane_encoding);
+BENCHMARK(measure_writing);
+BENCHMARK(measure_check)->ArgName("jobs")->Arg(1)->Arg(std::ssize(get_allowed_cpus()))->UseRealTime();
+BENCHMARK(measure_html)->ArgName("jobs")->Arg(1)->Arg(std::ssize(get_allowed_cpus()))->UseRealTime();
+BENCHMARK(measure_json);
 
 }  // namespace
 }  // namespace peerex
@@ -138,6 +153,8 @@ int main(int argument_count, char** arguments) {
     fmt::print(stderr, "usage: history_benchmark RUN_DIRECTORY\n");
     return 2;
   }
-  peerex::run_benchmarks(arguments[1]);
+  peerex::benchmark_input.emplace(arguments[1]);
+  benchmark::SetDefaultTimeUnit(benchmark::kMillisecond);
+  benchmark::RunSpecifiedBenchmarks();
   return 0;
 }

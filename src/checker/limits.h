@@ -14,5 +14,8 @@ inline constexpr Cycle kStartUpCycleCount = 2 * kRestartCycleCount;
 
 /// How long after a grid event or a reference step a voltage excursion can be excused.
 inline constexpr TimeNs kSettlingNs = 5 * kSecond;
+/// A unit's time to recover its voltage after faults beyond the premise. A stabiliser that lost its state during a
+/// rotor swing needs up to 11.8 s.
+inline constexpr TimeNs kControlLossSettlingNs = 15 * kSecond;
 
 }  // namespace peerex

@@ -189,6 +189,7 @@ bool is_voltage_settling(const UnitEvidence& evidence) {
   const StationEvidence& station = evidence.station;
   const TimeInterval recent{station.window.end_ns - kSettlingNs, station.window.end_ns};
   if (station.faults.get_equipment_faults().overlaps(recent)) return true;
+  if (evidence.beyond_premise.overlaps({recent.end_ns - kControlLossSettlingNs, recent.end_ns})) return true;
   // A unit that lost time on a rate-limited ramp cannot catch up before the ramp ends.
   double previous_pu = 0;
   Cycle ramp_cycle_count = 0;

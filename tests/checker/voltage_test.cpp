@@ -94,10 +94,11 @@ TEST(Voltage, IsOutsideForANeighbourOnlyIfAnUncontrolledUnitMovedTheBus) {
 }
 
 TEST(Voltage, MustRecoverUnlessTheReferenceIsStillOnARamp) {
-  SyntheticRun run("event = [{at_ms = 50, type = 'crash', target = 'u01.b*', duration_ms = 20}]", {"duration_ms=5200"});
-  set_voltages(run, 60, 5200, 0.95, 1);
+  SyntheticRun run("event = [{at_ms = 50, type = 'crash', target = 'u01.b*', duration_ms = 20}]",
+                   {"duration_ms=15200"});
+  set_voltages(run, 60, 15200, 0.95, 1);
   EXPECT_EQ(expect_violations(run, {"voltage out_of_band outside"}).recovery, Recovery::kNotRecovered);
-  run.edit_rows<MachineObservation>("u01", 0, 5200, [](TimeNs time_ns, MachineObservation& row) {
+  run.edit_rows<MachineObservation>("u01", 0, 15200, [](TimeNs time_ns, MachineObservation& row) {
     row.twin_reference_pu += 0.01 * to_seconds(time_ns);
   });
   EXPECT_EQ(expect_violations(run, {"voltage out_of_band outside"}).recovery, Recovery::kRecovered);
