@@ -34,6 +34,7 @@ class FreshnessChecker {
   const IntervalSet& unhealthy_;
   CheckMetrics& metrics_;
   PromiseLog& log_;
+  MissAttributor attributor_;
   TimeNs clock_error_ns_;
   Cycle next_cycle_;
   Cycle end_cycle_;

@@ -8,6 +8,8 @@ constexpr Clause kConsecutiveMisses{"consecutive_misses"};
 constexpr Clause kMissWithoutFault{"miss_without_fault"};
 constexpr Clause kNotStarted{"not_started"};
 
+constexpr std::string_view kNoFiring = "no_firing";
+
 /// A firing depends on frames that were published up to this long before it.
 constexpr Cycle kDependencyCycleCount = 2;
 
@@ -50,6 +52,7 @@ FreshnessChecker::FreshnessChecker(const UnitEvidence& evidence, NodeId bridge, 
       unhealthy_(evidence.get_unhealthy(bridge)),
       metrics_(assessment.metrics),
       log_(log),
+      attributor_(evidence.station.host_stalls, bridge, evidence.unit, evidence.cycle_ns, assessment.misses),
       clock_error_ns_(from_us(evidence.station.plant.timing.clock_error_us)) {
   // The row of a firing instant at the edge of the window can lie outside it, by the bridge's clock error.
   const TimeInterval window = evidence.station.window;
@@ -66,7 +69,7 @@ void FreshnessChecker::add_firing(Cycle cycle, const Firing& firing) {
 }
 
 void FreshnessChecker::add_missing_rows(Cycle end_cycle) {
-  while (next_cycle_ < end_cycle) add_cycle("no_firing");
+  while (next_cycle_ < end_cycle) add_cycle(kNoFiring);
 }
 
 void FreshnessChecker::add_cycle(std::string_view miss_reason) {
@@ -86,6 +89,7 @@ void FreshnessChecker::add_cycle(std::string_view miss_reason) {
 
 void FreshnessChecker::add_miss(TimeNs time_ns, std::string_view reason) {
   ++metrics_.missed_cycle_count;
+  attributor_.add_miss(time_ns, reason, reason != kNoFiring);
   raise_maximum(metrics_.max_miss_run, static_cast<double>(++miss_run_), time_ns,
                 [&] { return evidence_.get_node_name(bridge_); });
   const TimeNs cycle_ns = evidence_.cycle_ns;

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -109,6 +110,25 @@ enum class Recovery : std::uint8_t {
 constexpr auto get_enum_names(Recovery) { return make_names("recovered", "not_judged", "not_recovered"); }
 inline constexpr Cycle kRecoveryCycleCount = 200;
 
+/// Consecutive missed cycles of one bridge that have the same reason and the same explanation.
+struct MissRun {
+  NodeId bridge = kNoNode;
+  /// The first missed firing instant.
+  TimeNs time_ns = 0;
+  std::int64_t cycle_count = 0;
+  std::string_view reason;
+  /// The measured stall of the host that explains them.
+  std::optional<TimeInterval> stall;
+};
+
+/// Empty unless the run is judged by the host's clock.
+struct HostMisses {
+  /// Capped for each bridge, separately for explained and unexplained misses. The counts are complete.
+  std::vector<MissRun> runs;
+  std::int64_t unexplained_count = 0;
+  std::int64_t max_unexplained_run = 0;
+};
+
 struct UnitAssessment : Assessment {
   /// 0 in a steady start; kNever if the unit never entered service.
   TimeNs in_service_ns = 0;
@@ -117,6 +137,7 @@ struct UnitAssessment : Assessment {
   /// When protection first tripped the machine, or kNever, and the MachineObservation::trip_mask of that time.
   TimeNs trip_ns = kNever;
   std::uint8_t trip_mask = 0;
+  HostMisses misses;
   Recovery recovery = Recovery::kNotJudged;
   /// The reason for kNotRecovered.
   std::string recovery_message;

@@ -59,6 +59,7 @@ StationEvidence::StationEvidence(const StoredRun& stored_run)
       window(run.get_window()),
       cycle_ns(from_us(plant.timing.cycle_us)),
       faults(run),
+      host_stalls(run),
       death_alarms(layout.get_node_count()),
       holding_alarms(layout.get_node_count()),
       attempts(layout.unit_count),

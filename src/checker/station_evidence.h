@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "checker/fault_timeline.h"
+#include "checker/host_stalls.h"
 #include "checker/request_log.h"
 
 namespace peerex {
@@ -44,6 +45,7 @@ struct StationEvidence {
   TimeInterval window;
   TimeNs cycle_ns;
   FaultTimeline faults;
+  HostStalls host_stalls;
   /// node_dead and bridge_holding alarms, indexed by subject.
   std::vector<std::vector<AlarmSpan>> death_alarms;
   std::vector<IntervalSet> holding_alarms;

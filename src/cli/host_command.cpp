@@ -1,4 +1,5 @@
 #include "cli/run_command.h"
+#include "runtime/realtime/realtime.h"
 #include "runtime/remote/node_server.h"
 #include "runtime/remote/remote_nodes.h"
 
@@ -10,12 +11,19 @@ std::string describe_run(const Scenario& scenario, Runtime runtime) {
   return fmt::format("{}\n{}\n{}", get_name(runtime), format_scenario(scenario), read_file("/proc/self/exe"));
 }
 
-int run_lockstep_share(HostNetwork& network, const Scenario& scenario, RunOptions options) {
+int run_share(HostNetwork& network, const Scenario& scenario, RunOptions options) {
+  const bool is_realtime = options.runtime == Runtime::kRealtime;
+  if (is_realtime) validate_realtime_placement(network.get_placement(), scenario.plant.layout);
   if (network.get_placement().station_hosts.front() == network.get_own_id()) {
+    if (is_realtime) return run_and_report(scenario, options, &network);
     RemoteNodes remote_nodes(network, 0, options);
     return run_and_report(scenario, options);
   }
-  serve_remote_nodes(network, 0, scenario.plant, options);
+  if (is_realtime) {
+    serve_realtime_nodes(scenario, options, network);
+  } else {
+    serve_remote_nodes(network, 0, scenario.plant, options);
+  }
   const Placement& placement = network.get_placement();
   fmt::print("The run has ended. Its verdict is on host {}.\n", placement.hosts[placement.station_hosts.front()].name);
   return 0;
@@ -34,7 +42,7 @@ class HostCommand : public Subcommand {
     const RunOptions options = arguments_.get_run_options();
     const Placement placement = load_placement(placement_path_, scenario.plant);
     HostNetwork network(placement, placement.find_host(name_), describe_run(scenario, options.runtime));
-    return run_lockstep_share(network, scenario, options);
+    return run_share(network, scenario, options);
   }
 
  private:

@@ -7,12 +7,17 @@
 #include "cli/progress_bar.h"
 #include "core/error.h"
 #include "report/report.h"
+#include "runtime/realtime/realtime.h"
 
 namespace peerex {
 namespace {
 
-CheckResult run_with_progress(const Scenario& scenario, RunOptions options) {
+CheckResult run_with_progress(const Scenario& scenario, RunOptions options, HostNetwork* network) {
   ProgressBar progress(to_ms(scenario.duration_ns), "plant ms");
+  if (options.runtime == Runtime::kRealtime) {
+    return run_realtime_scenario(scenario, options, network,
+                                 [&](TimeNs time_ns) { progress.set_progress(to_ms(time_ns)); });
+  }
   options.simulation.on_cycle = [&progress, on_cycle = options.simulation.on_cycle](SimulationControl& control) {
     progress.set_progress(to_ms(control.get_time_ns()));
     on_cycle(control);
@@ -47,7 +52,7 @@ void RunArguments::add_options(std::vector<Option>& options) {
                      .choices = list_choices<Transport>()});
   options.push_back({.name = "--speed",
                      .destination = &speed_,
-                     .description = "Plant seconds per wall second (default: unpaced)",
+                     .description = "Plant seconds per wall second (default: 1 in realtime, otherwise unpaced)",
                      .range = Range{0.001, 1000}});
   options.push_back({"--capture", &run_.captured_links, "Write the frames of this link to DIR/captures as pcap"});
   options.push_back(make_jobs_option(run_.job_count));
@@ -70,9 +75,9 @@ RunOptions RunArguments::get_run_options() const {
   return options;
 }
 
-int run_and_report(const Scenario& scenario, const RunOptions& options) {
+int run_and_report(const Scenario& scenario, const RunOptions& options, HostNetwork* network) {
   const auto start_time = std::chrono::steady_clock::now();
-  const CheckResult result = run_with_progress(scenario, options);
+  const CheckResult result = run_with_progress(scenario, options, network);
   const double wall_s = std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
   write_reports(options.output_directory, result, wall_s, options.job_count);
   fmt::print("{}", format_summary(options.output_directory, result, wall_s, isatty(STDOUT_FILENO)));

@@ -5,6 +5,8 @@
 
 namespace peerex {
 
+class HostNetwork;
+
 /// The arguments of the commands that run a scenario.
 class RunArguments {
  public:
@@ -22,6 +24,7 @@ class RunArguments {
 };
 
 /// Runs the scenario with a progress bar, writes the reports, prints the summary and returns the exit status.
-[[nodiscard]] int run_and_report(const Scenario& scenario, const RunOptions& options);
+/// `network` connects the hosts of a realtime run.
+[[nodiscard]] int run_and_report(const Scenario& scenario, const RunOptions& options, HostNetwork* network = nullptr);
 
 }  // namespace peerex

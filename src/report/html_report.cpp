@@ -9,6 +9,7 @@
 #include "report/charts.h"
 #include "report/formats.h"
 #include "report/html_sections.h"
+#include "report/realtime_report.h"
 #include "report/wording.h"
 
 namespace peerex {
@@ -127,6 +128,7 @@ void add_sections(const StoredRun& run, const CheckResult& result, int job_count
   const std::vector<std::function<void(HtmlPage&)>> sections{
       [&](HtmlPage& part) { add_timeline_section(run, result, part); },
       [&](HtmlPage& part) { add_violation_section(run, result, part); },
+      [&](HtmlPage& part) { add_miss_section(run, result, part); },
       [&](HtmlPage& part) { add_voltage_section(run, result, section_job_count, part); },
       [&](HtmlPage& part) { add_rejoin_section(run, result, part); },
       [&](HtmlPage& part) { add_latency_section(run, section_job_count, part); },

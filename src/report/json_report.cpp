@@ -2,6 +2,7 @@
 #include "checker/metric_table.h"
 #include "history/run_info.h"
 #include "report/formats.h"
+#include "report/realtime_report.h"
 
 namespace peerex {
 namespace {
@@ -121,6 +122,7 @@ std::string format_json_report(const StoredRun* run, const CheckResult& result, 
   for (const char* const key : {"excursions", "rejoins", "events"}) report[key] = Json::array();
   if (run != nullptr) {
     add_lists(*run, result, report);
+    add_realtime_members(*run, result, report);
     add_new_members(Json::parse(run->read_details()), report);
   }
   return report.dump(1, ' ', false, Json::error_handler_t::replace) + "\n";

@@ -6,6 +6,8 @@
 
 #include "history/run_info.h"
 
+#include "report/realtime_report.h"
+
 namespace peerex {
 namespace {
 
@@ -125,6 +127,7 @@ std::vector<std::string> list_notes(const StoredRun& run, const CheckResult& res
   add_list_note(notes, "Lost records", lost_records);
   if (result.recovery == Recovery::kNotRecovered)
     notes.push_back("Not recovered at the end: " + result.recovery_message);
+  add_realtime_notes(run, result, notes);
   return notes;
 }
 

@@ -112,22 +112,10 @@ class NodeServer final : StepSink {
     }
   }
 
-  /// Only a new run gets initial files: an empty disk must never look like a new plant.
   void open_run(std::uint64_t run_id, bool is_new_run) {
-    const std::filesystem::path id_path = options_.output_directory / "nodes" / "run_id";
-    const std::string id_text = fmt::format("{:016x}\n", run_id);
-    const bool holds_this_run = exists(id_path) && read_file(id_path) == id_text;
     executor_.reset();
     directory_lock_ = {};
-    directory_lock_ = claim_run_directory(options_.output_directory,
-                                          holds_this_run ? ExistingRun::kKeepNodeData : options_.existing_run);
-    create_directories(id_path.parent_path());
-    for (const NodeId node : nodes_) {
-      if (is_new_run) DataDirectory(environment_, node).replace_content(get_initial_files(environment_.plant, node));
-    }
-    replace_file(id_path, id_text);
-    sync_directory(id_path.parent_path());
-    sync_directory(options_.output_directory);
+    directory_lock_ = claim_node_directories(environment_, nodes_, options_.existing_run, run_id, is_new_run);
 
     const WorkerAssignment assignment{{-1}, std::vector<int>(environment_.plant.layout.get_node_count())};
     statistics_ = {};
@@ -190,6 +178,23 @@ class NodeServer final : StepSink {
 };
 
 }  // namespace
+
+FileDescriptor claim_node_directories(const HostEnvironment& environment, std::span<const NodeId> nodes,
+                                      ExistingRun existing_run, std::uint64_t run_id, bool is_new_run) {
+  const std::filesystem::path id_path = environment.run_directory / "nodes" / "run_id";
+  const std::string id_text = fmt::format("{:016x}\n", run_id);
+  const bool holds_this_run = exists(id_path) && read_file(id_path) == id_text;
+  FileDescriptor lock =
+      claim_run_directory(environment.run_directory, holds_this_run ? ExistingRun::kKeepNodeData : existing_run);
+  create_directories(id_path.parent_path());
+  for (const NodeId node : nodes) {
+    if (is_new_run) DataDirectory(environment, node).replace_content(get_initial_files(environment.plant, node));
+  }
+  replace_file(id_path, id_text);
+  sync_directory(id_path.parent_path());
+  sync_directory(environment.run_directory);
+  return lock;
+}
 
 void serve_remote_nodes(HostNetwork& network, int station, const PlantConfig& plant, const RunOptions& options) {
   NodeServer(network, station, plant, options).serve_commands();

@@ -26,8 +26,6 @@ void NetworkMonitor::attach_captures(SimulationControl& control) {
 
 void NetworkMonitor::finish(SimulationControl& control, nlohmann::json& details) {
   for (LinkCapture& capture : captures_) capture.finish();
-  const std::string peak_key = "peak_shared_record_mbit_s";
-  double peak_mbit_s = 0;
   int violation_count = 0;
   for (std::size_t id = 0; id < kLanCount; ++id) {
     const Lan& lan = control.get_lan(id);
@@ -37,16 +35,21 @@ void NetworkMonitor::finish(SimulationControl& control, nlohmann::json& details)
 
     nlohmann::json statistics = make_lan_statistics(lan);
     statistics["bound_check"] = check;
-    if (statistics[peak_key].get<double>() > peak_mbit_s) {
-      peak_mbit_s = statistics[peak_key];
-      details["maxima"][peak_key] = {{"node", statistics["peak_shared_record_port"]},
-                                     {"time_us", statistics["peak_shared_record_time_us"]}};
-    }
-    details["network"][id == 0 ? "a" : "b"] = std::move(statistics);
+    add_lan_statistics(id, std::move(statistics), details);
   }
-  details["metrics"] = {{peak_key, peak_mbit_s},
-                        {"latency_bound_us", analysis_.get_latency_bound_us()},
-                        {"bound_violation_count", violation_count}};
+  details["metrics"]["latency_bound_us"] = analysis_.get_latency_bound_us();
+  details["metrics"]["bound_violation_count"] = violation_count;
+}
+
+void add_lan_statistics(LanId lan, nlohmann::json statistics, nlohmann::json& details) {
+  const std::string peak_key = "peak_shared_record_mbit_s";
+  nlohmann::json& peak_mbit_s = *details["metrics"].emplace(peak_key, 0.0).first;
+  if (statistics[peak_key] > peak_mbit_s) {
+    peak_mbit_s = statistics[peak_key];
+    details["maxima"][peak_key] = {{"node", statistics["peak_shared_record_port"]},
+                                   {"time_us", statistics["peak_shared_record_time_us"]}};
+  }
+  details["network"][lan == 0 ? "a" : "b"] = std::move(statistics);
 }
 
 }  // namespace peerex

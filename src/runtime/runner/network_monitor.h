@@ -24,4 +24,7 @@ class NetworkMonitor {
   std::deque<LinkCapture> captures_;
 };
 
+/// Adds the result of make_lan_statistics(), and the metric that follows from it, to `details`.
+void add_lan_statistics(LanId lan, nlohmann::json statistics, nlohmann::json& details);
+
 }  // namespace peerex

@@ -3,6 +3,7 @@
 #include "checker/checker.h"
 #include "config/schedule.h"
 #include "core/cpus.h"
+#include "core/error.h"
 #include "history/run_info.h"
 #include "nodes/factory/factory.h"
 #include "runtime/host/data_directory.h"
@@ -18,22 +19,6 @@ SchedulingPolicy choose_policy(Runtime runtime, std::size_t worker_count) {
   if (worker_count < 5) return {};
   return {.max_batch_size = runtime == Runtime::kLockstep ? 128 / worker_count + 1 : 16,
           .max_window_ns = 120 * kMicrosecond};
-}
-
-nlohmann::json describe_step_times(const PlantConfig& plant, const SimulationResult& result) {
-  nlohmann::json rows = nlohmann::json::array();
-  for (std::size_t index = 0; index < result.step_times.size(); ++index) {
-    const auto role = static_cast<NodeRole>(index);
-    const DurationHistogram& times = result.step_times[index];
-    rows.push_back({{"role", get_name(role)},
-                    {"budget_us", to_us(get_node_schedule(plant, plant.layout.get_node(role, 0, 0)).execution_ns)},
-                    {"sample_count", times.get_count()},
-                    {"p50_us", to_us(times.get_quantile(0.5))},
-                    {"p99_us", to_us(times.get_quantile(0.99))},
-                    {"p999_us", to_us(times.get_quantile(0.999))},
-                    {"max_us", to_us(times.get_maximum())}});
-  }
-  return rows;
 }
 
 nlohmann::json describe_pacing(double speed, const DurationHistogram& lags) {
@@ -76,7 +61,7 @@ void record_run(const Scenario& scenario, const RunOptions& options) {
   const SimulationResult result = simulate(scenario, environment, simulation, history);
   info.duration_ns = result.duration_ns;
   info.process_count = is_lockstep ? processes.process_count : 1;
-  info.details["step_cpu"] = describe_step_times(plant, result);
+  info.details["step_cpu"] = describe_step_times(plant, result.step_times);
   info.details["simulator"] = {{"worker_busy_pct", result.worker_busy_pct}, {"window_count", result.window_count}};
   if (simulation.speed > 0) info.details["pacing"] = describe_pacing(simulation.speed, result.lags);
   if (is_lockstep) {
@@ -90,7 +75,24 @@ void record_run(const Scenario& scenario, const RunOptions& options) {
 
 }  // namespace
 
+nlohmann::json describe_step_times(const PlantConfig& plant, std::span<const DurationHistogram> step_times) {
+  nlohmann::json rows = nlohmann::json::array();
+  for (std::size_t index = 0; index < step_times.size(); ++index) {
+    const auto role = static_cast<NodeRole>(index);
+    const DurationHistogram& times = step_times[index];
+    rows.push_back({{"role", get_name(role)},
+                    {"budget_us", to_us(get_node_schedule(plant, plant.layout.get_node(role, 0, 0)).execution_ns)},
+                    {"sample_count", times.get_count()},
+                    {"p50_us", to_us(times.get_quantile(0.5))},
+                    {"p99_us", to_us(times.get_quantile(0.99))},
+                    {"p999_us", to_us(times.get_quantile(0.999))},
+                    {"max_us", to_us(times.get_maximum())}});
+  }
+  return rows;
+}
+
 CheckResult run_scenario(const Scenario& scenario, const RunOptions& options) {
+  if (options.runtime == Runtime::kRealtime) throw InputError("this command does not support --runtime realtime");
   const StationPhysics validated_operating_point(scenario, 0, options.simulation.initial_setpoints);
   for (const std::string& link_name : options.captured_links)
     std::ignore = find_link(scenario.plant.topology, link_name);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <nlohmann/json_fwd.hpp>
+
 #include "checker/result.h"
 #include "runtime/process/process_executor.h"
 #include "runtime/runner/run_directory.h"
@@ -7,8 +9,8 @@
 
 namespace peerex {
 
-enum class Runtime : std::uint8_t { kLockstep, kInprocess };
-constexpr auto get_enum_names(Runtime) { return make_names("lockstep", "inprocess"); }
+enum class Runtime : std::uint8_t { kLockstep, kInprocess, kRealtime };
+constexpr auto get_enum_names(Runtime) { return make_names("lockstep", "inprocess", "realtime"); }
 
 struct RunOptions {
   std::filesystem::path output_directory;
@@ -33,6 +35,10 @@ struct RunOptions {
   /// The runner sets `assignment`, `policy` and, unless it is given, `create_executor`.
   SimulationOptions simulation;
 };
+
+/// Returns the `step_cpu` rows of report.json. `step_times` is indexed by NodeRole.
+[[nodiscard]] nlohmann::json describe_step_times(const PlantConfig& plant,
+                                                 std::span<const DurationHistogram> step_times);
 
 /// Runs the scenario in plant time and checks the result. It writes no report.
 /// Throws InputError, before it changes anything, if the plant has no operating point or the directory is unusable.

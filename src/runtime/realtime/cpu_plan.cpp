@@ -1,0 +1,60 @@
+#include "runtime/realtime/cpu_plan.h"
+
+#include <sched.h>
+#include <sys/prctl.h>
+
+#include <algorithm>
+#include <functional>
+
+#include "core/cpus.h"
+
+namespace peerex {
+namespace {
+
+constexpr std::int64_t kNodesPerCpu = 4;
+/// One CPU in this many is left to the launcher, the disks and the rest of the system.
+constexpr std::int64_t kCpusPerReservedCpu = 12;
+
+void set_allowed_cpus(std::span<const int> cpus) {
+  cpu_set_t set{};
+  for (const int cpu : cpus) CPU_SET(cpu, &set);
+  sched_setaffinity(0, sizeof set, &set);
+}
+
+}  // namespace
+
+bool enter_realtime_scheduling(int cpu, RealtimePriority priority) {
+  prctl(PR_SET_TIMERSLACK, 1);
+  const sched_param parameters{static_cast<int>(priority)};
+  const bool is_permitted = sched_setscheduler(0, SCHED_FIFO, &parameters) == 0;
+  pin_thread(cpu);
+  return is_permitted;
+}
+
+CpuPlan::CpuPlan(const ProcessTable& table, std::span<const ProcessIndex> processes, int max_cpu_count)
+    : allowed_cpus_(get_allowed_cpus()), process_cpus_(table.get_child_count(), -1) {
+  // Starting after the present CPU makes it less likely that concurrent runs choose the same ones.
+  std::vector<int> cpus = allowed_cpus_;
+  std::ranges::rotate(cpus, std::ranges::upper_bound(cpus, sched_getcpu()));
+  const std::int64_t node_count = std::ranges::count_if(processes, std::bind_front(&ProcessTable::is_node, &table));
+  const std::int64_t other_count = std::ssize(processes) - node_count;
+  const std::int64_t cpu_count = std::clamp<std::int64_t>(
+      std::ssize(cpus) - ceil_div(std::ssize(cpus), kCpusPerReservedCpu), 1,
+      std::clamp<std::int64_t>(other_count + ceil_div(node_count, kNodesPerCpu), 1, max_cpu_count));
+  plant_cpus_.assign(cpus.begin(), cpus.begin() + cpu_count);
+  if (cpu_count < std::ssize(cpus)) set_allowed_cpus(std::span(cpus).subspan(cpu_count));
+
+  // The LANs and the physics get their own CPUs if that leaves some for the nodes. Consecutive nodes are redundant and
+  // run at the same instant, so they get different CPUs.
+  const std::int64_t node_cpu_count = cpu_count > other_count ? cpu_count - other_count : cpu_count;
+  std::int64_t node_index = 0;
+  std::int64_t other_index = 0;
+  for (const ProcessIndex process : processes) {
+    process_cpus_[process] =
+        plant_cpus_[table.is_node(process) ? node_index++ % node_cpu_count : cpu_count - 1 - other_index++ % cpu_count];
+  }
+}
+
+CpuPlan::~CpuPlan() { set_allowed_cpus(allowed_cpus_); }
+
+}  // namespace peerex

@@ -1,0 +1,113 @@
+#include <nlohmann/json.hpp>
+
+#include "network/statistics.h"
+#include "runtime/realtime/context.h"
+#include "runtime/simulator/packet_arena.h"
+
+namespace peerex {
+namespace {
+
+/// The LAN polls its socket, so that no sender pays for waking it and each receiver gets its frames in few datagrams.
+constexpr TimeNs kPollsPerCycle = 32;
+constexpr Cycle kReclaimIntervalCycleCount = 4;
+
+/// A crash is absent because it is real: it starts with the launcher's signal, not at its scheduled time.
+bool is_emulated_by_lan(const Event& event) {
+  using enum EventType;
+  return event.type == kIsolate || event.type == kBabble || (event.type >= kLinkDown && event.type <= kSwitchReboot);
+}
+
+/// Runs one LAN's emulator against the host's clock, between the nodes' sockets.
+class LanProcess {
+ public:
+  LanProcess(RealtimeContext& context, LanId lan)
+      : context_(context),
+        process_(context.processes.get_lan_process(lan)),
+        lan_(context.scenario.plant, context.flows, lan, context.scenario.seed),
+        events_(context.scenario, context.released_events, is_emulated_by_lan),
+        socket_(context.ports) {
+    socket_.enlarge_receive_buffer();
+    socket_.register_process(process_);
+    advance_lan(context.start_ns);
+  }
+
+  void forward_frames() {
+    EvidenceRing& ring = context_.finish_boot(process_, RealtimePriority::kInfrastructure);
+    while (lan_time_ns_ < context_.stop_ns) {
+      context_.clock.sleep_until(lan_time_ns_ + context_.cycle_ns / kPollsPerCycle);
+      const TimeNs now_ns = std::min(context_.clock.get_time_ns(), context_.stop_ns);
+      socket_.receive_datagrams([this](const PlantDatagram& datagram) {
+        visit_frame_items(datagram.content, std::bind_front(&LanProcess::accept_frame, this));
+      });
+      EventTimeline& timeline = events_.update_timeline();
+      while (timeline.get_next_time_ns() <= now_ns) {
+        advance_lan(timeline.get_next_time_ns());
+        timeline.apply_next([&](const auto&, const Event&) { lan_.set_active_events(timeline.get_active_events()); });
+      }
+      advance_lan(now_ns);
+      socket_.send_datagrams();
+      if (lan_time_ns_ >= next_reclaim_ns_) reclaim_packets();
+    }
+    write_statistics(ring);
+    finish_process(ring);
+  }
+
+ private:
+  /// A frame cannot enter the emulator in its past. The tag holds the time by which it was moved.
+  void accept_frame(const FrameItem& item, const std::byte* payload) {
+    const TimeNs shift_ns = std::max<TimeNs>(lan_time_ns_ - item.publish_ns, 0);
+    if (shift_ns > kSecond) return;
+    Packet& packet = arena_.create_packet(item.publish_ns + shift_ns, item.envelope, payload);
+    packet.tag = shift_ns;
+    lan_.send(packet);
+  }
+
+  void advance_lan(TimeNs time_ns) {
+    lan_time_ns_ = std::max(lan_time_ns_, time_ns);
+    deliveries_.clear();
+    lan_.advance(lan_time_ns_, deliveries_);
+    for (const Delivery& delivery : deliveries_) {
+      const Packet& packet = *delivery.packet;
+      const FrameItem item{packet.publish_time_ns - packet.tag, packet.envelope, delivery.traffic_class,
+                           !delivery.is_corrupt && !delivery.is_transient, delivery.arrival_time_ns};
+      const std::span copy = add_frame_item(socket_, {process_, delivery.receiver}, item, packet.get_payload().data());
+      if (delivery.is_corrupt) copy[delivery.corrupt_bit_index / 8] ^= std::byte{1} << delivery.corrupt_bit_index % 8;
+    }
+  }
+
+  void reclaim_packets() {
+    TimeNs oldest_ns = lan_time_ns_;
+    for (std::size_t index = 0; index < kTrafficClassCount; ++index) {
+      oldest_ns = std::min(oldest_ns, lan_.find_oldest_publish_time(static_cast<TrafficClass>(index)));
+    }
+    arena_.reclaim_blocks(oldest_ns, lan_time_ns_, 0);
+    next_reclaim_ns_ = lan_time_ns_ + kReclaimIntervalCycleCount * context_.cycle_ns;
+  }
+
+  void write_statistics(EvidenceRing& ring) const {
+    const std::string text = make_lan_statistics(lan_).dump();
+    StatisticsRecord record;
+    for (std::size_t offset = 0; offset < text.size(); offset += record.size()) {
+      record.fill(' ');
+      text.copy(record.data(), record.size(), offset);
+      ring.wait_for_space();
+      ring.add_record(record);
+    }
+  }
+
+  RealtimeContext& context_;
+  ProcessIndex process_;
+  Lan lan_;
+  EventFollower events_;
+  PlantSocket socket_;
+  PacketArena arena_;
+  std::vector<Delivery> deliveries_;
+  TimeNs lan_time_ns_ = -kNever;
+  TimeNs next_reclaim_ns_ = -kNever;
+};
+
+}  // namespace
+
+void run_lan_process(RealtimeContext& context, LanId lan) { LanProcess(context, lan).forward_frames(); }
+
+}  // namespace peerex

@@ -1,0 +1,33 @@
+#include "runtime/realtime/plant_clock.h"
+
+#include <cerrno>
+#include <thread>
+
+namespace peerex {
+
+TimeNs read_host_clock(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return time.tv_sec * kSecond + time.tv_nsec;
+}
+
+void PlantClock::start(TimeNs epoch_ns, double speed) const {
+  state_->speed = speed;
+  state_->epoch_ns = epoch_ns;
+  state_->is_started = 1;
+  wake_futex(state_->is_started);
+}
+
+void PlantClock::wait_for_start() const {
+  while (!is_started()) wait_on_futex(state_->is_started, 0);
+}
+
+void PlantClock::sleep_until(TimeNs time_ns) const {
+  const TimeNs host_time_ns = state_->epoch_ns + to_wall_duration(time_ns);
+  if (host_time_ns < read_host_clock()) return std::this_thread::yield();
+  const timespec deadline = to_timespec(std::chrono::nanoseconds(host_time_ns));
+  while (clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &deadline, nullptr) == EINTR) {
+  }
+}
+
+}  // namespace peerex
