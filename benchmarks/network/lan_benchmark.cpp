@@ -13,7 +13,7 @@ namespace {
 constexpr std::string_view kScenarioText = "discovery.scope = 'plant'";
 constexpr Cycle kPatternCycleCount = 1000;
 constexpr TimeNs kPatternDurationNs = kPatternCycleCount * kMillisecond;
-constexpr int kWindowsPerCycle = 3;
+constexpr int kWindowsPerCycle = 8;
 
 enum class Load : std::uint8_t { kSteady, kDump, kDumpAndDiscovery };
 

@@ -82,7 +82,8 @@ class Lan::Implementation {
 
  private:
   /// Visits at least the frames of `traffic_class`.
-  void visit_frames(TrafficClass traffic_class, const FrameVisitor& visit) const {
+  template <typename Visitor>
+  void visit_frames(TrafficClass traffic_class, const Visitor& visit) const {
     ingress_.visit_frames(visit);
     egress_.visit_queued_frames(traffic_class, visit);
   }
@@ -103,8 +104,15 @@ class Lan::Implementation {
   }
 
   template <PortGroup Group>
-  void run_group(DeviceId switch_device) {
+  [[gnu::always_inline]] void run_group(DeviceId switch_device) {
+    const std::size_t group_index = ingress_.get_group_index(switch_device, Group);
     ArrivalList& arrivals = ingress_.get_arrivals(switch_device, Group);
+    if (!arrivals.get_frames().empty()) forward_arrivals<Group>(switch_device, arrivals);
+    egress_.flush_group(group_index, now_ns_);
+  }
+
+  template <PortGroup Group>
+  [[gnu::noinline]] void forward_arrivals(DeviceId switch_device, ArrivalList& arrivals) {
     const std::span<const TransitFrame> frames = arrivals.sort_frames(now_ns_, sort_scratch_);
     for (const TransitFrame& frame : frames) {
       if (egress_.is_express(frame.traffic_class)) {
@@ -114,7 +122,6 @@ class Lan::Implementation {
       }
     }
     arrivals.remove_first_frames(frames.size());
-    egress_.flush_group(ingress_.get_group_index(switch_device, Group), now_ns_);
   }
 
   template <PortGroup Group>

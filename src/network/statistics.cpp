@@ -25,12 +25,15 @@ json trim_histogram(std::span<const std::uint64_t> counts) {
   return std::vector(counts.begin(), counts.end());
 }
 
+/// Omits the thousands of rows of unit nodes' links on which no frame waited or was dropped.
 json make_port_rows(const LanCounters& counters) {
   json rows = json::array();
   for (PortId port = 0; port < get_port_count(counters.get_topology()); ++port) {
     for (const TrafficClass traffic_class : kAllTrafficClasses) {
       const PortClassTotals totals = counters.get_port_totals(port, traffic_class);
-      if (totals.frame_count == 0 && totals.get_drop_count() == 0) continue;
+      const bool has_queued = totals.frame_count > totals.queue_delay_histogram.front();
+      const bool is_shared_link = std::ranges::binary_search(counters.get_load_series().ports, port);
+      if (!has_queued && totals.get_drop_count() == 0 && !(is_shared_link && totals.frame_count > 0)) continue;
       json& row = rows.emplace_back();
       row["port"] = get_port_name(counters.get_topology(), port);
       row["class"] = get_name(traffic_class);

@@ -87,10 +87,6 @@ void SwitchIngress::reset_switch(DeviceId switch_device) {
   }
 }
 
-void SwitchIngress::visit_frames(const FrameVisitor& visit) const {
-  for (const ArrivalList& arrivals : arrivals_) arrivals.visit_frames(visit);
-}
-
 std::span<const RouteBranch> SwitchIngress::find_branch_towards(const RouteHop& hop, NodeId node) const {
   return std::ranges::equal_range(forwarding_.get_branches(hop), find_child_towards(hop.device, node), {},
                                   &RouteBranch::device);

@@ -78,7 +78,10 @@ class SwitchIngress {
 
   /// Discards the frames that the switch holds, and refills its token buckets.
   void reset_switch(DeviceId switch_device);
-  void visit_frames(const FrameVisitor& visit) const;
+  template <typename Visitor>
+  void visit_frames(const Visitor& visit) const {
+    for (const ArrivalList& arrivals : arrivals_) std::ranges::for_each(arrivals.get_frames(), std::cref(visit));
+  }
 
  private:
   /// What the data path needs of a Flow, in one cache line.

@@ -76,7 +76,7 @@ class ArrivalList {
     std::erase_if(frames_, [&](const TransitFrame& frame) { return frame.ingress_link == ingress_link; });
   }
   void clear() { frames_.clear(); }
-  void visit_frames(const FrameVisitor& visit) const { std::ranges::for_each(frames_, std::cref(visit)); }
+  [[nodiscard]] const std::vector<TransitFrame>& get_frames() const { return frames_; }
 
  private:
   std::vector<TransitFrame> frames_;

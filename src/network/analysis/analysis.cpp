@@ -99,8 +99,14 @@ std::vector<SinglePointOfFailure> list_single_points_of_failure(const NetworkAna
 
 NetworkAnalysis analyze_network(const PlantConfig& plant, const FlowTable& flows) {
   NetworkAnalysis analysis{plant, flows};
-  const std::array maps{build_traffic_map(plant, flows, 0), build_traffic_map(plant, flows, 1)};
-  for (const LanId lan : {0, 1}) analysis.lans[lan] = analyze_lan(plant, flows, lan, maps[lan]);
+  const auto has_same_link = [](const Device& left, const Device& right) {
+    return left.parent == right.parent && left.rate_mbit_s == right.rate_mbit_s && left.delay_ns == right.delay_ns;
+  };
+  const bool are_lans_equal = std::ranges::equal(plant.topology[0].devices, plant.topology[1].devices, has_same_link);
+  std::array<TrafficMap, kLanCount> maps{build_traffic_map(plant, flows, 0)};
+  maps[1] = are_lans_equal ? maps[0] : build_traffic_map(plant, flows, 1);
+  analysis.lans[0] = analyze_lan(plant, flows, 0, maps[0]);
+  analysis.lans[1] = are_lans_equal ? analysis.lans[0] : analyze_lan(plant, flows, 1, maps[1]);
   for (const LanId lan : {0, 1}) analysis.lans[lan].failure_impacts = list_failure_impacts(analysis, lan, maps[lan]);
   analysis.single_points_of_failure = list_single_points_of_failure(analysis);
   return analysis;
