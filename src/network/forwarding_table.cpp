@@ -14,26 +14,30 @@ struct MemberHash {
   }
 };
 
-/// True if the source receives the flow's topic from one of the subscribers.
-bool is_source_subscribed(const FlowTable& flows, const Flow& flow) {
+std::vector<DeviceId> list_source_and_subscribers(const Flow& flow) {
+  std::vector<DeviceId> members = flow.subscribers;
+  members.insert(std::ranges::lower_bound(members, flow.source), flow.source);
+  return members;
+}
+
+/// True if the flow's first subscriber sends the same topic to the same group of nodes.
+bool is_group_flow(const FlowTable& flows, const Flow& flow) {
   if (flow.subscribers.empty()) return false;
-  return std::ranges::any_of(
-      std::ranges::equal_range(flows, flow.subscribers.front(), {}, &Flow::source), [&](const Flow& other) {
-        return other.topic == flow.topic && std::ranges::binary_search(other.subscribers, flow.source);
-      });
+  const auto subscriber_flows = std::ranges::equal_range(flows, flow.subscribers.front(), {}, &Flow::source);
+  return std::ranges::any_of(subscriber_flows, [&](const Flow& other) {
+    return other.topic == flow.topic && list_source_and_subscribers(other) == list_source_and_subscribers(flow);
+  });
 }
 
 }  // namespace
 
 ForwardingTable::ForwardingTable(const LanTopology& topology, const FlowTable& flows) : routes_(flows.size()) {
   std::unordered_map<std::vector<DeviceId>, Route, MemberHash> routes_by_members;
-  std::vector<DeviceId> members;
   for (const FlowId flow_id : list_stream_flows(flows)) {
     const Flow& flow = flows[flow_id];
     const DeviceId source_switch = topology.devices[flow.source].parent;
-    const bool has_source_branch = is_source_subscribed(flows, flow);
-    members.assign(flow.subscribers.begin(), flow.subscribers.end());
-    if (has_source_branch) members.insert(std::ranges::lower_bound(members, flow.source), flow.source);
+    const bool has_source_branch = is_group_flow(flows, flow);
+    std::vector<DeviceId> members = has_source_branch ? list_source_and_subscribers(flow) : flow.subscribers;
     members.push_back(has_source_branch ? kNoDevice : source_switch);
     const auto [entry, is_new] = routes_by_members.try_emplace(members);
     if (is_new) entry->second = add_route(topology, members);
