@@ -6,6 +6,7 @@
 #include <numeric>
 #include <vector>
 
+#include "core/prefetch.h"
 #include "network/port_model.h"
 #include "network/transit_frame.h"
 
@@ -125,6 +126,10 @@ class LanCounters {
   }
   void set_max_backlog(PortId port, TrafficClass traffic_class, TimeNs backlog_ns) {
     get_class(traffic_class).usages[port].max_backlog_ns = backlog_ns;
+  }
+
+  void prefetch_usage(PortId port, TrafficClass traffic_class) const {
+    prefetch_for_write(&get_class(traffic_class).usages[port]);
   }
 
   [[gnu::always_inline]] void count_transmission(PortId port, const FrameOffer& offer, TimeNs start_ns) {

@@ -26,6 +26,11 @@ class EgressPorts {
     return traffic_class == TrafficClass::kControl && has_priority_queues_;
   }
 
+  void prefetch_port(PortId port, TrafficClass traffic_class) const {
+    prefetch_for_write(&ports_[port]);
+    counters_.prefetch_usage(port, traffic_class);
+  }
+
   /// Offers a frame to a port of `group`. Times ascend for each port. `hop_index` identifies the receiver in its route.
   [[gnu::always_inline]] void offer_frame(PortGroup group, PortId port, const FrameOffer& offer,
                                           std::uint16_t hop_index) {

@@ -26,7 +26,8 @@ class Lan::Implementation {
     check_invariant(packet.envelope.flow < flow_count_, "envelope.flow is an index into the flow table");
     const StreamId stream = ingress_.get_stream_id(packet.envelope.flow);
     schedule_monitor_.observe_packet(packet, stream);
-    ingress_.add_packet(packet, stream);
+    const TransitFrame& frame = ingress_.add_packet(packet, stream);
+    egress_.prefetch_port(get_up_port(frame.ingress_link), frame.traffic_class);
   }
 
   void advance(TimeNs limit_ns, std::vector<Delivery>& deliveries) {
@@ -100,7 +101,20 @@ class Lan::Implementation {
       run_group<PortGroup::kSources>(device);
       run_group<PortGroup::kUp>(device);
     }
-    std::for_each(switches_.rbegin(), switches_.rend(), [&](DeviceId device) { run_group<PortGroup::kDown>(device); });
+    for (std::size_t index = switches_.size(); index-- > 0;) {
+      if (index > 0) prefetch_down_ports(switches_[index - 1]);
+      run_group<PortGroup::kDown>(switches_[index]);
+    }
+  }
+
+  /// Overlaps the cache misses of a small switch, whose frames mostly share their ports, with the previous switch's
+  /// work.
+  void prefetch_down_ports(DeviceId switch_device) {
+    const std::vector<TransitFrame>& frames = ingress_.get_arrivals(switch_device, PortGroup::kDown).get_frames();
+    if (frames.empty()) return;
+    for (const RouteBranch& branch : ingress_.get_branches(frames.front())) {
+      egress_.prefetch_port(first_down_port_ + branch.device, frames.front().traffic_class);
+    }
   }
 
   template <PortGroup Group>
@@ -114,6 +128,9 @@ class Lan::Implementation {
   template <PortGroup Group>
   [[gnu::noinline]] void forward_arrivals(DeviceId switch_device, ArrivalList& arrivals) {
     const std::span<const TransitFrame> frames = arrivals.sort_frames(now_ns_, sort_scratch_);
+    if constexpr (Group == PortGroup::kSources) {
+      for (const TransitFrame& frame : frames) ingress_.prefetch_route(frame);
+    }
     for (const TransitFrame& frame : frames) {
       if (egress_.is_express(frame.traffic_class)) {
         forward_frame<Group>(switch_device, {.frame = frame, .is_express = true});

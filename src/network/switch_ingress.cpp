@@ -55,10 +55,12 @@ SwitchIngress::SwitchIngress(const PlantConfig& plant, const FlowTable& flows, L
   shaper_buckets_.resize(bucket_count);
 }
 
-void SwitchIngress::add_packet(const Packet& packet, StreamId stream_id) {
+const TransitFrame& SwitchIngress::add_packet(const Packet& packet, StreamId stream_id) {
   const FrameEnvelope& envelope = packet.envelope;
   const Stream& stream = streams_[stream_id];
-  get_arrivals(stream.source_switch, PortGroup::kSources)
+  prefetch_bytes(std::as_bytes(std::span(&shaper_buckets_[stream.first_shaper_bucket], stream.route.hop_count)));
+  prefetch_bytes(std::as_bytes(std::span(&forwarding_.get_hop(stream.route, 0), stream.route.hop_count)));
+  return get_arrivals(stream.source_switch, PortGroup::kSources)
       .add_frame({.time_ns = packet.publish_time_ns + envelope.shaper_delay_ns + stack_delay_ns_,
                   .packet = &packet,
                   .stream = stream_id,

@@ -32,7 +32,12 @@ class SwitchIngress {
   }
 
   /// Adds a published packet to the arrivals of its source's port.
-  void add_packet(const Packet& packet, StreamId stream_id);
+  const TransitFrame& add_packet(const Packet& packet, StreamId stream_id);
+  void prefetch_route(const TransitFrame& frame) const {
+    const Route& route = streams_[frame.stream].route;
+    __builtin_prefetch(forwarding_.get_branches(forwarding_.get_hop(route, 0)).data());
+    __builtin_prefetch(forwarding_.get_branches(forwarding_.get_hop(route, route.hop_count - 1)).data());
+  }
   [[nodiscard]] StreamId get_stream_id(FlowId flow) const { return stream_ids_[flow]; }
 
   /// Accepts a frame that `port` sent to `switch_device`, which has `hop_index` in the frame's route. `time_ns`

@@ -54,7 +54,7 @@ using FrameVisitor = std::function<void(const TransitFrame&)>;
 /// The frames bound for one group of egress ports. They are added as a few ascending runs, one per ingress link.
 class ArrivalList {
  public:
-  void add_frame(const TransitFrame& frame) { frames_.push_back(frame); }
+  const TransitFrame& add_frame(const TransitFrame& frame) { return frames_.emplace_back(frame); }
 
   /// Adds a copy of `frame` with the given fields replaced.
   [[gnu::always_inline]] void add_frame(const TransitFrame& frame, TimeNs time_ns, std::uint16_t hop_index,
