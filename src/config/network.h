@@ -27,8 +27,9 @@ struct NetworkConfig {
   bool policing = true;
   /// Per-flow reshaping in every switch, modelled on IEEE 802.1Qcr.
   bool asynchronous_shaping = true;
-  /// The asynchronous shaper discards a frame that it would have to hold for longer.
-  double control_max_residence_us = 5'000;
+  /// The asynchronous shaper discards a frame that it would have to hold for longer. A held frame delays every frame
+  /// behind it in its group, so the limit for control frames is a small part of the deadline.
+  double control_max_residence_us = 50;
   double background_max_residence_us = 20'000;
   /// A port discards a background frame that has been queued for longer.
   double max_queue_time_ms = 250;

@@ -187,10 +187,10 @@ class LanCounters {
   void count_record_transmission(PortId port, const TransitFrame& frame, TimeNs start_ns);
 
   const LanTopology& topology_;
-  /// Indexed by StreamId.
+  /// Indexed by LanStreamId.
   std::vector<TrafficClass> stream_classes_;
   std::array<ClassCounters, kTrafficClassCount> classes_;
-  /// Indexed by StreamId. Like Usage::max_backlog_ns, it restarts for control traffic when is_disturbed_ changes.
+  /// Indexed by LanStreamId. Like Usage::max_backlog_ns, it restarts for control traffic when is_disturbed_ changes.
   std::vector<TimeNs> max_latencies_ns_;
   /// Up to that restart, indexed by is_disturbed_.
   std::array<ControlMaxima, 2> earlier_maxima_;

@@ -24,7 +24,7 @@ class Lan::Implementation {
   void send(const Packet& packet) {
     check_invariant(packet.publish_time_ns >= now_ns_, "publish_time_ns is not before the last advance() limit");
     check_invariant(packet.envelope.flow < flow_count_, "envelope.flow is an index into the flow table");
-    const StreamId stream = ingress_.get_stream_id(packet.envelope.flow);
+    const LanStreamId stream = ingress_.get_stream_id(packet.envelope.flow);
     schedule_monitor_.observe_packet(packet, stream);
     const TransitFrame& frame = ingress_.add_packet(packet, stream);
     egress_.prefetch_port(get_up_port(frame.ingress_link), frame.traffic_class);

@@ -16,7 +16,7 @@ class ScheduleMonitor {
  public:
   ScheduleMonitor(const PlantConfig& plant, const FlowTable& flows, LanId lan);
 
-  void observe_packet(const Packet& packet, StreamId stream) {
+  void observe_packet(const Packet& packet, LanStreamId stream) {
     Release& release = releases_[stream];
     if (release.period_ns == 0) return;
     if (!is_on_time(packet, release.next_time_ns)) return resynchronise_flow(packet, release);

@@ -39,7 +39,7 @@ SwitchIngress::SwitchIngress(const PlantConfig& plant, const FlowTable& flows, L
   for (const FlowId flow_id : list_stream_flows(flows)) {
     const Flow& flow = flows[flow_id];
     const Route& route = forwarding_.get_route(flow_id);
-    stream_ids_[flow_id] = static_cast<StreamId>(streams_.size());
+    stream_ids_[flow_id] = static_cast<LanStreamId>(streams_.size());
     Stream& stream = streams_.emplace_back();
     stream = {.route = route,
               .first_shaper_bucket = std::exchange(bucket_count, bucket_count + route.hop_count),
@@ -55,7 +55,7 @@ SwitchIngress::SwitchIngress(const PlantConfig& plant, const FlowTable& flows, L
   shaper_buckets_.resize(bucket_count);
 }
 
-const TransitFrame& SwitchIngress::add_packet(const Packet& packet, StreamId stream_id) {
+const TransitFrame& SwitchIngress::add_packet(const Packet& packet, LanStreamId stream_id) {
   const FrameEnvelope& envelope = packet.envelope;
   const Stream& stream = streams_[stream_id];
   prefetch_bytes(std::as_bytes(std::span(&shaper_buckets_[stream.first_shaper_bucket], stream.route.hop_count)));

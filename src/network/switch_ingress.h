@@ -32,13 +32,13 @@ class SwitchIngress {
   }
 
   /// Adds a published packet to the arrivals of its source's port.
-  const TransitFrame& add_packet(const Packet& packet, StreamId stream_id);
+  const TransitFrame& add_packet(const Packet& packet, LanStreamId stream_id);
   void prefetch_route(const TransitFrame& frame) const {
     const Route& route = streams_[frame.stream].route;
     __builtin_prefetch(forwarding_.get_branches(forwarding_.get_hop(route, 0)).data());
     __builtin_prefetch(forwarding_.get_branches(forwarding_.get_hop(route, route.hop_count - 1)).data());
   }
-  [[nodiscard]] StreamId get_stream_id(FlowId flow) const { return stream_ids_[flow]; }
+  [[nodiscard]] LanStreamId get_stream_id(FlowId flow) const { return stream_ids_[flow]; }
 
   /// Accepts a frame that `port` sent to `switch_device`, which has `hop_index` in the frame's route. `time_ns`
   /// includes the switch delay, and ascends for each port and class.
@@ -71,7 +71,7 @@ class SwitchIngress {
     if (goes_down) get_arrivals(switch_device, PortGroup::kDown).add_frame(frame, time_ns, hop_index, link);
   }
 
-  [[nodiscard]] std::uint16_t get_source_hop_index(StreamId stream) const {
+  [[nodiscard]] std::uint16_t get_source_hop_index(LanStreamId stream) const {
     return streams_[stream].route.source_hop_index;
   }
 
@@ -147,7 +147,7 @@ class SwitchIngress {
   bool has_asynchronous_shaping_;
   std::array<TimeNs, kTrafficClassCount> max_residences_ns_{};
   /// Indexed by FlowId.
-  std::vector<StreamId> stream_ids_;
+  std::vector<LanStreamId> stream_ids_;
   std::vector<Stream> streams_;
   /// One for each flow and each switch of its route.
   std::vector<MeterBucket> shaper_buckets_;

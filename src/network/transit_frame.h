@@ -8,9 +8,9 @@
 namespace peerex {
 
 /// A LAN's own number for a flow. Control flows come first, so that the state which every cycle touches is contiguous.
-using StreamId = std::uint16_t;
+using LanStreamId = std::uint16_t;
 
-/// Returns the flow of each StreamId: the control flows and then the others, both in table order.
+/// Returns the flow of each LanStreamId: the control flows and then the others, both in table order.
 [[nodiscard]] std::vector<FlowId> list_stream_flows(const FlowTable& flows);
 
 /// One copy of a packet inside the LAN. It repeats the fields that every hop needs, to avoid loading the packet.
@@ -18,7 +18,7 @@ struct TransitFrame {
   /// When the frame is offered to its next egress ports.
   TimeNs time_ns = 0;
   const Packet* packet = nullptr;
-  StreamId stream = 0;
+  LanStreamId stream = 0;
   std::uint16_t wire_bytes = 0;
   NodeId destination = kNoNode;
   /// Index, within the flow's route, of the next switch; among the arrivals of down ports, of the present one.

@@ -78,6 +78,7 @@ TestNetwork make_random_plant(Random& random) {
       fmt::format("network.shaping = {}", draw_flag(0.9)),
       fmt::format("network.policing = {}", draw_flag(0.8)),
       fmt::format("network.asynchronous_shaping = {}", draw_flag(0.8)),
+      fmt::format("network.control_max_residence_us = {}", draw_choice(random, {50, 50'000})),
       fmt::format("network.preemption = {}", draw_flag(0.4)),
       fmt::format("network.queue_capacity_bytes = {}", draw_choice(random, {4096, 262'144, 262'144})),
   };

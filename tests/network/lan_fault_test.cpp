@@ -125,6 +125,19 @@ TEST_F(LanFault, PolicerHoldsBabbleToTheContractAndRejectsAForeignClass) {
   EXPECT_THAT(run_network({babble}), IsEmpty());
 }
 
+TEST_F(LanFault, SecondBurstOfABabblerAfterARebootDoesNotHoldItsGroupDownstream) {
+  const DeviceId access_switch = network.add_switch(network.get_root());
+  network.get_device(0).parent = network.get_device(1).parent = access_switch;
+  network.flows[0].max_frame_bytes = 125;
+  network.flows[0].burst_bytes = 250;
+  network.flows[0].rate_mbit_s = 0.5;
+  for (TimeNs index = 0; index < 100; ++index) network.add_packet(index * 100'000, {.flow = 1, .size = 125});
+  const auto deliveries = run_network(
+      {{.type = EventType::kBabble, .rate_mbit_s = 100}, {EventType::kSwitchReboot, 950'000, 10'000, access_switch}});
+  EXPECT_EQ(std::ranges::count(deliveries, false, &Delivery::is_transient), 200);
+  EXPECT_LT(lan->get_counters().find_max_latency(TrafficClass::kControl), 60'000);
+}
+
 TEST_F(LanFault, StarvedFrameExpiresAndReleasesItsPacket) {
   network.plant.network.max_queue_time_ms = 5;
   network.flows[0].traffic_class = TrafficClass::kStatus;

@@ -119,6 +119,7 @@ TEST_F(LanTiming, ShaperPassesTheBurstAndThenTheCommittedRateUpToTheMaximumResid
 }
 
 TEST_F(LanTiming, HeldFrameDelaysOnlyItsShaperGroup) {
+  config.control_max_residence_us = 250;
   config.policing = false;
   const FlowId flow = add_metered_flow();
   for (int count = 0; count < 3; ++count) network.add_packet(0, {.flow = flow, .size = 125});

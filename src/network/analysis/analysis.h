@@ -18,7 +18,7 @@ inline constexpr double kUnbounded = std::numeric_limits<double>::infinity();
 struct BoundPair {
   /// Holds while every control source keeps to its release instants, within timing.clock_error_us.
   double scheduled = 0;
-  /// Holds for any traffic within the token buckets. Never less than `scheduled`.
+  /// Holds for the delivered frames of any traffic within the token buckets. Never less than `scheduled`.
   double unscheduled = 0;
 };
 

@@ -42,6 +42,10 @@ class PortBoundSolver {
   [[nodiscard]] double get_wire_time_us(PortId port, double byte_count) const {
     return 8 * byte_count / get_rate_mbit_s(port);
   }
+  [[nodiscard]] bool has_shaper_behind(PortId port) const {
+    return network_.has_asynchronous_shaping() &&
+           get_port_ends(topology_, port).receiver >= plant_.layout.get_node_count();
+  }
   /// As the emulator rounds it.
   [[nodiscard]] double get_min_wire_time_us(PortId port) const {
     const int min_frame_bytes = int{sizeof(FrameHeader)} + network_.frame_overhead_bytes;
@@ -98,10 +102,8 @@ class PortBoundSolver {
       backlog_bytes = burst_bytes + rate_mbit_s * get_blocking_us(port) / 8;
     }
     output_jitters_us_[port] = network_.has_asynchronous_shaping() ? 0 : jitter_us + delay_us;
-    const bool can_lose_frames =
-        backlog_bytes > network_.queue_capacity_bytes ||
-        (network_.has_asynchronous_shaping() && delay_us > network_.control_max_residence_us) ||
-        (!network_.priority_queues && delay_us > 1000 * network_.max_queue_time_ms);
+    const bool can_lose_frames = backlog_bytes > network_.queue_capacity_bytes ||
+                                 (!network_.priority_queues && delay_us > 1000 * network_.max_queue_time_ms);
     bounds_.ports[port].delay_us.unscheduled = can_lose_frames ? kUnbounded : delay_us;
     bounds_.ports[port].backlog_bytes.unscheduled = backlog_bytes;
   }
@@ -189,17 +191,22 @@ class PortBoundSolver {
     bool can_be_held = false;
     for (const std::size_t index : map_.ports[port].crossing_indices) {
       ArrivalWindow window = get_arrival_window(map_.crossings[index]);
-      delays_us.push_back(queue ? queue->find_latest_departure(window.latest_us) - window.latest_us : kUnbounded);
+      const double delay_us = queue ? queue->find_latest_departure(window.latest_us) - window.latest_us : kUnbounded;
+      delays_us.push_back(std::min(delay_us, result.delay_us.unscheduled));
       window.latest_us += delays_us.back();
       can_be_held = can_be_held || !is_window_valid(flows_[map_.crossings[index].flow], window);
     }
-    // One frame that the next shaper holds delays its whole group, and only the unscheduled bound covers that.
-    if (can_be_held) std::ranges::fill(delays_us, kUnbounded);
-    can_hold_frames_[port] = can_be_held;
+    // A frame that the next shaper holds delays its whole group. Only the unscheduled bound covers that, and it is also
+    // the longest possible hold.
+    if (can_be_held && has_shaper_behind(port)) {
+      const double hold_us = result.delay_us.unscheduled;
+      std::ranges::fill(delays_us, hold_us <= network_.control_max_residence_us ? hold_us : kUnbounded);
+      can_hold_frames_[port] = true;
+    }
 
     for (auto delay_us = delays_us.begin(); const std::size_t index : map_.ports[port].crossing_indices) {
       const PortCrossing& crossing = map_.crossings[index];
-      const double scheduled_us = std::min(*delay_us++, result.delay_us.unscheduled);
+      const double scheduled_us = *delay_us++;
       const BoundPair input_us = get_max_input_latency(crossing);
       result.delay_us.scheduled = std::max(result.delay_us.scheduled, scheduled_us);
       bounds_.latencies_us[index] = {input_us.scheduled + scheduled_us + result.fixed_delay_us,
