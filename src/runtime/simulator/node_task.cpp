@@ -68,14 +68,15 @@ bool NodeTask::poll() {
     is_blocked_ = false;
   }
   if (!read_channels() && is_blocked_) return false;
-  const bool is_batch_full = run_ready_steps();
-  if (!runner_.get_failures().empty()) {
-    pool_.interrupt();
-    return true;
+  for (bool is_batch_full = true; is_batch_full;) {
+    is_batch_full = run_ready_steps();
+    if (!runner_.get_failures().empty()) {
+      pool_.interrupt();
+      return true;
+    }
+    is_blocked_ = publish_watermarks();
   }
-  const bool is_published = publish_watermarks();
-  if (!is_published) std::this_thread::yield();
-  is_blocked_ = is_published && !is_batch_full;
+  if (!is_blocked_) std::this_thread::yield();
   return true;
 }
 
