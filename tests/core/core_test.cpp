@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "core/bytes.h"
+#include "core/histogram.h"
 #include "core/identifiers.h"
 #include "core/random.h"
 #include "core/time.h"
@@ -22,6 +23,15 @@ TEST(IntegerDivision, RoundsNegativeDividends) {
 }
 
 TEST(Random, MatchesSplitMix64) { EXPECT_EQ(Random(0).draw_bits(), 0xe220a8397b1dcdaf); }
+
+TEST(DurationHistogram, QuantilesAreCloseUpperBounds) {
+  DurationHistogram histogram;
+  EXPECT_EQ(histogram.get_quantile(0.5), 0);
+  for (TimeNs duration_ns = 1; duration_ns <= 100'000; ++duration_ns) histogram.add(duration_ns);
+  EXPECT_GE(histogram.get_quantile(0.5), 50'000);
+  EXPECT_LE(histogram.get_quantile(0.5), 51'600);
+  EXPECT_EQ(histogram.get_quantile(1), 100'000);
+}
 
 TEST(EnumNames, RoundTripAndRejectUnknownNames) {
   EXPECT_EQ(parse_enum<TrafficClass>(get_name(TrafficClass::kRecord)), TrafficClass::kRecord);

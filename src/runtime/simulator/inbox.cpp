@@ -23,6 +23,17 @@ auto find_first_after(auto& queue, TimeNs time_ns) {
   return entry;
 }
 
+/// Returns how many of `entries` of each class fit in `capacity`. Higher classes displace lower ones.
+auto compute_quotas(const auto& entries, std::ptrdiff_t capacity) {
+  std::array<std::ptrdiff_t, kTrafficClassCount> quotas{};
+  for (const auto& entry : entries) ++quotas[static_cast<std::size_t>(entry.traffic_class)];
+  for (std::ptrdiff_t& quota : quotas) {
+    quota = std::min(quota, capacity);
+    capacity -= quota;
+  }
+  return quotas;
+}
+
 }  // namespace
 
 void Inbox::Entry::copy_payload() {
@@ -63,9 +74,10 @@ std::span<const ReceivedFrame> Inbox::collect_frames(TimeNs latch_ns, std::vecto
     }
     if ((occupied_queues_ >> index & 1) == 0) continue;
     const Queue& queue = queues_[index];
-    const std::ptrdiff_t arrived_count = find_first_after(queue, get_poll_time_ns(index, latch_ns)) - queue.begin();
-    for (const Entry& entry : std::span(queue).first(std::min(arrived_count, get_capacity(index) - due_count))) {
-      *next++ = {entry.data, entry.size, lan};
+    const std::span arrived(queue.begin(), find_first_after(queue, get_poll_time_ns(index, latch_ns)));
+    auto quotas = compute_quotas(arrived, get_capacity(index) - due_count);
+    for (const Entry& entry : arrived) {
+      if (quotas[static_cast<std::size_t>(entry.traffic_class)]-- > 0) *next++ = {entry.data, entry.size, lan};
     }
   }
   return {buffer.data(), next};
@@ -85,8 +97,14 @@ void Inbox::discard_overflow(TimeNs now_ns) {
   for (std::size_t index = 0; index < queues_.size(); ++index) {
     Queue& queue = queues_[index];
     if (std::ssize(queue) < 2 * get_capacity(index)) continue;
-    const auto first_lost = queue.begin() + get_capacity(index);
-    queue.erase(first_lost, std::max(first_lost, find_first_after(queue, get_poll_time_ns(index, now_ns))));
+    const TimeNs poll_time_ns = get_poll_time_ns(index, now_ns);
+    if (queue[2 * get_capacity(index) - 1].arrival_time_ns > poll_time_ns) continue;
+    const auto arrived_end = find_first_after(queue, poll_time_ns);
+    auto quotas = compute_quotas(std::span(queue.begin(), arrived_end), get_capacity(index));
+    const auto is_lost = [&](const Entry& entry) {
+      return quotas[static_cast<std::size_t>(entry.traffic_class)]-- <= 0;
+    };
+    queue.erase(std::remove_if(queue.begin(), arrived_end, is_lost), arrived_end);
   }
 }
 

@@ -10,7 +10,7 @@
 namespace peerex {
 
 /// A node's receive queues: for each LAN, one for control frames and one for the other classes.
-/// A step gets the oldest frames up to each queue's capacity; the remainder that had arrived by then is lost.
+/// A step gets frames up to each queue's capacity, by class and then by age. The others that had arrived are lost.
 class Inbox {
  public:
   /// Promises that the next step latches no sooner than time_ns and consumes the frames while their packets are valid,

@@ -42,8 +42,11 @@ void PhysicsCoupling::step(TimeNs end_ns) {
     for (int bridge_index = 0; bridge_index < std::ssize(slots); ++bridge_index) {
       const FiringSlot& slot = slots[bridge_index];
       if (slot.step == firing_step)
-        unit_firings_[unit].add_firing(
-            bridge_index, {.command_cycle = 0, .command = slot.command, .setpoint = slot.setpoint, .trim = slot.trim});
+        unit_firings_[unit].add_firing(bridge_index, {.command_cycle = 0,
+                                                      .command = slot.command,
+                                                      .setpoint = slot.setpoint,
+                                                      .trim = slot.trim,
+                                                      .hold_reason = slot.hold_reason});
     }
   }
   const std::span snapshots(&snapshots_[get_ring_index(next_step_)], unit_firings_.size());

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <vector>
 
+#include "core/prefetch.h"
 #include "history/writer.h"
 #include "physics/station.h"
 
@@ -33,9 +34,14 @@ class PhysicsCoupling {
 
   /// Different threads may add the firings of different bridges.
   void add_firing(UnitId unit, int bridge_index, TimeNs time_ns, const Firing& firing) {
-    const std::int64_t step = floor_div(time_ns - phases_ns_[unit] - tolerance_ns_, cycle_ns_) + 1;
+    const std::int64_t step = get_firing_step(unit, time_ns);
     if (firing.has_command())
-      firings_[get_ring_index(step) + unit][bridge_index] = {step, firing.command, firing.trim, firing.setpoint};
+      firings_[get_ring_index(step) + unit][bridge_index] = {step, firing.command, firing.trim, firing.hold_reason,
+                                                             firing.setpoint};
+  }
+
+  void prefetch_firing(UnitId unit, int bridge_index, TimeNs time_ns) const {
+    prefetch_for_write(&firings_[get_ring_index(get_firing_step(unit, time_ns)) + unit][bridge_index]);
   }
 
   [[nodiscard]] TimeNs get_next_step_time_ns() const { return next_step_ * cycle_ns_; }
@@ -58,8 +64,13 @@ class PhysicsCoupling {
     std::int64_t step = kNoCycle;
     double command = 0;
     float trim = 0;
+    HoldReason hold_reason = HoldReason::kNone;
     Setpoint setpoint;
   };
+
+  [[nodiscard]] std::int64_t get_firing_step(UnitId unit, TimeNs time_ns) const {
+    return floor_div(time_ns - phases_ns_[unit] - tolerance_ns_, cycle_ns_) + 1;
+  }
 
   [[nodiscard]] std::size_t get_ring_index(std::int64_t step) const {
     return (static_cast<std::size_t>(step) & (ring_size_ - 1)) * phases_ns_.size();

@@ -1,0 +1,74 @@
+#include "runtime/simulator/inbox.h"
+
+#include <gmock/gmock.h>
+
+#include "runtime/simulator/packet_arena.h"
+#include "tests/support/plant_run.h"
+
+namespace peerex {
+namespace {
+
+using testing::ElementsAre;
+
+class InboxTest : public testing::Test {
+ protected:
+  Delivery make_delivery(std::uint8_t value, TimeNs arrival_time_ns, TrafficClass traffic_class) {
+    const std::byte payload{value};
+    return {&arena_.create_packet(0, {.size = 1}, &payload), arrival_time_ns, 0, traffic_class};
+  }
+
+  std::vector<int> run_step(TimeNs latch_ns) {
+    std::vector<int> values;
+    std::vector<ReceivedFrame> buffer;
+    for (const ReceivedFrame& frame : inbox_.collect_frames(latch_ns, buffer))
+      values.push_back(std::to_integer<int>(*frame.data));
+    inbox_.consume_frames(latch_ns);
+    return values;
+  }
+
+  PacketArena arena_;
+  Inbox inbox_;
+};
+
+TEST_F(InboxTest, PollsBackgroundFramesBeforeTheLatch) {
+  const TimeNs poll_ns = kMillisecond - kBackgroundPollLeadNs;
+  inbox_.add_delivery(make_delivery(1, poll_ns, TrafficClass::kStatus), 0, false);
+  inbox_.add_delivery(make_delivery(2, poll_ns + 1, TrafficClass::kStatus), 0, false);
+  inbox_.add_delivery(make_delivery(3, kMillisecond, TrafficClass::kControl), 1, false);
+  inbox_.add_delivery(make_delivery(4, kMillisecond + 1, TrafficClass::kControl), 1, false);
+  EXPECT_THAT(run_step(kMillisecond), ElementsAre(3, 1));
+  EXPECT_THAT(run_step(2 * kMillisecond), ElementsAre(4, 2));
+}
+
+TEST_F(InboxTest, CorruptsOnlyItsOwnCopy) {
+  Delivery delivery = make_delivery(0, 0, TrafficClass::kControl);
+  inbox_.add_delivery(delivery, 0, false);
+  delivery.is_corrupt = true;
+  delivery.corrupt_bit_index = 3;
+  inbox_.add_delivery(delivery, 1, false);
+  EXPECT_THAT(run_step(0), ElementsAre(0, 8));
+}
+
+TEST_F(InboxTest, OverflowDropsTheLowestClassFirst) {
+  for (TimeNs time_ns = 0; time_ns < 5000; ++time_ns) {
+    const bool is_setpoint = time_ns == 3000;
+    inbox_.add_delivery(
+        make_delivery(is_setpoint, time_ns, is_setpoint ? TrafficClass::kSetpoint : TrafficClass::kRecord), 0, false);
+    inbox_.discard_overflow(kMillisecond);
+  }
+  const std::vector<int> values = run_step(kMillisecond);
+  ASSERT_EQ(values.size(), kMaxBackgroundFramesPerStep / kLanCount);
+  EXPECT_EQ(values.back(), 1);
+  EXPECT_THAT(run_step(2 * kMillisecond), ElementsAre());
+}
+
+TEST(InboxOverflow, BabbledRecordFramesCauseNoFalseDeath) {
+  EXPECT_TRUE(PlantRun(R"(
+    duration_ms = 350
+    plant.unit_count = 2
+    event = [{ at_ms = 170, type = "babble", target = "archive1", traffic_class = "record", rate_mbit_s = 870 }])")
+                  .has_passed());
+}
+
+}  // namespace
+}  // namespace peerex
