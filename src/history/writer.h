@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "config/layout.h"
+#include "core/prefetch.h"
 #include "history/stream.h"
 
 namespace peerex {
@@ -44,6 +45,15 @@ class HistoryWriter {
     cursor.next += sizeof(Timed<Row>);
     std::memcpy(destination, &time_ns, sizeof time_ns);
     std::memcpy(destination + sizeof time_ns, &row, sizeof row);
+  }
+
+  /// Starts loading the memory that the next append() to this stream writes. Only for the thread that appends.
+  template <typename Row>
+  void prefetch_row(int source) {
+    const Cursor& cursor = get_cursor(get_stream_id<Row>(source));
+    if (cursor.next == cursor.end) return;
+    prefetch_for_write(cursor.next);
+    prefetch_for_write(cursor.next + sizeof(Timed<Row>) - 1);
   }
 
   /// Completes this part only. Another process's finish() must then name it.
