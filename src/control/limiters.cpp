@@ -11,6 +11,7 @@ namespace {
 constexpr std::size_t kFieldHeatIndex = 0;
 constexpr std::size_t kStatorHeatIndex = 1;
 constexpr std::size_t kActiveCurrentIndex = 2;
+constexpr std::size_t kSpeedDeviationIndex = 3;
 
 /// Time constant with which an overloaded winding's current returns to its continuous value.
 constexpr double kRunbackTimeS = 1;
@@ -18,6 +19,8 @@ constexpr double kRunbackTimeS = 1;
 constexpr double kReactiveDeadbandPu = 0.1;
 /// With the instantaneous active current, the stator-current limiter sustains rotor swings when under-excited.
 constexpr double kActiveCurrentFilterS = 2;
+/// Unfiltered, the speed's noise separates the commands of peers that hear different sensors, and prevents a rejoin.
+constexpr double kSpeedFilterS = 0.02;
 constexpr double kMinDivisorVoltagePu = 0.1;
 
 constexpr double compute_square(double value) { return value * value; }
@@ -48,6 +51,7 @@ Limiters::Limiters(const UnitConfig& unit, double cycle_s)
 
 void Limiters::reset_state(const Measurement& measurement, State state) {
   state[kFieldHeatIndex] = state[kStatorHeatIndex] = 0;
+  state[kSpeedDeviationIndex] = measurement.speed_deviation_pu;
   state[kActiveCurrentIndex] = measurement.active_power_pu / std::max(measurement.voltage_pu, kMinDivisorVoltagePu);
 }
 
@@ -80,8 +84,10 @@ ControlError Limiters::step(const Measurement& measurement, double error_pu, Sta
           (config_.uel_q0_pu + (config_.uel_q1_pu - config_.uel_q0_pu) * std::abs(measurement.active_power_pu));
       apply_minimum(Limiter::kUnderExcitation, reactive_current_gain_ * (min_reactive_pu - reactive_pu));
     }
+    double& speed_deviation_pu = state[kSpeedDeviationIndex];
+    speed_deviation_pu += (measurement.speed_deviation_pu - speed_deviation_pu) * (cycle_s_ / kSpeedFilterS);
     // Overspeed does not raise the limit: it also protects the insulation.
-    const double speed_pu = 1 + std::min(measurement.speed_deviation_pu, 0.0);
+    const double speed_pu = 1 + std::min(speed_deviation_pu, 0.0);
     apply_maximum(Limiter::kVoltsPerHertz, config_.vhz_limit_pu * speed_pu - measurement.voltage_pu);
   }
   const double thermal_limit_pu =

@@ -31,7 +31,7 @@ struct ThermalLimit {
 /// is continuous in the measurements, so noise cannot make peers, or plant and twin, take different paths.
 class Limiters {
  public:
-  static constexpr std::size_t kStateSize = 3;
+  static constexpr std::size_t kStateSize = 4;
   using State = std::span<double, kStateSize>;
 
   Limiters(const UnitConfig& unit, double cycle_s);

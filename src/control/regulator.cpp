@@ -15,11 +15,15 @@ constexpr std::size_t kVoltageFilterIndex = 1;
 constexpr std::size_t kOutputFilterIndex = 2;
 constexpr std::size_t kVoltageReferenceIndex = 3;
 constexpr std::size_t kFieldReferenceIndex = 4;
-/// 1 from any other mode until the voltage reference has reached the setpoint, otherwise 0.
-constexpr std::size_t kTransferIndex = 5;
-/// 1 from de-excitation until the voltage has reached the setpoint, otherwise 0.
-constexpr std::size_t kSoftStartIndex = 6;
-constexpr std::size_t kLimitersIndex = 7;
+/// One of the values below, which select the rate of the voltage reference.
+constexpr std::size_t kRampIndex = 5;
+constexpr std::size_t kLimitersIndex = 6;
+
+constexpr double kNormalRamp = 0;
+/// From any other mode until the voltage reference has reached the setpoint.
+constexpr double kTransferRamp = 1;
+/// From de-excitation until the voltage has reached the setpoint.
+constexpr double kSoftStartRamp = 2;
 
 /// The field-current reference tracks slowly, so that it still holds the operating point from before a failure of the
 /// voltage measurement.
@@ -27,9 +31,14 @@ constexpr double kFieldTrackingTimeS = 1;
 constexpr double kSoftStartTolerancePu = 0.004;
 /// An unloaded machine that a regulator without state finds this far below its reference gets a soft start.
 constexpr double kSoftStartThresholdPu = 0.1;
+/// A synchronised machine that is this far below the lowest valid setpoint is in a grid fault.
+constexpr double kFaultMarginPu = 0.05;
 constexpr double kMinDivisorPu = 0.01;
 
-bool is_set(double flag) { return flag >= 0.5; }
+/// The median of an even number of peers can lie between two values.
+bool has_ramp(const RegulatorState& state, double ramp) {
+  return state[kRampIndex] >= ramp - 0.5 && state[kRampIndex] < ramp + 0.5;
+}
 Limiters::State get_limiter_state(RegulatorState& state) {
   return std::span(state).subspan<kLimitersIndex, Limiters::kStateSize>();
 }
@@ -67,8 +76,11 @@ double Regulator::compensate_voltage(const Measurement& measurement) const {
   return std::sqrt(std::norm(measurement.voltage_pu + get_droop_voltage_pu(measurement, config_.droop_pu)));
 }
 
-double Regulator::get_final_reference_pu(const Setpoint& setpoint, double reference_pu) const {
+double Regulator::get_final_reference_pu(const Measurement& measurement, const Setpoint& setpoint,
+                                         double reference_pu) const {
   if (setpoint.mode == ControlMode::kVoltage) return setpoint.value_pu;
+  // Without load the outer loop has no feedback, so a reference that a restart took from a transient would persist.
+  if (!measurement.is_breaker_closed()) reference_pu = 1;
   return std::clamp(reference_pu, config_.setpoint_min_pu, config_.setpoint_max_pu);
 }
 
@@ -79,7 +91,7 @@ double Regulator::get_no_load_command() const {
 double Regulator::get_target_voltage_pu(const Measurement& measurement, const Setpoint& setpoint,
                                         const RegulatorState& state) const {
   double reference_pu = state[kVoltageReferenceIndex];
-  if (is_set(state[kSoftStartIndex])) reference_pu = get_final_reference_pu(setpoint, reference_pu);
+  if (has_ramp(state, kSoftStartRamp)) reference_pu = get_final_reference_pu(measurement, setpoint, reference_pu);
   if (config_.droop_pu == 0) return reference_pu;
   const std::complex<double> droop_pu = get_droop_voltage_pu(measurement, config_.droop_pu);
   return std::sqrt(std::max(reference_pu * reference_pu - droop_pu.imag() * droop_pu.imag(), 0.0)) - droop_pu.real();
@@ -90,7 +102,8 @@ double Regulator::compute_steady_error(const Measurement& measurement, const Set
   const double error_pu =
       setpoint.mode == ControlMode::kFieldCurrent
           ? setpoint.value_pu - measurement.field_current_pu
-          : get_final_reference_pu(setpoint, voltage_pu + get_reactive_power_error_pu(measurement, setpoint)) -
+          : get_final_reference_pu(measurement, setpoint,
+                                   voltage_pu + get_reactive_power_error_pu(measurement, setpoint)) -
                 voltage_pu;
   RegulatorState state{};
   Limiters::reset_state(measurement, get_limiter_state(state));
@@ -106,19 +119,23 @@ RegulatorState Regulator::make_initial_state(const Measurement& measurement, con
   const double voltage_pu = compensate_voltage(estimate);
   const bool needs_soft_start =
       !estimate.is_breaker_closed() && compute_steady_error(estimate, setpoint) > kSoftStartThresholdPu;
-  const double ceiling_pu =
-      get_ceiling_voltage_pu(config_.kp * estimate.voltage_pu, config_.kc * estimate.field_current_pu);
+  // The integrator gets the command that sustains the field current outside a grid fault. The field voltage is no
+  // measure of that command: in a transient it consists mostly of the proportional term.
+  const double supply_pu =
+      config_.kp *
+      std::max(estimate.voltage_pu, estimate.is_breaker_closed() ? config_.setpoint_min_pu - kFaultMarginPu : 0);
+  const double ceiling_pu = get_ceiling_voltage_pu(supply_pu, config_.kc * estimate.field_current_pu);
 
   RegulatorState state{};
   state[kIntegratorIndex] = state[kOutputFilterIndex] =
       needs_soft_start && setpoint.mode != ControlMode::kFieldCurrent
           ? get_no_load_command()
-          : std::clamp(estimate.field_voltage_pu / std::max(ceiling_pu, kMinDivisorPu), config_.vrmin, config_.vrmax);
+          : std::clamp(estimate.field_current_pu / std::max(ceiling_pu, kMinDivisorPu), config_.vrmin, config_.vrmax);
   state[kVoltageFilterIndex] = voltage_pu;
   const bool is_at_setpoint = setpoint.mode == ControlMode::kVoltage && !needs_soft_start;
   state[kVoltageReferenceIndex] = is_at_setpoint ? setpoint.value_pu : voltage_pu;
   state[kFieldReferenceIndex] = estimate.field_current_pu;
-  state[kSoftStartIndex] = needs_soft_start ? 1 : 0;
+  state[kRampIndex] = needs_soft_start ? kSoftStartRamp : kNormalRamp;
   Limiters::reset_state(estimate, get_limiter_state(state));
   stabiliser_.reset_state(estimate, get_stabiliser_state(state));
   return state;
@@ -136,11 +153,11 @@ RegulatorOutput Regulator::step(Measurement measurement, const Setpoint& setpoin
     stabiliser_pu = stabiliser_.step(measurement, get_stabiliser_state(state));
   }
   if (is_de_exciting(measurement, setpoint)) return run_open_loop(measurement, Limiter::kDeExcitation, state);
-  if (has_voltage && is_set(state[kSoftStartIndex]) && voltage_pu < config_.flashing_end_pu) {
+  if (has_voltage && has_ramp(state, kSoftStartRamp) && voltage_pu < config_.flashing_end_pu) {
     return run_open_loop(measurement, Limiter::kFieldFlashing, state);
   }
 
-  if (setpoint.mode != ControlMode::kVoltage) state[kTransferIndex] = 1;
+  if (setpoint.mode != ControlMode::kVoltage) state[kRampIndex] = std::max(state[kRampIndex], kTransferRamp);
   ControlError error;
   if (has_voltage && setpoint.mode != ControlMode::kFieldCurrent) {
     error = regulate_voltage(measurement, setpoint, voltage_pu, state);
@@ -159,7 +176,7 @@ RegulatorOutput Regulator::run_open_loop(const Measurement& measurement, Limiter
   state[kIntegratorIndex] = state[kOutputFilterIndex] = get_no_load_command();
   state[kVoltageReferenceIndex] = std::max(state[kVoltageFilterIndex], config_.flashing_end_pu);
   state[kFieldReferenceIndex] = measurement.field_current_pu;
-  state[kSoftStartIndex] = 1;
+  state[kRampIndex] = kSoftStartRamp;
   return {sequence == Limiter::kDeExcitation ? config_.vrmin : state[kIntegratorIndex], get_mask(sequence)};
 }
 
@@ -172,13 +189,13 @@ ControlError Regulator::regulate_voltage(const Measurement& measurement, const S
   const double reactive_change_pu =
       config_.reactive_power_gain_per_s * cycle_s_ * get_reactive_power_error_pu(measurement, setpoint);
   const double previous_reference_pu = reference_pu;
-  const double target_pu = get_final_reference_pu(setpoint, reference_pu + reactive_change_pu);
-  const bool is_soft_start = is_set(state[kSoftStartIndex]);
-  double rate_pu_s = is_set(state[kTransferIndex]) ? config_.transfer_ramp_pu_s : config_.ramp_pu_s;
+  const double target_pu = get_final_reference_pu(measurement, setpoint, reference_pu + reactive_change_pu);
+  const bool is_soft_start = has_ramp(state, kSoftStartRamp);
+  double rate_pu_s = has_ramp(state, kTransferRamp) ? config_.transfer_ramp_pu_s : config_.ramp_pu_s;
   if (is_soft_start) rate_pu_s = config_.soft_start_ramp_pu_s;
   reference_pu = rate_pu_s > 0 ? limit_rate(reference_pu, target_pu, rate_pu_s * cycle_s_) : target_pu;
   const bool has_arrived = reference_pu == target_pu;
-  if (has_arrived && setpoint.mode == ControlMode::kVoltage) state[kTransferIndex] = 0;
+  if (has_arrived && setpoint.mode == ControlMode::kVoltage && !is_soft_start) state[kRampIndex] = kNormalRamp;
 
   const double voltage_error_pu = reference_pu - voltage_pu;
   ControlError error = limiters_.step(measurement, voltage_error_pu, get_limiter_state(state));
@@ -188,7 +205,7 @@ ControlError Regulator::regulate_voltage(const Measurement& measurement, const S
     error.limiter_mask |= get_mask(Limiter::kSoftStart);
     // An integrator that supplied the ramp's forcing would overshoot at its end.
     if (!has_arrived) state[kIntegratorIndex] = get_no_load_command();
-    if (has_arrived && error.value_pu < kSoftStartTolerancePu) state[kSoftStartIndex] = 0;
+    if (has_arrived && error.value_pu < kSoftStartTolerancePu) state[kRampIndex] = kNormalRamp;
   }
   return error;
 }
@@ -198,7 +215,7 @@ ControlError Regulator::regulate_field_current(const Measurement& measurement, c
   double& reference_pu = state[kFieldReferenceIndex];
   if (setpoint.mode == ControlMode::kFieldCurrent) {
     reference_pu = limit_rate(reference_pu, setpoint.value_pu, config_.field_ramp_pu_s * cycle_s_);
-    if (reference_pu == setpoint.value_pu) state[kSoftStartIndex] = 0;
+    if (reference_pu == setpoint.value_pu) state[kRampIndex] = kTransferRamp;
   }
   return limiters_.step(measurement, config_.field_current_gain * (reference_pu - measurement.field_current_pu),
                         get_limiter_state(state));

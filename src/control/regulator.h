@@ -48,7 +48,8 @@ class Regulator {
 
  private:
   [[nodiscard]] double compensate_voltage(const Measurement& measurement) const;
-  [[nodiscard]] double get_final_reference_pu(const Setpoint& setpoint, double reference_pu) const;
+  [[nodiscard]] double get_final_reference_pu(const Measurement& measurement, const Setpoint& setpoint,
+                                              double reference_pu) const;
   [[nodiscard]] double get_no_load_command() const;
   ControlError regulate_voltage(const Measurement& measurement, const Setpoint& setpoint, double voltage_pu,
                                 RegulatorState& state) const;

@@ -85,11 +85,12 @@ TEST(Modes, ReactivePowerLoopDoesNotWindUpAgainstALimiter) {
   EXPECT_NEAR(unit.back().reference_pu, 1.02, 0.001);
 }
 
-TEST(Modes, ReactivePowerModeHoldsTheVoltageAfterALoadRejection) {
+TEST(Modes, ReactivePowerModeReturnsToRatedVoltageAfterALoadRejection) {
   const Trajectory unit =
       run_unit(8000, "",
                format_setpoint(0, 0.2, "reactive_power") + "{ at_ms = 1000, type = 'load_rejection', target = 'u01' }");
-  EXPECT_NEAR(unit.back().voltage_pu, unit[1000].reference_pu, 0.003);
+  EXPECT_GT(unit[1000].reference_pu, 1.009);
+  EXPECT_NEAR(unit.back().voltage_pu, 1, 0.003);
 }
 
 TEST(Modes, LossOfVoltageMeasurementHoldsTheFieldCurrent) {
