@@ -52,6 +52,13 @@ class FaultPattern {
     for (const NodeRole role : {kController, kSensor, kBridge, kGateway, kArchive}) add_power_loss(role);
   }
 
+  /// Only disks keep the setpoint, and the unit has to start before one of its controllers returns.
+  void add_unit_power_loss() {
+    jitter_ns_ = std::min(jitter_ns_, builder_.get_cycle_ns());
+    for (const NodeRole role : {kBridge, kController}) add_power_loss(role);
+    faults.back().duration_ns += random_.draw_duration_ns(10, 200);
+  }
+
   /// Two controllers are down while a third has a fault, so the median cannot hide that one.
   void add_unmasked_fault() {
     const std::vector<NodeId> nodes = builder_.draw_nodes(kController, unit_, 3);
@@ -136,12 +143,28 @@ constexpr auto kPatterns = std::to_array<std::pair<const char*, void (FaultPatte
     {"pattern.role_faults", &FaultPattern::add_role_faults},
     {"pattern.controller_power_loss", &FaultPattern::add_controller_power_loss},
     {"pattern.total_power_loss", &FaultPattern::add_total_power_loss},
+    {"pattern.unit_power_loss", &FaultPattern::add_unit_power_loss},
     {"pattern.unmasked_fault", &FaultPattern::add_unmasked_fault},
     {"pattern.rolling_faults", &FaultPattern::add_rolling_faults},
     {"pattern.partition", &FaultPattern::add_partition},
     {"pattern.faults_on_both_lans", &FaultPattern::add_faults_on_both_lans},
     {"pattern.loss_on_both_lans", &FaultPattern::add_loss_on_both_lans},
 });
+
+/// Keeps some controllers from receiving or syncing `request`.
+void add_degraded_quorum(ScheduleBuilder& builder, const Event& request) {
+  ScheduleRandom& random = builder.random;
+  builder.features.insert("pattern.degraded_quorum");
+  const EventType type = random.draw_choice({kDiskFault, kDiskFault, kDiskFault, kPause, kIsolate});
+  Event fault = builder.draw_node_fault(builder.draw_node(kController, request.target), request.start_ns, type);
+  // The quorum read takes about two cycles.
+  if (type != kDiskFault) fault.start_ns += random.draw_time_ns(4 * builder.get_cycle_ns());
+  fault.duration_ns = random.draw_duration_ns(10, 100);
+  for (const NodeId node : builder.draw_nodes(kController, request.target, 1 + random.draw_index(4))) {
+    fault.target = node;
+    builder.add_event(fault);
+  }
+}
 
 void add_pattern(ScheduleBuilder& builder) {
   ScheduleRandom& random = builder.random;
@@ -157,6 +180,7 @@ void add_pattern(ScheduleBuilder& builder) {
   const bool follows_acknowledgement = has_request && random.draw_boolean(0.35);
   const TimeNs start_ns = request.start_ns + (has_request ? random.draw_time_ns(10 * builder.get_cycle_ns()) : 0);
   if (has_request) builder.add_event(request);
+  if (has_request && random.draw_boolean(0.4)) add_degraded_quorum(builder, request);
   for (Event& fault : pattern.faults) {
     if (follows_acknowledgement) {
       fault.after_acknowledgement = request.request_id;

@@ -80,6 +80,8 @@ TimeNs draw_recovery_time_ns(ScheduleBuilder& builder) {
   constexpr TimeNs kRecordProgressNs = 3 * kSecond;
   const TimeNs minimum_ns = 3 * kRecoveryCycleCount * builder.get_cycle_ns();
   const double quantile = builder.random.draw_real();
+  const bool is_small_plant = builder.get_layout().unit_count <= 3;
+  if (quantile < 0.03 && is_small_plant) return minimum_ns + kControlLossSettlingNs;
   if (quantile < 0.05) return minimum_ns + kSettlingNs;
   if (quantile < 0.2) return builder.scenario.plant.recorder.post_trigger_ms * kMillisecond + kRecordProgressNs;
   return minimum_ns;

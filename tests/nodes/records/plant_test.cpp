@@ -85,6 +85,29 @@ TEST_P(PlantRecordsTest, EveryRecordEndsAsExpected) {
 
 INSTANTIATE_TEST_SUITE_P(, PlantRecordsTest, testing::ValuesIn(kScenarios), testing::PrintToStringParamName());
 
+TEST(PlantRecords, StalledArchivesAndFaultyDisksDelayNeitherControlNorSetpoints) {
+  for (const char* fault :
+       {"type = 'pause', target = 'archive*'", "type = 'disk_fault', target = ['archive*', 'u01.s*'], mode = 'full'",
+        "type = 'disk_fault', target = ['archive*', 'u01.s*'], mode = 'sync_error'",
+        "type = 'disk_fault', target = ['archive*', 'u01.s*'], mode = 'slow', delay_us = 5e6"}) {
+    SCOPED_TRACE(fault);
+    const PlantRun run(fmt::format(R"(
+      duration_ms = 1200
+      plant.unit_count = 1
+      operators = {{ rate_per_s = 200, step_pu = 0.0001 }}
+      recorder = {{ pre_trigger_ms = 100, post_trigger_ms = 400 }}
+      event = [{{ at_ms = 100, type = "grid_fault", duration_ms = 60, reactance_pu = 0.1 }}, {{ at_ms = 150, {} }}])",
+                                   fault));
+    EXPECT_TRUE(run.has_passed());
+    const CheckMetrics& metrics = run.get_metrics();
+    EXPECT_EQ(metrics.records_complete, 0);
+    EXPECT_EQ(metrics.missed_cycle_count, 0);
+    EXPECT_LE(metrics.max_control_latency_us.value, 100);
+    EXPECT_GE(metrics.setpoints_acknowledged, 200);
+    EXPECT_LE(metrics.max_setpoint_reply_us.value, 12'000);
+  }
+}
+
 TEST(PlantRecords, CreditsHoldTheDumpAtItsRateAndWithoutThemAnOverloadedTrunkLosesNoRecord) {
   for (const bool is_shaped : {true, false}) {
     const PlantRun run(fmt::format(R"(

@@ -1,0 +1,112 @@
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <thread>
+
+#include "campaign/campaign.h"
+#include "campaign/shrinker.h"
+#include "tests/campaign/broken_node.h"
+#include "tests/support/plant_run.h"
+
+namespace peerex {
+namespace {
+
+using testing::HasSubstr;
+
+TEST(IsolatedTasks, ReportCrashesAndHangsInIndexOrder) {
+  std::vector<TaskResult> results;
+  IsolatedTasks tasks{.task_count = 5, .job_count = 3, .timeout_s = 3};
+  tasks.run_task = [](int index, const Heartbeat& send_heartbeat) {
+    if (index == 0) raise(SIGSTOP);
+    if (index == 1) raise(SIGKILL);
+    if (index == 2) throw std::runtime_error("injected error");
+    for (int count = 0; index == 3 && count < 35; ++count) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(100));
+      send_heartbeat();
+    }
+    return std::string(200'000, 'x');
+  };
+  tasks.on_result = [&](int /*index*/, const TaskResult& result) { results.push_back(result); };
+  run_isolated_tasks(tasks);
+  using enum TaskStatus;
+  using testing::FieldsAre;
+  const auto is_complete = FieldsAre(kCompleted, testing::SizeIs(200'000));
+  EXPECT_THAT(results,
+              testing::ElementsAre(FieldsAre(kTimedOut, HasSubstr("3 s")), FieldsAre(kCrashed, "Killed"),
+                                   FieldsAre(kCrashed, HasSubstr("injected error")), is_complete, is_complete));
+}
+
+TEST(Schedules, DependOnTheSeedAndTheIndexAndObeyOverrides) {
+  const auto format_schedule = [](std::uint64_t seed, int index) {
+    return format_scenario(generate_schedule(seed, index).scenario);
+  };
+  EXPECT_EQ(format_schedule(1, 2), format_schedule(1, 2));
+  EXPECT_NE(format_schedule(1, 2), format_schedule(1, 4));
+  EXPECT_NE(format_schedule(1, 2), format_schedule(2, 2));
+  for (int index = 0; index < 20; ++index) {
+    const std::vector<std::string> overrides{"plant.unit_count=5",     "plant.gateway_count=1",
+                                             "plant.archive_count=1",  "plant.bridges_per_unit=2",
+                                             "operators.rate_per_s=7", fmt::format("duration_ms={}", 1 + 100 * index)};
+    const Scenario scenario = generate_schedule(1, index, overrides).scenario;
+    EXPECT_EQ(scenario.plant.layout.unit_count, 5);
+    EXPECT_EQ(scenario.operators.rate_per_s, 7);
+    EXPECT_EQ(scenario.duration_ns, (1 + 100 * index) * kMillisecond);
+  }
+}
+
+TEST(Shrinker, KeepsOnlyTheUnitEventsAndSettingsThatTheDefectNeeds) {
+  Scenario original = generate_schedule(1, 0, std::array<std::string, 2>{"plant.unit_count=9", "start=cold"}).scenario;
+  const std::vector<Event> causes = parse_events(R"(event = [
+    { at_ms = 250.3, type = 'slow', target = 'u07.c2', delay_us = 0.5 },
+    { at_ms = 270.7, type = 'slow', target = 'u07.b3', delay_us = 0.5 }])",
+                                                 original.plant);
+  original.events.insert(original.events.begin() + 50, causes[0]);
+  original.events.push_back(causes[1]);
+  const auto find_defect = [](const Scenario& scenario) -> std::optional<RunDefect> {
+    if (scenario.start != StartMode::kCold || std::ranges::count(scenario.events, 0.5, &Event::delay_us) != 2)
+      return {};
+    const Event& last = scenario.events.back();
+    return RunDefect{.unit = scenario.plant.layout.get_unit(last.target), .time_ns = last.start_ns};
+  };
+  const Scenario shrunk = shrink_scenario({original, *find_defect(original)}, find_defect, 200).scenario;
+  EXPECT_EQ(format_scenario(shrunk), format_scenario(parse_scenario(R"(
+    duration_ms = 100
+    start = 'cold'
+    plant.unit_count = 1
+    event = [{ at_ms = 50, type = 'slow', target = 'u01.c2', delay_us = 0.5 },
+             { at_ms = 70, type = 'slow', target = 'u01.b3', delay_us = 0.5 }])")));
+}
+
+TEST(Campaign, ShrinksARunThatCrashes) {
+  const TemporaryDirectory directory;
+  const auto create_node_once = [nodes = std::set<NodeId>()](const BootContext& context) mutable {
+    if (!nodes.insert(context.node).second) raise(SIGKILL);
+    return create_node(context);
+  };
+  const CampaignResult result = run_campaign({.output_directory = directory.get_path(),
+                                              .run_count = 3,
+                                              .job_count = 2,
+                                              .max_failures_per_cause = 1,
+                                              .create_node = create_node_once});
+  EXPECT_GT(result.failure_counts.at("crash"), 1);
+  ASSERT_EQ(result.failures.size(), 1);
+  const Scenario shrunk = load_scenario(directory.get_path() / result.failures[0].scenario_path);
+  EXPECT_THAT(shrunk.events, testing::ElementsAre(testing::Field(&Event::type, EventType::kCrash)));
+  EXPECT_FALSE(exists(directory.get_path() / "work"));
+}
+
+// The system tests run a longer campaign; this one also runs under the sanitizers.
+TEST(Campaign, CheckerAgreesThatEvenRunsAreWithinThePremise) {
+  const TemporaryDirectory directory;
+  std::array<std::int64_t, 2> beyond_counts{};
+  for (int index = 0; index < 16; ++index) {
+    const CampaignResult result = run_campaign(
+        {.output_directory = directory.get_path(), .replace_existing = true, .run_count = 1, .first_run_index = index});
+    EXPECT_TRUE(result.has_passed()) << result.failures[0].defect.message;
+    beyond_counts[index % 2] += result.get_count("totals", "runs_beyond_premise");
+  }
+  EXPECT_THAT(beyond_counts, testing::ElementsAre(0, testing::Ge(6)));
+}
+
+}  // namespace
+}  // namespace peerex

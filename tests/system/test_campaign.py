@@ -1,0 +1,73 @@
+"""`peerex campaign` from outside."""
+
+import json
+import signal
+from pathlib import Path
+
+import pytest
+from background import is_process_alive, start_peerex
+from program import run_peerex, wait_until
+
+
+def read_campaign(directory):
+    return json.loads(Path(directory, "campaign.json").read_text())
+
+
+def test_seeded_campaign_covers_every_event_type_and_breaches_nothing():
+    result = run_peerex("campaign", "--runs", 96, "--seed", 1, "--output", "out")
+    assert "PASS: 0 of 96 runs failed" in result.stdout
+    assert [path.name for path in Path("out").iterdir()] == ["campaign.json"]
+    coverage = read_campaign("out")["coverage"]
+    assert len(coverage["events"]) == 18 and len(coverage["variants"]) >= 30 and len(coverage["checks"]) == 8
+    assert all(event_type in result.stdout for event_type in coverage["events"])
+    assert min(coverage["circumstances"].values()) > 0 and min(coverage["checks"].values()) > 0
+    assert coverage["totals"]["runs_recovered"] == 96
+    assert coverage["totals"]["runs_beyond_premise"] >= 40
+    assert coverage["totals"]["fault_injections"] >= 5000
+
+
+def test_failures_are_shrunk_and_results_do_not_depend_on_the_job_count():
+    arguments = ("campaign", "--runs", 4, "--set", "network.unit_uplink_delay_us=500", "--set", "duration_ms=400")
+    reports = []
+    for job_count in (1, 3):
+        run_peerex(*arguments, "--jobs", job_count, "--output", "out", "--force", expected_status=1)
+        reports.append(read_campaign("out") | {"throughput": None})
+    assert reports[0] == reports[1]
+    failure = reports[0]["failures"][0]
+    assert failure["event_count"] <= 1 < failure["original_event_count"]
+    run_peerex("run", Path("out", failure["scenario"]), "--output", "run", expected_status=1)
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected_message"),
+    [
+        (("--runs", 0), "--runs"),
+        (("--runs", 1, "--seed", "x"), "seed"),
+        (("--runs", 1, "--set", "plant.unit_cuont=2"), "unit_count"),
+        (("--runs", 1, "--set", "regulator.kp=1"), "regulator.kp"),
+    ],
+)
+def test_bad_input_writes_nothing(arguments, expected_message):
+    assert expected_message in run_peerex("campaign", "--output", "out", *arguments, expected_status=2).stderr
+    assert not Path("out").exists()
+
+
+def test_existing_files_are_not_overwritten():
+    arguments = ("campaign", "--runs", 1, "--output")
+    run_peerex(*arguments, "out")
+    assert "--force" in run_peerex(*arguments, "out", expected_status=2).stderr
+    Path("other/work").mkdir(parents=True)
+    assert "work" in run_peerex(*arguments, "other", "--force", expected_status=2).stderr
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_interrupted_campaign_has_no_verdict_and_leaves_no_process(signal_number):
+    arguments = ("campaign", "--runs", 2, "--jobs", 2, "--set", "duration_ms=100000", "--output", "out")
+    with start_peerex(*arguments) as campaign:
+        wait_until(lambda: Path("out/work/1").exists())
+        worker_ids = Path(f"/proc/{campaign.pid}/task/{campaign.pid}/children").read_text().split()
+        campaign.send_signal(signal_number)
+        wait_until(lambda: not any(map(is_process_alive, worker_ids)))
+    assert worker_ids
+    assert read_campaign("out")["verdict"] == "no_verdict"
+    run_peerex("campaign", "--runs", 1, "--output", "out", "--force")
