@@ -12,7 +12,7 @@
 
 namespace peerex {
 
-inline constexpr std::size_t kRegulatorStateSize = 7 + Limiters::kStateSize + Stabiliser::kStateSize;
+inline constexpr std::size_t kRegulatorStateSize = 6 + Limiters::kStateSize + Stabiliser::kStateSize;
 inline constexpr std::size_t kIntegratorIndex = 0;
 
 /// The regulator's whole memory. The component-wise median of several peers' states is a valid state.

@@ -7,11 +7,14 @@ constexpr int kSpeedStageIndex = 0;
 constexpr int kPowerStageIndex = 3;
 constexpr int kLeadLagStageIndex = 6;
 constexpr int kRampStageIndex = 9;
+constexpr double kPowerNoisePu = 0.005;
 
 }  // namespace
 
 Stabiliser::Stabiliser(const UnitConfig& unit, double cycle_s)
     : config_(unit.regulator.stabiliser),
+      dispatch_pu_(unit.generator.active_power_pu),
+      dispatch_tolerance_pu_(unit.generator.parameter_spread * dispatch_pu_ + kPowerNoisePu),
       stages_{FirstOrderFilter::make_washout(config_.tw1, cycle_s),
               FirstOrderFilter::make_washout(config_.tw2, cycle_s),
               FirstOrderFilter(0, config_.t6, cycle_s),
@@ -47,7 +50,11 @@ double Stabiliser::run_stages(const Measurement& measurement, State state) const
 }
 
 void Stabiliser::reset_state(const Measurement& measurement, State state) const {
-  run_stages<true>({.active_power_pu = measurement.active_power_pu}, state);
+  // The filters need the mean power, of which one sample of a rotor swing says little (journal/regulator-state.md).
+  const double mean_power_pu = measurement.is_breaker_closed()
+                                   ? limit_rate(dispatch_pu_, measurement.active_power_pu, dispatch_tolerance_pu_)
+                                   : measurement.active_power_pu;
+  run_stages<true>({.active_power_pu = mean_power_pu}, state);
 }
 
 double Stabiliser::step(const Measurement& measurement, State state) const {

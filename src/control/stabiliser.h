@@ -30,6 +30,8 @@ class Stabiliser {
   double run_stages(const Measurement& measurement, State state) const;
 
   StabiliserConfig config_;
+  double dispatch_pu_;
+  double dispatch_tolerance_pu_;
   std::array<FirstOrderFilter, kStateSize> stages_;
 };
 

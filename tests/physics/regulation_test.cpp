@@ -163,8 +163,9 @@ TEST(Limiters, VoltsPerHertzLimitsTheVoltage) {
 TEST(Limiters, VoltsPerHertzLimitFallsWithSpeed) {
   const Limiters limiters(parse_scenario("").plant.units[0], 1e-3);
   std::array<double, Limiters::kStateSize> state{};
-  const ControlError error =
-      limiters.step({.voltage_pu = 1, .field_current_pu = 1.4, .speed_deviation_pu = -0.2}, 0, state);
+  const Measurement measurement{.voltage_pu = 1, .field_current_pu = 1.4, .speed_deviation_pu = -0.2};
+  ControlError error;
+  for (int cycle = 0; cycle < 1000; ++cycle) error = limiters.step(measurement, 0, state);
   EXPECT_EQ(error.limiter_mask, get_mask(Limiter::kVoltsPerHertz));
   EXPECT_NEAR(error.value_pu, 1.12 * 0.8 - 1, 1e-12);
 }
