@@ -20,7 +20,8 @@ enum class Load : std::uint8_t { kSteady, kDump, kDumpAndDiscovery };
 /// Repeats one second of traffic indefinitely.
 class TrafficSource {
  public:
-  explicit TrafficSource(Load load) : network_(kScenarioText) {
+  explicit TrafficSource(Load load, const std::string& network_keys = "")
+      : network_(std::string(kScenarioText) + "\nnetwork = {" + network_keys + "}") {
     Random random(1);
     for (Cycle cycle = 0; cycle < kPatternCycleCount; ++cycle) network_.add_control_cycle(cycle);
     network_.add_even_load(Topic::kStatus, 34, kPatternDurationNs, random);
@@ -58,8 +59,8 @@ class TrafficSource {
   std::int64_t window_count_ = 0;
 };
 
-void measure_port_sweep(benchmark::State& state, Load load) {
-  TrafficSource source(load);
+void measure_port_sweep(benchmark::State& state, Load load, const std::string& network_keys = "") {
+  TrafficSource source(load, network_keys);
   Lan lan(source.get_network().plant, source.get_network().flows, 0, 1);
   for ([[maybe_unused]] const auto iteration : state) source.run_cycle(lan);
   double transmission_count = 0;
@@ -75,6 +76,12 @@ void measure_port_sweep(benchmark::State& state, Load load) {
 BENCHMARK_CAPTURE(measure_port_sweep, steady, Load::kSteady)->Iterations(kPatternCycleCount);
 BENCHMARK_CAPTURE(measure_port_sweep, dump, Load::kDump)->Iterations(kPatternCycleCount);
 BENCHMARK_CAPTURE(measure_port_sweep, discovery, Load::kDumpAndDiscovery)->Iterations(kPatternCycleCount);
+
+BENCHMARK_CAPTURE(measure_port_sweep, fifo, Load::kDump, "priority_queues = false")->Iterations(kPatternCycleCount);
+BENCHMARK_CAPTURE(measure_port_sweep, no_policing, Load::kDump, "policing = false")->Iterations(kPatternCycleCount);
+BENCHMARK_CAPTURE(measure_port_sweep, no_reshaping, Load::kDump, "asynchronous_shaping = false")
+    ->Iterations(kPatternCycleCount);
+BENCHMARK_CAPTURE(measure_port_sweep, preemption, Load::kDump, "preemption = true")->Iterations(kPatternCycleCount);
 
 void measure_event_heap(benchmark::State& state, Load load) {
   TrafficSource source(load);

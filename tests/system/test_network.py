@@ -3,19 +3,21 @@
 import csv
 import io
 import json
+import os
+import random
 import subprocess
 from decimal import Decimal
 from pathlib import Path
 
 import pytest
 
-from program import MISSION, SOURCE_DIRECTORY, run_peerex, write_scenario
+from program import MISSION, PROGRAM, SOURCE_DIRECTORY, run_peerex, write_scenario
 
 
-def run_scenario(text, *arguments, expected_status=0):
+def run_scenario(text, *arguments):
     """Returns the process result and the report."""
     result = run_peerex("run", write_scenario(text), "--output", "run", "--runtime", "inprocess", "--jobs", 1,
-                        *arguments, expected_status=expected_status)
+                        *arguments)
     return result, json.loads(Path("run/report.json").read_text())
 
 
@@ -50,6 +52,46 @@ def test_slow_link_fails_analyze_and_run_warns_but_continues():
     assert 500 < report["network"]["b"]["max_control_latency_us"] <= report["metrics"]["latency_bound_us"]
     assert report["network"]["b"]["bound_check"]["scheduled_check_count"] > 0
     assert report["metrics"]["bound_violation_count"] == 0
+
+
+def make_random_network_scenario(generator):
+    """Returns a plant on a different random tree for each LAN, loaded with records, setpoints and discovery."""
+    unit_count = generator.randint(1, 3)
+    lines = [
+        "duration_ms = 100",
+        f"plant.unit_count = {unit_count}",
+        f"timing.stagger = {generator.choice(['true', 'false'])}",
+        f"network = {{ topology = 'custom', preemption = {generator.choice(['true', 'false'])} }}",
+        f"recorder.dump_rate_mbit_s = {generator.randint(20, 900)}",
+        f"operators.rate_per_s = {generator.randint(0, 200)}",
+        f"event = [{{ at_ms = {generator.uniform(0, 10):.3f}, type = 'trigger_record', target = 'u*' }}]",
+    ]
+    nodes = ["gateway1", "gateway2", "archive1", "archive2"]
+    for role, count in {"c": 4, "s": 6, "b": 8}.items():
+        nodes += [f"u{unit + 1:02}.{role}{index + 1}" for unit in range(unit_count) for index in range(count)]
+    for lan in "ab":
+        generator.shuffle(nodes)
+        switch_count = generator.randint(1, 8)
+        for index in range(switch_count):
+            lines += ["[[switch]]", f"name = 's{index}'", f"lan = '{lan}'", f"nodes = {nodes[index::switch_count]}"]
+            lines += [f"uplink = 's{generator.randrange(index)}'"] if index else []
+            for prefix in ["node_", ""] if index else ["node_"]:
+                lines.append(f"{prefix}rate_mbit_s = {generator.choice([100, 1000, generator.randint(40, 2500)])}")
+                lines.append(f"{prefix}delay_us = {generator.uniform(0, 20):.3f}")
+    return "\n".join(lines)
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("PEEREX_TOPOLOGY_COUNT", 10))))
+def test_run_on_a_random_topology_stays_within_its_bounds(seed):
+    scenario = write_scenario(make_random_network_scenario(random.Random(seed)))
+    command = [PROGRAM, "run", scenario, "--output=run", "--runtime=inprocess", "--jobs=1"]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode in (0, 1), result.stderr
+    report = json.loads(Path("run/report.json").read_text())
+    for lan in report["network"].values():
+        assert lan["bound_check"]["scheduled_check_count"] > 0 and lan["bound_check"]["violations"] == []
+    if "exceeds the 400 µs deadline" not in result.stderr:
+        assert report["promises"]["deadline"]["verdict"] == "pass"
 
 
 @pytest.mark.parametrize("node", ["u01.c2", "u01.s1", "u02.b4", "archive1"])

@@ -89,7 +89,8 @@ class PortBoundSolver {
     for (const ClassContract& contract : std::span(traffic.contracts).subspan(1)) {
       if (network_.priority_queues || contract.max_frame_bytes == 0) continue;
       burst_bytes += contract.burst_bytes;
-      rate_mbit_s += network_.shaping ? contract.rate_mbit_s : kUnbounded;
+      rate_mbit_s += contract.rate_mbit_s;
+      if (!network_.shaping) rate_mbit_s = kUnbounded;
     }
     double jitter_us = 0;
     for (const PortId upstream : traffic.upstream_ports) jitter_us = std::max(jitter_us, output_jitters_us_[upstream]);
@@ -104,7 +105,8 @@ class PortBoundSolver {
     output_jitters_us_[port] = network_.has_asynchronous_shaping() ? 0 : jitter_us + delay_us;
     const bool can_lose_frames = backlog_bytes > network_.queue_capacity_bytes ||
                                  (!network_.priority_queues && delay_us > 1000 * network_.max_queue_time_ms);
-    bounds_.ports[port].delay_us.unscheduled = can_lose_frames ? kUnbounded : delay_us;
+    if (can_lose_frames) delay_us = kUnbounded;
+    bounds_.ports[port].delay_us.unscheduled = delay_us;
     bounds_.ports[port].backlog_bytes.unscheduled = backlog_bytes;
   }
 
