@@ -1,0 +1,48 @@
+#include "cli/plant_command.h"
+#include "core/error.h"
+#include "operator/client/gateway_client.h"
+#include "operator/plant/token.h"
+
+namespace peerex {
+namespace {
+
+class SetpointCommand : public PlantCommand {
+  void add_plant_options(std::vector<Option>& options) override {
+    options = {{"UNIT", &unit_name_, "Such as u07", true},
+               {"VALUE", &value_pu_, "In pu of the mode's quantity", true},
+               {"--mode", &mode_, "The quantity to regulate", false, std::nullopt, list_choices<ControlMode>()},
+               {"--request-id", &request_id_, "Repeats an earlier request safely (default: a new id)"}};
+  }
+
+  int run_on_plant(const PlantDirectory& directory) override {
+    if (request_id_.empty()) request_id_ = generate_token();
+    const nlohmann::json outcome = GatewayClient(directory).write_setpoint(
+        unit_name_, {{"value_pu", value_pu_}, {"mode", mode_}, {"request_id", request_id_}});
+    if (outcome["result"] == "acknowledged") {
+      fmt::print("acknowledged: {} {} {} pu, version {}\n", unit_name_, mode_, value_pu_, outcome["version"].dump());
+      return 0;
+    }
+    const std::string reason = outcome["reason"];
+    if (outcome["result"] == "unknown") {
+      throw std::runtime_error(
+          fmt::format("unknown ({}): the setpoint may or may not take effect; repeat it with --request-id {}", reason,
+                      request_id_));
+    }
+    const std::string message = fmt::format("refused ({}): {}", reason, outcome["error"].get<std::string>());
+    if (reason == get_name(ReplyReason::kInvalidValue) || reason == get_name(ReplyReason::kRequestIdConflict))
+      throw InputError("{}", message);
+    fmt::print(stderr, "peerex: {}\n", message);
+    return 1;
+  }
+
+  std::string unit_name_;
+  double value_pu_ = 0;
+  std::string mode_ = "voltage";
+  std::string request_id_;
+};
+
+const CommandRegistration<SetpointCommand> kRegistration(
+    "setpoint", "Change a unit's setpoint; exits with 1 if refused and 3 if the result is unknown");
+
+}  // namespace
+}  // namespace peerex

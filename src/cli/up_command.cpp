@@ -1,0 +1,117 @@
+#include <fcntl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "cli/plant_command.h"
+#include "cli/run_command.h"
+#include "core/error.h"
+#include "operator/runner/plant_runner.h"
+
+namespace peerex {
+namespace {
+
+constexpr int kSegmentsPerRetention = 8;
+
+void print_addresses(const FrontEndOptions& options, pid_t process_id) {
+  const GatewayEndpoints& endpoints = options.endpoints;
+  fmt::print("The plant is running in {} as process {}; `peerex down` stops it.\n",
+             options.directory.get_path().string(), process_id);
+  fmt::print("Console: {}#token={}\n", endpoints.format_url(0), options.token);
+  for (int index = 0; index < endpoints.gateway_count; ++index) {
+    fmt::print("gateway{}: {}api/v1/status, Modbus TCP {}:{} ({})\n", index + 1, endpoints.format_url(index),
+               endpoints.address, endpoints.modbus_port + index,
+               options.allow_modbus_writes ? "writable" : "read-only");
+  }
+  std::fflush(stdout);
+}
+
+void detach_from_terminal(const FileDescriptor& log) {
+  setsid();
+  // The command that waits for the start may have been interrupted.
+  std::signal(SIGPIPE, SIG_IGN);
+  dup2(open_file("/dev/null", O_RDONLY).get(), STDIN_FILENO);
+  dup2(log.get(), STDOUT_FILENO);
+  dup2(log.get(), STDERR_FILENO);
+  setlinebuf(stdout);
+}
+
+class UpCommand : public PlantCommand {
+  void add_plant_options(std::vector<Option>& options) override {
+    const Range port_range{1, 65'534};
+    options = {
+        {"SCENARIO", &scenario_path_, "Scenario file (default: the directory's plant, or the reference plant)"},
+        make_set_option(overrides_),
+        {"--foreground", &is_foreground_, "Stay attached until `peerex down`, Ctrl-C or SIGTERM"},
+        {"--address", &plant_.address, "IPv4 address of the gateways; reads need no token, and nothing is encrypted"},
+        {"--http-port", &plant_.http_port, "Of gateway1; gateway2 uses the next (default: 8470 or the next free)",
+         false, port_range},
+        {"--modbus-port", &plant_.modbus_port, "Likewise (default: 5020 or the next free)", false, port_range},
+        {"--allow-modbus-writes", &plant_.allow_modbus_writes, "Accept setpoints over Modbus, without authentication"},
+        {"--speed", &speed_, "Plant seconds per wall second, if the host allows", false, Range{0.01, 1000}},
+        {"--history-mib", &history_mib_, "The newest history to keep", false, Range{1, 1e6}},
+        {"--max-events", &plant_.max_event_count, "Requests and faults after which a new run starts", false,
+         Range{1, static_cast<double>(plant_.max_event_count)}},
+        make_jobs_option(job_count_)};
+  }
+
+  int run_on_plant(const PlantDirectory& directory) override {
+    PlantRunner runner(directory, load_plant_scenario(directory), plant_);
+    if (is_foreground_) return run_plant(runner, [&] { print_addresses(runner.get_front_end_options(), getpid()); });
+
+    const FileDescriptor log = open_file(directory.get_log_path(), O_WRONLY | O_CREAT | O_TRUNC | O_APPEND);
+    std::array<int, 2> descriptors{};
+    check_system_call(pipe(descriptors.data()), "pipe");
+    const FileDescriptor ready_reader(descriptors[0]);
+    FileDescriptor ready_writer(descriptors[1]);
+    const pid_t process_id = check_system_call(fork(), "fork");
+    char ready_byte = 0;
+    if (process_id == 0) {
+      detach_from_terminal(log);
+      return run_plant(runner, [&] { std::ignore = write(ready_writer.get(), &ready_byte, 1); });
+    }
+    ready_writer = {};
+    if (TEMP_FAILURE_RETRY(read(ready_reader.get(), &ready_byte, 1)) == 1) {
+      print_addresses(runner.get_front_end_options(), process_id);
+      return 0;
+    }
+    int status = 0;
+    waitpid(process_id, &status, 0);
+    fmt::print(stderr, "{}", read_file(directory.get_log_path()));
+    if (!WIFEXITED(status)) throw std::runtime_error("the plant was killed while it started");
+    return WEXITSTATUS(status);
+  }
+
+  [[nodiscard]] Scenario load_plant_scenario(const PlantDirectory& directory) const {
+    std::vector<std::string> overrides = overrides_;
+    overrides.emplace_back("duration_ms=inf");
+    if (!scenario_path_.empty()) return load_scenario(scenario_path_, overrides);
+    return directory.has_state() ? load_scenario(directory.get_scenario_path(), overrides)
+                                 : parse_scenario("", overrides);
+  }
+
+  [[nodiscard]] int run_plant(PlantRunner& runner, const std::function<void()>& on_ready) const {
+    RunOptions options = RunArguments().get_run_options();
+    options.transport = Transport::kSharedMemory;
+    options.job_count = job_count_;
+    options.simulation.speed = speed_;
+    options.history.retention_bytes = static_cast<std::uint64_t>(history_mib_) << 20;
+    options.history.segment_bytes = options.history.retention_bytes / kSegmentsPerRetention;
+    const auto run = [](const auto&... arguments) { return run_and_report(arguments...); };
+    return runner.run_until_stopped(options, run, on_ready);
+  }
+
+  std::filesystem::path scenario_path_;
+  std::vector<std::string> overrides_;
+  PlantRunnerOptions plant_;
+  bool is_foreground_ = false;
+  double speed_ = 1;
+  int history_mib_ = 256;
+  int job_count_ = 0;
+};
+
+const CommandRegistration<UpCommand> kRegistration("up", "Start a plant that keeps running, with its web console");
+
+}  // namespace
+}  // namespace peerex

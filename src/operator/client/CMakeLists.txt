@@ -1,0 +1,1 @@
+peerex_add_module(operator_client MODULES core config pubsub nodes_common nodes_messages operator_plant operator_view)

@@ -1,0 +1,107 @@
+#include "operator/client/gateway_client.h"
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+
+#include "core/error.h"
+#include "operator/plant/control_socket.h"
+
+namespace peerex {
+namespace {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using nlohmann::json;
+
+/// A paused gateway accepts connections and never answers.
+constexpr std::chrono::seconds kProbeTimeout{2};
+constexpr std::chrono::seconds kRequestTimeout{10};
+constexpr int kSetpointAttemptCount = 3;
+constexpr std::size_t kMaxResponseBytes = 128 << 20;
+
+[[noreturn]] void throw_unreachable() { throw std::runtime_error("the plant is running, but no gateway answers"); }
+
+[[noreturn]] void throw_rejection(const std::string& body) {
+  throw InputError("{}", json::parse(body).at("error").get<std::string>());
+}
+
+}  // namespace
+
+std::string encode_url_component(std::string_view text) {
+  std::string encoded;
+  for (const unsigned char character : text) {
+    const bool is_unreserved = std::isalnum(character) || character == '_' || character == '.' || character == '-';
+    encoded += is_unreserved ? fmt::format("{:c}", character) : fmt::format("%{:02X}", character);
+  }
+  return encoded;
+}
+
+GatewayClient::GatewayClient(const PlantDirectory& directory) : directory_(directory) {
+  directory.require_running();
+  endpoints_ = directory.read_state().endpoints;
+  int selected_index = 0;
+  for (; gateway_index_ < endpoints_.gateway_count; ++gateway_index_) {
+    const std::optional<Response> response = send_request("status", kProbeTimeout);
+    if (!response || response->status != 200) continue;
+    status_ = json::parse(response->body);
+    selected_index = gateway_index_;
+    if (!status_.at("stale")) break;
+  }
+  if (status_.is_null()) throw_unreachable();
+  gateway_index_ = selected_index;
+}
+
+std::string GatewayClient::fetch_body(const std::string& path) {
+  for (int attempt = 0; attempt < endpoints_.gateway_count; ++attempt, select_next_gateway()) {
+    std::optional<Response> response = send_request(path, kRequestTimeout);
+    if (!response || response->status >= 500) continue;
+    if (response->status != 200) throw_rejection(response->body);
+    return std::move(response->body);
+  }
+  throw_unreachable();
+}
+
+json GatewayClient::write_setpoint(const std::string& unit_name, const json& request) {
+  json unknown_outcome{{"result", "unknown"}, {"reason", "timeout"}, {"request_id", request.at("request_id")}};
+  for (int attempt = 0; attempt < kSetpointAttemptCount; ++attempt, select_next_gateway()) {
+    const auto response =
+        send_request("units/" + encode_url_component(unit_name) + "/setpoint", kRequestTimeout, format_json(request));
+    if (!response) continue;
+    json outcome = json::parse(response->body);
+    if (!outcome.contains("result")) throw_rejection(response->body);
+    // Status 503 refuses only this attempt; an earlier one may still have been written.
+    if (response->status < 500 || (attempt == 0 && outcome["result"] == "refused")) return outcome;
+    unknown_outcome["reason"] = outcome.at("reason");
+  }
+  return unknown_outcome;
+}
+
+std::optional<GatewayClient::Response> GatewayClient::send_request(const std::string& path,
+                                                                   std::chrono::seconds timeout,
+                                                                   const std::string& body) const {
+  const asio::ip::tcp::endpoint endpoint(asio::ip::make_address(endpoints_.address),
+                                         endpoints_.http_port + gateway_index_);
+  http::request<http::string_body> request(body.empty() ? http::verb::get : http::verb::post, "/api/v1/" + path, 11,
+                                           body);
+  request.set(http::field::host, fmt::format("{}:{}", endpoints_.address, endpoint.port()));
+  if (!body.empty()) request.set(http::field::authorization, "Bearer " + directory_.load_token());
+  request.prepare_payload();
+
+  boost::beast::flat_buffer buffer;
+  buffer.reserve(65'536);
+  http::response_parser<http::string_body> parser;
+  parser.body_limit(kMaxResponseBytes);
+  asio::io_context context;
+  asio::ip::tcp::socket socket(context);
+  // After an error the later operations fail too, and the parser stays incomplete.
+  socket.async_connect(endpoint, [&](auto...) {
+    http::async_write(socket, request, [&](auto...) { http::async_read(socket, buffer, parser, [](auto...) {}); });
+  });
+  context.run_for(timeout);
+  if (!parser.is_done()) return std::nullopt;
+  return Response{parser.get().result_int(), std::move(parser.get().body())};
+}
+
+}  // namespace peerex

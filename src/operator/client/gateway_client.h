@@ -1,0 +1,49 @@
+#pragma once
+
+#include <chrono>
+#include <nlohmann/json.hpp>
+
+#include "operator/plant/plant_directory.h"
+
+namespace peerex {
+
+/// Percent-encodes a path segment or a query value.
+[[nodiscard]] std::string encode_url_component(std::string_view text);
+
+/// A client of a running plant's HTTP API that fails over between the gateways.
+/// Its functions throw InputError if a gateway rejects the request, and std::runtime_error if none answers.
+class GatewayClient {
+ public:
+  /// Selects the first gateway that answers, preferring one that hears the units.
+  explicit GatewayClient(const PlantDirectory& directory);
+
+  /// The selected gateway's status document, from the construction.
+  [[nodiscard]] const nlohmann::json& get_status() const { return status_; }
+  [[nodiscard]] std::string get_console_url() const { return endpoints_.format_url(gateway_index_); }
+
+  /// `path` is relative to /api/v1/.
+  [[nodiscard]] std::string fetch_body(const std::string& path);
+  [[nodiscard]] nlohmann::json fetch_json(const std::string& path) { return nlohmann::json::parse(fetch_body(path)); }
+
+  /// Returns the gateway's document. While the result is unknown, it repeats `request`, which must have a request_id,
+  /// through the next gateway.
+  [[nodiscard]] nlohmann::json write_setpoint(const std::string& unit_name, const nlohmann::json& request);
+
+ private:
+  struct Response {
+    unsigned status;
+    std::string body;
+  };
+
+  /// Sends a GET, or a POST if `body` is not empty. Returns nullopt if the selected gateway does not answer.
+  [[nodiscard]] std::optional<Response> send_request(const std::string& path, std::chrono::seconds timeout,
+                                                     const std::string& body = "") const;
+  void select_next_gateway() { gateway_index_ = (gateway_index_ + 1) % endpoints_.gateway_count; }
+
+  PlantDirectory directory_;
+  GatewayEndpoints endpoints_;
+  int gateway_index_ = 0;
+  nlohmann::json status_;
+};
+
+}  // namespace peerex

@@ -1,0 +1,92 @@
+// The HTTP API, with failover between the gateways.
+
+/** @typedef {import("./types").PlantStatus} PlantStatus */
+
+const STATUS_TIMEOUT_MS = 2000;
+const REQUEST_TIMEOUT_MS = 10_000;
+const SETPOINT_ATTEMPT_COUNT = 3;
+
+let origins = [location.origin];
+let selectedOrigin = location.origin;
+
+/** @param {string} origin */
+const getNextOrigin = (origin) => origins[(origins.indexOf(origin) + 1) % origins.length];
+
+export const hasToken = () => sessionStorage.getItem("token") !== null;
+
+/** @param {string} token */
+export const storeToken = (token) => sessionStorage.setItem("token", token.trim());
+
+/** Selects a gateway that answers, preferring one that hears the units. Returns null if none answers. */
+export async function fetchStatus() {
+  /** @type {PlantStatus | null} */
+  let status = null;
+  for (const origin of new Set([selectedOrigin, ...origins])) {
+    try {
+      const response = await fetch(`${origin}/api/v1/status`, { signal: AbortSignal.timeout(STATUS_TIMEOUT_MS) });
+      if (!response.ok) continue;
+      status = /** @type {PlantStatus} */ (await response.json());
+    } catch {
+      continue;
+    }
+    selectedOrigin = origin;
+    // Through a tunnel with another port number, the plant's ports mean nothing on this host.
+    if (status.http_ports.includes(Number(location.port))) {
+      origins = status.http_ports.map((port) => `http://${location.hostname}:${port}`);
+    }
+    if (!status.stale) break;
+  }
+  return status;
+}
+
+/** @param {string} path Relative to /api/v1/. */
+export const getApiUrl = (path) => `${selectedOrigin}/api/v1/${path}`;
+
+/** @param {string} path @param {number} timeoutMs */
+export async function fetchResource(path, timeoutMs = REQUEST_TIMEOUT_MS) {
+  const response = await fetch(getApiUrl(path), { signal: AbortSignal.timeout(timeoutMs) });
+  if (!response.ok) throw new Error((await response.json()).error);
+  return response;
+}
+
+/** @param {string} path */
+export const fetchJson = async (path) => (await fetchResource(path, STATUS_TIMEOUT_MS)).json();
+
+/**
+ * Returns the response's document, which has `error` unless the write succeeded, or null if there is no response.
+ * @param {string} path @param {object} body @param {string} origin
+ */
+export async function postJson(path, body, origin = selectedOrigin) {
+  try {
+    const response = await fetch(`${origin}/api/v1/${path}`, {
+      method: "POST",
+      headers: { Authorization: `Bearer ${sessionStorage.getItem("token")}`, "Content-Type": "application/json" },
+      body: JSON.stringify(body),
+      signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+    });
+    if (response.status === 401) sessionStorage.removeItem("token");
+    return await response.json();
+  } catch {
+    return null;
+  }
+}
+
+/**
+ * While the result is unknown, repeats the request with the same id through the next gateway.
+ * @param {string} unitName @param {string} mode @param {number} valuePu
+ * @returns {Promise<{result?: string, reason?: string, error?: string}>}
+ */
+export async function writeSetpoint(unitName, mode, valuePu) {
+  const requestId = `console-${crypto.getRandomValues(new BigUint64Array(2)).join("-")}`;
+  let origin = selectedOrigin;
+  for (let attempt = 0; attempt < SETPOINT_ATTEMPT_COUNT; attempt++, origin = getNextOrigin(origin)) {
+    const reply = await postJson(
+      `units/${unitName}/setpoint`,
+      { mode, value_pu: valuePu, request_id: requestId },
+      origin,
+    );
+    // The refusal of a retry says nothing about the earlier attempts.
+    if (reply && (attempt === 0 ? reply.result !== "unknown" : reply.result === "acknowledged")) return reply;
+  }
+  return { result: "unknown", error: "the setpoint may or may not take effect; check the unit before you repeat it" };
+}

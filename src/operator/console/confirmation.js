@@ -1,0 +1,31 @@
+import { hasToken, storeToken } from "./api.js";
+import { createBlock, createElement, createLabel } from "./dom.js";
+
+/**
+ * Asks the operator to confirm a write, and for the token if the console has none.
+ * @param {string} title @param {string} description
+ * @returns {Promise<boolean>}
+ */
+export function confirmWrite(title, description) {
+  const token = createElement("input", { id: "token", type: "password", required: "", autocomplete: "off" });
+  const cancel = createElement("button", { type: "button", class: "end" }, "Cancel");
+  const form = createElement(
+    "form",
+    { method: "dialog", class: "stack" },
+    createElement("h1", {}, title),
+    description,
+    hasToken() ? "" : createLabel("Access token, from operator/token in the plant's directory", token),
+    createBlock("row", cancel, createElement("button", { id: "confirm", class: "primary", value: "yes" }, "Confirm")),
+  );
+  const dialog = document.body.appendChild(createElement("dialog", {}, form));
+  cancel.addEventListener("click", () => dialog.close());
+  dialog.showModal();
+  return new Promise((resolve) => {
+    dialog.addEventListener("close", () => {
+      const isConfirmed = dialog.returnValue === "yes";
+      if (isConfirmed && token.value) storeToken(token.value);
+      dialog.remove();
+      resolve(isConfirmed);
+    });
+  });
+}

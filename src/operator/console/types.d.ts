@@ -1,0 +1,123 @@
+// The documents of the HTTP API, and the interface of the console's pages.
+
+export interface Setpoint {
+  mode: string;
+  value_pu: number;
+  version: number;
+}
+
+export interface Measurement {
+  voltage_pu: number | null;
+  active_power_pu: number | null;
+  reactive_power_pu: number | null;
+  field_current_pu: number | null;
+  field_voltage_pu: number | null;
+  breaker_closed: boolean;
+}
+
+export interface UnitSummary {
+  name: string;
+  stale: boolean;
+  setpoint: Setpoint | null;
+  measurement: Measurement | null;
+  limiters: string[];
+  driving_controller_count: number;
+  valid_sensor_count: number;
+  firing_bridge_count: number;
+}
+
+export interface NodeStatus extends Partial<Measurement> {
+  name: string;
+  stale: boolean;
+  age_ms: number | null;
+  state?: string;
+  command?: number | null;
+  setpoint?: Setpoint;
+  peer_count?: number;
+  hold_reason?: string;
+  current_pu?: number;
+  controller_count?: number;
+}
+
+export interface UnitStatus extends UnitSummary {
+  controllers: NodeStatus[];
+  sensors: NodeStatus[];
+  bridges: NodeStatus[];
+  setpoint_limits: Record<string, string>;
+}
+
+export interface PlantStatus {
+  gateway: string;
+  stale: boolean;
+  plant_ms: number;
+  speed: number | null;
+  http_ports: number[];
+  controllers_per_unit: number;
+  sensors_per_unit: number;
+  bridges_per_unit: number;
+  units: UnitSummary[];
+  station_nodes: NodeStatus[];
+}
+
+export interface Alarm {
+  alarm: string;
+  subject: string;
+  lan: string | null;
+}
+export interface ActiveAlarm extends Alarm {
+  since_ms: number;
+  observers: string[];
+}
+export interface AlarmChange extends Alarm {
+  plant_ms: number;
+  active: boolean;
+}
+export interface Alarms {
+  active: ActiveAlarm[];
+  log: AlarmChange[];
+}
+
+export interface Port {
+  name: string;
+  rate_mbit_s: number;
+  load_mbit_s: Record<string, number>;
+  drop_count: number;
+  recent_drop_count: number;
+}
+export interface Lan {
+  name: string;
+  ports: Port[];
+  recent_control_latency_us: number | null;
+  max_control_latency_us: number;
+}
+export interface Network {
+  plant_ms: number;
+  deadline_us: number;
+  lans: Lan[];
+}
+
+export interface Fault {
+  type: string;
+  target: string;
+  start_ms: number;
+  end_ms: number | null;
+}
+export interface Faults {
+  faults: Fault[];
+  total_count: number;
+}
+
+export interface RecordSummary {
+  name: string;
+  node: string;
+  trigger_unix_ms: number;
+  state: string;
+  reason: string;
+  sample_count: number;
+}
+
+export interface Page {
+  elements: HTMLElement[];
+  /** Called after the elements are in the document, and then at every poll. */
+  update(status: PlantStatus, alarms: Alarms): void | Promise<void>;
+}

@@ -1,0 +1,153 @@
+#include "operator/gateway/front_end.h"
+
+#include <sys/eventfd.h>
+
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/experimental/awaitable_operators.hpp>
+#include <boost/asio/redirect_error.hpp>
+#include <boost/asio/use_awaitable.hpp>
+
+#include "control/regulator.h"
+#include "core/error.h"
+#include "core/random.h"
+#include "nodes/gateway/request_queue.h"
+#include "operator/plant/token.h"
+
+namespace peerex {
+namespace {
+
+namespace asio = boost::asio;
+using asio::use_awaitable;
+
+/// A request that waited longer, as in the socket of a paused gateway, is not injected: its client may have timed out
+/// and written a newer value through the other gateway.
+constexpr std::chrono::seconds kMaxRequestAge{1};
+constexpr std::chrono::seconds kSimulatorTimeout{5};
+/// The gateway replies within about 100 cycles, so this expires only if plant time has almost stopped.
+constexpr std::chrono::seconds kReplyTimeout{20};
+constexpr std::chrono::milliseconds kTelemetryPollInterval{500};
+
+}  // namespace
+
+Awaitable<void> sleep_for(std::chrono::milliseconds duration) {
+  asio::steady_timer timer(co_await asio::this_coro::executor, duration);
+  co_await timer.async_wait(use_awaitable);
+}
+
+FrontEnd::FrontEnd(const PlantConfig& plant, NodeId gateway, const FrontEndOptions& options)
+    : options_(options),
+      model_(plant, gateway),
+      report_signal_(context_, check_system_call(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")) {
+  spawn_task(receive_reports());
+  spawn_task(poll_telemetry());
+}
+
+void FrontEnd::post_report(StepReport report) {
+  reports_.push(std::make_shared<StepReport>(std::move(report)));
+  eventfd_write(report_signal_.native_handle(), 1);
+}
+
+void FrontEnd::run_event_loop(const std::stop_token& stop_token) {
+  const std::stop_callback on_stop(stop_token, [this] { context_.stop(); });
+  context_.run();
+}
+
+void FrontEnd::spawn_task(Awaitable<void> task) {
+  asio::co_spawn(context_, std::move(task), [](const std::exception_ptr& error) {
+    if (error) std::rethrow_exception(error);
+  });
+}
+
+Awaitable<SetpointOutcome> FrontEnd::submit_setpoint(SetpointSubmission submission) {
+  const auto& [unit, mode, value_pu, request_id, arrival_time] = submission;
+  const TimeNs start_ns = step_time_ns_;
+  SetpointOutcome outcome{.reply = {.result = SetpointResult::kRefused, .reason = ReplyReason::kInvalidValue},
+                          .request_id = request_id.empty() ? generate_token() : request_id,
+                          .reply_time_ns = start_ns};
+  if (is_valid_setpoint(model_.get_plant().units[unit].regulator, mode, value_pu)) {
+    const ClientRequest request{0, derive_seed(0, outcome.request_id), value_pu, unit, mode, request_id.empty()};
+    const auto pending =
+        std::make_shared<PendingRequest>(PendingRequest{request, asio::steady_timer(context_, kReplyTimeout)});
+    const nlohmann::json arguments{{"unit", unit},
+                                   {"mode", mode},
+                                   {"value_pu", value_pu},
+                                   {"request_id", outcome.request_id},
+                                   {"gateway", model_.get_gateway()},
+                                   {"expiry_time", (arrival_time + kMaxRequestAge).time_since_epoch().count()}};
+    pending_requests_.push_back(pending);
+    outcome.reply = co_await forward_request(pending, arguments);
+    std::erase(pending_requests_, pending);
+    outcome.reply_time_ns = pending->reply_time_ns.value_or(step_time_ns_);
+    outcome.latency_ns = std::max<TimeNs>(outcome.reply_time_ns - start_ns, 0);
+  }
+  if (outcome.reply.result == SetpointResult::kAcknowledged)
+    model_.add_acknowledgement(unit, {outcome.reply.version, value_pu, mode});
+  statistics_.add_result(outcome.reply.result, outcome.latency_ns);
+  co_return outcome;
+}
+
+Awaitable<ClientReply> FrontEnd::forward_request(std::shared_ptr<PendingRequest> pending, nlohmann::json arguments) {
+  const ClientReply unknown_reply{.result = SetpointResult::kUnknown, .reason = ReplyReason::kTimeout};
+  try {
+    const nlohmann::json reply = co_await call_simulator(SimulatorCommand::kSetpoint, std::move(arguments));
+    if (reply.at("is_expired")) co_return make_unwritten_reply(pending->request, ReplyReason::kTimeout);
+  } catch (const std::runtime_error&) {
+    co_return unknown_reply;
+  }
+  boost::system::error_code cancellation;
+  if (!pending->reply) co_await pending->timer.async_wait(asio::redirect_error(use_awaitable, cancellation));
+  co_return pending->reply.value_or(unknown_reply);
+}
+
+Awaitable<nlohmann::json> FrontEnd::call_simulator(SimulatorCommand command, nlohmann::json arguments) {
+  using asio::experimental::awaitable_operators::operator||;
+  const FileDescriptor connection =
+      send_simulator_request(options_.directory, command, std::move(arguments), SOCK_NONBLOCK);
+  asio::posix::stream_descriptor descriptor(context_, check_system_call(dup(connection.get()), "dup"));
+  asio::steady_timer timer(context_, kSimulatorTimeout);
+  co_await (descriptor.async_wait(asio::posix::descriptor_base::wait_read, use_awaitable) ||
+            timer.async_wait(use_awaitable));
+  co_return receive_simulator_reply(connection.get());
+}
+
+Awaitable<void> FrontEnd::receive_reports() {
+  for (eventfd_t count = 0;;) {
+    co_await report_signal_.async_read_some(asio::buffer(&count, sizeof count), use_awaitable);
+    reports_.consume_all([this](const std::shared_ptr<StepReport>& report) { apply_report(*report); });
+  }
+}
+
+/// Clients read this copy, so that no number of them adds work to the simulator.
+Awaitable<void> FrontEnd::poll_telemetry() {
+  while (true) {
+    try {
+      telemetry_ = co_await call_simulator(SimulatorCommand::kTelemetry, nullptr);
+    } catch (const std::runtime_error&) {
+      telemetry_.clear();
+    }
+    co_await sleep_for(kTelemetryPollInterval);
+  }
+}
+
+void FrontEnd::apply_report(StepReport& report) {
+  if (report.view) model_.update_view(std::move(*report.view), report.time_ns, report.wall_time);
+  const auto get_content = [](const ClientRequest& request) {
+    return std::tuple(request.request_key, request.unit, request.mode, request.value_pu);
+  };
+  for (const ClientRequest& request : report.requests) {
+    const auto pending = std::ranges::find_if(pending_requests_, [&](const auto& candidate) {
+      return candidate->request.attempt_id == 0 && get_content(candidate->request) == get_content(request);
+    });
+    if (pending != pending_requests_.end()) (*pending)->request.attempt_id = request.attempt_id;
+  }
+  for (const ClientReply& reply : report.replies) {
+    for (const auto& pending : pending_requests_) {
+      if (pending->request.attempt_id != reply.attempt_id) continue;
+      pending->reply = reply;
+      pending->reply_time_ns = report.time_ns;
+      pending->timer.cancel();
+    }
+  }
+}
+
+}  // namespace peerex

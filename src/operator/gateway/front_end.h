@@ -1,0 +1,107 @@
+#pragma once
+
+#include <atomic>
+#include <boost/asio/awaitable.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/posix/stream_descriptor.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/lockfree/spsc_queue.hpp>
+#include <stop_token>
+
+#include "operator/gateway/serving_gateway.h"
+#include "operator/plant/control_socket.h"
+#include "operator/view/metrics.h"
+#include "operator/view/plant_model.h"
+
+namespace peerex {
+
+template <typename Value>
+using Awaitable = boost::asio::awaitable<Value>;
+using WallTime = std::chrono::steady_clock::time_point;
+
+/// What one step of the gateway tells its front end.
+struct StepReport {
+  TimeNs time_ns;
+  WallTime wall_time;
+  std::vector<ClientRequest> requests;
+  std::vector<ClientReply> replies;
+  std::optional<PlantView> view;
+};
+
+struct SetpointSubmission {
+  UnitId unit = 0;
+  ControlMode mode = ControlMode::kVoltage;
+  double value_pu = 0;
+  /// Empty if the client gave none; the request then cannot be a retry.
+  std::string request_id;
+  /// When the request reached the gateway's socket.
+  WallTime arrival_time;
+};
+
+struct SetpointOutcome {
+  ClientReply reply;
+  std::string request_id;
+  TimeNs reply_time_ns = 0;
+  /// Plant time from the gateway's last step before the submission to the step that gave the reply.
+  TimeNs latency_ns = 0;
+};
+
+/// The state and the operations that a gateway's HTTP and Modbus servers share. The step thread calls only
+/// set_step_time() and post_report(), which take no lock; everything else belongs to the event loop's thread.
+class FrontEnd {
+ public:
+  FrontEnd(const PlantConfig& plant, NodeId gateway, const FrontEndOptions& options);
+
+  void set_step_time(TimeNs time_ns) { step_time_ns_ = time_ns; }
+  /// Discards the report if the queue is full; the requests that it concerns then end as unknown.
+  void post_report(StepReport report);
+
+  /// Runs the tasks up to their first wait, before the event loop starts.
+  void run_ready_tasks() { context_.poll(); }
+  void run_event_loop(const std::stop_token& stop_token);
+  /// Starts a task that never ends. An exception from it terminates the process.
+  void spawn_task(Awaitable<void> task);
+
+  [[nodiscard]] const FrontEndOptions& get_options() const { return options_; }
+  [[nodiscard]] TimeNs get_step_time_ns() const { return step_time_ns_; }
+  [[nodiscard]] const PlantModel& get_model() const { return model_; }
+  [[nodiscard]] const SetpointStatistics& get_statistics() const { return statistics_; }
+  /// Returns a member of the simulator's telemetry, or null if the simulator does not answer.
+  [[nodiscard]] nlohmann::json get_telemetry(const char* key) const { return telemetry_.value(key, nlohmann::json()); }
+
+  /// Has the simulator deliver the request to this gateway's step as an event, and waits for the gateway's reply.
+  [[nodiscard]] Awaitable<SetpointOutcome> submit_setpoint(SetpointSubmission submission);
+  /// Throws as send_simulator_request() and receive_simulator_reply() do.
+  [[nodiscard]] Awaitable<nlohmann::json> call_simulator(SimulatorCommand command, nlohmann::json arguments);
+
+ private:
+  struct PendingRequest {
+    /// attempt_id is 0 until the request has reached a step.
+    ClientRequest request;
+    boost::asio::steady_timer timer;
+    std::optional<ClientReply> reply;
+    std::optional<TimeNs> reply_time_ns;
+  };
+
+  [[nodiscard]] Awaitable<ClientReply> forward_request(std::shared_ptr<PendingRequest> pending,
+                                                       nlohmann::json arguments);
+  [[nodiscard]] Awaitable<void> receive_reports();
+  [[nodiscard]] Awaitable<void> poll_telemetry();
+  void apply_report(StepReport& report);
+
+  const FrontEndOptions& options_;
+  std::atomic<TimeNs> step_time_ns_ = 0;
+  boost::lockfree::spsc_queue<std::shared_ptr<StepReport>, boost::lockfree::capacity<4096>> reports_;
+  PlantModel model_;
+  SetpointStatistics statistics_;
+  nlohmann::json telemetry_ = nlohmann::json::object();
+  boost::asio::io_context context_{1};
+  /// An eventfd.
+  boost::asio::posix::stream_descriptor report_signal_;
+  /// At most one for each connection.
+  std::vector<std::shared_ptr<PendingRequest>> pending_requests_;
+};
+
+[[nodiscard]] Awaitable<void> sleep_for(std::chrono::milliseconds duration);
+
+}  // namespace peerex

@@ -1,0 +1,153 @@
+#include <fmt/format.h>
+
+#include <boost/asio/redirect_error.hpp>
+#include <boost/asio/use_awaitable.hpp>
+#include <boost/beast/http/parser.hpp>
+#include <boost/beast/http/read.hpp>
+#include <boost/beast/http/write.hpp>
+
+#include "core/error.h"
+#include "operator/gateway/http_api.h"
+#include "operator/gateway/servers.h"
+#include "operator/plant/token.h"
+
+namespace peerex {
+namespace {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+
+constexpr std::size_t kMaxHeaderBytes = 16'384;
+constexpr std::size_t kMaxBodyBytes = 4096;
+/// From the end of the previous response to the end of the request.
+constexpr std::chrono::seconds kRequestTimeout{5};
+constexpr std::chrono::seconds kResponseTimeout{30};
+constexpr std::chrono::seconds kLingerTimeout{1};
+
+/// Returns the origins of the plant's consoles as this client names them. Refuses a Host that is a DNS name, because
+/// a foreign site can resolve its own name to this address.
+std::vector<std::string> list_console_origins(const GatewayEndpoints& endpoints, std::string_view host) {
+  const std::string name(host.substr(0, host.find(':')));
+  boost::system::error_code error;
+  const asio::ip::address_v4 address = asio::ip::make_address_v4(name, error);
+  const bool is_local_only = asio::ip::make_address_v4(endpoints.address).is_loopback();
+  if (!boost::beast::iequals(name, "localhost") && (error || (is_local_only && !address.is_loopback()))) {
+    throw HttpError(HttpStatus::forbidden,
+                    fmt::format("Host \"{}\" is neither localhost nor this gateway's IP address", host));
+  }
+  std::vector origins{fmt::format("http://{}", host)};
+  for (int index = 0; index < endpoints.gateway_count; ++index)
+    origins.push_back(fmt::format("http://{}:{}", name, endpoints.http_port + index));
+  return origins;
+}
+
+/// Checks Host and Origin, and adds the response headers that let one gateway's console use the other gateway.
+void check_origin(const GatewayEndpoints& endpoints, const HttpRequest& request, http::fields& headers) {
+  const std::vector<std::string> origins = list_console_origins(endpoints, request[http::field::host]);
+  headers.set("Content-Security-Policy",
+              fmt::format("default-src 'self'; style-src 'self' 'unsafe-inline'; connect-src {}; "
+                          "frame-ancestors 'none'; base-uri 'none'",
+                          fmt::join(origins, " ")));
+  if (request.count(http::field::origin) == 0) return;
+  const std::string_view origin = request[http::field::origin];
+  if (std::ranges::count(origins, origin) == 0)
+    throw HttpError(HttpStatus::forbidden, fmt::format("Origin \"{}\" is not a console of this plant", origin));
+  headers.set(http::field::access_control_allow_origin, origin);
+  headers.set(http::field::access_control_allow_headers, "Authorization, Content-Type");
+}
+
+void check_token(const std::string& token, const HttpRequest& request) {
+  constexpr std::string_view kScheme = "Bearer ";
+  const std::string_view value = request[http::field::authorization];
+  if (!boost::beast::iequals(value.substr(0, kScheme.size()), kScheme) ||
+      !is_same_token(value.substr(kScheme.size()), token)) {
+    throw HttpError(HttpStatus::unauthorized,
+                    "a write needs \"Authorization: Bearer TOKEN\", with the plant directory's operator/token");
+  }
+}
+
+HttpResponse make_error_response(HttpStatus status, std::string_view message) {
+  HttpResponse response = make_json_response({{"error", message}}, status);
+  if (status == HttpStatus::unauthorized) response.set(http::field::www_authenticate, "Bearer");
+  if (status == HttpStatus::method_not_allowed) response.set(http::field::allow, "GET, HEAD, POST, OPTIONS");
+  return response;
+}
+
+HttpResponse make_parse_error_response(const boost::system::error_code& error) {
+  if (error == http::error::body_limit)
+    return make_error_response(HttpStatus::payload_too_large, fmt::format("the body exceeds {} bytes", kMaxBodyBytes));
+  if (error == http::error::header_limit) {
+    return make_error_response(HttpStatus::request_header_fields_too_large,
+                               fmt::format("the header exceeds {} bytes", kMaxHeaderBytes));
+  }
+  return make_error_response(HttpStatus::bad_request, "invalid HTTP request: " + error.message());
+}
+
+Awaitable<HttpResponse> handle_request(FrontEnd& front_end, const HttpRequest& request, WallTime arrival_time,
+                                       http::fields& headers) {
+  try {
+    check_origin(front_end.get_options().endpoints, request, headers);
+    const http::verb method = request.method();
+    if (method == http::verb::options) co_return HttpResponse(HttpStatus::ok, request.version());
+    if (method == http::verb::get || method == http::verb::head) co_return handle_http_read(front_end, request);
+    if (method != http::verb::post) throw HttpError(HttpStatus::method_not_allowed, "expected the method GET or POST");
+    check_token(front_end.get_options().token, request);
+    co_return co_await handle_http_write(front_end, request, arrival_time);
+  } catch (const HttpError& error) {
+    co_return make_error_response(error.status, error.what());
+  } catch (const InputError& error) {
+    co_return make_error_response(HttpStatus::bad_request, error.what());
+  } catch (const std::exception& error) {
+    co_return make_error_response(HttpStatus::internal_server_error, error.what());
+  }
+}
+
+/// Closing a socket that has unread input resets the connection, and the client can then lose the response.
+Awaitable<void> close_gracefully(boost::beast::tcp_stream& stream) {
+  stream.socket().shutdown(asio::socket_base::shutdown_send);
+  stream.expires_after(kLingerTimeout);
+  std::array<char, kMaxHeaderBytes> discarded;
+  for (boost::system::error_code error; !error;)
+    co_await stream.async_read_some(asio::buffer(discarded), asio::redirect_error(asio::use_awaitable, error));
+}
+
+Awaitable<bool> serve_http_request(FrontEnd& front_end, ClientConnection& connection, std::string& receive_buffer) {
+  boost::beast::tcp_stream& stream = connection.stream;
+  http::request_parser<http::string_body> parser;
+  parser.header_limit(kMaxHeaderBytes);
+  parser.body_limit(kMaxBodyBytes);
+  auto buffer = asio::dynamic_buffer(receive_buffer, kMaxHeaderBytes + kMaxBodyBytes);
+  boost::system::error_code error;
+  stream.expires_after(kRequestTimeout);
+  co_await http::async_read_header(stream, buffer, parser, asio::redirect_error(asio::use_awaitable, error));
+  if (!error) co_await http::async_read(stream, buffer, parser, asio::redirect_error(asio::use_awaitable, error));
+  if (error == http::error::end_of_stream || error == boost::beast::error::timeout) co_return false;
+
+  HttpResponse response;
+  http::fields headers;
+  if (error) {
+    response = make_parse_error_response(error);
+  } else {
+    connection.idle_since = WallTime::max();
+    response = co_await handle_request(front_end, parser.get(), connection.get_arrival_time(), headers);
+    connection.idle_since = std::chrono::steady_clock::now();
+  }
+  for (const auto& header : headers) response.set(header.name_string(), header.value());
+  response.set(http::field::cache_control, "no-store");
+  response.set("X-Content-Type-Options", "nosniff");
+  response.keep_alive(!error && parser.get().keep_alive());
+  response.prepare_payload();
+  if (parser.get().method() == http::verb::head) response.body().clear();
+  stream.expires_after(kResponseTimeout);
+  co_await http::async_write(stream, response, asio::use_awaitable);
+  if (!response.keep_alive()) co_await close_gracefully(stream);
+  co_return response.keep_alive();
+}
+
+}  // namespace
+
+void start_http_server(FrontEnd& front_end, int port) {
+  front_end.spawn_task(accept_connections(front_end, port, serve_http_request));
+}
+
+}  // namespace peerex

@@ -1,0 +1,72 @@
+#include "operator/gateway/servers.h"
+
+#include <fmt/core.h>
+#include <netinet/tcp.h>
+
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/redirect_error.hpp>
+#include <boost/asio/use_awaitable.hpp>
+
+namespace peerex {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+
+constexpr std::size_t kMaxConnectionCount = 128;
+constexpr std::chrono::milliseconds kRetryInterval{200};
+
+/// Another program can take the port while the gateway is down. That must not stop the gateway's steps.
+Awaitable<tcp::acceptor> open_acceptor(tcp::endpoint endpoint) {
+  const auto executor = co_await asio::this_coro::executor;
+  for (bool is_first_attempt = true;; is_first_attempt = false) {
+    try {
+      co_return tcp::acceptor(executor, endpoint);
+    } catch (const boost::system::system_error& error) {
+      if (is_first_attempt)
+        fmt::print(stderr, "peerex: cannot listen on port {}: {}; retrying\n", endpoint.port(), error.code().message());
+    }
+    co_await sleep_for(kRetryInterval);
+  }
+}
+
+Awaitable<void> serve_connection(FrontEnd& front_end, ClientConnection& connection, RequestServer serve_request) {
+  connection.stream.socket().set_option(tcp::no_delay(true));
+  std::string receive_buffer;
+  for (bool is_open = true; is_open;) is_open = co_await serve_request(front_end, connection, receive_buffer);
+}
+
+}  // namespace
+
+WallTime ClientConnection::get_arrival_time() {
+  tcp_info information{};
+  socklen_t size = sizeof information;
+  getsockopt(stream.socket().native_handle(), IPPROTO_TCP, TCP_INFO, &information, &size);
+  return std::chrono::steady_clock::now() - std::chrono::milliseconds(information.tcpi_last_data_recv);
+}
+
+Awaitable<void> accept_connections(FrontEnd& front_end, int port, RequestServer serve_request) {
+  const tcp::endpoint endpoint(asio::ip::make_address(front_end.get_options().endpoints.address), port);
+  tcp::acceptor acceptor = co_await open_acceptor(endpoint);
+  std::vector<std::shared_ptr<ClientConnection>> connections;
+  while (true) {
+    boost::system::error_code error;
+    tcp::socket socket = co_await acceptor.async_accept(asio::redirect_error(asio::use_awaitable, error));
+    if (error) {
+      co_await sleep_for(kRetryInterval);
+      continue;
+    }
+    const auto connection = std::make_shared<ClientConnection>(
+        ClientConnection{boost::beast::tcp_stream(std::move(socket)), std::chrono::steady_clock::now()});
+    connections.push_back(connection);
+    asio::co_spawn(acceptor.get_executor(), serve_connection(front_end, *connection, serve_request),
+                   [&connections, connection](const std::exception_ptr&) { std::erase(connections, connection); });
+    if (connections.size() > kMaxConnectionCount) {
+      const auto oldest = std::ranges::min_element(connections, {}, &ClientConnection::idle_since);
+      (*oldest)->stream.close();
+      connections.erase(oldest);
+    }
+  }
+}
+
+}  // namespace peerex

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <boost/beast/core/tcp_stream.hpp>
+
+#include "operator/gateway/front_end.h"
+
+namespace peerex {
+
+void start_http_server(FrontEnd& front_end, int port);
+void start_modbus_server(FrontEnd& front_end, int port);
+
+struct ClientConnection {
+  boost::beast::tcp_stream stream;
+  /// Since when the server has waited for the client; WallTime::max() while the client waits for the server.
+  WallTime idle_since;
+
+  /// Returns when the kernel received the client's latest data, which can be long before this process read it.
+  [[nodiscard]] WallTime get_arrival_time();
+};
+
+/// Serves one request of a connection, and returns whether the connection stays open. An exception closes it.
+using RequestServer = Awaitable<bool> (*)(FrontEnd&, ClientConnection&, std::string& receive_buffer);
+
+/// Listens on `port`, and calls `serve_request` repeatedly for each connection. Beyond the connection limit it closes
+/// the connection that has been idle longest, so idle clients cannot lock others out.
+[[nodiscard]] Awaitable<void> accept_connections(FrontEnd& front_end, int port, RequestServer serve_request);
+
+}  // namespace peerex

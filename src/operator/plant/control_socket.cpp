@@ -1,0 +1,73 @@
+#include "operator/plant/control_socket.h"
+
+#include <fcntl.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/un.h>
+#include <unistd.h>
+
+#include "core/error.h"
+
+namespace peerex {
+namespace {
+
+/// Names the socket through a descriptor of its directory, because sun_path holds only 107 bytes.
+struct SocketAddress {
+  explicit SocketAddress(const PlantDirectory& plant) : directory(open_file(plant.get_state_directory(), O_PATH)) {
+    fmt::format_to(address.sun_path, "/proc/self/fd/{}/control.socket", directory.get());
+  }
+
+  [[nodiscard]] const sockaddr* get_pointer() const { return reinterpret_cast<const sockaddr*>(&address); }
+
+  FileDescriptor directory;
+  sockaddr_un address{AF_UNIX};
+};
+
+FileDescriptor create_socket(int flags) {
+  return FileDescriptor(check_system_call(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | flags, 0), "socket"));
+}
+
+}  // namespace
+
+FileDescriptor open_control_listener(const PlantDirectory& directory) {
+  const SocketAddress name(directory);
+  unlink(name.address.sun_path);
+  FileDescriptor listener = create_socket(SOCK_NONBLOCK);
+  check_system_call(bind(listener.get(), name.get_pointer(), sizeof name.address), "cannot create control.socket");
+  check_system_call(chmod(name.address.sun_path, 0600), "chmod");
+  check_system_call(listen(listener.get(), SOMAXCONN), "listen");
+  return listener;
+}
+
+FileDescriptor send_simulator_request(const PlantDirectory& directory, SimulatorCommand command,
+                                      nlohmann::json arguments, int flags) {
+  arguments["version"] = kControlProtocolVersion;
+  arguments["command"] = get_name(command);
+  const std::string packet = format_json(arguments);
+  const SocketAddress name(directory);
+  FileDescriptor connection = create_socket(flags);
+  check_system_call(connect(connection.get(), name.get_pointer(), sizeof name.address), "cannot reach the simulator");
+  check_system_call(send_control_packet(connection.get(), packet) ? 0 : -1, "cannot send to the simulator");
+  return connection;
+}
+
+nlohmann::json receive_simulator_reply(int connection) {
+  const std::string packet = receive_control_packet(connection).value_or("");
+  if (packet.empty()) throw std::runtime_error("the simulator did not reply");
+  nlohmann::json reply = nlohmann::json::parse(packet);
+  if (reply.contains("error")) throw InputError("{}", reply["error"].get<std::string>());
+  return reply;
+}
+
+bool send_control_packet(int connection, std::string_view packet) {
+  return send(connection, packet.data(), packet.size(), MSG_DONTWAIT | MSG_NOSIGNAL) >= 0;
+}
+
+std::optional<std::string> receive_control_packet(int connection) {
+  std::array<char, kMaxControlPacketBytes> buffer;
+  const ssize_t size = TEMP_FAILURE_RETRY(recv(connection, buffer.data(), buffer.size(), 0));
+  if (size < 0 && errno == EAGAIN) return std::nullopt;
+  return std::string(buffer.data(), std::max<ssize_t>(size, 0));
+}
+
+}  // namespace peerex

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <optional>
+
+#include "operator/plant/plant_directory.h"
+
+// The simulator of a running plant listens on a Unix packet socket that only its user can open. A connection carries
+// one JSON request, whose "command" is a SimulatorCommand, and one JSON reply, which has "error" if it was refused.
+
+namespace peerex {
+
+enum class SimulatorCommand : std::uint8_t { kSetpoint, kFault, kTelemetry, kEcho, kStop };
+constexpr auto get_enum_names(SimulatorCommand) { return make_names("setpoint", "fault", "telemetry", "echo", "stop"); }
+
+inline constexpr int kControlProtocolVersion = 1;
+inline constexpr std::size_t kMaxControlPacketBytes = 196'608;
+
+/// After the reply to kEcho, each packet holds frames: this header, and then `size` bytes of payload.
+struct EchoFrameHeader {
+  TimeNs time_ns = 0;
+  /// Frames that were discarded before this one because the client read too slowly.
+  std::uint32_t skipped_count = 0;
+  std::uint32_t size = 0;
+};
+
+/// Returns a non-blocking listener. Requires the directory's lock.
+[[nodiscard]] FileDescriptor open_control_listener(const PlantDirectory& directory);
+
+/// Connects with the socket type flags `flags`, and sends a request. Throws std::system_error.
+[[nodiscard]] FileDescriptor send_simulator_request(const PlantDirectory& directory, SimulatorCommand command,
+                                                    nlohmann::json arguments = {}, int flags = 0);
+/// Throws InputError if the simulator refused the request, and std::runtime_error if it did not reply.
+nlohmann::json receive_simulator_reply(int connection);
+
+/// Never blocks. Returns false, with errno set, on failure.
+bool send_control_packet(int connection, std::string_view packet);
+/// Returns nullopt if a non-blocking connection has no packet, and an empty string if the connection has ended.
+[[nodiscard]] std::optional<std::string> receive_control_packet(int connection);
+
+/// Serialises `value`, replacing invalid UTF-8, which an error message can quote from its input.
+[[nodiscard]] inline std::string format_json(const nlohmann::json& value) {
+  return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+}  // namespace peerex

@@ -1,0 +1,57 @@
+#include "operator/plant/endpoints.h"
+
+#include <arpa/inet.h>
+#include <sys/un.h>
+
+#include "core/error.h"
+
+namespace peerex {
+namespace {
+
+constexpr int kMaxSearchedPortCount = 200;
+
+template <typename Address>
+FileDescriptor bind_socket(int family, const Address& address) {
+  FileDescriptor descriptor(check_system_call(socket(family, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket"));
+  const int enabled = 1;
+  setsockopt(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled);
+  check_system_call(bind(descriptor.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), "bind");
+  return descriptor;
+}
+
+/// The reservation is an abstract socket name: like a port it belongs to the network namespace and ends with its owner.
+FileDescriptor reserve_port(in_addr address, int port) {
+  sockaddr_un name{AF_UNIX};
+  fmt::format_to(name.sun_path + 1, "peerex-port-{}", port);
+  FileDescriptor reservation = bind_socket(AF_UNIX, name);
+  const FileDescriptor probe = bind_socket(AF_INET, sockaddr_in{AF_INET, htons(port), address});
+  return reservation;
+}
+
+}  // namespace
+
+std::string GatewayEndpoints::format_url(int gateway_index) const {
+  return fmt::format("http://{}:{}/", address, http_port + gateway_index);
+}
+
+int PortReservations::reserve_ports(const GatewayEndpoints& endpoints, int first_port, bool may_search) {
+  in_addr address{};
+  if (inet_pton(AF_INET, endpoints.address.c_str(), &address) != 1)
+    throw InputError("expected an IPv4 address to listen on, got \"{}\"", endpoints.address);
+  for (int port = first_port;; port += endpoints.gateway_count) {
+    const std::size_t previous_count = reservations_.size();
+    try {
+      for (int index = 0; index < endpoints.gateway_count; ++index)
+        reservations_.push_back(reserve_port(address, port + index));
+      return port;
+    } catch (const std::system_error& error) {
+      if (!may_search || error.code() != std::errc::address_in_use || port >= first_port + kMaxSearchedPortCount) {
+        throw InputError("cannot listen on {}:{}: {}", endpoints.address, port + reservations_.size() - previous_count,
+                         error.code().message());
+      }
+      reservations_.resize(previous_count);
+    }
+  }
+}
+
+}  // namespace peerex

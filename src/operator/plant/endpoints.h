@@ -1,0 +1,32 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "core/file.h"
+
+namespace peerex {
+
+/// Where a plant's gateways listen. Gateway n, counted from 0, uses http_port + n and modbus_port + n.
+struct GatewayEndpoints {
+  /// An IPv4 address.
+  std::string address = "127.0.0.1";
+  int http_port = 8470;
+  int modbus_port = 5020;
+  int gateway_count = 0;
+
+  [[nodiscard]] std::string format_url(int gateway_index) const;
+};
+
+/// Keeps other plants off a plant's TCP ports, which are unbound whenever their gateway is down.
+class PortReservations {
+ public:
+  /// Reserves one port for each gateway, consecutively from `first_port` or, if `may_search` is set, from the next
+  /// port at which they are free. Returns the first of them. Throws InputError if there is none.
+  [[nodiscard]] int reserve_ports(const GatewayEndpoints& endpoints, int first_port, bool may_search);
+
+ private:
+  std::vector<FileDescriptor> reservations_;
+};
+
+}  // namespace peerex

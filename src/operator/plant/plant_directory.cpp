@@ -1,0 +1,104 @@
+#include "operator/plant/plant_directory.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <boost/algorithm/string/trim.hpp>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "core/error.h"
+#include "nodes/factory/factory.h"
+#include "operator/plant/token.h"
+#include "runtime/host/data_directory.h"
+
+namespace peerex {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GatewayEndpoints, address, http_port, modbus_port, gateway_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlantState, endpoints, cycle_limit, exit_status)
+
+namespace {
+
+constexpr int kStateFormatVersion = 1;
+constexpr std::size_t kMinTokenBytes = 16;
+/// The node processes of a killed plant hold the lock until the last has exited.
+constexpr std::chrono::seconds kLockTimeout{3};
+
+}  // namespace
+
+FileDescriptor PlantDirectory::acquire_lock() const try {
+  if (!has_state() && exists(path_ / "replay.toml"))
+    throw InputError("directory {} holds the results of `peerex run`; choose another", path_.string());
+  create_directories(get_state_directory());
+  FileDescriptor lock = open_file(get_state_directory(), O_RDONLY | O_DIRECTORY);
+  const auto deadline = std::chrono::steady_clock::now() + kLockTimeout;
+  while (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (std::chrono::steady_clock::now() > deadline)
+      throw InputError("a plant is already running in {}; `peerex down` stops it", path_.string());
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  }
+  return lock;
+} catch (const std::system_error& error) {
+  throw InputError("cannot use directory {}: {}", path_.string(), error.code().message());
+}
+
+bool PlantDirectory::is_running() const {
+  return has_state() && flock(open_file(get_state_directory(), O_RDONLY).get(), LOCK_SH | LOCK_NB) != 0;
+}
+
+void PlantDirectory::require_running() const {
+  if (!is_running())
+    throw InputError("no plant is running in {}; start one with `peerex up`, or pass --directory", path_.string());
+}
+
+void PlantDirectory::wait_until_stopped() const {
+  check_system_call(flock(open_file(get_state_directory(), O_RDONLY).get(), LOCK_SH), "flock");
+}
+
+bool PlantDirectory::has_state() const { return exists(get_state_path()); }
+
+PlantState PlantDirectory::read_state() const try {
+  if (!has_state()) throw InputError("directory {} holds no plant; pass --directory", path_.string());
+  const auto state = nlohmann::json::parse(read_file(get_state_path()));
+  if (state.at("format_version") != kStateFormatVersion) {
+    throw InputError("{}: expected format_version {}, got {}", get_state_path().string(), kStateFormatVersion,
+                     state["format_version"].dump());
+  }
+  return state;
+} catch (const nlohmann::json::exception& error) {
+  throw InputError("{}: {}", get_state_path().string(), error.what());
+}
+
+void PlantDirectory::write_state(const PlantState& state) const {
+  nlohmann::json document = state;
+  document["format_version"] = kStateFormatVersion;
+  replace_file(get_state_path(), document.dump(1) + '\n');
+  sync_directory(get_state_directory());
+}
+
+std::string PlantDirectory::load_token() const {
+  if (!exists(get_token_path())) replace_file(get_token_path(), generate_token() + '\n', 0600);
+  std::string token = boost::algorithm::trim_copy(read_file(get_token_path()));
+  if (token.size() < kMinTokenBytes) {
+    throw InputError("{}: expected at least {} characters; delete the file to get a new token",
+                     get_token_path().string(), kMinTokenBytes);
+  }
+  return token;
+}
+
+std::vector<Setpoint> PlantDirectory::read_stored_setpoints(const PlantConfig& plant) const {
+  std::vector<Setpoint> setpoints;
+  for (int unit = 0; unit < plant.layout.unit_count; ++unit) {
+    Setpoint& newest = setpoints.emplace_back(Setpoint{.value_pu = plant.units[unit].generator.setpoint_pu});
+    for (int index = 0; index < plant.layout.controllers_per_unit; ++index) {
+      const NodeId node = plant.layout.get_node(NodeRole::kController, unit, index);
+      const std::filesystem::path path = get_node_directory(plant.layout, node) / kSetpointStorePath;
+      const std::string content = exists(path) ? read_file(path) : "";
+      const std::optional<Setpoint> stored = decode_stored_setpoint(std::as_bytes(std::span(content)));
+      if (stored && stored->version >= newest.version) newest = *stored;
+    }
+  }
+  return setpoints;
+}
+
+}  // namespace peerex

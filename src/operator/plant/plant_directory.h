@@ -1,0 +1,62 @@
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "config/plant.h"
+#include "core/setpoint.h"
+#include "operator/plant/endpoints.h"
+
+namespace peerex {
+
+/// The content of plant.json.
+struct PlantState {
+  GatewayEndpoints endpoints;
+  /// No run in the directory has reached this cycle, however it ended.
+  Cycle cycle_limit = 0;
+  /// Of the latest run: 3, no verdict, until it has been checked.
+  int exit_status = 3;
+};
+
+/// The run directory of a plant that keeps running, with the files that outlive one run.
+class PlantDirectory {
+ public:
+  explicit PlantDirectory(std::filesystem::path path) : path_(std::move(path)) {}
+
+  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+  /// The plant's scenario without its events.
+  [[nodiscard]] std::filesystem::path get_scenario_path() const { return get_state_directory() / "scenario.toml"; }
+  [[nodiscard]] std::filesystem::path get_log_path() const { return get_state_directory() / "log"; }
+  [[nodiscard]] std::filesystem::path get_token_path() const { return get_state_directory() / "token"; }
+  [[nodiscard]] std::filesystem::path get_state_directory() const { return path_ / "operator"; }
+  [[nodiscard]] std::filesystem::path get_node_directory(const Layout& layout, NodeId node) const {
+    return path_ / "nodes" / layout.get_node_name(node);
+  }
+
+  /// Creates the directory and marks the plant as running until every process has closed the returned descriptor.
+  /// Throws InputError if a plant runs there, or if the directory holds the results of `peerex run`.
+  [[nodiscard]] FileDescriptor acquire_lock() const;
+  [[nodiscard]] bool is_running() const;
+  /// Throws InputError unless the plant is running.
+  void require_running() const;
+  void wait_until_stopped() const;
+
+  [[nodiscard]] bool has_state() const;
+  /// Throws InputError if the file is missing or invalid.
+  [[nodiscard]] PlantState read_state() const;
+  /// The new state is durable on return.
+  void write_state(const PlantState& state) const;
+
+  /// Returns the token for HTTP writes, which it generates if the file is missing.
+  [[nodiscard]] std::string load_token() const;
+
+  /// Returns for each unit the highest version in its controllers' stores, or the plant file's setpoint.
+  [[nodiscard]] std::vector<Setpoint> read_stored_setpoints(const PlantConfig& plant) const;
+
+ private:
+  [[nodiscard]] std::filesystem::path get_state_path() const { return get_state_directory() / "plant.json"; }
+
+  std::filesystem::path path_;
+};
+
+}  // namespace peerex

@@ -1,0 +1,23 @@
+#include "operator/plant/token.h"
+
+#include <fmt/format.h>
+#include <sodium.h>
+
+#include <array>
+
+#include "core/error.h"
+
+namespace peerex {
+
+std::string generate_token() {
+  check_system_call(sodium_init(), "sodium_init");
+  std::array<std::uint8_t, 16> bytes{};
+  randombytes_buf(bytes.data(), bytes.size());
+  return fmt::format("{:02x}", fmt::join(bytes, ""));
+}
+
+bool is_same_token(std::string_view first, std::string_view second) {
+  return first.size() == second.size() && sodium_memcmp(first.data(), second.data(), first.size()) == 0;
+}
+
+}  // namespace peerex

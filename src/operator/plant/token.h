@@ -1,0 +1,14 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace peerex {
+
+/// Returns 128 random bits as hexadecimal digits, for access tokens and request ids.
+[[nodiscard]] std::string generate_token();
+
+/// Takes the same time wherever two tokens of one length differ.
+[[nodiscard]] bool is_same_token(std::string_view first, std::string_view second);
+
+}  // namespace peerex

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <chrono>
+
+#include "operator/plant/control_socket.h"
+#include "operator/service/echo_server.h"
+#include "operator/service/network_sampler.h"
+
+namespace peerex {
+
+/// The simulator's end of the control socket during one run.
+class SimulatorService {
+ public:
+  /// `scenario` and `listener` outlive the service.
+  SimulatorService(const Scenario& scenario, const FileDescriptor& listener);
+
+  /// Answers the waiting requests without blocking. Call it from SimulationOptions::on_cycle.
+  void serve_requests(SimulationControl& control);
+
+  [[nodiscard]] bool is_stop_requested() const { return is_stop_requested_; }
+  /// The scenario's events and the injected ones.
+  [[nodiscard]] std::size_t get_event_count() const { return event_count_; }
+  /// Returns the events that are active or still to come at `time_ns`, with their times counted from it.
+  [[nodiscard]] std::vector<Event> list_remaining_events(TimeNs time_ns) const;
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  struct Connection {
+    FileDescriptor socket;
+    Clock::time_point deadline;
+  };
+
+  /// Returns false while the connection's request is still to come.
+  bool serve_connection(SimulationControl& control, Connection& connection);
+  /// Returns the reply. Takes `socket` if the connection stays open.
+  std::string handle_request(SimulationControl& control, const nlohmann::json& request, FileDescriptor& socket);
+  nlohmann::json inject_setpoint(SimulationControl& control, const nlohmann::json& request);
+  nlohmann::json inject_fault(SimulationControl& control, const nlohmann::json& request);
+  [[nodiscard]] EchoServer::Filter parse_echo_filter(const nlohmann::json& request) const;
+  [[nodiscard]] nlohmann::json describe_faults(std::span<const Event> events) const;
+  void update_telemetry(SimulationControl& control);
+
+  const PlantConfig& plant_;
+  const FileDescriptor& listener_;
+  std::vector<Connection> connections_;
+  EchoServer echo_server_;
+  /// Scripted events and injected faults that had not ended at the last telemetry update.
+  std::vector<Event> open_events_;
+  std::size_t event_count_;
+  bool is_stop_requested_ = false;
+  std::array<NetworkSampler, kLanCount> samplers_;
+  Clock::time_point telemetry_wall_time_ = Clock::now();
+  TimeNs telemetry_time_ns_;
+  std::string telemetry_;
+};
+
+}  // namespace peerex

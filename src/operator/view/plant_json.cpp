@@ -1,0 +1,155 @@
+#include "operator/view/plant_json.h"
+
+#include <fmt/format.h>
+
+#include "core/machine_observation.h"
+
+namespace peerex {
+namespace {
+
+using nlohmann::json;
+
+json list_limiters(std::uint8_t limiter_mask) {
+  json names = json::array();
+  for (std::size_t index = 0; index < get_enum_names(Limiter{}).size(); ++index) {
+    if (limiter_mask >> index & 1) names.push_back(get_name(static_cast<Limiter>(index)));
+  }
+  return names;
+}
+
+json describe_detail(const ControllerStatus& status) {
+  return {{"state", get_name(status.state)},
+          {"command", status.state == ControllerState::kDriving ? json(widen_float(status.command)) : json()},
+          {"setpoint", describe_setpoint(status.setpoint)},
+          {"voltage_pu", widen_float(status.measurement.voltage_pu)},
+          {"peer_count", std::popcount(status.peer_mask)},
+          {"sensor_count", std::popcount(status.sensor_mask)}};
+}
+
+json describe_detail(const Sample& sample) { return describe_sample(sample); }
+
+json describe_detail(const BridgeStatus& status) {
+  return {{"state", status.hold_reason == HoldReason::kNone ? "firing" : "holding"},
+          {"hold_reason", get_name(status.hold_reason)},
+          {"command", widen_float(status.command)},
+          {"current_pu", widen_float(status.current_pu)},
+          {"controller_count", std::popcount(status.heard_mask)}};
+}
+
+json describe_node(const PlantModel& model, NodeId node) {
+  const PlantConfig& plant = model.get_plant();
+  const std::optional<std::int64_t> age_cycles = model.get_view().nodes[node].age_cycles;
+  return {{"name", plant.layout.get_node_name(node)},
+          {"stale", model.is_node_stale(node)},
+          {"age_ms", age_cycles ? json(to_ms(*age_cycles * from_us(plant.timing.cycle_us))) : json()}};
+}
+
+template <typename Status>
+json describe_nodes(const PlantModel& model, const std::vector<RoleView<Status>>& nodes) {
+  json rows = json::array();
+  for (const RoleView<Status>& node : nodes) {
+    json& row = rows.emplace_back(describe_node(model, node.node));
+    if (node.status) row.update(describe_detail(*node.status));
+  }
+  return rows;
+}
+
+json describe_unit_summary(const PlantModel& model, UnitId unit) {
+  const UnitSummary summary = model.summarize_unit(unit);
+  const std::optional<ControllerStatus>& status = summary.status;
+  return {{"name", get_unit_name(unit)},
+          {"stale", summary.is_stale},
+          {"setpoint", status ? describe_setpoint(status->setpoint) : json()},
+          {"measurement", status ? describe_sample(status->measurement) : json()},
+          {"limiters", list_limiters(status ? status->limiter_mask : 0)},
+          {"driving_controller_count", summary.driving_controller_count},
+          {"valid_sensor_count", summary.valid_sensor_count},
+          {"firing_bridge_count", summary.firing_bridge_count},
+          {"alarm_count", summary.alarm_count}};
+}
+
+json describe_alarm_key(const Layout& layout, const AlarmKey& key) {
+  return {{"alarm", get_name(key.alarm)},
+          {"subject", layout.get_node_name(key.subject)},
+          {"lan", key.alarm == Alarm::kPathDown ? json(key.lan == 0 ? "a" : "b") : json()}};
+}
+
+}  // namespace
+
+double widen_float(float value) { return std::strtod(fmt::to_string(value).c_str(), nullptr); }
+
+json describe_sample(const Sample& sample) {
+  return {{"voltage_pu", widen_float(sample.voltage_pu)},
+          {"active_power_pu", widen_float(sample.active_power_pu)},
+          {"reactive_power_pu", widen_float(sample.reactive_power_pu)},
+          {"field_current_pu", widen_float(sample.field_current_pu)},
+          {"field_voltage_pu", widen_float(sample.field_voltage_pu)},
+          {"speed_deviation_pu", widen_float(sample.speed_deviation_pu)},
+          {"breaker_closed", Measurement{.breaker_closed = sample.breaker_closed}.is_breaker_closed()}};
+}
+
+json describe_setpoint(const Setpoint& setpoint) {
+  return {{"mode", get_name(setpoint.mode)}, {"value_pu", setpoint.value_pu}, {"version", setpoint.version}};
+}
+
+std::string describe_setpoint_limits(const RegulatorConfig& config, ControlMode mode) {
+  switch (mode) {
+    case ControlMode::kVoltage:
+      return fmt::format("{} to {}", config.setpoint_min_pu, config.setpoint_max_pu);
+    case ControlMode::kFieldCurrent:
+      return fmt::format("0 to {}", config.field_setpoint_max_pu);
+    case ControlMode::kReactivePower:
+      return fmt::format("-{0} to {0}", config.reactive_setpoint_max_pu);
+    case ControlMode::kPowerFactor:
+      return fmt::format("{0} to 1, or -1 to -{0}", config.power_factor_min);
+    case ControlMode::kOff:
+      break;
+  }
+  return "any finite number";
+}
+
+json describe_plant_status(const PlantModel& model) {
+  const Layout& layout = model.get_plant().layout;
+  json status{{"gateway", layout.get_node_name(model.get_gateway())},
+              {"alarm_count", model.get_alarms().size()},
+              {"controllers_per_unit", layout.controllers_per_unit},
+              {"sensors_per_unit", layout.sensors_per_unit},
+              {"bridges_per_unit", layout.bridges_per_unit}};
+  for (int unit = 0; unit < layout.unit_count; ++unit) status["units"].push_back(describe_unit_summary(model, unit));
+  status["stale"] = std::all_of(status["units"].begin(), status["units"].end(),
+                                [](const json& unit) { return unit["stale"].get<bool>(); });
+  for (int node = layout.get_node(NodeRole::kGateway, kNoUnit, 0); node < layout.get_node_count(); ++node)
+    status["station_nodes"].push_back(describe_node(model, node));
+  return status;
+}
+
+json describe_unit_status(const PlantModel& model, UnitId unit) {
+  const UnitView& view = model.get_view().units[unit];
+  json status = describe_unit_summary(model, unit);
+  status["controllers"] = describe_nodes(model, view.controllers);
+  status["sensors"] = describe_nodes(model, view.sensors);
+  status["bridges"] = describe_nodes(model, view.bridges);
+  for (const std::string_view mode : get_enum_names(ControlMode{})) {
+    status["setpoint_limits"][mode] =
+        describe_setpoint_limits(model.get_plant().units[unit].regulator, *parse_enum<ControlMode>(mode));
+  }
+  return status;
+}
+
+json describe_alarms(const PlantModel& model) {
+  const Layout& layout = model.get_plant().layout;
+  json alarms{{"stale", model.is_view_stale()}, {"active", json::array()}, {"log", json::array()}};
+  for (const auto& [key, group] : model.get_alarms()) {
+    json& row = alarms["active"].emplace_back(describe_alarm_key(layout, key));
+    row["since_ms"] = to_ms(group.since_ns);
+    row["observers"] = layout.get_node_names(group.observers);
+  }
+  for (const AlarmLogEntry& entry : model.get_alarm_log()) {
+    json& row = alarms["log"].emplace_back(describe_alarm_key(layout, entry.key));
+    row["plant_ms"] = to_ms(entry.time_ns);
+    row["active"] = entry.is_active;
+  }
+  return alarms;
+}
+
+}  // namespace peerex

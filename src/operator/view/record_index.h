@@ -1,0 +1,36 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "nodes/archive/catalog_entry.h"
+#include "operator/plant/plant_directory.h"
+
+namespace peerex {
+
+/// The records in the archives' index files at the time of construction. It only reads.
+class RecordIndex {
+ public:
+  /// `plant` outlives the index.
+  RecordIndex(const PlantDirectory& directory, const PlantConfig& plant);
+
+  /// Lists at most `limit` records from position `offset`, newest trigger first, each in its best state on any archive.
+  [[nodiscard]] nlohmann::json list_records(std::optional<UnitId> unit, std::size_t offset, std::size_t limit) const;
+
+  /// Returns the file NAME.cfg or NAME.dat of a complete record, from an archive whose data matches its checksum.
+  [[nodiscard]] std::optional<std::string> read_record_file(const std::filesystem::path& file_name) const;
+
+ private:
+  struct Copy {
+    CatalogEntry entry;
+    int archive_index;
+  };
+
+  [[nodiscard]] std::filesystem::path get_relative_path(const RecordKey& key) const;
+
+  const PlantConfig& plant_;
+  std::vector<std::filesystem::path> archive_directories_;
+  /// In listing order; of the copies of one record, the best comes first.
+  std::vector<Copy> copies_;
+};
+
+}  // namespace peerex

@@ -1,0 +1,53 @@
+"""Drives the console in headless Chromium."""
+
+from contextlib import contextmanager
+from pathlib import Path
+
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.common.by import By
+
+from program import wait_until
+from running_plant import TIMEOUT_S
+
+
+class Console:
+    def __init__(self, driver):
+        self.driver = driver
+
+    def find_element(self, selector):
+        return wait_until(lambda: self.driver.find_elements(By.CSS_SELECTOR, selector))[0]
+
+    def read_texts(self, selector):
+        script = "return [...document.querySelectorAll(arguments[0])].map((element) => element.innerText)"
+        return self.driver.execute_script(script, selector)
+
+    def wait_for_text(self, selector, *parts):
+        """Waits until one element that matches `selector` contains all `parts`."""
+        wait_until(lambda: any(all(part in text for part in parts) for text in self.read_texts(selector)), TIMEOUT_S)
+
+    def open_page(self, route):
+        self.driver.execute_script("location.hash = arguments[0]", f"#/{route}")
+
+    def enter_setpoint(self, text):
+        self.wait_for_text("form", "Allowed")
+        self.find_element("#setpoint-value").clear()
+        self.find_element("#setpoint-value").send_keys(text)
+        self.find_element("#setpoint-submit").click()
+
+    def confirm_write(self):
+        self.find_element("#confirm").click()
+
+
+@contextmanager
+def open_console(url):
+    """Downloads go to the current directory. No name resolves, so the console must need no other host."""
+    options = webdriver.ChromeOptions()
+    for argument in ["--headless=new", "--no-sandbox", "--no-proxy-server", "--window-size=1500,1100",
+                     "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"]:
+        options.add_argument(argument)
+    options.add_experimental_option("prefs", {"download.default_directory": str(Path.cwd())})
+    with webdriver.Chrome(service=Service("/usr/bin/chromedriver"), options=options) as driver:
+        driver.get(url)
+        yield Console(driver)
+        assert [entry for entry in driver.get_log("browser") if entry["source"] in ("javascript", "security")] == []

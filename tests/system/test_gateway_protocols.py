@@ -1,0 +1,135 @@
+"""The gateways' HTTP and Modbus servers: results, refusals and access checks."""
+
+import json
+import socket
+import struct
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from background import compute_inprocess_digest, read_replay_events, read_report
+from program import wait_until
+from running_plant import SMALL_PLANT, start_plant
+
+SETPOINT = "units/u01/setpoint"
+
+
+def encode_float(value):
+    return list(struct.unpack(">2H", struct.pack(">f", value)))
+
+
+@pytest.fixture
+def unchanged_plant():
+    """Yields a plant, and then asserts that its history is that of a plant with no clients."""
+    with start_plant(*SMALL_PLANT, "--allow-modbus-writes") as plant:
+        yield plant
+        plant.run_command("down")
+    assert read_replay_events("plant") == []
+    assert read_report("plant")["metrics"]["missed_cycle_count"] == 0
+    assert compute_inprocess_digest("plant/replay.toml") == read_report("plant")["digest"]
+
+
+def test_invalid_http_requests_are_refused(unchanged_plant):
+    Path("large.json").write_text(json.dumps({"value_pu": 1, "request_id": "x" * 500_000}))
+    for path, body, expected_status, expected_text in [
+        (SETPOINT, '{"value_pu": NaN}', 400, "not valid JSON"),
+        (SETPOINT, '{"value_pu": 1e999}', 400, "overflow"),
+        (SETPOINT, '{"value_pu": null}', 422, "invalid_value"),
+        (SETPOINT, '{"value_pu": 1.5}', 422, "mode voltage accepts"),
+        (SETPOINT, '{"value_pu": "1.0"}', 400, "expected a number"),
+        (SETPOINT, '{"value": 1}', 400, "unknown key"),
+        (SETPOINT, '{"mode": "reactive_power"}', 400, "value_pu is required"),
+        (SETPOINT, '{"value_pu": 1, "mode": "volt"}', 400, "expected one of voltage"),
+        (SETPOINT, '{"value_pu": 1, "request_id": "a\\nb"}', 400, "printable"),
+        (SETPOINT, "@large.json", 413, "exceeds 4096 bytes"),
+        ("units/u03/setpoint", '{"value_pu": 1}', 404, "u01 to u02"),
+        ("faults", '{"type": "pause", "target": "u09.c1"}', 400, "did you mean"),
+        ("faults", '{"type": "pause", "target": ' + "[" * 2000 + "]" * 2000 + "}", 400, "error"),
+        ("faults", '{"type": "pause", "target": "*", "repeat_count": 999, "repeat_interval_ms": 1}', 400, "limit"),
+    ]:
+        status, text = unchanged_plant.run_curl(path, "--data", body)
+        assert status == expected_status and expected_text in text, (body, text)
+    assert unchanged_plant.run_curl("status", "--header", "X-Padding: " + "x" * 20_000)[0] == 431
+    assert unchanged_plant.run_curl("records?limit=-1")[0] == 400
+    assert unchanged_plant.run_curl("records/../../../operator/token", "--path-as-is")[0] == 404
+
+
+def test_http_checks_token_host_and_origin(unchanged_plant):
+    plant = unchanged_plant
+    assert Path("plant/operator/token").stat().st_mode & 0o077 == 0
+    for path, body in [(SETPOINT, '{"value_pu": 1.001}'), ("faults", '{"type": "pause", "target": "u01.c1"}')]:
+        assert plant.run_curl(path, "--data", body, token="0" * 32)[0] == 401
+        for header, expected_status in [("Authorization:", 401), ("Host: plant.example", 403), ("Origin: null", 403),
+                                        ("Origin: http://plant.example", 403), ("Origin: http://127.0.0.1:1", 403)]:
+            assert plant.run_curl(path, "--data", body, "--header", header)[0] == expected_status, header
+    assert plant.run_curl("status", "--header", "Host: plant.example")[0] == 403
+    assert plant.run_curl("status", "--header", "Host: localhost:9000", "--header", "Authorization:")[0] == 200
+
+
+def test_invalid_modbus_requests_are_refused(unchanged_plant):
+    with unchanged_plant.connect_modbus() as client:
+        for value in [float("nan"), float("inf"), 1.5]:
+            assert client.write_registers(0, encode_float(value), slave=1).exception_code == 3
+        assert client.write_register(0, encode_float(1)[0], slave=1).exception_code == 2
+        for address, registers in [(0, [0x3F80]), (1, [0]), (1, [0x3F80, 0]), (0, [0x3F80, 0] * 2), (10, [0, 0])]:
+            assert client.write_registers(address, registers, slave=1).exception_code == 2
+        assert client.read_input_registers(27, 2, slave=1).exception_code == 2
+        assert client.read_coils(0, 1, slave=1).exception_code == 1
+        assert client.read_input_registers(0, 2, slave=3).exception_code == 10
+        assert client.read_holding_registers(0, 2, slave=2).registers == encode_float(1)
+
+
+def test_slow_and_idle_clients_time_out_and_lock_nobody_out(unchanged_plant):
+    plant = unchanged_plant
+    with ExitStack() as stack:
+        def open_connection(port, data=b""):
+            connection = stack.enter_context(socket.create_connection(("127.0.0.1", port), timeout=30))
+            connection.sendall(data)
+            return connection
+
+        http_connections = [open_connection(plant.http_port) for _ in range(150)]
+        modbus_connections = [open_connection(plant.modbus_port) for _ in range(150)]
+        slow_connections = [
+            open_connection(plant.http_port, b"GET /api/v1/sta"),
+            open_connection(plant.http_port, b"POST /api/v1/faults HTTP/1.1\r\nContent-Length: 9\r\n\r\n{"),
+            open_connection(plant.modbus_port, bytes.fromhex("0001 0000 000b 01 10 0000 0002 04 3f80")),
+            open_connection(plant.modbus_port, bytes.fromhex("0001 0000 ffff")),
+        ]
+        plant.wait_for_time(plant.fetch_json("status")["plant_ms"] + 50)
+        with plant.connect_modbus() as client:
+            assert not client.read_input_registers(0, 2, slave=1).isError()
+        for connection in [*slow_connections, *http_connections, modbus_connections[0]]:
+            assert connection.recv(1) == b""
+
+
+def test_modbus_is_read_only_by_default_and_marks_stale_values():
+    with start_plant(*SMALL_PLANT) as plant, plant.connect_modbus() as client:
+        assert client.write_registers(0, encode_float(1.002), slave=1).exception_code == 1
+        assert client.read_holding_registers(0, 2, slave=1).registers == encode_float(1)
+        plant.inject_fault("isolate", "gateway1")
+        wait_until(lambda: client.read_input_registers(21, 1, slave=1).registers == [1])
+        assert client.read_input_registers(0, 2, slave=1).registers == encode_float(float("nan"))
+
+
+def test_refused_and_unknown_are_distinct_and_counted():
+    with start_plant(*SMALL_PLANT, "--allow-modbus-writes") as plant, plant.connect_modbus() as client:
+        request = {"value_pu": 1.001, "request_id": "first"}
+        version = plant.send_request(SETPOINT, request)[1]["version"]
+        assert plant.send_request(SETPOINT, request, 1)[1]["version"] == version
+        assert plant.send_request(SETPOINT, {**request, "value_pu": 1.002})[0] == 409
+
+        plant.inject_fault("crash", "u01.c[12]")
+        plant.wait_for_time(plant.inject_fault("disk_fault", "u02.c*", "mode=sync_error"))
+        for unit, expected_result, http_status, exception_code, exit_status in [(1, "refused", 503, 6, 1),
+                                                                                (2, "unknown", 504, 11, 3)]:
+            status, reply = plant.send_request(f"units/u0{unit}/setpoint", {"value_pu": 1.002})
+            assert (status, reply["result"]) == (http_status, expected_result)
+            assert client.write_registers(0, encode_float(1.002), slave=unit).exception_code == exception_code
+            assert expected_result in plant.run_command("setpoint", f"u0{unit}", 1, expected_status=exit_status).stderr
+
+        metrics = dict(line.rsplit(" ", 1) for line in plant.run_curl("/metrics")[1].splitlines())
+        assert float(metrics['peerex_setpoint_requests_total{result="refused"}']) == 4
+        assert float(metrics["peerex_setpoint_latency_seconds_count"]) == 1
+        assert float(metrics['peerex_unit_voltage_pu{unit="u02"}']) == pytest.approx(1, 0.01)
+        assert 0 < float(metrics['peerex_control_latency_max_seconds{lan="a"}']) <= 400e-6

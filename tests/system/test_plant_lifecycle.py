@@ -1,0 +1,173 @@
+"""`up` and `down`, what survives them, and the commands that act on a running plant."""
+
+import json
+import os
+import signal
+import socket
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from background import compute_inprocess_digest, read_replay_events, read_report, start_peerex, wait_for_exit
+from browser import open_console
+from program import run_peerex, wait_until, write_scenario
+from running_plant import SHORT_RECORDS, SMALL_PLANT, start_plant
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_setpoints_and_records_survive_a_restart(is_killed):
+    # Plant time that runs ahead of the wall clock must not be used twice either.
+    with start_plant(*SMALL_PLANT, *SHORT_RECORDS, "--set", "timing.first_cycle=9000000000000") as plant:
+        plant.inject_fault("trigger_record", "u01", "at_ms=100")
+        records = plant.wait_for_records("u01", 6)
+        plant.run_command("records", "--download", records[0]["name"])
+        plant.run_command("setpoint", "u02", -0.05, "--mode", "reactive_power")
+        version = plant.send_request("units/u01/setpoint", {"value_pu": 1.004})[1]["version"]
+        plant.kill_processes() if is_killed else plant.run_command("down")
+
+    with start_plant("--jobs", 1) as plant:
+        first, second = (unit["setpoint"] for unit in plant.read_status()["units"])
+        assert first == {"mode": "voltage", "value_pu": 1.004, "version": version}
+        assert (second["mode"], second["value_pu"]) == ("reactive_power", -0.05)
+        plant.run_curl(f"records/{records[0]['name']}.dat", "--output", "second.dat")
+        assert Path("second.dat").read_bytes() == Path(records[0]["name"] + ".dat").read_bytes()
+        plant.inject_fault("trigger_record", "u01")
+        assert plant.wait_for_records("u01", 12)[6:] == records
+        assert plant.send_request("units/u01/setpoint", {"value_pu": 1.002})[1]["version"] > version
+        plant.run_command("down")
+
+
+def test_download_skips_a_damaged_copy():
+    with start_plant(*SMALL_PLANT, *SHORT_RECORDS) as plant:
+        plant.inject_fault("trigger_record", "u01")
+        name = plant.wait_for_records("u01", 6)[0]["name"]
+        plant.wait_for_time(plant.read_status()["plant_ms"] + 100)
+        first_copy, second_copy = sorted(plant.directory.glob(f"nodes/archive*/records/{name}.dat"))
+        for damaged_copy, intact_copy in [(first_copy, second_copy), (second_copy, first_copy)]:
+            content = intact_copy.read_bytes()
+            damaged_copy.write_bytes(content[::-1])
+            plant.run_curl(f"records/{name}.dat", "--output", "download.dat")
+            assert Path("download.dat").read_bytes() == content
+            damaged_copy.write_bytes(content)
+        first_copy.write_bytes(content[:-24])
+        second_copy.unlink()
+        assert "intact copy" in plant.run_command("records", "--download", name, expected_status=2).stderr
+
+
+def test_replay_repeats_outside_requests_and_faults():
+    with start_plant(*SMALL_PLANT, *SHORT_RECORDS) as plant:
+        plant.run_command("setpoint", "u01", 1.003, "--request-id", 'a "quoted" \\ id')
+        plant.inject_fault("crash", "u01.c1", "u02.c2", "disk=empty", "duration_ms=30")
+        lines = plant.run_command("echo", "command", "--node", "u01.c3", "--count", 20).stdout.splitlines()
+        plant.wait_for_time(plant.inject_fault("grid_fault", "reactance_pu=0.1", "duration_ms=50") + 100)
+        assert "PASS" in plant.run_command("down").stdout.upper()
+
+    frames = [json.loads(line) for line in lines]
+    assert [frame["cycle"] - frames[0]["cycle"] for frame in frames] == list(range(20))
+    assert {(frame["source"], frame["message"]["setpoint"]["value_pu"]) for frame in frames} == {("u01.c3", 1.003)}
+    assert [event["type"] for event in read_replay_events("plant")] == ["setpoint", "crash", "crash", "grid_fault"]
+    assert compute_inprocess_digest("plant/replay.toml") == read_report("plant")["digest"]
+
+
+@pytest.mark.parametrize("fault", ["crash", "pause", "isolate"])
+def test_commands_fail_over_to_the_other_gateway(fault):
+    with start_plant(*SMALL_PLANT, *SHORT_RECORDS) as plant:
+        plant.inject_fault(fault, "gateway1")
+        wait_until(lambda: plant.read_status()["gateway"] == "gateway2")
+        assert "acknowledged" in plant.run_command("setpoint", "u02", 1.002).stdout
+        assert "1.0020" in plant.run_command("status", "u02").stdout
+        plant.inject_fault("trigger_record", "u02")
+        assert plant.wait_for_records("u02", 6)[0]["name"] in plant.run_command("records").stdout
+        plant.run_command("down")
+
+
+def test_console_fails_over_and_marks_stale_data():
+    with start_plant(*SMALL_PLANT) as plant, open_console(plant.get_url("/#/unit/u01")) as console:
+        console.wait_for_text("#connection", "gateway1")
+        console.enter_setpoint("1,002")
+        console.find_element("#token").send_keys(plant.token)
+        plant.signal_node("gateway1", signal.SIGKILL)
+        console.confirm_write()
+        console.wait_for_text("#setpoint-result", "Acknowledged", "1.002")
+        console.wait_for_text("#connection", "gateway2")
+        console.enter_setpoint("7")
+        console.confirm_write()
+        console.wait_for_text("#setpoint-result", "Refused", "invalid_value")
+
+        # The gateway still answers while the simulator is stopped, but with old values.
+        os.kill(plant.process_id, signal.SIGSTOP)
+        console.wait_for_text("#banner", "STALE DATA", "current status")
+        os.kill(plant.process_id, signal.SIGCONT)
+        plant.signal_node("gateway2", signal.SIGKILL)
+        console.wait_for_text("#banner", "STALE DATA", "No gateway answers")
+        assert "no gateway answers" in plant.run_command("status", expected_status=3).stderr
+        plant.run_command("down")
+
+
+def test_request_that_waited_in_a_paused_gateway_does_not_replace_a_newer_one():
+    with start_plant(*SMALL_PLANT) as plant, ThreadPoolExecutor() as executor:
+        plant.signal_node("gateway1", signal.SIGSTOP)
+        wait_until(lambda: read_replay_events("plant"))
+        old_request = executor.submit(plant.send_request, "units/u01/setpoint", {"value_pu": 1.001})
+        time.sleep(2)
+        assert plant.send_request("units/u01/setpoint", {"value_pu": 1.002}, 1)[0] == 200
+        plant.signal_node("gateway1", signal.SIGCONT)
+        status, reply = old_request.result()
+        assert (status, reply["result"], reply["reason"]) == (503, "refused", "timeout")
+        plant.run_command("down")
+    assert [row["value_pu"] for row in plant.export_table("setpoints")] == ["1.002"]
+
+
+def test_event_limit_starts_a_new_run_that_keeps_setpoints_and_faults():
+    with start_plant(*SMALL_PLANT, "--max-events", 3) as plant:
+        plant.inject_fault("crash", "u02.b1")
+        plant.run_command("setpoint", "u01", 1.003)
+        plant.inject_fault("pause", "u01.s1", "duration_ms=0.1")
+        wait_until(Path("plant/operator/previous/junit.xml").exists)
+        plant.run_command("echo", "sample", "--count", 1)
+        wait_until(lambda: (plant.read_status("u01")["setpoint"] or {}).get("value_pu") == 1.003)
+        plant.run_command("down")
+    assert len(read_replay_events("plant/operator/previous")) == 3
+    assert [(event["at_ms"], event["target"]) for event in read_replay_events("plant")] == [(0, "u02.b1")]
+
+
+def test_history_is_bounded():
+    with start_plant(*SMALL_PLANT, "--history-mib", 2, "--speed", 100) as plant:
+        plant.wait_for_time(8000)
+        plant.run_command("down")
+    assert sum(path.stat().st_size for path in Path("plant/history").iterdir()) < 4 << 20
+    assert float(plant.export_table("machines")[0]["time_us"]) > 1e6
+
+
+def test_plants_do_not_collide():
+    with start_plant(*SMALL_PLANT) as first:
+        assert "already running" in first.run_command("up", expected_status=2).stderr
+        first.inject_fault("crash", "gateway*")
+        with start_plant(*SMALL_PLANT, directory="long-name-" * 20) as second:
+            assert abs(second.http_port - first.http_port) >= 2 and abs(second.modbus_port - first.modbus_port) >= 2
+            assert not second.read_status()["stale"]
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        port = server.getsockname()[1]
+        assert f"127.0.0.1:{port}" in run_peerex("up", *SMALL_PLANT, "--http-port", port, expected_status=2).stderr
+
+
+def test_up_does_not_replace_a_stored_run():
+    run_peerex("run", write_scenario("duration_ms = 5"), *SMALL_PLANT, "--output", "run")
+    assert "holds the results" in run_peerex("up", "--directory", "run", expected_status=2).stderr
+    run_peerex("check", "run")
+
+
+def test_foreground_plant_uses_the_default_directory_and_stops_on_interrupt():
+    assert "no plant is running" in run_peerex("status", expected_status=2).stderr
+    with start_peerex("up", "--foreground", *SMALL_PLANT) as process:
+        assert "running in runs/plant" in process.stdout.readline()
+        assert "STALE" not in run_peerex("status").stdout
+        assert run_peerex("topics").stdout.splitlines()[1].split()[-2:] == ["12", "8"]
+        assert 'did you mean "u01.c1"' in run_peerex("fault", "pause", "u01.c", expected_status=2).stderr
+        assert "publishes" in run_peerex("echo", "sample", "--node", "u01.c1", expected_status=2).stderr
+        assert "invalid_value" in run_peerex("setpoint", "u01", "nan", expected_status=2).stderr
+        process.send_signal(signal.SIGINT)
+        wait_for_exit(process)
+    assert read_report("runs/plant")["verdict"] == "pass"
