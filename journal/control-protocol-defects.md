@@ -9,3 +9,4 @@ Those that the model found are in `setpoint-fence.md`.
 | A healthy bridge held for 100 cycles with `out_of_order`. | It had booted with a clock 1,000 s fast, and its lower bound on command cycles came from that clock. | Until its first command, a backward step renews the bound. | `BridgeThatBootedWithAFastClockFiresOnceItIsCorrected` |
 | A controller whose clock was 1.1 ms early alternated between driving and joining. | To it, every peer looked one cycle late, so it followed them, and then lost contact. | Following a late peer requires a timely witness. | `ControllerThatIsACycleEarlyStaysJoining` |
 | A controller that heard only a frozen sensor rejoined during a grid fault, with filter states 0.4 off. | Command and integrator were compared, and at the ceiling both are clamped. | Every component of the state must match. | Campaign scenario |
+| A retry 165 requests later waited 50 cycles for `unknown`. | Only a peer that had just rejoined still had the request, so the gateway wrote a version that the others had evicted. | It answers `request_id_expired` once a vote shows the eviction. | Campaign scenario |

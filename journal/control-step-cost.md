@@ -16,4 +16,5 @@ After the first two changes, 44% of the remaining time was the frames' checksums
 touches each frame.
 
 With all five changes, three runs at a load average of 27 gave 1,381 to 1,952 ns for a controller and 305 to 402 ns for
-a bridge, publish-subscribe included. The controller's target is missed.
+a bridge, publish-subscribe included. After the checksum change in `frame-cost.md`, three runs at a load average of 34
+gave 860 to 1,067 ns and 235 to 302 ns. That is about 1 µs for a controller, and not well under it.

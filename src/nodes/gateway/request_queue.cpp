@@ -129,8 +129,13 @@ std::optional<ClientReply> RequestQueue::advance_attempt(Attempt& attempt, std::
   }
   // A concurrent attempt of the same request may have reached the controllers first.
   if (known_entry.version != 0) attempt.version = known_entry.version;
-  if (!is_committed(attempt, votes)) return std::nullopt;
-  return make_reply(request, attempt.version, SetpointResult::kAcknowledged, ReplyReason::kNone);
+  if (is_committed(attempt, votes)) {
+    return make_reply(request, attempt.version, SetpointResult::kAcknowledged, ReplyReason::kNone);
+  }
+  // A controller that lags can report a retry's version which the others have evicted and will never vote for.
+  const auto has_evicted_request = [&](const Vote* vote) { return attempt.version < vote->reply.eviction_version; };
+  if (std::ranges::none_of(votes, has_evicted_request)) return std::nullopt;
+  return make_reply(request, attempt.version, SetpointResult::kUnknown, ReplyReason::kRequestIdExpired);
 }
 
 std::optional<ClientReply> RequestQueue::finish_read(Attempt& attempt, const Votes& quorum, std::uint64_t known_version,
