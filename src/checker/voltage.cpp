@@ -30,9 +30,16 @@ bool is_step(double from_pu, double to_pu) {
   return compute_difference_pct(to_pu, from_pu, std::min(from_pu, 1.0)) >= kMinReferenceStepPct;
 }
 
-IntervalSet find_grid_transients(const FaultTimeline& faults) {
+IntervalSet find_grid_transients(const StationEvidence& station) {
+  std::vector<EventSpan> spans;
+  std::ranges::copy_if(station.faults.get_spans(), std::back_inserter(spans),
+                       [](const EventSpan& span) { return is_grid_event(span.event->type); });
+  if (const std::optional<CascadeStation>& cascade = station.run.get_scenario().station) {
+    for (const Event& event : cascade->remote_events)
+      spans.push_back({&event, {event.start_ns, event.start_ns + event.duration_ns}});
+  }
   IntervalSet transients;
-  for (const auto& [event, interval] : faults.get_spans()) {
+  for (const auto& [event, interval] : spans) {
     const EventType type = event->type;
     if (type == EventType::kGridFault) {
       transients.add({interval.start_ns, interval.end_ns + kSettlingNs});
@@ -79,7 +86,7 @@ class VoltageChecker {
       : evidence_(evidence),
         unit_name_(get_unit_name(evidence.unit)),
         in_service_ns_(assessment.in_service_ns),
-        grid_transients_(find_grid_transients(evidence.station.faults)),
+        grid_transients_(find_grid_transients(evidence.station)),
         setpoint_transients_(find_setpoint_transients(evidence)),
         control_losses_(find_control_losses(evidence)),
         bus_disturbances_(bus_disturbances),

@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include "checker/checker.h"
+#include "cli/cascade_command.h"
 #include "cli/stored_run_options.h"
 #include "report/report.h"
 
@@ -16,6 +17,11 @@ class CheckCommand : public Subcommand {
   }
 
   int run_command() override {
+    if (is_cascade_directory(run_directory_)) {
+      const CascadeReport report = check_cascade(run_directory_, job_count_);
+      report.write_files();
+      return print_cascade_summary(report);
+    }
     require_run_directory(run_directory_);
     const CheckResult result = check_run(run_directory_, job_count_);
     const double wall_s = refresh_reports(run_directory_, result, job_count_);

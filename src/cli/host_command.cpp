@@ -1,3 +1,4 @@
+#include "cli/cascade_command.h"
 #include "cli/run_command.h"
 #include "runtime/realtime/realtime.h"
 #include "runtime/remote/node_server.h"
@@ -12,9 +13,12 @@ std::string describe_run(const Scenario& scenario, Runtime runtime) {
 }
 
 int run_share(HostNetwork& network, const Scenario& scenario, RunOptions options) {
+  const Placement& placement = network.get_placement();
+  const int station = placement.list_stations(network.get_own_id()).front();
   const bool is_realtime = options.runtime == Runtime::kRealtime;
-  if (is_realtime) validate_realtime_placement(network.get_placement(), scenario.plant.layout);
-  if (network.get_placement().station_hosts.front() == network.get_own_id()) {
+  if (is_realtime) validate_realtime_placement(placement, scenario.plant.layout);
+  if (placement.station_hosts[station] == network.get_own_id()) {
+    if (scenario.plant.station_count > 1) return run_cascade_share(scenario, options, &network);
     if (is_realtime) return run_and_report(scenario, options, &network);
     RemoteNodes remote_nodes(network, 0, options);
     return run_and_report(scenario, options);
@@ -22,10 +26,9 @@ int run_share(HostNetwork& network, const Scenario& scenario, RunOptions options
   if (is_realtime) {
     serve_realtime_nodes(scenario, options, network);
   } else {
-    serve_remote_nodes(network, 0, scenario.plant, options);
+    serve_remote_nodes(network, station, scenario.plant, options);
   }
-  const Placement& placement = network.get_placement();
-  fmt::print("The run has ended. Its verdict is on host {}.\n", placement.hosts[placement.station_hosts.front()].name);
+  fmt::print("The run has ended. Its verdict is on host {}.\n", placement.hosts[placement.station_hosts[station]].name);
   return 0;
 }
 

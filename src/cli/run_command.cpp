@@ -4,6 +4,7 @@
 
 #include <chrono>
 
+#include "cli/cascade_command.h"
 #include "cli/progress_bar.h"
 #include "core/error.h"
 #include "report/report.h"
@@ -28,7 +29,11 @@ CheckResult run_with_progress(const Scenario& scenario, RunOptions options, Host
 class RunCommand : public Subcommand {
  public:
   void add_options(std::vector<Option>& options) override { arguments_.add_options(options); }
-  int run_command() override { return run_and_report(arguments_.load_scenario(), arguments_.get_run_options()); }
+  int run_command() override {
+    const Scenario scenario = arguments_.load_scenario();
+    if (scenario.plant.station_count > 1) return run_cascade_share(scenario, arguments_.get_run_options(), nullptr);
+    return run_and_report(scenario, arguments_.get_run_options());
+  }
 
  private:
   RunArguments arguments_;
@@ -62,6 +67,11 @@ Scenario RunArguments::load_scenario() const {
   Scenario scenario = scenario_.load_scenario();
   if (scenario.duration_ns == kNever)
     throw InputError("{}: duration_ms = inf: a run needs a finite duration", scenario_.path.string());
+  if (scenario.plant.station_count > 1 && parse_enum<Runtime>(runtime_) == Runtime::kRealtime) {
+    throw InputError(
+        "plant.station_count = {}: --runtime realtime runs one station; use lockstep or inprocess, with --speed",
+        scenario.plant.station_count);
+  }
   return scenario;
 }
 

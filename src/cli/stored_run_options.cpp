@@ -1,6 +1,7 @@
 #include "cli/stored_run_options.h"
 
 #include "core/error.h"
+#include "report/cascade_report.h"
 
 namespace peerex {
 
@@ -10,6 +11,11 @@ Option make_run_directory_option(std::string name, std::filesystem::path& run_di
 
 void require_run_directory(const std::filesystem::path& run_directory) {
   if (!std::filesystem::is_directory(run_directory)) throw InputError("{} is not a directory", run_directory.string());
+  if (is_cascade_directory(run_directory)) {
+    throw InputError(
+        "{} holds a cascade, in which each station has its own history; name a station's directory, such as {}",
+        run_directory.string(), get_station_directory(run_directory, 0).string());
+  }
   for (const char* const name : {"history", "replay.toml", "report.json"}) {
     if (std::filesystem::exists(run_directory / name)) return;
   }

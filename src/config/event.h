@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "config/stations.h"
 #include "config/topology.h"
 #include "core/setpoint.h"
 
@@ -35,6 +36,11 @@ constexpr auto get_enum_names(EventType) {
                     "line_trip", "load_rejection", "setpoint", "trigger_record");
 }
 
+/// True for the events that act on the primary circuit.
+[[nodiscard]] constexpr bool is_grid_event(EventType type) {
+  return type >= EventType::kGridFault && type <= EventType::kLoadRejection;
+}
+
 enum class DiskState : std::uint8_t { kKept, kEmpty, kOld };
 constexpr auto get_enum_names(DiskState) { return make_names("kept", "empty", "old"); }
 
@@ -61,6 +67,8 @@ struct Event {
   /// By type: a NodeId, a UnitId, the DeviceId of a switch or link on `lan`, or a zero-based line index.
   std::uint16_t target = 0;
   LanId lan = 0;
+  /// The stations of a cascade in which the event acts on `target`.
+  StationSet stations = kAllStations;
   std::string after_acknowledgement;
 
   DiskState disk = DiskState::kKept;

@@ -44,6 +44,8 @@ TargetKind get_target_kind(EventType type) {
 }
 
 bool has_target_key(EventType type) { return get_target_kind(type) < TargetKind::kLine; }
+/// The event has no target within a station, but its key `target` may name stations.
+bool has_station_target(EventType type) { return type == EventType::kGridFault || type == EventType::kLineTrip; }
 bool has_duration(EventType type) { return type != EventType::kSetpoint && type != EventType::kTriggerRecord; }
 
 /// Visits the keys that depend on the event's type, except those that name nodes.
@@ -112,6 +114,7 @@ class EventReader {
       : plant_(plant),
         has_warm_up_(start == StartMode::kSteady),
         end_ns_(end_ns),
+        station_names_(NameTable::list_stations(plant.station_count)),
         gateway_names_(NameTable::list_nodes(plant.layout, NodeRole::kGateway)),
         target_names_{{TargetKind::kNode, NameTable::list_nodes(plant.layout)},
                       {TargetKind::kSensor, NameTable::list_nodes(plant.layout, NodeRole::kSensor)},
@@ -123,11 +126,7 @@ class EventReader {
   /// Appends one event for each occurrence and target of `table`.
   void expand_table(TableReader& table, std::vector<Event>& events) {
     Event event = read_first_occurrence(table);
-    std::vector<Target> targets{{event.target}};
-    if (has_target_key(event.type)) {
-      table.require_key("target");
-      targets = target_names_.at(get_target_kind(event.type)).read_targets(table, "target");
-    }
+    const std::vector<StationTarget> targets = read_event_targets(table, event);
     int repeat_count = 1;
     TimeNs interval_ns = 0;
     table("repeat_count", repeat_count, Range{1, kMaxEventCount});
@@ -150,7 +149,8 @@ class EventReader {
     }
 
     for (int repetition = 0; repetition < repeat_count; ++repetition, event.start_ns += interval_ns) {
-      for (const Target target : targets) {
+      for (const auto& [target, stations] : targets) {
+        event.stations = stations;
         event.target = target.index;
         event.lan = target.lan;
         events.push_back(event);
@@ -159,12 +159,27 @@ class EventReader {
   }
 
  private:
+  std::vector<StationTarget> read_event_targets(TableReader& table, const Event& event) {
+    if (has_target_key(event.type)) {
+      table.require_key("target");
+      return target_names_.at(get_target_kind(event.type)).read_station_targets(table, "target", &station_names_);
+    }
+    StationSet stations;
+    if (has_station_target(event.type)) {
+      for (const Target station : station_names_.read_targets(table, "target")) stations.set(station.index);
+    }
+    return {{{event.target}, stations.any() ? stations : kAllStations}};
+  }
+
   Event read_first_occurrence(TableReader& table) {
     Event event;
     table.require_key("type");
     table("type", event.type);
     table.require_key("at_ms");
     table("after_acknowledgement", event.after_acknowledgement);
+    if (plant_.station_count > 1 && is_grid_event(event.type) && !event.after_acknowledgement.empty()) {
+      table.reject("after_acknowledgement", "in a cascade every station must know the time of a grid event in advance");
+    }
     bool is_during_warm_up = false;
     if ((event.type == EventType::kCrash || event.type == EventType::kPause) && event.after_acknowledgement.empty() &&
         has_warm_up_) {
@@ -194,6 +209,7 @@ class EventReader {
   bool has_warm_up_;
   TimeNs end_ns_;
   std::size_t expanded_count_ = 0;
+  NameTable station_names_;
   NameTable gateway_names_;
   std::map<TargetKind, NameTable> target_names_;
 };
@@ -214,22 +230,48 @@ std::set<std::string> find_reachable_request_ids(const std::vector<Event>& event
   return reachable_ids;
 }
 
+std::vector<Event> filter_events(const std::vector<Event>& events, int station) {
+  std::vector<Event> filtered;
+  std::ranges::copy_if(events, std::back_inserter(filtered),
+                       [&](const Event& event) { return event.stations[station]; });
+  return filtered;
+}
+
+void write_target(const Event& event, const PlantConfig& plant, TableWriter& writer) {
+  const std::string name = has_target_key(event.type) ? get_target_name(event, plant) : "";
+  if (event.stations.all()) {
+    if (!name.empty()) writer.add_value("target", format_toml_string(name));
+    return;
+  }
+  std::vector<std::string> names;
+  for (int station = 0; station < plant.station_count; ++station) {
+    if (event.stations[station]) names.push_back(get_station_name(station) + (name.empty() ? "" : ".") + name);
+  }
+  writer.add_value("target", names.size() == 1 ? format_toml_string(names.front()) : format_toml_strings(names));
+}
+
 }  // namespace
 
 std::vector<Event> read_events(TableReader& root, const PlantConfig& plant, StartMode start, TimeNs end_ns) {
   EventReader reader(plant, start, end_ns);
   std::vector<TableReader> tables = root.get_tables("event", kMaxEventCount);
   std::vector<Event> events;
-  for (TableReader& table : tables) reader.expand_table(table, events);
-
-  const std::set<std::string> request_ids = find_reachable_request_ids(events, kNever);
+  std::vector<TableReader*> event_tables;
   for (TableReader& table : tables) {
-    std::string id;
-    table("after_acknowledgement", id);
-    if (request_ids.contains(id)) continue;
-    std::string cause = "no setpoint event that can start first has this request_id";
-    if (request_ids.size() > 1) cause += "; " + suggest_choice(id, {std::next(request_ids.begin()), request_ids.end()});
-    table.reject("after_acknowledgement", cause);
+    reader.expand_table(table, events);
+    event_tables.resize(events.size(), &table);
+  }
+
+  for (int station = 0; station < plant.station_count; ++station) {
+    const std::set<std::string> ids = find_reachable_request_ids(filter_events(events, station), kNever);
+    for (std::size_t index = 0; index < events.size(); ++index) {
+      const std::string& id = events[index].after_acknowledgement;
+      if (!events[index].stations[station] || ids.contains(id)) continue;
+      std::string cause = "no setpoint event that can start first has this request_id";
+      if (plant.station_count > 1) cause += " in station " + get_station_name(station);
+      if (ids.size() > 1) cause += "; " + suggest_choice(id, {std::next(ids.begin()), ids.end()});
+      event_tables[index]->reject("after_acknowledgement", cause);
+    }
   }
   return events;
 }
@@ -248,7 +290,7 @@ std::string format_event(const Event& event, const PlantConfig& plant) {
   if (event.start_ns < 0) writer.add_value("during_warm_up", "true");
   writer("after_acknowledgement", fields.after_acknowledgement);
   writer("type", fields.type);
-  if (has_target_key(event.type)) writer.add_value("target", format_toml_string(get_target_name(event, plant)));
+  write_target(event, plant, writer);
   if (has_duration(event.type) && event.duration_ns != kNever)
     writer.add_value("duration_ms", format_toml_time_ms(event.duration_ns));
   visit_parameters(fields, plant, writer);

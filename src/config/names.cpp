@@ -4,7 +4,6 @@
 #include <fnmatch.h>
 
 #include <algorithm>
-#include <set>
 
 #include "config/table_reader.h"
 #include "config/text_input.h"
@@ -53,6 +52,12 @@ bool is_misspelling(std::string_view name, std::string_view expected) {
 }
 
 bool is_glob(std::string_view pattern) { return pattern.find_first_of("*?[") != std::string_view::npos; }
+
+NameTable NameTable::list_stations(int station_count) {
+  NameTable table("station");
+  for (int station = 0; station < station_count; ++station) table.targets_[get_station_name(station)].index = station;
+  return table;
+}
 
 NameTable NameTable::list_units(const Layout& layout) {
   NameTable table("unit");
@@ -113,15 +118,35 @@ tl::expected<std::vector<Target>, std::string> NameTable::match_pattern(const st
 }
 
 std::vector<Target> NameTable::read_targets(TableReader& reader, std::string_view key) {
+  std::vector<Target> targets;
+  std::ranges::transform(read_station_targets(reader, key, nullptr), std::back_inserter(targets),
+                         &StationTarget::target);
+  return targets;
+}
+
+std::vector<StationTarget> NameTable::read_station_targets(TableReader& reader, std::string_view key,
+                                                           NameTable* station_names) {
+  const auto find_matches = [&](NameTable& names, const std::string& pattern) {
+    auto matches = names.match_pattern(pattern);
+    if (!matches) reader.reject(key, matches.error());
+    return std::move(*matches);
+  };
   std::vector<std::string> patterns;
   reader(key, patterns);
-  std::vector<Target> targets;
-  std::set<Target> seen_targets;
-  for (const std::string& pattern : patterns) {
-    const auto matches = match_pattern(pattern);
-    if (!matches) reader.reject(key, matches.error());
-    for (const Target target : *matches) {
-      if (seen_targets.insert(target).second) targets.push_back(target);
+  std::vector<StationTarget> targets;
+  std::map<Target, std::size_t> indices;
+  for (std::string& pattern : patterns) {
+    StationSet stations = kAllStations;
+    // No name within a station starts with "s".
+    if (const std::size_t dot = pattern.find('.'); pattern.starts_with('s') && dot != std::string::npos) {
+      if (station_names == nullptr) reader.reject(key, "only the target of an event may have a station prefix");
+      stations.reset();
+      for (const Target station : find_matches(*station_names, pattern.substr(0, dot))) stations.set(station.index);
+      pattern.erase(0, dot + 1);
+    }
+    for (const Target target : find_matches(*this, pattern)) {
+      if (indices.emplace(target, targets.size()).second) targets.push_back({target});
+      targets[indices[target]].stations |= stations;
     }
   }
   return targets;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "config/layout.h"
+#include "config/stations.h"
 #include "config/topology.h"
 
 namespace peerex {
@@ -18,7 +19,7 @@ class TableReader;
 [[nodiscard]] bool is_misspelling(std::string_view name, std::string_view expected);
 [[nodiscard]] bool is_glob(std::string_view pattern);
 
-/// A unit, a node, or a switch or link on `lan`.
+/// A station, a unit, a node, or a switch or link on `lan`.
 struct Target {
   std::uint16_t index = 0;
   LanId lan = 0;
@@ -26,9 +27,15 @@ struct Target {
   auto operator<=>(const Target&) const = default;
 };
 
+struct StationTarget {
+  Target target;
+  StationSet stations;
+};
+
 /// Resolves the names and globs of one kind of target.
 class NameTable {
  public:
+  [[nodiscard]] static NameTable list_stations(int station_count);
   [[nodiscard]] static NameTable list_units(const Layout& layout);
   [[nodiscard]] static NameTable list_nodes(const Layout& layout, std::optional<NodeRole> role = std::nullopt);
   [[nodiscard]] static NameTable list_switches(const Layout& layout, const Topology& topology);
@@ -38,6 +45,9 @@ class NameTable {
   [[nodiscard]] tl::expected<std::vector<Target>, std::string> match_pattern(const std::string& pattern);
   /// Reads `key` as a name, a glob or a list of them, and returns each match once. An absent key gives no targets.
   [[nodiscard]] std::vector<Target> read_targets(TableReader& reader, std::string_view key);
+  /// Also accepts a prefix that matches `station_names`, as in s2.u07. A pattern without one matches in all stations.
+  [[nodiscard]] std::vector<StationTarget> read_station_targets(TableReader& reader, std::string_view key,
+                                                                NameTable* station_names);
 
  private:
   explicit NameTable(std::string_view kind) : kind_(kind) {}

@@ -6,6 +6,7 @@
 #include "config/layout.h"
 #include "config/machine.h"
 #include "config/network.h"
+#include "config/stations.h"
 #include "config/topology.h"
 #include "core/signals.h"
 
@@ -94,6 +95,9 @@ struct GridConfig {
   std::vector<LineConfig> lines;
   double fluctuation_pu = 0;
   double fluctuation_period_ms = 0;
+  /// The part of the lines' impedance that the stations of a cascade have in common.
+  double shared_ratio = 0.25;
+  double exchange_interval_ms = 20;
 
   template <typename Visitor>
   void visit_fields(Visitor& visit) {
@@ -101,6 +105,8 @@ struct GridConfig {
     visit("lines", lines);
     visit("fluctuation_pu", fluctuation_pu, Range{0, 0.5});
     visit("fluctuation_period_ms", fluctuation_period_ms, Range{10, 1e9});
+    visit("shared_ratio", shared_ratio, Range{0, 0.5});
+    visit("exchange_interval_ms", exchange_interval_ms, Range{0.5, 50});
   }
 };
 
@@ -135,7 +141,7 @@ struct PlantConfig {
   /// The keys of [plant].
   template <typename Visitor>
   void visit_fields(Visitor& visit) {
-    visit("station_count", station_count, Range{1, 16});
+    visit("station_count", station_count, Range{1, kMaxStationCount});
     visit("unit_count", layout.unit_count, Range{1, kMaxUnitsPerStation});
     visit("controllers_per_unit", layout.controllers_per_unit, Range{kControllersPerUnit, kControllersPerUnit});
     visit("sensors_per_unit", layout.sensors_per_unit, Range{3, kMaxSensorsPerUnit});

@@ -9,11 +9,13 @@
 #include "config/table_writer.h"
 #include "config/text_input.h"
 #include "core/error.h"
+#include "core/random.h"
 
 namespace peerex {
 namespace {
 
 constexpr TimeNs kDefaultDurationNs = kSecond;
+constexpr std::string_view kStationKey = "selected_station";
 
 /// Returns the document that plant_file names, relative to `directory`, or an empty one.
 toml::table load_plant_file(TableReader& scenario, const std::filesystem::path& directory) {
@@ -28,7 +30,7 @@ toml::table load_plant_file(TableReader& scenario, const std::filesystem::path& 
     scenario.reject("plant_file", error.what());
   }
   toml::table document = parse_document(text, path);
-  for (const char* key : {"duration_ms", "seed", "start", "plant_file", "operators", "event"}) {
+  for (const char* key : {"duration_ms", "seed", "start", "plant_file", "operators", "event", "station_loss_ms"}) {
     if (document.contains(key)) TableReader({&document, 1}).reject(key, "valid in a scenario, but not in a plant file");
   }
   return document;
@@ -58,6 +60,20 @@ TableWriter write_operators(OperatorsConfig operators) {
   return writer;
 }
 
+std::map<int, TimeNs> read_station_losses(TableReader& root, int station_count, TimeNs duration_ns) {
+  if (station_count == 1 && root.contains("station_loss_ms"))
+    root.reject("station_loss_ms", "requires plant.station_count > 1");
+  TableReader table = root.get_table("station_loss_ms");
+  std::map<int, TimeNs> losses_ns;
+  for (int station = 0; station < station_count; ++station) {
+    TimeNs time_ns = kNever;
+    table.read_time_ms(get_station_name(station), time_ns, 0);
+    if (time_ns <= duration_ns && time_ns != kNever) losses_ns[station] = time_ns;
+  }
+  table.reject_unknown_keys();
+  return losses_ns;
+}
+
 Scenario read_scenario(toml::table document, const std::filesystem::path& directory,
                        std::span<const std::string> overrides) {
   TimeNs file_duration_ns = kDefaultDurationNs;
@@ -81,21 +97,57 @@ Scenario read_scenario(toml::table document, const std::filesystem::path& direct
   // An override may shorten the run, but an event beyond the file's own duration is a mistake.
   scenario.events = read_events(root, scenario.plant, scenario.start, std::max(file_duration_ns, scenario.duration_ns));
   remove_unreachable_events(scenario.events, scenario.duration_ns);
+  scenario.station_losses_ns = read_station_losses(root, scenario.plant.station_count, scenario.duration_ns);
   root.reject_unknown_keys();
   return scenario;
 }
 
 }  // namespace
 
+std::uint64_t derive_station_seed(std::uint64_t cascade_seed, int station) {
+  return station == 0 ? cascade_seed : derive_seed(cascade_seed, "station", station);
+}
+
+Scenario select_station(const Scenario& cascade, int station) {
+  Scenario scenario = cascade;
+  scenario.station = {station, cascade.seed};
+  scenario.seed = derive_station_seed(cascade.seed, station);
+  const StationSet own = StationSet().set(station);
+  const StationSet others = (kAllStations >> (kMaxStationCount - cascade.plant.station_count)) & ~own;
+  scenario.events.clear();
+  for (const Event& event : cascade.events) {
+    // The grid's source is common to all stations.
+    const bool is_common = event.type == EventType::kGridVoltage;
+    if (event.stations[station]) scenario.events.emplace_back(event).stations = is_common ? kAllStations : own;
+    if (is_grid_event(event.type) && !is_common && (event.stations & others).any()) {
+      scenario.station->remote_events.emplace_back(event).stations &= others;
+    }
+  }
+  remove_unreachable_events(scenario.events, scenario.duration_ns);
+  return scenario;
+}
+
 Scenario load_scenario(const std::filesystem::path& path, std::span<const std::string> overrides) {
   toml::table document = parse_document(read_input_file(path), path);
   if (document.empty())
     throw InputError("{}:1: the scenario is empty; expected duration_ms or a section", path.string());
+  if (document.contains(kStationKey)) {
+    throw InputError(
+        "{}: {} marks one station's part of a cascade, which cannot run alone; use the cascade's replay.toml",
+        path.string(), kStationKey);
+  }
   return read_scenario(std::move(document), path.parent_path(), overrides);
 }
 
 Scenario parse_scenario(std::string_view text, std::span<const std::string> overrides) {
-  return read_scenario(parse_document(text, "scenario"), {}, overrides);
+  toml::table document = parse_document(text, "scenario");
+  int station_number = 0;
+  TableReader({&document, 1})(kStationKey, station_number, Range{1, kMaxStationCount});
+  document.erase(kStationKey);
+  Scenario scenario = read_scenario(std::move(document), {}, overrides);
+  if (station_number == 0) return scenario;
+  if (station_number > scenario.plant.station_count) throw InputError("{} exceeds plant.station_count", kStationKey);
+  return select_station(scenario, station_number - 1);
 }
 
 std::vector<Event> parse_events(std::string_view text, const PlantConfig& plant) {
@@ -109,14 +161,21 @@ std::vector<Event> parse_events(std::string_view text, const PlantConfig& plant)
 std::string format_scenario(const Scenario& scenario) {
   TableWriter header;
   header.add_value("duration_ms", format_toml_time_ms(scenario.duration_ns));
-  const std::string seed = std::to_string(scenario.seed);
-  header.add_value("seed", std::in_range<std::int64_t>(scenario.seed) ? seed : format_toml_string(seed));
+  const std::uint64_t seed = scenario.station ? scenario.station->cascade_seed : scenario.seed;
+  const std::string seed_text = std::to_string(seed);
+  header.add_value("seed", std::in_range<std::int64_t>(seed) ? seed_text : format_toml_string(seed_text));
+  if (scenario.station) header.add_value(kStationKey, std::to_string(scenario.station->index + 1));
   if (scenario.start != StartMode::kSteady) header.add_value("start", format_toml_string(get_name(scenario.start)));
 
   std::string text = header.format_table() + format_plant(scenario.plant);
   text += format_difference(write_operators(scenario.operators),
                             write_operators({.units = list_all_units(scenario.plant.layout)}), "operators");
+  if (!scenario.station_losses_ns.empty()) text += "\n[station_loss_ms]\n";
+  for (const auto& [station, time_ns] : scenario.station_losses_ns) {
+    text += fmt::format("{} = {}\n", get_station_name(station), format_toml_time_ms(time_ns));
+  }
   std::vector<Event> events = scenario.events;
+  if (scenario.station) std::ranges::copy(scenario.station->remote_events, std::back_inserter(events));
   remove_unreachable_events(events, scenario.duration_ns);
   for (const Event& event : events) text += format_event(event, scenario.plant);
   return text;

@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -33,6 +35,14 @@ struct OperatorsConfig {
   }
 };
 
+/// What one station's scenario holds about the cascade around it.
+struct CascadeStation {
+  int index = 0;
+  std::uint64_t cascade_seed = 0;
+  /// The other stations' grid faults, line trips and load rejections.
+  std::vector<Event> remote_events;
+};
+
 struct Scenario {
   /// kNever (`duration_ms = inf`) for a plant that keeps running.
   TimeNs duration_ns = 0;
@@ -42,11 +52,21 @@ struct Scenario {
   OperatorsConfig operators;
   /// In file order, which also orders events that start at the same instant.
   std::vector<Event> events;
+  /// [station_loss_ms]: by station index, the time at which the station's simulator ends as if its machine had failed.
+  std::map<int, TimeNs> station_losses_ns;
+  /// Set only by select_station().
+  std::optional<CascadeStation> station;
 };
+
+/// The first station keeps the cascade's seed.
+[[nodiscard]] std::uint64_t derive_station_seed(std::uint64_t cascade_seed, int station);
+/// Returns the scenario of one station of `cascade`, with its own seed and events.
+[[nodiscard]] Scenario select_station(const Scenario& cascade, int station);
 
 // Each override is "section.key=value". Invalid input throws InputError with the file, line, value and cause.
 
 [[nodiscard]] Scenario load_scenario(const std::filesystem::path& path, std::span<const std::string> overrides = {});
+/// Unlike load_scenario(), also accepts what format_scenario() writes for one station of a cascade.
 [[nodiscard]] Scenario parse_scenario(std::string_view text, std::span<const std::string> overrides = {});
 /// Parses text that holds only [[event]] tables.
 [[nodiscard]] std::vector<Event> parse_events(std::string_view text, const PlantConfig& plant);

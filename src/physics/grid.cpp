@@ -10,18 +10,26 @@ constexpr double kMinFaultReactancePu = 1e-6;
 
 }  // namespace
 
-Phasor solve_bus_voltage(const GridEquivalent& grid, std::span<const Generator> generators) {
-  Phasor weighted_source_pu;
-  double susceptance_pu = 0;
+SharedLine::SharedLine(const PlantConfig& plant)
+    : ratio(plant.grid.shared_ratio),
+      impedance_pu(divide_phasors(ratio / plant.station_count, GridSchedule(plant).get_circuit().line_admittance_pu)) {}
+
+MachineEquivalent combine_machines(std::span<const Generator> generators) {
+  MachineEquivalent machines;
   for (const Generator& generator : generators) {
-    weighted_source_pu += generator.get_source_pu() * generator.get_susceptance_pu();
-    susceptance_pu += generator.get_susceptance_pu();
+    machines.weighted_source_pu += generator.get_source_pu() * generator.get_susceptance_pu();
+    machines.susceptance_pu += generator.get_susceptance_pu();
   }
+  return machines;
+}
+
+Phasor solve_bus_voltage(const GridEquivalent& grid, std::span<const Generator> generators) {
+  const auto [weighted_source_pu, susceptance_pu] = combine_machines(generators);
   const Phasor current_pu =
-      grid.line_admittance_pu * grid.source_voltage_pu + multiply_phasors(weighted_source_pu, {0, -1});
+      multiply_phasors(grid.line_admittance_pu, grid.source_voltage_pu) + multiply_phasors(weighted_source_pu, {0, -1});
   const Phasor admittance_pu = grid.line_admittance_pu + grid.shunt_admittance_pu + Phasor(0, -susceptance_pu);
   if (admittance_pu == 0.0) return 0;
-  return multiply_phasors(current_pu, std::conj(admittance_pu)) / std::norm(admittance_pu);
+  return divide_phasors(current_pu, admittance_pu);
 }
 
 void advance_generators(std::span<Generator> generators, const GridEquivalent& start, const GridEquivalent& end,
@@ -37,10 +45,7 @@ GridSchedule::GridSchedule(const PlantConfig& plant) : config_(plant.grid), unit
 }
 
 void GridSchedule::add_event(const Event& event) {
-  if (event.type != EventType::kGridFault && event.type != EventType::kGridVoltage &&
-      event.type != EventType::kLineTrip && event.type != EventType::kLoadRejection) {
-    return;
-  }
+  if (!is_grid_event(event.type)) return;
   pending_events_.emplace(event.start_ns,
                           ScheduledEvent{event.type, event.target, event.start_ns, event.start_ns + event.duration_ns,
                                          from_ms(event.ramp_ms),

@@ -14,13 +14,35 @@ namespace peerex {
 
 /// The grid as the high-voltage bus sees it, on the base of one unit.
 struct GridEquivalent {
-  double source_voltage_pu = 0;
+  Phasor source_voltage_pu;
   /// From the source to the bus.
   Phasor line_admittance_pu;
   /// From the bus to earth.
   Phasor shunt_admittance_pu;
 };
 
+/// The machines of one bus as one source: the sums of get_source_pu() * get_susceptance_pu() and of the susceptances.
+struct MachineEquivalent {
+  Phasor weighted_source_pu;
+  double susceptance_pu = 0;
+};
+
+/// In a cascade, each station's lines end at a common bus, which this line connects to the grid's source. The two
+/// divide the impedance of grid.lines so that stations which act alike see the grid of a single station.
+struct SharedLine {
+  explicit SharedLine(const PlantConfig& plant);
+
+  /// Returns a station's circuit with its lines shortened to the common bus.
+  [[nodiscard]] GridEquivalent get_feeder(GridEquivalent circuit) const {
+    circuit.line_admittance_pu /= 1 - ratio;
+    return circuit;
+  }
+
+  double ratio;
+  Phasor impedance_pu;
+};
+
+[[nodiscard]] MachineEquivalent combine_machines(std::span<const Generator> generators);
 [[nodiscard]] Phasor solve_bus_voltage(const GridEquivalent& grid, std::span<const Generator> generators);
 
 /// Advances the machines of one bus by one step, during which the grid changes continuously from `start` to `end`.
@@ -41,6 +63,8 @@ class GridSchedule {
 
   /// Requires `time_ns` to be between the last applied change and the next one.
   [[nodiscard]] GridEquivalent get_equivalent(TimeNs time_ns) const;
+  /// Returns the equivalent without its source.
+  [[nodiscard]] const GridEquivalent& get_circuit() const { return circuit_; }
   [[nodiscard]] bool is_load_rejected(UnitId unit) const { return rejected_units_[unit]; }
 
  private:

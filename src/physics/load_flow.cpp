@@ -37,7 +37,7 @@ std::optional<double> find_highest_root(const Function& residual, double minimum
 /// One unit's steady state as a function of the bus voltage, to which its phasors are relative.
 class UnitFlow {
  public:
-  UnitFlow(const Scenario& scenario, UnitId unit, const Setpoint& setpoint)
+  UnitFlow(const Scenario& scenario, std::uint64_t seed, UnitId unit, const Setpoint& setpoint)
       : unit_(unit),
         config_(scenario.plant.units[unit]),
         regulator_(config_, scenario.plant.timing.cycle_us * 1e-6),
@@ -45,7 +45,7 @@ class UnitFlow {
         is_de_excited_(!config_.generator.breaker_closed &&
                        (scenario.start == StartMode::kCold || setpoint.mode == ControlMode::kOff)) {
     GeneratorConfig& machine = config_.generator;
-    Random random(derive_seed(scenario.seed, "parameter_spread", unit));
+    Random random(derive_seed(seed, "parameter_spread", unit));
     for (double* parameter : {&machine.h, &machine.tdo_p, &machine.active_power_pu}) {
       *parameter *= 1 + random.draw_real(-machine.parameter_spread, machine.parameter_spread);
     }
@@ -138,12 +138,12 @@ Phasor solve_steady_bus_voltage(const PlantConfig& plant, const GridEquivalent& 
   const std::optional<double> bus_pu = find_highest_root(
       [&](double candidate_pu) {
         const Phasor source_pu = solve_source_pu(candidate_pu);
-        const double squared_pu = grid.source_voltage_pu * grid.source_voltage_pu - source_pu.imag() * source_pu.imag();
+        const double squared_pu = std::norm(grid.source_voltage_pu) - source_pu.imag() * source_pu.imag();
         return std::sqrt(std::max(squared_pu, 0.0)) - source_pu.real();
       },
       kMinVoltagePu);
   const Phasor source_pu = bus_pu ? solve_source_pu(*bus_pu) : 0;
-  if (!bus_pu || std::abs(get_magnitude(source_pu) - grid.source_voltage_pu) > 1e-6) {
+  if (!bus_pu || std::abs(get_magnitude(source_pu) - get_magnitude(grid.source_voltage_pu)) > 1e-6) {
     const auto unit =
         static_cast<UnitId>(std::ranges::max_element(flows, {}, &UnitFlow::get_active_power_pu) - flows.begin());
     const GeneratorConfig& machine = plant.units[unit].generator;
@@ -157,18 +157,74 @@ Phasor solve_steady_bus_voltage(const PlantConfig& plant, const GridEquivalent& 
   return *bus_pu * std::conj(source_pu) / get_magnitude(source_pu);
 }
 
+std::vector<UnitFlow> create_flows(const Scenario& scenario, std::uint64_t seed, std::span<const Setpoint> setpoints) {
+  std::vector<UnitFlow> flows;
+  flows.reserve(setpoints.size());
+  for (const Setpoint& setpoint : setpoints)
+    flows.emplace_back(scenario, seed, static_cast<UnitId>(flows.size()), setpoint);
+  return flows;
+}
+
+std::vector<Generator> create_generators(const PlantConfig& plant, std::span<const UnitFlow> flows,
+                                         Phasor bus_voltage_pu) {
+  std::vector<Generator> generators;
+  generators.reserve(flows.size());
+  for (const UnitFlow& flow : flows) generators.push_back(flow.create_generator(bus_voltage_pu, plant.frequency_hz));
+  return generators;
+}
+
+/// Returns each station's bus voltage relative to the grid's source. The secant method finds the magnitude of the
+/// common bus's voltage, from which each station follows on its own.
+std::vector<Phasor> solve_cascade_bus_voltages(const PlantConfig& plant, const GridEquivalent& grid,
+                                               std::span<const std::vector<UnitFlow>> stations) {
+  constexpr int kMaxIterationCount = 50;
+  constexpr double kTolerancePu = 1e-12;
+  const SharedLine shared_line(plant);
+  GridEquivalent feeder = shared_line.get_feeder(grid);
+  double step_pu = 0;
+  double previous_error_pu = 0;
+  for (int iteration = 0; iteration < kMaxIterationCount; ++iteration) {
+    std::vector<Phasor> voltages_pu;
+    Phasor current_pu;
+    for (const std::vector<UnitFlow>& flows : stations) {
+      voltages_pu.push_back(solve_steady_bus_voltage(plant, feeder, flows));
+      current_pu += multiply_phasors(voltages_pu.back() - feeder.source_voltage_pu, feeder.line_admittance_pu);
+    }
+    const Phasor source_pu = feeder.source_voltage_pu - multiply_phasors(shared_line.impedance_pu, current_pu);
+    const double error_pu = get_magnitude(source_pu) - get_magnitude(grid.source_voltage_pu);
+    if (std::abs(error_pu) < kTolerancePu) {
+      for (Phasor& voltage_pu : voltages_pu)
+        voltage_pu = divide_phasors(voltage_pu, source_pu / get_magnitude(source_pu));
+      return voltages_pu;
+    }
+    step_pu = iteration == 0 ? -error_pu : step_pu * error_pu / (previous_error_pu - error_pu);
+    previous_error_pu = error_pu;
+    feeder.source_voltage_pu += step_pu;
+  }
+  throw InputError(
+      "no operating point exists: grid.lines cannot carry the cascade's output with grid.shared_ratio = {}",
+      shared_line.ratio);
+}
+
 }  // namespace
 
 std::vector<Generator> create_steady_generators(const Scenario& scenario, const GridEquivalent& grid,
                                                 std::span<const Setpoint> setpoints) {
-  std::vector<UnitFlow> flows;
-  flows.reserve(setpoints.size());
-  for (const Setpoint& setpoint : setpoints) flows.emplace_back(scenario, static_cast<UnitId>(flows.size()), setpoint);
-  const Phasor bus_voltage_pu = solve_steady_bus_voltage(scenario.plant, grid, flows);
-  std::vector<Generator> generators;
-  generators.reserve(flows.size());
-  for (const UnitFlow& flow : flows)
-    generators.push_back(flow.create_generator(bus_voltage_pu, scenario.plant.frequency_hz));
+  const std::vector<UnitFlow> flows = create_flows(scenario, scenario.seed, setpoints);
+  return create_generators(scenario.plant, flows, solve_steady_bus_voltage(scenario.plant, grid, flows));
+}
+
+std::vector<std::vector<Generator>> create_cascade_generators(const Scenario& scenario, const GridEquivalent& grid,
+                                                              std::span<const Setpoint> setpoints) {
+  const PlantConfig& plant = scenario.plant;
+  std::vector<std::vector<UnitFlow>> flows(plant.station_count);
+  for (int station = 0; station < plant.station_count; ++station) {
+    flows[station] = create_flows(scenario, derive_station_seed(scenario.station->cascade_seed, station), setpoints);
+  }
+  std::vector<std::vector<Generator>> generators;
+  for (const Phasor bus_voltage_pu : solve_cascade_bus_voltages(plant, grid, flows)) {
+    generators.push_back(create_generators(plant, flows[generators.size()], bus_voltage_pu));
+  }
   return generators;
 }
 

@@ -14,4 +14,9 @@ namespace peerex {
 [[nodiscard]] std::vector<Generator> create_steady_generators(const Scenario& scenario, const GridEquivalent& grid,
                                                               std::span<const Setpoint> setpoints);
 
+/// Returns each station's machines in the steady state of the whole cascade. `scenario` is that of any one station.
+[[nodiscard]] std::vector<std::vector<Generator>> create_cascade_generators(const Scenario& scenario,
+                                                                            const GridEquivalent& grid,
+                                                                            std::span<const Setpoint> setpoints);
+
 }  // namespace peerex

@@ -16,6 +16,10 @@ inline constexpr double kRadiansPerTurn = 2 * std::numbers::pi;
           left.real() * right.imag() + left.imag() * right.real()};
 }
 
+[[nodiscard]] inline Phasor divide_phasors(Phasor dividend, Phasor divisor) {
+  return multiply_phasors(dividend, std::conj(divisor)) / std::norm(divisor);
+}
+
 [[nodiscard]] inline double get_magnitude(Phasor phasor) { return std::sqrt(std::norm(phasor)); }
 
 /// Returns `turns` minus the nearest integer. Requires |turns| < 2^51.

@@ -5,6 +5,7 @@
 
 #include "config/schedule.h"
 #include "control/regulator.h"
+#include "core/error.h"
 #include "core/random.h"
 #include "physics/grid.h"
 #include "physics/load_flow.h"
@@ -53,6 +54,11 @@ struct Unit {
   }
 };
 
+struct Grids {
+  GridEquivalent plant;
+  GridEquivalent twin;
+};
+
 WaveformEnvelope make_envelope(const GeneratorOutput& output) {
   return {std::complex<float>(output.voltage_pu), std::complex<float>(output.current_pu),
           static_cast<float>(output.field_voltage_pu), static_cast<float>(output.field_current_pu)};
@@ -98,12 +104,12 @@ class StationPhysics::Implementation {
     if (setpoints.empty()) {
       for (const UnitConfig& unit : scenario.plant.units) setpoints.push_back({.value_pu = unit.generator.setpoint_pu});
     }
-    generators_ =
-        create_steady_generators(scenario, schedule_.get_equivalent(std::max<TimeNs>(time_ns_, 0)), setpoints);
+    create_generators(scenario, setpoints);
     twin_generators_ = generators_;
     for (const Setpoint& setpoint : setpoints) add_unit(scenario, setpoint);
   }
 
+  void set_exchange(InjectionExchange exchange) { cascade_.value().set_exchange(std::move(exchange)); }
   void schedule_event(const Event& event) { schedule_.add_event(event); }
 
   void step(std::span<const UnitFiring> firings, std::span<UnitSnapshot> snapshots) {
@@ -116,6 +122,21 @@ class StationPhysics::Implementation {
   }
 
  private:
+  void create_generators(const Scenario& scenario, std::span<const Setpoint> setpoints) {
+    const GridEquivalent grid = schedule_.get_equivalent(std::max<TimeNs>(time_ns_, 0));
+    if (scenario.station) {
+      const auto stations = create_cascade_generators(scenario, grid, setpoints);
+      generators_ = stations[scenario.station->index];
+      cascade_.emplace(scenario, stations);
+    } else if (scenario.plant.station_count == 1) {
+      generators_ = create_steady_generators(scenario, grid, setpoints);
+    } else {
+      throw InputError(
+          "plant.station_count = {}: a cascade requires peerex run or peerex host, in lockstep or inprocess",
+          scenario.plant.station_count);
+    }
+  }
+
   void add_unit(const Scenario& scenario, const Setpoint& setpoint) {
     const auto index = static_cast<UnitId>(units_.size());
     const UnitConfig& config = scenario.plant.units[index];
@@ -179,7 +200,14 @@ class StationPhysics::Implementation {
     unit.delayed_twin_measurement = unit.twin.measurement;
   }
 
-  void update_breakers(const GridEquivalent& grid) {
+  [[nodiscard]] Grids get_grids(TimeNs time_ns) const {
+    const GridEquivalent grid = schedule_.get_equivalent(time_ns);
+    if (!cascade_) return {grid, grid};
+    return {cascade_->get_equivalent(grid, time_ns, MachineSet::kPlant),
+            cascade_->get_equivalent(grid, time_ns, MachineSet::kTwin)};
+  }
+
+  void update_breakers(const Grids& grids) {
     awaits_synchronisation_ = false;
     for (std::size_t index = 0; index < units_.size(); ++index) {
       const Unit& unit = units_[index];
@@ -187,29 +215,32 @@ class StationPhysics::Implementation {
           unit.is_normally_closed && !schedule_.is_load_rejected(static_cast<UnitId>(index));
       // The twin's voltage decides for both breakers, so that noise cannot make them close in different cycles.
       const bool is_excited = unit.twin.measurement.voltage_pu >= unit.min_synchronising_voltage_pu;
-      const auto update_breaker = [&](std::span<Generator> generators, const Instruments& instruments) {
+      const auto update_breaker = [&](std::span<Generator> generators, const Instruments& instruments,
+                                      const GridEquivalent& grid) {
         if (!is_closing_requested || instruments.is_tripped()) return generators[index].open_breaker();
         if (generators[index].is_breaker_closed()) return;
         if (is_excited) return generators[index].close_breaker(solve_bus_voltage(grid, generators));
         awaits_synchronisation_ = true;
       };
-      update_breaker(generators_, unit.plant);
-      update_breaker(twin_generators_, unit.twin);
+      update_breaker(generators_, unit.plant, grids.plant);
+      update_breaker(twin_generators_, unit.twin, grids.twin);
     }
   }
 
   /// Splits the cycle at every event, so that no integration step spans a discontinuity.
   void integrate_cycle() {
     const TimeNs cycle_end_ns = time_ns_ + cycle_ns_;
+    if (cascade_) cascade_->begin_cycle(time_ns_, generators_, twin_generators_);
     for (TimeNs start_ns = time_ns_; start_ns < cycle_end_ns;) {
       const bool has_change = schedule_.get_next_change_ns() <= start_ns;
       while (schedule_.get_next_change_ns() <= start_ns) schedule_.apply_next_change();
-      const TimeNs end_ns = std::min({cycle_end_ns, start_ns + max_step_ns_, schedule_.get_next_change_ns()});
-      const GridEquivalent start_grid = schedule_.get_equivalent(start_ns);
-      const GridEquivalent end_grid = schedule_.get_equivalent(end_ns);
-      if (has_change || awaits_synchronisation_) update_breakers(start_grid);
-      advance_generators(generators_, start_grid, end_grid, to_seconds(end_ns - start_ns));
-      advance_generators(twin_generators_, start_grid, end_grid, to_seconds(end_ns - start_ns));
+      const TimeNs end_ns = std::min({cycle_end_ns, start_ns + max_step_ns_, schedule_.get_next_change_ns(),
+                                      cascade_ ? cascade_->apply_changes(start_ns) : kNever});
+      const Grids start_grids = get_grids(start_ns);
+      const Grids end_grids = get_grids(end_ns);
+      if (has_change || awaits_synchronisation_) update_breakers(start_grids);
+      advance_generators(generators_, start_grids.plant, end_grids.plant, to_seconds(end_ns - start_ns));
+      advance_generators(twin_generators_, start_grids.twin, end_grids.twin, to_seconds(end_ns - start_ns));
       sample_units(start_ns, end_ns);
       start_ns = end_ns;
     }
@@ -238,6 +269,7 @@ class StationPhysics::Implementation {
   /// A load rejection has ended for a machine that is still de-excited.
   bool awaits_synchronisation_ = false;
   GridSchedule schedule_;
+  std::optional<CascadeGrid> cascade_;
   std::vector<Generator> generators_;
   std::vector<Generator> twin_generators_;
   std::vector<Unit> units_;
@@ -248,6 +280,8 @@ StationPhysics::StationPhysics(const Scenario& scenario, std::int64_t first_step
     : implementation_(std::make_unique<Implementation>(scenario, first_step, initial_setpoints)) {}
 
 StationPhysics::~StationPhysics() = default;
+
+void StationPhysics::set_exchange(InjectionExchange exchange) { implementation_->set_exchange(std::move(exchange)); }
 
 void StationPhysics::schedule_event(const Event& event) { implementation_->schedule_event(event); }
 

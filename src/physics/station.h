@@ -8,6 +8,7 @@
 #include "config/scenario.h"
 #include "core/machine_observation.h"
 #include "core/signals.h"
+#include "physics/cascade_grid.h"
 #include "physics/rectifier.h"
 
 namespace peerex {
@@ -36,10 +37,14 @@ struct UnitSnapshot {
 /// Step n gives each unit's snapshot at n * cycle + its phase. Before time 0 the station stays in its initial state.
 class StationPhysics {
  public:
-  /// Throws InputError, naming the unit and parameter, if the operating point has no solution.
+  /// Throws InputError, naming the unit and parameter, if the operating point has no solution, and if `scenario`
+  /// is a whole cascade rather than a result of select_station().
   /// `initial_setpoints`, if not empty, gives each unit's stored setpoint, in whose equilibrium the station starts.
   StationPhysics(const Scenario& scenario, std::int64_t first_step, std::span<const Setpoint> initial_setpoints = {});
   ~StationPhysics();
+
+  /// A station of a cascade requires this call before its step 0.
+  void set_exchange(InjectionExchange exchange);
 
   /// Schedules a grid_fault, grid_voltage, line_trip or load_rejection and its end, and ignores other types.
   /// Requires start_ns >= n * cycle for the next step n. Results do not depend on how early an event is scheduled.

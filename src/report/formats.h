@@ -9,6 +9,8 @@
 
 namespace peerex {
 
+inline constexpr int kReportFormatVersion = 1;
+
 [[nodiscard]] std::string format_json_report(const StoredRun* run, const CheckResult& result, double wall_s);
 [[nodiscard]] std::string format_html_report(const StoredRun* run, const CheckResult& result, double wall_s,
                                              int job_count);

@@ -17,19 +17,6 @@ namespace {
 
 constexpr std::size_t kMaxRecordRowCount = 2000;
 
-TableCell make_verdict_cell(Verdict verdict) { return {std::string(get_name(verdict)), get_severity(verdict)}; }
-
-void add_promise_table(const CheckResult& result, HtmlPage& page) {
-  PageTable table{{"Promise", "Verdict", "Checks", "Violations", "Figures"}};
-  for (const Promise promise : kPromises) {
-    const PromiseResult& outcome = result.get_promise(promise);
-    table.rows.push_back({std::string(get_name(promise)), make_verdict_cell(outcome.verdict),
-                          std::to_string(outcome.check_count), std::to_string(outcome.violation_count),
-                          describe_figures(promise, result)});
-  }
-  page.add_table(table);
-}
-
 void add_voltage_section(const StoredRun& run, const CheckResult& result, int job_count, HtmlPage& page) {
   std::vector<Chart> charts(result.units.size());
   run_parallel_tasks(charts.size(), job_count,
@@ -158,6 +145,19 @@ void add_repeat_section(const StoredRun& run, const CheckResult& result, HtmlPag
 }
 
 }  // namespace
+
+TableCell make_verdict_cell(Verdict verdict) { return {std::string(get_name(verdict)), get_severity(verdict)}; }
+
+void add_promise_table(const CheckResult& result, HtmlPage& page) {
+  PageTable table{{"Promise", "Verdict", "Checks", "Violations", "Figures"}};
+  for (const Promise promise : kPromises) {
+    const PromiseResult& outcome = result.get_promise(promise);
+    table.rows.push_back({std::string(get_name(promise)), make_verdict_cell(outcome.verdict),
+                          std::to_string(outcome.check_count), std::to_string(outcome.violation_count),
+                          describe_figures(promise, result)});
+  }
+  page.add_table(table);
+}
 
 std::string format_html_report(const StoredRun* run, const CheckResult& result, double wall_s, int job_count) {
   HtmlPage page("peerex run report");

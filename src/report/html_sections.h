@@ -11,8 +11,10 @@
 namespace peerex {
 
 [[nodiscard]] Severity get_severity(Verdict verdict);
+[[nodiscard]] TableCell make_verdict_cell(Verdict verdict);
 [[nodiscard]] ChartBand make_violation_band(const Violation& violation);
 
+void add_promise_table(const CheckResult& result, HtmlPage& page);
 /// The events, the times beyond the premise and the violations, on one time axis.
 void add_timeline_section(const StoredRun& run, const CheckResult& result, HtmlPage& page);
 /// A table of the violations, and close views.

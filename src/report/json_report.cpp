@@ -9,8 +9,6 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr int kReportFormatVersion = 1;
-
 Json convert_time(TimeNs time_ns) { return time_ns == kNever ? Json() : Json(to_us(time_ns)); }
 
 Json convert_promise(const PromiseResult& result) {

@@ -20,15 +20,6 @@ std::unique_ptr<StoredRun> open_checked_run(const std::filesystem::path& run_dir
   return result.verdict == Verdict::kNoVerdict ? nullptr : std::make_unique<StoredRun>(run_directory);
 }
 
-std::string format_verdict(Verdict verdict, int width, bool use_color) {
-  using fmt::terminal_color;
-  constexpr std::array kColors{terminal_color::bright_black, terminal_color::green, terminal_color::yellow,
-                               terminal_color::red, terminal_color::red};
-  const fmt::text_style style =
-      use_color ? fg(kColors[static_cast<std::size_t>(verdict)]) | fmt::emphasis::bold : fmt::text_style{};
-  return fmt::format(style, "{:<{}}", get_name(verdict), width);
-}
-
 std::string format_first_violations(const PromiseResult& result) {
   std::vector<const Violation*> violations;
   violations.reserve(result.violations.size());
@@ -45,6 +36,15 @@ std::string format_first_violations(const PromiseResult& result) {
 }
 
 }  // namespace
+
+std::string format_verdict(Verdict verdict, int width, bool use_color) {
+  using fmt::terminal_color;
+  constexpr std::array kColors{terminal_color::bright_black, terminal_color::green, terminal_color::yellow,
+                               terminal_color::red, terminal_color::red};
+  const fmt::text_style style =
+      use_color ? fg(kColors[static_cast<std::size_t>(verdict)]) | fmt::emphasis::bold : fmt::text_style{};
+  return fmt::format(style, "{:<{}}", get_name(verdict), width);
+}
 
 void write_reports(const std::filesystem::path& run_directory, const CheckResult& result, double wall_s,
                    int job_count) {
@@ -76,17 +76,22 @@ double refresh_reports(const std::filesystem::path& run_directory, const CheckRe
   return wall_s;
 }
 
+std::string format_promise_lines(const CheckResult& result, bool use_color) {
+  std::string text;
+  for (const Promise promise : kPromises) {
+    const PromiseResult& outcome = result.get_promise(promise);
+    text += fmt::format("  {:<11}{}{}\n{}", get_name(promise), format_verdict(outcome.verdict, 9, use_color),
+                        describe_figures(promise, result), format_first_violations(outcome));
+  }
+  return text;
+}
+
 std::string format_summary(const std::filesystem::path& run_directory, const CheckResult& result, double wall_s,
                            bool use_color) {
   std::string text;
   if (const auto run = open_checked_run(run_directory, result)) {
     text = describe_run(*run, wall_s) + "\n\n";
-    for (const Promise promise : kPromises) {
-      const PromiseResult& outcome = result.get_promise(promise);
-      text += fmt::format("  {:<11}{}{}\n{}", get_name(promise), format_verdict(outcome.verdict, 9, use_color),
-                          describe_figures(promise, result), format_first_violations(outcome));
-    }
-    text += "\n";
+    text += format_promise_lines(result, use_color) + "\n";
     for (const std::string& note : list_notes(*run, result)) text += note + "\n";
     text += fmt::format("Digest: {}\nReport: {}\n", result.digest,
                         make_printable((run_directory / "report.html").string()));

@@ -15,6 +15,10 @@ void write_reports(const std::filesystem::path& run_directory, const CheckResult
 /// replaces for the first time are kept as original.NAME. Returns the wall time of the run, or 0 if that is not known.
 double refresh_reports(const std::filesystem::path& run_directory, const CheckResult& result, int job_count);
 
+/// Returns the verdict's name, padded to `width`.
+[[nodiscard]] std::string format_verdict(Verdict verdict, int width, bool use_color);
+/// Returns a line for each promise, with its first violations below it.
+[[nodiscard]] std::string format_promise_lines(const CheckResult& result, bool use_color);
 /// Returns the terminal summary, which ends with a newline.
 [[nodiscard]] std::string format_summary(const std::filesystem::path& run_directory, const CheckResult& result,
                                          double wall_s, bool use_color);

@@ -1,12 +1,8 @@
 """One station whose nodes are on two hosts, joined on loopback by a proxy that damages their traffic."""
 
 import os
-import random
-import select
 import shutil
 import signal
-import socket
-import threading
 from pathlib import Path
 
 import pytest
@@ -17,70 +13,20 @@ from background import (
     read_process_table,
     read_replay_events,
     read_report,
-    start_peerex,
     wait_for_exit,
     wait_for_fault,
     wait_for_marker,
 )
+from host_proxy import start_proxy
 from program import run_peerex, wait_until, write_scenario
 
 HOST_NAMES = ("control", "rack")
 
 
-def bind_socket():
-    udp_socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-    udp_socket.bind(("127.0.0.1", 0))
-    return udp_socket
-
-
-class Proxy(threading.Thread):
-    """Forwards datagrams from 127.0.0.1:PORT to the host at 127.0.0.2:PORT."""
-
-    def __init__(self):
-        super().__init__()
-        self.sockets = {name: bind_socket() for name in HOST_NAMES}
-        self.fault_ratio = 0
-        self.is_cut = False
-        self.is_stopping = False
-        self.max_datagram_size = 0
-
-    def run(self):
-        generator = random.Random(1)
-        delayed = []
-        while not self.is_stopping:
-            for udp_socket in select.select(self.sockets.values(), [], [], 0.05)[0]:
-                datagram = (udp_socket.recv(65536), ("127.0.0.2", udp_socket.getsockname()[1]))
-                self.max_datagram_size = max(self.max_datagram_size, len(datagram[0]))
-                fault = generator.random() < self.fault_ratio and generator.choice(["drop", "delay", "repeat"])
-                if fault == "delay":
-                    delayed.append(datagram)
-                elif fault != "drop" and not self.is_cut:
-                    for payload, address in [datagram] * (2 if fault == "repeat" else 1) + delayed:
-                        udp_socket.sendto(payload, address)
-                    delayed.clear()
-
-    def start_host(self, name, *arguments, rack_share="racks = [2]", settings="failure_timeout_ms = 1000"):
-        text = settings + "\n"
-        for host, share in zip(HOST_NAMES, ["stations = [1]", rack_share]):
-            address = "127.0.0.2" if host == name else "127.0.0.1"
-            port = self.sockets[host].getsockname()[1]
-            text += f'[[host]]\nname = "{host}"\naddress = "{address}"\nport = {port}\n{share}\n'
-        placement = write_scenario(text, f"{name}.toml")
-        return start_peerex(
-            "host", "scenario.toml", "--placement", placement, "--name", name, "--output", name, "--jobs", 1, *arguments
-        )
-
-
 @pytest.fixture
 def proxy():
-    run_peerex("keygen", "plant.key")
-    thread = Proxy()
-    thread.start()
-    yield thread
-    thread.is_stopping = True
-    thread.join()
-    for udp_socket in thread.sockets.values():
-        udp_socket.close()
+    with start_proxy({"control": "stations = [1]", "rack": "racks = [2]"}) as thread:
+        yield thread
 
 
 def write_dump_scenario(duration_ms, events=""):

@@ -99,6 +99,18 @@ std::vector<NodeId> Placement::list_nodes(int station, HostId host) const {
   return nodes;
 }
 
+bool Placement::has_remote_nodes(int station) const {
+  return list_nodes(station, station_hosts[station]).size() < node_hosts[station].size();
+}
+
+std::vector<int> Placement::list_stations(HostId host) const {
+  std::vector<int> stations;
+  for (int station = 0; station < std::ssize(station_hosts); ++station) {
+    if (station_hosts[station] == host || !list_nodes(station, host).empty()) stations.push_back(station);
+  }
+  return stations;
+}
+
 Placement load_placement(const std::filesystem::path& path, const PlantConfig& plant) {
   const toml::table document = parse_document(read_input_file(path), path);
   TableReader reader({&document, 1});
@@ -129,6 +141,16 @@ Placement load_placement(const std::filesystem::path& path, const PlantConfig& p
     const HostId host = placement.station_hosts[station];
     if (host == kNoHost) throw InputError("{}: no [[host]] has {} among its stations", path.string(), station + 1);
     std::ranges::replace(placement.node_hosts[station], kNoHost, host);
+  }
+  for (std::size_t host = 0; host < placement.hosts.size(); ++host) {
+    const std::vector<int> stations = placement.list_stations(host);
+    for (const int station : stations) {
+      if (stations.size() == 1 || !placement.has_remote_nodes(station)) continue;
+      throw InputError(
+          "{}: station {} spans several hosts, so host {} can have no share of another station; give that share a "
+          "[[host]] with its own name and port",
+          path.string(), station + 1, placement.hosts[host].name);
+    }
   }
   placement.key = load_key_file(path.parent_path() / key_file);
   return placement;

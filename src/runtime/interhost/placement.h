@@ -36,6 +36,10 @@ struct Placement {
   /// Throws InputError if no host has that name.
   [[nodiscard]] HostId find_host(const std::string& name) const;
   [[nodiscard]] std::vector<NodeId> list_nodes(int station, HostId host) const;
+  /// True if some of the station's nodes are not on the host of its simulator.
+  [[nodiscard]] bool has_remote_nodes(int station) const;
+  /// Returns the stations whose simulator or nodes are on `host`.
+  [[nodiscard]] std::vector<int> list_stations(HostId host) const;
 };
 
 /// Reads the placement file and its key file. Invalid input throws InputError with the file, line and cause.

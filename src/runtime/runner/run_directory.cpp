@@ -12,8 +12,9 @@ namespace peerex {
 namespace {
 
 /// replay.toml marks the directory as a run, so it is deleted last.
-constexpr std::array<std::string_view, 8> kRunEntries{"report.json", "report.html", "junit.xml", "processes.json",
-                                                      "history",     "captures",    "nodes",     "replay.toml"};
+constexpr std::array<std::string_view, 9> kRunEntries{"report.json",    "report.html", "junit.xml",
+                                                      "processes.json", "history",     "captures",
+                                                      "nodes",          "stations",    "replay.toml"};
 
 }  // namespace
 
@@ -28,7 +29,7 @@ FileDescriptor lock_output_directory(const std::filesystem::path& directory) try
   throw InputError("cannot use output directory {}: {}", directory.string(), error.code().message());
 }
 
-FileDescriptor claim_run_directory(const std::filesystem::path& directory, ExistingRun policy) {
+FileDescriptor lock_run_directory(const std::filesystem::path& directory, ExistingRun policy) {
   FileDescriptor lock = lock_output_directory(directory);
   const bool holds_run = exists(directory / "replay.toml");
   if (holds_run && policy == ExistingRun::kRefuse) {
@@ -41,9 +42,20 @@ FileDescriptor claim_run_directory(const std::filesystem::path& directory, Exist
       throw InputError("output directory {} holds no run, but a run would overwrite its entry {}", directory.string(),
                        entry);
     }
-    remove_all(directory / entry);
+  }
+  return lock;
+}
+
+void clear_run_directory(const std::filesystem::path& directory, ExistingRun policy) {
+  for (const std::string_view entry : kRunEntries) {
+    if (policy != ExistingRun::kKeepNodeData || entry != "nodes") remove_all(directory / entry);
   }
   const FileDescriptor marker = open_file(directory / "replay.toml", O_WRONLY | O_CREAT);
+}
+
+FileDescriptor claim_run_directory(const std::filesystem::path& directory, ExistingRun policy) {
+  FileDescriptor lock = lock_run_directory(directory, policy);
+  clear_run_directory(directory, policy);
   return lock;
 }
 

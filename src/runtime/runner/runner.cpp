@@ -91,11 +91,15 @@ nlohmann::json describe_step_times(const PlantConfig& plant, std::span<const Dur
   return rows;
 }
 
-CheckResult run_scenario(const Scenario& scenario, const RunOptions& options) {
+void validate_run(const Scenario& scenario, const RunOptions& options) {
   if (options.runtime == Runtime::kRealtime) throw InputError("this command does not support --runtime realtime");
   const StationPhysics validated_operating_point(scenario, 0, options.simulation.initial_setpoints);
   for (const std::string& link_name : options.captured_links)
     std::ignore = find_link(scenario.plant.topology, link_name);
+}
+
+CheckResult run_scenario(const Scenario& scenario, const RunOptions& options) {
+  validate_run(scenario, options);
   const FileDescriptor lock = claim_run_directory(options.output_directory, options.existing_run);
   record_run(scenario, options);
   return check_run(options.output_directory, options.job_count);

@@ -40,6 +40,9 @@ struct RunOptions {
 [[nodiscard]] nlohmann::json describe_step_times(const PlantConfig& plant,
                                                  std::span<const DurationHistogram> step_times);
 
+/// Throws InputError if the plant has no operating point or a captured link does not exist.
+void validate_run(const Scenario& scenario, const RunOptions& options);
+
 /// Runs the scenario in plant time and checks the result. It writes no report.
 /// Throws InputError, before it changes anything, if the plant has no operating point or the directory is unusable.
 [[nodiscard]] CheckResult run_scenario(const Scenario& scenario, const RunOptions& options);

@@ -43,8 +43,11 @@ TEST_F(PlacementFile, LeavesUnassignedNodesOnTheStationsHost) {
 
 TEST_F(PlacementFile, AssignsSeveralStations) {
   plant_.station_count = 2;
-  const Placement placement = load_with_rack("stations = [2]\nof_station = 1\nracks = 1");
-  EXPECT_THAT(placement.station_hosts, ElementsAre(0, 1));
+  const Placement placement =
+      load_with_rack("of_station = 1\nracks = 1\n[[host]]\nname = 'weir'\naddress = '127.0.0.3'\nstations = [2]");
+  EXPECT_THAT(placement.station_hosts, ElementsAre(0, 2));
+  EXPECT_THAT([&] { load_with_rack("stations = [2]\nof_station = 1\nracks = 1"); },
+              throws_input_error("host rack can have no share of another station"));
   EXPECT_THAT(placement.list_nodes(0, 1), ElementsAre(0, 18));
   EXPECT_THAT([&] { load_with_rack("racks = 1"); }, throws_input_error("of_station"));
   EXPECT_THAT([&] { load_with_rack("racks = 1\nof_station = 1"); }, throws_input_error("has 2 among its stations"));

@@ -1,0 +1,78 @@
+#include "physics/cascade_grid.h"
+
+#include <algorithm>
+
+namespace peerex {
+
+TimeNs get_exchange_interval_ns(const PlantConfig& plant) {
+  const TimeNs cycle_ns = from_us(plant.timing.cycle_us);
+  return ceil_div(from_ms(plant.grid.exchange_interval_ms), cycle_ns) * cycle_ns;
+}
+
+CascadeGrid::CascadeGrid(const Scenario& scenario, std::span<const std::vector<Generator>> generators)
+    : station_(scenario.station->index),
+      cycle_ns_(from_us(scenario.plant.timing.cycle_us)),
+      interval_ns_(get_exchange_interval_ns(scenario.plant)),
+      end_ns_(scenario.duration_ns),
+      shared_line_(scenario.plant) {
+  for (std::size_t station = 0; station < generators.size(); ++station) {
+    const StationInjection::Source source{combine_machines(generators[station])};
+    injections_.push_back({{source, source}});
+    GridSchedule& schedule = schedules_.emplace_back(scenario.plant);
+    for (const Event& event : scenario.station->remote_events) {
+      if (event.stations[station]) schedule.add_event(event);
+    }
+  }
+  previous_ = injections_[station_];
+}
+
+void CascadeGrid::begin_cycle(TimeNs time_ns, std::span<const Generator> plant, std::span<const Generator> twin) {
+  StationInjection own{{{{combine_machines(plant)}, {combine_machines(twin)}}}, time_ns};
+  for (std::size_t set = 0; set < own.sources.size(); ++set) {
+    const MachineEquivalent& previous = previous_.sources[set].machines;
+    auto& [machines, rate_pu_s] = own.sources[set];
+    // The step that a breaker causes is no rate of change.
+    if (machines.susceptance_pu != previous.susceptance_pu) continue;
+    rate_pu_s = (machines.weighted_source_pu - previous.weighted_source_pu) / to_seconds(cycle_ns_);
+  }
+  previous_ = own;
+  if (time_ns % interval_ns_ == 0 && time_ns < end_ns_) exchange_(own, injections_);
+}
+
+TimeNs CascadeGrid::apply_changes(TimeNs time_ns) {
+  TimeNs next_change_ns = kNever;
+  for (GridSchedule& schedule : schedules_) {
+    while (schedule.get_next_change_ns() <= time_ns) schedule.apply_next_change();
+    next_change_ns = std::min(next_change_ns, schedule.get_next_change_ns());
+  }
+  return next_change_ns;
+}
+
+GridEquivalent CascadeGrid::get_equivalent(const GridEquivalent& isolated, TimeNs time_ns, MachineSet set) const {
+  // The Norton equivalent of the other stations at the common bus.
+  Phasor current_pu;
+  Phasor admittance_pu;
+  for (int station = 0; station < std::ssize(injections_); ++station) {
+    const GridEquivalent circuit = shared_line_.get_feeder(schedules_[station].get_circuit());
+    if (station == station_ || circuit.line_admittance_pu == 0.0) continue;
+    const StationInjection& injection = injections_[station];
+    const auto& [machines, rate_pu_s] = injection.sources[static_cast<std::size_t>(set)];
+    // A lost station's source stays where the extrapolation of its last injection ends.
+    const double age_s = to_seconds(std::min(time_ns - injection.time_ns, 2 * interval_ns_));
+    const Phasor bus_admittance_pu = circuit.shunt_admittance_pu + Phasor(0, -machines.susceptance_pu);
+    const Phasor share = divide_phasors(circuit.line_admittance_pu, circuit.line_admittance_pu + bus_admittance_pu);
+    current_pu += multiply_phasors(share, multiply_phasors(machines.weighted_source_pu + rate_pu_s * age_s, {0, -1}));
+    admittance_pu += multiply_phasors(share, bus_admittance_pu);
+  }
+
+  const Phasor divisor = 1.0 + multiply_phasors(shared_line_.impedance_pu, admittance_pu);
+  const Phasor thevenin_impedance_pu = divide_phasors(shared_line_.impedance_pu, divisor);
+  GridEquivalent grid = shared_line_.get_feeder(isolated);
+  grid.source_voltage_pu =
+      divide_phasors(grid.source_voltage_pu + multiply_phasors(shared_line_.impedance_pu, current_pu), divisor);
+  grid.line_admittance_pu =
+      divide_phasors(grid.line_admittance_pu, 1.0 + multiply_phasors(grid.line_admittance_pu, thevenin_impedance_pu));
+  return grid;
+}
+
+}  // namespace peerex

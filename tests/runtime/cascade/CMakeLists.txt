@@ -1,0 +1,1 @@
+peerex_add_tests(runtime_cascade peerex_runtime_cascade)
