@@ -46,3 +46,5 @@ All were beyond the premise, where the checker demanded what no controller can d
 - Recovery had borrowed the 5 s of grid events. A stabiliser that loses its state in a swing needs up to 11.8 s, so
   recovery of the voltage is judged after 15 s. The 5 s that decide between `fail` and `outside` did not change.
 - An erased setpoint counted against recovery for ever, and a request id can vanish while a fourth controller drives.
+- A store counted as restored at its controller's first command, although a disk fault or a crash prevented the sync.
+- On the under-excitation limit the deviation from the twin swings through zero, so one cycle within 0.2% proves nothing.

@@ -106,14 +106,13 @@ class ReplyChecker {
   }
 
   void check_retry(const RequestAttempt& retry, const RequestAttempt& acknowledged) {
+    Breach breach = make_breach(retry.is_refused() ? kRetryRefused : kRetryChangedVersion, retry);
+    if (evidence_.request_id_erasures.overlaps({acknowledged.sent_ns, retry.replied_ns})) {
+      breach = {kSetpointErased, breach.node, breach.interval, true};
+    }
     if (retry.is_refused()) {
-      log_.add_breach(make_breach(kRetryRefused, retry), "refused a retry of request_id {}, which was acknowledged",
-                      retry.request_id);
+      log_.add_breach(breach, "refused a retry of request_id {}, which was acknowledged", retry.request_id);
     } else if (acknowledged.replied_ns < retry.sent_ns && retry.reply.version > acknowledged.reply.version) {
-      Breach breach = make_breach(kRetryChangedVersion, retry);
-      if (evidence_.request_id_erasures.overlaps({acknowledged.sent_ns, retry.replied_ns})) {
-        breach = {kSetpointErased, breach.node, breach.interval, true};
-      }
       log_.add_breach(breach, "gave version {} to a retry of request_id {}, which was acknowledged with version {}",
                       retry.reply.version, retry.request_id, acknowledged.reply.version);
     }

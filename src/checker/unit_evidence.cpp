@@ -21,6 +21,21 @@ std::optional<TimeNs> find_first_time(const HistoryReader& history, NodeId node,
   return std::nullopt;
 }
 
+/// Returns when a controller that restarted at `restart_ns` has driven, with a working disk, for long enough to sync
+/// its store; kNever if it has not.
+TimeNs find_store_time(const StationEvidence& station, const ControllerTrace& trace, TimeNs restart_ns) {
+  IntervalSet unable{{-kNever, restart_ns}};
+  for (const auto& [event, interval] : station.faults.get_node(trace.node).spans) {
+    if (event->type == EventType::kDiskFault)
+      unable.add({interval.start_ns, interval.end_ns + from_us(event->delay_us)});
+  }
+  const TimeNs sync_ns = from_us(station.plant.timing.disk_sync_us) + kPipelineCycleCount * station.cycle_ns;
+  for (const TimeInterval& interval : trace.commanding - unable) {
+    if (interval.get_duration_ns() >= sync_ns) return interval.start_ns + sync_ns;
+  }
+  return kNever;
+}
+
 }  // namespace
 
 UnitEvidence::UnitEvidence(const StationEvidence& station_evidence, UnitId unit_id)
@@ -112,7 +127,7 @@ std::vector<IntervalSet> UnitEvidence::find_lost_stores(std::initializer_list<Di
     IntervalSet& lost = lost_stores.emplace_back();
     for (const auto& [event, interval] : station.faults.get_node(trace.node).spans) {
       if (std::ranges::find(disk_states, event->disk) == disk_states.end()) continue;
-      lost.add({interval.start_ns, trace.commanding.find_next(interval.end_ns + cycle_ns).start_ns});
+      lost.add({interval.start_ns, find_store_time(station, trace, interval.end_ns)});
     }
   }
   return lost_stores;

@@ -50,7 +50,7 @@ class UnitEvidence {
 
  private:
   [[nodiscard]] IntervalSet find_premise_breaches(std::span<const IntervalSet> unhealthy) const;
-  /// Returns, for each controller, the times from a crash that leaves one of `disk_states` until it drives again.
+  /// Returns, for each controller, the times from a crash that leaves one of `disk_states` until its next sync.
   [[nodiscard]] std::vector<IntervalSet> find_lost_stores(std::initializer_list<DiskState> disk_states) const;
   [[nodiscard]] IntervalSet find_missing_quorum() const;
   [[nodiscard]] IntervalSet find_erasures() const;

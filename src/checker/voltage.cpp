@@ -107,8 +107,13 @@ class VoltageChecker {
     const auto get_name = [this] { return unit_name_; };
     raise_maximum(metrics_.max_voltage_error_pct, error_pct, time_ns, get_name);
     raise_maximum(metrics_.max_twin_deviation_pct, deviation_pct, time_ns, get_name);
-    is_still_displaced_ =
-        deviation_pct > kMaxExcusedDeviationPct && (is_still_displaced_ || control_losses_.contains(time_ns));
+    if (deviation_pct > kMaxExcusedDeviationPct &&
+        (time_ns <= displaced_until_ns_ || control_losses_.contains(time_ns))) {
+      // A swinging voltage passes through the twin's without having settled.
+      const bool may_swing =
+          evidence_.beyond_premise.overlaps({time_ns + kSettlingNs - kControlLossSettlingNs, time_ns});
+      displaced_until_ns_ = std::max(displaced_until_ns_, time_ns + (may_swing ? kSettlingNs : evidence_.cycle_ns));
+    }
     if (error_pct > kMaxErrorPct) judge_excursion(time_ns, row, error_pct, deviation_pct);
   }
 
@@ -147,7 +152,7 @@ class VoltageChecker {
     if (violation_end_ns_ != time_ns) {
       // The twin's bus is free of equipment faults, so they explain only a breach that the twin does not share.
       const bool has_twin_held = twin_error_pct <= kMaxErrorPct || !cause.empty();
-      is_violation_beyond_premise_ = control_losses_.contains(time_ns) || is_still_displaced_ ||
+      is_violation_beyond_premise_ = control_losses_.contains(time_ns) || time_ns <= displaced_until_ns_ ||
                                      (has_twin_held && bus_disturbances_.contains(time_ns));
     }
     violation_end_ns_ = end_ns;
@@ -172,8 +177,8 @@ class VoltageChecker {
   TimeNs last_step_ns_ = -kNever;
   TimeNs violation_end_ns_ = -kNever;
   bool is_violation_beyond_premise_ = false;
-  /// The voltage has not come back to the twin's since a loss of control.
-  bool is_still_displaced_ = false;
+  /// Until this time, the voltage has not settled at the twin's since a loss of control.
+  TimeNs displaced_until_ns_ = -kNever;
   std::vector<Excursion> excursions_;
 };
 

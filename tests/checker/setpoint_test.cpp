@@ -68,6 +68,22 @@ TEST(Setpoint, IsErasedOnlyIfTheRemainingDisksCannotShowIt) {
   check_loss({"empty", "empty", "empty", "kept"}, "setpoint setpoint_erased outside");
 }
 
+TEST(Setpoint, CountsAStoreAsLostUntilItsDiskCouldSync) {
+  for (const auto& [duration_ms, expected] :
+       {std::pair(30, "setpoint older_returned fail"), std::pair(50, "setpoint setpoint_erased outside")}) {
+    SyntheticRun run(fmt::format(R"(event = [
+        {{at_ms = 150, type = 'disk_fault', target = 'u01.c1', mode = 'full', duration_ms = {}}},
+        {{at_ms = 150, type = 'crash', target = 'u01.c1', disk = 'old', duration_ms = 5}},
+        {{at_ms = 200, type = 'crash', target = 'u01.c2', disk = 'old', duration_ms = 10}},
+        {{at_ms = 200, type = 'crash', target = 'u01.c[134]', duration_ms = 10}},
+        {{at_ms = 200, type = 'crash', target = 'u01.b*', duration_ms = 20}}])",
+                                 duration_ms));
+    add_applied_request(run, "first", 100, 1.001, 7);
+    run.set_target("", 200, 0, 1);
+    expect_violations(run, {expected});
+  }
+}
+
 TEST(Setpoint, FailsIfARefusedRequestIsApplied) {
   SyntheticRun run;
   run.add_request("too_high", 100, 1.2, kRefused, 0);

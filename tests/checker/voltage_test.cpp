@@ -74,12 +74,12 @@ TEST(Voltage, ExcusesAReferenceStepOfHalfAPercentOrALimiter) {
 
 TEST(Voltage, IsOutsideWhileTheMachineSettlesFromFaultsBeyondThePremise) {
   SyntheticRun run("event = [{at_ms = 50, type = 'crash', target = ['u01.b1', 'u01.b2'], duration_ms = 20}]",
-                   {"duration_ms=5200"});
+                   {"duration_ms=5500"});
   set_voltages(run, 300, 310, 0.95, 1);
   expect_violations(run, {"voltage out_of_band outside"});
-  set_voltages(run, 5100, 5110, 0.95, 1);
+  set_voltages(run, 5400, 5410, 0.95, 1);
   expect_violations(run, {"voltage out_of_band outside", "voltage out_of_band fail"});
-  set_voltages(run, 310, 5100, 0.995, 1);
+  set_voltages(run, 1000, 1001, 0.995, 1);
   expect_violations(run, {"voltage out_of_band outside"});
 }
 
