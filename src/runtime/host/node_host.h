@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "core/prefetch.h"
 #include "runtime/host/node_storage.h"
 
 namespace peerex {
@@ -18,7 +19,7 @@ class NodeHost {
            CompletionMode mode = CompletionMode::kBlocking);
   NodeHost(NodeHost&&) = delete;
 
-  void prefetch_node() const { __builtin_prefetch(node_.get()); }
+  void prefetch_node() const { prefetch_bytes({reinterpret_cast<const std::byte*>(node_.get()), 6 * kCacheLineBytes}); }
 
   /// Clears `output` and runs one step. Returns the duration of Node::step(), or 0 if this step was not timed.
   TimeNs run_step(const StepRequest& request, StepOutput& output) {

@@ -61,6 +61,9 @@ class StepSocket {
     port_ = address.sin_port;
     const timeval receive_timeout{0, timeout.count()};
     setsockopt(socket_.get(), SOL_SOCKET, SO_RCVTIMEO, &receive_timeout, sizeof receive_timeout);
+    // A datagram that may be fragmented needs an IP id, and all cores would contend for the one counter of 127.0.0.1.
+    const int never_fragment = IP_PMTUDISC_DO;
+    setsockopt(socket_.get(), IPPROTO_IP, IP_MTU_DISCOVER, &never_fragment, sizeof never_fragment);
   }
 
   [[nodiscard]] in_port_t get_port() const { return port_; }

@@ -17,8 +17,8 @@ namespace {
 /// With few workers every core is busy anyway, and long windows and batches cost the least.
 SchedulingPolicy choose_policy(Runtime runtime, std::size_t worker_count) {
   if (worker_count < 5) return {};
-  return {.max_batch_size = runtime == Runtime::kLockstep ? 128 / worker_count + 1 : 16,
-          .max_window_ns = 120 * kMicrosecond};
+  if (runtime == Runtime::kInprocess) return {.max_batch_size = 16, .max_window_ns = 120 * kMicrosecond};
+  return {.max_batch_size = 128 / worker_count + 1, .max_window_ns = 50 * kMicrosecond};
 }
 
 nlohmann::json describe_pacing(double speed, const DurationHistogram& lags) {

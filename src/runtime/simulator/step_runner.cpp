@@ -18,6 +18,11 @@ void StepRunner::run_steps(std::span<const NodeId> nodes) {
     readings_.resize(nodes.size());
     frame_buffers_.resize(nodes.size());
   }
+  for (const NodeId id : nodes) {
+    const SimulatedNode& node = plant_.nodes[id];
+    prefetch_for_write(&node.timer);
+    prefetch_bytes({reinterpret_cast<const std::byte*>(&node.role), 2 * kCacheLineBytes});
+  }
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     StepRequest& request = requests_[index];
     prepare_request(nodes[index], request, readings_[index]);
@@ -38,10 +43,15 @@ void StepRunner::prepare_request(NodeId id, StepRequest& request, SensorReading&
   input.sensor_reading = nullptr;
   input.bridge_reading = {};
   input.client_requests = {};
-  if (node.role == NodeRole::kBridge) {
+  if (node.role == NodeRole::kController) {
+    plant_.history.prefetch_row<ControllerObservation>(id);
+  } else if (node.role == NodeRole::kBridge) {
+    plant_.history.prefetch_row<Firing>(id);
+    plant_.physics.prefetch_firing(node.unit, node.role_index, node.timer.get_release_ns());
     input.bridge_reading =
         plant_.physics.get_snapshot(node.role, node.unit, request.true_time_ns).bridges[node.role_index];
   } else if (node.role == NodeRole::kSensor) {
+    plant_.history.prefetch_row<WaveformChecksum>(id);
     node.transducer->read(plant_.physics.get_snapshot(node.role, node.unit, request.true_time_ns), reading);
     input.sensor_reading = &reading;
   } else if (node.role == NodeRole::kGateway) {
