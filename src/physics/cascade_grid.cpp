@@ -11,32 +11,22 @@ TimeNs get_exchange_interval_ns(const PlantConfig& plant) {
 
 CascadeGrid::CascadeGrid(const Scenario& scenario, std::span<const std::vector<Generator>> generators)
     : station_(scenario.station->index),
-      cycle_ns_(from_us(scenario.plant.timing.cycle_us)),
       interval_ns_(get_exchange_interval_ns(scenario.plant)),
       end_ns_(scenario.duration_ns),
       shared_line_(scenario.plant) {
   for (std::size_t station = 0; station < generators.size(); ++station) {
-    const StationInjection::Source source{combine_machines(generators[station])};
-    injections_.push_back({{source, source}});
+    const MachineEquivalent machines = combine_machines(generators[station]);
+    injections_.push_back({{machines, machines}});
     GridSchedule& schedule = schedules_.emplace_back(scenario.plant);
     for (const Event& event : scenario.station->remote_events) {
       if (event.stations[station]) schedule.add_event(event);
     }
   }
-  previous_ = injections_[station_];
 }
 
 void CascadeGrid::begin_cycle(TimeNs time_ns, std::span<const Generator> plant, std::span<const Generator> twin) {
-  StationInjection own{{{{combine_machines(plant)}, {combine_machines(twin)}}}, time_ns};
-  for (std::size_t set = 0; set < own.sources.size(); ++set) {
-    const MachineEquivalent& previous = previous_.sources[set].machines;
-    auto& [machines, rate_pu_s] = own.sources[set];
-    // The step that a breaker causes is no rate of change.
-    if (machines.susceptance_pu != previous.susceptance_pu) continue;
-    rate_pu_s = (machines.weighted_source_pu - previous.weighted_source_pu) / to_seconds(cycle_ns_);
-  }
-  previous_ = own;
-  if (time_ns % interval_ns_ == 0 && time_ns < end_ns_) exchange_(own, injections_);
+  if (time_ns % interval_ns_ != 0 || time_ns >= end_ns_) return;
+  exchange_({{combine_machines(plant), combine_machines(twin)}, time_ns}, injections_);
 }
 
 TimeNs CascadeGrid::apply_changes(TimeNs time_ns) {
@@ -48,20 +38,17 @@ TimeNs CascadeGrid::apply_changes(TimeNs time_ns) {
   return next_change_ns;
 }
 
-GridEquivalent CascadeGrid::get_equivalent(const GridEquivalent& isolated, TimeNs time_ns, MachineSet set) const {
+GridEquivalent CascadeGrid::get_equivalent(const GridEquivalent& isolated, MachineSet set) const {
   // The Norton equivalent of the other stations at the common bus.
   Phasor current_pu;
   Phasor admittance_pu;
   for (int station = 0; station < std::ssize(injections_); ++station) {
     const GridEquivalent circuit = shared_line_.get_feeder(schedules_[station].get_circuit());
     if (station == station_ || circuit.line_admittance_pu == 0.0) continue;
-    const StationInjection& injection = injections_[station];
-    const auto& [machines, rate_pu_s] = injection.sources[static_cast<std::size_t>(set)];
-    // A lost station's source stays where the extrapolation of its last injection ends.
-    const double age_s = to_seconds(std::min(time_ns - injection.time_ns, 2 * interval_ns_));
+    const MachineEquivalent& machines = injections_[station].machines[static_cast<std::size_t>(set)];
     const Phasor bus_admittance_pu = circuit.shunt_admittance_pu + Phasor(0, -machines.susceptance_pu);
     const Phasor share = divide_phasors(circuit.line_admittance_pu, circuit.line_admittance_pu + bus_admittance_pu);
-    current_pu += multiply_phasors(share, multiply_phasors(machines.weighted_source_pu + rate_pu_s * age_s, {0, -1}));
+    current_pu += multiply_phasors(share, multiply_phasors(machines.weighted_source_pu, {0, -1}));
     admittance_pu += multiply_phasors(share, bus_admittance_pu);
   }
 

@@ -13,13 +13,8 @@ enum class MachineSet : std::uint8_t { kPlant, kTwin };
 
 /// What a station tells the others about its machines at one exchange instant. Trivially copyable.
 struct StationInjection {
-  struct Source {
-    MachineEquivalent machines;
-    /// Of machines.weighted_source_pu.
-    Phasor rate_pu_s;
-  };
   /// Indexed by MachineSet.
-  std::array<Source, 2> sources;
+  std::array<MachineEquivalent, 2> machines;
   TimeNs time_ns = 0;
 };
 
@@ -31,7 +26,7 @@ using InjectionExchange = std::function<void(const StationInjection& own, std::s
 [[nodiscard]] TimeNs get_exchange_interval_ns(const PlantConfig& plant);
 
 /// The rest of a cascade as one station sees it; see docs/cascade.md. The other stations' faults and line trips act at
-/// their exact times. Only their machines' internal voltages are extrapolated from the exchange.
+/// their exact times. Their machines are as they were at the exchange before the last.
 class CascadeGrid {
  public:
   /// Requires scenario.station. `generators` holds each station's machines in their initial state.
@@ -43,18 +38,15 @@ class CascadeGrid {
 
   /// Applies the other stations' changes up to `time_ns`, and returns the time of the next one, or kNever.
   TimeNs apply_changes(TimeNs time_ns);
-  /// Returns the grid at the station's bus. `isolated` is what the station's own GridSchedule gives for `time_ns`.
-  [[nodiscard]] GridEquivalent get_equivalent(const GridEquivalent& isolated, TimeNs time_ns, MachineSet set) const;
+  /// Returns the grid at the station's bus. `isolated` is what the station's own GridSchedule gives.
+  [[nodiscard]] GridEquivalent get_equivalent(const GridEquivalent& isolated, MachineSet set) const;
 
  private:
   int station_;
-  TimeNs cycle_ns_;
   TimeNs interval_ns_;
   TimeNs end_ns_;
   SharedLine shared_line_;
   InjectionExchange exchange_;
-  /// The own station's injection in the previous cycle.
-  StationInjection previous_;
   /// Both are indexed by station. The own station's elements are unused.
   std::vector<GridSchedule> schedules_;
   std::vector<StationInjection> injections_;

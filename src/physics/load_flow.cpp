@@ -16,10 +16,13 @@ constexpr double kMinVoltagePu = 0.01;
 constexpr double kScanStepPu = 0.02;
 
 /// Returns the highest voltage in [minimum_pu, kMaxVoltagePu] at which `residual` falls through 0. A load flow has a
-/// second, unstable solution at a lower voltage, so the search brackets from above.
+/// second, unstable solution at a lower voltage, so the search brackets from above. It starts near `estimate_pu`
+/// if that is given and not too low.
 template <typename Function>
-std::optional<double> find_highest_root(const Function& residual, double minimum_pu) {
-  double upper_pu = kMaxVoltagePu;
+std::optional<double> find_highest_root(const Function& residual, double minimum_pu,
+                                        std::optional<double> estimate_pu = {}) {
+  double upper_pu =
+      estimate_pu && residual(*estimate_pu + kScanStepPu / 2) < 0 ? *estimate_pu + kScanStepPu / 2 : kMaxVoltagePu;
   if (!(residual(upper_pu) < 0)) return std::nullopt;
   while (upper_pu > minimum_pu) {
     const double lower_pu = std::max(upper_pu - kScanStepPu, minimum_pu);
@@ -128,7 +131,8 @@ class UnitFlow {
 };
 
 /// Returns the bus voltage relative to the grid's source.
-Phasor solve_steady_bus_voltage(const PlantConfig& plant, const GridEquivalent& grid, std::span<const UnitFlow> flows) {
+Phasor solve_steady_bus_voltage(const PlantConfig& plant, const GridEquivalent& grid, std::span<const UnitFlow> flows,
+                                std::optional<double> estimate_pu = {}) {
   const auto solve_source_pu = [&](double bus_pu) {
     Phasor current_pu;
     for (const UnitFlow& flow : flows) current_pu += flow.solve_current_pu(bus_pu);
@@ -141,7 +145,7 @@ Phasor solve_steady_bus_voltage(const PlantConfig& plant, const GridEquivalent& 
         const double squared_pu = std::norm(grid.source_voltage_pu) - source_pu.imag() * source_pu.imag();
         return std::sqrt(std::max(squared_pu, 0.0)) - source_pu.real();
       },
-      kMinVoltagePu);
+      kMinVoltagePu, estimate_pu);
   const Phasor source_pu = bus_pu ? solve_source_pu(*bus_pu) : 0;
   if (!bus_pu || std::abs(get_magnitude(source_pu) - get_magnitude(grid.source_voltage_pu)) > 1e-6) {
     const auto unit =
@@ -181,13 +185,15 @@ std::vector<Phasor> solve_cascade_bus_voltages(const PlantConfig& plant, const G
   constexpr double kTolerancePu = 1e-12;
   const SharedLine shared_line(plant);
   GridEquivalent feeder = shared_line.get_feeder(grid);
+  std::optional<double> estimate_pu;
   double step_pu = 0;
   double previous_error_pu = 0;
   for (int iteration = 0; iteration < kMaxIterationCount; ++iteration) {
     std::vector<Phasor> voltages_pu;
     Phasor current_pu;
     for (const std::vector<UnitFlow>& flows : stations) {
-      voltages_pu.push_back(solve_steady_bus_voltage(plant, feeder, flows));
+      voltages_pu.push_back(solve_steady_bus_voltage(plant, feeder, flows, estimate_pu));
+      estimate_pu = get_magnitude(voltages_pu.back());
       current_pu += multiply_phasors(voltages_pu.back() - feeder.source_voltage_pu, feeder.line_admittance_pu);
     }
     const Phasor source_pu = feeder.source_voltage_pu - multiply_phasors(shared_line.impedance_pu, current_pu);

@@ -203,8 +203,7 @@ class StationPhysics::Implementation {
   [[nodiscard]] Grids get_grids(TimeNs time_ns) const {
     const GridEquivalent grid = schedule_.get_equivalent(time_ns);
     if (!cascade_) return {grid, grid};
-    return {cascade_->get_equivalent(grid, time_ns, MachineSet::kPlant),
-            cascade_->get_equivalent(grid, time_ns, MachineSet::kTwin)};
+    return {cascade_->get_equivalent(grid, MachineSet::kPlant), cascade_->get_equivalent(grid, MachineSet::kTwin)};
   }
 
   void update_breakers(const Grids& grids) {
