@@ -1,6 +1,7 @@
 #include <utility>
 
 #include "campaign/schedule_builder.h"
+#include "checker/result.h"
 
 namespace peerex {
 namespace {
@@ -202,6 +203,10 @@ void add_pattern(ScheduleBuilder& builder) {
 void add_faults_beyond_premise(ScheduleBuilder& builder) {
   for (int count = 1 + builder.random.draw_index(7 + builder.get_layout().unit_count); count > 0; --count)
     add_pattern(builder);
+  // A recovered unit accepts requests, and one that has lost every copy of its setpoint waits for one.
+  const TimeNs recovered_ns = builder.fault_end_ns + kRecoveryCycleCount * builder.get_cycle_ns();
+  for (int unit = 0; unit < builder.get_layout().unit_count; ++unit)
+    builder.scenario.events.push_back(builder.draw_request(unit, recovered_ns));
 }
 
 }  // namespace peerex
