@@ -26,7 +26,10 @@ std::vector<RecordKey> list_expired_records(const Catalog::RecordMap& records, c
   const auto oldest = records.lower_bound({key.unit, key.sensor_index, 0, kNoCycle});
   for (auto position = records.lower_bound({key.unit, key.sensor_index, 0, -kNoCycle}); position != oldest;) {
     const CatalogRecord& record = (--position)->second;
-    if (!record.is_busy && newer.expires(record.entry.stage, retention_count)) expired_keys.push_back(position->first);
+    // A record that this archive has lost is as valuable as the peer's copy, from which it will be repaired.
+    const bool is_repairable = record.peer_entry && record.peer_entry->stage == RecordStage::kComplete;
+    const RecordStage stage = is_repairable ? RecordStage::kComplete : record.entry.stage;
+    if (!record.is_busy && newer.expires(stage, retention_count)) expired_keys.push_back(position->first);
     if (record.has_synced_outcome()) newer.add_stage(record.entry.stage);
   }
   return expired_keys;

@@ -63,15 +63,18 @@ bool TriggerAnnouncer::may_accept(Cycle proposed_cycle) {
 }
 
 void TriggerAnnouncer::propose_trigger(Cycle cycle) {
-  // After a long gap a controller cannot tell when the contact closed, and it has no samples to preserve.
-  const bool is_time_unknown = std::abs(cycle - previous_cycle_) > holdoff_cycles_;
-  if (!is_sensor_ && (is_time_unknown || get_step() - acceptance_step_ <= holdoff_cycles_)) return;
+  if (!is_sensor_ && get_step() - acceptance_step_ <= holdoff_cycles_) return;
   const Trigger proposal{.cycle = cycle,
                          .earliest_cycle = std::min(previous_cycle_ + 1, cycle),
                          .overdue_step = get_step() + kProposalTimeoutSteps};
   if (std::ranges::none_of(triggers_, [&](const Trigger& known) { return is_covered_by(proposal, known.cycle); })) {
     insert_trigger(proposal);
   }
+}
+
+void TriggerAnnouncer::discard_proposals() {
+  triggers_.erase(std::remove_if(triggers_.begin(), triggers_.end(), std::not_fn(&Trigger::is_accepted)),
+                  triggers_.end());
 }
 
 bool TriggerAnnouncer::is_covered_by(const Trigger& proposal, Cycle trigger_cycle) const {

@@ -33,7 +33,11 @@ class TriggerAnnouncer {
         !participant.get_accepted_frames(RecordCredit::kTopic).empty()) {
       receive_messages();
     }
-    if (has_event) propose_trigger(cycle);
+    if (!is_sensor_ && std::abs(cycle - previous_cycle_) > holdoff_cycles_) [[unlikely]] {
+      discard_proposals();
+    } else if (has_event) {
+      propose_trigger(cycle);
+    }
     previous_cycle_ = cycle;
     if (get_step() >= timer_step_) run_timers(output);
     return std::exchange(has_changed_, false);
@@ -51,6 +55,8 @@ class TriggerAnnouncer {
   Cycle receive_list(const TriggerList& list, ByteView cycles);
   [[nodiscard]] bool may_accept(Cycle proposed_cycle);
   void propose_trigger(Cycle cycle);
+  /// After a long gap or a clock step a controller cannot tell when the contact closed, and it has no samples to keep.
+  void discard_proposals();
   [[nodiscard]] bool is_covered_by(const Trigger& proposal, Cycle trigger_cycle) const;
   void insert_trigger(const Trigger& trigger);
   void schedule_announcement(std::int64_t delay_steps);
