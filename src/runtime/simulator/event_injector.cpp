@@ -128,19 +128,29 @@ void EventInjector::update_node(const EventTimeline::Transition& transition, con
       if (is_own(evidence)) evidence.firing.reset();
     }
   } else if (!previous.is_running()) {
-    node.timer.start(now_ns);
-    for (DeferredFrames& frames : deferred_.frames) {
-      if (is_own(frames)) frames.publish_ns = std::max(frames.publish_ns, now_ns);
-    }
+    resume_node(id, now_ns);
   }
+}
+
+void EventInjector::resume_node(NodeId node, TimeNs now_ns) {
+  NodeTimer& timer = plant_.nodes[node].timer;
+  timer.start(now_ns);
+  // Outputs are time-triggered. A step that has overrun its release instant takes the next one, in place of a new step.
+  bool has_overrun = false;
+  for (DeferredFrames& frames : deferred_.frames) {
+    if (frames.node != node || frames.publish_ns >= now_ns) continue;
+    frames.publish_ns = timer.get_release_ns();
+    has_overrun = true;
+  }
+  if (has_overrun) timer.advance();
 }
 
 void EventInjector::update_irregular_time(NodeId node, const NodeCondition& previous, TimeNs now_ns) {
   const Layout& layout = plant_.scenario.plant.layout;
   const UnitId unit = layout.get_unit(node);
-  // Held frames leave at once, delayed ones within their delay, and a timer returns to its schedule within two cycles.
+  // Delayed frames leave within their delay, and a timer returns to its schedule within two cycles.
   TimeNs& ended_ns = ended_irregular_until_ns_[unit];
-  if (previous.is_paused || is_off_schedule(previous)) {
+  if (is_off_schedule(previous)) {
     ended_ns = std::max(ended_ns, now_ns + previous.output_delay_ns + 2 * plant_.cycle_ns);
   }
   const std::span unit_nodes(&plant_.nodes[layout.get_node(NodeRole::kController, unit, 0)],

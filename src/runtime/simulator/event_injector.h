@@ -44,6 +44,7 @@ class EventInjector {
 
   void apply_transition(const EventTimeline::Transition& transition, const Event& event);
   void update_node(const EventTimeline::Transition& transition, const Event& event);
+  void resume_node(NodeId node, TimeNs now_ns);
   void update_irregular_time(NodeId node, const NodeCondition& previous, TimeNs now_ns);
   void boot_node(NodeId node);
   void send_request(const Event& event, int client_index);
