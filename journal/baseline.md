@@ -1,0 +1,14 @@
+# Baseline
+
+The tag `baseline` is commit b27f1cb480436c4634a9f28fbaa98cea792c123e, the first on which the main job was run end to
+end and found complete.
+
+| Check | Result |
+|---|---|
+| Mission in `lockstep` | Eight passes; 0 missed cycles; 61.6 µs; 0.019% from the twin; 239 records complete, u33.s4's lost |
+| FIFO queues, no shaping | `deadline` fails, exit status 1 |
+| Digest: `lockstep` on 16 and on 2 cores, `inprocess` on 2 | 5f0cd4b1eb13b62464ad20a20d951bde each time |
+
+One test of that commit fails: it also expects no network bound to be exceeded, and the backlog check then took no
+account of frames that a resumed node publishes off its schedule.
+
