@@ -5,6 +5,7 @@
 
 #include "campaign/campaign_report.h"
 #include "campaign/shrinker.h"
+#include "campaign/work_directory.h"
 #include "core/error.h"
 #include "physics/station.h"
 #include "runtime/runner/run_directory.h"
@@ -34,19 +35,13 @@ FileDescriptor claim_output_directory(const CampaignOptions& options) {
     throw InputError("output directory {} already holds a campaign; choose another, or pass --force to replace it",
                      directory.string());
   }
-  for (const char* entry : {"failures", "work"}) {
-    if (!holds_campaign && exists(directory / entry)) {
-      throw InputError("output directory {} holds no campaign, but a campaign would overwrite its entry {}",
-                       directory.string(), entry);
-    }
-    remove_all(directory / entry);
+  if (!holds_campaign && exists(directory / "failures")) {
+    throw InputError("output directory {} holds no campaign, but a campaign would overwrite its entry failures",
+                     directory.string());
   }
+  remove_all(directory / "failures");
   replace_file(directory / "campaign.json", format_unfinished_campaign_json(options));
   return lock;
-}
-
-std::filesystem::path get_run_directory(const CampaignOptions& options, int run_index) {
-  return options.output_directory / "work" / std::to_string(run_index);
 }
 
 void write_failure_file(const CampaignOptions& options, const CampaignFailure& failure,
@@ -68,7 +63,6 @@ void add_outcome(const CampaignOptions& options, int run_index, const RunOutcome
     if (!result.maxima.contains(name) || value > result.maxima[name].value) result.maxima[name] = {value, run_index};
   }
   if (outcome.defects.empty()) return;
-  remove_all(get_run_directory(options, run_index));
   const RunDefect& defect = outcome.defects.front();
   if (++result.failure_counts[defect.cause] > options.max_failures_per_cause) return;
   const Scenario scenario = generate_schedule(options.seed, run_index, options.overrides).scenario;
@@ -82,14 +76,16 @@ void add_outcome(const CampaignOptions& options, int run_index, const RunOutcome
   result.failures.push_back(failure);
 }
 
-void run_schedules(const CampaignOptions& options, CampaignResult& result) {
+void run_schedules(const CampaignOptions& options, const WorkDirectory& work_directory, CampaignResult& result) {
   IsolatedTasks tasks{options.run_count, options.job_count, options.timeout_s};
   tasks.run_task = [&](int index, const Heartbeat& send_heartbeat) {
     const int run_index = options.first_run_index + index;
     return run_schedule(generate_schedule(options.seed, run_index, options.overrides),
-                        get_run_directory(options, run_index), options.create_node, send_heartbeat);
+                        work_directory.get_run_directory(run_index), options.create_node, send_heartbeat);
   };
   tasks.on_result = [&](int index, const TaskResult& task_result) {
+    // A run that crashed has left its directory.
+    remove_all(work_directory.get_run_directory(options.first_run_index + index));
     add_outcome(options, options.first_run_index + index, decode_outcome(task_result), result);
     options.on_progress(CampaignPhase::kRunning, index + 1, tasks.task_count);
   };
@@ -97,14 +93,14 @@ void run_schedules(const CampaignOptions& options, CampaignResult& result) {
   run_isolated_tasks(tasks);
 }
 
-FailingScenario shrink_failure(const CampaignOptions& options, const CampaignFailure& failure,
-                               const Heartbeat& send_heartbeat) {
+FailingScenario shrink_failure(const CampaignOptions& options, const WorkDirectory& work_directory,
+                               const CampaignFailure& failure, const Heartbeat& send_heartbeat) {
   const FaultSchedule schedule = generate_schedule(options.seed, failure.run_index, options.overrides);
   const auto find_defect = [&](const Scenario& candidate) {
     std::optional<RunDefect> found;
     IsolatedTasks tasks{.timeout_s = options.timeout_s, .on_poll = send_heartbeat};
     tasks.run_task = [&](int, const Heartbeat& send_run_heartbeat) {
-      return run_schedule({candidate, schedule.is_within_premise}, get_run_directory(options, failure.run_index),
+      return run_schedule({candidate, schedule.is_within_premise}, work_directory.get_run_directory(failure.run_index),
                           options.create_node, send_run_heartbeat);
     };
     tasks.on_result = [&](int, const TaskResult& task_result) {
@@ -119,15 +115,17 @@ FailingScenario shrink_failure(const CampaignOptions& options, const CampaignFai
                          failure.defect.cause == "hang" ? kMaxHangShrinkTestCount : kMaxShrinkTestCount);
 }
 
-void shrink_failures(const CampaignOptions& options, std::vector<CampaignFailure>& failures) {
+void shrink_failures(const CampaignOptions& options, const WorkDirectory& work_directory,
+                     std::vector<CampaignFailure>& failures) {
   IsolatedTasks tasks{static_cast<int>(failures.size()), options.job_count, options.timeout_s};
   tasks.run_task = [&](int index, const Heartbeat& send_heartbeat) {
-    const auto [scenario, defect] = shrink_failure(options, failures[index], send_heartbeat);
+    const auto [scenario, defect] = shrink_failure(options, work_directory, failures[index], send_heartbeat);
     return nlohmann::json::array({format_scenario(scenario), defect.message, scenario.events.size()})
         .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
   };
   tasks.on_result = [&](int index, const TaskResult& task_result) {
     CampaignFailure& failure = failures[index];
+    remove_all(work_directory.get_run_directory(failure.run_index));
     if (task_result.status == TaskStatus::kCompleted) {
       const nlohmann::json shrunk = nlohmann::json::parse(task_result.text);
       failure.defect.message = shrunk[1];
@@ -153,12 +151,12 @@ std::int64_t CampaignResult::get_count(const std::string& table, const std::stri
 CampaignResult run_campaign(const CampaignOptions& options) {
   validate_overrides(options);
   const FileDescriptor lock = claim_output_directory(options);
+  const WorkDirectory work_directory(options.output_directory, std::min(options.job_count, options.run_count));
   CampaignResult result;
   const auto start_time = std::chrono::steady_clock::now();
-  run_schedules(options, result);
+  run_schedules(options, work_directory, result);
   result.run_wall_s = std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
-  shrink_failures(options, result.failures);
-  remove_all(options.output_directory / "work");
+  shrink_failures(options, work_directory, result.failures);
   replace_file(options.output_directory / "campaign.json", format_campaign_json(options, result));
   return result;
 }

@@ -8,6 +8,9 @@
 namespace peerex {
 namespace {
 
+/// Bounds the plant time of all tests, summed over units, and thereby the wall time to a few minutes.
+constexpr TimeNs kMaxUnitTimeNs = 2000 * kSecond;
+
 class Shrinker {
  public:
   Shrinker(FailingScenario failure, const DefectTest& find_defect, int max_test_count)
@@ -35,8 +38,10 @@ class Shrinker {
  private:
   /// Adopts the scenario in `text` if it is new, valid and has the defect.
   bool try_text(const std::string& text) try {
-    if (std::ssize(tested_texts_) > max_test_count_ || !tested_texts_.insert(text).second) return false;
+    if (std::ssize(tested_texts_) > max_test_count_ || unit_time_ns_ > kMaxUnitTimeNs) return false;
+    if (!tested_texts_.insert(text).second) return false;
     Scenario candidate = parse_scenario(text);
+    unit_time_ns_ += candidate.duration_ns * candidate.plant.layout.unit_count;
     const std::optional<RunDefect> defect = find_defect_(candidate);
     if (!defect) return false;
     scenario_ = std::move(candidate);
@@ -66,7 +71,7 @@ class Shrinker {
     }
   }
 
-  /// Keeps the first units, with the defect's unit in the place of the last one kept.
+  /// Keeps the first units, with the defect's unit replacing the last one kept.
   void remove_units() {
     for (int unit_count = 1; unit_count < scenario_.plant.layout.unit_count; unit_count *= 2) {
       try {
@@ -164,6 +169,7 @@ class Shrinker {
   const DefectTest& find_defect_;
   int max_test_count_;
   std::set<std::string> tested_texts_;
+  TimeNs unit_time_ns_ = 0;
 };
 
 }  // namespace

@@ -92,7 +92,6 @@ TEST(Campaign, ShrinksARunThatCrashes) {
   ASSERT_EQ(result.failures.size(), 1);
   const Scenario shrunk = load_scenario(directory.get_path() / result.failures[0].scenario_path);
   EXPECT_THAT(shrunk.events, testing::ElementsAre(testing::Field(&Event::type, EventType::kCrash)));
-  EXPECT_FALSE(exists(directory.get_path() / "work"));
 }
 
 // The system tests run a longer campaign; this one also runs under the sanitizers.

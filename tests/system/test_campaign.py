@@ -1,5 +1,6 @@
 """`peerex campaign` from outside."""
 
+import contextlib
 import json
 import signal
 from pathlib import Path
@@ -11,6 +12,19 @@ from program import run_peerex, wait_until
 
 def read_campaign(directory):
     return json.loads(Path(directory, "campaign.json").read_text())
+
+
+def list_children(process_id):
+    return Path(f"/proc/{process_id}/task/{process_id}/children").read_text().split()
+
+
+def find_run_directory(process_id):
+    for child_id in list_children(process_id):
+        for descriptor in Path(f"/proc/{child_id}/fd").iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                if (descriptor / "replay.toml").exists():
+                    return descriptor.readlink()
+    return None
 
 
 def test_seeded_campaign_covers_every_event_type_and_breaches_nothing():
@@ -56,18 +70,18 @@ def test_existing_files_are_not_overwritten():
     arguments = ("campaign", "--runs", 1, "--output")
     run_peerex(*arguments, "out")
     assert "--force" in run_peerex(*arguments, "out", expected_status=2).stderr
-    Path("other/work").mkdir(parents=True)
-    assert "work" in run_peerex(*arguments, "other", "--force", expected_status=2).stderr
+    Path("other/failures").mkdir(parents=True)
+    assert "failures" in run_peerex(*arguments, "other", "--force", expected_status=2).stderr
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
-def test_interrupted_campaign_has_no_verdict_and_leaves_no_process(signal_number):
+def test_interrupted_campaign_has_no_verdict_and_leaves_no_process_or_run_directory(signal_number):
     arguments = ("campaign", "--runs", 2, "--jobs", 2, "--set", "duration_ms=100000", "--output", "out")
     with start_peerex(*arguments) as campaign:
-        wait_until(lambda: Path("out/work/1").exists())
-        worker_ids = Path(f"/proc/{campaign.pid}/task/{campaign.pid}/children").read_text().split()
+        run_directory = wait_until(lambda: find_run_directory(campaign.pid))
+        child_ids = list_children(campaign.pid)
         campaign.send_signal(signal_number)
-        wait_until(lambda: not any(map(is_process_alive, worker_ids)))
-    assert worker_ids
+        wait_until(lambda: not any(map(is_process_alive, child_ids)))
+    assert not run_directory.parent.exists()
     assert read_campaign("out")["verdict"] == "no_verdict"
     run_peerex("campaign", "--runs", 1, "--output", "out", "--force")
