@@ -17,6 +17,23 @@ limit instead falls continuously as its thermal capacity is used. With each limi
 
 **Conditional integration.** From 100 ms after the mission's fault, the voltage error is 2.1%; with back-calculation, 10.5%.
 
+## Starting without any state
+
+Campaigns showed the voltage 3% beyond a limiter's limit after all four controllers restarted in a transient. The table gives
+the worst twin deviation, and the time until it stays within 0.2%, over 12 restarts of 10 ms, 80 ms apart, on one unit.
+
+| Initial state | Grid fault, no stabiliser | Grid fault | 5% step |
+|---|---|---|---|
+| Integrator from the field voltage | 5.35%, 5.4 s | 9.64%, 11.8 s | 3.85%, 4.1 s |
+| From the field current | 1.33%, 2.5 s | 6.49%, 11.8 s | 1.76%, 4.1 s |
+| Also the stabiliser's power limited to the dispatch | | 2.64%, 4.6 s | 1.76%, 4.1 s |
+
+The integrator was the first guess, but the stabiliser caused the long tail: its washouts took one sample of a rotor swing as
+the mean power. The dispatch comes from the plant file, so a restart while a unit reloads after a load rejection starts from
+too high a power. Fading the stabiliser in was rejected, because a line trip is unstable without it.
+
+The V/Hz limiter's speed filter needed a state component. The flags for soft start and mode transfer were merged to free one.
+
 ## What failed
 
 - The stator-current limiter first computed its allowed reactive current from the instantaneous active current. Under-excited

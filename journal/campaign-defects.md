@@ -1,0 +1,48 @@
+# What the campaigns found
+
+The mission and about 500 directed tests passed before the first campaign. Its first 1,500 runs had 10 failures, and the
+next 5,000 had 36. After those fixes about one run in 3,000 failed, so the later defects took 50,000 runs to find.
+Names refer to `tests/campaign/regressions/`.
+
+## In the product
+
+| Regression | Defect | Fix |
+|---|---|---|
+| `rejoin_with_an_early_clock` | A joiner whose clock was a cycle ahead matched its own projection of its peers. This was 23 of the 36 failures | See `control-protocol-defects.md` |
+| `rejoin_with_saturated_commands` | Saturated commands matched although the filter states differed | Compare the whole state |
+| `rejoin_on_the_volts_per_hertz_limit` | The limiter passed the speed's noise to the command, and a rejoin took 15 cycles. The first guess, an unfiltered voltage, was wrong | A 20 ms filter |
+| `bridge_boots_with_an_early_clock` | The bridge held long after its clock was corrected | See `control-protocol-defects.md` |
+| `retry_of_a_partly_evicted_request` | The gateway waited for a commit that only one controller could join | Reply `request_id_expired` |
+| `babbler_behind_a_rebooted_switch` | The reboot refilled the babbler's bucket in one switch but not in the next, whose shaper then held healthy flows for 1,184 µs | The shaper discards a control frame that it would hold for 50 µs |
+| `archive_babbles_records` | Record frames filled a receive queue, status frames were dropped, and sensors were declared dead | Drop the lowest class first |
+| `restart_during_a_rotor_swing` | After all four controllers restarted, voltage was 3% above the V/Hz limit | See `regulator-state.md` |
+| `power_factor_mode_without_load` | A restart took a transient voltage as the reference, and no feedback corrected it | The reference returns to 1 pu |
+| `trigger_from_a_wrong_clock` | The archives accepted a trigger 60 s in the future and reported six records lost | A controller's proposal needs a clock that agrees, and does not outlive a clock step |
+| `retention_before_a_repair` | An archive deleted a lost record as expired while its peer had it complete, which left one copy | It expires as a complete record |
+
+## In the checker
+
+Each of these demanded something that no design can do. Each change has tests on both sides of its limit.
+
+| Regression | The checker wrongly |
+|---|---|
+| `concurrent_attempts_of_one_request` | Took the lower of two versions of one request as unrequested |
+| `joiners_cut_from_the_driving_peer` | Counted joiners as healthy while the only driving peer was unreachable |
+| `every_copy_of_a_setpoint_is_erased`, `every_copy_of_a_request_id_is_erased`, `erased_request_id_is_reused` | Required data to survive the erasure of every copy |
+| `lost_store_cannot_sync` | Took a store as restored before a write could have synced |
+| `power_loss_during_a_reference_ramp`, `restart_on_the_under_excitation_limit` | Attributed the settling after a loss of all controllers to the time within the premise |
+
+## In the generator
+
+Three kinds of failure shrank to scenarios with no equipment fault, in which the twin was as far off as the plant: a fast
+random walk of the setpoint, a series of steps below 0.5%, and a 5% step of all units but one. `docs/campaigns.md` lists the
+limits that followed. Excusing a neighbour's step in the checker was rejected, because it would weaken every run's verdict.
+
+A unit that has lost every copy of its setpoint waits for an operator by design, so schedules beyond the premise now end
+with a request.
+
+## Not fixed
+
+Two design targets are missed within the premise, with no promise breached. The twin deviation reached 0.085% against the
+target of 0.05%; the three runs examined were in mode `off` or on the under-excitation limit. In about one run in 10,000 a
+bridge missed one cycle; in the two runs examined it had restarted less than 5 ms before.
