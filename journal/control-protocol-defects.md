@@ -10,3 +10,5 @@ Those that the model found are in `setpoint-fence.md`.
 | A controller whose clock was 1.1 ms early alternated between driving and joining. | To it, every peer looked one cycle late, so it followed them, and then lost contact. | Following a late peer requires a timely witness. | `ControllerThatIsACycleEarlyStaysJoining` |
 | A controller that heard only a frozen sensor rejoined during a grid fault, with filter states 0.4 off. | Command and integrator were compared, and at the ceiling both are clamped. | Every component of the state must match. | Campaign scenario |
 | A retry 165 requests later waited 50 cycles for `unknown`. | Only a peer that had just rejoined still had the request, so the gateway wrote a version that the others had evicted. | It answers `request_id_expired` once a vote shows the eviction. | Campaign scenario |
+| A late retry got another version than the acknowledged one. | A concurrent attempt's higher version had reached one unheard controller, and table repair kept the higher. | An entry seen in a quorum's tables wins. | `VersionOfAConcurrentAttemptOnOneControllerDoesNotReplaceTheAcknowledgedOne` |
+| Found by reasoning about the previous row: an unacknowledged write could surface after any time. | A controller that is cut off outbound keeps driving, and only joiners dropped versions. | It rejoins after 50 cycles of being ahead of all that it hears. | `UnacknowledgedVersionOfAnUnheardControllerNeverSurfaces` |

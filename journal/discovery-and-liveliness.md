@@ -44,3 +44,10 @@ direction and for each role: no declaration later than 2 cycles after the outage
 "Everyone is silent, so I am isolated" conflicts with declaring the last controller dead, because a bridge hears only
 controllers. A silent observer therefore also probes the gateways and archives. That takes up to 4 more cycles, which is
 why the control lease is 14 cycles and not the 16 first planned.
+
+## Two defects that the campaign found
+
+- A dead controller was declared after 23 cycles. Frames dropped before the match came back as duplicates 50 ms later,
+  counted as first copies and renewed its lease. Only a stream's newest frame renews it now.
+- A sensor declared an archive dead just after a rack switch returned. The replies to its probes queued behind those to
+  40 joins, at 4 a cycle. Probes now go first, and more than 8 are answered by one multicast.

@@ -137,7 +137,15 @@ void Discovery::queue_reply(std::size_t index, const Announcement& request, LanI
   group.reply_lans |= request.kind == AnnouncementKind::kJoin ? 1U << lan : kBothLans;
   group.reply_step =
       std::min(group.reply_step, step + (request.kind == AnnouncementKind::kJoin ? group.reply_delay_cycles : 0));
-  if (!std::exchange(records_[index].is_reply_queued, true)) group.reply_queue.push_back(index);
+  // A neighbour's query can be the last probe of a lease, so it does not wait behind the replies to joins.
+  const bool is_probe = request.kind == AnnouncementKind::kQuery && index < groups_[0].end_index;
+  if (is_probe) ++group.probe_count;
+  if (std::exchange(records_[index].is_reply_queued, true)) return;
+  if (is_probe) {
+    group.reply_queue.push_front(index);
+  } else {
+    group.reply_queue.push_back(index);
+  }
 }
 
 void Discovery::request_announcement(std::size_t index) {
@@ -206,7 +214,8 @@ void Discovery::send_replies(Group& group) {
     records_[group.reply_queue.front()].is_reply_queued = false;
     group.reply_queue.pop_front();
   };
-  if (group.reply_queue.size() > std::max<std::size_t>(kMaxUnicastsPerStep, group.reply_queue.capacity() / 8)) {
+  if (group.reply_queue.size() > std::max<std::size_t>(kMaxUnicastsPerStep, group.reply_queue.capacity() / 8) ||
+      group.probe_count > 2 * kMaxUnicastsPerStep) {
     if (!send_multicast(group, AnnouncementKind::kReply, group.reply_lans)) return;
     while (!group.reply_queue.empty()) remove_first_reply();
   }
@@ -217,6 +226,7 @@ void Discovery::send_replies(Group& group) {
   if (group.reply_queue.empty()) {
     group.reply_step = kNoStep;
     group.reply_lans = 0;
+    group.probe_count = 0;
   }
 }
 

@@ -71,6 +71,8 @@ class Discovery {
 
     StepIndex reply_step = kNoStep;
     LanMask reply_lans = 0;
+    /// The neighbours' queries since reply_queue was last empty.
+    int probe_count = 0;
     boost::circular_buffer<std::uint16_t> reply_queue;
 
     StepIndex repair_step = kNoStep;

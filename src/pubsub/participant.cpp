@@ -12,7 +12,7 @@ Participant::Participant(const ParticipantConfig& config)
       liveliness_(config, neighbours_, discovery_) {}
 
 inline void Participant::record_reception(NeighbourActivity& activity, std::size_t index, LanId lan,
-                                          bool is_first_copy) {
+                                          bool asserts_liveliness) {
   activity.receptions[lan].set_step(get_step());
   // Only a supervised neighbour restores a LAN. If any frame did, the nodes behind a failed trunk would restore it for
   // each other, and announce for ever.
@@ -20,7 +20,7 @@ inline void Participant::record_reception(NeighbourActivity& activity, std::size
     set_down_lans(down_lans_ & ~(1U << lan));
   }
   // The network can repeat the frames of a dead node.
-  if (!is_first_copy) return;
+  if (!asserts_liveliness) return;
   activity.assertion.set_step(get_step());
   if (activity.state != NeighbourState::kAlive) [[unlikely]] {
     restore_neighbour(index);
@@ -51,7 +51,8 @@ void Participant::receive_frames(std::span<const ReceivedFrame> frames) {
     if (window == nullptr) continue;
 
     const bool is_first_copy = window->accept_sequence(header.get_sequence());
-    record_reception(activities[index], index, frame.lan, is_first_copy);
+    // A frame that later ones have overtaken says nothing new about its writer being alive.
+    record_reception(activities[index], index, frame.lan, is_first_copy && window->is_newest(header.get_sequence()));
     if (is_first_copy && !is_expired(topics_[static_cast<std::size_t>(topic)].qos, header.get_cycle(), get_cycle())) {
       accepted_frames_[accepted_count_++] = {static_cast<std::uint16_t>(&frame - frames.data()), topic};
       accepted_topics_ |= get_topic_bit(topic);

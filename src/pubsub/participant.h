@@ -69,7 +69,7 @@ class Participant {
   /// Handles a valid frame that is not on its source's primary stream. Returns its window if it is a matched message.
   [[nodiscard]] SequenceWindow* classify_frame(const ReceivedFrame& received);
   void receive_announcement(const ReceivedFrame& received);
-  void record_reception(NeighbourActivity& activity, std::size_t index, LanId lan, bool is_first_copy);
+  void record_reception(NeighbourActivity& activity, std::size_t index, LanId lan, bool asserts_liveliness);
   void restore_neighbour(std::size_t index);
   void set_down_lans(LanMask down_lans);
   void run_timers();

@@ -23,6 +23,8 @@ class SequenceWindow {
     return true;
   }
 
+  [[nodiscard]] bool is_newest(std::uint64_t sequence) const { return sequence == highest_sequence_; }
+
  private:
   std::uint64_t highest_sequence_ = 0;
   /// Bit n: highest_sequence_ - n was accepted.

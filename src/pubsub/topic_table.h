@@ -55,7 +55,7 @@ inline constexpr TopicTable kTopicTable{{
     /* witness */ {make_control_qos(kMaxBridgesPerUnit, 40), 40, 2},
     /* setpoint_request */ {make_reliable_qos(TrafficClass::kSetpoint), 328, 4, 1.25},
     /* setpoint_reply */ {make_reliable_qos(TrafficClass::kSetpoint), 296, 16, 4},
-    /* request_table */ {make_reliable_qos(TrafficClass::kSetpoint), 392, 4, 1.25},
+    /* request_table */ {make_reliable_qos(TrafficClass::kSetpoint), 400, 4, 1.25},
     /* status */ {make_supervision_qos(kStatusPeriodCycles, Durability::kTransientLocal), 224, 2, 0.125},
     /* heartbeat */ {make_supervision_qos(kHeartbeatPeriodCycles, Durability::kVolatile), 0, 2, 0.125},
     /* record_trigger */ {make_reliable_qos(TrafficClass::kStatus), 224, 4, 1},

@@ -116,6 +116,27 @@ TEST(Setpoints, UnacknowledgedVersionOnOneDiskNeverSurfaces) {
   EXPECT_THAT(run.get_final_setpoints(), Each(1.0));
 }
 
+TEST(Setpoints, UnacknowledgedVersionOfAnUnheardControllerNeverSurfaces) {
+  const UnitRun run(340,
+                    {make_request(4.9, 1.003, "a"), make_event(6.9, "isolate", "gateway1", 100, "from = 'u01.c[234]'"),
+                     make_event(6.9, "isolate", "u01.c1", 300, "direction = 'out'")});
+  ASSERT_EQ(run.read_rows<ControllerObservation>("u01.c1", {from_ms(20)}).front().row.setpoint.value_pu, 1.003);
+  EXPECT_TRUE(run.has_passed());
+  EXPECT_THAT(run.get_final_setpoints(), Each(1.0));
+}
+
+TEST(Setpoints, VersionOfAConcurrentAttemptOnOneControllerDoesNotReplaceTheAcknowledgedOne) {
+  // Only c4 receives the write of gateway2, and nobody hears c4 until 200 ms.
+  const UnitRun run(260,
+                    {make_request(4.9, 1.001, "a"), make_request(4.9, 1.001, "a", 2),
+                     make_event(6.9, "isolate", "gateway1", 5, "from = 'u01.c4'"),
+                     make_event(6.9, "isolate", "gateway2", 5, "from = 'u01.c[123]'"),
+                     make_event(6.9, "isolate", "u01.c4", 193, "direction = 'out'"), make_request(230, 1.001, "a", 2)});
+  EXPECT_THAT(run.get_results(), Each("acknowledged"));
+  EXPECT_EQ(run.get_attempts().at(2).reply.version, run.get_attempts().at(0).reply.version);
+  EXPECT_THAT(run.get_final_setpoints(), Each(1.001));
+}
+
 TEST(Setpoints, ControllerCutFromPeersAndGatewaysFollowsTheWitness) {
   const UnitRun run(
       50, {make_event(2, "isolate", "u01.c4", 0, "from = ['u01.c[123]', 'gateway*']"), make_request(10, 1.002, "a")});

@@ -51,7 +51,10 @@ void Replica::begin_cycle(const ReplicaInput& input) {
 
   const bool has_contact = !input.driving_peers.empty() || input.witness != nullptr;
   silent_cycle_count_ = has_contact || !state_.is_driving() ? 0 : silent_cycle_count_ + 1;
-  if (state_.is_driving() && (silent_cycle_count_ >= kSilenceLimitCycles || input.measurement == nullptr)) {
+  if (state_.is_driving()) count_unshared_cycles(input);
+  // A write that only an unheard controller has would surface whenever it is heard again. Rejoining drops it.
+  if (state_.is_driving() && (silent_cycle_count_ >= kSilenceLimitCycles ||
+                              unshared_cycle_count_ > kSetpointLifespanCycles || input.measurement == nullptr)) {
     stop_driving();
   }
 
@@ -100,10 +103,18 @@ std::optional<RegulatorOutput> Replica::regulate(const ReplicaInput& input) {
 
 void Replica::stop_driving() {
   state_.state = ControllerState::kJoining;
+  unshared_cycle_count_ = 0;
   fence_ = {};
   previous_measurement_.reset();
   standstill_ = {};
   shadow_.reset();
+}
+
+void Replica::count_unshared_cycles(const ReplicaInput& input) {
+  if (input.driving_peers.empty() && !is_current(input.witness)) return;
+  std::uint64_t version = is_current(input.witness) ? input.witness->target.setpoint.version : 0;
+  for (const PeerState* peer : input.driving_peers) version = std::max(version, peer->target.setpoint.version);
+  unshared_cycle_count_ = version < state_.target.setpoint.version ? unshared_cycle_count_ + 1 : 0;
 }
 
 void Replica::merge_peers(const ReplicaInput& input) {

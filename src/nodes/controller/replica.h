@@ -75,6 +75,7 @@ class Replica {
   };
 
   void stop_driving();
+  void count_unshared_cycles(const ReplicaInput& input);
   void merge_peers(const ReplicaInput& input);
   void update_fence(const Witness* witness);
   void follow_peers(const ReplicaInput& input);
@@ -89,6 +90,8 @@ class Replica {
   /// Any run of witnesses of this length overlaps every fence.
   int listening_cycles_;
   int silent_cycle_count_ = 0;
+  /// The cycles in which peers or witnesses showed only lower versions, since one last showed this version.
+  int unshared_cycle_count_ = 0;
   bool is_unit_blank_ = false;
   Cycle cycle_ = kNoCycle;
   Fence fence_;

@@ -27,6 +27,12 @@ void RequestTable::insert_entry(const RequestEntry& entry) {
   digest_ ^= hash_entry(entry);
 }
 
+void RequestTable::replace_entry(const RequestEntry& entry) {
+  Row& row = *std::ranges::find(rows_, entry.request_key, get_key);
+  digest_ ^= hash_entry(row.entry) ^ hash_entry(entry);
+  row = {entry, ++revision_};
+}
+
 const RequestTable::Row* RequestTable::find_row(std::uint64_t request_key) const {
   const auto row = std::ranges::find(rows_, request_key, get_key);
   return row == rows_.end() ? nullptr : &*row;

@@ -19,6 +19,8 @@ class RequestTable {
 
   /// Of two entries with one key, and in a full table, the higher versions stay. Ignores version 0.
   void insert_entry(const RequestEntry& entry);
+  /// Requires a row with the same key.
+  void replace_entry(const RequestEntry& entry);
   [[nodiscard]] const Row* find_row(std::uint64_t request_key) const;
 
   [[nodiscard]] std::span<const Row> get_rows() const { return {rows_.data(), rows_.size()}; }

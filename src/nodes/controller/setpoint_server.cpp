@@ -11,11 +11,15 @@ constexpr int kRepairDelayCycles = 3;
 }  // namespace
 
 void SetpointServer::compare_table_digest(std::size_t peer_index, std::uint64_t digest) {
-  if (digest == store_->get_table().get_digest()) {
-    matched_peer_mask_ |= 1U << peer_index;
-  } else {
+  const RequestTable& table = store_->get_table();
+  if (digest != table.get_digest()) {
     has_table_mismatch_ = true;
+    return;
   }
+  if (std::exchange(compared_revision_, table.get_revision()) != table.get_revision()) equal_peer_mask_ = 0;
+  equal_peer_mask_ |= 1U << peer_index;
+  matched_peer_mask_ |= equal_peer_mask_;
+  if (std::popcount(equal_peer_mask_) >= kQuorumSize - 1) confirmed_revision_ = compared_revision_;
 }
 
 void SetpointServer::serve_polls() {
@@ -74,11 +78,25 @@ void SetpointServer::send_reply(const SetpointPoll& poll, const MessageInfo& inf
   Writer<SetpointReply>(*participant_).write_with_tail(reply, encode_items(items), {.destination = info.source});
 }
 
+void SetpointServer::merge_entry(const RequestEntry& entry, bool is_confirmed) {
+  // Concurrent attempts can give one request two versions. Only the one that reached a quorum can be acknowledged.
+  RequestTable& table = store_->get_table();
+  const RequestTable::Row* row = table.find_row(entry.request_key);
+  if (row == nullptr || (row->revision <= confirmed_revision_) == is_confirmed) {
+    table.insert_entry(entry);
+  } else if (is_confirmed && row->entry != entry) {
+    table.replace_entry(entry);
+  }
+}
+
 void SetpointServer::repair_tables() {
   RequestTable& table = store_->get_table();
-  Reader<RequestTablePage>(*participant_).for_each([&table](const RequestTablePage& page, const MessageInfo& info) {
+  Reader<RequestTablePage>(*participant_).for_each([&](const RequestTablePage& page, const MessageInfo& info) {
     if (page.table_digest == table.get_digest()) return;
-    for (const RequestEntry& entry : decode_items<RequestTablePage>(info.tail)) table.insert_entry(entry);
+    const RequestTablePage::Items entries = decode_items<RequestTablePage>(info.tail);
+    for (std::size_t index = 0; index < entries.size(); ++index) {
+      merge_entry(entries[index], (page.confirmed_mask >> index & 1U) != 0);
+    }
   });
 
   const bool has_mismatch = std::exchange(has_table_mismatch_, false);
@@ -87,11 +105,13 @@ void SetpointServer::repair_tables() {
 
   const std::span<const RequestTable::Row> rows = table.get_rows();
   if (next_page_row_ >= rows.size()) next_page_row_ = 0;
+  RequestTablePage page{table.get_digest()};
   RequestTablePage::Items entries;
   while (next_page_row_ < rows.size() && entries.size() < kMaxEntriesPerPage) {
+    if (rows[next_page_row_].revision <= confirmed_revision_) page.confirmed_mask |= 1U << entries.size();
     entries.push_back(rows[next_page_row_++].entry);
   }
-  Writer<RequestTablePage>(*participant_).write_with_tail({table.get_digest()}, encode_items(entries));
+  Writer<RequestTablePage>(*participant_).write_with_tail(page, encode_items(entries));
 }
 
 }  // namespace peerex

@@ -22,6 +22,7 @@ class SetpointServer {
  private:
   void apply_write(const SetpointPoll::Item& write);
   void send_reply(const SetpointPoll& poll, const MessageInfo& info);
+  void merge_entry(const RequestEntry& entry, bool is_confirmed);
   void repair_tables();
 
   const RegulatorConfig* config_;
@@ -30,8 +31,13 @@ class SetpointServer {
   SetpointStore* store_;
   /// The peers whose table has equalled this one at some time since boot.
   std::uint8_t matched_peer_mask_ = 0;
+  /// The peers whose table has equalled this one at compared_revision_.
+  std::uint8_t equal_peer_mask_ = 0;
   bool has_table_mismatch_ = false;
   int mismatch_cycle_count_ = 0;
+  std::uint64_t compared_revision_ = 0;
+  /// The rows up to this revision have been in the tables of a quorum.
+  std::uint64_t confirmed_revision_ = 0;
   std::size_t next_page_row_ = 0;
 };
 

@@ -79,6 +79,8 @@ struct RequestTablePage {
 
   /// A receiver whose table has this digest skips the page.
   std::uint64_t table_digest = 0;
+  /// Bit n: the sender has seen entry n in the tables of a quorum.
+  std::uint64_t confirmed_mask = 0;
 };
 
 /// Decodes the whole items in `tail`, up to the capacity of Message::Items.
