@@ -84,7 +84,8 @@ class TaskProcess {
 
   /// Returns a result if the timeout has expired.
   std::optional<TaskResult> add_idle_time(Clock::duration elapsed) {
-    if ((idle_time_ += elapsed) <= timeout_) return std::nullopt;
+    idle_time_ += elapsed;
+    if (idle_time_ <= timeout_) return std::nullopt;
     return TaskResult{TaskStatus::kTimedOut, fmt::format("no progress for {} s", timeout_.count())};
   }
 

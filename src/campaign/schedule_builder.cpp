@@ -92,7 +92,7 @@ Event ScheduleBuilder::draw_node_fault(NodeId node, TimeNs start_ns, EventType t
       break;
     case kWrongOutput:
       event.value_pu = random.draw_boolean(0.7) ? random.draw_decimal(-1, 1)
-                                                : random.draw_choice<double>({1, -0.87, 0, 5, -INFINITY, NAN});
+                                                : random.draw_choice<double>({1, -0.87, 0, 5, -HUGE_VAL, NAN});
       break;
     default:
       break;
