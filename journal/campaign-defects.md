@@ -15,6 +15,8 @@ Names refer to `tests/campaign/regressions/`.
 | `retry_of_a_partly_evicted_request` | The gateway waited for a commit that only one controller could join | Reply `request_id_expired` |
 | `babbler_behind_a_rebooted_switch` | The reboot refilled the babbler's bucket in one switch but not in the next, whose shaper then held healthy flows for 1,184 µs | The shaper discards a control frame that it would hold for 50 µs |
 | `archive_babbles_records` | Record frames filled a receive queue, status frames were dropped, and sensors were declared dead | Drop the lowest class first |
+| `late_duplicates_of_announcements`, `observer_is_deaf_for_most_of_a_lease` | A death was declared 3 cycles late, and a healthy archive was declared dead | See `control-protocol-defects.md` |
+| `concurrent_attempts_under_loss` | A retry got a higher version than the acknowledged one | See `control-protocol-defects.md` |
 | `restart_during_a_rotor_swing` | After all four controllers restarted, voltage was 3% above the V/Hz limit | See `regulator-state.md` |
 | `power_factor_mode_without_load` | A restart took a transient voltage as the reference, and no feedback corrected it | The reference returns to 1 pu |
 | `trigger_from_a_wrong_clock` | The archives accepted a trigger 60 s in the future and reported six records lost | A controller's proposal needs a clock that agrees, and does not outlive a clock step |
