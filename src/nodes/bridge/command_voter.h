@@ -19,6 +19,8 @@ class CommandVoter {
   /// After this many consecutive cycles of timely commands that are all out of order, the bridge concludes that it
   /// applied its last command by a wrong clock, and starts a new order.
   static constexpr int kOrderResetCycles = 100;
+  /// For this long after boot, the first firing needs a quorum: the first controller to be discovered may be wrong.
+  static constexpr int kDiscoveryCycles = 10;
 
   explicit CommandVoter(const RegulatorConfig& config);
 

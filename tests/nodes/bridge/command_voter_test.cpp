@@ -7,24 +7,34 @@ namespace {
 
 class CommandVoterTest : public testing::Test {
  protected:
-  /// Runs the cycles from `first_cycle` to `last_cycle`, each with one command, and returns the last firing.
+  /// Runs the cycles from `first_cycle` to `last_cycle`, each with one command per controller, and returns the last
+  /// firing.
   Firing run_cycles(Cycle first_cycle, Cycle last_cycle, std::uint64_t version = 0, Cycle delay_cycles = 0) {
     Firing firing;
     for (Cycle cycle = first_cycle; cycle <= last_cycle; ++cycle) {
       voter_.begin_cycle(cycle);
       CommandSet commands;
-      voter_.add_command(0, cycle - delay_cycles, {cycle - delay_cycles, 0.3, {{version, 1.0}}}, commands);
+      for (std::size_t index = 0; index < controller_count_; ++index) {
+        voter_.add_command(index, cycle - delay_cycles, {cycle - delay_cycles, 0.3, {{version, 1.0}}}, commands);
+      }
       firing = voter_.select_firing(commands);
     }
     return firing;
   }
 
+  std::size_t controller_count_ = 3;
   CommandVoter voter_{RegulatorConfig{.vrmax = 1, .vrmin = -0.87}};
 };
 
 TEST_F(CommandVoterTest, AfterBootRejectsACommandThatItsPredecessorMayHaveApplied) {
   EXPECT_EQ(run_cycles(10, 10, 0, 1).hold_reason, HoldReason::kOutOfOrder);
   EXPECT_EQ(run_cycles(11, 11, 0, 1).command_cycle, 10);
+}
+
+TEST_F(CommandVoterTest, AfterBootFiresOnOneControllerOnlyOnceDiscoveryIsOver) {
+  controller_count_ = 1;
+  EXPECT_FALSE(run_cycles(1, CommandVoter::kDiscoveryCycles).has_command());
+  EXPECT_FALSE(run_cycles(CommandVoter::kDiscoveryCycles + 1, CommandVoter::kDiscoveryCycles + 1).is_held());
 }
 
 TEST_F(CommandVoterTest, HoldRepeatsTheLastCommand) {
