@@ -22,6 +22,9 @@ Names refer to `tests/campaign/regressions/`.
 | `trigger_from_a_wrong_clock` | The archives accepted a trigger 60 s in the future and reported six records lost | A controller's proposal needs a clock that agrees, and does not outlive a clock step |
 | `retention_before_a_repair` | An archive deleted a lost record as expired while its peer had it complete, which left one copy | It expires as a complete record |
 
+A scripted scenario found one more, `more_triggers_than_the_table_holds`, which needs a longer outage of both archives than
+the generator draws. Events after the 24th open trigger had no outcome; sensors now defer them.
+
 ## In the checker
 
 Each of these demanded something that no design can do. Each change has tests on both sides of its limit.

@@ -12,6 +12,9 @@ constexpr std::int64_t kMaxRepeatSteps = 256;
 constexpr std::int64_t kSettledRepeatSteps = 1024;
 /// Spreads the announcements of all units, which would otherwise fill the archives' receive queues in one step.
 constexpr std::int64_t kJitterSteps = 31;
+constexpr std::size_t kMaxDeferredEventCount = 4096;
+/// Gives the other sensors time to find their own deferred event covered, before its trigger is evicted.
+constexpr std::int64_t kDeferredProposalSteps = 32;
 
 }  // namespace
 
@@ -20,7 +23,8 @@ TriggerAnnouncer::TriggerAnnouncer(const BootContext& context, NodeCore& core)
       is_sensor_(context.plant.layout.get_role(context.node) == NodeRole::kSensor),
       node_(context.node),
       unit_(context.plant.layout.get_unit(context.node)),
-      holdoff_cycles_(get_trigger_holdoff_cycles(context.plant)) {}
+      holdoff_cycles_(get_trigger_holdoff_cycles(context.plant)),
+      deferred_cycles_(is_sensor_ ? kMaxDeferredEventCount : 0) {}
 
 void TriggerAnnouncer::receive_messages() {
   Reader<RecordCredit>(core_.get_participant()).for_each([this](const RecordCredit& credit, const MessageInfo&) {
@@ -64,12 +68,33 @@ bool TriggerAnnouncer::may_accept(Cycle proposed_cycle) {
 
 void TriggerAnnouncer::propose_trigger(Cycle cycle) {
   if (!is_sensor_ && get_step() - acceptance_step_ <= holdoff_cycles_) return;
-  const Trigger proposal{.cycle = cycle,
-                         .earliest_cycle = std::min(previous_cycle_ + 1, cycle),
-                         .overdue_step = get_step() + kProposalTimeoutSteps};
-  if (std::ranges::none_of(triggers_, [&](const Trigger& known) { return is_covered_by(proposal, known.cycle); })) {
-    insert_trigger(proposal);
+  insert_proposal(cycle, std::min(previous_cycle_ + 1, cycle));
+}
+
+bool TriggerAnnouncer::is_table_full() const {
+  return triggers_.size() == kMaxTriggerCount &&
+         std::ranges::count(triggers_, TriggerState::kSettled, &Trigger::state) == 0;
+}
+
+void TriggerAnnouncer::insert_proposal(Cycle cycle, Cycle earliest_cycle) {
+  const Trigger proposal{
+      .cycle = cycle, .earliest_cycle = earliest_cycle, .overdue_step = get_step() + kProposalTimeoutSteps};
+  if (std::ranges::any_of(triggers_, [&](const Trigger& known) { return is_covered_by(proposal, known.cycle); }))
+    return;
+  if (is_table_full() && !deferred_cycles_.full() &&
+      (deferred_cycles_.empty() || !is_covered_by(proposal, deferred_cycles_.back()))) {
+    deferred_cycles_.push_back(cycle);
+    timer_step_ = get_step();
   }
+  insert_trigger(proposal);
+}
+
+void TriggerAnnouncer::propose_deferred_event() {
+  if (get_step() < deferred_proposal_step_) return;
+  deferred_proposal_step_ = get_step() + kDeferredProposalSteps;
+  if (is_table_full()) return;
+  insert_proposal(deferred_cycles_.front(), deferred_cycles_.front());
+  deferred_cycles_.pop_front();
 }
 
 void TriggerAnnouncer::discard_proposals() {
@@ -124,7 +149,8 @@ void TriggerAnnouncer::schedule_announcement(std::int64_t delay_steps) {
 }
 
 void TriggerAnnouncer::run_timers(StepOutput& output) {
-  timer_step_ = kNever;
+  if (!deferred_cycles_.empty()) propose_deferred_event();
+  timer_step_ = deferred_cycles_.empty() ? kNever : deferred_proposal_step_;
   for (Trigger& trigger : triggers_) {
     if (trigger.state == TriggerState::kProposed && get_step() >= trigger.overdue_step) {
       trigger.state = TriggerState::kOverdue;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/circular_buffer.hpp>
+
 #include "nodes/common/node_core.h"
 #include "nodes/records/messages.h"
 
@@ -58,6 +60,9 @@ class TriggerAnnouncer {
   /// After a long gap or a clock step a controller cannot tell when the contact closed, and it has no samples to keep.
   void discard_proposals();
   [[nodiscard]] bool is_covered_by(const Trigger& proposal, Cycle trigger_cycle) const;
+  [[nodiscard]] bool is_table_full() const;
+  void insert_proposal(Cycle cycle, Cycle earliest_cycle);
+  void propose_deferred_event();
   void insert_trigger(const Trigger& trigger);
   void schedule_announcement(std::int64_t delay_steps);
   void run_timers(StepOutput& output);
@@ -77,6 +82,9 @@ class TriggerAnnouncer {
   /// When this node last learned of an accepted trigger.
   std::int64_t acceptance_step_ = kNoCycle;
   StaticVector<Trigger, kMaxTriggerCount> triggers_;
+  /// A sensor's events that found triggers_ full. They are proposed later, so that their records get an outcome.
+  boost::circular_buffer<Cycle> deferred_cycles_;
+  std::int64_t deferred_proposal_step_ = 0;
 };
 
 /// Calls handle(Cycle, TriggerState) for each valid entry of a received list; `cycles` is the message's tail.

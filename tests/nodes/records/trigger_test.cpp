@@ -127,11 +127,15 @@ TEST_F(TriggerTest, TooManyUnsettledTriggersRaiseAnAlarmAndEndWithAnOutcome) {
   for (const int archive : {0, 1}) station_.boot_node(station_.get_archive(archive));
   station_.run_cycles(2000);
   EXPECT_FALSE(controller.alarms.contains({Alarm::kCapacityExceeded, controller.id}));
-  ASSERT_EQ(station_.reported_triggers.size(), kMaxTriggerCount);
-  for (int index = 0; const Cycle trigger_cycle : station_.reported_triggers) {
+  ASSERT_EQ(station_.reported_triggers.size(), kMaxTriggerCount + 1);
+  for (std::size_t index = 0; const Cycle trigger_cycle : station_.reported_triggers) {
     const RecordObservation outcome = station_.get_outcome(0, 0, trigger_cycle);
-    EXPECT_EQ(outcome.stage, index < 8 ? RecordStage::kComplete : RecordStage::kLost);
-    EXPECT_EQ(outcome.reason, index++ < 8 ? RecordLossReason::kNone : RecordLossReason::kSpoolFull);
+    // The deferred event is still in the ring buffer when the spool has room again.
+    EXPECT_EQ(outcome.stage, index < 8 || index == kMaxTriggerCount ? RecordStage::kComplete : RecordStage::kLost);
+    if (index < kMaxTriggerCount) {
+      EXPECT_EQ(outcome.reason, index < 8 ? RecordLossReason::kNone : RecordLossReason::kSpoolFull);
+    }
+    ++index;
   }
 }
 
