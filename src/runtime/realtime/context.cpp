@@ -41,8 +41,9 @@ RealtimeContext::RealtimeContext(const Scenario& plant_scenario, const RunOption
 EvidenceRing& RealtimeContext::finish_boot(ProcessIndex process, RealtimePriority priority) {
   EvidenceRing& ring = rings[process];
   ring.attach_producer();
-  const int cpu = cpus.get_cpu(process);
-  ring.add_record(BootRecord{cpu, enter_realtime_scheduling(cpu, priority)});
+  const std::span<const int> own_cpus = cpus.get_cpus(process);
+  const bool has_realtime_priority = enter_realtime_scheduling(own_cpus.empty() ? -1 : own_cpus.front(), priority);
+  for (const int cpu : own_cpus) ring.add_record(BootRecord{cpu, has_realtime_priority});
   ring.commit_records();
   clock.wait_for_start();
   return ring;

@@ -12,6 +12,9 @@ namespace peerex {
 namespace {
 
 constexpr std::int64_t kNodesPerCpu = 4;
+constexpr std::int64_t kNodesPerLanThread = 40;
+/// A LAN gets at most one CPU in this many.
+constexpr std::int64_t kCpusPerLanThread = 6;
 /// One CPU in this many is left to the launcher, the disks and the rest of the system.
 constexpr std::int64_t kCpusPerReservedCpu = 12;
 
@@ -32,26 +35,32 @@ bool enter_realtime_scheduling(int cpu, RealtimePriority priority) {
 }
 
 CpuPlan::CpuPlan(const ProcessTable& table, std::span<const ProcessIndex> processes, int max_cpu_count)
-    : allowed_cpus_(get_allowed_cpus()), process_cpus_(table.get_child_count(), -1) {
+    : allowed_cpus_(get_allowed_cpus()), process_cpus_(table.get_child_count()) {
   // Starting after the present CPU makes it less likely that concurrent runs choose the same ones.
   std::vector<int> cpus = allowed_cpus_;
   std::ranges::rotate(cpus, std::ranges::upper_bound(cpus, sched_getcpu()));
   const std::int64_t node_count = std::ranges::count_if(processes, std::bind_front(&ProcessTable::is_node, &table));
-  const std::int64_t other_count = std::ssize(processes) - node_count;
-  const std::int64_t cpu_count = std::clamp<std::int64_t>(
-      std::ssize(cpus) - ceil_div(std::ssize(cpus), kCpusPerReservedCpu), 1,
-      std::clamp<std::int64_t>(other_count + ceil_div(node_count, kNodesPerCpu), 1, max_cpu_count));
+  const std::int64_t available_count =
+      std::clamp<std::int64_t>(std::ssize(cpus) - ceil_div(std::ssize(cpus), kCpusPerReservedCpu), 1, max_cpu_count);
+  const std::int64_t lan_thread_count =
+      std::max<std::int64_t>(std::min(ceil_div(node_count, kNodesPerLanThread), available_count / kCpusPerLanThread), 1);
+  std::vector<ProcessIndex> other_threads;
+  for (const ProcessIndex process : processes) {
+    if (!table.is_node(process)) other_threads.insert(other_threads.end(), table.is_lan(process) ? lan_thread_count : 1, process);
+  }
+  const std::int64_t other_count = std::ssize(other_threads);
+  const std::int64_t cpu_count = std::min(other_count + ceil_div(node_count, kNodesPerCpu), available_count);
   plant_cpus_.assign(cpus.begin(), cpus.begin() + cpu_count);
   if (cpu_count < std::ssize(cpus)) set_allowed_cpus(std::span(cpus).subspan(cpu_count));
 
   // The LANs and the physics get their own CPUs if that leaves some for the nodes. Consecutive nodes are redundant and
   // run at the same instant, so they get different CPUs.
   const std::int64_t node_cpu_count = cpu_count > other_count ? cpu_count - other_count : cpu_count;
-  std::int64_t node_index = 0;
-  std::int64_t other_index = 0;
-  for (const ProcessIndex process : processes) {
-    process_cpus_[process] =
-        plant_cpus_[table.is_node(process) ? node_index++ % node_cpu_count : cpu_count - 1 - other_index++ % cpu_count];
+  for (std::int64_t index = 0; const ProcessIndex process : processes) {
+    if (table.is_node(process)) process_cpus_[process] = {plant_cpus_[index++ % node_cpu_count]};
+  }
+  for (std::int64_t index = 0; const ProcessIndex process : other_threads) {
+    process_cpus_[process].push_back(plant_cpus_[cpu_count - 1 - index++ % cpu_count]);
   }
 }
 

@@ -23,14 +23,14 @@ class CpuPlan {
   CpuPlan(CpuPlan&&) = delete;
   ~CpuPlan();
 
-  /// -1 for a process that is not in the plan.
-  [[nodiscard]] int get_cpu(ProcessIndex process) const { return process_cpus_[process]; }
+  /// One CPU for each thread of the process; empty for a process that is not in the plan.
+  [[nodiscard]] std::span<const int> get_cpus(ProcessIndex process) const { return process_cpus_[process]; }
   [[nodiscard]] const std::vector<int>& get_plant_cpus() const { return plant_cpus_; }
 
  private:
   std::vector<int> allowed_cpus_;
   std::vector<int> plant_cpus_;
-  std::vector<int> process_cpus_;
+  std::vector<std::vector<int>> process_cpus_;
 };
 
 }  // namespace peerex

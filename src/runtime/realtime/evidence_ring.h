@@ -8,7 +8,7 @@
 
 namespace peerex {
 
-/// The process has booted.
+/// The process has booted. There is one record for each of its CPUs.
 struct BootRecord {
   int cpu;
   bool has_realtime_priority;

@@ -173,7 +173,7 @@ void FaultInjector::handle_host_return(NodeId node, bool has_restarted) {
   Process& entry = processes_[node];
   if (const auto event_index = std::exchange(entry.host_loss_event, {})) log_.end_event(*event_index, get_time_ns());
   if (!has_restarted) return;
-  start_unscripted_fault(node, EventType::kCrash, entry.host_loss_ns);
+  if (context_.clock.is_started()) start_unscripted_fault(node, EventType::kCrash, entry.host_loss_ns);
   if (!entry.is_crashed) start_process(node);
 }
 

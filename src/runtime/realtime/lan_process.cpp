@@ -1,4 +1,5 @@
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "network/statistics.h"
 #include "runtime/realtime/context.h"
@@ -9,6 +10,7 @@ namespace {
 
 /// The LAN polls its socket, so that no sender pays for waking it and each receiver gets its frames in few datagrams.
 constexpr TimeNs kPollsPerCycle = 32;
+constexpr std::size_t kDatagramsPerSend = 4;
 constexpr Cycle kReclaimIntervalCycleCount = 4;
 
 /// A crash is absent because it is real: it starts with the launcher's signal, not at its scheduled time.
@@ -33,26 +35,51 @@ class LanProcess {
 
   void forward_frames() {
     EvidenceRing& ring = context_.finish_boot(process_, RealtimePriority::kInfrastructure);
-    while (lan_time_ns_ < context_.stop_ns) {
-      context_.clock.sleep_until(lan_time_ns_ + context_.cycle_ns / kPollsPerCycle);
-      const TimeNs now_ns = std::min(context_.clock.get_time_ns(), context_.stop_ns);
-      socket_.receive_datagrams([this](const PlantDatagram& datagram) {
-        visit_frame_items(datagram.content, std::bind_front(&LanProcess::accept_frame, this));
+    std::vector<std::jthread> threads;
+    for (const int cpu : context_.cpus.get_cpus(process_).subspan(1)) {
+      threads.emplace_back([this, cpu] {
+        enter_realtime_scheduling(cpu, RealtimePriority::kInfrastructure);
+        run_thread();
       });
-      EventTimeline& timeline = events_.update_timeline();
-      while (timeline.get_next_time_ns() <= now_ns) {
-        advance_lan(timeline.get_next_time_ns());
-        timeline.apply_next([&](const auto&, const Event&) { lan_.set_active_events(timeline.get_active_events()); });
-      }
-      advance_lan(now_ns);
-      socket_.send_datagrams();
-      if (lan_time_ns_ >= next_reclaim_ns_) reclaim_packets();
     }
+    run_thread();
+    threads.clear();
     write_statistics(ring);
     finish_process(ring);
   }
 
  private:
+  /// Sending is three quarters of the work, so the threads share the emulator and send in parallel.
+  void run_thread() {
+    PlantSocket sending_socket(context_.ports);
+    for (TimeNs next_poll_ns = context_.start_ns; next_poll_ns <= context_.stop_ns;) {
+      // A thread that slept on a mutex would take longer to wake than the lock is held.
+      while (is_locked_.exchange(true, std::memory_order_acquire)) std::this_thread::yield();
+      const TimeNs now_ns = context_.clock.get_time_ns();
+      if (now_ns >= get_next_poll_ns()) poll_lan(std::min(now_ns, context_.stop_ns));
+      const bool has_backlog = socket_.move_datagrams(sending_socket, kDatagramsPerSend);
+      next_poll_ns = get_next_poll_ns();
+      is_locked_.store(false, std::memory_order_release);
+      sending_socket.send_datagrams();
+      if (!has_backlog) context_.clock.sleep_until(next_poll_ns);
+    }
+  }
+
+  [[nodiscard]] TimeNs get_next_poll_ns() const { return lan_time_ns_ + context_.cycle_ns / kPollsPerCycle; }
+
+  void poll_lan(TimeNs now_ns) {
+    socket_.receive_datagrams([this](const PlantDatagram& datagram) {
+      visit_frame_items(datagram.content, std::bind_front(&LanProcess::accept_frame, this));
+    });
+    EventTimeline& timeline = events_.update_timeline();
+    while (timeline.get_next_time_ns() <= now_ns) {
+      advance_lan(timeline.get_next_time_ns());
+      timeline.apply_next([&](const auto&, const Event&) { lan_.set_active_events(timeline.get_active_events()); });
+    }
+    advance_lan(now_ns);
+    if (lan_time_ns_ >= next_reclaim_ns_) reclaim_packets();
+  }
+
   /// A frame cannot enter the emulator in its past. The tag holds the time by which it was moved.
   void accept_frame(const FrameItem& item, const std::byte* payload) {
     const TimeNs shift_ns = std::max<TimeNs>(lan_time_ns_ - item.publish_ns, 0);
@@ -102,6 +129,8 @@ class LanProcess {
   PlantSocket socket_;
   PacketArena arena_;
   std::vector<Delivery> deliveries_;
+  /// Protects the members that change.
+  std::atomic<bool> is_locked_ = false;
   TimeNs lan_time_ns_ = -kNever;
   TimeNs next_reclaim_ns_ = -kNever;
 };

@@ -38,11 +38,14 @@ LocalHost::LocalHost(RealtimeContext& context)
       disks_(context.environment, context.disk_queues),
       power_cuts_(context.processes.get_child_count()),
       is_paused_(context.processes.get_child_count()),
-      reported_states_(context.processes.get_child_count()) {
-  supervisor_->start_child(context.processes.get_monitor_process(), 0);
-}
+      reported_states_(context.processes.get_child_count()) {}
 
 LocalHost::~LocalHost() { supervisor_.reset(); }
+
+void LocalHost::start_clock(TimeNs epoch_ns, double speed) {
+  context_.clock.start(epoch_ns, speed);
+  supervisor_->start_child(context_.processes.get_monitor_process(), 0);
+}
 
 void LocalHost::execute_command(const ProcessCommand& command) {
   using enum ProcessCommand::Action;

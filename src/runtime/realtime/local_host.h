@@ -37,10 +37,12 @@ void visit_process_reports(ByteView report, const std::function<void(const Proce
 /// The processes and disks of this host. Destruction ends the processes and then syncs the disks.
 class LocalHost {
  public:
-  /// Starts the stall monitor. `context` outlives the host.
+  /// `context` outlives the host.
   explicit LocalHost(RealtimeContext& context);
   ~LocalHost();
 
+  /// Also starts the stall monitor.
+  void start_clock(TimeNs epoch_ns, double speed);
   void execute_command(const ProcessCommand& command);
   /// Returns the new evidence and changed states, valid until the next call. Throws if a process has failed.
   [[nodiscard]] ByteView collect_report();

@@ -74,7 +74,7 @@ class NodeShare {
     if (!station_clock_ || status.clock.round_trip_ns == kNever) return;
     const TimeNs epoch_ns = station_clock_->epoch_ns - status.clock.offset_ns;
     const PlantClock& clock = context_.clock;
-    if (!clock.is_started()) return clock.start(epoch_ns, station_clock_->speed);
+    if (!clock.is_started()) return host_->start_clock(epoch_ns, station_clock_->speed);
     // A sample is accurate to half its round trip, which is long after a stall. Within that bound the clock is slewed.
     const TimeNs slewed_ns = std::clamp(epoch_ns, clock.get_epoch_ns() - kMaxSlewNs, clock.get_epoch_ns() + kMaxSlewNs);
     const TimeNs error_bound_ns = std::abs(status.clock.round_trip_ns) / 2;

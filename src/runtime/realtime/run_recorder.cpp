@@ -44,8 +44,8 @@ void RunRecorder::write_deliveries(TimeNs time_ns) {
 
 void RunRecorder::add_record(Source& source, const BootRecord& record) {
   has_realtime_priority_ &= record.has_realtime_priority;
-  if (std::exchange(source.has_booted, true) || record.cpu < 0) return;
-  cpus_[{source.host, record.cpu}].process_names.push_back(context_.processes.get_process_name(source.process));
+  source.has_booted = true;
+  cpus_[{source.host, record.cpu}].process_names.insert(context_.processes.get_process_name(source.process));
 }
 
 void RunRecorder::add_record(const Source& source, const StepRecord& record) {

@@ -35,7 +35,7 @@ class RunRecorder {
   };
 
   struct Cpu {
-    std::vector<std::string> process_names;
+    std::set<std::string> process_names;
     std::vector<std::array<TimeNs, 2>> stalls_us;
   };
 

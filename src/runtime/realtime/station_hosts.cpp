@@ -23,7 +23,7 @@ StationHosts::~StationHosts() {
 void StationHosts::start_clock(const ClockCommand& command) {
   clock_command_ = command;
   for (const auto& [id, host] : remote_hosts_) send_command(id, command);
-  context_.clock.start(command.epoch_ns, command.speed);
+  local_host_.start_clock(command.epoch_ns, command.speed);
 }
 
 void StationHosts::execute_command(const ProcessCommand& command) {
@@ -57,7 +57,7 @@ void StationHosts::update_host(HostId id, RemoteHost& host, HostObserver& observ
   const HostStatus status = network_->get_status(id);
   const bool has_restarted = status.session != host.session && status.session != kNoHostSession;
   const bool is_silent = status.session == kNoHostSession || status.silence_ns > placement.failure_timeout_ns;
-  if ((is_silent || has_restarted) && !std::exchange(host.is_lost, true)) {
+  if ((is_silent || has_restarted) && !std::exchange(host.is_lost, true) && clock_command_) {
     const TimeNs silence_ns = std::max(status.silence_ns, placement.failure_timeout_ns);
     for (const NodeId node : placement.list_nodes(0, id)) observer.handle_host_loss(node, silence_ns);
   }
