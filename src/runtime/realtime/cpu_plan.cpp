@@ -42,11 +42,12 @@ CpuPlan::CpuPlan(const ProcessTable& table, std::span<const ProcessIndex> proces
   const std::int64_t node_count = std::ranges::count_if(processes, std::bind_front(&ProcessTable::is_node, &table));
   const std::int64_t available_count =
       std::clamp<std::int64_t>(std::ssize(cpus) - ceil_div(std::ssize(cpus), kCpusPerReservedCpu), 1, max_cpu_count);
-  const std::int64_t lan_thread_count =
-      std::max<std::int64_t>(std::min(ceil_div(node_count, kNodesPerLanThread), available_count / kCpusPerLanThread), 1);
+  const std::int64_t lan_thread_count = std::max<std::int64_t>(
+      std::min(ceil_div(node_count, kNodesPerLanThread), available_count / kCpusPerLanThread), 1);
   std::vector<ProcessIndex> other_threads;
   for (const ProcessIndex process : processes) {
-    if (!table.is_node(process)) other_threads.insert(other_threads.end(), table.is_lan(process) ? lan_thread_count : 1, process);
+    if (!table.is_node(process))
+      other_threads.insert(other_threads.end(), table.is_lan(process) ? lan_thread_count : 1, process);
   }
   const std::int64_t other_count = std::ssize(other_threads);
   const std::int64_t cpu_count = std::min(other_count + ceil_div(node_count, kNodesPerCpu), available_count);

@@ -3,6 +3,7 @@
 
 #include "network/statistics.h"
 #include "runtime/realtime/context.h"
+#include "runtime/realtime/transmit_queue.h"
 #include "runtime/simulator/packet_arena.h"
 
 namespace peerex {
@@ -10,7 +11,7 @@ namespace {
 
 /// The LAN polls its socket, so that no sender pays for waking it and each receiver gets its frames in few datagrams.
 constexpr TimeNs kPollsPerCycle = 32;
-constexpr std::size_t kDatagramsPerSend = 4;
+constexpr int kReceiversPerSend = 4;
 constexpr Cycle kReclaimIntervalCycleCount = 4;
 
 /// A crash is absent because it is real: it starts with the launcher's signal, not at its scheduled time.
@@ -27,7 +28,8 @@ class LanProcess {
         process_(context.processes.get_lan_process(lan)),
         lan_(context.scenario.plant, context.flows, lan, context.scenario.seed),
         events_(context.scenario, context.released_events, is_emulated_by_lan),
-        socket_(context.ports) {
+        socket_(context.ports),
+        transmit_queue_(context.scenario.plant.layout.get_node_count()) {
     socket_.enlarge_receive_buffer();
     socket_.register_process(process_);
     advance_lan(context.start_ns);
@@ -57,7 +59,10 @@ class LanProcess {
       while (is_locked_.exchange(true, std::memory_order_acquire)) std::this_thread::yield();
       const TimeNs now_ns = context_.clock.get_time_ns();
       if (now_ns >= get_next_poll_ns()) poll_lan(std::min(now_ns, context_.stop_ns));
-      const bool has_backlog = socket_.move_datagrams(sending_socket, kDatagramsPerSend);
+      for (int count = 0; count < kReceiversPerSend && !transmit_queue_.is_empty(); ++count) {
+        transmit_queue_.move_frames(sending_socket, process_);
+      }
+      const bool has_backlog = !transmit_queue_.is_empty();
       next_poll_ns = get_next_poll_ns();
       is_locked_.store(false, std::memory_order_release);
       sending_socket.send_datagrams();
@@ -97,8 +102,9 @@ class LanProcess {
       const Packet& packet = *delivery.packet;
       const FrameItem item{packet.publish_time_ns - packet.tag, packet.envelope, delivery.traffic_class,
                            !delivery.is_corrupt && !delivery.is_transient, delivery.arrival_time_ns};
-      const std::span copy = add_frame_item(socket_, {process_, delivery.receiver}, item, packet.get_payload().data());
-      if (delivery.is_corrupt) copy[delivery.corrupt_bit_index / 8] ^= std::byte{1} << delivery.corrupt_bit_index % 8;
+      const std::span copy = transmit_queue_.add_frame(delivery.receiver, item, packet.get_payload());
+      if (delivery.is_corrupt && !copy.empty())
+        copy[delivery.corrupt_bit_index / 8] ^= std::byte{1} << delivery.corrupt_bit_index % 8;
     }
   }
 
@@ -127,6 +133,7 @@ class LanProcess {
   Lan lan_;
   EventFollower events_;
   PlantSocket socket_;
+  TransmitQueue transmit_queue_;
   PacketArena arena_;
   std::vector<Delivery> deliveries_;
   /// Protects the members that change.

@@ -32,6 +32,14 @@ void probe_cpu(const RealtimeContext& context, int cpu, EvidenceRing& ring, std:
   }
 }
 
+/// A LAN's CPU wakes often anyway. If the LAN saturates it, Linux gives a waiting thread 50 ms of every second.
+bool needs_idle_polling(const RealtimeContext& context, int cpu) {
+  for (std::size_t lan = 0; lan < kLanCount; ++lan) {
+    if (std::ranges::count(context.cpus.get_cpus(context.processes.get_lan_process(lan)), cpu) > 0) return false;
+  }
+  return context.clock.to_wall_duration(context.cycle_ns) <= kMaxIdlePollingCycleNs;
+}
+
 /// Keeps the CPU from halting, at a priority below every other thread's; see journal/realtime-scheduling.md.
 void poll_while_idle(const RealtimeContext& context, int cpu) {
   const sched_param parameters{};
@@ -49,7 +57,7 @@ void run_monitor_process(RealtimeContext& context) {
   std::vector<std::jthread> threads;
   for (const int cpu : context.cpus.get_plant_cpus()) {
     threads.emplace_back([&, cpu] { probe_cpu(context, cpu, ring, ring_mutex); });
-    if (context.clock.to_wall_duration(context.cycle_ns) <= kMaxIdlePollingCycleNs) {
+    if (needs_idle_polling(context, cpu)) {
       threads.emplace_back([&, cpu] { poll_while_idle(context, cpu); });
     }
   }

@@ -44,11 +44,10 @@ class NodeProcess {
     if (unit_ == kNoUnit) socket_.enlarge_receive_buffer();
     request_.node = node;
     // Waking early keeps part of the deadline as a margin for the host; see journal/realtime-scheduling.md.
-    const TimeNs deadline_ns = from_us(plant_.timing.deadline_us);
     if (role_ == NodeRole::kController) {
-      wake_policy_ = {Topic::kSample, plant_.layout.sensors_per_unit, deadline_ns * 3 / 8, 0};
+      wake_policy_ = {Topic::kSample, plant_.layout.sensors_per_unit, 3, 0};
     } else if (role_ == NodeRole::kBridge) {
-      wake_policy_ = {Topic::kCommand, kControllersPerUnit - 1, deadline_ns / 2, deadline_ns / 8};
+      wake_policy_ = {Topic::kCommand, kControllersPerUnit - 1, 5, 1};
     }
   }
 
@@ -66,13 +65,13 @@ class NodeProcess {
   }
 
  private:
-  /// The step runs first_lead_ns before its latch instant if source_count sources have delivered this cycle's `topic`
-  /// by then, and otherwise last_lead_ns before it.
+  /// The step runs at the first wake-up at which source_count sources have delivered this cycle's `topic`, or at the
+  /// last one. A lead is the time before the latch instant, in eighths of the deadline.
   struct WakePolicy {
     Topic topic = Topic::kSample;
     int source_count = 0;
-    TimeNs first_lead_ns = 0;
-    TimeNs last_lead_ns = 0;
+    int first_lead = 0;
+    int last_lead = 0;
   };
 
   [[nodiscard]] RealtimePriority get_priority() const {
@@ -105,9 +104,9 @@ class NodeProcess {
     ring_.wait_for_space();
     while (timer_.get_latch_ns() < context_.stop_ns) {
       apply_events(timer_.get_latch_ns());
-      receive_at(timer_.get_latch_ns() - wake_policy_.first_lead_ns);
-      if (std::popcount(source_mask_) < wake_policy_.source_count) {
-        receive_at(timer_.get_latch_ns() - wake_policy_.last_lead_ns);
+      for (int lead = wake_policy_.first_lead; lead >= wake_policy_.last_lead; --lead) {
+        receive_at(timer_.get_latch_ns() - lead * from_us(plant_.timing.deadline_us) / 8);
+        if (std::popcount(source_mask_) >= wake_policy_.source_count) break;
       }
       source_mask_ = 0;
       if (wake_ns_ - timer_.get_latch_ns() <= max_lateness_ns) return true;

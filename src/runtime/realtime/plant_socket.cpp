@@ -9,8 +9,7 @@
 namespace peerex {
 namespace {
 
-constexpr std::size_t kDatagramsPerBatch = 128;
-constexpr std::size_t kDatagramsPerReceive = 32;
+constexpr std::size_t kDatagramsPerBatch = 32;
 /// Bounds the time that a flood of datagrams can take from a step.
 constexpr int kMaxReceiveBatchCount = 128;
 
@@ -77,13 +76,13 @@ void PlantSocket::enlarge_receive_buffer() const {
 std::span<std::byte> PlantSocket::add_item(DatagramRoute route, std::size_t size) {
   check_invariant(size <= kMaxContentSize, "an item fits one datagram");
   auto& slots = outgoing_->slots;
-  std::size_t position = pending_end_;
-  while (position > pending_begin_ && slots[position - 1].header.route != route) --position;
-  if (position == pending_begin_ || slots[position - 1].parts[1].iov_len + size > directory_.get_batch_size()) {
-    if (pending_end_ == kDatagramsPerBatch) send_datagrams();
-    slots[pending_end_].header = {directory_.get_run_token(), route};
-    slots[pending_end_].parts[1].iov_len = 0;
-    position = ++pending_end_;
+  std::size_t position = pending_count_;
+  while (position > 0 && slots[position - 1].header.route != route) --position;
+  if (position == 0 || slots[position - 1].parts[1].iov_len + size > directory_.get_batch_size()) {
+    if (pending_count_ == kDatagramsPerBatch) send_datagrams();
+    slots[pending_count_].header = {directory_.get_run_token(), route};
+    slots[pending_count_].parts[1].iov_len = 0;
+    position = ++pending_count_;
   }
   std::size_t& used_size = slots[position - 1].parts[1].iov_len;
   return std::span(outgoing_->contents[position - 1]).subspan(std::exchange(used_size, used_size + size), size);
@@ -92,7 +91,7 @@ std::span<std::byte> PlantSocket::add_item(DatagramRoute route, std::size_t size
 void PlantSocket::send_datagrams() {
   std::array<mmsghdr, kDatagramsPerBatch> messages;
   std::size_t message_count = 0;
-  for (std::size_t index = pending_begin_; index < pending_end_; ++index) {
+  for (std::size_t index = 0; index < pending_count_; ++index) {
     Batch::Slot& slot = outgoing_->slots[index];
     slot.address = make_loopback_address(directory_.get_port(slot.header.route.destination));
     if (slot.address.sin_port != 0) messages[message_count++] = outgoing_->messages[index];
@@ -100,28 +99,18 @@ void PlantSocket::send_datagrams() {
   for (std::size_t index = 0; index < message_count;) {
     index += std::max(1, sendmmsg(socket_.get(), &messages[index], message_count - index, 0));
   }
-  pending_begin_ = pending_end_ = 0;
-}
-
-bool PlantSocket::move_datagrams(PlantSocket& other, std::size_t max_count) {
-  for (const std::size_t end = std::min(pending_begin_ + max_count, pending_end_); pending_begin_ < end; ++pending_begin_) {
-    const Batch::Slot& slot = outgoing_->slots[pending_begin_];
-    const auto [content, size] = slot.parts[1];
-    std::memcpy(other.add_item(slot.header.route, size).data(), content, size);
-  }
-  if (pending_begin_ == pending_end_) pending_begin_ = pending_end_ = 0;
-  return pending_end_ > 0;
+  pending_count_ = 0;
 }
 
 void PlantSocket::receive_datagrams(const std::function<void(const PlantDatagram&)>& handle) {
   Batch& batch = *incoming_;
-  int count = kDatagramsPerReceive;
-  for (int batch_index = 0; count == kDatagramsPerReceive && batch_index < kMaxReceiveBatchCount; ++batch_index) {
-    for (std::size_t index = 0; index < kDatagramsPerReceive; ++index) {
+  int count = kDatagramsPerBatch;
+  for (int batch_index = 0; count == kDatagramsPerBatch && batch_index < kMaxReceiveBatchCount; ++batch_index) {
+    for (std::size_t index = 0; index < kDatagramsPerBatch; ++index) {
       batch.messages[index].msg_hdr.msg_control = batch.slots[index].timestamp.data();
       batch.messages[index].msg_hdr.msg_controllen = batch.slots[index].timestamp.size();
     }
-    count = recvmmsg(socket_.get(), batch.messages.data(), kDatagramsPerReceive, 0, nullptr);
+    count = recvmmsg(socket_.get(), batch.messages.data(), kDatagramsPerBatch, 0, nullptr);
     // The kernel stamps datagrams with CLOCK_REALTIME. In this order, a stall between the reads only adds latency.
     const TimeNs calendar_ns = read_host_clock(CLOCK_REALTIME);
     const TimeNs monotonic_ns = read_host_clock();

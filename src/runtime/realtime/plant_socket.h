@@ -68,8 +68,6 @@ class PlantSocket {
   [[nodiscard]] std::span<std::byte> add_item(DatagramRoute route, std::size_t size);
   /// Sends the pending datagrams. A failure counts as a lost datagram.
   void send_datagrams();
-  /// Moves up to `max_count` of the oldest pending datagrams to `other`, and returns whether any remain.
-  bool move_datagrams(PlantSocket& other, std::size_t max_count);
 
   /// Handles the queued datagrams, up to a limit, and drops and counts those without the run's token.
   void receive_datagrams(const std::function<void(const PlantDatagram&)>& handle);
@@ -83,9 +81,7 @@ class PlantSocket {
   in_port_t port_ = 0;
   std::unique_ptr<Batch> outgoing_;
   std::unique_ptr<Batch> incoming_;
-  /// The range of outgoing_ that holds the pending datagrams.
-  std::size_t pending_begin_ = 0;
-  std::size_t pending_end_ = 0;
+  std::size_t pending_count_ = 0;
 };
 
 /// Precedes each payload in a datagram between a node and a LAN.
