@@ -13,10 +13,11 @@ constexpr Cycle kMaxSampleAgeCycleCount = 2;
 }  // namespace
 
 HostStalls::HostStalls(const StoredRun& run)
-    : layout_(run.get_layout()), deadline_ns_(from_us(run.get_plant().timing.deadline_us)) {
-  if (run.get_info().clock != "host") return;
-  auto details = nlohmann::json::parse(run.read_details());
-  for (const nlohmann::json& entry : details["realtime"]["cpus"]) {
+    : HostStalls(run.get_plant(), run.get_info().clock == "host" ? nlohmann::json::parse(run.read_details())["realtime"]["cpus"] : nlohmann::json()) {}
+
+HostStalls::HostStalls(const PlantConfig& plant, const nlohmann::json& cpus)
+    : layout_(plant.layout), deadline_ns_(from_us(plant.timing.deadline_us)) {
+  for (const nlohmann::json& entry : cpus) {
     Cpu& cpu = cpus_.emplace_back();
     for (const std::array<TimeNs, 2> stall_us : entry.at("stalls_us"))
       cpu.stalls.add({stall_us[0] * kMicrosecond, stall_us[1] * kMicrosecond});

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <nlohmann/json_fwd.hpp>
 #include <optional>
 
 #include "checker/interval_set.h"
@@ -14,6 +15,8 @@ class HostStalls {
  public:
   /// A run that is not judged by the host's clock has no stalls.
   explicit HostStalls(const StoredRun& run);
+  /// `cpus` is realtime.cpus of report.json.
+  HostStalls(const PlantConfig& plant, const nlohmann::json& cpus);
 
   [[nodiscard]] bool is_measured() const { return !cpus_.empty(); }
 

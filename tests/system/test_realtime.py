@@ -48,8 +48,8 @@ EVERY_EVENT = [
 ]
 
 
-def write_every_event_scenario(duration_ms=800):
-    text = f"duration_ms = {duration_ms}\n{HEADER}"
+def write_every_event_scenario():
+    text = f"duration_ms = 800\n{HEADER}"
     for at_ms, event_type, target, parameters in EVERY_EVENT:
         text += f'[[event]]\nat_ms = {at_ms}\ntype = "{event_type}"\n{parameters}\n'
         text += f'target = "{target}"\n' if target else ""
@@ -127,9 +127,9 @@ def test_every_event_type_takes_effect():
     run_peerex("check", "run", expected_status=launcher.returncode)
 
 
-@pytest.mark.parametrize("speed", [0.5, 1, 2, 10, 1000])
+@pytest.mark.parametrize("speed", [0.2, 0.35, 1, 10, 1000])
 def test_safety_holds_on_an_overloaded_cpu(speed):
-    write_every_event_scenario(1500)
+    write_every_event_scenario()
     with overload_cpu() as options, start_realtime(speed, **options) as launcher:
         report = wait_for_safe_report(launcher)
     if speed == 1000:

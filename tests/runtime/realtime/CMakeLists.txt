@@ -1,0 +1,1 @@
+peerex_add_tests(runtime_realtime peerex_runtime_realtime)
