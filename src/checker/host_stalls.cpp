@@ -13,7 +13,9 @@ constexpr Cycle kMaxSampleAgeCycleCount = 2;
 }  // namespace
 
 HostStalls::HostStalls(const StoredRun& run)
-    : HostStalls(run.get_plant(), run.get_info().clock == "host" ? nlohmann::json::parse(run.read_details())["realtime"]["cpus"] : nlohmann::json()) {}
+    : HostStalls(run.get_plant(), run.get_info().clock == "host"
+                                      ? nlohmann::json::parse(run.read_details())["realtime"]["cpus"]
+                                      : nlohmann::json()) {}
 
 HostStalls::HostStalls(const PlantConfig& plant, const nlohmann::json& cpus)
     : layout_(plant.layout), deadline_ns_(from_us(plant.timing.deadline_us)) {
