@@ -141,9 +141,9 @@ def test_outside_signals_become_events_and_foreign_datagrams_are_counted():
     write_scenario(f"duration_ms = 800\n{HEADER}{MARKER_EVENT}")
     with start_realtime(0.1) as launcher:
         processes = wait_for_marker("run")
+        addresses = find_udp_addresses(processes["u01.c3"]) + find_udp_addresses(processes["lan.b"])
         with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sender:
-            for name in ("u01.c3", "lan.b"):
-                (address,) = find_udp_addresses(processes[name])
+            for address in addresses:
                 assert address[0] == "127.0.0.1"
                 for size in (0, 100, 60000):
                     sender.sendto(bytes(size), address)
@@ -154,7 +154,7 @@ def test_outside_signals_become_events_and_foreign_datagrams_are_counted():
         time.sleep(0.3)
         os.kill(processes["u01.b1"], signal.SIGCONT)
         report = wait_for_safe_report(launcher)
-    assert report["transport"]["foreign_datagram_count"] == 6
+    assert report["transport"]["foreign_datagram_count"] == 3 * len(addresses) > 0
     assert find_event(report, "switch_reboot", "a.room")["end_us"] is None
 
     pause = find_event(report, "pause", "u01.b1")

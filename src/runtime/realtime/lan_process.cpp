@@ -54,6 +54,7 @@ class LanProcess {
   /// Sending is three quarters of the work, so the threads share the emulator and send in parallel.
   void run_thread() {
     PlantSocket sending_socket(context_.ports);
+    TimeNs next_drain_ns = -kNever;
     for (TimeNs next_poll_ns = context_.start_ns; next_poll_ns <= context_.stop_ns;) {
       // A thread that slept on a mutex would take longer to wake than the lock is held.
       while (is_locked_.exchange(true, std::memory_order_acquire)) std::this_thread::yield();
@@ -66,6 +67,10 @@ class LanProcess {
       next_poll_ns = get_next_poll_ns();
       is_locked_.store(false, std::memory_order_release);
       sending_socket.send_datagrams();
+      if (now_ns >= next_drain_ns) {
+        sending_socket.receive_datagrams([](const PlantDatagram&) {});  // Counts the foreign ones.
+        next_drain_ns = now_ns + context_.cycle_ns;
+      }
       if (!has_backlog) context_.clock.sleep_until(next_poll_ns);
     }
   }

@@ -27,7 +27,8 @@ void StationHosts::start_clock(const ClockCommand& command) {
 }
 
 void StationHosts::execute_command(const ProcessCommand& command) {
-  const HostId id = network_ != nullptr ? get_process_host(network_->get_placement(), command.process) : 0;
+  if (network_ == nullptr) return local_host_.execute_command(command);
+  const HostId id = get_process_host(network_->get_placement(), command.process);
   return remote_hosts_.contains(id) ? send_command(id, command) : local_host_.execute_command(command);
 }
 
