@@ -25,7 +25,7 @@ RealtimeContext::RealtimeContext(const Scenario& plant_scenario, const RunOption
       cycle_ns(from_us(scenario.plant.timing.cycle_us)),
       start_ns(scenario.start == StartMode::kSteady ? -kWarmUpCycleCount * cycle_ns : 0),
       stop_ns(scenario.duration_ns + kDrainCycleCount * cycle_ns),
-      cpus(processes, host_processes, options.job_count),
+      cpus(scenario.plant, host_processes, options.job_count),
       ports(processes.get_child_count(), datagram_batch_size),
       machines(scenario.plant, clock),
       released_events(scenario.events.size()),

@@ -4,9 +4,10 @@
 #include <sys/prctl.h>
 
 #include <algorithm>
-#include <functional>
 
+#include "config/schedule.h"
 #include "core/cpus.h"
+#include "runtime/realtime/wake_policy.h"
 
 namespace peerex {
 namespace {
@@ -24,6 +25,16 @@ void set_allowed_cpus(std::span<const int> cpus) {
   sched_setaffinity(0, sizeof set, &set);
 }
 
+std::vector<NodeId> sort_nodes_by_wake_time(const PlantConfig& plant, std::span<const ProcessIndex> processes) {
+  std::vector<NodeId> nodes(processes.begin(), processes.end());
+  std::erase_if(nodes, [&](NodeId node) { return node >= plant.layout.get_node_count(); });
+  std::ranges::stable_sort(nodes, {}, [&](NodeId node) {
+    const NodeSchedule schedule = get_node_schedule(plant, node);
+    return floor_mod(schedule.latch_offset_ns - get_wake_policy(plant, node).first_lead_ns, schedule.cycle_ns);
+  });
+  return nodes;
+}
+
 }  // namespace
 
 bool enter_realtime_scheduling(int cpu, RealtimePriority priority) {
@@ -34,12 +45,14 @@ bool enter_realtime_scheduling(int cpu, RealtimePriority priority) {
   return is_permitted;
 }
 
-CpuPlan::CpuPlan(const ProcessTable& table, std::span<const ProcessIndex> processes, int max_cpu_count)
-    : allowed_cpus_(get_allowed_cpus()), process_cpus_(table.get_child_count()) {
+CpuPlan::CpuPlan(const PlantConfig& plant, std::span<const ProcessIndex> processes, int max_cpu_count)
+    : allowed_cpus_(get_allowed_cpus()), process_cpus_(ProcessTable(plant.layout).get_child_count()) {
+  const ProcessTable table(plant.layout);
   // Starting after the present CPU makes it less likely that concurrent runs choose the same ones.
   std::vector<int> cpus = allowed_cpus_;
   std::ranges::rotate(cpus, std::ranges::upper_bound(cpus, sched_getcpu()));
-  const std::int64_t node_count = std::ranges::count_if(processes, std::bind_front(&ProcessTable::is_node, &table));
+  const std::vector<NodeId> nodes = sort_nodes_by_wake_time(plant, processes);
+  const std::int64_t node_count = std::ssize(nodes);
   const std::int64_t available_count =
       std::clamp<std::int64_t>(std::ssize(cpus) - ceil_div(std::ssize(cpus), kCpusPerReservedCpu), 1, max_cpu_count);
   const std::int64_t lan_thread_count = std::max<std::int64_t>(
@@ -54,11 +67,11 @@ CpuPlan::CpuPlan(const ProcessTable& table, std::span<const ProcessIndex> proces
   plant_cpus_.assign(cpus.begin(), cpus.begin() + cpu_count);
   if (cpu_count < std::ssize(cpus)) set_allowed_cpus(std::span(cpus).subspan(cpu_count));
 
-  // The LANs and the physics get their own CPUs if that leaves some for the nodes. Consecutive nodes are redundant and
-  // run at the same instant, so they get different CPUs.
+  // The LANs and the physics get their own CPUs if that leaves some for the nodes. Assigning the nodes in turn
+  // spreads the wake-ups of each CPU evenly over the cycle, and puts redundant nodes on different CPUs.
   const std::int64_t node_cpu_count = cpu_count > other_count ? cpu_count - other_count : cpu_count;
-  for (std::int64_t index = 0; const ProcessIndex process : processes) {
-    if (table.is_node(process)) process_cpus_[process] = {plant_cpus_[index++ % node_cpu_count]};
+  for (std::int64_t index = 0; const NodeId node : nodes) {
+    process_cpus_[node] = {plant_cpus_[index++ % node_cpu_count]};
   }
   for (std::int64_t index = 0; const ProcessIndex process : other_threads) {
     process_cpus_[process].push_back(plant_cpus_[cpu_count - 1 - index++ % cpu_count]);

@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "config/plant.h"
 #include "runtime/realtime/process_table.h"
 
 namespace peerex {
@@ -19,7 +20,7 @@ bool enter_realtime_scheduling(int cpu, RealtimePriority priority);
 class CpuPlan {
  public:
   /// Assigns at most `max_cpu_count` CPUs.
-  CpuPlan(const ProcessTable& table, std::span<const ProcessIndex> processes, int max_cpu_count);
+  CpuPlan(const PlantConfig& plant, std::span<const ProcessIndex> processes, int max_cpu_count);
   CpuPlan(CpuPlan&&) = delete;
   ~CpuPlan();
 

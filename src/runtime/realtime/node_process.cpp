@@ -5,6 +5,7 @@
 #include "physics/transducer.h"
 #include "runtime/host/node_host.h"
 #include "runtime/realtime/context.h"
+#include "runtime/realtime/wake_policy.h"
 #include "runtime/simulator/inbox.h"
 #include "runtime/simulator/node_timer.h"
 #include "runtime/simulator/packet_arena.h"
@@ -35,6 +36,7 @@ class NodeProcess {
         role_(plant_.layout.get_role(node)),
         unit_(plant_.layout.get_unit(node)),
         role_index_(plant_.layout.get_role_index(node)),
+        wake_policy_(get_wake_policy(plant_, node)),
         timer_(plant_, node, context.scenario.seed),
         events_(context.scenario, context.released_events, std::bind_front(&NodeProcess::is_relevant, this)),
         socket_(context.ports),
@@ -43,12 +45,6 @@ class NodeProcess {
     if (role_ == NodeRole::kSensor) transducer_ = std::make_unique<Transducer>(plant_, node, context.scenario.seed);
     if (unit_ == kNoUnit) socket_.enlarge_receive_buffer();
     request_.node = node;
-    // Waking early keeps part of the deadline as a margin for the host; see journal/realtime-scheduling.md.
-    if (role_ == NodeRole::kController) {
-      wake_policy_ = {Topic::kSample, plant_.layout.sensors_per_unit, 3, 0};
-    } else if (role_ == NodeRole::kBridge) {
-      wake_policy_ = {Topic::kCommand, kControllersPerUnit - 1, 5, 1};
-    }
   }
 
   void run_steps() {
@@ -65,15 +61,6 @@ class NodeProcess {
   }
 
  private:
-  /// The step runs at the first wake-up at which source_count sources have delivered this cycle's `topic`, or at the
-  /// last one. A lead is the time before the latch instant, in eighths of the deadline.
-  struct WakePolicy {
-    Topic topic = Topic::kSample;
-    int source_count = 0;
-    int first_lead = 0;
-    int last_lead = 0;
-  };
-
   [[nodiscard]] RealtimePriority get_priority() const {
     if (unit_ == kNoUnit) return RealtimePriority::kService;
     return role_ == NodeRole::kBridge ? RealtimePriority::kBridge : RealtimePriority::kControl;
@@ -104,8 +91,8 @@ class NodeProcess {
     ring_.wait_for_space();
     while (timer_.get_latch_ns() < context_.stop_ns) {
       apply_events(timer_.get_latch_ns());
-      for (int lead = wake_policy_.first_lead; lead >= wake_policy_.last_lead; --lead) {
-        receive_at(timer_.get_latch_ns() - lead * from_us(plant_.timing.deadline_us) / 8);
+      for (int index = 0; index < wake_policy_.max_wake_count; ++index) {
+        receive_at(timer_.get_latch_ns() - wake_policy_.first_lead_ns + index * wake_policy_.interval_ns);
         if (std::popcount(source_mask_) >= wake_policy_.source_count) break;
       }
       source_mask_ = 0;
