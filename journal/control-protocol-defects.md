@@ -13,3 +13,4 @@ Those that the model found are in `setpoint-fence.md`.
 | A late retry got another version than the acknowledged one. | A concurrent attempt's higher version had reached one unheard controller, and table repair kept the higher. | An entry seen in a quorum's tables wins. | `VersionOfAConcurrentAttemptOnOneControllerDoesNotReplaceTheAcknowledgedOne` |
 | Found by reasoning about the previous row: an unacknowledged write could surface after any time. | A controller that is cut off outbound keeps driving, and only joiners dropped versions. | It rejoins after 50 cycles of being ahead of all that it hears. | `UnacknowledgedVersionOfAnUnheardControllerNeverSurfaces` |
 | A restarted bridge fired a wrong controller's command. | It had discovered that controller two cycles before the others. | For 10 cycles the first firing needs three commands. | `AfterBootFiresOnOneControllerOnlyOnceDiscoveryIsOver`, in `tests/nodes/bridge` |
+| A bridge paused between choosing and firing later held the command that it had never fired. | The node could not know that its firing was cancelled. | The step input carries the gate timer's status, and the bridge withdraws that selection. | `HoldAfterAPauseRepeatsTheLastCommandThatWasFired` |

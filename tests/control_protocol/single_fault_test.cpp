@@ -111,6 +111,17 @@ TEST(CycleNumbers, FaultsAndSetpointsCross31And32Bits) {
   }
 }
 
+TEST(BridgeOrder, HoldAfterAPauseRepeatsTheLastCommandThatWasFired) {
+  for (const double pause_ms : {49.97, 49.5}) {
+    const UnitRun run(90, {make_event(pause_ms, "pause", "u01.b1", 30), make_event(pause_ms, "isolate", "u01.b1")});
+    const Firing fired = run.read_rows<Firing>("u01.b1", {0, from_ms(60)}).back().row;
+    const Firing held = run.read_rows<Firing>("u01.b1").back().row;
+    EXPECT_TRUE(held.is_held());
+    EXPECT_EQ(held.command_cycle, fired.command_cycle);
+    EXPECT_EQ(held.command, fired.command);
+  }
+}
+
 TEST(BridgeOrder, HoldsAcrossRestartsWhileDuplicatesArriveLate) {
   const UnitRun run(450, {make_event(0, "link_noise", "u01.b1/a", 0, "duplicate_ratio = 1, duplicate_delay_us = 900"),
                           make_event(10, "crash", "u01.b1", 0.01, "repeat_count = 20, repeat_interval_ms = 20.05")});

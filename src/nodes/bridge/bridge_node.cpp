@@ -26,6 +26,7 @@ BridgeNode::BridgeNode(const BootContext& context, const Layout& layout, UnitId 
 
 void BridgeNode::step(const StepInput& input, std::span<const StorageCompletion> /*completions*/, StepOutput& output) {
   core_.begin_step(input, output);
+  if (input.is_firing_cancelled) voter_.cancel_firing();
   voter_.begin_cycle(input.cycle);
   CommandSet commands;
   // No history cache: a command from the future must not become valid by waiting.

@@ -15,6 +15,7 @@ void CommandVoter::begin_cycle(Cycle cycle) {
   if (step_count_++ == 0 || has_booted_in_future || out_of_order_cycle_count_ >= kOrderResetCycles) {
     limits_.last_applied_cycle = cycle - 1;
   }
+  previous_firing_ = firing_;
   limits_.firing_cycle = cycle + 1;
   firing_.cycle = cycle + 1;
   firing_.hold_reason = HoldReason::kNoCommand;

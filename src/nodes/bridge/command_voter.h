@@ -24,6 +24,8 @@ class CommandVoter {
 
   explicit CommandVoter(const RegulatorConfig& config);
 
+  /// Withdraws the latest selection, so that a hold repeats the one before it.
+  void cancel_firing() { firing_ = previous_firing_; }
   /// `cycle` ends at the firing instant.
   void begin_cycle(Cycle cycle);
   void add_command(std::size_t controller_index, Cycle command_cycle, const Command& command, CommandSet& set);
@@ -41,6 +43,7 @@ class CommandVoter {
 
   CommandLimits limits_;
   Firing firing_;
+  Firing previous_firing_;
   std::int64_t step_count_ = 0;
   int out_of_order_cycle_count_ = 0;
   std::uint8_t timely_mask_ = 0;

@@ -37,6 +37,8 @@ struct StepInput {
   std::span<const ClientRequest> client_requests;
   /// Sensors and controllers: the unit's manual record trigger contact closed since the previous step.
   bool manual_trigger = false;
+  /// Bridges only: the gate timer's status shows that the previous step's firing did not take place.
+  bool is_firing_cancelled = false;
 };
 
 /// What one step produces. The host clears it before the step and releases it at the step's release instant.

@@ -125,7 +125,7 @@ void EventInjector::update_node(const EventTimeline::Transition& transition, con
     node.timer.stop();
     // A bridge that is paused between choosing and firing has not armed its gate timer.
     for (StepEvidence& evidence : deferred_.evidence) {
-      if (is_own(evidence)) evidence.firing.reset();
+      if (is_own(evidence) && std::exchange(evidence.firing, std::nullopt)) node.is_firing_cancelled = true;
     }
   } else if (!previous.is_running()) {
     resume_node(id, now_ns);

@@ -27,6 +27,7 @@ struct alignas(64) SimulatedNode {
   /// False implies that `condition` has its default value.
   bool has_fault = false;
   bool manual_trigger = false;
+  bool is_firing_cancelled = false;
   TimeNs clock_offset_ns;
   std::unique_ptr<Transducer> transducer;
   Inbox inbox;

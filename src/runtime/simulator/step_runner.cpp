@@ -40,6 +40,7 @@ void StepRunner::prepare_request(NodeId id, StepRequest& request, SensorReading&
   input.local_time_ns = node.timer.get_local_latch_ns();
   input.cycle = node.timer.get_cycle();
   input.manual_trigger = node.manual_trigger;
+  input.is_firing_cancelled = node.is_firing_cancelled;
   input.sensor_reading = nullptr;
   input.bridge_reading = {};
   input.client_requests = {};
@@ -66,6 +67,7 @@ void StepRunner::handle_output(const StepRequest& request, const StepOutput& out
   node.timer.advance();
   node.inbox.consume_frames(request.true_time_ns);
   node.manual_trigger = false;
+  node.is_firing_cancelled = false;
   if (const std::ptrdiff_t request_count = std::ssize(request.input.client_requests)) {
     node.client_requests.erase(node.client_requests.begin(), node.client_requests.begin() + request_count);
   }
