@@ -22,11 +22,13 @@ constexpr auto kOperatingConditions = std::to_array<OperatingCondition>({
     {"field_current", "", ControlMode::kFieldCurrent, 1.8},
     {"reactive_power", "", ControlMode::kReactivePower, 0.3},
     {"power_factor", "", ControlMode::kPowerFactor, -0.98},
-    {"over_excitation", "regulator = { oel_limit_pu = 1.6, oel_peak_time_s = 0.02 }", ControlMode::kVoltage, 1.1},
+    {"over_excitation", "regulator = { oel_limit_pu = 1.5, oel_peak_time_s = 0.01 }", ControlMode::kVoltage, 1.06},
     {"under_excitation", "regulator = { uel_q0_pu = 0, uel_q1_pu = 0 }", ControlMode::kVoltage, 0.9},
     {"volts_per_hertz", "regulator.vhz_limit_pu = 1.03", ControlMode::kVoltage, 1.08},
-    {"stator_current", "regulator = { scl_limit_pu = 0.3, scl_time_s = 0.1 }\ngenerator.active_power_pu = 0.25",
-     ControlMode::kVoltage, 1.1},
+    {"stator_current",
+     "regulator = { scl_limit_pu = 0.26, scl_time_s = 0.01 }\n"
+     "generator = { active_power_pu = 0.25, setpoint_pu = 1.02 }",
+     ControlMode::kVoltage, 1.06},
     {"de_excitation", "generator.breaker_closed = false", ControlMode::kOff, 0},
     {"no_load", "generator.breaker_closed = false\nregulator.flashing_voltage_pu = 2", ControlMode::kVoltage, 1.02},
 });
