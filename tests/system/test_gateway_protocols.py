@@ -3,6 +3,7 @@
 import json
 import socket
 import struct
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -110,6 +111,14 @@ def test_modbus_is_read_only_by_default_and_marks_stale_values():
         plant.inject_fault("isolate", "gateway1")
         wait_until(lambda: client.read_input_registers(21, 1, slave=1).registers == [1])
         assert client.read_input_registers(0, 2, slave=1).registers == encode_float(float("nan"))
+
+
+def test_concurrent_requests_are_all_acknowledged():
+    with start_plant(*SMALL_PLANT, "--speed", 100) as plant, ThreadPoolExecutor(16) as clients:
+        replies = list(clients.map(
+            lambda index: plant.send_request(f"units/u0{index % 2 + 1}/setpoint", {"value_pu": 1})[1], range(3000)))
+    assert [reply for reply in replies if reply["result"] != "acknowledged"] == []
+    assert len({reply["version"] for reply in replies[::2]}) == 1500
 
 
 def test_refused_and_unknown_are_distinct_and_counted():

@@ -59,6 +59,9 @@ def operate_from_console(plant, console):
     console.wait_for_text("tr", "u07.c3", "Node dead", "Raised")
     console.open_page("network")
     console.wait_for_text("tr", "a.hall → a.room")
+    plant.inject_fault("link_down", "b.u40/up")
+    console.wait_for_text("tr.warning", "b.u40 → b.hall", "rising")
+    console.wait_for_text("#banner", "nodes: Path down, LAN B")
 
 
 def download_record(plant, console):
@@ -94,6 +97,7 @@ def test_outside_tools_operate_the_reference_plant():
         acknowledgements = send_setpoints_during_dump(plant)
         with open_console(plant.get_url("/", 1)) as console:
             download_record(plant, console)
+        plant.wait_for_time(acknowledgements[-1].plant_ms + 50)
         plant.run_command("down")
 
     assert read_report(plant.directory)["promises"]["setpoint"]["verdict"] == "pass"

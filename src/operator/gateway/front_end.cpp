@@ -105,9 +105,13 @@ Awaitable<nlohmann::json> FrontEnd::call_simulator(SimulatorCommand command, nlo
       send_simulator_request(options_.directory, command, std::move(arguments), SOCK_NONBLOCK);
   asio::posix::stream_descriptor descriptor(context_, check_system_call(dup(connection.get()), "dup"));
   asio::steady_timer timer(context_, kSimulatorTimeout);
-  co_await (descriptor.async_wait(asio::posix::descriptor_base::wait_read, use_awaitable) ||
-            timer.async_wait(use_awaitable));
-  co_return receive_simulator_reply(connection.get());
+  std::optional<std::string> packet;
+  // A wait can complete spuriously.
+  while (!(packet = receive_control_packet(connection.get())) && std::chrono::steady_clock::now() < timer.expiry()) {
+    co_await (descriptor.async_wait(asio::posix::descriptor_base::wait_read, use_awaitable) ||
+              timer.async_wait(use_awaitable));
+  }
+  co_return parse_simulator_reply(packet.value_or(""));
 }
 
 Awaitable<void> FrontEnd::receive_reports() {

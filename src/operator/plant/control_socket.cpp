@@ -52,7 +52,10 @@ FileDescriptor send_simulator_request(const PlantDirectory& directory, Simulator
 }
 
 nlohmann::json receive_simulator_reply(int connection) {
-  const std::string packet = receive_control_packet(connection).value_or("");
+  return parse_simulator_reply(receive_control_packet(connection).value_or(""));
+}
+
+nlohmann::json parse_simulator_reply(std::string_view packet) {
   if (packet.empty()) throw std::runtime_error("the simulator did not reply");
   nlohmann::json reply = nlohmann::json::parse(packet);
   if (reply.contains("error")) throw InputError("{}", reply["error"].get<std::string>());
@@ -65,7 +68,10 @@ bool send_control_packet(int connection, std::string_view packet) {
 
 std::optional<std::string> receive_control_packet(int connection) {
   std::array<char, kMaxControlPacketBytes> buffer;
-  const ssize_t size = TEMP_FAILURE_RETRY(recv(connection, buffer.data(), buffer.size(), 0));
+  ssize_t size = 0;
+  // If the peer sends and closes during the call, the end of the connection can be reported ahead of that packet.
+  for (int attempt = 0; attempt < 2 && size == 0; ++attempt)
+    size = TEMP_FAILURE_RETRY(recv(connection, buffer.data(), buffer.size(), 0));
   if (size < 0 && errno == EAGAIN) return std::nullopt;
   return std::string(buffer.data(), std::max<ssize_t>(size, 0));
 }

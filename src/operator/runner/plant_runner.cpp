@@ -1,5 +1,7 @@
 #include "operator/runner/plant_runner.h"
 
+#include <malloc.h>
+
 #include <atomic>
 #include <csignal>
 
@@ -73,6 +75,8 @@ int PlantRunner::run_until_stopped(RunOptions options, const RunFunction& run, s
     state_.cycle_limit = get_cycle(end_ns) + 1;
     scenario_.events = service.list_remaining_events(end_ns);
     scenario_.start = StartMode::kSteady;
+    // Otherwise every node of the next run inherits the memory that the checker has freed.
+    malloc_trim(0);
   }
   state_.exit_status = exit_status;
   front_end_.directory.write_state(state_);
