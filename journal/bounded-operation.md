@@ -15,6 +15,10 @@ simulator's anonymous memory grew from 8 to 16 MB over the run, and a gateway's 
 **Wrong guess:** that the next run would start small again. The simulator kept 378 MB that the checker had freed, and
 every node forked from it inherited those pages. With `malloc_trim` between runs it is back at 7.9 MB.
 
+**Request ids** were at first remembered for one run only. After a restart, a retry without a quorum was `refused`
+although it had been applied, and one that had left the controllers' tables replaced newer setpoints. Each id is now
+appended to a file before its request is injected.
+
 **Cycle numbers.** Record names, versions and incarnations derive from the cycle, so a new run must start above the old
 one, also after SIGKILL. The wall clock is not enough, because a plant can run faster than it and a clock can be set
 back. The plant syncs a limit 5,000 to 10,000 cycles ahead of itself, and the next run starts above that limit.

@@ -74,8 +74,8 @@ class ReplyChecker {
     }
 
     const bool is_valid = is_valid_request(evidence_.station.plant.units[evidence_.unit].regulator, attempt.request);
-    const bool is_forgotten =
-        attempt.reply.reason == ReplyReason::kRequestIdExpired && &attempt - first >= kRememberedAttemptCount;
+    const bool is_forgotten = attempt.reply.reason == ReplyReason::kRequestIdExpired &&
+                              (&attempt - first >= kRememberedAttemptCount || first->request.is_first_attempt == 0);
     if (attempt.is_acknowledged()) {
       check_acknowledgement(attempt, *first, is_valid);
     } else if (is_valid && !has_conflict && !is_forgotten) {

@@ -2,11 +2,14 @@
 
 import subprocess
 from pathlib import Path
+from xml.etree import ElementTree
 
+from browser import open_console
 from program import MISSION, SOURCE_DIRECTORY
+from running_plant import SMALL_PLANT, start_plant
 
 
-def test_packaged_program_runs_its_examples():
+def test_packaged_program_runs_its_examples(monkeypatch):
     configuration = SOURCE_DIRECTORY / "build/release/CPackConfig.cmake"
     subprocess.run(["cpack", "--config", configuration, "-B", Path.cwd()], check=True)
     [package] = Path().glob("peerex_*.deb")
@@ -23,3 +26,11 @@ def test_packaged_program_runs_its_examples():
     subprocess.run([program, "import", scenarios / "example.dyr", "--output", "imported.toml"], check=True)
     for scenario in ["scenario.toml", "imported.toml", scenarios / "two-halls.plant.toml"]:
         subprocess.run([program, "run", scenario, "--output", Path(scenario).stem], check=True)
+
+    mission = scenarios / "mission.toml"
+    subprocess.run([program, "run", mission, "--output", "mission", "--runtime", "inprocess"], check=True)
+    assert ElementTree.parse("mission/junit.xml").find(".//testcase") is not None
+
+    monkeypatch.setattr("program.PROGRAM", Path(program).resolve())
+    with start_plant(*SMALL_PLANT) as plant, open_console(plant.console_url) as console:
+        console.wait_for_text(".unit", "u02")

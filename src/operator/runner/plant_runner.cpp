@@ -61,6 +61,9 @@ int PlantRunner::run_until_stopped(RunOptions options, const RunFunction& run, s
     SimulatorService service(scenario_, control_listener_);
     // The events that a run inherits must not end it at once.
     const std::size_t event_limit = std::max(max_event_count_, scenario_.events.size() + 1);
+    options.simulation.on_start = [&](SimulationControl& control) {
+      service.load_request_ids(front_end_.directory, control);
+    };
     options.simulation.on_cycle = [&](SimulationControl& control) {
       extend_cycle_limit(control.get_time_ns());
       if (control.get_time_ns() < 0 || is_stopping || service.get_event_count() >= event_limit) return;

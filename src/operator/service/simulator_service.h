@@ -5,6 +5,7 @@
 #include "operator/plant/control_socket.h"
 #include "operator/service/echo_server.h"
 #include "operator/service/network_sampler.h"
+#include "operator/service/request_id_log.h"
 
 namespace peerex {
 
@@ -14,6 +15,10 @@ class SimulatorService {
   /// `scenario` and `listener` outlive the service.
   SimulatorService(const Scenario& scenario, const FileDescriptor& listener);
 
+  /// Call it from SimulationOptions::on_start.
+  void load_request_ids(const PlantDirectory& directory, SimulationControl& control) {
+    request_ids_.emplace(directory, plant_.timing, control);
+  }
   /// Answers the waiting requests without blocking. Call it from SimulationOptions::on_cycle.
   void serve_requests(SimulationControl& control);
 
@@ -45,6 +50,7 @@ class SimulatorService {
   const FileDescriptor& listener_;
   std::vector<Connection> connections_;
   EchoServer echo_server_;
+  std::optional<RequestIdLog> request_ids_;
   /// Scripted events and injected faults that had not ended at the last telemetry update.
   std::vector<Event> open_events_;
   std::size_t event_count_;

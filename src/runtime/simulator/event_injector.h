@@ -29,6 +29,9 @@ class EventInjector {
   /// The earliest time at which a new event affects nothing that has already been computed.
   [[nodiscard]] TimeNs find_injection_time_ns() const;
   TimeNs inject_event(Event event);
+  void add_earlier_request(std::uint64_t request_key, TimeNs time_ns) {
+    clients_.add_earlier_request(request_key, time_ns);
+  }
 
   /// Turns a step that failed because of an outside signal into a crash or pause event that has the same effect.
   void add_process_fault(NodeId node, ProcessChange change);

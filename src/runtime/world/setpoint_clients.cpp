@@ -38,7 +38,7 @@ void SetpointClients::describe_attempt(ClientRequest& request, TimeNs time_ns) {
   constexpr std::size_t kMaxRequestKeyCount = 250'000;
   const auto [first_attempt, is_new] = first_attempts_ns_.emplace(request.request_key, time_ns);
   request.is_first_attempt = is_new;
-  request.retry_age_ms = ceil_div(time_ns - first_attempt->second, kMillisecond);
+  request.retry_age_ms = std::min<TimeNs>(ceil_div(time_ns - first_attempt->second, kMillisecond), UINT32_MAX);
   if (is_new) request_keys_.push_back(request.request_key);
   if (request_keys_.size() > kMaxRequestKeyCount) {
     first_attempts_ns_.erase(request_keys_.front());

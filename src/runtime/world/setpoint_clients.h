@@ -25,6 +25,12 @@ class SetpointClients {
   /// Returns the request id if `reply` is an acknowledgement that an event of the scenario names.
   [[nodiscard]] std::optional<std::string> handle_reply(const ClientReply& reply);
 
+  /// Makes later requests with this key retries of an attempt at `time_ns`.
+  void add_earlier_request(std::uint64_t request_key, TimeNs time_ns) {
+    ClientRequest request{.request_key = request_key};
+    describe_attempt(request, time_ns);
+  }
+
  private:
   /// Sets is_first_attempt and retry_age_ms, which a client knows about its own requests.
   void describe_attempt(ClientRequest& request, TimeNs time_ns);
