@@ -43,9 +43,11 @@ class TrafficSource {
       const TimeNs limit_ns = ++window_count_ * kMillisecond / kWindowsPerCycle;
       while (packets_[next_index_].publish_time_ns + kPatternDurationNs < limit_ns) {
         packets_[next_index_].publish_time_ns += kPatternDurationNs;
-        lan.send(packets_[next_index_]);
+        descriptors_.push_back(describe_packet(packets_[next_index_]));
         if (++next_index_ == packets_.size()) next_index_ = 0;
       }
+      lan.send(descriptors_);
+      descriptors_.clear();
       deliveries_.clear();
       lan.advance(limit_ns, deliveries_);
     }
@@ -54,6 +56,7 @@ class TrafficSource {
  private:
   TestNetwork network_;
   std::vector<Packet> packets_;
+  std::vector<PacketDescriptor> descriptors_;
   std::vector<Delivery> deliveries_;
   std::size_t next_index_ = 0;
   std::int64_t window_count_ = 0;

@@ -2,13 +2,16 @@
 
 namespace peerex {
 
-LanCounters::LanCounters(const PlantConfig& plant, const FlowTable& flows, LanId lan)
-    : topology_(plant.topology[lan]), max_latencies_ns_(flows.size()), record_windows_(get_port_count(topology_)) {
+LanCounters::LanCounters(const PlantConfig& plant, const FlowTable& flows, LanId lan, const PortBundles& bundles)
+    : topology_(plant.topology[lan]),
+      bundles_(bundles),
+      max_latencies_ns_(flows.size()),
+      record_windows_(get_port_count(topology_)) {
   const std::size_t port_count = get_port_count(topology_);
   for (ClassCounters& counters : classes_) {
-    counters.usages.resize(port_count);
-    counters.drop_counts.resize(port_count);
-    counters.queue_delay_counts.resize(port_count);
+    counters.usages.resize(port_count + bundles.get_bundle_count());
+    counters.drop_counts.resize(counters.usages.size());
+    counters.queue_delay_counts.resize(counters.usages.size());
   }
   for (const FlowId flow : list_stream_flows(flows)) stream_classes_.push_back(flows[flow].traffic_class);
   const auto control_flow_count = std::ranges::count(stream_classes_, TrafficClass::kControl);
@@ -20,18 +23,24 @@ LanCounters::LanCounters(const PlantConfig& plant, const FlowTable& flows, LanId
   }
 }
 
+void LanCounters::ClassCounters::add_counts(PortId port, PortClassTotals& totals) const {
+  const auto add_elements = [](const auto& counts, auto& sums) {
+    std::ranges::transform(counts, sums, sums.begin(), std::plus{});
+  };
+  add_elements(drop_counts[port], totals.drop_counts);
+  add_elements(queue_delay_counts[port], totals.queue_delay_histogram);
+  add_elements(usages[port].short_delay_counts, totals.queue_delay_histogram);
+}
+
 PortClassTotals LanCounters::get_port_totals(PortId port, TrafficClass traffic_class) const {
-  const ClassCounters& counters = get_class(traffic_class);
-  PortClassTotals totals{.byte_count = counters.usages[port].byte_count,
-                         .max_backlog_bytes = get_max_backlog_bytes(port, traffic_class),
-                         .drop_counts = counters.drop_counts[port],
-                         .queue_delay_histogram = counters.queue_delay_counts[port]};
+  PortClassTotals totals{.byte_count = get_byte_count(port, traffic_class),
+                         .max_backlog_bytes = get_max_backlog_bytes(port, traffic_class)};
+  get_class(traffic_class).add_counts(port, totals);
+  if (const auto bundle_port = bundles_.find_bundle_port(port))
+    get_class(traffic_class).add_counts(*bundle_port, totals);
   if (traffic_class == TrafficClass::kControl) {
     totals.max_backlog_bytes = std::max(
         {totals.max_backlog_bytes, earlier_maxima_[0].backlogs_bytes[port], earlier_maxima_[1].backlogs_bytes[port]});
-  }
-  for (std::size_t bucket = 0; const std::uint16_t count : counters.usages[port].short_delay_counts) {
-    totals.queue_delay_histogram[bucket++] += count;
   }
   totals.frame_count = std::reduce(totals.queue_delay_histogram.begin(), totals.queue_delay_histogram.end());
   return totals;
@@ -71,12 +80,20 @@ void LanCounters::set_disturbed(bool is_disturbed) {
   for (Usage& usage : get_class(TrafficClass::kControl).usages) usage.max_backlog_ns = 0;
 }
 
-double LanCounters::get_max_backlog_bytes(PortId port, TrafficClass traffic_class) const {
-  const double rate_mbit_s = topology_.devices[get_port_ends(topology_, port).link].rate_mbit_s;
-  return static_cast<double>(get_max_backlog(port, traffic_class)) * rate_mbit_s / 8000;
+std::uint64_t LanCounters::get_byte_count(PortId port, TrafficClass traffic_class) const {
+  const std::vector<Usage>& usages = get_class(traffic_class).usages;
+  const std::optional<PortId> bundle_port = bundles_.find_bundle_port(port);
+  return usages[port].byte_count + (bundle_port ? usages[*bundle_port].byte_count : 0);
 }
 
-void LanCounters::count_drop(PortId port, const TransitFrame& frame, DropReason reason) {
+double LanCounters::get_max_backlog_bytes(PortId port, TrafficClass traffic_class) const {
+  const double rate_mbit_s = topology_.devices[get_port_ends(topology_, port).link].rate_mbit_s;
+  const TimeNs backlog_ns = std::max(get_max_backlog(port, traffic_class),
+                                     get_max_backlog(bundles_.find_bundle_port(port).value_or(port), traffic_class));
+  return static_cast<double>(backlog_ns) * rate_mbit_s / 8000;
+}
+
+void LanCounters::count_drop(PortId port, const FrameProperties& frame, DropReason reason) {
   ++get_class(frame.traffic_class).drop_counts[port][static_cast<std::size_t>(reason)];
 }
 
@@ -85,7 +102,7 @@ void LanCounters::sample_load() {
   auto& sample = samples.emplace_back(load_series_.ports.size());
   for (std::size_t index = 0; index < sample.size(); ++index) {
     for (std::size_t class_index = 0; class_index < kTrafficClassCount; ++class_index) {
-      sample[index][class_index] = classes_[class_index].usages[load_series_.ports[index]].byte_count;
+      sample[index][class_index] = get_byte_count(load_series_.ports[index], kAllTrafficClasses[class_index]);
     }
   }
   if (samples.size() <= LoadSeries::kMaxIntervalCount) return;
@@ -94,12 +111,17 @@ void LanCounters::sample_load() {
   load_series_.interval_ns *= 2;
 }
 
-void LanCounters::count_record_transmission(PortId port, const TransitFrame& frame, TimeNs start_ns) {
-  const bool carries_control = get_class(TrafficClass::kControl).usages[port].byte_count > 0;
-  if (!carries_control || frame.is_copy || frame.packet->envelope.is_retransmission) return;
+void LanCounters::count_record_transmission(PortId port, const FrameProperties& frame, TimeNs start_ns) {
+  if (frame.is_copy || frame.is_retransmission) return;
+  for (auto [member, end] = bundles_.get_member_ports(port); member != end; ++member) {
+    if (get_byte_count(member, TrafficClass::kControl) > 0) extend_record_window(member, frame.wire_bytes, start_ns);
+  }
+}
+
+void LanCounters::extend_record_window(PortId port, int wire_bytes, TimeNs start_ns) {
   RecordWindow& window = record_windows_[port];
-  window.transmissions.emplace_back(start_ns, frame.wire_bytes);
-  window.byte_count += frame.wire_bytes;
+  window.transmissions.emplace_back(start_ns, wire_bytes);
+  window.byte_count += wire_bytes;
   while (window.transmissions.front().first <= start_ns - SharedRecordPeak::kWindowNs) {
     window.byte_count -= window.transmissions.front().second;
     window.transmissions.pop_front();

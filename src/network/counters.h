@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "core/prefetch.h"
-#include "network/port_model.h"
+#include "network/port_bundles.h"
 #include "network/transit_frame.h"
 
 namespace peerex {
@@ -30,15 +30,19 @@ struct LogarithmicBuckets {
     return std::min((shift << SubdivisionBits) + (duration_us >> shift), kCount - 1);
   }
 
+  /// Durations below this are short.
+  static constexpr std::size_t kShortLimitUs = 128;
+  [[nodiscard]] static bool is_short(TimeNs duration_ns) { return duration_ns < TimeNs{kShortLimitUs} * kMicrosecond; }
+
   [[nodiscard]] static std::size_t get_index(TimeNs duration_ns) {
     static constexpr auto kShortIndices = [] {
-      std::array<std::uint8_t, 256> indices{};
+      std::array<std::uint8_t, kShortLimitUs> indices{};
       for (std::size_t duration_us = 0; duration_us < indices.size(); ++duration_us) {
         indices[duration_us] = compute_index(duration_us);
       }
       return indices;
     }();
-    if (duration_ns >= std::ssize(kShortIndices) * kMicrosecond) [[unlikely]] {
+    if (!is_short(duration_ns)) [[unlikely]] {
       return compute_index(duration_ns / kMicrosecond);
     }
     return kShortIndices[static_cast<std::uint32_t>(duration_ns) / std::uint32_t{kMicrosecond}];
@@ -103,7 +107,8 @@ class LanCounters {
  public:
   using LatencyHistogram = std::array<std::uint64_t, LatencyBuckets::kCount>;
 
-  LanCounters(const PlantConfig& plant, const FlowTable& flows, LanId lan);
+  /// `bundles` outlives the counters. What is counted on the port of a bundle is reported for each of its members.
+  LanCounters(const PlantConfig& plant, const FlowTable& flows, LanId lan, const PortBundles& bundles);
 
   [[nodiscard]] const LanTopology& get_topology() const { return topology_; }
   [[nodiscard]] PortClassTotals get_port_totals(PortId port, TrafficClass traffic_class) const;
@@ -133,27 +138,28 @@ class LanCounters {
   }
 
   [[gnu::always_inline]] void count_transmission(PortId port, const FrameOffer& offer, TimeNs start_ns) {
-    ClassCounters& counters = get_class(offer.traffic_class);
+    ClassCounters& counters = get_class(offer.get_class());
     Usage& usage = counters.usages[port];
-    usage.byte_count += offer.wire_bytes;
-    const std::size_t bucket = QueueDelayBuckets::get_index(start_ns - offer.time_ns);
-    if (bucket >= usage.short_delay_counts.size()) [[unlikely]] {
+    usage.byte_count += offer.frame.wire_bytes;
+    const TimeNs delay_ns = start_ns - offer.time_ns;
+    const std::size_t bucket = QueueDelayBuckets::get_index(delay_ns);
+    if (!QueueDelayBuckets::is_short(delay_ns)) [[unlikely]] {
       ++counters.queue_delay_counts[port][bucket];
     } else if (++usage.short_delay_counts[bucket] == 0) [[unlikely]] {
       counters.queue_delay_counts[port][bucket] += 1 << 16;
     }
-    if (offer.traffic_class == TrafficClass::kRecord) count_record_transmission(port, offer.frame, start_ns);
+    if (offer.get_class() == TrafficClass::kRecord) count_record_transmission(port, offer.frame, start_ns);
   }
 
-  [[gnu::always_inline]] void count_delivery(const FrameOffer& offer, TimeNs arrival_time_ns) {
-    const TransitFrame& frame = offer.frame;
-    if (frame.is_copy) return;
-    const TimeNs latency_ns = arrival_time_ns - frame.packet->publish_time_ns;
-    ++get_class(offer.traffic_class).latency_histogram[LatencyBuckets::get_index(latency_ns)];
+  [[gnu::always_inline]] void count_delivery(const FrameOffer& offer, TimeNs arrival_time_ns, unsigned receiver_count) {
+    const FrameProperties& frame = offer.frame;
+    if (offer.is_copy()) return;
+    const TimeNs latency_ns = arrival_time_ns - frame.publish_time_ns;
+    get_class(offer.get_class()).latency_histogram[LatencyBuckets::get_index(latency_ns)] += receiver_count;
     if (latency_ns > max_latencies_ns_[frame.stream]) max_latencies_ns_[frame.stream] = latency_ns;
   }
 
-  void count_drop(PortId port, const TransitFrame& frame, DropReason reason);
+  void count_drop(PortId port, const FrameProperties& frame, DropReason reason);
   /// Appends the sample that is due at LoadSeries::get_next_sample_time().
   void sample_load();
 
@@ -162,7 +168,7 @@ class LanCounters {
     std::uint64_t byte_count = 0;
     TimeNs max_backlog_ns = 0;
     /// The low 16 bits of the first queue_delay_counts, which keeps that larger table out of the cache.
-    std::array<std::uint16_t, 8> short_delay_counts{};
+    std::array<std::uint16_t, QueueDelayBuckets::compute_index(QueueDelayBuckets::kShortLimitUs)> short_delay_counts{};
   };
   /// The vectors are indexed by port, so that the counters which one cycle touches are contiguous.
   struct ClassCounters {
@@ -170,6 +176,8 @@ class LanCounters {
     std::vector<std::array<std::uint64_t, QueueDelayBuckets::kCount>> queue_delay_counts;
     std::vector<std::array<std::uint64_t, kDropReasonCount>> drop_counts;
     LatencyHistogram latency_histogram{};
+
+    void add_counts(PortId port, PortClassTotals& totals) const;
   };
   struct RecordWindow {
     /// Start time and size of each transmission.
@@ -183,10 +191,14 @@ class LanCounters {
   [[nodiscard]] const ClassCounters& get_class(TrafficClass traffic_class) const {
     return classes_[get_class_index(traffic_class)];
   }
+  /// These two include the port's bundle.
+  [[nodiscard]] std::uint64_t get_byte_count(PortId port, TrafficClass traffic_class) const;
   [[nodiscard]] double get_max_backlog_bytes(PortId port, TrafficClass traffic_class) const;
-  void count_record_transmission(PortId port, const TransitFrame& frame, TimeNs start_ns);
+  void count_record_transmission(PortId port, const FrameProperties& frame, TimeNs start_ns);
+  void extend_record_window(PortId port, int wire_bytes, TimeNs start_ns);
 
   const LanTopology& topology_;
+  const PortBundles& bundles_;
   /// Indexed by LanStreamId.
   std::vector<TrafficClass> stream_classes_;
   std::array<ClassCounters, kTrafficClassCount> classes_;

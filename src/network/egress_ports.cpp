@@ -5,34 +5,66 @@
 namespace peerex {
 
 EgressPorts::EgressPorts(const PlantConfig& plant, const FlowTable& flows, LanId lan, std::uint64_t seed,
-                         SwitchIngress& ingress, LanCounters& counters)
+                         const PortBundles& bundles, SwitchIngress& ingress, LanCounters& counters)
     : network_(plant.network),
       topology_(plant.topology[lan]),
       flows_(flows),
+      bundles_(bundles),
       ingress_(ingress),
       counters_(counters),
       seed_(derive_seed(seed, "lan", lan)),
+      node_count_(plant.layout.get_node_count()),
+      first_down_port_(get_down_port(topology_, 0)),
       max_queue_time_ns_(from_ms(network_.max_queue_time_ms)),
       has_priority_queues_(network_.priority_queues),
       has_preemption_(network_.has_preemption()),
-      ports_(get_port_count(topology_)),
-      details_(ports_.size()),
-      deferred_ports_(ingress.get_group_count()) {
-  const int node_count = plant.layout.get_node_count();
-  for (PortId port = 0; port < ports_.size(); ++port) {
+      ports_(get_port_count(topology_) + bundles.get_bundle_count()),
+      details_(get_port_count(topology_)),
+      deferred_ports_(topology_, node_count_),
+      switches_(list_switches_bottom_up(topology_, node_count_)),
+      offer_times_ns_(topology_.devices.size()) {
+  for (PortId port = 0; port < details_.size(); ++port) {
     const PortEnds ends = get_port_ends(topology_, port);
     if (!ends.is_connected()) continue;
     ports_[port] = {.rate = WireRate(topology_.devices[ends.link].rate_mbit_s),
                     .delay_ns = static_cast<std::uint32_t>(get_fixed_delay_ns(plant, topology_, port)),
                     .receiver = ends.receiver};
     PortDetail& detail = details_[port];
-    const bool is_source = ends.transmitter < node_count;
+    const bool is_source = ends.transmitter < node_count_;
     if (!is_source) detail.group = ends.transmitter == ends.link ? PortGroup::kUp : PortGroup::kDown;
-    detail.group_index = ingress.get_group_index(is_source ? ends.receiver : ends.transmitter, detail.group);
+    detail.switch_device = is_source ? ends.receiver : ends.transmitter;
+  }
+  for (PortId port = details_.size(); port < ports_.size(); ++port) {
+    const auto [first_member, end] = bundles.get_member_ports(port);
+    ports_[port] = ports_[first_member];
+    ports_[port].receiver_count = end - first_member;
+    ports_[port].is_plain = false;
+  }
+}
+
+bool EgressPorts::join_bundle(PortId bundle_port, TimeNs time_ns) {
+  const auto [first_member, end] = bundles_.get_member_ports(bundle_port);
+  const std::span members(&ports_[first_member], end - first_member);
+  const auto is_idle = [&](const Port& member) { return member.is_plain && member.busy_until_ns <= time_ns; };
+  if (!std::ranges::all_of(members, is_idle)) return false;
+  // The bundle's port has not transmitted since the split, so it is idle too.
+  for (Port& member : members) member.is_plain = false;
+  ports_[bundle_port].is_plain = true;
+  return true;
+}
+
+void EgressPorts::split_bundle_of(PortId port) {
+  const std::optional<PortId> bundle_port = bundles_.find_bundle_port(port);
+  if (!bundle_port || !std::exchange(ports_[*bundle_port].is_plain, false)) return;
+  for (auto [member, end] = bundles_.get_member_ports(*bundle_port); member != end; ++member) {
+    ports_[member].busy_until_ns = ports_[*bundle_port].busy_until_ns;
+    ports_[member].background_end_ns = ports_[*bundle_port].background_end_ns;
+    ports_[member].is_plain = true;
   }
 }
 
 void EgressPorts::set_condition(PortId port, const PortCondition& condition, TimeNs now_ns) {
+  split_bundle_of(port);
   PortDetail& detail = details_[port];
   if (!detail.faults)
     detail.faults = std::make_unique<PortFaults>(network_, flows_, copies_, derive_seed(seed_, "port", port));
@@ -41,6 +73,7 @@ void EgressPorts::set_condition(PortId port, const PortCondition& condition, Tim
 }
 
 void EgressPorts::set_tap(PortId port, const std::function<void(const Delivery&)>& tap) {
+  split_bundle_of(port);
   details_[port].tap = tap;
   update_port_flags(port);
 }
@@ -54,25 +87,27 @@ void EgressPorts::clear_port(PortId port) {
 
 void EgressPorts::visit_queued_frames(TrafficClass traffic_class, const FrameVisitor& visit) const {
   if (is_express(traffic_class)) return;
-  for (const std::vector<PortId>& ports : deferred_ports_) {
+  PortListTable::visit_entries(deferred_ports_, [&](const std::vector<PortId>& ports) {
     for (const PortId port : ports) {
       const PortDetail& detail = details_[port];
       std::ranges::for_each(detail.queues[get_queue_index(traffic_class)].frames, std::cref(visit));
       if (detail.preemptable != Preemptable::kNone) visit(detail.preemptable_frame);
     }
-  }
+  });
 }
 
 bool EgressPorts::has_pending_injections() const {
-  return std::ranges::any_of(deferred_ports_, [&](const std::vector<PortId>& ports) {
-    return std::ranges::any_of(ports, [&](PortId port) { return details_[port].has_injections(); });
+  bool has_injections = false;
+  PortListTable::visit_entries(deferred_ports_, [&](const std::vector<PortId>& ports) {
+    for (const PortId port : ports) has_injections = has_injections || details_[port].has_injections();
   });
+  return has_injections;
 }
 
 void EgressPorts::release_packet_copies() {
   if (!copies_.is_collection_due()) return;
   std::vector<const Packet*> referenced_packets;
-  const FrameVisitor visit = [&](const TransitFrame& frame) {
+  const FrameVisitor visit = [&](const FrameProperties& frame) {
     if (frame.is_copy) referenced_packets.push_back(frame.packet);
   };
   ingress_.visit_frames(visit);
@@ -85,7 +120,7 @@ void EgressPorts::release_packet_copies() {
   copies_.collect_garbage(std::move(referenced_packets));
 }
 
-bool EgressPorts::raise_max_backlog(PortId port, const TransitFrame& frame, TimeNs backlog_ns) {
+bool EgressPorts::raise_max_backlog(PortId port, const FrameProperties& frame, TimeNs backlog_ns) {
   if (backlog_ns > ports_[port].rate.get_duration_ns(network_.queue_capacity_bytes)) {
     counters_.count_drop(port, frame, DropReason::kQueueFull);
     return false;
@@ -94,22 +129,23 @@ bool EgressPorts::raise_max_backlog(PortId port, const TransitFrame& frame, Time
   return true;
 }
 
-void EgressPorts::offer_to_busy_port(PortId port, const TransitFrame& frame, std::uint16_t hop_index) {
-  TransitFrame addressed_frame = frame;
-  addressed_frame.hop_index = hop_index;
+bool EgressPorts::offer_to_busy_port(PortId port, const FrameProperties& frame, TimeNs time_ns,
+                                     std::uint16_t hop_index) {
+  split_bundle_of(port);
   PortDetail& detail = details_[port];
-  if (detail.has_deferred_work) run_deferred_work(port, frame.time_ns);
+  if (detail.has_deferred_work) run_deferred_work(port, time_ns);
   if (detail.faults) detail.faults->set_recent_frame(frame);
-  admit_frame(port, addressed_frame);
+  const bool can_proceed = !detail.is_intercepted() && detail.preemptable == Preemptable::kNone &&
+                           !must_enqueue(port, {frame, time_ns, is_express(frame.traffic_class)});
+  if (!can_proceed) admit_frame(port, {frame, time_ns, hop_index});
   update_port_flags(port);
+  return can_proceed;
 }
 
 void EgressPorts::admit_frame(PortId port, const TransitFrame& frame) {
-  const FrameOffer offer{frame, is_express(frame.traffic_class)};
+  const FrameOffer offer{frame, frame.time_ns, is_express(frame.traffic_class)};
   const PortDetail& detail = details_[port];
-  if (!(offer.is_express || detail.is_empty()) || !can_bypass_queue(ports_[port], offer)) {
-    return enqueue_frame(port, frame);
-  }
+  if (must_enqueue(port, offer)) return enqueue_frame(port, frame);
   if (detail.preemptable == Preemptable::kTransmitting) preempt_transmission(port, frame.time_ns);
   if (reserve_link(port, ports_[port], offer)) complete_transmission(port, frame);
 }
@@ -120,7 +156,7 @@ void EgressPorts::enqueue_frame(PortId port, const TransitFrame& frame) {
   const std::size_t queue_index = get_queue_index(frame.traffic_class);
   Queue& queue = detail.queues[queue_index];
   const TimeNs backlog_ns = queue.backlog_ns + state.rate.get_duration_ns(frame.wire_bytes);
-  if (!accept_backlog(port, {frame}, backlog_ns)) return;
+  if (!accept_backlog(port, {frame, frame.time_ns}, backlog_ns)) return;
 
   const bool was_idle = detail.is_empty() && state.busy_until_ns <= frame.time_ns;
   if (queue.frames.full()) queue.frames.set_capacity(2 * queue.frames.capacity() + 2);
@@ -149,7 +185,9 @@ void EgressPorts::complete_transmission(PortId port, TransitFrame frame) {
     const TimeNs propagation_ns = topology_.devices[get_port_ends(topology_, port).link].delay_ns;
     if (detail.tap) detail.tap(frame.make_delivery(state.receiver, state.busy_until_ns + propagation_ns));
   }
-  propagate_frame(detail.group, port, state, {frame}, frame.hop_index);
+  const FrameIndex frame_index = state.receiver < node_count_ ? 0 : ingress_.add_frame(frame);
+  propagate_frame(detail.group, port, state, {.frame = frame, .time_ns = frame.time_ns, .frame_index = frame_index},
+                  frame.hop_index);
 }
 
 void EgressPorts::preempt_transmission(PortId port, TimeNs time_ns) {
@@ -178,8 +216,7 @@ void EgressPorts::run_deferred_work(PortId port, TimeNs limit_ns) {
     if (step_transmitter(port, next_offer_ns)) continue;
     if (faults == nullptr || injection_time_ns >= limit_ns) break;
     TransitFrame frame = faults->take_injection();
-    frame.stream = ingress_.get_stream_id(frame.packet->envelope.flow);
-    if (!frame.is_duplicate) frame.hop_index = ingress_.get_source_hop_index(frame.stream);
+    if (!frame.is_duplicate) frame.hop_index = ingress_.route_frame(frame, frame.packet->envelope.flow);
     admit_frame(port, frame);
   }
 }
@@ -205,7 +242,7 @@ void EgressPorts::start_queued_frame(PortId port, TimeNs start_ns) {
   Port& state = ports_[port];
   const TransitFrame frame = dequeue_frame(port, std::countr_zero(details_[port].queue_mask));
   const TimeNs duration_ns = state.rate.get_duration_ns(frame.wire_bytes);
-  counters_.count_transmission(port, {frame}, start_ns);
+  counters_.count_transmission(port, {frame, frame.time_ns}, start_ns);
   if (has_preemption_) {
     details_[port].preemptable_frame = frame;
     return start_fragment(port, start_ns, duration_ns);
@@ -242,14 +279,16 @@ void EgressPorts::update_port_flags(PortId port) {
   ports_[port].is_plain = !detail.has_deferred_work && !detail.is_intercepted();
   if (detail.has_deferred_work && !detail.is_listed) {
     detail.is_listed = true;
-    deferred_ports_[detail.group_index].push_back(port);
+    deferred_ports_.get_entry(detail.switch_device, detail.group).push_back(port);
   }
 }
 
 void EgressPorts::flush_ports(std::vector<PortId>& ports, TimeNs limit_ns) {
   for (const PortId port : ports) {
-    if (details_[port].has_deferred_work) run_deferred_work(port, limit_ns);
-    update_port_flags(port);
+    if (details_[port].has_deferred_work) {
+      run_deferred_work(port, limit_ns);
+      update_port_flags(port);
+    }
     details_[port].is_listed = details_[port].has_deferred_work;
   }
   std::erase_if(ports, [&](PortId port) { return !details_[port].is_listed; });

@@ -6,28 +6,32 @@
 
 namespace peerex {
 
-/// A frame travels up the tree and then down, so the ports form an acyclic graph. Each advance() visits the port
-/// groups once in topological order, and needs no global event queue; see journal/lan-emulation.md.
 class Lan::Implementation {
  public:
   Implementation(const PlantConfig& plant, const FlowTable& flows, LanId lan, std::uint64_t seed)
       : topology_(plant.topology[lan]),
         lan_(lan),
         flow_count_(flows.size()),
-        first_down_port_(get_down_port(topology_, 0)),
-        switches_(list_switches_bottom_up(topology_, plant.layout.get_node_count())),
+        node_count_(plant.layout.get_node_count()),
+        bundles_(topology_, plant.layout),
         schedule_monitor_(plant, flows, lan),
-        counters_(plant, flows, lan),
-        ingress_(plant, flows, lan, counters_),
-        egress_(plant, flows, lan, seed, ingress_, counters_) {}
+        counters_(plant, flows, lan, bundles_),
+        ingress_(plant, flows, lan, bundles_, counters_),
+        egress_(plant, flows, lan, seed, bundles_, ingress_, counters_) {}
 
-  void send(const Packet& packet) {
-    check_invariant(packet.publish_time_ns >= now_ns_, "publish_time_ns is not before the last advance() limit");
-    check_invariant(packet.envelope.flow < flow_count_, "envelope.flow is an index into the flow table");
-    const LanStreamId stream = ingress_.get_stream_id(packet.envelope.flow);
-    schedule_monitor_.observe_packet(packet, stream);
-    const TransitFrame& frame = ingress_.add_packet(packet, stream);
-    egress_.prefetch_port(get_up_port(frame.ingress_link), frame.traffic_class);
+  void send(std::span<const PacketDescriptor> packets) {
+    for (const PacketDescriptor& packet : packets) {
+      check_invariant(packet.publish_time_ns >= now_ns_, "publish_time_ns is not before the last advance() limit");
+      check_invariant(packet.envelope.flow < flow_count_, "envelope.flow is an index into the flow table");
+      const LanStreamId stream = ingress_.get_stream_id(packet.envelope.flow);
+      schedule_monitor_.prefetch_stream(stream);
+      ingress_.prefetch_stream(stream);
+    }
+    for (const PacketDescriptor& packet : packets) {
+      schedule_monitor_.observe_packet(packet, ingress_.get_stream_id(packet.envelope.flow));
+      const auto [port, traffic_class] = ingress_.add_packet(packet);
+      egress_.prefetch_port(port, traffic_class);
+    }
   }
 
   void advance(TimeNs limit_ns, std::vector<Delivery>& deliveries) {
@@ -39,6 +43,7 @@ class Lan::Implementation {
       counters_.sample_load();
     }
     if (limit_ns > now_ns_) sweep_ports(limit_ns);
+    ingress_.compact_frames();
   }
 
   void set_active_events(std::span<const Event* const> events) {
@@ -55,9 +60,9 @@ class Lan::Implementation {
 
   [[nodiscard]] TimeNs find_oldest_publish_time(TrafficClass traffic_class) const {
     TimeNs oldest_ns = now_ns_;
-    visit_frames(traffic_class, [&](const TransitFrame& frame) {
+    visit_frames(traffic_class, [&](const FrameProperties& frame) {
       if (frame.traffic_class != traffic_class || frame.is_copy) return;
-      oldest_ns = std::min(oldest_ns, frame.packet->publish_time_ns);
+      oldest_ns = std::min(oldest_ns, frame.publish_time_ns);
     });
     return oldest_ns;
   }
@@ -65,7 +70,7 @@ class Lan::Implementation {
   [[nodiscard]] bool holds_control_copies() const {
     if (!egress_.has_packet_copies()) return false;
     bool holds_copy = egress_.has_pending_injections();
-    visit_frames(TrafficClass::kControl, [&](const TransitFrame& frame) {
+    visit_frames(TrafficClass::kControl, [&](const FrameProperties& frame) {
       holds_copy = holds_copy || (frame.is_copy && frame.traffic_class == TrafficClass::kControl);
     });
     return holds_copy;
@@ -97,67 +102,12 @@ class Lan::Implementation {
 
   void sweep_ports(TimeNs limit_ns) {
     previous_limit_ns_ = std::exchange(now_ns_, limit_ns);
-    for (const DeviceId device : switches_) {
-      run_group<PortGroup::kSources>(device);
-      run_group<PortGroup::kUp>(device);
-    }
-    for (std::size_t index = switches_.size(); index-- > 0;) {
-      if (index > 0) prefetch_down_ports(switches_[index - 1]);
-      run_group<PortGroup::kDown>(switches_[index]);
-    }
-  }
-
-  /// Overlaps the cache misses of a small switch, whose frames mostly share their ports, with the previous switch's
-  /// work.
-  void prefetch_down_ports(DeviceId switch_device) {
-    const std::vector<TransitFrame>& frames = ingress_.get_arrivals(switch_device, PortGroup::kDown).get_frames();
-    if (frames.empty()) return;
-    for (const RouteBranch& branch : ingress_.get_branches(frames.front())) {
-      egress_.prefetch_port(first_down_port_ + branch.device, frames.front().traffic_class);
-    }
-  }
-
-  template <PortGroup Group>
-  [[gnu::always_inline]] void run_group(DeviceId switch_device) {
-    const std::size_t group_index = ingress_.get_group_index(switch_device, Group);
-    ArrivalList& arrivals = ingress_.get_arrivals(switch_device, Group);
-    if (!arrivals.get_frames().empty()) forward_arrivals<Group>(switch_device, arrivals);
-    egress_.flush_group(group_index, now_ns_);
-  }
-
-  template <PortGroup Group>
-  [[gnu::noinline]] void forward_arrivals(DeviceId switch_device, ArrivalList& arrivals) {
-    const std::span<const TransitFrame> frames = arrivals.sort_frames(now_ns_, sort_scratch_);
-    if constexpr (Group == PortGroup::kSources) {
-      for (const TransitFrame& frame : frames) ingress_.prefetch_route(frame);
-    }
-    for (const TransitFrame& frame : frames) {
-      if (egress_.is_express(frame.traffic_class)) {
-        forward_frame<Group>(switch_device, {.frame = frame, .is_express = true});
-      } else {
-        forward_frame<Group>(switch_device, {frame});
-      }
-    }
-    arrivals.remove_first_frames(frames.size());
-  }
-
-  template <PortGroup Group>
-  [[gnu::always_inline]] void forward_frame(DeviceId switch_device, const FrameOffer& offer) {
-    const DeviceId ingress_link = offer.frame.ingress_link;
-    if constexpr (Group == PortGroup::kDown) {
-      for (const RouteBranch& branch : ingress_.get_branches(offer.frame)) {
-        if (branch.device == ingress_link) continue;
-        egress_.offer_frame(Group, first_down_port_ + branch.device, offer, branch.hop_index);
-      }
-    } else {
-      const PortId port = get_up_port(Group == PortGroup::kUp ? switch_device : ingress_link);
-      egress_.offer_frame(Group, port, offer, offer.frame.hop_index);
-    }
+    egress_.sweep_ports(limit_ns);
   }
 
   void cut_power(DeviceId device) {
-    if (std::ranges::count(switches_, device) == 0) {
-      ingress_.get_arrivals(topology_.devices[device].parent, PortGroup::kSources).remove_frames_from(device);
+    if (device < node_count_) {
+      ingress_.get_arrivals(topology_.devices[device].parent, PortGroup::kSources).remove_arrivals_from(device);
       egress_.clear_port(get_up_port(device));
       return;
     }
@@ -170,14 +120,13 @@ class Lan::Implementation {
   const LanTopology& topology_;
   LanId lan_;
   std::size_t flow_count_;
-  PortId first_down_port_;
-  std::vector<DeviceId> switches_;
+  int node_count_;
+  PortBundles bundles_;
   ScheduleMonitor schedule_monitor_;
   LanCounters counters_;
   SwitchIngress ingress_;
   EgressPorts egress_;
   LanCondition condition_;
-  std::vector<TransitFrame> sort_scratch_;
   /// The last advance() limit.
   TimeNs now_ns_ = -kNever;
   TimeNs previous_limit_ns_ = -kNever;
@@ -188,7 +137,7 @@ Lan::Lan(const PlantConfig& plant, const FlowTable& flows, LanId lan, std::uint6
 
 Lan::~Lan() = default;
 
-void Lan::send(const Packet& packet) { implementation_->send(packet); }
+void Lan::send(std::span<const PacketDescriptor> packets) { implementation_->send(packets); }
 
 void Lan::advance(TimeNs limit_ns, std::vector<Delivery>& deliveries) {
   implementation_->advance(limit_ns, deliveries);

@@ -23,7 +23,19 @@ struct Packet {
   [[nodiscard]] ByteView get_payload() const { return {reinterpret_cast<const std::byte*>(this + 1), envelope.size}; }
 };
 
-/// The arrival of one copy of a packet.
+/// A packet with a copy of its header. Without faults a LAN reads only the copy, so a packet can stay in the cache of
+/// the core that made it.
+struct PacketDescriptor {
+  const Packet* packet = nullptr;
+  TimeNs publish_time_ns = 0;
+  FrameEnvelope envelope;
+};
+
+[[nodiscard]] inline PacketDescriptor describe_packet(const Packet& packet) {
+  return {&packet, packet.publish_time_ns, packet.envelope};
+}
+
+/// The arrival of one copy of a packet at each of receiver_count nodes.
 struct Delivery {
   const Packet* packet = nullptr;
   /// Includes the receiver's stack delay.
@@ -37,6 +49,8 @@ struct Delivery {
   /// link_noise duplicate or a babbling port's repetition, with the original's tag and publish time, or a babbling
   /// port's filler frame, which is always corrupt.
   bool is_transient = false;
+  /// The receivers are consecutive from `receiver`, and have the same unit and role.
+  std::uint8_t receiver_count = 1;
 };
 
 /// Receives each frame that reaches the far end of a link. `receiver` is the DeviceId of that end, and
@@ -58,7 +72,8 @@ class Lan {
   ~Lan();
 
   /// Requires publish_time_ns >= the last advance() limit. Publish times need not ascend from call to call.
-  void send(const Packet& packet);
+  void send(std::span<const PacketDescriptor> packets);
+  void send(const Packet& packet) { send(std::array{describe_packet(packet)}); }
 
   /// Appends at least every delivery with arrival_time_ns <= limit_ns, in arrival order for each receiver and class.
   /// Requires that every packet published before limit_ns has been sent.

@@ -96,12 +96,10 @@ bool PortFaults::impair_frame(TransitFrame& frame, TimeNs end_ns) {
   return true;
 }
 
-void PortFaults::set_recent_frame(const TransitFrame& frame) {
+void PortFaults::set_recent_frame(const FrameProperties& frame) {
   TransitFrame& repetition = babbles_[get_class_index(frame.traffic_class)].frame;
-  const TimeNs time_ns = repetition.time_ns;
-  if (time_ns == kNever) return;
-  repetition = frame;
-  repetition.time_ns = time_ns;
+  if (repetition.time_ns == kNever) return;
+  repetition = {frame, repetition.time_ns};
   repetition.packet = copies_.add_packet(*frame.packet, frame.packet->get_payload());
   repetition.is_copy = true;
 }
@@ -142,12 +140,12 @@ TransitFrame PortFaults::make_filler_frame(const Event& event, TimeNs time_ns) {
   const std::vector<std::byte> payload(wire_bytes - network_.frame_overhead_bytes);
   const FrameEnvelope envelope{.flow = static_cast<FlowId>(flow - flows_.begin()),
                                .size = static_cast<std::uint16_t>(payload.size())};
-  return {.time_ns = time_ns,
-          .packet = copies_.add_packet({time_ns, envelope}, payload),
-          .wire_bytes = static_cast<std::uint16_t>(wire_bytes),
-          .traffic_class = event.traffic_class,
-          .is_corrupt = true,
-          .is_copy = true};
+  return {{.packet = copies_.add_packet({time_ns, envelope}, payload),
+           .traffic_class = event.traffic_class,
+           .is_corrupt = true,
+           .is_copy = true,
+           .wire_bytes = static_cast<std::uint16_t>(wire_bytes)},
+          time_ns};
 }
 
 }  // namespace peerex

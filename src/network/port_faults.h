@@ -46,11 +46,11 @@ class PortFaults {
   /// Applies the condition to a frame whose transmission ends at end_ns. Returns false if the frame is lost.
   [[nodiscard]] bool impair_frame(TransitFrame& frame, TimeNs end_ns);
   /// Makes `frame` the one that a babbling port repeats in its class.
-  void set_recent_frame(const TransitFrame& frame);
+  void set_recent_frame(const FrameProperties& frame);
 
   /// Returns when the next generated frame is offered to the port, or kNever.
   [[nodiscard]] TimeNs get_next_injection_time() const;
-  /// Requires get_next_injection_time() != kNever. The stream and hop_index of a filler frame are not set.
+  /// Requires get_next_injection_time() != kNever. The caller must set the route and hop_index of babble.
   [[nodiscard]] TransitFrame take_injection();
 
   void discard_duplicates() { duplicates_.clear(); }
@@ -59,7 +59,7 @@ class PortFaults {
  private:
   struct Babble {
     /// The next repetition; its time is kNever while the port does not babble in the class.
-    TransitFrame frame{.time_ns = kNever};
+    TransitFrame frame{{}, kNever};
     WireRate rate;
   };
 

@@ -66,6 +66,8 @@ class WireRate {
     return (byte_count * scaled_ns_per_byte_) >> kFractionBits;
   }
 
+  auto operator<=>(const WireRate&) const = default;
+
  private:
   static constexpr int kFractionBits = 16;
   std::int64_t scaled_ns_per_byte_ = 0;

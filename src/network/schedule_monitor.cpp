@@ -45,7 +45,7 @@ void ScheduleMonitor::observe_events(std::span<const Event* const> active_events
   if (has_reboot && now_ns < get_disturbance_end()) has_unmetered_traffic_ = true;
 }
 
-void ScheduleMonitor::resynchronise_flow(const Packet& packet, Release& release) {
+void ScheduleMonitor::resynchronise_flow(const PacketDescriptor& packet, Release& release) {
   const Flow& flow = flows_[packet.envelope.flow];
   const NodeSchedule schedule = get_node_schedule(plant_, flow.source);
   const TimeNs offset_ns =

@@ -4,6 +4,7 @@
 #include <set>
 #include <vector>
 
+#include "core/prefetch.h"
 #include "network/transit_frame.h"
 
 namespace peerex {
@@ -16,7 +17,8 @@ class ScheduleMonitor {
  public:
   ScheduleMonitor(const PlantConfig& plant, const FlowTable& flows, LanId lan);
 
-  void observe_packet(const Packet& packet, LanStreamId stream) {
+  void prefetch_stream(LanStreamId stream) const { prefetch_for_write(&releases_[stream]); }
+  void observe_packet(const PacketDescriptor& packet, LanStreamId stream) {
     Release& release = releases_[stream];
     if (release.period_ns == 0) return;
     if (!is_on_time(packet, release.next_time_ns)) return resynchronise_flow(packet, release);
@@ -38,12 +40,12 @@ class ScheduleMonitor {
     TimeNs period_ns = 0;
   };
 
-  [[nodiscard]] bool is_on_time(const Packet& packet, TimeNs release_time_ns) const {
+  [[nodiscard]] bool is_on_time(const PacketDescriptor& packet, TimeNs release_time_ns) const {
     return std::abs(packet.publish_time_ns - release_time_ns) <= clock_error_ns_ &&
            packet.envelope.shaper_delay_ns == 0;
   }
   /// Handles a frame that is not the flow's next scheduled one: either periods were skipped, or it is off schedule.
-  void resynchronise_flow(const Packet& packet, Release& release);
+  void resynchronise_flow(const PacketDescriptor& packet, Release& release);
   void add_irregular_source(NodeId node);
 
   const PlantConfig& plant_;

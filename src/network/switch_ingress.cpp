@@ -1,5 +1,7 @@
 #include "network/switch_ingress.h"
 
+#include <map>
+
 namespace peerex {
 
 std::vector<TimeNs> compute_policer_tolerances(const PlantConfig& plant, const FlowTable& flows, LanId lan) {
@@ -19,69 +21,73 @@ std::vector<TimeNs> compute_policer_tolerances(const PlantConfig& plant, const F
   return tolerances_ns;
 }
 
-SwitchIngress::SwitchIngress(const PlantConfig& plant, const FlowTable& flows, LanId lan, LanCounters& counters)
+SwitchIngress::SwitchIngress(const PlantConfig& plant, const FlowTable& flows, LanId lan, const PortBundles& bundles,
+                             LanCounters& counters)
     : topology_(plant.topology[lan]),
       counters_(counters),
-      forwarding_(topology_, flows),
+      forwarding_(topology_, flows, bundles),
       node_count_(plant.layout.get_node_count()),
       frame_overhead_bytes_(plant.network.frame_overhead_bytes),
       stack_delay_ns_(from_us(plant.timing.stack_delay_us)),
       has_policing_(plant.network.has_policing()),
-      has_asynchronous_shaping_(plant.network.has_asynchronous_shaping()),
       stream_ids_(flows.size()),
-      arrivals_((topology_.devices.size() - node_count_) * kPortGroupCount) {
+      arrivals_(topology_, node_count_) {
   max_residences_ns_.fill(from_us(plant.network.background_max_residence_us));
   max_residences_ns_.front() = from_us(plant.network.control_max_residence_us);
   for (auto& times_ns : group_eligibility_times_ns_) times_ns.assign(get_port_count(topology_), -kNever);
 
   const std::vector<TimeNs> tolerances_ns = compute_policer_tolerances(plant, flows, lan);
-  std::uint32_t bucket_count = 0;
+  std::map<StreamProfile, std::uint16_t> profile_indices;
   for (const FlowId flow_id : list_stream_flows(flows)) {
     const Flow& flow = flows[flow_id];
     const Route& route = forwarding_.get_route(flow_id);
+    StreamProfile profile{.max_frame_bytes = flow.max_frame_bytes,
+                          .traffic_class = flow.traffic_class,
+                          .route_includes_source = route.includes_source};
+    if (plant.network.has_asynchronous_shaping()) {
+      profile.shaper_rate = WireRate(flow.rate_mbit_s);
+      profile.shaper_capacity_ns = profile.shaper_rate.get_duration_ns(flow.burst_bytes);
+    }
+    if (has_policing_) {
+      profile.policer_rate = WireRate(flow.rate_mbit_s);
+      profile.policer_capacity_ns = profile.policer_rate.get_duration_ns(flow.burst_bytes) + tolerances_ns[flow_id];
+    }
+    const auto [entry, is_new] = profile_indices.try_emplace(profile, profiles_.size());
+    if (is_new) profiles_.push_back(profile);
     stream_ids_[flow_id] = static_cast<LanStreamId>(streams_.size());
-    Stream& stream = streams_.emplace_back();
-    stream = {.route = route,
-              .first_shaper_bucket = std::exchange(bucket_count, bucket_count + route.hop_count),
-              .max_frame_bytes = flow.max_frame_bytes,
-              .source = flow.source,
-              .source_switch = topology_.devices[flow.source].parent,
-              .traffic_class = flow.traffic_class};
-    if (!plant.network.shaping) continue;
-    stream.committed_rate = WireRate(flow.rate_mbit_s);
-    stream.shaper_capacity_ns = stream.committed_rate.get_duration_ns(flow.burst_bytes);
-    stream.policer_capacity_ns = stream.shaper_capacity_ns + tolerances_ns[flow_id];
+    streams_.push_back({.first_hop = route.first_hop,
+                        .first_shaper_bucket = static_cast<std::uint32_t>(buckets_.size() + 1),
+                        .profile_index = entry->second,
+                        .source_hop_index = route.source_hop_index,
+                        .source = flow.source,
+                        .source_switch = topology_.devices[flow.source].parent});
+    buckets_.resize(buckets_.size() + 1 + route.switch_count);
   }
-  shaper_buckets_.resize(bucket_count);
 }
 
-const TransitFrame& SwitchIngress::add_packet(const Packet& packet, LanStreamId stream_id) {
-  const FrameEnvelope& envelope = packet.envelope;
-  const Stream& stream = streams_[stream_id];
-  prefetch_bytes(std::as_bytes(std::span(&shaper_buckets_[stream.first_shaper_bucket], stream.route.hop_count)));
-  prefetch_bytes(std::as_bytes(std::span(&forwarding_.get_hop(stream.route, 0), stream.route.hop_count)));
-  return get_arrivals(stream.source_switch, PortGroup::kSources)
-      .add_frame({.time_ns = packet.publish_time_ns + envelope.shaper_delay_ns + stack_delay_ns_,
-                  .packet = &packet,
-                  .stream = stream_id,
-                  .wire_bytes = static_cast<std::uint16_t>(envelope.size + frame_overhead_bytes_),
-                  .destination = envelope.destination,
-                  .hop_index = stream.route.source_hop_index,
-                  .ingress_link = stream.source,
-                  .traffic_class = stream.traffic_class});
+void SwitchIngress::grow_frames() {
+  std::vector<FrameProperties> frames(2 * frames_.size() + 1);
+  std::ranges::copy(frames_, frames.begin());
+  retired_frames_.push_back(std::exchange(frames_, std::move(frames)));
+}
+
+void SwitchIngress::compact_frames() {
+  if (frame_count_ < 4 * surviving_frames_.size() + 128) return;
+  surviving_frames_.clear();
+  ArrivalTable::visit_entries(arrivals_, [&](ArrivalList& list) { list.relocate_frames(frames_, surviving_frames_); });
+  frame_count_ = 0;
+  for (const FrameProperties& frame : surviving_frames_) add_frame(frame);
+  retired_frames_.clear();
 }
 
 void SwitchIngress::reset_switch(DeviceId switch_device) {
   get_arrivals(switch_device, PortGroup::kUp).clear();
   get_arrivals(switch_device, PortGroup::kDown).clear();
   for (const Stream& stream : streams_) {
-    for (std::uint16_t hop_index = 0; hop_index < stream.route.hop_count; ++hop_index) {
-      if (forwarding_.get_hop(stream.route, hop_index).device != switch_device) continue;
-      shaper_buckets_[stream.first_shaper_bucket + hop_index] = {};
-    }
-  }
-  for (Stream& stream : streams_) {
-    if (stream.source_switch == switch_device) stream.policer_bucket = {};
+    if (stream.source_switch == switch_device) buckets_[stream.first_shaper_bucket - 1] = {};
+    const std::span hops = forwarding_.get_hops(stream.first_hop);
+    const auto hop = std::ranges::find(hops, switch_device, &RouteHop::device);
+    if (hop != hops.end()) buckets_[stream.first_shaper_bucket + hop->switch_index] = {};
   }
   for (PortId port = 0; port < get_port_count(topology_); ++port) {
     if (get_port_ends(topology_, port).receiver != switch_device) continue;
@@ -89,9 +95,16 @@ void SwitchIngress::reset_switch(DeviceId switch_device) {
   }
 }
 
-std::span<const RouteBranch> SwitchIngress::find_branch_towards(const RouteHop& hop, NodeId node) const {
-  return std::ranges::equal_range(forwarding_.get_branches(hop), find_child_towards(hop.device, node), {},
-                                  &RouteBranch::device);
+std::uint16_t SwitchIngress::find_unicast_hop(const FrameProperties& frame, const Arrival& arrival) const {
+  const RouteHop& switch_hop = frame.hops[arrival.hop_index];
+  const DeviceId child = find_child_towards(switch_hop.device, frame.destination);
+  if (child == arrival.ingress_link) return kNoHop;
+  for (std::uint16_t index = arrival.hop_index + 1; index != switch_hop.end_hop_index;) {
+    const RouteHop& hop = frame.hops[index];
+    if (hop.device == child) return index;
+    index = hop.is_switch() ? hop.end_hop_index : index + 1;
+  }
+  return kNoHop;
 }
 
 DeviceId SwitchIngress::find_child_towards(DeviceId switch_device, NodeId node) const {

@@ -17,125 +17,205 @@ enum class PortGroup : std::uint8_t {
 };
 inline constexpr std::size_t kPortGroupCount = 3;
 
+/// One value for each port group of a LAN.
+template <typename Value>
+class PortGroupTable {
+ public:
+  PortGroupTable(const LanTopology& topology, std::size_t node_count) : node_count_(node_count) {
+    for (std::vector<Value>& entries : entries_) entries.resize(topology.devices.size());
+  }
+
+  [[nodiscard]] Value& get_entry(DeviceId switch_device, PortGroup group) {
+    return entries_[static_cast<std::size_t>(group)][switch_device];
+  }
+  /// `table` can be const or not.
+  static void visit_entries(auto& table, const auto& visit) {
+    for (auto& entries : table.entries_) {
+      for (auto& entry : std::span(entries).subspan(table.node_count_)) visit(entry);
+    }
+  }
+
+ private:
+  std::size_t node_count_;
+  /// The unused entries of the nodes save a subtraction in each lookup.
+  std::array<std::vector<Value>, kPortGroupCount> entries_;
+};
+
 /// The receiving half of every switch of a LAN: it polices and shapes each arriving frame, and adds it to the arrival
 /// lists of the port groups that forward it.
 class SwitchIngress {
  public:
-  SwitchIngress(const PlantConfig& plant, const FlowTable& flows, LanId lan, LanCounters& counters);
+  SwitchIngress(const PlantConfig& plant, const FlowTable& flows, LanId lan, const PortBundles& bundles,
+                LanCounters& counters);
 
-  [[nodiscard]] std::size_t get_group_count() const { return arrivals_.size(); }
-  [[nodiscard]] std::size_t get_group_index(DeviceId switch_device, PortGroup group) const {
-    return (switch_device - node_count_) * kPortGroupCount + static_cast<std::size_t>(group);
-  }
   [[nodiscard]] ArrivalList& get_arrivals(DeviceId switch_device, PortGroup group) {
-    return arrivals_[get_group_index(switch_device, group)];
+    return arrivals_.get_entry(switch_device, group);
   }
 
-  /// Adds a published packet to the arrivals of its source's port.
-  const TransitFrame& add_packet(const Packet& packet, LanStreamId stream_id);
-  void prefetch_route(const TransitFrame& frame) const {
-    const Route& route = streams_[frame.stream].route;
-    __builtin_prefetch(forwarding_.get_branches(forwarding_.get_hop(route, 0)).data());
-    __builtin_prefetch(forwarding_.get_branches(forwarding_.get_hop(route, route.hop_count - 1)).data());
-  }
   [[nodiscard]] LanStreamId get_stream_id(FlowId flow) const { return stream_ids_[flow]; }
+  void prefetch_stream(LanStreamId stream) const { __builtin_prefetch(&streams_[stream]); }
+  /// Adds a published packet to the arrivals of its source's port, and returns that port and the packet's class.
+  std::pair<PortId, TrafficClass> add_packet(const PacketDescriptor& packet) {
+    const FrameEnvelope& envelope = packet.envelope;
+    const FrameIndex frame_index =
+        add_frame({.packet = packet.packet,
+                   .publish_time_ns = packet.publish_time_ns,
+                   .wire_bytes = static_cast<std::uint16_t>(envelope.size + frame_overhead_bytes_),
+                   .destination = envelope.destination,
+                   .is_retransmission = envelope.is_retransmission});
+    FrameProperties& frame = frames_[frame_index];
+    const std::uint16_t hop_index = route_frame(frame, envelope.flow);
+    frame.traffic_class = profiles_[frame.profile_index].traffic_class;
+    __builtin_prefetch(frame.shaper_buckets);
+    __builtin_prefetch(frame.hops);
+    __builtin_prefetch(frame.hops + hop_index);
+    const Stream& stream = streams_[frame.stream];
+    get_arrivals(stream.source_switch, PortGroup::kSources)
+        .add_arrival({packet.publish_time_ns + envelope.shaper_delay_ns + stack_delay_ns_, frame_index, hop_index,
+                      stream.source});
+    return {get_up_port(stream.source), frame.traffic_class};
+  }
 
-  /// Accepts a frame that `port` sent to `switch_device`, which has `hop_index` in the frame's route. `time_ns`
-  /// includes the switch delay, and ascends for each port and class.
-  [[gnu::always_inline]] void receive_frame(PortGroup sender_group, PortId port, DeviceId switch_device,
-                                            const FrameOffer& offer, std::uint16_t hop_index, TimeNs time_ns) {
-    const TransitFrame& frame = offer.frame;
-    Stream& stream = streams_[frame.stream];
-    // Duplicates bypass the meters: they exist to test the receivers, and must not displace the originals.
-    if (!frame.is_duplicate) [[likely]] {
-      if (sender_group == PortGroup::kSources && has_policing_ && !police_frame(stream, offer, time_ns)) [[unlikely]] {
-        return counters_.count_drop(port, frame, DropReason::kPoliced);
-      }
-      if (has_asynchronous_shaping_ && !shape_frame(stream, port, offer, hop_index, time_ns)) [[unlikely]] {
-        return counters_.count_drop(port, frame, DropReason::kMaxResidence);
-      }
+  /// Sets the route and the meters of a frame of `flow`, and returns the hop index of its source's switch.
+  std::uint16_t route_frame(FrameProperties& frame, FlowId flow) {
+    frame.stream = stream_ids_[flow];
+    const Stream& stream = streams_[frame.stream];
+    const StreamProfile& profile = profiles_[stream.profile_index];
+    frame.hops = forwarding_.get_hops(stream.first_hop).data();
+    frame.shaper_buckets = &buckets_[stream.first_shaper_bucket];
+    frame.shaper_cost_ns = profile.shaper_rate.get_duration_ns(frame.wire_bytes);
+    frame.shaper_capacity_ns = profile.shaper_capacity_ns;
+    frame.route_includes_source = profile.route_includes_source;
+    frame.profile_index = stream.profile_index;
+    return stream.source_hop_index;
+  }
+
+  /// The result is valid until compact_frames().
+  [[nodiscard]] const FrameProperties& get_frame(FrameIndex index) const { return frames_[index]; }
+  /// Stores a frame so that arrivals can refer to it.
+  [[gnu::always_inline]] FrameIndex add_frame(const FrameProperties& frame) {
+    if (frame_count_ == frames_.size()) [[unlikely]] {
+      grow_frames();
     }
+    frames_[frame_count_] = frame;
+    return frame_count_++;
+  }
+  /// Frees the frames to which no arrival refers, and moves the others. Amortised O(1) per frame.
+  void compact_frames();
+
+  /// Accepts a frame that `port` sent to the switch that has `hop_index` in the frame's route. `time_ns` includes the
+  /// switch delay, and ascends for each port.
+  [[gnu::always_inline]] void receive_frame(PortGroup sender_group, PortId port, const FrameOffer& offer,
+                                            std::uint16_t hop_index, TimeNs time_ns) {
+    const FrameProperties& frame = offer.frame;
+    const RouteHop* const hop = frame.hops + hop_index;
+    if (sender_group == PortGroup::kSources && !police_frame(port, offer, time_ns)) return;
+    if (!shape_frame(port, offer, *hop, time_ns)) return;
     if (sender_group == PortGroup::kDown) {
-      return get_arrivals(switch_device, PortGroup::kDown).add_frame(frame, time_ns, hop_index, switch_device);
+      return get_arrivals(hop->device, PortGroup::kDown)
+          .add_arrival({time_ns, offer.frame_index, hop_index, hop->device});
     }
-    const auto link = static_cast<DeviceId>(port);
-    const RouteHop& hop = forwarding_.get_hop(stream.route, hop_index);
-    bool goes_up = hop.parent_hop_index != kNoHop;
-    const bool has_ingress_branch = sender_group == PortGroup::kUp || stream.route.has_source_branch;
-    bool goes_down = hop.branch_count > (has_ingress_branch ? 1 : 0);
-    if (frame.destination != kNoNode) [[unlikely]] {
-      goes_down = find_child_towards(switch_device, frame.destination) != kNoDevice;
+    bool goes_up = hop->parent_hop_index != kNoHop;
+    // The frame goes down if the switch has a child in the route other than the sender.
+    bool goes_down =
+        hop->end_hop_index !=
+        (sender_group == PortGroup::kUp ? hop[1].end_hop_index : hop_index + 1 + int{frame.route_includes_source});
+    if (offer.is_unicast()) {
+      goes_down = find_child_towards(hop->device, frame.destination) != kNoDevice;
       goes_up = goes_up && !goes_down;
     }
-    if (goes_up) get_arrivals(switch_device, PortGroup::kUp).add_frame(frame, time_ns, hop.parent_hop_index, link);
-    if (goes_down) get_arrivals(switch_device, PortGroup::kDown).add_frame(frame, time_ns, hop_index, link);
+    const auto link = static_cast<DeviceId>(port);
+    if (goes_down)
+      get_arrivals(hop->device, PortGroup::kDown).add_arrival({time_ns, offer.frame_index, hop_index, link});
+    if (goes_up) {
+      get_arrivals(hop->device, PortGroup::kUp).add_arrival({time_ns, offer.frame_index, hop->parent_hop_index, link});
+    }
   }
 
-  [[nodiscard]] std::uint16_t get_source_hop_index(LanStreamId stream) const {
-    return streams_[stream].route.source_hop_index;
+  /// Advances time_ns to the frame's eligibility time at the switch of `hop`: the first instant at which it conforms to
+  /// its token bucket and follows every earlier frame of its shaper group (same ingress port and class). Returns false,
+  /// and only counts a drop, if that wait exceeds the maximum residence time.
+  [[gnu::always_inline]] bool shape_frame(PortId port, const FrameOffer& offer, const RouteHop& hop, TimeNs& time_ns) {
+    // Duplicates bypass the meters: they exist to test the receivers, and must not displace the originals.
+    if (offer.is_duplicate()) return true;
+    const FrameProperties& frame = offer.frame;
+    MeterBucket& bucket = frame.shaper_buckets[hop.switch_index];
+    TimeNs& group_time_ns = group_eligibility_times_ns_[get_class_index(offer.get_class())][port];
+    const TimeNs conformance_time_ns = bucket.get_conformance_time(frame.shaper_cost_ns);
+    if (time_ns < group_time_ns || time_ns < conformance_time_ns) [[unlikely]] {
+      const TimeNs eligibility_time_ns = std::max(group_time_ns, conformance_time_ns);
+      if (eligibility_time_ns - time_ns > max_residences_ns_[get_class_index(offer.get_class())]) {
+        counters_.count_drop(port, frame, DropReason::kMaxResidence);
+        return false;
+      }
+      time_ns = eligibility_time_ns;
+    }
+    bucket.consume_tokens(time_ns, frame.shaper_cost_ns, frame.shaper_capacity_ns);
+    group_time_ns = time_ns;
+    return true;
   }
 
-  /// Returns the children to which the frame's switch forwards it. They can include the frame's ingress link.
-  [[nodiscard]] std::span<const RouteBranch> get_branches(const TransitFrame& frame) const {
-    const RouteHop& hop = forwarding_.get_hop(streams_[frame.stream].route, frame.hop_index);
-    return frame.destination == kNoNode ? forwarding_.get_branches(hop) : find_branch_towards(hop, frame.destination);
-  }
+  /// Returns the index of the child to which the switch of a down arrival forwards its unicast frame, or kNoHop.
+  [[nodiscard]] std::uint16_t find_unicast_hop(const FrameProperties& frame, const Arrival& arrival) const;
 
   /// Discards the frames that the switch holds, and refills its token buckets.
   void reset_switch(DeviceId switch_device);
   template <typename Visitor>
   void visit_frames(const Visitor& visit) const {
-    for (const ArrivalList& arrivals : arrivals_) std::ranges::for_each(arrivals.get_frames(), std::cref(visit));
+    ArrivalTable::visit_entries(arrivals_, [&](const ArrivalList& list) {
+      for (const Arrival& arrival : list.get_arrivals()) visit(frames_[arrival.frame_index]);
+    });
   }
 
  private:
-  /// What the data path needs of a Flow, in one cache line.
-  struct alignas(64) Stream {
-    Route route;
+  using ArrivalTable = PortGroupTable<ArrivalList>;
+
+  /// What the data path needs of a Flow.
+  struct Stream {
+    std::uint32_t first_hop = 0;
+    /// An index into buckets_. The bucket of the flow's policer precedes it.
     std::uint32_t first_shaper_bucket = 0;
-    WireRate committed_rate;
-    TimeNs shaper_capacity_ns = 0;
-    TimeNs policer_capacity_ns = 0;
-    MeterBucket policer_bucket;
-    int max_frame_bytes = 0;
+    std::uint16_t profile_index = 0;
+    std::uint16_t source_hop_index = 0;
     NodeId source = kNoNode;
     DeviceId source_switch = kNoDevice;
-    TrafficClass traffic_class = TrafficClass::kControl;
   };
 
-  /// Returns true if the frame has its stream's priority, and is within its maximum size and its token bucket.
-  [[gnu::always_inline]] static bool police_frame(Stream& stream, const FrameOffer& offer, TimeNs time_ns) {
-    const TimeNs cost_ns = stream.committed_rate.get_duration_ns(offer.wire_bytes);
-    if (offer.traffic_class != stream.traffic_class || offer.wire_bytes > stream.max_frame_bytes ||
-        time_ns < stream.policer_bucket.get_conformance_time(cost_ns)) {
+  /// The constants that many streams have in common.
+  struct StreamProfile {
+    WireRate shaper_rate;
+    TimeNs shaper_capacity_ns = 0;
+    WireRate policer_rate;
+    TimeNs policer_capacity_ns = 0;
+    int max_frame_bytes = 0;
+    TrafficClass traffic_class = TrafficClass::kControl;
+    bool route_includes_source = false;
+
+    auto operator<=>(const StreamProfile&) const = default;
+  };
+
+  /// Returns false, and counts a drop, unless the frame has its stream's priority, and is within its maximum size and
+  /// its token bucket.
+  [[gnu::always_inline]] bool police_frame(PortId port, const FrameOffer& offer, TimeNs time_ns) {
+    if (!has_policing_ || offer.is_duplicate()) [[unlikely]] {
+      return true;
+    }
+    const FrameProperties& frame = offer.frame;
+    const StreamProfile& profile = profiles_[frame.profile_index];
+    MeterBucket& bucket = frame.shaper_buckets[-1];
+    const TimeNs cost_ns = profile.policer_rate.get_duration_ns(frame.wire_bytes);
+    if (offer.get_class() != profile.traffic_class || frame.wire_bytes > profile.max_frame_bytes ||
+        time_ns < bucket.get_conformance_time(cost_ns)) [[unlikely]] {
+      counters_.count_drop(port, frame, DropReason::kPoliced);
       return false;
     }
-    stream.policer_bucket.consume_tokens(time_ns, cost_ns, stream.policer_capacity_ns);
+    bucket.consume_tokens(time_ns, cost_ns, profile.policer_capacity_ns);
     return true;
   }
 
-  /// Advances time_ns to the frame's eligibility time: the first instant at which it conforms to its token bucket and
-  /// follows every earlier frame of its shaper group (same ingress port and class). Returns false, and changes
-  /// nothing, if that wait exceeds the maximum residence time.
-  [[gnu::always_inline]] bool shape_frame(const Stream& stream, PortId port, const FrameOffer& offer,
-                                          std::uint16_t hop_index, TimeNs& time_ns) {
-    MeterBucket& bucket = shaper_buckets_[stream.first_shaper_bucket + hop_index];
-    TimeNs& group_time_ns = group_eligibility_times_ns_[get_class_index(offer.traffic_class)][port];
-    const TimeNs cost_ns = stream.committed_rate.get_duration_ns(offer.wire_bytes);
-    const TimeNs eligibility_time_ns = std::max(group_time_ns, bucket.get_conformance_time(cost_ns));
-    if (eligibility_time_ns > time_ns) [[unlikely]] {
-      if (eligibility_time_ns - time_ns > max_residences_ns_[get_class_index(offer.traffic_class)]) return false;
-      time_ns = eligibility_time_ns;
-    }
-    bucket.consume_tokens(time_ns, cost_ns, stream.shaper_capacity_ns);
-    group_time_ns = time_ns;
-    return true;
-  }
-
+  void grow_frames();
   /// Returns the child of `switch_device` whose subtree contains `node`, or kNoDevice.
   [[nodiscard]] DeviceId find_child_towards(DeviceId switch_device, NodeId node) const;
-  /// Returns at most one branch.
-  [[nodiscard]] std::span<const RouteBranch> find_branch_towards(const RouteHop& hop, NodeId node) const;
 
   const LanTopology& topology_;
   LanCounters& counters_;
@@ -144,16 +224,22 @@ class SwitchIngress {
   int frame_overhead_bytes_;
   TimeNs stack_delay_ns_;
   bool has_policing_;
-  bool has_asynchronous_shaping_;
   std::array<TimeNs, kTrafficClassCount> max_residences_ns_{};
   /// Indexed by FlowId.
   std::vector<LanStreamId> stream_ids_;
   std::vector<Stream> streams_;
-  /// One for each flow and each switch of its route.
-  std::vector<MeterBucket> shaper_buckets_;
+  std::vector<StreamProfile> profiles_;
+  std::vector<MeterBucket> buckets_;
   /// Indexed by class, then by the port that sends to the switch.
   std::array<std::vector<TimeNs>, kTrafficClassCount> group_eligibility_times_ns_;
-  std::vector<ArrivalList> arrivals_;
+  ArrivalTable arrivals_;
+  /// The first frame_count_ are in use.
+  std::vector<FrameProperties> frames_;
+  FrameIndex frame_count_ = 0;
+  /// Outgrown buffers of frames_, to which results of get_frame() can still refer.
+  std::vector<std::vector<FrameProperties>> retired_frames_;
+  /// Those that the last compaction kept.
+  std::vector<FrameProperties> surviving_frames_;
 };
 
 /// Returns for each flow how much earlier than its token bucket allows the policer accepts a frame. The source's own

@@ -2,9 +2,11 @@
 #include <rapidcheck.h>
 
 #include <map>
+#include <nlohmann/json.hpp>
 #include <set>
 
 #include "core/random.h"
+#include "network/statistics.h"
 #include "tests/network/support/event_heap_lan.h"
 #include "tests/network/support/test_network.h"
 
@@ -40,6 +42,14 @@ TestNetwork make_random_network(Random& random) {
     device.rate_mbit_s = std::array{100.0, 333.0, 1000.0, 1000.0, 10'000.0}[random.draw_integer(0, 4)];
     device.delay_ns = random.draw_integer(0, 2) * kMicrosecond;
   }
+  // Identical neighbours form port bundles.
+  const double twin_ratio = random.draw_real();
+  for (NodeId node = 1; node < node_count; ++node) {
+    const Device& previous = network.get_device(node - 1);
+    Device& device = network.get_device(node);
+    if (random.draw_real() < twin_ratio)
+      device = {device.name, "", previous.parent, previous.rate_mbit_s, previous.delay_ns};
+  }
 
   NetworkConfig& config = network.plant.network;
   network.plant.timing.stack_delay_us = static_cast<double>(random.draw_integer(0, 2));
@@ -55,8 +65,9 @@ TestNetwork make_random_network(Random& random) {
   for (NodeId source = 0; source < node_count; ++source) {
     for (int count = 0; count < 3; ++count) {
       std::vector<NodeId> subscribers;
+      const double subscriber_ratio = random.draw_real(0.2, 1.2);
       for (NodeId node = 0; node < node_count; ++node) {
-        if (node != source && random.draw_real() < 0.4) subscribers.push_back(node);
+        if (node != source && random.draw_real() < subscriber_ratio) subscribers.push_back(node);
       }
       network.add_flow(source, subscribers, static_cast<TrafficClass>(random.draw_integer(0, 4)));
       network.flows.back().burst_bytes = static_cast<int>(random.draw_integer(1542, 6000));
@@ -153,6 +164,25 @@ TEST(LanProperty, DeliveriesUnderFaultsAreOrderedAndIndependentOfTheStepSize) {
     const auto expected = run_with_step(kNever);
     for (const auto& [key, deliveries] : expected) RC_ASSERT(std::ranges::is_sorted(deliveries));
     RC_ASSERT(run_with_step(random.draw_integer(1, 40) * kMicrosecond) == expected);
+  }));
+}
+
+// A tapped port is never bundled, and its frames are always stored in the next switch.
+TEST(LanProperty, TapsOnEveryLinkChangeNoDeliveryAndNoStatistic) {
+  EXPECT_TRUE(rc::check([] {
+    Random random(*rc::gen::noShrink(rc::gen::arbitrary<std::uint64_t>()));
+    const TestNetwork network = make_random_network(random);
+    const std::vector<Event> events = make_random_faults(network, random);
+    Lan lan(network.plant, network.flows, 0, 1);
+    Lan tapped_lan(network.plant, network.flows, 0, 1);
+    for (std::size_t device = 0; device < network.plant.topology[0].devices.size(); ++device) {
+      tapped_lan.set_link_tap(device, [](const Delivery&, TimeNs) {});
+    }
+    const auto run = [&](Lan& emulator) {
+      return group_deliveries(run_lan(emulator, network, 4 * kTrafficDurationNs, events));
+    };
+    RC_ASSERT(run(lan) == run(tapped_lan));
+    RC_ASSERT(make_lan_statistics(lan).dump() == make_lan_statistics(tapped_lan).dump());
   }));
 }
 

@@ -42,17 +42,18 @@ struct RouteWalker {
       traffic.crossing_indices.push_back(index);
       map.crossings.push_back(crossing);
     }
-    if (hop_index == kNoHop) return;
+    const std::span hops = forwarding.get_hops(forwarding.get_route(crossing.flow).first_hop);
+    const RouteHop& hop = hops[hop_index];
+    if (!hop.is_switch()) return;
 
     const auto follow_link = [&](PortId port, DeviceId next_link, std::uint16_t next_hop_index) {
       if (next_link == link) return;
       if (is_control || !has_priority_queues) map.ports[port].upstream_ports.insert(crossing.port);
       add_crossings({crossing.flow, port, index}, next_link, next_hop_index);
     };
-    const RouteHop& hop = forwarding.get_hop(forwarding.get_route(crossing.flow), hop_index);
     if (hop.parent_hop_index != kNoHop) follow_link(get_up_port(hop.device), hop.device, hop.parent_hop_index);
-    for (const RouteBranch& branch : forwarding.get_branches(hop)) {
-      follow_link(get_down_port(topology, branch.device), branch.device, branch.hop_index);
+    for (std::uint16_t child = hop_index + 1; child != hop.end_hop_index; child = hops[child].end_hop_index) {
+      follow_link(get_down_port(topology, hops[child].device), hops[child].device, child);
     }
   }
 };

@@ -107,9 +107,11 @@ class LanProcess {
       const Packet& packet = *delivery.packet;
       const FrameItem item{packet.publish_time_ns - packet.tag, packet.envelope, delivery.traffic_class,
                            !delivery.is_corrupt && !delivery.is_transient, delivery.arrival_time_ns};
-      const std::span copy = transmit_queue_.add_frame(delivery.receiver, item, packet.get_payload());
-      if (delivery.is_corrupt && !copy.empty())
-        copy[delivery.corrupt_bit_index / 8] ^= std::byte{1} << delivery.corrupt_bit_index % 8;
+      for (NodeId receiver = delivery.receiver; receiver != delivery.receiver + delivery.receiver_count; ++receiver) {
+        const std::span copy = transmit_queue_.add_frame(receiver, item, packet.get_payload());
+        if (delivery.is_corrupt && !copy.empty())
+          copy[delivery.corrupt_bit_index / 8] ^= std::byte{1} << delivery.corrupt_bit_index % 8;
+      }
     }
   }
 

@@ -22,13 +22,14 @@ class Channel {
     for (std::atomic<TimeNs>& watermark : watermarks_) watermark = start_ns;
   }
 
-  void push(const Item& item) {
+  /// The result is valid until the next call.
+  Item& push(const Item& item) {
     constexpr std::size_t kPrefetchDistance = 512 / sizeof(Item);
     if (write_count_ == write_limit_) [[unlikely]] {
-      return overflow_.push_back(item);
+      return overflow_.emplace_back(item);
     }
     prefetch_for_write(&ring_[(write_count_ + kPrefetchDistance) & mask_]);
-    ring_[write_count_++ & mask_] = item;
+    return ring_[write_count_++ & mask_] = item;
   }
 
   /// Makes the pushed items visible, and then the watermarks. Returns false, with the watermarks unchanged, if some
@@ -53,6 +54,14 @@ class Channel {
     for (std::size_t index = 0; index < WatermarkCount; ++index)
       watermarks[index] = watermarks_[index].load(std::memory_order_acquire);
     return watermarks;
+  }
+
+  /// Lets the consumer overlap the cache misses of several channels.
+  void prefetch_items() const {
+    const std::size_t end = published_count_.load(std::memory_order_relaxed);
+    for (std::size_t position = read_count_.load(std::memory_order_relaxed); position != end; ++position) {
+      __builtin_prefetch(&ring_[position & mask_]);
+    }
   }
 
   /// Calls consume(std::span<const Item>) with the published items, and returns whether there were any.

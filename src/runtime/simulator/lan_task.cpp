@@ -21,17 +21,18 @@ LanTask::LanTask(SimulatedPlant& plant, LanId lan, std::deque<NodeTask>& node_ta
     inputs_.push_back(&task.get_packet_channel(lan));
     outputs_.push_back(&task.get_delivery_channel(lan));
   }
-  for (std::size_t node = 0; node < plant.nodes.size(); ++node) {
+  const auto get_channel = [&](int worker) { return worker == worker_index_ ? nullptr : outputs_[worker]; };
+  const std::vector<int>& workers = placement.node_workers;
+  for (std::size_t node = 0, next_node = 0; node < workers.size(); ++node) {
+    while (next_node < workers.size() && workers[next_node] == workers[node]) ++next_node;
     const UnitId unit = plant.nodes[node].unit;
-    const int inbox_worker = placement.node_workers[node];
-    const int tracker_worker = unit == kNoUnit ? inbox_worker : placement.tracker_workers[unit];
-    node_routes_.push_back(
-        {inbox_worker == worker_index_ ? nullptr : outputs_[inbox_worker],
-         tracker_worker == worker_index_ || tracker_worker == inbox_worker ? nullptr : outputs_[tracker_worker]});
+    const int tracker_worker = unit == kNoUnit ? workers[node] : placement.tracker_workers[unit];
+    node_routes_.push_back({get_channel(workers[node]), get_channel(tracker_worker), next_node});
   }
   for (const Flow& flow : plant.flows) {
-    flow_trackers_.push_back(
-        static_cast<std::int16_t>(DeliveryTracker::is_tracked(flow.topic) ? placement.tracker_workers[flow.unit] : -1));
+    const int tracker_worker = DeliveryTracker::is_tracked(flow.topic) ? placement.tracker_workers[flow.unit] : -1;
+    flow_trackers_.push_back(static_cast<std::int16_t>(tracker_worker == workers[flow.source] ? -1 : tracker_worker));
+    has_remote_trackers_ = has_remote_trackers_ || flow_trackers_.back() >= 0;
   }
 }
 
@@ -50,22 +51,40 @@ bool LanTask::poll() {
 }
 
 bool LanTask::send_packets() {
-  packets_.clear();
+  for (const PacketChannel* input : inputs_) input->prefetch_items();
+  bool has_sent = false;
   for (PacketChannel* input : inputs_) {
-    input->drain(
-        [&](std::span<Packet* const> packets) { packets_.insert(packets_.end(), packets.begin(), packets.end()); });
+    has_sent |= input->drain([&](std::span<const PacketDescriptor> packets) {
+      lan_.send(packets);
+      if (has_remote_trackers_) announce_packets(packets);
+    });
   }
-  for (const Packet* packet : packets_) __builtin_prefetch(packet);
-  for (Packet* packet : packets_) {
-    lan_.send(*packet);
-    const int tracker_worker = flow_trackers_[packet->envelope.flow];
+  return has_sent;
+}
+
+void LanTask::announce_packets(std::span<const PacketDescriptor> packets) {
+  for (const PacketDescriptor& descriptor : packets) {
+    const int tracker_worker = flow_trackers_[descriptor.envelope.flow];
     if (tracker_worker == worker_index_) {
-      local_task_.track_packet(*packet);
+      local_task_.track_packet(*descriptor.packet);
     } else if (tracker_worker >= 0) {
-      outputs_[tracker_worker]->push({.packet = packet});
+      outputs_[tracker_worker]->push({.packet = descriptor.packet});
     }
   }
-  return !packets_.empty();
+}
+
+void LanTask::route_delivery(const Delivery& delivery) {
+  DeliveryChannel* const tracker =
+      delivery.traffic_class == TrafficClass::kControl ? node_routes_[delivery.receiver].tracker : nullptr;
+  if (tracker != nullptr) tracker->push(delivery);
+  const std::size_t end = delivery.receiver + delivery.receiver_count;
+  for (std::size_t node = delivery.receiver; node < end; node = node_routes_[node].next_node) {
+    const Route& route = node_routes_[node];
+    if (route.inbox == nullptr || route.inbox == tracker) continue;
+    Delivery& part = route.inbox->push(delivery);
+    part.receiver = node;
+    part.receiver_count = std::min(end, route.next_node) - node;
+  }
 }
 
 void LanTask::advance_lan(TimeNs limit_ns) {
@@ -74,11 +93,7 @@ void LanTask::advance_lan(TimeNs limit_ns) {
   deliveries_.clear();
   lan_.advance(limit_ns, deliveries_);
   if (outputs_.size() > 1) {
-    for (const Delivery& delivery : deliveries_) {
-      const Route& route = node_routes_[delivery.receiver];
-      if (route.inbox) route.inbox->push(delivery);
-      if (route.tracker && delivery.traffic_class == TrafficClass::kControl) route.tracker->push(delivery);
-    }
+    for (const Delivery& delivery : deliveries_) route_delivery(delivery);
   }
   local_task_.receive_deliveries(deliveries_, id_);
 

@@ -22,14 +22,18 @@ class alignas(64) LanTask : public Task {
   [[nodiscard]] std::int64_t get_window_count() const { return window_count_; }
 
  private:
-  /// The channels of a node's inbox and of its unit's tracker; nullptr if no second copy or no channel is needed.
+  /// The channels of a node's inbox and of its unit's tracker; nullptr for the task on this thread.
   struct Route {
     DeliveryChannel* inbox = nullptr;
     DeliveryChannel* tracker = nullptr;
+    /// The next node that has another inbox channel.
+    std::size_t next_node = 0;
   };
 
   bool send_packets();
+  void announce_packets(std::span<const PacketDescriptor> packets);
   void advance_lan(TimeNs limit_ns);
+  void route_delivery(const Delivery& delivery);
   void publish_deliveries();
 
   SimulatedPlant& plant_;
@@ -42,11 +46,11 @@ class alignas(64) LanTask : public Task {
   std::vector<PacketChannel*> inputs_;
   std::vector<DeliveryChannel*> outputs_;
   std::vector<Route> node_routes_;
-  /// The worker whose tracker follows each flow, or -1.
+  /// The worker whose tracker follows each flow; -1 if there is none, or if it is the worker of the flow's source.
   std::vector<std::int16_t> flow_trackers_;
+  bool has_remote_trackers_ = false;
   int worker_index_;
 
-  std::vector<Packet*> packets_;
   std::vector<Delivery> deliveries_;
   TimeNs now_ns_;
   TimeNs published_ns_;

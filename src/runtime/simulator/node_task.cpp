@@ -39,7 +39,7 @@ NodeTask::NodeTask(SimulatedPlant& plant, NodeExecutor& executor, WorkerPool& po
       progress_{plant.start_ns},
       delivery_channels_{make_delivery_channel(plant, placement, worker_index),
                          make_delivery_channel(plant, placement, worker_index)},
-      runner_(plant, executor, worker_index, std::ranges::count(placement.node_workers, worker_index)) {
+      runner_(plant, executor, placement, worker_index) {
   const PlantConfig& config = plant.scenario.plant;
   for (std::size_t id = 0; id < plant.nodes.size(); ++id) {
     const SimulatedNode& node = plant.nodes[id];
@@ -109,20 +109,29 @@ void NodeTask::receive_deliveries(std::span<const Delivery> deliveries, LanId la
   const Receiver* const receivers = receivers_.data();
   SimulatedNode* const nodes = plant_.nodes.data();
   DeliveryTracker* const trackers = plant_.trackers.data();
+  const auto receive = [&](const Delivery& delivery, std::size_t receiver_count) __attribute__((always_inline)) {
+    const std::size_t first_id = delivery.receiver;
+    const UnitId tracked_unit = receivers[first_id].tracked_unit;
+    const bool is_good_control =
+        delivery.traffic_class == TrafficClass::kControl && !delivery.is_corrupt && !delivery.is_transient;
+    if (is_good_control && tracked_unit != kNoUnit && delivery.packet->tag != 0) {
+      trackers[tracked_unit].add_arrival(delivery, lan);
+    }
+    for (std::size_t id = first_id; id != first_id + receiver_count; ++id) {
+      if (!receivers[id].has_inbox) continue;
+      if (!is_good_control || !nodes[id].inbox.add_if_due(delivery, lan)) [[unlikely]] {
+        queue_delivery(nodes[id], delivery, lan);
+      }
+    }
+  };
   for (const Delivery& delivery : deliveries) {
     if (delivery.receiver == kNoNode) {
       track_packet(*delivery.packet);
-      continue;
+    } else if (delivery.receiver_count == 1) {
+      receive(delivery, 1);  // The constant removes the loops.
+    } else {
+      receive(delivery, delivery.receiver_count);
     }
-    const Receiver receiver = receivers[delivery.receiver];
-    const bool is_good_control =
-        delivery.traffic_class == TrafficClass::kControl && !delivery.is_corrupt && !delivery.is_transient;
-    if (is_good_control && receiver.tracked_unit != kNoUnit && delivery.packet->tag != 0) {
-      trackers[receiver.tracked_unit].add_arrival(delivery, lan);
-    }
-    if (!receiver.has_inbox) continue;
-    SimulatedNode& node = nodes[delivery.receiver];
-    if (!is_good_control || !node.inbox.add_if_due(delivery, lan)) queue_delivery(node, delivery, lan);
   }
 }
 

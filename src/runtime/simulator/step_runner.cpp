@@ -4,13 +4,21 @@
 #include "pubsub/topic_table.h"
 
 namespace peerex {
+namespace {
 
-StepRunner::StepRunner(SimulatedPlant& plant, NodeExecutor& executor, int worker_index, std::size_t node_count)
+PacketChannel make_packet_channel(const SimulatedPlant& plant, const TaskPlacement& placement, int worker_index) {
+  return {static_cast<std::size_t>(128 + std::ranges::count(placement.node_workers, worker_index)), plant.start_ns};
+}
+
+}  // namespace
+
+StepRunner::StepRunner(SimulatedPlant& plant, NodeExecutor& executor, const TaskPlacement& placement, int worker_index)
     : plant_(plant),
       executor_(executor),
       worker_index_(worker_index),
-      packet_channels_{PacketChannel(256 + node_count, plant.start_ns),
-                       PacketChannel(256 + node_count, plant.start_ns)} {}
+      tracker_workers_(placement.tracker_workers),
+      packet_channels_{make_packet_channel(plant, placement, worker_index),
+                       make_packet_channel(plant, placement, worker_index)} {}
 
 void StepRunner::run_steps(std::span<const NodeId> nodes) {
   if (requests_.size() < nodes.size()) {
@@ -112,8 +120,12 @@ void StepRunner::publish_frames(NodeId node, TimeNs publish_ns, std::span<const 
       overwrite_command_value({reinterpret_cast<std::byte*>(&packet + 1), envelope.size},
                               *sender.condition.wrong_command);
     }
+    // The LANs announce the packet to a tracker on another worker.
+    if (DeliveryTracker::is_tracked(topic) && tracker_workers_[sender.unit] == worker_index_) {
+      plant_.trackers[sender.unit].add_message(packet);
+    }
     for (std::size_t lan = 0; lan < kLanCount; ++lan) {
-      if (envelope.lans >> lan & 1) packet_channels_[lan].push(&packet);
+      if (envelope.lans >> lan & 1) packet_channels_[lan].push({&packet, publish_ns, envelope});
     }
   }
 }

@@ -8,18 +8,19 @@
 #include "runtime/simulator/deferred_outputs.h"
 #include "runtime/simulator/packet_arena.h"
 #include "runtime/simulator/simulated_plant.h"
+#include "runtime/simulator/task_placement.h"
 
 namespace peerex {
 
 /// Its watermarks are the times before which the worker's nodes have published all their frames, and fired.
-using PacketChannel = Channel<Packet*, 2>;
+using PacketChannel = Channel<PacketDescriptor, 2>;
 inline constexpr std::size_t kPublishedWatermark = 0;
 
 /// Runs steps on one worker: assembles their inputs, calls the executor, and records and publishes their outputs.
 class StepRunner : StepSink {
  public:
   /// `plant` and `executor` outlive the runner.
-  StepRunner(SimulatedPlant& plant, NodeExecutor& executor, int worker_index, std::size_t node_count);
+  StepRunner(SimulatedPlant& plant, NodeExecutor& executor, const TaskPlacement& placement, int worker_index);
 
   /// Runs the next step of each node and advances its timer, unless the step fails.
   void run_steps(std::span<const NodeId> nodes);
@@ -43,6 +44,7 @@ class StepRunner : StepSink {
   SimulatedPlant& plant_;
   NodeExecutor& executor_;
   int worker_index_;
+  std::vector<int> tracker_workers_;
   PacketArena control_arena_;
   PacketArena background_arena_;
   std::vector<StepRequest> requests_;

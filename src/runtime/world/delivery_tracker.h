@@ -29,9 +29,11 @@ class alignas(64) DeliveryTracker {
     const std::uint32_t tag = delivery.packet->tag;
     Message& message = get_bucket(tag >> kIndexBits)[(tag & kIndexMask) - 1];
     const TimeNs latency_ns = std::min<TimeNs>(delivery.arrival_time_ns - message.publish_time_ns, kLost - 1);
-    std::uint32_t& first_ns =
-        message.latencies_ns[lan][delivery.receiver - first_node_ - message.route.first_subscriber];
-    first_ns = std::min(first_ns, static_cast<std::uint32_t>(latency_ns));
+    const std::size_t first_slot = delivery.receiver - first_node_ - message.route.first_subscriber;
+    for (std::size_t slot = first_slot; slot != first_slot + delivery.receiver_count; ++slot) {
+      std::uint32_t& first_ns = message.latencies_ns[lan][slot];
+      first_ns = std::min(first_ns, static_cast<std::uint32_t>(latency_ns));
+    }
   }
 
   /// Writes the rows of each cycle that ends by resolved_ns. All copies of earlier packets must have been added.

@@ -17,7 +17,7 @@ EventHeapLan::EventHeapLan(const PlantConfig& plant, const FlowTable& flows)
     ports_[port].rate = WireRate(topology_.devices[ports_[port].ends.link].rate_mbit_s);
   }
   for (std::size_t flow = 0; flow < flows.size(); ++flow) {
-    buckets_.emplace_back(forwarding_.get_route(static_cast<FlowId>(flow)).hop_count + 1);
+    buckets_.emplace_back(forwarding_.get_hops(forwarding_.get_route(flow).first_hop).size() + 1);
   }
 }
 
@@ -168,13 +168,15 @@ void EventHeapLan::forward_frame(const Frame& frame, DeviceId ingress_link, Time
   const auto schedule_offer = [&](PortId port, std::uint16_t hop_index) {
     events_.push({time_ns, Action::kOffer, ingress_link, ++sequence_, port, frame.packet, hop_index});
   };
-  const RouteHop& hop = forwarding_.get_hop(forwarding_.get_route(envelope.flow), frame.hop_index);
+  const std::span hops = forwarding_.get_hops(forwarding_.get_route(envelope.flow).first_hop);
+  const RouteHop& hop = hops[frame.hop_index];
   if (hop.parent_hop_index != kNoHop && hop.device != ingress_link && !contains_destination(hop.device)) {
     schedule_offer(get_up_port(hop.device), hop.parent_hop_index);
   }
-  for (const RouteBranch& branch : forwarding_.get_branches(hop)) {
-    if (branch.device != ingress_link && (envelope.destination == kNoNode || contains_destination(branch.device))) {
-      schedule_offer(get_down_port(topology_, branch.device), branch.hop_index);
+  for (std::uint16_t index = frame.hop_index + 1; index != hop.end_hop_index; index = hops[index].end_hop_index) {
+    const DeviceId child = hops[index].device;
+    if (child != ingress_link && (envelope.destination == kNoNode || contains_destination(child))) {
+      schedule_offer(get_down_port(topology_, child), index);
     }
   }
 }

@@ -19,6 +19,9 @@ class EventHeapLan {
   EventHeapLan(const PlantConfig& plant, const FlowTable& flows);
 
   void send(const Packet& packet);
+  void send(std::span<const PacketDescriptor> descriptors) {
+    for (const PacketDescriptor& descriptor : descriptors) send(*descriptor.packet);
+  }
   void advance(TimeNs limit_ns, std::vector<Delivery>& deliveries);
 
  private:

@@ -86,11 +86,14 @@ std::vector<Delivery> run_lan(Lan& lan, const TestNetwork& network, TimeNs end_n
     lan.set_active_events(active_events);
     while (next_packet != packets.end() && (*next_packet)->publish_time_ns < limit_ns) lan.send(**next_packet++);
 
-    const std::size_t first_index = deliveries.size();
-    lan.advance(now_ns = limit_ns, deliveries);
-    for (Delivery& delivery : std::span(deliveries).subspan(first_index)) {
+    std::vector<Delivery> new_deliveries;
+    lan.advance(now_ns = limit_ns, new_deliveries);
+    for (Delivery delivery : new_deliveries) {
       const bool is_filler = delivery.packet->get_payload().back() == std::byte{0};
       delivery.packet = is_filler ? nullptr : network.packets[delivery.packet->tag];
+      for (int count = std::exchange(delivery.receiver_count, 1); count > 0; --count, ++delivery.receiver) {
+        deliveries.push_back(delivery);
+      }
     }
   }
   return deliveries;

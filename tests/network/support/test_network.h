@@ -35,7 +35,7 @@ struct TestNetwork {
 };
 
 /// Sends every packet, applies each event from its start_ns for its duration_ns, and advances to end_ns in steps of
-/// at most step_ns. The results point to `network`'s own packets, or to none for filler frames.
+/// at most step_ns. Each result has one receiver, and points to `network`'s own packet, or to none for a filler frame.
 [[nodiscard]] std::vector<Delivery> run_lan(Lan& lan, const TestNetwork& network, TimeNs end_ns,
                                             const std::vector<Event>& events = {}, TimeNs step_ns = kNever);
 

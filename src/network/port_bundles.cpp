@@ -1,0 +1,35 @@
+#include "network/port_bundles.h"
+
+#include <limits>
+#include <tuple>
+
+namespace peerex {
+
+PortBundles::PortBundles(const LanTopology& topology, const Layout& layout) : PortBundles(topology) {
+  const auto get_bundle_key = [&](NodeId node) {
+    const Device& device = topology.devices[node];
+    return std::tuple(layout.get_unit(node), layout.get_role(node), device.parent, device.rate_mbit_s, device.delay_ns);
+  };
+  for (int first = 0, end = 0; first < layout.get_node_count(); first = end) {
+    const int max_end = std::min(layout.get_node_count(), first + std::numeric_limits<std::uint8_t>::max());
+    while (end < max_end && get_bundle_key(end) == get_bundle_key(first)) ++end;
+    if (end - first < 2) continue;
+    std::fill(device_bundles_.begin() + first, device_bundles_.begin() + end, get_device_count() + bundles_.size());
+    bundles_.push_back({static_cast<NodeId>(first), static_cast<std::uint8_t>(end - first)});
+  }
+}
+
+std::optional<PortId> PortBundles::find_bundle_port(PortId port) const {
+  const PortId device = port - get_device_count();
+  if (device >= get_device_count() || device_bundles_[device] == kNoDevice) return std::nullopt;
+  return get_device_count() + device_bundles_[device];
+}
+
+std::pair<PortId, PortId> PortBundles::get_member_ports(PortId port) const {
+  if (port < 2 * get_device_count()) return {port, port + 1};
+  const PortBundle& bundle = get_bundle(port - get_device_count());
+  const PortId first_port = get_device_count() + bundle.first_node;
+  return {first_port, first_port + bundle.node_count};
+}
+
+}  // namespace peerex
