@@ -205,6 +205,14 @@ void EgressPorts::preempt_transmission(PortId port, TimeNs time_ns) {
   state.busy_until_ns = state.background_end_ns = interruption_ns + state.rate.get_duration_ns(kFragmentTrailerBytes);
 }
 
+bool EgressPorts::has_backlog(PortId port, const TransitFrame& frame) const {
+  if (!is_express(frame.traffic_class))
+    return !details_[port].queues[get_queue_index(frame.traffic_class)].frames.empty();
+  const Port& state = ports_[port];
+  return state.busy_until_ns - std::max(frame.time_ns, state.background_end_ns) >
+         state.rate.get_duration_ns(frame.wire_bytes);
+}
+
 void EgressPorts::run_deferred_work(PortId port, TimeNs limit_ns) {
   PortFaults* faults = details_[port].faults.get();
   while (true) {
@@ -216,7 +224,11 @@ void EgressPorts::run_deferred_work(PortId port, TimeNs limit_ns) {
     if (step_transmitter(port, next_offer_ns)) continue;
     if (faults == nullptr || injection_time_ns >= limit_ns) break;
     TransitFrame frame = faults->take_injection();
-    if (!frame.is_duplicate) frame.hop_index = ingress_.route_frame(frame, frame.packet->envelope.flow);
+    if (!frame.is_duplicate) {
+      // A backlog of repetitions would prolong the babble beyond its event.
+      if (has_backlog(port, frame)) continue;
+      frame.hop_index = ingress_.route_frame(frame, frame.packet->envelope.flow);
+    }
     admit_frame(port, frame);
   }
 }

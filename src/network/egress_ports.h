@@ -194,6 +194,8 @@ class EgressPorts {
   /// Applies faults and the tap, and then calls propagate_frame().
   void complete_transmission(PortId port, TransitFrame frame);
   void preempt_transmission(PortId port, TimeNs time_ns);
+  /// True if another frame of the same queue waits for the port.
+  [[nodiscard]] bool has_backlog(PortId port, const TransitFrame& frame) const;
   /// Runs the port's transmissions, generated frames and expiries that precede limit_ns.
   void run_deferred_work(PortId port, TimeNs limit_ns);
   /// Starts or completes one transmission. Returns false if there is none before limit_ns.

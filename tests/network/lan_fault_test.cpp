@@ -115,6 +115,20 @@ TEST_F(LanFault, BabbleSendsFillerAndThenRepeatsTheNewestFrame) {
   EXPECT_EQ(deliveries[4].packet, &packet);
 }
 
+TEST_F(LanFault, BabbleAboveTheLinkRateSaturatesTheLinkAndLeavesNoBacklog) {
+  network.plant.network.shaping = false;
+  network.flows[0].max_frame_bytes = 125;
+  network.add_packet(1'002'000, {.size = 125});
+  for (const TrafficClass traffic_class : {TrafficClass::kControl, TrafficClass::kStatus}) {
+    network.flows[0].traffic_class = traffic_class;
+    Event babble{.type = EventType::kBabble, .duration_ns = kMillisecond, .rate_mbit_s = 5000};
+    babble.traffic_class = traffic_class;
+    const std::vector<TimeNs> times_ns = get_arrival_times(run_network({babble}), 1);
+    ASSERT_GT(times_ns.size(), 1000);
+    EXPECT_EQ(times_ns.back(), 1'004'000);
+  }
+}
+
 TEST_F(LanFault, PolicerHoldsBabbleToTheContractAndRejectsAForeignClass) {
   network.flows[0].max_frame_bytes = 125;
   network.flows[0].burst_bytes = 250;
