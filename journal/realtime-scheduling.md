@@ -1,0 +1,58 @@
+# Keeping a 1 ms cycle on a general-purpose host
+
+The target is 99.9% fresh bridge cycles at speed 1, with no two misses in a row that no stall explains, for as many
+units as possible. Figures are from `benchmarks/realtime_freshness.py` on virtual machines with 32 vCPUs. "Quiet" ran
+nothing else. "Loaded" had a load average of 30 to 80, so its figures show only large effects.
+
+## Running steps early
+
+A timer wakes a real-time process about 30 µs late at the median and 100 µs at p99. A bridge has 50 µs from its latch
+instant to its firing, so waking at the latch instant was not tried. Commands arrive some 90 µs after they are
+published, not 400, so a step runs once its inputs are in and keeps its nominal instants. That also keeps the checker
+unchanged: every run is an execution in plant time with extra delay, loss and skipped cycles.
+
+Bridges first woke 200 µs early and, if commands were missing, once more. They now wake 250 µs early and then every
+50 µs. That change was not measured by itself.
+
+## Keeping CPUs from halting
+
+A thread at `SCHED_IDLE` spins on the plant's CPUs. Quiet, alternating runs:
+
+| | Fresh, 1 unit, 5 s | Stalls | Fresh, 4 units, 3 s |
+|---|---|---|---|
+| Without | 99.883, 99.988, 99.933% | 1,264, 306, 560 | 99.08, 99.78, 99.18% |
+| With | 99.985, 99.985, 99.995% | 136, 103, 85 | 99.78, 99.45, 99.66% |
+
+It nearly doubled the benchmark's CPU time (237 to 458 s). A saturated LAN showed stalls of about 50 ms, which matches
+the share that Linux reserves for starved ordinary threads, so the LANs' CPUs have no spinner.
+
+## The LAN process
+
+The estimate was 70 µs for each unit and cycle, so that one thread would serve 10 units. It was about 195 µs, 74% of it
+in `sendmmsg`.
+
+| Design | 8 units, speed 1 | 40 units, speed 0.2 |
+|---|---|---|
+| One thread (quiet) | 52.8, 8.6, 14.7% | 0.02, 0.44, 0.09% |
+| Four threads share the emulator and send in parallel (loaded) | 98.7, 99.1% | 89.0% |
+| A queue for each receiver, control frames first (loaded) | 99.77% | 99.98% |
+
+With the second design, misses came every 25 cycles and the threads spent most of their time waiting for the lock: a
+burst of frames to many nodes overflowed the batch, which was then sent under the lock, ahead of control frames.
+
+Five threads, which leave the nodes two CPUs fewer, were worse than four with 10 units (loaded, alternating): 96.6, 97.2
+and 94.8% against 99.8, 99.5 and 98.8%.
+
+## Assigning nodes to CPUs
+
+With nodes assigned in turn by id, the sensors, controllers and bridges of different units woke together on one CPU; some
+were 190 to 230 µs late at the median. They are now assigned in the order of their wake-up times. Quiet, on different
+machines:
+
+| Order | 8 units, 60 s | Lateness p99 | 40 units, speed 0.2 | 40 units, speed 0.25 |
+|---|---|---|---|---|
+| Id | 98.01% | 401 µs | 99.80% (3 s) | 99.94% (3 s) |
+| Wake-up time | 99.96% | 68 µs | 99.9995% (7 s) | 99.93% (8 s) |
+
+Loaded and alternating, p99 was 369, 295 and 541 µs against 104, 115 and 100 µs. With the order by id, 10 units reached
+70.8%, 12 units 26.3%, and 40 units at speed 0.3 reached 90.3%.
