@@ -166,6 +166,18 @@ def test_outside_signals_become_events_and_foreign_datagrams_are_counted():
     assert 0 < find_event(report, "crash", "u01.c2")["start_us"] - float(last_row["time_us"]) < 1
 
 
+def test_plant_recovers_from_a_stop_of_the_physics():
+    write_scenario(f"duration_ms = 500\n{HEADER}{MARKER_EVENT}")
+    with start_realtime(0.1) as launcher:
+        physics = wait_for_marker("run")["physics"]
+        os.kill(physics, signal.SIGSTOP)
+        time.sleep(1)
+        os.kill(physics, signal.SIGCONT)
+        report = wait_for_safe_report(launcher)
+    assert report["verdict"] == "fail" and report["metrics"]["max_miss_run"] > 90
+    assert list_fresh_times_us("u01.b1")[-1] > 400_000
+
+
 def test_plant_runs_while_the_launcher_is_stopped():
     write_scenario(f"duration_ms = 300\n{HEADER}{MARKER_EVENT}")
     with start_realtime(0.1) as launcher:

@@ -5,7 +5,7 @@
 namespace peerex {
 namespace {
 
-/// If the physics falls further behind, firings are overwritten and count as missed.
+/// If the physics falls further behind, the gate timers cannot be armed.
 constexpr std::int64_t kBufferedStepCount = 64;
 
 /// A sequence lock with one writer, whose version is the step. All-zero bytes are an empty register.
@@ -31,11 +31,22 @@ class alignas(64) StepRegister {
   Value value_;
 };
 
+/// The bridge claims a step after it has validated the firing, and the physics after it has found none. The first
+/// claim decides, so both agree on whether the bridge fired.
+struct GateTimer {
+  StepRegister<Timed<Firing>> firing;
+  std::atomic<std::int64_t> claimed_version;
+
+  [[nodiscard]] bool claim_step(std::int64_t step) {
+    return claimed_version.exchange(step - kNoCycle) < step - kNoCycle;
+  }
+};
+
 }  // namespace
 
 struct MachineInterface::UnitRegisters {
   StepRegister<UnitSnapshot> snapshot;
-  std::array<StepRegister<Timed<Firing>>, kMaxBridgesPerUnit> firings;
+  std::array<GateTimer, kMaxBridgesPerUnit> gates;
 };
 
 MachineInterface::MachineInterface(const PlantConfig& plant, const PlantClock& clock)
@@ -51,14 +62,14 @@ void MachineInterface::publish_snapshots(std::int64_t step, std::span<const Unit
     snapshot.write_value(snapshots[unit]);
     snapshot.validate_value(step);
   }
-  FutexWord& publication_count = *publication_count_.get_pointer<FutexWord>();
-  ++publication_count;
-  wake_futex(publication_count);
+  progress_.published_step = step;
+  ++progress_.publication_count;
+  wake_futex(progress_.publication_count);
 }
 
 std::optional<UnitSnapshot> MachineInterface::read_snapshot(UnitId unit, TimeNs time_ns, TimeNs timeout_ns) const {
   const std::int64_t step = floor_div(time_ns - get_unit_phase_ns(plant_, unit) + tolerance_ns_, cycle_ns_);
-  const FutexWord& publication_count = *publication_count_.get_pointer<FutexWord>();
+  const FutexWord& publication_count = progress_.publication_count;
   while (true) {
     const std::uint32_t count = publication_count;
     if (const auto snapshot = get_registers(unit, step).snapshot.read_value(step)) return snapshot;
@@ -68,16 +79,21 @@ std::optional<UnitSnapshot> MachineInterface::read_snapshot(UnitId unit, TimeNs 
   }
 }
 
-void MachineInterface::arm_gate_timer(UnitId unit, int bridge_index, TimeNs time_ns, const Firing& firing) const {
+bool MachineInterface::arm_gate_timer(UnitId unit, int bridge_index, TimeNs time_ns, const Firing& firing) const {
   const std::int64_t step = ceil_div(time_ns - get_unit_phase_ns(plant_, unit) - tolerance_ns_, cycle_ns_);
-  auto& gate = get_registers(unit, step).firings[bridge_index];
-  gate.write_value({time_ns, firing});
+  if (step >= progress_.published_step + kBufferedStepCount) return false;
+  GateTimer& gate = get_registers(unit, step).gates[bridge_index];
+  gate.firing.write_value({time_ns, firing});
   // The clock is read after the write, so a valid register was written in time. It is valid for this step only.
-  if (clock_.get_time_ns() < time_ns) gate.validate_value(step);
+  if (clock_.get_time_ns() >= time_ns) return false;
+  gate.firing.validate_value(step);
+  return gate.claim_step(step);
 }
 
 std::optional<Timed<Firing>> MachineInterface::read_firing(UnitId unit, int bridge_index, std::int64_t step) const {
-  return get_registers(unit, step).firings[bridge_index].read_value(step);
+  GateTimer& gate = get_registers(unit, step).gates[bridge_index];
+  if (const auto firing = gate.firing.read_value(step)) return firing;
+  return gate.claim_step(step) ? std::nullopt : gate.firing.read_value(step);
 }
 
 MachineInterface::UnitRegisters& MachineInterface::get_registers(UnitId unit, std::int64_t step) const {

@@ -20,12 +20,17 @@ class MachineInterface {
   [[nodiscard]] std::optional<UnitSnapshot> read_snapshot(UnitId unit, TimeNs time_ns, TimeNs timeout_ns) const;
 
   /// The timer fires only if `firing` is in its register before `time_ns`, however long the caller is delayed.
-  void arm_gate_timer(UnitId unit, int bridge_index, TimeNs time_ns, const Firing& firing) const;
-  /// Returns the firing that takes effect at `step`.
+  /// Returns whether it fires.
+  [[nodiscard]] bool arm_gate_timer(UnitId unit, int bridge_index, TimeNs time_ns, const Firing& firing) const;
+  /// Returns the firing that takes effect at `step`. If there is none, the timer can no longer be armed for that step.
   [[nodiscard]] std::optional<Timed<Firing>> read_firing(UnitId unit, int bridge_index, std::int64_t step) const;
 
  private:
   struct UnitRegisters;
+  struct Progress {
+    FutexWord publication_count;
+    std::atomic<std::int64_t> published_step;
+  };
 
   [[nodiscard]] UnitRegisters& get_registers(UnitId unit, std::int64_t step) const;
 
@@ -35,7 +40,8 @@ class MachineInterface {
   /// A node whose clock is within this of true time acts on the nominal step.
   TimeNs tolerance_ns_;
   SharedMemory registers_;
-  SharedMemory publication_count_{sizeof(FutexWord)};
+  SharedMemory progress_memory_{sizeof(Progress)};
+  Progress& progress_ = *progress_memory_.get_pointer<Progress>();
 };
 
 }  // namespace peerex

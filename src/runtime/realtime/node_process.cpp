@@ -173,7 +173,8 @@ class NodeProcess {
     const TimeNs finish_ns = std::max(clock_.get_time_ns(), release_ns);
     const TimeNs publish_ns = finish_ns + condition_.output_delay_ns;
     commit_evidence(publish_ns, cpu_time_ns);
-    if (output_.firing) context_.machines.arm_gate_timer(unit_, role_index_, release_ns, *output_.firing);
+    input.is_firing_cancelled =
+        output_.firing && !context_.machines.arm_gate_timer(unit_, role_index_, release_ns, *output_.firing);
     publish_frames(publish_ns, finish_ns > release_ns + context_.cycle_ns);
     consume_frames();
   }

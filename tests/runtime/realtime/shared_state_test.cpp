@@ -42,12 +42,18 @@ class MachineInterfaceTest : public testing::Test {
 };
 
 TEST_F(MachineInterfaceTest, GateTimerFiresOnlyAtAnInstantForWhichItWasArmedInTime) {
-  machines_.arm_gate_timer(0, 0, 0, {.command = 0.25});
-  machines_.arm_gate_timer(0, 1, kMillisecond, {.command = 0.5});
+  EXPECT_FALSE(machines_.arm_gate_timer(0, 0, 0, {}));
+  EXPECT_TRUE(machines_.arm_gate_timer(0, 1, kMillisecond, {}));
   for (std::int64_t step = -200; step < 200; ++step) {
     EXPECT_FALSE(machines_.read_firing(0, 0, step));
     EXPECT_EQ(machines_.read_firing(0, 1, step).has_value(), step == 1);
   }
+}
+
+TEST_F(MachineInterfaceTest, GateTimerReportsAFiringThatThePhysicsCannotApply) {
+  EXPECT_FALSE(machines_.read_firing(0, 0, 1));
+  EXPECT_FALSE(machines_.arm_gate_timer(0, 0, kMillisecond, {}));
+  EXPECT_FALSE(machines_.arm_gate_timer(0, 0, 1000 * kMillisecond, {}));
 }
 
 TEST_F(MachineInterfaceTest, ConverterNeverReturnsTheSnapshotOfAnotherCycle) {
