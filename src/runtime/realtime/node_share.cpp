@@ -109,6 +109,7 @@ void serve_realtime_nodes(const Scenario& scenario, const RunOptions& options, H
 }
 
 void validate_realtime_placement(const Placement& placement, const Layout& layout) {
+  if (placement.station_hosts.size() > 1) throw InputError("--runtime realtime requires plant.station_count = 1");
   for (int node = 0; node < layout.get_node_count(); ++node) {
     const NodeRole role = layout.get_role(node);
     const HostId host = get_process_host(placement, node);
