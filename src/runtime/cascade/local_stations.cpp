@@ -14,6 +14,7 @@ namespace peerex {
 namespace {
 
 constexpr int kPollTimeoutMs = 10;
+constexpr int kMinCpuCountForIdleCpu = 8;
 /// A packet from a simulator is StationOutput::is_final in one byte, and the payload. A longer one is truncated.
 constexpr std::size_t kMaxOutputSize = 2048;
 
@@ -129,10 +130,15 @@ LocalStations::LocalStations(const Scenario& cascade, const std::vector<int>& st
     return;
   }
 
+  // Traffic between hosts that finds no idle core preempts a worker, and so stalls the station
+  // (journal/cascade-speed.md).
+  const auto cpu_count = static_cast<int>(get_allowed_cpus().size());
+  const int idle_cpu_count = network != nullptr && cpu_count >= kMinCpuCountForIdleCpu ? 1 : 0;
+  const int job_count = std::min(options.job_count, cpu_count - idle_cpu_count);
   supervision.run_child = [&](std::size_t index, std::uint64_t /*argument*/) {
     restrict_cpus(index, stations.size());
     RunOptions share = options;
-    share.job_count = std::max(options.job_count / static_cast<int>(stations.size()), 1);
+    share.job_count = std::max(job_count / static_cast<int>(stations.size()), 1);
     create_run(index).run_station(share, nullptr);
     // The supervisor counts an exit as a failure.
     while (true) pause();
