@@ -45,7 +45,7 @@ void add_name_prefixes(const std::string& prefix, Json& json) {
 
 /// Joins lists, adds counts, and keeps the worst verdict and the highest of any other number.
 void merge_value(std::string_view key, const Json& part, Json& total) {
-  if (total.is_null() || total == "") {
+  if (total.is_null() || (total.is_string() && total.get<std::string>().empty())) {
     total = part;
   } else if (part.is_object()) {
     for (const auto& [member_key, member] : part.items()) merge_value(member_key, member, total[member_key]);
