@@ -74,7 +74,7 @@ Event ScheduleBuilder::draw_node_fault(NodeId node, TimeNs start_ns, EventType t
       break;
     case kBabble:
       event.traffic_class = random.draw_enumerator<TrafficClass>();
-      event.rate_mbit_s = random.draw_magnitude(1, 1000);
+      event.rate_mbit_s = random.draw_magnitude(1, 3000);
       break;
     case kClockError:
       if (random.draw_boolean(0.8)) event.offset_us = draw_signed_magnitude(random, 10, random.draw_choice({5e3, 1e8}));
