@@ -1,0 +1,1 @@
+"""An independent check of the eight promises. It uses only the program's documented interfaces."""

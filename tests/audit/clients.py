@@ -1,0 +1,123 @@
+"""HTTP and Modbus clients that send setpoints and record every attempt."""
+
+import contextlib
+import itertools
+import json
+import math
+import random
+import socket
+import struct
+import threading
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+
+from .evidence import GATEWAYS
+from .plant import TRANSPORT_ERRORS, Plant
+from .setpoint_promise import Attempt
+
+CLIENT_COUNT = 20
+MODBUS_CLIENT_COUNT = 6
+RATE_PER_S = 200
+ZIPF_EXPONENT = 1.1
+REPLY_TIMEOUT_S = 3
+MAX_ATTEMPT_COUNT = 4
+VALUE_COUNT = 65536
+HTTP_RESULTS = {200: "acknowledged", 400: "refused", 409: "refused", 422: "refused", 503: "refused", 504: "unknown"}
+MODBUS_RESULTS = {3: "refused", 6: "refused", 11: "unknown"}
+
+
+def send_http(plant: Plant, attempt: Attempt) -> Attempt:
+    body = {"value_pu": attempt.value_pu, "request_id": attempt.request_id}
+    status, text = plant.send_request(GATEWAYS.index(attempt.gateway), f"units/{attempt.unit}/setpoint", body,
+                                      REPLY_TIMEOUT_S)
+    reply = json.loads(text)
+    if status not in HTTP_RESULTS or reply.get("result", "refused") != HTTP_RESULTS[status]:
+        raise ValueError(f"undocumented reply to {attempt}: status {status}, body {reply}")
+    if status == 200:
+        attempt = replace(attempt, version=int(reply["version"]), replied_us=1000 * reply["plant_ms"])
+    return replace(attempt, result=HTTP_RESULTS[status], reason=reply.get("reason", ""))
+
+
+def send_modbus(plant: Plant, attempt: Attempt) -> Attempt:
+    """Writes holding registers 0 and 1 with function 16."""
+    address = ("127.0.0.1", plant.modbus_ports[GATEWAYS.index(attempt.gateway)])
+    request = struct.pack(">HHHBBHHBf", 1, 0, 11, int(attempt.unit[1:]), 16, 0, 2, 4, attempt.value_pu)
+    with socket.create_connection(address, REPLY_TIMEOUT_S) as connection, connection.makefile("rb") as stream:
+        connection.sendall(request)
+        reply = stream.read(int.from_bytes(stream.read(6)[4:], "big"))
+    if not reply:
+        raise ConnectionResetError("the gateway closed the connection")
+    if reply == request[6:12]:
+        return replace(attempt, result="acknowledged")
+    if reply[1] != 0x90 or reply[2] not in MODBUS_RESULTS:
+        raise ValueError(f"undocumented reply to {attempt}: {reply.hex()}")
+    return replace(attempt, result=MODBUS_RESULTS[reply[2]], reason=f"exception {reply[2]}")
+
+
+class Clients:
+    """The clients of one plant directory, over all of its runs."""
+
+    def __init__(self, units: list[str], seed: int) -> None:
+        self.units = units
+        self.weights = [1 / (rank + 1) ** ZIPF_EXPONENT for rank in range(len(units))]
+        self.generators = [random.Random(f"{seed}/{index}") for index in range(CLIENT_COUNT)]
+        self.request_numbers = itertools.count(1)
+        self.attempts: list[Attempt] = []
+
+    def create_request(self, generator: random.Random) -> Attempt:
+        """Each valid value is unique, exact in single precision, and within 0.4% of 1 pu but not 1."""
+        number = next(self.request_numbers)
+        if number >= VALUE_COUNT:
+            raise OverflowError(f"the workload has only {VALUE_COUNT} distinct values")
+        value_pu = 1 + ((number * 40503 + VALUE_COUNT // 2) % VALUE_COUNT - VALUE_COUNT // 2) / 2**23
+        if generator.random() < 0.05:
+            value_pu = generator.choice([math.nan, math.inf, -1.0, 0.0, 0.8999, 1.1001, 1e30])
+        unit = generator.choices(self.units, self.weights)[0]
+        return Attempt(f"audit-{number}", unit, value_pu, generator.choice(GATEWAYS), 0, 0, "unknown")
+
+    def send_attempt(self, plant: Plant, request: Attempt, uses_modbus: bool) -> str:
+        attempt = replace(request, sent_time=time.monotonic())
+        try:
+            attempt = (send_modbus if uses_modbus else send_http)(plant, attempt)
+        except TRANSPORT_ERRORS as error:
+            attempt = replace(attempt, result="no_reply", reason=type(error).__name__)
+        self.attempts.append(replace(attempt, replied_time=time.monotonic()))
+        return attempt.result
+
+    def send_with_retries(self, plant: Plant, request: Attempt, generator: random.Random) -> None:
+        """Retries through the other gateway after `unknown` or no reply, and sometimes after an acknowledgement."""
+        for _ in range(MAX_ATTEMPT_COUNT):
+            result = self.send_attempt(plant, request, uses_modbus=False)
+            request = replace(request, gateway=GATEWAYS[1 - GATEWAYS.index(request.gateway)])
+            if result == "refused" or (result == "acknowledged" and generator.random() > 0.1):
+                break
+        if result == "acknowledged" and generator.random() < 0.05:
+            conflict = replace(request, value_pu=self.create_request(generator).value_pu)
+            self.send_attempt(plant, conflict, uses_modbus=False)
+
+    def run_client(self, plant: Plant, client_index: int, stop_event: threading.Event) -> None:
+        generator = self.generators[client_index]
+        due_ms = plant.time_ms
+        while not stop_event.wait(0.005):
+            if plant.time_ms >= due_ms:
+                due_ms += 1000 * generator.expovariate(RATE_PER_S / CLIENT_COUNT)
+                if client_index < MODBUS_CLIENT_COUNT:
+                    self.send_attempt(plant, self.create_request(generator), uses_modbus=True)
+                else:
+                    self.send_with_retries(plant, self.create_request(generator), generator)
+
+    @contextlib.contextmanager
+    def generate_load(self, plant: Plant) -> Iterator[None]:
+        """Runs the clients against one run of the plant, paced by plant time."""
+        self.attempts = [replace(attempt, is_from_earlier_run=True) for attempt in self.attempts]
+        stop_event = threading.Event()
+        with ThreadPoolExecutor(CLIENT_COUNT) as executor:
+            futures = [executor.submit(self.run_client, plant, index, stop_event) for index in range(CLIENT_COUNT)]
+            try:
+                yield
+            finally:
+                stop_event.set()
+        for future in futures:
+            future.result()

@@ -1,0 +1,88 @@
+"""The records promise: every trigger has an outcome for each sensor, and complete files show the true voltage."""
+
+import math
+from collections.abc import Iterator
+
+from .comtrade import MISSING_VALUE, read_record
+from .evidence import ARCHIVES, CYCLE_US, Row, UnitHistory, is_active, list_nodes
+from .premise import Premise, Violation, group_consecutive
+
+HOLD_OFF_US = 100 * CYCLE_US
+TRIGGERING_VOLTAGE_PU = 0.75
+WAVEFORM_TOLERANCE_PU = 0.01
+# More than three times the transfer time of the reference plant's whole dump.
+TRANSFER_TIMEOUT_US = 10e6
+
+
+def find_file_error(unit: UnitHistory, row: Row, voltages: dict[int, float]) -> str:
+    """Returns what is wrong with the files of a complete record, or an empty string."""
+    run, recorder = unit.run, unit.run.settings["recorder"]
+    path = run.directory / row["path"]
+    try:
+        record = read_record(path)
+        copies = [copy for name in ARCHIVES if (copy := run.directory / f"nodes/{name}/records" / path.name).exists()]
+        if len({(copy.read_bytes(), copy.with_suffix(".dat").read_bytes()) for copy in copies}) != 1:
+            return "the archives' copies differ"
+    except (OSError, ValueError) as error:
+        return str(error)
+    origin_us = run.settings["timing"]["first_cycle"] * CYCLE_US
+    start_us, trigger_us = record.start_us - origin_us, float(row["trigger_us"])
+    period_us = 1e6 / recorder["sample_rate_hz"]
+    end_us = start_us + len(record.rows) * period_us
+    if ((record.device, len(record.rows)) != (row["node"], int(row["sample_count"]))
+            or record.sample_rate_hz != recorder["sample_rate_hz"]
+            or abs(record.trigger_us - origin_us - trigger_us) > 1
+            or start_us > max(unit.phase_us, trigger_us - 1000 * recorder["pre_trigger_ms"]) + period_us + 1
+            or end_us < trigger_us + 1000 * recorder["post_trigger_ms"] - 1):
+        return f"{record.device} has {len(record.rows)} samples from {start_us} us, trigger {record.trigger_us} us"
+    if is_active(run.select_events(row["node"], "sensor_fault", "clock_error"), start_us, end_us):
+        return ""
+    if any(MISSING_VALUE in sample for sample in record.rows):
+        return "a value is marked as missing"
+    # The stride is less than the samples in one cycle, so each cycle and each chunk is compared.
+    for index in range(0, len(record.rows), 11):
+        cycle = int((start_us + index * period_us - unit.phase_us) // CYCLE_US)
+        if cycle in voltages and cycle + 1 in voltages:
+            magnitude = math.sqrt(1 / 3) * math.hypot(*(record.get_value(name, index) for name in ("Va", "Vb", "Vc")))
+            low, high = sorted((voltages[cycle], voltages[cycle + 1]))
+            if not low - WAVEFORM_TOLERANCE_PU <= magnitude <= high + WAVEFORM_TOLERANCE_PU:
+                return f"sample {index} has magnitude {magnitude} pu; the machine had {low} to {high} pu"
+    return ""
+
+
+def check_triggers(unit: UnitHistory, premise: Premise, rows: list[Row],
+                   voltages: dict[int, float]) -> Iterator[Violation]:
+    sensors = list_nodes(unit.name, "s")
+    triggers_us = {float(row["trigger_us"]) for row in rows}
+    dips = group_consecutive(cycle for cycle, voltage in voltages.items() if voltage < TRIGGERING_VOLTAGE_PU)
+    causes_us = [unit.get_time_us(dip.start) for dip in dips if abs(voltages.get(dip.start - 2, 0) - 1) < 0.05]
+    causes_us += [event.start_us for event in unit.run.select_events(unit.name, "trigger_record")]
+    for cause_us in causes_us:
+        if (cause_us + HOLD_OFF_US < unit.run.duration_us
+                and not premise.get_conditions(cause_us, cause_us + HOLD_OFF_US).healthy_nodes.isdisjoint(sensors)
+                and not any(abs(time_us - cause_us) <= HOLD_OFF_US + CYCLE_US for time_us in triggers_us)):
+            yield Violation("records", "no_trigger", unit.name, cause_us, "no record has a trigger at this time")
+    for trigger_us in triggers_us:
+        for sensor in set(sensors) - {row["node"] for row in rows if float(row["trigger_us"]) == trigger_us}:
+            yield Violation("records", "no_outcome", sensor, trigger_us, "the table has no row for this sensor")
+
+
+def check_records(unit: UnitHistory, premise: Premise) -> Iterator[Violation]:
+    run = unit.run
+    rows = [row for row in run.records if row["node"] in list_nodes(unit.name, "s")]
+    voltages = {unit.get_cycle(row): float(row["voltage_pu"]) for row in unit.machines}
+    yield from check_triggers(unit, premise, rows, voltages)
+    for row in rows:
+        trigger_us = float(row["trigger_us"])
+        if row["state"] == "complete":
+            if error := find_file_error(unit, row, voltages):
+                yield Violation("records", "false_complete", row["node"], trigger_us, f"{row['path']}: {error}")
+        elif row["state"] == "lost":
+            conditions = premise.get_conditions(trigger_us - 1000 * run.settings["recorder"]["pre_trigger_ms"],
+                                                float(row["ended_us"]))
+            is_fault_free = all(conditions.healthy_nodes.issuperset((row["node"], archive))
+                                and conditions.are_connected(row["node"], archive) for archive in ARCHIVES)
+            if not row["reason"] or (is_fault_free and row["reason"] != "spool_full"):
+                yield Violation("records", "unexplained_loss", row["node"], trigger_us, str(row))
+        elif trigger_us + TRANSFER_TIMEOUT_US < run.duration_us:
+            yield Violation("records", "no_outcome", row["node"], trigger_us, str(row))

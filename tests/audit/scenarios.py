@@ -1,0 +1,58 @@
+"""Seeded scenarios whose faults follow each other within a few cycles, which a live workload cannot time."""
+
+import json
+import random
+from pathlib import Path
+from typing import Any
+
+from .evidence import ARCHIVES, GATEWAYS, list_nodes, run_program
+
+SHORT_RECORDS = ["recorder.pre_trigger_ms=100", "recorder.post_trigger_ms=300"]
+NODE_FAULTS: list[dict[str, Any]] = [
+    {"type": "crash"}, {"type": "pause"}, {"type": "slow", "delay_us": 700}, {"type": "slow", "delay_us": 4000},
+    *({"type": "isolate", "direction": direction} for direction in ("both", "in", "out")),
+    *({"type": "isolate", "from": nodes} for nodes in ("u*.c?", "u*.b?", "u*.s[1-4]", "gateway?")),
+    *({"type": "babble", "traffic_class": name, "rate_mbit_s": 900} for name in ("control", "setpoint", "record")),
+    *({"type": "clock_error", "offset_us": offset_us} for offset_us in (-200000, -1500, 300, 2000, 200000)),
+    *({"type": "disk_fault", "mode": mode} for mode in ("full", "sync_error")),
+    {"type": "disk_fault", "mode": "slow", "delay_us": 60000},
+]
+LAN_FAULTS: list[tuple[str, dict[str, Any]]] = [
+    ("{}.room", {"type": "switch_reboot"}), ("{}.rack[12]", {"type": "switch_reboot"}),
+    ("{}.hall/up", {"type": "link_down", "direction": "in"}), ("u01.*/{}", {"type": "link_down", "direction": "out"}),
+    ("{}.*/up", {"type": "link_noise", "loss_ratio": 0.3, "corrupt_ratio": 0.1}),
+    ("{}.*/up", {"type": "link_noise", "duplicate_ratio": 0.5, "duplicate_delay_us": 30000}),
+]
+
+
+def run_scenario(directory: Path, events: list[dict[str, Any]], settings: list[str], *options: object) -> Any:
+    """Runs the events, by default in one process, and returns the report. Each setting is `section.key=value`."""
+    tables = ["[[event]]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in event.items())
+              for event in events]
+    path = directory.with_suffix(".toml")
+    path.write_text("\n".join([*settings, *tables]))
+    run_program("run", path, "--output", directory, "--jobs", 1, *(options or ("--runtime", "inprocess")),
+                allowed_statuses=(0, 1))
+    return json.loads((directory / "report.json").read_text())
+
+
+def run_random_scenario(directory: Path, seed: int) -> None:
+    """With an even seed the faults hit one node of each role and one LAN; with an odd seed, any. One disk is lost."""
+    generator = random.Random(seed)
+    groups = [*(list_nodes("u01", role) for role in "csb"), GATEWAYS, ARCHIVES, ["a", "b"]]
+    controllers, sensors, *others, lans = (group if seed % 2 else [generator.choice(group)] for group in groups)
+    faults: list[dict[str, Any]] = [
+        {"type": "crash", "target": generator.choice(controllers), "disk": generator.choice(["old", "empty"])},
+        {"type": "wrong_output", "target": generator.choice(controllers), "value_pu": generator.choice([-0.8, 1])},
+        {"type": "sensor_fault", "target": generator.choice(sensors), "mode": generator.choice(["frozen", "nan"])}]
+    for group in generator.choices([controllers, sensors, *others], [6, 2, 2, 1, 1], k=20):
+        faults.append(generator.choice(NODE_FAULTS)
+                      | {"target": generator.sample(group, generator.choice([1, 1, 1, len(group)]))})
+    for pattern, fault in generator.choices(LAN_FAULTS, k=5):
+        faults.append(fault | {"target": pattern.format(generator.choice(lans))})
+    events = [fault | {"at_ms": round(generator.uniform(150, 700), 2),
+                       "duration_ms": round(0.3 * 1000 ** generator.random(), 2)} for fault in faults]
+    events.append({"type": "grid_fault", "at_ms": 200, "duration_ms": 100, "reactance_pu": 0.1})
+    run_scenario(directory, events, ["duration_ms=2500", f"seed={seed}", "plant.unit_count=2", *SHORT_RECORDS,
+                                     "operators.client_count=20", "operators.rate_per_s=200",
+                                     "operators.zipf_exponent=1.1"])

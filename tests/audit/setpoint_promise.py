@@ -1,0 +1,172 @@
+"""The setpoint promise, judged from the history and from what real clients sent and received."""
+
+import bisect
+import itertools
+import math
+import struct
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass, replace
+
+from .evidence import CYCLE_US, Row, UnitHistory, list_nodes
+from .premise import Premise, Violation
+
+APPLY_LIMIT_US = 5 * CYCLE_US
+REPLY_TIMEOUT_US = 200 * CYCLE_US
+
+
+@dataclass(frozen=True)
+class Attempt:
+    """One transmission of a request. Clients record sent_time and replied_time on the host's monotonic clock."""
+
+    request_id: str
+    unit: str
+    value_pu: float
+    gateway: str
+    sent_time: float
+    replied_time: float
+    result: str
+    reason: str = ""
+    version: int | None = None
+    replied_us: float | None = None
+    is_from_earlier_run: bool = False
+
+
+def encode_value(value: float | str) -> bytes:
+    """Returns the value in single precision, which is what Modbus carries."""
+    return struct.pack(">f", float(value) if abs(float(value)) < 1e38 else math.nan)
+
+
+def parse_attempt(row: Row) -> Attempt:
+    replied_us = float(row["replied_us"] or math.inf)
+    return Attempt(row["request_id"], row["unit"], float(row["value_pu"] or math.nan), row["gateway"],
+                   float(row["sent_us"]), replied_us, row["result"], row["reason"],
+                   int(row["version"]) if row["result"] == "acknowledged" else None, replied_us)
+
+
+def create_violation(clause: str, attempt: Attempt, detail: object = "") -> Violation:
+    return Violation("setpoint", clause, attempt.unit, attempt.replied_us or 0, f"{attempt} {detail}")
+
+
+def group_requests(attempts: list[Attempt]) -> list[list[Attempt]]:
+    """Groups retries with their first attempt. Both levels are in the order of sending."""
+    requests = defaultdict(list)
+    for attempt in sorted(attempts, key=lambda attempt: attempt.sent_time):
+        requests[attempt.request_id, encode_value(attempt.value_pu)].append(attempt)
+    return list(requests.values())
+
+
+class RunningMaximum:
+    def __init__(self, versions_by_time: list[tuple[float, int]]) -> None:
+        entries = sorted([(-math.inf, -1), *versions_by_time])
+        self.times = [time for time, _ in entries]
+        self.maxima: list[int] = list(itertools.accumulate((version for _, version in entries), max))
+
+    def get_version_before(self, time: float) -> int:
+        return self.maxima[bisect.bisect_left(self.times, time) - 1]
+
+
+def is_valid_value(unit: UnitHistory, value_pu: float) -> bool:
+    regulator = unit.run.settings["regulator"]
+    return bool(regulator["setpoint_min_pu"] <= value_pu <= regulator["setpoint_max_pu"])
+
+
+def check_replies(unit: UnitHistory, attempts: list[Attempt]) -> Iterator[Violation]:
+    """Checks that the replies are those of one register whose versions follow real-time order."""
+    acknowledged = RunningMaximum([(item.replied_time, item.version) for item in attempts if item.version is not None])
+    for request in group_requests(attempts):
+        first = request[0]
+        versions = {attempt.version for attempt in request if attempt.version is not None}
+        if len(versions) > 1:
+            yield create_violation("retry_changed_version", first, versions)
+        if versions and min(versions) <= acknowledged.get_version_before(first.sent_time):
+            yield create_violation("version_not_newer", first, versions)
+        if not is_valid_value(unit, first.value_pu):
+            if any(attempt.result == "acknowledged" for attempt in request):
+                yield create_violation("invalid_acknowledged", first)
+        else:
+            retries = itertools.dropwhile(lambda attempt: attempt.result in ("refused", "no_reply"), request)
+            yield from (create_violation("retry_refused", attempt, first) for attempt in retries
+                        if attempt.result == "refused" and (versions or attempt.reason != "request_id_conflict"))
+
+
+def check_targets(unit: UnitHistory, attempts: list[Attempt]) -> Iterator[Violation]:
+    """Checks the target of every driving controller in every cycle against the replies."""
+    required = RunningMaximum([(-math.inf if item.is_from_earlier_run else item.replied_us + APPLY_LIMIT_US,
+                                item.version) for item in attempts if item.version and item.replied_us is not None])
+    allowed_values = {encode_value(last.value_pu) for *_, last in group_requests(attempts)
+                      if last.result != "refused" and is_valid_value(unit, last.value_pu)}
+    values = {item.version: encode_value(item.value_pu) for item in attempts if item.version is not None}
+    for node in list_nodes(unit.name, "c"):
+        previous_cycle, previous_version = -math.inf, 0
+        for row in unit.node_rows[node]:
+            if row["state"] == "driving":
+                time_us, cycle = float(row["time_us"]), int(row["cycle"])
+                version, value = int(row["setpoint_version"]), encode_value(row["setpoint_pu"])
+                clauses = {"older_than_acknowledged": version < required.get_version_before(time_us),
+                           "version_decreased": cycle == previous_cycle + 1 and version < previous_version,
+                           "refused_or_unrequested": version != 0 and value not in allowed_values,
+                           "wrong_value": values.setdefault(version, value) != value}
+                yield from (Violation("setpoint", name, node, time_us, str(row)) for name in clauses if clauses[name])
+                previous_cycle, previous_version = cycle, version
+
+
+def check_progress(unit: UnitHistory, premise: Premise, attempts: list[Attempt]) -> Iterator[Violation]:
+    values_by_id = defaultdict(set)
+    for attempt in attempts:
+        values_by_id[attempt.request_id].add(encode_value(attempt.value_pu))
+    for attempt in attempts:
+        end_us = min(attempt.replied_time, attempt.sent_time + REPLY_TIMEOUT_US)
+        if (attempt.result == "acknowledged" or not is_valid_value(unit, attempt.value_pu)
+                or len(values_by_id[attempt.request_id]) > 1 or end_us >= unit.run.duration_us
+                or attempt.sent_time < unit.get_time_us(unit.list_service_cycles().start)):
+            continue
+        conditions = premise.get_conditions(attempt.sent_time, end_us)
+        peer_count = sum(node in conditions.healthy_nodes and conditions.are_connected(node, attempt.gateway)
+                         for node in list_nodes(unit.name, "c"))
+        if attempt.gateway in conditions.healthy_nodes and peer_count >= 3:
+            yield replace(create_violation("not_acknowledged", attempt), must_hold=conditions.is_within_premise)
+
+
+def check_restored_value(unit: UnitHistory, attempts: list[Attempt]) -> Iterator[Violation]:
+    """Checks by value, which covers Modbus, that a restart restored no request that a later one had replaced."""
+    earlier = [attempt for attempt in attempts if attempt.is_from_earlier_run]
+    replied_times = {encode_value(unit.run.settings["generator"]["setpoint_pu"]): -math.inf}
+    last_sent_time = -math.inf
+    for request in group_requests(earlier):
+        if times := [attempt.replied_time for attempt in request if attempt.result == "acknowledged"]:
+            replied_times[encode_value(request[0].value_pu)] = min(times)
+            last_sent_time = request[0].sent_time
+    for node, rows in unit.index_commands().items():
+        if rows and replied_times.get(encode_value(rows[min(rows)]["setpoint_pu"]), math.inf) < last_sent_time:
+            yield Violation("setpoint", "lost_in_restart", node, 0, str(rows[min(rows)]))
+
+
+def list_interrupted_replies(unit: UnitHistory, recorded: list[Attempt]) -> dict[bytes, Attempt]:
+    """A gateway that stops inside a step may have answered its client without a history row. That answer binds too."""
+    versions = {encode_value(row["setpoint_pu"]): int(row["setpoint_version"])
+                for rows in unit.index_commands().values() for row in rows.values()}
+    return {encode_value(item.value_pu): replace(item, version=versions.get(encode_value(item.value_pu)),
+                                                 replied_us=event.start_us)
+            for item in recorded if item.reason == "no_reply"
+            for event in unit.run.select_events(item.gateway, "crash", "pause")
+            if 0 <= event.start_us - item.sent_time <= REPLY_TIMEOUT_US}
+
+
+def check_setpoints(unit: UnitHistory, premise: Premise, client_attempts: list[Attempt]) -> Iterator[Violation]:
+    """client_attempts is empty, or every attempt on this plant directory. Each client request has a unique value."""
+    recorded = [parse_attempt(row) for row in unit.run.setpoints if row["unit"] == unit.name]
+    yield from check_progress(unit, premise, recorded)
+    acknowledgements = list_interrupted_replies(unit, recorded)
+    acknowledgements |= {encode_value(item.value_pu): item for item in reversed(recorded) if item.version is not None}
+    attempts = [] if client_attempts else recorded
+    for attempt in (attempt for attempt in client_attempts if attempt.unit == unit.name):
+        if attempt.result == "acknowledged" and not attempt.is_from_earlier_run:
+            match = acknowledgements.get(encode_value(attempt.value_pu))
+            if match is None or len({attempt.version, match.version} - {None}) > 1:
+                yield create_violation("reply_not_in_history", attempt, match)
+            else:
+                attempt = replace(attempt, version=attempt.version or match.version, replied_us=match.replied_us)
+        attempts.append(attempt)
+    for check in (check_replies, check_targets, check_restored_value):
+        yield from check(unit, attempts)

@@ -1,0 +1,121 @@
+"""Shows that each clause of the independent checker fails when the evidence of a correct run is altered."""
+
+import pickle
+import shutil
+from dataclasses import replace
+
+import pytest
+
+from .checker import check_unit
+from .evidence import Run, UnitHistory
+from .scenarios import SHORT_RECORDS, run_scenario
+from .setpoint_promise import parse_attempt
+
+EVENTS = [
+    {"type": "setpoint", "target": "u01", "at_ms": 20, "value_pu": 1.001, "request_id": "first"},
+    {"type": "setpoint", "target": "u01", "at_ms": 60, "value_pu": 1.002, "request_id": "second"},
+    {"type": "trigger_record", "target": "u01", "at_ms": 120},
+    {"type": "isolate", "target": "u01.c2", "at_ms": 150, "duration_ms": 50},
+    {"type": "crash", "target": "u01.c3", "at_ms": 450, "duration_ms": 50},
+]
+
+
+@pytest.fixture(scope="module")
+def original_unit(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("audit") / "run"
+    run_scenario(directory, EVENTS, ["duration_ms=600", "plant.unit_count=1", *SHORT_RECORDS])
+    yield UnitHistory(Run(directory), "u01")
+    shutil.rmtree(directory)
+
+
+@pytest.fixture
+def unit(original_unit):
+    return pickle.loads(pickle.dumps(original_unit))
+
+
+def list_failed_clauses(unit, attempts=()):
+    return {f"{item.promise}.{item.clause}" for item in check_unit(unit, list(attempts)) if item.must_hold}
+
+
+def test_unaltered_evidence_passes(unit):
+    assert check_unit(unit, []) == []
+    assert check_unit(unit, list(map(parse_attempt, unit.run.setpoints))) == []
+
+
+@pytest.mark.parametrize("clause, table, cycles, changes", [
+    ("deadline.count", "deliveries", [100], {"max_latency_us": "400.1"}),
+    ("deadline.count", "deliveries", [100], {"expected_count": "67", "delivered_count": "67"}),
+    ("freshness.missed", "u01.b1", [160], {"held": "1"}),
+    ("voltage.excursion", "machines", [100], {"voltage_pu": "1.013", "twin_voltage_pu": "1.013"}),
+    ("order.hold_without_alarm", "u01.b1", [100], {"held": "1"}),
+    ("order.hold_changed_value", "u01.b1", [100], {"held": "1"}),
+    ("order.out_of_order", "u01.b1", [100], {"command_cycle": "98"}),
+    ("order.stale_sample", "u01.b1", [100], {"sample_cycle": "97"}),
+    ("order.unpublished_value", "u01.b1", [100], {"command": "0.5"}),
+    ("order.fired_late", "u01.b1", [100], {"time_us": "100005"}),
+    ("setpoint.older_than_acknowledged", "u01.c1", range(40), {"setpoint_version": "0", "setpoint_pu": "1"}),
+    ("setpoint.version_decreased", "u01.c1", [100], {"setpoint_version": "0", "setpoint_pu": "1"}),
+    ("setpoint.wrong_value", "u01.c1", [100], {"setpoint_pu": "1.001"}),
+    ("rejoin.command_while_joining", "u01.c1", [100], {"state": "joining"}),
+    ("rejoin.state_mismatch", "u01.c2", range(200, 212), {"integrator": "0.3"}),
+    ("rejoin.slow_rejoin", "u01.c2", range(200, 211), {"state": "joining", "command": ""}),
+])
+def test_altered_row_fails(unit, clause, table, cycles, changes):
+    for row in unit.node_rows.get(table) or getattr(unit, table):
+        if unit.get_cycle(row) in cycles:
+            row.update(changes)
+    assert clause in list_failed_clauses(unit)
+
+
+@pytest.mark.parametrize("receiver, latency_us, expected", [
+    ("u01.c1", "401", {"deadline.late"}), ("u01.c1", "", {"deadline.lost"}), ("u01.c2", "", set())])
+def test_delivery_failure_counts_only_between_healthy_nodes(unit, receiver, latency_us, expected):
+    unit.delivery_failures.append(dict(time_us="160050", sender="u01.s1", receiver=receiver, latency_us=latency_us))
+    assert list_failed_clauses(unit) == expected
+
+
+@pytest.mark.parametrize("clause, alter_attempts", [
+    ("refused_or_unrequested", lambda first, second: [first, replace(second, result="refused", version=None)]),
+    ("reply_not_in_history", lambda first, second: [first, second, replace(second, value_pu=1.003)]),
+    ("invalid_acknowledged", lambda first, second: [first, second, replace(second, value_pu=1.2)]),
+    ("version_not_newer", lambda first, second: [replace(first, sent_time=1e6, replied_time=2e6), second]),
+    ("retry_changed_version", lambda first, second: [first, second, replace(first, version=second.version + 1)]),
+    ("retry_refused", lambda first, second: [first, second, replace(first, sent_time=1e6, result="refused")]),
+    ("older_than_acknowledged", lambda first, second: [replace(first, is_from_earlier_run=True), second]),
+    ("lost_in_restart", lambda first, second: [replace(first, is_from_earlier_run=True, version=None), second]),
+])
+def test_altered_client_record_fails(unit, clause, alter_attempts):
+    assert f"setpoint.{clause}" in list_failed_clauses(unit, alter_attempts(*map(parse_attempt, unit.run.setpoints)))
+
+
+def test_unanswered_request_fails(unit):
+    unit.run.setpoints[1]["result"] = "unknown"
+    assert list_failed_clauses(unit) == {"setpoint.not_acknowledged"}
+
+
+def test_altered_alarms_fail(unit):
+    unit.run.alarms = [dict(time_us="100550", observer="u01.c1", subject="u01.c4", alarm="node_dead", active="1")]
+    assert list_failed_clauses(unit) == {"liveness.false_death", "liveness.undetected_death"}
+
+
+@pytest.mark.parametrize("clause, alter_rows", [
+    ("no_trigger", list.clear), ("no_outcome", list.pop),
+    ("unexplained_loss", lambda rows: rows[0].update(state="lost", reason="source_unreachable")),
+    ("false_complete", lambda rows: rows[0].update(path=rows[1]["path"])),
+])
+def test_altered_record_table_fails(unit, clause, alter_rows):
+    alter_rows(unit.run.records)
+    assert list_failed_clauses(unit) == {f"records.{clause}"}
+
+
+@pytest.mark.parametrize("archives, alter_data", [
+    ("archive?", lambda data: data[:-24]),
+    ("archive?", lambda data: data[24:48] + data[:24] + data[48:]),
+    ("archive?", lambda data: data[:8] + bytes(16) + data[24:]),
+    ("archive2", lambda data: data[:-1] + bytes([data[-1] ^ 1])),
+])
+def test_altered_record_file_fails(unit, tmp_path, archives, alter_data):
+    unit.run.directory = shutil.copytree(unit.run.directory, tmp_path / "run")
+    for path in unit.run.directory.glob(f"nodes/{archives}/records/u01_s1_*.dat"):
+        path.write_bytes(alter_data(path.read_bytes()))
+    assert list_failed_clauses(unit) == {"records.false_complete"}

@@ -1,0 +1,51 @@
+"""The short form of the independent check. `python3 -m tests.audit` runs it at any size."""
+
+import shutil
+from collections import defaultdict
+
+import pytest
+
+from .capture import read_sample_arrivals
+from .checker import audit_run, list_failures
+from .evidence import export_table
+from .scenarios import SHORT_RECORDS, run_random_scenario, run_scenario
+from .workload import Workload
+
+
+@pytest.fixture
+def run_directory(tmp_path):
+    yield tmp_path / "run"
+    shutil.rmtree(tmp_path)
+
+
+def test_promises_hold_for_real_clients(run_directory):
+    options = ["--jobs=1", *(f"--set={setting}" for setting in SHORT_RECORDS)]
+    assert Workload(run_directory, unit_count=2, round_count=3, seed=1, options=options).run_phases() == []
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_promises_hold_in_random_scenario(run_directory, seed):
+    run_random_scenario(run_directory, seed)
+    verdicts = audit_run(run_directory, [])
+    assert list_failures(verdicts) == []
+    assert seed % 2 or set(verdicts.values()) == {("pass", "pass")}
+
+
+def test_both_checkers_fail_a_slow_path(run_directory):
+    links = [f'link."u01.b3/{lan}".delay_us=600' for lan in "ab"]
+    run_scenario(run_directory, [], ["duration_ms=50", "plant.unit_count=1", *links])
+    assert audit_run(run_directory, [])["deadline"] == ("fail", "fail")
+
+
+def test_reported_latency_equals_captured_latency(run_directory):
+    sensor_execution_us, stack_delay_us = 50, 10
+    settings = ["duration_ms=600", "plant.unit_count=1", 'link."u01.s3/a".delay_us=100', *SHORT_RECORDS]
+    run_scenario(run_directory, [{"type": "trigger_record", "target": "u01", "at_ms": 150}], settings,
+                 "--capture", "u01.c2/a")
+    latencies_us = defaultdict(dict)
+    for cycle, source, time_us in read_sample_arrivals(next(run_directory.glob("captures/*.pcap"))):
+        latencies_us[cycle][source] = time_us + stack_delay_us - 1000 * cycle - sensor_execution_us
+    rows = export_table(run_directory, "deliveries")
+    for cycle in range(1, 599):
+        assert len(latencies_us[cycle]) == 6
+        assert max(latencies_us[cycle].values()) == pytest.approx(float(rows[cycle]["max_latency_a_us"]), abs=1)
