@@ -56,3 +56,10 @@ machines:
 
 Loaded and alternating, p99 was 369, 295 and 541 µs against 104, 115 and 100 µs. With the order by id, 10 units reached
 70.8%, 12 units 26.3%, and 40 units at speed 0.3 reached 90.3%.
+
+## Open
+
+The mission at speed 0.12 (loaded) breached no safety clause and had 99.61% fresh cycles. Nearly all of its 7,047
+unexplained misses were in three bursts: at the start, when LAN B delivered up to 0.5 s of wall time late, and near
+1,500 and 3,100 ms. The cause was not found. The probes see only a CPU that is taken away, not a thread that blocks in
+the kernel, for example on the page faults of a queue that grows in a burst.
