@@ -15,10 +15,6 @@ constexpr int kMaxProbesPerRound = 12;
 constexpr int kMaxReferenceAgeCycles = 4;
 constexpr int kPathPollCycles = 8;
 
-int get_lease_cycles(const Neighbour& neighbour) {
-  return neighbour.is_discovered ? neighbour.lease_cycles : kDiscoveryLeaseCycles;
-}
-
 void renew_lease(NeighbourActivity& activity, StepIndex step) {
   activity.assertion.set_step(step);
   activity.receptions.fill(activity.assertion);
@@ -81,7 +77,7 @@ StepIndex LivelinessMonitor::check_leases(StepIndex step) {
     const StepIndex age_cycles = activity.assertion.get_age_cycles(step);
     reference_age_cycles = std::min(reference_age_cycles, age_cycles);
     if (!neighbours[index].is_supervised()) continue;
-    const StepIndex lease_cycles = get_lease_cycles(neighbours[index]);
+    const StepIndex lease_cycles = neighbours[index].lease_cycles;
     shortest_lease_cycles = std::min(shortest_lease_cycles, lease_cycles);
 
     if (age_cycles >= lease_cycles - kProbingCycles) {

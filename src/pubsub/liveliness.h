@@ -5,9 +5,6 @@
 
 namespace peerex {
 
-/// A provisioned node that has never announced itself is declared dead this long after the observer's boot.
-inline constexpr int kDiscoveryLeaseCycles = 1000;
-
 /// Supervises the neighbours that have a lease and their paths on each LAN. It reports node_dead, path_down and
 /// observer_isolated, and never affects which messages a reader receives.
 class LivelinessMonitor {

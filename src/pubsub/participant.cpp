@@ -71,9 +71,11 @@ void Participant::receive_frames(std::span<const ReceivedFrame> frames) {
   if (neighbours_.get_activities()[index].incarnation == header.get_incarnation()) {
     return neighbours_.find_secondary_window(index, header.get_topic());
   }
-  if ((neighbours_.get_neighbours()[index].provisioned_topics & get_topic_bit(header.get_topic())) != 0) {
-    discovery_.request_announcement(index);
-  }
+  const Neighbour& neighbour = neighbours_.get_neighbours()[index];
+  if ((neighbour.provisioned_topics & get_topic_bit(header.get_topic())) == 0) return nullptr;
+  discovery_.request_announcement(index);
+  // Its lease runs from this node's boot, and it may be unable to hear the query.
+  if (!neighbour.is_discovered) record_reception(neighbours_.get_activities()[index], index, received.lan, true);
   return nullptr;
 }
 

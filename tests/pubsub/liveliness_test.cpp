@@ -56,9 +56,9 @@ TEST_F(LivelinessTest, NodeWithoutControlMessagesStaysAliveWithoutProbes) {
 TEST_F(LivelinessTest, NodeThatNeverAnnouncedIsDeclaredDead) {
   station.nodes[kController2].participant.reset();
   station.boot_node(kController1);
-  station.run_cycles(kDiscoveryLeaseCycles - 10);
+  station.run_cycles(10);
   EXPECT_FALSE(is_declared_dead(kController1, kController2));
-  station.run_cycles(20);
+  station.run_cycles(10);
   EXPECT_TRUE(is_declared_dead(kController1, kController2));
 }
 
