@@ -47,12 +47,12 @@ local MESSAGES = {
     { 24, "uint64", "request_key" }, { 32, "uint8", "validity", enumerate({ "none", "expired", "current" }) },
     { 33, "uint8", "heard_mask" },
   },
-  setpoint_request = { { 0, "int64", "poll_number" }, { 8, "bytes", "items" } },
+  setpoint_request = { { 0, "int64", "poll_number" }, { 8, "uint64", "contended_mask" }, { 16, "bytes", "items" } },
   setpoint_reply = {
     { 0, "uint64", "gateway_incarnation" }, { 8, "int64", "poll_number" }, { 16, "uint64", "version" },
     { 24, "uint64", "fenced_version" }, { 32, "uint64", "eviction_version" }, { 40, "bytes", "items" },
   },
-  request_table = { { 0, "uint64", "table_digest" }, { 8, "bytes", "items" } },
+  request_table = { { 0, "uint64", "table_digest" }, { 8, "uint64", "confirmed_mask" }, { 16, "bytes", "items" } },
   status = {
     { 0, "int64", "uptime_cycles" }, { 8, "uint16", "active_alarm_count" }, { 10, "uint16", "listed_alarm_count" },
     { 16, "bytes", "alarms_and_detail" },

@@ -53,7 +53,7 @@ inline constexpr TopicTable kTopicTable{{
     /* command */ {make_control_qos(1, kControlLeaseCycles), 48, 2},
     /* peer_state */ {make_control_qos(1, kControlLeaseCycles), 280, 2},
     /* witness */ {make_control_qos(kMaxBridgesPerUnit, 40), 40, 2},
-    /* setpoint_request */ {make_reliable_qos(TrafficClass::kSetpoint), 328, 4, 1.25},
+    /* setpoint_request */ {make_reliable_qos(TrafficClass::kSetpoint), 336, 4, 1.25},
     /* setpoint_reply */ {make_reliable_qos(TrafficClass::kSetpoint), 296, 16, 4},
     /* request_table */ {make_reliable_qos(TrafficClass::kSetpoint), 400, 4, 1.25},
     /* status */ {make_supervision_qos(kStatusPeriodCycles, Durability::kTransientLocal), 224, 2, 0.125},

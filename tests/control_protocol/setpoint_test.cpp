@@ -132,9 +132,29 @@ TEST(Setpoints, VersionOfAConcurrentAttemptOnOneControllerDoesNotReplaceTheAckno
                      make_event(6.9, "isolate", "gateway1", 5, "from = 'u01.c4'"),
                      make_event(6.9, "isolate", "gateway2", 5, "from = 'u01.c[123]'"),
                      make_event(6.9, "isolate", "u01.c4", 193, "direction = 'out'"), make_request(230, 1.001, "a", 2)});
+  EXPECT_TRUE(run.is_safe());
   EXPECT_THAT(run.get_results(), Each("acknowledged"));
   EXPECT_EQ(run.get_attempts().at(2).reply.version, run.get_attempts().at(0).reply.version);
   EXPECT_THAT(run.get_final_setpoints(), Each(1.001));
+}
+
+TEST(Setpoints, ConcurrentAttemptOnAnUnheardControllerDoesNotReplaceANewerRequest) {
+  for (const bool are_writes_simultaneous : {false, true}) {
+    for (const int unheard_ms : {1, 3, 5, 25, 45}) {
+      // c4 misses the writes of gateway1, so it alone has no earlier version of request a when gateway2 writes one.
+      EventList events{make_request(4.9, 1.001, "a"), make_request(4.9, 1.002, "b"), make_request(5.9, 1.001, "a", 2),
+                       make_event(6.9, "isolate", "u01.c4", 25, "from = 'gateway1'"),
+                       make_event(7.9, "isolate", "u01.c4", unheard_ms, "direction = 'out'")};
+      if (are_writes_simultaneous) {
+        events.insert(events.end(), {make_event(6.9, "isolate", "gateway1", 1, "direction = 'out'"),
+                                     make_event(7.9, "isolate", "gateway2", 1, "from = 'u01.c[123]'")});
+      }
+      const UnitRun run(90, events);
+      EXPECT_TRUE(run.has_passed());
+      EXPECT_THAT(run.get_results(), Each("acknowledged"));
+      EXPECT_THAT(run.get_final_setpoints(), Each(1.002));
+    }
+  }
 }
 
 TEST(Setpoints, ControllerCutFromPeersAndGatewaysFollowsTheWitness) {

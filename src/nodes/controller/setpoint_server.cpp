@@ -30,14 +30,21 @@ void SetpointServer::serve_polls() {
   }
   // All writes precede all replies, so that a read sees the other gateway's write of the same cycle.
   const Reader<SetpointPoll> polls(*participant_);
-  polls.for_each([this](const SetpointPoll& /*poll*/, const MessageInfo& info) {
-    for (const SetpointPoll::Item& item : decode_items<SetpointPoll>(info.tail)) apply_write(item);
-  });
+  polls.for_each([this](const SetpointPoll& poll, const MessageInfo& info) { apply_poll(poll, info); });
   if (is_driving) store_->sync_changes();
   polls.for_each([this](const SetpointPoll& poll, const MessageInfo& info) { send_reply(poll, info); });
 }
 
-void SetpointServer::apply_write(const SetpointPoll::Item& write) {
+void SetpointServer::apply_poll(const SetpointPoll& poll, const MessageInfo& info) {
+  RequestKeys& keys = polled_keys_[info.source % kMaxGatewayCount];
+  keys.clear();
+  for (const SetpointPoll::Item& item : decode_items<SetpointPoll>(info.tail)) {
+    apply_write(item, (poll.contended_mask >> keys.size() & 1U) != 0);
+    keys.push_back(item.target.request_key);
+  }
+}
+
+void SetpointServer::apply_write(const SetpointPoll::Item& write, bool is_contended) {
   const Setpoint& setpoint = write.target.setpoint;
   const Cycle cycle = participant_->get_cycle();
   const bool is_in_lifespan = write.read_cycle <= cycle && write.read_cycle >= cycle - kSetpointLifespanCycles;
@@ -54,10 +61,12 @@ void SetpointServer::apply_write(const SetpointPoll::Item& write) {
   const RequestEntry entry = make_request_entry(write.target);
   if (row != nullptr && row->entry != entry) return;
   if (!replica_->get_state().is_driving()) {
-    replica_->preview_setpoint(setpoint);
+    if (!is_contended) replica_->preview_setpoint(setpoint);
     return;
   }
   store_->get_table().insert_entry(entry);
+  // The peers may acknowledge the request with a lower version. This one would then replace the requests in between.
+  if (is_contended && (row == nullptr || row->revision > confirmed_revision_)) return;
   replica_->adopt_target(write.target);
   store_->set_target(replica_->get_state().target);
 }
@@ -68,10 +77,16 @@ void SetpointServer::send_reply(const SetpointPoll& poll, const MessageInfo& inf
   if (!is_caught_up && !replica_->is_unit_blank()) return;
 
   const RequestTable& table = store_->get_table();
+  static_assert(kMaxGatewayCount == 2);
+  const RequestKeys& other_keys = polled_keys_[(info.source + 1) % kMaxGatewayCount];
   SetpointReply::Items items;
   for (const SetpointPoll::Item& item : decode_items<SetpointPoll>(info.tail)) {
     const RequestTable::Row* row = table.find_row(item.target.request_key);
-    if (row != nullptr) items.push_back({row->entry, store_->is_synced(*row)});
+    if (row != nullptr) {
+      items.push_back({row->entry, store_->is_synced(*row)});
+    } else if (std::ranges::count(other_keys, item.target.request_key) != 0) {
+      items.push_back({.entry = {.request_key = item.target.request_key}});
+    }
   }
   const SetpointReply reply{info.incarnation, poll.poll_number, replica_->get_setpoint().version,
                             replica_->get_fenced_version(), table.get_eviction_version()};

@@ -20,7 +20,10 @@ class SetpointServer {
   void serve_polls();
 
  private:
-  void apply_write(const SetpointPoll::Item& write);
+  using RequestKeys = StaticVector<std::uint64_t, kMaxRequestsPerPoll>;
+
+  void apply_poll(const SetpointPoll& poll, const MessageInfo& info);
+  void apply_write(const SetpointPoll::Item& write, bool is_contended);
   void send_reply(const SetpointPoll& poll, const MessageInfo& info);
   void merge_entry(const RequestEntry& entry, bool is_confirmed);
   void repair_tables();
@@ -39,6 +42,8 @@ class SetpointServer {
   /// The rows up to this revision have been in the tables of a quorum.
   std::uint64_t confirmed_revision_ = 0;
   std::size_t next_page_row_ = 0;
+  /// The requests in each gateway's latest poll, by NodeId modulo kMaxGatewayCount.
+  std::array<RequestKeys, kMaxGatewayCount> polled_keys_;
 };
 
 }  // namespace peerex

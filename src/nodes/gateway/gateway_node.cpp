@@ -79,10 +79,10 @@ void GatewayNode::read_replies() {
 void GatewayNode::send_polls() {
   for (std::size_t unit = 0; unit < queues_.size(); ++unit) {
     if (queues_[unit].is_empty()) continue;
-    const SetpointPoll::Items items = queues_[unit].advance_requests(now_, results_);
+    const auto [header, items] = queues_[unit].advance_requests(now_, results_);
     if (items.empty()) continue;
     Writer<SetpointPoll>(core_.get_participant())
-        .write_with_tail({now_}, encode_items(items), {.unit = static_cast<UnitId>(unit)});
+        .write_with_tail(header, encode_items(items), {.unit = static_cast<UnitId>(unit)});
   }
 }
 

@@ -44,7 +44,8 @@ void RequestQueue::add_reply(std::size_t controller_index, Cycle cycle, const Se
   if (vote.cycle == kNoCycle || reply.poll_number > vote.reply.poll_number) vote = {cycle, reply, items};
 }
 
-SetpointPoll::Items RequestQueue::advance_requests(std::int64_t now, std::vector<ClientReply>& results) {
+RequestQueue::Poll RequestQueue::advance_requests(std::int64_t now, std::vector<ClientReply>& results) {
+  SetpointPoll header{.poll_number = now};
   SetpointPoll::Items items;
   bool has_quorum = false;
   for (auto attempt = attempts_.begin(); attempt != attempts_.end();) {
@@ -59,7 +60,7 @@ SetpointPoll::Items RequestQueue::advance_requests(std::int64_t now, std::vector
       has_quorum |= result && result->result == SetpointResult::kAcknowledged;
     } else if (is_reading) {
       result = make_unwritten_reply(request, ReplyReason::kNoQuorum);
-      if (attempt->is_known) result->result = SetpointResult::kUnknown;
+      if (attempt->is_contended) result->result = SetpointResult::kUnknown;
     } else {
       result = make_reply(request, attempt->version, SetpointResult::kUnknown, ReplyReason::kTimeout);
     }
@@ -70,11 +71,12 @@ SetpointPoll::Items RequestQueue::advance_requests(std::int64_t now, std::vector
     }
     if (items.size() < kMaxRequestsPerPoll) {
       if (!attempt->first_poll_number) attempt->first_poll_number = now;
+      if (attempt->is_contended) header.contended_mask |= 1U << items.size();
       items.push_back({{{attempt->version, request.value_pu, request.mode}, request.request_key}, attempt->read_cycle});
     }
     ++attempt;
   }
-  return items;
+  return {header, items};
 }
 
 RequestQueue::Votes RequestQueue::find_quorum(const Votes& votes, std::size_t size) {
@@ -115,14 +117,15 @@ std::optional<ClientReply> RequestQueue::advance_attempt(Attempt& attempt, std::
   RequestEntry known_entry;
   for (const Vote* vote : votes) {
     const SetpointReply::Item* item = vote->find_item(request.request_key);
-    if (item != nullptr) known_entry = std::max(known_entry, item->entry);
+    if (item == nullptr) continue;
+    known_entry = std::max(known_entry, item->entry);
+    attempt.is_contended |= attempt.version == 0 || item->entry.version != attempt.version;
   }
   if (known_entry.version != 0 && known_entry.content_hash != hash_content(request.mode, request.value_pu)) {
     const SetpointResult result = attempt.version == 0 ? SetpointResult::kRefused : SetpointResult::kUnknown;
     return make_reply(request, attempt.version, result, ReplyReason::kRequestIdConflict);
   }
 
-  attempt.is_known |= known_entry.version != 0;
   if (attempt.version == 0) {
     const Votes quorum = find_quorum(votes, kQuorumSize);
     return quorum.empty() ? std::nullopt : finish_read(attempt, quorum, known_entry.version, now);

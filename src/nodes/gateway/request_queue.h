@@ -20,6 +20,11 @@ class RequestQueue {
   /// A request fails if the unit has had no quorum for this long since it arrived.
   static constexpr std::int64_t kReadTimeoutCycles = 40;
 
+  struct Poll {
+    SetpointPoll header;
+    SetpointPoll::Items items;
+  };
+
   RequestQueue(const PlantConfig& plant, int gateway_index);
 
   [[nodiscard]] bool is_empty() const { return attempts_.empty(); }
@@ -28,8 +33,8 @@ class RequestQueue {
   /// `cycle` is that of the reply's frame.
   void add_reply(std::size_t controller_index, Cycle cycle, const SetpointReply& reply,
                  const SetpointReply::Items& items);
-  /// Appends the finished requests to `results`, and returns the items of the poll with number `now`.
-  [[nodiscard]] SetpointPoll::Items advance_requests(std::int64_t now, std::vector<ClientReply>& results);
+  /// Appends the finished requests to `results`, and returns the poll with number `now`.
+  [[nodiscard]] Poll advance_requests(std::int64_t now, std::vector<ClientReply>& results);
 
  private:
   struct Attempt {
@@ -39,8 +44,8 @@ class RequestQueue {
     std::int64_t deadline = 0;
     /// The first poll that contains the request.
     std::optional<std::int64_t> first_poll_number;
-    /// A controller reported an attempt of the same request.
-    bool is_known = false;
+    /// A controller reported another attempt of the same request.
+    bool is_contended = false;
     /// 0 during the read.
     std::uint64_t version = 0;
     Cycle read_cycle = kNoCycle;

@@ -11,6 +11,7 @@
 namespace peerex {
 
 inline constexpr int kQuorumSize = 3;
+inline constexpr int kMaxGatewayCount = 2;
 
 /// The replies of a quorum are at most this far apart, so that no voter restarts and drives again between them.
 inline constexpr int kVoteWindowCycles = 2;

@@ -47,6 +47,9 @@ struct SetpointPoll {
 
   /// Increases with each step of the gateway's incarnation.
   std::int64_t poll_number = 0;
+  /// Bit n: another attempt may have given the request of item n another version. Such a write takes effect only once
+  /// it is in the request tables of a quorum.
+  std::uint64_t contended_mask = 0;
 };
 
 /// A driving controller's answer to one poll. It lists those of the poll's requests that it knows.
@@ -54,6 +57,7 @@ struct SetpointReply {
   static constexpr Topic kTopic = Topic::kSetpointReply;
 
   struct Item {
+    /// Version 0: the request is not in the table, but it was in the other gateway's latest poll.
     RequestEntry entry;
     /// 1 if the entry, and a setpoint of its version or a higher one, are applied and synced.
     std::uint64_t is_synced = 0;
