@@ -13,7 +13,7 @@ controller's rows are first reduced to their changes, from which `setpoint` and 
 
 - **One miss.** The promise asks for a new command in every cycle, and for no two misses in a row, and calls no miss at all
   a design target. If one miss were always a breach, the last two would say nothing; if it never were, the first would not.
-  So one miss is a breach without a fault, and is counted but allowed during one.
+  So one miss was at first allowed during a fault. That hid a defect, and every miss is now a breach; see the last section.
 - **A controller that stops by itself stays healthy.** Otherwise an overloaded network would stop all four, break the
   premise and turn its own `fail` into `outside`. With FIFO queues the mission does stop all four, and it fails.
 - **Regression is judged against acknowledged versions.** A joiner must drop an unacknowledged version that its peers
@@ -48,3 +48,32 @@ All were beyond the premise, where the checker demanded what no controller can d
 - An erased setpoint counted against recovery for ever, and a request id can vanish while a fourth controller drives.
 - A store counted as restored at its controller's first command, although a disk fault or a crash prevented the sync.
 - On the under-excitation limit the deviation from the twin swings through zero, so one cycle within 0.2% proves nothing.
+
+## Tightening after an audit
+
+An independent reading found 13 places where the checker demanded less than the promises, several of them added after
+a schedule had failed. Each was first made literal, and `peerex campaign` then showed what needed an allowance. The
+counts are of 1,500 schedules with seed 5.
+
+| Reading | Before | Literal reading failed in | Now |
+|---|---|---|---|
+| One miss during a fault | Allowed | 0; 1 of 2,500 with seed 7 | A breach. That run was a product defect: a restarted bridge fired when it had discovered one controller |
+| Holding after the premise is restored | 10 cycles | 0 with 2 cycles | 2 cycles |
+| Hold alarm | From the second hold | 0 | Every hold |
+| Applied command | Its cycle was published | 0 | Its value too |
+| Wrong bridge clock | 2 cycles more | 0 with 1 | 1 cycle |
+| Sum of regulator states | 0.01 | 0 | 0.002 |
+| Change of mode | Excused an excursion | 0 | No excuse |
+| Refused retry | Only of an acknowledged request | 0 | Any retry |
+| Controller after a fault | Unhealthy for 2 cycles | Over 100; all 100 that were shrunk ended a `slow` or `babble` | 1 cycle, after those two only |
+| False death | 10 cycles; 400 for any faulted observer | 7 with 2 cycles: six observers could not probe, one was paused | 2 running cycles; 400 only if it cannot probe |
+| Voltage after a breach of the premise | 5 s always, then no bound | 1 with 15 s, in reactive-power mode | Only if the voltage moved; 15 s, or 60 s on a ramp |
+| Neighbour's voltage | Any deviation, for 5 s | Not counted; it shows on 2 units when one loses its controllers in a grid fault | No more than the cause's deviation, for 1 s |
+| Erased setpoint | Decided by the count of lost disks | Not tried: old disks cannot be told from good ones | Only if a quorum lacks a surviving copy |
+
+The audit also found two holes. A hold was compared only with the adjacent cycle, so a paused bridge could fire late as
+a "hold". And the dates, units and limits in a record's `.cfg` were not checked.
+
+Two verdicts were wrong in the other direction. A retry did not renew a version's expiry.
+And two old disks lose a request id while its third holder is paused.
+Accepting an unreported higher version of overlapping attempts was tried and withdrawn: it hid a newer request being replaced.

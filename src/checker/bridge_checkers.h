@@ -1,6 +1,7 @@
 #pragma once
 
 #include "checker/promises.h"
+#include "checker/published_commands.h"
 
 // `freshness` and `order` judge the same rows, which are the largest part of the history, so they share one pass.
 // Each add_firing() gets the cycle whose true firing instant is nearest to the row's time.
@@ -40,14 +41,13 @@ class FreshnessChecker {
   Cycle end_cycle_;
   Cycle last_command_cycle_ = kNoCycle;
   std::int64_t miss_run_ = 0;
-  bool is_miss_beyond_premise_ = false;
 };
 
 /// Judges `order` for one bridge.
 class OrderChecker {
  public:
-  /// `command_cycles` are the cycles in which some controller of the unit published a command.
-  OrderChecker(const UnitEvidence& evidence, NodeId bridge, const IntervalSet& command_cycles, CheckMetrics& metrics,
+  /// The caller loads `commands` for the times that it passes to add_firing().
+  OrderChecker(const UnitEvidence& evidence, NodeId bridge, const PublishedCommands& commands, CheckMetrics& metrics,
                PromiseLog& log);
 
   void add_firing(TimeNs time_ns, Cycle cycle, const Firing& firing);
@@ -60,7 +60,7 @@ class OrderChecker {
 
   const UnitEvidence& evidence_;
   NodeId bridge_;
-  const IntervalSet& command_cycles_;
+  const PublishedCommands& commands_;
   const NodeFaults& faults_;
   IntervalSet wrong_clock_;
   TimeNs clock_tolerance_ns_;
@@ -71,7 +71,6 @@ class OrderChecker {
   Cycle last_cycle_ = kNoCycle;
   double last_command_ = 0;
   Cycle newest_command_cycle_ = kNoCycle;
-  std::int64_t hold_run_ = 0;
 };
 
 }  // namespace peerex

@@ -9,6 +9,8 @@ namespace {
 
 /// A plant has recovered if nothing is wrong in this many final cycles.
 constexpr Cycle kFinalCycleCount = 20;
+/// Firings are compared with the published commands in slices of this length, which bounds the memory for them.
+constexpr Cycle kSliceCycleCount = 16384;
 
 /// What the check of one unit adds to the lists of CheckResult.
 struct UnitFindings {
@@ -27,18 +29,30 @@ void check_bridges(const UnitEvidence& evidence, UnitAssessment& assessment) {
   PromiseLog freshness_log(station, evidence.unit, assessment.get_promise(Promise::kFreshness));
   PromiseLog order_log(station, evidence.unit, assessment.get_promise(Promise::kOrder));
   check_start_up(evidence, assessment.in_service_ns, freshness_log);
-  IntervalSet command_cycles;
-  for (const ControllerTrace& trace : evidence.controllers) command_cycles |= trace.command_cycles;
+  PublishedCommands commands(evidence);
+  struct BridgeCheckers {
+    NodeId bridge;
+    FreshnessChecker freshness;
+    OrderChecker order;
+  };
+  std::vector<BridgeCheckers> bridges;
   for (const NodeId bridge : evidence.get_nodes(NodeRole::kBridge)) {
-    FreshnessChecker freshness(evidence, bridge, assessment, freshness_log);
-    OrderChecker order(evidence, bridge, command_cycles, assessment.metrics, order_log);
-    visit_rows<Firing>(station.history, bridge, station.window, [&](TimeNs time_ns, const Firing& firing) {
-      const Cycle cycle = evidence.find_nearest_cycle(time_ns);
-      freshness.add_firing(cycle, firing);
-      order.add_firing(time_ns, cycle, firing);
-    });
-    freshness.finish();
+    bridges.push_back({bridge, FreshnessChecker(evidence, bridge, assessment, freshness_log),
+                       OrderChecker(evidence, bridge, commands, assessment.metrics, order_log)});
   }
+  const TimeNs slice_ns = kSliceCycleCount * station.cycle_ns;
+  for (TimeNs start_ns = station.window.start_ns; start_ns < station.window.end_ns; start_ns += slice_ns) {
+    const TimeInterval slice{start_ns, std::min(start_ns + slice_ns, station.window.end_ns)};
+    commands.load_interval(slice);
+    for (BridgeCheckers& checkers : bridges) {
+      visit_rows<Firing>(station.history, checkers.bridge, slice, [&](TimeNs time_ns, const Firing& firing) {
+        const Cycle cycle = evidence.find_nearest_cycle(time_ns);
+        checkers.freshness.add_firing(cycle, firing);
+        checkers.order.add_firing(time_ns, cycle, firing);
+      });
+    }
+  }
+  for (BridgeCheckers& checkers : bridges) checkers.freshness.finish();
 }
 
 std::int64_t count_discovery_deliveries(const StationEvidence& station, auto nodes) {
@@ -79,7 +93,8 @@ void finish_assessment(Assessment& assessment) {
   }
 }
 
-UnitFindings check_unit(const UnitEvidence& evidence, const IntervalSet& bus_disturbances, UnitAssessment& assessment) {
+UnitFindings check_unit(const UnitEvidence& evidence, std::span<const BusDisturbance> bus_disturbances,
+                        UnitAssessment& assessment) {
   const StationEvidence& station = evidence.station;
   assessment.in_service_ns = find_in_service_time(evidence);
   // The deliveries come first: they show that the history covers the whole window before the rest relies on it.
@@ -142,7 +157,7 @@ CheckResult check_stored_run(const StoredRun& run, int job_count) {
   result.recovery = Recovery::kRecovered;
   result.units.resize(unit_count);
   std::vector<std::optional<UnitEvidence>> units(unit_count);
-  std::vector<IntervalSet> disturbances(unit_count);
+  std::vector<std::vector<BusDisturbance>> disturbances(unit_count);
   run_parallel_tasks(segment_count + unit_count, job_count, [&](std::size_t index) {
     if (index < segment_count) return station.history.verify_segment(index);
     const std::size_t unit = index - segment_count;
@@ -151,9 +166,9 @@ CheckResult check_stored_run(const StoredRun& run, int job_count) {
 
   std::vector<UnitFindings> findings(unit_count);
   run_parallel_tasks(unit_count, job_count, [&](std::size_t unit) {
-    IntervalSet bus_disturbances;
+    std::vector<BusDisturbance> bus_disturbances;
     for (std::size_t other = 0; other < unit_count; ++other) {
-      if (other != unit) bus_disturbances |= disturbances[other];
+      if (other != unit) append_all(bus_disturbances, disturbances[other]);
     }
     // A local object, because threads would share the cache lines at the edges of the vector's elements.
     UnitAssessment assessment;
@@ -177,15 +192,19 @@ bool Assessment::has_safety_violation() const {
   return std::ranges::any_of(promises, [](const PromiseResult& result) { return result.safety_violation_count > 0; });
 }
 
+CheckResult make_no_verdict_result(std::string evidence_error) {
+  CheckResult result;
+  result.evidence_error = std::move(evidence_error);
+  result.verdict = Verdict::kNoVerdict;
+  for (PromiseResult& promise : result.promises) promise.verdict = Verdict::kNoVerdict;
+  return result;
+}
+
 CheckResult check_run(const std::filesystem::path& run_directory, int job_count) {
   try {
     return check_stored_run(StoredRun(run_directory), job_count);
   } catch (const EvidenceError& error) {
-    CheckResult result;
-    result.evidence_error = error.what();
-    result.verdict = Verdict::kNoVerdict;
-    for (PromiseResult& promise : result.promises) promise.verdict = Verdict::kNoVerdict;
-    return result;
+    return make_no_verdict_result(error.what());
   }
 }
 

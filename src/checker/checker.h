@@ -10,4 +10,6 @@ namespace peerex {
 /// nothing, and the result does not depend on `job_count`. Missing or damaged evidence gives Verdict::kNoVerdict.
 [[nodiscard]] CheckResult check_run(const std::filesystem::path& run_directory, int job_count);
 
+[[nodiscard]] CheckResult make_no_verdict_result(std::string evidence_error);
+
 }  // namespace peerex

@@ -59,7 +59,6 @@ class TraceBuilder {
 
     const TimeInterval interval{start_ns, next_row_ns.value_or(run_.last_time_ns + cycle_ns_)};
     trace_.commanding.add(interval);
-    trace_.command_cycles.add({row.cycle, run_.last_cycle + 1});
     if (row.state != ControllerState::kDriving) trace_.commanding_while_joining.add(interval);
     if (std::exchange(must_rejoin_, false)) trace_.first_commands.push_back(run_.first);
   }

@@ -24,8 +24,6 @@ struct ControllerTrace {
   std::vector<DrivingSpan> driving_spans;
   /// From each published command to the next row, or for one cycle if none follows.
   IntervalSet commanding;
-  /// The cycle numbers, not the times, of its published commands.
-  IntervalSet command_cycles;
   /// Commands that it published in the state `joining`.
   IntervalSet commanding_while_joining;
   /// Its first command after each start, gap in its cycles and time in the state `joining`.

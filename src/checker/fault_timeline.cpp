@@ -84,6 +84,7 @@ void FaultTimeline::add_node_fault(const EventSpan& span) {
   const TimeInterval effect{span.interval.start_ns, span.interval.end_ns + from_us(span.event->delay_us)};
   node.faulted.add(effect);
   equipment_faults_.add(effect);
+  if (type == EventType::kSlow || type == EventType::kBabble) node.throttled.add(effect);
   if (type == EventType::kCrash) node.crashed.add(span.interval);
   if (type == EventType::kCrash || type == EventType::kPause) node.stopped.add(span.interval);
 }

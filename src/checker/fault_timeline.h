@@ -28,6 +28,8 @@ struct NodeFaults {
   IntervalSet crashed;
   /// Crashed or paused.
   IntervalSet stopped;
+  /// Slow or babbling: its frames are delayed, or exceed the policed rate.
+  IntervalSet throttled;
   /// `faulted` and, after each fault, the whole time to rejoin.
   IntervalSet faulted_or_rejoining;
 

@@ -4,8 +4,7 @@
 namespace peerex {
 namespace {
 
-constexpr Clause kConsecutiveMisses{"consecutive_misses"};
-constexpr Clause kMissWithoutFault{"miss_without_fault"};
+constexpr Clause kMissedCycle{"missed_cycle"};
 constexpr Clause kNotStarted{"not_started"};
 
 constexpr std::string_view kNoFiring = "no_firing";
@@ -93,18 +92,10 @@ void FreshnessChecker::add_miss(TimeNs time_ns, std::string_view reason) {
   raise_maximum(metrics_.max_miss_run, static_cast<double>(++miss_run_), time_ns,
                 [&] { return evidence_.get_node_name(bridge_); });
   const TimeNs cycle_ns = evidence_.cycle_ns;
-  // A bridge that has been holding since a breach of the premise has its time to rejoin, as after a fault of its own.
-  const Cycle recent_cycle_count =
-      miss_run_ >= 2 && is_miss_beyond_premise_ ? kResumeCycleCount : kDependencyCycleCount;
-  is_miss_beyond_premise_ = evidence_.beyond_premise.overlaps({time_ns - recent_cycle_count * cycle_ns, time_ns});
-  if (miss_run_ >= 2) {
-    log_.add_breach({kConsecutiveMisses, bridge_, {time_ns - cycle_ns, time_ns}, is_miss_beyond_premise_},
-                    "applied no new valid command in consecutive cycles: {}", reason);
-  } else if (!is_miss_beyond_premise_ && !evidence_.station.faults.get_equipment_faults().overlaps(
-                                             {time_ns - kResumeCycleCount * cycle_ns, time_ns})) {
-    log_.add_breach({kMissWithoutFault, bridge_, {time_ns, time_ns}},
-                    "applied no new valid command although no equipment had a fault: {}", reason);
-  }
+  const bool is_beyond_premise =
+      evidence_.beyond_premise.overlaps({time_ns - kDependencyCycleCount * cycle_ns, time_ns});
+  log_.add_breach({kMissedCycle, bridge_, {time_ns, time_ns}, is_beyond_premise}, "applied no new valid command: {}",
+                  reason);
 }
 
 }  // namespace peerex

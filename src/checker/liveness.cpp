@@ -1,4 +1,3 @@
-#include "checker/limits.h"
 #include "checker/promises.h"
 
 namespace peerex {
@@ -9,6 +8,8 @@ constexpr Clause kDeathNotCleared{"death_not_cleared"};
 constexpr Clause kUndetectedDeath{"undetected_death"};
 
 constexpr Cycle kDetectionCycleCount = 20;
+/// The round trip of a probe: no observer can learn sooner that a node is back.
+constexpr Cycle kProbeCycleCount = 2;
 /// An observer that hears a node only rarely may still miss it this long after an outage. It then has to ask.
 constexpr Cycle kSlowLeaseCycleCount = 400;
 constexpr Cycle kClearingCycleCount = 150;
@@ -17,13 +18,21 @@ constexpr Cycle kClearingCycleCount = 150;
 /// unhealthy or had no path to the observer.
 bool is_declaration_justified(const StationEvidence& station, NodeId subject, const AlarmSpan& alarm,
                               const IntervalSet& silent) {
+  const NodeFaults& observer = station.faults.get_node(alarm.observer);
+  // Returns the last `cycle_count` cycles in which the observer ran.
   const auto get_preceding = [&](Cycle cycle_count) {
-    return TimeInterval{alarm.interval.start_ns - cycle_count * station.cycle_ns, alarm.interval.start_ns + 1};
+    TimeInterval preceding{alarm.interval.start_ns - cycle_count * station.cycle_ns, alarm.interval.start_ns + 1};
+    for (const IntervalSet pauses = observer.get_intervals(EventType::kPause);
+         const TimeInterval& pause : std::views::reverse(pauses)) {
+      if (pause.end_ns > preceding.start_ns && pause.end_ns < preceding.end_ns)
+        preceding.start_ns -= pause.get_duration_ns();
+    }
+    return IntervalSet{preceding} - observer.stopped;
   };
-  if (silent.overlaps(get_preceding(kResumeCycleCount))) return true;
-  const IntervalSet cannot_ask =
-      station.faults.find_outages(alarm.observer, subject) | station.faults.get_node(alarm.observer).faulted;
-  return silent.overlaps(get_preceding(kSlowLeaseCycleCount)) && cannot_ask.overlaps(get_preceding(kResumeCycleCount));
+  const IntervalSet round_trip = get_preceding(kProbeCycleCount);
+  if (!(silent & round_trip).empty()) return true;
+  const IntervalSet cannot_probe = station.faults.find_outages(alarm.observer, subject) | observer.throttled;
+  return !(silent & get_preceding(kSlowLeaseCycleCount)).empty() && !(cannot_probe & round_trip).empty();
 }
 
 void check_declarations(const StationEvidence& station, NodeId subject, const IntervalSet& unhealthy,

@@ -14,27 +14,29 @@ constexpr Cycle kMaxAgeCycleCount = 2;
 
 }  // namespace
 
-OrderChecker::OrderChecker(const UnitEvidence& evidence, NodeId bridge, const IntervalSet& command_cycles,
+OrderChecker::OrderChecker(const UnitEvidence& evidence, NodeId bridge, const PublishedCommands& commands,
                            CheckMetrics& metrics, PromiseLog& log)
     : evidence_(evidence),
       bridge_(bridge),
-      command_cycles_(command_cycles),
+      commands_(commands),
       faults_(evidence.station.faults.get_node(bridge)),
       // The step that was scheduled by the wrong clock can follow the end of the fault.
-      wrong_clock_(faults_.get_intervals(EventType::kClockError).widen(0, 2 * evidence.cycle_ns)),
+      wrong_clock_(faults_.get_intervals(EventType::kClockError).widen(0, evidence.cycle_ns)),
       clock_tolerance_ns_(from_us(evidence.station.plant.timing.clock_error_us)),
       first_command_cycle_(evidence.find_next_cycle(evidence.station.window.start_ns)),
       metrics_(metrics),
       log_(log) {}
 
 void OrderChecker::add_firing(TimeNs time_ns, Cycle cycle, const Firing& firing) {
-  if (wrong_clock_.contains(time_ns)) return;
+  if (wrong_clock_.contains(time_ns)) {
+    last_command_ = firing.command;
+    return;
+  }
   log_.add_checks(1);
   check_instant(time_ns, cycle);
   if (firing.is_held()) {
     check_hold(time_ns, cycle, firing);
   } else {
-    hold_run_ = 0;
     check_command(time_ns, cycle, firing);
   }
   last_cycle_ = cycle;
@@ -62,11 +64,12 @@ void OrderChecker::check_command(TimeNs time_ns, Cycle cycle, const Firing& firi
     log_.add_breach(make_breach(kCommandOutOfOrder, time_ns), "applied command_cycle {} after command_cycle {}",
                     firing.command_cycle, newest_command_cycle_);
   }
-  if (firing.command_cycle >= cycle ||
-      (firing.command_cycle >= first_command_cycle_ && !command_cycles_.contains(firing.command_cycle))) [[unlikely]] {
+  if (firing.command_cycle >= cycle || (firing.command_cycle >= first_command_cycle_ &&
+                                        !commands_.contains(firing.command_cycle, firing.command))) [[unlikely]] {
     log_.add_breach(make_breach(kUnpublishedCommand, time_ns),
-                    "applied command_cycle {} in cycle {}, but no controller published a command in that earlier cycle",
-                    firing.command_cycle, cycle);
+                    "applied command {} with command_cycle {} in cycle {}, but no controller published it in that "
+                    "earlier cycle",
+                    firing.command, firing.command_cycle, cycle);
   }
   newest_command_cycle_ = std::max(newest_command_cycle_, firing.command_cycle);
 
@@ -81,21 +84,15 @@ void OrderChecker::check_command(TimeNs time_ns, Cycle cycle, const Firing& firi
 
 void OrderChecker::check_hold(TimeNs time_ns, Cycle cycle, const Firing& firing) {
   // A bridge without a command does not conduct, so it has no value to hold.
-  if (!firing.has_command()) {
-    hold_run_ = 0;
-    return;
-  }
-  const bool is_adjacent = cycle == last_cycle_ + 1;
-  hold_run_ = is_adjacent ? hold_run_ + 1 : 1;
-  if (is_adjacent && firing.command != last_command_) {
+  if (!firing.has_command()) return;
+  if (last_cycle_ != kNoCycle && firing.command != last_command_) {
     log_.add_breach(make_breach(kHoldChangedValue, time_ns), "held with command {} after command {}", firing.command,
                     last_command_);
   }
   const bool alarm_may_precede_window = evidence_.station.window.start_ns > 0 && newest_command_cycle_ == kNoCycle;
-  if (hold_run_ >= 2 && !alarm_may_precede_window &&
-      !evidence_.station.holding_alarms[bridge_].overlaps({time_ns - 1, time_ns + 1})) {
-    log_.add_breach(make_breach(kHoldWithoutAlarm, time_ns), "held for {} cycles without the alarm bridge_holding",
-                    hold_run_);
+  if (!alarm_may_precede_window && !evidence_.station.holding_alarms[bridge_].overlaps({time_ns - 1, time_ns + 1})) {
+    log_.add_breach(make_breach(kHoldWithoutAlarm, time_ns), "held in cycle {} without the alarm bridge_holding",
+                    cycle);
   }
 }
 

@@ -8,12 +8,17 @@
 
 namespace peerex {
 
+/// When faults beyond the premise keep a unit away from its twin, which moves the bus that all units share.
+struct BusDisturbance {
+  UnitId unit = kNoUnit;
+  TimeInterval interval;
+  double max_deviation_pct = 0;
+};
+
 void check_deadline(const UnitEvidence& evidence, UnitAssessment& assessment);
-/// Returns when this unit, driven away from its twin by faults beyond the premise, disturbs the bus that all units
-/// share.
-[[nodiscard]] IntervalSet find_bus_disturbances(const UnitEvidence& evidence);
+[[nodiscard]] std::vector<BusDisturbance> find_bus_disturbances(const UnitEvidence& evidence);
 /// `bus_disturbances` are those of the other units. Returns the excused excursions.
-std::vector<Excursion> check_voltage(const UnitEvidence& evidence, const IntervalSet& bus_disturbances,
+std::vector<Excursion> check_voltage(const UnitEvidence& evidence, std::span<const BusDisturbance> bus_disturbances,
                                      UnitAssessment& assessment);
 /// Returns whether, at the end of the run, the unit may still be catching up with its twin after the last fault.
 [[nodiscard]] bool is_voltage_settling(const UnitEvidence& evidence);

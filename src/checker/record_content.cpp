@@ -1,6 +1,7 @@
 #include "checker/record_content.h"
 
 #include "checker/record_file.h"
+#include "config/schedule.h"
 
 namespace peerex {
 namespace {
@@ -53,6 +54,9 @@ std::optional<std::string> RecordContent::find_copy_defect(const std::string& ba
   return find_record_defect(evidence_.station.run.get_directory() / base_path,
                             {.sensor_name = evidence_.get_node_name(report_.sensor),
                              .sample_rate_hz = sample_rate_hz,
+                             .frequency_hz = evidence_.station.plant.frequency_hz,
+                             .trigger_date_ns = WideTimeNs{report_.trigger_cycle} * evidence_.cycle_ns +
+                                                get_unit_phase_ns(evidence_.station.plant, evidence_.unit),
                              .pre_trigger_ns = evidence_.get_cycle_start_ns(report_.trigger_cycle) - from_ms(start_ms),
                              .tolerance_ns = tolerance_ns_,
                              .blocks = blocks_});

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <chrono>
 #include <vector>
 
 #include "core/error.h"
@@ -23,17 +24,13 @@ struct DataRow {
 
 constexpr std::uintmax_t kMaxConfigurationBytes = 1 << 16;
 constexpr std::size_t kBlocksPerRead = 256;
-constexpr double kSecondsPerDay = 86'400;
+constexpr std::int64_t kDayUs = 86'400'000'000;
+/// A year has four digits, so dates repeat after 8,000 years.
+constexpr std::int64_t kCalendarPeriodUs = kDayUs * 20 * 146'097;
 
 /// Zero-based line numbers of a .cfg file with one sampling rate.
-constexpr std::size_t kFirstChannelLine = 2;
-constexpr std::size_t kRateCountLine = kFirstChannelLine + kWaveformChannelCount + 1;
-constexpr std::size_t kRateLine = kRateCountLine + 1;
-constexpr std::size_t kStartTimeLine = kRateLine + 1;
+constexpr std::size_t kStartTimeLine = kWaveformChannelCount + 5;
 constexpr std::size_t kTriggerTimeLine = kStartTimeLine + 1;
-constexpr std::size_t kFileTypeLine = kTriggerTimeLine + 1;
-constexpr std::size_t kTimeMultiplierLine = kFileTypeLine + 1;
-constexpr std::size_t kLineCount = kTimeMultiplierLine + 3;
 
 std::vector<std::string_view> split_text(std::string_view text, std::string_view separator) {
   std::vector<std::string_view> parts;
@@ -45,45 +42,54 @@ std::vector<std::string_view> split_text(std::string_view text, std::string_view
   return parts;
 }
 
-/// Returns NaN unless the line has a field `index` that is a number.
-double parse_field(std::string_view line, std::size_t index, std::string_view separator = ",") {
-  const std::vector<std::string_view> fields = split_text(line, separator);
-  double value = std::numeric_limits<double>::quiet_NaN();
-  if (index < fields.size()) std::from_chars(fields[index].begin(), fields[index].end(), value);
-  return value;
+/// Parses "dd/mm/yyyy,hh:mm:ss.ssssss" into microseconds since 1970.
+std::optional<std::int64_t> parse_timestamp_us(std::string_view line) {
+  const auto matches = [](char character, char pattern) {
+    return pattern == '0' ? character >= '0' && character <= '9' : character == pattern;
+  };
+  if (!std::ranges::equal(line, std::string_view("00/00/0000,00:00:00.000000"), matches)) return std::nullopt;
+  const auto parse_number = [&](std::size_t offset, std::size_t digit_count) {
+    int value = 0;
+    std::from_chars(line.data() + offset, line.data() + offset + digit_count, value);
+    return value;
+  };
+  const std::chrono::sys_days date = std::chrono::year(parse_number(6, 4)) / parse_number(3, 2) / parse_number(0, 2);
+  const std::int64_t time_of_day_s = 3600 * parse_number(11, 2) + 60 * parse_number(14, 2) + parse_number(17, 2);
+  return date.time_since_epoch().count() * kDayUs + time_of_day_s * 1'000'000 + parse_number(20, 6);
 }
 
-/// Parses "dd/mm/yyyy,hh:mm:ss.ssssss".
-double parse_time_of_day_s(std::string_view line) {
-  const std::string_view time = split_text(line, ",").back();
-  return 3600 * parse_field(time, 0, ":") + 60 * parse_field(time, 1, ":") + parse_field(time, 2, ":");
+/// Returns the text of the .cfg file, with empty lines in place of the two timestamps.
+std::string format_expected_configuration(const ExpectedRecord& expected, std::uint64_t sample_count) {
+  std::string text = fmt::format("peerex,{0},2013\r\n{1},{1}A,0D\r\n", expected.sensor_name, kWaveformChannelCount);
+  for (int number = 1; const auto& [name, phase, circuit, unit, scale] : kWaveformChannels) {
+    text += fmt::format("{0},{1},{2},{3},{4},{5},0,0,-{6},{6},1,1,P\r\n", number++, name, phase, circuit, unit, scale,
+                        kMaxWaveformCount);
+  }
+  return text + fmt::format("{}\r\n1\r\n{},{}\r\n\r\n\r\nBINARY\r\n1\r\n0,0\r\n0,3\r\n", expected.frequency_hz,
+                            expected.sample_rate_hz, sample_count);
 }
 
 std::optional<std::string> find_configuration_defect(std::span<const std::string_view> lines,
                                                      const ExpectedRecord& expected, std::uint64_t sample_count) {
-  if (lines.size() != kLineCount + 1 || !lines.back().empty()) {
-    return fmt::format("the .cfg file does not have {} lines that end with CRLF", kLineCount);
+  const std::string expected_text = format_expected_configuration(expected, sample_count);
+  const std::vector<std::string_view> expected_lines = split_text(expected_text, "\r\n");
+  if (lines.size() != expected_lines.size() || !lines.back().empty()) {
+    return fmt::format("the .cfg file does not have {} lines that end with CRLF", expected_lines.size() - 1);
   }
-  std::array<bool, kLineCount> is_wrong{};
-  is_wrong[0] = !lines[0].ends_with("," + expected.sensor_name + ",2013");
-  is_wrong[1] = lines[1] != fmt::format("{0},{0}A,0D", kWaveformChannelCount);
-  for (std::size_t index = 0; index < kWaveformChannelCount; ++index) {
-    const std::string_view line = lines[kFirstChannelLine + index];
-    is_wrong[kFirstChannelLine + index] =
-        !line.starts_with(fmt::format("{},{},", index + 1, kWaveformChannels[index].name)) ||
-        parse_field(line, 5) != kWaveformChannels[index].scale || parse_field(line, 6) != 0;
+  const auto is_timestamp = [&](std::string_view line, TimeNs offset_ns, TimeNs tolerance_ns) {
+    const std::optional<std::int64_t> time_us = parse_timestamp_us(line);
+    constexpr WideTimeNs kPeriodNs = WideTimeNs{kCalendarPeriodUs} * kMicrosecond;
+    const WideTimeNs earliest_ns = expected.trigger_date_ns + offset_ns - tolerance_ns;
+    return time_us && ((WideTimeNs{*time_us} * kMicrosecond - earliest_ns) % kPeriodNs + kPeriodNs) % kPeriodNs <=
+                          WideTimeNs{2} * tolerance_ns;
+  };
+  for (std::size_t index = 0; index < lines.size(); ++index) {
+    bool is_right = lines[index] == expected_lines[index];
+    if (index == kStartTimeLine) is_right = is_timestamp(lines[index], -expected.pre_trigger_ns, expected.tolerance_ns);
+    if (index == kTriggerTimeLine) is_right = is_timestamp(lines[index], 0, kMicrosecond / 2);
+    if (!is_right) return fmt::format("line {} of the .cfg file does not describe the record", index + 1);
   }
-  is_wrong[kRateCountLine] = lines[kRateCountLine] != "1";
-  is_wrong[kRateLine] = parse_field(lines[kRateLine], 0) != expected.sample_rate_hz ||
-                        parse_field(lines[kRateLine], 1) != static_cast<double>(sample_count);
-  const double pre_trigger_s =
-      parse_time_of_day_s(lines[kTriggerTimeLine]) - parse_time_of_day_s(lines[kStartTimeLine]);
-  const double error_s = std::remainder(pre_trigger_s - to_seconds(expected.pre_trigger_ns), kSecondsPerDay);
-  is_wrong[kTriggerTimeLine] = !(std::abs(error_s) <= to_seconds(expected.tolerance_ns));
-  is_wrong[kFileTypeLine] = lines[kFileTypeLine] != "BINARY";
-  const auto wrong_index = static_cast<std::size_t>(std::ranges::find(is_wrong, true) - is_wrong.begin());
-  if (wrong_index == kLineCount) return std::nullopt;
-  return fmt::format("line {} of the .cfg file does not describe the record", wrong_index + 1);
+  return std::nullopt;
 }
 
 std::optional<std::string> find_data_defect(const FileDescriptor& file, std::span<const WaveformChecksum> blocks,
@@ -138,8 +144,7 @@ std::optional<std::string> find_record_defect(const std::filesystem::path& base_
   const std::string configuration = read_file(configuration_path);
   const std::vector<std::string_view> lines = split_text(configuration, "\r\n");
   if (auto defect = find_configuration_defect(lines, expected, sample_count)) return defect;
-  const double tick_us = parse_field(lines[kTimeMultiplierLine], 0);
-  return find_data_defect(open_file(data_path, O_RDONLY), expected.blocks, 1e6 / expected.sample_rate_hz / tick_us);
+  return find_data_defect(open_file(data_path, O_RDONLY), expected.blocks, 1e6 / expected.sample_rate_hz);
 }
 
 }  // namespace peerex

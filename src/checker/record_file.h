@@ -9,9 +9,15 @@
 
 namespace peerex {
 
+/// A large cycle number times the length of a cycle exceeds 64 bits.
+__extension__ using WideTimeNs = __int128;
+
 struct ExpectedRecord {
   std::string sensor_name;
   int sample_rate_hz = 0;
+  double frequency_hz = 0;
+  /// Since the start of cycle 0, which is dated 1 January 1970.
+  WideTimeNs trigger_date_ns = 0;
   /// From the first sample to the trigger, and the tolerance of that time.
   TimeNs pre_trigger_ns = 0;
   TimeNs tolerance_ns = 0;

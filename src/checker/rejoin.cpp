@@ -9,7 +9,6 @@ constexpr Clause kStateMismatch{"state_mismatch", true};
 constexpr Clause kSlowRejoin{"slow_rejoin"};
 
 constexpr double kMatchTolerance = 0.002;
-constexpr double kStateSumTolerance = 0.01;
 /// A joiner must match a peer that has been driving, and audible, for this long.
 constexpr Cycle kEstablishedCycleCount = 5;
 
@@ -17,16 +16,16 @@ constexpr Cycle kEstablishedCycleCount = 5;
 /// median.
 template <typename Value>
 bool is_in_range(const ControllerObservation& own, std::span<const ControllerObservation> peers,
-                 Value ControllerObservation::*member, double tolerance) {
+                 Value ControllerObservation::*member) {
   const auto [low, high] = std::ranges::minmax(peers, {}, member);
-  return own.*member >= low.*member - tolerance && own.*member <= high.*member + tolerance;
+  return own.*member >= low.*member - kMatchTolerance && own.*member <= high.*member + kMatchTolerance;
 }
 
 bool has_matching_state(const ControllerObservation& own, std::span<const ControllerObservation> peers) {
   return std::ranges::find(peers, own.setpoint, &ControllerObservation::setpoint) != peers.end() &&
-         is_in_range(own, peers, &ControllerObservation::integrator, kMatchTolerance) &&
-         is_in_range(own, peers, &ControllerObservation::command, kMatchTolerance) &&
-         is_in_range(own, peers, &ControllerObservation::state_sum, kStateSumTolerance);
+         is_in_range(own, peers, &ControllerObservation::integrator) &&
+         is_in_range(own, peers, &ControllerObservation::command) &&
+         is_in_range(own, peers, &ControllerObservation::state_sum);
 }
 
 class RejoinChecker {

@@ -1,5 +1,6 @@
 #include <bit>
 #include <map>
+#include <set>
 #include <unordered_map>
 
 #include "checker/promises.h"
@@ -52,12 +53,6 @@ class TargetChecker {
   }
 
  private:
-  struct Origin {
-    Setpoint setpoint;
-    /// kNever if the version was acknowledged or did not come from a request.
-    TimeNs expiry_ns = kNever;
-  };
-
   [[nodiscard]] Breach make_breach(Clause clause, NodeId node, TimeInterval interval) const {
     return {clause, node, interval, evidence_.beyond_premise.contains(interval.start_ns)};
   }
@@ -75,7 +70,7 @@ class TargetChecker {
     for (; newer != acknowledgements_.end() && span.end_ns > newer->second->replied_ns;
          newer = acknowledgements_.upper_bound(newer->second->reply.version)) {
       const RequestAttempt& acknowledged = *newer->second;
-      const bool is_erased = evidence_.erasures.overlaps({acknowledged.sent_ns, span.start_ns});
+      const bool is_erased = evidence_.is_erased(acknowledged.reply.version, {acknowledged.sent_ns, span.start_ns});
       judge_stale_span(node, span, acknowledged,
                        has_decreased && previous->setpoint.version >= acknowledged.reply.version, is_erased);
       if (!is_erased) break;
@@ -102,54 +97,70 @@ class TargetChecker {
   void check_origin(NodeId node, const DrivingSpan& span) {
     const Setpoint& setpoint = span.setpoint;
     const TimeInterval interval{span.start_ns, span.end_ns};
-    const auto [entry, is_new] = origins_.try_emplace(setpoint.version, Origin{setpoint});
-    Origin& origin = entry->second;
-    if (is_new) origin.expiry_ns = find_request(node, span);
-    if (setpoint != origin.setpoint) {
+    const auto [entry, is_new] = origins_.try_emplace(setpoint.version, setpoint);
+    const Setpoint& origin = entry->second;
+    if (is_new) check_first_appearance(node, span);
+    if (setpoint != origin) {
       log_.add_breach(make_breach(kVersionConflict, node, interval),
                       "drove with setpoint_version {} as {} {}, but that version was {} {}", setpoint.version,
-                      get_name(setpoint.mode), setpoint.value_pu, get_name(origin.setpoint.mode),
-                      origin.setpoint.value_pu);
-    } else if (span.start_ns > origin.expiry_ns && is_surfacing(node, span)) {
+                      get_name(setpoint.mode), setpoint.value_pu, get_name(origin.mode), origin.value_pu);
+    } else if (const TimeNs expiry_ns = find_expiry_time(span).value_or(kNever);
+               span.start_ns > expiry_ns && is_surfacing(node, span)) {
       log_.add_breach(
           make_breach(kSurfacedLate, node, interval),
           "applied the unacknowledged setpoint_version {}, which two driving peers lacked, {:.0f} ms after it expired",
-          setpoint.version, to_ms(span.start_ns - origin.expiry_ns));
+          setpoint.version, to_ms(span.start_ns - expiry_ns));
     }
   }
 
-  /// Judges the first appearance of a version, and returns when it expires.
-  TimeNs find_request(NodeId node, const DrivingSpan& span) {
+  /// Returns the attempts that had asked for the span's mode and value when it began.
+  [[nodiscard]] auto list_attempts(const DrivingSpan& span) {
+    std::vector<const RequestAttempt*> attempts =
+        attempts_by_value_[std::bit_cast<std::uint64_t>(span.setpoint.value_pu)];
+    std::erase_if(attempts, [&](const RequestAttempt* attempt) {
+      return attempt->request.mode != span.setpoint.mode || attempt->sent_ns > span.start_ns;
+    });
+    return attempts;
+  }
+
+  /// Returns when the span's version expires, which each retry defers, or nullopt if no attempt accounts for it.
+  [[nodiscard]] std::optional<TimeNs> find_expiry_time(const DrivingSpan& span) {
+    std::optional<TimeNs> expiry_ns;
+    if (span.setpoint.version == 0) return expiry_ns;
+    for (const RequestAttempt* attempt : list_attempts(span)) {
+      if (!attempt->is_refused() && (attempt->reply.version == span.setpoint.version || attempt->reply.version == 0))
+        expiry_ns = std::max(expiry_ns.value_or(0), get_expiry_time(*attempt));
+    }
+    return expiry_ns;
+  }
+
+  void check_first_appearance(NodeId node, const DrivingSpan& span) {
+    if (find_expiry_time(span) || is_initial(span)) return;
     const Setpoint& setpoint = span.setpoint;
     const RequestAttempt* refused = nullptr;
-    std::optional<TimeNs> expiry_ns;
-    for (const RequestAttempt* attempt : attempts_by_value_[std::bit_cast<std::uint64_t>(setpoint.value_pu)]) {
-      if (attempt->request.mode != setpoint.mode || attempt->sent_ns > span.start_ns) continue;
+    for (const RequestAttempt* attempt : list_attempts(span)) {
       if (attempt->is_refused()) {
         refused = attempt;
-      } else if (may_have_assigned(*attempt, span)) {
-        expiry_ns = std::max(expiry_ns.value_or(0), get_expiry_time(*attempt));
+      } else if (may_have_assigned(*attempt, span) &&
+                 attempts_with_unreported_version_.insert(attempt->request.attempt_id).second) {
+        return;
       }
     }
-    if (expiry_ns && setpoint.version != 0) return *expiry_ns;
-    if (is_initial(span)) return kNever;
     log_.add_breach(
         make_breach(refused != nullptr ? kRefusedApplied : kUnrequestedSetpoint, node, {span.start_ns, span.end_ns}),
         "drove with setpoint_version {} and setpoint_pu {}, {}", setpoint.version, setpoint.value_pu,
         refused != nullptr ? "which was refused as request_id " + refused->request_id
                            : "which no client had requested");
-    return kNever;
   }
 
-  /// Concurrent attempts of one request can each assign a version, and their replies report only the highest.
+  /// Concurrent attempts of one request can each assign one version, and their replies report only the highest.
   [[nodiscard]] bool may_have_assigned(const RequestAttempt& attempt, const DrivingSpan& span) const {
-    if (attempt.reply.version == span.setpoint.version || attempt.reply.version == 0) return true;
+    if (attempt.reply.version < span.setpoint.version) return false;
     const auto is_concurrent = [&](const RequestAttempt* other) {
       return other != &attempt && other->request.request_key == attempt.request.request_key &&
              other->sent_ns < attempt.replied_ns && attempt.sent_ns < other->replied_ns;
     };
-    return attempt.reply.version > span.setpoint.version &&
-           span.start_ns <= attempt.replied_ns + kApplyCycleCount * cycle_ns_ &&
+    return span.start_ns <= attempt.replied_ns + kApplyCycleCount * cycle_ns_ &&
            std::ranges::any_of(attempts_by_value_.at(std::bit_cast<std::uint64_t>(attempt.request.value_pu)),
                                is_concurrent);
   }
@@ -198,7 +209,8 @@ class TargetChecker {
   /// For each acknowledged version, the earliest acknowledgement of that version or of a newer one.
   std::map<std::uint64_t, const RequestAttempt*> acknowledgements_;
   std::unordered_map<std::uint64_t, std::vector<const RequestAttempt*>> attempts_by_value_;
-  std::unordered_map<std::uint64_t, Origin> origins_;
+  std::unordered_map<std::uint64_t, Setpoint> origins_;
+  std::set<std::uint64_t> attempts_with_unreported_version_;
 };
 
 }  // namespace

@@ -62,6 +62,7 @@ class ReplyChecker {
     count_result(attempt);
     const RequestAttempt* first = nullptr;
     bool has_conflict = false;
+    bool was_acknowledged = false;
     for (const RequestAttempt* other : attempts_by_key_[attempt.request.request_key]) {
       const bool is_same_request = other == &attempt || (other->request.value_pu == attempt.request.value_pu &&
                                                          other->request.mode == attempt.request.mode);
@@ -70,7 +71,9 @@ class ReplyChecker {
         continue;
       }
       if (first == nullptr) first = other;
-      if (other->is_acknowledged() && other->sent_ns < attempt.sent_ns) check_retry(attempt, *other);
+      if (!other->is_acknowledged() || other->sent_ns >= attempt.sent_ns) continue;
+      was_acknowledged = true;
+      check_retry(attempt, *other);
     }
 
     const bool is_valid = is_valid_request(evidence_.station.plant.units[evidence_.unit].regulator, attempt.request);
@@ -78,6 +81,8 @@ class ReplyChecker {
                               (&attempt - first >= kRememberedAttemptCount || first->request.is_first_attempt == 0);
     if (attempt.is_acknowledged()) {
       check_acknowledgement(attempt, *first, is_valid);
+    } else if (is_valid && !has_conflict && !was_acknowledged && attempt.is_refused() && first != &attempt) {
+      log_.add_breach(make_breach(kRetryRefused, attempt), "refused a retry of request_id {}", attempt.request_id);
     } else if (is_valid && !has_conflict && !is_forgotten) {
       check_progress(attempt);
     }
@@ -157,11 +162,18 @@ class ReplyChecker {
     return version;
   }
 
+  /// After a fault, a gateway has rejoined for this unit once it has acknowledged a request that was sent since.
+  [[nodiscard]] bool is_gateway_healthy(NodeId gateway, TimeInterval interval) const {
+    if (!evidence_.get_unhealthy(gateway).overlaps(interval)) return true;
+    return std::ranges::any_of(acknowledgements_, [&](const RequestAttempt* other) {
+      return other->gateway == gateway && other->replied_ns <= interval.start_ns &&
+             !faults_.get_node(gateway).faulted.overlaps({other->sent_ns, interval.end_ns});
+    });
+  }
+
   void check_progress(const RequestAttempt& attempt) {
     const TimeInterval interval{attempt.sent_ns, get_reply_limit(attempt)};
-    if (interval.end_ns >= evidence_.station.window.end_ns ||
-        evidence_.get_unhealthy(attempt.gateway).overlaps(interval))
-      return;
+    if (interval.end_ns >= evidence_.station.window.end_ns || !is_gateway_healthy(attempt.gateway, interval)) return;
     const auto healthy_count = std::ranges::count_if(evidence_.get_nodes(NodeRole::kController), [&](NodeId node) {
       return !evidence_.get_unhealthy(node).overlaps(interval) &&
              !faults_.find_mutual_outages(node, attempt.gateway).overlaps(interval);

@@ -36,6 +36,28 @@ TimeNs find_store_time(const StationEvidence& station, const ControllerTrace& tr
   return kNever;
 }
 
+/// Returns the last crash before `time_ns` that left `node` an old or empty disk, or nullptr.
+const EventSpan* find_last_disk_loss(const StationEvidence& station, NodeId node, TimeNs time_ns) {
+  const EventSpan* last = nullptr;
+  for (const EventSpan& span : station.faults.get_node(node).spans) {
+    if (span.event->disk != DiskState::kKept && span.interval.start_ns < time_ns) last = &span;
+  }
+  return last;
+}
+
+/// Returns whether a controller's disk certainly holds `version`, or a newer one, at `time_ns`.
+bool has_stored_copy(const StationEvidence& station, const ControllerTrace& trace, std::uint64_t version,
+                     TimeNs time_ns) {
+  const EventSpan* const loss = find_last_disk_loss(station, trace.node, time_ns);
+  const auto first = std::ranges::find_if(trace.driving_spans, [&](const DrivingSpan& span) {
+    return span.setpoint.version >= version && (loss == nullptr || span.start_ns >= loss->interval.end_ns);
+  });
+  if (first == trace.driving_spans.end()) return false;
+  // The write can wait for the sync of an earlier one.
+  const TimeNs write_ns = find_store_time(station, trace, first->start_ns);
+  return write_ns < time_ns && find_store_time(station, trace, write_ns) <= time_ns;
+}
+
 }  // namespace
 
 UnitEvidence::UnitEvidence(const StationEvidence& station_evidence, UnitId unit_id)
@@ -50,8 +72,8 @@ UnitEvidence::UnitEvidence(const StationEvidence& station_evidence, UnitId unit_
   for (const NodeId node : get_unit_nodes(station.layout, unit))
     unhealthy_.push_back(station.faults.get_node(node).faulted);
   unable_to_start = find_premise_breaches(unhealthy_) | find_missing_quorum();
-  erasures = find_erasures();
-  request_id_erasures = erasures | find_overlaps(find_lost_stores({DiskState::kEmpty, DiskState::kOld}), 3);
+  erasures_ = find_erasures();
+  request_id_erasures = erasures_ | find_uninformed_quorum();
 
   // A controller's time to rejoin depends on the sensors' health, so controllers come last.
   for (const NodeRole role : {NodeRole::kSensor, NodeRole::kBridge}) {
@@ -101,6 +123,21 @@ IntervalSet UnitEvidence::find_command_gaps(const ControllerTrace& trace) const 
   // The last command covers one nominal cycle, which a clock offset can end just before the window does.
   return IntervalSet{{was_commanding ? first_command_ns : window.start_ns, window.end_ns - cycle_ns / 2}} -
          trace.commanding;
+}
+
+bool UnitEvidence::is_erased(std::uint64_t version, TimeInterval interval) const {
+  return std::ranges::any_of(erasures_ & IntervalSet{interval}, [&](const TimeInterval& erasure) {
+    const auto copy_count = std::ranges::count_if(controllers, [&](const ControllerTrace& trace) {
+      return has_stored_copy(station, trace, version, erasure.end_ns);
+    });
+    const auto empty_count = std::ranges::count_if(controllers, [&](const ControllerTrace& trace) {
+      const EventSpan* const loss = find_last_disk_loss(station, trace.node, erasure.end_ns);
+      return loss != nullptr && loss->event->disk == DiskState::kEmpty &&
+             !trace.commanding.overlaps({loss->interval.end_ns, erasure.end_ns});
+    });
+    // Three controllers can start without the only copy if two of them have stores.
+    return copy_count == 0 || (copy_count == 1 && empty_count < 2);
+  });
 }
 
 IntervalSet UnitEvidence::find_premise_breaches(std::span<const IntervalSet> unhealthy) const {
@@ -154,6 +191,14 @@ IntervalSet UnitEvidence::find_erasures() const {
   return result;
 }
 
+IntervalSet UnitEvidence::find_uninformed_quorum() const {
+  std::vector<IntervalSet> unavailable = find_lost_stores({DiskState::kEmpty, DiskState::kOld});
+  const IntervalSet has_two_lost_stores = find_overlaps(unavailable, 2);
+  for (std::size_t index = 0; index < controllers.size(); ++index)
+    unavailable[index] |= station.faults.get_node(controllers[index].node).faulted_or_rejoining;
+  return has_two_lost_stores & find_overlaps(unavailable, 3);
+}
+
 IntervalSet UnitEvidence::find_unhealthy_field_node(NodeId node) const {
   const NodeFaults& faults = station.faults.get_node(node);
   IntervalSet unhealthy;
@@ -187,7 +232,8 @@ TimeNs UnitEvidence::find_rejoin_time(NodeId node, TimeInterval window) const {
 
 IntervalSet UnitEvidence::find_unhealthy_controller(const ControllerTrace& trace) const {
   const IntervalSet& faulted = station.faults.get_node(trace.node).faulted;
-  IntervalSet unhealthy = faulted.widen(0, kPipelineCycleCount * cycle_ns);
+  // Excess frames have emptied the token buckets, which need one cycle to refill.
+  IntervalSet unhealthy = faulted | station.faults.get_node(trace.node).throttled.widen(0, cycle_ns);
   const IntervalSet gaps = find_command_gaps(trace);
   if (gaps.empty()) return unhealthy;
 

@@ -35,6 +35,9 @@ class UnitEvidence {
   [[nodiscard]] Cycle get_rejoin_cycle_count(NodeId controller, TimeInterval gap) const;
   /// Returns the intervals of the window in which the controller published no command.
   [[nodiscard]] IntervalSet find_command_gaps(const ControllerTrace& trace) const;
+  /// Returns whether, at some time in `interval` at which no controller drove, lost disks had left a quorum that can
+  /// start without knowing the acknowledged `version`.
+  [[nodiscard]] bool is_erased(std::uint64_t version, TimeInterval interval) const;
 
   const StationEvidence& station;
   UnitId unit;
@@ -43,9 +46,8 @@ class UnitEvidence {
   /// When the faults alone exceed the premise, or wiped disks leave no quorum from which the unit can start.
   IntervalSet unable_to_start;
   IntervalSet beyond_premise;
-  /// When no controller drives and faults have erased so many stores that an acknowledged setpoint can be gone.
-  IntervalSet erasures;
-  /// The same for a request id, which a driving controller outside the request's quorum need not know.
+  /// When faults have erased so many stores that a request id can be gone. A driving controller outside the request's
+  /// quorum need not know it.
   IntervalSet request_id_erasures;
 
  private:
@@ -54,6 +56,8 @@ class UnitEvidence {
   [[nodiscard]] std::vector<IntervalSet> find_lost_stores(std::initializer_list<DiskState> disk_states) const;
   [[nodiscard]] IntervalSet find_missing_quorum() const;
   [[nodiscard]] IntervalSet find_erasures() const;
+  /// Returns when two stores are lost and a third is lost or unavailable: they can be all that held a request id.
+  [[nodiscard]] IntervalSet find_uninformed_quorum() const;
   [[nodiscard]] IntervalSet find_unhealthy_field_node(NodeId node) const;
   [[nodiscard]] IntervalSet find_unhealthy_controller(const ControllerTrace& trace) const;
   /// Returns the first instant of `window` at which a sensor or a bridge is back in use, or the window's end.
@@ -63,6 +67,8 @@ class UnitEvidence {
   NodeId first_node_;
   /// Indexed by node - first_node_.
   std::vector<IntervalSet> unhealthy_;
+  /// When no controller drives and more stores are lost than the protocol tolerates.
+  IntervalSet erasures_;
 };
 
 }  // namespace peerex

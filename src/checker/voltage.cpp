@@ -16,6 +16,12 @@ constexpr double kMinReferenceStepPct = 0.5 - 1e-9;
 /// Soft start and de-excitation take the reference to 0, where a relative error has no meaning. Below the lowest
 /// configurable setpoint, errors are therefore relative to that setpoint.
 constexpr double kMinBasePu = 0.5;
+/// A breach of the premise has displaced the voltage if that misses its design target, the distance from the twin, by
+/// kOnsetNs after the breach.
+constexpr double kTargetDeviationPct = 0.05;
+constexpr TimeNs kOnsetNs = kSecond;
+/// A unit that lost time on a rate-limited ramp cannot catch up before the ramp ends. This bounds that excuse.
+constexpr TimeNs kMaxDisplacementNs = 60 * kSecond;
 /// A reference that moves this fast in this many consecutive cycles is on a ramp.
 constexpr double kMinRampPuS = 0.0009;
 constexpr Cycle kMinRampCycleCount = 100;
@@ -60,8 +66,8 @@ IntervalSet find_setpoint_transients(const UnitEvidence& evidence) {
     for (std::size_t index = 1; index < trace.driving_spans.size(); ++index) {
       const Setpoint& previous = trace.driving_spans[index - 1].setpoint;
       const DrivingSpan& span = trace.driving_spans[index];
-      if (span.is_continuation &&
-          (span.setpoint.mode != previous.mode || is_step(previous.value_pu, span.setpoint.value_pu))) {
+      if (span.is_continuation && span.setpoint.mode == previous.mode &&
+          is_step(previous.value_pu, span.setpoint.value_pu)) {
         transients.add({span.start_ns, span.start_ns + kSettlingNs});
       }
     }
@@ -69,26 +75,78 @@ IntervalSet find_setpoint_transients(const UnitEvidence& evidence) {
   return transients;
 }
 
-/// Returns when the unit was beyond the premise or was still settling from that, which takes as long as after a grid
-/// event.
+/// Returns when faults kept the unit beyond the premise.
 IntervalSet find_control_losses(const UnitEvidence& evidence) {
   // Every node is unhealthy until it has booted, but a cold start is no fault.
   const TimeInterval first = evidence.beyond_premise.find_next(-kNever);
   const IntervalSet start_up = first.start_ns == -kNever
                                    ? IntervalSet{first} - (evidence.unable_to_start & IntervalSet{{0, kNever}})
                                    : IntervalSet{};
-  return (evidence.beyond_premise - start_up).widen(0, kSettlingNs);
+  return evidence.beyond_premise - start_up;
 }
+
+class RampDetector {
+ public:
+  explicit RampDetector(TimeNs cycle_ns) : min_change_pu_(kMinRampPuS * to_seconds(cycle_ns)) {}
+
+  /// Takes consecutive rows. Returns whether the twin's reference is on a ramp.
+  bool add_row(const MachineObservation& row) {
+    const double change_pu = std::abs(row.twin_reference_pu - std::exchange(previous_pu_, row.twin_reference_pu));
+    const bool is_moving = change_pu >= min_change_pu_ || (row.twin_limiter_mask & get_mask(Limiter::kSoftStart)) != 0;
+    cycle_count_ = is_moving ? cycle_count_ + 1 : 0;
+    return cycle_count_ >= kMinRampCycleCount;
+  }
+
+ private:
+  double min_change_pu_;
+  double previous_pu_ = 0;
+  Cycle cycle_count_ = 0;
+};
+
+/// Follows whether a breach of the premise still explains the unit's distance from its twin: a machine has inertia.
+class DisplacementTracker {
+ public:
+  explicit DisplacementTracker(const UnitEvidence& evidence)
+      : control_losses_(find_control_losses(evidence)),
+        limits_(control_losses_.widen(0, kMaxDisplacementNs)),
+        ramp_(evidence.cycle_ns) {}
+
+  /// Returns the only times at which add_row() can return true.
+  [[nodiscard]] const IntervalSet& get_limits() const { return limits_; }
+
+  /// Takes the rows in time order. Returns whether a breach of the premise explains this one.
+  bool add_row(TimeNs time_ns, const MachineObservation& row, double deviation_pct) {
+    if (!limits_.contains(time_ns)) return false;
+    const auto follows_loss = [&](TimeNs delay_ns) {
+      return control_losses_.overlaps({time_ns - delay_ns, time_ns + 1});
+    };
+    const bool is_displaced = follows_loss(kOnsetNs) ? deviation_pct > kTargetDeviationPct
+                                                     : deviation_pct > kMaxExcusedDeviationPct && time_ns < settled_ns_;
+    // A swinging voltage passes through the twin's without having settled.
+    if (is_displaced) settled_ns_ = time_ns + kSettlingNs;
+    const bool is_in_time = follows_loss(kControlLossSettlingNs) || time_ns < last_ramp_ns_ + kSettlingNs;
+    if (ramp_.add_row(row) && is_in_time) last_ramp_ns_ = time_ns;
+    return follows_loss(0) || (is_in_time && time_ns < settled_ns_);
+  }
+
+ private:
+  IntervalSet control_losses_;
+  IntervalSet limits_;
+  RampDetector ramp_;
+  TimeNs settled_ns_ = -kNever;
+  TimeNs last_ramp_ns_ = -kNever;
+};
 
 class VoltageChecker {
  public:
-  VoltageChecker(const UnitEvidence& evidence, const IntervalSet& bus_disturbances, UnitAssessment& assessment)
+  VoltageChecker(const UnitEvidence& evidence, std::span<const BusDisturbance> bus_disturbances,
+                 UnitAssessment& assessment)
       : evidence_(evidence),
         unit_name_(get_unit_name(evidence.unit)),
         in_service_ns_(assessment.in_service_ns),
         grid_transients_(find_grid_transients(evidence.station)),
         setpoint_transients_(find_setpoint_transients(evidence)),
-        control_losses_(find_control_losses(evidence)),
+        displacement_(evidence),
         bus_disturbances_(bus_disturbances),
         metrics_(assessment.metrics),
         log_(evidence.station, evidence.unit, assessment.get_promise(Promise::kVoltage)),
@@ -107,14 +165,8 @@ class VoltageChecker {
     const auto get_name = [this] { return unit_name_; };
     raise_maximum(metrics_.max_voltage_error_pct, error_pct, time_ns, get_name);
     raise_maximum(metrics_.max_twin_deviation_pct, deviation_pct, time_ns, get_name);
-    if (deviation_pct > kMaxExcusedDeviationPct &&
-        (time_ns <= displaced_until_ns_ || control_losses_.contains(time_ns))) {
-      // A swinging voltage passes through the twin's without having settled.
-      const bool may_swing =
-          evidence_.beyond_premise.overlaps({time_ns + kSettlingNs - kControlLossSettlingNs, time_ns});
-      displaced_until_ns_ = std::max(displaced_until_ns_, time_ns + (may_swing ? kSettlingNs : evidence_.cycle_ns));
-    }
-    if (error_pct > kMaxErrorPct) judge_excursion(time_ns, row, error_pct, deviation_pct);
+    const bool is_displaced = displacement_.add_row(time_ns, row, deviation_pct);
+    if (error_pct > kMaxErrorPct) judge_excursion(time_ns, row, error_pct, deviation_pct, is_displaced);
   }
 
   std::vector<Excursion> finish() && {
@@ -133,7 +185,8 @@ class VoltageChecker {
     return row.twin_limiter_mask != 0 ? "limiter" : "";
   }
 
-  void judge_excursion(TimeNs time_ns, const MachineObservation& row, double error_pct, double deviation_pct) {
+  void judge_excursion(TimeNs time_ns, const MachineObservation& row, double error_pct, double deviation_pct,
+                       bool is_displaced) {
     const double twin_error_pct =
         compute_difference_pct(row.twin_voltage_pu, row.twin_reference_pu, row.twin_reference_pu);
     const std::string_view cause = find_cause(time_ns, row);
@@ -148,19 +201,20 @@ class VoltageChecker {
       excursion.max_twin_deviation_pct = std::max(excursion.max_twin_deviation_pct, deviation_pct);
       return;
     }
-    // A violation keeps the side of the premise on which it began.
-    if (violation_end_ns_ != time_ns) {
-      // The twin's bus is free of equipment faults, so they explain only a breach that the twin does not share.
-      const bool has_twin_held = twin_error_pct <= kMaxErrorPct || !cause.empty();
-      is_violation_beyond_premise_ = control_losses_.contains(time_ns) || time_ns <= displaced_until_ns_ ||
-                                     (has_twin_held && bus_disturbances_.contains(time_ns));
-    }
-    violation_end_ns_ = end_ns;
+    // The twin's bus is free of equipment faults, so they explain only a breach that the twin does not share.
+    const bool has_twin_held = twin_error_pct <= kMaxErrorPct || !cause.empty();
+    const auto source = std::ranges::find_if(bus_disturbances_, [&](const BusDisturbance& disturbance) {
+      return disturbance.interval.contains(time_ns) && deviation_pct <= disturbance.max_deviation_pct;
+    });
+    const bool is_moved_by_bus = !is_displaced && has_twin_held && source != bus_disturbances_.end();
     log_.add_breach(
-        {kOutOfBand, kNoNode, {time_ns, end_ns}, is_violation_beyond_premise_},
+        {kOutOfBand, kNoNode, {time_ns, end_ns}, is_displaced || is_moved_by_bus},
         "voltage_pu {:.4f} is {:.2f}% from reference_pu {:.4f} and {:.3f}% from the twin, whose own error is "
-        "{:.2f}% (excusing cause: {})",
-        row.voltage_pu, error_pct, row.reference_pu, deviation_pct, twin_error_pct, cause.empty() ? "none" : cause);
+        "{:.2f}% (excusing cause: {}){}",
+        row.voltage_pu, error_pct, row.reference_pu, deviation_pct, twin_error_pct, cause.empty() ? "none" : cause,
+        is_moved_by_bus
+            ? fmt::format("; {}, which was beyond its premise, moved the common bus", get_unit_name(source->unit))
+            : "");
   }
 
   const UnitEvidence& evidence_;
@@ -168,32 +222,32 @@ class VoltageChecker {
   TimeNs in_service_ns_;
   IntervalSet grid_transients_;
   IntervalSet setpoint_transients_;
-  IntervalSet control_losses_;
-  const IntervalSet& bus_disturbances_;
+  DisplacementTracker displacement_;
+  std::span<const BusDisturbance> bus_disturbances_;
   CheckMetrics& metrics_;
   PromiseLog log_;
   Cycle next_cycle_;
   std::optional<double> previous_reference_pu_;
   TimeNs last_step_ns_ = -kNever;
-  TimeNs violation_end_ns_ = -kNever;
-  bool is_violation_beyond_premise_ = false;
-  /// Until this time, the voltage has not settled at the twin's since a loss of control.
-  TimeNs displaced_until_ns_ = -kNever;
   std::vector<Excursion> excursions_;
 };
 
 }  // namespace
 
-IntervalSet find_bus_disturbances(const UnitEvidence& evidence) {
-  IntervalSet disturbances;
-  for (const TimeInterval& interval : find_control_losses(evidence)) {
-    visit_rows<MachineObservation>(
-        evidence.station.history, evidence.unit, interval, [&](TimeNs time_ns, const auto& row) {
-          if (compute_difference_pct(row.voltage_pu, row.twin_voltage_pu, row.reference_pu) > kMaxExcusedDeviationPct) {
-            disturbances.add({time_ns, time_ns + kSettlingNs});
-          }
-        });
-  }
+std::vector<BusDisturbance> find_bus_disturbances(const UnitEvidence& evidence) {
+  std::vector<BusDisturbance> disturbances;
+  DisplacementTracker displacement(evidence);
+  const auto add_row = [&](TimeNs time_ns, const MachineObservation& row) {
+    const double deviation_pct = compute_difference_pct(row.voltage_pu, row.twin_voltage_pu, row.reference_pu);
+    if (!displacement.add_row(time_ns, row, deviation_pct) || deviation_pct <= kMaxExcusedDeviationPct) return;
+    if (disturbances.empty() || disturbances.back().interval.end_ns < time_ns)
+      disturbances.push_back({evidence.unit, {time_ns, 0}});
+    BusDisturbance& last = disturbances.back();
+    last.interval.end_ns = time_ns + kOnsetNs;
+    last.max_deviation_pct = std::max(last.max_deviation_pct, deviation_pct);
+  };
+  for (const TimeInterval& interval : displacement.get_limits())
+    visit_rows<MachineObservation>(evidence.station.history, evidence.unit, interval, add_row);
   return disturbances;
 }
 
@@ -202,21 +256,14 @@ bool is_voltage_settling(const UnitEvidence& evidence) {
   const TimeInterval recent{station.window.end_ns - kSettlingNs, station.window.end_ns};
   if (station.faults.get_equipment_faults().overlaps(recent)) return true;
   if (evidence.beyond_premise.overlaps({recent.end_ns - kControlLossSettlingNs, recent.end_ns})) return true;
-  // A unit that lost time on a rate-limited ramp cannot catch up before the ramp ends.
-  double previous_pu = 0;
-  Cycle ramp_cycle_count = 0;
+  RampDetector ramp(evidence.cycle_ns);
   bool has_ramped = false;
-  visit_rows<MachineObservation>(station.history, evidence.unit, recent, [&](TimeNs, const MachineObservation& row) {
-    const double change_pu = std::abs(row.twin_reference_pu - std::exchange(previous_pu, row.twin_reference_pu));
-    const bool is_ramping = change_pu >= kMinRampPuS * to_seconds(evidence.cycle_ns) ||
-                            (row.twin_limiter_mask & get_mask(Limiter::kSoftStart)) != 0;
-    ramp_cycle_count = is_ramping ? ramp_cycle_count + 1 : 0;
-    has_ramped = has_ramped || ramp_cycle_count >= kMinRampCycleCount;
-  });
+  visit_rows<MachineObservation>(station.history, evidence.unit, recent,
+                                 [&](TimeNs, const MachineObservation& row) { has_ramped |= ramp.add_row(row); });
   return has_ramped;
 }
 
-std::vector<Excursion> check_voltage(const UnitEvidence& evidence, const IntervalSet& bus_disturbances,
+std::vector<Excursion> check_voltage(const UnitEvidence& evidence, std::span<const BusDisturbance> bus_disturbances,
                                      UnitAssessment& assessment) {
   VoltageChecker checker(evidence, bus_disturbances, assessment);
   visit_rows<MachineObservation>(evidence.station.history, evidence.unit, evidence.station.window,

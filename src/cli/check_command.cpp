@@ -1,7 +1,6 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
-#include "checker/checker.h"
 #include "cli/cascade_command.h"
 #include "cli/stored_run_options.h"
 #include "report/report.h"
@@ -19,12 +18,11 @@ class CheckCommand : public Subcommand {
   int run_command() override {
     if (is_cascade_directory(run_directory_)) {
       const CascadeReport report = check_cascade(run_directory_, job_count_);
-      report.write_files();
+      refresh_report_texts(run_directory_, report.format_reports(), report.get_verdict());
       return print_cascade_summary(report);
     }
     require_run_directory(run_directory_);
-    const CheckResult result = check_run(run_directory_, job_count_);
-    const double wall_s = refresh_reports(run_directory_, result, job_count_);
+    const auto [result, wall_s] = check_run_again(run_directory_, job_count_);
     fmt::print("{}", format_summary(run_directory_, result, wall_s, isatty(STDOUT_FILENO) != 0));
     return get_exit_status(result.verdict);
   }

@@ -1,11 +1,13 @@
 #include "commission/experiment.h"
 
 #include <algorithm>
+#include <chrono>
 
 #include "config/topology_builder.h"
 #include "history/stored_run.h"
 #include "physics/grid.h"
 #include "physics/station.h"
+#include "report/report.h"
 #include "runtime/runner/runner.h"
 
 namespace peerex {
@@ -86,8 +88,11 @@ std::vector<double> Trace::get_values(const TraceQuantity& quantity, double from
 
 Trace run_experiment(Experiment experiment, double duration_s, const std::filesystem::path& run_directory) {
   experiment.scenario.duration_ns = from_seconds(duration_s);
+  const auto start_time = std::chrono::steady_clock::now();
   const CheckResult result =
       run_scenario(experiment.scenario, {.output_directory = run_directory, .existing_run = ExistingRun::kReplace});
+  write_reports(run_directory, result,
+                std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count());
   Trace trace{run_directory.filename(), result.verdict, experiment.scenario.plant.timing.cycle_us * 1e-6};
   const StoredRun run(run_directory);
   visit_rows<MachineObservation>(run.get_history(), 0, {},

@@ -41,8 +41,8 @@ nlohmann::ordered_json read_summaries(const std::filesystem::path& run_directory
 
 StationSummary check_station(const std::filesystem::path& directory, const StationSummary& stored,
                              const PlantConfig& plant, int job_count) {
-  const CheckResult result = check_run(directory, job_count);
-  if (exists(directory)) refresh_reports(directory, result, job_count);
+  const CheckResult result =
+      exists(directory) ? check_run_again(directory, job_count).result : check_run(directory, job_count);
   if (result.verdict == Verdict::kNoVerdict) return summarize_unjudged_station(plant, result.evidence_error);
   if (const std::string digest = stored.at("digest"); !digest.empty() && digest != result.digest) {
     return summarize_unjudged_station(plant, directory.string() + " holds another run");

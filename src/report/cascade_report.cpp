@@ -147,14 +147,11 @@ CascadeReport::CascadeReport(std::filesystem::path run_directory, std::vector<St
 
 Verdict CascadeReport::get_verdict() const { return read_enum<Verdict>(report_["verdict"]); }
 
-void CascadeReport::write_files() const {
-  const auto update_file = [&](std::string_view name, const std::string& content) {
-    if (!exists(directory_ / name) || read_file(directory_ / name) != content) replace_file(directory_ / name, content);
-  };
-  update_file("report.json", report_.dump(1) + "\n");
-  update_file("report.html", format_html());
-  update_file("junit.xml", format_junit_report(read_result(report_), report_["wall_s"]));
+ReportTexts CascadeReport::format_reports() const {
+  return {report_.dump(1) + "\n", format_html(), format_junit_report(read_result(report_), report_["wall_s"])};
 }
+
+void CascadeReport::write_files() const { write_report_texts(directory_, format_reports()); }
 
 std::string CascadeReport::describe_size() const {
   return fmt::format("{:g} s of plant time in {:.2f} s; {} stations with {} units",

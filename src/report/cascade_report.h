@@ -5,6 +5,7 @@
 
 #include "checker/result.h"
 #include "config/plant.h"
+#include "report/report.h"
 
 namespace peerex {
 
@@ -30,6 +31,7 @@ class CascadeReport {
   [[nodiscard]] Verdict get_verdict() const;
   /// Writes those of report.json, report.html and junit.xml that would change.
   void write_files() const;
+  [[nodiscard]] ReportTexts format_reports() const;
   /// Returns the terminal summary, which ends with a newline.
   [[nodiscard]] std::string format_summary(bool use_color) const;
 

@@ -40,10 +40,17 @@ class TableExporter {
     sink_(
         "time_us,node,cycle,state,setpoint_version,setpoint_pu,integrator,command,mode,measured_voltage_pu,limiter_"
         "mask,peer_mask,sensor_mask,state_sum\n");
+    const FaultTimeline faults(run_);
     export_streams<ControllerObservation>(
-        select_nodes(), [](CsvWriter& csv, double time_us, const Source& source, const auto& row) {
+        select_nodes(), [&](CsvWriter& csv, double time_us, const Source& source, const auto& row) {
+          // wrong_output replaces the value in the frame, and the controller does not know of it.
+          double command = row.command;
+          for (const auto& [event, interval] : faults.get_node(source.id).spans) {
+            if (event->type == EventType::kWrongOutput && interval.contains(from_us(time_us)))
+              command = event->value_pu;
+          }
           csv.add_row(time_us, source.name, row.cycle, row.state, row.setpoint.version, row.setpoint.value_pu,
-                      row.integrator, make_cell(row.command_published != 0, row.command), row.setpoint.mode,
+                      row.integrator, make_cell(row.command_published != 0, command), row.setpoint.mode,
                       row.measured_voltage_pu, row.limiter_mask, row.peer_mask, row.sensor_mask, row.state_sum);
         });
   }

@@ -16,6 +16,7 @@ namespace peerex {
 namespace {
 
 constexpr std::size_t kMaxRecordRowCount = 2000;
+constexpr std::size_t kMaxExcursionRowCount = 2000;
 
 void add_voltage_section(const StoredRun& run, const CheckResult& result, int job_count, HtmlPage& page) {
   std::vector<Chart> charts(result.units.size());
@@ -42,6 +43,20 @@ void add_voltage_section(const StoredRun& run, const CheckResult& result, int jo
   for (std::size_t unit = 0; unit < charts.size(); ++unit) {
     if (unit != worst_unit) page.add_chart(charts[unit]);
   }
+  page.end_details();
+}
+
+void add_excursion_table(const CheckResult& result, HtmlPage& page) {
+  if (result.excursions.empty()) return;
+  PageTable table{{"Unit", "Start (ms)", "End (ms)", "Worst error (%)", "From twin (%)", "Cause"}};
+  for (const Excursion& excursion : result.excursions | std::views::take(kMaxExcursionRowCount)) {
+    table.rows.push_back({get_unit_name(excursion.unit), fmt::format("{:.3f}", to_ms(excursion.start_ns)),
+                          fmt::format("{:.3f}", to_ms(excursion.end_ns)),
+                          fmt::format("{:.2f}", excursion.max_error_pct),
+                          fmt::format("{:.4f}", excursion.max_twin_deviation_pct), excursion.cause});
+  }
+  page.begin_details(fmt::format("Excused excursions ({} of {})", table.rows.size(), result.excursions.size()));
+  page.add_table(table);
   page.end_details();
 }
 
@@ -117,6 +132,7 @@ void add_sections(const StoredRun& run, const CheckResult& result, int job_count
       [&](HtmlPage& part) { add_violation_section(run, result, part); },
       [&](HtmlPage& part) { add_miss_section(run, result, part); },
       [&](HtmlPage& part) { add_voltage_section(run, result, section_job_count, part); },
+      [&](HtmlPage& part) { add_excursion_table(result, part); },
       [&](HtmlPage& part) { add_rejoin_section(run, result, part); },
       [&](HtmlPage& part) { add_latency_section(run, section_job_count, part); },
       [&](HtmlPage& part) {

@@ -23,9 +23,12 @@ constexpr Cycle kMaxViewCycleCount = 300;
 
 TimeInterval get_view_window(const StoredRun& run, TimeNs start_ns, TimeNs end_ns, Cycle margin_cycle_count) {
   const TimeNs cycle_ns = from_us(run.get_plant().timing.cycle_us);
-  return {std::max(start_ns - margin_cycle_count * cycle_ns, run.get_window().start_ns),
-          std::min(std::min(end_ns, start_ns + kMaxViewCycleCount * cycle_ns) + margin_cycle_count * cycle_ns,
-                   run.get_window().end_ns)};
+  const TimeNs margin_ns = margin_cycle_count * cycle_ns;
+  end_ns = std::min(end_ns, start_ns + kMaxViewCycleCount * cycle_ns);
+  // A timeline has ten divisions, so this rounding puts their labels on whole cycles.
+  const TimeNs grid_ns = 10 * cycle_ns;
+  return {std::max((start_ns - margin_ns) / grid_ns * grid_ns, run.get_window().start_ns),
+          std::min(ceil_div(end_ns + margin_ns, grid_ns) * grid_ns, run.get_window().end_ns)};
 }
 
 /// Events of one type that start and end together share a row.
@@ -72,9 +75,11 @@ void add_promise_violations(const StoredRun& run, Promise promise, const Promise
   std::ranges::stable_partition(violations, &Violation::is_within_premise);
   violations.resize(std::min(violations.size(), kMaxViolationRowCount));
   page.add_heading(fmt::format("Violations of {}", get_name(promise)));
-  page.add_paragraph(fmt::format("{} of {} checks failed. The table has {} of the {} intervals in report.json.",
-                                 result.violation_count, result.check_count, violations.size(),
-                                 result.violations.size()));
+  page.add_paragraph(fmt::format("{} of {} checks failed.", result.violation_count, result.check_count));
+  if (violations.size() < result.violations.size()) {
+    page.add_paragraph(fmt::format("The table has {} of the {} intervals in report.json.", violations.size(),
+                                   result.violations.size()));
+  }
   PageTable table{{"Verdict", "Node", "Start (ms)", "End (ms)", "Clause", "Count", "First breach"}};
   for (const Violation& violation : violations) {
     const Verdict verdict = violation.get_verdict();
@@ -91,7 +96,7 @@ void add_promise_violations(const StoredRun& run, Promise promise, const Promise
   violations.resize(std::min(violations.size(), kMaxViolationViewCount));
   for (std::size_t index = 0; index < violations.size(); ++index) {
     const Violation& violation = violations[index];
-    if (index == 1) page.begin_details(fmt::format("Close views 2 to {}", violations.size()));
+    if (index == 1) page.begin_details(fmt::format("More close views ({})", violations.size() - 1));
     Chart chart = make_violation_chart(run, promise, violation);
     chart.bands = {make_violation_band(violation)};
     page.begin_details(
@@ -160,7 +165,8 @@ void add_rejoin_section(const StoredRun& run, const CheckResult& result, HtmlPag
       "reach a driving peer to its first command. Equal peers' commands coincide.");
   for (std::size_t index = 0; index < rejoins.size(); ++index) {
     const auto [controller, start_ns, end_ns, is_restart] = rejoins[index];
-    if (index == 1) page.begin_details(fmt::format("Rejoins 2 to {} of {}", rejoins.size(), result.rejoins.size()));
+    if (index == 1)
+      page.begin_details(fmt::format("More rejoins ({} of {})", rejoins.size() - 1, result.rejoins.size() - 1));
     const UnitId unit = run.get_layout().get_unit(controller);
     const TimeInterval window = get_view_window(run, start_ns, end_ns, kViewMarginCycleCount);
     Chart chart = make_command_chart(run, unit, controller, window);

@@ -3,6 +3,7 @@
 #include "history/run_info.h"
 #include "report/formats.h"
 #include "report/realtime_report.h"
+#include "report/wording.h"
 
 namespace peerex {
 namespace {
@@ -96,6 +97,16 @@ void add_new_members(Json source, Json& destination) {
   }
 }
 
+/// Units share the network, so the station's figures for it are each unit's too.
+void add_network_metrics_to_units(Json& report) {
+  for (const char* const name : {"latency_bound_us", "peak_shared_record_mbit_s"}) {
+    for (const char* const group : {"metrics", "maxima"}) {
+      if (!report[group].contains(name)) continue;
+      for (Json& unit : report["units"]) unit[group][name] = report[group][name];
+    }
+  }
+}
+
 }  // namespace
 
 std::string format_json_report(const StoredRun* run, const CheckResult& result, double wall_s) {
@@ -103,6 +114,7 @@ std::string format_json_report(const StoredRun* run, const CheckResult& result, 
   const RunInfo& info = run != nullptr ? run->get_info() : no_info;
   Json report{{"format_version", kReportFormatVersion},
               {"verdict", get_name(result.verdict)},
+              {"verdict_message", describe_verdict(result)},
               {"runtime", info.runtime},
               {"clock", info.clock},
               {"digest", result.digest},
@@ -122,6 +134,7 @@ std::string format_json_report(const StoredRun* run, const CheckResult& result, 
     add_lists(*run, result, report);
     add_realtime_members(*run, result, report);
     add_new_members(Json::parse(run->read_details()), report);
+    add_network_metrics_to_units(report);
   }
   return report.dump(1, ' ', false, Json::error_handler_t::replace) + "\n";
 }

@@ -37,7 +37,8 @@ std::string format_junit_report(const CheckResult& result, double wall_s) {
                        get_name(promise), format_outcome(promise, result),
                        escape_markup(describe_figures(promise, result)));
   }
-  return xml + "</testsuite>\n</testsuites>\n";
+  return xml + fmt::format("<system-out>{}</system-out>\n</testsuite>\n</testsuites>\n",
+                           escape_markup(describe_verdict(result)));
 }
 
 }  // namespace peerex

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "checker/checker.h"
 #include "checker/parallel_tasks.h"
 #include "core/file.h"
 #include "report/formats.h"
@@ -18,6 +19,28 @@ constexpr std::size_t kMaxSummaryViolationCount = 3;
 
 std::unique_ptr<StoredRun> open_checked_run(const std::filesystem::path& run_directory, const CheckResult& result) {
   return result.verdict == Verdict::kNoVerdict ? nullptr : std::make_unique<StoredRun>(run_directory);
+}
+
+ReportTexts format_reports(const std::filesystem::path& run_directory, const CheckResult& result, double wall_s,
+                           int job_count) {
+  const auto run = open_checked_run(run_directory, result);
+  const std::array<std::function<std::string()>, kFileNames.size()> formatters{
+      [&] { return format_json_report(run.get(), result, wall_s); },
+      [&] { return format_html_report(run.get(), result, wall_s, job_count); },
+      [&] { return format_junit_report(result, wall_s); }};
+  ReportTexts texts;
+  run_parallel_tasks(formatters.size(), job_count, [&](std::size_t index) { texts[index] = formatters[index](); });
+  return texts;
+}
+
+std::filesystem::path get_original_path(const std::filesystem::path& run_directory, const std::string& name) {
+  return run_directory / ("original." + name);
+}
+
+/// Returns the path of the report.json that the run itself wrote. The file need not exist.
+std::filesystem::path find_first_report(const std::filesystem::path& run_directory) {
+  const std::filesystem::path original_path = get_original_path(run_directory, kFileNames.front());
+  return exists(original_path) ? original_path : run_directory / kFileNames.front();
 }
 
 std::string format_first_violations(const PromiseResult& result) {
@@ -46,34 +69,47 @@ std::string format_verdict(Verdict verdict, int width, bool use_color) {
   return fmt::format(style, "{:<{}}", get_name(verdict), width);
 }
 
-void write_reports(const std::filesystem::path& run_directory, const CheckResult& result, double wall_s,
-                   int job_count) {
-  const auto run = open_checked_run(run_directory, result);
-  const std::array<std::function<std::string()>, kFileNames.size()> formatters{
-      [&] { return format_json_report(run.get(), result, wall_s); },
-      [&] { return format_html_report(run.get(), result, wall_s, job_count); },
-      [&] { return format_junit_report(result, wall_s); }};
-  run_parallel_tasks(formatters.size(), job_count,
-                     [&](std::size_t index) { replace_file(run_directory / kFileNames[index], formatters[index]()); });
+void write_report_texts(const std::filesystem::path& run_directory, const ReportTexts& texts) {
+  for (std::size_t index = 0; index < texts.size(); ++index) {
+    const std::filesystem::path path = run_directory / kFileNames[index];
+    if (!exists(path) || read_file(path) != texts[index]) replace_file(path, texts[index]);
+  }
 }
 
-double refresh_reports(const std::filesystem::path& run_directory, const CheckResult& result, int job_count) {
-  const auto exists = [&](const std::string& name) { return std::filesystem::exists(run_directory / name); };
-  auto stored =
-      nlohmann::json::parse(exists("report.json") ? read_file(run_directory / "report.json") : "", nullptr, false);
-  if (!stored.is_object()) stored = nlohmann::json::object();
-  const double wall_s = stored["wall_s"].is_number() ? stored["wall_s"].get<double>() : 0;
-  const auto current = nlohmann::json::parse(format_json_report(nullptr, result, wall_s));
-  const bool is_current = stored["verdict"] == current["verdict"] && stored["promises"] == current["promises"];
-  if (is_current && std::ranges::all_of(kFileNames, exists)) return wall_s;
-
-  for (const std::string name : kFileNames) {
-    if (!is_current && exists(name) && !exists("original." + name)) {
-      std::filesystem::rename(run_directory / name, run_directory / ("original." + name));
-    }
+void refresh_report_texts(const std::filesystem::path& run_directory, const ReportTexts& texts, Verdict verdict) {
+  const std::filesystem::path first_path = find_first_report(run_directory);
+  const bool is_confirmed = exists(first_path) && read_file(first_path) == texts.front();
+  if (!is_confirmed && get_exit_status(verdict) == 0) {
+    throw EvidenceError(
+        "{} {}; the history and the record files by themselves breach no promise", first_path.string(),
+        exists(first_path) ? "was altered, or belongs to another run or program version" : "is missing");
   }
-  write_reports(run_directory, result, wall_s, job_count);
-  return wall_s;
+  for (const char* const name : kFileNames) {
+    const std::filesystem::path path = run_directory / name;
+    const std::filesystem::path original_path = get_original_path(run_directory, name);
+    if (is_confirmed && exists(original_path)) rename(original_path, path);
+    if (!is_confirmed && exists(path) && !exists(original_path)) rename(path, original_path);
+  }
+  write_report_texts(run_directory, texts);
+}
+
+void write_reports(const std::filesystem::path& run_directory, const CheckResult& result, double wall_s,
+                   int job_count) {
+  write_report_texts(run_directory, format_reports(run_directory, result, wall_s, job_count));
+}
+
+SecondCheck check_run_again(const std::filesystem::path& run_directory, int job_count) {
+  const std::filesystem::path first_path = find_first_report(run_directory);
+  auto stored = nlohmann::json::parse(exists(first_path) ? read_file(first_path) : "", nullptr, false);
+  SecondCheck check{check_run(run_directory, job_count)};
+  if (stored.is_object() && stored["wall_s"].is_number()) check.wall_s = stored["wall_s"];
+  try {
+    refresh_report_texts(run_directory, format_reports(run_directory, check.result, check.wall_s, job_count),
+                         check.result.verdict);
+  } catch (const EvidenceError& error) {
+    check.result = make_no_verdict_result(error.what());
+  }
+  return check;
 }
 
 std::string format_promise_lines(const CheckResult& result, bool use_color) {

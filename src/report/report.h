@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <filesystem>
 #include <string>
 
@@ -11,9 +12,23 @@ namespace peerex {
 void write_reports(const std::filesystem::path& run_directory, const CheckResult& result, double wall_s,
                    int job_count = 1);
 
-/// For a second check of a run: writes the reports unless they exist and state the same verdicts. Reports that it
-/// replaces for the first time are kept as original.NAME. Returns the wall time of the run, or 0 if that is not known.
-double refresh_reports(const std::filesystem::path& run_directory, const CheckResult& result, int job_count);
+struct SecondCheck {
+  CheckResult result;
+  /// The wall time of the run, or 0 if that is not known.
+  double wall_s = 0;
+};
+
+/// Checks a stored run and calls refresh_report_texts(), whose error becomes Verdict::kNoVerdict.
+[[nodiscard]] SecondCheck check_run_again(const std::filesystem::path& run_directory, int job_count);
+
+/// The contents of report.json, report.html and junit.xml.
+using ReportTexts = std::array<std::string, 3>;
+
+/// Writes the files that are missing or differ.
+void write_report_texts(const std::filesystem::path& run_directory, const ReportTexts& texts);
+/// Writes the reports of a second check. While their report.json differs from the run's own, the run's reports are kept
+/// as original.NAME. If it differs and `verdict` is a pass, throws EvidenceError and changes nothing.
+void refresh_report_texts(const std::filesystem::path& run_directory, const ReportTexts& texts, Verdict verdict);
 
 /// Returns the verdict's name, padded to `width`.
 [[nodiscard]] std::string format_verdict(Verdict verdict, int width, bool use_color);

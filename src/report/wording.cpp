@@ -20,10 +20,7 @@ void add_list_note(std::vector<std::string>& notes, std::string_view heading, co
   if (items.size() > listed_count) notes.back() += fmt::format(" and {} more", items.size() - listed_count);
 }
 
-}  // namespace
-
-std::string describe_verdict(const CheckResult& result) {
-  if (result.verdict == Verdict::kNoVerdict) return result.evidence_error;
+std::string describe_promises(const CheckResult& result) {
   const auto list_promises = [&](Verdict verdict) {
     std::vector<std::string_view> names;
     for (const Promise promise : kPromises) {
@@ -37,6 +34,15 @@ std::string describe_verdict(const CheckResult& result) {
   }
   const std::string not_exercised = list_promises(Verdict::kNotExercised);
   return not_exercised.empty() ? "all eight promises held" : "no promise was breached; not exercised: " + not_exercised;
+}
+
+}  // namespace
+
+std::string describe_verdict(const CheckResult& result) {
+  if (result.verdict == Verdict::kNoVerdict) return result.evidence_error;
+  if (result.judged_from_ns == 0) return describe_promises(result);
+  return fmt::format("retained history only, {}: {}", describe_interval(result.judged_from_ns, result.duration_ns),
+                     describe_promises(result));
 }
 
 std::string describe_run(const StoredRun& run, double wall_s) {
@@ -98,8 +104,8 @@ std::string describe_violation(const Violation& violation) {
 std::vector<std::string> list_notes(const StoredRun& run, const CheckResult& result) {
   std::vector<std::string> notes;
   if (result.judged_from_ns > 0) {
-    notes.push_back("Judged the retained history only, " +
-                    describe_interval(result.judged_from_ns, result.duration_ns));
+    notes.push_back("Not judged, because retention deleted its history: " +
+                    describe_interval(0, result.judged_from_ns));
   }
   std::vector<std::string> beyond_premise;
   std::vector<std::string> trips;

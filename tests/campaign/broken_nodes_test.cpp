@@ -39,7 +39,8 @@ class BridgeWithoutFieldForcing : public BrokenNode {
   using BrokenNode::BrokenNode;
 
   void edit_output(const StepInput& /*input*/, StepOutput& output) override {
-    output.firing->command = std::min(output.firing->command, 0.7);
+    // A changed command would breach `order` first; the trim is seen only in the voltage.
+    output.firing->trim -= static_cast<float>(std::max(output.firing->command - 0.7, 0.0));
   }
 };
 
@@ -202,7 +203,7 @@ std::vector<NodeDefect> list_node_defects() {
   using enum NodeRole;
   return {
       {"OneLan", make_broken_factory<SensorOnOneLan>(kSensor), "deadline.lost"},
-      {"PrimaryAndStandby", make_broken_factory<BridgeWithPrimaryAndStandby>(kBridge), "freshness.consecutive_misses"},
+      {"PrimaryAndStandby", make_broken_factory<BridgeWithPrimaryAndStandby>(kBridge), "freshness.missed_cycle"},
       {"NoFieldForcing", make_broken_factory<BridgeWithoutFieldForcing>(kBridge), "voltage.out_of_band"},
       {"NoAgeCheck", make_broken_factory<BridgeWithoutAgeCheck>(kBridge), "order.stale_sample"},
       {"NoHoldAlarm", make_broken_factory<NodeWithoutAlarm<Alarm::kBridgeHolding>>(kBridge),

@@ -10,41 +10,39 @@ constexpr std::string_view kBridgeCutOff =
 TEST(Freshness, FailsForTwoMissesInARow) {
   SyntheticRun run(kOneLanDown);
   run.set_holding("u01.b3", 100, 102);
-  run.add_alarm("u01.b3", Alarm::kBridgeHolding, "u01.b3", 101, 102);
-  const CheckResult result = expect_violations(run, {"freshness consecutive_misses fail"});
+  run.add_alarm("u01.b3", Alarm::kBridgeHolding, "u01.b3", 100, 102);
+  const CheckResult result = expect_violations(run, {"freshness missed_cycle fail"});
   EXPECT_EQ(result.metrics.missed_cycle_count, 2);
   EXPECT_EQ(result.metrics.max_miss_run.value, 2);
   EXPECT_EQ(result.metrics.max_miss_run.node, "u01.b3");
 }
 
-TEST(Freshness, CountsASingleMissDuringAFault) {
-  SyntheticRun run(kOneLanDown);
-  run.set_holding("u01.b3", 100, 101);
-  EXPECT_EQ(expect_violations(run, {}).metrics.missed_cycle_count, 1);
-}
-
-TEST(Freshness, FailsForASingleMissWithoutAFault) {
-  SyntheticRun run;
-  run.set_holding("u01.b3", 100, 101);
-  expect_violations(run, {"freshness miss_without_fault fail"});
+TEST(Freshness, FailsForASingleMissWithOrWithoutAFault) {
+  for (const std::string_view scenario : {kOneLanDown, std::string_view()}) {
+    SyntheticRun run(scenario);
+    run.set_holding("u01.b3", 100, 101);
+    run.add_alarm("u01.b3", Alarm::kBridgeHolding, "u01.b3", 100, 101);
+    EXPECT_EQ(expect_violations(run, {"freshness missed_cycle fail"}).metrics.missed_cycle_count, 1);
+  }
 }
 
 TEST(Freshness, CountsMissingRowsAndInvalidCommandsAsMisses) {
   SyntheticRun run(kOneLanDown);
   run.erase_rows<Firing>("u01.b1", 390, 400);
   run.edit_rows<Firing>("u01.b2", 100, 103, [](Firing& row) { row.command = std::nan(""); });
-  EXPECT_EQ(expect_violations(run, {"freshness consecutive_misses fail"}).metrics.missed_cycle_count, 13);
+  EXPECT_EQ(expect_violations(run, {"freshness missed_cycle fail", "order unpublished_command fail"})
+                .metrics.missed_cycle_count,
+            13);
 }
 
 TEST(Freshness, IsOutsideWhileCutOffAndFailsIfTheHoldOutlastsTheCut) {
   SyntheticRun run(kBridgeCutOff);
   run.add_alarm("u01.b1", Alarm::kBridgeHolding, "u01.b1", 100, 121);
-  run.set_holding("u01.b1", 100, 120);
-  EXPECT_EQ(expect_violations(run, {"freshness consecutive_misses outside"}).verdict, Verdict::kOutside);
-  run.set_holding("u01.b1", 120, 121);
-  EXPECT_EQ(
-      expect_violations(run, {"freshness consecutive_misses outside", "freshness consecutive_misses fail"}).verdict,
-      Verdict::kFail);
+  run.set_holding("u01.b1", 100, 112);
+  EXPECT_EQ(expect_violations(run, {"freshness missed_cycle outside"}).verdict, Verdict::kOutside);
+  run.set_holding("u01.b1", 112, 113);
+  EXPECT_EQ(expect_violations(run, {"freshness missed_cycle outside", "freshness missed_cycle fail"}).verdict,
+            Verdict::kFail);
 }
 
 TEST(Freshness, ExemptsARestartedBridgeFor100Cycles) {
@@ -52,7 +50,7 @@ TEST(Freshness, ExemptsARestartedBridgeFor100Cycles) {
   run.erase_rows<Firing>("u01.b1", 100, 200);
   EXPECT_EQ(expect_violations(run, {}).metrics.missed_cycle_count, 0);
   run.erase_rows<Firing>("u01.b1", 200, 202);
-  expect_violations(run, {"freshness miss_without_fault fail", "freshness consecutive_misses fail"});
+  expect_violations(run, {"freshness missed_cycle fail"});
 }
 
 TEST(Freshness, CountsFromTheInServiceTimeAndRequiresAColdUnitToStart) {
@@ -101,12 +99,43 @@ TEST(Order, IsASafetyBreachBeyondThePremiseForACommandThatNobodyPublished) {
   EXPECT_TRUE(expect_violations(run, {"order unpublished_command outside"}).has_safety_violation());
 }
 
+TEST(Order, FailsForAValueThatNoControllerPublishedInThatCycle) {
+  // The run is longer than one slice of published commands.
+  SyntheticRun run("", {"duration_ms=16400", "plant.bridges_per_unit=2"});
+  const auto set_command = [](auto& row) { row.command = 0.26; };
+  run.edit_rows<Firing>("u01.b1", 16384, 16385, set_command);
+  run.edit_rows<ControllerObservation>("u01.c3", 16382, 16383, set_command);
+  expect_violations(run, {"order unpublished_command fail"});
+  run.edit_rows<ControllerObservation>("u01.c3", 16383, 16384, set_command);
+  expect_violations(run, {});
+}
+
+TEST(Order, CountsTheValueOfAWrongOutputAsPublishedWhileTheFaultLasts) {
+  SyntheticRun run(
+      "event = [{at_ms = 50, type = 'wrong_output', target = 'u01.c2', value_pu = 0.5, duration_ms = 50}]");
+  run.edit_rows<Firing>("u01.b1", 60, 61, [](Firing& row) { row.command = 0.5; });
+  expect_violations(run, {});
+  run.edit_rows<Firing>("u01.b1", 120, 121, [](Firing& row) { row.command = 0.5; });
+  expect_violations(run, {"order unpublished_command fail"});
+}
+
 TEST(Order, RequiresAHoldToKeepItsValueAndRaiseAnAlarm) {
   SyntheticRun run("event = [{at_ms = 99, type = 'isolate', target = 'u01.b1', duration_ms = 10}]");
   run.set_holding("u01.b1", 100, 110);
   expect_violations(run, {"order hold_without_alarm fail"});
   run.add_alarm("u01.b1", Alarm::kBridgeHolding, "u01.b1", 101, 110);
+  expect_violations(run, {"order hold_without_alarm fail"});
+  run.add_alarm("u01.b1", Alarm::kBridgeHolding, "u01.b1", 100, 100.5);
   run.edit_rows<Firing>("u01.b1", 105, 110, [](Firing& row) { row.command = 0; });
+  expect_violations(run, {"order hold_changed_value fail"});
+}
+
+TEST(Order, FailsIfABridgeHoldsTheCommandThatItsPausePreventedItFromFiring) {
+  SyntheticRun run("event = [{at_ms = 99.97, type = 'pause', target = 'u01.b1', duration_ms = 50}]");
+  run.set_holding("u01.b1", 150, 151);
+  run.add_alarm("u01.b1", Alarm::kBridgeHolding, "u01.b1", 150, 151);
+  expect_violations(run, {});
+  run.edit_rows<Firing>("u01.b1", 150, 151, [](Firing& row) { row.command = 0.26; });
   expect_violations(run, {"order hold_changed_value fail"});
 }
 
@@ -115,6 +144,8 @@ TEST(Order, AssumesThatTheClockOfTheBridgeIsRight) {
       "event = [{at_ms = 99, type = 'clock_error', target = 'u01.b1', offset_us = -200, duration_ms = 11}]");
   run.edit_rows<Firing>("u01.b1", 100, 110, [](TimeNs& time_ns, Firing&) { time_ns += 200 * kMicrosecond; });
   expect_violations(run, {});
+  run.edit_rows<Firing>("u01.b1", 111, 112, [](TimeNs& time_ns, Firing&) { time_ns += 200 * kMicrosecond; });
+  expect_violations(run, {"order mistimed_firing fail"});
 }
 
 }  // namespace

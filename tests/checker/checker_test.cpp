@@ -81,7 +81,7 @@ TEST(Checker, JudgesTheRetainedWindowAndKnowsOfOlderFaults) {
   const CheckResult result = check_run(run.get_directory(), 1);
   EXPECT_GT(result.judged_from_ns, from_ms(1000));
   EXPECT_THAT(list_violations(result),
-              testing::ElementsAre("freshness consecutive_misses fail", "order hold_without_alarm fail"));
+              testing::ElementsAre("freshness missed_cycle fail", "order hold_without_alarm fail"));
 }
 
 }  // namespace

@@ -41,6 +41,32 @@ TEST(Rejoin, LetsControllersWaitForADrivingPeerThatTheyCannotReach) {
   expect_violations(run, {});
 }
 
+TEST(Rejoin, CountsWhileOneDrivingPeerIsReachable) {
+  SyntheticRun run(R"(event = [{at_ms = 50, type = 'pause', target = 'u01.c1', duration_ms = 10},
+                               {at_ms = 55, type = 'isolate', target = 'u01.c[34]', from = 'u01.c1'}])");
+  run.set_joining("u01.c1", 60, 71);
+  expect_violations(run, {"rejoin slow_rejoin outside"});
+}
+
+TEST(Health, KeepsAControllerThatStopsWithAFaultedPeerHealthy) {
+  SyntheticRun run(kCrash);
+  run.set_joining("u01.c1", 51, 58);
+  run.add_delivery_failure("u01.c3", "u01.b1", 55.55);
+  EXPECT_THAT(expect_violations(run, {"deadline lost fail"}).units[0].beyond_premise, testing::IsEmpty());
+}
+
+TEST(Health, EndsWithTheFaultOfADrivingControllerOrOneCycleAfterExcessFrames) {
+  const auto check_loss = [](std::string_view fault, double time_ms) {
+    SyntheticRun run(fmt::format("event = [{{at_ms = 50, target = 'u01.c1', duration_ms = 50, {}}}]", fault));
+    run.add_delivery_failure("u01.c1", "u01.b1", time_ms);
+    return run.write_and_check().verdict;
+  };
+  constexpr std::string_view kBabble = "type = 'babble', traffic_class = 'control', rate_mbit_s = 50";
+  EXPECT_EQ(check_loss("type = 'wrong_output', value_pu = 1", 100.55), Verdict::kFail);
+  EXPECT_EQ(check_loss(kBabble, 100.55), Verdict::kPass);
+  EXPECT_EQ(check_loss(kBabble, 101.55), Verdict::kFail);
+}
+
 TEST(Rejoin, FailsForACommandWhileJoining) {
   SyntheticRun run(kPause);
   run.edit_rows<ControllerObservation>("u01.c2", 102, 103,
@@ -52,7 +78,8 @@ TEST(Rejoin, ComparesTheWholeStateAtTheFirstCommand) {
   const std::vector<void (*)(ControllerObservation&)> edits{
       [](ControllerObservation& row) { row.integrator += 0.0021; },
       [](ControllerObservation& row) { row.command -= 0.0021; },
-      [](ControllerObservation& row) { row.state_sum += 0.02F; }, [](ControllerObservation& row) { row.cycle -= 50; }};
+      [](ControllerObservation& row) { row.state_sum += 0.0021F; },
+      [](ControllerObservation& row) { row.cycle -= 50; }};
   for (const auto edit : edits) {
     SyntheticRun run(kPause);
     run.edit_rows<ControllerObservation>("u01.c2", 100, 105, edit);
@@ -98,6 +125,23 @@ TEST(Liveness, ExcusesOnlyTheDirectionThatIsCut) {
   expect_violations(run, {});
   run.add_alarm("u01.c1", Alarm::kNodeDead, "u01.s2", 100, 500);
   expect_violations(run, {"liveness false_death fail"});
+}
+
+TEST(Liveness, AllowsOneRoundTripAfterAnOutageUnlessTheObserverCannotProbe) {
+  const auto check_declaration = [](std::string_view observer_fault, double time_ms) {
+    SyntheticRun run(fmt::format(R"(event = [{{at_ms = 50, type = 'link_down', target = 'u01.s1/*', duration_ms = 50}},
+                                             {{at_ms = 100, target = 'gateway1', {}}}])",
+                                 observer_fault),
+                     {"duration_ms=600"});
+    run.add_alarm("gateway1", Alarm::kNodeDead, "u01.s1", time_ms, time_ms + 1);
+    return run.write_and_check().verdict;
+  };
+  for (const auto& [observer_fault, limit_ms] :
+       {std::pair("type = 'clock_error', offset_us = 100", 102), std::pair("type = 'pause', duration_ms = 50", 152),
+        std::pair("type = 'isolate', direction = 'out'", 500)}) {
+    EXPECT_EQ(check_declaration(observer_fault, limit_ms - 0.1), Verdict::kPass) << observer_fault;
+    EXPECT_EQ(check_declaration(observer_fault, limit_ms + 0.1), Verdict::kFail) << observer_fault;
+  }
 }
 
 TEST(Liveness, KnowsOfAFaultInTheWarmUp) {

@@ -68,8 +68,9 @@ TEST(Records, FailsForAConfigurationThatMisdescribesTheSamples) {
   TriggeredRun run;
   run.add_all_copies();
   const std::string original = read_file(run.get_second_copy(".cfg"));
-  const std::map<std::string, std::string> edits{
-      {"12800,", "12000,"}, {"0.0001", "0.0002"}, {"u01.s1", "u01.s2"}, {"BINARY", "ASCII"}, {"23:59", "23:58"}};
+  const std::map<std::string, std::string> edits{{"12800,", "12000,"},       {"0.0001", "0.0002"}, {"u01.s1", "u01.s2"},
+                                                 {"BINARY", "ASCII"},        {"/1970", "/1971"},   {"00.080", "00.070"},
+                                                 {"00.100000", "00.100001"}, {",pu,", ",kV,"},     {"0,3\r", "0,4\r"}};
   for (const auto& [from, to] : edits) {
     replace_file(run.get_second_copy(".cfg"), std::string(original).replace(original.find(from), from.size(), to));
     expect_violations(run, {"records false_complete fail"});

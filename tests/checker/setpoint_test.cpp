@@ -64,8 +64,10 @@ TEST(Setpoint, IsErasedOnlyIfTheRemainingDisksCannotShowIt) {
   };
   check_loss({"old", "kept", "kept", "kept"}, "setpoint older_returned fail");
   check_loss({"empty", "empty", "kept", "kept"}, "setpoint older_returned fail");
-  check_loss({"empty", "old", "kept", "kept"}, "setpoint setpoint_erased outside");
-  check_loss({"empty", "empty", "empty", "kept"}, "setpoint setpoint_erased outside");
+  check_loss({"old", "old", "kept", "kept"}, "setpoint older_returned fail");
+  check_loss({"empty", "old", "old", "kept"}, "setpoint setpoint_erased outside");
+  check_loss({"empty", "empty", "old", "kept"}, "setpoint older_returned fail");
+  check_loss({"old", "old", "old", "old"}, "setpoint setpoint_erased outside");
 }
 
 TEST(Setpoint, CountsAStoreAsLostUntilItsDiskCouldSync) {
@@ -74,8 +76,8 @@ TEST(Setpoint, CountsAStoreAsLostUntilItsDiskCouldSync) {
     SyntheticRun run(fmt::format(R"(event = [
         {{at_ms = 150, type = 'disk_fault', target = 'u01.c1', mode = 'full', duration_ms = {}}},
         {{at_ms = 150, type = 'crash', target = 'u01.c1', disk = 'old', duration_ms = 5}},
-        {{at_ms = 200, type = 'crash', target = 'u01.c2', disk = 'old', duration_ms = 10}},
-        {{at_ms = 200, type = 'crash', target = 'u01.c[134]', duration_ms = 10}},
+        {{at_ms = 200, type = 'crash', target = 'u01.c[23]', disk = 'old', duration_ms = 10}},
+        {{at_ms = 200, type = 'crash', target = 'u01.c[14]', duration_ms = 10}},
         {{at_ms = 200, type = 'crash', target = 'u01.b*', duration_ms = 20}}])",
                                  duration_ms));
     add_applied_request(run, "first", 100, 1.001, 7);
@@ -136,6 +138,8 @@ TEST(Setpoint, AllowsAnUnreportedVersionOnlyForConcurrentAttempts) {
   expect_violations(run, {"setpoint unrequested_setpoint fail"});
   run.add_request("first", 100.1, 1.001, kAcknowledged, 7);
   expect_violations(run, {});
+  run.set_target("", 105, 8, 1.001);
+  expect_violations(run, {"setpoint unrequested_setpoint fail"});
 }
 
 TEST(Setpoint, ForgetsARequestIdOnlyWithThreeStores) {
@@ -156,6 +160,29 @@ TEST(Setpoint, AllowsRefusingAReusedIdButNotARetry) {
   expect_violations(run, {});
   run.add_request("first", 250, 1.001, kRefused, 0);
   EXPECT_TRUE(expect_violations(run, {"setpoint retry_refused outside"}).has_safety_violation());
+}
+
+TEST(Setpoint, ForgetsARequestIdWithTwoStoresWhileAThirdIsUnavailable) {
+  SyntheticRun run(R"(event = [{at_ms = 200, type = 'crash', target = 'u01.c[12]', disk = 'old', duration_ms = 5},
+                               {at_ms = 200, type = 'pause', target = 'u01.c3', duration_ms = 150}])");
+  add_applied_request(run, "first", 100, 1.001, 7);
+  add_applied_request(run, "first", 300, 1.001, 8);
+  expect_violations(run, {"setpoint setpoint_erased outside"});
+}
+
+TEST(Setpoint, NeverRefusesARetryOfARequestWithAnUnknownResult) {
+  SyntheticRun run("event = [{at_ms = 50, type = 'crash', target = 'u01.c[12]'}]");
+  run.add_request("first", 100, 1.001, kUnknown, 0);
+  run.add_request("first", 200, 1.001, kRefused, 0);
+  EXPECT_TRUE(expect_violations(run, {"setpoint retry_refused outside"}).has_safety_violation());
+}
+
+TEST(Setpoint, RequiresProgressOfARestartedGatewayFromItsFirstAcknowledgement) {
+  SyntheticRun run("event = [{at_ms = 50, type = 'crash', target = 'gateway1', duration_ms = 50}]");
+  run.add_request("second", 130, 1.002, kRefused, 0);
+  expect_violations(run, {});
+  add_applied_request(run, "first", 120, 1.001, 7);
+  expect_violations(run, {"setpoint not_acknowledged fail"});
 }
 
 TEST(Setpoint, RequiresAnAcknowledgementOnlyWithThreeHealthyPeers) {
@@ -194,6 +221,8 @@ TEST(Setpoint, LetsAJoinerDropAnUnacknowledgedVersionButNotSpreadItLate) {
   expect_violations(run, {});
   run.set_target("", 310, 7, 1.001);
   expect_violations(run, {"setpoint surfaced_late fail"});
+  run.add_request("first", 307, 1.001, kAcknowledged, 7);
+  expect_violations(run, {});
 }
 
 TEST(Setpoint, HasNoVerdictForAReplyWithoutARequest) {

@@ -83,25 +83,48 @@ TEST(Voltage, IsOutsideWhileTheMachineSettlesFromFaultsBeyondThePremise) {
   expect_violations(run, {"voltage out_of_band outside"});
 }
 
+TEST(Voltage, FailsAfterABreachOfThePremiseThatDidNotMoveTheVoltage) {
+  SyntheticRun run("event = [{at_ms = 50, type = 'crash', target = 'u01.b[12]', duration_ms = 20}]",
+                   {"duration_ms=1500"});
+  set_voltages(run, 1100, 1110, 0.95, 1);
+  expect_violations(run, {"voltage out_of_band fail"});
+}
+
+TEST(Voltage, DoesNotExcuseAChangeOfMode) {
+  SyntheticRun run;
+  run.edit_rows<ControllerObservation>("u01.c1", 50, 400, [](ControllerObservation& row) {
+    row.setpoint = {7, 0.3, ControlMode::kReactivePower};
+  });
+  set_voltages(run, 100, 110, 0.95, 0.95);
+  EXPECT_EQ(run.write_and_check().get_promise(Promise::kVoltage).verdict, Verdict::kFail);
+}
+
 TEST(Voltage, IsOutsideForANeighbourOnlyIfAnUncontrolledUnitMovedTheBus) {
   SyntheticRun run("event = [{at_ms = 50, type = 'crash', target = 'u02.b*'}]", {"plant.unit_count=2"});
   set_voltages(run, 300, 310, 0.98, 1);
   expect_violations(run, {"voltage out_of_band fail"});
   run.edit_rows<MachineObservation>("u02", 200, 400, [](MachineObservation& row) { row.voltage_pu = 0.95; });
   expect_violations(run, {"voltage out_of_band outside"});
+  set_voltages(run, 300, 310, 0.94, 1);
+  expect_violations(run, {"voltage out_of_band outside", "voltage out_of_band fail"});
   set_voltages(run, 300, 310, 0.98, 0.98);
   expect_violations(run, {"voltage out_of_band outside", "voltage out_of_band fail"});
 }
 
-TEST(Voltage, MustRecoverUnlessTheReferenceIsStillOnARamp) {
-  SyntheticRun run("event = [{at_ms = 50, type = 'crash', target = 'u01.b*', duration_ms = 20}]",
-                   {"duration_ms=15200"});
-  set_voltages(run, 60, 15200, 0.95, 1);
-  EXPECT_EQ(expect_violations(run, {"voltage out_of_band outside"}).recovery, Recovery::kNotRecovered);
-  run.edit_rows<MachineObservation>("u01", 0, 15200, [](TimeNs time_ns, MachineObservation& row) {
-    row.twin_reference_pu += 0.01 * to_seconds(time_ns);
-  });
-  EXPECT_EQ(expect_violations(run, {"voltage out_of_band outside"}).recovery, Recovery::kRecovered);
+TEST(Voltage, MustRecoverWithin15SecondsOr60OnARamp) {
+  for (const auto& [ramp_pu_s, limit_ms] : {std::pair(0.0, 15'000), std::pair(0.001, 60'000)}) {
+    const int duration_ms = limit_ms + 200;
+    SyntheticRun run("event = [{at_ms = 50, type = 'crash', target = 'u01.b*', duration_ms = 20}]",
+                     {fmt::format("duration_ms={}", duration_ms), "plant.bridges_per_unit=2"});
+    set_voltages(run, 60, duration_ms, 0.95, 1);
+    run.edit_rows<MachineObservation>("u01", 0, duration_ms,
+                                      [rate_pu_s = ramp_pu_s](TimeNs time_ns, MachineObservation& row) {
+                                        row.twin_reference_pu += rate_pu_s * to_seconds(time_ns);
+                                      });
+    const CheckResult result = expect_violations(run, {"voltage out_of_band outside", "voltage out_of_band fail"});
+    EXPECT_EQ(result.get_promise(Promise::kVoltage).violations.back().start_ns, from_ms(limit_ms + 72));
+    EXPECT_EQ(result.recovery, ramp_pu_s == 0 ? Recovery::kNotRecovered : Recovery::kRecovered);
+  }
 }
 
 TEST(Voltage, DoesNotTakeAColdStartForAFault) {

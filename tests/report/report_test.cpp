@@ -74,12 +74,36 @@ TEST(Report, ASecondCheckKeepsTheOriginalOfAReportThatItReplaces) {
   SyntheticRun run;
   const std::filesystem::path& directory = run.get_directory();
   write_reports(directory, run.write_and_check(), 1.5);
-  EXPECT_EQ(refresh_reports(directory, check_run(directory, 1), 1), 1.5);
+  EXPECT_EQ(check_run_again(directory, 1).wall_s, 1.5);
   EXPECT_FALSE(exists(directory / "original.report.json"));
-  std::filesystem::remove(directory / "history/main-000000.segment");
-  refresh_reports(directory, check_run(directory, 1), 1);
+  rename(directory / "history", directory / "moved");
+  EXPECT_EQ(check_run_again(directory, 1).result.verdict, Verdict::kNoVerdict);
   EXPECT_EQ(read_json(directory / "report.json")["verdict"], "no_verdict");
   EXPECT_EQ(read_json(directory / "original.report.json")["verdict"], "pass");
+  rename(directory / "moved", directory / "history");
+  EXPECT_EQ(check_run_again(directory, 1).result.verdict, Verdict::kPass);
+  EXPECT_EQ(read_json(directory / "report.json")["verdict"], "pass");
+  EXPECT_FALSE(exists(directory / "original.report.json"));
+}
+
+TEST(Report, NamesARetainedWindowInEveryVerdict) {
+  SyntheticRun run("", {"duration_ms=4000"});
+  const std::filesystem::path& directory = run.get_directory();
+  run.write_run({.segment_bytes = 10'000, .retention_bytes = 30'000});
+  const CheckResult result = check_run(directory, 1);
+  write_reports(directory, result, 1);
+  for (const char* const name : {"report.json", "report.html", "junit.xml"})
+    EXPECT_THAT(read_file(directory / name), HasSubstr("retained history only, from")) << name;
+  EXPECT_THAT(format_summary(directory, result, 1, false), HasSubstr("Verdict: pass (retained history only, from"));
+}
+
+TEST(Export, ShowsTheCommandThatAWrongOutputPublished) {
+  SyntheticRun run("event = [{at_ms = 50, type = 'wrong_output', target = 'u01.c2', value_pu = 0.5}]");
+  run.write_run();
+  EXPECT_EQ(export_rows(run, HistoryTable::kControllers,
+                        {.node = run.get_id("u01.c2"), .window = {from_ms(49), from_ms(51)}}),
+            "49550,u01.c2,49,driving,0,1,0.25,0.25,voltage,1,0,15,255,2\n"
+            "50550,u01.c2,50,driving,0,1,0.25,0.5,voltage,1,0,15,255,2\n");
 }
 
 TEST(HtmlPage, KeepsChartLabelsAsText) {

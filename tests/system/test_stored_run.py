@@ -3,6 +3,7 @@
 import csv
 import json
 import shlex
+import shutil
 from pathlib import Path
 from xml.etree import ElementTree
 
@@ -35,6 +36,12 @@ REQUIRED_COLUMNS = {
     "alarms": "time_us,observer,subject,alarm,active",
 }
 
+REQUIRED_METRICS = """
+max_control_latency_us latency_bound_us missed_cycle_count max_miss_run max_voltage_error_pct max_twin_deviation_pct
+max_setpoint_apply_cycles max_rejoin_cycles false_death_count discovery_delivery_count records_complete records_lost
+records_pending peak_shared_record_mbit_s
+"""
+
 
 def make_run(name="run", *arguments, expected_status=0):
     scenario = write_scenario(SCENARIO)
@@ -53,7 +60,7 @@ def test_export_has_the_required_columns_and_whole_rows():
         assert ",".join(rows[0]).startswith(columns)
         assert all(None not in row and None not in row.values() for row in rows)
     assert export_rows(run, "setpoints")[0]["request_id"] == "'=1+1"
-    rows = export_rows(run, "controllers", "--node", "u02.c2", "--from-ms", 49, "--to-ms", 102)
+    rows = export_rows(run, "controllers", "--node", "u02.c2", "--from-ms", 49, "--to-ms", 103)
     assert [(row["state"], row["command"] != "") for row in rows] == [("driving", True)] * 2 + [("joining", False)]
 
 
@@ -88,6 +95,42 @@ def test_check_never_passes_damaged_evidence():
     assert segment.name in run_peerex("check", run, expected_status=3).stdout
     assert json.loads((run / "report.json").read_text())["verdict"] == "no_verdict"
     run_peerex("export", run, "bridges", expected_status=3)
+
+    assert list(run.glob("original.*"))
+    assert not list(make_run("run", "--force").glob("original.*"))
+
+
+@pytest.mark.parametrize(
+    ("pattern", "expected_status"),
+    [("history/*", 3), ("replay.toml", 3), ("report.json", 3), ("nodes/archive?/records/u01_s1_*", 1)],
+)
+def test_check_passes_again_only_when_a_damaged_file_is_restored(pattern, expected_status):
+    run = make_run()
+    other_run = make_run("other", "--seed", 2, "--set", "recorder.pre_trigger_ms=10")
+    paths = list(run.glob(pattern))
+    assert paths
+    for path in paths:
+        original = path.read_bytes()
+        swapped = (other_run / path.relative_to(run)).read_bytes()
+        for damaged in (original[:-1], original.replace(b"1", b"2", 1), original + b"x", swapped, None):
+            path.unlink()
+            if damaged:
+                path.write_bytes(damaged)
+            for _ in range(2):
+                run_peerex("check", run, expected_status=expected_status)
+        path.write_bytes(original)
+        run_peerex("check", run)
+    run_peerex("check", shutil.move(run, "moved"))
+
+
+def test_report_has_the_required_members_for_the_plant_and_each_unit():
+    report = json.loads((make_run() / "report.json").read_text())
+    assert set(report) >= set("verdict runtime clock digest plant_ms wall_s process_count excursions".split())
+    for assessment in (report, report["units"]["u01"], report["units"]["u02"]):
+        assert set(assessment["metrics"]) >= set(REQUIRED_METRICS.split())
+        assert " ".join(assessment["promises"]) == "deadline freshness voltage order setpoint rejoin records liveness"
+        for promise in assessment["promises"].values():
+            assert set(promise) >= {"verdict", "check_count", "violation_count", "violations"}
 
 
 def test_compare_names_the_first_difference():

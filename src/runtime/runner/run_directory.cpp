@@ -12,9 +12,9 @@ namespace peerex {
 namespace {
 
 /// replay.toml marks the directory as a run, so it is deleted last.
-constexpr std::array<std::string_view, 9> kRunEntries{"report.json",    "report.html", "junit.xml",
-                                                      "processes.json", "history",     "captures",
-                                                      "nodes",          "stations",    "replay.toml"};
+constexpr auto kRunEntries = std::to_array<std::string_view>(
+    {"report.json", "report.html", "junit.xml", "original.report.json", "original.report.html", "original.junit.xml",
+     "processes.json", "history", "captures", "nodes", "stations", "replay.toml"});
 
 }  // namespace
 

@@ -163,13 +163,16 @@ void SyntheticRun::add_complete_record(std::string_view archive, std::string_vie
       get_directory() / "nodes" / archive / get_record_path(plant.layout, node, trigger_cycle);
   std::filesystem::create_directories(base_path.parent_path());
   std::ofstream configuration(base_path.string() + ".cfg");
-  configuration << "station," << sensor << ",2013\r\n8,8A,0D\r\n";
+  configuration << "peerex," << sensor << ",2013\r\n8,8A,0D\r\n";
   for (int number = 1; const WaveformChannel& channel : kWaveformChannels) {
-    configuration << fmt::format("{},{},,,pu,{},0,0,-32767,32767,1,1,P\r\n", number++, channel.name, channel.scale);
+    configuration << fmt::format("{},{},{},{},pu,{},0,0,-32767,32767,1,1,P\r\n", number++, channel.name, channel.phase,
+                                 channel.circuit, channel.scale);
   }
-  configuration << fmt::format("50\r\n1\r\n{},{}\r\n01/01/1970,23:59:{:09.6f}\r\n", plant.recorder.sample_rate_hz,
-                               sample_count, 60 - plant.recorder.pre_trigger_ms / 1e3)
-                << "02/01/1970,00:00:00.000000\r\nBINARY\r\n1\r\n0,0\r\n0,3\r\n";
+  configuration << fmt::format("{}\r\n1\r\n{},{}\r\n", plant.frequency_hz, plant.recorder.sample_rate_hz, sample_count);
+  for (const Cycle cycle : {trigger_cycle - plant.recorder.pre_trigger_ms, trigger_cycle})
+    configuration << fmt::format("01/01/1970,00:00:{:09.6f}\r\n",
+                                 to_seconds(cycle * kMillisecond + get_unit_phase_ns(plant, unit)));
+  configuration << "BINARY\r\n1\r\n0,0\r\n0,3\r\n";
   std::ofstream data(base_path.string() + ".dat");
   for (std::uint32_t index = 0; index < sample_count; ++index) {
     const struct {
