@@ -14,6 +14,7 @@ Names refer to `tests/campaign/regressions/`.
 | `bridge_boots_with_an_early_clock` | The bridge held long after its clock was corrected | See `control-protocol-defects.md` |
 | `retry_of_a_partly_evicted_request` | The gateway waited for a commit that only one controller could join | Reply `request_id_expired` |
 | `babbler_behind_a_rebooted_switch` | The reboot refilled the babbler's bucket in one switch but not in the next, whose shaper then held healthy flows for 1,184 µs | The shaper discards a control frame that it would hold for 50 µs |
+| `babble_above_the_link_rate` | Repetitions stayed in the babbler's queue after the event. A scripted scenario found it first, because the generator's rates ended at the link rate | No repetition is added to a backlog |
 | `archive_babbles_records` | Record frames filled a receive queue, status frames were dropped, and sensors were declared dead | Drop the lowest class first |
 | `late_duplicates_of_announcements`, `observer_is_deaf_for_most_of_a_lease` | A death was declared 3 cycles late, and a healthy archive was declared dead | See `control-protocol-defects.md` |
 | `concurrent_attempts_under_loss` | A retry got a higher version than the acknowledged one | See `control-protocol-defects.md` |
@@ -50,4 +51,11 @@ with a request.
 
 Two design targets are missed within the premise, with no promise breached. The twin deviation reached 0.085% against the
 target of 0.05%; the three runs examined were in mode `off` or on the under-excitation limit. In about one run in 10,000 a
-bridge missed one cycle; in the two runs examined it had restarted less than 5 ms before.
+bridge missed one cycle. One cause was a restarted bridge that fired on a single controller's command; it now waits for three.
+One later miss (seed 211, run 1960, one unit) was not examined.
+
+## A campaign after those fixes
+
+Seeds 201 to 211 gave 22,320 runs, 350 of them with 40 units, and 1,831,824 fault injections. Five runs failed, none of them
+with 40 units: three with a request that got two versions from the two gateways, one with a dead controller that no observer
+had heard since its boot, and one in which the checker took a retry for a late surfacing.
