@@ -1,0 +1,46 @@
+# The speed of a cascade on several machines
+
+## Problem
+
+Five stations on five machines should run at 80% or more of the speed of one. Each station can be one exchange interval
+ahead of the slowest, so any longer stall of one stalls all.
+
+All runs used ten virtual machines of 8 cores: first one station on each, then two cascades of five (groups A and B) side
+by side, then sometimes one of ten. Times are `wall_s`; "alone" is the range over a group's machines.
+
+## First attempt: a worker on every core
+
+| Mission | A alone | A cascade | B alone | B cascade |
+|---|---|---|---|---|
+| `lockstep` | 52.8 to 74.7 | 99.9 | 47.2 to 95.7 | 118.3 |
+| `inprocess` | 6.6 to 9.2 | 12.2 | 5.9 to 12.6 | 23.8 |
+| `lockstep`, first 800 ms | 4.9 to 5.6 | 7.2 | 5.6 to 12.1 | 9.8 |
+| The same with `--jobs 7` | 4.6 to 5.7 | 6.5 | 4.7 to 7.3 | 7.6 |
+
+The first row misses the target. Even without its waits, a station took about a fifth longer than alone. The likely cause
+is that network threads preempt pinned workers. Seven workers were about as fast alone and faster in a cascade, so a host
+of a cascade with 8 or more cores now leaves one idle.
+
+## With an idle core
+
+Each group of three rows ran in this order. The last group ran on other machines and a later build, with default options:
+eight workers alone, and seven in a cascade. It is therefore no measure of the idle core's own gain.
+
+| Mission | A alone | A cascade | B alone | B cascade | Ten |
+|---|---|---|---|---|---|
+| `lockstep`, first 2 s, `--jobs 7` | 7.5 to 12.7 | 13.7 | 11.1 to 18.5 | 20.0 | 21.8 |
+| | 9.0 to 12.8 | 14.3 | 9.7 to 19.0 | 20.8 | 22.9 |
+| | 9.3 to 13.3 | 12.6 | 10.1 to 18.5 | 19.1 | 17.6 |
+| `inprocess`, `--jobs 7` | 4.9 to 7.5 | 9.6 | 5.7 to 11.0 | 15.0 | 13.5 |
+| | 5.1 to 7.3 | 8.7 | 5.1 to 9.0 | 10.6 | 12.3 |
+| | 5.0 to 6.9 | 10.0 | 5.4 to 7.6 | 11.2 | 13.0 |
+| `lockstep` | 61.5 to 99.2 | 70.1 | 52.5 to 81.9 | 69.1 | |
+| | 55.4 to 101.7 | 72.4 | 52.5 to 86.5 | 74.0 | |
+| | 32.7 to 107.2 | 70.3 | 46.1 to 100.0 | 72.7 | 74.2 |
+
+In the last group a cascade beats its slowest machine alone, which suggests that a single station would gain from an idle
+core too, and that this comparison flatters the cascade. With equal workers, in the first group, five stations reach 90
+to 105% of their slowest machine alone, and 65 to 89% of their median machine.
+
+`inprocess` reaches only 68 to 84% of its slowest machine. An interval lasts about 13 ms of wall time there, which
+absorbs far less jitter. A longer interval was not measured.
