@@ -1,0 +1,88 @@
+# The independent check
+
+## Problem
+
+The nodes and `src/checker` grew together, so they can share a wrong reading of a promise. The history also shows what
+the simulator recorded, which need not be what a client was told. `tests/audit` is a second checker, in Python. It was
+written from the promises and the manual, without reading the sources of the nodes or of the first checker.
+
+## What is promised, and how it is checked
+
+| Promise | Evidence and test |
+|---|---|
+| `deadline` | Each late or lost message against the audit's own model of health and paths; each cycle's delivered count against its own count of healthy pairs. One test measures latency from a pcap file |
+| `freshness` | Every miss of a healthy bridge, a missing row included |
+| `voltage` | Every cycle against the reference and the twin |
+| `order` | Cycle order, sample age in true time, the firing instant, that the fired value was published, and that a hold keeps its value and raises the alarm |
+| `setpoint` | The clients' own record: real-time order of versions, retries, refusals, and every driving controller's target from 5 cycles after a reply. Each request has a unique value, so Modbus writes can be traced without an id |
+| `rejoin` | Version and integrator at the first command after a gap; 10 or 100 cycles to drive |
+| `records` | An outcome for each sensor and cause. A separate COMTRADE reader checks each row, compares the archives' copies, and compares the waveform's magnitude with the machine's voltage |
+| `liveness` | Each `node_dead` against health and paths; 20 cycles to declare a controller |
+| Restarts keep setpoints and records | SIGKILL of all processes during a dump, then `up`. Earlier replies still bind, and each record once listed as complete must download |
+| Signals from outside are recorded | Each SIGSTOP and SIGKILL is in the `events` table |
+
+The live workload has 14 HTTP and 6 Modbus clients at 200 requests per plant second (Zipf exponent 1.1), with retries
+through the other gateway, reused ids and invalid values. It makes three runs in one directory: faults within the
+premise, a run that is killed, and faults beyond the premise. `test_altered_evidence.py` alters a correct run's tables,
+replies and files, and expects the matching clause to fail.
+
+```sh
+python3 -m pytest tests/audit                          # the short form, part of make test
+python3 -m tests.audit live runs/audit                 # 40 units; --units, --rounds, --seed, --jobs
+python3 -m tests.audit random runs/random --runs 400   # scripted faults a few cycles apart
+python3 -m tests.audit check runs/mission              # any stored run
+```
+
+## Findings
+
+| Finding | Seen by `src/checker` | State |
+|---|---|---|
+| A bridge paused between choosing and firing later "held" the chosen value, so it fired it 300 cycles late | No | Fixed |
+| After a restart, a retry of an applied request was `refused`, and a retry of an old one replaced newer setpoints | No | Fixed |
+| A correct retry after a restart was judged `version_not_newer` | False failure | Fixed |
+| One controller that babbled above the link rate lost frames for 3 ms after the event | Yes | Fixed |
+| With both archives down, triggers after the 24th had no outcome | Yes | Fixed |
+| A gateway that stops inside a step may have told its client `acknowledged` while the history says `unknown` | No | Documented. The audit holds the plant to that reply too |
+| Of two overlapping attempts with one id, one can be `refused` and the other applied | No | Documented |
+| Records stay `pending` while both archives' disks are full | No | Documented |
+| A unit that loses control moves its neighbours from their twins. By the promise's words that is `fail` | As `outside` | Documented; both checkers say `outside` |
+| A controller that was down from a cold start was declared dead only after 1,000 cycles | No | Fixed |
+| Altered dates in a `.cfg` passed `peerex check` | No | Fixed |
+| On two units, a valid step of one to 1.1 pu moves the other by 1%, exactly like its twin, and fails `voltage` | Yes | Open |
+| With several threads, a LAN freed a duplicated packet before another worker had read it. The simulator crashed in both 40-unit live checks that reached their second run | No | AddressSanitizer showed it in a replay. Single-threaded runs cannot reach it |
+
+Reading `docs/guarantees.md` against the promises gave 13 groups of readings that were more lenient than their words.
+Those that remain are under "Exceptions" there.
+
+## Results
+
+| Runs | Result |
+|---|---|
+| The mission, 724 processes | Both checkers pass all eight promises |
+| The mission without priorities or shaping | Both fail `deadline`, `freshness`, `voltage` and `setpoint`, and pass the others |
+| Live, 2 units, seeds 1 to 24 and 31 to 38 | All pass. The first 24 had 57,025 attempts in their judged runs |
+| Live, 40 units, first run (within the premise) | Both pass all eight |
+| Random, seeds 100 to 499 | No `fail` from either checker |
+| Random, seeds 1000 to 1119 | The audit fails `rejoin` for seed 1115, and `src/checker` does not. All four controllers are 4 ms slow, so the bridges reject every command, and a joiner starts from its own state, 0.0024 from its peers' integrator |
+| 27 single faults at 20 phases of a cycle, during a grid fault | No missed cycle; at most 0.0016% from the twin |
+| SIGKILL and SIGSTOP of each role, with both transports | All 20 are in the report, and `replay.toml` gives the same digest |
+
+## Wrong guesses in the audit
+
+Each of these first appeared as a failure, and the audit was changed.
+
+- `deliveries` also counts the messages of faulted nodes, so a shortfall alone is no breach.
+- Waveforms are in per unit of the RMS value, and a NaN sensor's complete record rightly has missing-value marks.
+- A record that the start of the plant shortens begins at its unit's phase, not at 0.
+- A booted bridge has no value to hold, so it needs no alarm during its 100 cycles to rejoin.
+- A peer whose frames reach neither the joiner nor any bridge cannot be matched, and drives nothing.
+- `moved_by_other_unit`: 35 of 200 two-unit runs beyond the premise failed `voltage` in the unit without a fault. They
+  count as `outside` if the other unit has an excursion beyond its premise within 1.5 s. This is a deviation from the
+  promise's words, not a correction.
+
+## Limits
+
+The audit takes the exported tables on trust, apart from the replies, the record files and one capture. It supports the
+reference topology and voltage mode. It cannot see regulator states other than the integrator, and it checks samples to
+0.01 pu, not bit for bit. A killed run has no readable history, so only what it confirmed to clients is judged. The seed
+fixes the live workload's choices, but not their timing.
