@@ -24,12 +24,18 @@ class Channel {
 
   /// The result is valid until the next call.
   Item& push(const Item& item) {
-    constexpr std::size_t kPrefetchDistance = 512 / sizeof(Item);
     if (write_count_ == write_limit_) [[unlikely]] {
       return overflow_.emplace_back(item);
     }
     prefetch_for_write(&ring_[(write_count_ + kPrefetchDistance) & mask_]);
     return ring_[write_count_++ & mask_] = item;
+  }
+
+  /// Takes back the cache lines for the next pushes, which the consumer's hardware prefetcher tends to have read.
+  void prefetch_free_slots() const {
+    for (std::size_t offset = 0; offset < kPrefetchDistance; offset += kCacheLineBytes / sizeof(Item)) {
+      prefetch_for_write(&ring_[(write_count_ + offset) & mask_]);
+    }
   }
 
   /// Makes the pushed items visible, and then the watermarks. Returns false, with the watermarks unchanged, if some
@@ -80,6 +86,8 @@ class Channel {
   }
 
  private:
+  static constexpr std::size_t kPrefetchDistance = 768 / sizeof(Item);
+
   std::vector<Item> ring_;
   std::size_t mask_;
 

@@ -73,7 +73,7 @@ void LanTask::announce_packets(std::span<const PacketDescriptor> packets) {
   }
 }
 
-void LanTask::route_delivery(const Delivery& delivery) {
+inline void LanTask::route_delivery(const Delivery& delivery) {
   DeliveryChannel* const tracker =
       delivery.traffic_class == TrafficClass::kControl ? node_routes_[delivery.receiver].tracker : nullptr;
   if (tracker != nullptr) tracker->push(delivery);
@@ -91,6 +91,7 @@ void LanTask::advance_lan(TimeNs limit_ns) {
   now_ns_ = limit_ns;
   ++window_count_;
   deliveries_.clear();
+  for (const DeliveryChannel* output : outputs_) output->prefetch_free_slots();
   lan_.advance(limit_ns, deliveries_);
   if (outputs_.size() > 1) {
     for (const Delivery& delivery : deliveries_) route_delivery(delivery);
