@@ -58,5 +58,5 @@ in alternating runs. Sharing the routes of plant-wide announcements cut construc
 
 The goal was missed. With a warm cache the fastest runs took 12 to 14 ns per transmission. The remaining 165 instructions
 per transmission have no single hot spot: in the disassembly of the down ports, about 50 are departure and counters, 45 to
-55 the shaper or the delivery, and the rest route lookup and sorting. The next large step is to sweep the independent unit
-and rack switches on other threads.
+55 the shaper or the delivery, and the rest route lookup and sorting. [A later entry](lan-speed.md)
+continues from here.

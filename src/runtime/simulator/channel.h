@@ -14,7 +14,7 @@ namespace peerex {
 /// An unbounded queue from one thread to another, with watermarks: times by which the producer says how far its items
 /// are complete. Neither side blocks or executes a locked instruction, so their cache misses overlap.
 template <typename Item, std::size_t WatermarkCount>
-class Channel {
+class Channel {  // NOLINT(clang-analyzer-optin.performance.Padding): the padding prevents false sharing.
  public:
   using Watermarks = std::array<TimeNs, WatermarkCount>;
 
