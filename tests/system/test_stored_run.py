@@ -2,6 +2,7 @@
 
 import csv
 import json
+import re
 import shlex
 import shutil
 from pathlib import Path
@@ -111,8 +112,9 @@ def test_check_passes_again_only_when_a_damaged_file_is_restored(pattern, expect
     assert paths
     for path in paths:
         original = path.read_bytes()
+        altered = re.sub(rb"\d", lambda digit: b"2" if digit[0] == b"1" else b"1", original, count=1)
         swapped = (other_run / path.relative_to(run)).read_bytes()
-        for damaged in (original[:-1], original.replace(b"1", b"2", 1), original + b"x", swapped, None):
+        for damaged in (original[:-1], altered, original + b"x", swapped, None):
             path.unlink()
             if damaged:
                 path.write_bytes(damaged)
