@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/prefetch.h"
+
 namespace peerex {
 namespace {
 
@@ -70,6 +72,9 @@ StepIndex LivelinessMonitor::check_leases(StepIndex step) {
 
   const std::span<const Neighbour> neighbours = neighbours_.get_neighbours();
   const std::span<NeighbourActivity> activities = neighbours_.get_activities();
+  // These loads would otherwise wait for that of reference_indices_, and then miss the cache one after another.
+  prefetch_bytes(std::as_bytes(neighbours));
+  prefetch_bytes(std::as_bytes(activities));
   for (const std::size_t index : reference_indices_) {
     NeighbourActivity& activity = activities[index];
     if (activity.state == NeighbourState::kDead) continue;

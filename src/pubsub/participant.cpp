@@ -6,10 +6,10 @@ Participant::Participant(const ParticipantConfig& config)
     : publisher_(config),
       topics_(config.topics),
       neighbours_(config),
+      liveliness_(config, neighbours_, discovery_),
       alarms_(config.alarms),
       node_(config.node),
-      discovery_(config, neighbours_, publisher_),
-      liveliness_(config, neighbours_, discovery_) {}
+      discovery_(config, neighbours_, publisher_) {}
 
 inline void Participant::record_reception(NeighbourActivity& activity, std::size_t index, LanId lan,
                                           bool asserts_liveliness) {

@@ -85,14 +85,14 @@ class Participant {
   Publisher publisher_;
   const TopicTable& topics_;
   NeighbourTable neighbours_;
-  /// Only the first accepted_count_ entries are initialised.
-  std::array<AcceptedFrame, kMaxFramesPerStep> accepted_frames_;
   StepIndex liveliness_step_ = 0;
   StepIndex discovery_step_ = 0;
+  LivelinessMonitor liveliness_;
+  /// Only the first accepted_count_ entries are initialised.
+  std::array<AcceptedFrame, kMaxFramesPerStep> accepted_frames_;
   AlarmSink& alarms_;
   NodeId node_;
   Discovery discovery_;
-  LivelinessMonitor liveliness_;
 };
 
 }  // namespace peerex

@@ -100,6 +100,7 @@ void Publisher::schedule_retained_frames(TopicMask topics, StepIndex step) {
   for (RetainedFrame& frame : retained_frames_) {
     if ((topics & get_topic_bit(frame.topic)) == 0 || frame.payload.empty()) continue;
     frame.due_step = step;
+    retained_step_ = std::min(retained_step_, step);
     timer_step_ = std::min(timer_step_, step);
   }
 }
@@ -107,7 +108,8 @@ void Publisher::schedule_retained_frames(TopicMask topics, StepIndex step) {
 void Publisher::run_timers() {
   if (step_ >= heartbeat_step_ && write(Topic::kHeartbeat, {}, {}, {}))
     heartbeat_step_ = step_ + kHeartbeatPeriodCycles;
-  timer_step_ = std::min({heartbeat_step_, assert_liveliness(), send_retained_frames()});
+  if (step_ >= retained_step_) retained_step_ = send_retained_frames();
+  timer_step_ = std::min({heartbeat_step_, assert_liveliness(), retained_step_});
 }
 
 StepIndex Publisher::assert_liveliness() {

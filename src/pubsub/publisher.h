@@ -94,6 +94,8 @@ class Publisher {
   std::uint8_t control_flow_count_ = 0;
   std::array<FlowRange, kTopicCount> flow_ranges_{};
   StepIndex heartbeat_step_ = kNoStep;
+  /// No retained frame is due before this step.
+  StepIndex retained_step_ = kNoStep;
   std::vector<RetainedFrame> retained_frames_;
 };
 
