@@ -3,6 +3,7 @@
 #include <limits>
 #include <numeric>
 
+#include "core/prefetch.h"
 #include "nodes/messages/status_details.h"
 
 namespace peerex {
@@ -29,7 +30,14 @@ ControllerNode::ControllerNode(const BootContext& context, const Layout& layout,
       triggers_(context, core_) {}
 
 void ControllerNode::step(const StepInput& input, std::span<const StorageCompletion> completions, StepOutput& output) {
+  // Other nodes' steps have evicted this state from the cache. The misses overlap with the frames' checksums.
+  prefetch_bytes(get_bytes(sensors_));
+  prefetch_bytes(
+      std::as_bytes(std::span(&store_, 1)).first(sizeof store_ - RequestTable::kCapacity * sizeof(RequestTable::Row)));
+  prefetch_for_write(&server_);
+  prefetch_for_write(&triggers_);
   core_.begin_step(input, output);
+  prefetch_bytes(std::as_bytes(std::span(&replica_, 1)));
   store_.handle_completions(completions);
 
   const std::optional<SelectedMeasurement> selected = sensors_.read_measurement(core_);
