@@ -4,6 +4,8 @@
    - No controller drives with a version below an acknowledged one.
    - A request that is sent after an acknowledgement gets a higher version.
    - A retry that is sent after its request was acknowledged keeps that version.
+   - Without a fault, a request is never in force under a higher version than one with which it was acknowledged,
+     provided that a later read gives a higher version, as plant time ensures.
    - A request of which an attempt was refused had not been applied.
    - A controller that joins a driving peer brings no version into use.
 
@@ -35,15 +37,22 @@ typedef Gateway {
   byte attempt;
   /* 0 during the read. */
   byte version;
+  bool is_contended;
   /* What had been acknowledged when the client sent the attempt. */
   byte earlier_version
 }
 Gateway gateways[GATEWAY_COUNT];
 
 byte sent_attempt_count, fault_count;
+/* RequestQueue::last_version_ of gateway 1, which gives the retry another version than the second request. */
+byte last_version;
 bool has_lost_disk;
 byte acknowledged_version, first_acknowledged_version;
 bool is_first_applied;
+/* The version from the earlier quorum read of the first request, and whether it is acknowledged, and whether the later
+   read's higher version is applied. */
+byte earlier_read_version;
+bool is_earlier_acknowledged, is_later_applied;
 
 /* One controller, unpacked. `entry` is the first request's version in its table, or 0. */
 hidden byte version, entry, disk_version, disk_entry, is_driving, has_copy, has_store, is_caught_up;
@@ -73,6 +82,8 @@ inline unpack_controller(word) {
 #define IS_ANSWERING(controller) (IS_DRIVING(controller) && GET_FIELD(controllers[controller], 15, 1))
 #endif
 #define ANSWERING_COUNT (IS_ANSWERING(0) + IS_ANSWERING(1) + IS_ANSWERING(2) + IS_ANSWERING(3))
+#define COUNT_ENTRIES(value) \
+  ((GET_ENTRY(0) == value) + (GET_ENTRY(1) == value) + (GET_ENTRY(2) == value) + (GET_ENTRY(3) == value))
 
 inline store_controller(controller) {
   controllers[controller] = PACKED_CONTROLLER;
@@ -169,10 +180,13 @@ inline follow_peer(controller, peer) {
   }
 }
 
-/* SetpointServer::repair_tables. */
+/* SetpointServer::repair_tables. An entry that a quorum has seen wins, but after a fault a controller may not know. */
 inline repair_table(controller, peer) {
   d_step {
-    IS_DRIVING(controller) && IS_DRIVING(peer) && GET_ENTRY(peer) > GET_ENTRY(controller) ->
+    IS_DRIVING(controller) && IS_DRIVING(peer) && GET_ENTRY(peer) != 0 &&
+        (COUNT_ENTRIES(GET_ENTRY(peer)) >= QUORUM_SIZE ||
+         GET_ENTRY(peer) > GET_ENTRY(controller) &&
+             (fault_count > 0 || GET_ENTRY(controller) == 0 || COUNT_ENTRIES(GET_ENTRY(controller)) < QUORUM_SIZE)) ->
     unpack_controller(controllers[controller]);
     entry = GET_ENTRY(peer);
     store_controller(controller)
@@ -207,13 +221,23 @@ inline start_from_quorum(controller, absent_controller) {
   }
 }
 
+inline check_concurrent_versions() {
+  assert(fault_count > 0 || !(is_earlier_acknowledged && is_later_applied))
+}
+
 /* SetpointServer::apply_write. */
 inline apply_write(controller, gateway) {
   d_step {
     IS_DRIVING(controller) && gateway.version != 0 &&
         (gateway.attempt == SECOND_REQUEST || GET_ENTRY(controller) == 0 || GET_ENTRY(controller) == gateway.version) ->
     unpack_controller(controllers[controller]);
-    version = MAX(version, gateway.version);
+    if
+    :: !gateway.is_contended || entry == gateway.version && COUNT_ENTRIES(entry) >= QUORUM_SIZE ->
+       version = MAX(version, gateway.version);
+       is_later_applied = is_later_applied || gateway.attempt != SECOND_REQUEST && gateway.version > earlier_read_version
+    :: else
+    fi;
+    check_concurrent_versions();
     if
     :: gateway.attempt != SECOND_REQUEST -> entry = gateway.version; is_first_applied = true
     :: else
@@ -225,6 +249,7 @@ inline apply_write(controller, gateway) {
 inline end_attempt(gateway) {
   gateway.attempt = NO_ATTEMPT;
   gateway.version = 0;
+  gateway.is_contended = false;
   gateway.earlier_version = 0
 }
 
@@ -261,7 +286,7 @@ inline read_quorum(gateway, gateway_index, absent_controller) {
   d_step {
     gateway.attempt != NO_ATTEMPT && gateway.version == 0 &&
         ANSWERING_COUNT - IS_ANSWERING(absent_controller) == QUORUM_SIZE ->
-    highest_version = 0;
+    highest_version = (gateway.attempt == RETRY -> last_version : 0);
     highest_entry = 0;
     for (loop_index : 0 .. CONTROLLER_COUNT - 1) {
       if
@@ -277,6 +302,16 @@ inline read_quorum(gateway, gateway_index, absent_controller) {
     }
     gateway.version = (gateway.attempt != SECOND_REQUEST && highest_entry != 0 -> highest_entry :
                        (highest_version / GATEWAY_COUNT + 1) * GATEWAY_COUNT + gateway_index);
+    last_version = (gateway_index == 0 -> last_version : (gateway.attempt == RETRY -> 0 : gateway.version));
+    if
+    :: gateway.attempt != SECOND_REQUEST && earlier_read_version == 0 -> earlier_read_version = gateway.version
+#ifndef BREAK_NO_CONTENTION
+    /* Two quorums share two controllers, which remember the other poll unless they have restarted. */
+    :: gateway.attempt != SECOND_REQUEST && earlier_read_version != 0 -> gateway.is_contended = true
+    :: earlier_read_version != 0 && highest_entry == 0 && fault_count > 0
+#endif
+    :: else
+    fi;
     assert(gateway.attempt != SECOND_REQUEST || gateway.version > gateway.earlier_version);
     assert(gateway.attempt != RETRY || gateway.earlier_version == 0 || gateway.version == gateway.earlier_version);
     gateway.earlier_version = 0
@@ -297,6 +332,9 @@ inline count_votes(gateway, absent_controller) {
     if
     :: match_count >= QUORUM_SIZE ->
        acknowledged_version = MAX(acknowledged_version, gateway.version);
+       is_earlier_acknowledged =
+           is_earlier_acknowledged || gateway.attempt != SECOND_REQUEST && gateway.version == earlier_read_version;
+       check_concurrent_versions();
        first_acknowledged_version =
            (gateway.attempt == FIRST_ATTEMPT && sent_attempt_count < RETRY -> gateway.version :
             first_acknowledged_version);

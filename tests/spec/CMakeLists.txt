@@ -39,6 +39,7 @@ add_broken_models(
 add_correct_model(register FAULT_LIMIT=1)
 add_broken_models(register FAULT_LIMIT=1
                   BREAK_NO_VERSION_READ BREAK_NO_REQUEST_TABLE BREAK_REFUSE_RETRY BREAK_JOINER_KEEPS_VERSION)
+add_broken_models(register FAULT_LIMIT=0 BREAK_NO_CONTENTION)
 add_broken_models(register FAULT_LIMIT=2,ONLY_OLD_DISK_FAULTS BREAK_NO_TABLE_CATCH_UP)
 
 # The larger searches take minutes, so they are a build target and not tests.
