@@ -14,3 +14,17 @@ Those that the model found are in `setpoint-fence.md`.
 | Found by reasoning about the previous row: an unacknowledged write could surface after any time. | A controller that is cut off outbound keeps driving, and only joiners dropped versions. | It rejoins after 50 cycles of being ahead of all that it hears. | `UnacknowledgedVersionOfAnUnheardControllerNeverSurfaces` |
 | A restarted bridge fired a wrong controller's command. | It had discovered that controller two cycles before the others. | For 10 cycles the first firing needs three commands. | `AfterBootFiresOnOneControllerOnlyOnceDiscoveryIsOver`, in `tests/nodes/bridge` |
 | A bridge paused between choosing and firing later held the command that it had never fired. | The node could not know that its firing was cancelled. | The step input carries the gate timer's status, and the bridge withdraws that selection. | `HoldAfterAPauseRepeatsTheLastCommandThatWasFired` |
+| A controller that no observer had heard since its own boot was declared dead after 1,000 cycles. | Undiscovered nodes had a separate, long lease. | One lease, from the observer's boot. That alone made a mute observer declare the sensors whose frames it could not match, so those frames now renew it. | `NodeThatNeverAnnouncedIsDeclaredDead` |
+| Requests a and b were acknowledged as versions 192 and 194, and a then replaced b as 225. | See `concurrent-attempts.md`. | A contended write takes effect only from three tables. | `ConcurrentAttemptOnAnUnheardControllerDoesNotReplaceANewerRequest` |
+
+## Findings that were not defects of the protocol
+
+- **A retry got a new version after two old disks.** The request was synced on c1, c2 and c4. c1 and c4 lost it and c2
+  was paused, so the three that had to answer held no trace of it. The checker now reports `setpoint_erased`.
+- **0.063% from the twin, and 0.057% in another run.** Both were de-excitations, in which the command is at its limit and
+  nothing corrects an error. The first guess, sensor noise, was wrong: without it the figures are 0.065% and 0.054%.
+  Without the bridge faults they are 0.0014% and 0.0042%. The remaining bridges carry more current each, which changes
+  the field voltage at the same command, and the difference accumulates.
+- **A unit 1.00% from its reference and 0.001% from its twin.** Its neighbours had stepped by up to 9%. Without the
+  equipment faults the run passes. With them, the unit's own reference stayed at 1.0, so nothing excused the excursion.
+  The twin breaches the promise too, and the verdict remains `fail`; the generator now makes smaller steps.
