@@ -9,15 +9,20 @@ namespace {
 class DownCommand : public PlantCommand {
   int run_on_plant(const PlantDirectory& directory) override {
     if (directory.has_state() && !directory.is_running()) {
+      const int exit_status = directory.read_state().exit_status;
       fmt::print("The plant in {} has already stopped.\n", directory.get_path().string());
-      return 0;
+      if (exit_status == PlantState().exit_status)
+        fmt::print("It was killed or has failed, so it has no verdict; see {}.\n", directory.get_log_path().string());
+      return exit_status;
     }
     directory.require_running();
     const auto read_log = [&] { return exists(directory.get_log_path()) ? read_file(directory.get_log_path()) : ""; };
-    const std::size_t log_size = read_log().size();
+    const std::string earlier_log = read_log();
     const FileDescriptor connection = send_simulator_request(directory, SimulatorCommand::kStop);
     directory.wait_until_stopped();
-    fmt::print("{}The plant in {} has stopped.\n", read_log().erase(0, log_size), directory.get_path().string());
+    std::string log = read_log();
+    if (log.starts_with(earlier_log)) log.erase(0, earlier_log.size());
+    fmt::print("{}The plant in {} has stopped.\n", log, directory.get_path().string());
     return directory.read_state().exit_status;
   }
 };

@@ -16,6 +16,23 @@ json parse_value(const std::string& text) {
   return !text.empty() && *end == '\0' && std::isfinite(number) ? json(number) : json(text);
 }
 
+void print_faults(const json& reply) {
+  for (const json& fault : reply["faults"]) {
+    const std::string target = fault["target"];
+    const double start_ms = fault["start_ms"];
+    const json& end_ms = fault["end_ms"];
+    fmt::print("{} {} ", fault["type"].get<std::string>(), target.empty() ? "grid" : target);
+    if (end_ms == start_ms) {
+      fmt::print("at {:.3f} ms\n", start_ms);
+    } else {
+      fmt::print("from {:.3f} ms until {}\n", start_ms,
+                 end_ms.is_null() ? "`peerex clear`" : fmt::format("{:.3f} ms", end_ms.get<double>()));
+    }
+  }
+  const std::size_t unlisted_count = reply["total_count"].get<std::size_t>() - reply["faults"].size();
+  if (unlisted_count > 0) fmt::print("and {} more\n", unlisted_count);
+}
+
 class FaultCommand : public PlantCommand {
   void add_plant_options(std::vector<Option>& options) override {
     std::vector<std::string> types = list_choices<EventType>();
@@ -29,15 +46,7 @@ class FaultCommand : public PlantCommand {
     directory.require_running();
     const json reply = receive_simulator_reply(
         send_simulator_request(directory, SimulatorCommand::kFault, {{"event", make_event()}}).get());
-    for (const json& fault : reply["faults"]) {
-      const std::string target = fault["target"];
-      const json& end_ms = fault["end_ms"];
-      fmt::print("{} from {:.3f} ms until {}\n", target.empty() ? type_ : type_ + " " + target,
-                 fault["start_ms"].get<double>(),
-                 end_ms.is_null() ? "the plant stops" : fmt::format("{:.3f} ms", end_ms.get<double>()));
-    }
-    const std::size_t unlisted_count = reply["total_count"].get<std::size_t>() - reply["faults"].size();
-    if (unlisted_count > 0) fmt::print("and {} more\n", unlisted_count);
+    print_faults(reply);
     return 0;
   }
 
@@ -63,7 +72,26 @@ class FaultCommand : public PlantCommand {
   std::vector<std::string> arguments_;
 };
 
-const CommandRegistration<FaultCommand> kRegistration("fault", "Inject a fault into the running plant");
+class ClearCommand : public PlantCommand {
+  void add_plant_options(std::vector<Option>& options) override {
+    options = {{"TARGETS", &targets_, "Names or globs, such as u12.c1, 'u12.*' or grid (default: every target)"},
+               {"--type", &type_, "End only faults of this type", false, std::nullopt, list_choices<EventType>()}};
+  }
+
+  int run_on_plant(const PlantDirectory& directory) override {
+    directory.require_running();
+    print_faults(receive_simulator_reply(
+        send_simulator_request(directory, SimulatorCommand::kClear, {{"targets", targets_}, {"type", type_}}).get()));
+    return 0;
+  }
+
+  std::vector<std::string> targets_{"*"};
+  std::string type_;
+};
+
+const CommandRegistration<FaultCommand> kFaultRegistration("fault", "Inject a fault into the running plant");
+const CommandRegistration<ClearCommand> kClearRegistration(
+    "clear", "End the running plant's faults that have no duration, and restart its killed nodes");
 
 }  // namespace
 }  // namespace peerex

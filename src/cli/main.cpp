@@ -1,4 +1,8 @@
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <CLI/CLI.hpp>
+#include <csignal>
 #include <cstdio>
 
 #include "cli/command.h"
@@ -55,7 +59,16 @@ void add_options(CLI::App& parser, Subcommand& command) {
   }
 }
 
+/// An ignored SIGCHLD survives exec and discards exit statuses, and a file would reuse a closed standard descriptor.
+void reset_inherited_state() {
+  std::signal(SIGCHLD, SIG_DFL);
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) < 0) check_system_call(open("/dev/null", O_RDWR), "cannot open /dev/null");
+  }
+}
+
 int run_program(int argument_count, char** arguments) {
+  reset_inherited_state();
   CLI::App parser("Simulates the distributed excitation control of a hydro plant and checks its promises.", "peerex");
   parser.set_version_flag("--version", "peerex " PEEREX_VERSION);
   parser.footer("Exit status: 0 all promises held; 1 a promise was breached; 2 bad input; 3 no verdict.");

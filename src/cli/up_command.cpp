@@ -57,10 +57,13 @@ class UpCommand : public PlantCommand {
   }
 
   int run_on_plant(const PlantDirectory& directory) override {
-    PlantRunner runner(directory, load_plant_scenario(directory), plant_);
+    Scenario scenario = load_plant_scenario(directory);
+    // A detached plant would hold its caller's pipes and locks until `down`.
+    if (!is_foreground_) closefrom(STDERR_FILENO + 1);
+    PlantRunner runner(directory, std::move(scenario), plant_);
     if (is_foreground_) return run_plant(runner, [&] { print_addresses(runner.get_front_end_options(), getpid()); });
 
-    const FileDescriptor log = open_file(directory.get_log_path(), O_WRONLY | O_CREAT | O_TRUNC | O_APPEND);
+    const FileDescriptor log = open_file(directory.get_log_path(), O_WRONLY | O_CREAT | O_APPEND);
     std::array<int, 2> descriptors{};
     check_system_call(pipe(descriptors.data()), "pipe");
     const FileDescriptor ready_reader(descriptors[0]);

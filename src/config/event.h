@@ -41,6 +41,11 @@ constexpr auto get_enum_names(EventType) {
   return type >= EventType::kGridFault && type <= EventType::kLoadRejection;
 }
 
+/// False for the instantaneous events.
+[[nodiscard]] constexpr bool has_duration(EventType type) {
+  return type != EventType::kSetpoint && type != EventType::kTriggerRecord;
+}
+
 enum class DiskState : std::uint8_t { kKept, kEmpty, kOld };
 constexpr auto get_enum_names(DiskState) { return make_names("kept", "empty", "old"); }
 

@@ -46,7 +46,6 @@ TargetKind get_target_kind(EventType type) {
 bool has_target_key(EventType type) { return get_target_kind(type) < TargetKind::kLine; }
 /// The event has no target within a station, but its key `target` may name stations.
 bool has_station_target(EventType type) { return type == EventType::kGridFault || type == EventType::kLineTrip; }
-bool has_duration(EventType type) { return type != EventType::kSetpoint && type != EventType::kTriggerRecord; }
 
 /// Visits the keys that depend on the event's type, except those that name nodes.
 template <typename Visitor>

@@ -92,11 +92,13 @@ Scenario read_scenario(toml::table document, const std::filesystem::path& direct
   root.read_time_ms("duration_ms", scenario.duration_ns, kMillisecond);
   root("seed", scenario.seed);
   root("start", scenario.start);
+  root("stopped_early", scenario.is_stopped_early);
   scenario.plant = read_plant(root);
   scenario.operators = read_operators(root.get_table("operators"), scenario.plant.layout);
   // An override may shorten the run, but an event beyond the file's own duration is a mistake.
-  scenario.events = read_events(root, scenario.plant, scenario.start, std::max(file_duration_ns, scenario.duration_ns));
-  remove_unreachable_events(scenario.events, scenario.duration_ns);
+  const TimeNs end_ns = scenario.is_stopped_early ? kNever : std::max(file_duration_ns, scenario.duration_ns);
+  scenario.events = read_events(root, scenario.plant, scenario.start, end_ns);
+  if (!scenario.is_stopped_early) remove_unreachable_events(scenario.events, scenario.duration_ns);
   scenario.station_losses_ns = read_station_losses(root, scenario.plant.station_count, scenario.duration_ns);
   root.reject_unknown_keys();
   return scenario;
@@ -166,6 +168,7 @@ std::string format_scenario(const Scenario& scenario) {
   header.add_value("seed", std::in_range<std::int64_t>(seed) ? seed_text : format_toml_string(seed_text));
   if (scenario.station) header.add_value(kStationKey, std::to_string(scenario.station->index + 1));
   if (scenario.start != StartMode::kSteady) header.add_value("start", format_toml_string(get_name(scenario.start)));
+  if (scenario.is_stopped_early) header.add_value("stopped_early", "true");
 
   std::string text = header.format_table() + format_plant(scenario.plant);
   text += format_difference(write_operators(scenario.operators),
@@ -176,7 +179,7 @@ std::string format_scenario(const Scenario& scenario) {
   }
   std::vector<Event> events = scenario.events;
   if (scenario.station) std::ranges::copy(scenario.station->remote_events, std::back_inserter(events));
-  remove_unreachable_events(events, scenario.duration_ns);
+  if (!scenario.is_stopped_early) remove_unreachable_events(events, scenario.duration_ns);
   for (const Event& event : events) text += format_event(event, scenario.plant);
   return text;
 }

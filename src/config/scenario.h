@@ -56,6 +56,8 @@ struct Scenario {
   std::map<int, TimeNs> station_losses_ns;
   /// Set only by select_station().
   std::optional<CascadeStation> station;
+  /// Keeps the events that start after the end, because the history identifies each event by its index.
+  bool is_stopped_early = false;
 };
 
 /// The first station keeps the cascade's seed.

@@ -39,10 +39,24 @@ std::string read_file(const std::filesystem::path& path) {
 
 void replace_file(const std::filesystem::path& path, std::string_view content, unsigned mode) {
   const std::filesystem::path temporary_path = path.string() + ".tmp";
-  const FileDescriptor file = open_file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC, mode);
+  // A file that an earlier process left behind would keep its own mode.
+  std::filesystem::remove(temporary_path);
+  const FileDescriptor file = open_file(temporary_path, O_WRONLY | O_CREAT | O_EXCL, mode);
   write_all(file, std::as_bytes(std::span(content)));
   check_system_call(fdatasync(file.get()), "fdatasync");
   std::filesystem::rename(temporary_path, path);
+}
+
+void sync_directory(const std::filesystem::path& path) {
+  check_system_call(fsync(open_file(path, O_RDONLY | O_DIRECTORY).get()), "fsync");
+}
+
+void create_durable_directories(const std::filesystem::path& path) {
+  std::filesystem::path ancestor = ".";
+  for (const std::filesystem::path& name : path) {
+    if (create_directory(ancestor / name)) sync_directory(ancestor);
+    ancestor /= name;
+  }
 }
 
 }  // namespace peerex

@@ -34,6 +34,11 @@ class FileDescriptor {
 void write_all(const FileDescriptor& file, ByteView bytes);
 [[nodiscard]] std::string read_file(const std::filesystem::path& path);
 /// Writes a temporary file, syncs it and renames it, so that readers see the old or the new content in full.
+/// A power loss can restore the old content until sync_directory() has returned.
 void replace_file(const std::filesystem::path& path, std::string_view content, unsigned mode = 0666);
+/// Makes the creations, renames and removals in the directory durable.
+void sync_directory(const std::filesystem::path& path);
+/// Creates `path` and its missing ancestors, and syncs the entry of each new one.
+void create_durable_directories(const std::filesystem::path& path);
 
 }  // namespace peerex

@@ -53,6 +53,16 @@ void GridSchedule::add_event(const Event& event) {
   next_change_ns_ = std::min(next_change_ns_, event.start_ns);
 }
 
+void GridSchedule::end_event(const Event& event, TimeNs end_ns) {
+  const auto set_end = [&](ScheduledEvent& other) {
+    if (other.type != event.type || other.target != event.target || other.end_ns != event.start_ns + kNever) return;
+    other.end_ns = end_ns;
+    next_change_ns_ = std::min(next_change_ns_, end_ns);
+  };
+  for (ScheduledEvent& active_event : active_events_) set_end(active_event);
+  for (auto& [start_ns, pending_event] : pending_events_) set_end(pending_event);
+}
+
 void GridSchedule::apply_next_change() {
   const TimeNs time_ns = next_change_ns_;
   std::erase_if(active_events_, [&](const ScheduledEvent& event) { return event.end_ns <= time_ns; });

@@ -111,6 +111,7 @@ class StationPhysics::Implementation {
 
   void set_exchange(InjectionExchange exchange) { cascade_.value().set_exchange(std::move(exchange)); }
   void schedule_event(const Event& event) { schedule_.add_event(event); }
+  void end_event(const Event& event, TimeNs end_ns) { schedule_.end_event(event, end_ns); }
 
   void step(std::span<const UnitFiring> firings, std::span<UnitSnapshot> snapshots) {
     for (std::size_t index = 0; index < units_.size(); ++index) apply_firing(index, firings[index]);
@@ -283,6 +284,8 @@ StationPhysics::~StationPhysics() = default;
 void StationPhysics::set_exchange(InjectionExchange exchange) { implementation_->set_exchange(std::move(exchange)); }
 
 void StationPhysics::schedule_event(const Event& event) { implementation_->schedule_event(event); }
+
+void StationPhysics::end_event(const Event& event, TimeNs end_ns) { implementation_->end_event(event, end_ns); }
 
 void StationPhysics::step(std::span<const UnitFiring> firings, std::span<UnitSnapshot> snapshots) {
   implementation_->step(firings, snapshots);

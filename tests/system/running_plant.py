@@ -66,7 +66,7 @@ class RunningPlant:
 
     def inject_fault(self, *arguments):
         """Returns the plant time at which the fault starts."""
-        return float(re.search(r"from (\S+) ms", self.run_command("fault", *arguments).stdout)[1])
+        return float(re.search(r"(\S+) ms", self.run_command("fault", *arguments).stdout)[1])
 
     def read_status(self, *unit):
         return json.loads(self.run_command("status", "--json", *unit).stdout)

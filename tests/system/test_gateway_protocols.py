@@ -68,6 +68,16 @@ def test_http_checks_token_host_and_origin(unchanged_plant):
     assert plant.run_curl("status", "--header", "Host: localhost:9000", "--header", "Authorization:")[0] == 200
 
 
+def test_http_serves_continue_and_version_1_0_clients(unchanged_plant):
+    with socket.create_connection(("127.0.0.1", unchanged_plant.http_port), timeout=30) as connection:
+        connection.sendall(b"HEAD / HTTP/1.0\r\nHost: localhost\r\nConnection: keep-alive\r\n\r\n")
+        assert b"Connection: keep-alive" in connection.recv(4096)
+        connection.sendall(b"POST / HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n")
+        assert connection.recv(4096) == b"HTTP/1.1 100 Continue\r\n\r\n"
+        connection.sendall(b"{}")
+        assert connection.recv(4096).startswith(b"HTTP/1.1 401")
+
+
 def test_invalid_modbus_requests_are_refused(unchanged_plant):
     with unchanged_plant.connect_modbus() as client:
         for value in [float("nan"), float("inf"), 1.5]:
@@ -96,6 +106,7 @@ def test_slow_and_idle_clients_time_out_and_lock_nobody_out(unchanged_plant):
             open_connection(plant.http_port, b"POST /api/v1/faults HTTP/1.1\r\nContent-Length: 9\r\n\r\n{"),
             open_connection(plant.modbus_port, bytes.fromhex("0001 0000 000b 01 10 0000 0002 04 3f80")),
             open_connection(plant.modbus_port, bytes.fromhex("0001 0000 ffff")),
+            open_connection(plant.modbus_port, bytes.fromhex("0001 0000 0003 01 83 02")),
         ]
         plant.wait_for_time(plant.fetch_json("status")["plant_ms"] + 50)
         with plant.connect_modbus() as client:

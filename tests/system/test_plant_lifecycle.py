@@ -86,6 +86,45 @@ def test_replay_repeats_outside_requests_and_faults():
     assert compute_inprocess_digest("plant/replay.toml") == read_report("plant")["digest"]
 
 
+def test_clear_ends_faults_and_restarts_killed_nodes_reproducibly():
+    # The pauses at 1e7 ms never start, and must not change the indices of the other events in replay.toml.
+    scenario = write_scenario('''event = [{at_ms = 1e7, type = "pause", target = "u02.s2"},
+                                          {at_ms = 0, type = "crash", target = "u02.b1"}]''')
+    with start_plant(scenario, *SMALL_PLANT) as plant:
+        def clear_faults(*arguments):
+            return [line.partition(" from")[0] for line in plant.run_command("clear", *arguments).stdout.splitlines()]
+
+        plant.signal_node("u01.c1", signal.SIGKILL)
+        plant.signal_node("u01.s1", signal.SIGSTOP)
+        wait_until(lambda: len(read_replay_events("plant")) == 4)
+        plant.inject_fault("pause", "u02.s1", "at_ms=1e7")
+        plant.inject_fault("pause", "u02.c2")
+        plant.inject_fault("isolate", "u02.c2")
+        plant.wait_for_time(plant.inject_fault("grid_voltage", "value_pu=0.998") + 200)
+        assert clear_faults("u02.b*", "grid") == ["crash u02.b1", "grid_voltage grid"]
+        assert clear_faults("--type", "isolate") == ["isolate u02.c2"]
+        assert clear_faults() == ["crash u01.c1", "pause u02.c2"]
+        assert "no active fault" in plant.run_command("clear", expected_status=2).stderr
+        plant.signal_node("u01.s1", signal.SIGCONT)
+        wait_until(lambda: [fault["target"] for fault in plant.fetch_json("faults")["faults"]] == ["u02.s2", "u02.s1"])
+        wait_until(lambda: all((unit["driving_controller_count"], unit["firing_bridge_count"]) == (4, 8)
+                               for unit in plant.read_status()["units"]))
+        plant.run_command("down")
+    assert compute_inprocess_digest("plant/replay.toml") == read_report("plant")["digest"]
+
+
+def test_killed_plant_has_no_verdict_and_keeps_its_log():
+    with start_plant(*SMALL_PLANT) as plant:
+        Path("plant/operator/log").write_text("the cause\n")
+    assert "operator/log" in plant.run_command("status", expected_status=2).stderr
+    assert "no verdict" in plant.run_command("down", expected_status=3).stdout
+    with start_plant("--jobs", 1) as plant:
+        assert "Verdict: pass" in plant.run_command("down").stdout
+        assert "already stopped" in plant.run_command("down").stdout
+    assert Path("plant/operator/previous/log").read_text() == "the cause\n"
+    assert "the cause" not in Path("plant/operator/log").read_text()
+
+
 @pytest.mark.parametrize("fault", ["crash", "pause", "isolate"])
 def test_commands_fail_over_to_the_other_gateway(fault):
     with start_plant(*SMALL_PLANT, *SHORT_RECORDS) as plant:

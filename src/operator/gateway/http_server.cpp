@@ -120,6 +120,10 @@ Awaitable<bool> serve_http_request(FrontEnd& front_end, ClientConnection& connec
   boost::system::error_code error;
   stream.expires_after(kRequestTimeout);
   co_await http::async_read_header(stream, buffer, parser, asio::redirect_error(asio::use_awaitable, error));
+  if (!error && !parser.is_done() && boost::beast::iequals(parser.get()[http::field::expect], "100-continue")) {
+    const HttpResponse interim_response(HttpStatus::continue_, parser.get().version());
+    co_await http::async_write(stream, interim_response, asio::use_awaitable);
+  }
   if (!error) co_await http::async_read(stream, buffer, parser, asio::redirect_error(asio::use_awaitable, error));
   if (error == http::error::end_of_stream || error == boost::beast::error::timeout) co_return false;
 
@@ -131,6 +135,7 @@ Awaitable<bool> serve_http_request(FrontEnd& front_end, ClientConnection& connec
     connection.idle_since = WallTime::max();
     response = co_await handle_request(front_end, parser.get(), connection.get_arrival_time(), headers);
     connection.idle_since = std::chrono::steady_clock::now();
+    response.version(parser.get().version());
   }
   for (const auto& header : headers) response.set(header.name_string(), header.value());
   response.set(http::field::cache_control, "no-store");

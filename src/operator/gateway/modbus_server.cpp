@@ -33,6 +33,7 @@ constexpr std::size_t kAddressOffset = 8;
 constexpr std::size_t kCountOffset = 10;
 constexpr std::size_t kByteCountOffset = 12;
 constexpr std::size_t kValueOffset = 13;
+constexpr std::uint8_t kExceptionFlag = 0x80;
 constexpr std::size_t kModeCount = get_enum_names(ControlMode{}).size();
 
 /// Appends the most significant register first.
@@ -144,6 +145,8 @@ Awaitable<bool> serve_modbus_request(FrontEnd& front_end, ClientConnection& conn
   if (load_big_u16(bytes + kProtocolOffset) != 0 || size <= kFunctionOffset || size > receive_buffer.size())
     co_return false;
   co_await asio::async_read(stream, asio::buffer(bytes + kUnitOffset, size - kUnitOffset), asio::use_awaitable);
+  // libmodbus adds kExceptionFlag to the function code, so its refusal of this frame would read as a normal response.
+  if (bytes[kFunctionOffset] >= kExceptionFlag) co_return false;
 
   const Frame request(bytes, size);
   connection.idle_since = WallTime::max();

@@ -16,12 +16,19 @@ using asio::ip::tcp;
 constexpr std::size_t kMaxConnectionCount = 128;
 constexpr std::chrono::milliseconds kRetryInterval{200};
 
-/// Another program can take the port while the gateway is down. That must not stop the gateway's steps.
+/// Shares the port with its PortReservations. A failure, as when the address is gone, must not stop the gateway's
+/// steps.
 Awaitable<tcp::acceptor> open_acceptor(tcp::endpoint endpoint) {
   const auto executor = co_await asio::this_coro::executor;
   for (bool is_first_attempt = true;; is_first_attempt = false) {
     try {
-      co_return tcp::acceptor(executor, endpoint);
+      tcp::acceptor acceptor(executor, endpoint.protocol());
+      const int enabled = 1;
+      for (const int option : {SO_REUSEADDR, SO_REUSEPORT})
+        setsockopt(acceptor.native_handle(), SOL_SOCKET, option, &enabled, sizeof enabled);
+      acceptor.bind(endpoint);
+      acceptor.listen();
+      co_return acceptor;
     } catch (const boost::system::system_error& error) {
       if (is_first_attempt)
         fmt::print(stderr, "peerex: cannot listen on port {}: {}; retrying\n", endpoint.port(), error.code().message());

@@ -1,3 +1,3 @@
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
-peerex_add_module(operator_plant MODULES core config nodes_factory runtime_host LIBRARIES nlohmann_json::nlohmann_json)
+peerex_add_module(operator_plant MODULES core config nodes_factory LIBRARIES nlohmann_json::nlohmann_json)
 target_link_libraries(peerex_operator_plant PRIVATE PkgConfig::sodium)

@@ -10,8 +10,10 @@
 
 namespace peerex {
 
-enum class SimulatorCommand : std::uint8_t { kSetpoint, kFault, kTelemetry, kEcho, kStop };
-constexpr auto get_enum_names(SimulatorCommand) { return make_names("setpoint", "fault", "telemetry", "echo", "stop"); }
+enum class SimulatorCommand : std::uint8_t { kSetpoint, kFault, kTelemetry, kEcho, kStop, kClear };
+constexpr auto get_enum_names(SimulatorCommand) {
+  return make_names("setpoint", "fault", "telemetry", "echo", "stop", "clear");
+}
 
 inline constexpr int kControlProtocolVersion = 1;
 inline constexpr std::size_t kMaxControlPacketBytes = 196'608;

@@ -10,21 +10,31 @@ namespace {
 
 constexpr int kMaxSearchedPortCount = 200;
 
+void set_socket_option(const FileDescriptor& socket, int option, int value) {
+  check_system_call(setsockopt(socket.get(), SOL_SOCKET, option, &value, sizeof value), "setsockopt");
+}
+
 template <typename Address>
 FileDescriptor bind_socket(int family, const Address& address) {
   FileDescriptor descriptor(check_system_call(socket(family, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket"));
-  const int enabled = 1;
-  setsockopt(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled);
+  set_socket_option(descriptor, SO_REUSEADDR, 1);
   check_system_call(bind(descriptor.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), "bind");
   return descriptor;
 }
 
-/// The reservation is an abstract socket name: like a port it belongs to the network namespace and ends with its owner.
-FileDescriptor reserve_port(in_addr address, int port) {
+/// Excludes other plants with an abstract socket name, which like a port belongs to the network namespace.
+FileDescriptor reserve_port_name(int port) {
   sockaddr_un name{AF_UNIX};
   fmt::format_to(name.sun_path + 1, "peerex-port-{}", port);
-  FileDescriptor reservation = bind_socket(AF_UNIX, name);
-  const FileDescriptor probe = bind_socket(AF_INET, sockaddr_in{AF_INET, htons(port), address});
+  return bind_socket(AF_UNIX, name);
+}
+
+/// Binds without listening, so connections are refused while the gateway is down. With SO_REUSEPORT alone, only this
+/// user's processes can listen on the port.
+FileDescriptor reserve_port(in_addr address, int port) {
+  FileDescriptor reservation = bind_socket(AF_INET, sockaddr_in{AF_INET, htons(port), address});
+  set_socket_option(reservation, SO_REUSEADDR, 0);
+  set_socket_option(reservation, SO_REUSEPORT, 1);
   return reservation;
 }
 
@@ -42,7 +52,7 @@ int PortReservations::reserve_ports(const GatewayEndpoints& endpoints, int first
     const std::size_t previous_count = reservations_.size();
     try {
       for (int index = 0; index < endpoints.gateway_count; ++index)
-        reservations_.push_back(reserve_port(address, port + index));
+        reservations_.push_back({reserve_port_name(port + index), reserve_port(address, port + index)});
       return port;
     } catch (const std::system_error& error) {
       if (!may_search || error.code() != std::errc::address_in_use || port >= first_port + kMaxSearchedPortCount) {

@@ -18,7 +18,7 @@ struct GatewayEndpoints {
   [[nodiscard]] std::string format_url(int gateway_index) const;
 };
 
-/// Keeps other plants off a plant's TCP ports, which are unbound whenever their gateway is down.
+/// Holds a plant's TCP ports while their gateway is down. Another program that listened there would receive the token.
 class PortReservations {
  public:
   /// Reserves one port for each gateway, consecutively from `first_port` or, if `may_search` is set, from the next
@@ -26,7 +26,12 @@ class PortReservations {
   [[nodiscard]] int reserve_ports(const GatewayEndpoints& endpoints, int first_port, bool may_search);
 
  private:
-  std::vector<FileDescriptor> reservations_;
+  struct Reservation {
+    FileDescriptor name;
+    FileDescriptor port;
+  };
+
+  std::vector<Reservation> reservations_;
 };
 
 }  // namespace peerex

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <unistd.h>
 
 #include <boost/algorithm/string/trim.hpp>
 #include <nlohmann/json.hpp>
@@ -10,7 +11,6 @@
 #include "core/error.h"
 #include "nodes/factory/factory.h"
 #include "operator/plant/token.h"
-#include "runtime/host/data_directory.h"
 
 namespace peerex {
 
@@ -29,7 +29,7 @@ constexpr std::chrono::seconds kLockTimeout{3};
 FileDescriptor PlantDirectory::acquire_lock() const try {
   if (!has_state() && exists(path_ / "replay.toml"))
     throw InputError("directory {} holds the results of `peerex run`; choose another", path_.string());
-  create_directories(get_state_directory());
+  create_durable_directories(get_state_directory());
   FileDescriptor lock = open_file(get_state_directory(), O_RDONLY | O_DIRECTORY);
   const auto deadline = std::chrono::steady_clock::now() + kLockTimeout;
   while (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
@@ -47,12 +47,20 @@ bool PlantDirectory::is_running() const {
 }
 
 void PlantDirectory::require_running() const {
-  if (!is_running())
-    throw InputError("no plant is running in {}; start one with `peerex up`, or pass --directory", path_.string());
+  if (is_running()) return;
+  if (has_state() && read_state().exit_status == PlantState().exit_status) {
+    throw InputError("the plant in {} was killed or has failed; see {}, and start it again with `peerex up`",
+                     path_.string(), get_log_path().string());
+  }
+  throw InputError("no plant is running in {}; start one with `peerex up`, or pass --directory", path_.string());
 }
 
 void PlantDirectory::wait_until_stopped() const {
   check_system_call(flock(open_file(get_state_directory(), O_RDONLY).get(), LOCK_SH), "flock");
+}
+
+void PlantDirectory::sync_files() const {
+  check_system_call(syncfs(open_file(path_, O_RDONLY | O_DIRECTORY).get()), "syncfs");
 }
 
 bool PlantDirectory::has_state() const { return exists(get_state_path()); }

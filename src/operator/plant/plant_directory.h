@@ -40,6 +40,8 @@ class PlantDirectory {
   /// Throws InputError unless the plant is running.
   void require_running() const;
   void wait_until_stopped() const;
+  /// Syncs what a killed run has left in the page cache, because a node treats whatever it reads at boot as durable.
+  void sync_files() const;
 
   [[nodiscard]] bool has_state() const;
   /// Throws InputError if the file is missing or invalid.

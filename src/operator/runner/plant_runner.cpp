@@ -35,7 +35,10 @@ PlantRunner::PlantRunner(const PlantDirectory& directory, Scenario scenario, con
   const StationPhysics validated_operating_point(scenario_, 0);
 
   lock_ = directory.acquire_lock();
-  if (directory.has_state()) state_ = directory.read_state();
+  if (directory.has_state()) {
+    state_ = directory.read_state();
+    if (state_.exit_status == PlantState().exit_status) directory.sync_files();
+  }
   state_.exit_status = PlantState().exit_status;
   GatewayEndpoints& endpoints = state_.endpoints;
   endpoints.address = options.address;
@@ -124,6 +127,11 @@ void PlantRunner::keep_previous_reports() const {
   create_directory(destination);
   for (const char* name : {"replay.toml", "report.json", "report.html", "junit.xml"}) {
     if (exists(directory / name)) copy_file(directory / name, destination / name);
+  }
+  // The log is truncated and not renamed, because this process holds it open.
+  if (const std::filesystem::path log_path = front_end_.directory.get_log_path(); exists(log_path)) {
+    copy_file(log_path, destination / log_path.filename());
+    resize_file(log_path, 0);
   }
 }
 

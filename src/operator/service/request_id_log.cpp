@@ -1,7 +1,9 @@
 #include "operator/service/request_id_log.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
+#include "core/error.h"
 #include "core/random.h"
 
 namespace peerex {
@@ -31,12 +33,18 @@ RequestIdLog::RequestIdLog(const PlantDirectory& directory, const TimingConfig& 
     control.add_earlier_request(entry.request_key, (cycle - first_cycle_) * cycle_ns_);
   }
   replace_file(path, content);
+  sync_directory(directory.get_state_directory());
   file_ = open_file(path, O_WRONLY | O_APPEND);
 }
 
 void RequestIdLog::append_request(std::string_view request_id, TimeNs time_ns) {
   const Entry entry{derive_seed(0, request_id), first_cycle_ + time_ns / cycle_ns_};
   write_all(file_, get_bytes(entry));
+  needs_sync_ = true;
+}
+
+void RequestIdLog::sync_requests() {
+  if (std::exchange(needs_sync_, false)) check_system_call(fdatasync(file_.get()), "cannot sync the request ids");
 }
 
 }  // namespace peerex

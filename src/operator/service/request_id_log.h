@@ -12,13 +12,15 @@ class RequestIdLog {
   /// Passes the newest ids of earlier runs to the simulation, and discards the others.
   RequestIdLog(const PlantDirectory& directory, const TimingConfig& timing, SimulationControl& control);
 
-  /// Call it before the request is injected. The entry survives the death of the process; it is not synced.
   void append_request(std::string_view request_id, TimeNs time_ns);
+  /// Makes the appended ids durable. Call it before a node can receive one of their requests.
+  void sync_requests();
 
  private:
   Cycle first_cycle_;
   TimeNs cycle_ns_;
   FileDescriptor file_;
+  bool needs_sync_ = false;
 };
 
 }  // namespace peerex

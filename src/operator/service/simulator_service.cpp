@@ -1,5 +1,7 @@
 #include "operator/service/simulator_service.h"
 
+#include <fmt/format.h>
+#include <fnmatch.h>
 #include <sys/socket.h>
 
 #include "config/names.h"
@@ -21,8 +23,8 @@ constexpr std::size_t kMaxOpenEventCount = 16'384;
 constexpr std::size_t kMaxListedFaultCount = 100;
 
 TimeNs get_end_time_ns(const Event& event) {
-  const bool is_instantaneous = event.type == EventType::kSetpoint || event.type == EventType::kTriggerRecord;
-  return is_instantaneous ? event.start_ns : event.duration_ns == kNever ? kNever : event.start_ns + event.duration_ns;
+  if (!has_duration(event.type)) return event.start_ns;
+  return event.duration_ns == kNever ? kNever : event.start_ns + event.duration_ns;
 }
 
 bool has_ended(const Event& event, TimeNs time_ns) {
@@ -55,6 +57,7 @@ void SimulatorService::serve_requests(SimulationControl& control) {
   for (Connection& connection : std::exchange(connections_, {})) {
     if (!serve_connection(control, connection)) connections_.push_back(std::move(connection));
   }
+  request_ids_->sync_requests();
 }
 
 std::vector<Event> SimulatorService::list_remaining_events(TimeNs time_ns) const {
@@ -95,6 +98,8 @@ std::string SimulatorService::handle_request(SimulationControl& control, const j
       return format_json(inject_setpoint(control, request));
     case SimulatorCommand::kFault:
       return format_json(inject_fault(control, request));
+    case SimulatorCommand::kClear:
+      return format_json(clear_faults(control, request));
     case SimulatorCommand::kTelemetry:
       return telemetry_;
     case SimulatorCommand::kEcho: {
@@ -136,6 +141,28 @@ json SimulatorService::inject_fault(SimulationControl& control, const json& requ
     open_events_.push_back(event);
   }
   event_count_ += count_expanded_events(events);
+  return describe_faults(events);
+}
+
+json SimulatorService::clear_faults(SimulationControl& control, const json& request) {
+  const std::vector<std::string> patterns = request.at("targets");
+  const std::string type = request.at("type");
+  const auto is_selected = [&](const Event& event) {
+    const std::string target = get_target_name(event, plant_);
+    return (type.empty() || type == get_name(event.type)) &&
+           std::ranges::any_of(patterns, [&](const std::string& pattern) {
+             return fnmatch(pattern.c_str(), target.empty() ? "grid" : target.c_str(), 0) == 0;
+           });
+  };
+  const std::vector<Event> events = control.end_events(is_selected);
+  if (events.empty()) {
+    throw InputError("no active {} without a duration has a target that matches {}", type.empty() ? "fault" : type,
+                     fmt::join(patterns, " or "));
+  }
+  for (Event& event : open_events_) {
+    if (event.start_ns < control.get_time_ns() && event.duration_ns == kNever && is_selected(event))
+      event.duration_ns = get_end_time_ns(events.front()) - event.start_ns;
+  }
   return describe_faults(events);
 }
 

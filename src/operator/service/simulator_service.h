@@ -19,7 +19,7 @@ class SimulatorService {
   void load_request_ids(const PlantDirectory& directory, SimulationControl& control) {
     request_ids_.emplace(directory, plant_.timing, control);
   }
-  /// Answers the waiting requests without blocking. Call it from SimulationOptions::on_cycle.
+  /// Answers the waiting requests; it waits for no client. Call it from SimulationOptions::on_cycle.
   void serve_requests(SimulationControl& control);
 
   [[nodiscard]] bool is_stop_requested() const { return is_stop_requested_; }
@@ -42,6 +42,7 @@ class SimulatorService {
   std::string handle_request(SimulationControl& control, const nlohmann::json& request, FileDescriptor& socket);
   nlohmann::json inject_setpoint(SimulationControl& control, const nlohmann::json& request);
   nlohmann::json inject_fault(SimulationControl& control, const nlohmann::json& request);
+  nlohmann::json clear_faults(SimulationControl& control, const nlohmann::json& request);
   [[nodiscard]] EchoServer::Filter parse_echo_filter(const nlohmann::json& request) const;
   [[nodiscard]] nlohmann::json describe_faults(std::span<const Event> events) const;
   void update_telemetry(SimulationControl& control);

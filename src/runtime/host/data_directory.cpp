@@ -46,10 +46,6 @@ void DataDirectory::replace_content(const InitialFiles& files) const {
   }
 }
 
-void sync_directory(const fs::path& path) {
-  check_system_call(fsync(open_file(path, O_RDONLY | O_DIRECTORY).get()), "fsync");
-}
-
 void create_node_directories(const HostEnvironment& environment) {
   constexpr int kNodesPerThread = 64;
   const int node_count = environment.plant.layout.get_node_count();

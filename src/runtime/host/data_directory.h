@@ -22,8 +22,6 @@ class DataDirectory final : public BootDisk {
   std::filesystem::path path_;
 };
 
-void sync_directory(const std::filesystem::path& path);
-
 /// Creates each missing data directory with its node's initial files, synced. An existing directory is left unchanged.
 void create_node_directories(const HostEnvironment& environment);
 

@@ -62,13 +62,12 @@ class StepSocket {
     const timeval receive_timeout{0, timeout.count()};
     setsockopt(socket_.get(), SOL_SOCKET, SO_RCVTIMEO, &receive_timeout, sizeof receive_timeout);
     // A datagram that may be fragmented needs an IP id, and all cores would contend for the one counter of 127.0.0.1.
-    const int never_fragment = IP_PMTUDISC_DO;
-    setsockopt(socket_.get(), IPPROTO_IP, IP_MTU_DISCOVER, &never_fragment, sizeof never_fragment);
+    set_mtu_discovery(IP_PMTUDISC_DO);
   }
 
   [[nodiscard]] in_port_t get_port() const { return port_; }
 
-  /// Sends the fragment of `message` at header.fragment_offset. A failure is handled as a lost datagram.
+  /// Sends the fragment of `message` at header.fragment_offset. Throws on an error that a retransmission would repeat.
   void send_fragment(in_port_t port, DatagramHeader header, ByteView message) {
     header.run_token = run_token_;
     header.message_size = message.size();
@@ -76,8 +75,19 @@ class StepSocket {
     const std::size_t size = std::min(kMaxFragmentSize, message.size() - header.fragment_offset);
     std::copy_n(message.data() + header.fragment_offset, size, datagram_.fragment.data());
     const sockaddr_in address = make_address(port);
-    sendto(socket_.get(), get_wire_bytes(), sizeof header + size, 0, reinterpret_cast<const sockaddr*>(&address),
-           sizeof address);
+    const auto send_datagram = [&] {
+      return TEMP_FAILURE_RETRY(sendto(socket_.get(), get_wire_bytes(), sizeof header + size, 0,
+                                       reinterpret_cast<const sockaddr*>(&address), sizeof address));
+    };
+    ssize_t result = send_datagram();
+    if (result < 0 && errno == EMSGSIZE) {
+      // The loopback interface has a small MTU.
+      set_mtu_discovery(IP_PMTUDISC_DONT);
+      result = send_datagram();
+    }
+    // EPERM reports a drop by the packet filter, as when its connection table is full.
+    if (result < 0 && errno != ENOBUFS && errno != ENOMEM && errno != EPERM)
+      check_system_call(result, "cannot send to 127.0.0.1");
   }
 
   /// Returns nullptr after a timeout, a signal or a foreign datagram. The result is valid until the next call on this
@@ -96,6 +106,7 @@ class StepSocket {
   }
 
  private:
+  void set_mtu_discovery(int mode) const { setsockopt(socket_.get(), IPPROTO_IP, IP_MTU_DISCOVER, &mode, sizeof mode); }
   static sockaddr_in make_address(in_port_t port) { return {AF_INET, port, {htonl(INADDR_LOOPBACK)}}; }
   std::byte* get_wire_bytes() { return reinterpret_cast<std::byte*>(&datagram_) + offsetof(Datagram, header); }
 

@@ -29,6 +29,7 @@ class EventInjector {
   /// The earliest time at which a new event affects nothing that has already been computed.
   [[nodiscard]] TimeNs find_injection_time_ns() const;
   TimeNs inject_event(Event event);
+  std::vector<Event> end_events(const std::function<bool(const Event&)>& is_selected);
   void add_earlier_request(std::uint64_t request_key, TimeNs time_ns) {
     clients_.add_earlier_request(request_key, time_ns);
   }
@@ -42,7 +43,6 @@ class EventInjector {
   struct ProcessFault {
     ProcessChange change;
     std::uint32_t event_index;
-    ReplayLog::OpenEvent replay_entry;
   };
 
   void apply_transition(const EventTimeline::Transition& transition, const Event& event);
@@ -67,6 +67,8 @@ class EventInjector {
   std::vector<TimeNs> ended_irregular_until_ns_;
   std::vector<std::uint64_t> boot_counts_;
   std::map<NodeId, ProcessFault> process_faults_;
+  /// The unscripted faults that have no duration yet, by event index.
+  std::map<std::uint32_t, ReplayLog::OpenEvent> replay_entries_;
   /// The pause events that mirror an outside SIGSTOP; the executor must not signal their processes.
   std::set<std::uint32_t> observed_pauses_;
 };

@@ -73,6 +73,9 @@ class Simulation : SimulationControl {
     injector_.add_earlier_request(request_key, time_ns);
   }
   TimeNs inject_event(Event event) override { return injector_.inject_event(std::move(event)); }
+  std::vector<Event> end_events(const std::function<bool(const Event&)>& is_selected) override {
+    return injector_.end_events(is_selected);
+  }
 
   void request_stop() override {
     plant_.end_ns =

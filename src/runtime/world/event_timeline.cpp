@@ -1,11 +1,6 @@
 #include "runtime/world/event_timeline.h"
 
 namespace peerex {
-namespace {
-
-bool is_instantaneous(EventType type) { return type == EventType::kSetpoint || type == EventType::kTriggerRecord; }
-
-}  // namespace
 
 std::uint32_t EventTimeline::add_event(Event event) {
   const std::uint32_t event_index = event_count_++;
@@ -16,6 +11,12 @@ std::uint32_t EventTimeline::add_event(Event event) {
     waiting_events_.emplace(stored.after_acknowledgement, event_index);
   }
   return event_index;
+}
+
+void EventTimeline::end_event(std::uint32_t event_index, TimeNs end_ns) {
+  Event& event = events_.at(event_index);
+  event.duration_ns = end_ns - event.start_ns;
+  transitions_.insert({end_ns, false, event_index});
 }
 
 void EventTimeline::handle_acknowledgement(const std::string& request_id, TimeNs time_ns,
@@ -34,7 +35,7 @@ void EventTimeline::handle_acknowledgement(const std::string& request_id, TimeNs
 void EventTimeline::apply_next(const std::function<void(const Transition&, const Event&)>& handle) {
   const Transition transition = transitions_.extract(transitions_.begin()).value();
   const Event& event = events_.at(transition.event_index);
-  const bool stays_active = transition.is_start && !is_instantaneous(event.type);
+  const bool stays_active = transition.is_start && has_duration(event.type);
   if (stays_active) {
     active_events_.push_back(&event);
   } else {
@@ -47,7 +48,7 @@ void EventTimeline::apply_next(const std::function<void(const Transition&, const
 void EventTimeline::schedule_transitions(std::uint32_t event_index) {
   const Event& event = events_.at(event_index);
   transitions_.insert({event.start_ns, true, event_index});
-  if (event.duration_ns != kNever && !is_instantaneous(event.type)) {
+  if (event.duration_ns != kNever && has_duration(event.type)) {
     end_event(event_index, event.start_ns + event.duration_ns);
   }
 }

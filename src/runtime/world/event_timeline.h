@@ -28,7 +28,10 @@ class EventTimeline {
   std::uint32_t add_event(Event event);
 
   /// Ends an event that was added without a duration.
-  void end_event(std::uint32_t event_index, TimeNs end_ns) { transitions_.insert({end_ns, false, event_index}); }
+  void end_event(std::uint32_t event_index, TimeNs end_ns);
+
+  /// The events that have not ended, by index.
+  [[nodiscard]] const std::map<std::uint32_t, Event>& get_events() const { return events_; }
 
   /// Schedules the events that wait for the acknowledgement of `request_id`. `prepare` receives each with its absolute
   /// start time, which it may postpone.

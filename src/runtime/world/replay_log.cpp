@@ -22,21 +22,36 @@ void ReplayLog::append_event(const Event& event) { append_text(format_event(even
 
 ReplayLog::OpenEvent ReplayLog::open_event(const Event& event) {
   append_event(event);
-  const OpenEvent result{event.start_ns, file_size_};
+  const OpenEvent result{event.start_ns, file_size_ - scenario_size_};
   append_text(std::string(kDurationLineWidth, ' ') + '\n');
   return result;
 }
 
 void ReplayLog::close_event(const OpenEvent& event, TimeNs end_ns) {
   const std::string line = fmt::format("duration_ms = {:.6f}", to_ms(end_ns - event.start_ns));
-  check_system_call(pwrite(file_.get(), line.data(), line.size(), event.duration_offset), "cannot write replay.toml");
+  check_system_call(pwrite(file_.get(), line.data(), line.size(), scenario_size_ + event.duration_offset),
+                    "cannot write replay.toml");
+}
+
+void ReplayLog::close_scripted_events(const std::map<std::uint32_t, TimeNs>& durations_ns) {
+  for (const auto& [event_index, duration_ns] : durations_ns)
+    scenario_.events.at(event_index).duration_ns = duration_ns;
+  if (!durations_ns.empty()) rewrite_scenario();
 }
 
 void ReplayLog::finish(TimeNs duration_ns) {
   if (duration_ns == scenario_.duration_ns) return;
-  Scenario shortened = scenario_;
-  shortened.duration_ns = duration_ns;
-  replace_file(path_, format_scenario(shortened) + read_file(path_).substr(scenario_size_));
+  scenario_.duration_ns = duration_ns;
+  scenario_.is_stopped_early = true;
+  rewrite_scenario();
+}
+
+void ReplayLog::rewrite_scenario() {
+  const std::string text = format_scenario(scenario_);
+  replace_file(path_, text + read_file(path_).substr(scenario_size_));
+  scenario_size_ = std::ssize(text);
+  file_ = open_file(path_, O_WRONLY);
+  file_size_ = check_system_call(lseek(file_.get(), 0, SEEK_END), "lseek");
 }
 
 void ReplayLog::append_text(std::string_view text) {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 
 #include "config/scenario.h"
 #include "core/file.h"
@@ -14,24 +15,27 @@ class ReplayLog {
   /// Identifies an event whose duration is still unknown.
   struct OpenEvent {
     TimeNs start_ns;
+    /// Counts from the end of the scenario's text.
     std::int64_t duration_offset;
   };
 
-  /// `scenario` outlives the log.
   ReplayLog(const std::filesystem::path& run_directory, const Scenario& scenario);
 
   void append_event(const Event& event);
   /// Appends an event without a duration, and a blank line that close_event() overwrites.
   [[nodiscard]] OpenEvent open_event(const Event& event);
   void close_event(const OpenEvent& event, TimeNs end_ns);
+  /// Sets the durations of the scenario's own events, by event index.
+  void close_scripted_events(const std::map<std::uint32_t, TimeNs>& durations_ns);
 
   /// Records the run's actual duration. No call may follow.
   void finish(TimeNs duration_ns);
 
  private:
   void append_text(std::string_view text);
+  void rewrite_scenario();
 
-  const Scenario& scenario_;
+  Scenario scenario_;
   std::filesystem::path path_;
   FileDescriptor file_;
   std::int64_t file_size_ = 0;

@@ -1,0 +1,101 @@
+"""What the program inherits from its host, and what it must ask of the kernel."""
+
+import os
+import re
+import signal
+import socket
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from background import compute_inprocess_digest, read_report, start_peerex, wait_for_exit
+from program import PROGRAM, run_peerex, wait_until, write_scenario
+from running_plant import SMALL_PLANT, RunningPlant, start_plant
+
+
+def run_in_network_namespace(setup_command):
+    """Runs a small plant over UDP, and returns the finished process."""
+    unshare = ["unshare", "--net", "--map-root-user"]
+    if subprocess.run([*unshare, "true"]).returncode != 0:
+        pytest.skip("this user cannot create a network namespace")
+    arguments = [PROGRAM, "run", write_scenario("duration_ms = 5"), *SMALL_PLANT, "--transport=udp", "--output=run"]
+    command = [*unshare, "sh", "-c", f'{setup_command} && exec "$@"', "sh", *map(str, arguments)]
+    return subprocess.run(command, capture_output=True, text=True, timeout=60)
+
+
+def test_udp_transport_works_with_a_small_loopback_mtu():
+    result = run_in_network_namespace("ip link set lo up mtu 1500")
+    assert result.returncode == 0, result.stderr
+    assert compute_inprocess_digest("run/replay.toml") == read_report("run")["digest"]
+
+
+def test_udp_transport_reports_a_missing_loopback_interface():
+    result = run_in_network_namespace("ip link set lo down")
+    assert result.returncode == 3 and "127.0.0.1" in result.stderr
+
+
+def test_request_id_is_durable_before_a_controller_stores_the_setpoint():
+    tracing = ["-f", "--seccomp-bpf", "-y", "-o", "trace", "-e", "trace=fsync,fdatasync,syncfs"]
+
+    def trace_plant():
+        """Returns the system call and the relative path of each sync."""
+        with start_peerex(*tracing, PROGRAM, "up", "--foreground", *SMALL_PLANT, program=Path("strace")) as process:
+            try:
+                assert "running" in process.stdout.readline()
+                run_peerex("setpoint", "u01", 1.002)
+            finally:
+                run_peerex("down")
+            wait_for_exit(process)
+        calls = re.findall(r"(\w+)\(\d+<(.*?)>", Path("trace").read_text())
+        return [(call, os.path.relpath(path)) for call, path in calls]
+
+    calls = trace_plant()
+    index = calls.index(("fdatasync", "runs/plant/operator/request-ids.v1"))
+    rename_index = calls.index(("fdatasync", "runs/plant/operator/request-ids.v1.tmp"))
+    assert {("fsync", "."), ("fsync", "runs"), ("fsync", "runs/plant")} <= set(calls[:index])
+    assert ("fsync", "runs/plant/operator") in calls[rename_index:index]
+    assert len({path for _, path in calls[index:] if "nodes/u01.c" in path}) >= 3
+
+    with start_plant("--jobs", 1, directory="runs/plant") as plant:
+        plant.kill_processes()
+    assert trace_plant()[0] == ("syncfs", "runs/plant")
+
+
+def test_token_does_not_inherit_the_mode_of_a_temporary_file():
+    Path("plant/operator").mkdir(parents=True)
+    Path("plant/operator/token.tmp").touch(0o644)
+    with start_plant(*SMALL_PLANT):
+        assert Path("plant/operator/token").stat().st_mode & 0o077 == 0
+
+
+def test_detached_plant_keeps_its_lock_and_releases_inherited_descriptors():
+    reader, writer = os.pipe2(os.O_NONBLOCK)
+    with start_peerex("up", *SMALL_PLANT, pass_fds=[writer], preexec_fn=lambda: os.close(0)) as process:
+        plant = RunningPlant(Path("runs/plant"), wait_for_exit(process))
+    try:
+        os.close(writer)
+        plant.run_command("status")
+        assert os.read(reader, 1) == b""
+    finally:
+        os.close(reader)
+        plant.kill_processes()
+
+
+def test_failed_start_is_reported_when_the_caller_ignores_sigchld():
+    Path("runs/plant/history").mkdir(parents=True)
+    with start_peerex("up", *SMALL_PLANT, preexec_fn=lambda: signal.signal(signal.SIGCHLD, signal.SIG_IGN)) as process:
+        assert "would overwrite" in wait_for_exit(process, expected_status=2)
+
+
+def test_port_of_a_crashed_gateway_stays_reserved():
+    with start_plant(*SMALL_PLANT) as plant:
+        plant.fetch_json("status")
+        plant.wait_for_time(plant.inject_fault("crash", "gateway1"))
+        address = ("127.0.0.1", plant.http_port)
+        with pytest.raises(OSError, match="in use"):
+            socket.create_server(address)
+        with pytest.raises(ConnectionRefusedError):
+            socket.create_connection(address)
+        plant.run_command("clear")
+        wait_until(lambda: plant.read_status()["gateway"] == "gateway1")
