@@ -1,46 +1,49 @@
 """Drives the console in headless Chromium."""
 
+from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
+from selenium.webdriver.remote.webdriver import WebDriver
+from selenium.webdriver.remote.webelement import WebElement
 
 from program import wait_until
 from running_plant import TIMEOUT_S
 
 
 class Console:
-    def __init__(self, driver):
+    def __init__(self, driver: WebDriver) -> None:
         self.driver = driver
 
-    def find_element(self, selector):
+    def find_element(self, selector: str) -> WebElement:
         return wait_until(lambda: self.driver.find_elements(By.CSS_SELECTOR, selector))[0]
 
-    def read_texts(self, selector):
+    def read_texts(self, selector: str) -> list[str]:
         script = "return [...document.querySelectorAll(arguments[0])].map((element) => element.innerText)"
-        return self.driver.execute_script(script, selector)
+        return list(self.driver.execute_script(script, selector))
 
-    def wait_for_text(self, selector, *parts):
+    def wait_for_text(self, selector: str, *parts: str) -> None:
         """Waits until one element that matches `selector` contains all `parts`."""
         wait_until(lambda: any(all(part in text for part in parts) for text in self.read_texts(selector)), TIMEOUT_S)
 
-    def open_page(self, route):
+    def open_page(self, route: str) -> None:
         self.driver.execute_script("location.hash = arguments[0]", f"#/{route}")
 
-    def enter_setpoint(self, text):
+    def enter_setpoint(self, text: str) -> None:
         self.wait_for_text("form", "Allowed")
         self.find_element("#setpoint-value").clear()
         self.find_element("#setpoint-value").send_keys(text)
         self.find_element("#setpoint-submit").click()
 
-    def confirm_write(self):
+    def confirm_write(self) -> None:
         self.find_element("#confirm").click()
 
 
 @contextmanager
-def open_console(url):
+def open_console(url: str) -> Iterator[Console]:
     """Downloads go to the current directory. No name resolves, so the console must need no other host."""
     options = webdriver.ChromeOptions()
     for argument in ["--headless=new", "--no-sandbox", "--no-proxy-server", "--window-size=1500,1100",

@@ -3,9 +3,12 @@
 import itertools
 import random
 import time
+from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from http.client import HTTPException
+
+from running_plant import RunningPlant
 
 CLIENT_COUNT = 20
 RATE_PER_PLANT_S = 200
@@ -25,9 +28,10 @@ class Acknowledgement:
     replied_wall_s: float
 
 
-def write_setpoint(plant, index, unit):
+def write_setpoint(plant: RunningPlant, index: int, unit: str) -> Acknowledgement:
     """Repeats the request through the other gateway until it is acknowledged."""
-    body = {"value_pu": 1 + index * 1e-6, "request_id": f"load-{index}"}
+    value_pu = 1 + index * 1e-6
+    body = {"value_pu": value_pu, "request_id": f"load-{index}"}
     sent_wall_s = time.monotonic()
     for attempt in range(6):
         try:
@@ -36,12 +40,14 @@ def write_setpoint(plant, index, unit):
             continue
         assert reply["result"] != "refused", reply
         if status == 200:
-            return Acknowledgement(unit, body["value_pu"], reply["version"], reply["plant_ms"], reply["latency_ms"],
+            return Acknowledgement(unit, value_pu, reply["version"], reply["plant_ms"], reply["latency_ms"],
                                    attempt + 1, sent_wall_s, time.monotonic())
     raise AssertionError(f"request {index} was never acknowledged")
 
 
-def run_setpoint_load(plant, request_count, actions, seed=1):
+def run_setpoint_load(
+    plant: RunningPlant, request_count: int, actions: Mapping[int, Callable[[], None]], seed: int = 1
+) -> list[Acknowledgement]:
     """Sends Poisson traffic in plant time, which it reads from gateway2. Calls actions[n] after sending request n."""
     generator = random.Random(seed)
     status = plant.fetch_json("status", 1)
@@ -59,7 +65,7 @@ def run_setpoint_load(plant, request_count, actions, seed=1):
         return [future.result() for future in futures]
 
 
-def check_setpoint_promise(plant, acknowledgements):
+def check_setpoint_promise(plant: RunningPlant, acknowledgements: list[Acknowledgement]) -> None:
     """Checks the clients' record against itself, and against the controllers' history of the stopped plant."""
     for first, second in itertools.permutations(acknowledgements, 2):
         if first.unit == second.unit:

@@ -3,8 +3,8 @@
 #include "nodes/common/alarm_set.h"
 #include "nodes/common/status.h"
 
-/// The input is a series of frames, each preceded by a size byte and a LAN byte. They are sealed, so that mutations pass
-/// the checksum. Whatever a participant receives, it sends only valid frames to provisioned subscribers.
+/// The input is a series of frames, each preceded by a size byte and a LAN byte. They are sealed, so that mutations
+/// pass the checksum. Whatever a participant receives, it sends only valid frames to provisioned subscribers.
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace peerex;
   static const PlantConfig plant = parse_scenario("plant.unit_count = 2\ndiscovery.scope = 'plant'").plant;
@@ -24,7 +24,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
       const ByteView bytes = rest.subspan(2, std::min(std::to_integer<std::size_t>(rest[0]), rest.size() - 2));
       std::vector payload(bytes.begin(), bytes.end());
       if (payload.size() >= sizeof(FrameHeader)) seal_frame(payload);
-      const ReceivedFrame frame{payload.data(), static_cast<std::uint16_t>(payload.size()), std::to_integer<LanId>(rest[1] & std::byte{1})};
+      const ReceivedFrame frame{payload.data(), static_cast<std::uint16_t>(payload.size()),
+                                std::to_integer<LanId>(rest[1] & std::byte{1})};
       rest = rest.subspan(2 + bytes.size());
 
       output.clear();
@@ -36,8 +37,11 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
       ByteView payloads = output.frames.get_payloads();
       for (const FrameEnvelope& envelope : output.frames.get_envelopes()) {
         const Flow& flow = flows[envelope.flow];
-        check_invariant(decode_frame(payloads.first(envelope.size)).has_value() && flow.source == node, "a sent frame is valid");
-        check_invariant(envelope.destination == kNoNode || std::ranges::binary_search(flow.subscribers, envelope.destination), "a destination subscribes to the flow");
+        check_invariant(decode_frame(payloads.first(envelope.size)).has_value() && flow.source == node,
+                        "a sent frame is valid");
+        check_invariant(
+            envelope.destination == kNoNode || std::ranges::binary_search(flow.subscribers, envelope.destination),
+            "a destination subscribes to the flow");
         payloads = payloads.subspan(envelope.size);
       }
     }
