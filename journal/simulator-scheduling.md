@@ -40,6 +40,12 @@ Two more defects were found by other means. A campaign showed babbled record fra
 low-priority receive queue, which caused a false death; overflow now drops the lowest class first. And shrinking the
 firing slots to one cache line lost the hold flag, which the rectifier needs; a commissioning test caught it.
 
+The worst defect of the second design was a use after free. The packet behind a duplicate lives until the LAN's next
+window, which under barriers was after every receiver had copied it. Without barriers it was not. Campaigns run each
+plant on one thread and never saw it; the independent check crashed on it at 40 units. The LAN now waits for its channels
+to drain after such a window, and a test runs campaign schedules on five threads. The first fix deadlocked, because it
+also waited for items that were pushed but not yet published.
+
 ## Window and batch size
 
 | Short mission; batch, window | 2, 60 µs | 3, 100 µs | 5, 120 µs | 32, 60 µs | 32, 120 µs | 32, no limit |

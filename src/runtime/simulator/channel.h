@@ -54,6 +54,11 @@ class Channel {  // NOLINT(clang-analyzer-optin.performance.Padding): the paddin
     return true;
   }
 
+  /// For the producer: returns whether the consumer has finished with every published item.
+  [[nodiscard]] bool is_drained() const {
+    return read_count_.load(std::memory_order_acquire) == published_count_.load(std::memory_order_relaxed);
+  }
+
   /// Any thread may call it. A later drain() passes every item that the result covers.
   [[nodiscard]] Watermarks get_watermarks() const {
     Watermarks watermarks;

@@ -1,5 +1,7 @@
 #include "runtime/simulator/lan_task.h"
 
+#include <algorithm>
+
 namespace peerex {
 
 LanTask::LanTask(SimulatedPlant& plant, LanId lan, std::deque<NodeTask>& node_tasks, const TaskPlacement& placement,
@@ -43,6 +45,8 @@ bool LanTask::poll() {
       limit_ns = std::min(limit_ns, input->get_watermarks()[kPublishedWatermark]);
     const bool has_sent = send_packets();
     if (limit_ns <= now_ns_) return has_sent;
+    // The next window frees the packets of transient deliveries, so their receivers must have copied them.
+    if (has_transient_deliveries_ && !std::ranges::all_of(outputs_, &DeliveryChannel::is_drained)) return has_sent;
     before_window_(now_ns_);
     advance_lan(limit_ns);
   }
@@ -74,6 +78,7 @@ void LanTask::announce_packets(std::span<const PacketDescriptor> packets) {
 }
 
 inline void LanTask::route_delivery(const Delivery& delivery) {
+  if (delivery.is_transient) has_transient_deliveries_ = true;
   DeliveryChannel* const tracker =
       delivery.traffic_class == TrafficClass::kControl ? node_routes_[delivery.receiver].tracker : nullptr;
   if (tracker != nullptr) tracker->push(delivery);
@@ -92,6 +97,7 @@ void LanTask::advance_lan(TimeNs limit_ns) {
   ++window_count_;
   deliveries_.clear();
   for (const DeliveryChannel* output : outputs_) output->prefetch_free_slots();
+  has_transient_deliveries_ = false;
   lan_.advance(limit_ns, deliveries_);
   if (outputs_.size() > 1) {
     for (const Delivery& delivery : deliveries_) route_delivery(delivery);

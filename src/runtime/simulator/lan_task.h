@@ -52,6 +52,7 @@ class alignas(64) LanTask : public Task {
   int worker_index_;
 
   std::vector<Delivery> deliveries_;
+  bool has_transient_deliveries_ = false;
   TimeNs now_ns_;
   TimeNs published_ns_;
   TimeNs control_resolved_ns_;

@@ -1,5 +1,5 @@
 // The history must not depend on how the simulator divides its work.
-#include "runtime/simulator/task_placement.h"
+#include "campaign/schedule.h"
 #include "tests/support/plant_run.h"
 
 namespace peerex {
@@ -59,6 +59,29 @@ INSTANTIATE_TEST_SUITE_P(Plants, ScheduleIndependence,
                              {"start=cold", "timing.clock_error_us=0"},
                              {"network.link_rate_mbit_s=100", "network.priority_queues=false",
                               "network.shaping=false"}}));
+
+class RandomSchedule : public testing::TestWithParam<int> {};
+
+// Campaigns run each plant on one thread, so only this test shows their faults to several.
+// GTEST_RANDOM_SEED selects other schedules.
+TEST_P(RandomSchedule, GivesTheSameDigestOnOneThreadAndOnFive) {
+  const Scenario scenario = generate_schedule(GTEST_FLAG_GET(random_seed), GetParam()).scenario;
+  EXPECT_EQ(
+      PlantRun(scenario, {.edit_assignment = use_five_workers, .policy = {{3, 90 * kMicrosecond}}}).get_result().digest,
+      PlantRun(scenario).get_result().digest);
+}
+
+INSTANTIATE_TEST_SUITE_P(Runs, RandomSchedule, testing::Range(0, 8));
+
+TEST(Duplicates, OutliveTheWindowInWhichAnotherThreadReceivesThem) {
+  const Scenario scenario = parse_scenario(R"(
+    duration_ms = 200
+    plant.unit_count = 8
+    event = [{ at_ms = 0, type = "link_noise", target = "?.*/up", duplicate_ratio = 0.5, duplicate_delay_us = 20 }])");
+  const RunOptions slow_receivers{
+      .runtime = Runtime::kLockstep, .edit_assignment = use_five_workers, .policy = {{1, 10 * kMicrosecond}}};
+  EXPECT_EQ(PlantRun(scenario, slow_receivers).get_result().digest, PlantRun(scenario).get_result().digest);
+}
 
 TEST(Digest, DependsOnTheSeed) {
   EXPECT_NE(PlantRun("duration_ms = 5\nplant.unit_count = 1\nseed = 1").get_result().digest,
