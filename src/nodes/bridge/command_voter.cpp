@@ -46,7 +46,8 @@ const Firing& CommandVoter::select_firing(const CommandSet& set) {
   for (std::size_t index = 0; index < set.commands.size(); ++index) {
     if ((firing_.heard_mask >> index & 1U) != 0) candidates[candidate_count++] = &set.commands[index];
   }
-  const bool is_discovering = !firing_.has_command() && step_count_ <= kDiscoveryCycles;
+  if (!firing_.has_command() && candidate_count > 0) ++discovery_cycle_count_;
+  const bool is_discovering = !firing_.has_command() && discovery_cycle_count_ <= kDiscoveryCycles;
   if (candidate_count >= (is_discovering ? kQuorumSize : 1)) {
     const FiringCommand& selected = select_command({candidates.data(), candidate_count}, firing_.command);
     limits_.last_applied_cycle = selected.cycle;

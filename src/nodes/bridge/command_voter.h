@@ -19,7 +19,8 @@ class CommandVoter {
   /// After this many consecutive cycles of timely commands that are all out of order, the bridge concludes that it
   /// applied its last command by a wrong clock, and starts a new order.
   static constexpr int kOrderResetCycles = 100;
-  /// For this long after boot, the first firing needs a quorum: the first controller to be discovered may be wrong.
+  /// For this many cycles with a valid command, the first firing needs a quorum: the first controller to be discovered
+  /// may be wrong or about to fail. The count does not start at boot, because a network fault can delay discovery.
   static constexpr int kDiscoveryCycles = 10;
 
   explicit CommandVoter(const RegulatorConfig& config);
@@ -45,6 +46,7 @@ class CommandVoter {
   Firing firing_;
   Firing previous_firing_;
   std::int64_t step_count_ = 0;
+  std::int64_t discovery_cycle_count_ = 0;
   int out_of_order_cycle_count_ = 0;
   std::uint8_t timely_mask_ = 0;
 

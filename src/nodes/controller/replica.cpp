@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
+#include <numeric>
 
 #include "control/selection.h"
 
@@ -26,6 +28,12 @@ void adopt_regulator_state(const StateList& states, PeerState& result) {
   }
   result.regulator = select_state({newest_states.data(), newest_states.size()});
   result.regulator_cycle = newest_cycle;
+}
+
+/// Bounds the difference of each component and of any sum of components; errors of opposite sign cannot cancel.
+double sum_absolute_differences(const RegulatorState& first, const RegulatorState& second) {
+  return std::inner_product(first.begin(), first.end(), second.begin(), 0.0, std::plus{},
+                            [](double left, double right) { return std::abs(left - right); });
 }
 
 void keep_newest(std::optional<KeyedSetpoint>& newest, const KeyedSetpoint& candidate) {
@@ -172,11 +180,10 @@ bool Replica::matches_peer(const Shadow& shadow, const Setpoint& setpoint, const
   // the count, and a busy unit could not meet the time to rejoin.
   RegulatorState state = shadow.initial_state;
   const double command = regulator_.step(*previous_measurement_, setpoint, state).command;
-  const auto is_close = [](double first, double second) { return std::abs(first - second) <= kShadowTolerance; };
   // The whole state counts: at the ceiling, command and integrator match whatever the measurement is.
   return std::ranges::any_of(input.driving_peers, [&](const PeerState* peer) {
-    return peer->target.setpoint == setpoint && is_close(peer->command, command) &&
-           std::ranges::equal(peer->regulator, state, is_close);
+    return peer->target.setpoint == setpoint && std::abs(peer->command - command) <= kShadowTolerance &&
+           sum_absolute_differences(peer->regulator, state) <= kShadowTolerance;
   });
 }
 

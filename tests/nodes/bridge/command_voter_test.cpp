@@ -37,6 +37,15 @@ TEST_F(CommandVoterTest, AfterBootFiresOnOneControllerOnlyOnceDiscoveryIsOver) {
   EXPECT_FALSE(run_cycles(CommandVoter::kDiscoveryCycles + 1, CommandVoter::kDiscoveryCycles + 1).is_held());
 }
 
+TEST_F(CommandVoterTest, FirstFiringNeedsAQuorumWhenDiscoveryIsDelayed) {
+  controller_count_ = 0;
+  run_cycles(1, 50);
+  controller_count_ = 1;
+  EXPECT_FALSE(run_cycles(51, 55).has_command());
+  controller_count_ = 3;
+  EXPECT_FALSE(run_cycles(56, 56).is_held());
+}
+
 TEST_F(CommandVoterTest, HoldRepeatsTheLastCommand) {
   run_cycles(10, 10);
   const Firing firing = run_cycles(13, 13, 0, 2);
