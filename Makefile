@@ -31,7 +31,8 @@ configure-tests:
 test: configure-tests
 	cmake --build --preset release --parallel $(JOBS)
 	ctest --preset release --parallel $(JOBS)
-	$(PYTHON) -m pytest --numprocesses $$(($(JOBS) / 8))
+	$(PYTHON) -m pytest -m 'not exclusive' --numprocesses $$(($(JOBS) / 4))
+	$(PYTHON) -m pytest -m exclusive
 
 sanitize: configure-tests
 	cmake --preset sanitize $(CMAKE_OPTIONS)

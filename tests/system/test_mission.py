@@ -7,6 +7,7 @@ import shutil
 import subprocess
 from pathlib import Path
 
+import pytest
 from program import MISSION, PROGRAM
 
 
@@ -22,6 +23,7 @@ def export_table(run_directory, *arguments):
     return list(csv.DictReader(text.splitlines()))
 
 
+@pytest.mark.exclusive
 def test_mission_keeps_every_promise_with_the_same_digest_in_both_runtimes():
     exit_status, report = run_mission("lockstep")
     metrics = report["metrics"]

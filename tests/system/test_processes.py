@@ -57,6 +57,7 @@ def test_no_process_outlives_the_launcher(signal_number):
     run_peerex("check", "run", expected_status=3)
 
 
+@pytest.mark.exclusive
 def test_reference_plant_runs_as_an_ordinary_user_within_the_limits():
     def limit_open_files():
         resource.setrlimit(resource.RLIMIT_NOFILE, (1024, 1024))

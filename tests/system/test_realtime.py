@@ -104,6 +104,7 @@ def overload_cpu():
         yield options
 
 
+@pytest.mark.exclusive
 def test_every_event_type_takes_effect():
     write_every_event_scenario()
     with start_realtime(0.1) as launcher:
@@ -137,6 +138,7 @@ def test_safety_holds_on_an_overloaded_cpu(speed):
         assert report["realtime"]["fresh_cycle_pct"] < 50 and report["realtime"]["misses"]
 
 
+@pytest.mark.exclusive
 def test_outside_signals_become_events_and_foreign_datagrams_are_counted():
     write_scenario(f"duration_ms = 800\n{HEADER}{MARKER_EVENT}")
     with start_realtime(0.1) as launcher:
@@ -166,6 +168,7 @@ def test_outside_signals_become_events_and_foreign_datagrams_are_counted():
     assert 0 < find_event(report, "crash", "u01.c2")["start_us"] - float(last_row["time_us"]) < 1
 
 
+@pytest.mark.exclusive
 def test_plant_recovers_from_a_stop_of_the_physics():
     write_scenario(f"duration_ms = 500\n{HEADER}{MARKER_EVENT}")
     with start_realtime(0.1) as launcher:
@@ -178,6 +181,7 @@ def test_plant_recovers_from_a_stop_of_the_physics():
     assert list_fresh_times_us("u01.b1")[-1] > 400_000
 
 
+@pytest.mark.exclusive
 def test_plant_runs_while_the_launcher_is_stopped():
     write_scenario(f"duration_ms = 300\n{HEADER}{MARKER_EVENT}")
     with start_realtime(0.1) as launcher:

@@ -4,6 +4,7 @@ import shutil
 import time
 from pathlib import Path
 
+import pytest
 from background import MARKER_EVENT, wait_for_exit, wait_for_fault, wait_for_marker
 from program import wait_until, write_scenario
 from test_hosts import proxy  # noqa: F401
@@ -17,6 +18,7 @@ def list_driving_times_us(controller):
     return [float(row["time_us"]) for row in rows if row["state"] == "driving"]
 
 
+@pytest.mark.exclusive
 def test_rack_rejoins_after_a_partition_and_after_losing_its_disk(proxy):  # noqa: F811
     write_scenario(f"duration_ms = 700\n{HEADER}{MARKER_EVENT}")
     with proxy.start_host("rack", *ARGUMENTS) as rack, proxy.start_host("control", *ARGUMENTS) as control:

@@ -1,4 +1,4 @@
-"""Outside tools operate the 720-process reference plant. It is one test, so that parallel workers start one plant."""
+"""Outside tools operate the 720-process reference plant. It is one test, so that the plant starts once."""
 
 import json
 import signal
@@ -88,6 +88,7 @@ def send_setpoints_during_dump(plant):
     return run_setpoint_load(plant, 400, {100: kill_nodes, 300: check_dump})
 
 
+@pytest.mark.exclusive
 def test_outside_tools_operate_the_reference_plant():
     with start_plant("--allow-modbus-writes", "--history-mib", 2000, "--jobs", 8) as plant:
         assert sum(map(is_process_alive, read_process_table(plant.directory).values())) == 724
