@@ -30,6 +30,11 @@ class Discovery {
   /// Asks a neighbour whose incarnation is not matched to announce itself, at a limited rate.
   void request_announcement(std::size_t index);
 
+  /// Returns whether the node's matched incarnation replaced `incarnation`.
+  [[nodiscard]] bool is_superseded(std::size_t index, std::uint64_t incarnation) const {
+    return records_[index].previous_incarnation == incarnation;
+  }
+
   /// Returns false if the shaper refused the query.
   bool send_query(std::size_t index);
 

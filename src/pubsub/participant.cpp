@@ -1,6 +1,12 @@
 #include "pubsub/participant.h"
 
 namespace peerex {
+namespace {
+
+/// One more than an announcement's longest normal transit time.
+constexpr Cycle kMaxAnnouncementAgeCycles = 3;
+
+}  // namespace
 
 Participant::Participant(const ParticipantConfig& config)
     : publisher_(config),
@@ -25,6 +31,14 @@ inline void Participant::record_reception(NeighbourActivity& activity, std::size
   if (activity.state != NeighbourState::kAlive) [[unlikely]] {
     restore_neighbour(index);
   }
+}
+
+inline void Participant::accept_unexpired_frame(const ReceivedFrame& frame) {
+  const HeaderView header(frame.get_payload());
+  const Topic topic = header.get_topic();
+  if (is_expired(topics_[static_cast<std::size_t>(topic)].qos, header.get_cycle(), get_cycle())) return;
+  accepted_frames_[accepted_count_++] = {static_cast<std::uint16_t>(&frame - received_frames_), topic};
+  accepted_topics_ |= get_topic_bit(topic);
 }
 
 void Participant::receive_frames(std::span<const ReceivedFrame> frames) {
@@ -53,10 +67,7 @@ void Participant::receive_frames(std::span<const ReceivedFrame> frames) {
     const bool is_first_copy = window->accept_sequence(header.get_sequence());
     // A frame that later ones have overtaken says nothing new about its writer being alive.
     record_reception(activities[index], index, frame.lan, is_first_copy && window->is_newest(header.get_sequence()));
-    if (is_first_copy && !is_expired(topics_[static_cast<std::size_t>(topic)].qos, header.get_cycle(), get_cycle())) {
-      accepted_frames_[accepted_count_++] = {static_cast<std::uint16_t>(&frame - frames.data()), topic};
-      accepted_topics_ |= get_topic_bit(topic);
-    }
+    if (is_first_copy) accept_unexpired_frame(frame);
   }
 }
 
@@ -74,6 +85,13 @@ void Participant::receive_frames(std::span<const ReceivedFrame> frames) {
   const Neighbour& neighbour = neighbours_.get_neighbours()[index];
   if ((neighbour.provisioned_topics & get_topic_bit(header.get_topic())) == 0) return nullptr;
   discovery_.request_announcement(index);
+  // A match takes a round trip, in which a bridge would miss firings. It checks each command's age, order and value
+  // itself, and counts a controller once, so it needs neither the writer's QoS nor duplicate elimination.
+  const bool is_incompatible = neighbour.is_discovered && neighbour.matched_topics != neighbour.provisioned_topics;
+  if (header.get_topic() == Topic::kCommand && !is_incompatible &&
+      !discovery_.is_superseded(index, header.get_incarnation())) {
+    accept_unexpired_frame(received);
+  }
   // Its lease runs from this node's boot, and it may be unable to hear the query.
   if (!neighbour.is_discovered) record_reception(neighbours_.get_activities()[index], index, received.lan, true);
   return nullptr;
@@ -88,8 +106,12 @@ void Participant::receive_announcement(const ReceivedFrame& received) {
   const std::size_t index = neighbours_.get_index(frame.header.source);
   if (index >= neighbours_.get_neighbours().size()) return;
   if (reception == Discovery::Reception::kNewIncarnation) restore_neighbour(index);
+  // Higher classes can keep an announcement queued until long after its sender died. A node with a control lease renews
+  // it with control frames too, so a wrong clock cannot make this test expire the lease.
+  const bool is_stale = neighbours_.get_neighbours()[index].lease_cycles == kControlLeaseCycles &&
+                        frame.header.cycle < get_cycle() - kMaxAnnouncementAgeCycles;
   record_reception(neighbours_.get_activities()[index], index, received.lan,
-                   reception != Discovery::Reception::kSecondCopy);
+                   reception != Discovery::Reception::kSecondCopy && !is_stale);
 }
 
 void Participant::restore_neighbour(std::size_t index) {

@@ -68,6 +68,7 @@ class Participant {
   void receive_frames(std::span<const ReceivedFrame> frames);
   /// Handles a valid frame that is not on its source's primary stream. Returns its window if it is a matched message.
   [[nodiscard]] SequenceWindow* classify_frame(const ReceivedFrame& received);
+  void accept_unexpired_frame(const ReceivedFrame& frame);
   void receive_announcement(const ReceivedFrame& received);
   void record_reception(NeighbourActivity& activity, std::size_t index, LanId lan, bool asserts_liveliness);
   void restore_neighbour(std::size_t index);

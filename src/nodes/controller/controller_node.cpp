@@ -1,5 +1,6 @@
 #include "nodes/controller/controller_node.h"
 
+#include <bit>
 #include <limits>
 #include <numeric>
 
@@ -46,6 +47,7 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
                              .measurement = selected ? &selected->measurement : nullptr,
                              .witness = witness ? &*witness : nullptr};
   const ReceivedStates peer_states = read_peer_states(input.cycle);
+  replica_input.was_paused = peer_states.has_backlog;
   std::uint8_t peer_mask = classify_peers(peer_states, replica_input);
 
   const PeerState& state = replica_.get_state();
@@ -81,8 +83,14 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
 
 ControllerNode::ReceivedStates ControllerNode::read_peer_states(Cycle cycle) {
   ReceivedStates received;
+  // Bit k of element n: controller k's state of cycle + n has arrived.
+  std::array<unsigned, 3> future_masks{};
   const auto add_state = [&](std::size_t index, Cycle state_cycle, const PeerState& state) {
-    if (index >= kControllersPerUnit || state_cycle >= cycle || state_cycle < received.cycles[index]) return;
+    if (index >= kControllersPerUnit) return;
+    if (state_cycle >= cycle && state_cycle < cycle + std::ssize(future_masks)) {
+      future_masks[state_cycle - cycle] |= 1U << index;
+    }
+    if (state_cycle >= cycle || state_cycle < received.cycles[index]) return;
     received.cycles[index] = state_cycle;
     received.states[index] = state;
   };
@@ -96,6 +104,8 @@ ControllerNode::ReceivedStates ControllerNode::read_peer_states(Cycle cycle) {
     has_early_state_ |= info.cycle == cycle;
   });
   if (has_early_state_) early_states_.update_cache();
+  // One faulty peer can send such a burst, and must not stop the others.
+  received.has_backlog = std::popcount(future_masks[0] & future_masks[1] & future_masks[2]) >= 2;
   return received;
 }
 

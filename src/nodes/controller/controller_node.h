@@ -20,6 +20,8 @@ class ControllerNode final : public Node {
 
     std::array<Cycle, kControllersPerUnit> cycles;
     std::array<std::optional<PeerState>, kControllersPerUnit> states;
+    /// Two peers' states of this cycle and the next two arrived in one step, so they were queued during a pause.
+    bool has_backlog = false;
   };
 
   ControllerNode(const BootContext& context, const Layout& layout, UnitId unit);

@@ -53,7 +53,7 @@ Replica::Replica(const Regulator& regulator, int bridge_count, const std::option
       regulator_(regulator) {}
 
 void Replica::begin_cycle(const ReplicaInput& input) {
-  if (input.cycle != cycle_ + 1) stop_driving();
+  if (input.cycle != cycle_ + 1 || input.was_paused) stop_driving();
   cycle_ = input.cycle;
   is_unit_blank_ = false;
 

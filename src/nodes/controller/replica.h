@@ -18,6 +18,8 @@ struct ReplicaInput {
   const Witness* witness = nullptr;
   /// Driving peers whose newest state is one cycle older still.
   PeerStates late_peers;
+  /// The received frames show a pause, although a clock step may have left no gap in `cycle`.
+  bool was_paused = false;
 };
 
 /// One controller's copy of the unit's regulator state and setpoint, and its decision whether to drive.
