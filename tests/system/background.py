@@ -39,7 +39,11 @@ def read_process_table(run_directory: str | Path) -> dict[str, int]:
 
 def wait_for_marker(run_directory: str | Path) -> dict[str, int]:
     """Returns the process table once MARKER_EVENT has started."""
-    return wait_until(lambda: None if "u02.b8" in (table := read_process_table(run_directory)) else table)
+    bridges = {f"u{unit:02}.b{index}" for unit in (1, 2) for index in range(1, 9)}
+    # A table that is written during start-up can also lack u02.b8, so the other bridges must be present.
+    return wait_until(
+        lambda: table if bridges.difference(table := read_process_table(run_directory)) == {"u02.b8"} else None
+    )
 
 
 def is_process_alive(process_id: int) -> bool:
