@@ -12,3 +12,12 @@ end and found complete.
 One test of that commit fails: it also expects no network bound to be exceeded, and the backlog check then took no
 account of frames that a resumed node publishes off its schedule.
 
+## Wall time
+
+The whole `peerex run scenarios/mission.toml` command in `lockstep` over UDP, alternating on one quiet 32-core AMD EPYC
+virtual machine:
+
+| Commit | Runs |
+|---|---|
+| `baseline` | 27.0, 26.2 and 20.0 s |
+| acb931f, with every feature | 10.2, 9.8 and 9.6 s |

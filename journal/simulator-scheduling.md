@@ -86,3 +86,21 @@ They first left at the instant of resuming. In the mission 40 controllers resume
 set the worst latency (61.6 µs), above the scheduled bound with preemption (59.8 µs). Dropping the frames would have
 removed a real hazard, the stale command, from the mission. They now leave at the node's next release instant, as
 time-triggered outputs do, and the node skips that step. This changed the digest.
+
+## A tuning that was not adopted
+
+The single runs above suggested a window for each transport: 25 µs for UDP, 80 µs for shared memory and 200 µs in one
+process. Three alternating runs, on a machine whose host was taking its cores away, could not confirm it, so the windows
+stay at 50, 50 and 120 µs.
+
+| | Present windows | Tuned windows |
+|---|---|---|
+| UDP | 13.5, 10.1, 19.6 s | 11.9, 11.3, 11.4 s |
+| Shared memory | 10.7, 7.1, 10.8 s | 8.8, 6.3, 9.3 s |
+| One process | 3.6, 3.9, 3.9 s | 4.0, 3.7, 4.0 s |
+
+## Oversubscribed machines
+
+At a load average above 100 on 32 cores, 200 ms of the mission took 10.0 and 11.2 s. Without `SCHED_BATCH` it took 11.2
+and 10.0 s, without pinning 9.0 and 6.0 s, and without either 8.0 and 5.6 s. Every hand-over waits for a time slice, and
+no variant changes the order of magnitude, so the settings for a quiet machine stay.
