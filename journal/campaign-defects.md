@@ -52,10 +52,41 @@ with a request.
 Two design targets are missed within the premise, with no promise breached. The twin deviation reached 0.085% against the
 target of 0.05%; the three runs examined were in mode `off` or on the under-excitation limit. In about one run in 10,000 a
 bridge missed one cycle. One cause was a restarted bridge that fired on a single controller's command; it now waits for three.
-One later miss (seed 211, run 1960, one unit) was not examined.
+The other is in the last section.
 
 ## A campaign after those fixes
 
 Seeds 201 to 211 gave 22,320 runs, 350 of them with 40 units, and 1,831,824 fault injections. Five runs failed, none of them
 with 40 units: three with a request that got two versions from the two gateways, one with a dead controller that no observer
 had heard since its boot, and one in which the checker took a retry for a late surfacing.
+
+| Regression | Fix |
+|---|---|
+| `second_version_of_a_request`, `second_version_with_an_isolated_controller` | A contended write takes effect only once three request tables hold it |
+| `dead_controller_was_never_heard`, `dead_controller_after_a_unit_restart` | The normal lease runs from the observer's boot |
+| `retry_of_an_expired_version` | In the checker: a retry renews a version's expiry |
+| `request_id_lost_with_two_old_disks` | In the checker: no answering controller has the request id, so the breach is `outside` |
+| `restarted_bridge_follows_one_controller` | The wait for three commands, above |
+
+## With the stricter checker
+
+Once every missed cycle was a breach, and the allowances had fallen to 2 cycles and to 0.002 for the sum of states, five
+more defects appeared. All were fixed in the nodes, with no change to the checker or the generator.
+
+| Regression | Seed, run | Defect | Fix |
+|---|---|---|---|
+| `rejoin_with_many_small_differences` | 909, 2038 | Each state component was within 0.002 of a peer's, but the sums differed by 0.0021 | The absolute differences must add up to at most 0.002 |
+| `bridge_discovers_one_controller_first` | 211, 1960, one unit | The wait for three commands expired while the booted bridge was isolated. It then fired on one controller, which failed | Only cycles with a valid command count |
+| `clock_step_hides_a_pause` | 401, 54, 40 units | A pause of 4.27 ms and a clock step of -4.25 ms left no gap in the controller's cycles | Queued future states of two peers also show a pause |
+| `queued_announcement_of_a_dead_controller` | 401, 118, 40 units | Announcements that babble had delayed renewed a dead controller's lease; detection took 24 cycles | An announcement older than 3 cycles renews no control lease |
+| `bridge_boots_during_a_partition`, `controllers_boot_during_a_partition` | 403, 417 and 749 | After a partition, bridges missed a cycle while they matched a new incarnation | Commands are delivered before the match |
+
+The first attempt at the last defect queried an unmatched writer in every cycle and read its frames again after its
+announcement. It fixed one scenario of the two, because a controller's reply can arrive after the bridge has polled its
+low-priority queue. It also raised the announcements of a 40-unit boot from 36,024 to 48,560 copies, and was dropped.
+
+Seed 1115 of `tests/audit` was first taken for the same defect as the first row. Its controller hears no peer at all, so no
+tolerance applies. Making it wait for peers whose commands every bridge rejects would keep a healthy controller from regulating.
+
+One failure in 800 one-unit runs of seed 200 was never examined. Those runs pass now, but the generator and the checker have
+changed since, so its cause is unknown. `docs/campaigns.md` has the campaigns after these fixes, and their four failures.
