@@ -2,7 +2,7 @@
 
 #include "checker/bridge_checkers.h"
 #include "checker/metric_table.h"
-#include "checker/parallel_tasks.h"
+#include "core/parallel_tasks.h"
 
 namespace peerex {
 namespace {

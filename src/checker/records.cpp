@@ -139,7 +139,7 @@ class RecordChecker {
 
   /// Returns when a fault of `node` can hold up a transfer. A crashed node cannot, except at the instant of the crash,
   /// from which the timeouts count.
-  [[nodiscard]] IntervalSet find_hindrances(NodeId node) const {
+  [[nodiscard]] IntervalSet find_transfer_faults(NodeId node) const {
     return evidence_.get_unhealthy(node) - faults_.get_node(node).crashed.widen(-1, 0);
   }
 
@@ -154,16 +154,16 @@ class RecordChecker {
     const IntervalSet pending{
         {record.capture.end_ns, record.reports.empty() ? station_.window.end_ns : record.reports.front()->time_ns}};
     if (!find_overrun(record, pending)) return;
-    IntervalSet unhindered = pending - find_hindrances(record.sensor);
+    IntervalSet fault_free = pending - find_transfer_faults(record.sensor);
     for (const NodeId archive : get_role_nodes(station_.layout, NodeRole::kArchive))
-      unhindered = unhindered - find_hindrances(archive);
+      fault_free = fault_free - find_transfer_faults(archive);
 
     for (const NodeId archive : get_role_nodes(station_.layout, NodeRole::kArchive)) {
       IntervalSet informed;
       for (const auto& [node, interval] : record.knowledge) {
         informed |= IntervalSet{interval} - evidence_.get_unhealthy(node) - faults_.find_mutual_outages(node, archive);
       }
-      const IntervalSet able = (unhindered & informed) - evidence_.get_unhealthy(archive) -
+      const IntervalSet able = (fault_free & informed) - evidence_.get_unhealthy(archive) -
                                faults_.find_mutual_outages(record.sensor, archive);
       if (const auto overrun = find_overrun(record, able)) {
         log_.add_breach(make_breach(kStalled, record, *overrun),

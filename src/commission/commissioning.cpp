@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "checker/parallel_tasks.h"
 #include "core/error.h"
 #include "core/file.h"
+#include "core/parallel_tasks.h"
 #include "physics/station.h"
 
 namespace peerex {

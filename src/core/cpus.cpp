@@ -16,11 +16,14 @@ std::vector<int> get_allowed_cpus() {
   return cpus;
 }
 
-void pin_thread(int cpu) {
-  if (cpu < 0) return;
+void set_allowed_cpus(std::span<const int> cpus) {
   cpu_set_t mask{};
-  CPU_SET(cpu, &mask);
+  for (const int cpu : cpus) CPU_SET(cpu, &mask);
   sched_setaffinity(0, sizeof mask, &mask);
+}
+
+void pin_thread(int cpu) {
+  if (cpu >= 0) set_allowed_cpus({&cpu, 1});
 }
 
 }  // namespace peerex

@@ -25,6 +25,15 @@ void write_all(const FileDescriptor& file, ByteView bytes) {
   }
 }
 
+void write_at(const FileDescriptor& file, std::uint64_t offset, ByteView bytes, std::string_view operation) {
+  while (!bytes.empty()) {
+    const auto written_bytes = check_system_call(
+        TEMP_FAILURE_RETRY(pwrite(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset))), operation);
+    bytes = bytes.subspan(written_bytes);
+    offset += written_bytes;
+  }
+}
+
 std::string read_file(const std::filesystem::path& path) {
   const FileDescriptor file = open_file(path, O_RDONLY);
   const std::string operation = "cannot read " + path.string();

@@ -32,6 +32,8 @@ class FileDescriptor {
 /// Calls open(2) with `flags` and O_CLOEXEC.
 [[nodiscard]] FileDescriptor open_file(const std::filesystem::path& path, int flags, unsigned mode = 0666);
 void write_all(const FileDescriptor& file, ByteView bytes);
+/// Writes all of `bytes` at `offset`. `operation` begins the message of an error.
+void write_at(const FileDescriptor& file, std::uint64_t offset, ByteView bytes, std::string_view operation = "write");
 [[nodiscard]] std::string read_file(const std::filesystem::path& path);
 /// Writes a temporary file, syncs it and renames it, so that readers see the old or the new content in full.
 /// A power loss can restore the old content until sync_directory() has returned.

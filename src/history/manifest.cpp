@@ -8,7 +8,7 @@ namespace peerex {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentInfo, file_name, index_offset, block_count, index_checksum)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HistoryDigest, words)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HistoryPart, segments, digest, retained_from_ns)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HistoryContent, segments, digest, retained_from_ns)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInfo, runtime, clock, duration_ns, process_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HistoryManifest, run, scenario_checksum, details_checksum, content)
 
@@ -38,19 +38,21 @@ void write_text(const std::filesystem::path& path, std::string_view text) {
   write_all(open_file(path, O_WRONLY | O_CREAT | O_TRUNC), std::as_bytes(std::span(text)));
 }
 
-void write_document(const std::filesystem::path& run_directory, const std::string& name, nlohmann::json document) {
+}  // namespace
+
+void write_manifest(const std::filesystem::path& run_directory, const HistoryManifest& manifest) {
+  nlohmann::json document = manifest;
   document["format_version"] = kHistoryFormatVersion;
-  write_text(get_history_directory(run_directory) / (name + ".xxh128"),
-             write_history_json(run_directory, name, document));
+  write_text(get_history_directory(run_directory) / "manifest.xxh128",
+             write_history_json(run_directory, "manifest", document));
 }
 
-template <typename Document>
-Document read_document(const std::filesystem::path& run_directory, const std::string& name) {
-  const std::filesystem::path path = get_history_directory(run_directory) / (name + ".json");
+HistoryManifest read_manifest(const std::filesystem::path& run_directory) {
+  const std::filesystem::path path = get_history_directory(run_directory) / "manifest.json";
   if (!std::filesystem::exists(path)) {
     throw EvidenceError("{} is missing: the run did not finish, or the file was deleted", path.string());
   }
-  const std::string text = read_verified_file(path, read_evidence_file(path.parent_path() / (name + ".xxh128")));
+  const std::string text = read_verified_file(path, read_evidence_file(path.parent_path() / "manifest.xxh128"));
   try {
     const auto document = nlohmann::json::parse(text);
     if (exceeds_depth(document, kMaxDocumentDepth)) {
@@ -60,18 +62,10 @@ Document read_document(const std::filesystem::path& run_directory, const std::st
       throw EvidenceError("{} has format_version {}; this program reads version {}", path.string(),
                           document.at("format_version").dump(), kHistoryFormatVersion);
     }
-    return document.template get<Document>();
+    return document.get<HistoryManifest>();
   } catch (const nlohmann::json::exception& error) {
     throw EvidenceError("{}: {}", path.string(), error.what());
   }
-}
-
-}  // namespace
-
-void HistoryPart::append_part(const HistoryPart& other) {
-  segments.insert(segments.end(), other.segments.begin(), other.segments.end());
-  digest.add(other.digest);
-  retained_from_ns = std::max(retained_from_ns, other.retained_from_ns);
 }
 
 std::filesystem::path get_history_directory(const std::filesystem::path& run_directory) {
@@ -83,22 +77,6 @@ std::string write_history_json(const std::filesystem::path& run_directory, const
   const std::string text = document.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
   write_text(get_history_directory(run_directory) / (name + ".json"), text);
   return compute_checksum_text(text);
-}
-
-void write_history_part(const std::filesystem::path& run_directory, const std::string& name, const HistoryPart& part) {
-  write_document(run_directory, name + ".part", part);
-}
-
-void write_manifest(const std::filesystem::path& run_directory, const HistoryManifest& manifest) {
-  write_document(run_directory, "manifest", manifest);
-}
-
-HistoryPart read_history_part(const std::filesystem::path& run_directory, const std::string& name) {
-  return read_document<HistoryPart>(run_directory, name + ".part");
-}
-
-HistoryManifest read_manifest(const std::filesystem::path& run_directory) {
-  return read_document<HistoryManifest>(run_directory, "manifest");
 }
 
 std::string read_verified_file(const std::filesystem::path& path, std::string_view checksum) {

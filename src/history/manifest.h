@@ -12,13 +12,10 @@ namespace peerex {
 
 inline constexpr int kHistoryFormatVersion = 1;
 
-/// What one writer has stored or, in the manifest, all writers together.
-struct HistoryPart {
+struct HistoryContent {
   std::vector<SegmentInfo> segments;
   HistoryDigest digest;
   TimeNs retained_from_ns = 0;
-
-  void append_part(const HistoryPart& other);
 };
 
 /// The root of a run's evidence: it holds the checksums of replay.toml, details.json and each segment's index, and each
@@ -28,7 +25,7 @@ struct HistoryManifest {
   RunInfo run;
   std::string scenario_checksum;
   std::string details_checksum;
-  HistoryPart content;
+  HistoryContent content;
 };
 
 [[nodiscard]] std::filesystem::path get_history_directory(const std::filesystem::path& run_directory);
@@ -37,12 +34,10 @@ struct HistoryManifest {
 /// replay.toml repeats the run.
 std::string write_history_json(const std::filesystem::path& run_directory, const std::string& name,
                                const nlohmann::json& document);
-void write_history_part(const std::filesystem::path& run_directory, const std::string& name, const HistoryPart& part);
 void write_manifest(const std::filesystem::path& run_directory, const HistoryManifest& manifest);
 
 // These functions throw EvidenceError if the file is missing, altered or of another format version.
 
-[[nodiscard]] HistoryPart read_history_part(const std::filesystem::path& run_directory, const std::string& name);
 [[nodiscard]] HistoryManifest read_manifest(const std::filesystem::path& run_directory);
 /// Returns the content of a file whose compute_checksum_text() must equal `checksum`.
 [[nodiscard]] std::string read_verified_file(const std::filesystem::path& path, std::string_view checksum);

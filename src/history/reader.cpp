@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::uint64_t kMaxSegmentBlockCount = 1 << 22;
 
-bool read_at(const FileDescriptor& file, std::span<std::byte> bytes, std::uint64_t offset) {
+bool try_read_at(const FileDescriptor& file, std::span<std::byte> bytes, std::uint64_t offset) {
   return pread(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)) == std::ssize(bytes);
 }
 
@@ -82,7 +82,7 @@ std::shared_ptr<const FileDescriptor> HistoryReader::open_segment(std::size_t se
 std::vector<BlockEntry> HistoryReader::read_entries(const FileDescriptor& file, const IndexRange& range) const {
   std::vector<BlockEntry> entries(range.entry_count);
   const std::uint64_t offset = segments_[range.segment_index].index_offset + range.first_entry * sizeof(BlockEntry);
-  if (!read_at(file, std::as_writable_bytes(std::span(entries)), offset) ||
+  if (!try_read_at(file, std::as_writable_bytes(std::span(entries)), offset) ||
       !std::ranges::all_of(entries, is_valid_entry)) {
     throw EvidenceError("{}: the index at offset {} is unreadable or invalid", get_segment_path(range.segment_index),
                         offset);
@@ -94,7 +94,7 @@ ByteView HistoryReader::read_block(const FileDescriptor& file, std::size_t segme
                                    const BlockEntry& entry) const {
   thread_local std::vector<std::byte> buffer(kMaxEncodedBlockBytes);
   const std::span block(buffer.data(), entry.size);
-  if (!read_at(file, block, entry.offset) || compute_block_checksum(block) != entry.checksum) {
+  if (!try_read_at(file, block, entry.offset) || compute_block_checksum(block) != entry.checksum) {
     throw EvidenceError("{}: the block at offset {} does not match its checksum", get_segment_path(segment_index),
                         entry.offset);
   }

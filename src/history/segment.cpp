@@ -9,18 +9,6 @@
 #include "history/checksum.h"
 
 namespace peerex {
-namespace {
-
-void write_at(const FileDescriptor& file, ByteView bytes, std::uint64_t offset) {
-  while (!bytes.empty()) {
-    const ssize_t written_bytes = check_system_call(
-        pwrite(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)), "write a history segment");
-    bytes = bytes.subspan(written_bytes);
-    offset += written_bytes;
-  }
-}
-
-}  // namespace
 
 SegmentWriter::SegmentWriter(std::filesystem::path directory, HistoryOptions options)
     : directory_(std::move(directory)), options_(std::move(options)) {
@@ -35,7 +23,7 @@ void SegmentWriter::write_block(BlockEntry entry, ByteView block) {
     const std::scoped_lock lock(mutex_);
     if (file_size_ + index_.size() * sizeof(BlockEntry) >= options_.segment_bytes) close_segment();
     if (!file_) {
-      file_name_ = fmt::format("{}-{:06}.segment", options_.part_name, segment_count_++);
+      file_name_ = fmt::format("main-{:06}.segment", segment_count_++);
       file_ = std::make_shared<FileDescriptor>(open_file(directory_ / file_name_, O_WRONLY | O_CREAT | O_TRUNC));
     }
     entry.offset = file_size_;
@@ -43,14 +31,14 @@ void SegmentWriter::write_block(BlockEntry entry, ByteView block) {
     index_.push_back(entry);
     file = file_;
   }
-  write_at(*file, block, entry.offset);
+  write_at(*file, entry.offset, block, "write a history segment");
 }
 
 void SegmentWriter::close_segment() {
   if (!file_) return;
   std::ranges::stable_sort(index_, {}, &BlockEntry::stream);
   const ByteView index_bytes = std::as_bytes(std::span(index_));
-  write_at(*file_, index_bytes, file_size_);
+  write_at(*file_, file_size_, index_bytes, "write a history segment");
   closed_segments_.push_back({.info = {file_name_, file_size_, index_.size(), compute_checksum_text(index_bytes)},
                               .size = file_size_ + index_bytes.size(),
                               .last_time_ns = std::ranges::max(index_, {}, &BlockEntry::last_time_ns).last_time_ns});

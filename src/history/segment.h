@@ -33,7 +33,7 @@ struct SegmentInfo {
   std::string index_checksum;
 };
 
-/// Appends blocks to the segment files of one part, and applies the retention limit.
+/// Appends blocks to the segment files, and applies the retention limit.
 class SegmentWriter {
  public:
   SegmentWriter(std::filesystem::path directory, HistoryOptions options);

@@ -55,7 +55,6 @@ class HistoryWriter::Implementation {
  public:
   Implementation(const std::filesystem::path& run_directory, std::size_t stream_count, const HistoryOptions& options)
       : run_directory_(run_directory),
-        part_name_(options.part_name),
         segments_(get_history_directory(run_directory), options),
         arena_(stream_count),
         streams_(stream_count) {}
@@ -75,23 +74,22 @@ class HistoryWriter::Implementation {
     cursor.end = cursor.next + row_count * row_size;
   }
 
-  HistoryPart finish_streams(HistoryWriter& writer) {
+  HistoryContent finish_streams(HistoryWriter& writer) {
     segments_.disable_retention();
-    HistoryPart part;
+    HistoryContent content;
     for (StreamId stream = 0; stream < streams_.size(); ++stream) {
       if (!streams_[stream]) continue;
       flush_stream(stream, std::exchange(writer.get_cursor(stream), {}));
-      part.digest.add(streams_[stream]->hasher.get_digest());
+      content.digest.add(streams_[stream]->hasher.get_digest());
       streams_[stream].reset();
     }
     write_blocks(kEventStream, event_rows_);
-    part.segments = segments_.finish();
-    part.retained_from_ns = segments_.get_retained_from_ns();
-    return part;
+    content.segments = segments_.finish();
+    content.retained_from_ns = segments_.get_retained_from_ns();
+    return content;
   }
 
   [[nodiscard]] const std::filesystem::path& get_run_directory() const { return run_directory_; }
-  [[nodiscard]] const std::string& get_part_name() const { return part_name_; }
 
  private:
   struct Stream {
@@ -123,7 +121,6 @@ class HistoryWriter::Implementation {
   }
 
   std::filesystem::path run_directory_;
-  std::string part_name_;
   SegmentWriter segments_;
   BufferArena arena_;
   std::vector<std::unique_ptr<Stream>> streams_;
@@ -142,18 +139,12 @@ HistoryWriter::~HistoryWriter() = default;
 
 void HistoryWriter::start_block(StreamId stream) { implementation_->start_block(stream, get_cursor(stream)); }
 
-void HistoryWriter::finish_part() {
-  write_history_part(implementation_->get_run_directory(), implementation_->get_part_name(),
-                     implementation_->finish_streams(*this));
-}
-
-std::string HistoryWriter::finish(const RunInfo& info, std::span<const std::string> other_part_names) {
+std::string HistoryWriter::finish(const RunInfo& info) {
   const std::filesystem::path& run_directory = implementation_->get_run_directory();
   HistoryManifest manifest{.run = {info.runtime, info.clock, info.duration_ns, info.process_count},
                            .scenario_checksum = compute_checksum_text(read_file(run_directory / "replay.toml")),
                            .details_checksum = write_history_json(run_directory, "details", info.details)};
-  for (const std::string& name : other_part_names) manifest.content.append_part(read_history_part(run_directory, name));
-  manifest.content.append_part(implementation_->finish_streams(*this));
+  manifest.content = implementation_->finish_streams(*this);
   write_manifest(run_directory, manifest);
   return manifest.content.digest.format_text();
 }

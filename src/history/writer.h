@@ -16,8 +16,6 @@ namespace peerex {
 struct RunInfo;
 
 struct HistoryOptions {
-  /// Each process that writes streams of a run uses its own part name, of letters, digits, '.', '_' and '-'.
-  std::string part_name = "main";
   /// A segment file is closed when it reaches this size.
   std::uint64_t segment_bytes = std::uint64_t{64} << 20;
   /// If not 0, the oldest closed segments are deleted while together they exceed this size. The checker then judges
@@ -56,12 +54,8 @@ class HistoryWriter {
     prefetch_for_write(cursor.next + sizeof(Timed<Row>) - 1);
   }
 
-  /// Completes this part only. Another process's finish() must then name it.
-  void finish_part();
-
-  /// Completes this part, writes the manifest and returns the digest. run_directory/replay.toml must be final.
-  /// `other_part_names` are finished parts. A stream that is in several parts is read in that order, this part last.
-  std::string finish(const RunInfo& info, std::span<const std::string> other_part_names = {});
+  /// Flushes every stream, writes the manifest and returns the digest. run_directory/replay.toml must be final.
+  std::string finish(const RunInfo& info);
 
  private:
   struct Cursor {

@@ -1,8 +1,8 @@
 #include "report/charts.h"
 
-#include "checker/parallel_tasks.h"
 #include "checker/station_evidence.h"
 #include "config/schedule.h"
+#include "core/parallel_tasks.h"
 
 namespace peerex {
 namespace {

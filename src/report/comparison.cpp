@@ -1,8 +1,8 @@
 #include "report/comparison.h"
 
-#include "checker/parallel_tasks.h"
 #include "config/schedule.h"
 #include "core/error.h"
+#include "core/parallel_tasks.h"
 #include "report/export.h"
 #include "report/wording.h"
 

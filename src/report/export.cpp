@@ -1,7 +1,7 @@
 #include "report/export.h"
 
-#include "checker/parallel_tasks.h"
 #include "checker/promises.h"
+#include "core/parallel_tasks.h"
 #include "report/csv_writer.h"
 
 namespace peerex {

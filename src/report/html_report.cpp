@@ -4,7 +4,7 @@
 #include <numeric>
 
 #include "checker/metric_table.h"
-#include "checker/parallel_tasks.h"
+#include "core/parallel_tasks.h"
 #include "history/run_info.h"
 #include "report/charts.h"
 #include "report/formats.h"

@@ -6,8 +6,8 @@
 #include <nlohmann/json.hpp>
 
 #include "checker/checker.h"
-#include "checker/parallel_tasks.h"
 #include "core/file.h"
+#include "core/parallel_tasks.h"
 #include "report/formats.h"
 #include "report/wording.h"
 

@@ -77,18 +77,15 @@ TEST(History, ReadsExactlyTheRowsOfAnyWindow) {
   }));
 }
 
-TEST(History, DigestIsIndependentOfThreadsSegmentsAndParts) {
+TEST(History, DigestIsIndependentOfThreadsAndSegments) {
   const std::string digest = write_interleaved(RunDirectory());
   const RunDirectory directory;
-  HistoryWriter part(directory.get_path(), kLayout, {.part_name = "other"});
-  append_stream(part, 0);
-  part.finish_part();
   HistoryWriter writer(directory.get_path(), kLayout, {.segment_bytes = 1});
   {
     std::vector<std::jthread> threads;
-    for (int source = 1; source < kSourceCount; ++source) threads.emplace_back(append_stream, std::ref(writer), source);
+    for (int source = 0; source < kSourceCount; ++source) threads.emplace_back(append_stream, std::ref(writer), source);
   }
-  EXPECT_EQ(writer.finish(kRunInfo, std::array{std::string("other")}), digest);
+  EXPECT_EQ(writer.finish(kRunInfo), digest);
   EXPECT_TRUE(has_all_rows(StoredRun(directory.get_path()), {0, kRowCount}));
 }
 
@@ -126,11 +123,10 @@ TEST(History, RejectsDescendingTimes) {
   EXPECT_THROW(std::ignore = read_rows<EventRow>(StoredRun(directory.get_path()).get_history(), 0), EvidenceError);
 }
 
-TEST(History, RejectsAnUnfinishedRunAndAnUnfinishedPart) {
+TEST(History, RejectsAnUnfinishedRun) {
   const RunDirectory directory;
   HistoryWriter writer(directory.get_path(), kLayout);
   append_stream(writer, 0);
-  EXPECT_THROW(writer.finish(kRunInfo, std::array{std::string("other")}), EvidenceError);
   EXPECT_THROW(StoredRun{directory.get_path()}, EvidenceError);
 }
 

@@ -1,7 +1,6 @@
 #include "runtime/cascade/local_stations.h"
 
 #include <poll.h>
-#include <sched.h>
 #include <sys/socket.h>
 
 #include "core/cpus.h"
@@ -105,9 +104,7 @@ void restrict_cpus(std::size_t share_index, std::size_t share_count) {
   const std::vector<int> cpus = get_allowed_cpus();
   const std::size_t first_index = share_index * cpus.size() / share_count;
   const std::size_t end_index = std::max((share_index + 1) * cpus.size() / share_count, first_index + 1);
-  cpu_set_t mask{};
-  for (std::size_t index = first_index; index < end_index; ++index) CPU_SET(cpus[index], &mask);
-  sched_setaffinity(0, sizeof mask, &mask);
+  set_allowed_cpus(std::span(cpus).subspan(first_index, end_index - first_index));
 }
 
 }  // namespace

@@ -4,10 +4,10 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <future>
 
 #include "core/error.h"
 #include "core/file.h"
+#include "core/parallel_tasks.h"
 
 namespace peerex {
 
@@ -49,21 +49,12 @@ void DataDirectory::replace_content(const InitialFiles& files) const {
 void create_node_directories(const HostEnvironment& environment) {
   constexpr int kNodesPerThread = 64;
   const int node_count = environment.plant.layout.get_node_count();
-  const auto create_range = [&](int first_node) {
-    for (int node = first_node; node < std::min(node_count, first_node + kNodesPerThread); ++node) {
-      const DataDirectory directory(environment, node);
-      if (fs::exists(directory.get_path())) continue;
-      directory.replace_content(environment.get_initial_files(environment.plant, node));
-    }
-  };
-
   fs::create_directories(environment.run_directory / "nodes");
-  std::vector<std::future<void>> results;
-  for (int first_node = kNodesPerThread; first_node < node_count; first_node += kNodesPerThread) {
-    results.push_back(std::async(std::launch::async, create_range, first_node));
-  }
-  create_range(0);
-  for (auto& result : results) result.get();
+  run_parallel_tasks(node_count, (node_count + kNodesPerThread - 1) / kNodesPerThread, [&](std::size_t node) {
+    const DataDirectory directory(environment, node);
+    if (!fs::exists(directory.get_path()))
+      directory.replace_content(environment.get_initial_files(environment.plant, node));
+  });
   sync_directory(environment.run_directory / "nodes");
   sync_directory(environment.run_directory);
 }

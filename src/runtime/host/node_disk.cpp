@@ -16,11 +16,6 @@ namespace fs = std::filesystem;
 /// Data whose sync is deferred goes to the device in pieces of this size, so that the final sync is short.
 constexpr std::uint64_t kWriteBackBytes = 256 << 10;
 
-void write_at(const FileDescriptor& file, std::uint64_t offset, ByteView bytes) {
-  check_system_call(lseek(file.get(), static_cast<off_t>(offset), SEEK_SET), "lseek");
-  write_all(file, bytes);
-}
-
 /// Returns the number of bytes read, which is less than buffer.size() only at the end of the file.
 std::size_t read_at(const FileDescriptor& file, std::uint64_t offset, std::span<std::byte> buffer) {
   return check_system_call(

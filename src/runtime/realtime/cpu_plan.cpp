@@ -19,12 +19,6 @@ constexpr std::int64_t kCpusPerLanThread = 6;
 /// One CPU in this many is left to the launcher, the disks and the rest of the system.
 constexpr std::int64_t kCpusPerReservedCpu = 12;
 
-void set_allowed_cpus(std::span<const int> cpus) {
-  cpu_set_t set{};
-  for (const int cpu : cpus) CPU_SET(cpu, &set);
-  sched_setaffinity(0, sizeof set, &set);
-}
-
 std::vector<NodeId> sort_nodes_by_wake_time(const PlantConfig& plant, std::span<const ProcessIndex> processes) {
   std::vector<NodeId> nodes(processes.begin(), processes.end());
   std::erase_if(nodes, [&](NodeId node) { return node >= plant.layout.get_node_count(); });

@@ -1,4 +1,4 @@
-#include "checker/parallel_tasks.h"
+#include "core/parallel_tasks.h"
 
 #include <atomic>
 #include <thread>
