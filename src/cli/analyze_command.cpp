@@ -34,7 +34,7 @@ class AnalyzeCommand : public Subcommand {
 };
 
 const CommandRegistration<AnalyzeCommand> kRegistration(
-    "analyze", "Prints the network's worst-case delay and backlog bounds, without running");
+    "analyze", "Print the network's worst-case delay and backlog bounds, without running");
 
 }  // namespace
 }  // namespace peerex

@@ -32,7 +32,7 @@ class CheckCommand : public Subcommand {
   int job_count_ = 1;
 };
 
-const CommandRegistration<CheckCommand> kRegistration("check", "Checks a stored run again, record files included");
+const CommandRegistration<CheckCommand> kRegistration("check", "Check a stored run again, record files included");
 
 }  // namespace
 }  // namespace peerex

@@ -30,7 +30,7 @@ class CompareCommand : public Subcommand {
 };
 
 const CommandRegistration<CompareCommand> kRegistration(
-    "compare", "Shows where two runs first differ, and their largest differences in voltage and command");
+    "compare", "Show where two runs first differ, and their largest differences in voltage and command");
 
 }  // namespace
 }  // namespace peerex

@@ -55,7 +55,7 @@ class ExportCommand : public Subcommand {
   int job_count_ = 1;
 };
 
-const CommandRegistration<ExportCommand> kRegistration("export", "Prints one history table of a run as CSV");
+const CommandRegistration<ExportCommand> kRegistration("export", "Print one history table of a run as CSV");
 
 }  // namespace
 }  // namespace peerex

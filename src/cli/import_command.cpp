@@ -39,7 +39,7 @@ class ImportCommand : public Subcommand {
 };
 
 const CommandRegistration<ImportCommand> kRegistration(
-    "import", "Converts the GENSAL, ESST4B and PSS2B records of a .dyr file to a plant file");
+    "import", "Convert the GENSAL, ESST4B and PSS2B records of a .dyr file to a plant file");
 
 }  // namespace
 }  // namespace peerex

@@ -24,7 +24,7 @@ class InitCommand : public Subcommand {
   std::filesystem::path path_ = "scenario.toml";
 };
 
-const CommandRegistration<InitCommand> kRegistration("init", "Writes a commented scenario to start from");
+const CommandRegistration<InitCommand> kRegistration("init", "Write a commented scenario to start from");
 
 }  // namespace
 }  // namespace peerex

@@ -19,7 +19,7 @@ class ShowCommand : public Subcommand {
 };
 
 const CommandRegistration<ShowCommand> kRegistration(
-    "show", "Prints a scenario with its plant file, overrides, globs and repetitions resolved");
+    "show", "Print a scenario with its plant file, overrides, globs and repetitions resolved");
 
 }  // namespace
 }  // namespace peerex
