@@ -97,8 +97,10 @@ def check_voltage(unit: UnitHistory, premise: Premise) -> Iterator[Violation]:
     for group in group_consecutive(cycle for cycle in unit.list_service_cycles()
                                    if cycle not in rows or not is_acceptable(rows[cycle])):
         start_us = unit.get_time_us(group[0])
+        deviation_pu = max((abs(float(rows[cycle]["voltage_pu"]) - float(rows[cycle]["twin_voltage_pu"]))
+                            if cycle in rows else math.inf) for cycle in group)
         yield Violation("voltage", "excursion", unit.name, start_us, f"{len(group)} cycles from {rows.get(group[0])}",
-                        premise.holds_during(start_us - SETTLING_TIME_US, start_us))
+                        premise.holds_during(start_us - SETTLING_TIME_US, start_us), deviation_pu)
 
 
 def check_bridge_order(unit: UnitHistory, bridge: str, published: set[tuple[str, str]]) -> Iterator[Violation]:
@@ -109,17 +111,20 @@ def check_bridge_order(unit: UnitHistory, bridge: str, published: set[tuple[str,
     alarms = list_alarm_intervals(unit, "bridge_holding", bridge)
     last_command_cycle = -math.inf
     previous: Row | None = None
+    cycles_since_boot = 0
     for row in unit.node_rows[bridge]:
         time_us, cycle = float(row["time_us"]), unit.get_cycle(row)
+        if previous and is_active(crashes, float(previous["time_us"]), time_us):
+            previous = None
+        cycles_since_boot = cycles_since_boot + 1 if previous else 0
         if not is_active(clock_faults, time_us - CYCLE_US, time_us):
             clauses = {"fired_late": abs(time_us - unit.get_time_us(cycle)) > timing["clock_error_us"] + 0.01
                        or is_active(stops, time_us, time_us)}
             if row["held"] == "1":
                 # A bridge that has just booted has no value to hold, and has its time to rejoin.
-                is_booting = not row["command"] and (cycle <= RESTART_LIMIT_CYCLES or is_active(
-                    stops, time_us - (RESTART_LIMIT_CYCLES + 1) * CYCLE_US, time_us))
+                is_booting = not row["command"] and cycles_since_boot <= RESTART_LIMIT_CYCLES
                 clauses["hold_without_alarm"] = not is_booting and not is_active(alarms, time_us, time_us)
-                if previous and not is_active(crashes, float(previous["time_us"]), time_us):
+                if previous:
                     clauses["hold_changed_value"] = row["command"] != previous["command"]
             else:
                 sample_age = cycle + timing["first_cycle"] - int(row["sample_cycle"])

@@ -22,6 +22,7 @@ class Violation:
     time_us: float
     message: str
     must_hold: bool = True
+    max_twin_deviation_pu: float = 0
 
 
 @dataclass(frozen=True)

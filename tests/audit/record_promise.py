@@ -35,10 +35,12 @@ def find_file_error(unit: UnitHistory, row: Row, voltages: dict[int, float]) -> 
             or start_us > max(unit.phase_us, trigger_us - 1000 * recorder["pre_trigger_ms"]) + period_us + 1
             or end_us < trigger_us + 1000 * recorder["post_trigger_ms"] - 1):
         return f"{record.device} has {len(record.rows)} samples from {start_us} us, trigger {record.trigger_us} us"
-    if is_active(run.select_events(row["node"], "sensor_fault", "clock_error"), start_us, end_us):
-        return ""
-    if any(MISSING_VALUE in sample for sample in record.rows):
+    faults = run.select_events(row["node"], "sensor_fault", "clock_error")
+    nan_faults = [fault for fault in faults if fault.parameters.get("mode") == "nan"]
+    if not is_active(nan_faults, start_us, end_us) and any(MISSING_VALUE in sample for sample in record.rows):
         return "a value is marked as missing"
+    if is_active(faults, start_us, end_us):
+        return ""
     # The stride is less than the samples in one cycle, so each cycle and each chunk is compared.
     for index in range(0, len(record.rows), 11):
         cycle = int((start_us + index * period_us - unit.phase_us) // CYCLE_US)

@@ -6,8 +6,9 @@ from dataclasses import replace
 
 import pytest
 
-from .checker import check_unit
-from .evidence import Run, UnitHistory
+from .checker import attribute_excursions, check_unit
+from .evidence import Event, Run, UnitHistory
+from .premise import Violation
 from .scenarios import SHORT_RECORDS, run_scenario
 from .setpoint_promise import parse_attempt
 
@@ -86,6 +87,19 @@ def test_delivery_failure_counts_only_between_healthy_nodes(unit, receiver, late
 ])
 def test_altered_client_record_fails(unit, clause, alter_attempts):
     assert f"setpoint.{clause}" in list_failed_clauses(unit, alter_attempts(*map(parse_attempt, unit.run.setpoints)))
+
+
+def test_pause_does_not_excuse_a_hold_without_alarm(unit):
+    unit.run.events.append(Event("pause", "u01.b1", 300100, 300200, {}))
+    next(row for row in unit.node_rows["u01.b1"] if unit.get_cycle(row) == 310).update(held="1", command="")
+    assert "order.hold_without_alarm" in list_failed_clauses(unit)
+
+
+@pytest.mark.parametrize("time_us, deviation_pu, must_hold", [(1e6, 0.04, False), (1e6, 0.06, True), (2e6, 0.04, True)])
+def test_other_unit_explains_only_a_smaller_concurrent_excursion(time_us, deviation_pu, must_hold):
+    cause = Violation("voltage", "excursion", "u01", 0, "", False, 0.05)
+    effect = Violation("voltage", "excursion", "u02", time_us, "", True, deviation_pu)
+    assert attribute_excursions([cause, effect])[1].must_hold == must_hold
 
 
 def test_unanswered_request_fails(unit):
