@@ -49,19 +49,30 @@ python3 -m tests.audit check runs/mission              # any stored run
 | A controller that was down from a cold start was declared dead only after 1,000 cycles | No | Fixed |
 | Altered dates in a `.cfg` passed `peerex check` | No | Fixed |
 | On two units, a valid step of one to 1.1 pu moves the other by 1%, exactly like its twin, and fails `voltage` | Yes | Open |
-| With several threads, a LAN freed a duplicated packet before another worker had read it. The simulator crashed in both 40-unit live checks that reached their second run | No | AddressSanitizer showed it in a replay. Single-threaded runs cannot reach it |
+| With several threads, a LAN freed a duplicated packet before another worker had read it. The simulator crashed in all three 40-unit live checks that reached their second run | No | Fixed. AddressSanitizer showed it in a replay. The first fix also waited for unpublished items, and deadlocked |
 
 Reading `docs/guarantees.md` against the promises gave 13 groups of readings that were more lenient than their words.
 Those that remain are under "Exceptions" there.
 
 ## Results
 
+After the last fixes, with the allowances narrowed as under [Second review](#second-review):
+
 | Runs | Result |
 |---|---|
+| `pytest tests/audit` | 49 tests pass |
 | The mission, 724 processes | Both checkers pass all eight promises |
+| Live, 724 processes, `--jobs 8`, within the premise | Both pass all eight: 7,215 ms, 1,848 attempts, 291 records |
+| The same directory after the killed run, beyond the premise | No `fail`: 5,475 ms, 1,268 attempts, 503 records in all. Both give `outside` for `freshness` and `voltage`, and the audit also for `liveness` |
+| Random, seeds 100 to 299 | No `fail`. Both give `outside` for `freshness` in 86 runs and `voltage` in 50. For `setpoint`, 5 runs are `outside` in the audit and `pass` in `src/checker` |
+| Random, seed 1115 | The audit still fails `rejoin`; see below |
+
+Before those fixes:
+
+| Runs | Result |
+|---|---|
 | The mission without priorities or shaping | Both fail `deadline`, `freshness`, `voltage` and `setpoint`, and pass the others |
 | Live, 2 units, seeds 1 to 24 and 31 to 38 | All pass. The first 24 had 57,025 attempts in their judged runs |
-| Live, 40 units, first run (within the premise) | Both pass all eight |
 | Random, seeds 100 to 499 | No `fail` from either checker |
 | Random, seeds 1000 to 1119 | The audit fails `rejoin` for seed 1115, and `src/checker` does not. All four controllers are 4 ms slow, so the bridges reject every command, and a joiner starts from its own state, 0.0024 from its peers' integrator |
 | 27 single faults at 20 phases of a cycle, during a grid fault | No missed cycle; at most 0.0016% from the twin |
@@ -79,6 +90,17 @@ Each of these first appeared as a failure, and the audit was changed.
 - `moved_by_other_unit`: 35 of 200 two-unit runs beyond the premise failed `voltage` in the unit without a fault. They
   count as `outside` if the other unit has an excursion beyond its premise within 1.5 s. This is a deviation from the
   promise's words, not a correction.
+
+## Second review
+
+A second reading of the audit's code, independent of its writing, found three of these allowances wider than their
+reasons. Each was narrowed.
+
+| Allowance | Was | Is |
+|---|---|---|
+| Missing-value marks | During any `sensor_fault` or `clock_error` | During a `nan` fault |
+| No alarm while a bridge has no command | Also for 100 cycles after any pause | In its first 100 cycles after a boot |
+| `moved_by_other_unit` | Any deviation from the twin | At most the other unit's deviation |
 
 ## Limits
 
