@@ -35,3 +35,13 @@ agree on whether it has a verdict.
   excludes only the sender.
 - A supervisor that restarts a dead host with `--force` would have erased the lost station's acknowledged data while the
   others were still running. The directory is now cleared only after every peer has accepted the host.
+
+## Power loss on separate machines
+
+The mission, with five stations on five virtual machines. Each loss dropped one machine's unsynced writes. The first two,
+at 4,060 and 4,100 ms, came before the archives had reported any record complete, so they did not test that a reported
+record is synced. The third came at 8,020 ms; the last record is complete at 4,407 ms. All 956 record files had the
+SHA-256 of a run without the loss, and no acknowledged setpoint was missing from any controller's store.
+
+The lost station's only history segment was empty afterwards. What it had acknowledged therefore had to be read from
+the deterministic run without the loss, and `peerex check` on its disk gives `no_verdict`.

@@ -40,3 +40,14 @@ exact, so that case is documented instead. The cluster run had one such loss, an
 At first any error on a rack's host was sent to the simulator and ended the run. A machine that shuts down in order kills
 the fork server and the nodes before it goes silent, which would have stopped the plant, or left those nodes dead for
 good. Now only a node's own defect or a failed start ends the run.
+
+## Time for the mission with four remote racks
+
+| Simulator | Cores of a rack | Shortest round trips | Faults | Wall time |
+|---|---|---|---|---|
+| Sequential, `--jobs 5` | 2 | 1.2 to 1.7 ms | One on each rack | 199 s |
+| Concurrent, default options | 8 | 1.8 to 3.2 ms | One power loss, empty disk | 258 s |
+
+These are single runs on different machines, so they do not compare the simulators. In the second, the rack failed at
+1,598 ms, the others waited 1,002 ms, no cycle was missed and the verdict was `pass`. Unit 21 was beyond the premise for
+123 ms, because the mission isolates another of its controllers at that time. The replay gave the same digest.

@@ -57,6 +57,22 @@ machines:
 Loaded and alternating, p99 was 369, 295 and 541 µs against 104, 115 and 100 µs. With the order by id, 10 units reached
 70.8%, 12 units 26.3%, and 40 units at speed 0.3 reached 90.3%.
 
+## Separate machines
+
+One run on three 8-core virtual machines joined by tunnels with an MTU of 1,500: 2 units, 2 plant seconds at speed 0.04,
+50 setpoints a second and a grid fault. Racks 1 and 2 were remote; the start order was rack 1, the station, rack 2. Their
+dates were 1 hour ahead and 17 minutes behind, and rack 2's was set back 5 more minutes during the run. Rack 1 lost
+power at 707 ms and restarted from its disk at 883 ms.
+
+| Host | Monotonic clock offset | Round trip | Offset in a `lockstep` run some minutes later |
+|---|---|---|---|
+| Rack 1 | -1,467.05 ms | 1.18 ms | -1,467.15 ms |
+| Rack 2 | -1,368.46 ms | 2.14 ms | -1,369.79 ms |
+
+All 32,000 bridge cycles were fresh, and no safety clause was breached. Wall latency p50/p99/p99.9/max was
+1.3/3.7/4.9/77.8 ms, so `deadline` (10 ms) failed. No host stall was measured. The probes do not see the tunnels, which
+are the likely cause; that was not confirmed.
+
 ## Open
 
 The mission at speed 0.12 (loaded) breached no safety clause and had 99.61% fresh cycles. Nearly all of its 7,047
