@@ -26,3 +26,6 @@ intervals. The mission then makes about 2,170 scheduled and 2,160 unscheduled co
 
 One consequence remains. With preemption the mission's maximum, 61.6 µs, falls in a disturbed interval and exceeds the
 scheduled bound of 59.8 µs. Any number of paused nodes can resume together, so no scheduled bound can include them.
+
+That was later removed at its source: a paused step's frames now leave at a release instant (simulator-scheduling.md), and
+the maximum with preemption is 52.8 µs.
