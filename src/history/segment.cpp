@@ -11,7 +11,7 @@
 namespace peerex {
 
 SegmentWriter::SegmentWriter(std::filesystem::path directory, HistoryOptions options)
-    : directory_(std::move(directory)), options_(std::move(options)) {
+    : directory_(std::move(directory)), options_(options) {
   std::filesystem::create_directories(directory_);
 }
 

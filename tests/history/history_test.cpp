@@ -83,6 +83,7 @@ TEST(History, DigestIsIndependentOfThreadsAndSegments) {
   HistoryWriter writer(directory.get_path(), kLayout, {.segment_bytes = 1});
   {
     std::vector<std::jthread> threads;
+    threads.reserve(kSourceCount);
     for (int source = 0; source < kSourceCount; ++source) threads.emplace_back(append_stream, std::ref(writer), source);
   }
   EXPECT_EQ(writer.finish(kRunInfo), digest);
