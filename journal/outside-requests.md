@@ -24,6 +24,11 @@ costs in simulation speed was not measured: the host's load average was 60 to 10
   that was taken for a missing reply. No functional test had shown it; `test_concurrent_requests_are_all_acknowledged`
   now does. After the fix 1 of 112,270 remained. The suspected cause, not proven, is an end of file that overtakes the
   last packet, so the receiver now reads again after one. The next run had none in 191,638.
+- **Acknowledgements that the history lacked.** A gateway first answered inside its step, to save a cycle. A crash before
+  the step's release instant then left the client with `acknowledged` and the checker with `unknown`, so the checker did not
+  hold the plant to that reply. With 16 clients and a crash every 40 ms, both of two runs showed it. Replies now leave in
+  the next step. Injecting requests one cycle sooner pays for that: unlike a fault, a request cannot affect a step that has
+  already run.
 - **Invalid clients and the node's CPU.** Two units on one worker at speed 1, with 10,000 to 23,000 invalid, oversized
   or idle connections in 4 s. No cycle was missed in plant time. The p99 lag behind the wall clock, in three alternating
   pairs of runs, is below. The host's load varied, so this shows only that the second row has no visible effect.
@@ -39,7 +44,5 @@ costs in simulation speed was not measured: the host's load average was 60 to 10
   wait in the backlog instead of being refused. Ports are reserved through abstract socket names instead.
 - **Serving whatever waited in a paused gateway's socket.** It could overwrite a newer setpoint that its client had
   since sent through the other gateway. The kernel's time of last reception gives the request's true age.
-- **Answering one step later,** so that the history holds every acknowledgement even when the gateway crashes within
-  that step. The acknowledgement is true either way, and every request would take another cycle.
 - **A Modbus mode register beside one value register.** A write of the value alone would then take its meaning from
   the gateway's possibly stale view of the mode. Each mode has its own address.

@@ -3,7 +3,10 @@
 import json
 import socket
 import struct
+import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from http.client import HTTPException
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -130,6 +133,24 @@ def test_concurrent_requests_are_all_acknowledged():
             lambda index: plant.send_request(f"units/u0{index % 2 + 1}/setpoint", {"value_pu": 1})[1], range(3000)))
     assert [reply for reply in replies if reply["result"] != "acknowledged"] == []
     assert len({reply["version"] for reply in replies[::2]}) == 1500
+
+
+def test_history_has_every_acknowledgement_of_a_gateway_that_crashes_inside_a_step():
+    def send_request(index):
+        with suppress(OSError, HTTPException):
+            return plant.send_request(f"units/u0{index % 2 + 1}/setpoint", {"value_pu": 1})[1]
+        time.sleep(0.01)
+        return {}
+
+    with start_plant(*SMALL_PLANT, "--speed", 0.3) as plant, ThreadPoolExecutor(16) as clients:
+        plant.inject_fault("crash", "gateway1", "at_ms=20.05", "duration_ms=2", "repeat_count=200",
+                           "repeat_interval_ms=40")
+        replies = list(clients.map(send_request, range(800)))
+        plant.run_command("down")
+        results = {row["request_id"]: row["result"] for row in plant.export_table("setpoints")}
+    assert {} in replies
+    assert {results[reply["request_id"]] for reply in replies if reply.get("result") == "acknowledged"} == {
+        "acknowledged"}
 
 
 def test_refused_and_unknown_are_distinct_and_counted():

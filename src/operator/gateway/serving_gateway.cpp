@@ -43,9 +43,10 @@ class ServingGateway final : public Node {
 
     StepReport report{input.local_time_ns,
                       std::chrono::steady_clock::now(),
-                      {input.client_requests.begin(), input.client_requests.end()}};
+                      {input.client_requests.begin(), input.client_requests.end()},
+                      std::exchange(unreleased_replies_, {})};
     for (const auto& notification : output.notifications) {
-      if (const auto* reply = std::get_if<ClientReply>(&notification)) report.replies.push_back(*reply);
+      if (const auto* reply = std::get_if<ClientReply>(&notification)) unreleased_replies_.push_back(*reply);
     }
     // The view must be current when the warm-up ends, because `up` then tells the user that the plant runs.
     if (report.wall_time >= next_view_time_ || input.local_time_ns < 0) {
@@ -58,6 +59,8 @@ class ServingGateway final : public Node {
  private:
   GatewayNode gateway_;
   FrontEnd front_end_;
+  /// A crash can still discard a step's outputs. Only the next step shows that they, and their history rows, exist.
+  std::vector<ClientReply> unreleased_replies_;
   std::chrono::steady_clock::time_point next_view_time_;
   std::jthread thread_;
 };

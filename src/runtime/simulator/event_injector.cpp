@@ -203,7 +203,9 @@ TimeNs EventInjector::find_injection_time_ns() const {
 
 TimeNs EventInjector::inject_event(Event event) {
   event.after_acknowledgement.clear();
-  event.start_ns = std::max(event.start_ns, find_injection_time_ns());
+  // A request affects only steps that latch after it, so it need not wait for outstanding outputs or the physics.
+  const bool is_request = event.type == EventType::kSetpoint;
+  event.start_ns = std::max(event.start_ns, is_request ? plant_.segment_end_ns : find_injection_time_ns());
   plant_.physics.get_physics().schedule_event(event);
   const std::uint32_t event_index = timeline_.add_event(event);
   if (has_duration(event.type) && event.duration_ns == kNever) {
