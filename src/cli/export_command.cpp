@@ -20,7 +20,11 @@ class ExportCommand : public Subcommand {
 
   int run_command() override {
     require_run_directory(run_directory_);
-    const StoredRun run(run_directory_);
+    const StoredRun run(run_directory_, UnfinishedRun::kRecover);
+    if (run.is_recovered()) {
+      fmt::print(stderr, "peerex: the run did not finish; its rows end at {:.3f} ms, and no manifest verifies them\n",
+                 to_ms(run.get_window().end_ns));
+    }
     export_table(run, *parse_enum<HistoryTable>(table_name_), make_filter(run.get_layout()), job_count_,
                  [](std::string_view text) {
                    check_system_call(std::fwrite(text.data(), 1, text.size(), stdout) == text.size() ? 0 : -1,

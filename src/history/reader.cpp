@@ -27,6 +27,16 @@ HistoryReader::HistoryReader(std::filesystem::path directory, std::vector<Segmen
   for (std::uint32_t index = 0; index < segments_.size(); ++index) add_segment(index);
 }
 
+HistoryReader::HistoryReader(RecoveredHistory history, std::filesystem::path directory)
+    : directory_(std::move(directory)), recovered_segments_(std::move(history.segments)) {
+  for (RecoveredSegment& segment : recovered_segments_) {
+    std::ranges::stable_sort(segment.index, {}, &BlockEntry::stream);
+    add_stream_ranges(segments_.size(), segment.index);
+    segments_.push_back({.file_name = segment.file_name, .block_count = segment.index.size()});
+    open_files_.push_back(segment.file);
+  }
+}
+
 void HistoryReader::add_segment(std::uint32_t segment_index) {
   const SegmentInfo& segment = segments_[segment_index];
   if (segment.file_name.find('/') != std::string::npos || segment.block_count > kMaxSegmentBlockCount) {
@@ -44,6 +54,10 @@ void HistoryReader::add_segment(std::uint32_t segment_index) {
   if (compute_checksum_text(std::as_bytes(std::span(index))) != segment.index_checksum) {
     throw EvidenceError("{}: the index does not match its checksum in the manifest", path);
   }
+  add_stream_ranges(segment_index, index);
+}
+
+void HistoryReader::add_stream_ranges(std::uint32_t segment_index, std::span<const BlockEntry> index) {
   IndexRange* range = nullptr;
   for (std::uint32_t entry = 0; entry < index.size(); ++entry) {
     if (entry == 0 || index[entry].stream != index[entry - 1].stream) {
@@ -82,7 +96,12 @@ std::shared_ptr<const FileDescriptor> HistoryReader::open_segment(std::size_t se
 std::vector<BlockEntry> HistoryReader::read_entries(const FileDescriptor& file, const IndexRange& range) const {
   std::vector<BlockEntry> entries(range.entry_count);
   const std::uint64_t offset = segments_[range.segment_index].index_offset + range.first_entry * sizeof(BlockEntry);
-  if (!try_read_at(file, std::as_writable_bytes(std::span(entries)), offset) ||
+  const bool is_recovered = !recovered_segments_.empty();
+  if (is_recovered) {
+    std::copy_n(recovered_segments_[range.segment_index].index.begin() + range.first_entry, entries.size(),
+                entries.begin());
+  }
+  if ((!is_recovered && !try_read_at(file, std::as_writable_bytes(std::span(entries)), offset)) ||
       !std::ranges::all_of(entries, is_valid_entry)) {
     throw EvidenceError("{}: the index at offset {} is unreadable or invalid", get_segment_path(range.segment_index),
                         offset);

@@ -8,7 +8,7 @@
 
 #include "history/block_codec.h"
 #include "history/evidence_error.h"
-#include "history/segment.h"
+#include "history/recovery.h"
 #include "history/time_interval.h"
 
 namespace peerex {
@@ -19,6 +19,7 @@ class HistoryReader {
  public:
   /// Verifies the size and the index of each segment.
   HistoryReader(std::filesystem::path directory, std::vector<SegmentInfo> segments);
+  HistoryReader(RecoveredHistory history, std::filesystem::path directory);
 
   [[nodiscard]] std::size_t get_segment_count() const { return segments_.size(); }
   /// Verifies the checksum of every block of a segment, including those that no cursor visits.
@@ -36,6 +37,7 @@ class HistoryReader {
   };
 
   void add_segment(std::uint32_t segment_index);
+  void add_stream_ranges(std::uint32_t segment_index, std::span<const BlockEntry> index);
   [[nodiscard]] std::string get_segment_path(std::size_t segment_index) const;
   /// Cursors share descriptors, so that many threads stay within the limit of open files.
   [[nodiscard]] std::shared_ptr<const FileDescriptor> open_segment(std::size_t segment_index) const;
@@ -45,6 +47,8 @@ class HistoryReader {
 
   std::filesystem::path directory_;
   std::vector<SegmentInfo> segments_;
+  /// Empty, or parallel to segments_.
+  std::vector<RecoveredSegment> recovered_segments_;
   std::unordered_map<StreamId, std::vector<IndexRange>> stream_ranges_;
   mutable std::mutex mutex_;
   mutable std::vector<std::weak_ptr<const FileDescriptor>> open_files_;

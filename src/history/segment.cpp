@@ -10,28 +10,46 @@
 
 namespace peerex {
 
+BlockEntry describe_block(StreamId stream, ByteView rows, ByteView block) {
+  const std::size_t row_size = get_row_size(stream);
+  return {.checksum = compute_block_checksum(block),
+          .first_time_ns = load_value<TimeNs>(rows.data()),
+          .last_time_ns = load_value<TimeNs>(rows.last(row_size).data()),
+          .stream = stream,
+          .size = static_cast<std::uint32_t>(block.size()),
+          .row_count = rows.size() / row_size};
+}
+
 SegmentWriter::SegmentWriter(std::filesystem::path directory, HistoryOptions options)
     : directory_(std::move(directory)), options_(options) {
   std::filesystem::create_directories(directory_);
 }
 
 void SegmentWriter::write_block(BlockEntry entry, ByteView block) {
-  entry.size = block.size();
-  entry.checksum = compute_block_checksum(block);
-  std::shared_ptr<const FileDescriptor> file;
-  {
-    const std::scoped_lock lock(mutex_);
-    if (file_size_ + index_.size() * sizeof(BlockEntry) >= options_.segment_bytes) close_segment();
-    if (!file_) {
-      file_name_ = fmt::format("main-{:06}.segment", segment_count_++);
-      file_ = std::make_shared<FileDescriptor>(open_file(directory_ / file_name_, O_WRONLY | O_CREAT | O_TRUNC));
-    }
-    entry.offset = file_size_;
-    file_size_ += block.size();
-    index_.push_back(entry);
-    file = file_;
-  }
+  std::unique_lock lock(mutex_);
+  if (file_size_ + index_.size() * sizeof(BlockEntry) >= options_.segment_bytes) close_segment();
+  if (!file_) open_segment();
+  const std::uint64_t log_offset = sizeof(TimeNs) + index_.size() * sizeof(BlockEntry);
+  entry.offset = file_size_;
+  file_size_ += block.size();
+  index_.push_back(entry);
+  const auto [file, index_log] = std::pair(file_, index_log_);
+  lock.unlock();
   write_at(*file, entry.offset, block, "write a history segment");
+  if (index_log) write_at(*index_log, log_offset, get_bytes(entry), "write a history index");
+}
+
+std::filesystem::path SegmentWriter::get_index_log_path(const std::string& file_name) const {
+  return (directory_ / file_name).concat(kIndexLogExtension);
+}
+
+void SegmentWriter::open_segment() {
+  constexpr int kFlags = O_WRONLY | O_CREAT | O_TRUNC;
+  file_name_ = fmt::format("main-{:06}.segment", segment_count_++);
+  file_ = std::make_shared<FileDescriptor>(open_file(directory_ / file_name_, kFlags));
+  if (!options_.is_recoverable) return;
+  index_log_ = std::make_shared<FileDescriptor>(open_file(get_index_log_path(file_name_), kFlags));
+  write_at(*index_log_, 0, get_bytes(closed_until_ns_), "write a history index");
 }
 
 void SegmentWriter::close_segment() {
@@ -43,12 +61,14 @@ void SegmentWriter::close_segment() {
                               .size = file_size_ + index_bytes.size(),
                               .last_time_ns = std::ranges::max(index_, {}, &BlockEntry::last_time_ns).last_time_ns});
   closed_bytes_ += closed_segments_.back().size;
+  closed_until_ns_ = std::max(closed_until_ns_, closed_segments_.back().last_time_ns + 1);
   file_.reset();
   file_size_ = 0;
   index_.clear();
 
   while (options_.retention_bytes != 0 && closed_bytes_ > options_.retention_bytes && closed_segments_.size() > 1) {
     const ClosedSegment& oldest = closed_segments_.front();
+    std::filesystem::remove(get_index_log_path(oldest.info.file_name));
     std::filesystem::remove(directory_ / oldest.info.file_name);
     retained_from_ns_ = std::max(retained_from_ns_, oldest.last_time_ns + 1);
     closed_bytes_ -= oldest.size;

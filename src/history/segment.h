@@ -33,12 +33,26 @@ struct SegmentInfo {
   std::string index_checksum;
 };
 
+/// A segment of an unfinished history, whose index is in memory.
+struct RecoveredSegment {
+  std::string file_name;
+  std::shared_ptr<const FileDescriptor> file;
+  std::vector<BlockEntry> index;
+};
+
+/// With HistoryOptions::is_recoverable, each segment has an index log, whose name is the segment's plus this. It holds
+/// a TimeNs that is later than every row of the earlier segments, and then the entries in the order of their blocks.
+inline constexpr std::string_view kIndexLogExtension = ".index";
+
+/// Returns the entry, without its offset, of the `block` that encodes `rows`.
+[[nodiscard]] BlockEntry describe_block(StreamId stream, ByteView rows, ByteView block);
+
 /// Appends blocks to the segment files, and applies the retention limit.
 class SegmentWriter {
  public:
   SegmentWriter(std::filesystem::path directory, HistoryOptions options);
 
-  /// Sets the offset, size and checksum of `entry`. Thread-safe; the write itself holds no lock.
+  /// Sets the offset of `entry`. Thread-safe; the write itself holds no lock.
   void write_block(BlockEntry entry, ByteView block);
   /// From this call on, no segment is deleted.
   void disable_retention() { options_.retention_bytes = 0; }
@@ -54,18 +68,22 @@ class SegmentWriter {
     TimeNs last_time_ns = 0;
   };
 
+  void open_segment();
   void close_segment();
+  [[nodiscard]] std::filesystem::path get_index_log_path(const std::string& file_name) const;
 
   std::filesystem::path directory_;
   HistoryOptions options_;
   std::mutex mutex_;
   std::shared_ptr<const FileDescriptor> file_;
+  std::shared_ptr<const FileDescriptor> index_log_;
   std::string file_name_;
   std::uint64_t file_size_ = 0;
   std::vector<BlockEntry> index_;
   std::uint64_t segment_count_ = 0;
   std::deque<ClosedSegment> closed_segments_;
   std::uint64_t closed_bytes_ = 0;
+  TimeNs closed_until_ns_ = 0;
   TimeNs retained_from_ns_ = 0;
 };
 

@@ -6,9 +6,9 @@
 namespace peerex {
 namespace {
 
-Scenario read_scenario(const std::filesystem::path& path, std::string_view checksum) {
+Scenario read_scenario(const std::filesystem::path& path, std::optional<std::string_view> checksum) {
   try {
-    return parse_scenario(read_verified_file(path, checksum));
+    return parse_scenario(checksum ? read_verified_file(path, *checksum) : read_file(path));
   } catch (const InputError& error) {
     throw EvidenceError("{}: {}", path.string(), error.what());
   }
@@ -16,11 +16,21 @@ Scenario read_scenario(const std::filesystem::path& path, std::string_view check
 
 }  // namespace
 
-StoredRun::StoredRun(const std::filesystem::path& run_directory)
+StoredRun::StoredRun(const std::filesystem::path& run_directory, UnfinishedRun policy)
     : directory_(run_directory),
-      manifest_(std::make_unique<HistoryManifest>(read_manifest(run_directory))),
-      scenario_(read_scenario(run_directory / "replay.toml", manifest_->scenario_checksum)),
-      history_(get_history_directory(run_directory), manifest_->content.segments) {
+      is_recovered_(policy == UnfinishedRun::kRecover && exists(get_row_buffer_path(run_directory))),
+      manifest_(std::make_unique<HistoryManifest>(is_recovered_ ? HistoryManifest() : read_manifest(run_directory))) {
+  const std::filesystem::path history_directory = get_history_directory(run_directory);
+  if (is_recovered_) {
+    RecoveredHistory history = recover_history(run_directory);
+    manifest_->content.retained_from_ns = history.window.start_ns;
+    manifest_->run.duration_ns = history.window.end_ns;
+    scenario_ = read_scenario(run_directory / "replay.toml", std::nullopt);
+    history_ = std::make_unique<HistoryReader>(std::move(history), history_directory);
+  } else {
+    scenario_ = read_scenario(run_directory / "replay.toml", manifest_->scenario_checksum);
+    history_ = std::make_unique<HistoryReader>(history_directory, manifest_->content.segments);
+  }
   const TimeInterval window = get_window();
   if (window.start_ns < 0 || window.end_ns <= window.start_ns || window.end_ns >= kNever) {
     throw EvidenceError("the history covers no plant time: retained_from_ns is {} and duration_ns is {}",

@@ -11,18 +11,23 @@ namespace peerex {
 
 struct HistoryManifest;
 
-/// A finished run whose manifest, scenario and segment indices match their checksums.
+/// What to do with the recoverable history of a run that was killed.
+enum class UnfinishedRun : std::uint8_t { kRefuse, kRecover };
+
+/// A finished run whose manifest, scenario and segment indices match their checksums, or a recovered run.
 class StoredRun {
  public:
   /// Throws EvidenceError.
-  explicit StoredRun(const std::filesystem::path& run_directory);
+  explicit StoredRun(const std::filesystem::path& run_directory, UnfinishedRun policy = UnfinishedRun::kRefuse);
   ~StoredRun();
 
   [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
+  /// A recovered run has rows and a scenario, but no digest or details, and supports no verdict.
+  [[nodiscard]] bool is_recovered() const { return is_recovered_; }
   [[nodiscard]] const Scenario& get_scenario() const { return scenario_; }
   [[nodiscard]] const PlantConfig& get_plant() const { return scenario_.plant; }
   [[nodiscard]] const Layout& get_layout() const { return scenario_.plant.layout; }
-  [[nodiscard]] const HistoryReader& get_history() const { return history_; }
+  [[nodiscard]] const HistoryReader& get_history() const { return *history_; }
   /// Its `details` are empty; read_details() returns them as JSON text.
   [[nodiscard]] const RunInfo& get_info() const;
   [[nodiscard]] std::string read_details() const;
@@ -32,9 +37,10 @@ class StoredRun {
 
  private:
   std::filesystem::path directory_;
-  std::unique_ptr<const HistoryManifest> manifest_;
+  bool is_recovered_;
+  std::unique_ptr<HistoryManifest> manifest_;
   Scenario scenario_;
-  HistoryReader history_;
+  std::unique_ptr<const HistoryReader> history_;
 };
 
 }  // namespace peerex

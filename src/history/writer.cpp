@@ -1,12 +1,12 @@
 #include "history/writer.h"
 
-#include <sys/mman.h>
-
 #include <algorithm>
-#include <atomic>
+#include <optional>
 
 #include "history/block_codec.h"
 #include "history/manifest.h"
+#include "history/recovery.h"
+#include "history/row_buffers.h"
 
 namespace peerex {
 namespace {
@@ -21,34 +21,6 @@ std::size_t get_first_block_row_count(StreamId stream) {
   return kMinFirstBlockRowCount + stream * kMultiplier % (kMaxBlockRowCount - kMinFirstBlockRowCount + 1);
 }
 
-/// The streams' buffers. Each cycle appends to some 800 of them, so with ordinary pages nearly every append misses the
-/// TLB (journal/history-encoding.md). Pages that no stream reaches are never committed.
-class BufferArena {
- public:
-  explicit BufferArena(std::size_t stream_count)
-      : size_(kSmallPageBytes + stream_count * kMaxBlockRowCount * kMaxRowBytes),
-        memory_(mmap(nullptr, size_, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0)) {
-    if (memory_ == MAP_FAILED) throw std::bad_alloc();
-    madvise(static_cast<std::byte*>(memory_) + kSmallPageBytes, size_ - kSmallPageBytes, MADV_HUGEPAGE);
-  }
-  BufferArena(const BufferArena&) = delete;
-  BufferArena& operator=(const BufferArena&) = delete;
-  ~BufferArena() { munmap(memory_, size_); }
-
-  /// Thread-safe; at most one call for each stream.
-  std::byte* allocate_buffer(std::size_t row_size) {
-    return static_cast<std::byte*>(memory_) + used_bytes_.fetch_add(kMaxBlockRowCount * row_size);
-  }
-
- private:
-  /// A small plant stays within this prefix, and does not pay for clearing a huge page.
-  static constexpr std::size_t kSmallPageBytes = 4 << 20;
-
-  std::size_t size_;
-  void* memory_;
-  std::atomic<std::size_t> used_bytes_ = 0;
-};
-
 }  // namespace
 
 class HistoryWriter::Implementation {
@@ -56,8 +28,11 @@ class HistoryWriter::Implementation {
   Implementation(const std::filesystem::path& run_directory, std::size_t stream_count, const HistoryOptions& options)
       : run_directory_(run_directory),
         segments_(get_history_directory(run_directory), options),
-        arena_(stream_count),
-        streams_(stream_count) {}
+        buffers_(stream_count, options.is_recoverable ? get_row_buffer_path(run_directory) : ""),
+        streams_(stream_count) {
+    if (options.is_recoverable)
+      event_segments_.emplace(get_recovery_directory(run_directory), HistoryOptions{.is_recoverable = true});
+  }
 
   void start_block(StreamId stream, Cursor& cursor) {
     const std::size_t row_size = get_row_size(stream);
@@ -66,7 +41,7 @@ class HistoryWriter::Implementation {
       flush_stream(stream, cursor);
     } else {
       streams_[stream] = std::make_unique<Stream>();
-      streams_[stream]->rows = arena_.allocate_buffer(row_size);
+      streams_[stream]->rows = buffers_.allocate_buffer(stream);
       streams_[stream]->hasher.add_bytes(get_bytes(stream));
       row_count = get_first_block_row_count(stream);
     }
@@ -83,7 +58,7 @@ class HistoryWriter::Implementation {
       content.digest.add(streams_[stream]->hasher.get_digest());
       streams_[stream].reset();
     }
-    write_blocks(kEventStream, event_rows_);
+    write_blocks(segments_, kEventStream, event_rows_);
     content.segments = segments_.finish();
     content.retained_from_ns = segments_.get_retained_from_ns();
     return content;
@@ -98,31 +73,32 @@ class HistoryWriter::Implementation {
   };
 
   void flush_stream(StreamId stream, const Cursor& cursor) {
-    const ByteView rows(streams_[stream]->rows, cursor.next);
+    const std::span rows(streams_[stream]->rows, cursor.next);
     streams_[stream]->hasher.add_bytes(rows);
     if (stream == kEventStream) {
       event_rows_.insert(event_rows_.end(), rows.begin(), rows.end());
+      if (event_segments_) write_blocks(*event_segments_, stream, rows);
     } else {
-      write_blocks(stream, rows);
+      write_blocks(segments_, stream, rows);
     }
+    buffers_.mark_unused(rows);
   }
 
-  void write_blocks(StreamId stream, ByteView remaining_rows) {
+  static void write_blocks(SegmentWriter& segments, StreamId stream, ByteView remaining_rows) {
     const std::size_t row_size = get_row_size(stream);
     while (!remaining_rows.empty()) {
       const ByteView rows = remaining_rows.first(std::min(remaining_rows.size(), kMaxBlockRowCount * row_size));
       remaining_rows = remaining_rows.subspan(rows.size());
-      segments_.write_block({.first_time_ns = load_value<TimeNs>(rows.data()),
-                             .last_time_ns = load_value<TimeNs>(rows.last(row_size).data()),
-                             .stream = stream,
-                             .row_count = rows.size() / row_size},
-                            encode_block(rows, row_size));
+      const ByteView block = encode_block(rows, row_size);
+      segments.write_block(describe_block(stream, rows, block), block);
     }
   }
 
   std::filesystem::path run_directory_;
   SegmentWriter segments_;
-  BufferArena arena_;
+  /// A copy of event_rows_ for recovery.
+  std::optional<SegmentWriter> event_segments_;
+  RowBuffers buffers_;
   std::vector<std::unique_ptr<Stream>> streams_;
   /// Written last, out of the reach of retention: a fault that began before the retained window can still be active.
   /// They take less memory than the scenario's own list of events.
@@ -146,6 +122,7 @@ std::string HistoryWriter::finish(const RunInfo& info) {
                            .details_checksum = write_history_json(run_directory, "details", info.details)};
   manifest.content = implementation_->finish_streams(*this);
   write_manifest(run_directory, manifest);
+  remove_recovery_files(run_directory);
   return manifest.content.digest.format_text();
 }
 

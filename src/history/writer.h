@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstring>
 #include <filesystem>
 #include <memory>
@@ -21,6 +22,9 @@ struct HistoryOptions {
   /// If not 0, the oldest closed segments are deleted while together they exceed this size. The checker then judges
   /// the retained window. EventRows are never deleted.
   std::uint64_t retention_bytes = 0;
+  /// Every appended row survives SIGKILL; see recovery.h. It is off because the buffers then have no huge pages, and
+  /// a scenario can be run again. Turn it on for a run that cannot (journal/killed-run-history.md).
+  bool is_recoverable = false;
 };
 
 /// Writes run_directory/history. Memory does not grow with the length of the run. A history on which finish() was not
@@ -41,8 +45,10 @@ class HistoryWriter {
     }
     std::byte* const destination = cursor.next;
     cursor.next += sizeof(Timed<Row>);
-    std::memcpy(destination, &time_ns, sizeof time_ns);
     std::memcpy(destination + sizeof time_ns, &row, sizeof row);
+    // The time marks the row as used, so recovery never sees half a row.
+    std::atomic_signal_fence(std::memory_order_release);
+    std::memcpy(destination, &time_ns, sizeof time_ns);
   }
 
   /// Starts loading the memory that the next append() to this stream writes. Only for the thread that appends.

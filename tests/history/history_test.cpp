@@ -116,6 +116,36 @@ TEST(History, RetentionBoundsTheFilesAndKeepsAWholeWindow) {
   EXPECT_TRUE(has_all_rows(run, run.get_window()));
 }
 
+// The writer's destructor writes nothing, so it leaves what a kill leaves.
+TEST(History, RecoversEveryRetainedRowOfAnUnfinishedRun) {
+  EXPECT_TRUE(rc::check([] {
+    const std::int64_t row_count = *rc::gen::resize(100, rc::gen::inRange<std::int64_t>(1, kRowCount));
+    const std::uint64_t retention_bytes = *rc::gen::element(0, 15'000);
+    const RunDirectory directory;
+    {
+      HistoryWriter writer(directory.get_path(), kLayout, {5'000, retention_bytes, true});
+      for (std::int64_t index = 0; index < row_count; ++index) {
+        for (int source = 0; source < kSourceCount; ++source) writer.append(source, index, make_row(source, index));
+        writer.append(0, index, EventRow{});
+      }
+      RC_ASSERT_THROWS_AS(StoredRun(directory.get_path(), UnfinishedRun::kRecover), EvidenceError);
+    }
+    RC_ASSERT_THROWS_AS(StoredRun(directory.get_path(), UnfinishedRun::kRefuse), EvidenceError);
+    const StoredRun run(directory.get_path(), UnfinishedRun::kRecover);
+    RC_ASSERT(run.get_window().end_ns == row_count);
+    RC_ASSERT(run.get_window().start_ns == 0 || retention_bytes != 0UL);
+    RC_ASSERT(has_all_rows(run, run.get_window()));
+    RC_ASSERT(std::ssize(read_rows<EventRow>(run.get_history(), 0)) == row_count);
+  }));
+}
+
+TEST(History, FinishDeletesTheRecoveryFiles) {
+  const RunDirectory directory;
+  EXPECT_EQ(write_interleaved(directory, {.is_recoverable = true}), write_interleaved(RunDirectory()));
+  EXPECT_FALSE(StoredRun(directory.get_path(), UnfinishedRun::kRecover).is_recovered());
+  EXPECT_EQ(std::ranges::distance(std::filesystem::directory_iterator(get_history_directory(directory.get_path()))), 4);
+}
+
 TEST(History, RejectsDescendingTimes) {
   const RunDirectory directory;
   HistoryWriter writer(directory.get_path(), kLayout);

@@ -113,6 +113,32 @@ def test_clear_ends_faults_and_restarts_killed_nodes_reproducibly():
     assert compute_inprocess_digest("plant/replay.toml") == read_report("plant")["digest"]
 
 
+def test_killed_run_keeps_its_history_for_four_restarts():
+    with start_plant(*SMALL_PLANT) as plant:
+        plant.run_command("setpoint", "u01", 1.002, "--request-id", "before-the-kill")
+        fault_ms = plant.inject_fault("pause", "u01.c2")
+        plant.wait_for_time(fault_ms + 50)
+        assert "still running" in run_peerex("export", "plant", "events", expected_status=3).stderr
+    assert [(row["request_id"], row["result"]) for row in plant.export_table("setpoints")] == [
+        ("before-the-kill", "acknowledged")
+    ]
+    assert [row["target"] for row in plant.export_table("events")] == ["u01", "u01.c2"]
+    cycles = [int(row["cycle"]) for row in plant.export_table("bridges", "--node", "u02.b1")]
+    assert len(cycles) > fault_ms + 40 and cycles == list(range(cycles[0], cycles[-1] + 1))
+    expected_csv = run_peerex("export", "plant", "machines").stdout
+    for name in ["previous", "previous.2", "previous.3", "previous.4", None]:
+        with start_plant("--jobs", 1) as plant:
+            plant.run_command("down")
+        if name:
+            export = run_peerex("export", f"plant/operator/{name}", "machines")
+            assert export.stdout == expected_csv and "did not finish" in export.stderr
+            run_peerex("check", f"plant/operator/{name}", expected_status=3)
+    kept_runs = list(Path("plant/operator").glob("previous*"))
+    assert len(kept_runs) == 4
+    for run in kept_runs:
+        run_peerex("check", run)
+
+
 def test_killed_plant_has_no_verdict_and_keeps_its_log():
     with start_plant(*SMALL_PLANT) as plant:
         Path("plant/operator/log").write_text("the cause\n")

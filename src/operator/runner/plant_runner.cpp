@@ -16,11 +16,23 @@ namespace {
 
 /// The stored cycle limit stays between half of this and all of it ahead of the plant.
 constexpr Cycle kCycleLease = 10'000;
+constexpr int kKeptRunCount = 4;
 
 std::atomic<bool> has_stop_signal = false;
 
 void install_stop_handlers() {
   for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { has_stop_signal = true; });
+}
+
+/// Frees the name `newest` by renaming it to NAME.2, NAME.2 to NAME.3, and so on. Deletes the oldest.
+void rotate_directories(const std::filesystem::path& newest) {
+  const auto get_path = [&](int age) {
+    return age == 1 ? newest.string() : fmt::format("{}.{}", newest.string(), age);
+  };
+  int age = 1;
+  while (age < kKeptRunCount && std::filesystem::exists(get_path(age))) ++age;
+  std::filesystem::remove_all(get_path(age));
+  for (; age > 1; --age) std::filesystem::rename(get_path(age - 1), get_path(age));
 }
 
 }  // namespace
@@ -97,10 +109,11 @@ void PlantRunner::prepare_run(RunOptions& options) {
   timing.first_cycle = std::max(
       {timing.first_cycle, state_.cycle_limit + 2 * kWarmUpCycleCount, unix_time.count() / from_us(timing.cycle_us)});
   extend_cycle_limit(0);
-  keep_previous_reports();
+  keep_previous_run();
 
   options.output_directory = front_end_.directory.get_path();
   options.existing_run = ExistingRun::kKeepNodeData;
+  options.history.is_recoverable = true;
   options.runtime = Runtime::kLockstep;
   // An outside request waits for the next callback.
   options.simulation.callback_interval_cycles = 1;
@@ -119,15 +132,18 @@ void PlantRunner::prepare_run(RunOptions& options) {
   }
 }
 
-void PlantRunner::keep_previous_reports() const {
+void PlantRunner::keep_previous_run() const {
   const std::filesystem::path& directory = front_end_.directory.get_path();
   const std::filesystem::path destination = front_end_.directory.get_state_directory() / "previous";
-  if (!exists(directory / "replay.toml")) return;
-  remove_all(destination);
+  if (!exists(directory / "history")) return;
+  rotate_directories(destination);
   create_directory(destination);
   for (const char* name : {"replay.toml", "report.json", "report.html", "junit.xml"}) {
     if (exists(directory / name)) copy_file(directory / name, destination / name);
   }
+  // `check` and `export` find the record files through this link.
+  create_directory_symlink("../../nodes", destination / "nodes");
+  rename(directory / "history", destination / "history");
   // The log is truncated and not renamed, because this process holds it open.
   if (const std::filesystem::path log_path = front_end_.directory.get_log_path(); exists(log_path)) {
     copy_file(log_path, destination / log_path.filename());

@@ -32,7 +32,7 @@ class PlantRunner {
 
  private:
   void prepare_run(RunOptions& options);
-  void keep_previous_reports() const;
+  void keep_previous_run() const;
   void extend_cycle_limit(TimeNs time_ns);
   [[nodiscard]] Cycle get_cycle(TimeNs time_ns) const;
 

@@ -142,6 +142,7 @@ LocalStations::LocalStations(const Scenario& cascade, const std::vector<int>& st
   };
   supervisor_.emplace(supervision);
   for (std::size_t index = 0; index < stations.size(); ++index) supervisor_->start_child(index, 0);
+  supervisor_->publish_process_table();
 }
 
 LocalStations::~LocalStations() {

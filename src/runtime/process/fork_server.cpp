@@ -82,6 +82,9 @@ class ForkServer {
     switch (command.action) {
       case ForkServerAction::kStart:
         return start_child(index, command.argument);
+      case ForkServerAction::kPublishTable:
+        is_table_published_ = true;
+        return write_process_table();
       case ForkServerAction::kKill:
         kill_child(index);
         break;
@@ -184,7 +187,7 @@ class ForkServer {
   void set_process_id(std::size_t index, pid_t process_id) {
     child_indices_.erase(statuses_[index].process_id.exchange(process_id));
     if (process_id != 0) child_indices_[process_id] = index;
-    if (!table_deadline_) table_deadline_ = std::chrono::steady_clock::now() + kTableDelay;
+    if (is_table_published_ && !table_deadline_) table_deadline_ = std::chrono::steady_clock::now() + kTableDelay;
   }
 
   /// Returns an empty string while a server has yet to fork a child; that server then writes the table.
@@ -227,6 +230,7 @@ class ForkServer {
   std::map<pid_t, std::size_t> child_indices_;
   /// For each child whose stop is suspended, its outside_continue_count from before.
   std::map<std::size_t, std::optional<std::uint32_t>> saved_continue_counts_;
+  bool is_table_published_ = false;
   std::optional<std::chrono::steady_clock::time_point> table_deadline_;
   std::size_t command_line_size_ = read_file("/proc/self/cmdline").size();
 };

@@ -8,9 +8,17 @@
 
 namespace peerex {
 
-enum class ForkServerAction : std::uint32_t { kStart, kKill, kPause, kResume, kSuspendStop, kRestoreStop };
+enum class ForkServerAction : std::uint32_t {
+  kStart,
+  kPublishTable,
+  kKill,
+  kPause,
+  kResume,
+  kSuspendStop,
+  kRestoreStop
+};
 
-/// The server answers every command except kStart with one byte, once the command has taken effect.
+/// The server answers every command except kStart and kPublishTable with one byte, once the command has taken effect.
 struct ForkServerCommand {
   ForkServerAction action;
   std::uint32_t child_index;

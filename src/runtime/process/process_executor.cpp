@@ -28,6 +28,7 @@ class WorkerDriver final : public ReplyHandler {
  public:
   WorkerDriver(const Layout& layout, ProcessSupervisor& supervisor) : layout_(layout), supervisor_(supervisor) {
     use_batch_scheduling();
+    supervisor.publish_process_table();
   }
 
   void run_steps(StepTransport& transport, int worker_index, std::span<const StepRequest> requests, StepSink& sink) {

@@ -24,8 +24,8 @@ class NodeProcessError : public std::runtime_error {
   using runtime_error::runtime_error;
 };
 
-/// Returns a factory of executors that run one process per node and keep run_directory/processes.json current.
-/// An executor's destructor adds to `statistics`, unless that is null.
+/// Returns a factory of executors that run one process per node and keep run_directory/processes.json current from the
+/// first step on. An executor's destructor adds to `statistics`, unless that is null.
 ///
 /// A node that is killed from outside stays dead until start_node(). One that is stopped from outside has seen nothing
 /// of the step that fails. run_steps() can throw NodeProcessError.

@@ -45,6 +45,13 @@ void ProcessSupervisor::start_child(std::size_t index, std::uint64_t argument) {
   send_command(ForkServerAction::kStart, index, argument);
 }
 
+void ProcessSupervisor::publish_process_table() {
+  std::call_once(publish_flag_, [this] {
+    for (std::size_t index = 0; index < servers_.size(); ++index)
+      send_command(ForkServerAction::kPublishTable, index * kChildrenPerServer);
+  });
+}
+
 void ProcessSupervisor::check_server(std::size_t index) const {
   pollfd hangup{servers_[index / kChildrenPerServer].socket.get(), POLLHUP};
   if (poll(&hangup, 1, 0) > 0) throw_server_error();
@@ -55,7 +62,7 @@ void ProcessSupervisor::send_command(ForkServerAction action, std::size_t index,
   const std::lock_guard lock(server.mutex);
   const ForkServerCommand command{action, static_cast<std::uint32_t>(index), argument};
   if (TEMP_FAILURE_RETRY(send(server.socket.get(), &command, sizeof command, MSG_NOSIGNAL)) < 0) throw_server_error();
-  if (action == ForkServerAction::kStart) return;
+  if (action == ForkServerAction::kStart || action == ForkServerAction::kPublishTable) return;
   char reply = 0;
   if (TEMP_FAILURE_RETRY(recv(server.socket.get(), &reply, 1, 0)) <= 0) throw_server_error();
 }

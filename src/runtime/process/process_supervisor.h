@@ -22,6 +22,9 @@ class ProcessSupervisor {
 
   /// Requires that the child does not exist. Returns without waiting for the fork.
   void start_child(std::size_t index, std::uint64_t argument);
+  /// Declares that start_child() has been called for each initial child. No process table is written before, so the
+  /// first one is complete. Later calls have no effect.
+  void publish_process_table();
   /// Sends SIGKILL and returns once the process is gone. Valid in every state.
   void kill_child(std::size_t index) { send_command(ForkServerAction::kKill, index); }
   /// Sends SIGSTOP or SIGCONT, if the child exists.
@@ -50,6 +53,7 @@ class ProcessSupervisor {
 
   SharedMemory statuses_;
   std::deque<Server> servers_;
+  std::once_flag publish_flag_;
 };
 
 }  // namespace peerex

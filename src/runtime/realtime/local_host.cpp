@@ -45,6 +45,7 @@ LocalHost::~LocalHost() { supervisor_.reset(); }
 void LocalHost::start_clock(TimeNs epoch_ns, double speed) {
   context_.clock.start(epoch_ns, speed);
   supervisor_->start_child(context_.processes.get_monitor_process(), 0);
+  supervisor_->publish_process_table();
 }
 
 void LocalHost::execute_command(const ProcessCommand& command) {

@@ -57,8 +57,15 @@ char get_process_state(pid_t process_id) {
 class ProcessExecutor : public testing::TestWithParam<Transport> {
  protected:
   void SetUp() override {
-    for (NodeId node = 0; node < kNodeCount; ++node) executor_->start_node(node, 0);
-    ASSERT_TRUE(wait_until([&] { return read_process_table().size() == kNodeCount; }));
+    for (NodeId node = 0; node < kNodeCount; ++node) {
+      executor_->start_node(node, 0);
+      std::this_thread::sleep_for(std::chrono::milliseconds(node == 0 ? 20 : 0));
+    }
+    ASSERT_THAT(read_process_table(), testing::IsEmpty()) << "a slow start must not publish a partial table";
+    RecordingSink sink;
+    executor_->run_steps(0, {}, sink);
+    ASSERT_TRUE(wait_until([&] { return !read_process_table().empty(); }));
+    ASSERT_EQ(read_process_table().size(), kNodeCount);
     process_id_ = read_process_table().at("u01.c2");
   }
 
