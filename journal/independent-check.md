@@ -44,7 +44,7 @@ python3 -m tests.audit check runs/mission              # any stored run
 | With both archives down, triggers after the 24th had no outcome | Yes | Fixed |
 | A gateway that stops inside a step may have told its client `acknowledged` while the history says `unknown` | No | Documented. The audit holds the plant to that reply too |
 | Of two overlapping attempts with one id, one can be `refused` and the other applied | No | Documented |
-| Records stay `pending` while both archives' disks are full | No | Documented |
+| Records stay `pending` while both archives' disks are full | No | Fixed; see records-without-archives.md |
 | A unit that loses control moves its neighbours from their twins. By the promise's words that is `fail` | As `outside` | Documented; both checkers say `outside` |
 | A controller that was down from a cold start was declared dead only after 1,000 cycles | No | Fixed |
 | Altered dates in a `.cfg` passed `peerex check` | No | Fixed |

@@ -65,7 +65,7 @@ UnitTriggers read_triggers(const UnitEvidence& evidence) {
   UnitTriggers triggers;
   const auto add_report = [&](NodeId node, TimeNs time_ns, const RecordObservation& row) {
     const TimeNs crash_ns = station.faults.get_node(node).crashed.find_next(time_ns).start_ns;
-    triggers[row.trigger_cycle].push_back({node, {time_ns, crash_ns}});
+    triggers[row.trigger_cycle].push_back({node, {time_ns, crash_ns}, row});
   };
   for (const NodeId node : get_unit_nodes(station.layout, evidence.unit)) {
     visit_rows<RecordObservation>(

@@ -11,6 +11,7 @@ namespace peerex {
 struct TriggerKnowledge {
   NodeId node = kNoNode;
   TimeInterval interval;
+  RecordObservation report;
 };
 
 /// A unit's triggers by their cycle.

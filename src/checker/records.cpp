@@ -11,6 +11,7 @@ constexpr Clause kFalseComplete{"false_complete", true};
 constexpr Clause kLostWithoutReason{"lost_without_reason", true};
 constexpr Clause kLostWithoutFault{"lost_without_fault"};
 constexpr Clause kStalled{"stalled"};
+constexpr Clause kNoOutcome{"no_outcome"};
 constexpr Clause kNotReplicated{"not_replicated"};
 
 /// The time to finish a record is kTimeoutCycleCount, which covers the declaration of a silent sensor and the commit,
@@ -19,6 +20,8 @@ constexpr Cycle kTimeoutCycleCount = 2000;
 constexpr double kTransferFactor = 2;
 constexpr TimeNs kCompetitionNs = 30 * kSecond;
 constexpr double kSensorRateMbitS = 20;
+/// An archive notices a disk fault only when a write has failed.
+constexpr Cycle kDiskFaultDetectionCycleCount = 500;
 
 /// One sensor's record of one trigger.
 struct RecordEvidence {
@@ -28,7 +31,7 @@ struct RecordEvidence {
   TimeInterval capture;
   TimeNs time_limit_ns = 0;
   std::span<const TriggerKnowledge> knowledge;
-  /// The reports of its outcome, in time order.
+  /// The outcomes that archives synced, in time order.
   std::vector<const ArchiveReport*> reports;
   /// The sensor has recorder.retention_count newer complete records, so the archives may delete this one.
   bool is_expired = false;
@@ -48,7 +51,10 @@ class RecordChecker {
         find_report(record, [](const ArchiveReport& report) { return is_complete(report); });
     const ArchiveReport* const kept =
         find_report(record, [&](const ArchiveReport& report) { return is_kept_copy(report); });
-    if (!record.is_expired) check_progress(record);
+    if (!record.is_expired) {
+      check_progress(record);
+      check_outcome_without_archives(record);
+    }
     if (kept != nullptr) {
       outcome.stage = RecordStage::kComplete;
       outcome.end_ns = complete->time_ns;
@@ -64,7 +70,12 @@ class RecordChecker {
       outcome.end_ns = lost.time_ns;
       outcome.reason = get_name(record.reports.back()->row.reason);
       outcome.sample_count = record.reports.back()->row.sample_count;
-      check_loss(record, lost);
+      check_loss(record, lost.archive, lost.row.reason, {lost.time_ns, record.reports.back()->time_ns});
+    } else if (const TriggerKnowledge* const unarchived = find_not_archived_report(record)) {
+      outcome.stage = RecordStage::kLost;
+      outcome.end_ns = unarchived->interval.start_ns;
+      outcome.reason = get_name(RecordLossReason::kNotArchived);
+      check_loss(record, unarchived->node, RecordLossReason::kNotArchived, {outcome.end_ns, outcome.end_ns});
     }
     return outcome;
   }
@@ -118,23 +129,53 @@ class RecordChecker {
     }
   }
 
-  void check_loss(const RecordEvidence& record, const ArchiveReport& lost) {
-    const TimeInterval instant{lost.time_ns, lost.time_ns};
-    if (lost.row.reason == RecordLossReason::kNone) {
+  /// Returns the number of archives that, from the start of the record until `end_ns`, were healthy and could exchange
+  /// frames with a healthy `node`.
+  [[nodiscard]] std::ptrdiff_t count_available_archives(const RecordEvidence& record, NodeId node,
+                                                        TimeNs end_ns) const {
+    const TimeInterval lifetime{record.capture.start_ns - evidence_.cycle_ns, end_ns};
+    if (evidence_.get_unhealthy(node).overlaps(lifetime)) return 0;
+    return std::ranges::count_if(get_role_nodes(station_.layout, NodeRole::kArchive), [&](NodeId archive) {
+      return archive == node ||
+             !(evidence_.get_unhealthy(archive) | faults_.find_mutual_outages(node, archive)).overlaps(lifetime);
+    });
+  }
+
+  /// Returns the first report that no archive stores the record. The report of a node with a fault of its own does not
+  /// end a transfer between a healthy sensor and a healthy archive.
+  [[nodiscard]] const TriggerKnowledge* find_not_archived_report(const RecordEvidence& record) const {
+    const TriggerKnowledge* first = nullptr;
+    for (const TriggerKnowledge& knowledge : record.knowledge) {
+      const TimeNs time_ns = knowledge.interval.start_ns;
+      if (knowledge.report.reason != RecordLossReason::kNotArchived || knowledge.report.sensor != record.sensor ||
+          (first != nullptr && first->interval.start_ns <= time_ns)) {
+        continue;
+      }
+      if (count_available_archives(record, record.sensor, time_ns) == 0 ||
+          count_available_archives(record, knowledge.node, time_ns) > 0) {
+        first = &knowledge;
+      }
+    }
+    return first;
+  }
+
+  /// `report_times` spans the first and the last report of the loss.
+  void check_loss(const RecordEvidence& record, NodeId reporter, RecordLossReason reason, TimeInterval report_times) {
+    const TimeInterval instant{report_times.start_ns, report_times.start_ns};
+    if (reason == RecordLossReason::kNone) {
       log_.add_breach(make_breach(kLostWithoutReason, record, instant),
                       "the record of trigger_cycle {} was reported lost without a reason", record.trigger_cycle);
       return;
     }
-    const TimeInterval lifetime{record.capture.start_ns - evidence_.cycle_ns, record.reports.back()->time_ns};
-    IntervalSet impaired = evidence_.get_unhealthy(record.sensor);
-    for (const NodeId archive : get_role_nodes(station_.layout, NodeRole::kArchive)) {
-      impaired |= evidence_.get_unhealthy(archive) | faults_.find_mutual_outages(record.sensor, archive);
-    }
-    if (lost.row.reason == RecordLossReason::kSpoolFull || impaired.overlaps(lifetime)) return;
+    const bool has_fault =
+        reason == RecordLossReason::kNotArchived
+            ? count_available_archives(record, reporter, report_times.end_ns) == 0
+            : count_available_archives(record, record.sensor, report_times.end_ns) < station_.layout.archive_count;
+    if (reason == RecordLossReason::kSpoolFull || has_fault) return;
     log_.add_breach(
         make_breach(kLostWithoutFault, record, instant),
         "the record of trigger_cycle {} was lost ({}) although the sensor and the archives were healthy and reachable",
-        record.trigger_cycle, get_name(lost.row.reason));
+        record.trigger_cycle, get_name(reason));
   }
 
   /// Returns when a fault of `node` can hold up a transfer. A crashed node cannot, except at the instant of the crash,
@@ -143,29 +184,33 @@ class RecordChecker {
     return evidence_.get_unhealthy(node) - faults_.get_node(node).crashed.widen(-1, 0);
   }
 
-  /// Returns the first interval of `opportunities` that is longer than the record's time limit.
-  static std::optional<TimeInterval> find_overrun(const RecordEvidence& record, const IntervalSet& opportunities) {
+  /// Returns the first interval of `opportunities` that is longer than `limit_ns`.
+  static std::optional<TimeInterval> find_overrun(const IntervalSet& opportunities, TimeNs limit_ns) {
     const auto found = std::ranges::find_if(
-        opportunities, [&](const TimeInterval& interval) { return interval.get_duration_ns() > record.time_limit_ns; });
+        opportunities, [&](const TimeInterval& interval) { return interval.get_duration_ns() > limit_ns; });
     return found == opportunities.end() ? std::nullopt : std::optional(*found);
   }
 
+  /// Returns when an archive first synced an outcome, or the end of the run.
+  [[nodiscard]] TimeNs get_archival_ns(const RecordEvidence& record) const {
+    return record.reports.empty() ? station_.window.end_ns : record.reports.front()->time_ns;
+  }
+
   void check_progress(const RecordEvidence& record) {
-    const IntervalSet pending{
-        {record.capture.end_ns, record.reports.empty() ? station_.window.end_ns : record.reports.front()->time_ns}};
-    if (!find_overrun(record, pending)) return;
+    const IntervalSet pending{{record.capture.end_ns, get_archival_ns(record)}};
+    if (!find_overrun(pending, record.time_limit_ns)) return;
     IntervalSet fault_free = pending - find_transfer_faults(record.sensor);
     for (const NodeId archive : get_role_nodes(station_.layout, NodeRole::kArchive))
       fault_free = fault_free - find_transfer_faults(archive);
 
     for (const NodeId archive : get_role_nodes(station_.layout, NodeRole::kArchive)) {
       IntervalSet informed;
-      for (const auto& [node, interval] : record.knowledge) {
+      for (const auto& [node, interval, report] : record.knowledge) {
         informed |= IntervalSet{interval} - evidence_.get_unhealthy(node) - faults_.find_mutual_outages(node, archive);
       }
       const IntervalSet able = (fault_free & informed) - evidence_.get_unhealthy(archive) -
                                faults_.find_mutual_outages(record.sensor, archive);
-      if (const auto overrun = find_overrun(record, able)) {
+      if (const auto overrun = find_overrun(able, record.time_limit_ns)) {
         log_.add_breach(make_breach(kStalled, record, *overrun),
                         "the record of trigger_cycle {} stayed pending for {:.0f} ms in which {} could end it; the "
                         "limit is {:.0f} ms",
@@ -176,11 +221,56 @@ class RecordChecker {
     }
   }
 
+  /// Returns when the archive does not run, its disk fails every write, or it is wholly cut off from `node`. Over a
+  /// lossy path or to a slow disk, a record can still be in transfer.
+  [[nodiscard]] IntervalSet find_archive_outages(NodeId archive, NodeId node) const {
+    IntervalSet failing_disk;
+    IntervalSet slow_disk;
+    IntervalSet lossy_links;
+    for (const auto& [event, interval] : faults_.get_spans()) {
+      if (event->type == EventType::kLinkNoise && std::max(event->loss_ratio, event->corrupt_ratio) < 1) {
+        lossy_links.add(interval);
+      } else if (event->type == EventType::kDiskFault && event->target == archive) {
+        (event->disk_fault_mode == DiskFaultMode::kSlow ? slow_disk : failing_disk).add(interval);
+      }
+    }
+    const IntervalSet outages = faults_.get_node(archive).stopped | (failing_disk - slow_disk);
+    return node == archive ? outages : outages | (faults_.find_mutual_outages(node, archive) - lossy_links);
+  }
+
+  /// Judges that each running node that knows the trigger ends the record, if no archive serves it.
+  void check_outcome_without_archives(const RecordEvidence& record) {
+    TimeNs end_ns = get_archival_ns(record);
+    for (const auto& [node, interval, report] : record.knowledge) {
+      if (report.sensor == record.sensor) end_ns = std::min(end_ns, interval.start_ns);
+    }
+    const TimeNs trigger_ns = evidence_.get_cycle_start_ns(record.trigger_cycle);
+    const TimeNs limit_ns =
+        record.capture.end_ns - trigger_ns + record.time_limit_ns + kDiskFaultDetectionCycleCount * evidence_.cycle_ns;
+    const IntervalSet pending{{trigger_ns, end_ns}};
+    if (!find_overrun(pending, limit_ns)) return;
+    for (const auto& [node, interval, report] : record.knowledge) {
+      if (report.stage != RecordStage::kTriggered) continue;
+      IntervalSet unserved = (pending & IntervalSet{interval}) - faults_.get_node(node).stopped;
+      for (const NodeId archive : get_role_nodes(station_.layout, NodeRole::kArchive)) {
+        unserved = unserved & find_archive_outages(archive, node);
+      }
+      if (const auto overrun = find_overrun(unserved, limit_ns)) {
+        log_.add_breach(make_breach(kNoOutcome, record, *overrun),
+                        "the record of trigger_cycle {} stayed pending for {:.0f} ms in which no archive worked and {} "
+                        "could report it lost; the limit is {:.0f} ms",
+                        record.trigger_cycle, to_ms(overrun->get_duration_ns()), evidence_.get_node_name(node),
+                        to_ms(limit_ns));
+        return;
+      }
+    }
+  }
+
   void check_replication(const RecordEvidence& record, const ArchiveReport& source, NodeId archive, TimeNs copied_ns) {
     const IntervalSet able = IntervalSet{{source.time_ns, copied_ns}} - evidence_.get_unhealthy(archive) -
                              evidence_.get_unhealthy(source.archive) -
                              faults_.find_mutual_outages(source.archive, archive);
-    if (const auto overrun = find_overrun(record, able)) {
+    if (const auto overrun = find_overrun(able, record.time_limit_ns)) {
       log_.add_breach(
           make_breach(kNotReplicated, record, *overrun),
           "{} lacked the record of trigger_cycle {} for {:.0f} ms in which it could copy it; the limit is {:.0f} ms",
@@ -230,7 +320,8 @@ std::vector<RecordOutcome> check_records(const UnitEvidence& evidence, UnitAsses
   std::map<NodeId, std::set<Cycle>> complete_cycles;
   for (const ArchiveReport& report : station.archive_reports[evidence.unit]) {
     const RecordObservation& row = report.row;
-    if (row.stage != RecordStage::kTriggered) reports[{row.trigger_cycle, row.sensor}].push_back(&report);
+    if (row.stage == RecordStage::kTriggered || row.reason == RecordLossReason::kNotArchived) continue;
+    reports[{row.trigger_cycle, row.sensor}].push_back(&report);
     if (row.stage == RecordStage::kComplete) complete_cycles[row.sensor].insert(row.trigger_cycle);
   }
   RecordChecker checker(evidence, log);

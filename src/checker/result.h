@@ -169,10 +169,10 @@ struct RecordOutcome {
   NodeId sensor = kNoNode;
   Cycle trigger_cycle = 0;
   TimeNs trigger_ns = 0;
-  /// When an archive first reported `stage`; kNever while pending.
+  /// When a node first reported `stage`; kNever while pending.
   TimeNs end_ns = kNever;
   RecordStage stage = RecordStage::kTriggered;
-  /// For kLost: the archive's RecordLossReason, or "archives_wiped" if faults erased every complete copy.
+  /// For kLost: the reported RecordLossReason, or "archives_wiped" if faults erased every complete copy.
   std::string reason;
   std::uint64_t sample_count = 0;
   /// The .cfg of a verified copy, relative to the run directory; empty if there is none.

@@ -25,6 +25,14 @@ struct TriggeredRun : SyntheticRun {
     }
   }
 
+  void add_not_archived_reports(double time_ms) {
+    for (const char* const sensor : kSensors) {
+      add_row("u01.c1", time_ms,
+              RecordObservation{kTriggerCycle, 0, 0, 0, get_id(sensor), RecordStage::kLost,
+                                RecordLossReason::kNotArchived});
+    }
+  }
+
   [[nodiscard]] std::string get_second_copy(std::string_view extension) const {
     return get_directory() / fmt::format("{}{}", kSecondCopy, extension);
   }
@@ -121,11 +129,39 @@ TEST(Records, ShowsARecentRecordAsPendingAndFailsAStalledOne) {
   expect_violations(long_run, {"records stalled fail"});
 }
 
-TEST(Records, OwesNoOutcomeWithoutAnArchiveOrASurvivorThatKnewOfTheTrigger) {
-  for (const char* const target : {"archive*", "u01.c1"}) {
-    TriggeredRun run(fmt::format("event = [{{at_ms = 110, type = 'crash', target = '{}'}}]", target), 2200);
-    EXPECT_EQ(expect_violations(run, {}).metrics.records_pending, 3);
+TEST(Records, OwesNoOutcomeWithoutASurvivorThatKnewOfTheTrigger) {
+  TriggeredRun run("event = [{at_ms = 110, type = 'crash', target = 'u01.c1'}]", 2800);
+  EXPECT_EQ(expect_violations(run, {}).metrics.records_pending, 3);
+}
+
+TEST(Records, RequiresAnOutcomeWhileNoArchiveWorks) {
+  for (const char* const fault : {"'crash'", "'pause'", "'isolate'", "'disk_fault', mode = 'full'"}) {
+    SCOPED_TRACE(fault);
+    TriggeredRun run(fmt::format("event = [{{at_ms = 110, target = 'archive*', type = {}}}]", fault), 2800);
+    expect_violations(run, {"records no_outcome fail"});
+    run.add_not_archived_reports(1700);
+    const CheckResult result = expect_violations(run, {});
+    EXPECT_EQ(result.metrics.records_lost, 3);
+    EXPECT_EQ(result.records.at(0).reason, "not_archived");
   }
+}
+
+TEST(Records, RequiresAnArchiveThatReturnsToCollectARecordReportedAsNotArchived) {
+  TriggeredRun run("event = [{at_ms = 110, type = 'crash', target = 'archive*', duration_ms = 100}]", 2500);
+  run.add_not_archived_reports(200);
+  expect_violations(run, {"records stalled fail"});
+}
+
+TEST(Records, FailsForARecordReportedAsNotArchivedWhileAnArchiveWorks) {
+  TriggeredRun run("event = [{at_ms = 110, type = 'crash', target = 'archive1'}]");
+  run.add_not_archived_reports(200);
+  expect_violations(run, {"records lost_without_fault fail"});
+}
+
+TEST(Records, ShowsARecordInTransferAsPendingAlthoughAnIsolatedNodeReportedIt) {
+  TriggeredRun run("event = [{at_ms = 110, type = 'isolate', target = 'u01.c1', from = 'archive*'}]");
+  run.add_not_archived_reports(200);
+  EXPECT_EQ(expect_violations(run, {}).metrics.records_pending, 3);
 }
 
 TEST(Records, RequiresTheRepairOfAWipedArchive) {

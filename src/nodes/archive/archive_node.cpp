@@ -9,6 +9,13 @@ namespace peerex {
 namespace {
 
 constexpr int kMaxReportsPerStep = 64;
+/// A record is reported lost after this many steps in which the disk could not store its outcome.
+constexpr std::int64_t kDiskTimeoutSteps = 1000;
+constexpr std::int64_t kDiskTimeoutScanSteps = 100;
+
+std::size_t get_notification_limit(const StepOutput& output) {
+  return std::min(output.notifications.size() + kMaxReportsPerStep, output.notifications.capacity());
+}
 
 class ArchiveNode final : public Node {
  public:
@@ -17,6 +24,7 @@ class ArchiveNode final : public Node {
         node_(context.node),
         retention_count_(context.plant.recorder.retention_count),
         holdoff_cycles_(get_trigger_holdoff_cycles(context.plant)),
+        post_trigger_cycles_(get_post_trigger_cycles(context.plant)),
         core_(context),
         disk_(context, core_),
         catalog_(layout_, context.disk.read_file(kIndexPath).value_or(std::vector<std::byte>())),
@@ -41,6 +49,8 @@ class ArchiveNode final : public Node {
     }
     catalog_.step(completions, disk_);
     report_records(output);
+    if (disk_.is_unavailable() && ++disk_fault_step_count_ >= disk_timeout_scan_step_)
+      report_unarchived_records(output);
     core_.end_step(output);
   }
 
@@ -56,6 +66,7 @@ class ArchiveNode final : public Node {
         for_each_trigger(list, info.tail, [&](Cycle cycle, TriggerState state) {
           if (may_propose || state != TriggerState::kOverdue) receive_trigger(info.source, cycle, state);
         });
+        confirm_collection(list, info);
       });
     }
     Reader<RecordChunk>(participant).for_each([this](const RecordChunk& chunk, const MessageInfo& info) {
@@ -76,9 +87,22 @@ class ArchiveNode final : public Node {
     const CatalogRecord* first_record = catalog_.find_record(key);
     if (first_record != nullptr && state == TriggerState::kSettled) return;
     const bool is_settled = (first_record == nullptr || first_record->has_synced_outcome()) && expect_unit_records(key);
-    if (state == TriggerState::kOverdue || (is_settled && state == TriggerState::kAccepted)) {
+    if (state == TriggerState::kOverdue || (is_settled && state != TriggerState::kSettled)) {
       send_reply(source, key, is_settled ? CreditKind::kTriggerSettled : CreditKind::kTriggerAccepted);
     }
+  }
+
+  /// Keeps the sender's triggers from expiring while this archive can still store their records.
+  void confirm_collection(const TriggerList& list, const MessageInfo& info) {
+    std::optional<RecordKey> confirmed_key;
+    for_each_trigger(list, info.tail, [&](Cycle cycle, TriggerState state) {
+      const RecordKey key{.unit = layout_.get_unit(info.source), .trigger_cycle = cycle};
+      // No trigger expires during its capture.
+      const bool is_captured = std::abs(core_.get_participant().get_cycle() - cycle) > post_trigger_cycles_;
+      if (state != TriggerState::kAccepted || !is_captured) return;
+      if (!catalog_.is_full() || catalog_.find_record(key) != nullptr) confirmed_key = key;
+    });
+    if (confirmed_key && !disk_.is_unavailable()) send_reply(info.source, *confirmed_key, CreditKind::kTriggerAccepted);
   }
 
   std::optional<Cycle> find_covering_trigger(const RecordKey& proposal) {
@@ -109,6 +133,7 @@ class ArchiveNode final : public Node {
       core_.set_alarm(Alarm::kCapacityExceeded, node_, is_overflowing_);
     }
     if (record == nullptr) return nullptr;
+    record->first_disk_fault_step = disk_fault_step_count_;
     unreported_triggers_.insert({.unit = key.unit, .trigger_cycle = key.trigger_cycle});
     collector_.schedule_record(*record);
     return record;
@@ -146,8 +171,7 @@ class ArchiveNode final : public Node {
   }
 
   void report_records(StepOutput& output) {
-    const std::size_t end_size =
-        std::min(output.notifications.size() + kMaxReportsPerStep, output.notifications.capacity());
+    const std::size_t end_size = get_notification_limit(output);
     while (!unreported_triggers_.empty() && exchange_.has_caught_up() && output.notifications.size() < end_size) {
       // An offer, the peer or a partly synced index may have named only some of the unit's sensors.
       const RecordKey key = *unreported_triggers_.begin();
@@ -165,6 +189,19 @@ class ArchiveNode final : public Node {
       reported_revision_ = record->revision;
       if (record->has_synced_outcome()) report_outcome(record->entry, output);
     }
+  }
+
+  /// The unit's nodes report these records too, but this archive may be the last node that knows their trigger.
+  void report_unarchived_records(StepOutput& output) {
+    const std::size_t end_size = get_notification_limit(output);
+    for (auto& [key, record] : catalog_.get_records()) {
+      if (record.has_synced_outcome() || record.first_disk_fault_step > disk_fault_step_count_ - kDiskTimeoutSteps)
+        continue;
+      if (output.notifications.size() == end_size) return;
+      output.notifications.emplace_back(make_not_archived_report(layout_, key));
+      record.first_disk_fault_step = kNever;
+    }
+    disk_timeout_scan_step_ = disk_fault_step_count_ + kDiskTimeoutScanSteps;
   }
 
   void report_outcome(const CatalogEntry& entry, StepOutput& output) {
@@ -201,6 +238,7 @@ class ArchiveNode final : public Node {
   NodeId node_;
   int retention_count_;
   Cycle holdoff_cycles_;
+  Cycle post_trigger_cycles_;
   NodeCore core_;
   RecordDisk disk_;
   Catalog catalog_;
@@ -209,6 +247,9 @@ class ArchiveNode final : public Node {
   Collector collector_;
   RepairServer repair_server_;
   bool is_overflowing_ = false;
+  /// Not reset when the disk recovers: a nearly full disk passes each test write, and then fails again.
+  std::int64_t disk_fault_step_count_ = 0;
+  std::int64_t disk_timeout_scan_step_ = 0;
   /// Keys with sensor_index 0.
   std::set<RecordKey> unreported_triggers_;
   std::uint64_t reported_revision_ = 0;

@@ -30,6 +30,9 @@ struct CatalogRecord {
   bool is_busy = false;
   /// The sensor timed out, and has not offered the record since.
   bool is_sensor_unreachable = false;
+  /// The archive's count of steps with an unavailable disk when it learned of the record; kNever once it has reported
+  /// the record as not archived.
+  std::int64_t first_disk_fault_step = 0;
 
   [[nodiscard]] bool has_synced_outcome() const { return revision != 0 && entry.stage != RecordStage::kTriggered; }
 };

@@ -13,12 +13,13 @@ namespace peerex {
 
 inline constexpr std::size_t kMaxTriggerCount = 24;
 
-/// A trigger's state only advances.
+/// A trigger's state only advances, in this order, except that kSettled follows kExpired.
 enum class TriggerState : std::uint8_t {
   kProposed,  ///< One node saw an event. The unit's other sensors may accept it.
   kOverdue,   ///< No sensor accepted it in time, so an archive may too.
   kAccepted,  ///< Every sensor of the unit must deliver a record.
   kSettled,   ///< An archive has synced an outcome for every sensor.
+  kExpired,   ///< Accepted, and reported lost because no archive confirmed it in time.
 };
 
 /// The triggers that a sensor or controller knows. The tail holds one Cycle for each state in use.
@@ -31,8 +32,8 @@ inline constexpr std::uint32_t kWindowChunkCount = 64;
 
 enum class CreditKind : std::uint8_t {
   kGrant,
-  kRelease,  ///< The archive has synced all that the sensor has of the record.
-  kTriggerAccepted,
+  kRelease,          ///< The archive has synced all that the sensor has of the record.
+  kTriggerAccepted,  ///< Also confirms that the archive is still collecting the records.
   kTriggerSettled,
 };
 

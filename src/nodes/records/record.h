@@ -34,6 +34,14 @@ struct RecordKey {
   return layout.get_node(NodeRole::kSensor, key.unit, key.sensor_index);
 }
 
+[[nodiscard]] inline RecordObservation make_not_archived_report(const Layout& layout, const RecordKey& key) {
+  return {.trigger_cycle = key.trigger_cycle,
+          .unit = key.unit,
+          .sensor = get_sensor_node(layout, key),
+          .stage = RecordStage::kLost,
+          .reason = RecordLossReason::kNotArchived};
+}
+
 /// The samples of a record. It travels with the data, so that a record outlives a change of the plant file.
 struct RecordExtent {
   std::int64_t first_sample_index = 0;
@@ -62,6 +70,10 @@ struct RecordExtent {
 
 [[nodiscard]] constexpr bool is_valid(RecordLossReason reason) {
   return static_cast<std::size_t>(reason) < get_enum_names(reason).size();
+}
+
+[[nodiscard]] inline Cycle get_post_trigger_cycles(const PlantConfig& plant) {
+  return ceil_div(from_ms(plant.recorder.post_trigger_ms), from_us(plant.timing.cycle_us));
 }
 
 /// An event within this many cycles of a trigger belongs to that trigger, whose record contains it.

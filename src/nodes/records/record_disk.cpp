@@ -5,6 +5,7 @@ namespace {
 
 constexpr std::uint64_t kProbeTag = RecordDisk::kIgnoredTag + 1;
 constexpr int kProbeIntervalSteps = 200;
+constexpr int kMaxCompletionDelaySteps = 500;
 constexpr std::string_view kProbePath = "disk_probe";
 constexpr std::array<std::byte, 4096> kProbeData{};
 
@@ -16,21 +17,32 @@ TimeNs get_write_back_ns(const Layout& layout) { return (10 + 4 * layout.unit_co
 RecordDisk::RecordDisk(const BootContext& context, NodeCore& core)
     : node_(context.node),
       write_back_ns_(get_write_back_ns(context.plant.layout)),
+      stall_timeout_steps_(write_back_ns_ / from_us(context.plant.timing.cycle_us) + kMaxCompletionDelaySteps),
       storage_(context.storage),
       core_(core) {}
 
 bool RecordDisk::submit(StorageRequest request) {
-  if (request.operation == StorageOperation::kRead) return storage_.submit(request);
+  if (request.operation == StorageOperation::kRead) return submit_to_queue(request);
   request.write_back_ns = write_back_ns_;
   // A removal may be what a full disk needs.
-  return (!is_failing_ || request.operation == StorageOperation::kRemove) && storage_.submit(request);
+  return (!is_failing_ || request.operation == StorageOperation::kRemove) && submit_to_queue(request);
 }
+
+bool RecordDisk::submit_to_queue(const StorageRequest& request) {
+  if (!storage_.submit(request)) return false;
+  ++pending_request_count_;
+  return true;
+}
+
+bool RecordDisk::is_unavailable() const { return is_failing_ || steps_without_completion_ > stall_timeout_steps_; }
 
 void RecordDisk::remove_file(std::string_view path) {
   std::ignore = submit({.tag = kIgnoredTag, .operation = StorageOperation::kRemove, .path = path});
 }
 
 void RecordDisk::step(std::span<const StorageCompletion> completions) {
+  pending_request_count_ -= static_cast<int>(completions.size());
+  steps_without_completion_ = completions.empty() && pending_request_count_ > 0 ? steps_without_completion_ + 1 : 0;
   const bool was_failing = is_failing_;
   for (const StorageCompletion& completion : completions) {
     if (completion.tag == kProbeTag) {
@@ -44,7 +56,7 @@ void RecordDisk::step(std::span<const StorageCompletion> completions) {
   if (is_failing_ != was_failing) core_.set_alarm(Alarm::kDiskError, node_, is_failing_);
   if (is_failing_ && !is_probe_pending_ && ++steps_since_probe_ >= kProbeIntervalSteps) {
     steps_since_probe_ = 0;
-    is_probe_pending_ = storage_.submit({.tag = kProbeTag, .path = kProbePath, .data = kProbeData});
+    is_probe_pending_ = submit_to_queue({.tag = kProbeTag, .path = kProbePath, .data = kProbeData});
   }
 }
 

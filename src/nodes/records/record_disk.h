@@ -23,13 +23,20 @@ class RecordDisk {
   void remove_file(std::string_view path);
 
   [[nodiscard]] bool is_failing() const { return is_failing_; }
+  /// Returns whether the disk is failing, or has long completed no pending request. Requires step() in every step.
+  [[nodiscard]] bool is_unavailable() const;
 
  private:
+  [[nodiscard]] bool submit_to_queue(const StorageRequest& request);
+
   bool is_failing_ = false;
   bool is_probe_pending_ = false;
   NodeId node_;
   int steps_since_probe_ = 0;
+  int pending_request_count_ = 0;
+  std::int64_t steps_without_completion_ = 0;
   TimeNs write_back_ns_;
+  std::int64_t stall_timeout_steps_;
   StorageQueue& storage_;
   NodeCore& core_;
 };

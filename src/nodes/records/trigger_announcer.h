@@ -11,14 +11,16 @@ namespace peerex {
 ///
 /// An event that a node sees is only a proposal. It becomes a trigger when another node accepts it, and is dropped if
 /// a known trigger lies within the hold-off, so a node that was cut off adds no second trigger for the same event.
-/// Accepted triggers are never merged or withdrawn. Does not allocate; O(1) in a step without trigger traffic.
+/// Accepted triggers are never merged or withdrawn. If no archive settles or confirms one, the node reports its records
+/// lost, and keeps announcing it. Does not allocate; O(1) in a step without trigger traffic.
 class TriggerAnnouncer {
  public:
   struct Trigger {
     Cycle cycle = 0;
     /// A node that skipped steps knows only that its event lies in [earliest_cycle, cycle].
     Cycle earliest_cycle = 0;
-    std::int64_t overdue_step = 0;
+    /// When a proposal becomes overdue, or an accepted trigger expires.
+    std::int64_t deadline_step = 0;
     TriggerState state = TriggerState::kProposed;
     bool is_reported = false;
 
@@ -45,7 +47,7 @@ class TriggerAnnouncer {
     return std::exchange(has_changed_, false);
   }
 
-  /// Adds a trigger or advances its state. Raises capacity_exceeded if kMaxTriggerCount triggers are unsettled.
+  /// Adds a trigger or advances its state. Raises capacity_exceeded if kMaxTriggerCount triggers have no outcome.
   void add_trigger(Cycle cycle, TriggerState state);
 
   [[nodiscard]] std::span<const Trigger> get_triggers() const { return {triggers_.data(), triggers_.size()}; }
@@ -64,6 +66,13 @@ class TriggerAnnouncer {
   void insert_proposal(Cycle cycle, Cycle earliest_cycle);
   void propose_deferred_event();
   void insert_trigger(const Trigger& trigger);
+  /// Returns false if no trigger has an outcome.
+  bool evict_trigger();
+  void restore_evicted_triggers();
+  void extend_deadlines();
+  /// Applies the trigger's timeout and reports it. Returns the step in which to call it again, or kNever.
+  std::int64_t advance_trigger(Trigger& trigger, StepOutput& output);
+  void update_alarms();
   void schedule_announcement(std::int64_t delay_steps);
   void run_timers(StepOutput& output);
   void announce_triggers();
@@ -76,7 +85,9 @@ class TriggerAnnouncer {
   bool is_overflowing_ = false;
   NodeId node_;
   UnitId unit_;
+  const Layout& layout_;
   Cycle holdoff_cycles_;
+  Cycle post_trigger_cycles_;
   std::int64_t announcement_step_ = kNever;
   std::int64_t repeat_steps_ = 0;
   /// When this node last learned of an accepted trigger.
@@ -85,6 +96,8 @@ class TriggerAnnouncer {
   /// A sensor's events that found triggers_ full. They are proposed later, so that their records get an outcome.
   boost::circular_buffer<Cycle> deferred_cycles_;
   std::int64_t deferred_proposal_step_ = 0;
+  /// Expired triggers that newer ones displaced. They return to triggers_ when an archive has settled others.
+  boost::circular_buffer<Cycle> evicted_cycles_;
 };
 
 /// Calls handle(Cycle, TriggerState) for each valid entry of a received list; `cycles` is the message's tail.
@@ -92,7 +105,7 @@ template <typename Handler>
 void for_each_trigger(const TriggerList& list, ByteView cycles, Handler handle) {
   for (std::size_t index = 0; index < std::min(cycles.size() / sizeof(Cycle), kMaxTriggerCount); ++index) {
     const auto cycle = load_value<Cycle>(cycles.data() + index * sizeof(Cycle));
-    if (is_valid_counter(cycle) && list.states[index] <= TriggerState::kSettled) handle(cycle, list.states[index]);
+    if (is_valid_counter(cycle) && list.states[index] <= TriggerState::kExpired) handle(cycle, list.states[index]);
   }
 }
 

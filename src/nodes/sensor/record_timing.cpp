@@ -18,7 +18,7 @@ RecordTiming::RecordTiming(const PlantConfig& plant, UnitId unit)
       cycle_ns_(from_us(plant.timing.cycle_us)),
       phase_ns_(get_unit_phase_ns(plant, unit)),
       pre_trigger_cycles_(ceil_div(from_ms(plant.recorder.pre_trigger_ms), cycle_ns_)),
-      post_trigger_cycles_(ceil_div(from_ms(plant.recorder.post_trigger_ms), cycle_ns_)),
+      post_trigger_cycles_(peerex::get_post_trigger_cycles(plant)),
       sample_rate_hz_(plant.recorder.sample_rate_hz) {}
 
 TimeNs RecordTiming::get_sampling_instant_ns(Cycle cycle) const {

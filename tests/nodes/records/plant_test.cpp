@@ -59,6 +59,13 @@ constexpr auto kScenarios = std::to_array<RecordScenario>({
                     { at_ms = 710, type = "disk_fault", target = "archive2", mode = "sync_error", duration_ms = 100 },
                     { at_ms = 0, type = "disk_fault", target = "u01.s1", mode = "full" })",
      0, RecordLossReason::kNone, 1400},
+    {"ArchiveDisksStayFull", R"({ at_ms = 100, type = "disk_fault", target = "archive*", mode = "full" })", 6,
+     RecordLossReason::kNotArchived, 3400},
+    {"ArchivesStayDown", R"({ at_ms = 100, type = "crash", target = "archive*" })", 6, RecordLossReason::kNotArchived,
+     3400},
+    {"LostRecordsCompleteWhenTheDisksHaveSpace",
+     R"({ at_ms = 100, type = "disk_fault", target = "archive*", mode = "full", duration_ms = 2500 })", 0,
+     RecordLossReason::kNone, 3400},
     {"DisksAreSlow",
      R"({ at_ms = 0, type = "disk_fault", target = ["archive*", "u01.s1"], mode = "slow", delay_us = 1e5 })"},
 });

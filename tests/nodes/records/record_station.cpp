@@ -73,6 +73,7 @@ void RecordStation::crash_node(TestNode& node) {
   node.alarms.clear();
   node.triggers.clear();
   node.outcomes.clear();
+  node.unarchived_records.clear();
 }
 
 void RecordStation::boot_node(TestNode& node) {
@@ -191,7 +192,12 @@ void RecordStation::observe_record(TestNode& node, const RecordObservation& obse
   }
   const RecordKey key{0, static_cast<std::uint16_t>(plant.layout.get_role_index(observation.sensor)), 0,
                       observation.trigger_cycle};
-  node.outcomes[key] = observation;
+  if (observation.reason == RecordLossReason::kNotArchived) {
+    node.unarchived_records.insert(key);
+    ++not_archived_report_count;
+  } else {
+    node.outcomes[key] = observation;
+  }
   if (observation.stage == RecordStage::kLost) ++lost_report_count;
   check_outcome(node, key, observation);
 }

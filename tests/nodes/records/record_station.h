@@ -41,10 +41,12 @@ class RecordStation {
     Cycle clock_offset_cycles = 0;
     /// By the cycle of arrival.
     std::multimap<Cycle, std::shared_ptr<const Frame>> input_queue;
-    /// Since the node's last start: its active alarms, the triggers that it reported, and its latest outcomes.
+    /// Since the node's last start: its active alarms, the triggers that it reported, its latest synced outcomes, and
+    /// the records that it reported as not archived.
     std::set<std::pair<Alarm, NodeId>> alarms;
     std::set<Cycle> triggers;
     std::map<RecordKey, RecordObservation> outcomes;
+    std::set<RecordKey> unarchived_records;
   };
 
   /// Returns at cycle timing.first_cycle, after a warm-up. Each override is "section.key=value".
@@ -79,6 +81,7 @@ class RecordStation {
   /// Of all nodes and incarnations.
   std::set<Cycle> reported_triggers;
   int lost_report_count = 0;
+  int not_archived_report_count = 0;
   /// Returns the delays, in cycles, of the copies that a receiver gets. Without it, each frame arrives in 1 cycle.
   std::function<std::vector<Cycle>(const Frame&, const TestNode& receiver)> route_frame;
 

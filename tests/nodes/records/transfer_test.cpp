@@ -27,6 +27,12 @@ class TransferTest : public testing::Test {
     ASSERT_THAT(RecordStation::list_paths(sensor_), IsEmpty());
   }
 
+  /// Expects that `node_count` nodes each reported the three records as not archived, and that nothing else was lost.
+  void expect_only_not_archived_reports(int node_count) {
+    EXPECT_EQ(station_.not_archived_report_count, 3 * node_count);
+    EXPECT_EQ(station_.lost_report_count, 3 * node_count);
+  }
+
   RecordObservation get_outcome(int archive_index = 0) { return station_.get_outcome(archive_index, 0, kTriggerCycle); }
 
   RecordStation station_;
@@ -114,7 +120,7 @@ TEST_F(TransferTest, TheSpoolOutlastsDeadArchivesAndAPowerLoss) {
   EXPECT_THAT(RecordStation::list_paths(sensor_), ElementsAre("spool0.bin")) << "one archive has not released it";
   station_.boot_node(archive2_);
   finish_dump();
-  EXPECT_EQ(station_.lost_report_count, 0);
+  expect_only_not_archived_reports(4);
 }
 
 TEST_F(TransferTest, AFullSpoolFreesRecordsThatOnlyOneArchiveHas) {
@@ -135,7 +141,7 @@ TEST_F(TransferTest, StalledArchivesLoseNothing) {
   station_.run_cycles(3000);
   archive1_.is_paused = archive2_.is_paused = false;
   finish_dump();
-  EXPECT_EQ(station_.lost_report_count, 0);
+  expect_only_not_archived_reports(4);
 }
 
 TEST_F(TransferTest, EachWipedArchiveIsRepairedFromTheOther) {
@@ -188,7 +194,7 @@ TEST_F(TransferTest, ASensorsFailingDiskRaisesAnAlarmAndCostsNoRecord) {
   EXPECT_FALSE(sensor_.alarms.contains({Alarm::kDiskError, sensor_.id}));
 }
 
-TEST_F(TransferTest, ArchivesWithFailingDisksReportNothingUntilTheyRecover) {
+TEST_F(TransferTest, ArchivesWithFailingDisksCompleteTheRecordsWhenTheyRecover) {
   station_.run_cycles(200);
   archive1_.disk.fault = StorageStatus::kNoSpace;
   archive2_.disk.fault = StorageStatus::kIoError;
@@ -199,7 +205,7 @@ TEST_F(TransferTest, ArchivesWithFailingDisksReportNothingUntilTheyRecover) {
     archive->disk.fault = StorageStatus::kOk;
   }
   finish_dump();
-  EXPECT_EQ(station_.lost_report_count, 0);
+  expect_only_not_archived_reports(6);
 }
 
 TEST_F(TransferTest, ADiskFaultWhileALossIsCommittedOnlyDelaysTheReport) {

@@ -116,20 +116,23 @@ TEST_F(TriggerTest, AControllerAloneGetsAllRecordsReportedLost) {
   EXPECT_EQ(station_.get_outcome(1, 2, 300).reason, RecordLossReason::kSourceUnreachable);
 }
 
-TEST_F(TriggerTest, TooManyUnsettledTriggersRaiseAnAlarmAndEndWithAnOutcome) {
-  for (const int archive : {0, 1}) RecordStation::crash_node(station_.get_archive(archive));
+TEST(Trigger, TooManyUnsettledTriggersRaiseAnAlarmAndEndWithAnOutcome) {
+  // The records are so long that no trigger expires before the table is full.
+  RecordStation station({"recorder.post_trigger_ms=1400"});
+  station.run_cycles(300);
+  for (const int archive : {0, 1}) RecordStation::crash_node(station.get_archive(archive));
   for (std::size_t count = 0; count <= kMaxTriggerCount; ++count) {
-    station_.close_trigger_contact();
-    station_.run_cycles(110);
+    station.close_trigger_contact();
+    station.run_cycles(110);
   }
-  const RecordStation::TestNode& controller = station_.get_controller();
+  const RecordStation::TestNode& controller = station.get_controller();
   EXPECT_TRUE(controller.alarms.contains({Alarm::kCapacityExceeded, controller.id}));
-  for (const int archive : {0, 1}) station_.boot_node(station_.get_archive(archive));
-  station_.run_cycles(2000);
+  for (const int archive : {0, 1}) station.boot_node(station.get_archive(archive));
+  station.run_cycles(2000);
   EXPECT_FALSE(controller.alarms.contains({Alarm::kCapacityExceeded, controller.id}));
-  ASSERT_EQ(station_.reported_triggers.size(), kMaxTriggerCount + 1);
-  for (std::size_t index = 0; const Cycle trigger_cycle : station_.reported_triggers) {
-    const RecordObservation outcome = station_.get_outcome(0, 0, trigger_cycle);
+  ASSERT_EQ(station.reported_triggers.size(), kMaxTriggerCount + 1);
+  for (std::size_t index = 0; const Cycle trigger_cycle : station.reported_triggers) {
+    const RecordObservation outcome = station.get_outcome(0, 0, trigger_cycle);
     // The deferred event is still in the ring buffer when the spool has room again.
     EXPECT_EQ(outcome.stage, index < 8 || index == kMaxTriggerCount ? RecordStage::kComplete : RecordStage::kLost);
     if (index < kMaxTriggerCount) {
@@ -137,6 +140,49 @@ TEST_F(TriggerTest, TooManyUnsettledTriggersRaiseAnAlarmAndEndWithAnOutcome) {
     }
     ++index;
   }
+}
+
+TEST_F(TriggerTest, WithoutArchivesEveryTriggerEndsLostAndIsArchivedWhenTheyReturn) {
+  constexpr std::size_t kTriggerCount = 2 * kMaxTriggerCount + 5;
+  for (const int archive : {0, 1}) RecordStation::crash_node(station_.get_archive(archive));
+  for (std::size_t count = 0; count < kTriggerCount; ++count) {
+    station_.close_trigger_contact();
+    station_.run_cycles(110);
+  }
+  station_.run_cycles(1900);
+  const RecordStation::TestNode& sensor = station_.get_sensor(0);
+  EXPECT_EQ(sensor.unarchived_records.size(), 3 * kTriggerCount);
+  EXPECT_EQ(station_.get_controller().unarchived_records, sensor.unarchived_records);
+  EXPECT_TRUE(sensor.alarms.contains({Alarm::kRecordLost, sensor.id}));
+
+  for (const int archive : {0, 1}) station_.boot_node(station_.get_archive(archive));
+  station_.run_cycles(2500);
+  EXPECT_FALSE(sensor.alarms.contains({Alarm::kRecordLost, sensor.id}));
+  ASSERT_EQ(station_.reported_triggers.size(), kTriggerCount);
+  for (std::size_t index = 0; const Cycle trigger_cycle : station_.reported_triggers) {
+    EXPECT_EQ(station_.get_outcome(0, 0, trigger_cycle).stage,
+              index++ < 8 ? RecordStage::kComplete : RecordStage::kLost);
+  }
+}
+
+TEST_F(TriggerTest, AnArchiveWithAnUnavailableDiskReportsRecordsLostWithoutTheUnit) {
+  station_.get_archive(0).disk.fault = StorageStatus::kNoSpace;
+  station_.get_archive(1).disk.extra_delay_cycles = 1'000'000;
+  station_.close_trigger_contact();
+  station_.run_cycles(50);
+  for (const int sensor : {0, 1, 2}) RecordStation::crash_node(station_.get_sensor(sensor));
+  RecordStation::crash_node(station_.get_controller());
+  station_.run_cycles(1700);
+  for (const int archive : {0, 1}) EXPECT_EQ(station_.get_archive(archive).unarchived_records.size(), 3);
+}
+
+TEST(Trigger, ASlowTransferDoesNotExpire) {
+  RecordStation station({"recorder.dump_rate_mbit_s=1", "recorder.pre_trigger_ms=500"});
+  station.run_cycles(500);
+  const Cycle trigger_cycle = station.close_trigger_contact();
+  EXPECT_TRUE(station.run_until_all(RecordStage::kComplete, 6000));
+  EXPECT_GT(station.cycle, trigger_cycle + 4000);
+  EXPECT_EQ(station.lost_report_count, 0);
 }
 
 TEST(Trigger, AnEarlyTriggerHasAShortPreTrigger) {

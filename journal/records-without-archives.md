@@ -1,0 +1,30 @@
+# Records without a working archive
+
+## Problem
+
+Only an archive reported outcomes, and only after syncing them. With both archives down, or both disks full, a record
+stayed `pending` for the rest of the run, although ten nodes knew its trigger. The checker excused that. The second
+checker did not, and found it with a 12 s run whose archives' disks filled before the trigger.
+
+## Options
+
+They were compared by reasoning; only the last was built.
+
+- **An archive reports an outcome without syncing it.** That covers full disks, but not archives that are down.
+- **A fixed timeout on the unit's nodes.** A healthy transfer lasts as long as `dump_rate_mbit_s` and the other triggers
+  make it, so any fixed value reports false losses.
+- **A credit counts as proof that an archive works.** Controllers get no credits, and an archive whose disk has failed
+  can go on sending them.
+- **Chosen: a timeout that an archive with a working disk renews, and the first option for an archive that is the last
+  node to know a trigger.** An archive answers a trigger list only after the post-trigger interval, and once for the
+  whole list, so the burst of announcements at a trigger gets no answers. Nothing is discarded: the sensors keep their
+  spools, and the trigger is still announced.
+
+## Details that needed care
+
+- The table holds 24 triggers. If expired ones stayed in it, the 25th event of a permanent outage would get no outcome.
+  They are evicted to a queue and return when an archive settles others. Peers do not adopt an expired trigger, or one
+  that they have evicted; otherwise two nodes would evict and restore each other's triggers without end.
+- A nearly full disk passes the 4 KiB test write and then fails again, so the archive counts all the steps with a
+  failing disk, not consecutive ones.
+- `not_archived` does not satisfy the clause `stalled`: an archive that returns must still collect the record.
