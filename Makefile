@@ -38,6 +38,9 @@ sanitize: configure-tests
 	cmake --preset sanitize $(CMAKE_OPTIONS)
 	cmake --build --preset sanitize --parallel $(JOBS) --target all_tests
 	ctest --preset sanitize --parallel $(JOBS)
+	cmake --preset sanitize-threads $(CMAKE_OPTIONS)
+	cmake --build --preset sanitize-threads --parallel $(JOBS)
+	ctest --preset sanitize-threads --parallel $(JOBS)
 
 fuzz: configure-tests
 	@packages/install.sh packages/lint.txt

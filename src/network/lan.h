@@ -17,7 +17,7 @@ struct Packet {
   /// The publish call. The frame reaches the source's port after the shaper delay and the stack delay.
   TimeNs publish_time_ns = 0;
   FrameEnvelope envelope;
-  /// Opaque to the network.
+  /// The network never reads it, so another thread may write it while the packet is in transit.
   std::uint32_t tag = 0;
 
   [[nodiscard]] ByteView get_payload() const { return {reinterpret_cast<const std::byte*>(this + 1), envelope.size}; }
@@ -46,8 +46,8 @@ struct Delivery {
   /// If is_corrupt, the payload bit that the receiver sees inverted.
   std::uint16_t corrupt_bit_index = 0;
   /// The network made this copy, and `packet` belongs to the LAN and is valid only until the next advance(). It is a
-  /// link_noise duplicate or a babbling port's repetition, with the original's tag and publish time, or a babbling
-  /// port's filler frame, which is always corrupt.
+  /// link_noise duplicate or a babbling port's repetition, with the original's publish time, or a babbling port's
+  /// filler frame, which is always corrupt. Its tag is 0.
   bool is_transient = false;
   /// The receivers are consecutive from `receiver`, and have the same unit and role.
   std::uint8_t receiver_count = 1;

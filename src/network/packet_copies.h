@@ -11,6 +11,10 @@ class PacketCopies {
  public:
   /// Returns a packet that is valid until a collect_garbage() call that does not list it.
   const Packet* add_packet(const Packet& header, ByteView payload);
+  /// The same for a copy of `packet` with the tag 0.
+  const Packet* copy_packet(const Packet& packet) {
+    return add_packet({packet.publish_time_ns, packet.envelope}, packet.get_payload());
+  }
 
   [[nodiscard]] bool is_empty() const { return packets_.empty(); }
   /// True when enough packets were added since the last collection to amortise the next one.

@@ -84,7 +84,7 @@ bool PortFaults::impair_frame(TransitFrame& frame, TimeNs end_ns) {
   if (random.draw_real() < noise->duplicate_ratio && !frame.is_duplicate) {
     TransitFrame duplicate = frame;
     duplicate.time_ns = end_ns + from_us(noise->duplicate_delay_us);
-    duplicate.packet = copies_.add_packet(*frame.packet, frame.packet->get_payload());
+    duplicate.packet = copies_.copy_packet(*frame.packet);
     duplicate.is_copy = duplicate.is_duplicate = true;
     duplicates_.emplace(duplicate.time_ns, duplicate);
   }
@@ -100,7 +100,7 @@ void PortFaults::set_recent_frame(const FrameProperties& frame) {
   TransitFrame& repetition = babbles_[get_class_index(frame.traffic_class)].frame;
   if (repetition.time_ns == kNever) return;
   repetition = {frame, repetition.time_ns};
-  repetition.packet = copies_.add_packet(*frame.packet, frame.packet->get_payload());
+  repetition.packet = copies_.copy_packet(*frame.packet);
   repetition.is_copy = true;
 }
 

@@ -12,7 +12,8 @@ namespace peerex {
 namespace {
 
 // Both versions do the same operations on each lane, so their results are bit-identical.
-#ifdef __x86_64__
+// With ThreadSanitizer, the resolver that selects a version crashes, because it runs before the sanitizer starts.
+#if defined(__x86_64__) && !defined(__SANITIZE_THREAD__)
 #define PEEREX_CLONE_FOR_AVX2 __attribute__((target_clones("avx2", "default")))
 #else
 #define PEEREX_CLONE_FOR_AVX2

@@ -4,6 +4,7 @@
 
 #include "config/scenario.h"
 #include "config/schedule.h"
+#include "core/error.h"
 
 namespace peerex {
 
@@ -38,7 +39,9 @@ FlowId TestNetwork::add_flow(NodeId source, std::vector<NodeId> subscribers, Tra
 
 const Packet& TestNetwork::add_packet(TimeNs publish_time_ns, const FrameEnvelope& envelope) {
   const auto tag = static_cast<std::uint32_t>(packets.size());
-  const std::vector payload(envelope.size, static_cast<std::byte>(tag | 1));
+  check_invariant(envelope.size > sizeof tag, "envelope.size holds the packet's index and one more byte");
+  std::vector payload(envelope.size, std::byte{1});
+  std::memcpy(payload.data(), &tag, sizeof tag);
   return *packets.emplace_back(packet_storage.add_packet({publish_time_ns, envelope, tag}, payload));
 }
 
@@ -89,8 +92,11 @@ std::vector<Delivery> run_lan(Lan& lan, const TestNetwork& network, TimeNs end_n
     std::vector<Delivery> new_deliveries;
     lan.advance(now_ns = limit_ns, new_deliveries);
     for (Delivery delivery : new_deliveries) {
-      const bool is_filler = delivery.packet->get_payload().back() == std::byte{0};
-      delivery.packet = is_filler ? nullptr : network.packets[delivery.packet->tag];
+      const ByteView payload = delivery.packet->get_payload();
+      std::uint32_t index = 0;
+      std::memcpy(&index, payload.data(), sizeof index);
+      const bool is_filler = payload.back() == std::byte{0};
+      delivery.packet = is_filler ? nullptr : network.packets[index];
       for (int count = std::exchange(delivery.receiver_count, 1); count > 0; --count, ++delivery.receiver) {
         deliveries.push_back(delivery);
       }

@@ -29,7 +29,7 @@ struct TestNetwork {
 
   PlantConfig plant;
   FlowTable flows;
-  /// A packet's tag is its index.
+  /// A packet's tag, and the start of its payload, is its index.
   std::vector<const Packet*> packets;
   PacketCopies packet_storage;
 };

@@ -83,6 +83,14 @@ TEST(Duplicates, OutliveTheWindowInWhichAnotherThreadReceivesThem) {
   EXPECT_EQ(PlantRun(scenario, slow_receivers).get_result().digest, PlantRun(scenario).get_result().digest);
 }
 
+// Short enough for the test preset `sanitize-threads`, which selects it by name.
+TEST(ConcurrentWorkers, GiveTheDigestOfOneThreadUnderEveryFault) {
+  const Scenario scenario = parse_scenario(kEveryFault, std::vector<std::string>{"duration_ms=200"});
+  const std::string expected = PlantRun(scenario).get_result().digest;
+  EXPECT_EQ(PlantRun(scenario, {.job_count = 6}).get_result().digest, expected);
+  EXPECT_EQ(PlantRun(scenario, {.edit_assignment = use_five_workers}).get_result().digest, expected);
+}
+
 TEST(Digest, DependsOnTheSeed) {
   EXPECT_NE(PlantRun("duration_ms = 5\nplant.unit_count = 1\nseed = 1").get_result().digest,
             PlantRun("duration_ms = 5\nplant.unit_count = 1\nseed = 2").get_result().digest);
