@@ -18,10 +18,13 @@ struct UnitFiring {
   std::uint8_t fired_mask = 0;
   /// The bridges in fired_mask that repeated an earlier command.
   std::uint8_t held_mask = 0;
+  /// A bridge had a valid command, even if it is still waiting for the quorum of its first firing.
+  bool is_commanded = false;
   /// The highest version among the fired commands. The twin follows the highest version that it has been given.
   Setpoint setpoint;
 
   void add_firing(int bridge_index, const Firing& firing) {
+    is_commanded |= firing.heard_mask != 0;
     if (!firing.has_command()) return;
     if (fired_mask == 0 || firing.setpoint.version > setpoint.version) setpoint = firing.setpoint;
     commands[bridge_index] = firing.command + firing.trim;

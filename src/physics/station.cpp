@@ -1,6 +1,7 @@
 #include "physics/station.h"
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 #include "config/schedule.h"
@@ -34,6 +35,7 @@ struct Unit {
   bool is_normally_closed;
   double min_synchronising_voltage_pu;
   bool has_fired = false;
+  bool has_twin_started = false;
   Instruments plant;
   Rectifier rectifier;
   WaveformEnvelope envelope;
@@ -173,10 +175,6 @@ class StationPhysics::Implementation {
     Unit& unit = units_[index];
     if (firing.fired_mask != 0) {
       if (firing.setpoint.version > unit.setpoint.version) unit.setpoint = firing.setpoint;
-      // Like the controllers, the twin knows nothing of the time before its first sample.
-      if (is_cold_start_ && !unit.has_fired) {
-        unit.twin_state = unit.twin_regulator.make_initial_state(unit.delayed_twin_measurement, unit.setpoint);
-      }
       unit.has_fired = true;
     }
     const double elapsed_s = time_ns_ > 0 ? static_cast<double>(cycle_ns_ - unit.phase_ns) * 1e-9 : 0;
@@ -191,12 +189,17 @@ class StationPhysics::Implementation {
       unit.rectifier.apply_firing(firing, unit.plant.measurement, supply);
       set_supply(generators_[index], unit.plant, supply);
     }
-    // After a cold start the twin enters service with the unit, so that their soft starts coincide.
-    if (time_ns_ >= 0 && (unit.has_fired || !is_cold_start_)) {
+    // After a cold start the twin's regulator takes its first sample with the unit's controllers, and its bridge first
+    // fires with the unit's bridges, which can be several cycles later.
+    const bool is_twin_firing = unit.has_fired || !is_cold_start_;
+    if (time_ns_ >= 0 && (is_twin_firing || firing.is_commanded)) {
+      if (is_cold_start_ && !std::exchange(unit.has_twin_started, true)) {
+        unit.twin_state = unit.twin_regulator.make_initial_state(unit.delayed_twin_measurement, unit.setpoint);
+      }
       const RegulatorOutput output =
           unit.twin_regulator.step(unit.delayed_twin_measurement, unit.setpoint, unit.twin_state);
       unit.twin_limiter_mask = output.limiter_mask;
-      set_supply(twin_generators_[index], unit.twin, {.command = output.command});
+      if (is_twin_firing) set_supply(twin_generators_[index], unit.twin, {.command = output.command});
     }
     unit.delayed_twin_measurement = unit.twin.measurement;
   }

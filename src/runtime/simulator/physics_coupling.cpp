@@ -42,11 +42,12 @@ void PhysicsCoupling::step(TimeNs end_ns) {
     for (int bridge_index = 0; bridge_index < std::ssize(slots); ++bridge_index) {
       const FiringSlot& slot = slots[bridge_index];
       if (slot.step == firing_step)
-        unit_firings_[unit].add_firing(bridge_index, {.command_cycle = 0,
+        unit_firings_[unit].add_firing(bridge_index, {.command_cycle = slot.command_cycle,
                                                       .command = slot.command,
                                                       .setpoint = slot.setpoint,
                                                       .trim = slot.trim,
-                                                      .hold_reason = slot.hold_reason});
+                                                      .hold_reason = slot.hold_reason,
+                                                      .heard_mask = slot.heard_mask});
     }
   }
   const std::span snapshots(&snapshots_[get_ring_index(next_step_)], unit_firings_.size());

@@ -35,9 +35,10 @@ class PhysicsCoupling {
   /// Different threads may add the firings of different bridges.
   void add_firing(UnitId unit, int bridge_index, TimeNs time_ns, const Firing& firing) {
     const std::int64_t step = get_firing_step(unit, time_ns);
-    if (firing.has_command())
-      firings_[get_ring_index(step) + unit][bridge_index] = {step, firing.command, firing.trim, firing.hold_reason,
-                                                             firing.setpoint};
+    if (!firing.has_command() && firing.heard_mask == 0) return;
+    firings_[get_ring_index(step) + unit][bridge_index] = {step,           firing.command_cycle, firing.command,
+                                                           firing.trim,    firing.hold_reason,   firing.heard_mask,
+                                                           firing.setpoint};
   }
 
   void prefetch_firing(UnitId unit, int bridge_index, TimeNs time_ns) const {
@@ -62,9 +63,11 @@ class PhysicsCoupling {
  private:
   struct alignas(64) FiringSlot {
     std::int64_t step = kNoCycle;
+    Cycle command_cycle = kNoCycle;
     double command = 0;
     float trim = 0;
     HoldReason hold_reason = HoldReason::kNone;
+    std::uint8_t heard_mask = 0;
     Setpoint setpoint;
   };
 

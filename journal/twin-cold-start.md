@@ -1,0 +1,14 @@
+# When the twin starts
+
+Run 5472 of campaign seed 406, a cold start of 40 units with a grid fault at 8.6 ms, left u08 0.41% from its twin.
+
+Two of u08's controllers began to drive in cycle 6, before the fault. The bridges waited for a third command and first fired
+the command of cycle 10. The twin created its regulator state at that first firing, from a sample inside the short circuit,
+so its stabiliser and integrator began from other values than the unit's. The unit was right and the twin was not the same
+regulator.
+
+| Option | Result |
+|---|---|
+| Let two equal commands suffice for a first firing | Not built: it leaves the gap when one controller starts alone or one is wrong. |
+| Let the controllers discard their state until the bridges fire | Not built: it matches the twin by regulating worse. |
+| The twin's regulator starts with the first valid command at a bridge, and its output takes effect with the first firing | 0.0135% on the same run. Chosen. |
