@@ -45,7 +45,7 @@ local MESSAGES = {
   witness = {
     { 0, "uint64", "setpoint_version" }, { 8, "double", "setpoint_pu" }, { 16, "uint8", "mode", MODES },
     { 24, "uint64", "request_key" }, { 32, "uint8", "validity", enumerate({ "none", "expired", "current" }) },
-    { 33, "uint8", "heard_mask" },
+    { 33, "uint8", "heard_mask" }, { 34, "uint8", "probe_mask" },
   },
   setpoint_request = { { 0, "int64", "poll_number" }, { 8, "uint64", "contended_mask" }, { 16, "bytes", "items" } },
   setpoint_reply = {

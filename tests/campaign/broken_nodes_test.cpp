@@ -133,10 +133,14 @@ class ControllerWithoutRejoinGate : public BrokenNode {
 
   void edit_output(const StepInput& input, StepOutput& output) override {
     for (const OutgoingFrame& frame : extract_frames(output)) {
-      if (HeaderView(frame.payload).get_topic() == Topic::kCommand) {
+      if (HeaderView(frame.payload).get_topic() != Topic::kCommand) {
+        add_frame(frame, output);
+      } else if (output.controller->state == ControllerState::kDriving) {
         command_frame_ = frame;
         driving_state_ = *output.controller;
-      } else {
+      } else if (!command_frame_) {
+        // The first start needs its probes.
+        command_count_ = HeaderView(frame.payload).get_sequence();
         add_frame(frame, output);
       }
     }

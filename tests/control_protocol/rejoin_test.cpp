@@ -1,3 +1,5 @@
+#include <map>
+
 #include "tests/control_protocol/unit_run.h"
 
 namespace peerex {
@@ -76,6 +78,41 @@ TEST(Rejoin, FollowsASoleSurvivorWhoseOutputsAreACycleLate) {
   EXPECT_THAT(run.get_final_setpoints(), Each(1.0));
 }
 
+/// Returns the largest difference between the state sums of controllers that publish a command in the same cycle.
+double get_max_state_difference(const UnitRun& run) {
+  std::map<Cycle, float> first_sums;
+  float difference = 0;
+  for (const char* controller : {"u01.c1", "u01.c2", "u01.c3", "u01.c4"}) {
+    for (const auto& [time_ns, row] : run.read_rows<ControllerObservation>(controller)) {
+      if (row.command_published == 0) continue;
+      const float first_sum = first_sums.try_emplace(row.cycle, row.state_sum).first->second;
+      difference = std::max(difference, std::abs(row.state_sum - first_sum));
+    }
+  }
+  return difference;
+}
+
+TEST(Standstill, NoControllerStartsBesidePeersWhoseOutputsAreLate) {
+  for (const char* delay : {"delay_us = 2000", "delay_us = 4000", "delay_us = 50000"}) {
+    for (const double pause_ms : {7, 10, 13, 16, 30}) {
+      const UnitRun run(150, {make_transient(), make_event(10, "slow", "u01.c*", 60, delay),
+                              make_event(pause_ms, "pause", "u01.c1", 3)});
+      EXPECT_LE(get_max_state_difference(run), 0.002);
+      EXPECT_THAT(run.get_final_setpoints(), Each(1.0));
+    }
+  }
+}
+
+TEST(Standstill, TimelyControllerReplacesUnheardPeers) {
+  for (const std::string& fault : {make_event(10, "slow", "u01.c[234]", 60, "delay_us = 4000"),
+                                   make_event(10, "isolate", "u01.c[234]", 60, "direction = 'out'")}) {
+    const UnitRun run(100, {make_transient(), fault, make_event(8, "pause", "u01.c1", 5)});
+    EXPECT_LE(get_max_state_difference(run), 0.002);
+    EXPECT_FALSE(run.read_rows<Firing>("u01.b1", {from_ms(23)}).front().row.is_held());
+    EXPECT_THAT(run.get_final_setpoints(), Each(1.0));
+  }
+}
+
 TEST(Standstill, UnitResumesFromMemoryAfterAnOutage) {
   const std::vector<EventList> outages{
       {make_event(30, "switch_reboot", "*.room", 20)},
@@ -141,6 +178,18 @@ TEST(ColdStart, UnitEntersServiceWithOneNodeOfEachRoleDown) {
   const UnitRun run(200, {make_event(0, "crash", "u01.?1"), make_request(100, 1.001, "a")}, "start = 'cold'");
   EXPECT_TRUE(run.has_passed());
   EXPECT_THAT(run.get_final_setpoints(), ElementsAre(0, 1.001, 1.001, 1.001));
+}
+
+TEST(ColdStart, TwinStartsWithTheControllersWhenAGridFaultPrecedesTheFirstFiring) {
+  for (int fault_ms = 5; fault_ms < 14; ++fault_ms) {
+    // Two valid commands make the bridges wait for a third.
+    const UnitRun run(
+        900,
+        {make_event(0, "crash", "u01.c1", 5), make_event(0, "wrong_output", "u01.c2", 9, "value_pu = -1"),
+         fmt::format("at_ms = {}.5, type = 'grid_fault', duration_ms = 22, reactance_pu = 0.1", fault_ms)},
+        "start = 'cold'");
+    EXPECT_LE(run.get_metrics().max_twin_deviation_pct.value, 0.05);
+  }
 }
 
 struct OperatingCase {

@@ -37,9 +37,7 @@ void BridgeNode::step(const StepInput& input, std::span<const StorageCompletion>
   Firing& firing = output.firing.emplace(voter_.select_firing(commands));
   if (firing.has_command()) firing.trim = current_sharing_.update_trim(input.bridge_reading, firing.command);
 
-  if (get_witness_index(input.cycle, bridge_count_) == bridge_index_) {
-    Writer<Witness>(core_.get_participant()).write(voter_.make_witness());
-  }
+  if (get_witness_index(input.cycle, bridge_count_) == bridge_index_) publish_witness();
   update_alarms(firing, commands);
   if (core_.is_status_due()) {
     core_.set_status_detail(get_bytes(BridgeStatus{static_cast<float>(firing.command), firing.trim,
@@ -47,6 +45,18 @@ void BridgeNode::step(const StepInput& input, std::span<const StorageCompletion>
                                                    firing.hold_reason, firing.heard_mask}));
   }
   core_.end_step(output);
+}
+
+void BridgeNode::publish_witness() {
+  Participant& participant = core_.get_participant();
+  for (const AcceptedFrame& frame : participant.get_accepted_frames(kProbeTopic)) {
+    const ByteView payload = participant.get_payload(frame);
+    if (frame.topic != kProbeTopic || payload.size() != sizeof(FrameHeader)) continue;
+    const HeaderView header(payload);
+    const auto controller_index = static_cast<std::size_t>(header.get_source() - first_controller_);
+    if (controller_index < kControllersPerUnit) voter_.add_probe(controller_index, header.get_cycle());
+  }
+  Writer<Witness>(participant).write(voter_.make_witness());
 }
 
 void BridgeNode::update_alarms(const Firing& firing, const CommandSet& commands) {

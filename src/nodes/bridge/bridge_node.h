@@ -16,6 +16,7 @@ class BridgeNode final : public Node {
  private:
   BridgeNode(const BootContext& context, const Layout& layout, UnitId unit);
 
+  void publish_witness();
   void update_alarms(const Firing& firing, const CommandSet& commands);
 
   NodeId node_;

@@ -20,7 +20,7 @@ void CommandVoter::begin_cycle(Cycle cycle) {
   firing_.cycle = cycle + 1;
   firing_.hold_reason = HoldReason::kNoCommand;
   firing_.heard_mask = 0;
-  timely_mask_ = 0;
+  timely_mask_ = probe_mask_ = 0;
 }
 
 void CommandVoter::add_command(std::size_t controller_index, Cycle command_cycle, const Command& command,
@@ -38,6 +38,11 @@ void CommandVoter::add_command(std::size_t controller_index, Cycle command_cycle
   if ((firing_.heard_mask & controller_bit) != 0 && set.commands[controller_index].cycle > command_cycle) return;
   set.commands[controller_index] = candidate;
   firing_.heard_mask |= controller_bit;
+}
+
+void CommandVoter::add_probe(std::size_t controller_index, Cycle probe_cycle) {
+  const Cycle age_cycles = limits_.firing_cycle - probe_cycle;
+  if (age_cycles >= 1 && age_cycles <= kMaxSampleAgeCycles) probe_mask_ |= 1U << controller_index;
 }
 
 const Firing& CommandVoter::select_firing(const CommandSet& set) {
@@ -62,7 +67,7 @@ const Firing& CommandVoter::select_firing(const CommandSet& set) {
 }
 
 Witness CommandVoter::make_witness() const {
-  Witness witness{.target = target_, .heard_mask = timely_mask_};
+  Witness witness{.target = target_, .heard_mask = timely_mask_, .probe_mask = probe_mask_};
   if (target_cycle_ != kNoCycle) {
     witness.validity = is_target_current() ? WitnessValidity::kCurrent : WitnessValidity::kExpired;
   }

@@ -30,6 +30,7 @@ class CommandVoter {
   /// `cycle` ends at the firing instant.
   void begin_cycle(Cycle cycle);
   void add_command(std::size_t controller_index, Cycle command_cycle, const Command& command, CommandSet& set);
+  void add_probe(std::size_t controller_index, Cycle probe_cycle);
   /// The result's trim is 0.
   const Firing& select_firing(const CommandSet& set);
 
@@ -49,6 +50,7 @@ class CommandVoter {
   std::int64_t discovery_cycle_count_ = 0;
   int out_of_order_cycle_count_ = 0;
   std::uint8_t timely_mask_ = 0;
+  std::uint8_t probe_mask_ = 0;
 
   KeyedSetpoint target_;
   /// The last firing cycle for which a command carried target_.

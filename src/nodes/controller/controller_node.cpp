@@ -45,7 +45,8 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
   const std::optional<Witness> witness = read_witness(input.cycle - 1);
   ReplicaInput replica_input{.cycle = input.cycle,
                              .measurement = selected ? &selected->measurement : nullptr,
-                             .witness = witness ? &*witness : nullptr};
+                             .witness = witness ? &*witness : nullptr,
+                             .own_mask = static_cast<std::uint8_t>(1U << controller_index_)};
   const ReceivedStates peer_states = read_peer_states(input.cycle);
   replica_input.was_paused = peer_states.has_backlog;
   std::uint8_t peer_mask = classify_peers(peer_states, replica_input);
@@ -59,6 +60,8 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
   if (state.is_driving()) {
     Writer<Command>(core_.get_participant()).write({selected->oldest_sample_cycle, state.command, state.target});
     if (was_driving) peer_mask |= 1U << controller_index_;
+  } else if (replica_.is_probing()) {
+    core_.get_participant().write(kProbeTopic, {}, {}, {});
   }
   replica_.set_table_digest(store_.get_table().get_digest());
   Writer<PeerState>(core_.get_participant()).write(state);
@@ -122,6 +125,7 @@ std::uint8_t ControllerNode::classify_peers(const ReceivedStates& received, Repl
       server_.compare_table_digest(index, peer.table_digest);
     } else {
       input.joining_peers.push_back(&peer);
+      input.joining_mask |= 1U << index;
     }
   }
   return driving_mask;

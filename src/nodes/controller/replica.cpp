@@ -4,6 +4,7 @@
 #include <cmath>
 #include <functional>
 #include <numeric>
+#include <utility>
 
 #include "control/selection.h"
 
@@ -57,14 +58,7 @@ void Replica::begin_cycle(const ReplicaInput& input) {
   cycle_ = input.cycle;
   is_unit_blank_ = false;
 
-  const bool has_contact = !input.driving_peers.empty() || input.witness != nullptr;
-  silent_cycle_count_ = has_contact || !state_.is_driving() ? 0 : silent_cycle_count_ + 1;
-  if (state_.is_driving()) count_unshared_cycles(input);
-  // A write that only an unheard controller has would surface whenever it is heard again. Rejoining drops it.
-  if (state_.is_driving() && (silent_cycle_count_ >= kSilenceLimitCycles ||
-                              unshared_cycle_count_ > kSetpointLifespanCycles || input.measurement == nullptr)) {
-    stop_driving();
-  }
+  if (state_.is_driving() && (input.measurement == nullptr || detect_isolation(input))) stop_driving();
 
   if (state_.is_driving()) {
     update_fence(input.witness);
@@ -111,11 +105,23 @@ std::optional<RegulatorOutput> Replica::regulate(const ReplicaInput& input) {
 
 void Replica::stop_driving() {
   state_.state = ControllerState::kJoining;
-  unshared_cycle_count_ = 0;
+  silent_cycle_count_ = unheard_cycle_count_ = unshared_cycle_count_ = 0;
   fence_ = {};
   previous_measurement_.reset();
   standstill_ = {};
   shadow_.reset();
+}
+
+bool Replica::detect_isolation(const ReplicaInput& input) {
+  const bool has_peer = !input.driving_peers.empty();
+  const bool has_witness = input.witness != nullptr;
+  silent_cycle_count_ = has_peer || has_witness ? 0 : silent_cycle_count_ + 1;
+  // The same witnesses let a joiner start with its own state, so an unheard controller must have stopped by then.
+  unheard_cycle_count_ = has_peer || (has_witness && input.witness->heard_mask != 0) ? 0 : unheard_cycle_count_ + 1;
+  // A write that only an unheard controller has would surface whenever it is heard again. Rejoining drops it.
+  count_unshared_cycles(input);
+  return silent_cycle_count_ >= kSilenceLimitCycles || unheard_cycle_count_ >= listening_cycles_ ||
+         unshared_cycle_count_ > kSetpointLifespanCycles;
 }
 
 void Replica::count_unshared_cycles(const ReplicaInput& input) {
@@ -194,6 +200,11 @@ void Replica::update_standstill(const ReplicaInput& input) {
     return;
   }
   if (standstill_.first_witness_cycle == kNoCycle) standstill_.first_witness_cycle = cycle_;
+  if (const std::uint8_t probe_mask = input.witness->probe_mask; probe_mask != 0) {
+    // A peer whose probes have ended may have started, with commands that are late or lost.
+    const unsigned ended_mask = std::exchange(standstill_.probe_mask, probe_mask) & ~probe_mask;
+    if ((ended_mask & ~(input.joining_mask | input.own_mask)) != 0) standstill_.first_witness_cycle = cycle_;
+  }
   if (input.witness->validity == WitnessValidity::kNone) return;
   if (cycle_ - standstill_.last_informed_cycle > fence_length_) standstill_.first_informed_cycle = cycle_;
   standstill_.last_informed_cycle = cycle_;
@@ -206,6 +217,8 @@ bool Replica::has_listened_since(Cycle first_cycle) const {
 
 bool Replica::can_start(const ReplicaInput& input) const {
   if (input.measurement == nullptr) return false;
+  // A controller whose commands arrive late or never would drive without preventing another start.
+  if (input.witness == nullptr || (input.witness->probe_mask & input.own_mask) == 0) return false;
   const StateList present = list_states(input.joining_peers, &state_);
   const bool are_all_present = present.size() == kControllersPerUnit;
   const bool has_memory = state_.origin == SetpointOrigin::kMemory;
@@ -216,7 +229,7 @@ bool Replica::can_start(const ReplicaInput& input) const {
   if (are_all_present && has_memory && memory_count >= 2) return true;
 
   // Otherwise only the bridges can tell that no unreachable controller drives.
-  if (input.witness == nullptr || !has_listened_since(standstill_.first_witness_cycle)) return false;
+  if (!has_listened_since(standstill_.first_witness_cycle)) return false;
 
   const bool is_confirmed_by_witnesses =
       has_memory && standstill_.last_informed_cycle == cycle_ && has_listened_since(standstill_.first_informed_cycle);

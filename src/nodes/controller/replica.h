@@ -18,13 +18,16 @@ struct ReplicaInput {
   const Witness* witness = nullptr;
   /// Driving peers whose newest state is one cycle older still.
   PeerStates late_peers;
+  /// This controller's bit in the witness's masks, and the bits of joining_peers.
+  std::uint8_t own_mask = 0;
+  std::uint8_t joining_mask = 0;
   /// The received frames show a pause, although a clock step may have left no gap in `cycle`.
   bool was_paused = false;
 };
 
 /// One controller's copy of the unit's regulator state and setpoint, and its decision whether to drive.
 /// In each step call begin_cycle(), then adopt_target() for any write of a gateway, then regulate().
-/// spec/peers.pml models these rules.
+/// The models in spec/ check these rules.
 class Replica {
  public:
   static constexpr int kShadowMatchCycles = 3;
@@ -39,6 +42,8 @@ class Replica {
   void preview_setpoint(const Setpoint& setpoint);
   /// Returns whether all four controllers are present and neither they nor the witnesses have a setpoint.
   [[nodiscard]] bool is_unit_blank() const { return is_unit_blank_; }
+  /// Returns whether the controller must send a probe in this cycle.
+  [[nodiscard]] bool is_probing() const { return !state_.is_driving() && !shadow_; }
   /// Gives a blank unit the setpoint to start with.
   void initialise_target(const KeyedSetpoint& target);
   /// Advances the regulator, in shadow while joining. Returns nullopt if it has no measurement or no peer to follow.
@@ -62,7 +67,10 @@ class Replica {
 
   /// What the witnesses have shown since the last sign of a driving controller.
   struct Standstill {
+    /// The first witness after which no unreachable controller can have started.
     Cycle first_witness_cycle = kNoCycle;
+    /// Of the latest witness that had a probe.
+    std::uint8_t probe_mask = 0;
     /// The bounds of the latest run of witnesses with a setpoint that has no gap as long as a fence.
     Cycle first_informed_cycle = kNoCycle;
     Cycle last_informed_cycle = kNoCycle;
@@ -77,6 +85,8 @@ class Replica {
   };
 
   void stop_driving();
+  /// Updates the counters of a driving replica, and returns whether one has reached its limit.
+  [[nodiscard]] bool detect_isolation(const ReplicaInput& input);
   void count_unshared_cycles(const ReplicaInput& input);
   void merge_peers(const ReplicaInput& input);
   void update_fence(const Witness* witness);
@@ -91,7 +101,10 @@ class Replica {
   int fence_length_;
   /// Any run of witnesses of this length overlaps every fence.
   int listening_cycles_;
+  /// Consecutive cycles with neither a driving peer's state nor a witness.
   int silent_cycle_count_ = 0;
+  /// Consecutive cycles with neither a driving peer's state nor a witness of a timely command.
+  int unheard_cycle_count_ = 0;
   /// The cycles in which peers or witnesses showed only lower versions, since one last showed this version.
   int unshared_cycle_count_ = 0;
   bool is_unit_blank_ = false;

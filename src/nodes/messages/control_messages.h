@@ -20,6 +20,10 @@ struct Command {
   KeyedSetpoint target;
 };
 
+/// What a joining controller that hears no driving peer sends instead of a command: a frame with no body, from whose
+/// witness it learns whether its commands would arrive in time.
+inline constexpr Topic kProbeTopic = Command::kTopic;
+
 enum class SetpointOrigin : std::uint8_t {
   kNone,    ///< The controller booted without a valid store.
   kStore,   ///< It booted with a store, which may be old.
@@ -60,7 +64,9 @@ struct Witness {
   WitnessValidity validity = WitnessValidity::kNone;
   /// Bit k: a timely command of controller k arrived in this cycle.
   std::uint8_t heard_mask = 0;
-  std::array<std::uint8_t, 6> padding{};
+  /// Bit k: a probe of controller k arrived in this cycle, as timely as a command must be.
+  std::uint8_t probe_mask = 0;
+  std::array<std::uint8_t, 5> padding{};
 };
 
 }  // namespace peerex

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "pubsub/wire.h"
+
 namespace peerex {
 
 void StepEvidence::collect_rows(const StepInput& input, const StepOutput& output, std::span<const Topic> flow_topics) {
@@ -11,7 +13,8 @@ void StepEvidence::collect_rows(const StepInput& input, const StepOutput& output
   notifications.assign(output.notifications.begin(), output.notifications.end());
   if (controller) {
     controller->command_published = std::ranges::any_of(output.frames.get_envelopes(), [&](const FrameEnvelope& frame) {
-      return flow_topics[frame.flow] == Topic::kCommand;
+      // A frame with no body is a probe.
+      return flow_topics[frame.flow] == Topic::kCommand && frame.size > sizeof(FrameHeader);
     });
   }
   waveform.reset();

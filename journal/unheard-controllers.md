@@ -1,0 +1,37 @@
+# A controller that nobody hears
+
+## Problem
+
+The independent check's seed 1115 breached `rejoin.state_mismatch`. All four controllers' outputs were 4 ms late. c1 lost
+its samples for 5 cycles and stopped. The witnesses showed no timely command, so after 6 cycles it started from its own
+state, with the command −0.059, while its three peers were publishing +0.037. No bridge applied either, but had the delay
+ended then, the bridges would have voted among different states.
+
+The start rule assumed that witnesses of no command prove that nobody drives. They did not: any witness counted as contact,
+so a controller kept driving for ever on witnesses which said that it was not heard.
+
+## Options
+
+Only the last was built. The others failed on paper.
+
+| Option | Fault |
+|---|---|
+| Late frames of a driving peer prevent a start | Three useless peers keep a healthy controller from regulating. And for the first 50 ms of a 50 ms delay no frame arrives. |
+| Follow a peer of any lateness, by replaying stored samples | The same gap at the onset, and a buffer as long as the longest delay. |
+| An unheard controller stops | It then sees a standstill and starts again. Unheard controllers take turns, each with its own state. |
+| It stops, and a start needs a probe on a new topic | A control topic raises the delay bound. A lower class is read before the latch, so it says little about a command's timeliness. |
+| It stops, and a start needs a probe on the command flow | Chosen. |
+
+## Rules
+
+1. A driving controller stops after a standstill's length with neither a driving peer's state nor a witness of a command.
+   The limit is not the 3 cycles of silence, which would stop a sole survivor that three adjacent bridges do not hear.
+2. A joiner that hears no driving peer sends an empty frame on its command flow, and starts only on a witness of it. The probe
+   uses the command's own shaper, policer and path, so it needs no bandwidth and adds no cycle to a start.
+3. A delay can begin between a peer's last probe and its first command. So the standstill begins again when a peer's probes end.
+
+## What remains
+
+Two controllers that hear each other keep driving when both are cut off from every other controller and bridge; that is a
+partition, and no message could tell the other side. A joiner that loses the only witness of a peer's probe can start
+within 6 cycles after that peer.
