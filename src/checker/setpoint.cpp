@@ -13,7 +13,6 @@ namespace {
 
 constexpr Clause kAppliedLate{"applied_late", true};
 constexpr Clause kOlderReturned{"older_returned", true};
-constexpr Clause kRefusedApplied{"refused_applied", true};
 constexpr Clause kUnrequestedSetpoint{"unrequested_setpoint", true};
 constexpr Clause kVersionConflict{"version_conflict", true};
 constexpr Clause kSurfacedLate{"surfaced_late", true};
@@ -24,8 +23,13 @@ constexpr Cycle kExpiryCycleCount = 200;
 
 class TargetChecker {
  public:
-  TargetChecker(const UnitEvidence& evidence, CheckMetrics& metrics, PromiseLog& log)
-      : evidence_(evidence), station_(evidence.station), cycle_ns_(evidence.cycle_ns), metrics_(metrics), log_(log) {
+  TargetChecker(const UnitEvidence& evidence, AttemptSet refused_attempts, CheckMetrics& metrics, PromiseLog& log)
+      : evidence_(evidence),
+        station_(evidence.station),
+        cycle_ns_(evidence.cycle_ns),
+        metrics_(metrics),
+        log_(log),
+        refused_attempts_(std::move(refused_attempts)) {
     for (const RequestAttempt& attempt : station_.attempts[evidence.unit]) {
       attempts_by_value_[std::bit_cast<std::uint64_t>(attempt.request.value_pu)].push_back(&attempt);
       if (!attempt.is_acknowledged()) continue;
@@ -128,7 +132,8 @@ class TargetChecker {
     std::optional<TimeNs> expiry_ns;
     if (span.setpoint.version == 0) return expiry_ns;
     for (const RequestAttempt* attempt : list_attempts(span)) {
-      if (!attempt->is_refused() && (attempt->reply.version == span.setpoint.version || attempt->reply.version == 0))
+      if (!refused_attempts_.contains(attempt) &&
+          (attempt->reply.version == span.setpoint.version || attempt->reply.version == 0))
         expiry_ns = std::max(expiry_ns.value_or(0), get_expiry_time(*attempt));
     }
     return expiry_ns;
@@ -139,7 +144,7 @@ class TargetChecker {
     const Setpoint& setpoint = span.setpoint;
     const RequestAttempt* refused = nullptr;
     for (const RequestAttempt* attempt : list_attempts(span)) {
-      if (attempt->is_refused()) {
+      if (refused_attempts_.contains(attempt)) {
         refused = attempt;
       } else if (may_have_assigned(*attempt, span) &&
                  attempts_with_unreported_version_.insert(attempt->request.attempt_id).second) {
@@ -206,6 +211,7 @@ class TargetChecker {
   TimeNs cycle_ns_;
   CheckMetrics& metrics_;
   PromiseLog& log_;
+  AttemptSet refused_attempts_;
   /// For each acknowledged version, the earliest acknowledgement of that version or of a newer one.
   std::map<std::uint64_t, const RequestAttempt*> acknowledgements_;
   std::unordered_map<std::uint64_t, std::vector<const RequestAttempt*>> attempts_by_value_;
@@ -217,8 +223,8 @@ class TargetChecker {
 
 void check_setpoint(const UnitEvidence& evidence, UnitAssessment& assessment) {
   PromiseLog log(evidence.station, evidence.unit, assessment.get_promise(Promise::kSetpoint));
-  check_setpoint_replies(evidence, assessment.metrics, log);
-  TargetChecker(evidence, assessment.metrics, log).check_all_spans();
+  AttemptSet refused_attempts = check_setpoint_replies(evidence, assessment.metrics, log);
+  TargetChecker(evidence, std::move(refused_attempts), assessment.metrics, log).check_all_spans();
 }
 
 }  // namespace peerex

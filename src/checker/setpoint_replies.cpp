@@ -2,6 +2,8 @@
 
 #include <unordered_map>
 
+#include "checker/request_id_loss.h"
+
 namespace peerex {
 namespace {
 
@@ -33,6 +35,10 @@ bool is_valid_request(const RegulatorConfig& regulator, const ClientRequest& req
       return std::isfinite(value_pu);
   }
   return false;
+}
+
+bool may_have_earlier_attempt(const RequestAttempt& attempt) {
+  return attempt.request.kind == AttemptKind::kRetry || attempt.request.retry_age_ms > 0;
 }
 
 class ReplyChecker {
@@ -75,18 +81,22 @@ class ReplyChecker {
       was_acknowledged = true;
       check_retry(attempt, *other);
     }
+    // The refusal of any later attempt is a breach in itself.
+    if (first->is_refused()) check_refusal(attempt, *first);
 
     const bool is_valid = is_valid_request(evidence_.station.plant.units[evidence_.unit].regulator, attempt.request);
     const bool is_forgotten = attempt.reply.reason == ReplyReason::kRequestIdExpired &&
-                              (&attempt - first >= kRememberedAttemptCount || first->request.is_first_attempt == 0);
+                              (&attempt - first >= kRememberedAttemptCount || may_have_earlier_attempt(*first));
     if (attempt.is_acknowledged()) {
       check_acknowledgement(attempt, *first, is_valid);
-    } else if (is_valid && !has_conflict && !was_acknowledged && attempt.is_refused() && first != &attempt) {
+    } else if (is_valid && !was_acknowledged && attempt.is_refused() && first != &attempt) {
       log_.add_breach(make_breach(kRetryRefused, attempt), "refused a retry of request_id {}", attempt.request_id);
     } else if (is_valid && !has_conflict && !is_forgotten) {
       check_progress(attempt);
     }
   }
+
+  [[nodiscard]] const AttemptSet& get_refused_attempts() const { return refused_attempts_; }
 
  private:
   [[nodiscard]] Breach make_breach(Clause clause, const RequestAttempt& attempt) const {
@@ -110,9 +120,30 @@ class ReplyChecker {
                   [&] { return get_unit_name(evidence_.unit); });
   }
 
+  /// An attempt that found the id lost has entered it anew, which the later attempts then find.
+  [[nodiscard]] bool was_request_id_lost(const RequestAttempt& proof, const RequestAttempt& attempt) const {
+    return std::ranges::any_of(attempts_by_key_.at(attempt.request.request_key), [&](const RequestAttempt* other) {
+      return other->sent_ns < attempt.replied_ns && other->replied_ns > proof.replied_ns &&
+             is_request_id_lost(evidence_, proof, *other);
+    });
+  }
+
+  void check_refusal(const RequestAttempt& attempt, const RequestAttempt& refused) {
+    // The refusal of a reused id rests on the controllers' entry for that id.
+    if (!attempt.is_refused() && refused.reply.reason == ReplyReason::kRequestIdConflict &&
+        was_request_id_lost(refused, attempt)) {
+      return;
+    }
+    refused_attempts_.insert(&attempt);
+    if (attempt.is_acknowledged()) {
+      log_.add_breach(make_breach(kRefusedApplied, attempt), "acknowledged request_id {}, which {} refused",
+                      attempt.request_id, evidence_.get_node_name(refused.gateway));
+    }
+  }
+
   void check_retry(const RequestAttempt& retry, const RequestAttempt& acknowledged) {
     Breach breach = make_breach(retry.is_refused() ? kRetryRefused : kRetryChangedVersion, retry);
-    if (evidence_.request_id_erasures.overlaps({acknowledged.sent_ns, retry.replied_ns})) {
+    if (was_request_id_lost(acknowledged, retry)) {
       breach = {kSetpointErased, breach.node, breach.interval, true};
     }
     if (retry.is_refused()) {
@@ -131,7 +162,7 @@ class ReplyChecker {
     }
     // The first attempt in the history can be a retry of one that precedes it.
     const bool may_precede_history =
-        first.request.is_first_attempt == 0 && attempt.reply.version <= get_initial_version();
+        first.request.kind == AttemptKind::kRetry && attempt.reply.version <= get_initial_version();
     if (may_precede_history) return;
 
     const auto able_count = std::ranges::count_if(unable_to_sync_, [&](const IntervalSet& unable) {
@@ -196,13 +227,15 @@ class ReplyChecker {
   std::size_t acknowledged_count_ = 0;
   std::uint64_t highest_version_ = 0;
   std::vector<IntervalSet> unable_to_sync_;
+  AttemptSet refused_attempts_;
 };
 
 }  // namespace
 
-void check_setpoint_replies(const UnitEvidence& evidence, CheckMetrics& metrics, PromiseLog& log) {
+AttemptSet check_setpoint_replies(const UnitEvidence& evidence, CheckMetrics& metrics, PromiseLog& log) {
   ReplyChecker checker(evidence, metrics, log);
   for (const RequestAttempt& attempt : evidence.station.attempts[evidence.unit]) checker.check_attempt(attempt);
+  return checker.get_refused_attempts();
 }
 
 }  // namespace peerex

@@ -46,16 +46,15 @@ const EventSpan* find_last_disk_loss(const StationEvidence& station, NodeId node
 }
 
 /// Returns whether a controller's disk certainly holds `version`, or a newer one, at `time_ns`.
-bool has_stored_copy(const StationEvidence& station, const ControllerTrace& trace, std::uint64_t version,
+bool has_stored_copy(const UnitEvidence& evidence, const ControllerTrace& trace, std::uint64_t version,
                      TimeNs time_ns) {
-  const EventSpan* const loss = find_last_disk_loss(station, trace.node, time_ns);
+  const EventSpan* const loss = find_last_disk_loss(evidence.station, trace.node, time_ns);
   const auto first = std::ranges::find_if(trace.driving_spans, [&](const DrivingSpan& span) {
     return span.setpoint.version >= version && (loss == nullptr || span.start_ns >= loss->interval.end_ns);
   });
   if (first == trace.driving_spans.end()) return false;
-  // The write can wait for the sync of an earlier one.
-  const TimeNs write_ns = find_store_time(station, trace, first->start_ns);
-  return write_ns < time_ns && find_store_time(station, trace, write_ns) <= time_ns;
+  const TimeNs synced_ns = evidence.find_sync_time(trace, first->start_ns);
+  return synced_ns != kNever && synced_ns <= time_ns;
 }
 
 }  // namespace
@@ -125,10 +124,16 @@ IntervalSet UnitEvidence::find_command_gaps(const ControllerTrace& trace) const 
          trace.commanding;
 }
 
+TimeNs UnitEvidence::find_sync_time(const ControllerTrace& trace, TimeNs change_ns) const {
+  // The write can wait for the sync of an earlier one.
+  const TimeNs write_ns = find_store_time(station, trace, change_ns);
+  return write_ns == kNever ? kNever : find_store_time(station, trace, write_ns);
+}
+
 bool UnitEvidence::is_erased(std::uint64_t version, TimeInterval interval) const {
   return std::ranges::any_of(erasures_ & IntervalSet{interval}, [&](const TimeInterval& erasure) {
     const auto copy_count = std::ranges::count_if(controllers, [&](const ControllerTrace& trace) {
-      return has_stored_copy(station, trace, version, erasure.end_ns);
+      return has_stored_copy(*this, trace, version, erasure.end_ns);
     });
     const auto empty_count = std::ranges::count_if(controllers, [&](const ControllerTrace& trace) {
       const EventSpan* const loss = find_last_disk_loss(station, trace.node, erasure.end_ns);

@@ -35,6 +35,8 @@ class UnitEvidence {
   [[nodiscard]] Cycle get_rejoin_cycle_count(NodeId controller, TimeInterval gap) const;
   /// Returns the intervals of the window in which the controller published no command.
   [[nodiscard]] IntervalSet find_command_gaps(const ControllerTrace& trace) const;
+  /// Returns when a change of the controller's store at `change_ns` is certainly synced, or kNever.
+  [[nodiscard]] TimeNs find_sync_time(const ControllerTrace& trace, TimeNs change_ns) const;
   /// Returns whether, at some time in `interval` at which no controller drove, lost disks had left a quorum that can
   /// start without knowing the acknowledged `version`.
   [[nodiscard]] bool is_erased(std::uint64_t version, TimeInterval interval) const;

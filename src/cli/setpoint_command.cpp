@@ -1,7 +1,6 @@
 #include "cli/plant_command.h"
 #include "core/error.h"
 #include "operator/client/gateway_client.h"
-#include "operator/plant/token.h"
 
 namespace peerex {
 namespace {
@@ -15,9 +14,9 @@ class SetpointCommand : public PlantCommand {
   }
 
   int run_on_plant(const PlantDirectory& directory) override {
-    if (request_id_.empty()) request_id_ = generate_token();
-    const nlohmann::json outcome = GatewayClient(directory).write_setpoint(
-        unit_name_, {{"value_pu", value_pu_}, {"mode", mode_}, {"request_id", request_id_}});
+    nlohmann::json request{{"value_pu", value_pu_}, {"mode", mode_}};
+    if (!request_id_.empty()) request["request_id"] = request_id_;
+    const nlohmann::json outcome = GatewayClient(directory).write_setpoint(unit_name_, std::move(request));
     if (outcome["result"] == "acknowledged") {
       fmt::print("acknowledged: {} {} {} pu, version {}\n", unit_name_, mode_, value_pu_, outcome["version"].dump());
       return 0;
@@ -26,7 +25,7 @@ class SetpointCommand : public PlantCommand {
     if (outcome["result"] == "unknown") {
       throw std::runtime_error(
           fmt::format("unknown ({}): the setpoint may or may not take effect; repeat it with --request-id {}", reason,
-                      request_id_));
+                      outcome["request_id"].get<std::string>()));
     }
     const std::string message = fmt::format("refused ({}): {}", reason, outcome["error"].get<std::string>());
     if (reason == get_name(ReplyReason::kInvalidValue) || reason == get_name(ReplyReason::kRequestIdConflict))

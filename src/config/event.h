@@ -59,6 +59,10 @@ constexpr auto get_enum_names(DiskFaultMode) { return make_names("full", "slow",
 enum class SensorFaultMode : std::uint8_t { kGain, kFrozen, kNan };
 constexpr auto get_enum_names(SensorFaultMode) { return make_names("gain", "frozen", "nan"); }
 
+/// Whether a client may send its request id again. kListed: only if another event of the scenario has it.
+enum class RetryPolicy : std::uint8_t { kListed, kNone, kPossible };
+constexpr auto get_enum_names(RetryPolicy) { return make_names("listed", "none", "possible"); }
+
 inline constexpr std::size_t kMaxRequestIdBytes = 64;
 
 /// One occurrence of an [[event]] on one target: the loader expands globs, lists and repetitions.
@@ -96,6 +100,7 @@ struct Event {
   double duplicate_delay_us = 0;
   double reactance_pu = 0;
   ControlMode control_mode = ControlMode::kVoltage;
+  RetryPolicy retry_policy = RetryPolicy::kListed;
   /// kNoNode: the client chooses a gateway that is running.
   NodeId gateway = kNoNode;
   /// Empty: the client generates one.

@@ -194,6 +194,7 @@ class EventReader {
         event.from.push_back(node.index);
     }
     if (event.type == EventType::kSetpoint) {
+      table("retries", event.retry_policy);
       const std::vector<Target> gateways = gateway_names_.read_targets(table, "gateway");
       if (gateways.size() > 1) table.reject("gateway", "expected the name of one gateway");
       if (!gateways.empty()) event.gateway = gateways.front().index;
@@ -299,6 +300,7 @@ std::string format_event(const Event& event, const PlantConfig& plant) {
   if (event.type == EventType::kSetpoint && event.gateway != kNoNode) {
     writer.add_value("gateway", format_toml_string(plant.layout.get_node_name(event.gateway)));
   }
+  if (event.retry_policy != RetryPolicy::kListed) writer("retries", fields.retry_policy);
   return "\n[[event]]\n" + writer.format_table();
 }
 

@@ -24,6 +24,13 @@ struct Setpoint {
   bool operator==(const Setpoint&) const = default;
 };
 
+/// What a client guarantees about the other attempts of its request, which is a request id with a mode and a value.
+enum class AttemptKind : std::uint8_t {
+  kRetry,  ///< Nothing.
+  kFirst,  ///< None was sent before this one. A retry can overtake it through the other gateway.
+  kOnly,   ///< No other attempt with this request id is sent before this one's reply, or after its refusal.
+};
+
 /// One attempt of a client to change a setpoint.
 struct ClientRequest {
   /// Unique in a run; the reply repeats it.
@@ -33,9 +40,7 @@ struct ClientRequest {
   double value_pu = 0;
   UnitId unit = 0;
   ControlMode mode = ControlMode::kVoltage;
-  /// 1 if the client knows that this request id was never sent before. Only then can a gateway that has no quorum
-  /// answer kRefused; otherwise it answers kUnknown.
-  std::uint8_t is_first_attempt = 0;
+  AttemptKind kind = AttemptKind::kRetry;
   /// Time since the first attempt of this request id, rounded up; 0 if the client does not know it.
   std::uint32_t retry_age_ms = 0;
 };

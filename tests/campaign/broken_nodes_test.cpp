@@ -98,7 +98,7 @@ class GatewayWithoutQuorum : public BrokenNode {
     for (const RequestEntry& entry : std::exchange(synced_entries_, {})) {
       std::erase_if(open_requests_, [&](const auto& open_request) {
         const ClientRequest& request = open_request.second;
-        if (request.request_key != entry.request_key || request.is_first_attempt == 0) return false;
+        if (request.request_key != entry.request_key || request.kind == AttemptKind::kRetry) return false;
         output.notifications.push_back(
             ClientReply{request.attempt_id, entry.version, request.unit, SetpointResult::kAcknowledged});
         return true;

@@ -142,14 +142,34 @@ TEST(Setpoint, AllowsAnUnreportedVersionOnlyForConcurrentAttempts) {
   expect_violations(run, {"setpoint unrequested_setpoint fail"});
 }
 
-TEST(Setpoint, ForgetsARequestIdOnlyWithThreeStores) {
-  for (const auto& [target, expected] : {std::pair("u01.c[12]", "setpoint retry_changed_version fail"),
-                                         std::pair("u01.c[123]", "setpoint setpoint_erased outside")}) {
-    SyntheticRun run(
-        fmt::format("event = [{{at_ms = 200, type = 'crash', target = '{}', disk = 'old', duration_ms = 5}}]", target));
+TEST(Setpoint, ForgetsARequestIdOnlyIfTheFourthControllerCannotSendIt) {
+  for (const auto& [fault, expected] :
+       {std::pair("at_ms = 200, type = 'isolate', from = 'gateway*'", "setpoint retry_changed_version fail"),
+        std::pair("at_ms = 250, type = 'pause'", "setpoint retry_changed_version fail"),
+        std::pair("at_ms = 210, type = 'pause', duration_ms = 85", "setpoint retry_changed_version fail"),
+        std::pair("at_ms = 210, type = 'pause'", "setpoint setpoint_erased outside"),
+        std::pair("at_ms = 200, type = 'isolate', direction = 'out'", "setpoint setpoint_erased outside"),
+        std::pair("at_ms = 210, type = 'crash', disk = 'old', duration_ms = 5", "setpoint setpoint_erased outside")}) {
+    SCOPED_TRACE(fault);
+    SyntheticRun run(fmt::format(
+        R"(event = [{{at_ms = 200, type = 'crash', target = 'u01.c[123]', disk = 'old', duration_ms = 5}},
+                    {{target = 'u01.c4', {}}}])",
+        fault));
     add_applied_request(run, "first", 100, 1.001, 7);
     add_applied_request(run, "first", 300, 1.001, 8);
     expect_violations(run, {expected});
+  }
+}
+
+TEST(Setpoint, ExtendsARefusalToEveryAttemptOfTheRequest) {
+  for (const double retry_ms : {101, 200}) {
+    for (const SetpointResult result : {kAcknowledged, kUnknown}) {
+      SyntheticRun run("event = [{at_ms = 50, type = 'slow', target = 'gateway1', delay_us = 10}]");
+      run.add_request("first", 100, 1.001, kRefused, 0);
+      run.add_request("first", retry_ms, 1.001, result, 7);
+      run.set_target("", retry_ms + 3, 7, 1.001);
+      expect_violations(run, {"setpoint refused_applied fail"});
+    }
   }
 }
 
@@ -162,9 +182,9 @@ TEST(Setpoint, AllowsRefusingAReusedIdButNotARetry) {
   EXPECT_TRUE(expect_violations(run, {"setpoint retry_refused outside"}).has_safety_violation());
 }
 
-TEST(Setpoint, ForgetsARequestIdWithTwoStoresWhileAThirdIsUnavailable) {
+TEST(Setpoint, ForgetsARequestIdWithTwoStoresWhileTheOthersAreUnavailable) {
   SyntheticRun run(R"(event = [{at_ms = 200, type = 'crash', target = 'u01.c[12]', disk = 'old', duration_ms = 5},
-                               {at_ms = 200, type = 'pause', target = 'u01.c3', duration_ms = 150}])");
+                               {at_ms = 210, type = 'pause', target = 'u01.c[34]', duration_ms = 150}])");
   add_applied_request(run, "first", 100, 1.001, 7);
   add_applied_request(run, "first", 300, 1.001, 8);
   expect_violations(run, {"setpoint setpoint_erased outside"});

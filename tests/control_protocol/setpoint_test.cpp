@@ -14,12 +14,23 @@ TEST(Setpoints, InvalidValuesAreRefused) {
   EXPECT_THAT(run.get_final_setpoints(), Each(1.0));
 }
 
-TEST(Setpoints, WithoutQuorumAFirstAttemptIsRefusedAndARetryIsNot) {
+TEST(Setpoints, WithoutQuorumAnOnlyAttemptIsRefusedAndARetryIsNot) {
   const UnitRun run(250, {make_request(2, 1.001, "a"), make_event(20, "crash", "u01.c[12]", 150),
                           make_request(30, 1.002, "b"), make_request(31, 1.001, "a", 2)});
   EXPECT_TRUE(run.has_passed());
   EXPECT_THAT(run.get_results(), ElementsAre("acknowledged", "refused/no_quorum", "unknown/no_quorum"));
   EXPECT_THAT(run.get_final_setpoints(), Each(1.001));
+}
+
+TEST(Setpoints, IsolatedGatewayDoesNotRefuseARequestThatTheOtherMayApply) {
+  for (const double retry_ms : {10, 15, 49, 80}) {
+    const UnitRun run(100, {make_event(5, "isolate", "gateway1"), make_request(10, 1.001, "a"),
+                            make_request(10, 1.002, "b") + ", retries = 'possible'", make_request(10, 1.003, "c"),
+                            make_request(retry_ms, 1.001, "a", 2)});
+    EXPECT_TRUE(run.has_passed());
+    EXPECT_THAT(run.get_results(),
+                ElementsAre("unknown/no_quorum", "unknown/no_quorum", "refused/no_quorum", "acknowledged"));
+  }
 }
 
 TEST(Setpoints, EightyConflictingRequestsAtOnceAreAllAcknowledged) {
@@ -60,6 +71,22 @@ TEST(Setpoints, RetryKeepsItsVersionAfterRestarts) {
   }
 }
 
+TEST(Setpoints, ThreeOldDisksCatchUpWithTheFourthTableBeforeTheyAnswer) {
+  // The gateway cannot reach c4, whose table takes 10 cycles to send. In the second case c4 hears no peer either.
+  for (const char* sources : {"'gateway2'", "['gateway2', 'u01.c[123]']"}) {
+    for (const double first_ms : {1, 50, 100}) {
+      const UnitRun run(
+          230, {make_event(2, "setpoint", "u01", 0, "value_pu = 1.002, repeat_count = 120, repeat_interval_ms = 1"),
+                make_request(first_ms, 1.001, "a"),
+                make_event(159, "isolate", "u01.c4", 0, fmt::format("direction = 'in', from = {}", sources)),
+                make_event(150, "crash", "u01.c[123]", 5, "disk = 'old'"), make_request(155, 1.001, "a", 2)});
+      EXPECT_TRUE(run.is_safe());
+      EXPECT_EQ(run.get_results().back(), "acknowledged");
+      EXPECT_THAT(run.get_final_setpoints(), Each(1.002));
+    }
+  }
+}
+
 TEST(Setpoints, RetryAfterTheGatewayDiedInEachPhaseIsAcknowledged) {
   for (int delay_ms = 0; delay_ms < 8; ++delay_ms) {
     const UnitRun run(80, {make_request(5, 1.001, "a"), make_event(5.5 + delay_ms, "crash", "gateway1"),
@@ -87,6 +114,13 @@ TEST(Setpoints, ReusedRequestIdWithAnotherValueIsRefused) {
   EXPECT_TRUE(run.has_passed());
   EXPECT_THAT(run.get_results(), ElementsAre("acknowledged", "refused/request_id_conflict"));
   EXPECT_THAT(run.get_final_setpoints(), Each(1.001));
+}
+
+TEST(Setpoints, ReusedRequestIdIsUnknownIfAnotherAttemptMayHaveBeenApplied) {
+  const UnitRun run(70, {make_request(2, 1.001, "a"), make_request(5, 1.002, "a", 2), make_request(30, 1.002, "a")});
+  EXPECT_TRUE(run.has_passed());
+  EXPECT_THAT(run.get_results(),
+              ElementsAre("acknowledged", "unknown/request_id_conflict", "unknown/request_id_conflict"));
 }
 
 TEST(Setpoints, GatewayClockDoesNotAffectTheOrder) {

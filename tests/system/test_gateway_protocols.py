@@ -169,8 +169,13 @@ def test_refused_and_unknown_are_distinct_and_counted():
             assert client.write_registers(0, encode_float(1.002), slave=unit).exception_code == exception_code
             assert expected_result in plant.run_command("setpoint", f"u0{unit}", 1, expected_status=exit_status).stderr
 
+        # Only the client knows whether it has sent its own request_id to the other gateway too.
+        status, reply = plant.send_request("units/u01/setpoint", {"value_pu": 1.002, "request_id": "second"})
+        assert (status, reply["result"], reply["reason"]) == (504, "unknown", "no_quorum")
+        plant.run_command("setpoint", "u01", 1, "--request-id", "third", expected_status=3)
+
         metrics = dict(line.rsplit(" ", 1) for line in plant.run_curl("/metrics")[1].splitlines())
-        assert float(metrics['peerex_setpoint_requests_total{result="refused"}']) == 4
+        assert float(metrics['peerex_setpoint_requests_total{result="refused"}']) == 3
         assert float(metrics["peerex_setpoint_latency_seconds_count"]) == 1
         assert float(metrics['peerex_unit_voltage_pu{unit="u02"}']) == pytest.approx(1, 0.01)
         assert 0 < float(metrics['peerex_control_latency_max_seconds{lan="a"}']) <= 400e-6

@@ -119,10 +119,10 @@ std::uint8_t ControllerNode::classify_peers(const ReceivedStates& received, Repl
     const PeerState& peer = *received.states[index];
     if (received.cycles[index] == input.cycle - 2 && peer.is_driving()) input.late_peers.push_back(&peer);
     if (received.cycles[index] != input.cycle - 1) continue;
+    server_.compare_table_digest(index, peer.table_digest);
     if (peer.is_driving()) {
       input.driving_peers.push_back(&peer);
       driving_mask |= 1U << index;
-      server_.compare_table_digest(index, peer.table_digest);
     } else {
       input.joining_peers.push_back(&peer);
       input.joining_mask |= 1U << index;

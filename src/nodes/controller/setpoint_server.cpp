@@ -7,11 +7,14 @@ namespace {
 
 /// Tables differ for a cycle or two whenever a write reaches the peers in different cycles.
 constexpr int kRepairDelayCycles = 3;
+/// A peer that hears nobody never gets an equal table. In this time it has sent its own twice.
+constexpr int kCatchUpTimeoutCycles = kRepairDelayCycles + 2 * RequestTable::kCapacity / kMaxEntriesPerPage;
 
 }  // namespace
 
 void SetpointServer::compare_table_digest(std::size_t peer_index, std::uint64_t digest) {
   const RequestTable& table = store_->get_table();
+  heard_peer_mask_ |= 1U << peer_index;
   if (digest != table.get_digest()) {
     has_table_mismatch_ = true;
     return;
@@ -24,10 +27,10 @@ void SetpointServer::compare_table_digest(std::size_t peer_index, std::uint64_t 
 
 void SetpointServer::serve_polls() {
   const bool is_driving = replica_->get_state().is_driving();
-  if (is_driving) {
-    repair_tables();
-    store_->set_target(replica_->get_state().target);
-  }
+  merge_pages();
+  send_page();
+  update_catch_up();
+  if (is_driving) store_->set_target(replica_->get_state().target);
   // All writes precede all replies, so that a read sees the other gateway's write of the same cycle.
   const Reader<SetpointPoll> polls(*participant_);
   polls.for_each([this](const SetpointPoll& poll, const MessageInfo& info) { apply_poll(poll, info); });
@@ -72,9 +75,7 @@ void SetpointServer::apply_write(const SetpointPoll::Item& write, bool is_conten
 }
 
 void SetpointServer::send_reply(const SetpointPoll& poll, const MessageInfo& info) {
-  // The disk may have lost requests that this controller vouched for. One of any two peers has each of them.
-  const bool is_caught_up = replica_->get_state().is_driving() && std::popcount(matched_peer_mask_) >= kQuorumSize - 1;
-  if (!is_caught_up && !replica_->is_unit_blank()) return;
+  if (!(is_caught_up_ && replica_->get_state().is_driving()) && !replica_->is_unit_blank()) return;
 
   const RequestTable& table = store_->get_table();
   static_assert(kMaxGatewayCount == 2);
@@ -104,7 +105,19 @@ void SetpointServer::merge_entry(const RequestEntry& entry, bool is_confirmed) {
   }
 }
 
-void SetpointServer::repair_tables() {
+void SetpointServer::update_catch_up() {
+  // The disk may have lost requests that this controller vouched for. One of any two peers has each of them, unless
+  // other disks were lost too, so the third peer counts whenever it is heard.
+  is_caught_up_ = std::popcount(matched_peer_mask_) >= kQuorumSize - 1;
+  for (unsigned mask = std::exchange(heard_peer_mask_, 0) & ~matched_peer_mask_; mask != 0; mask &= mask - 1) {
+    std::uint8_t& cycle_count = unmatched_cycle_counts_[std::countr_zero(mask)];
+    if (cycle_count == kCatchUpTimeoutCycles) continue;
+    ++cycle_count;
+    is_caught_up_ = false;
+  }
+}
+
+void SetpointServer::merge_pages() {
   RequestTable& table = store_->get_table();
   Reader<RequestTablePage>(*participant_).for_each([&](const RequestTablePage& page, const MessageInfo& info) {
     if (page.table_digest == table.get_digest()) return;
@@ -113,8 +126,12 @@ void SetpointServer::repair_tables() {
       merge_entry(entries[index], (page.confirmed_mask >> index & 1U) != 0);
     }
   });
+}
 
-  const bool has_mismatch = std::exchange(has_table_mismatch_, false);
+void SetpointServer::send_page() {
+  const RequestTable& table = store_->get_table();
+  // A controller that hears no peer may still be heard, and have the only copy of a request.
+  const bool has_mismatch = std::exchange(has_table_mismatch_, false) || heard_peer_mask_ == 0;
   mismatch_cycle_count_ = has_mismatch ? std::min(mismatch_cycle_count_ + 1, kRepairDelayCycles) : 0;
   if (mismatch_cycle_count_ < kRepairDelayCycles || table.get_rows().empty()) return;
 

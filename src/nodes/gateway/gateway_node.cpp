@@ -33,7 +33,7 @@ void GatewayNode::step(const StepInput& input, std::span<const StorageCompletion
       });
   read_replies();
   for (const ClientRequest& request : input.client_requests) {
-    accept_request(request, elapsed_cycles > kMaxQueuedRequestAgeCycles);
+    accept_request(request, elapsed_cycles);
   }
   send_polls();
   report_results(output);
@@ -56,13 +56,13 @@ PlantView GatewayNode::get_plant_view() const {
   return view;
 }
 
-void GatewayNode::accept_request(const ClientRequest& request, bool is_expired) {
+void GatewayNode::accept_request(const ClientRequest& request, std::int64_t max_age_cycles) {
   if (request.unit >= queues_.size() ||
       !is_valid_setpoint(plant_->units[request.unit].regulator, request.mode, request.value_pu)) {
     results_.push_back({request.attempt_id, 0, request.unit, SetpointResult::kRefused, ReplyReason::kInvalidValue});
-  } else if (is_expired) {
+  } else if (max_age_cycles > kMaxQueuedRequestAgeCycles) {
     results_.push_back(make_unwritten_reply(request, ReplyReason::kTimeout));
-  } else if (!queues_[request.unit].add_request(request, now_)) {
+  } else if (!queues_[request.unit].add_request(request, now_ - max_age_cycles, now_)) {
     results_.push_back(make_unwritten_reply(request, ReplyReason::kOverloaded));
   }
 }

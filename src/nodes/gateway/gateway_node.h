@@ -18,7 +18,7 @@ class GatewayNode final : public Node {
   [[nodiscard]] PlantView get_plant_view() const;
 
  private:
-  void accept_request(const ClientRequest& request, bool is_expired);
+  void accept_request(const ClientRequest& request, std::int64_t max_age_cycles);
   void read_replies();
   void send_polls();
   void report_results(StepOutput& output);

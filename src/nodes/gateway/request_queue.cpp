@@ -18,8 +18,8 @@ ClientReply make_reply(const ClientRequest& request, std::uint64_t version, Setp
 }  // namespace
 
 ClientReply make_unwritten_reply(const ClientRequest& request, ReplyReason reason) {
-  return make_reply(request, 0, request.is_first_attempt != 0 ? SetpointResult::kRefused : SetpointResult::kUnknown,
-                    reason);
+  return make_reply(request, 0,
+                    request.kind == AttemptKind::kOnly ? SetpointResult::kRefused : SetpointResult::kUnknown, reason);
 }
 
 const SetpointReply::Item* RequestQueue::Vote::find_item(std::uint64_t request_key) const {
@@ -32,9 +32,9 @@ RequestQueue::RequestQueue(const PlantConfig& plant, int gateway_index)
       gateway_count_(plant.layout.gateway_count),
       gateway_index_(gateway_index) {}
 
-bool RequestQueue::add_request(const ClientRequest& request, std::int64_t now) {
+bool RequestQueue::add_request(const ClientRequest& request, std::int64_t arrival_time, std::int64_t now) {
   if (attempts_.size() == kCapacity) return false;
-  attempts_.push_back({.request = request, .arrival_time = now, .deadline = now + kReadTimeoutCycles});
+  attempts_.push_back({.request = request, .arrival_time = arrival_time, .deadline = now + kReadTimeoutCycles});
   return true;
 }
 
@@ -88,6 +88,29 @@ RequestQueue::Votes RequestQueue::find_quorum(const Votes& votes, std::size_t si
   return {};
 }
 
+RequestEntry RequestQueue::select_entry(std::uint64_t request_key, const Votes& votes) {
+  StaticVector<RequestEntry, kControllersPerUnit> entries;
+  for (const Vote* vote : votes) {
+    const SetpointReply::Item* item = vote->find_item(request_key);
+    if (item != nullptr && item->entry.version != 0) entries.push_back(item->entry);
+  }
+  if (entries.empty()) return {};
+  // A controller that hears no peer keeps an entry which the other three have replaced and will never vote for.
+  return std::ranges::max(
+      entries, {}, [&](const RequestEntry& entry) { return std::pair(std::ranges::count(entries, entry), entry); });
+}
+
+bool RequestQueue::is_excluded_by_entry(const Attempt& attempt, const Votes& votes, const RequestEntry& entry,
+                                        std::int64_t now) const {
+  const auto synced_count = std::ranges::count_if(votes, [&](const Vote* vote) {
+    const SetpointReply::Item* item = vote->find_item(entry.request_key);
+    return item != nullptr && item->entry == entry && item->is_synced != 0;
+  });
+  // An attempt that was read before `entry` can have been applied by the fourth controller.
+  return attempt.request.kind != AttemptKind::kRetry && synced_count >= kQuorumSize &&
+         entry.version < get_first_version(votes[1]->cycle - (now - attempt.arrival_time));
+}
+
 bool RequestQueue::is_committed(const Attempt& attempt, const Votes& votes) {
   Votes synced_votes;
   Votes fenced_votes;
@@ -114,22 +137,23 @@ RequestQueue::Votes RequestQueue::collect_votes(const Attempt& attempt) const {
 std::optional<ClientReply> RequestQueue::advance_attempt(Attempt& attempt, std::int64_t now) {
   const ClientRequest& request = attempt.request;
   const Votes votes = collect_votes(attempt);
-  RequestEntry known_entry;
   for (const Vote* vote : votes) {
     const SetpointReply::Item* item = vote->find_item(request.request_key);
-    if (item == nullptr) continue;
-    known_entry = std::max(known_entry, item->entry);
-    attempt.is_contended |= attempt.version == 0 || item->entry.version != attempt.version;
+    attempt.is_contended |= item != nullptr && (attempt.version == 0 || item->entry.version != attempt.version);
   }
-  if (known_entry.version != 0 && known_entry.content_hash != hash_content(request.mode, request.value_pu)) {
-    const SetpointResult result = attempt.version == 0 ? SetpointResult::kRefused : SetpointResult::kUnknown;
-    return make_reply(request, attempt.version, result, ReplyReason::kRequestIdConflict);
-  }
+  const RequestEntry known_entry = select_entry(request.request_key, votes);
+  const bool has_conflict =
+      known_entry.version != 0 && known_entry.content_hash != hash_content(request.mode, request.value_pu);
 
   if (attempt.version == 0) {
     const Votes quorum = find_quorum(votes, kQuorumSize);
-    return quorum.empty() ? std::nullopt : finish_read(attempt, quorum, known_entry.version, now);
+    if (quorum.empty()) return std::nullopt;
+    if (!has_conflict) return finish_read(attempt, quorum, known_entry.version, now);
+    if (is_excluded_by_entry(attempt, votes, known_entry, now))
+      return make_reply(request, 0, SetpointResult::kRefused, ReplyReason::kRequestIdConflict);
   }
+  if (has_conflict)
+    return make_reply(request, attempt.version, SetpointResult::kUnknown, ReplyReason::kRequestIdConflict);
   // A concurrent attempt of the same request may have reached the controllers first.
   if (known_entry.version != 0) attempt.version = known_entry.version;
   if (is_committed(attempt, votes)) {
@@ -157,7 +181,7 @@ std::optional<ClientReply> RequestQueue::finish_read(Attempt& attempt, const Vot
   if (attempt.request.retry_age_ms > 0) {
     // The age was measured before the request waited in this queue.
     const Cycle age_cycles =
-        ceil_div(attempt.request.retry_age_ms * kMillisecond, cycle_ns_) + now - attempt.arrival_time + 1;
+        ceil_div(attempt.request.retry_age_ms * kMillisecond, cycle_ns_) + now - attempt.arrival_time;
     if (get_first_version(attempt.read_cycle - age_cycles) < eviction_version) {
       return make_reply(attempt.request, 0, SetpointResult::kUnknown, ReplyReason::kRequestIdExpired);
     }

@@ -28,8 +28,8 @@ class RequestQueue {
   RequestQueue(const PlantConfig& plant, int gateway_index);
 
   [[nodiscard]] bool is_empty() const { return attempts_.empty(); }
-  /// Returns false if the queue is full.
-  [[nodiscard]] bool add_request(const ClientRequest& request, std::int64_t now);
+  /// Returns false if the queue is full. The request was sent no earlier than `arrival_time`.
+  [[nodiscard]] bool add_request(const ClientRequest& request, std::int64_t arrival_time, std::int64_t now);
   /// `cycle` is that of the reply's frame.
   void add_reply(std::size_t controller_index, Cycle cycle, const SetpointReply& reply,
                  const SetpointReply::Items& items);
@@ -63,6 +63,11 @@ class RequestQueue {
 
   /// Returns the latest `size` votes that lie within kVoteWindowCycles, or an empty list.
   [[nodiscard]] static Votes find_quorum(const Votes& votes, std::size_t size);
+  /// Returns the request's entry that most votes have, and of those the highest. Its version is 0 if no vote has one.
+  [[nodiscard]] static RequestEntry select_entry(std::uint64_t request_key, const Votes& votes);
+  /// Returns whether `entry`, which has other content, shows that no attempt of this request is ever applied.
+  [[nodiscard]] bool is_excluded_by_entry(const Attempt& attempt, const Votes& votes, const RequestEntry& entry,
+                                          std::int64_t now) const;
   [[nodiscard]] static bool is_committed(const Attempt& attempt, const Votes& votes);
   [[nodiscard]] Votes collect_votes(const Attempt& attempt) const;
   [[nodiscard]] std::optional<ClientReply> advance_attempt(Attempt& attempt, std::int64_t now);
@@ -79,7 +84,8 @@ class RequestQueue {
   std::array<Vote, kControllersPerUnit> votes_;
 };
 
-/// Returns the result of a request for which this attempt wrote nothing. It is kRefused only for a first attempt.
+/// Returns the result of a request for which this attempt wrote nothing. It is kRefused only for AttemptKind::kOnly,
+/// because another attempt may be applied through the other gateway.
 [[nodiscard]] ClientReply make_unwritten_reply(const ClientRequest& request, ReplyReason reason);
 
 }  // namespace peerex

@@ -6,7 +6,9 @@
 #include <boost/beast/http.hpp>
 
 #include "core/error.h"
+#include "core/setpoint.h"
 #include "operator/plant/control_socket.h"
+#include "operator/plant/token.h"
 
 namespace peerex {
 namespace {
@@ -63,19 +65,24 @@ std::string GatewayClient::fetch_body(const std::string& path) {
   throw_unreachable();
 }
 
-json GatewayClient::write_setpoint(const std::string& unit_name, const json& request) {
-  json unknown_outcome{{"result", "unknown"}, {"reason", "timeout"}, {"request_id", request.at("request_id")}};
+json GatewayClient::write_setpoint(const std::string& unit_name, json request) {
+  // This call makes all attempts of an id that it generates, so it can tell that none of them wrote anything.
+  bool is_unwritten = !request.contains("request_id");
+  if (is_unwritten) request["request_id"] = generate_token();
+  json reason = get_name(ReplyReason::kTimeout);
   for (int attempt = 0; attempt < kSetpointAttemptCount; ++attempt, select_next_gateway()) {
     const auto response =
         send_request("units/" + encode_url_component(unit_name) + "/setpoint", kRequestTimeout, format_json(request));
+    is_unwritten &= response.has_value();
     if (!response) continue;
     json outcome = json::parse(response->body);
     if (!outcome.contains("result")) throw_rejection(response->body);
-    // Status 503 refuses only this attempt; an earlier one may still have been written.
-    if (response->status < 500 || (attempt == 0 && outcome["result"] == "refused")) return outcome;
-    unknown_outcome["reason"] = outcome.at("reason");
+    if (outcome["result"] != "unknown") return outcome;
+    reason = outcome.at("reason");
+    is_unwritten &= reason == get_name(ReplyReason::kNoQuorum) || reason == get_name(ReplyReason::kOverloaded);
   }
-  return unknown_outcome;
+  if (!is_unwritten) return {{"result", "unknown"}, {"reason", reason}, {"request_id", request["request_id"]}};
+  return {{"result", "refused"}, {"reason", reason}, {"error", "no gateway can write the setpoint now"}};
 }
 
 std::optional<GatewayClient::Response> GatewayClient::send_request(const std::string& path,

@@ -25,9 +25,9 @@ class GatewayClient {
   [[nodiscard]] std::string fetch_body(const std::string& path);
   [[nodiscard]] nlohmann::json fetch_json(const std::string& path) { return nlohmann::json::parse(fetch_body(path)); }
 
-  /// Returns the gateway's document. While the result is unknown, it repeats `request`, which must have a request_id,
-  /// through the next gateway.
-  [[nodiscard]] nlohmann::json write_setpoint(const std::string& unit_name, const nlohmann::json& request);
+  /// Returns the gateway's document. While the result is unknown, it repeats `request` through the next gateway.
+  /// It generates a request_id if `request` has none.
+  [[nodiscard]] nlohmann::json write_setpoint(const std::string& unit_name, nlohmann::json request);
 
  private:
   struct Response {

@@ -79,14 +79,19 @@ export async function postJson(path, body, origin = selectedOrigin) {
 export async function writeSetpoint(unitName, mode, valuePu) {
   const requestId = `console-${crypto.getRandomValues(new BigUint64Array(2)).join("-")}`;
   let origin = selectedOrigin;
+  const reasons = [];
   for (let attempt = 0; attempt < SETPOINT_ATTEMPT_COUNT; attempt++, origin = getNextOrigin(origin)) {
     const reply = await postJson(
       `units/${unitName}/setpoint`,
       { mode, value_pu: valuePu, request_id: requestId },
       origin,
     );
-    // The refusal of a retry says nothing about the earlier attempts.
     if (reply && (attempt === 0 ? reply.result !== "unknown" : reply.result === "acknowledged")) return reply;
+    reasons.push(reply?.reason);
+  }
+  // No other client has requestId, and an attempt with one of these reasons wrote nothing.
+  if (reasons.every((reason) => reason === "no_quorum" || reason === "overloaded")) {
+    return { result: "refused", reason: reasons[0], error: "no gateway can write the setpoint now" };
   }
   return { result: "unknown", error: "the setpoint may or may not take effect; check the unit before you repeat it" };
 }

@@ -7,6 +7,7 @@
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/use_awaitable.hpp>
 
+#include "config/event.h"
 #include "control/regulator.h"
 #include "core/error.h"
 #include "core/random.h"
@@ -65,13 +66,16 @@ Awaitable<SetpointOutcome> FrontEnd::submit_setpoint(SetpointSubmission submissi
                           .request_id = request_id.empty() ? generate_token() : request_id,
                           .reply_time_ns = start_ns};
   if (is_valid_setpoint(model_.get_plant().units[unit].regulator, mode, value_pu)) {
-    const ClientRequest request{0, derive_seed(0, outcome.request_id), value_pu, unit, mode, request_id.empty()};
+    const ClientRequest request{0,        derive_seed(0, outcome.request_id),
+                                value_pu, unit,
+                                mode,     request_id.empty() ? AttemptKind::kOnly : AttemptKind::kRetry};
     const auto pending =
         std::make_shared<PendingRequest>(PendingRequest{request, asio::steady_timer(context_, kReplyTimeout)});
     const nlohmann::json arguments{{"unit", unit},
                                    {"mode", mode},
                                    {"value_pu", value_pu},
                                    {"request_id", outcome.request_id},
+                                   {"retry_policy", request_id.empty() ? RetryPolicy::kNone : RetryPolicy::kPossible},
                                    {"gateway", model_.get_gateway()},
                                    {"expiry_time", (arrival_time + kMaxRequestAge).time_since_epoch().count()}};
     pending_requests_.push_back(pending);
@@ -82,6 +86,8 @@ Awaitable<SetpointOutcome> FrontEnd::submit_setpoint(SetpointSubmission submissi
   }
   if (outcome.reply.result == SetpointResult::kAcknowledged)
     model_.add_acknowledgement(unit, {outcome.reply.version, value_pu, mode});
+  // A client that never learns a generated id cannot have it applied after the refusal.
+  if (outcome.reply.result == SetpointResult::kRefused) outcome.request_id = request_id;
   statistics_.add_result(outcome.reply.result, outcome.latency_ns);
   co_return outcome;
 }

@@ -27,6 +27,12 @@ TimeNs get_end_time_ns(const Event& event) {
   return event.duration_ns == kNever ? kNever : event.start_ns + event.duration_ns;
 }
 
+/// The other attempts of an event that is added to a run, or carried into the next, are not in that run's scenario.
+void allow_unlisted_retries(Event& event) {
+  if (!event.request_id.empty() && event.retry_policy == RetryPolicy::kListed)
+    event.retry_policy = RetryPolicy::kPossible;
+}
+
 bool has_ended(const Event& event, TimeNs time_ns) {
   return event.start_ns < time_ns && get_end_time_ns(event) <= time_ns;
 }
@@ -67,6 +73,7 @@ std::vector<Event> SimulatorService::list_remaining_events(TimeNs time_ns) const
     const TimeNs elapsed_ns = std::max<TimeNs>(time_ns - event.start_ns, 0);
     event.start_ns += elapsed_ns - time_ns;
     if (event.duration_ns != kNever) event.duration_ns -= elapsed_ns;
+    allow_unlisted_retries(event);
     events.push_back(std::move(event));
   }
   return events;
@@ -124,6 +131,7 @@ json SimulatorService::inject_setpoint(SimulationControl& control, const json& r
                           .target = request.at("unit"),
                           .value_pu = request.at("value_pu"),
                           .control_mode = request.at("mode"),
+                          .retry_policy = request.at("retry_policy"),
                           .gateway = request.at("gateway"),
                           .request_id = request.at("request_id")});
     ++event_count_;
@@ -136,6 +144,7 @@ json SimulatorService::inject_fault(SimulationControl& control, const json& requ
   if (open_events_.size() + events.size() > kMaxOpenEventCount)
     throw InputError("more than {} events would be active or scheduled", kMaxOpenEventCount);
   for (Event& event : events) {
+    allow_unlisted_retries(event);
     event.start_ns += control.get_time_ns();
     event.start_ns = control.inject_event(event);
     open_events_.push_back(event);

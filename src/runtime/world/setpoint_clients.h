@@ -27,22 +27,33 @@ class SetpointClients {
 
   /// Makes later requests with this key retries of an attempt at `time_ns`.
   void add_earlier_request(std::uint64_t request_key, TimeNs time_ns) {
-    ClientRequest request{.request_key = request_key};
-    describe_attempt(request, time_ns);
+    remember_request({request_key, kNoUnit}, {.time_ns = time_ns});
   }
 
  private:
-  /// Sets is_first_attempt and retry_age_ms, which a client knows about its own requests.
-  void describe_attempt(ClientRequest& request, TimeNs time_ns);
+  /// A request key and its unit; kNoUnit for a request of an earlier run.
+  using UnitKey = std::pair<std::uint64_t, UnitId>;
+  struct FirstAttempt {
+    TimeNs time_ns = 0;
+    /// The mode and value of all attempts so far; nullopt if they differ or are not known.
+    std::optional<Setpoint> content;
+  };
+
+  /// Sets `kind` and `retry_age_ms`, which a client knows about its own requests.
+  void describe_attempt(const Event& event, ClientRequest& request);
+  [[nodiscard]] bool may_retry(const Event& event) const;
+  void remember_request(UnitKey key, const FirstAttempt& attempt);
 
   const Scenario& scenario_;
   HistoryWriter& history_;
   std::uint64_t attempt_count_ = 0;
   std::set<std::string> awaited_request_ids_;
   std::map<std::uint64_t, std::string> awaited_attempts_;
-  /// The time of the first attempt of each recent request key, and those keys in order of age.
-  std::map<std::uint64_t, TimeNs> first_attempts_ns_;
-  std::deque<std::uint64_t> request_keys_;
+  /// How many events of the scenario have each request id and unit.
+  std::map<std::pair<std::string, UnitId>, int> listed_attempt_counts_;
+  /// The recent request keys, and those keys in order of age.
+  std::map<UnitKey, FirstAttempt> first_attempts_;
+  std::deque<UnitKey> request_keys_;
 };
 
 }  // namespace peerex

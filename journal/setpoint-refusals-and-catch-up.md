@@ -1,0 +1,41 @@
+# What a refusal proves, and when a controller has caught up
+
+## A refused request was applied
+
+The independent check isolated gateway1, sent it request `a`, and 5 ms later sent `a` to gateway2. gateway2 acknowledged
+it, and gateway1 then refused it. The client had told gateway1 that this was the first attempt. That covers the past only:
+a retry can overtake the first attempt.
+
+| Option | Why it lost or won |
+|---|---|
+| Never refuse for lack of a quorum | Correct, but a Modbus master could not tell "nothing was written" from "may take effect". |
+| Ask the other gateway to block the id | An isolated gateway cannot ask. A later retry would have to be refused, or never be acknowledged, and both break the promise. |
+| The client turns the refusal into `unknown` if it has retried | Every outside client would have to know that. |
+| The client declares that an attempt is the only one | Chosen. It is true by construction if the gateway generates the id, and a scenario's client knows its own script. |
+
+The refusal of a reused id had the same hole: one controller's entry was enough, while the other gateway could read a
+quorum without that controller. It now takes three synced entries that are older than the first attempt with this value.
+The checker applies a refusal to every attempt of the request, earlier or later.
+
+## One of two concurrent attempts timed out
+
+Run 8104 of campaign seed 406: c3 heard only gateway2 and entered version 4899 for a request. The other three entered 4896
+from gateway1. gateway2 followed the highest version among the answers, which only c3 would ever vote for. It now follows
+the version that most answers have. An acknowledged version is in at least two of any three answers.
+
+## Three old disks vouched for each other
+
+A restarted controller answered once its table had equalled two peers'. Three controllers with old disks meet that at once,
+while the fourth needs up to 13 cycles to send its table. A retry in that time got a new version and replaced newer setpoints.
+
+| Option | Why it lost or won |
+|---|---|
+| Match all three peers | One dead controller would block setpoints after any restart. |
+| Do not drive before the table has arrived | It delays regulation for the sake of setpoints, and saves no id: if the fourth fails during the transfer, the id is gone either way. |
+| Also wait for the third peer while it is heard, for at most two passes of its table | Chosen. |
+
+The limit is needed because a peer that hears nobody never gets an equal table. Such a peer saw no mismatch and sent
+nothing, so it now sends its table unprompted. Joiners exchange tables too, which starts the transfer at boot.
+
+What remains cannot be fixed while three healthy controllers must acknowledge: three that cannot hear the fourth cannot tell
+several old disks from a power loss with one old disk.
