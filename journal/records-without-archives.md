@@ -28,3 +28,11 @@ They were compared by reasoning; only the last was built.
 - A nearly full disk passes the 4 KiB test write and then fails again, so the archive counts all the steps with a
   failing disk, not consecutive ones.
 - `not_archived` does not satisfy the clause `stalled`: an archive that returns must still collect the record.
+
+## Related defects from a campaign of 104,000 runs
+
+| Regression scenario | Cause | Fix |
+|---|---|---|
+| `retention_before_a_loss_is_reported` | Two newer losses were synced first, so retention erased an older one between its commit and its report | An outcome does not expire before it is synced |
+| None: found by reading the retention rule after that | A trigger that arrived after newer records had superseded it was settled with no outcome | The archive reports `superseded` |
+| `late_trigger_disarms_the_sensors` | Sensors near the threshold disarm at a new trigger. An isolated sensor's old trigger arrived on a slow ramp, and the real crossing went unrecorded | Only a trigger within the hold-off disarms |

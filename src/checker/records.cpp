@@ -345,6 +345,12 @@ std::vector<RecordOutcome> check_records(const UnitEvidence& evidence, UnitAsses
       record.is_expired =
           retention_count > 0 && std::distance(cycles.upper_bound(trigger_cycle), cycles.end()) >= retention_count;
       std::ranges::stable_sort(record.reports, {}, &ArchiveReport::time_ns);
+      // An archive cannot tell a record that it never had from one that it deleted after reporting its outcome.
+      const auto is_superseded = [](const ArchiveReport* report) {
+        return report->row.reason == RecordLossReason::kSuperseded;
+      };
+      if (retention_count == 0 || !std::ranges::all_of(record.reports, is_superseded))
+        std::erase_if(record.reports, is_superseded);
       outcomes.push_back(checker.check_record(record));
     }
   }

@@ -105,15 +105,16 @@ enum class RecordLossReason : std::uint8_t {
   kDiskError,
   kTriggerMissed,
   kNotArchived,
+  kSuperseded,
 };
 constexpr auto get_enum_names(RecordLossReason) {
   return make_names("", "source_restarted", "source_unreachable", "sample_gap", "spool_full", "disk_error",
-                    "trigger_missed", "not_archived");
+                    "trigger_missed", "not_archived", "superseded");
 }
 
 /// Any node reports kTriggered when it learns of a trigger, with sensor = kNoNode: a trigger is unit-wide.
 /// An archive reports kComplete or kLost for one sensor's record, after that outcome is synced to its disk.
-/// The exception is kLost with kNotArchived: any node that knows the trigger reports it, and no disk holds it.
+/// No disk holds a loss with kSuperseded, or with kNotArchived, which any node that knows the trigger reports.
 /// A record consists of whole WaveformBlocks; get_record_path() gives its location.
 struct RecordObservation {
   /// With `unit`, identifies the trigger.

@@ -89,6 +89,14 @@ class ArchiveNode final : public Node {
     const bool is_settled = (first_record == nullptr || first_record->has_synced_outcome()) && expect_unit_records(key);
     if (state == TriggerState::kOverdue || (is_settled && state != TriggerState::kSettled)) {
       send_reply(source, key, is_settled ? CreditKind::kTriggerSettled : CreditKind::kTriggerAccepted);
+      if (is_settled) queue_superseded_records(key);
+    }
+  }
+
+  /// The records that a settled trigger lacks expired, possibly before any archive had an outcome.
+  void queue_superseded_records(RecordKey key) {
+    for (key.sensor_index = 0; key.sensor_index < layout_.sensors_per_unit; ++key.sensor_index) {
+      if (catalog_.find_record(key) == nullptr) superseded_keys_.insert(key);
     }
   }
 
@@ -179,6 +187,10 @@ class ArchiveNode final : public Node {
       unreported_triggers_.erase(key);
       output.notifications.emplace_back(RecordObservation{.trigger_cycle = key.trigger_cycle, .unit = key.unit});
     }
+    while (!superseded_keys_.empty() && output.notifications.size() < end_size) {
+      const RecordKey key = superseded_keys_.extract(superseded_keys_.begin()).value();
+      output.notifications.emplace_back(make_loss_report(layout_, key, RecordLossReason::kSuperseded));
+    }
     while (output.notifications.size() < end_size) {
       const CatalogRecord* record = catalog_.find_next_revision(reported_revision_);
       if (record == nullptr) {
@@ -198,7 +210,7 @@ class ArchiveNode final : public Node {
       if (record.has_synced_outcome() || record.first_disk_fault_step > disk_fault_step_count_ - kDiskTimeoutSteps)
         continue;
       if (output.notifications.size() == end_size) return;
-      output.notifications.emplace_back(make_not_archived_report(layout_, key));
+      output.notifications.emplace_back(make_loss_report(layout_, key, RecordLossReason::kNotArchived));
       record.first_disk_fault_step = kNever;
     }
     disk_timeout_scan_step_ = disk_fault_step_count_ + kDiskTimeoutScanSteps;
@@ -228,6 +240,7 @@ class ArchiveNode final : public Node {
 
   void delete_expired_records(const RecordKey& sensor_key) {
     for (const RecordKey& key : list_expired_records(catalog_.get_records(), sensor_key, retention_count_)) {
+      if (!catalog_.find_record(key)->has_synced_outcome()) superseded_keys_.insert(key);
       store_.remove_files(key, RecordStage::kComplete);
       store_.remove_files(key, RecordStage::kLost);
       catalog_.erase_record(key);
@@ -252,6 +265,8 @@ class ArchiveNode final : public Node {
   std::int64_t disk_timeout_scan_step_ = 0;
   /// Keys with sensor_index 0.
   std::set<RecordKey> unreported_triggers_;
+  /// Expired records whose loss is still to be reported.
+  std::set<RecordKey> superseded_keys_;
   std::uint64_t reported_revision_ = 0;
   /// Records whose outcomes may have made older ones expire.
   std::vector<RecordKey> retention_keys_;

@@ -29,7 +29,9 @@ std::vector<RecordKey> list_expired_records(const Catalog::RecordMap& records, c
     // A record that this archive has lost is as valuable as the peer's copy, from which it will be repaired.
     const bool is_repairable = record.peer_entry && record.peer_entry->stage == RecordStage::kComplete;
     const RecordStage stage = is_repairable ? RecordStage::kComplete : record.entry.stage;
-    if (!record.is_busy && newer.expires(stage, retention_count)) expired_keys.push_back(position->first);
+    const bool has_unreported_outcome = record.entry.stage != RecordStage::kTriggered && !record.has_synced_outcome();
+    if (!record.is_busy && !has_unreported_outcome && newer.expires(stage, retention_count))
+      expired_keys.push_back(position->first);
     if (record.has_synced_outcome()) newer.add_stage(record.entry.stage);
   }
   return expired_keys;

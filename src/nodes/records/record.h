@@ -34,12 +34,14 @@ struct RecordKey {
   return layout.get_node(NodeRole::kSensor, key.unit, key.sensor_index);
 }
 
-[[nodiscard]] inline RecordObservation make_not_archived_report(const Layout& layout, const RecordKey& key) {
+/// Returns the report of a lost record of which no archive holds a sample.
+[[nodiscard]] inline RecordObservation make_loss_report(const Layout& layout, const RecordKey& key,
+                                                        RecordLossReason reason) {
   return {.trigger_cycle = key.trigger_cycle,
           .unit = key.unit,
           .sensor = get_sensor_node(layout, key),
           .stage = RecordStage::kLost,
-          .reason = RecordLossReason::kNotArchived};
+          .reason = reason};
 }
 
 /// The samples of a record. It travels with the data, so that a record outlives a change of the plant file.

@@ -84,6 +84,10 @@ void TriggerAnnouncer::propose_trigger(Cycle cycle) {
   insert_proposal(cycle, std::min(previous_cycle_ + 1, cycle));
 }
 
+bool TriggerAnnouncer::has_trigger_near(Cycle cycle) const {
+  return std::ranges::any_of(triggers_, [&](const Trigger& trigger) { return is_covered_by(trigger, cycle); });
+}
+
 bool TriggerAnnouncer::is_table_full() const {
   return triggers_.size() == kMaxTriggerCount && std::ranges::all_of(triggers_, [](const Trigger& trigger) {
            return trigger.state <= TriggerState::kAccepted;
@@ -201,8 +205,8 @@ std::int64_t TriggerAnnouncer::advance_trigger(Trigger& trigger, StepOutput& out
   }
   trigger.state = TriggerState::kExpired;
   for (int index = 0; index < layout_.sensors_per_unit; ++index) {
-    notifications.emplace_back(
-        make_not_archived_report(layout_, {unit_, static_cast<std::uint16_t>(index), 0, trigger.cycle}));
+    const RecordKey key{unit_, static_cast<std::uint16_t>(index), 0, trigger.cycle};
+    notifications.emplace_back(make_loss_report(layout_, key, RecordLossReason::kNotArchived));
   }
   return kNever;
 }

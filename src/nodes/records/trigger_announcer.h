@@ -50,6 +50,8 @@ class TriggerAnnouncer {
   /// Adds a trigger or advances its state. Raises capacity_exceeded if kMaxTriggerCount triggers have no outcome.
   void add_trigger(Cycle cycle, TriggerState state);
 
+  /// Returns whether a trigger or proposal lies within the hold-off of `cycle`.
+  [[nodiscard]] bool has_trigger_near(Cycle cycle) const;
   [[nodiscard]] std::span<const Trigger> get_triggers() const { return {triggers_.data(), triggers_.size()}; }
 
  private:

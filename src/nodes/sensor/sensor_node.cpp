@@ -26,7 +26,8 @@ class SensorNode final : public Node {
     recorder_.append_block(reading.waveform);
     const bool has_event = detector_.detect_excursion(sample.voltage_pu) || input.manual_trigger;
     if (announcer_.step(recorder_.get_cycle(), has_event, output)) {
-      detector_.disarm_near_threshold(sample.voltage_pu);
+      // A trigger that this sensor learns of late was not caused by the present voltage.
+      if (announcer_.has_trigger_near(recorder_.get_cycle())) detector_.disarm_near_threshold(sample.voltage_pu);
       recorder_.start_captures();
     }
     if (is_disk_failing_ || !completions.empty() || !recorder_.get_open_captures().empty() ||

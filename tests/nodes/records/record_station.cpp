@@ -195,7 +195,7 @@ void RecordStation::observe_record(TestNode& node, const RecordObservation& obse
   if (observation.reason == RecordLossReason::kNotArchived) {
     node.unarchived_records.insert(key);
     ++not_archived_report_count;
-  } else {
+  } else if (observation.reason != RecordLossReason::kSuperseded || !node.outcomes.contains(key)) {
     node.outcomes[key] = observation;
   }
   if (observation.stage == RecordStage::kLost) ++lost_report_count;

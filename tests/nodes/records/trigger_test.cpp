@@ -176,6 +176,21 @@ TEST_F(TriggerTest, AnArchiveWithAnUnavailableDiskReportsRecordsLostWithoutTheUn
   for (const int archive : {0, 1}) EXPECT_EQ(station_.get_archive(archive).unarchived_records.size(), 3);
 }
 
+TEST(Trigger, ATriggerThatArrivesAfterNewerRecordsHaveSupersededItEndsLost) {
+  RecordStation station({"recorder.retention_count=1"});
+  RecordStation::TestNode& sensor = station.get_sensor(0);
+  station.run_cycles(300);
+  sensor.can_send = false;
+  sensor.has_manual_trigger = true;
+  station.run_cycles(300);
+  station.close_trigger_contact();
+  station.run_cycles(700);
+  sensor.can_send = true;
+  station.run_cycles(1500);
+  EXPECT_THAT(station.reported_triggers, ElementsAre(300, 600));
+  EXPECT_EQ(station.get_outcome(0, 1, 300).reason, RecordLossReason::kSuperseded);
+}
+
 TEST(Trigger, ASlowTransferDoesNotExpire) {
   RecordStation station({"recorder.dump_rate_mbit_s=1", "recorder.pre_trigger_ms=500"});
   station.run_cycles(500);
