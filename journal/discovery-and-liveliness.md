@@ -51,3 +51,21 @@ why the control lease is 14 cycles and not the 16 first planned.
   counted as first copies and renewed its lease. Only a stream's newest frame renews it now.
 - A sensor declared an archive dead just after a rack switch returned. The replies to its probes queued behind those to
   40 joins, at 4 a cycle. Probes now go first, and more than 8 are answered by one multicast.
+
+## The same defect again
+
+Run 5651 of the campaign with seed 404 declared an archive dead after a partition had ended. The fix above had left a gap:
+5 to 8 probes took two steps to answer, and because each new probe went to the front of the queue, the next step's probes
+overtook the rest. The archive received 13, 7 and 12 announcements in three steps. A probe from a node whose join was
+already queued also kept the join's position.
+
+Probes no longer share the queue. They are answered in the step that receives them, before the node's own probes, and more
+than 4 get one multicast. Reading the code showed a third way to delay them: a gateway queries every unmatched sender,
+without a limit for the step, which can empty the token bucket. Other unicasts now wait while it is less than half full.
+
+## An observer that cannot probe
+
+The checker allowed 400 cycles for a returned node when the observer's own frames were cut. Most of that was a defect: the
+frames of a restarted node did not renew its lease until it was matched, and matching needs a query. They now do, which
+leaves the period of the heartbeat and status, 50 cycles, and the transit. To remove that too, the subject would have to
+send in every cycle, because nothing tells it that a path has returned; "Leases" has the cost.

@@ -15,7 +15,6 @@ constexpr int kRoundTripCycles = 2 * kTransitCycles;
 /// Replies to other units wait this long, so that a plant-wide round is answered by one multicast.
 constexpr int kReplyBatchingCycles = 8;
 constexpr int kMaxRepairIntervalCycles = 8192;
-constexpr int kMaxUnicastsPerStep = 4;
 constexpr std::size_t kMaxRepairRecordsPerStep = 128;
 
 constexpr bool has_lan(LanMask lans, std::size_t lan) { return ((lans >> lan) & 1) != 0; }
@@ -93,7 +92,11 @@ Discovery::Reception Discovery::process_announcement(const DecodedFrame& frame, 
     record.missing_lans &= ~(1U << lan);
     --missing_node_counts_[lan];
   }
-  if (announcement->kind != AnnouncementKind::kReply) queue_reply(index, *announcement, lan);
+  if (announcement->kind == AnnouncementKind::kQuery && index < groups_[0].end_index) {
+    queue_probe_reply(header.source);
+  } else if (announcement->kind != AnnouncementKind::kReply) {
+    queue_reply(index, *announcement, lan);
+  }
   if (is_new_incarnation) return Reception::kNewIncarnation;
   return is_first_copy ? Reception::kNew : Reception::kSecondCopy;
 }
@@ -137,20 +140,29 @@ void Discovery::queue_reply(std::size_t index, const Announcement& request, LanI
   group.reply_lans |= request.kind == AnnouncementKind::kJoin ? 1U << lan : kBothLans;
   group.reply_step =
       std::min(group.reply_step, step + (request.kind == AnnouncementKind::kJoin ? group.reply_delay_cycles : 0));
-  // A neighbour's query can be the last probe of a lease, so it does not wait behind the replies to joins.
-  const bool is_probe = request.kind == AnnouncementKind::kQuery && index < groups_[0].end_index;
-  if (is_probe) ++group.probe_count;
-  if (std::exchange(records_[index].is_reply_queued, true)) return;
-  if (is_probe) {
-    group.reply_queue.push_front(index);
-  } else {
-    group.reply_queue.push_back(index);
+  if (!std::exchange(records_[index].is_reply_queued, true)) group.reply_queue.push_back(index);
+}
+
+void Discovery::queue_probe_reply(NodeId sender) {
+  if (probe_senders_.size() <= kMaxUnicastsPerStep && std::ranges::count(probe_senders_, sender) == 0) {
+    probe_senders_.push_back(sender);
+  }
+}
+
+void Discovery::answer_probes() {
+  // A query's LAN may work in one direction only.
+  if (probe_senders_.size() > kMaxUnicastsPerStep) {
+    if (send_multicast(groups_[0], AnnouncementKind::kReply, kBothLans)) probe_senders_.clear();
+    return;
+  }
+  while (!probe_senders_.empty() && send_announcement({}, groups_[0], probe_senders_.back(), kBothLans)) {
+    probe_senders_.pop_back();
   }
 }
 
 void Discovery::request_announcement(std::size_t index) {
   const std::uint32_t elapsed_cycles = static_cast<std::uint32_t>(publisher_.get_step()) - records_[index].query_step;
-  if (elapsed_cycles > kRoundTripCycles) send_query(index);
+  if (elapsed_cycles > kRoundTripCycles && has_spare_tokens(get_group(index))) send_query(index);
 }
 
 bool Discovery::send_query(std::size_t index) {
@@ -214,19 +226,17 @@ void Discovery::send_replies(Group& group) {
     records_[group.reply_queue.front()].is_reply_queued = false;
     group.reply_queue.pop_front();
   };
-  if (group.reply_queue.size() > std::max<std::size_t>(kMaxUnicastsPerStep, group.reply_queue.capacity() / 8) ||
-      group.probe_count > 2 * kMaxUnicastsPerStep) {
+  if (group.reply_queue.size() > std::max<std::size_t>(kMaxUnicastsPerStep, group.reply_queue.capacity() / 8)) {
     if (!send_multicast(group, AnnouncementKind::kReply, group.reply_lans)) return;
     while (!group.reply_queue.empty()) remove_first_reply();
   }
-  for (int count = 0; count < kMaxUnicastsPerStep && !group.reply_queue.empty(); ++count) {
+  for (int count = 0; count < kMaxUnicastsPerStep && !group.reply_queue.empty() && has_spare_tokens(group); ++count) {
     if (!send_announcement({}, group, neighbours_.get_node(group.reply_queue.front()), group.reply_lans)) return;
     remove_first_reply();
   }
   if (group.reply_queue.empty()) {
     group.reply_step = kNoStep;
     group.reply_lans = 0;
-    group.probe_count = 0;
   }
 }
 
@@ -238,7 +248,8 @@ void Discovery::query_missing_nodes(Group& group) {
   const std::size_t end_index = std::min(group.repair_index + kMaxRepairRecordsPerStep, group.end_index);
   for (int query_count = 0; group.repair_index < end_index; ++group.repair_index) {
     const LanMask lans = records_[group.repair_index].missing_lans & ~down_lans_;
-    if (lans != 0 && (++query_count > kMaxUnicastsPerStep || !send_query(group.repair_index))) return;
+    if (lans == 0) continue;
+    if (++query_count > kMaxUnicastsPerStep || !has_spare_tokens(group) || !send_query(group.repair_index)) return;
   }
   if (group.repair_index < group.end_index) return;
   group.repair_index = group.begin_index;
@@ -248,7 +259,7 @@ void Discovery::query_missing_nodes(Group& group) {
 
 StepIndex Discovery::run_timers() {
   const StepIndex step = publisher_.get_step();
-  StepIndex due_step = kNoStep;
+  StepIndex due_step = probe_senders_.empty() ? kNoStep : step;
   for (Group& group : groups_) {
     if (step >= group.join_step && send_multicast(group, AnnouncementKind::kJoin, group.join_lans)) {
       group.join_step = kNoStep;

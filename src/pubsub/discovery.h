@@ -24,8 +24,11 @@ class Discovery {
   /// `neighbours` and `publisher` outlive this object.
   Discovery(const ParticipantConfig& config, NeighbourTable& neighbours, Publisher& publisher);
 
-  /// O(1). Call run_timers() in the same step.
+  /// O(1). Call answer_probes() and run_timers() in the same step.
   Reception process_announcement(const DecodedFrame& frame, LanId lan);
+
+  /// Answers every query that this step received from a neighbour, because each can be the last probe of a lease.
+  void answer_probes();
 
   /// Asks a neighbour whose incarnation is not matched to announce itself, at a limited rate.
   void request_announcement(std::size_t index);
@@ -48,6 +51,8 @@ class Discovery {
   [[nodiscard]] std::array<std::uint16_t, kLanCount> get_missing_node_counts() const { return missing_node_counts_; }
 
  private:
+  static constexpr int kMaxUnicastsPerStep = 4;
+
   struct NodeRecord {
     std::uint64_t incarnation = 0;
     std::uint64_t previous_incarnation = 0;
@@ -76,8 +81,6 @@ class Discovery {
 
     StepIndex reply_step = kNoStep;
     LanMask reply_lans = 0;
-    /// The neighbours' queries since reply_queue was last empty.
-    int probe_count = 0;
     boost::circular_buffer<std::uint16_t> reply_queue;
 
     StepIndex repair_step = kNoStep;
@@ -88,12 +91,17 @@ class Discovery {
   [[nodiscard]] bool is_newer_incarnation(const NodeRecord& record, const FrameHeader& header,
                                           const Announcement& announcement) const;
   void match_endpoints(std::size_t index, const DecodedFrame& frame, const Announcement& announcement);
+  void queue_probe_reply(NodeId sender);
   void queue_reply(std::size_t index, const Announcement& request, LanId lan);
   void schedule_join(LanMask lans, StepIndex step);
   bool send_announcement(Announcement announcement, const Group& group, NodeId destination, LanMask lans);
   bool send_multicast(Group& group, AnnouncementKind kind, LanMask lans);
   void send_replies(Group& group);
   void query_missing_nodes(Group& group);
+  /// Only joins, probes and the replies to probes are sent while this is false, so that the shaper does not hold them.
+  [[nodiscard]] bool has_spare_tokens(const Group& group) const {
+    return publisher_.has_spare_tokens(Topic::kAnnouncement, group.flow_key);
+  }
   [[nodiscard]] Group& get_group(std::size_t index) { return groups_[index < groups_[0].end_index ? 0 : 1]; }
 
   NeighbourTable& neighbours_;
@@ -106,6 +114,8 @@ class Discovery {
   TopicMask reader_topics_ = 0;
   LanMask down_lans_ = 0;
   std::array<std::uint16_t, kLanCount> missing_node_counts_{};
+  /// The neighbours whose queries are unanswered. A full list is answered by one multicast.
+  StaticVector<NodeId, kMaxUnicastsPerStep + 1> probe_senders_;
   /// For each LAN, the step at which this node booted or found that the LAN had come back.
   std::array<StepIndex, kLanCount> listening_steps_{};
   /// One for each node in scope, by NeighbourTable index.

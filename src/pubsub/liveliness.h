@@ -20,7 +20,6 @@ class LivelinessMonitor {
 
   /// The LANs on which the last check_leases() found the path of every supervised neighbour expired.
   [[nodiscard]] LanMask get_silent_lans() const { return silent_lans_; }
-  [[nodiscard]] bool is_isolated() const { return is_isolated_; }
 
  private:
   void set_isolated(bool is_isolated, StepIndex step);

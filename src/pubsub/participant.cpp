@@ -4,7 +4,7 @@ namespace peerex {
 namespace {
 
 /// One more than an announcement's longest normal transit time.
-constexpr Cycle kMaxAnnouncementAgeCycles = 3;
+constexpr Cycle kMaxAssertionAgeCycles = 3;
 
 }  // namespace
 
@@ -85,15 +85,14 @@ void Participant::receive_frames(std::span<const ReceivedFrame> frames) {
   const Neighbour& neighbour = neighbours_.get_neighbours()[index];
   if ((neighbour.provisioned_topics & get_topic_bit(header.get_topic())) == 0) return nullptr;
   discovery_.request_announcement(index);
+  if (discovery_.is_superseded(index, header.get_incarnation())) return nullptr;
   // A match takes a round trip, in which a bridge would miss firings. It checks each command's age, order and value
   // itself, and counts a controller once, so it needs neither the writer's QoS nor duplicate elimination.
   const bool is_incompatible = neighbour.is_discovered && neighbour.matched_topics != neighbour.provisioned_topics;
-  if (header.get_topic() == Topic::kCommand && !is_incompatible &&
-      !discovery_.is_superseded(index, header.get_incarnation())) {
-    accept_unexpired_frame(received);
-  }
-  // Its lease runs from this node's boot, and it may be unable to hear the query.
-  if (!neighbour.is_discovered) record_reception(neighbours_.get_activities()[index], index, received.lan, true);
+  if (header.get_topic() == Topic::kCommand && !is_incompatible) accept_unexpired_frame(received);
+  // The sender may be unable to hear the query, and so remain unmatched for longer than its lease.
+  record_reception(neighbours_.get_activities()[index], index, received.lan,
+                   !neighbour.is_discovered || !is_stale(index, header.get_cycle()));
   return nullptr;
 }
 
@@ -106,12 +105,15 @@ void Participant::receive_announcement(const ReceivedFrame& received) {
   const std::size_t index = neighbours_.get_index(frame.header.source);
   if (index >= neighbours_.get_neighbours().size()) return;
   if (reception == Discovery::Reception::kNewIncarnation) restore_neighbour(index);
-  // Higher classes can keep an announcement queued until long after its sender died. A node with a control lease renews
-  // it with control frames too, so a wrong clock cannot make this test expire the lease.
-  const bool is_stale = neighbours_.get_neighbours()[index].lease_cycles == kControlLeaseCycles &&
-                        frame.header.cycle < get_cycle() - kMaxAnnouncementAgeCycles;
   record_reception(neighbours_.get_activities()[index], index, received.lan,
-                   reception != Discovery::Reception::kSecondCopy && !is_stale);
+                   reception != Discovery::Reception::kSecondCopy && !is_stale(index, frame.header.cycle));
+}
+
+bool Participant::is_stale(std::size_t index, Cycle frame_cycle) const {
+  // Only a control lease is short enough for a delayed frame to matter. Matched control frames renew it too, whatever
+  // their cycle, so a wrong clock cannot make this test expire the lease of a matched node.
+  return neighbours_.get_neighbours()[index].lease_cycles == kControlLeaseCycles &&
+         frame_cycle < get_cycle() - kMaxAssertionAgeCycles;
 }
 
 void Participant::restore_neighbour(std::size_t index) {
@@ -126,6 +128,7 @@ void Participant::set_down_lans(LanMask down_lans) {
 }
 
 void Participant::run_timers() {
+  if (get_step() >= discovery_step_) discovery_.answer_probes();
   if (get_step() >= liveliness_step_) {
     liveliness_step_ = liveliness_.check_leases(get_step());
     const LanMask down_lans = down_lans_ | liveliness_.get_silent_lans();
@@ -133,22 +136,6 @@ void Participant::run_timers() {
   }
   if (get_step() >= discovery_step_) discovery_step_ = discovery_.run_timers();
   timer_step_ = std::min(liveliness_step_, discovery_step_);
-}
-
-const NeighbourActivity* Participant::find_discovered_neighbour(NodeId node) const {
-  const std::span<const Neighbour> neighbours = neighbours_.get_neighbours();
-  const std::size_t index = neighbours_.get_index(node);
-  return index < neighbours.size() && neighbours[index].is_discovered ? &neighbours_.get_activities()[index] : nullptr;
-}
-
-bool Participant::is_alive(NodeId node) const {
-  const NeighbourActivity* neighbour = find_discovered_neighbour(node);
-  return neighbour != nullptr && neighbour->state != NeighbourState::kDead && !liveliness_.is_isolated();
-}
-
-std::optional<std::uint64_t> Participant::find_incarnation(NodeId node) const {
-  const NeighbourActivity* neighbour = find_discovered_neighbour(node);
-  return neighbour != nullptr ? std::optional(neighbour->incarnation) : std::nullopt;
 }
 
 }  // namespace peerex

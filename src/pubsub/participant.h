@@ -53,11 +53,6 @@ class Participant {
   [[nodiscard]] Cycle get_cycle() const { return publisher_.get_cycle(); }
   [[nodiscard]] StepIndex get_step() const { return publisher_.get_step(); }
 
-  /// Returns whether `node` is a discovered neighbour that is not declared dead. False while this node is isolated.
-  [[nodiscard]] bool is_alive(NodeId node) const;
-  /// Returns the matched incarnation of a neighbour.
-  [[nodiscard]] std::optional<std::uint64_t> find_incarnation(NodeId node) const;
-
   /// Returns nullopt if this step processed no announcement.
   [[nodiscard]] std::optional<DiscoveryObservation> get_discovery_observation() const {
     if (announcement_count_ == 0) return std::nullopt;
@@ -71,10 +66,11 @@ class Participant {
   void accept_unexpired_frame(const ReceivedFrame& frame);
   void receive_announcement(const ReceivedFrame& received);
   void record_reception(NeighbourActivity& activity, std::size_t index, LanId lan, bool asserts_liveliness);
+  /// Returns whether an announcement or unmatched frame may have been queued or repeated since its sender died.
+  [[nodiscard]] bool is_stale(std::size_t index, Cycle frame_cycle) const;
   void restore_neighbour(std::size_t index);
   void set_down_lans(LanMask down_lans);
   void run_timers();
-  [[nodiscard]] const NeighbourActivity* find_discovered_neighbour(NodeId node) const;
 
   // What an idle step touches comes first.
   StepIndex timer_step_ = 0;

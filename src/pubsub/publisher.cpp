@@ -96,6 +96,10 @@ bool Publisher::write(Topic topic, ByteView message, ByteView tail, const WriteO
   return true;
 }
 
+bool Publisher::has_spare_tokens(Topic topic, UnitId unit) const {
+  return flows_[find_flow_index(topic, unit)].shaper.is_half_full(step_ * cycle_ns_);
+}
+
 void Publisher::schedule_retained_frames(TopicMask topics, StepIndex step) {
   for (RetainedFrame& frame : retained_frames_) {
     if ((topics & get_topic_bit(frame.topic)) == 0 || frame.payload.empty()) continue;

@@ -39,6 +39,10 @@ class Publisher {
   /// Aborts if the node has no such flow or the message exceeds the flow's frame size.
   bool write(Topic topic, ByteView message, ByteView tail, const WriteOptions& options);
 
+  /// Returns whether the flow's shaper holds at least half of its burst. A writer that defers messages while this is
+  /// false reserves the other half for its urgent ones.
+  [[nodiscard]] bool has_spare_tokens(Topic topic, UnitId unit) const;
+
   /// Sends the last frame of each transient-local topic in `topics` again at `step`.
   void schedule_retained_frames(TopicMask topics, StepIndex step);
 

@@ -6,10 +6,20 @@
 namespace peerex {
 namespace {
 
-bool is_matched_everywhere(const TestStation& station, NodeId subject, std::uint64_t incarnation) {
-  return std::ranges::count_if(station.nodes, [&](const TestStation::TestNode& node) {
-           return node.participant->find_incarnation(subject) == incarnation;
-         }) == std::ssize(station.nodes) - 1;
+/// Returns whether the peers and bridges of kController1 accepted messages of `incarnation` last.
+bool is_matched_by_control_readers(const TestStation& station, std::uint64_t incarnation) {
+  const auto has_accepted = [&](const TestStation::TestNode& node) {
+    return node.accepted_incarnations.at(kController1) == incarnation;
+  };
+  return std::all_of(&station.nodes[kController2], &station.nodes[kSensor1], has_accepted) &&
+         std::all_of(&station.nodes[kBridge1], &station.nodes[kGateway1], has_accepted);
+}
+
+/// Returns whether each other node has matched exactly `incarnation_count` incarnations of kController1.
+bool is_matched_everywhere(const TestStation& station, int incarnation_count) {
+  return std::all_of(station.nodes.begin() + kController2, station.nodes.end(), [&](const TestStation::TestNode& node) {
+    return node.match_counts.at(kController1) == incarnation_count;
+  });
 }
 
 TEST(Discovery, SimultaneousBootTakesOneAnnouncementForEachPairAndLan) {
@@ -30,7 +40,8 @@ TEST(Discovery, RestartInsideTheLeaseIsMatchedWithinFourCycles) {
   station.run_cycles(50);
   const std::uint64_t incarnation = station.boot_node(kController1);
   station.run_cycles(4);
-  EXPECT_TRUE(is_matched_everywhere(station, kController1, incarnation));
+  EXPECT_TRUE(is_matched_everywhere(station, 2));
+  EXPECT_TRUE(is_matched_by_control_readers(station, incarnation));
   EXPECT_EQ(station.get_accepted_count(kBridge1, Topic::kCommand), 4);
   EXPECT_EQ(station.get_accepted_count(kController1, Topic::kSample), 6);
   station.run_cycles(300);
@@ -40,12 +51,13 @@ TEST(Discovery, RestartInsideTheLeaseIsMatchedWithinFourCycles) {
 TEST(Discovery, RestartWithAWrongClockIsMatched) {
   for (const Cycle offset_cycles : {-100'000, 100'000}) {
     TestStation station(make_test_plant(1));
+    int incarnation_count = 1;
     for (const Cycle boot_offset_cycles : {offset_cycles, Cycle{0}}) {
       station.run_cycles(50);
       station.nodes[kController1].clock_offset_cycles = boot_offset_cycles;
-      const std::uint64_t incarnation = station.boot_node(kController1);
+      station.boot_node(kController1);
       station.run_cycles(6);
-      EXPECT_TRUE(is_matched_everywhere(station, kController1, incarnation)) << boot_offset_cycles;
+      EXPECT_TRUE(is_matched_everywhere(station, ++incarnation_count)) << boot_offset_cycles;
     }
     EXPECT_EQ(station.count_raised(Alarm::kNodeDead), 0);
   }
@@ -65,7 +77,8 @@ TEST(Discovery, ReplayedFramesOfOldIncarnationsDoNotDisturbTheNewOne) {
   for (int count = 0; count < 50; ++count) {
     for (const auto& frame : old_frames) station.deliver_frame(frame);
     station.run_cycles(1);
-    ASSERT_TRUE(is_matched_everywhere(station, kController1, incarnation));
+    ASSERT_TRUE(is_matched_everywhere(station, 4));
+    ASSERT_TRUE(is_matched_by_control_readers(station, incarnation));
     ASSERT_EQ(station.get_accepted_count(kBridge1, Topic::kCommand), 4);
   }
 }
@@ -167,8 +180,9 @@ RC_GTEST_PROP(Discovery, ConvergesAfterRandomLossRestartsAndClockSteps, (std::ui
   RC_ASSERT(station.get_accepted_count(kController1, Topic::kSample) == 6);
   RC_ASSERT(station.get_accepted_count(kBridge1, Topic::kCommand) == 4);
   station.run_cycles(200);
+  incarnations.erase(kController1);
   for (const auto& [node, incarnation] : incarnations) {
-    RC_ASSERT(node == kController1 || station.nodes[kController1].participant->find_incarnation(node) == incarnation);
+    RC_ASSERT(station.nodes[kController1].accepted_incarnations.at(node) == incarnation);
   }
   RC_ASSERT(station.count_conditions() == 0);
 }

@@ -22,7 +22,6 @@ TEST_F(LivelinessTest, EachDeadControllerIsDeclaredWithin20Cycles) {
     station.run_cycles(20);
     EXPECT_TRUE(is_declared_dead(kBridge1, controller)) << controller;
     EXPECT_TRUE(controller == kController1 || is_declared_dead(kController1, controller));
-    EXPECT_FALSE(station.nodes[kBridge1].participant->is_alive(controller));
   }
   station.run_cycles(200);
   EXPECT_TRUE(is_declared_dead(kSensor1, kController1));
@@ -40,6 +39,20 @@ TEST_F(LivelinessTest, RepeatedFramesDoNotKeepADeadNodeAlive) {
   station.nodes[kController1].participant.reset();
   for (int count = 0; count < 20; ++count) {
     for (const auto& frame : last_frames) station.deliver_frame(frame);
+    station.run_cycles(1);
+  }
+  EXPECT_TRUE(is_declared_dead(kController2, kController1));
+}
+
+TEST_F(LivelinessTest, FramesOfOldIncarnationsDoNotKeepADeadNodeAlive) {
+  const auto old_frames = station.sent_frames;
+  for (int count = 0; count < 2; ++count) {
+    station.boot_node(kController1);
+    station.run_cycles(10);
+  }
+  station.nodes[kController1].participant.reset();
+  for (int count = 0; count < 20; ++count) {
+    for (const auto& frame : old_frames) station.deliver_frame(frame);
     station.run_cycles(1);
   }
   EXPECT_TRUE(is_declared_dead(kController2, kController1));
@@ -143,6 +156,38 @@ TEST_F(LivelinessTest, NoDeathFollowsAnOutageOfAnyLengthOrDirection) {
   EXPECT_EQ(station.count_raised(Alarm::kPathDown), 0);
 }
 
+TEST_F(LivelinessTest, RestartedNodeThatCannotHearQueriesStaysAlive) {
+  station.is_dropped = [](NodeId source, NodeId receiver, LanId) {
+    return source == kArchive1 || receiver == kArchive1;
+  };
+  station.boot_node(kArchive1);
+  station.run_cycles(1000);
+  const int death_count = station.count_raised(Alarm::kNodeDead);
+  station.is_dropped = [](NodeId, NodeId receiver, LanId) { return receiver == kArchive1; };
+  station.run_cycles(kHeartbeatPeriodCycles + 1);
+  EXPECT_FALSE(is_declared_dead(kSensor1, kArchive1));
+  station.run_cycles(400);
+  EXPECT_EQ(station.count_raised(Alarm::kNodeDead), death_count);
+}
+
+TEST(Liveliness, LastProbesOfAnyNumberOfObserversAreAnsweredInTime) {
+  for (const NodeId observer_count : {1, 4, 5, 8, 9, 36}) {
+    TestStation station(make_test_plant(2));
+    station.run_cycles(100);
+    for (int outage_cycles = 120; outage_cycles < 180; ++outage_cycles) {
+      station.is_dropped = [&](NodeId source, NodeId receiver, LanId) {
+        return std::max(source, receiver) == station.nodes.size() - 1 && std::min(source, receiver) < observer_count;
+      };
+      station.run_cycles(outage_cycles);
+      station.is_dropped = nullptr;
+      station.run_cycles(2);
+      const int death_count = station.count_raised(Alarm::kNodeDead);
+      station.run_cycles(5 * kHeartbeatPeriodCycles - outage_cycles - 2);
+      ASSERT_EQ(station.count_raised(Alarm::kNodeDead), death_count) << observer_count << " " << outage_cycles;
+    }
+  }
+}
+
 TEST(Liveliness, ExpiryOf720NodesIsSpreadOverSteps) {
   TestStation station(make_test_plant(40));
   station.run_cycles(60);
@@ -156,7 +201,8 @@ TEST(Liveliness, ExpiryOf720NodesIsSpreadOverSteps) {
   }
   EXPECT_EQ(death_count, 720);
   EXPECT_LE(station.max_step_frame_count, 20);
-  EXPECT_TRUE(station.nodes[720].participant->is_alive(721));
+  EXPECT_FALSE(station.nodes[720].has_condition(Alarm::kNodeDead, 721));
+  EXPECT_FALSE(station.nodes[720].has_condition(Alarm::kObserverIsolated, 720));
 }
 
 }  // namespace

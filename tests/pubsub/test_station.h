@@ -40,6 +40,8 @@ class TestStation {
   struct TestNode final : AlarmSink {
     void set_condition(const AlarmChange& condition) override {
       const std::tuple key(condition.alarm, condition.subject, condition.lan);
+      // Each match reports whether the QoS is compatible.
+      if (condition.alarm == Alarm::kIncompatibleQos) ++match_counts[condition.subject];
       if (condition.active == 0) {
         conditions.erase(key);
       } else if (conditions.insert(key).second) {
@@ -59,6 +61,10 @@ class TestStation {
     std::vector<std::pair<FramePointer, LanId>> input_queue;
     std::set<std::tuple<Alarm, NodeId, LanId>> conditions;
     std::map<Alarm, int> raise_counts;
+    /// By subject, the number of incarnations that this node has matched.
+    std::map<NodeId, int> match_counts;
+    /// By source, the incarnation of the last accepted message.
+    std::map<NodeId, std::uint64_t> accepted_incarnations;
     /// Of the last step, by topic.
     std::array<int, kTopicCount> accepted_counts{};
     std::array<std::uint16_t, kLanCount> missing_node_counts{};
@@ -155,8 +161,13 @@ class TestStation {
     participant.begin_step(cycle + node.clock_offset_cycles, received_, *batch_);
     for (std::size_t index = 0; index < kTopicCount; ++index) {
       const auto topic = static_cast<Topic>(index);
-      node.accepted_counts[index] =
-          static_cast<int>(std::ranges::count(participant.get_accepted_frames(topic), topic, &AcceptedFrame::topic));
+      node.accepted_counts[index] = 0;
+      for (const AcceptedFrame& frame : participant.get_accepted_frames(topic)) {
+        if (frame.topic != topic) continue;
+        ++node.accepted_counts[index];
+        const HeaderView header(participant.get_payload(frame));
+        node.accepted_incarnations[header.get_source()] = header.get_incarnation();
+      }
     }
     if (node.publishes_control) publish_control(node_id, participant);
     if ((participant.get_step() + node_id) % kStatusPeriodCycles == 0) participant.write(Topic::kStatus, {}, {}, {});

@@ -45,7 +45,7 @@ struct NodeStatus {
   StaticVector<std::byte, kMaxStatusDetailBytes> detail;
 };
 
-/// A gateway's cache of the status of every other node. Participant::is_alive() tells whether an entry is current.
+/// A gateway's cache of the status of every other node. A dead node's last status remains.
 class StatusTable {
  public:
   StatusTable(const Participant& participant, const Layout& layout)
