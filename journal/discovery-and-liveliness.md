@@ -69,3 +69,10 @@ The checker allowed 400 cycles for a returned node when the observer's own frame
 frames of a restarted node did not renew its lease until it was matched, and matching needs a query. They now do, which
 leaves the period of the heartbeat and status, 50 cycles, and the transit. To remove that too, the subject would have to
 send in every cycle, because nothing tells it that a path has returned; "Leases" has the cost.
+
+## A clock step during the last probe
+
+In run 4540 of seed 1006 the observer's clock stepped between its last probe, which a partition dropped, and the
+declaration two steps later. The two steps took 2.5 cycles. Probes now go out in every cycle instead of every second one,
+and start again when the observer's cycle numbers are not consecutive. A clock step of less than a cycle is invisible to
+the node, and can still add up to a cycle to the last round trip.

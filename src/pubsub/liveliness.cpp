@@ -7,11 +7,9 @@
 namespace peerex {
 namespace {
 
-// The end of a lease is spent probing the suspect. Otherwise a partition that healed between two heartbeats would let
-// the lease of a reachable node expire.
-constexpr int kProbeCount = 4;
-constexpr int kProbeIntervalCycles = 2;
-constexpr int kProbingCycles = kProbeCount * kProbeIntervalCycles;
+// The suspect is probed in each of the last cycles of its lease. Otherwise a partition that healed between two
+// heartbeats would let the lease of a reachable node expire.
+constexpr int kProbingCycles = 8;
 constexpr int kMaxProbesPerRound = 12;
 /// A probe counts against a suspect only if the observer heard another node this recently.
 constexpr int kMaxReferenceAgeCycles = 4;
@@ -62,7 +60,7 @@ void LivelinessMonitor::set_isolated(bool is_isolated, StepIndex step) {
   }
 }
 
-StepIndex LivelinessMonitor::check_leases(StepIndex step) {
+StepIndex LivelinessMonitor::check_leases(StepIndex step, Cycle cycle) {
   if (is_isolated_) return kNoStep;
   StepIndex wait_cycles = StepStamp::kMaxAgeCycles;
   StepIndex reference_age_cycles = StepStamp::kMaxAgeCycles;
@@ -109,23 +107,23 @@ StepIndex LivelinessMonitor::check_leases(StepIndex step) {
     silent_lans_ = kBothLans;
     return kNoStep;
   }
-  if (step >= probe_step_) {
-    probe_step_ = step + kProbeIntervalCycles;
-    if (reference_age_cycles > 0) probe_reference();
-    probe_suspects(reference_age_cycles <= kMaxReferenceAgeCycles);
-  }
-  return std::min(step + wait_cycles, probe_step_);
+  if (reference_age_cycles > 0) probe_reference();
+  const bool has_clock_jumped = std::exchange(probe_cycle_offset_, cycle - step) != cycle - step;
+  probe_suspects(reference_age_cycles <= kMaxReferenceAgeCycles, has_clock_jumped);
+  return step + 1;
 }
 
-void LivelinessMonitor::probe_suspects(bool is_reference_heard) {
+void LivelinessMonitor::probe_suspects(bool is_reference_heard, bool has_clock_jumped) {
   int probe_count = 0;
   for (const std::size_t index : reference_indices_) {
     Neighbour& neighbour = neighbours_.get_neighbours()[index];
     NeighbourActivity& activity = neighbours_.get_activities()[index];
     if (activity.state != NeighbourState::kSuspected) continue;
+    // Steps around a pause or a clock step are not a cycle apart, so they do not measure a round trip.
+    if (has_clock_jumped) neighbour.probe_count = 0;
     if (!is_reference_heard) {
       neighbour.probe_count = 0;
-    } else if (neighbour.probe_count == kProbeCount) {
+    } else if (neighbour.probe_count == kProbingCycles) {
       activity.state = NeighbourState::kDead;
       alarms_.set_condition({.subject = neighbours_.get_node(index), .alarm = Alarm::kNodeDead, .active = 1});
       set_down_paths(index, 0);

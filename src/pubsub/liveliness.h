@@ -16,14 +16,14 @@ class LivelinessMonitor {
   void restore_neighbour(std::size_t index, StepIndex step);
 
   /// Returns the next step in which a timer can expire. O(neighbours), with a bounded number of probes and deaths.
-  [[nodiscard]] StepIndex check_leases(StepIndex step);
+  [[nodiscard]] StepIndex check_leases(StepIndex step, Cycle cycle);
 
   /// The LANs on which the last check_leases() found the path of every supervised neighbour expired.
   [[nodiscard]] LanMask get_silent_lans() const { return silent_lans_; }
 
  private:
   void set_isolated(bool is_isolated, StepIndex step);
-  void probe_suspects(bool is_reference_heard);
+  void probe_suspects(bool is_reference_heard, bool has_clock_jumped);
   void probe_reference();
   void check_paths(std::size_t index, StepIndex step);
   void set_down_paths(std::size_t index, LanMask down_paths);
@@ -31,8 +31,8 @@ class LivelinessMonitor {
   NeighbourTable& neighbours_;
   Discovery& discovery_;
   AlarmSink& alarms_;
-  /// The earliest step of the next round of probes.
-  StepIndex probe_step_ = 0;
+  /// The cycle minus the step, in the last round of probes.
+  Cycle probe_cycle_offset_ = 0;
   /// The supervised neighbours, gateways and archives: a frame from one shows that the observer is not isolated.
   std::vector<std::uint16_t> reference_indices_;
   std::size_t reference_cursor_ = 0;

@@ -130,7 +130,7 @@ void Participant::set_down_lans(LanMask down_lans) {
 void Participant::run_timers() {
   if (get_step() >= discovery_step_) discovery_.answer_probes();
   if (get_step() >= liveliness_step_) {
-    liveliness_step_ = liveliness_.check_leases(get_step());
+    liveliness_step_ = liveliness_.check_leases(get_step(), get_cycle());
     const LanMask down_lans = down_lans_ | liveliness_.get_silent_lans();
     if (down_lans != down_lans_) set_down_lans(down_lans);
   }
