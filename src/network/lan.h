@@ -36,9 +36,12 @@ struct PacketDescriptor {
 }
 
 /// The arrival of one copy of a packet at each of receiver_count nodes.
-struct Delivery {
+struct alignas(32) Delivery {
+  /// A delivery with more receivers reaches all of them at the same instant.
+  static constexpr std::size_t kMaxArrivalTimeCount = 4;
+
   const Packet* packet = nullptr;
-  /// Includes the receiver's stack delay.
+  /// At the first receiver, after its stack delay.
   TimeNs arrival_time_ns = 0;
   NodeId receiver = kNoNode;
   TrafficClass traffic_class = TrafficClass::kControl;
@@ -51,6 +54,20 @@ struct Delivery {
   bool is_transient = false;
   /// The receivers are consecutive from `receiver`, and have the same unit and role.
   std::uint8_t receiver_count = 1;
+  /// Relative to arrival_time_ns.
+  std::array<std::int16_t, kMaxArrivalTimeCount> arrival_offsets_ns{};
+
+  /// These two require receiver_index < receiver_count.
+  [[nodiscard]] TimeNs get_arrival_time_ns(std::size_t receiver_index) const {
+    return arrival_time_ns + arrival_offsets_ns[receiver_index % kMaxArrivalTimeCount];
+  }
+  [[nodiscard]] Delivery select_receiver(std::size_t receiver_index) const {
+    Delivery delivery = *this;
+    delivery.arrival_time_ns = get_arrival_time_ns(receiver_index);
+    delivery.receiver += receiver_index;
+    delivery.receiver_count = 1;
+    return delivery;
+  }
 };
 
 /// Receives each frame that reaches the far end of a link. `receiver` is the DeviceId of that end, and

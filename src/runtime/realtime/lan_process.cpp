@@ -105,10 +105,10 @@ class LanProcess {
     lan_.advance(lan_time_ns_, deliveries_);
     for (const Delivery& delivery : deliveries_) {
       const Packet& packet = *delivery.packet;
-      const FrameItem item{packet.publish_time_ns - packet.tag, packet.envelope, delivery.traffic_class,
-                           !delivery.is_corrupt && !delivery.is_transient, delivery.arrival_time_ns};
-      for (NodeId receiver = delivery.receiver; receiver != delivery.receiver + delivery.receiver_count; ++receiver) {
-        const std::span copy = transmit_queue_.add_frame(receiver, item, packet.get_payload());
+      for (std::size_t index = 0; index < delivery.receiver_count; ++index) {
+        const FrameItem item{packet.publish_time_ns - packet.tag, packet.envelope, delivery.traffic_class,
+                             !delivery.is_corrupt && !delivery.is_transient, delivery.get_arrival_time_ns(index)};
+        const std::span copy = transmit_queue_.add_frame(delivery.receiver + index, item, packet.get_payload());
         if (delivery.is_corrupt && !copy.empty())
           copy[delivery.corrupt_bit_index / 8] ^= std::byte{1} << delivery.corrupt_bit_index % 8;
       }

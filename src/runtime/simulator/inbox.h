@@ -18,9 +18,10 @@ class Inbox {
   void set_due_time(TimeNs time_ns) { due_time_ns_ = time_ns; }
 
   /// The fast path for an intact control frame. Returns false if the caller must use add_delivery().
-  [[nodiscard]] bool add_if_due(const Delivery& delivery, LanId lan) {
+  [[nodiscard]] bool add_if_due(const Delivery& delivery, std::size_t receiver_index, LanId lan) {
     const std::uint8_t count = due_counts_[lan];
-    if (delivery.arrival_time_ns > due_time_ns_ || count == kMaxDueFrames || (occupied_queues_ >> lan & 1))
+    if (delivery.get_arrival_time_ns(receiver_index) > due_time_ns_ || count == kMaxDueFrames ||
+        (occupied_queues_ >> lan & 1))
       return false;
     due_frames_[count][lan] = delivery.packet;
     due_counts_[lan] = count + 1;

@@ -25,11 +25,13 @@ LanTask::LanTask(SimulatedPlant& plant, LanId lan, std::deque<NodeTask>& node_ta
   }
   const auto get_channel = [&](int worker) { return worker == worker_index_ ? nullptr : outputs_[worker]; };
   const std::vector<int>& workers = placement.node_workers;
+  std::vector<int> last_nodes(outputs_.size(), -1);
   for (std::size_t node = 0, next_node = 0; node < workers.size(); ++node) {
     while (next_node < workers.size() && workers[next_node] == workers[node]) ++next_node;
     const UnitId unit = plant.nodes[node].unit;
     const int tracker_worker = unit == kNoUnit ? workers[node] : placement.tracker_workers[unit];
-    node_routes_.push_back({get_channel(workers[node]), get_channel(tracker_worker), next_node});
+    node_routes_.push_back({get_channel(workers[node]), get_channel(tracker_worker), next_node,
+                            std::exchange(last_nodes[workers[node]], static_cast<int>(node))});
   }
   for (const Flow& flow : plant.flows) {
     const int tracker_worker = DeliveryTracker::is_tracked(flow.topic) ? placement.tracker_workers[flow.unit] : -1;
@@ -85,10 +87,9 @@ inline void LanTask::route_delivery(const Delivery& delivery) {
   const std::size_t end = delivery.receiver + delivery.receiver_count;
   for (std::size_t node = delivery.receiver; node < end; node = node_routes_[node].next_node) {
     const Route& route = node_routes_[node];
-    if (route.inbox == nullptr || route.inbox == tracker) continue;
-    Delivery& part = route.inbox->push(delivery);
-    part.receiver = node;
-    part.receiver_count = std::min(end, route.next_node) - node;
+    if (route.inbox != nullptr && route.inbox != tracker && route.previous_node < delivery.receiver) {
+      route.inbox->push(delivery);
+    }
   }
 }
 

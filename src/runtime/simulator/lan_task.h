@@ -28,6 +28,8 @@ class alignas(64) LanTask : public Task {
     DeliveryChannel* tracker = nullptr;
     /// The next node that has another inbox channel.
     std::size_t next_node = 0;
+    /// The previous node that has the same inbox channel, or -1. A channel gets each delivery once, and whole.
+    int previous_node = -1;
   };
 
   bool send_packets();

@@ -119,8 +119,8 @@ void NodeTask::receive_deliveries(std::span<const Delivery> deliveries, LanId la
     }
     for (std::size_t id = first_id; id != first_id + receiver_count; ++id) {
       if (!receivers[id].has_inbox) continue;
-      if (!is_good_control || !nodes[id].inbox.add_if_due(delivery, lan)) [[unlikely]] {
-        queue_delivery(nodes[id], delivery, lan);
+      if (!is_good_control || !nodes[id].inbox.add_if_due(delivery, id - first_id, lan)) [[unlikely]] {
+        queue_delivery(nodes[id], delivery.select_receiver(id - first_id), lan);
       }
     }
   };

@@ -28,10 +28,11 @@ class alignas(64) DeliveryTracker {
   void add_arrival(const Delivery& delivery, LanId lan) {
     const std::uint32_t tag = delivery.packet->tag;
     Message& message = get_bucket(tag >> kIndexBits)[(tag & kIndexMask) - 1];
-    const TimeNs latency_ns = std::min<TimeNs>(delivery.arrival_time_ns - message.publish_time_ns, kLost - 1);
     const std::size_t first_slot = delivery.receiver - first_node_ - message.route.first_subscriber;
-    for (std::size_t slot = first_slot; slot != first_slot + delivery.receiver_count; ++slot) {
-      std::uint32_t& first_ns = message.latencies_ns[lan][slot];
+    for (std::size_t index = 0; index < delivery.receiver_count; ++index) {
+      const TimeNs latency_ns =
+          std::min<TimeNs>(delivery.get_arrival_time_ns(index) - message.publish_time_ns, kLost - 1);
+      std::uint32_t& first_ns = message.latencies_ns[lan][first_slot + index];
       first_ns = std::min(first_ns, static_cast<std::uint32_t>(latency_ns));
     }
   }

@@ -97,8 +97,8 @@ std::vector<Delivery> run_lan(Lan& lan, const TestNetwork& network, TimeNs end_n
       std::memcpy(&index, payload.data(), sizeof index);
       const bool is_filler = payload.back() == std::byte{0};
       delivery.packet = is_filler ? nullptr : network.packets[index];
-      for (int count = std::exchange(delivery.receiver_count, 1); count > 0; --count, ++delivery.receiver) {
-        deliveries.push_back(delivery);
+      for (std::size_t receiver_index = 0; receiver_index < delivery.receiver_count; ++receiver_index) {
+        deliveries.push_back(delivery.select_receiver(receiver_index));
       }
     }
   }
