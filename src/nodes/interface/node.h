@@ -77,6 +77,8 @@ class Node {
  public:
   virtual ~Node() = default;
   virtual void step(const StepInput& input, std::span<const StorageCompletion> completions, StepOutput& output) = 0;
+  /// An ordinary step uses this many bytes at the start of the object. The host prefetches them.
+  [[nodiscard]] virtual std::size_t get_hot_size() const { return 384; }
 };
 
 using NodeFactory = std::function<std::unique_ptr<Node>(const BootContext&)>;

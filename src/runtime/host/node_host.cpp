@@ -19,6 +19,7 @@ NodeHost::NodeHost(const HostEnvironment& environment, const DiskQueues& queues,
       storage_(queues, node, get_sync_time_ns(environment.plant, node), mode) {
   const DataDirectory directory(environment, node);
   node_ = environment.create_node({environment.plant, environment.flows, node, incarnation, directory, storage_});
+  hot_size_ = node_->get_hot_size();
 }
 
 TimeNs NodeHost::run_timed_step(const StepInput& input, std::span<const StorageCompletion> completions,

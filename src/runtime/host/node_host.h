@@ -19,7 +19,7 @@ class NodeHost {
            CompletionMode mode = CompletionMode::kBlocking);
   NodeHost(NodeHost&&) = delete;
 
-  void prefetch_node() const { prefetch_bytes({reinterpret_cast<const std::byte*>(node_.get()), 6 * kCacheLineBytes}); }
+  void prefetch_node() const { prefetch_bytes({reinterpret_cast<const std::byte*>(node_.get()), hot_size_}); }
 
   /// Clears `output` and runs one step. Returns the duration of Node::step(), or 0 if this step was not timed.
   TimeNs run_step(const StepRequest& request, StepOutput& output) {
@@ -41,6 +41,7 @@ class NodeHost {
   // What an ordinary step touches comes first.
   std::unique_ptr<Node> node_;
   int steps_until_timed_;
+  std::uint32_t hot_size_ = 0;
   NodeStorage storage_;
 };
 
