@@ -30,7 +30,7 @@ class TraceBuilder {
     const ControllerObservation& first = run_.first.row;
     if (!is_adjacent || row.state != first.state || row.command_published != first.command_published ||
         std::memcmp(get_bytes(row.setpoint).data(), get_bytes(first.setpoint).data(), sizeof(Setpoint)) != 0) {
-      finish_run(is_adjacent ? std::optional(time_ns) : std::nullopt);
+      finish_run(time_ns, is_adjacent);
       run_.first = {time_ns, row};
       run_.is_adjacent = is_adjacent;
     }
@@ -39,25 +39,26 @@ class TraceBuilder {
   }
 
   ControllerTrace finish_trace() && {
-    if (trace_.row_count > 0) finish_run(std::nullopt);
+    if (trace_.row_count > 0) finish_run(kNever, false);
     return std::move(trace_);
   }
 
  private:
   [[nodiscard]] bool has_restarted(TimeNs time_ns) const { return crashed_.overlaps({time_ns - cycle_ns_, time_ns}); }
 
-  void finish_run(std::optional<TimeNs> next_row_ns) {
+  void finish_run(TimeNs next_row_ns, bool is_next_adjacent) {
     const auto& [start_ns, row] = run_.first;
     const bool is_driving = row.state == ControllerState::kDriving || row.command_published != 0;
     if (is_driving) {
-      trace_.driving_spans.push_back(
-          {row.setpoint, start_ns, next_row_ns.value_or(run_.last_time_ns), run_.is_adjacent && was_driving_});
+      trace_.driving_spans.push_back({row.setpoint, start_ns, is_next_adjacent ? next_row_ns : run_.last_time_ns,
+                                      run_.is_adjacent && was_driving_});
     }
     was_driving_ = is_driving;
     must_rejoin_ = must_rejoin_ || !run_.is_adjacent || !is_driving;
     if (row.command_published == 0) return;
 
-    const TimeInterval interval{start_ns, next_row_ns.value_or(run_.last_time_ns + cycle_ns_)};
+    const TimeInterval interval{start_ns,
+                                is_next_adjacent ? next_row_ns : std::min(next_row_ns, run_.last_time_ns + cycle_ns_)};
     trace_.commanding.add(interval);
     if (row.state != ControllerState::kDriving) trace_.commanding_while_joining.add(interval);
     if (std::exchange(must_rejoin_, false)) trace_.first_commands.push_back(run_.first);

@@ -249,14 +249,16 @@ IntervalSet UnitEvidence::find_unhealthy_controller(const ControllerTrace& trace
   const IntervalSet able = find_rejoin_opportunities(trace.node) | able_to_start;
   for (const TimeInterval& gap : gaps) {
     // A controller that stops for no reason stays healthy: its silence never moves a violation outside the premise.
-    if (!obstructed.overlaps({gap.start_ns - kStopDelayCycleCount * cycle_ns, gap.start_ns + 1})) continue;
+    // At the window's start, the last command before the window covers up to one cycle of the gap.
+    const TimeNs cause_ns = obstructed.find_next(gap.start_ns - kStopDelayCycleCount * cycle_ns).start_ns;
+    if (cause_ns > gap.start_ns + (gap.start_ns == station.window.start_ns ? cycle_ns : 0)) continue;
     TimeNs end_ns = gap.end_ns;
     for (const TimeInterval& attempt : able& IntervalSet{gap}) {
       const TimeNs limit_ns =
           attempt.start_ns + get_rejoin_cycle_count(trace.node, {gap.start_ns, attempt.end_ns}) * cycle_ns;
       if (limit_ns < attempt.end_ns) end_ns = std::min(end_ns, limit_ns);
     }
-    unhealthy.add({gap.start_ns, end_ns});
+    unhealthy.add({std::max(gap.start_ns, cause_ns), end_ns});
   }
   return unhealthy;
 }

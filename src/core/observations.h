@@ -50,7 +50,7 @@ struct ControllerObservation {
   /// Meaningful if command_published is 1.
   double command = 0;
   float measured_voltage_pu = 0;
-  /// Sum of all components of the regulator state, by which the checker compares whole states.
+  /// Sum of all components of the regulator state, which shows drift; RegulatorSnapshot has the components.
   float state_sum = 0;
   ControllerState state = ControllerState::kJoining;
   /// Set by the runtime from the step's frames, not by the node.
@@ -62,6 +62,14 @@ struct ControllerObservation {
   /// Bit k: the sample of sensor k entered the median.
   std::uint8_t sensor_mask = 0;
   std::array<std::uint8_t, 3> padding{};
+};
+
+/// A controller's whole regulator state at the end of a step. It is reported by each step that advances the regulator
+/// with an incomplete `peer_mask`, which includes every controller's step in the cycle of a joiner's first command.
+struct RegulatorSnapshot {
+  Cycle cycle = 0;
+  /// In the order of RegulatorState, followed by zeros.
+  std::array<float, 28> components{};
 };
 
 enum class Alarm : std::uint8_t {

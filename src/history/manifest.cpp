@@ -10,7 +10,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentInfo, file_name, index_offset, block_c
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HistoryDigest, words)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HistoryContent, segments, digest, retained_from_ns)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInfo, runtime, clock, duration_ns, process_count)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HistoryManifest, run, scenario_checksum, details_checksum, content)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HistoryManifest, run, scenario_checksum, details_checksum, content, format_version)
 
 namespace {
 
@@ -41,10 +41,8 @@ void write_text(const std::filesystem::path& path, std::string_view text) {
 }  // namespace
 
 void write_manifest(const std::filesystem::path& run_directory, const HistoryManifest& manifest) {
-  nlohmann::json document = manifest;
-  document["format_version"] = kHistoryFormatVersion;
   write_text(get_history_directory(run_directory) / "manifest.xxh128",
-             write_history_json(run_directory, "manifest", document));
+             write_history_json(run_directory, "manifest", manifest));
 }
 
 HistoryManifest read_manifest(const std::filesystem::path& run_directory) {
@@ -58,8 +56,8 @@ HistoryManifest read_manifest(const std::filesystem::path& run_directory) {
     if (exceeds_depth(document, kMaxDocumentDepth)) {
       throw EvidenceError("{} is nested more than {} levels deep", path.string(), kMaxDocumentDepth);
     }
-    if (document.at("format_version") != kHistoryFormatVersion) {
-      throw EvidenceError("{} has format_version {}; this program reads version {}", path.string(),
+    if (document.at("format_version") != 1 && document.at("format_version") != kHistoryFormatVersion) {
+      throw EvidenceError("{} has format_version {}; this program reads versions 1 and {}", path.string(),
                           document.at("format_version").dump(), kHistoryFormatVersion);
     }
     return document.get<HistoryManifest>();

@@ -10,8 +10,6 @@
 
 namespace peerex {
 
-inline constexpr int kHistoryFormatVersion = 1;
-
 struct HistoryContent {
   std::vector<SegmentInfo> segments;
   HistoryDigest digest;
@@ -26,6 +24,7 @@ struct HistoryManifest {
   std::string scenario_checksum;
   std::string details_checksum;
   HistoryContent content;
+  int format_version = kHistoryFormatVersion;
 };
 
 [[nodiscard]] std::filesystem::path get_history_directory(const std::filesystem::path& run_directory);

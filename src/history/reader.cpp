@@ -22,8 +22,11 @@ bool is_valid_entry(const BlockEntry& entry) {
 
 }  // namespace
 
-HistoryReader::HistoryReader(std::filesystem::path directory, std::vector<SegmentInfo> segments)
-    : directory_(std::move(directory)), segments_(std::move(segments)), open_files_(segments_.size()) {
+HistoryReader::HistoryReader(std::filesystem::path directory, std::vector<SegmentInfo> segments, int format_version)
+    : directory_(std::move(directory)),
+      segments_(std::move(segments)),
+      format_version_(format_version),
+      open_files_(segments_.size()) {
   for (std::uint32_t index = 0; index < segments_.size(); ++index) add_segment(index);
 }
 
@@ -61,7 +64,8 @@ void HistoryReader::add_stream_ranges(std::uint32_t segment_index, std::span<con
   IndexRange* range = nullptr;
   for (std::uint32_t entry = 0; entry < index.size(); ++entry) {
     if (entry == 0 || index[entry].stream != index[entry - 1].stream) {
-      range = &stream_ranges_[index[entry].stream].emplace_back(IndexRange{segment_index, entry, 0});
+      const StreamId stream = migrate_stream_id(index[entry].stream, format_version_);
+      range = &stream_ranges_[stream].emplace_back(IndexRange{segment_index, entry, 0});
     }
     ++range->entry_count;
     range->last_time_ns = index[entry].last_time_ns;
@@ -121,7 +125,7 @@ ByteView HistoryReader::read_block(const FileDescriptor& file, std::size_t segme
 }
 
 BlockCursor::BlockCursor(const HistoryReader& reader, StreamId stream, TimeInterval window)
-    : reader_(&reader), window_(window) {
+    : reader_(&reader), stream_(stream), window_(window) {
   if (const auto found = reader.stream_ranges_.find(stream); found != reader.stream_ranges_.end()) {
     const auto reaches_window = [&](const auto& range) { return range.last_time_ns >= window.start_ns; };
     remaining_ranges_ = {std::ranges::find_if(found->second, reaches_window), found->second.end()};
@@ -148,7 +152,7 @@ std::size_t BlockCursor::find_next_block() {
 
 std::pair<std::size_t, std::size_t> BlockCursor::read_rows(std::span<std::byte> rows) {
   const BlockEntry& entry = entries_[next_entry_ - 1];
-  const std::size_t row_size = get_row_size(entry.stream);
+  const std::size_t row_size = get_row_size(stream_);
   if (!decode_block(reader_->read_block(*file_, segment_index_, entry), row_size, rows)) {
     throw EvidenceError("{}: the block at offset {} does not decode to {} rows",
                         reader_->get_segment_path(segment_index_), entry.offset, entry.row_count);
@@ -160,8 +164,8 @@ std::pair<std::size_t, std::size_t> BlockCursor::read_rows(std::span<std::byte> 
     const auto time_ns = load_value<TimeNs>(rows.data() + offset);
     if (time_ns < previous_ns) {
       throw EvidenceError("{}: in the stream of row type {} and source {}, time {} ns follows {} ns",
-                          reader_->get_segment_path(segment_index_), entry.stream % kRowTypeCount,
-                          entry.stream / kRowTypeCount, TimeNs{time_ns}, TimeNs{previous_ns});
+                          reader_->get_segment_path(segment_index_), stream_ % kRowTypeCount, stream_ / kRowTypeCount,
+                          TimeNs{time_ns}, TimeNs{previous_ns});
     }
     previous_ns = time_ns;
     first_index += time_ns < window_.start_ns ? 1 : 0;

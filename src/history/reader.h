@@ -18,9 +18,11 @@ namespace peerex {
 class HistoryReader {
  public:
   /// Verifies the size and the index of each segment.
-  HistoryReader(std::filesystem::path directory, std::vector<SegmentInfo> segments);
+  HistoryReader(std::filesystem::path directory, std::vector<SegmentInfo> segments,
+                int format_version = kHistoryFormatVersion);
   HistoryReader(RecoveredHistory history, std::filesystem::path directory);
 
+  [[nodiscard]] int get_format_version() const { return format_version_; }
   [[nodiscard]] std::size_t get_segment_count() const { return segments_.size(); }
   /// Verifies the checksum of every block of a segment, including those that no cursor visits.
   void verify_segment(std::size_t segment_index) const;
@@ -47,6 +49,7 @@ class HistoryReader {
 
   std::filesystem::path directory_;
   std::vector<SegmentInfo> segments_;
+  int format_version_ = kHistoryFormatVersion;
   /// Empty, or parallel to segments_.
   std::vector<RecoveredSegment> recovered_segments_;
   std::unordered_map<StreamId, std::vector<IndexRange>> stream_ranges_;
@@ -67,6 +70,7 @@ class BlockCursor {
 
  private:
   const HistoryReader* reader_;
+  StreamId stream_;
   TimeInterval window_;
   std::span<const HistoryReader::IndexRange> remaining_ranges_;
   std::size_t segment_index_ = 0;

@@ -13,6 +13,7 @@
 //   Row type               Source   Time
 //   Firing                 bridge   firing instant; no row if the bridge was down or paused at that instant
 //   ControllerObservation  node     release instant; no row if the node crashed before it
+//   RegulatorSnapshot      node     release instant
 //   AlarmChange            node     release instant
 //   RecordObservation      node     release instant
 //   DiscoveryObservation   node     release instant

@@ -29,7 +29,8 @@ StoredRun::StoredRun(const std::filesystem::path& run_directory, UnfinishedRun p
     history_ = std::make_unique<HistoryReader>(std::move(history), history_directory);
   } else {
     scenario_ = read_scenario(run_directory / "replay.toml", manifest_->scenario_checksum);
-    history_ = std::make_unique<HistoryReader>(history_directory, manifest_->content.segments);
+    history_ =
+        std::make_unique<HistoryReader>(history_directory, manifest_->content.segments, manifest_->format_version);
   }
   const TimeInterval window = get_window();
   if (window.start_ns < 0 || window.end_ns <= window.start_ns || window.end_ns >= kNever) {

@@ -34,6 +34,8 @@ class StoredRun {
   [[nodiscard]] std::string get_digest() const;
   /// The plant time of which the history holds every row.
   [[nodiscard]] TimeInterval get_window() const;
+  /// False for a history of format version 1.
+  [[nodiscard]] bool has_regulator_snapshots() const { return history_->get_format_version() > 1; }
 
  private:
   std::filesystem::path directory_;

@@ -8,10 +8,12 @@
 
 namespace peerex {
 
-/// A row's index in this list is part of the stored format.
+inline constexpr int kHistoryFormatVersion = 2;
+
+/// A row's index in this list, and the list's size, are part of the stored format. Version 1 ends with EventRow.
 using RowTypes = boost::mp11::mp_list<Firing, ControllerObservation, AlarmChange, RecordObservation,
                                       DiscoveryObservation, ClientReply, WaveformChecksum, MachineObservation,
-                                      DeliverySummary, DeliveryFailure, RequestRow, EventRow>;
+                                      DeliverySummary, DeliveryFailure, RequestRow, EventRow, RegulatorSnapshot>;
 inline constexpr std::size_t kRowTypeCount = boost::mp11::mp_size<RowTypes>::value;
 
 /// A row with its true plant time, as it is hashed and stored.
@@ -30,6 +32,12 @@ template <typename Row>
 [[nodiscard]] constexpr StreamId get_stream_id(int source) {
   static_assert(boost::mp11::mp_contains<RowTypes, Row>::value);
   return static_cast<StreamId>(source * kRowTypeCount + boost::mp11::mp_find<RowTypes, Row>::value);
+}
+
+/// Returns the present id of a stream that a history of `format_version` stores as `stored_id`.
+[[nodiscard]] constexpr StreamId migrate_stream_id(StreamId stored_id, int format_version) {
+  const std::size_t type_count = format_version == 1 ? get_stream_id<EventRow>(0) + 1 : kRowTypeCount;
+  return static_cast<StreamId>(stored_id / type_count * kRowTypeCount + stored_id % type_count);
 }
 
 /// Returns sizeof(Timed<Row>) for the stream's row type.

@@ -32,6 +32,7 @@ constexpr std::array<RowTypeInfo, kRowTypeCount> kRowTypeInfos{{
     {"delivery failures", SourceKind::kUnit, HistoryTable::kDeliveryFailures},
     {"requests", SourceKind::kStation, HistoryTable::kSetpoints},
     {"events", SourceKind::kStation, HistoryTable::kEvents},
+    {"regulator snapshots", SourceKind::kNode, HistoryTable::kRegulators},
 }};
 
 void add_difference(RunComparison& comparison, FirstDifference difference) {
@@ -72,8 +73,11 @@ Maximum find_largest_difference(const StoredRun& first, const StoredRun& second,
 
 RunComparison compare_source(const StoredRun& first, const StoredRun& second, int source, TimeInterval window) {
   RunComparison comparison{window};
-  boost::mp11::mp_for_each<RowTypes>(
-      [&](auto row) { find_first_difference<decltype(row)>(first, second, source, comparison); });
+  const bool have_snapshots = first.has_regulator_snapshots() && second.has_regulator_snapshots();
+  boost::mp11::mp_for_each<RowTypes>([&]<typename Row>(const Row&) {
+    if (have_snapshots || !std::is_same_v<Row, RegulatorSnapshot>)
+      find_first_difference<Row>(first, second, source, comparison);
+  });
   if (!comparison.first_difference) return comparison;
 
   const TimeNs cycle_ns = from_us(first.get_plant().timing.cycle_us);

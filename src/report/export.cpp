@@ -157,6 +157,18 @@ class TableExporter {
     });
   }
 
+  void export_regulators() const {
+    std::string header = "time_us,node,cycle";
+    for (std::size_t index = 0; index < RegulatorSnapshot{}.components.size(); ++index)
+      header += fmt::format(",state_{}", index);
+    sink_(header + "\n");
+    export_streams<RegulatorSnapshot>(
+        select_nodes(), [](CsvWriter& csv, double time_us, const Source& source, const auto& row) {
+          std::apply([&](auto... components) { csv.add_row(time_us, source.name, row.cycle, components...); },
+                     row.components);
+        });
+  }
+
  private:
   /// A node or a unit.
   struct Source {
@@ -254,7 +266,7 @@ void export_table(const StoredRun& run, HistoryTable table, const ExportFilter& 
       &TableExporter::export_bridges,   &TableExporter::export_controllers, &TableExporter::export_machines,
       &TableExporter::export_setpoints, &TableExporter::export_records,     &TableExporter::export_deliveries,
       &TableExporter::export_events,    &TableExporter::export_alarms,      &TableExporter::export_delivery_failures,
-      &TableExporter::export_discovery};
+      &TableExporter::export_discovery, &TableExporter::export_regulators};
   static_assert(kFunctions.size() == get_enum_names(HistoryTable{}).size());
   std::invoke(kFunctions[static_cast<std::size_t>(table)], TableExporter(run, filter, job_count, sink));
 }

@@ -19,10 +19,11 @@ enum class HistoryTable : std::uint8_t {
   kAlarms,
   kDeliveryFailures,
   kDiscovery,
+  kRegulators,
 };
 constexpr auto get_enum_names(HistoryTable) {
   return make_names("bridges", "controllers", "machines", "setpoints", "records", "deliveries", "events", "alarms",
-                    "delivery_failures", "discovery");
+                    "delivery_failures", "discovery", "regulators");
 }
 
 /// A row is exported if it concerns both `unit` and `node`. In a table of units, `node` selects its unit.

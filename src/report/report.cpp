@@ -8,6 +8,7 @@
 #include "checker/checker.h"
 #include "core/file.h"
 #include "core/parallel_tasks.h"
+#include "history/manifest.h"
 #include "report/formats.h"
 #include "report/wording.h"
 
@@ -41,6 +42,22 @@ std::filesystem::path get_original_path(const std::filesystem::path& run_directo
 std::filesystem::path find_first_report(const std::filesystem::path& run_directory) {
   const std::filesystem::path original_path = get_original_path(run_directory, kFileNames.front());
   return exists(original_path) ? original_path : run_directory / kFileNames.front();
+}
+
+void restore_original_reports(const std::filesystem::path& run_directory) {
+  for (const char* const name : kFileNames) {
+    const std::filesystem::path original_path = get_original_path(run_directory, name);
+    if (exists(original_path)) rename(original_path, run_directory / name);
+  }
+}
+
+/// The program that wrote an earlier history format made other checks, so only its digest and its pass can be
+/// confirmed.
+bool is_confirmed_earlier_report(const std::filesystem::path& run_directory, nlohmann::json& report,
+                                 const CheckResult& result) {
+  return get_exit_status(result.verdict) == 0 && report.is_object() && report["digest"] == result.digest &&
+         report["verdict"] == get_name(result.verdict) &&
+         read_manifest(run_directory).format_version < kHistoryFormatVersion;
 }
 
 std::string format_first_violations(const PromiseResult& result) {
@@ -84,10 +101,10 @@ void refresh_report_texts(const std::filesystem::path& run_directory, const Repo
         "{} {}; the history and the record files by themselves breach no promise", first_path.string(),
         exists(first_path) ? "was altered, or belongs to another run or program version" : "is missing");
   }
+  if (is_confirmed) restore_original_reports(run_directory);
   for (const char* const name : kFileNames) {
     const std::filesystem::path path = run_directory / name;
     const std::filesystem::path original_path = get_original_path(run_directory, name);
-    if (is_confirmed && exists(original_path)) rename(original_path, path);
     if (!is_confirmed && exists(path) && !exists(original_path)) rename(path, original_path);
   }
   write_report_texts(run_directory, texts);
@@ -103,6 +120,10 @@ SecondCheck check_run_again(const std::filesystem::path& run_directory, int job_
   auto stored = nlohmann::json::parse(exists(first_path) ? read_file(first_path) : "", nullptr, false);
   SecondCheck check{check_run(run_directory, job_count)};
   if (stored.is_object() && stored["wall_s"].is_number()) check.wall_s = stored["wall_s"];
+  if (is_confirmed_earlier_report(run_directory, stored, check.result)) {
+    restore_original_reports(run_directory);
+    return check;
+  }
   try {
     refresh_report_texts(run_directory, format_reports(run_directory, check.result, check.wall_s, job_count),
                          check.result.verdict);

@@ -160,6 +160,35 @@ class ControllerWithoutRejoinGate : public BrokenNode {
   std::uint64_t command_count_ = 0;
 };
 
+/// While it rejoins, it reads two components of its peers' states with opposite errors. Neither changes the command at
+/// once, and the sum of the components is right.
+class ControllerWithCancellingStateErrors : public BrokenNode {
+  using BrokenNode::BrokenNode;
+
+  void step(const StepInput& input, std::span<const StorageCompletion> completions, StepOutput& output) override {
+    std::vector<ReceivedFrame> frames(input.frames.begin(), input.frames.end());
+    std::vector<std::vector<std::byte>> payloads;
+    for (ReceivedFrame& frame : frames) {
+      const auto decoded = decode_frame(frame.get_payload());
+      if (driving_cycle_ == input.cycle - 1 || !decoded) continue;
+      if (!decode_message<PeerState>(*decoded).value_or(PeerState{}).is_driving()) continue;
+      auto& payload = payloads.emplace_back(frame.get_payload().begin(), frame.get_payload().end());
+      modify_message<PeerState>(payload, [](PeerState& state) {
+        state.regulator[kFieldReferenceIndex] += 0.01;
+        state.regulator.back() -= 0.01;
+      });
+      frame = {payload.data(), frame.size, frame.lan};
+    }
+    StepInput edited_input = input;
+    edited_input.frames = frames;
+    BrokenNode::step(edited_input, completions, output);
+    if (output.controller->state == ControllerState::kDriving) driving_cycle_ = input.cycle;
+  }
+
+  static constexpr std::size_t kFieldReferenceIndex = 4;
+  Cycle driving_cycle_ = kNoCycle;
+};
+
 /// Omits the final write of a record, which is shorter than the others.
 class ArchiveWithoutLastChunk : public BrokenNode {
   using BrokenNode::BrokenNode;
@@ -215,6 +244,8 @@ std::vector<NodeDefect> list_node_defects() {
       {"AcknowledgementBeforeQuorum", make_broken_factory<GatewayWithoutQuorum>(kGateway), "setpoint."},
       {"AcknowledgementBeforeSync", make_broken_factory<ControllerWithoutSync>(kController), "setpoint."},
       {"NoRejoinGate", make_broken_factory<ControllerWithoutRejoinGate>(kController), "rejoin.state_mismatch"},
+      {"CancellingStateErrors", make_broken_factory<ControllerWithCancellingStateErrors>(kController),
+       "rejoin.state_mismatch"},
       {"DroppedLastChunk", make_broken_factory<ArchiveWithoutLastChunk>(kArchive), "records.false_complete"},
       {"ShortRecordLease", make_broken_factory<ArchiveWithShortRecordLease>(kArchive), "liveness.false_death"},
       {"NoDeathAlarm", make_broken_factory<NodeWithoutAlarm<Alarm::kNodeDead>>(), "liveness.undetected_death"},
@@ -238,8 +269,8 @@ TEST_P(BrokenNodes, AreCaughtAndShrunkByTheCampaign) {
     failures = run_campaign(options).failures;
   }
   const CampaignFailure& failure = failures[0];
-  fmt::print("run {}: {}, {} of {} events\n", failure.run_index, failure.defect.cause, failure.event_count,
-             failure.original_event_count);
+  fmt::print("run {}: {}, {} of {} events: {}\n", failure.run_index, failure.defect.cause, failure.event_count,
+             failure.original_event_count, failure.defect.message);
 
   const Scenario shrunk = load_scenario(directory.get_path() / failure.scenario_path);
   EXPECT_LE(shrunk.events.size(), 8);

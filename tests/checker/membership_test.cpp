@@ -87,6 +87,59 @@ TEST(Rejoin, ComparesTheWholeStateAtTheFirstCommand) {
   }
 }
 
+TEST(Rejoin, ComparesEachComponentOfTheState) {
+  for (const float error : {0.0019F, 0.0021F, std::numeric_limits<float>::quiet_NaN()}) {
+    SyntheticRun run(kPause);
+    run.edit_rows<RegulatorSnapshot>("u01.c2", 100, 105, [&](RegulatorSnapshot& row) {
+      row.components[3] += error;
+      row.components[17] -= error;
+    });
+    EXPECT_EQ(run.write_and_check().has_safety_violation(), error != 0.0019F) << error;
+  }
+}
+
+TEST(Rejoin, FailsForAFirstCommandWithoutASnapshot) {
+  SyntheticRun run(kPause);
+  run.erase_rows<RegulatorSnapshot>("u01.c2", 100, 105);
+  expect_violations(run, {"rejoin state_mismatch fail"});
+}
+
+/// Returns whether u01.c2's first command, at 104.55 ms, is compared with the peers, which have `peer_faults`.
+bool is_mismatch_judged(std::string_view peer_faults, double peer_start_ms = 0) {
+  SyntheticRun run(
+      fmt::format("event = [{{at_ms = 50, type = 'pause', target = 'u01.c2', duration_ms = 50}}, {}]", peer_faults));
+  for (const char* const name : {"u01.c1", "u01.c3", "u01.c4"}) run.set_joining(name, 95, peer_start_ms);
+  run.edit_rows<ControllerObservation>("u01.c2", 100, 105, [](ControllerObservation& row) { row.integrator += 0.1; });
+  return run.write_and_check().get_promise(Promise::kRejoin).safety_violation_count > 0;
+}
+
+TEST(Rejoin, RequiresAMatchOneCycleAfterAPeersFirstCommand) {
+  EXPECT_TRUE(is_mismatch_judged("", 103));
+  EXPECT_FALSE(is_mismatch_judged("", 104));
+}
+
+TEST(Rejoin, RequiresAMatchWithSlowPeersOnceTheirDelayedFramesArrive) {
+  EXPECT_TRUE(is_mismatch_judged("{at_ms = 99, type = 'slow', target = 'u01.c[134]', delay_us = 4000}"));
+  EXPECT_FALSE(is_mismatch_judged("{at_ms = 101, type = 'slow', target = 'u01.c[134]', delay_us = 4000}"));
+}
+
+TEST(Rejoin, RequiresAMatchWithAPeerThatOnlyBridgesHear) {
+  const auto is_judged = [](std::string_view deaf_nodes) {
+    return is_mismatch_judged(
+        fmt::format("{{at_ms = 60, type = 'isolate', direction = 'out', target = 'u01.c[134]', from = ['u01.c2', {}]}}",
+                    deaf_nodes));
+  };
+  EXPECT_TRUE(is_judged(""));
+  EXPECT_TRUE(is_judged("'u01.b[1-7]'"));
+  EXPECT_FALSE(is_judged("'u01.b?'"));
+}
+
+TEST(Health, CoversTheRejoinOfAControllerThatCrashesBeforeItsFirstStep) {
+  SyntheticRun run("event = [{at_ms = 0.3, type = 'crash', target = 'u01.c[12]', duration_ms = 2}]");
+  EXPECT_THAT(expect_violations(run, {}).units[0].beyond_premise,
+              testing::ElementsAre(TimeInterval{from_ms(0.3), from_ms(6.55)}));
+}
+
 TEST(Rejoin, ComparesTheSetpointAtTheFirstCommand) {
   SyntheticRun run(kPause);
   run.add_request("first", 99, 1.001, SetpointResult::kAcknowledged, 7);

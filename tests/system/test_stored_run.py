@@ -155,3 +155,17 @@ def test_report_draws_its_charts_and_its_command_repeats_the_run():
         command = shlex.split(browser.find_element(By.TAG_NAME, "pre").text)
     run_peerex(*command[1:])
     assert "identical" in run_peerex("compare", run, command[-1], "--exit-code").stdout
+
+
+def test_run_with_history_format_version_1_is_checked_and_exported():
+    run = Path(shutil.copytree(Path(__file__).parent / "history_version_1", "run"))
+    report_text = (run / "report.json").read_text()
+    assert "rejoin     pass" in run_peerex("check", run).stdout
+    assert (run / "report.json").read_text() == report_text
+    rows = export_rows(run, "controllers", "--node", "u01.c2")
+    assert [row["state"] for row in rows] == ["driving"] * 5 + ["joining"] * 3 + ["driving"] * 7
+    assert len(export_rows(run, "bridges")) == 8 * 20
+    assert export_rows(run, "regulators") == []
+
+    (run / "report.json").write_text(report_text.replace(json.loads(report_text)["digest"], "0" * 32))
+    run_peerex("check", run, expected_status=3)

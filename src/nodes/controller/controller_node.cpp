@@ -13,6 +13,13 @@ namespace {
 constexpr double kNan = std::numeric_limits<double>::quiet_NaN();
 constexpr Measurement kNoMeasurement{kNan, kNan, kNan, kNan, kNan, kNan, kNan};
 
+RegulatorSnapshot make_snapshot(Cycle cycle, const RegulatorState& state) {
+  RegulatorSnapshot snapshot{cycle};
+  static_assert(kRegulatorStateSize <= snapshot.components.size());
+  std::ranges::transform(state, snapshot.components.begin(), [](double value) { return static_cast<float>(value); });
+  return snapshot;
+}
+
 }  // namespace
 
 ControllerNode::ControllerNode(const BootContext& context)
@@ -78,6 +85,8 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
       .limiter_mask = result.value_or(RegulatorOutput{}).limiter_mask,
       .peer_mask = peer_mask,
       .sensor_mask = selected ? selected->sensor_mask : std::uint8_t{0}};
+  if (result && peer_mask != (1U << kControllersPerUnit) - 1)
+    output.notifications.emplace_back(make_snapshot(input.cycle, state.regulator));
   if (was_driving != state.is_driving()) core_.request_status();
   update_status(*output.controller, measurement);
   triggers_.step(input.cycle, input.manual_trigger, output);

@@ -49,7 +49,7 @@ struct StepOutput {
   std::optional<ControllerObservation> controller;
   std::optional<DiscoveryObservation> discovery;
   /// A node that finds this list full reports the remainder in its next step.
-  StaticVector<std::variant<AlarmChange, RecordObservation, ClientReply>, 1024> notifications;
+  StaticVector<std::variant<AlarmChange, RecordObservation, ClientReply, RegulatorSnapshot>, 1024> notifications;
   FrameBatch frames;
 
   void clear() {

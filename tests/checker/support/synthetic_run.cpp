@@ -62,6 +62,8 @@ void SyntheticRun::add_unit_rows(UnitId unit) {
       get_rows<ControllerObservation>(layout.get_node(NodeRole::kController, unit, index))
           .push_back({time_ns + 550 * kMicrosecond,
                       {cycle, setpoint, 0.25, 0.25, 1, 2, ControllerState::kDriving, 1, 0, 0xf, 0xff}});
+      get_rows<RegulatorSnapshot>(layout.get_node(NodeRole::kController, unit, index))
+          .push_back({time_ns + 550 * kMicrosecond, {cycle}});
     }
     const std::int64_t first_index = get_sample_index(unit, cycle - 1);
     for (int index = 0; index < layout.sensors_per_unit && first_index >= 0; ++index) {

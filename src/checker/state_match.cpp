@@ -1,0 +1,138 @@
+#include "checker/state_match.h"
+
+#include <fmt/core.h>
+
+namespace peerex {
+namespace {
+
+constexpr double kMatchTolerance = 0.002;
+
+/// Returns the publish times from the last frame of `sender` that is due at `receiver` by `due_ns` until `due_ns`, or
+/// nullopt if a fault can have withheld that frame.
+std::optional<TimeInterval> find_delivered_frames(const UnitEvidence& evidence, NodeId sender, NodeId receiver,
+                                                  TimeNs due_ns) {
+  const FaultTimeline& faults = evidence.station.faults;
+  TimeInterval published{due_ns - evidence.cycle_ns, due_ns};
+  IntervalSet withheld = faults.get_node(sender).stopped | faults.find_outages(sender, receiver);
+  for (const auto& [event, interval] : faults.get_node(sender).spans) {
+    if (event->type == EventType::kBabble && event->traffic_class == TrafficClass::kControl)
+      withheld.add({interval.start_ns, interval.end_ns + evidence.cycle_ns});
+    if (event->type != EventType::kSlow || interval.start_ns >= due_ns || interval.end_ns <= published.start_ns)
+      continue;
+    // Until its first delayed frame arrives, a slow node is as silent as a crashed one.
+    published.start_ns -= from_us(event->delay_us);
+    withheld.add({-kNever, interval.start_ns});
+  }
+  return withheld.overlaps(published) ? std::nullopt : std::optional(published);
+}
+
+/// Returns whether the last frame of `peer` that is due at `receiver` by `due_ns` arrives and shows that it drives.
+bool is_heard_driving(const UnitEvidence& evidence, const ControllerTrace& peer, NodeId receiver, TimeNs due_ns) {
+  const std::optional<TimeInterval> published = find_delivered_frames(evidence, peer.node, receiver, due_ns);
+  return published && peer.commanding.covers({published->start_ns + evidence.cycle_ns, due_ns + 1});
+}
+
+/// Returns whether `bridge` could tell `joiner` of `peer` in each of the `cycle_count` cycles up to `due_ns`.
+bool can_witness(const UnitEvidence& evidence, NodeId bridge, const ControllerTrace& peer, NodeId joiner, TimeNs due_ns,
+                 Cycle cycle_count) {
+  const TimeInterval interval{due_ns - cycle_count * evidence.cycle_ns, due_ns};
+  return !evidence.get_unhealthy(bridge).overlaps(interval) &&
+         !evidence.station.faults.find_outages(bridge, joiner).overlaps(interval) &&
+         std::ranges::all_of(std::views::iota(Cycle{0}, cycle_count), [&](Cycle age) {
+           return is_heard_driving(evidence, peer, bridge, due_ns - age * evidence.cycle_ns);
+         });
+}
+
+struct StepState {
+  ControllerObservation row;
+  RegulatorSnapshot snapshot;
+};
+
+/// Returns the states of `controller` near `time_ns`. A step without the snapshot that the format provides has none.
+std::vector<StepState> read_states(const UnitEvidence& evidence, NodeId controller, TimeNs time_ns,
+                                   bool needs_snapshots) {
+  const HistoryReader& history = evidence.station.history;
+  const TimeInterval window{time_ns - 3 * evidence.cycle_ns, time_ns + 2 * evidence.cycle_ns};
+  const auto snapshots = read_rows<RegulatorSnapshot>(history, controller, window);
+  std::vector<StepState> states;
+  visit_rows<ControllerObservation>(history, controller, window, [&](TimeNs row_ns, const ControllerObservation& row) {
+    const auto snapshot = std::ranges::find(snapshots, row_ns, &Timed<RegulatorSnapshot>::time_ns);
+    if (!needs_snapshots) {
+      states.push_back({row});
+    } else if (snapshot != snapshots.end()) {
+      states.push_back({row, snapshot->row});
+    }
+  });
+  return states;
+}
+
+/// Returns what separates `own` from `peers`. A value matches within kMatchTolerance of the range of the peers' values,
+/// which contains their median.
+std::optional<std::string> describe_difference(const StepState& own, std::span<const StepState> peers) {
+  if (peers.empty()) return "a cycle in which no peer drove";
+  if (std::ranges::none_of(peers, [&](const StepState& peer) { return peer.row.setpoint == own.row.setpoint; })) {
+    return fmt::format("setpoint_version {}; a driving peer had {}", own.row.setpoint.version,
+                       peers.front().row.setpoint.version);
+  }
+  std::optional<std::string> difference;
+  const auto compare_value = [&](const auto& name, const auto& get_value) {
+    const auto [low, high] = std::ranges::minmax(peers | std::views::transform(get_value));
+    if (difference || (get_value(own) >= low - kMatchTolerance && get_value(own) <= high + kMatchTolerance)) return;
+    difference = fmt::format("{} {:.5f}; the driving peers had {:.5f} to {:.5f}", name, get_value(own), low, high);
+  };
+  compare_value("integrator", [](const StepState& state) { return state.row.integrator; });
+  compare_value("command", [](const StepState& state) { return state.row.command; });
+  compare_value("state_sum", [](const StepState& state) { return state.row.state_sum; });
+  for (std::size_t index = 0; index < own.snapshot.components.size(); ++index) {
+    compare_value(fmt::format("state_{}", index),
+                  [&](const StepState& state) { return state.snapshot.components[index]; });
+  }
+  return difference;
+}
+
+}  // namespace
+
+bool is_any_peer_detectable(const UnitEvidence& evidence, NodeId joiner, TimeNs time_ns) {
+  // Between the peers' previous release and this one.
+  const TimeNs due_ns = time_ns - evidence.cycle_ns / 2;
+  const auto bridges = evidence.get_nodes(NodeRole::kBridge);
+  return std::ranges::any_of(evidence.controllers, [&](const ControllerTrace& peer) {
+    if (peer.node == joiner) return false;
+    // The bridges take turns, so the joiner is certain to get one particular bridge's witness only in a whole round.
+    return is_heard_driving(evidence, peer, joiner, due_ns) ||
+           std::ranges::all_of(bridges,
+                               [&](NodeId bridge) { return can_witness(evidence, bridge, peer, joiner, due_ns, 1); }) ||
+           std::ranges::any_of(bridges, [&](NodeId bridge) {
+             return can_witness(evidence, bridge, peer, joiner, due_ns, std::ssize(bridges));
+           });
+  });
+}
+
+std::optional<std::string> find_state_mismatch(const UnitEvidence& evidence, NodeId joiner,
+                                               const Timed<ControllerObservation>& first_command) {
+  const TimeNs time_ns = first_command.time_ns;
+  const Cycle first_cycle = first_command.row.cycle;
+  // A clock step can put a gap in true time between consecutive cycles. No controller sees a join in that.
+  const bool needs_snapshots =
+      evidence.station.run.has_regulator_snapshots() &&
+      std::ranges::none_of(read_states(evidence, joiner, time_ns, false), [&](const StepState& state) {
+        return state.row.cycle == first_cycle - 1 && state.row.command_published != 0;
+      });
+  std::array<std::optional<StepState>, 2> own;
+  std::array<std::vector<StepState>, 2> peers;
+  for (const NodeId node : evidence.get_nodes(NodeRole::kController)) {
+    for (const StepState& state : read_states(evidence, node, time_ns, needs_snapshots)) {
+      if (state.row.cycle != first_cycle && state.row.cycle != first_cycle - 1) continue;
+      const Cycle age = first_cycle - state.row.cycle;
+      if (node == joiner) own[age] = state;
+      if (node != joiner && state.row.command_published != 0) peers[age].push_back(state);
+    }
+  }
+  // A setpoint or a sample that reaches only some controllers in the later cycle separates established peers too.
+  if (own[1] && !describe_difference(*own[1], peers[1])) return std::nullopt;
+  const auto difference = own[0] ? describe_difference(*own[0], peers[0]) : "no regulator snapshot";
+  if (!difference) return std::nullopt;
+  return fmt::format("published its first command, in cycle {}, with {}", first_cycle, *difference);
+}
+
+}  // namespace peerex
