@@ -19,6 +19,8 @@ struct RequestHeader {
 struct FrameHeader {
   std::uint16_t size;
   std::uint16_t lan;
+  /// The first frame with this payload. The payload follows only that frame's header.
+  std::uint32_t first_index;
 };
 
 /// Followed by the optional members that are present, the notifications, the envelopes and the payloads.
@@ -31,10 +33,26 @@ struct OutputHeader {
   std::uint16_t has_discovery;
 };
 
-ByteView finish_message(ByteStreamWriter& writer) {
-  static constexpr std::array<std::byte, kAlignment> kZeros{};
-  writer.write_bytes(ByteView(kZeros).first(-writer.get_written_bytes().size() % kAlignment));
-  return writer.get_written_bytes();
+StepMessage finish_message(ByteStreamWriter& writer, std::size_t signals_size) {
+  const std::size_t size = writer.get_written_bytes().size();
+  writer.write_value(std::array<std::byte, kAlignment>{});
+  const ByteView bytes = writer.get_written_bytes().first(size + -size % kAlignment);
+  return {bytes, signals_size == size ? bytes.size() : signals_size};
+}
+
+void write_frames(ByteStreamWriter& writer, std::span<const ReceivedFrame> frames) {
+  // A direct-mapped cache from a payload's address to its first frame. A collision only repeats a payload.
+  constexpr int kHashBits = 7;
+  constexpr std::uint64_t kHashMultiplier = 0x9e3779b97f4a7c15;
+  std::array<std::uint16_t, 1 << kHashBits> first_indices{};
+  for (std::size_t index = 0; index < frames.size(); ++index) {
+    const ReceivedFrame& frame = frames[index];
+    std::uint16_t& first_index =
+        first_indices[reinterpret_cast<std::uintptr_t>(frame.data) * kHashMultiplier >> (64 - kHashBits)];
+    if (frames[first_index].data != frame.data || frames[first_index].size != frame.size) first_index = index;
+    writer.write_value(FrameHeader{frame.size, frame.lan, first_index});
+    if (first_index == index) writer.write_bytes(frame.get_payload());
+  }
 }
 
 /// Returns values that stay in the message.
@@ -54,10 +72,10 @@ std::size_t get_max_step_message_size(const PlantConfig& plant) {
   const std::size_t request_size = sizeof(RequestHeader) + sizeof(SensorReading) +
                                    kMaxClientRequestsPerStep * sizeof(ClientRequest) +
                                    (kMaxControlFramesPerStep + kMaxBackgroundFramesPerStep) * frame_size;
-  return (std::max(request_size, sizeof(OutputHeader) + sizeof(StepOutput)) / kAlignment + 1) * kAlignment;
+  return (std::max(request_size, sizeof(OutputHeader) + sizeof(StepOutput)) / kAlignment + 2) * kAlignment;
 }
 
-ByteView encode_request(const StepRequest& request, std::span<std::byte> buffer) {
+StepMessage encode_request(const StepRequest& request, std::span<std::byte> buffer) {
   const StepInput& input = request.input;
   RequestHeader header{request, static_cast<std::uint32_t>(input.frames.size()),
                        static_cast<std::uint16_t>(input.client_requests.size()), input.sensor_reading != nullptr};
@@ -69,11 +87,9 @@ ByteView encode_request(const StepRequest& request, std::span<std::byte> buffer)
   writer.write_value(header);
   if (input.sensor_reading != nullptr) writer.write_value(*input.sensor_reading);
   writer.write_bytes(std::as_bytes(input.client_requests));
-  for (const ReceivedFrame& frame : input.frames) {
-    writer.write_value(FrameHeader{frame.size, frame.lan});
-    writer.write_bytes(frame.get_payload());
-  }
-  return finish_message(writer);
+  const std::size_t signals_size = writer.get_written_bytes().size();
+  write_frames(writer, input.frames);
+  return finish_message(writer, signals_size);
 }
 
 StepRequest decode_request(ByteView message, std::vector<ReceivedFrame>& frames) {
@@ -85,13 +101,16 @@ StepRequest decode_request(ByteView message, std::vector<ReceivedFrame>& frames)
   frames.clear();
   while (frames.size() < header.frame_count) {
     const auto frame = reader.read_value<FrameHeader>();
-    frames.push_back({reader.read_bytes(frame.size).data(), frame.size, static_cast<LanId>(frame.lan)});
+    if (frame.first_index > frames.size()) throw std::runtime_error("a frame's first_index is beyond its own index");
+    const ByteView payload =
+        frame.first_index == frames.size() ? reader.read_bytes(frame.size) : frames[frame.first_index].get_payload();
+    frames.push_back({payload.data(), static_cast<std::uint16_t>(payload.size()), static_cast<LanId>(frame.lan)});
   }
   input.frames = frames;
   return header.request;
 }
 
-ByteView encode_output(const StepOutput& output, TimeNs cpu_time_ns, std::span<std::byte> buffer) {
+StepMessage encode_output(const StepOutput& output, TimeNs cpu_time_ns, std::span<std::byte> buffer) {
   // This binding fails to compile if StepOutput gains a member that is not encoded.
   const auto& [firing, controller, discovery, notifications, frames] = output;
   ByteStreamWriter writer(buffer);
@@ -102,9 +121,10 @@ ByteView encode_output(const StepOutput& output, TimeNs cpu_time_ns, std::span<s
   if (controller) writer.write_value(*controller);
   if (discovery) writer.write_value(*discovery);
   for (const auto& notification : notifications) writer.write_value(notification);
+  const std::size_t signals_size = writer.get_written_bytes().size();
   writer.write_bytes(std::as_bytes(frames.get_envelopes()));
   writer.write_bytes(frames.get_payloads());
-  return finish_message(writer);
+  return finish_message(writer, signals_size);
 }
 
 TimeNs decode_output(ByteView message, StepOutput& output) {

@@ -12,9 +12,16 @@ namespace peerex {
 /// Returns a size that no encoded request or output exceeds.
 [[nodiscard]] std::size_t get_max_step_message_size(const PlantConfig& plant);
 
-/// These functions return the part of `buffer` that they wrote.
-ByteView encode_request(const StepRequest& request, std::span<std::byte> buffer);
-ByteView encode_output(const StepOutput& output, TimeNs cpu_time_ns, std::span<std::byte> buffer);
+/// The part of a buffer that an encoding function wrote: the signals, then the frames.
+struct StepMessage {
+  ByteView bytes;
+  /// The size of everything that is not network traffic, such as time, readings, firing and observations.
+  std::size_t signals_size;
+};
+
+/// A payload to which several frames point is normally encoded once.
+StepMessage encode_request(const StepRequest& request, std::span<std::byte> buffer);
+StepMessage encode_output(const StepOutput& output, TimeNs cpu_time_ns, std::span<std::byte> buffer);
 
 /// The result refers to `message` and to `frames`, which is overwritten.
 [[nodiscard]] StepRequest decode_request(ByteView message, std::vector<ReceivedFrame>& frames);

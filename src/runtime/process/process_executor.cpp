@@ -6,7 +6,6 @@
 
 #include "core/error.h"
 #include "runtime/host/disk_service.h"
-#include "runtime/host/node_host.h"
 #include "runtime/host/step_codec.h"
 #include "runtime/process/process_supervisor.h"
 #include "runtime/process/step_transport.h"
@@ -157,14 +156,8 @@ class ProcessExecutor final : public NodeExecutor {
   /// The main function of a node's process.
   void run_node(NodeId node, std::uint64_t incarnation) {
     use_batch_scheduling();
-    NodeHost host(environment_, queues_, node, incarnation);
-    std::vector<ReceivedFrame> frames;
-    frames.reserve(kMaxControlFramesPerStep + kMaxBackgroundFramesPerStep);
-    StepOutput output;
-    transport_->serve_steps(node, [&](ByteView request, std::span<std::byte> buffer) {
-      const TimeNs cpu_time_ns = host.run_step(decode_request(request, frames), output);
-      return encode_output(output, cpu_time_ns, buffer);
-    });
+    StepServer server(environment_, queues_, node, incarnation);
+    transport_->serve_steps(node, server);
   }
 
   HostEnvironment environment_;

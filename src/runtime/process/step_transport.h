@@ -3,6 +3,7 @@
 #include <chrono>
 
 #include "runtime/process/process_executor.h"
+#include "runtime/process/step_server.h"
 
 namespace peerex {
 
@@ -20,14 +21,11 @@ class ReplyHandler {
 /// Carries encoded steps between worker threads and node processes. It is created before the fork server.
 class StepTransport {
  public:
-  /// Runs the step of a request, and then encodes its output at the start of a buffer that may overlap the request.
-  using StepFunction = std::function<ByteView(ByteView, std::span<std::byte>)>;
-
   virtual ~StepTransport() = default;
   /// Called in the launcher before each start of the node's process.
   virtual void reset_node(NodeId /*node*/) {}
   /// The main loop of the node's process; it does not return. Runs each step exactly once.
-  virtual void serve_steps(NodeId node, const StepFunction& run_step) = 0;
+  virtual void serve_steps(NodeId node, StepServer& server) = 0;
   /// Returns when each request has had its reply or has been ended by ReplyHandler::handle_delay().
   virtual void exchange_steps(int worker_index, std::span<const StepRequest* const> requests,
                               ReplyHandler& handler) = 0;

@@ -134,7 +134,7 @@ class NodeServer final : StepSink {
   }
 
   void handle_output(const StepRequest& request, const StepOutput& output, TimeNs cpu_time_ns) override {
-    append_step_entry(reply_, {.request_index = get_index(request)}, encode_output(output, cpu_time_ns, buffer_));
+    append_step_entry(reply_, {.request_index = get_index(request)}, encode_output(output, cpu_time_ns, buffer_).bytes);
   }
 
   void handle_failure(const StepRequest& request, ProcessChange change) override {

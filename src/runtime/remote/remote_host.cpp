@@ -51,7 +51,7 @@ void RemoteHost::run_steps(int /*worker_index*/, std::span<const StepRequest> re
     }
     time_ns_ = request.true_time_ns;
     sent_requests.push_back(&request);
-    append_step_entry(entries, {}, encode_request(request, buffer_));
+    append_step_entry(entries, {}, encode_request(request, buffer_).bytes);
   }
   if (sent_requests.empty()) return;
 

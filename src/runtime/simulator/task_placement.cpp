@@ -3,6 +3,7 @@
 #include <sched.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "core/cpus.h"
 
@@ -29,6 +30,60 @@ std::vector<int> distribute_nodes(const Layout& layout, int worker_count, int ce
   return node_workers;
 }
 
+/// Nodes of one unit and role that run on one worker, which then reads their common inputs once.
+struct NodeGroup {
+  /// When their steps can run, as a fraction of the cycle.
+  double phase;
+  NodeId first_node;
+  int node_count;
+  /// Of one step, with its context switch and datagrams.
+  int step_cost;
+};
+
+/// Returns the groups by ascending phase, for the reference timing. Another timing only spreads the load less evenly.
+std::vector<NodeGroup> make_node_groups(const Layout& layout) {
+  struct RoleLoad {
+    NodeRole role;
+    int node_count;
+    int max_group_size;
+    double phase;
+    int step_cost;
+  };
+  const std::array loads{RoleLoad{NodeRole::kSensor, layout.sensors_per_unit, 3, 0.0, 10},
+                         RoleLoad{NodeRole::kController, layout.controllers_per_unit, 4, 0.5, 14},
+                         RoleLoad{NodeRole::kBridge, layout.bridges_per_unit, 4, 0.95, 10}};
+  std::vector<NodeGroup> groups;
+  for (int unit = 0; unit < layout.unit_count; ++unit) {
+    for (const RoleLoad& load : loads) {
+      for (int index = 0; index < load.node_count; index += load.max_group_size) {
+        groups.push_back({std::fmod(load.phase + static_cast<double>(unit) / layout.unit_count, 1),
+                          layout.get_node(load.role, unit, index),
+                          std::min(load.max_group_size, load.node_count - index), load.step_cost});
+      }
+    }
+  }
+  std::ranges::stable_sort(groups, {}, &NodeGroup::phase);
+  return groups;
+}
+
+/// Gives each group in turn to the least loaded worker from first_worker on, so that every worker's load is spread over
+/// the whole cycle. A group is split where a worker reaches its share.
+void balance_unit_nodes(const Layout& layout, int first_worker, WorkerAssignment& assignment) {
+  const std::vector<NodeGroup> groups = make_node_groups(layout);
+  std::vector<int> costs(assignment.worker_cpus.size() - first_worker);
+  double mean_cost = 0;
+  for (const NodeGroup& group : groups)
+    mean_cost += 1.0 * group.node_count * group.step_cost / static_cast<double>(costs.size());
+  for (const NodeGroup& group : groups) {
+    auto cost = costs.begin();
+    for (int index = 0; index < group.node_count; ++index) {
+      if (index == 0 || *cost + group.step_cost > mean_cost) cost = std::ranges::min_element(costs);
+      *cost += group.step_cost;
+      assignment.node_workers[group.first_node + index] = first_worker + static_cast<int>(cost - costs.begin());
+    }
+  }
+}
+
 }  // namespace
 
 WorkerAssignment assign_units(const Layout& layout, int job_count) {
@@ -53,7 +108,10 @@ WorkerAssignment assign_processes(const Layout& layout, int job_count) {
   // Small plants that run side by side then tend to use different cores.
   std::ranges::rotate(cpus, std::ranges::find(cpus, sched_getcpu()));
   cpus.resize(worker_count, -1);
-  return {cpus, distribute_nodes(layout, worker_count, worker_count >= 12 ? kCentralWorkerCount : 0, 1)};
+  WorkerAssignment assignment{cpus,
+                              distribute_nodes(layout, worker_count, worker_count >= 12 ? kCentralWorkerCount : 0, 1)};
+  if (1) balance_unit_nodes(layout, assignment.node_workers.front(), assignment);
+  return assignment;
 }
 
 TaskPlacement::TaskPlacement(const Layout& layout, const WorkerAssignment& assignment)

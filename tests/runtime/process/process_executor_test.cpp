@@ -22,7 +22,17 @@ constexpr NodeId kNodeCount = 22;
 constexpr NodeId kNode = 1;
 
 /// StepInput::cycle selects what the node's process does in the middle of the step.
-enum Action : Cycle { kNone, kWrite, kWriteAndKill, kStop, kSleep, kAbort, kKillServer, kSendForeignDatagram };
+enum Action : Cycle {
+  kNone,
+  kWrite,
+  kWriteAndKill,
+  kStop,
+  kSleep,
+  kAbort,
+  kKillServer,
+  kSendForeignDatagram,
+  kFillSocket
+};
 
 /// Sends a datagram from a new socket to each UDP socket that this program has opened.
 void send_foreign_datagram() {
@@ -45,6 +55,7 @@ void perform_action(const StepInput& input, StorageQueue& storage) {
   if (input.cycle == kAbort) std::abort();
   if (input.cycle == kKillServer && kill(getppid(), SIGKILL) == 0) pause();
   if (input.cycle == kSendForeignDatagram) send_foreign_datagram();
+  for (int index = 0; input.cycle == kFillSocket && index < 20'000; ++index) send_foreign_datagram();
 }
 
 /// Returns the state letter of ps, or 0 if the process does not exist.
@@ -150,9 +161,27 @@ TEST_P(ProcessExecutor, DeathOfTheForkServerEndsTheRun) { EXPECT_THROW(run_actio
 
 TEST_P(ProcessExecutor, DropsAndCountsForeignDatagrams) {
   EXPECT_EQ(count_steps(kSendForeignDatagram), 1);
-  EXPECT_EQ(count_steps(), 2);
+  const std::byte payload{};
+  const ReceivedFrame frame{&payload, 1};
+  EXPECT_EQ(run_step(*executor_, {.node = kNode, .input = {.frames = {&frame, 1}}}).outputs.at(kNode).firing->cycle, 2);
   executor_.reset();
   EXPECT_EQ(statistics_.foreign_datagram_count, GetParam() == Transport::kUdp ? 1 : 0);
+}
+
+// Also shows that the frames have no way to the node but its socket.
+TEST_P(ProcessExecutor, RepeatsFramesThatAFullSocketDropped) {
+  EXPECT_EQ(count_steps(kFillSocket), 1);
+  const std::vector<std::byte> payload(1000, std::byte{7});
+  const std::array<ReceivedFrame, 3> frames{
+      {{payload.data(), 1000, 0}, {payload.data(), 1000, 1}, {payload.data(), 10, 1}}};
+  const RecordingSink sink = run_step(*executor_, {.node = kNode, .input = {.frames = frames}});
+  const StepOutput& output = sink.outputs.at(kNode);
+  EXPECT_EQ(output.firing->cycle, 2);
+  EXPECT_THAT(output.frames.get_payloads().size(), 2010);
+  EXPECT_EQ(std::ranges::count(output.frames.get_payloads(), std::byte{7}), 2010);
+  EXPECT_EQ(output.frames.get_envelopes()[1].flow, 1);
+  executor_.reset();
+  EXPECT_EQ(statistics_.retransmission_count > 0, GetParam() == Transport::kUdp);
 }
 
 TEST_P(ProcessExecutor, DestructionLeavesNoProcess) {

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <netinet/in.h>
+
+#include <atomic>
+#include <optional>
+
+#include "core/file.h"
+
+namespace peerex {
+
+/// In memory that all processes of a run share.
+struct FrameSocketContext {
+  /// Random, and known only to the processes of one run.
+  std::uint64_t run_token;
+  std::atomic<std::uint64_t> foreign_datagram_count;
+};
+
+/// Identifies the part of a step message that a datagram carries.
+struct FragmentLabel {
+  /// Increases with each request of a worker.
+  std::uint64_t sequence;
+  /// From the start of the message.
+  std::uint32_t offset;
+  std::uint32_t size;
+};
+
+/// A UDP socket on an ephemeral loopback port. It is not connected, so that foreign datagrams can be counted.
+/// A datagram is a fragment followed by a trailer, so that the fragment is sent from and received into its message.
+class FrameSocket {
+  struct Trailer {
+    FragmentLabel label;
+    std::uint64_t run_token;
+  };
+
+ public:
+  static constexpr std::size_t kMaxFragmentBytes = 32'768;
+  static constexpr std::size_t kMaxDatagramBytes = kMaxFragmentBytes + sizeof(Trailer);
+
+  explicit FrameSocket(FrameSocketContext& context);
+
+  [[nodiscard]] in_port_t get_port() const { return port_; }
+
+  /// Sends the fragment of `message` at `offset`. The bytes after the fragment change during the call, so a trailer
+  /// must fit after `message`. Throws on an error that a retransmission would repeat.
+  void send_fragment(in_port_t port, std::uint64_t sequence, std::span<std::byte> message, std::uint32_t offset) const;
+  /// Receives one datagram of this run into `buffer`, which has at least kMaxDatagramBytes. Returns nullopt after
+  /// kReplyPollInterval, a signal, or a long series of foreign datagrams.
+  [[nodiscard]] std::optional<FragmentLabel> receive_fragment(std::span<std::byte> buffer) const;
+
+ private:
+  void set_mtu_discovery(int mode) const;
+
+  FileDescriptor socket_;
+  FrameSocketContext& context_;
+  std::uint64_t run_token_;
+  in_port_t port_;
+};
+
+}  // namespace peerex
