@@ -22,6 +22,11 @@ template <typename Value>
   return std::as_bytes(std::span(&value, 1));
 }
 
+/// Both addresses are within one object.
+[[nodiscard]] inline std::size_t get_byte_offset(const void* base, const void* address) {
+  return static_cast<const std::byte*>(address) - static_cast<const std::byte*>(base);
+}
+
 /// Reads a value from memory of any alignment.
 template <typename Value>
 [[nodiscard]] Value load_value(const std::byte* source) {

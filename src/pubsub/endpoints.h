@@ -94,7 +94,9 @@ class CachingReader {
   /// Returns nullptr if the key's message is absent or has expired.
   [[nodiscard]] const CachedMessage<Message>* find_message(std::size_t key) const {
     const CachedMessage<Message>& entry = entries_[key];
-    return entry.cycle != kNoCycle && !is_expired(kQos, entry.cycle, participant_->get_cycle()) ? &entry : nullptr;
+    return entry.cycle != kNoCycle && !is_expired(kQos.lifespan_cycles, entry.cycle, participant_->get_cycle())
+               ? &entry
+               : nullptr;
   }
 
  private:

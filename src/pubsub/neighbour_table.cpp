@@ -22,7 +22,7 @@ NeighbourTable::NeighbourTable(const ParticipantConfig& config)
     const std::size_t index = get_index(flow.source);
     if (index >= neighbours_.size() || flow.topic == Topic::kAnnouncement) continue;
     if (!std::ranges::binary_search(flow.subscribers, config.node)) continue;
-    if (flow.period_cycles == 1) control_writer_count_ = index + 1;
+    if (flow.traffic_class == TrafficClass::kControl) control_writer_count_ = index + 1;
     const Qos& qos = config.topics[static_cast<std::size_t>(flow.topic)].qos;
     neighbours_[index].provisioned_topics |= get_topic_bit(flow.topic);
     neighbours_[index].lease_cycles = std::min(neighbours_[index].lease_cycles, qos.liveliness_lease_cycles);
@@ -39,6 +39,11 @@ NeighbourTable::NeighbourTable(const ParticipantConfig& config)
     }
   }
   windows_.resize(window_count);
+}
+
+std::size_t NeighbourTable::get_hot_size() const {
+  if (control_writer_count_ == 0 || activities_.size() > kInlineNeighbourCount) return 0;
+  return get_byte_offset(this, activities_.data() + control_writer_count_);
 }
 
 NodeId NeighbourTable::get_node(std::size_t index) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <boost/container/small_vector.hpp>
 #include <span>
 #include <vector>
 
@@ -30,7 +31,7 @@ class StepStamp {
 };
 
 /// All that the reception of a neighbour's control frame touches: half a cache line.
-struct alignas(32) NeighbourActivity {
+struct NeighbourActivity {
   /// Meaningful if the neighbour is discovered.
   std::uint64_t incarnation = 0;
   SequenceWindow primary_window;
@@ -81,14 +82,16 @@ class NeighbourTable {
   /// The inverse of get_index().
   [[nodiscard]] NodeId get_node(std::size_t index) const;
 
-  [[nodiscard]] std::span<Neighbour> get_neighbours() { return neighbours_; }
-  [[nodiscard]] std::span<const Neighbour> get_neighbours() const { return neighbours_; }
+  [[nodiscard]] std::span<Neighbour> get_neighbours() { return {neighbours_.data(), neighbours_.size()}; }
+  [[nodiscard]] std::span<const Neighbour> get_neighbours() const { return {neighbours_.data(), neighbours_.size()}; }
 
-  [[nodiscard]] std::span<NeighbourActivity> get_activities() { return activities_; }
-  [[nodiscard]] std::span<const NeighbourActivity> get_activities() const { return activities_; }
+  [[nodiscard]] std::span<NeighbourActivity> get_activities() { return {activities_.data(), activities_.size()}; }
+  [[nodiscard]] std::span<const NeighbourActivity> get_activities() const {
+    return {activities_.data(), activities_.size()};
+  }
 
-  /// The neighbours that send to this node in every cycle have indices below it.
-  [[nodiscard]] std::size_t get_control_writer_count() const { return control_writer_count_; }
+  /// Returns the number of bytes, from the start of this object, that the reception of control frames touches.
+  [[nodiscard]] std::size_t get_hot_size() const;
 
   /// Returns the window of a matched topic other than the primary one, or nullptr if `topic` is not matched.
   [[nodiscard]] SequenceWindow* find_secondary_window(std::size_t index, Topic topic);
@@ -97,17 +100,21 @@ class NeighbourTable {
   void match_incarnation(std::size_t index, std::uint64_t incarnation, TopicMask compatible_topics);
 
  private:
+  /// The neighbours of a unit's node in the reference plant. Larger tables are on the heap, which costs a TLB miss.
+  static constexpr std::size_t kInlineNeighbourCount = 22;
+
   /// The neighbours other than gateways and archives are local_count_ consecutive nodes.
   NodeId first_local_node_ = 0;
   NodeId local_count_;
   NodeId first_service_node_;
   NodeId node_count_;
-  std::size_t control_writer_count_ = 0;
-  std::vector<NeighbourActivity> activities_;
-  std::vector<Neighbour> neighbours_;
+  boost::container::small_vector<NeighbourActivity, kInlineNeighbourCount> activities_;
+  boost::container::small_vector<Neighbour, kInlineNeighbourCount> neighbours_;
   /// Grouped by topic.
   std::vector<SequenceWindow> windows_;
   std::array<std::int16_t, kTopicCount> window_offsets_{};
+  /// The neighbours that send control frames to this node have indices below it.
+  std::uint16_t control_writer_count_ = 0;
 };
 
 }  // namespace peerex

@@ -10,12 +10,15 @@ constexpr Cycle kMaxAssertionAgeCycles = 3;
 
 Participant::Participant(const ParticipantConfig& config)
     : publisher_(config),
-      topics_(config.topics),
       neighbours_(config),
       liveliness_(config, neighbours_, discovery_),
+      overflow_frames_(std::make_unique_for_overwrite<std::array<AcceptedFrame, kMaxFramesPerStep>>()),
       alarms_(config.alarms),
       node_(config.node),
-      discovery_(config, neighbours_, publisher_) {}
+      discovery_(config, neighbours_, publisher_) {
+  std::ranges::transform(config.topics, lifespans_cycles_.begin(),
+                         [](const TopicSpec& spec) { return spec.qos.lifespan_cycles; });
+}
 
 inline void Participant::record_reception(NeighbourActivity& activity, std::size_t index, LanId lan,
                                           bool asserts_liveliness) {
@@ -36,7 +39,11 @@ inline void Participant::record_reception(NeighbourActivity& activity, std::size
 inline void Participant::accept_unexpired_frame(const ReceivedFrame& frame) {
   const HeaderView header(frame.get_payload());
   const Topic topic = header.get_topic();
-  if (is_expired(topics_[static_cast<std::size_t>(topic)].qos, header.get_cycle(), get_cycle())) return;
+  if (is_expired(lifespans_cycles_[static_cast<std::size_t>(topic)], header.get_cycle(), get_cycle())) return;
+  if (accepted_count_ == inline_frames_.size()) [[unlikely]] {
+    accepted_frames_ = overflow_frames_->data();
+    std::ranges::copy(inline_frames_, accepted_frames_);
+  }
   accepted_frames_[accepted_count_++] = {static_cast<std::uint16_t>(&frame - received_frames_), topic};
   accepted_topics_ |= get_topic_bit(topic);
 }
@@ -47,11 +54,8 @@ void Participant::receive_frames(std::span<const ReceivedFrame> frames) {
     frames = frames.first(kMaxFramesPerStep);
   }
   const std::span<NeighbourActivity> activities = neighbours_.get_activities();
-  // Other nodes' steps have evicted this state from the cache. A line holds two entries.
-  for (std::size_t index = 0; index < neighbours_.get_control_writer_count(); index += 2) {
-    __builtin_prefetch(&activities[index], 1);
-  }
   received_frames_ = frames.data();
+  accepted_frames_ = inline_frames_.data();
   accepted_count_ = 0;
   for (const ReceivedFrame& frame : frames) {
     const ByteView payload = frame.get_payload();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <memory>
 
 #include "pubsub/discovery.h"
 #include "pubsub/liveliness.h"
@@ -45,7 +46,7 @@ class Participant {
 
   /// Returns this step's accepted frames of all topics, or nothing if none has `topic`.
   [[nodiscard]] std::span<const AcceptedFrame> get_accepted_frames(Topic topic) const {
-    return {accepted_frames_.data(), (accepted_topics_ & get_topic_bit(topic)) != 0 ? accepted_count_ : 0U};
+    return {accepted_frames_, (accepted_topics_ & get_topic_bit(topic)) != 0 ? accepted_count_ : 0U};
   }
 
   [[nodiscard]] ByteView get_payload(AcceptedFrame frame) const { return received_frames_[frame.index].get_payload(); }
@@ -57,6 +58,11 @@ class Participant {
   [[nodiscard]] std::optional<DiscoveryObservation> get_discovery_observation() const {
     if (announcement_count_ == 0) return std::nullopt;
     return DiscoveryObservation{announcement_count_, discovery_.get_missing_node_counts()};
+  }
+
+  /// An ordinary step touches the bytes from the start of this object up to this address.
+  [[nodiscard]] const std::byte* get_hot_end() const {
+    return reinterpret_cast<const std::byte*>(&neighbours_) + neighbours_.get_hot_size();
   }
 
  private:
@@ -72,21 +78,23 @@ class Participant {
   void set_down_lans(LanMask down_lans);
   void run_timers();
 
-  // What an idle step touches comes first.
+  // What every step touches comes first.
   StepIndex timer_step_ = 0;
   const ReceivedFrame* received_frames_ = nullptr;
+  /// Points to inline_frames_, or to overflow_frames_ once this step has filled that.
+  AcceptedFrame* accepted_frames_ = nullptr;
   std::uint16_t accepted_count_ = 0;
   TopicMask accepted_topics_ = 0;
   std::uint16_t announcement_count_ = 0;
   LanMask down_lans_ = 0;
+  std::array<std::uint16_t, kTopicCount> lifespans_cycles_{};
+  std::array<AcceptedFrame, 12> inline_frames_{};
   Publisher publisher_;
-  const TopicTable& topics_;
   NeighbourTable neighbours_;
   StepIndex liveliness_step_ = 0;
   StepIndex discovery_step_ = 0;
   LivelinessMonitor liveliness_;
-  /// Only the first accepted_count_ entries are initialised.
-  std::array<AcceptedFrame, kMaxFramesPerStep> accepted_frames_;
+  std::unique_ptr<std::array<AcceptedFrame, kMaxFramesPerStep>> overflow_frames_;
   AlarmSink& alarms_;
   NodeId node_;
   Discovery discovery_;

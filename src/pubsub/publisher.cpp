@@ -26,28 +26,30 @@ Publisher::Publisher(const ParticipantConfig& config)
       node_(config.node) {
   const auto own_flows = std::ranges::equal_range(config.flows, node_, {}, &Flow::source);
   check_invariant(own_flows.size() <= UINT8_MAX, "a node has at most 255 flows");
-  flows_.reserve(own_flows.size());
+  control_flow_count_ = std::ranges::count(own_flows, TrafficClass::kControl, &Flow::traffic_class);
+  check_invariant(control_flow_count_ <= control_flows_.size(), "a node has at most 2 control flows");
+  background_flows_.resize(own_flows.size() - control_flow_count_);
   for (const Flow& flow : own_flows) {
+    const auto flow_index = static_cast<std::size_t>(&flow - own_flows.data());
     const auto topic_index = static_cast<std::size_t>(flow.topic);
     const TopicSpec& spec = config.topics[topic_index];
     const bool is_control = flow.traffic_class == TrafficClass::kControl;
     const bool is_transient_local = spec.qos.durability == Durability::kTransientLocal;
-    if (flow_ranges_[topic_index].count++ == 0) flow_ranges_[topic_index].first = flows_.size();
-    if (is_control) ++control_flow_count_;
+    if (flow_ranges_[topic_index].count++ == 0) flow_ranges_[topic_index].first = flow_index;
     if (is_transient_local) {
-      retained_frames_.push_back({flow.topic, flows_.size()});
+      retained_frames_.push_back({flow.topic, flow_index});
       retained_frames_.back().payload.reserve(flow.max_frame_bytes);
     }
-    flows_.push_back({
+    get_flow(flow_index) = {
         .shaper = make_shaper(config.plant, flow, spec),
-        .latency_budget_ns = cycle_ns_ * spec.qos.latency_budget_pct / 100,
+        .latency_budget_ns = static_cast<std::int32_t>(cycle_ns_ * spec.qos.latency_budget_pct / 100),
         .id = static_cast<FlowId>(&flow - config.flows.data()),
         .unit = flow.unit,
         .max_payload_bytes = static_cast<std::uint16_t>(flow.max_frame_bytes - frame_overhead_bytes_),
         .assertion_period_cycles =
             static_cast<std::uint16_t>(is_control ? spec.qos.deadline_cycles + kAssertionDelayCycles : 0),
         .is_transient_local = is_transient_local,
-    });
+    };
   }
   if (has_topic(Topic::kHeartbeat)) heartbeat_step_ = Random(incarnation_).draw_integer(1, kHeartbeatPeriodCycles);
 }
@@ -57,7 +59,8 @@ inline std::size_t Publisher::find_flow_index(Topic topic, UnitId unit) const {
   if (range.count == 1) [[likely]] {
     return range.first;
   }
-  const std::span candidates(flows_.data() + range.first, range.count);
+  check_invariant(range.count != 0, "the node has a flow for the topic");
+  const std::span candidates(background_flows_.data() + (range.first - control_flow_count_), range.count);
   const auto flow = std::ranges::lower_bound(candidates, unit, {}, &OutgoingFlow::unit);
   check_invariant(flow != candidates.end() && flow->unit == unit, "the node has a flow for the topic and unit");
   return range.first + (flow - candidates.begin());
@@ -77,7 +80,7 @@ inline std::byte* Publisher::add_frame(OutgoingFlow& flow, std::size_t size, con
 
 bool Publisher::write(Topic topic, ByteView message, ByteView tail, const WriteOptions& options) {
   const std::size_t flow_index = find_flow_index(topic, options.unit);
-  OutgoingFlow& flow = flows_[flow_index];
+  OutgoingFlow& flow = get_flow(flow_index);
   const std::size_t size = sizeof(FrameHeader) + message.size() + tail.size();
   check_invariant(size <= flow.max_payload_bytes, "the message fits the frame size of its flow");
   std::byte* const payload = add_frame(flow, size, options);
@@ -97,7 +100,7 @@ bool Publisher::write(Topic topic, ByteView message, ByteView tail, const WriteO
 }
 
 bool Publisher::has_spare_tokens(Topic topic, UnitId unit) const {
-  return flows_[find_flow_index(topic, unit)].shaper.is_half_full(step_ * cycle_ns_);
+  return background_flows_[find_flow_index(topic, unit) - control_flow_count_].shaper.is_half_full(step_ * cycle_ns_);
 }
 
 void Publisher::schedule_retained_frames(TopicMask topics, StepIndex step) {
@@ -119,7 +122,7 @@ void Publisher::run_timers() {
 StepIndex Publisher::assert_liveliness() {
   StepIndex due_step = kNoStep;
   bool is_asserted = false;
-  for (auto flow = flows_.begin(); flow != flows_.begin() + control_flow_count_; ++flow) {
+  for (auto flow = control_flows_.begin(); flow != control_flows_.begin() + control_flow_count_; ++flow) {
     if (step_ >= flow->assertion_step + flow->assertion_period_cycles) {
       is_asserted = is_asserted || write(Topic::kLiveliness, {}, {}, {});
       if (is_asserted) flow->assertion_step = step_;
@@ -134,7 +137,7 @@ StepIndex Publisher::send_retained_frames() {
   for (RetainedFrame& frame : retained_frames_) {
     // The frame keeps its sequence number, so readers that already have it discard it.
     std::byte* const payload =
-        step_ >= frame.due_step ? add_frame(flows_[frame.flow_index], frame.payload.size(), {}) : nullptr;
+        step_ >= frame.due_step ? add_frame(get_flow(frame.flow_index), frame.payload.size(), {}) : nullptr;
     if (payload != nullptr) {
       std::ranges::copy(frame.payload, payload);
       frame.due_step = kNoStep;

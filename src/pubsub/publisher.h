@@ -27,7 +27,6 @@ class Publisher {
     ++step_;
     cycle_ = cycle;
     frames_ = &frames;
-    for (std::size_t index = 0; index < control_flow_count_; ++index) __builtin_prefetch(&flows_[index], 1);
   }
 
   /// Sends the heartbeats, liveliness assertions and retained messages that are due.
@@ -40,7 +39,7 @@ class Publisher {
   bool write(Topic topic, ByteView message, ByteView tail, const WriteOptions& options);
 
   /// Returns whether the flow's shaper holds at least half of its burst. A writer that defers messages while this is
-  /// false reserves the other half for its urgent ones.
+  /// false reserves the other half for its urgent ones. `topic` is not a control topic.
   [[nodiscard]] bool has_spare_tokens(Topic topic, UnitId unit) const;
 
   /// Sends the last frame of each transient-local topic in `topics` again at `step`.
@@ -51,12 +50,12 @@ class Publisher {
   [[nodiscard]] bool has_topic(Topic topic) const { return flow_ranges_[static_cast<std::size_t>(topic)].count != 0; }
 
  private:
-  struct alignas(64) OutgoingFlow {
+  struct OutgoingFlow {
     SourceShaper shaper;
     std::uint64_t sequence = 0;
     /// The step of the last message or liveliness assertion.
     StepIndex assertion_step = 0;
-    TimeNs latency_budget_ns = 0;
+    std::int32_t latency_budget_ns = 0;
     FlowId id = 0;
     UnitId unit = kNoUnit;
     std::uint16_t max_payload_bytes = 0;
@@ -65,7 +64,7 @@ class Publisher {
     bool is_transient_local = false;
   };
 
-  /// The entries of flows_ that belong to one topic.
+  /// The indices of one topic's flows. The control flows have the lowest.
   struct FlowRange {
     std::uint8_t first = 0;
     std::uint8_t count = 0;
@@ -79,6 +78,9 @@ class Publisher {
   };
 
   [[nodiscard]] std::size_t find_flow_index(Topic topic, UnitId unit) const;
+  [[nodiscard]] OutgoingFlow& get_flow(std::size_t index) {
+    return index < control_flow_count_ ? control_flows_[index] : background_flows_[index - control_flow_count_];
+  }
   /// Returns `size` bytes in the step's batch, or nullptr if the shaper or the batch refuses the frame.
   [[nodiscard]] std::byte* add_frame(OutgoingFlow& flow, std::size_t size, const WriteOptions& options);
   void run_timers();
@@ -91,16 +93,17 @@ class Publisher {
   StepIndex timer_step_ = 0;
   std::uint64_t incarnation_;
   TimeNs cycle_ns_;
-  std::vector<OutgoingFlow> flows_;
   int frame_overhead_bytes_;
   NodeId node_;
-  /// The control flows come first in flows_.
   std::uint8_t control_flow_count_ = 0;
   std::array<FlowRange, kTopicCount> flow_ranges_{};
   StepIndex heartbeat_step_ = kNoStep;
   /// No retained frame is due before this step.
   StepIndex retained_step_ = kNoStep;
   std::vector<RetainedFrame> retained_frames_;
+  std::vector<OutgoingFlow> background_flows_;
+  /// Inline, because nearly every step writes them. A controller has two: its command and its state.
+  std::array<OutgoingFlow, 2> control_flows_;
 };
 
 }  // namespace peerex

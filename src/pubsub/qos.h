@@ -40,9 +40,9 @@ struct Qos {
 }
 
 /// `message_cycle` may have any value.
-[[nodiscard]] constexpr bool is_expired(const Qos& qos, Cycle message_cycle, Cycle cycle) {
-  return qos.lifespan_cycles != kInfiniteCycles &&
-         (message_cycle < cycle - qos.lifespan_cycles || message_cycle > cycle + qos.lifespan_cycles);
+[[nodiscard]] constexpr bool is_expired(std::uint16_t lifespan_cycles, Cycle message_cycle, Cycle cycle) {
+  return (message_cycle < cycle - lifespan_cycles || message_cycle > cycle + lifespan_cycles) &&
+         lifespan_cycles != kInfiniteCycles;
 }
 
 }  // namespace peerex

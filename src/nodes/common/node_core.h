@@ -17,6 +17,9 @@ class NodeCore {
   [[nodiscard]] const Participant& get_participant() const { return participant_; }
   [[nodiscard]] const AlarmSet& get_alarms() const { return alarms_; }
 
+  /// An ordinary step touches the bytes from the start of this object up to this address.
+  [[nodiscard]] const std::byte* get_hot_end() const { return participant_.get_hot_end(); }
+
   void begin_step(const StepInput& input, StepOutput& output) {
     participant_.begin_step(input.cycle, input.frames, output.frames);
   }
