@@ -76,3 +76,10 @@ In run 4540 of seed 1006 the observer's clock stepped between its last probe, wh
 declaration two steps later. The two steps took 2.5 cycles. Probes now go out in every cycle instead of every second one,
 and start again when the observer's cycle numbers are not consecutive. A clock step of less than a cycle is invisible to
 the node, and can still add up to a cycle to the last round trip.
+
+## Assertions behind babble
+
+In run 1492 of seed 1104 a joining controller babbled in the control class, which kept its `liveliness` frames queued until
+12 cycles after it had stopped. They then renewed its lease. The age limit for announcements now covers every frame outside
+the control streams. By itself it would make the bridges declare a joining controller with a late clock dead, so an old
+`liveliness` frame still counts if it is exactly as old as the previous one: a clock error is constant, and a queue's delay is not.

@@ -56,6 +56,8 @@ struct Neighbour {
   bool is_discovered : 1 = false;
   LanMask down_paths : kLanCount = 0;
   std::uint8_t probe_count : 4 = 0;
+  /// The low bits of the age that the last `liveliness` frame had on arrival.
+  std::uint8_t liveliness_age_cycles = 0;
 
   [[nodiscard]] bool is_supervised() const { return lease_cycles != kInfiniteCycles; }
 };

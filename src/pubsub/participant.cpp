@@ -63,41 +63,47 @@ void Participant::receive_frames(std::span<const ReceivedFrame> frames) {
     const HeaderView header(payload);
     const Topic topic = header.get_topic();
     const std::size_t index = neighbours_.get_index(header.get_source());
-    const bool is_primary = index < activities.size() && activities[index].incarnation == header.get_incarnation() &&
-                            activities[index].primary_topic == topic;
-    SequenceWindow* const window = is_primary ? &activities[index].primary_window : classify_frame(frame);
-    if (window == nullptr) continue;
-
-    const bool is_first_copy = window->accept_sequence(header.get_sequence());
+    if (index >= activities.size() || activities[index].incarnation != header.get_incarnation() ||
+        activities[index].primary_topic != topic) [[unlikely]] {
+      receive_other_frame(frame);
+      continue;
+    }
+    SequenceWindow& window = activities[index].primary_window;
+    const bool is_first_copy = window.accept_sequence(header.get_sequence());
     // A frame that later ones have overtaken says nothing new about its writer being alive.
-    record_reception(activities[index], index, frame.lan, is_first_copy && window->is_newest(header.get_sequence()));
+    record_reception(activities[index], index, frame.lan, is_first_copy && window.is_newest(header.get_sequence()));
     if (is_first_copy) accept_unexpired_frame(frame);
   }
 }
 
-[[gnu::noinline]] SequenceWindow* Participant::classify_frame(const ReceivedFrame& received) {
+[[gnu::noinline]] void Participant::receive_other_frame(const ReceivedFrame& received) {
   const HeaderView header(received.get_payload());
-  if (header.get_topic() == Topic::kAnnouncement) {
-    receive_announcement(received);
-    return nullptr;
-  }
+  if (header.get_topic() == Topic::kAnnouncement) return receive_announcement(received);
   const std::size_t index = neighbours_.get_index(header.get_source());
-  if (index >= neighbours_.get_activities().size()) return nullptr;
-  if (neighbours_.get_activities()[index].incarnation == header.get_incarnation()) {
-    return neighbours_.find_secondary_window(index, header.get_topic());
-  }
+  if (index >= neighbours_.get_activities().size()) return;
+  NeighbourActivity& activity = neighbours_.get_activities()[index];
+  if (activity.incarnation != header.get_incarnation()) return receive_unmatched_frame(received, index);
+  SequenceWindow* const window = neighbours_.find_secondary_window(index, header.get_topic());
+  if (window == nullptr) return;
+  const bool is_first_copy = window->accept_sequence(header.get_sequence());
+  record_reception(activity, index, received.lan,
+                   is_first_copy && window->is_newest(header.get_sequence()) && check_frame_age(index, header));
+  if (is_first_copy) accept_unexpired_frame(received);
+}
+
+void Participant::receive_unmatched_frame(const ReceivedFrame& received, std::size_t index) {
+  const HeaderView header(received.get_payload());
   const Neighbour& neighbour = neighbours_.get_neighbours()[index];
-  if ((neighbour.provisioned_topics & get_topic_bit(header.get_topic())) == 0) return nullptr;
+  if ((neighbour.provisioned_topics & get_topic_bit(header.get_topic())) == 0) return;
   discovery_.request_announcement(index);
-  if (discovery_.is_superseded(index, header.get_incarnation())) return nullptr;
+  if (discovery_.is_superseded(index, header.get_incarnation())) return;
   // A match takes a round trip, in which a bridge would miss firings. It checks each command's age, order and value
   // itself, and counts a controller once, so it needs neither the writer's QoS nor duplicate elimination.
   const bool is_incompatible = neighbour.is_discovered && neighbour.matched_topics != neighbour.provisioned_topics;
   if (header.get_topic() == Topic::kCommand && !is_incompatible) accept_unexpired_frame(received);
   // The sender may be unable to hear the query, and so remain unmatched for longer than its lease.
   record_reception(neighbours_.get_activities()[index], index, received.lan,
-                   !neighbour.is_discovered || !is_stale(index, header.get_cycle()));
-  return nullptr;
+                   !neighbour.is_discovered || check_frame_age(index, header));
 }
 
 void Participant::receive_announcement(const ReceivedFrame& received) {
@@ -109,15 +115,22 @@ void Participant::receive_announcement(const ReceivedFrame& received) {
   const std::size_t index = neighbours_.get_index(frame.header.source);
   if (index >= neighbours_.get_neighbours().size()) return;
   if (reception == Discovery::Reception::kNewIncarnation) restore_neighbour(index);
-  record_reception(neighbours_.get_activities()[index], index, received.lan,
-                   reception != Discovery::Reception::kSecondCopy && !is_stale(index, frame.header.cycle));
+  record_reception(
+      neighbours_.get_activities()[index], index, received.lan,
+      reception != Discovery::Reception::kSecondCopy && check_frame_age(index, HeaderView(received.get_payload())));
 }
 
-bool Participant::is_stale(std::size_t index, Cycle frame_cycle) const {
-  // Only a control lease is short enough for a delayed frame to matter. Matched control frames renew it too, whatever
-  // their cycle, so a wrong clock cannot make this test expire the lease of a matched node.
-  return neighbours_.get_neighbours()[index].lease_cycles == kControlLeaseCycles &&
-         frame_cycle < get_cycle() - kMaxAssertionAgeCycles;
+bool Participant::check_frame_age(std::size_t index, HeaderView header) {
+  // Only a control lease is short enough for a delayed frame to matter.
+  Neighbour& neighbour = neighbours_.get_neighbours()[index];
+  if (neighbour.lease_cycles != kControlLeaseCycles) return true;
+  // A node with a late clock stays alive through its control frames, which are not checked, or its `liveliness` frames.
+  // Those all have the same age, unlike frames that a queue releases together.
+  if (header.get_topic() == Topic::kLiveliness) {
+    const auto age_cycles = static_cast<std::uint8_t>(get_cycle() - static_cast<std::uint8_t>(header.get_cycle()));
+    if (std::exchange(neighbour.liveliness_age_cycles, age_cycles) == age_cycles) return true;
+  }
+  return header.get_cycle() >= get_cycle() - kMaxAssertionAgeCycles;
 }
 
 void Participant::restore_neighbour(std::size_t index) {

@@ -67,13 +67,14 @@ class Participant {
 
  private:
   void receive_frames(std::span<const ReceivedFrame> frames);
-  /// Handles a valid frame that is not on its source's primary stream. Returns its window if it is a matched message.
-  [[nodiscard]] SequenceWindow* classify_frame(const ReceivedFrame& received);
+  /// Handles a valid frame that is not on its source's primary stream.
+  void receive_other_frame(const ReceivedFrame& received);
+  void receive_unmatched_frame(const ReceivedFrame& received, std::size_t index);
   void accept_unexpired_frame(const ReceivedFrame& frame);
   void receive_announcement(const ReceivedFrame& received);
   void record_reception(NeighbourActivity& activity, std::size_t index, LanId lan, bool asserts_liveliness);
-  /// Returns whether an announcement or unmatched frame may have been queued or repeated since its sender died.
-  [[nodiscard]] bool is_stale(std::size_t index, Cycle frame_cycle) const;
+  /// Returns false if the frame may have been queued or repeated since its sender died.
+  [[nodiscard]] bool check_frame_age(std::size_t index, HeaderView header);
   void restore_neighbour(std::size_t index);
   void set_down_lans(LanMask down_lans);
   void run_timers();
