@@ -205,14 +205,20 @@ class ReplyChecker {
   void check_progress(const RequestAttempt& attempt) {
     const TimeInterval interval{attempt.sent_ns, get_reply_limit(attempt)};
     if (interval.end_ns >= evidence_.station.window.end_ns || !is_gateway_healthy(attempt.gateway, interval)) return;
-    const auto healthy_count = std::ranges::count_if(evidence_.get_nodes(NodeRole::kController), [&](NodeId node) {
-      return !evidence_.get_unhealthy(node).overlaps(interval) &&
-             !faults_.find_mutual_outages(node, attempt.gateway).overlaps(interval);
-    });
+    int healthy_count = 0;
+    int able_count = 0;
+    for (const NodeId node : evidence_.get_nodes(NodeRole::kController)) {
+      if (faults_.find_mutual_outages(node, attempt.gateway).overlaps(interval)) continue;
+      // A controller that other nodes' faults keep from driving is still healthy in the promise's words.
+      const IntervalSet& unhealthy = evidence_.get_unhealthy(node);
+      healthy_count += !(unhealthy & faults_.get_node(node).faulted_or_rejoining).overlaps(interval);
+      able_count += !unhealthy.overlaps(interval);
+    }
     if (healthy_count < kQuorumSize) return;
+    Breach breach = make_breach(kNotAcknowledged, attempt);
+    breach.is_beyond_premise |= able_count < kQuorumSize;
     log_.add_breach(
-        make_breach(kNotAcknowledged, attempt),
-        "the result of the valid request_id {} was {} ({}) although {} controllers were healthy and reachable",
+        breach, "the result of the valid request_id {} was {} ({}) although {} controllers were healthy and reachable",
         attempt.request_id, get_name(attempt.reply.result),
         attempt.has_reply() ? get_name(attempt.reply.reason) : "no reply", healthy_count);
   }

@@ -33,6 +33,12 @@ TEST(Setpoints, IsolatedGatewayDoesNotRefuseARequestThatTheOtherMayApply) {
   }
 }
 
+TEST(Setpoints, RefusalByHealthyControllersWithoutSamplesIsReportedAsOutside) {
+  const UnitRun run(100, {make_event(5, "crash", "u01.s*"), make_request(20, 1.001, "a")});
+  EXPECT_THAT(run.get_results(), ElementsAre("refused/no_quorum"));
+  EXPECT_EQ(run.get_verdict(Promise::kSetpoint), Verdict::kOutside);
+}
+
 TEST(Setpoints, EightyConflictingRequestsAtOnceAreAllAcknowledged) {
   EventList events{make_event(1, "crash", "u01.c1", 100)};
   for (int index = 0; index < 80; ++index)
