@@ -1,5 +1,6 @@
 #include "cli/cascade_command.h"
 #include "cli/run_command.h"
+#include "operator/runner/initial_state.h"
 #include "runtime/realtime/realtime.h"
 #include "runtime/remote/node_server.h"
 #include "runtime/remote/remote_nodes.h"
@@ -42,6 +43,7 @@ class HostCommand : public Subcommand {
 
   int run_command() override {
     const Scenario scenario = arguments_.load_scenario();
+    reject_initial_state(scenario);
     const RunOptions options = arguments_.get_run_options();
     const Placement placement = load_placement(placement_path_, scenario.plant);
     HostNetwork network(placement, placement.find_host(name_), describe_run(scenario, options.runtime));

@@ -7,6 +7,7 @@
 #include "cli/cascade_command.h"
 #include "cli/progress_bar.h"
 #include "core/error.h"
+#include "operator/runner/initial_state.h"
 #include "report/report.h"
 #include "runtime/realtime/realtime.h"
 
@@ -31,8 +32,10 @@ class RunCommand : public Subcommand {
   void add_options(std::vector<Option>& options) override { arguments_.add_options(options); }
   int run_command() override {
     const Scenario scenario = arguments_.load_scenario();
-    if (scenario.plant.station_count > 1) return run_cascade_share(scenario, arguments_.get_run_options(), nullptr);
-    return run_and_report(scenario, arguments_.get_run_options());
+    RunOptions options = arguments_.get_run_options();
+    if (!scenario.initial_state.empty()) restore_initial_state(scenario, options);
+    if (scenario.plant.station_count > 1) return run_cascade_share(scenario, options, nullptr);
+    return run_and_report(scenario, options);
   }
 
  private:

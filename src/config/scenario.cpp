@@ -30,7 +30,8 @@ toml::table load_plant_file(TableReader& scenario, const std::filesystem::path& 
     scenario.reject("plant_file", error.what());
   }
   toml::table document = parse_document(text, path);
-  for (const char* key : {"duration_ms", "seed", "start", "plant_file", "operators", "event", "station_loss_ms"}) {
+  for (const char* key :
+       {"duration_ms", "seed", "start", "initial_state", "plant_file", "operators", "event", "station_loss_ms"}) {
     if (document.contains(key)) TableReader({&document, 1}).reject(key, "valid in a scenario, but not in a plant file");
   }
   return document;
@@ -92,6 +93,9 @@ Scenario read_scenario(toml::table document, const std::filesystem::path& direct
   root.read_time_ms("duration_ms", scenario.duration_ns, kMillisecond);
   root("seed", scenario.seed);
   root("start", scenario.start);
+  std::string initial_state;
+  root("initial_state", initial_state);
+  if (!initial_state.empty()) scenario.initial_state = directory / initial_state;
   root("stopped_early", scenario.is_stopped_early);
   scenario.plant = read_plant(root);
   scenario.operators = read_operators(root.get_table("operators"), scenario.plant.layout);
@@ -168,6 +172,7 @@ std::string format_scenario(const Scenario& scenario) {
   header.add_value("seed", std::in_range<std::int64_t>(seed) ? seed_text : format_toml_string(seed_text));
   if (scenario.station) header.add_value(kStationKey, std::to_string(scenario.station->index + 1));
   if (scenario.start != StartMode::kSteady) header.add_value("start", format_toml_string(get_name(scenario.start)));
+  if (!scenario.initial_state.empty()) header.add_value("initial_state", format_toml_string(kInitialStateDirectory));
   if (scenario.is_stopped_early) header.add_value("stopped_early", "true");
 
   std::string text = header.format_table() + format_plant(scenario.plant);

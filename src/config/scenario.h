@@ -43,11 +43,16 @@ struct CascadeStation {
   std::vector<Event> remote_events;
 };
 
+/// The subdirectory in which a run keeps the state that it started from.
+inline constexpr std::string_view kInitialStateDirectory = "initial_state";
+
 struct Scenario {
   /// kNever (`duration_ms = inf`) for a plant that keeps running.
   TimeNs duration_ns = 0;
   std::uint64_t seed = 1;
   StartMode start = StartMode::kSteady;
+  /// The disks that the run starts from; empty for a new plant.
+  std::filesystem::path initial_state;
   PlantConfig plant;
   OperatorsConfig operators;
   /// In file order, which also orders events that start at the same instant.
@@ -73,7 +78,8 @@ struct Scenario {
 /// Parses text that holds only [[event]] tables.
 [[nodiscard]] std::vector<Event> parse_events(std::string_view text, const PlantConfig& plant);
 
-/// Returns TOML that refers to no other file and parses to exactly `scenario`, less the events that can never start.
+/// Returns TOML that parses to exactly `scenario`, less the events that can never start. It refers to no other file
+/// than kInitialStateDirectory.
 /// It holds only the values that differ from the defaults. Appending format_event() text adds an event.
 [[nodiscard]] std::string format_scenario(const Scenario& scenario);
 [[nodiscard]] std::string format_event(const Event& event, const PlantConfig& plant);

@@ -66,5 +66,5 @@ def wait_for_fault(run_directory: str | Path, node: str) -> None:
 
 
 def compute_inprocess_digest(scenario_path: str | Path) -> str:
-    run_peerex("run", scenario_path, "--output", "inprocess", "--runtime", "inprocess", "--jobs", 1)
+    run_peerex("run", scenario_path, "--output", "inprocess", "--force", "--runtime", "inprocess", "--jobs", 1)
     return str(read_report("inprocess")["digest"])

@@ -86,6 +86,27 @@ def test_replay_repeats_outside_requests_and_faults():
     assert compute_inprocess_digest("plant/replay.toml") == read_report("plant")["digest"]
 
 
+def test_replay_repeats_a_run_on_used_disks():
+    with start_plant(*SMALL_PLANT, *SHORT_RECORDS) as plant:
+        plant.run_command("setpoint", "u01", 1.003, "--request-id", "first")
+        plant.inject_fault("crash", "archive2")
+        plant.inject_fault("trigger_record", "u01", "at_ms=100")
+        plant.wait_for_records("u01", 6)
+        plant.kill_processes()
+    for value_pu in (1.001, 1.002):
+        with start_plant("--jobs", 1) as plant:
+            plant.run_command("setpoint", "u01", value_pu)
+            plant.run_command("setpoint", "u01", 1.003, "--request-id", "first")
+            wait_until(lambda: len(list(plant.directory.glob("nodes/archive2/records/*.cfg"))) == 6)
+            plant.run_command("down")
+
+    for directory in ("plant", "plant/operator/previous"):
+        assert compute_inprocess_digest(f"{directory}/replay.toml") == read_report(directory)["digest"]
+    assert "inside" in run_peerex("run", "plant/replay.toml", "--output", "plant", "--force", expected_status=2).stderr
+    Path("alone.toml").write_text(Path("plant/replay.toml").read_text())
+    assert "new disks" in run_peerex("run", "alone.toml", "--output", "alone", expected_status=2).stderr
+
+
 def test_clear_ends_faults_and_restarts_killed_nodes_reproducibly():
     # The pauses at 1e7 ms never start, and must not change the indices of the other events in replay.toml.
     scenario = write_scenario('''event = [{at_ms = 1e7, type = "pause", target = "u02.s2"},

@@ -28,6 +28,7 @@ class PlantDirectory {
   [[nodiscard]] std::filesystem::path get_scenario_path() const { return get_state_directory() / "scenario.toml"; }
   [[nodiscard]] std::filesystem::path get_log_path() const { return get_state_directory() / "log"; }
   [[nodiscard]] std::filesystem::path get_token_path() const { return get_state_directory() / "token"; }
+  [[nodiscard]] std::filesystem::path get_request_ids_path() const { return get_state_directory() / "request-ids.v1"; }
   [[nodiscard]] std::filesystem::path get_state_directory() const { return path_ / "operator"; }
   [[nodiscard]] std::filesystem::path get_node_directory(const Layout& layout, NodeId node) const {
     return path_ / "nodes" / layout.get_node_name(node);

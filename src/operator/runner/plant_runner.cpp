@@ -9,6 +9,7 @@
 #include "core/error.h"
 #include "history/run_info.h"
 #include "nodes/factory/factory.h"
+#include "operator/runner/initial_state.h"
 #include "operator/service/simulator_service.h"
 
 namespace peerex {
@@ -40,6 +41,7 @@ void rotate_directories(const std::filesystem::path& newest) {
 PlantRunner::PlantRunner(const PlantDirectory& directory, Scenario scenario, const PlantRunnerOptions& options)
     : scenario_(std::move(scenario)), max_event_count_(options.max_event_count), front_end_{directory} {
   scenario_.duration_ns = kNever;
+  reject_initial_state(scenario_);
   if (scenario_.plant.station_count != 1)
     throw InputError("plant.station_count = {}: a running plant has one station", scenario_.plant.station_count);
   if (scenario_.events.size() >= max_event_count_)
@@ -121,15 +123,19 @@ void PlantRunner::prepare_run(RunOptions& options) {
     const bool is_gateway = context.plant.layout.get_role(context.node) == NodeRole::kGateway;
     return is_gateway ? create_serving_gateway(context, front_end_) : create_node(context);
   };
-  std::vector<Setpoint>& setpoints = options.simulation.initial_setpoints;
-  setpoints = front_end_.directory.read_stored_setpoints(scenario_.plant);
-  try {
-    const StationPhysics validated_operating_point(scenario_, 0, setpoints);
-  } catch (const InputError& error) {
-    options.on_warning(fmt::format(
-        "the stored setpoints have no equilibrium, so the machines start at the plant file's: {}\n", error.what()));
-    setpoints.clear();
-  }
+  const PlantDirectory& directory = front_end_.directory;
+  select_initial_setpoints(directory, scenario_, options);
+  if (!exists(directory.get_path() / "nodes")) return;
+  scenario_.initial_state = directory.get_path() / kInitialStateDirectory;
+  options.prepare_directory = [this, warn = options.on_warning] {
+    try {
+      save_initial_state(front_end_.directory);
+    } catch (const std::filesystem::filesystem_error& error) {
+      // The plant must start even if its replay cannot.
+      remove_all(scenario_.initial_state);
+      warn(fmt::format("replay.toml cannot repeat this run: {}\n", error.what()));
+    }
+  };
 }
 
 void PlantRunner::keep_previous_run() const {
@@ -144,6 +150,8 @@ void PlantRunner::keep_previous_run() const {
   // `check` and `export` find the record files through this link.
   create_directory_symlink("../../nodes", destination / "nodes");
   rename(directory / "history", destination / "history");
+  if (exists(directory / kInitialStateDirectory))
+    rename(directory / kInitialStateDirectory, destination / kInitialStateDirectory);
   // The log is truncated and not renamed, because this process holds it open.
   if (const std::filesystem::path log_path = front_end_.directory.get_log_path(); exists(log_path)) {
     copy_file(log_path, destination / log_path.filename());

@@ -21,20 +21,25 @@ constexpr Cycle kMaxAgeCycles = Cycle{1} << 34;
 
 }  // namespace
 
-RequestIdLog::RequestIdLog(const PlantDirectory& directory, const TimingConfig& timing, SimulationControl& control)
-    : first_cycle_(timing.first_cycle), cycle_ns_(from_us(timing.cycle_us)) {
-  const std::filesystem::path path = directory.get_state_directory() / "request-ids.v1";
+std::string load_earlier_requests(const PlantDirectory& directory, const TimingConfig& timing,
+                                  SimulationControl& control) {
+  const std::filesystem::path path = directory.get_request_ids_path();
   std::string content = exists(path) ? read_file(path) : "";
   content.resize(content.size() - content.size() % sizeof(Entry));
   content.erase(0, content.size() - std::min(content.size(), kMaxEntryCount * sizeof(Entry)));
   for (ByteView bytes = std::as_bytes(std::span(content)); !bytes.empty(); bytes = bytes.subspan(sizeof(Entry))) {
     const auto entry = load_value<Entry>(bytes.data());
-    const Cycle cycle = std::clamp(entry.cycle, first_cycle_ - kMaxAgeCycles, first_cycle_ - 1);
-    control.add_earlier_request(entry.request_key, (cycle - first_cycle_) * cycle_ns_);
+    const Cycle cycle = std::clamp(entry.cycle, timing.first_cycle - kMaxAgeCycles, timing.first_cycle - 1);
+    control.add_earlier_request(entry.request_key, (cycle - timing.first_cycle) * from_us(timing.cycle_us));
   }
-  replace_file(path, content);
+  return content;
+}
+
+RequestIdLog::RequestIdLog(const PlantDirectory& directory, const TimingConfig& timing, SimulationControl& control)
+    : first_cycle_(timing.first_cycle), cycle_ns_(from_us(timing.cycle_us)) {
+  replace_file(directory.get_request_ids_path(), load_earlier_requests(directory, timing, control));
   sync_directory(directory.get_state_directory());
-  file_ = open_file(path, O_WRONLY | O_APPEND);
+  file_ = open_file(directory.get_request_ids_path(), O_WRONLY | O_APPEND);
 }
 
 void RequestIdLog::append_request(std::string_view request_id, TimeNs time_ns) {

@@ -5,11 +5,15 @@
 
 namespace peerex {
 
+/// Passes the newest request ids of earlier runs to the simulation, and returns their entries in the file's format.
+std::string load_earlier_requests(const PlantDirectory& directory, const TimingConfig& timing,
+                                  SimulationControl& control);
+
 /// Stores the ids of outside requests, so that a later run still recognises their retries. Without it a retry could
 /// be refused although it was applied, or replace newer setpoints.
 class RequestIdLog {
  public:
-  /// Passes the newest ids of earlier runs to the simulation, and discards the others.
+  /// Calls load_earlier_requests(), and discards the older ids.
   RequestIdLog(const PlantDirectory& directory, const TimingConfig& timing, SimulationControl& control);
 
   void append_request(std::string_view request_id, TimeNs time_ns);

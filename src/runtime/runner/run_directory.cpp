@@ -6,6 +6,7 @@
 
 #include <array>
 
+#include "config/scenario.h"
 #include "core/error.h"
 
 namespace peerex {
@@ -14,7 +15,7 @@ namespace {
 /// replay.toml marks the directory as a run, so it is deleted last.
 constexpr auto kRunEntries = std::to_array<std::string_view>(
     {"report.json", "report.html", "junit.xml", "original.report.json", "original.report.html", "original.junit.xml",
-     "processes.json", "history", "captures", "nodes", "stations", "replay.toml"});
+     "processes.json", "history", "captures", "nodes", "stations", kInitialStateDirectory, "replay.toml"});
 
 }  // namespace
 

@@ -101,6 +101,7 @@ void validate_run(const Scenario& scenario, const RunOptions& options) {
 CheckResult run_scenario(const Scenario& scenario, const RunOptions& options) {
   validate_run(scenario, options);
   const FileDescriptor lock = claim_run_directory(options.output_directory, options.existing_run);
+  if (options.prepare_directory) options.prepare_directory();
   record_run(scenario, options);
   return check_run(options.output_directory, options.job_count);
 }

@@ -26,6 +26,8 @@ struct RunOptions {
   std::function<void(const std::string&)> on_warning = [](const std::string&) {};
   /// Replaces the product's nodes, if set.
   NodeFactory create_node;
+  /// Optional; called once the output directory is claimed, before any node boots.
+  std::function<void()> prepare_directory;
   /// Optional; for an executor that runs nodes on other machines.
   std::function<void(WorkerAssignment&)> edit_assignment;
   /// Optional; called before the history is finished.

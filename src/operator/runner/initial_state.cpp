@@ -1,0 +1,71 @@
+#include "operator/runner/initial_state.h"
+
+#include "core/error.h"
+#include "operator/service/request_id_log.h"
+
+namespace peerex {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kNewDisksHint = "delete this key to start from new disks";
+
+/// `record_options` apply to the complete records, which no node ever modifies.
+void copy_state(const PlantDirectory& source, const PlantDirectory& destination, fs::copy_options record_options) {
+  create_directories(destination.get_state_directory());
+  if (exists(source.get_request_ids_path()))
+    copy_file(source.get_request_ids_path(), destination.get_request_ids_path(), fs::copy_options::overwrite_existing);
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(source.get_path() / "nodes")) {
+    const fs::path path = destination.get_path() / entry.path().lexically_relative(source.get_path());
+    if (entry.is_directory()) {
+      create_directories(path);
+    } else if (entry.is_regular_file()) {
+      copy(entry.path(), path, path.parent_path().filename() == "records" ? record_options : fs::copy_options::none);
+    }
+  }
+}
+
+}  // namespace
+
+void save_initial_state(const PlantDirectory& directory) {
+  copy_state(directory, PlantDirectory(directory.get_path() / kInitialStateDirectory),
+             fs::copy_options::create_hard_links);
+}
+
+void select_initial_setpoints(const PlantDirectory& directory, const Scenario& scenario, RunOptions& options) {
+  std::vector<Setpoint>& setpoints = options.simulation.initial_setpoints;
+  setpoints = directory.read_stored_setpoints(scenario.plant);
+  try {
+    const StationPhysics validated_operating_point(scenario, 0, setpoints);
+  } catch (const InputError& error) {
+    options.on_warning(fmt::format(
+        "the stored setpoints have no equilibrium, so the machines start at the plant file's: {}\n", error.what()));
+    setpoints.clear();
+  }
+}
+
+void restore_initial_state(const Scenario& scenario, RunOptions& options) {
+  if (options.runtime == Runtime::kRealtime || scenario.plant.station_count > 1) reject_initial_state(scenario);
+  const PlantDirectory source(scenario.initial_state);
+  const PlantDirectory output(options.output_directory);
+  if (!is_directory(source.get_path() / "nodes"))
+    throw InputError("initial_state: {} has no directory nodes; {}", source.get_path().string(), kNewDisksHint);
+  if (*relative(source.get_path(), absolute(output.get_path())).begin() != "..")
+    throw InputError("initial_state: {} is inside the output directory; choose another --output",
+                     source.get_path().string());
+  select_initial_setpoints(source, scenario, options);
+  options.prepare_directory = [source, output] {
+    copy_state(source, output, fs::copy_options::none);
+    save_initial_state(output);
+  };
+  options.simulation.on_start = [source, &scenario](SimulationControl& control) {
+    load_earlier_requests(source, scenario.plant.timing, control);
+  };
+}
+
+void reject_initial_state(const Scenario& scenario) {
+  if (scenario.initial_state.empty()) return;
+  throw InputError("initial_state requires `peerex run` with one station in lockstep or inprocess; {}", kNewDisksHint);
+}
+
+}  // namespace peerex

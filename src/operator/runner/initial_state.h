@@ -1,0 +1,22 @@
+#pragma once
+
+#include "operator/plant/plant_directory.h"
+#include "runtime/runner/runner.h"
+
+// A run on used disks keeps a copy of them in kInitialStateDirectory, so that its replay.toml can repeat it.
+
+namespace peerex {
+
+/// Copies the nodes' disks and the request ids. Requires that no node runs.
+void save_initial_state(const PlantDirectory& directory);
+
+/// Makes the machines start in equilibrium with the setpoints that `directory` stores, if there is one.
+void select_initial_setpoints(const PlantDirectory& directory, const Scenario& scenario, RunOptions& options);
+
+/// Makes the run start from scenario.initial_state. `scenario` outlives the run. Throws InputError if it cannot.
+void restore_initial_state(const Scenario& scenario, RunOptions& options);
+
+/// Throws InputError if `scenario` has an initial state.
+void reject_initial_state(const Scenario& scenario);
+
+}  // namespace peerex
