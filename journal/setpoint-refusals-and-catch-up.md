@@ -39,3 +39,16 @@ nothing, so it now sends its table unprompted. Joiners exchange tables too, whic
 
 What remains cannot be fixed while three healthy controllers must acknowledge: three that cannot hear the fourth cannot tell
 several old disks from a power loss with one old disk.
+
+## A recovered disk stayed empty
+
+Run 2157 of campaign seed 1101: a controller with an empty disk lost power 3 ms after that disk had stopped failing. It
+repeated failed writes only every 8 cycles, so it had no store, and the unit could not start. The interval is gone. With one
+write in flight at a time, a failing disk gets no more writes than a healthy one under full load.
+
+## The two checkers disagreed about progress
+
+In 5 of 200 random runs the independent check reported `not_acknowledged` as `outside`, and `src/checker` passed. The
+controllers had no fault of their own, but other nodes' faults had stopped them. `src/checker` counts such a controller as
+unhealthy in order to place the premise, and used that for progress too, which hid the breach. By the promise's words it is
+healthy. Progress now uses those words, and the wider notion only decides between `fail` and `outside`.

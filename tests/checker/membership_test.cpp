@@ -37,8 +37,9 @@ TEST(Rejoin, LetsControllersWaitForADrivingPeerThatTheyCannotReach) {
   SyntheticRun run(R"(event = [{at_ms = 50, type = 'pause', target = 'u01.c[123]', duration_ms = 10},
                                {at_ms = 55, type = 'isolate', target = 'u01.c4', from = 'u01.c[123]'}])");
   for (const char* const name : {"u01.c1", "u01.c2", "u01.c3"}) run.set_joining(name, 60, 400);
-  run.add_request("first", 200, 1.001, SetpointResult::kRefused, 0);
   expect_violations(run, {});
+  run.add_request("first", 200, 1.001, SetpointResult::kRefused, 0);
+  expect_violations(run, {"setpoint not_acknowledged outside"});
 }
 
 TEST(Rejoin, CountsWhileOneDrivingPeerIsReachable) {

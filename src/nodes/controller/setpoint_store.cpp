@@ -43,7 +43,6 @@ void SetpointStore::sync_changes() {
     is_write_required_ = true;
   }
   if (in_flight_ || (content == synced_ && !is_write_required_)) return;
-  if (has_disk_error_ && step_count_ < kRetryIntervalSteps) return;
 
   const StoreSlot slot = encode_store_slot(next_generation_, *target_, table_);
   step_count_ = 0;

@@ -9,8 +9,6 @@ namespace peerex {
 /// At most one write is in flight; the changes that arrive meanwhile share the next one.
 class SetpointStore {
  public:
-  static constexpr int kRetryIntervalSteps = 8;
-
   SetpointStore(const BootDisk& disk, StorageQueue& storage);
 
   /// The setpoint read at boot, or the latest one given to set_target().

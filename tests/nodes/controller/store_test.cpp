@@ -48,7 +48,7 @@ bool is_synced(SetpointStore& store, std::uint64_t version) {
 }
 
 void submit_target(SetpointStore& store, std::uint64_t version) {
-  for (int step = 0; step < SetpointStore::kRetryIntervalSteps; ++step) store.handle_completions({});
+  store.handle_completions({});
   store.set_target(make_target(version));
   store.sync_changes();
 }
