@@ -69,10 +69,18 @@ constexpr auto get_enum_names(DecodeError) {
   return make_names("truncated", "bad_checksum", "unknown_version", "unknown_topic");
 }
 
+/// Returns the CRC32C of the bytes after the checksum field. Requires payload.size() >= sizeof(FrameHeader).
+[[nodiscard]] inline std::uint32_t compute_frame_checksum(ByteView payload) {
+  // ISA-L reads single bytes up to an 8-byte boundary, so it is faster from the start of the payload. A CRC adds the
+  // first four bytes to its initial value: this value cancels the field, and then becomes that of an empty message.
+  constexpr std::uint32_t kCrcBeforeFourZeroBytes = 0x9be09bab;
+  return compute_crc32c(payload, HeaderView(payload).get_checksum() ^ kCrcBeforeFourZeroBytes);
+}
+
 /// Accepts any bytes. A valid payload begins with a FrameHeader.
 [[nodiscard]] inline tl::expected<void, DecodeError> validate_frame(ByteView payload) {
   if (payload.size() < sizeof(FrameHeader)) return tl::unexpected(DecodeError::kTruncated);
-  const std::uint32_t checksum = compute_crc32c(payload.subspan(sizeof(FrameHeader::checksum)));
+  const std::uint32_t checksum = compute_frame_checksum(payload);
   const HeaderView header(payload);
   if (header.get_checksum() != checksum) return tl::unexpected(DecodeError::kBadChecksum);
   if (header.get_version() != kWireVersion) return tl::unexpected(DecodeError::kUnknownVersion);
@@ -97,14 +105,14 @@ template <TopicMessage Message>
   return load_value<Message>(frame.body.data());
 }
 
-/// Stores all but the checksum. A copy of the whole structure would stall on the stores that had just built it.
+/// Stores the header as the four words that the checksum loads, because a load that spans recent stores stalls.
 inline void encode_header(const FrameHeader& header, std::byte* payload) {
   const auto store_field = [payload](std::size_t offset, auto value) {
     std::memcpy(payload + offset, &value, sizeof value);
   };
-  store_field(offsetof(FrameHeader, version), header.version);
-  store_field(offsetof(FrameHeader, topic), header.topic);
-  store_field(offsetof(FrameHeader, source), header.source);
+  store_field(0, header.checksum | std::uint64_t{header.version} << 8 * offsetof(FrameHeader, version) |
+                     static_cast<std::uint64_t>(header.topic) << 8 * offsetof(FrameHeader, topic) |
+                     std::uint64_t{header.source} << 8 * offsetof(FrameHeader, source));
   store_field(offsetof(FrameHeader, incarnation), header.incarnation);
   store_field(offsetof(FrameHeader, sequence), header.sequence);
   store_field(offsetof(FrameHeader, cycle), header.cycle);
@@ -112,7 +120,7 @@ inline void encode_header(const FrameHeader& header, std::byte* payload) {
 
 /// Stores the checksum of a new or modified payload. Requires payload.size() >= sizeof(FrameHeader).
 inline void seal_frame(std::span<std::byte> payload) {
-  const std::uint32_t checksum = compute_crc32c(payload.subspan(sizeof(FrameHeader::checksum)));
+  const std::uint32_t checksum = compute_frame_checksum(payload);
   std::memcpy(payload.data(), &checksum, sizeof checksum);
 }
 

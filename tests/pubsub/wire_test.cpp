@@ -24,6 +24,7 @@ RC_GTEST_PROP(WireFormat, DecodesWhatWasSealed,
   const auto payload = encode_frame(header, std::as_bytes(std::span(body)));
   const auto frame = decode_frame(payload);
   RC_ASSERT(frame.has_value());
+  RC_ASSERT(frame->header.checksum == compute_crc32c(ByteView(payload).subspan(sizeof header.checksum)));
   RC_ASSERT(std::tie(frame->header.source, frame->header.sequence, frame->header.cycle) ==
             std::tie(source, sequence, cycle));
   RC_ASSERT(std::ranges::equal(frame->body, std::as_bytes(std::span(body))));
