@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/prefetch.h"
+
 namespace peerex {
 namespace {
 
@@ -45,7 +47,8 @@ Discovery::Discovery(const ParticipantConfig& config, NeighbourTable& neighbours
     add_group(kNoUnit, node_count, kPlantAnnouncementsPerCycle, kReplyBatchingCycles);
   }
   records_.resize(groups_.back().end_index);
-  records_[neighbours.get_index(node_)].missing_lans = 0;
+  missing_lans_.resize(records_.size(), kBothLans);
+  missing_lans_[neighbours.get_index(node_)] = 0;
   missing_node_counts_.fill(records_.size() - 1);
 
   for (const Neighbour& neighbour : neighbours.get_neighbours()) reader_topics_ |= neighbour.provisioned_topics;
@@ -56,6 +59,18 @@ Discovery::Discovery(const ParticipantConfig& config, NeighbourTable& neighbours
     }
   }
   schedule_join(kBothLans, 0);
+}
+
+void Discovery::prefetch_records(std::span<const ReceivedFrame> frames) const {
+  prefetch_bytes(std::as_bytes(std::span(this, 1)).first(get_byte_offset(this, &writers_)));
+  for (const ReceivedFrame& frame : frames) {
+    const HeaderView header(frame.get_payload());
+    if (frame.size < sizeof(FrameHeader) || header.get_topic() != Topic::kAnnouncement) continue;
+    const std::size_t index = neighbours_.get_index(header.get_source());
+    if (index >= records_.size()) continue;
+    prefetch_for_write(&records_[index]);
+    prefetch_for_write(&missing_lans_[index]);
+  }
 }
 
 Discovery::Reception Discovery::process_announcement(const DecodedFrame& frame, LanId lan) {
@@ -88,8 +103,8 @@ Discovery::Reception Discovery::process_announcement(const DecodedFrame& frame, 
   const bool is_first_copy = header.sequence > std::ranges::max(record.sequences);
   record.sequences[lan] = header.sequence;
   if (is_first_copy) record.cycle = header.cycle;
-  if (has_lan(record.missing_lans, lan)) {
-    record.missing_lans &= ~(1U << lan);
+  if (has_lan(missing_lans_[index], lan)) {
+    missing_lans_[index] &= ~(1U << lan);
     --missing_node_counts_[lan];
   }
   if (announcement->kind == AnnouncementKind::kQuery && index < groups_[0].end_index) {
@@ -179,8 +194,8 @@ void Discovery::set_down_lans(LanMask down_lans) {
   down_lans_ = down_lans;
   if (restored_lans != 0) schedule_join(restored_lans, publisher_.get_step());
   if (failed_lans == 0) return;
-  for (NodeRecord& record : records_) record.missing_lans |= failed_lans;
-  records_[neighbours_.get_index(node_)].missing_lans = 0;
+  for (LanMask& lans : missing_lans_) lans |= failed_lans;
+  missing_lans_[neighbours_.get_index(node_)] = 0;
   for (std::size_t lan = 0; lan < kLanCount; ++lan) {
     if (has_lan(failed_lans, lan)) missing_node_counts_[lan] = records_.size() - 1;
   }
@@ -247,7 +262,7 @@ void Discovery::query_missing_nodes(Group& group) {
   }
   const std::size_t end_index = std::min(group.repair_index + kMaxRepairRecordsPerStep, group.end_index);
   for (int query_count = 0; group.repair_index < end_index; ++group.repair_index) {
-    const LanMask lans = records_[group.repair_index].missing_lans & ~down_lans_;
+    const LanMask lans = missing_lans_[group.repair_index] & ~down_lans_;
     if (lans == 0) continue;
     if (++query_count > kMaxUnicastsPerStep || !has_spare_tokens(group) || !send_query(group.repair_index)) return;
   }

@@ -24,6 +24,9 @@ class Discovery {
   /// `neighbours` and `publisher` outlive this object.
   Discovery(const ParticipantConfig& config, NeighbourTable& neighbours, Publisher& publisher);
 
+  /// Prefetches what process_announcement() needs for the announcements among `frames`, which may hold any bytes.
+  void prefetch_records(std::span<const ReceivedFrame> frames) const;
+
   /// O(1). Call answer_probes() and run_timers() in the same step.
   Reception process_announcement(const DecodedFrame& frame, LanId lan);
 
@@ -61,7 +64,6 @@ class Discovery {
     std::array<std::uint64_t, kLanCount> sequences{};
     /// The low bits of the step of the last query.
     std::uint32_t query_step = 0;
-    LanMask missing_lans = kBothLans;
     bool is_reply_queued = false;
   };
 
@@ -120,6 +122,9 @@ class Discovery {
   std::array<StepIndex, kLanCount> listening_steps_{};
   /// One for each node in scope, by NeighbourTable index.
   std::vector<NodeRecord> records_;
+  /// For each record, the LANs on which its node has not announced itself. A LAN's failure changes all of them in one
+  /// step.
+  std::vector<LanMask> missing_lans_;
   /// The neighbours and, with discovery.scope = "plant", the other nodes.
   StaticVector<Group, 2> groups_;
   StaticVector<WriterAnnouncement, kTopicCount> writers_;

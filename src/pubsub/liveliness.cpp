@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "core/prefetch.h"
-
 namespace peerex {
 namespace {
 
@@ -14,6 +12,8 @@ constexpr int kMaxProbesPerRound = 12;
 /// A probe counts against a suspect only if the observer heard another node this recently.
 constexpr int kMaxReferenceAgeCycles = 4;
 constexpr int kPathPollCycles = 8;
+constexpr int kAgeLimitIntervalCycles = 5000;
+static_assert(2 * StepStamp::kMaxAgeCycles + kAgeLimitIntervalCycles <= UINT16_MAX);
 
 void renew_lease(NeighbourActivity& activity, StepIndex step) {
   activity.assertion.set_step(step);
@@ -27,6 +27,7 @@ LivelinessMonitor::LivelinessMonitor(const ParticipantConfig& config, NeighbourT
   for (std::size_t index = 0; index < neighbours.get_neighbours().size(); ++index) {
     const NodeId node = neighbours.get_node(index);
     const bool is_service = config.plant.layout.get_unit(node) == kNoUnit;
+    if (neighbours.get_neighbours()[index].is_supervised()) supervised_end_index_ = index + 1;
     if (node != node_ && (is_service || neighbours.get_neighbours()[index].is_supervised())) {
       reference_indices_.push_back(index);
     }
@@ -62,46 +63,54 @@ void LivelinessMonitor::set_isolated(bool is_isolated, StepIndex step) {
 
 StepIndex LivelinessMonitor::check_leases(StepIndex step, Cycle cycle) {
   if (is_isolated_) return kNoStep;
-  StepIndex wait_cycles = StepStamp::kMaxAgeCycles;
-  StepIndex reference_age_cycles = StepStamp::kMaxAgeCycles;
-  StepIndex shortest_lease_cycles = kNoStep;
-  bool has_suspect = false;
-  silent_lans_ = kBothLans;
-
-  const std::span<const Neighbour> neighbours = neighbours_.get_neighbours();
+  const std::span<const Neighbour> neighbours = neighbours_.get_neighbours().first(supervised_end_index_);
   const std::span<NeighbourActivity> activities = neighbours_.get_activities();
-  // These loads would otherwise wait for that of reference_indices_, and then miss the cache one after another.
-  prefetch_bytes(std::as_bytes(neighbours));
-  prefetch_bytes(std::as_bytes(activities));
-  for (const std::size_t index : reference_indices_) {
-    NeighbourActivity& activity = activities[index];
-    if (activity.state == NeighbourState::kDead) continue;
-    activity.assertion.limit_age(step);
-    const StepIndex age_cycles = activity.assertion.get_age_cycles(step);
-    reference_age_cycles = std::min(reference_age_cycles, age_cycles);
-    if (!neighbours[index].is_supervised()) continue;
-    const StepIndex lease_cycles = neighbours[index].lease_cycles;
-    shortest_lease_cycles = std::min(shortest_lease_cycles, lease_cycles);
+  if (step >= age_limit_step_) {
+    age_limit_step_ = step + kAgeLimitIntervalCycles;
+    for (const std::size_t index : reference_indices_) activities[index].assertion.limit_age(step);
+  }
 
-    if (age_cycles >= lease_cycles - kProbingCycles) {
-      activity.state = NeighbourState::kSuspected;
-      has_suspect = true;
-    } else {
-      wait_cycles = std::min(wait_cycles, lease_cycles - kProbingCycles - age_cycles);
+  StepIndex wait_cycles = StepStamp::kMaxAgeCycles;
+  unsigned silent_lans = kBothLans;
+  for (std::size_t index = 0; index < neighbours.size(); ++index) {
+    const Neighbour& neighbour = neighbours[index];
+    NeighbourActivity& activity = activities[index];
+    if (!neighbour.is_supervised() || activity.state == NeighbourState::kDead) continue;
+    const StepIndex cycles_until_probe =
+        neighbour.lease_cycles - kProbingCycles - activity.assertion.get_age_cycles(step);
+    if (cycles_until_probe <= 0) activity.state = NeighbourState::kSuspected;
+    wait_cycles = std::min(wait_cycles, cycles_until_probe);
+
+    const StepIndex cycles_until_path_expiry =
+        neighbour.lease_cycles -
+        std::max(activity.receptions[0].get_age_cycles(step), activity.receptions[1].get_age_cycles(step));
+    if (cycles_until_path_expiry > 0 && neighbour.down_paths == 0) [[likely]] {
+      silent_lans = 0;
+      wait_cycles = std::min(wait_cycles, cycles_until_path_expiry);
+      continue;
     }
     for (std::size_t lan = 0; lan < kLanCount; ++lan) {
-      const StepIndex remaining_cycles = lease_cycles - activity.receptions[lan].get_age_cycles(step);
-      if (remaining_cycles > 0) {
-        silent_lans_ &= ~(1U << lan);
-      } else {
-        activity.receptions[lan].limit_age(step);
-      }
+      activity.receptions[lan].limit_age(step);
+      const StepIndex remaining_cycles = neighbour.lease_cycles - activity.receptions[lan].get_age_cycles(step);
+      if (remaining_cycles > 0) silent_lans &= ~(1U << lan);
       wait_cycles = std::min(wait_cycles, remaining_cycles > 0 ? remaining_cycles : kPathPollCycles);
     }
     check_paths(index, step);
   }
-  if (!has_suspect) return step + wait_cycles;
+  silent_lans_ = silent_lans;
+  return wait_cycles > 0 ? step + wait_cycles : check_suspects(step, cycle);
+}
 
+StepIndex LivelinessMonitor::check_suspects(StepIndex step, Cycle cycle) {
+  StepIndex reference_age_cycles = StepStamp::kMaxAgeCycles;
+  StepIndex shortest_lease_cycles = kInfiniteCycles;
+  for (const std::size_t index : reference_indices_) {
+    const NeighbourActivity& activity = neighbours_.get_activities()[index];
+    if (activity.state == NeighbourState::kDead) continue;
+    reference_age_cycles = std::min(reference_age_cycles, activity.assertion.get_age_cycles(step));
+    shortest_lease_cycles =
+        std::min<StepIndex>(shortest_lease_cycles, neighbours_.get_neighbours()[index].lease_cycles);
+  }
   if (reference_age_cycles >= shortest_lease_cycles) {
     set_isolated(true, step);
     silent_lans_ = kBothLans;

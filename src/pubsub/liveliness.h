@@ -22,6 +22,7 @@ class LivelinessMonitor {
   [[nodiscard]] LanMask get_silent_lans() const { return silent_lans_; }
 
  private:
+  [[nodiscard]] StepIndex check_suspects(StepIndex step, Cycle cycle);
   void set_isolated(bool is_isolated, StepIndex step);
   void probe_suspects(bool is_reference_heard, bool has_clock_jumped);
   void probe_reference();
@@ -29,6 +30,11 @@ class LivelinessMonitor {
   void set_down_paths(std::size_t index, LanMask down_paths);
 
   NeighbourTable& neighbours_;
+  StepIndex age_limit_step_ = 0;
+  /// The supervised neighbours have indices below it.
+  std::uint16_t supervised_end_index_ = 0;
+  LanMask silent_lans_ = 0;
+  bool is_isolated_ = false;
   Discovery& discovery_;
   AlarmSink& alarms_;
   /// The cycle minus the step, in the last round of probes.
@@ -37,8 +43,6 @@ class LivelinessMonitor {
   std::vector<std::uint16_t> reference_indices_;
   std::size_t reference_cursor_ = 0;
   NodeId node_;
-  LanMask silent_lans_ = 0;
-  bool is_isolated_ = false;
 };
 
 }  // namespace peerex

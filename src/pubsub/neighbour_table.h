@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "core/prefetch.h"
 #include "pubsub/participant_config.h"
 #include "pubsub/sequence_window.h"
 
@@ -94,6 +95,8 @@ class NeighbourTable {
 
   /// Returns the number of bytes, from the start of this object, that the reception of control frames touches.
   [[nodiscard]] std::size_t get_hot_size() const;
+
+  void prefetch_neighbours() const { prefetch_bytes(std::as_bytes(std::span(&neighbours_, 1))); }
 
   /// Returns the window of a matched topic other than the primary one, or nullptr if `topic` is not matched.
   [[nodiscard]] SequenceWindow* find_secondary_window(std::size_t index, Topic topic);

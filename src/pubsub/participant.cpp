@@ -1,5 +1,7 @@
 #include "pubsub/participant.h"
 
+#include "core/prefetch.h"
+
 namespace peerex {
 namespace {
 
@@ -142,6 +144,11 @@ void Participant::set_down_lans(LanMask down_lans) {
   down_lans_ = down_lans;
   discovery_.set_down_lans(down_lans);
   timer_step_ = discovery_step_ = get_step();
+}
+
+void Participant::prefetch_leases() const {
+  neighbours_.prefetch_neighbours();
+  prefetch_bytes({get_bytes(liveliness_step_).data(), kCacheLineBytes});
 }
 
 void Participant::run_timers() {

@@ -32,7 +32,12 @@ class Participant {
   void begin_step(Cycle cycle, std::span<const ReceivedFrame> received, FrameBatch& outgoing) {
     publisher_.begin_step(cycle, outgoing);
     accepted_topics_ = 0;
-    announcement_count_ = 0;
+    if (announcement_count_ != 0) [[unlikely]] {
+      // A round of announcements lasts many steps.
+      discovery_.prefetch_records(received);
+      announcement_count_ = 0;
+    }
+    if (get_step() >= timer_step_) prefetch_leases();
     if (!received.empty()) receive_frames(received);
     if (get_step() >= timer_step_) run_timers();
   }
@@ -77,6 +82,7 @@ class Participant {
   [[nodiscard]] bool check_frame_age(std::size_t index, HeaderView header);
   void restore_neighbour(std::size_t index);
   void set_down_lans(LanMask down_lans);
+  void prefetch_leases() const;
   void run_timers();
 
   // What every step touches comes first.
