@@ -41,10 +41,13 @@ BENCHMARK(solve_load_flow);
 void read_transducer(benchmark::State& state) {
   SteadyStation station;
   Transducer transducer(station.scenario.plant, 4, 1);
+  WaveformSynthesiser synthesiser(station.scenario.plant);
+  std::int64_t read_count = 0;
   SensorReading reading;
   for ([[maybe_unused]] auto iteration : state) {
     station.snapshots[0].time_ns += kMillisecond;
-    transducer.read(station.snapshots[0], reading);
+    station.snapshots[0].time_ns = read_count++ / station.scenario.plant.layout.sensors_per_unit * kMillisecond;
+    transducer.read(station.snapshots[0], synthesiser, reading);
     benchmark::DoNotOptimize(reading);
   }
 }

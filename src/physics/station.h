@@ -19,6 +19,8 @@ struct WaveformEnvelope {
   std::complex<float> current_pu;
   float field_voltage_pu = 0;
   float field_current_pu = 0;
+
+  bool operator==(const WaveformEnvelope&) const = default;
 };
 
 /// One unit's true signals at one sampling instant. Trivially copyable.

@@ -1,13 +1,13 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 
-#include "core/random.h"
-#include "physics/station.h"
+#include "physics/waveform_synthesiser.h"
 
 namespace peerex {
 
-/// One sensor's instrument transformers and converter: adds noise and sensor faults, and synthesises the waveforms.
+/// One sensor's instrument transformers and converter: adds noise and sensor faults.
 /// There is no noise before time 0. Transducers share no mutable state, so they can run on different threads.
 class Transducer {
  public:
@@ -17,32 +17,31 @@ class Transducer {
   void set_fault(const Event* fault);
 
   /// The noise depends only on the seed, the sensor and the time, so a reading that is discarded changes no later one.
-  void read(const UnitSnapshot& snapshot, SensorReading& reading);
+  void read(const UnitSnapshot& snapshot, WaveformSynthesiser& synthesiser, SensorReading& reading);
 
  private:
-  struct Fault {
+  struct FaultParameters {
     SensorFaultMode mode;
     double gain;
     TimeNs start_ns;
     TimeNs ramp_ns;
 
-    bool operator==(const Fault&) const = default;
+    bool operator==(const FaultParameters&) const = default;
+  };
+
+  struct Fault {
+    FaultParameters parameters;
+    /// The first reading of a `frozen` fault.
+    std::optional<Measurement> frozen_measurement;
   };
 
   /// Changes the voltage and powers of `measurement`, and returns the gain of the voltage waveforms.
   double apply_fault(TimeNs time_ns, Measurement& measurement);
-  void synthesise_waveform(const UnitSnapshot& snapshot, float voltage_gain, float noise_rms_pu, Random& random,
-                           WaveformBlock& block) const;
 
   std::uint64_t seed_;
   double noise_rms_pu_;
-  TimeNs cycle_ns_;
-  std::int64_t sample_rate_hz_;
-  double turns_per_sample_;
-  std::complex<float> sample_rotation_;
-  std::optional<Fault> fault_;
-  /// The first reading of a `frozen` fault.
-  std::optional<Measurement> frozen_measurement_;
+  /// On the heap, so that a transducer without a fault fits in its owner's cache line.
+  std::unique_ptr<Fault> fault_;
 };
 
 }  // namespace peerex

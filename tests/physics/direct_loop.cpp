@@ -55,7 +55,7 @@ class DirectUnit {
     StaticVector<Measurement, kMaxSensorsPerUnit> measurements;
     SensorReading reading;
     for (Transducer& transducer : transducers_) {
-      transducer.read(snapshot, reading);
+      transducer.read(snapshot, synthesiser_, reading);
       measurements.push_back(reading.measurement);
     }
     Measurement median = snapshot.measurement;
@@ -78,6 +78,7 @@ class DirectUnit {
   Setpoint setpoint_;
   std::optional<RegulatorState> state_;
   std::vector<Transducer> transducers_;
+  WaveformSynthesiser synthesiser_{scenario_.plant};
   std::vector<CurrentSharing> sharing_;
   std::vector<double> values_;
 };

@@ -10,20 +10,27 @@ namespace {
 
 constexpr WaveformEnvelope kEnvelope{{0.8F, 0.6F}, {0.5F, -0.2F}, 1.5F, 1.4F};
 
-SensorReading read_at(Transducer& transducer, TimeNs time_ns, double voltage_pu = 1,
+struct TestTransducer : Transducer {
+  TestTransducer(const PlantConfig& plant, NodeId sensor, std::uint64_t seed)
+      : Transducer(plant, sensor, seed), synthesiser(plant) {}
+
+  WaveformSynthesiser synthesiser;
+};
+
+SensorReading read_at(TestTransducer& transducer, TimeNs time_ns, double voltage_pu = 1,
                       const WaveformEnvelope& envelope = kEnvelope) {
   SensorReading reading{};
   transducer.read({.time_ns = time_ns,
                    .measurement = {voltage_pu, 0.8, 0.1, 1.4, 1.5},
                    .previous_envelope = kEnvelope,
                    .envelope = envelope},
-                  reading);
+                  transducer.synthesiser, reading);
   return reading;
 }
 
 TEST(Transducer, WaveformsAreContiguousThreePhaseSinusoids) {
   for (const int frequency_hz : {50, 60}) {
-    Transducer transducer(
+    TestTransducer transducer(
         parse_scenario(fmt::format("sensor.noise_rms_pu = 0\nplant.frequency_hz = {}", frequency_hz)).plant, 4, 1);
     for (const TimeNs start_ns : {-20'175 * kMicrosecond, 400 * (86'400 * kSecond)}) {
       std::int64_t index = get_waveform_end_index(start_ns, 12800);
@@ -50,7 +57,7 @@ TEST(Transducer, WaveformsAreContiguousThreePhaseSinusoids) {
 class ReferenceTransducer : public testing::Test {
  protected:
   PlantConfig plant_ = parse_scenario("plant.unit_count = 1").plant;
-  Transducer transducer_{plant_, 4, 1};
+  TestTransducer transducer_{plant_, 4, 1};
 };
 
 TEST_F(ReferenceTransducer, SaturatesInsteadOfWrapping) {
@@ -76,8 +83,16 @@ TEST_F(ReferenceTransducer, NoiseDependsOnlyOnSeedSensorAndTime) {
   const SensorReading expected = read_at(transducer_, kSecond);
   EXPECT_EQ(read_at(transducer_, -kMillisecond).measurement.voltage_pu, 1);
   EXPECT_EQ(read_at(transducer_, kSecond).waveform.samples, expected.waveform.samples);
-  Transducer other_sensor(plant_, 5, 1);
+  TestTransducer other_sensor(plant_, 5, 1);
   EXPECT_NE(read_at(other_sensor, kSecond).waveform.samples, expected.waveform.samples);
+}
+
+TEST_F(ReferenceTransducer, WaveformDoesNotDependOnThePreviousReadingOfTheSameTime) {
+  constexpr WaveformEnvelope kOtherEnvelope{{0.8F, 0.6F}, {0.5F, -0.2F}, 1.5F, 2};
+  TestTransducer unused_transducer(plant_, 4, 1);
+  const WaveformBlock expected = read_at(unused_transducer, kSecond, 1, kOtherEnvelope).waveform;
+  EXPECT_NE(read_at(transducer_, kSecond).waveform.samples, expected.samples);
+  EXPECT_EQ(read_at(transducer_, kSecond, 1, kOtherEnvelope).waveform.samples, expected.samples);
 }
 
 TEST_F(ReferenceTransducer, GainFaultRamps) {

@@ -144,7 +144,7 @@ class NodeProcess {
         consume_frames();
         return false;
       }
-      transducer_->read(*snapshot, reading_);
+      transducer_->read(*snapshot, synthesiser_, reading_);
       request_.input.sensor_reading = &reading_;
     }
     return true;
@@ -234,6 +234,7 @@ class NodeProcess {
   Inbox inbox_;
   boost::circular_buffer<Timed<ClientRequest>> queued_requests_{kMaxQueuedRequestCount};
   std::unique_ptr<Transducer> transducer_;
+  WaveformSynthesiser synthesiser_{plant_};
   NodeHost host_;
 
   // The current step.

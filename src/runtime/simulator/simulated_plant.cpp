@@ -8,8 +8,7 @@ SimulatedNode::SimulatedNode(const Scenario& scenario, NodeId node)
       role_index(scenario.plant.layout.get_role_index(node)),
       unit(scenario.plant.layout.get_unit(node)),
       clock_offset_ns(NodeClock(scenario.plant, node, scenario.seed).to_local(0)),
-      transducer(role == NodeRole::kSensor ? std::make_unique<Transducer>(scenario.plant, node, scenario.seed)
-                                           : nullptr) {}
+      transducer(scenario.plant, node, scenario.seed) {}
 
 SimulatedPlant::SimulatedPlant(const Scenario& plant_scenario, const FlowTable& flow_table,
                                HistoryWriter& history_writer, std::span<const Setpoint> initial_setpoints)

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <memory>
 #include <vector>
 
 #include "physics/transducer.h"
@@ -29,7 +28,8 @@ struct alignas(64) SimulatedNode {
   bool manual_trigger = false;
   bool is_firing_cancelled = false;
   TimeNs clock_offset_ns;
-  std::unique_ptr<Transducer> transducer;
+  /// Only a sensor uses it.
+  Transducer transducer;
   Inbox inbox;
 };
 

@@ -61,7 +61,8 @@ void StepRunner::prepare_request(NodeId id, StepRequest& request, SensorReading&
         plant_.physics.get_snapshot(node.role, node.unit, request.true_time_ns).bridges[node.role_index];
   } else if (node.role == NodeRole::kSensor) {
     plant_.history.prefetch_row<WaveformChecksum>(id);
-    node.transducer->read(plant_.physics.get_snapshot(node.role, node.unit, request.true_time_ns), reading);
+    node.transducer.read(plant_.physics.get_snapshot(node.role, node.unit, request.true_time_ns), synthesiser_,
+                         reading);
     input.sensor_reading = &reading;
   } else if (node.role == NodeRole::kGateway) {
     input.client_requests = {node.client_requests.data(),

@@ -49,6 +49,7 @@ class StepRunner : StepSink {
   PacketArena background_arena_;
   std::vector<StepRequest> requests_;
   std::vector<SensorReading> readings_;
+  WaveformSynthesiser synthesiser_{plant_.scenario.plant};
   std::vector<std::vector<ReceivedFrame>> frame_buffers_;
   StepEvidence evidence_;
   DeferredOutputs deferred_;

@@ -1,0 +1,145 @@
+#include "physics/waveform_synthesiser.h"
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+
+#include "core/error.h"
+#include "core/waveform_channels.h"
+
+namespace peerex {
+namespace {
+
+// Both versions do the same operations on each lane, so their results are bit-identical.
+// With ThreadSanitizer, the resolver that selects a version crashes, because it runs before the sanitizer starts.
+#if defined(__x86_64__) && !defined(__SANITIZE_THREAD__)
+#define PEEREX_CLONE_FOR_AVX2 __attribute__((target_clones("avx2", "default")))
+#else
+#define PEEREX_CLONE_FOR_AVX2
+#endif
+
+// One lane for each channel.
+using Floats = float __attribute__((vector_size(4 * kWaveformChannelCount)));
+using Integers = std::int32_t __attribute__((vector_size(sizeof(Floats))));
+using Counts = std::int16_t __attribute__((vector_size(sizeof(WaveformSample))));
+using RandomWords = std::uint64_t __attribute__((vector_size(sizeof(Floats))));
+
+using SignalSample = std::array<float, kWaveformChannelCount>;
+
+constexpr auto kCountsPerPu = [] {
+  SignalSample values{};
+  std::ranges::transform(kWaveformChannels, values.begin(),
+                         [](const auto& channel) { return static_cast<float>(1 / channel.scale); });
+  return values;
+}();
+
+/// A fraction is a position within the cycle.
+struct BlockParameters {
+  WaveformSynthesiser::Envelopes envelopes;
+  float first_fraction;
+  float fraction_step;
+  std::complex<float> first_carrier;
+  std::complex<float> carrier_rotation;
+};
+
+PEEREX_CLONE_FOR_AVX2 void compute_signal(const BlockParameters& block, std::span<SignalSample> signal) {
+  Floats counts_per_pu;
+  std::memcpy(&counts_per_pu, kCountsPerPu.data(), sizeof counts_per_pu);
+  constexpr float kSine = std::numbers::sqrt3_v<float> / 2;
+  const Floats phase_real = Floats{1, -0.5, -0.5, 1, -0.5, -0.5} * std::numbers::sqrt2_v<float> * counts_per_pu;
+  const Floats phase_imaginary =
+      Floats{0, -kSine, kSine, 0, -kSine, kSine} * std::numbers::sqrt2_v<float> * counts_per_pu;
+
+  // At each end of the cycle, a sample is in_phase * cos(carrier) - quadrature * sin(carrier) + offset.
+  std::array<Floats, 2> in_phase, quadrature, offset;
+  for (std::size_t end = 0; end < 2; ++end) {
+    const auto& [voltage, current, field_voltage, field_current] = block.envelopes[end];
+    const Floats real{voltage.real(), voltage.real(), voltage.real(), current.real(), current.real(), current.real()};
+    const Floats imaginary{voltage.imag(), voltage.imag(), voltage.imag(),
+                           current.imag(), current.imag(), current.imag()};
+    in_phase[end] = real * phase_real - imaginary * phase_imaginary;
+    quadrature[end] = real * phase_imaginary + imaginary * phase_real;
+    offset[end] = Floats{0, 0, 0, 0, 0, 0, field_voltage, field_current} * counts_per_pu;
+  }
+  const std::complex<float> rotation = block.carrier_rotation;
+  Floats cosine = Floats{} + block.first_carrier.real();
+  Floats sine = Floats{} + block.first_carrier.imag();
+  float fraction = block.first_fraction;
+
+  for (SignalSample& sample : signal) {
+    const Floats values = (in_phase[0] + (in_phase[1] - in_phase[0]) * fraction) * cosine -
+                          (quadrature[0] + (quadrature[1] - quadrature[0]) * fraction) * sine +
+                          (offset[0] + (offset[1] - offset[0]) * fraction);
+    std::memcpy(sample.data(), &values, sizeof values);
+    const Floats next_cosine = cosine * rotation.real() - sine * rotation.imag();
+    sine = sine * rotation.real() + cosine * rotation.imag();
+    cosine = next_cosine;
+    fraction += block.fraction_step;
+  }
+}
+
+PEEREX_CLONE_FOR_AVX2 void convert_signal(std::span<const SignalSample> signal, float noise_rms_pu, Random random,
+                                          WaveformSample* samples) {
+  Floats counts_per_pu;
+  std::memcpy(&counts_per_pu, kCountsPerPu.data(), sizeof counts_per_pu);
+  // The noise of one value is the difference of two uniform bytes from xorshift64.
+  constexpr float kByteDifferenceRms = 104.51F;
+  const Floats noise_scale = noise_rms_pu / kByteDifferenceRms * counts_per_pu;
+  RandomWords noise_state{random.draw_bits(), random.draw_bits(), random.draw_bits(), random.draw_bits()};
+  constexpr Floats kLimit = Floats{} + static_cast<float>(kMaxWaveformCount);
+
+  for (const SignalSample& sample : signal) {
+    noise_state ^= noise_state << 13;
+    noise_state ^= noise_state >> 7;
+    noise_state ^= noise_state << 17;
+    const auto bits = reinterpret_cast<Integers>(noise_state);
+    Floats values;
+    std::memcpy(&values, sample.data(), sizeof values);
+    values += __builtin_convertvector((bits & 0xff) - (bits >> 16 & 0xff), Floats) * noise_scale;
+    values = values < kLimit ? values : kLimit;
+    values = values > -kLimit ? values : -kLimit;
+    // After this offset is added, the low 16 bits of each lane are the rounded count.
+    constexpr float kRoundingOffset = 0x1.8p23F;
+    *samples++ = std::bit_cast<WaveformSample>(
+        __builtin_convertvector(reinterpret_cast<Integers>(values + kRoundingOffset), Counts));
+  }
+}
+
+}  // namespace
+
+WaveformSynthesiser::WaveformSynthesiser(const PlantConfig& plant)
+    : cycle_ns_(from_us(plant.timing.cycle_us)),
+      sample_rate_hz_(plant.recorder.sample_rate_hz),
+      turns_per_sample_(plant.frequency_hz / plant.recorder.sample_rate_hz),
+      sample_rotation_(make_unit_phasor(turns_per_sample_)) {}
+
+void WaveformSynthesiser::synthesise_block(TimeNs time_ns, const Envelopes& envelopes, float noise_rms_pu,
+                                           Random random, WaveformBlock& block) {
+  if (time_ns != time_ns_ || envelopes != envelopes_) {
+    time_ns_ = time_ns;
+    envelopes_ = envelopes;
+    update_signal();
+  }
+  block.first_sample_index = first_sample_index_;
+  block.sample_count = sample_count_;
+  convert_signal(std::span(signal_).first(sample_count_), noise_rms_pu, random, block.samples.data());
+}
+
+void WaveformSynthesiser::update_signal() {
+  const TimeNs start_ns = time_ns_ - cycle_ns_;
+  first_sample_index_ = get_waveform_end_index(start_ns, sample_rate_hz_);
+  sample_count_ = get_waveform_end_index(time_ns_, sample_rate_hz_) - first_sample_index_;
+  check_invariant(sample_count_ <= kMaxWaveformSamplesPerCycle, "a cycle's samples fit in one WaveformBlock");
+
+  const float fraction_step = 1e9F / static_cast<float>(sample_rate_hz_ * cycle_ns_);
+  const std::int64_t remainder = floor_mod(start_ns, kSecond) * sample_rate_hz_ % kSecond;
+  const Phasor first_carrier = make_unit_phasor(static_cast<double>(first_sample_index_) * turns_per_sample_);
+  compute_signal({.envelopes = envelopes_,
+                  .first_fraction = (1 - static_cast<float>(remainder) * 1e-9F) * fraction_step,
+                  .fraction_step = fraction_step,
+                  .first_carrier = std::complex<float>(first_carrier),
+                  .carrier_rotation = sample_rotation_},
+                 std::span(signal_).first(sample_count_));
+}
+
+}  // namespace peerex
