@@ -10,6 +10,8 @@ struct RowRun {
   Cycle last_cycle = 0;
   /// No cycle lies between the previous run and this one.
   bool is_adjacent = false;
+  /// See FirstCommand.
+  bool continues_cycles = false;
 };
 
 class TraceBuilder {
@@ -31,6 +33,7 @@ class TraceBuilder {
     if (!is_adjacent || row.state != first.state || row.command_published != first.command_published ||
         std::memcmp(get_bytes(row.setpoint).data(), get_bytes(first.setpoint).data(), sizeof(Setpoint)) != 0) {
       finish_run(time_ns, is_adjacent);
+      run_.continues_cycles = first.command_published != 0 && row.cycle == run_.last_cycle + 1;
       run_.first = {time_ns, row};
       run_.is_adjacent = is_adjacent;
     }
@@ -61,7 +64,8 @@ class TraceBuilder {
                                 is_next_adjacent ? next_row_ns : std::min(next_row_ns, run_.last_time_ns + cycle_ns_)};
     trace_.commanding.add(interval);
     if (row.state != ControllerState::kDriving) trace_.commanding_while_joining.add(interval);
-    if (std::exchange(must_rejoin_, false)) trace_.first_commands.push_back(run_.first);
+    if (std::exchange(must_rejoin_, false))
+      trace_.first_commands.push_back({start_ns, row.cycle, run_.continues_cycles});
   }
 
   TimeNs cycle_ns_;

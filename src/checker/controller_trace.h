@@ -17,6 +17,14 @@ struct DrivingSpan {
   bool is_continuation = false;
 };
 
+/// A controller's first command after a start, a gap in its steps or a time in the state `joining`.
+struct FirstCommand {
+  TimeNs time_ns = 0;
+  Cycle cycle = 0;
+  /// A clock step hid the gap: the row before is a command of the cycle before, so the controller saw no join.
+  bool continues_cycles = false;
+};
+
 /// A controller's rows, reduced to their changes.
 struct ControllerTrace {
   NodeId node = kNoNode;
@@ -26,8 +34,7 @@ struct ControllerTrace {
   IntervalSet commanding;
   /// Commands that it published in the state `joining`.
   IntervalSet commanding_while_joining;
-  /// Its first command after each start, gap in its cycles and time in the state `joining`.
-  std::vector<Timed<ControllerObservation>> first_commands;
+  std::vector<FirstCommand> first_commands;
 };
 
 [[nodiscard]] ControllerTrace read_controller_trace(const StationEvidence& station, NodeId controller);

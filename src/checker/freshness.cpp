@@ -9,9 +9,6 @@ constexpr Clause kNotStarted{"not_started"};
 
 constexpr std::string_view kNoFiring = "no_firing";
 
-/// A firing depends on frames that were published up to this long before it.
-constexpr Cycle kDependencyCycleCount = 2;
-
 std::string_view find_miss_reason(const Firing& firing, Cycle last_command_cycle) {
   if (firing.is_held()) return get_name(firing.hold_reason);
   if (firing.command_cycle <= last_command_cycle) return "repeated_command";
@@ -91,9 +88,8 @@ void FreshnessChecker::add_miss(TimeNs time_ns, std::string_view reason) {
   attributor_.add_miss(time_ns, reason, reason != kNoFiring);
   raise_maximum(metrics_.max_miss_run, static_cast<double>(++miss_run_), time_ns,
                 [&] { return evidence_.get_node_name(bridge_); });
-  const TimeNs cycle_ns = evidence_.cycle_ns;
-  const bool is_beyond_premise =
-      evidence_.beyond_premise.overlaps({time_ns - kDependencyCycleCount * cycle_ns, time_ns});
+  // A firing depends on the samples of one cycle before.
+  const bool is_beyond_premise = evidence_.beyond_premise.overlaps({time_ns - evidence_.cycle_ns, time_ns});
   log_.add_breach({kMissedCycle, bridge_, {time_ns, time_ns}, is_beyond_premise}, "applied no new valid command: {}",
                   reason);
 }

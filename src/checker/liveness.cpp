@@ -10,8 +10,8 @@ constexpr Clause kUndetectedDeath{"undetected_death"};
 constexpr Cycle kDetectionCycleCount = 20;
 /// The round trip of a probe: no observer can learn sooner that a node is back.
 constexpr Cycle kProbeCycleCount = 2;
-/// An observer that hears a node only rarely may still miss it this long after an outage. It then has to ask.
-constexpr Cycle kSlowLeaseCycleCount = 400;
+/// The longest period of a node's unprompted frames, and their transit.
+constexpr Cycle kUnpromptedFrameCycleCount = 52;
 constexpr Cycle kClearingCycleCount = 150;
 
 /// Returns whether faults explain why the observer heard nothing from `subject`. `silent` is when the subject was
@@ -32,7 +32,7 @@ bool is_declaration_justified(const StationEvidence& station, NodeId subject, co
   const IntervalSet round_trip = get_preceding(kProbeCycleCount);
   if (!(silent & round_trip).empty()) return true;
   const IntervalSet cannot_probe = station.faults.find_outages(alarm.observer, subject) | observer.throttled;
-  return !(silent & get_preceding(kSlowLeaseCycleCount)).empty() && !(cannot_probe & round_trip).empty();
+  return !(silent & get_preceding(kUnpromptedFrameCycleCount)).empty() && !(cannot_probe & round_trip).empty();
 }
 
 void check_declarations(const StationEvidence& station, NodeId subject, const IntervalSet& unhealthy,

@@ -23,10 +23,11 @@ class RejoinChecker {
       log_.add_breach({kCommandWhileJoining, trace.node, interval, evidence_.beyond_premise.covers(interval)},
                       "published commands in the state joining");
     }
-    for (const auto& [time_ns, row] : trace.first_commands) {
+    for (const FirstCommand& first_command : trace.first_commands) {
+      const TimeNs time_ns = first_command.time_ns;
       log_.add_checks(1);
       if (!is_any_peer_detectable(evidence_, trace.node, time_ns)) continue;
-      if (const std::optional<std::string> mismatch = find_state_mismatch(evidence_, trace.node, {time_ns, row})) {
+      if (const std::optional<std::string> mismatch = find_state_mismatch(evidence_, trace.node, first_command)) {
         log_.add_breach(
             {kStateMismatch, trace.node, {time_ns, time_ns}, evidence_.beyond_premise.contains(time_ns - 1)}, "{}",
             *mismatch);

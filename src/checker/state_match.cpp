@@ -97,7 +97,7 @@ bool is_any_peer_detectable(const UnitEvidence& evidence, NodeId joiner, TimeNs 
   const TimeNs due_ns = time_ns - evidence.cycle_ns / 2;
   const auto bridges = evidence.get_nodes(NodeRole::kBridge);
   return std::ranges::any_of(evidence.controllers, [&](const ControllerTrace& peer) {
-    if (peer.node == joiner) return false;
+    if (peer.node == joiner || !peer.commanding.contains(due_ns + evidence.cycle_ns)) return false;
     // The bridges take turns, so the joiner is certain to get one particular bridge's witness only in a whole round.
     return is_heard_driving(evidence, peer, joiner, due_ns) ||
            std::ranges::all_of(bridges,
@@ -109,15 +109,10 @@ bool is_any_peer_detectable(const UnitEvidence& evidence, NodeId joiner, TimeNs 
 }
 
 std::optional<std::string> find_state_mismatch(const UnitEvidence& evidence, NodeId joiner,
-                                               const Timed<ControllerObservation>& first_command) {
+                                               const FirstCommand& first_command) {
   const TimeNs time_ns = first_command.time_ns;
-  const Cycle first_cycle = first_command.row.cycle;
-  // A clock step can put a gap in true time between consecutive cycles. No controller sees a join in that.
-  const bool needs_snapshots =
-      evidence.station.run.has_regulator_snapshots() &&
-      std::ranges::none_of(read_states(evidence, joiner, time_ns, false), [&](const StepState& state) {
-        return state.row.cycle == first_cycle - 1 && state.row.command_published != 0;
-      });
+  const Cycle first_cycle = first_command.cycle;
+  const bool needs_snapshots = evidence.station.run.has_regulator_snapshots() && !first_command.continues_cycles;
   std::array<std::optional<StepState>, 2> own;
   std::array<std::vector<StepState>, 2> peers;
   for (const NodeId node : evidence.get_nodes(NodeRole::kController)) {

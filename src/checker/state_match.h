@@ -16,6 +16,6 @@ namespace peerex {
 /// Returns the violation's message, unless `joiner` matches its driving peers in the cycle of `first_command` or in the
 /// one before.
 [[nodiscard]] std::optional<std::string> find_state_mismatch(const UnitEvidence& evidence, NodeId joiner,
-                                                             const Timed<ControllerObservation>& first_command);
+                                                             const FirstCommand& first_command);
 
 }  // namespace peerex

@@ -6,8 +6,8 @@
 namespace peerex {
 namespace {
 
-/// Rows this soon after a fault can stem from frames that were sent before it, so they do not show a rejoin.
-constexpr Cycle kPipelineCycleCount = 2;
+/// One step submits a write, and a later one sees its completion.
+constexpr Cycle kStoreStepCount = 2;
 /// A controller stops driving at most this long after the fault that causes it.
 constexpr Cycle kStopDelayCycleCount = 5;
 
@@ -29,7 +29,7 @@ TimeNs find_store_time(const StationEvidence& station, const ControllerTrace& tr
     if (event->type == EventType::kDiskFault)
       unable.add({interval.start_ns, interval.end_ns + from_us(event->delay_us)});
   }
-  const TimeNs sync_ns = from_us(station.plant.timing.disk_sync_us) + kPipelineCycleCount * station.cycle_ns;
+  const TimeNs sync_ns = from_us(station.plant.timing.disk_sync_us) + kStoreStepCount * station.cycle_ns;
   for (const TimeInterval& interval : trace.commanding - unable) {
     if (interval.get_duration_ns() >= sync_ns) return interval.start_ns + sync_ns;
   }
@@ -206,6 +206,8 @@ IntervalSet UnitEvidence::find_uninformed_quorum() const {
 
 IntervalSet UnitEvidence::find_unhealthy_field_node(NodeId node) const {
   const NodeFaults& faults = station.faults.get_node(node);
+  // Excess frames have emptied the token buckets, or a wrong clock has already scheduled the next step.
+  const IntervalSet affects_next_step = faults.throttled | faults.get_intervals(EventType::kClockError);
   IntervalSet unhealthy;
   for (const TimeInterval& fault : faults.faulted) {
     // A fault that interrupts a rejoin does not shorten the time for it.
@@ -213,7 +215,7 @@ IntervalSet UnitEvidence::find_unhealthy_field_node(NodeId node) const {
         {unhealthy.contains(fault.start_ns) ? unhealthy.find_next(fault.start_ns).start_ns : fault.start_ns,
          fault.end_ns});
     const TimeInterval rejoin_window{
-        fault.end_ns + kPipelineCycleCount * cycle_ns,
+        fault.end_ns + (affects_next_step.overlaps({fault.end_ns - cycle_ns, fault.end_ns}) ? cycle_ns : 0),
         fault.end_ns + (has_restarted ? kRestartCycleCount : kResumeCycleCount) * cycle_ns};
     unhealthy.add({fault.start_ns, find_rejoin_time(node, rejoin_window)});
   }

@@ -14,8 +14,9 @@ constexpr double kMaxExcusedDeviationPct = 0.2;
 /// 0.5%, less the rounding error of a step such as 1.0 to 1.005.
 constexpr double kMinReferenceStepPct = 0.5 - 1e-9;
 /// Soft start and de-excitation take the reference to 0, where a relative error has no meaning. Below the lowest
-/// configurable setpoint, errors are therefore relative to that setpoint.
-constexpr double kMinBasePu = 0.5;
+/// configurable setpoint, a difference is therefore relative to the expected value, limited to this range.
+constexpr double kMinBasePu = 0.1;
+constexpr double kLowestSetpointPu = 0.5;
 /// A breach of the premise has displaced the voltage if that misses its design target, the distance from the twin, by
 /// kOnsetNs after the breach.
 constexpr double kTargetDeviationPct = 0.05;
@@ -28,7 +29,8 @@ constexpr Cycle kMinRampCycleCount = 100;
 
 /// NaN counts as an infinite difference.
 double compute_difference_pct(double value_pu, double expected_pu, double reference_pu) {
-  const double difference_pct = 100 * std::abs(value_pu - expected_pu) / std::max(reference_pu, kMinBasePu);
+  const double base_pu = std::max(reference_pu, std::clamp(expected_pu, kMinBasePu, kLowestSetpointPu));
+  const double difference_pct = 100 * std::abs(value_pu - expected_pu) / base_pu;
   return std::isnan(difference_pct) ? std::numeric_limits<double>::infinity() : difference_pct;
 }
 
@@ -206,9 +208,10 @@ class VoltageChecker {
     const auto source = std::ranges::find_if(bus_disturbances_, [&](const BusDisturbance& disturbance) {
       return disturbance.interval.contains(time_ns) && deviation_pct <= disturbance.max_deviation_pct;
     });
+    const bool is_moved_by_own_faults = is_displaced && (has_twin_held || evidence_.beyond_premise.contains(time_ns));
     const bool is_moved_by_bus = !is_displaced && has_twin_held && source != bus_disturbances_.end();
     log_.add_breach(
-        {kOutOfBand, kNoNode, {time_ns, end_ns}, is_displaced || is_moved_by_bus},
+        {kOutOfBand, kNoNode, {time_ns, end_ns}, is_moved_by_own_faults || is_moved_by_bus},
         "voltage_pu {:.4f} is {:.2f}% from reference_pu {:.4f} and {:.3f}% from the twin, whose own error is "
         "{:.2f}% (excusing cause: {}){}",
         row.voltage_pu, error_pct, row.reference_pu, deviation_pct, twin_error_pct, cause.empty() ? "none" : cause,

@@ -38,9 +38,9 @@ TEST(Freshness, CountsMissingRowsAndInvalidCommandsAsMisses) {
 TEST(Freshness, IsOutsideWhileCutOffAndFailsIfTheHoldOutlastsTheCut) {
   SyntheticRun run(kBridgeCutOff);
   run.add_alarm("u01.b1", Alarm::kBridgeHolding, "u01.b1", 100, 121);
-  run.set_holding("u01.b1", 100, 112);
+  run.set_holding("u01.b1", 100, 111);
   EXPECT_EQ(expect_violations(run, {"freshness missed_cycle outside"}).verdict, Verdict::kOutside);
-  run.set_holding("u01.b1", 112, 113);
+  run.set_holding("u01.b1", 111, 112);
   EXPECT_EQ(expect_violations(run, {"freshness missed_cycle outside", "freshness missed_cycle fail"}).verdict,
             Verdict::kFail);
 }
@@ -65,7 +65,8 @@ TEST(Freshness, CountsFromTheInServiceTimeAndRequiresAColdUnitToStart) {
 TEST(Order, FailsForAnOlderCommandAfterARestart) {
   SyntheticRun run("event = [{at_ms = 100.1, type = 'crash', target = 'u01.b1', duration_ms = 0.1}]");
   run.edit_rows<Firing>("u01.b1", 101, 102, [](Firing& row) { row.sample_cycle = --row.command_cycle; });
-  EXPECT_TRUE(expect_violations(run, {"order command_out_of_order fail"}).has_safety_violation());
+  EXPECT_TRUE(expect_violations(run, {"freshness missed_cycle fail", "order command_out_of_order fail"})
+                  .has_safety_violation());
 }
 
 TEST(Order, AllowsSamplesOfTwoCyclesAndNotOfThree) {

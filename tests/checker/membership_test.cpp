@@ -135,6 +135,18 @@ TEST(Rejoin, RequiresAMatchWithAPeerThatOnlyBridgesHear) {
   EXPECT_FALSE(is_judged("'u01.b?'"));
 }
 
+TEST(Health, EndsWithTheFaultOfASensorInUseOrOneCycleAfterExcessFrames) {
+  const auto check_loss = [](std::string_view fault, double time_ms) {
+    SyntheticRun run(fmt::format("event = [{{at_ms = 50, target = 'u01.s1', duration_ms = 50, {}}}]", fault));
+    run.add_delivery_failure("u01.s1", "u01.c1", time_ms);
+    return run.write_and_check().verdict;
+  };
+  constexpr std::string_view kBabble = "type = 'babble', traffic_class = 'control', rate_mbit_s = 50";
+  EXPECT_EQ(check_loss("type = 'sensor_fault', mode = 'frozen'", 101.05), Verdict::kFail);
+  EXPECT_EQ(check_loss(kBabble, 101.05), Verdict::kPass);
+  EXPECT_EQ(check_loss(kBabble, 102.05), Verdict::kFail);
+}
+
 TEST(Health, CoversTheRejoinOfAControllerThatCrashesBeforeItsFirstStep) {
   SyntheticRun run("event = [{at_ms = 0.3, type = 'crash', target = 'u01.c[12]', duration_ms = 2}]");
   EXPECT_THAT(expect_violations(run, {}).units[0].beyond_premise,
@@ -192,7 +204,7 @@ TEST(Liveness, AllowsOneRoundTripAfterAnOutageUnlessTheObserverCannotProbe) {
   };
   for (const auto& [observer_fault, limit_ms] :
        {std::pair("type = 'clock_error', offset_us = 100", 102), std::pair("type = 'pause', duration_ms = 50", 152),
-        std::pair("type = 'isolate', direction = 'out'", 500)}) {
+        std::pair("type = 'isolate', direction = 'out'", 152)}) {
     EXPECT_EQ(check_declaration(observer_fault, limit_ms - 0.1), Verdict::kPass) << observer_fault;
     EXPECT_EQ(check_declaration(observer_fault, limit_ms + 0.1), Verdict::kFail) << observer_fault;
   }

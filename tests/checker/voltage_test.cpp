@@ -81,6 +81,22 @@ TEST(Voltage, IsOutsideWhileTheMachineSettlesFromFaultsBeyondThePremise) {
   expect_violations(run, {"voltage out_of_band outside", "voltage out_of_band fail"});
   set_voltages(run, 1000, 1001, 0.995, 1);
   expect_violations(run, {"voltage out_of_band outside"});
+  set_voltages(run, 300, 310, 0.95, 0.98);
+  expect_violations(run, {"voltage out_of_band outside", "voltage out_of_band fail"});
+}
+
+TEST(Voltage, TakesPercentagesOfALowReferenceDownToOneTenth) {
+  const auto check_error = [](double reference_pu, double error_pu) {
+    SyntheticRun run;
+    run.edit_rows<MachineObservation>(
+        "u01", 0, 400, [&](MachineObservation& row) { row.reference_pu = row.twin_reference_pu = reference_pu; });
+    set_voltages(run, 0, 400, reference_pu + error_pu, reference_pu);
+    return run.write_and_check().verdict;
+  };
+  EXPECT_EQ(check_error(0.2, 0.0019), Verdict::kPass);
+  EXPECT_EQ(check_error(0.2, 0.0021), Verdict::kFail);
+  EXPECT_EQ(check_error(0, 0.0009), Verdict::kPass);
+  EXPECT_EQ(check_error(0, 0.0011), Verdict::kFail);
 }
 
 TEST(Voltage, FailsAfterABreachOfThePremiseThatDidNotMoveTheVoltage) {
@@ -119,10 +135,10 @@ TEST(Voltage, MustRecoverWithin15SecondsOr60OnARamp) {
     set_voltages(run, 60, duration_ms, 0.95, 1);
     run.edit_rows<MachineObservation>("u01", 0, duration_ms,
                                       [rate_pu_s = ramp_pu_s](TimeNs time_ns, MachineObservation& row) {
-                                        row.twin_reference_pu += rate_pu_s * to_seconds(time_ns);
+                                        row.twin_voltage_pu = row.twin_reference_pu += rate_pu_s * to_seconds(time_ns);
                                       });
     const CheckResult result = expect_violations(run, {"voltage out_of_band outside", "voltage out_of_band fail"});
-    EXPECT_EQ(result.get_promise(Promise::kVoltage).violations.back().start_ns, from_ms(limit_ms + 72));
+    EXPECT_EQ(result.get_promise(Promise::kVoltage).violations.back().start_ns, from_ms(limit_ms + 70));
     EXPECT_EQ(result.recovery, ramp_pu_s == 0 ? Recovery::kNotRecovered : Recovery::kRecovered);
   }
 }
