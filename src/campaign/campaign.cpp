@@ -2,11 +2,13 @@
 
 #include <chrono>
 #include <nlohmann/json.hpp>
+#include <numeric>
 
 #include "campaign/campaign_report.h"
 #include "campaign/shrinker.h"
 #include "campaign/work_directory.h"
 #include "core/error.h"
+#include "core/parallel_tasks.h"
 #include "physics/station.h"
 #include "runtime/runner/run_directory.h"
 
@@ -17,6 +19,8 @@ constexpr int kMaxShrinkTestCount = 500;
 /// Each test that reproduces a hang costs a whole timeout.
 constexpr int kMaxHangShrinkTestCount = 12;
 constexpr int kValidatedRunCount = 32;
+/// A run with 40 units takes about as long as this many others.
+constexpr int kOrderedRunsPerJob = 64;
 
 /// Overrides can conflict with a generated setting, so one schedule is not enough to validate them.
 void validate_overrides(const CampaignOptions& options) {
@@ -76,6 +80,21 @@ void add_outcome(const CampaignOptions& options, int run_index, const RunOutcome
   result.failures.push_back(failure);
 }
 
+/// Returns the task indices of the last runs, longest first, so that all jobs end at about the same time.
+std::vector<int> order_last_runs(const CampaignOptions& options) {
+  const int count = std::min(options.run_count, kOrderedRunsPerJob * (options.job_count - 1));
+  const int first_index = options.run_count - count;
+  std::vector<TimeNs> costs(count);
+  run_parallel_tasks(count, options.job_count, [&](std::size_t offset) {
+    const int run_index = options.first_run_index + first_index + static_cast<int>(offset);
+    costs[offset] = estimate_run_cost_ns(options.seed, run_index, options.overrides);
+  });
+  std::vector<int> indices(count);
+  std::iota(indices.begin(), indices.end(), first_index);
+  std::ranges::stable_sort(indices, std::greater(), [&](int index) { return costs[index - first_index]; });
+  return indices;
+}
+
 void run_schedules(const CampaignOptions& options, const WorkDirectory& work_directory, CampaignResult& result) {
   IsolatedTasks tasks{options.run_count, options.job_count, options.timeout_s};
   tasks.run_task = [&](int index, const Heartbeat& send_heartbeat) {
@@ -87,7 +106,14 @@ void run_schedules(const CampaignOptions& options, const WorkDirectory& work_dir
     // A run that crashed has left its directory.
     remove_all(work_directory.get_run_directory(options.first_run_index + index));
     add_outcome(options, options.first_run_index + index, decode_outcome(task_result), result);
-    options.on_progress(CampaignPhase::kRunning, index + 1, tasks.task_count);
+  };
+  tasks.on_poll = [&, reported_count = 0](int finished_count) mutable {
+    if (std::exchange(reported_count, finished_count) != finished_count)
+      options.on_progress(CampaignPhase::kRunning, finished_count, options.run_count);
+  };
+  tasks.select_task = [&, last_runs = order_last_runs(options)](int started_count) {
+    const auto offset = started_count - (options.run_count - std::ssize(last_runs));
+    return offset < 0 ? started_count : last_runs[offset];
   };
   options.on_progress(CampaignPhase::kRunning, 0, tasks.task_count);
   run_isolated_tasks(tasks);
@@ -98,7 +124,7 @@ FailingScenario shrink_failure(const CampaignOptions& options, const WorkDirecto
   const FaultSchedule schedule = generate_schedule(options.seed, failure.run_index, options.overrides);
   const auto find_defect = [&](const Scenario& candidate) {
     std::optional<RunDefect> found;
-    IsolatedTasks tasks{.timeout_s = options.timeout_s, .on_poll = send_heartbeat};
+    IsolatedTasks tasks{.timeout_s = options.timeout_s, .on_poll = [&](int) { send_heartbeat(); }};
     tasks.run_task = [&](int, const Heartbeat& send_run_heartbeat) {
       return run_schedule({candidate, schedule.is_within_premise}, work_directory.get_run_directory(failure.run_index),
                           options.create_node, send_run_heartbeat);

@@ -21,16 +21,18 @@ struct IsolatedTasks {
   int job_count = 1;
   /// A task that sends no heartbeat for this long is killed. Time in which the caller is suspended does not count.
   int timeout_s = 0;
-  /// Runs in a child process.
+  /// Runs in a child process. Its result has no control characters.
   std::function<std::string(int index, const Heartbeat& send_heartbeat)> run_task;
   /// Runs in the caller's process, in index order.
   std::function<void(int index, const TaskResult&)> on_result;
   /// Runs in the caller's process, at least once a second.
-  std::function<void()> on_poll = [] {};
+  std::function<void(int finished_count)> on_poll = [](int) {};
+  /// A permutation: returns the index of the task that starts after `started_count` others.
+  std::function<int(int started_count)> select_task = std::identity();
 };
 
-/// Runs each task in a forked process of its own, so that a crash or a hang affects no other task. No child outlives
-/// the call or the caller. Requires that the caller has only one thread.
+/// Runs the tasks in `job_count` forked processes, one at a time in each, so that a crash or a hang affects no other
+/// task. No child outlives the call or the caller. Requires that the caller has only one thread.
 void run_isolated_tasks(const IsolatedTasks& tasks);
 
 }  // namespace peerex

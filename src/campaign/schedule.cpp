@@ -90,9 +90,8 @@ TimeNs draw_recovery_time_ns(ScheduleBuilder& builder) {
   return minimum_ns;
 }
 
-}  // namespace
-
-FaultSchedule generate_schedule(std::uint64_t seed, int run_index, std::span<const std::string> overrides) {
+/// Draws the plant and the duration, but no events.
+ScheduleBuilder start_schedule(std::uint64_t seed, int run_index, std::span<const std::string> overrides) {
   ScheduleBuilder builder{{.is_within_premise = run_index % 2 == 0},
                           ScheduleRandom(derive_seed(seed, "campaign", run_index))};
   Scenario& scenario = builder.scenario;
@@ -108,7 +107,19 @@ FaultSchedule generate_schedule(std::uint64_t seed, int run_index, std::span<con
   } else {
     builder.fault_end_ns = std::max(scenario.duration_ns / 2, scenario.duration_ns - recovery_ns);
   }
+  return builder;
+}
 
+}  // namespace
+
+TimeNs estimate_run_cost_ns(std::uint64_t seed, int run_index, std::span<const std::string> overrides) {
+  const Scenario scenario = start_schedule(seed, run_index, overrides).scenario;
+  return scenario.duration_ns * scenario.plant.layout.unit_count;
+}
+
+FaultSchedule generate_schedule(std::uint64_t seed, int run_index, std::span<const std::string> overrides) {
+  ScheduleBuilder builder = start_schedule(seed, run_index, overrides);
+  Scenario& scenario = builder.scenario;
   add_workload(builder);
   if (builder.is_within_premise || builder.random.draw_boolean(0.3)) add_faults_within_premise(builder);
   if (!builder.is_within_premise) add_faults_beyond_premise(builder);

@@ -20,4 +20,7 @@ struct FaultSchedule {
 [[nodiscard]] FaultSchedule generate_schedule(std::uint64_t seed, int run_index,
                                               std::span<const std::string> overrides = {});
 
+/// Returns that schedule's plant time, summed over its units, without generating its events.
+[[nodiscard]] TimeNs estimate_run_cost_ns(std::uint64_t seed, int run_index, std::span<const std::string> overrides);
+
 }  // namespace peerex
