@@ -2,16 +2,18 @@
 
 namespace peerex {
 
-LanCounters::LanCounters(const PlantConfig& plant, const FlowTable& flows, LanId lan, const PortBundles& bundles)
+LanCounters::LanCounters(const PlantConfig& plant, const FlowTable& flows, LanId lan, const PortBundles& bundles,
+                         std::span<Port> ports)
     : topology_(plant.topology[lan]),
       bundles_(bundles),
+      ports_(ports),
       max_latencies_ns_(flows.size()),
       record_windows_(get_port_count(topology_)) {
   const std::size_t port_count = get_port_count(topology_);
   for (ClassCounters& counters : classes_) {
-    counters.usages.resize(port_count + bundles.get_bundle_count());
-    counters.drop_counts.resize(counters.usages.size());
-    counters.queue_delay_counts.resize(counters.usages.size());
+    if (&counters != &get_class(TrafficClass::kControl)) counters.usages.resize(ports.size());
+    counters.drop_counts.resize(ports.size());
+    counters.queue_delay_counts.resize(ports.size());
   }
   for (const FlowId flow : list_stream_flows(flows)) stream_classes_.push_back(flows[flow].traffic_class);
   const auto control_flow_count = std::ranges::count(stream_classes_, TrafficClass::kControl);
@@ -23,21 +25,22 @@ LanCounters::LanCounters(const PlantConfig& plant, const FlowTable& flows, LanId
   }
 }
 
-void LanCounters::ClassCounters::add_counts(PortId port, PortClassTotals& totals) const {
+void LanCounters::ClassCounters::add_counts(PortId port, const PortUsage& usage, PortClassTotals& totals) const {
   const auto add_elements = [](const auto& counts, auto& sums) {
     std::ranges::transform(counts, sums, sums.begin(), std::plus{});
   };
   add_elements(drop_counts[port], totals.drop_counts);
   add_elements(queue_delay_counts[port], totals.queue_delay_histogram);
-  add_elements(usages[port].short_delay_counts, totals.queue_delay_histogram);
+  add_elements(usage.short_delay_counts, totals.queue_delay_histogram);
 }
 
 PortClassTotals LanCounters::get_port_totals(PortId port, TrafficClass traffic_class) const {
   PortClassTotals totals{.byte_count = get_byte_count(port, traffic_class),
                          .max_backlog_bytes = get_max_backlog_bytes(port, traffic_class)};
-  get_class(traffic_class).add_counts(port, totals);
-  if (const auto bundle_port = bundles_.find_bundle_port(port))
-    get_class(traffic_class).add_counts(*bundle_port, totals);
+  get_class(traffic_class).add_counts(port, get_usage(*this, port, traffic_class), totals);
+  if (const auto bundle_port = bundles_.find_bundle_port(port)) {
+    get_class(traffic_class).add_counts(*bundle_port, get_usage(*this, *bundle_port, traffic_class), totals);
+  }
   if (traffic_class == TrafficClass::kControl) {
     totals.max_backlog_bytes = std::max(
         {totals.max_backlog_bytes, earlier_maxima_[0].backlogs_bytes[port], earlier_maxima_[1].backlogs_bytes[port]});
@@ -77,13 +80,13 @@ void LanCounters::set_disturbed(bool is_disturbed) {
   earlier_maxima_[is_disturbed_ ? 1 : 0] = find_control_maxima(is_disturbed_);
   is_disturbed_ = is_disturbed;
   std::fill_n(max_latencies_ns_.begin(), earlier_maxima_.front().latencies_ns.size(), 0);
-  for (Usage& usage : get_class(TrafficClass::kControl).usages) usage.max_backlog_ns = 0;
+  for (PortId port = 0; port < ports_.size(); ++port) set_max_backlog(port, TrafficClass::kControl, 0);
 }
 
 std::uint64_t LanCounters::get_byte_count(PortId port, TrafficClass traffic_class) const {
-  const std::vector<Usage>& usages = get_class(traffic_class).usages;
   const std::optional<PortId> bundle_port = bundles_.find_bundle_port(port);
-  return usages[port].byte_count + (bundle_port ? usages[*bundle_port].byte_count : 0);
+  return get_usage(*this, port, traffic_class).byte_count +
+         (bundle_port ? get_usage(*this, *bundle_port, traffic_class).byte_count : 0);
 }
 
 double LanCounters::get_max_backlog_bytes(PortId port, TrafficClass traffic_class) const {

@@ -1,13 +1,11 @@
 #pragma once
 
 #include <array>
-#include <bit>
 #include <boost/container/deque.hpp>
 #include <numeric>
 #include <vector>
 
-#include "core/prefetch.h"
-#include "network/port_bundles.h"
+#include "network/port.h"
 #include "network/transit_frame.h"
 
 namespace peerex {
@@ -18,44 +16,6 @@ constexpr auto get_enum_names(DropReason) {
   return make_names("queue_full", "expired", "policed", "max_residence", "fault");
 }
 inline constexpr std::size_t kDropReasonCount = get_enum_names(DropReason{}).size();
-
-/// Histogram buckets over whole microseconds, with 2^SubdivisionBits buckets per power of two. The last is unbounded.
-/// A DurationHistogram (15 KB) for each port and class would not fit in the cache.
-template <int SubdivisionBits>
-struct LogarithmicBuckets {
-  static constexpr std::size_t kCount = std::size_t{20} << SubdivisionBits;
-
-  [[nodiscard]] static constexpr std::size_t compute_index(std::uint64_t duration_us) {
-    const std::size_t shift = std::bit_width((duration_us >> SubdivisionBits) | 1) - 1;
-    return std::min((shift << SubdivisionBits) + (duration_us >> shift), kCount - 1);
-  }
-
-  /// Durations below this are short.
-  static constexpr std::size_t kShortLimitUs = 128;
-  [[nodiscard]] static bool is_short(TimeNs duration_ns) { return duration_ns < TimeNs{kShortLimitUs} * kMicrosecond; }
-
-  [[nodiscard]] static std::size_t get_index(TimeNs duration_ns) {
-    static constexpr auto kShortIndices = [] {
-      std::array<std::uint8_t, kShortLimitUs> indices{};
-      for (std::size_t duration_us = 0; duration_us < indices.size(); ++duration_us) {
-        indices[duration_us] = compute_index(duration_us);
-      }
-      return indices;
-    }();
-    if (!is_short(duration_ns)) [[unlikely]] {
-      return compute_index(duration_ns / kMicrosecond);
-    }
-    return kShortIndices[static_cast<std::uint32_t>(duration_ns) / std::uint32_t{kMicrosecond}];
-  }
-
-  /// Returns the inclusive lower limit of a bucket.
-  [[nodiscard]] static std::uint64_t get_lower_limit_us(std::size_t index) {
-    const std::size_t shift = std::max<std::size_t>(index >> SubdivisionBits, 1) - 1;
-    return (index - (shift << SubdivisionBits)) << shift;
-  }
-};
-using QueueDelayBuckets = LogarithmicBuckets<0>;
-using LatencyBuckets = LogarithmicBuckets<2>;
 
 /// The totals of one traffic class on one port.
 struct PortClassTotals {
@@ -107,8 +67,10 @@ class LanCounters {
  public:
   using LatencyHistogram = std::array<std::uint64_t, LatencyBuckets::kCount>;
 
-  /// `bundles` outlives the counters. What is counted on the port of a bundle is reported for each of its members.
-  LanCounters(const PlantConfig& plant, const FlowTable& flows, LanId lan, const PortBundles& bundles);
+  /// `bundles` and `ports` outlive the counters. What is counted on the port of a bundle is reported for each of its
+  /// members.
+  LanCounters(const PlantConfig& plant, const FlowTable& flows, LanId lan, const PortBundles& bundles,
+              std::span<Port> ports);
 
   [[nodiscard]] const LanTopology& get_topology() const { return topology_; }
   [[nodiscard]] PortClassTotals get_port_totals(PortId port, TrafficClass traffic_class) const;
@@ -125,38 +87,46 @@ class LanCounters {
   [[nodiscard]] bool is_disturbed() const { return is_disturbed_; }
   void set_disturbed(bool is_disturbed);
 
-  /// A backlog is the transmission time of a queue's contents.
   [[nodiscard]] TimeNs get_max_backlog(PortId port, TrafficClass traffic_class) const {
-    return get_class(traffic_class).usages[port].max_backlog_ns;
+    return get_usage(*this, port, traffic_class).max_backlog_ns;
   }
   void set_max_backlog(PortId port, TrafficClass traffic_class, TimeNs backlog_ns) {
-    get_class(traffic_class).usages[port].max_backlog_ns = backlog_ns;
+    get_usage(*this, port, traffic_class).max_backlog_ns = backlog_ns;
+    ports_[port].update_limit();
   }
 
-  void prefetch_usage(PortId port, TrafficClass traffic_class) const {
-    prefetch_for_write(&get_class(traffic_class).usages[port]);
-  }
-
-  [[gnu::always_inline]] void count_transmission(PortId port, const FrameOffer& offer, TimeNs start_ns) {
-    ClassCounters& counters = get_class(offer.get_class());
-    Usage& usage = counters.usages[port];
-    usage.byte_count += offer.frame.wire_bytes;
-    const TimeNs delay_ns = start_ns - offer.time_ns;
-    const std::size_t bucket = QueueDelayBuckets::get_index(delay_ns);
-    if (!QueueDelayBuckets::is_short(delay_ns)) [[unlikely]] {
-      ++counters.queue_delay_counts[port][bucket];
-    } else if (++usage.short_delay_counts[bucket] == 0) [[unlikely]] {
-      counters.queue_delay_counts[port][bucket] += 1 << 16;
+  void count_transmission(PortId port, const FrameProperties& frame, TimeNs offer_time_ns, TimeNs start_ns) {
+    PortUsage& usage = get_usage(*this, port, frame.traffic_class);
+    usage.byte_count += frame.wire_bytes;
+    const TimeNs delay_ns = start_ns - offer_time_ns;
+    if (QueueDelayBuckets::is_short(delay_ns)) [[likely]] {
+      count_short_delay(usage, port, frame.traffic_class, delay_ns);
+    } else {
+      ++get_class(frame.traffic_class).queue_delay_counts[port][QueueDelayBuckets::get_index(delay_ns)];
     }
-    if (offer.get_class() == TrafficClass::kRecord) count_record_transmission(port, offer.frame, start_ns);
+    if (frame.traffic_class == TrafficClass::kRecord) count_record_transmission(port, frame, start_ns);
   }
 
-  [[gnu::always_inline]] void count_delivery(const FrameOffer& offer, TimeNs arrival_time_ns, unsigned receiver_count) {
-    const FrameProperties& frame = offer.frame;
-    if (offer.is_copy()) return;
+  void count_delivery(const FrameProperties& frame, TimeNs arrival_time_ns, unsigned receiver_count) {
+    if (frame.is_copy) return;
     const TimeNs latency_ns = arrival_time_ns - frame.publish_time_ns;
-    get_class(offer.get_class()).latency_histogram[LatencyBuckets::get_index(latency_ns)] += receiver_count;
+    get_class(frame.traffic_class).latency_histogram[LatencyBuckets::get_index(latency_ns)] += receiver_count;
     if (latency_ns > max_latencies_ns_[frame.stream]) max_latencies_ns_[frame.stream] = latency_ns;
+  }
+
+  /// count_transmission() for a control frame with a short delay.
+  [[gnu::always_inline]] void count_short_control_delay(Port& port, std::int64_t wire_bytes, TimeNs delay_ns) {
+    port.control_usage.byte_count += wire_bytes;
+    count_short_delay(port.control_usage, &port - ports_.data(), TrafficClass::kControl, delay_ns);
+  }
+
+  /// Returns the largest latency that is short and is no new maximum of the stream.
+  [[nodiscard]] TimeNs get_short_latency_limit(LanStreamId stream) const {
+    return std::min(max_latencies_ns_[stream], LatencyBuckets::kMaxShortNs);
+  }
+  /// count_delivery() for a control frame within that limit.
+  void count_short_control_latency(TimeNs latency_ns, unsigned receiver_count) {
+    get_class(TrafficClass::kControl).latency_histogram[LatencyBuckets::get_short_index(latency_ns)] += receiver_count;
   }
 
   void count_drop(PortId port, const FrameProperties& frame, DropReason reason);
@@ -164,20 +134,15 @@ class LanCounters {
   void sample_load();
 
  private:
-  struct alignas(32) Usage {
-    std::uint64_t byte_count = 0;
-    TimeNs max_backlog_ns = 0;
-    /// The low 16 bits of the first queue_delay_counts, which keeps that larger table out of the cache.
-    std::array<std::uint16_t, QueueDelayBuckets::compute_index(QueueDelayBuckets::kShortLimitUs)> short_delay_counts{};
-  };
-  /// The vectors are indexed by port, so that the counters which one cycle touches are contiguous.
+  /// The vectors are indexed by port.
   struct ClassCounters {
-    std::vector<Usage> usages;
+    /// Empty for the control class, whose usages are in the ports.
+    std::vector<PortUsage> usages;
     std::vector<std::array<std::uint64_t, QueueDelayBuckets::kCount>> queue_delay_counts;
     std::vector<std::array<std::uint64_t, kDropReasonCount>> drop_counts;
     LatencyHistogram latency_histogram{};
 
-    void add_counts(PortId port, PortClassTotals& totals) const;
+    void add_counts(PortId port, const PortUsage& usage, PortClassTotals& totals) const;
   };
   struct RecordWindow {
     /// Start time and size of each transmission.
@@ -191,6 +156,19 @@ class LanCounters {
   [[nodiscard]] const ClassCounters& get_class(TrafficClass traffic_class) const {
     return classes_[get_class_index(traffic_class)];
   }
+  template <typename Self>
+  [[nodiscard]] static auto get_usage(Self& self, PortId port, TrafficClass traffic_class)
+      -> std::conditional_t<std::is_const_v<Self>, const PortUsage&, PortUsage&> {
+    return traffic_class == TrafficClass::kControl ? self.ports_[port].control_usage
+                                                   : self.get_class(traffic_class).usages[port];
+  }
+  [[gnu::always_inline]] void count_short_delay(PortUsage& usage, std::size_t port, TrafficClass traffic_class,
+                                                TimeNs delay_ns) {
+    const std::size_t bucket = QueueDelayBuckets::get_short_index(delay_ns);
+    if (++usage.short_delay_counts[bucket] == 0) [[unlikely]] {
+      get_class(traffic_class).queue_delay_counts[port][bucket] += 1 << 16;
+    }
+  }
   /// These two include the port's bundle.
   [[nodiscard]] std::uint64_t get_byte_count(PortId port, TrafficClass traffic_class) const;
   [[nodiscard]] double get_max_backlog_bytes(PortId port, TrafficClass traffic_class) const;
@@ -199,10 +177,12 @@ class LanCounters {
 
   const LanTopology& topology_;
   const PortBundles& bundles_;
+  std::span<Port> ports_;
   /// Indexed by LanStreamId.
   std::vector<TrafficClass> stream_classes_;
   std::array<ClassCounters, kTrafficClassCount> classes_;
-  /// Indexed by LanStreamId. Like Usage::max_backlog_ns, it restarts for control traffic when is_disturbed_ changes.
+  /// Indexed by LanStreamId. Like PortUsage::max_backlog_ns, it restarts for control traffic when is_disturbed_
+  /// changes.
   std::vector<TimeNs> max_latencies_ns_;
   /// Up to that restart, indexed by is_disturbed_.
   std::array<ControlMaxima, 2> earlier_maxima_;

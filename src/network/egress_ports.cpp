@@ -5,7 +5,8 @@
 namespace peerex {
 
 EgressPorts::EgressPorts(const PlantConfig& plant, const FlowTable& flows, LanId lan, std::uint64_t seed,
-                         const PortBundles& bundles, SwitchIngress& ingress, LanCounters& counters)
+                         const PortBundles& bundles, std::span<Port> ports, SwitchIngress& ingress,
+                         LanCounters& counters)
     : network_(plant.network),
       topology_(plant.topology[lan]),
       flows_(flows),
@@ -18,48 +19,38 @@ EgressPorts::EgressPorts(const PlantConfig& plant, const FlowTable& flows, LanId
       max_queue_time_ns_(from_ms(network_.max_queue_time_ms)),
       has_priority_queues_(network_.priority_queues),
       has_preemption_(network_.has_preemption()),
-      ports_(get_port_count(topology_) + bundles.get_bundle_count()),
+      ports_(ports),
       details_(get_port_count(topology_)),
-      deferred_ports_(topology_, node_count_),
-      switches_(list_switches_bottom_up(topology_, node_count_)),
-      offer_times_ns_(topology_.devices.size()) {
+      offer_times_ns_(topology_.devices.size()),
+      regular_path_(topology_, ports, offer_times_ns_, ingress, counters) {
   for (PortId port = 0; port < details_.size(); ++port) {
     const PortEnds ends = get_port_ends(topology_, port);
     if (!ends.is_connected()) continue;
-    ports_[port] = {.rate = WireRate(topology_.devices[ends.link].rate_mbit_s),
-                    .delay_ns = static_cast<std::uint32_t>(get_fixed_delay_ns(plant, topology_, port)),
-                    .receiver = ends.receiver};
-    PortDetail& detail = details_[port];
-    const bool is_source = ends.transmitter < node_count_;
-    if (!is_source) detail.group = ends.transmitter == ends.link ? PortGroup::kUp : PortGroup::kDown;
-    detail.switch_device = is_source ? ends.receiver : ends.transmitter;
-  }
-  for (PortId port = details_.size(); port < ports_.size(); ++port) {
-    const auto [first_member, end] = bundles.get_member_ports(port);
-    ports_[port] = ports_[first_member];
-    ports_[port].receiver_count = end - first_member;
-    ports_[port].is_plain = false;
+    const GroupKind kind = get_group_kind(port);
+    details_[port].group =
+        &ingress.get_groups().get_group(kind == GroupKind::kSources ? ends.receiver : ends.transmitter, kind);
   }
 }
 
 bool EgressPorts::join_bundle(PortId bundle_port, TimeNs time_ns) {
   const auto [first_member, end] = bundles_.get_member_ports(bundle_port);
   const std::span members(&ports_[first_member], end - first_member);
-  const auto is_idle = [&](const Port& member) { return member.is_plain && member.busy_until_ns <= time_ns; };
+  const auto is_idle = [&](const Port& member) { return member.is_plain() && member.busy_until_ns <= time_ns; };
   if (!std::ranges::all_of(members, is_idle)) return false;
   // The bundle's port has not transmitted since the split, so it is idle too.
-  for (Port& member : members) member.is_plain = false;
-  ports_[bundle_port].is_plain = true;
+  for (Port& member : members) member.set_plain(false);
+  ports_[bundle_port].set_plain(true);
   return true;
 }
 
 void EgressPorts::split_bundle_of(PortId port) {
   const std::optional<PortId> bundle_port = bundles_.find_bundle_port(port);
-  if (!bundle_port || !std::exchange(ports_[*bundle_port].is_plain, false)) return;
+  if (!bundle_port || !ports_[*bundle_port].is_plain()) return;
+  ports_[*bundle_port].set_plain(false);
   for (auto [member, end] = bundles_.get_member_ports(*bundle_port); member != end; ++member) {
     ports_[member].busy_until_ns = ports_[*bundle_port].busy_until_ns;
     ports_[member].background_end_ns = ports_[*bundle_port].background_end_ns;
-    ports_[member].is_plain = true;
+    ports_[member].set_plain(true);
   }
 }
 
@@ -85,21 +76,10 @@ void EgressPorts::clear_port(PortId port) {
   if (detail.faults) detail.faults->discard_duplicates();
 }
 
-void EgressPorts::visit_queued_frames(TrafficClass traffic_class, const FrameVisitor& visit) const {
-  if (is_express(traffic_class)) return;
-  PortListTable::visit_entries(deferred_ports_, [&](const std::vector<PortId>& ports) {
-    for (const PortId port : ports) {
-      const PortDetail& detail = details_[port];
-      std::ranges::for_each(detail.queues[get_queue_index(traffic_class)].frames, std::cref(visit));
-      if (detail.preemptable != Preemptable::kNone) visit(detail.preemptable_frame);
-    }
-  });
-}
-
 bool EgressPorts::has_pending_injections() const {
   bool has_injections = false;
-  PortListTable::visit_entries(deferred_ports_, [&](const std::vector<PortId>& ports) {
-    for (const PortId port : ports) has_injections = has_injections || details_[port].has_injections();
+  ingress_.get_groups().visit_active_groups([&](const PortGroup& group) {
+    for (const PortId port : group.deferred_ports) has_injections = has_injections || details_[port].has_injections();
   });
   return has_injections;
 }
@@ -110,17 +90,32 @@ void EgressPorts::release_packet_copies() {
   const FrameVisitor visit = [&](const FrameProperties& frame) {
     if (frame.is_copy) referenced_packets.push_back(frame.packet);
   };
-  ingress_.visit_frames(visit);
-  for (std::size_t class_index = 0; class_index < kTrafficClassCount; ++class_index) {
-    visit_queued_frames(static_cast<TrafficClass>(class_index), visit);
-  }
+  for (const TrafficClass traffic_class : kAllTrafficClasses) visit_frames(traffic_class, visit);
   for (const PortDetail& detail : details_) {
     if (detail.faults) detail.faults->visit_frames(visit);
   }
   copies_.collect_garbage(std::move(referenced_packets));
 }
 
-bool EgressPorts::raise_max_backlog(PortId port, const FrameProperties& frame, TimeNs backlog_ns) {
+bool EgressPorts::transmit_frame(PortId port, const FrameProperties& frame, Arrival offer) {
+  const Port& state = ports_[port];
+  const bool is_ready = state.is_plain() && can_bypass_queue(state, frame, offer.time_ns);
+  return (is_ready || offer_to_busy_port(port, frame, offer)) && reserve_link(port, frame, offer.time_ns);
+}
+
+void EgressPorts::propagate_frame(PortId port, const FrameProperties& frame, const Arrival& offer) {
+  const Port& state = ports_[port];
+  const TimeNs time_ns = state.get_arrival_time();
+  if (state.receiver >= node_count_) return ingress_.receive_frame(get_group_kind(port), port, frame, offer, time_ns);
+  counters_.count_delivery(frame, time_ns, state.receiver_count);
+  // Assigning a temporary would stall on its narrow stores.
+  new (&deliveries_->emplace_back()) Delivery(frame.make_delivery(state.receiver, time_ns, state.receiver_count));
+}
+
+inline bool EgressPorts::accept_backlog(PortId port, const FrameProperties& frame, TimeNs backlog_ns) {
+  if (backlog_ns <= counters_.get_max_backlog(port, frame.traffic_class)) [[likely]] {
+    return true;
+  }
   if (backlog_ns > ports_[port].rate.get_duration_ns(network_.queue_capacity_bytes)) {
     counters_.count_drop(port, frame, DropReason::kQueueFull);
     return false;
@@ -129,65 +124,82 @@ bool EgressPorts::raise_max_backlog(PortId port, const FrameProperties& frame, T
   return true;
 }
 
-bool EgressPorts::offer_to_busy_port(PortId port, const FrameProperties& frame, TimeNs time_ns,
-                                     std::uint16_t hop_index) {
+[[gnu::always_inline]] inline bool EgressPorts::reserve_link(PortId port, const FrameProperties& frame,
+                                                             TimeNs time_ns) {
+  Port& state = ports_[port];
+  const TimeNs start_ns = std::max(time_ns, state.busy_until_ns);
+  const TimeNs end_ns = start_ns + state.rate.get_duration_ns(frame.wire_bytes);
+  if (!accept_backlog(port, frame, end_ns - std::max(time_ns, state.background_end_ns))) return false;
+  counters_.count_transmission(port, frame, time_ns, start_ns);
+  if (!is_express(frame.traffic_class)) state.background_end_ns = end_ns;
+  state.busy_until_ns = end_ns;
+  return true;
+}
+
+bool EgressPorts::offer_to_busy_port(PortId port, const FrameProperties& frame, const Arrival& offer) {
   split_bundle_of(port);
   PortDetail& detail = details_[port];
-  if (detail.has_deferred_work) run_deferred_work(port, time_ns);
+  if (detail.has_deferred_work) run_deferred_work(port, offer.time_ns);
   if (detail.faults) detail.faults->set_recent_frame(frame);
-  const bool can_proceed = !detail.is_intercepted() && detail.preemptable == Preemptable::kNone &&
-                           !must_enqueue(port, {frame, time_ns, is_express(frame.traffic_class)});
-  if (!can_proceed) admit_frame(port, {frame, time_ns, hop_index});
+  const bool can_proceed =
+      !detail.is_intercepted() && detail.preemptable == Preemptable::kNone && !must_enqueue(port, frame, offer.time_ns);
+  if (!can_proceed) admit_frame(port, frame, offer);
   update_port_flags(port);
   return can_proceed;
 }
 
-void EgressPorts::admit_frame(PortId port, const TransitFrame& frame) {
-  const FrameOffer offer{frame, frame.time_ns, is_express(frame.traffic_class)};
-  const PortDetail& detail = details_[port];
-  if (must_enqueue(port, offer)) return enqueue_frame(port, frame);
-  if (detail.preemptable == Preemptable::kTransmitting) preempt_transmission(port, frame.time_ns);
-  if (reserve_link(port, ports_[port], offer)) complete_transmission(port, frame);
+void EgressPorts::admit_frame(PortId port, const FrameProperties& frame, const Arrival& offer) {
+  if (must_enqueue(port, frame, offer.time_ns)) return enqueue_frame(port, frame, offer);
+  if (details_[port].preemptable == Preemptable::kTransmitting) preempt_transmission(port, offer.time_ns);
+  if (reserve_link(port, frame, offer.time_ns)) complete_transmission(port, offer);
 }
 
-void EgressPorts::enqueue_frame(PortId port, const TransitFrame& frame) {
+void EgressPorts::enqueue_frame(PortId port, const FrameProperties& frame, const Arrival& offer) {
   const Port& state = ports_[port];
   PortDetail& detail = details_[port];
   const std::size_t queue_index = get_queue_index(frame.traffic_class);
   Queue& queue = detail.queues[queue_index];
   const TimeNs backlog_ns = queue.backlog_ns + state.rate.get_duration_ns(frame.wire_bytes);
-  if (!accept_backlog(port, {frame, frame.time_ns}, backlog_ns)) return;
+  if (!accept_backlog(port, frame, backlog_ns)) return;
 
-  const bool was_idle = detail.is_empty() && state.busy_until_ns <= frame.time_ns;
-  if (queue.frames.full()) queue.frames.set_capacity(2 * queue.frames.capacity() + 2);
-  queue.frames.push_back(frame);
+  const bool was_idle = detail.is_empty() && state.busy_until_ns <= offer.time_ns;
+  if (free_offers_.empty()) free_offers_.emplace_front();
+  free_offers_.front() = offer;
+  queue.offers.splice(queue.offers.end(), free_offers_, free_offers_.begin());
   queue.backlog_ns = backlog_ns;
   detail.queue_mask |= 1U << queue_index;
-  if (was_idle) start_queued_frame(port, frame.time_ns);
+  if (was_idle) start_queued_frame(port, offer.time_ns);
 }
 
-TransitFrame EgressPorts::dequeue_frame(PortId port, int queue_index) {
+Arrival EgressPorts::dequeue_frame(PortId port, int queue_index) {
   Queue& queue = details_[port].queues[queue_index];
-  const TransitFrame frame = queue.frames.front();
-  queue.frames.pop_front();
-  queue.backlog_ns -= ports_[port].rate.get_duration_ns(frame.wire_bytes);
-  if (queue.frames.empty()) details_[port].queue_mask &= ~(1U << queue_index);
-  return frame;
+  const Arrival offer = queue.offers.front();
+  free_offers_.splice(free_offers_.begin(), queue.offers, queue.offers.begin());
+  queue.backlog_ns -= ports_[port].rate.get_duration_ns(get_frame(offer).wire_bytes);
+  if (queue.offers.empty()) details_[port].queue_mask &= ~(1U << queue_index);
+  return offer;
 }
 
-void EgressPorts::complete_transmission(PortId port, TransitFrame frame) {
+void EgressPorts::complete_transmission(PortId port, const Arrival& offer) {
+  if (details_[port].is_intercepted()) return intercept_transmission(port, offer);
+  propagate_frame(port, get_frame(offer), offer);
+}
+
+void EgressPorts::intercept_transmission(PortId port, Arrival offer) {
   const Port& state = ports_[port];
   const PortDetail& detail = details_[port];
-  if (detail.is_intercepted()) {
-    if (detail.faults && !detail.faults->impair_frame(frame, state.busy_until_ns)) {
-      return counters_.count_drop(port, frame, DropReason::kFault);
-    }
-    const TimeNs propagation_ns = topology_.devices[get_port_ends(topology_, port).link].delay_ns;
-    if (detail.tap) detail.tap(frame.make_delivery(state.receiver, state.busy_until_ns + propagation_ns));
+  TransitFrame frame{get_frame(offer), offer.time_ns, offer.hop_index};
+  if (detail.faults && !detail.faults->impair_frame(frame, state.busy_until_ns)) {
+    return counters_.count_drop(port, frame, DropReason::kFault);
   }
-  const FrameIndex frame_index = state.receiver < node_count_ ? 0 : ingress_.add_frame(frame);
-  propagate_frame(detail.group, port, state, {.frame = frame, .time_ns = frame.time_ns, .frame_index = frame_index},
-                  frame.hop_index);
+  const TimeNs propagation_ns = topology_.devices[get_port_ends(topology_, port).link].delay_ns;
+  if (detail.tap) detail.tap(frame.make_delivery(state.receiver, state.busy_until_ns + propagation_ns));
+  // The frame's other branches stay intact.
+  if (frame.is_corrupt) {
+    frame.is_regular = false;
+    offer.frame_index = ingress_.get_frames().add_frame(frame);
+  }
+  propagate_frame(port, frame, offer);
 }
 
 void EgressPorts::preempt_transmission(PortId port, TimeNs time_ns) {
@@ -207,7 +219,7 @@ void EgressPorts::preempt_transmission(PortId port, TimeNs time_ns) {
 
 bool EgressPorts::has_backlog(PortId port, const TransitFrame& frame) const {
   if (!is_express(frame.traffic_class))
-    return !details_[port].queues[get_queue_index(frame.traffic_class)].frames.empty();
+    return !details_[port].queues[get_queue_index(frame.traffic_class)].offers.empty();
   const Port& state = ports_[port];
   return state.busy_until_ns - std::max(frame.time_ns, state.background_end_ns) >
          state.rate.get_duration_ns(frame.wire_bytes);
@@ -223,14 +235,18 @@ void EgressPorts::run_deferred_work(PortId port, TimeNs limit_ns) {
                    DropReason::kExpired);
     if (step_transmitter(port, next_offer_ns)) continue;
     if (faults == nullptr || injection_time_ns >= limit_ns) break;
-    TransitFrame frame = faults->take_injection();
-    if (!frame.is_duplicate) {
-      // A backlog of repetitions would prolong the babble beyond its event.
-      if (has_backlog(port, frame)) continue;
-      frame.hop_index = ingress_.route_frame(frame, frame.packet->envelope.flow);
-    }
-    admit_frame(port, frame);
+    inject_frame(port, faults->take_injection());
   }
+}
+
+void EgressPorts::inject_frame(PortId port, TransitFrame frame) {
+  if (!frame.is_duplicate) {
+    // A backlog of repetitions would prolong the babble beyond its event.
+    if (has_backlog(port, frame)) return;
+    frame.hop_index = ingress_.route_frame(frame, frame.packet->envelope.flow);
+  }
+  frame.is_regular = false;
+  admit_frame(port, frame, {frame.time_ns, ingress_.get_frames().add_frame(frame), frame.hop_index, kNoDevice});
 }
 
 bool EgressPorts::step_transmitter(PortId port, TimeNs limit_ns) {
@@ -238,7 +254,7 @@ bool EgressPorts::step_transmitter(PortId port, TimeNs limit_ns) {
   PortDetail& detail = details_[port];
   if (detail.preemptable == Preemptable::kTransmitting && state.busy_until_ns <= limit_ns) {
     detail.preemptable = Preemptable::kNone;
-    complete_transmission(port, detail.preemptable_frame);
+    complete_transmission(port, detail.preemptable_offer);
     return true;
   }
   if (state.busy_until_ns >= limit_ns || detail.is_empty()) return false;
@@ -252,15 +268,16 @@ bool EgressPorts::step_transmitter(PortId port, TimeNs limit_ns) {
 
 void EgressPorts::start_queued_frame(PortId port, TimeNs start_ns) {
   Port& state = ports_[port];
-  const TransitFrame frame = dequeue_frame(port, std::countr_zero(details_[port].queue_mask));
+  const Arrival offer = dequeue_frame(port, std::countr_zero(details_[port].queue_mask));
+  const FrameProperties& frame = get_frame(offer);
   const TimeNs duration_ns = state.rate.get_duration_ns(frame.wire_bytes);
-  counters_.count_transmission(port, {frame, frame.time_ns}, start_ns);
+  counters_.count_transmission(port, frame, offer.time_ns, start_ns);
   if (has_preemption_) {
-    details_[port].preemptable_frame = frame;
+    details_[port].preemptable_offer = offer;
     return start_fragment(port, start_ns, duration_ns);
   }
   state.busy_until_ns = state.background_end_ns = start_ns + duration_ns;
-  complete_transmission(port, frame);
+  complete_transmission(port, offer);
 }
 
 void EgressPorts::start_fragment(PortId port, TimeNs start_ns, TimeNs duration_ns) {
@@ -274,24 +291,24 @@ void EgressPorts::discard_frames(PortId port, TimeNs cutoff_ns, DropReason reaso
   PortDetail& detail = details_[port];
   for (unsigned mask = detail.queue_mask; mask != 0; mask &= mask - 1) {
     const int queue_index = std::countr_zero(mask);
-    const auto& frames = detail.queues[queue_index].frames;
-    while (!frames.empty() && frames.front().time_ns < cutoff_ns) {
-      counters_.count_drop(port, dequeue_frame(port, queue_index), reason);
+    const auto& offers = detail.queues[queue_index].offers;
+    while (!offers.empty() && offers.front().time_ns < cutoff_ns) {
+      counters_.count_drop(port, get_frame(dequeue_frame(port, queue_index)), reason);
     }
   }
-  if (detail.preemptable == Preemptable::kInterrupted && detail.preemptable_frame.time_ns < cutoff_ns) {
+  if (detail.preemptable == Preemptable::kInterrupted && detail.preemptable_offer.time_ns < cutoff_ns) {
     detail.preemptable = Preemptable::kNone;
-    counters_.count_drop(port, detail.preemptable_frame, reason);
+    counters_.count_drop(port, get_frame(detail.preemptable_offer), reason);
   }
 }
 
 void EgressPorts::update_port_flags(PortId port) {
   PortDetail& detail = details_[port];
   detail.has_deferred_work = !detail.is_empty() || detail.has_injections();
-  ports_[port].is_plain = !detail.has_deferred_work && !detail.is_intercepted();
+  ports_[port].set_plain(!detail.has_deferred_work && !detail.is_intercepted());
   if (detail.has_deferred_work && !detail.is_listed) {
     detail.is_listed = true;
-    deferred_ports_.get_entry(detail.switch_device, detail.group).push_back(port);
+    ingress_.get_groups().add_deferred_port(*detail.group, port);
   }
 }
 

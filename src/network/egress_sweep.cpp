@@ -4,110 +4,120 @@
 
 namespace peerex {
 
-void EgressPorts::sweep_ports(TimeNs limit_ns) {
+void EgressPorts::sweep_ports(TimeNs limit_ns, std::vector<Delivery>& deliveries) {
   sweep_limit_ns_ = limit_ns;
-  for (const DeviceId device : switches_) {
-    sweep_group<PortGroup::kSources>(device, limit_ns);
-    sweep_group<PortGroup::kUp>(device, limit_ns);
-  }
-  for (std::size_t index = switches_.size(); index-- > 0;) sweep_group<PortGroup::kDown>(switches_[index], limit_ns);
-}
-
-template <PortGroup Group>
-[[gnu::always_inline]] inline void EgressPorts::sweep_group(DeviceId switch_device, TimeNs limit_ns) {
-  if (ingress_.get_arrivals(switch_device, Group).get_earliest_time() < limit_ns) {
-    forward_arrivals<Group>(switch_device, limit_ns);
-  }
-  std::vector<PortId>& ports = deferred_ports_.get_entry(switch_device, Group);
-  if (!ports.empty()) flush_ports(ports, limit_ns);
-}
-
-template <PortGroup Group>
-[[gnu::noinline]] void EgressPorts::forward_arrivals(DeviceId switch_device, TimeNs limit_ns) {
-  ArrivalList& list = ingress_.get_arrivals(switch_device, Group);
-  const std::span<const Arrival> arrivals = list.sort_arrivals(limit_ns, sort_scratch_);
-  for (const Arrival& arrival : arrivals) {
-    const FrameProperties& frame = ingress_.get_frame(arrival.frame_index);
-    if (is_express(frame.traffic_class) && !frame.is_copy && frame.destination == kNoNode) [[likely]] {
-      forward_frame<Group>(switch_device, arrival, {frame, arrival.time_ns, true, true, arrival.frame_index});
-    } else {
-      forward_frame<Group>(switch_device, arrival,
-                           {frame, arrival.time_ns, is_express(frame.traffic_class), false, arrival.frame_index});
+  deliveries_ = &deliveries;
+  ingress_.get_groups().visit_active_groups([&](PortGroup& group) {
+    if (group.earliest_time_ns < limit_ns) {
+      if (group.kind == GroupKind::kSources) {
+        forward_up<GroupKind::kSources>(group, limit_ns);
+      } else if (group.kind == GroupKind::kUp) {
+        forward_up<GroupKind::kUp>(group, limit_ns);
+      } else {
+        forward_down(group, limit_ns);
+      }
     }
-  }
-  list.remove_first_arrivals(arrivals.size());
+    if (!group.deferred_ports.empty()) flush_ports(group.deferred_ports, limit_ns);
+    ingress_.get_groups().deactivate_if_empty(group);
+  });
+  compact_frames();
 }
 
-template <PortGroup Group>
-[[gnu::always_inline]] inline void EgressPorts::forward_frame(DeviceId switch_device, const Arrival& arrival,
-                                                              const FrameOffer& offer) {
-  if (Group != PortGroup::kDown) {
-    const PortId port = get_up_port(Group == PortGroup::kUp ? switch_device : arrival.ingress_link);
-    return offer_frame(Group, port, offer, arrival.hop_index);
-  }
-  if (!offer.is_unicast()) return multicast_down(arrival, offer);
-  const std::uint16_t hop_index = ingress_.find_unicast_hop(offer.frame, arrival);
-  if (hop_index != kNoHop) offer_frame(Group, first_down_port_ + offer.frame.hops[hop_index].device, offer, hop_index);
+void EgressPorts::compact_frames() {
+  ingress_.get_frames().compact_frames([&](const auto& relocate) {
+    ingress_.get_groups().visit_active_groups([&](PortGroup& group) {
+      for (Arrival& arrival : group.arrivals) relocate(arrival.frame_index);
+      for (const PortId port : group.deferred_ports) {
+        PortDetail& detail = details_[port];
+        for (Queue& queue : detail.queues) {
+          for (Arrival& offer : queue.offers) relocate(offer.frame_index);
+        }
+        if (detail.preemptable != Preemptable::kNone) relocate(detail.preemptable_offer.frame_index);
+      }
+    });
+  });
 }
 
-[[gnu::always_inline]] inline void EgressPorts::multicast_down(const Arrival& arrival, FrameOffer offer) {
-  const RouteHop* const hops = offer.frame.hops;
-  const RouteHop* hop = hops + arrival.hop_index;
-  const RouteHop* const end = hops + hop->end_hop_index;
-  offer_times_ns_[hop->device] = offer.time_ns;
-  for (++hop; hop != end;) {
-    if (offer_to_hop(*hop, arrival.ingress_link, offer)) {
-      ++hop;
-    } else {
-      hop = hops + hop->end_hop_index;
-      if (hop == end) break;
-      offer.time_ns = offer_times_ns_[hops[hop->parent_hop_index].device];
+template <GroupKind Kind>
+void EgressPorts::forward_up(PortGroup& group, TimeNs limit_ns) {
+  const std::span<const Arrival> arrivals = group.sort_arrivals(limit_ns, sort_scratch_);
+  const Arrival* const end = std::to_address(arrivals.end());
+  for (const Arrival* arrival = arrivals.data(); arrival != end; ++arrival) {
+    if (get_frame(*arrival).is_regular) arrival = regular_path_.forward_up<Kind>(group.switch_device, arrival, end);
+    if (arrival == end) break;
+    const PortId port = get_up_port(Kind == GroupKind::kUp ? group.switch_device : arrival->ingress_link);
+    const FrameProperties& frame = get_frame(*arrival);
+    if (transmit_frame(port, frame, *arrival)) propagate_frame(port, frame, *arrival);
+  }
+  group.remove_first_arrivals(arrivals.size());
+}
+
+void EgressPorts::forward_down(PortGroup& group, TimeNs limit_ns) {
+  const std::span<const Arrival> arrivals = group.sort_arrivals(limit_ns, sort_scratch_);
+  const Arrival* const end = std::to_address(arrivals.end());
+  for (RegularPath::Cursor cursor{arrivals.data(), nullptr}; cursor.arrival != end;) {
+    auto [arrival, hop] = regular_path_.forward_down(cursor, end, sweep_limit_ns_, *deliveries_);
+    if (arrival == end) break;
+    cursor = {arrival + 1, nullptr};
+    const FrameProperties& frame = get_frame(*arrival);
+    if (frame.destination != kNoNode) {
+      unicast_down(*arrival, frame);
+      continue;
     }
+    const RouteHop* const end_hop = frame.hops + frame.hops[arrival->hop_index].end_hop_index;
+    do {
+      hop = offer_to_hop(*hop, *arrival, frame) ? hop + 1 : frame.hops + hop->end_hop_index;
+    } while (hop != end_hop && !frame.is_regular);
+    if (hop != end_hop) cursor = {arrival, hop};
   }
+  group.remove_first_arrivals(arrivals.size());
 }
 
-[[gnu::always_inline]] inline bool EgressPorts::offer_to_hop(const RouteHop& hop, DeviceId ingress_link,
-                                                             FrameOffer& offer) {
-  if (hop.device == ingress_link) return false;
+void EgressPorts::unicast_down(const Arrival& arrival, const FrameProperties& frame) {
+  const Arrival offer{arrival.time_ns, arrival.frame_index, ingress_.find_unicast_hop(frame, arrival),
+                      arrival.ingress_link};
+  if (offer.hop_index == kNoHop) return;
+  const PortId port = first_down_port_ + frame.hops[offer.hop_index].device;
+  if (transmit_frame(port, frame, offer)) propagate_frame(port, frame, offer);
+}
+
+[[gnu::always_inline]] inline bool EgressPorts::offer_to_hop(const RouteHop& hop, const Arrival& arrival,
+                                                             const FrameProperties& frame) {
   const PortId port = first_down_port_ + hop.device;
-  Port& state = ports_[port];
-  if (state.is_bundle() && !prepare_bundle(port, ingress_link, offer)) return true;
-  if (!transmit_frame(port, state, offer, &hop - offer.frame.hops)) return false;
+  const Port& state = ports_[port];
+  if (state.has_receiver(arrival.ingress_link)) return state.is_bundle();
+  Arrival offer{offer_times_ns_[frame.hops[hop.parent_hop_index].device], arrival.frame_index,
+                static_cast<std::uint16_t>(&hop - frame.hops), hop.device};
+  if (state.is_bundle() && !prepare_bundle(port, frame, offer.time_ns)) return true;
+  if (!transmit_frame(port, frame, offer)) return false;
   if (!hop.is_switch()) {
-    deliver_frame(state, offer);
+    propagate_frame(port, frame, offer);
     return false;
   }
-  const TimeNs arrival_time_ns = state.get_arrival_time();
-  TimeNs time_ns = arrival_time_ns;
-  if (!ingress_.shape_frame(port, offer, hop, time_ns)) return false;
+  offer.time_ns = ingress_.shape_frame(port, frame, hop, state.get_arrival_time());
+  if (offer.time_ns == kNever) return false;
+  PortGroup& group = ingress_.get_groups().get_group(hop.device, GroupKind::kDown);
   // The port's later frames cannot precede one that the shaper did not hold.
-  if (time_ns == arrival_time_ns && advance_switch(hop.device, time_ns)) [[likely]] {
-    offer.time_ns = offer_times_ns_[hop.device] = time_ns;
+  if (offer.time_ns == state.get_arrival_time() && advance_down_group(group, offer.time_ns)) {
+    offer_times_ns_[hop.device] = offer.time_ns;
     return true;
   }
-  ingress_.get_arrivals(hop.device, PortGroup::kDown)
-      .add_arrival({time_ns, offer.frame_index, static_cast<std::uint16_t>(&hop - offer.frame.hops), hop.device});
+  ingress_.get_groups().add_arrival(group, offer);
   return false;
 }
 
-[[gnu::always_inline]] inline bool EgressPorts::prepare_bundle(PortId port, DeviceId ingress_link,
-                                                               const FrameOffer& offer) {
+bool EgressPorts::prepare_bundle(PortId port, const FrameProperties& frame, TimeNs time_ns) {
   const Port& state = ports_[port];
-  const bool includes_ingress_link = unsigned{ingress_link} - state.receiver < state.receiver_count;
-  return !includes_ingress_link && (state.is_plain || join_bundle(port, offer.time_ns)) &&
-         can_bypass_queue(state, offer);
+  return (state.is_plain() || join_bundle(port, time_ns)) && can_bypass_queue(state, frame, time_ns);
 }
 
-[[gnu::always_inline]] inline bool EgressPorts::advance_switch(DeviceId switch_device, TimeNs time_ns) {
-  // Each call sorts the list, so a long one waits for the switch's turn in the sweep.
+[[gnu::always_inline]] inline bool EgressPorts::advance_down_group(PortGroup& group, TimeNs time_ns) {
+  // Each call sorts the arrivals, so many of them wait for the group's turn in the sweep.
   constexpr std::size_t kMaxArrivalCount = 16;
   if (time_ns >= sweep_limit_ns_) return false;
-  const ArrivalList& list = ingress_.get_arrivals(switch_device, PortGroup::kDown);
-  if (time_ns < list.get_earliest_time()) [[likely]] {
-    return true;
-  }
-  if (list.get_arrivals().size() <= kMaxArrivalCount) forward_arrivals<PortGroup::kDown>(switch_device, time_ns);
-  return time_ns < list.get_earliest_time();
+  if (time_ns < group.earliest_time_ns) return true;
+  if (group.arrivals.size() <= kMaxArrivalCount) forward_down(group, time_ns);
+  return time_ns < group.earliest_time_ns;
 }
 
 }  // namespace peerex

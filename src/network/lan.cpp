@@ -14,10 +14,11 @@ class Lan::Implementation {
         flow_count_(flows.size()),
         node_count_(plant.layout.get_node_count()),
         bundles_(topology_, plant.layout),
+        ports_(make_ports(plant, lan, bundles_)),
         schedule_monitor_(plant, flows, lan),
-        counters_(plant, flows, lan, bundles_),
+        counters_(plant, flows, lan, bundles_, ports_),
         ingress_(plant, flows, lan, bundles_, counters_),
-        egress_(plant, flows, lan, seed, bundles_, ingress_, counters_) {}
+        egress_(plant, flows, lan, seed, bundles_, ports_, ingress_, counters_) {}
 
   void send(std::span<const PacketDescriptor> packets) {
     for (const PacketDescriptor& packet : packets) {
@@ -27,23 +28,21 @@ class Lan::Implementation {
       schedule_monitor_.prefetch_stream(stream);
       ingress_.prefetch_stream(stream);
     }
+    FrameIndex frame_index = ingress_.get_frames().allocate_frames(packets.size());
     for (const PacketDescriptor& packet : packets) {
       schedule_monitor_.observe_packet(packet, ingress_.get_stream_id(packet.envelope.flow));
-      const auto [port, traffic_class] = ingress_.add_packet(packet);
-      egress_.prefetch_port(port, traffic_class);
+      prefetch_for_write(&ports_[ingress_.add_packet(packet, frame_index++)]);
     }
   }
 
   void advance(TimeNs limit_ns, std::vector<Delivery>& deliveries) {
     update_disturbance();
     egress_.release_packet_copies();
-    egress_.set_delivery_output(deliveries);
     while (counters_.get_load_series().get_next_sample_time() <= limit_ns) {
-      sweep_ports(counters_.get_load_series().get_next_sample_time());
+      sweep_ports(counters_.get_load_series().get_next_sample_time(), deliveries);
       counters_.sample_load();
     }
-    if (limit_ns > now_ns_) sweep_ports(limit_ns);
-    ingress_.compact_frames();
+    if (limit_ns > now_ns_) sweep_ports(limit_ns, deliveries);
   }
 
   void set_active_events(std::span<const Event* const> events) {
@@ -60,7 +59,7 @@ class Lan::Implementation {
 
   [[nodiscard]] TimeNs find_oldest_publish_time(TrafficClass traffic_class) const {
     TimeNs oldest_ns = now_ns_;
-    visit_frames(traffic_class, [&](const FrameProperties& frame) {
+    egress_.visit_frames(traffic_class, [&](const FrameProperties& frame) {
       if (frame.traffic_class != traffic_class || frame.is_copy) return;
       oldest_ns = std::min(oldest_ns, frame.publish_time_ns);
     });
@@ -70,7 +69,7 @@ class Lan::Implementation {
   [[nodiscard]] bool holds_control_copies() const {
     if (!egress_.has_packet_copies()) return false;
     bool holds_copy = egress_.has_pending_injections();
-    visit_frames(TrafficClass::kControl, [&](const FrameProperties& frame) {
+    egress_.visit_frames(TrafficClass::kControl, [&](const FrameProperties& frame) {
       holds_copy = holds_copy || (frame.is_copy && frame.traffic_class == TrafficClass::kControl);
     });
     return holds_copy;
@@ -87,27 +86,21 @@ class Lan::Implementation {
   [[nodiscard]] const ScheduleMonitor& get_schedule_monitor() const { return schedule_monitor_; }
 
  private:
-  /// Visits at least the frames of `traffic_class`.
-  template <typename Visitor>
-  void visit_frames(TrafficClass traffic_class, const Visitor& visit) const {
-    ingress_.visit_frames(visit);
-    egress_.visit_queued_frames(traffic_class, visit);
-  }
-
   void update_disturbance() {
     const TimeNs end_ns = schedule_monitor_.get_disturbance_end();
     counters_.set_disturbed(now_ns_ < end_ns ||
                             (counters_.is_disturbed() && find_oldest_publish_time(TrafficClass::kControl) < end_ns));
   }
 
-  void sweep_ports(TimeNs limit_ns) {
+  void sweep_ports(TimeNs limit_ns, std::vector<Delivery>& deliveries) {
     previous_limit_ns_ = std::exchange(now_ns_, limit_ns);
-    egress_.sweep_ports(limit_ns);
+    egress_.sweep_ports(limit_ns, deliveries);
   }
 
   void cut_power(DeviceId device) {
     if (device < node_count_) {
-      ingress_.get_arrivals(topology_.devices[device].parent, PortGroup::kSources).remove_arrivals_from(device);
+      std::erase_if(ingress_.get_groups().get_group(topology_.devices[device].parent, GroupKind::kSources).arrivals,
+                    [&](const Arrival& arrival) { return arrival.ingress_link == device; });
       egress_.clear_port(get_up_port(device));
       return;
     }
@@ -122,6 +115,7 @@ class Lan::Implementation {
   std::size_t flow_count_;
   int node_count_;
   PortBundles bundles_;
+  std::vector<Port> ports_;
   ScheduleMonitor schedule_monitor_;
   LanCounters counters_;
   SwitchIngress ingress_;

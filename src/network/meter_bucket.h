@@ -6,20 +6,24 @@
 
 namespace peerex {
 
-/// The state of a switch's token bucket: the instant at which it was, or would have been, empty. Token amounts are
-/// expressed as the time that the committed rate needs to supply them. A new bucket is full.
+/// The state of a switch's token bucket: the instant from which it is full. Token amounts are expressed as the time
+/// that the committed rate needs to supply them. A new bucket is full.
 class MeterBucket {
  public:
-  /// Returns the earliest instant at which the bucket holds cost_ns of tokens.
-  [[nodiscard]] TimeNs get_conformance_time(TimeNs cost_ns) const { return empty_time_ns_ + cost_ns; }
+  [[nodiscard]] bool is_full(TimeNs time_ns) const { return full_time_ns_ <= time_ns; }
 
-  /// Requires time_ns >= get_conformance_time(cost_ns).
-  void consume_tokens(TimeNs time_ns, TimeNs cost_ns, TimeNs capacity_ns) {
-    empty_time_ns_ = std::max(empty_time_ns_, time_ns - capacity_ns) + cost_ns;
+  /// Returns the earliest instant at which the bucket holds cost_ns of tokens.
+  [[nodiscard]] TimeNs get_conformance_time(TimeNs cost_ns, TimeNs capacity_ns) const {
+    return full_time_ns_ - capacity_ns + cost_ns;
   }
 
+  /// Requires that time_ns is not before the conformance time.
+  void consume_tokens(TimeNs time_ns, TimeNs cost_ns) { consume_from_full(std::max(time_ns, full_time_ns_), cost_ns); }
+  /// Requires is_full(time_ns).
+  void consume_from_full(TimeNs time_ns, TimeNs cost_ns) { full_time_ns_ = time_ns + cost_ns; }
+
  private:
-  TimeNs empty_time_ns_ = -kNever;
+  TimeNs full_time_ns_ = -kNever;
 };
 
 }  // namespace peerex

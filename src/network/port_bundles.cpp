@@ -19,12 +19,6 @@ PortBundles::PortBundles(const LanTopology& topology, const Layout& layout) : Po
   }
 }
 
-std::optional<PortId> PortBundles::find_bundle_port(PortId port) const {
-  const PortId device = port - get_device_count();
-  if (device >= get_device_count() || device_bundles_[device] == kNoDevice) return std::nullopt;
-  return get_device_count() + device_bundles_[device];
-}
-
 std::pair<PortId, PortId> PortBundles::get_member_ports(PortId port) const {
   if (port < 2 * get_device_count()) return {port, port + 1};
   const PortBundle& bundle = get_bundle(port - get_device_count());

@@ -28,7 +28,11 @@ class PortBundles {
   [[nodiscard]] const PortBundle& get_bundle(DeviceId bundle) const { return bundles_[bundle - get_device_count()]; }
 
   /// Returns the port of the bundle that contains `port`, if there is one.
-  [[nodiscard]] std::optional<PortId> find_bundle_port(PortId port) const;
+  [[nodiscard]] std::optional<PortId> find_bundle_port(PortId port) const {
+    const PortId device = port - get_device_count();
+    if (device >= get_device_count() || device_bundles_[device] == kNoDevice) return std::nullopt;
+    return get_device_count() + device_bundles_[device];
+  }
   /// Returns the half-open range of the real ports that `port` stands for: a bundle's members, or the port itself.
   [[nodiscard]] std::pair<PortId, PortId> get_member_ports(PortId port) const;
 

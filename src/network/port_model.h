@@ -54,24 +54,28 @@ struct PortEnds {
 [[nodiscard]] std::vector<DeviceId> list_switches_bottom_up(const LanTopology& topology, int node_count);
 
 /// A bit rate in fixed point, so that emulated times are integers and identical on every machine.
-class WireRate {
+template <typename Storage>
+class FixedPointRate {
  public:
-  WireRate() = default;
+  FixedPointRate() = default;
   /// Requires rate_mbit_s > 0.
-  explicit WireRate(double rate_mbit_s)
-      : scaled_ns_per_byte_(static_cast<std::int64_t>(8000.0 * (1 << kFractionBits) / rate_mbit_s)) {}
+  explicit FixedPointRate(double rate_mbit_s)
+      : scaled_ns_per_byte_(static_cast<Storage>(8000.0 * (1 << kFractionBits) / rate_mbit_s)) {}
 
   /// Rounds down, so that rounding never makes a conforming flow exceed its contract or a bound.
   [[nodiscard]] TimeNs get_duration_ns(std::int64_t byte_count) const {
     return (byte_count * scaled_ns_per_byte_) >> kFractionBits;
   }
 
-  auto operator<=>(const WireRate&) const = default;
+  auto operator<=>(const FixedPointRate&) const = default;
 
  private:
   static constexpr int kFractionBits = 16;
-  std::int64_t scaled_ns_per_byte_ = 0;
+  Storage scaled_ns_per_byte_ = 0;
 };
+using WireRate = FixedPointRate<std::int64_t>;
+/// Requires at least 1 Mbit/s.
+using LinkRate = FixedPointRate<std::uint32_t>;
 
 // Frame preemption, in bytes on the wire.
 

@@ -31,10 +31,10 @@ SwitchIngress::SwitchIngress(const PlantConfig& plant, const FlowTable& flows, L
       stack_delay_ns_(from_us(plant.timing.stack_delay_us)),
       has_policing_(plant.network.has_policing()),
       stream_ids_(flows.size()),
-      arrivals_(topology_, node_count_) {
-  max_residences_ns_.fill(from_us(plant.network.background_max_residence_us));
-  max_residences_ns_.front() = from_us(plant.network.control_max_residence_us);
-  for (auto& times_ns : group_eligibility_times_ns_) times_ns.assign(get_port_count(topology_), -kNever);
+      groups_(topology_, plant.layout.get_node_count()) {
+  shaper_classes_.fill(
+      {from_us(plant.network.background_max_residence_us), std::vector(get_port_count(topology_), -kNever)});
+  shaper_classes_.front().max_residence_ns = from_us(plant.network.control_max_residence_us);
 
   const std::vector<TimeNs> tolerances_ns = compute_policer_tolerances(plant, flows, lan);
   std::map<StreamProfile, std::uint16_t> profile_indices;
@@ -44,6 +44,9 @@ SwitchIngress::SwitchIngress(const PlantConfig& plant, const FlowTable& flows, L
     StreamProfile profile{.max_frame_bytes = flow.max_frame_bytes,
                           .traffic_class = flow.traffic_class,
                           .route_includes_source = route.includes_source};
+    if (flow.traffic_class == TrafficClass::kControl && plant.network.priority_queues) {
+      profile.max_regular_bytes = std::min(flow.max_frame_bytes, flow.burst_bytes);
+    }
     if (plant.network.has_asynchronous_shaping()) {
       profile.shaper_rate = WireRate(flow.rate_mbit_s);
       profile.shaper_capacity_ns = profile.shaper_rate.get_duration_ns(flow.burst_bytes);
@@ -65,24 +68,63 @@ SwitchIngress::SwitchIngress(const PlantConfig& plant, const FlowTable& flows, L
   }
 }
 
-void SwitchIngress::grow_frames() {
-  std::vector<FrameProperties> frames(2 * frames_.size() + 1);
-  std::ranges::copy(frames_, frames.begin());
-  retired_frames_.push_back(std::exchange(frames_, std::move(frames)));
+void SwitchIngress::receive_frame(GroupKind sender_kind, PortId port, const FrameProperties& frame,
+                                  const Arrival& offer, TimeNs time_ns) {
+  if (sender_kind == GroupKind::kSources && !police_frame(port, frame, time_ns)) return;
+  const RouteHop& hop = frame.hops[offer.hop_index];
+  time_ns = shape_frame(port, frame, hop, time_ns);
+  if (time_ns == kNever) return;
+  const auto add_arrival = [&](GroupKind kind, std::uint16_t hop_index, DeviceId link) {
+    groups_.add_arrival(groups_.get_group(hop.device, kind), {time_ns, offer.frame_index, hop_index, link});
+  };
+  if (sender_kind == GroupKind::kDown) return add_arrival(GroupKind::kDown, offer.hop_index, hop.device);
+  const bool is_unicast = frame.destination != kNoNode;
+  if (is_unicast ? find_child_towards(hop.device, frame.destination) != kNoDevice
+                 : has_other_child(frame, offer.hop_index, sender_kind)) {
+    add_arrival(GroupKind::kDown, offer.hop_index, port);
+    if (is_unicast) return;
+  }
+  if (hop.parent_hop_index != kNoHop) add_arrival(GroupKind::kUp, hop.parent_hop_index, port);
 }
 
-void SwitchIngress::compact_frames() {
-  if (frame_count_ < 4 * surviving_frames_.size() + 128) return;
-  surviving_frames_.clear();
-  ArrivalTable::visit_entries(arrivals_, [&](ArrivalList& list) { list.relocate_frames(frames_, surviving_frames_); });
-  frame_count_ = 0;
-  for (const FrameProperties& frame : surviving_frames_) add_frame(frame);
-  retired_frames_.clear();
+inline bool SwitchIngress::police_frame(PortId port, const FrameProperties& frame, TimeNs time_ns) {
+  if (!has_policing_ || frame.is_duplicate) return true;
+  const StreamProfile& profile = *frame.profile;
+  const TimeNs cost_ns = frame.get_policer_cost_ns();
+  if (frame.traffic_class != profile.traffic_class || frame.wire_bytes > profile.max_frame_bytes ||
+      time_ns < frame.get_policer_bucket().get_conformance_time(cost_ns, profile.policer_capacity_ns)) {
+    counters_.count_drop(port, frame, DropReason::kPoliced);
+    return false;
+  }
+  frame.get_policer_bucket().consume_tokens(time_ns, cost_ns);
+  return true;
+}
+
+TimeNs SwitchIngress::shape_frame(PortId port, const FrameProperties& frame, const RouteHop& hop, TimeNs time_ns) {
+  // Duplicates bypass the meters: they exist to test the receivers, and must not displace the originals.
+  if (frame.is_duplicate) return time_ns;
+  MeterBucket& bucket = frame.shaper_buckets[hop.switch_index];
+  ShaperClass& shapers = shaper_classes_[get_class_index(frame.traffic_class)];
+  TimeNs eligibility_time_ns =
+      std::max(time_ns, bucket.get_conformance_time(frame.shaper_cost_ns, frame.profile->shaper_capacity_ns));
+  if (eligibility_time_ns < shapers.last_eligibility_time_ns) {
+    eligibility_time_ns = std::max(eligibility_time_ns, shapers.eligibility_times_ns[port]);
+  }
+  if (eligibility_time_ns > time_ns) {
+    if (eligibility_time_ns - time_ns > shapers.max_residence_ns) {
+      counters_.count_drop(port, frame, DropReason::kMaxResidence);
+      return kNever;
+    }
+    shapers.eligibility_times_ns[port] = eligibility_time_ns;
+    shapers.last_eligibility_time_ns = std::max(shapers.last_eligibility_time_ns, eligibility_time_ns);
+  }
+  bucket.consume_tokens(eligibility_time_ns, frame.shaper_cost_ns);
+  return eligibility_time_ns;
 }
 
 void SwitchIngress::reset_switch(DeviceId switch_device) {
-  get_arrivals(switch_device, PortGroup::kUp).clear();
-  get_arrivals(switch_device, PortGroup::kDown).clear();
+  groups_.get_group(switch_device, GroupKind::kUp).arrivals.clear();
+  groups_.get_group(switch_device, GroupKind::kDown).arrivals.clear();
   for (const Stream& stream : streams_) {
     if (stream.source_switch == switch_device) buckets_[stream.first_shaper_bucket - 1] = {};
     const std::span hops = forwarding_.get_hops(stream.first_hop);
@@ -91,7 +133,7 @@ void SwitchIngress::reset_switch(DeviceId switch_device) {
   }
   for (PortId port = 0; port < get_port_count(topology_); ++port) {
     if (get_port_ends(topology_, port).receiver != switch_device) continue;
-    for (auto& times_ns : group_eligibility_times_ns_) times_ns[port] = -kNever;
+    for (ShaperClass& shapers : shaper_classes_) shapers.eligibility_times_ns[port] = -kNever;
   }
 }
 

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <vector>
+
+#include "core/prefetch.h"
+#include "network/logarithmic_buckets.h"
+#include "network/port_bundles.h"
+
+namespace peerex {
+
+/// The counters of one class on one port that every transmission updates. LanCounters has the others.
+struct alignas(32) PortUsage {
+  /// The low 16 bits of the first buckets of the queue delay histogram, which keeps the whole one out of the cache.
+  std::array<std::uint16_t, QueueDelayBuckets::compute_index(QueueDelayBuckets::kShortLimitUs)> short_delay_counts{};
+  std::uint64_t byte_count = 0;
+  /// A backlog is the transmission time of a queue's contents.
+  TimeNs max_backlog_ns = 0;
+};
+
+/// The one cache line of a transmitter that an ordinary control frame touches.
+struct alignas(kCacheLineBytes) Port {
+  /// A change of its max_backlog_ns must be followed by update_limit().
+  PortUsage control_usage;
+  TimeNs busy_until_ns = -kNever;
+  /// The end of the last transmission of a frame that is not express.
+  TimeNs background_end_ns = -kNever;
+  LinkRate rate;
+  /// Propagation, plus the receiver's switch delay or stack delay.
+  std::uint32_t delay_ns = 0;
+  /// An express frame that has left this soon after its offer has a short delay and sets no new maximum backlog.
+  /// Negative unless the port is plain.
+  std::int32_t residence_limit_ns = 0;
+  DeviceId receiver = kNoDevice;
+  /// More than 1 for a bundle, whose receivers are consecutive.
+  std::uint8_t receiver_count = 1;
+  /// The receiver is a node that can share a Delivery with the next one.
+  bool shares_delivery = false;
+
+  /// A plain port has no deferred work, is not intercepted, and is neither a split bundle nor a member of a joined one.
+  [[nodiscard]] bool is_plain() const { return residence_limit_ns >= 0; }
+  void set_plain(bool is_plain) {
+    residence_limit_ns =
+        is_plain ? static_cast<std::int32_t>(std::min(control_usage.max_backlog_ns, QueueDelayBuckets::kMaxShortNs))
+                 : -1;
+  }
+  void update_limit() { set_plain(is_plain()); }
+
+  [[nodiscard]] bool is_bundle() const { return receiver_count > 1; }
+  [[nodiscard]] bool has_receiver(DeviceId device) const { return unsigned{device} - receiver < receiver_count; }
+  [[nodiscard]] TimeNs get_arrival_time() const { return busy_until_ns + delay_ns; }
+};
+static_assert(sizeof(Port) == kCacheLineBytes);
+
+/// Returns the idle ports of a LAN, followed by those of its split bundles.
+[[nodiscard]] std::vector<Port> make_ports(const PlantConfig& plant, LanId lan, const PortBundles& bundles);
+
+}  // namespace peerex

@@ -1,0 +1,139 @@
+#include "network/regular_path.h"
+
+namespace peerex {
+namespace {
+
+/// What a port would do with an express frame.
+class Departure {
+ public:
+  [[gnu::always_inline]] Departure(Port& port, TimeNs offer_time_ns, std::int64_t wire_bytes)
+      : port_(port),
+        wire_bytes_(wire_bytes),
+        queue_delay_ns_(std::max<TimeNs>(port.busy_until_ns - offer_time_ns, 0)),
+        residence_ns_(queue_delay_ns_ + port.rate.get_duration_ns(wire_bytes)),
+        end_ns_(offer_time_ns + residence_ns_) {}
+
+  [[nodiscard]] bool is_ordinary() const { return residence_ns_ <= port_.residence_limit_ns; }
+  [[nodiscard]] TimeNs get_arrival_time() const { return end_ns_ + port_.delay_ns; }
+
+  [[gnu::always_inline]] void transmit_frame(LanCounters& counters) const {
+    port_.busy_until_ns = end_ns_;
+    counters.count_short_control_delay(port_, wire_bytes_, queue_delay_ns_);
+  }
+
+ private:
+  Port& port_;
+  std::int64_t wire_bytes_;
+  TimeNs queue_delay_ns_;
+  TimeNs residence_ns_;
+  TimeNs end_ns_;
+};
+
+/// After this test, emplace_back() compiles without a call.
+bool is_at_capacity(const auto& items) { return items.data() + items.size() == items.data() + items.capacity(); }
+
+}  // namespace
+
+template <GroupKind Kind>
+const Arrival* RegularPath::forward_up(DeviceId switch_device, const Arrival* arrival, const Arrival* end) {
+  constexpr bool kIsSource = Kind == GroupKind::kSources;
+  Port* const ports = up_ports_;
+  const FrameProperties* const frames = &ingress_.get_frames().get_frame(0);
+  const TimeNs hold_end_ns = ingress_.get_control_hold_end();
+  PortGroups& groups = ingress_.get_groups();
+  const DeviceId receiver = kIsSource ? switch_device : ports[switch_device].receiver;
+  PortGroup& down_group = groups.get_group(receiver, GroupKind::kDown);
+  PortGroup& up_group = groups.get_group(receiver, GroupKind::kUp);
+  for (; arrival != end; ++arrival) {
+    const FrameProperties& frame = frames[arrival->frame_index];
+    const DeviceId link = kIsSource ? arrival->ingress_link : switch_device;
+    const Departure departure(ports[link], arrival->time_ns, frame.wire_bytes);
+    const TimeNs time_ns = departure.get_arrival_time();
+    const RouteHop& hop = frame.hops[arrival->hop_index];
+    MeterBucket& bucket = frame.shaper_buckets[hop.switch_index];
+    if (!frame.is_regular || !departure.is_ordinary() || !bucket.is_full(time_ns) || time_ns < hold_end_ns ||
+        (kIsSource && !frame.get_policer_bucket().is_full(time_ns))) [[unlikely]] {
+      break;
+    }
+    departure.transmit_frame(counters_);
+    bucket.consume_from_full(time_ns, frame.shaper_cost_ns);
+    if (kIsSource) frame.get_policer_bucket().consume_from_full(time_ns, frame.get_policer_cost_ns());
+    if (has_other_child(frame, arrival->hop_index, Kind)) {
+      groups.add_arrival(down_group, {time_ns, arrival->frame_index, arrival->hop_index, link});
+    }
+    if (hop.parent_hop_index != kNoHop)
+      groups.add_arrival(up_group, {time_ns, arrival->frame_index, hop.parent_hop_index, link});
+  }
+  return arrival;
+}
+
+template const Arrival* RegularPath::forward_up<GroupKind::kSources>(DeviceId, const Arrival*, const Arrival*);
+template const Arrival* RegularPath::forward_up<GroupKind::kUp>(DeviceId, const Arrival*, const Arrival*);
+
+RegularPath::Cursor RegularPath::forward_down(Cursor cursor, const Arrival* end, TimeNs limit_ns,
+                                              std::vector<Delivery>& deliveries) {
+  Port* const ports = down_ports_;
+  TimeNs* const offer_times_ns = offer_times_ns_;
+  const FrameProperties* const frames = &ingress_.get_frames().get_frame(0);
+  const PortGroup* const groups = &ingress_.get_groups().get_group(0, GroupKind::kDown);
+  const TimeNs hold_end_ns = ingress_.get_control_hold_end();
+  LanCounters& counters = counters_;
+  for (auto [arrival, hop] = cursor; arrival != end; ++arrival, hop = nullptr) {
+    const FrameProperties& frame = frames[arrival->frame_index];
+    const RouteHop* const hops = frame.hops;
+    const RouteHop* const last_hop = hops + hops[arrival->hop_index].end_hop_index;
+    if (hop == nullptr) {
+      hop = hops + arrival->hop_index;
+      offer_times_ns[hop++->device] = arrival->time_ns;
+    }
+    if (!frame.is_regular || arrival->time_ns < hold_end_ns) [[unlikely]] {
+      return {arrival, hop};
+    }
+    const std::size_t ingress_link = arrival->ingress_link;
+    const std::int64_t wire_bytes = frame.wire_bytes;
+    const TimeNs latency_limit_ns = counters.get_short_latency_limit(frame.stream);
+    Delivery* delivery = nullptr;
+    std::size_t next_receiver = kNoDevice;
+    for (; hop != last_hop; hop = hops + hop->end_hop_index) {
+      TimeNs time_ns = offer_times_ns[hops[hop->parent_hop_index].device];
+      if (hop->device == ingress_link) continue;
+      for (; hop->is_switch(); ++hop) {
+        const std::size_t device = hop->device;
+        const Departure departure(ports[device], time_ns, wire_bytes);
+        time_ns = departure.get_arrival_time();
+        MeterBucket& bucket = frame.shaper_buckets[hop->switch_index];
+        if (!departure.is_ordinary() || !bucket.is_full(time_ns) || time_ns >= limit_ns ||
+            time_ns >= groups[device].earliest_time_ns) [[unlikely]] {
+          return {arrival, hop};
+        }
+        departure.transmit_frame(counters);
+        bucket.consume_from_full(time_ns, frame.shaper_cost_ns);
+        offer_times_ns[device] = time_ns;
+      }
+      const std::size_t device = hop->device;
+      Port& port = ports[device];
+      const Departure departure(port, time_ns, wire_bytes);
+      time_ns = departure.get_arrival_time();
+      const TimeNs latency_ns = time_ns - frame.publish_time_ns;
+      if (!departure.is_ordinary() || latency_ns > latency_limit_ns) [[unlikely]] {
+        return {arrival, hop};
+      }
+      if (device == next_receiver && std::in_range<std::int16_t>(time_ns - delivery->arrival_time_ns)) {
+        delivery->arrival_offsets_ns[delivery->receiver_count++] =
+            static_cast<std::int16_t>(time_ns - delivery->arrival_time_ns);
+      } else {
+        if (port.has_receiver(ingress_link) || is_at_capacity(deliveries)) [[unlikely]] {
+          return {arrival, hop};
+        }
+        delivery = &deliveries.emplace_back(frame.packet, time_ns, port.receiver);
+        delivery->receiver_count = port.receiver_count;
+      }
+      next_receiver = device + std::size_t{port.shares_delivery};
+      counters.count_short_control_latency(latency_ns, port.receiver_count);
+      departure.transmit_frame(counters);
+    }
+  }
+  return {end, nullptr};
+}
+
+}  // namespace peerex

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "network/switch_ingress.h"
+
+namespace peerex {
+
+/// Takes regular frames (see FrameProperties::is_regular) across ordinary hops.
+///
+/// On an ordinary hop the port is plain, the frame finds its buckets full and no control frame in a shaper, and it sets
+/// no new maximum. Each function stops before the first hop that is not, which it leaves unchanged for EgressPorts. So
+/// the loops call nothing, and keep their state in registers; see journal/lan-regular-path.md.
+class RegularPath {
+ public:
+  /// A hop of an arrival's route. nullptr stands for the first one below the arrival's switch.
+  struct Cursor {
+    const Arrival* arrival;
+    const RouteHop* hop;
+  };
+
+  /// The arguments outlive the path. `offer_times_ns` is shared with EgressPorts, which describes it.
+  RegularPath(const LanTopology& topology, std::span<Port> ports, std::span<TimeNs> offer_times_ns,
+              SwitchIngress& ingress, LanCounters& counters)
+      : up_ports_(ports.data()),
+        down_ports_(&ports[get_down_port(topology, 0)]),
+        offer_times_ns_(offer_times_ns.data()),
+        ingress_(ingress),
+        counters_(counters) {}
+
+  /// Forwards the sorted arrivals of a group of up ports at switch_device, and returns the first that remains.
+  template <GroupKind Kind>
+  const Arrival* forward_up(DeviceId switch_device, const Arrival* arrival, const Arrival* end);
+
+  /// Forwards the sorted arrivals of a group of down ports depth first, and returns the first hop that remains.
+  Cursor forward_down(Cursor cursor, const Arrival* end, TimeNs limit_ns, std::vector<Delivery>& deliveries);
+
+ private:
+  Port* up_ports_;
+  Port* down_ports_;
+  TimeNs* offer_times_ns_;
+  SwitchIngress& ingress_;
+  LanCounters& counters_;
+};
+
+}  // namespace peerex
