@@ -19,18 +19,22 @@ LanTask::LanTask(SimulatedPlant& plant, LanId lan, std::deque<NodeTask>& node_ta
       background_resolved_ns_(now_ns_),
       copies_resolved_ns_(now_ns_),
       next_background_search_ns_(now_ns_) {
-  for (NodeTask& task : node_tasks) {
-    inputs_.push_back(&task.get_packet_channel(lan));
-    outputs_.push_back(&task.get_delivery_channel(lan));
+  worker_outputs_.resize(node_tasks.size());
+  outputs_.reserve(node_tasks.size());
+  for (std::size_t worker = 0; worker < node_tasks.size(); ++worker) {
+    NodeTask& task = node_tasks[worker];
+    if (task.is_empty()) continue;
+    inputs_.emplace_back(task.get_packet_channel(lan));
+    worker_outputs_[worker] = &outputs_.emplace_back(task.get_delivery_channel(lan));
   }
-  const auto get_channel = [&](int worker) { return worker == worker_index_ ? nullptr : outputs_[worker]; };
+  worker_outputs_[worker_index_] = nullptr;
   const std::vector<int>& workers = placement.node_workers;
-  std::vector<int> last_nodes(outputs_.size(), -1);
+  std::vector<int> last_nodes(node_tasks.size(), -1);
   for (std::size_t node = 0, next_node = 0; node < workers.size(); ++node) {
     while (next_node < workers.size() && workers[next_node] == workers[node]) ++next_node;
     const UnitId unit = plant.nodes[node].unit;
     const int tracker_worker = unit == kNoUnit ? workers[node] : placement.tracker_workers[unit];
-    node_routes_.push_back({get_channel(workers[node]), get_channel(tracker_worker), next_node,
+    node_routes_.push_back({worker_outputs_[workers[node]], worker_outputs_[tracker_worker], next_node,
                             std::exchange(last_nodes[workers[node]], static_cast<int>(node))});
   }
   for (const Flow& flow : plant.flows) {
@@ -43,12 +47,13 @@ LanTask::LanTask(SimulatedPlant& plant, LanId lan, std::deque<NodeTask>& node_ta
 bool LanTask::poll() {
   if (published_ns_ == now_ns_) {
     TimeNs limit_ns = std::min(plant_.segment_end_ns, now_ns_ + max_window_ns_);
-    for (const PacketChannel* input : inputs_)
-      limit_ns = std::min(limit_ns, input->get_watermarks()[kPublishedWatermark]);
+    for (const PacketChannel::Reader& input : inputs_)
+      limit_ns = std::min(limit_ns, input.get_watermarks()[kPublishedWatermark]);
     const bool has_sent = send_packets();
     if (limit_ns <= now_ns_) return has_sent;
     // The next window frees the packets of transient deliveries, so their receivers must have copied them.
-    if (has_transient_deliveries_ && !std::ranges::all_of(outputs_, &DeliveryChannel::is_drained)) return has_sent;
+    if (has_transient_deliveries_ && !std::ranges::all_of(outputs_, &DeliveryChannel::Writer::is_drained))
+      return has_sent;
     before_window_(now_ns_);
     advance_lan(limit_ns);
   }
@@ -57,10 +62,10 @@ bool LanTask::poll() {
 }
 
 bool LanTask::send_packets() {
-  for (const PacketChannel* input : inputs_) input->prefetch_items();
+  for (const PacketChannel::Reader& input : inputs_) input.prefetch_items();
   bool has_sent = false;
-  for (PacketChannel* input : inputs_) {
-    has_sent |= input->drain([&](std::span<const PacketDescriptor> packets) {
+  for (PacketChannel::Reader& input : inputs_) {
+    has_sent |= input.drain([&](std::span<const PacketDescriptor> packets) {
       lan_.send(packets);
       if (has_remote_trackers_) announce_packets(packets);
     });
@@ -74,14 +79,14 @@ void LanTask::announce_packets(std::span<const PacketDescriptor> packets) {
     if (tracker_worker == worker_index_) {
       local_task_.track_packet(*descriptor.packet);
     } else if (tracker_worker >= 0) {
-      outputs_[tracker_worker]->push({.packet = descriptor.packet});
+      worker_outputs_[tracker_worker]->push({.packet = descriptor.packet});
     }
   }
 }
 
 inline void LanTask::route_delivery(const Delivery& delivery) {
   if (delivery.is_transient) has_transient_deliveries_ = true;
-  DeliveryChannel* const tracker =
+  DeliveryChannel::Writer* const tracker =
       delivery.traffic_class == TrafficClass::kControl ? node_routes_[delivery.receiver].tracker : nullptr;
   if (tracker != nullptr) tracker->push(delivery);
   const std::size_t end = delivery.receiver + delivery.receiver_count;
@@ -97,10 +102,10 @@ void LanTask::advance_lan(TimeNs limit_ns) {
   now_ns_ = limit_ns;
   ++window_count_;
   deliveries_.clear();
-  for (const DeliveryChannel* output : outputs_) output->prefetch_free_slots();
+  for (const DeliveryChannel::Writer& output : outputs_) output.prefetch_free_slots();
   has_transient_deliveries_ = false;
   lan_.advance(limit_ns, deliveries_);
-  if (outputs_.size() > 1) {
+  if (worker_outputs_.size() > 1) {
     for (const Delivery& delivery : deliveries_) route_delivery(delivery);
   }
   local_task_.receive_deliveries(deliveries_, id_);
@@ -119,8 +124,8 @@ void LanTask::advance_lan(TimeNs limit_ns) {
 
 void LanTask::publish_deliveries() {
   bool is_complete = true;
-  for (DeliveryChannel* output : outputs_)
-    is_complete &= output->publish({now_ns_, control_resolved_ns_, background_resolved_ns_, copies_resolved_ns_});
+  for (DeliveryChannel::Writer& output : outputs_)
+    is_complete &= output.publish({now_ns_, control_resolved_ns_, background_resolved_ns_, copies_resolved_ns_});
   if (is_complete) {
     published_ns_ = now_ns_;
   } else {

@@ -24,8 +24,8 @@ class alignas(64) LanTask : public Task {
  private:
   /// The channels of a node's inbox and of its unit's tracker; nullptr for the task on this thread.
   struct Route {
-    DeliveryChannel* inbox = nullptr;
-    DeliveryChannel* tracker = nullptr;
+    DeliveryChannel::Writer* inbox = nullptr;
+    DeliveryChannel::Writer* tracker = nullptr;
     /// The next node that has another inbox channel.
     std::size_t next_node = 0;
     /// The previous node that has the same inbox channel, or -1. A channel gets each delivery once, and whole.
@@ -45,8 +45,10 @@ class alignas(64) LanTask : public Task {
   std::function<void(TimeNs)> before_window_;
   /// The task on this thread is called directly.
   NodeTask& local_task_;
-  std::vector<PacketChannel*> inputs_;
-  std::vector<DeliveryChannel*> outputs_;
+  std::vector<PacketChannel::Reader> inputs_;
+  std::vector<DeliveryChannel::Writer> outputs_;
+  /// Indexed by worker; nullptr for this one.
+  std::vector<DeliveryChannel::Writer*> worker_outputs_;
   std::vector<Route> node_routes_;
   /// The worker whose tracker follows each flow; -1 if there is none, or if it is the worker of the flow's source.
   std::vector<std::int16_t> flow_trackers_;

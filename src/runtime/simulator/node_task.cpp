@@ -23,10 +23,12 @@ TimeNs compute_quiet_time_ns(const PlantConfig& plant, NodeRole role) {
   return quiet_time_ns;
 }
 
-DeliveryChannel make_delivery_channel(const SimulatedPlant& plant, const TaskPlacement& placement, int worker_index) {
-  return {static_cast<std::size_t>(256 + 8 * std::ranges::count(placement.node_workers, worker_index) +
-                                   96 * std::ranges::count(placement.tracker_workers, worker_index)),
-          plant.start_ns};
+DeliveryChannel::Reader make_delivery_channel(const SimulatedPlant& plant, const TaskPlacement& placement,
+                                              int worker_index) {
+  return DeliveryChannel::Reader(
+      {static_cast<std::size_t>(256 + 16 * std::ranges::count(placement.node_workers, worker_index) +
+                                48 * std::ranges::count(placement.tracker_workers, worker_index)),
+       plant.start_ns});
 }
 
 }  // namespace

@@ -25,6 +25,8 @@ class alignas(64) NodeTask : public Task {
 
   bool poll() override;
   [[nodiscard]] bool is_finished() const override { return is_finished_; }
+  /// True if the worker has no node and no tracker. Nothing then polls the task or uses its channels.
+  [[nodiscard]] bool is_empty() const { return receivers_.empty(); }
   /// Must be called before each segment.
   void begin_segment() { is_finished_ = has_begun_ = false; }
 
@@ -32,8 +34,8 @@ class alignas(64) NodeTask : public Task {
   void receive_deliveries(std::span<const Delivery> deliveries, LanId lan);
   void track_packet(const Packet& packet);
 
-  [[nodiscard]] PacketChannel& get_packet_channel(LanId lan) { return runner_.get_packet_channel(lan); }
-  [[nodiscard]] DeliveryChannel& get_delivery_channel(LanId lan) { return delivery_channels_[lan]; }
+  [[nodiscard]] PacketChannel::Writer& get_packet_channel(LanId lan) { return runner_.get_packet_channel(lan); }
+  [[nodiscard]] const DeliveryChannel& get_delivery_channel(LanId lan) const { return delivery_channels_[lan]; }
   [[nodiscard]] StepRunner& get_runner() { return runner_; }
 
  private:
@@ -97,7 +99,7 @@ class alignas(64) NodeTask : public Task {
   bool is_finished_ = false;
   /// Nothing can be done until the progress changes.
   bool is_blocked_ = false;
-  std::array<DeliveryChannel, kLanCount> delivery_channels_;
+  std::array<DeliveryChannel::Reader, kLanCount> delivery_channels_;
   StepRunner runner_;
 };
 

@@ -1,20 +1,24 @@
 #pragma once
 
-#include "runtime/simulator/node_task.h"
+#include "runtime/simulator/step_runner.h"
+#include "runtime/simulator/worker_pool.h"
 
 namespace peerex {
 
 /// Steps the physics whenever every worker's bridges have fired.
 class alignas(64) PhysicsTask : public Task {
  public:
-  /// The references outlive the task.
-  PhysicsTask(SimulatedPlant& plant, std::deque<NodeTask>& node_tasks) : plant_(plant), node_tasks_(node_tasks) {}
+  /// `plant` outlives the task.
+  explicit PhysicsTask(SimulatedPlant& plant) : plant_(plant) {}
+
+  /// Makes the task wait for the watermarks of a worker's nodes.
+  void add_input(const PacketChannel& channel) { inputs_.push_back(channel); }
 
   bool poll() override {
     TimeNs released_ns = plant_.segment_end_ns;
     TimeNs fired_ns = plant_.segment_end_ns;
-    for (NodeTask& task : node_tasks_) {
-      const auto [task_released_ns, task_fired_ns] = task.get_packet_channel(0).get_watermarks();
+    for (const PacketChannel& input : inputs_) {
+      const auto [task_released_ns, task_fired_ns] = input.get_watermarks();
       released_ns = std::min(released_ns, task_released_ns);
       fired_ns = std::min(fired_ns, task_fired_ns);
       if (!plant_.physics.can_step(released_ns, fired_ns)) return false;
@@ -29,7 +33,7 @@ class alignas(64) PhysicsTask : public Task {
 
  private:
   SimulatedPlant& plant_;
-  std::deque<NodeTask>& node_tasks_;
+  std::vector<PacketChannel> inputs_;
 };
 
 }  // namespace peerex

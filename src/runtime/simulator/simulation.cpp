@@ -28,13 +28,15 @@ class Simulation : SimulationControl {
         plant_(scenario, environment.flows, history, options.initial_setpoints),
         injector_(plant_, *executor_, deferred_, replay_log_),
         pacer_(options.speed, plant_.cycle_ns),
-        physics_task_(plant_, node_tasks_),
+        physics_task_(plant_),
         pool_(options.assignment.worker_cpus) {
     const TaskPlacement placement(scenario.plant.layout, options.assignment);
     pool_.add_task(placement.physics_worker, physics_task_, true);
     for (int index = 0; index < std::ssize(options.assignment.worker_cpus); ++index) {
-      pool_.add_task(index, node_tasks_.emplace_back(plant_, *executor_, pool_, placement, index, options.policy),
-                     false);
+      NodeTask& task = node_tasks_.emplace_back(plant_, *executor_, pool_, placement, index, options.policy);
+      if (task.is_empty()) continue;
+      pool_.add_task(index, task, false);
+      physics_task_.add_input(task.get_packet_channel(0));
     }
     for (std::size_t lan = 0; lan < kLanCount; ++lan) {
       // No node can advance without LAN A, so pacing it paces the plant.

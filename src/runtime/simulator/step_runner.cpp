@@ -6,8 +6,10 @@
 namespace peerex {
 namespace {
 
-PacketChannel make_packet_channel(const SimulatedPlant& plant, const TaskPlacement& placement, int worker_index) {
-  return {static_cast<std::size_t>(128 + std::ranges::count(placement.node_workers, worker_index)), plant.start_ns};
+PacketChannel::Writer make_packet_channel(const SimulatedPlant& plant, const TaskPlacement& placement,
+                                          int worker_index) {
+  return PacketChannel::Writer(
+      {static_cast<std::size_t>(128 + std::ranges::count(placement.node_workers, worker_index)), plant.start_ns});
 }
 
 }  // namespace

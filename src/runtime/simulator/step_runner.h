@@ -28,7 +28,7 @@ class StepRunner : StepSink {
   /// The LANs have reached network_ns, and hold no packet published before the other two times.
   void reclaim_packets(TimeNs network_ns, TimeNs control_resolved_ns, TimeNs background_resolved_ns);
 
-  [[nodiscard]] PacketChannel& get_packet_channel(LanId lan) { return packet_channels_[lan]; }
+  [[nodiscard]] PacketChannel::Writer& get_packet_channel(LanId lan) { return packet_channels_[lan]; }
   /// The coordinating thread takes these two after each segment.
   [[nodiscard]] DeferredOutputs& get_deferred_outputs() { return deferred_; }
   [[nodiscard]] std::vector<std::pair<NodeId, ProcessChange>>& get_failures() { return failures_; }
@@ -54,7 +54,7 @@ class StepRunner : StepSink {
   StepEvidence evidence_;
   DeferredOutputs deferred_;
   std::vector<std::pair<NodeId, ProcessChange>> failures_;
-  std::array<PacketChannel, kLanCount> packet_channels_;
+  std::array<PacketChannel::Writer, kLanCount> packet_channels_;
   std::array<DurationHistogram, get_enum_names(NodeRole{}).size()> step_times_;
 };
 

@@ -9,16 +9,18 @@ namespace {
 
 TEST(Channel, AWatermarkNeverOvertakesItsItems) {
   constexpr TimeNs kItemCount = 4000;
-  Channel<TimeNs, 1> channel(64, 0);
+  const Channel<TimeNs, 1> channel(64, 0);
+  Channel<TimeNs, 1>::Writer writer(channel);
+  Channel<TimeNs, 1>::Reader reader(channel);
   const std::jthread producer([&] {
     for (TimeNs item = 1; item <= kItemCount; ++item) {
-      channel.push(item);
-      while (item % 100 == 0 && !channel.publish({item})) std::this_thread::yield();
+      writer.push(item);
+      while (item % 100 == 0 && !writer.publish({item})) std::this_thread::yield();
     }
   });
   for (TimeNs watermark = 0, last_item = 0; watermark < kItemCount; std::this_thread::yield()) {
     watermark = channel.get_watermarks().front();
-    channel.drain([&](std::span<const TimeNs> items) {
+    reader.drain([&](std::span<const TimeNs> items) {
       for (const TimeNs item : items) EXPECT_EQ(item, ++last_item);
     });
     EXPECT_GE(last_item, watermark);
