@@ -46,13 +46,17 @@ void measure_dump_assembly(benchmark::State& state) {
   constexpr std::uint32_t kChunkCount = 437;
   const std::vector<WaveformSample> samples(kChunkSampleCount);
   while (state.KeepRunning()) {
+    EmptyDisk disk;
+    RowBufferPool pool(disk, std::size_t{ReceiveWindow::kSegmentChunkCount} * kChunkSampleCount);
     std::vector<ReceiveWindow> windows;
     for (int index = 0; index < kSensorCount; ++index)
-      windows.emplace_back(kChunkSampleCount).start_transfer({}, {}, 0);
+      windows.emplace_back(pool, kChunkSampleCount).start_transfer({}, {}, 0);
     RecordChunk chunk{.extent = {0, 0, kChunkCount * kChunkSampleCount, 12'800}};
     for (; chunk.chunk_index < kChunkCount; ++chunk.chunk_index) {
       for (ReceiveWindow& window : windows) window.add_chunk(chunk, std::as_bytes(std::span(samples)));
-      for (ReceiveWindow& window : windows) window.consume_rows(window.get_ready_rows(false));
+      for (ReceiveWindow& window : windows) {
+        if (const std::span rows = window.get_ready_rows(false); !rows.empty()) window.consume_rows(rows);
+      }
     }
     if (!windows.back().is_finished()) state.SkipWithError("the record is not finished");
   }

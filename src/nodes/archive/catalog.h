@@ -18,6 +18,7 @@ enum class TagOwner : std::uint8_t { kCatalog, kStoreJob, kStoreRemoval, kRepair
 [[nodiscard]] constexpr std::uint64_t make_tag(TagOwner owner, std::uint64_t number = 0) {
   return std::uint64_t{static_cast<std::uint8_t>(owner)} << 56 | number;
 }
+[[nodiscard]] constexpr TagOwner get_tag_owner(std::uint64_t tag) { return static_cast<TagOwner>(tag >> 56); }
 
 struct CatalogRecord {
   CatalogEntry entry;

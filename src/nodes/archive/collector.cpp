@@ -40,8 +40,11 @@ Collector::Collector(const BootContext& context, Participant& participant, const
                             ? get_chunks_per_cycle(context.plant, context.plant.recorder.dump_rate_mbit_s)
                             : std::numeric_limits<float>::infinity()),
       max_flushes_per_step_(get_max_flushes_per_step(context.plant)) {
-  for (int index = 0; index < layout_.unit_count * layout_.sensors_per_unit; ++index) {
-    channels_.push_back({.window = ReceiveWindow(get_chunk_sample_count(context.plant.network))});
+  const int sensor_count = layout_.unit_count * layout_.sensors_per_unit;
+  channels_.reserve(sensor_count);
+  for (int index = 0; index < sensor_count; ++index) {
+    channels_.push_back(
+        {.window = ReceiveWindow(store.get_buffer_pool(), get_chunk_sample_count(context.plant.network))});
   }
   for (const auto& [key, record] : catalog_.get_records()) schedule_record(record);
 }
@@ -216,8 +219,7 @@ void Collector::flush_channels() {
     if (channel.transfer) {
       const bool is_closing = channel.transfer->ending != Ending::kNone;
       if (const std::span rows = channel.window.get_ready_rows(is_closing); !rows.empty()) {
-        if (!store_.write_rows(channel.transfer->job_id, channel.window.get_summary().row_count, rows)) return;
-        channel.window.consume_rows(rows);
+        if (!store_.write_rows(channel.transfer->job_id, channel.window, rows)) return;
         ++count;
         continue;
       }

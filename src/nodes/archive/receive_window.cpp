@@ -8,7 +8,8 @@ void ReceiveWindow::start_transfer(const RecordExtent& extent, const RowSummary&
   extent_ = extent;
   end_row_ = end_row;
   summary_ = stored_rows.row_count % chunk_sample_count_ == 0 ? stored_rows : RowSummary{};
-  first_chunk_ = origin_chunk_ = summary_.row_count / chunk_sample_count_;
+  received_summary_ = summary_;
+  first_chunk_ = summary_.row_count / chunk_sample_count_;
   received_mask_ = 0;
 }
 
@@ -24,10 +25,16 @@ bool ReceiveWindow::add_chunk(const RecordChunk& chunk, ByteView samples) {
       samples.size() != std::min(end_row_ - first_row, chunk_sample_count_) * sizeof(WaveformSample)) {
     return false;
   }
-  if (!rows_)
-    rows_ = std::make_unique_for_overwrite<ComtradeRow[]>(std::size_t{kWindowChunkCount} * chunk_sample_count_);
-  encode_comtrade_rows(samples, first_row, extent_.sample_rate_hz, get_chunk_rows(chunk.chunk_index));
+  RowBuffer& buffer = segments_[offset / kSegmentChunkCount].rows;
+  if (!buffer) buffer = pool_->acquire_buffer();
+  encode_comtrade_rows(samples, first_row, extent_.sample_rate_hz, get_chunk_rows(offset).data());
+  // Rows are summarised as soon as they are in order, which is usually while they are still in the cache.
+  std::uint32_t ordered_count = std::countr_one(received_mask_);
   received_mask_ |= std::uint64_t{1} << offset;
+  for (; std::cmp_less(ordered_count, std::countr_one(received_mask_)); ++ordered_count) {
+    received_summary_.add_rows(get_chunk_rows(ordered_count));
+    segments_[ordered_count / kSegmentChunkCount].summary = received_summary_;
+  }
   return true;
 }
 
@@ -36,18 +43,22 @@ std::span<const ComtradeRow> ReceiveWindow::get_ready_rows(bool is_closing) cons
   const std::uint32_t remaining_count = end_row_ - summary_.row_count;
   const std::uint32_t row_count = std::min(chunk_count * chunk_sample_count_, remaining_count);
   if (row_count == 0 || (!is_closing && chunk_count < kSegmentChunkCount && row_count < remaining_count)) return {};
-  return {get_chunk_rows(first_chunk_), row_count};
+  return {segments_[0].rows.get(), row_count};
 }
 
-void ReceiveWindow::consume_rows(std::span<const ComtradeRow> rows) {
-  summary_.add_rows(rows);
+RowBuffer ReceiveWindow::consume_rows(std::span<const ComtradeRow> rows) {
   const auto chunk_count = static_cast<std::uint32_t>(ceil_div(std::ssize(rows), chunk_sample_count_));
   first_chunk_ += chunk_count;
   received_mask_ >>= chunk_count;
+  summary_ = segments_[0].summary;
+  return std::exchange(segments_[0], std::exchange(segments_[1], {})).rows;
 }
 
-ComtradeRow* ReceiveWindow::get_chunk_rows(std::uint32_t chunk_index) const {
-  return rows_.get() + std::size_t{(chunk_index - origin_chunk_) % kWindowChunkCount} * chunk_sample_count_;
+std::span<ComtradeRow> ReceiveWindow::get_chunk_rows(std::uint32_t offset) const {
+  const std::uint32_t first_row = (first_chunk_ + offset) * chunk_sample_count_;
+  return {segments_[offset / kSegmentChunkCount].rows.get() +
+              std::size_t{offset % kSegmentChunkCount} * chunk_sample_count_,
+          std::min(end_row_ - first_row, chunk_sample_count_)};
 }
 
 }  // namespace peerex

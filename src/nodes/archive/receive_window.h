@@ -1,8 +1,7 @@
 #pragma once
 
-#include <memory>
-
 #include "nodes/archive/catalog_entry.h"
+#include "nodes/archive/row_buffer_pool.h"
 #include "nodes/records/messages.h"
 
 namespace peerex {
@@ -12,7 +11,9 @@ class ReceiveWindow {
  public:
   static constexpr std::uint32_t kSegmentChunkCount = kWindowChunkCount / 2;
 
-  explicit ReceiveWindow(std::uint32_t chunk_sample_count) : chunk_sample_count_(chunk_sample_count) {}
+  /// The buffers of `pool` hold kSegmentChunkCount chunks.
+  ReceiveWindow(RowBufferPool& pool, std::uint32_t chunk_sample_count)
+      : chunk_sample_count_(chunk_sample_count), pool_(&pool) {}
 
   /// Starts a transfer of the rows that follow `stored_rows`, up to `end_row`. With an unset `extent`, the first
   /// chunk supplies both. If `stored_rows` does not end at a chunk boundary, the transfer starts at row 0.
@@ -23,8 +24,9 @@ class ReceiveWindow {
 
   /// Returns the next rows to write: a whole segment, the record's end or, with `is_closing`, all before a hole.
   [[nodiscard]] std::span<const ComtradeRow> get_ready_rows(bool is_closing) const;
-  /// Moves the window past the result of get_ready_rows(). After rows of `is_closing`, add_chunk() is not allowed.
-  void consume_rows(std::span<const ComtradeRow> rows);
+  /// Moves the window past the result of get_ready_rows(), which is not empty, and returns its buffer.
+  /// After rows of `is_closing`, add_chunk() is not allowed.
+  RowBuffer consume_rows(std::span<const ComtradeRow> rows);
 
   [[nodiscard]] RecordCredit make_credit(const RecordKey& key, float chunks_per_cycle) const {
     return {key, received_mask_, first_chunk_, chunks_per_cycle};
@@ -35,17 +37,26 @@ class ReceiveWindow {
   [[nodiscard]] const RowSummary& get_summary() const { return summary_; }
 
  private:
-  [[nodiscard]] ComtradeRow* get_chunk_rows(std::uint32_t chunk_index) const;
+  struct Segment {
+    /// Null until a chunk arrives.
+    RowBuffer rows;
+    /// Covers the record up to the segment's first missing chunk.
+    RowSummary summary;
+  };
+
+  /// `offset` counts chunks from the start of the window. Requires that the chunk's segment has a buffer.
+  [[nodiscard]] std::span<ComtradeRow> get_chunk_rows(std::uint32_t offset) const;
 
   std::uint64_t received_mask_ = 0;
   std::uint32_t first_chunk_ = 0;
-  /// The chunk at the start of rows_.
-  std::uint32_t origin_chunk_ = 0;
   std::uint32_t chunk_sample_count_;
   std::uint32_t end_row_ = 0;
   RecordExtent extent_;
-  std::unique_ptr<ComtradeRow[]> rows_;
   RowSummary summary_;
+  /// Covers the record up to the window's first missing chunk.
+  RowSummary received_summary_;
+  std::array<Segment, 2> segments_;
+  RowBufferPool* pool_;
 };
 
 }  // namespace peerex

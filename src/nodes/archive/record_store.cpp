@@ -25,7 +25,12 @@ bool has_intact_files(const BootContext& context, const std::vector<StoredFile>&
 }  // namespace
 
 RecordStore::RecordStore(const BootContext& context, RecordDisk& disk, Catalog& catalog)
-    : plant_(context.plant), disk_(disk), catalog_(catalog), incarnation_(context.incarnation) {
+    : plant_(context.plant),
+      disk_(disk),
+      catalog_(catalog),
+      incarnation_(context.incarnation),
+      buffer_pool_(context.storage,
+                   std::size_t{ReceiveWindow::kSegmentChunkCount} * get_chunk_sample_count(context.plant.network)) {
   const std::vector<StoredFile> files = context.disk.list_files();
   for (const StoredFile& file : files) {
     if (file.path.starts_with(kTemporaryDirectory)) queued_removals_.push_back(file.path);
@@ -40,6 +45,7 @@ RecordStore::RecordStore(const BootContext& context, RecordDisk& disk, Catalog& 
 std::vector<RecordStore::Result> RecordStore::step(std::span<const StorageCompletion> completions) {
   std::vector<Result> results;
   for (const StorageCompletion& completion : completions) {
+    if (get_tag_owner(completion.tag) == TagOwner::kStoreJob) request_buffers_.pop_front();
     if (const auto job = jobs_.find(completion.tag); job != jobs_.end()) {
       complete_request(job->first, job->second, completion.status, results);
     } else if (completion.tag == make_tag(TagOwner::kStoreRemoval)) {
@@ -81,14 +87,16 @@ RecordStore::JobId RecordStore::open_job(const CatalogEntry& stored_entry, bool 
   return job_id;
 }
 
-bool RecordStore::write_rows(JobId job_id, std::uint32_t first_row_index, std::span<const ComtradeRow> rows) {
+bool RecordStore::write_rows(JobId job_id, ReceiveWindow& window, std::span<const ComtradeRow> rows) {
   Job& job = jobs_.at(job_id);
   job.has_new_rows = true;
-  return submit_request(job_id, job,
-                        {.path = job.data_path,
-                         .offset = first_row_index * sizeof(ComtradeRow),
-                         .data = std::as_bytes(rows),
-                         .defers_sync = true});
+  const StorageRequest request{.path = job.data_path,
+                               .offset = window.get_summary().row_count * sizeof(ComtradeRow),
+                               .data = std::as_bytes(rows),
+                               .defers_sync = true};
+  if (!submit_request(job_id, job, request)) return false;
+  request_buffers_.back() = window.consume_rows(rows);
+  return true;
 }
 
 void RecordStore::commit_job(JobId job_id, const CatalogEntry& entry) {
@@ -159,6 +167,7 @@ bool RecordStore::submit_request(JobId job_id, Job& job, StorageRequest request)
   request.tag = job_id;
   if (!disk_.submit(request)) return false;
   ++job.pending_count;
+  request_buffers_.emplace_back();
   return true;
 }
 

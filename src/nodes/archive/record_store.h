@@ -1,6 +1,7 @@
 #pragma once
 
 #include "nodes/archive/catalog.h"
+#include "nodes/archive/receive_window.h"
 
 namespace peerex {
 
@@ -25,8 +26,8 @@ class RecordStore {
 
   /// A job either extends the record's partial data file, or writes a temporary file that replaces it on commit.
   [[nodiscard]] JobId open_job(const CatalogEntry& stored_entry, bool is_replacement);
-  /// Returns false if the disk accepts no request now.
-  [[nodiscard]] bool write_rows(JobId job_id, std::uint32_t first_row_index, std::span<const ComtradeRow> rows);
+  /// Writes and consumes the window's ready `rows`. Returns false if the disk accepts no request now.
+  [[nodiscard]] bool write_rows(JobId job_id, ReceiveWindow& window, std::span<const ComtradeRow> rows);
   [[nodiscard]] bool has_failed(JobId job_id) const { return jobs_.at(job_id).status != StorageStatus::kOk; }
   void commit_job(JobId job_id, const CatalogEntry& entry);
   void abort_job(JobId job_id);
@@ -34,6 +35,8 @@ class RecordStore {
   void remove_files(const RecordKey& key, RecordStage stage);
   /// Makes the record pending again. What is left of its data file stays, without a configuration file.
   void discard_damaged_record(CatalogRecord& record);
+
+  [[nodiscard]] RowBufferPool& get_buffer_pool() { return buffer_pool_; }
 
  private:
   enum class Phase : std::uint8_t { kReceive, kSync, kRenameData, kRenameConfig, kDone };
@@ -59,6 +62,9 @@ class RecordStore {
   RecordDisk& disk_;
   Catalog& catalog_;
   std::uint64_t incarnation_;
+  RowBufferPool buffer_pool_;
+  /// One for each pending request of a job, in order: the rows that the disk may still read, or null.
+  std::deque<RowBuffer> request_buffers_;
   JobId next_job_id_ = make_tag(TagOwner::kStoreJob);
   std::map<JobId, Job> jobs_;
   /// Jobs whose phase has not been submitted.

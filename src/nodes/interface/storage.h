@@ -18,7 +18,8 @@ enum class StorageOperation : std::uint8_t {
   kRead,  ///< Reads up to `read_size` bytes at `offset`.
 };
 
-/// Paths are relative to the node's data directory. The host copies paths and data before submit() returns.
+/// Paths are relative to the node's data directory. The host copies paths and data before submit() returns, except
+/// data in buffer memory.
 struct StorageRequest {
   /// Chosen by the node; the completion repeats it.
   std::uint64_t tag = 0;
@@ -51,6 +52,10 @@ class StorageQueue {
   virtual ~StorageQueue() = default;
   /// Returns false if the queue is full, or if the node has not yet run a step. Does not block or allocate.
   [[nodiscard]] virtual bool submit(const StorageRequest& request) = 0;
+  /// Returns `size` bytes of buffer memory for the node's lifetime, aligned to a cache line and with any content, or
+  /// nullptr if the queue has too little left. The data of a write that lies in buffer memory is not copied, and must
+  /// not change until the request completes.
+  [[nodiscard]] virtual void* allocate_buffer(std::size_t /*size*/) { return nullptr; }
 };
 
 struct StoredFile {

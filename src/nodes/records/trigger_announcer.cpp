@@ -30,7 +30,9 @@ TriggerAnnouncer::TriggerAnnouncer(const BootContext& context, NodeCore& core)
       holdoff_cycles_(get_trigger_holdoff_cycles(context.plant)),
       post_trigger_cycles_(get_post_trigger_cycles(context.plant)),
       deferred_cycles_(is_sensor_ ? kMaxDeferredEventCount : 0),
-      evicted_cycles_(kMaxEvictedTriggerCount) {}
+      evicted_cycles_(kMaxEvictedTriggerCount) {
+  triggers_.reserve(kMaxTriggerCount);
+}
 
 void TriggerAnnouncer::receive_messages() {
   Reader<RecordCredit>(core_.get_participant()).for_each([this](const RecordCredit& credit, const MessageInfo&) {

@@ -52,7 +52,7 @@ class TriggerAnnouncer {
 
   /// Returns whether a trigger or proposal lies within the hold-off of `cycle`.
   [[nodiscard]] bool has_trigger_near(Cycle cycle) const;
-  [[nodiscard]] std::span<const Trigger> get_triggers() const { return {triggers_.data(), triggers_.size()}; }
+  [[nodiscard]] std::span<const Trigger> get_triggers() const { return triggers_; }
 
  private:
   [[nodiscard]] std::int64_t get_step() const { return core_.get_participant().get_step(); }
@@ -94,7 +94,8 @@ class TriggerAnnouncer {
   std::int64_t repeat_steps_ = 0;
   /// When this node last learned of an accepted trigger.
   std::int64_t acceptance_step_ = kNoCycle;
-  StaticVector<Trigger, kMaxTriggerCount> triggers_;
+  /// At most kMaxTriggerCount. They are on the heap, which keeps the embedding node compact.
+  std::vector<Trigger> triggers_;
   /// A sensor's events that found triggers_ full. They are proposed later, so that their records get an outcome.
   boost::circular_buffer<Cycle> deferred_cycles_;
   std::int64_t deferred_proposal_step_ = 0;

@@ -12,17 +12,21 @@ constexpr std::uint32_t kMaxSegmentSampleCount = 65'536;
 
 }  // namespace
 
-Capture::Capture(std::size_t slot_index, std::size_t sample_capacity, const BootDisk& disk)
-    : path_(fmt::format("spool{}.bin", slot_index)) {
+Capture::Capture(std::size_t slot_index, std::size_t sample_capacity, SampleBlockPool& pool, const BootDisk& disk)
+    : pool_(&pool), path_(fmt::format("spool{}.bin", slot_index)) {
   const auto file = disk.read_file(path_);
-  const SpoolContent content = (file ? decode_spool(*file) : std::nullopt).value_or(SpoolContent{});
-  info_ = content.info;
-  // The buffer is not initialised, so its pages use no memory until a record needs them.
-  samples_ = std::make_unique_for_overwrite<WaveformSample[]>(
-      std::max<std::size_t>(sample_capacity, info_.buffer_sample_count));
-  std::ranges::copy(content.samples, samples_.get());
-  filled_count_ = content.samples.size();
-  synced_ = {filled_count_, static_cast<std::uint32_t>(content.valid_size)};
+  const SpoolContent spooled = (file ? decode_spool(*file) : std::nullopt).value_or(SpoolContent{});
+  info_ = spooled.info;
+  const std::size_t block_count =
+      get_max_block_count(std::max<std::size_t>(sample_capacity, info_.buffer_sample_count));
+  pool.add_blocks(block_count);
+  blocks_.reserve(block_count);
+  while (filled_count_ < spooled.samples.size()) {
+    const WaveformSample* const source = &spooled.samples[filled_count_];
+    const std::span destination = extend_samples(info_.buffer_first_index + std::ssize(spooled.samples));
+    std::copy_n(source, destination.size(), destination.begin());
+  }
+  synced_ = {filled_count_, static_cast<std::uint32_t>(spooled.valid_size)};
 }
 
 void Capture::open(const CaptureInfo& info) {
@@ -36,6 +40,8 @@ void Capture::open(const CaptureInfo& info) {
 
 void Capture::close(RecordDisk& disk) {
   info_ = {};
+  blocks_.clear();
+  shared_end_index_ = kNoCycle;
   disk.remove_file(path_);
 }
 
@@ -46,30 +52,58 @@ void Capture::assign_trigger(Cycle trigger_cycle, const RecordExtent& extent) {
   is_segment_due_ = true;
 }
 
-void Capture::append_samples(std::int64_t first_index, std::span<const WaveformSample> samples,
-                             RecordLossReason gap_reason) {
-  const std::int64_t first_offset = first_index - info_.buffer_first_index;
-  const auto clamp_offset = [this](std::int64_t offset) {
-    return static_cast<std::uint32_t>(std::clamp<std::int64_t>(offset, filled_count_, info_.buffer_sample_count));
-  };
-  const std::uint32_t begin = clamp_offset(first_offset);
-  const std::uint32_t end = clamp_offset(first_offset + std::ssize(samples));
-  if (begin > filled_count_) {
-    std::fill(samples_.get() + filled_count_, samples_.get() + begin, kMissingSample);
+void Capture::append_samples(const SampleRing& ring, std::int64_t first_index, RecordLossReason gap_reason) {
+  const std::int64_t end_index = std::min(ring.get_end_index(), info_.get_buffer_end_index());
+  if (first_index == get_end_index() && first_index <= end_index && end_index <= shared_end_index_) [[likely]] {
+    filled_count_ += end_index - first_index;
+    return;
+  }
+  const std::int64_t gap_end_index = std::min(first_index, info_.get_buffer_end_index());
+  while (get_end_index() < gap_end_index) {
+    std::ranges::fill(extend_samples(gap_end_index), kMissingSample);
     set_gap_reason(gap_reason);
   }
-  if (end > begin) std::ranges::copy(samples.subspan(begin - first_offset, end - begin), samples_.get() + begin);
-  filled_count_ = end;
+  for (std::int64_t index = get_end_index(); index < end_index; index = get_end_index()) {
+    const SampleBlockPointer& ring_block = ring.get_block(index);
+    const std::span destination = extend_samples(end_index, ring_block);
+    if (blocks_.back() != ring_block) std::ranges::copy(ring_block->get_samples(index, end_index), destination.begin());
+  }
+}
+
+std::span<WaveformSample> Capture::extend_samples(std::int64_t end_index, const SampleBlockPointer& ring_block) {
+  const std::int64_t first_index = get_end_index();
+  if (blocks_.empty() || first_index % kBlockSampleCount == 0) {
+    blocks_.push_back(ring_block ? ring_block : pool_->acquire_block());
+  }
+  shared_end_index_ = blocks_.back() == ring_block ? (get_block_number(first_index) + 1) * kBlockSampleCount : kNoCycle;
+  const std::span samples = blocks_.back()->get_samples(first_index, end_index);
+  filled_count_ += samples.size();
+  return samples;
 }
 
 void Capture::set_gap_reason(RecordLossReason reason) {
   if (info_.gap_reason == RecordLossReason::kNone) info_.gap_reason = reason;
 }
 
-std::span<const WaveformSample> Capture::get_record_samples() const {
-  const std::int64_t offset = info_.extent.first_sample_index - info_.buffer_first_index;
-  const auto count = std::clamp<std::int64_t>(filled_count_ - offset, 0, info_.extent.sample_count);
-  return {samples_.get() + offset, static_cast<std::size_t>(count)};
+std::uint32_t Capture::get_record_sample_count() const {
+  return std::clamp<std::int64_t>(get_end_index() - info_.extent.first_sample_index, 0, info_.extent.sample_count);
+}
+
+std::span<WaveformSample> Capture::get_block_samples(std::int64_t first_index, std::int64_t end_index) const {
+  const std::int64_t block_index = get_block_number(first_index) - get_block_number(info_.buffer_first_index);
+  return blocks_[block_index]->get_samples(first_index, end_index);
+}
+
+std::span<const WaveformSample> Capture::read_samples(std::int64_t first_index,
+                                                      std::span<WaveformSample> scratch) const {
+  const std::int64_t end_index = first_index + std::ssize(scratch);
+  for (std::int64_t index = first_index; index < end_index;) {
+    const std::span samples = get_block_samples(index, end_index);
+    if (samples.size() == scratch.size()) return samples;
+    std::ranges::copy(samples, scratch.begin() + (index - first_index));
+    index += std::ssize(samples);
+  }
+  return scratch;
 }
 
 void Capture::spool_samples(std::span<const StorageCompletion> completions, RecordDisk& disk) {
@@ -87,20 +121,30 @@ void Capture::spool_samples(std::span<const StorageCompletion> completions, Reco
 }
 
 void Capture::submit_segment(RecordDisk& disk) {
-  const std::span<const WaveformSample> samples(samples_.get() + synced_.sample_count,
-                                                std::min(filled_count_ - synced_.sample_count, kMaxSegmentSampleCount));
   const auto submit_bytes = [&](std::uint64_t offset, ByteView bytes) {
     const bool is_submitted = disk.submit({.tag = info_.capture_id, .path = path_, .offset = offset, .data = bytes});
     pending_request_count_ += is_submitted ? 1 : 0;
     return is_submitted;
   };
-  const std::uint32_t data_offset = synced_.file_size + sizeof(SpoolHeader);
-  if (!submit_bytes(data_offset, std::as_bytes(samples))) return;
-  has_write_failed_ =
-      !submit_bytes(synced_.file_size, get_bytes(make_spool_header(info_, synced_.sample_count, samples)));
+  const std::uint32_t sample_count = std::min(filled_count_ - synced_.sample_count, kMaxSegmentSampleCount);
+  const std::int64_t first_index = info_.buffer_first_index + synced_.sample_count;
+  std::uint32_t file_size = synced_.file_size + sizeof(SpoolHeader);
+  std::uint32_t samples_crc = 0;
+  // If the queue refuses a request, the segment is repeated once the accepted ones have completed.
+  has_write_failed_ = true;
+  for (std::int64_t index = first_index; index < first_index + sample_count;) {
+    const std::span samples = get_block_samples(index, first_index + sample_count);
+    if (!submit_bytes(file_size, std::as_bytes(samples))) return;
+    samples_crc = compute_crc32c(std::as_bytes(samples), samples_crc);
+    file_size += samples.size_bytes();
+    index += std::ssize(samples);
+  }
+  const SpoolHeader header = seal_spool_header(
+      {.samples_crc = samples_crc, .sample_count = sample_count, .sample_offset = synced_.sample_count, .info = info_});
+  if (!submit_bytes(synced_.file_size, get_bytes(header))) return;
+  has_write_failed_ = false;
   is_segment_due_ = false;
-  submitted_ = {static_cast<std::uint32_t>(synced_.sample_count + samples.size()),
-                static_cast<std::uint32_t>(data_offset + samples.size_bytes())};
+  submitted_ = {synced_.sample_count + sample_count, file_size};
 }
 
 }  // namespace peerex

@@ -1,14 +1,14 @@
 #pragma once
 
-#include <memory>
 #include <string>
 
 #include "nodes/records/record_disk.h"
+#include "nodes/sensor/sample_ring.h"
 #include "nodes/sensor/spool_format.h"
 
 namespace peerex {
 
-/// One slot of a sensor: a record's samples in memory, and their copy in the slot's spool file.
+/// One slot of a sensor: the blocks that hold a record's samples, and their copy in the slot's spool file.
 /// Uploads read the memory, so they do not depend on the disk. Allocates only in its constructor.
 class Capture {
  public:
@@ -21,16 +21,16 @@ class Capture {
   };
 
   /// Continues the capture in the slot's spool file, if it has one.
-  Capture(std::size_t slot_index, std::size_t sample_capacity, const BootDisk& disk);
+  Capture(std::size_t slot_index, std::size_t sample_capacity, SampleBlockPool& pool, const BootDisk& disk);
 
   void open(const CaptureInfo& info);
   void close(RecordDisk& disk);
   /// Ends the provisional state. Requires get_info().contains(extent).
   void assign_trigger(Cycle trigger_cycle, const RecordExtent& extent);
 
-  /// Appends those of `samples` that the buffer still lacks; samples[0] has the index `first_index`. Samples before
-  /// them that the buffer lacks become kMissingSample, with `gap_reason`.
-  void append_samples(std::int64_t first_index, std::span<const WaveformSample> samples, RecordLossReason gap_reason);
+  /// Appends the ring's samples from `first_index` that the buffer still lacks. Samples before them that the buffer
+  /// lacks become kMissingSample, with `gap_reason`. Requires first_index >= ring.get_first_index().
+  void append_samples(const SampleRing& ring, std::int64_t first_index, RecordLossReason gap_reason);
   /// Does nothing if the capture already has a reason.
   void set_gap_reason(RecordLossReason reason);
 
@@ -40,8 +40,11 @@ class Capture {
   [[nodiscard]] bool is_open() const { return info_.buffer_sample_count > 0; }
   [[nodiscard]] bool is_filled() const { return filled_count_ == info_.buffer_sample_count; }
   [[nodiscard]] const CaptureInfo& get_info() const { return info_; }
-  /// Returns the samples of the record's extent that have been appended.
-  [[nodiscard]] std::span<const WaveformSample> get_record_samples() const;
+  /// Returns how many samples of the record's extent have been appended.
+  [[nodiscard]] std::uint32_t get_record_sample_count() const;
+  /// Returns `scratch.size()` appended samples from `first_index`. If they span blocks, it copies them to `scratch`.
+  [[nodiscard]] std::span<const WaveformSample> read_samples(std::int64_t first_index,
+                                                             std::span<WaveformSample> scratch) const;
   [[nodiscard]] UploadState& get_upload_state() { return upload_; }
 
  private:
@@ -50,10 +53,15 @@ class Capture {
     std::uint32_t file_size = 0;
   };
 
+  [[nodiscard]] std::int64_t get_end_index() const { return info_.buffer_first_index + filled_count_; }
+  /// Returns the samples from `first_index` to `end_index` or the end of their block.
+  [[nodiscard]] std::span<WaveformSample> get_block_samples(std::int64_t first_index, std::int64_t end_index) const;
+  /// Extends the capture to `end_index` or the end of a block, and returns the new samples. If that needs another
+  /// block, it shares `ring_block` or, if that is null, acquires one.
+  std::span<WaveformSample> extend_samples(std::int64_t end_index, const SampleBlockPointer& ring_block = nullptr);
   void submit_segment(RecordDisk& disk);
 
   CaptureInfo info_;
-  std::unique_ptr<WaveformSample[]> samples_;
   std::uint32_t filled_count_ = 0;
   UploadState upload_;
   SpoolPosition synced_;
@@ -61,6 +69,10 @@ class Capture {
   int pending_request_count_ = 0;
   bool has_write_failed_ = false;
   bool is_segment_due_ = false;
+  /// While the ring ends at or before this index, it writes the capture's newest block.
+  std::int64_t shared_end_index_ = kNoCycle;
+  std::vector<SampleBlockPointer> blocks_;
+  SampleBlockPool* pool_;
   std::string path_;
 };
 

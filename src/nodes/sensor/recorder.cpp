@@ -6,15 +6,15 @@ namespace {
 /// A sensor that learns of a trigger up to this late still has the whole pre-trigger interval.
 constexpr int kRingReserveMs = 1000;
 
+}  // namespace
+
 std::size_t get_ring_capacity(const RecorderConfig& config) {
   return static_cast<std::size_t>(config.pre_trigger_ms + kRingReserveMs) * config.sample_rate_hz / 1000 +
          2 * kMaxWaveformSamplesPerCycle;
 }
 
-}  // namespace
-
-Recorder::Recorder(const BootContext& context, TriggerAnnouncer& announcer, RecordDisk& disk)
-    : ring_(get_ring_capacity(context.plant.recorder)),
+Recorder::Recorder(const BootContext& context, const SampleRing& ring, TriggerAnnouncer& announcer, RecordDisk& disk)
+    : ring_(ring),
       announcer_(announcer),
       disk_(disk),
       timing_(context.plant, context.plant.layout.get_unit(context.node)),
@@ -24,31 +24,22 @@ Recorder::Recorder(const BootContext& context, TriggerAnnouncer& announcer, Reco
       closed_triggers_(2 * kMaxTriggerCount) {
   const std::size_t sample_capacity = timing_.get_max_sample_count(
       timing_.get_pre_trigger_cycles() + timing_.get_post_trigger_cycles() + 2 * holdoff_cycles_);
-  slots_.reserve(kCaptureSlotCount);
-  open_captures_.reserve(kCaptureSlotCount);
   for (std::size_t index = 0; index < kCaptureSlotCount; ++index) {
-    Capture& slot = slots_.emplace_back(index, sample_capacity, context.disk);
+    Capture& slot = slots_.emplace_back(index, sample_capacity, ring.get_pool(), context.disk);
     if (slot.is_open()) open_captures_.push_back(&slot);
   }
 }
 
-void Recorder::append_block(const WaveformBlock& block) {
-  const std::span samples(block.samples.data(), block.sample_count);
-  const std::int64_t expected_index = ring_.get_end_index();
-  ring_.append_samples(block.first_sample_index, samples);
+void Recorder::capture_block(std::int64_t first_index, std::int64_t expected_index) {
   RecordLossReason gap_reason = RecordLossReason::kSampleGap;
-  if (block.first_sample_index == expected_index) [[likely]] {
-    ++cycle_;
-  } else {
-    if (cycle_ == kNoCycle) {
-      boot_index_ = block.first_sample_index;
-      gap_reason = RecordLossReason::kSourceRestarted;
-      resume_spooled_captures();
-    }
-    if (block.first_sample_index > expected_index) resume_index_ = block.first_sample_index;
-    cycle_ = timing_.get_cycle(ring_.get_end_index());
+  if (expected_index == kNoCycle) [[unlikely]] {
+    boot_index_ = first_index;
+    gap_reason = RecordLossReason::kSourceRestarted;
+    resume_spooled_captures();
   }
-  for (Capture* capture : open_captures_) capture->append_samples(block.first_sample_index, samples, gap_reason);
+  if (first_index > expected_index) resume_index_ = first_index;
+  for (Capture* capture : open_captures_)
+    capture->append_samples(ring_, std::max(first_index, expected_index), gap_reason);
 }
 
 void Recorder::resume_spooled_captures() {
@@ -56,7 +47,7 @@ void Recorder::resume_spooled_captures() {
     const CaptureInfo& info = capture->get_info();
     if (info.trigger_cycle < timing_.get_first_cycle()) {
       // Sample indices start again in each run of the plant, so nothing of this run belongs to the capture.
-      capture->append_samples(info.get_buffer_end_index(), {}, RecordLossReason::kSourceRestarted);
+      capture->append_samples(ring_, info.get_buffer_end_index(), RecordLossReason::kSourceRestarted);
       if (info.is_provisional != 0) capture->assign_trigger(info.trigger_cycle, info.extent);
     }
     announcer_.add_trigger(info.trigger_cycle,
@@ -96,7 +87,7 @@ Capture* Recorder::find_capture(Cycle trigger_cycle) {
 
 bool Recorder::is_recordable(Cycle trigger_cycle) const {
   // Only a controller with a wrong clock proposes a trigger in the future.
-  return trigger_cycle >= timing_.get_first_cycle() && trigger_cycle <= cycle_ + holdoff_cycles_;
+  return trigger_cycle >= timing_.get_first_cycle() && trigger_cycle <= get_cycle() + holdoff_cycles_;
 }
 
 void Recorder::start_capture(Cycle trigger_cycle, bool is_provisional) {
@@ -122,7 +113,7 @@ void Recorder::start_capture(Cycle trigger_cycle, bool is_provisional) {
                  .buffer_sample_count = buffer.sample_count,
                  .is_provisional = static_cast<std::uint8_t>(is_provisional)});
   open_captures_.push_back(capture);
-  copy_ring(*capture);
+  append_pre_trigger(*capture);
 }
 
 bool Recorder::assign_provisional_capture(Cycle trigger_cycle) {
@@ -158,12 +149,10 @@ void Recorder::remove_closed_spools() {
   }
 }
 
-void Recorder::copy_ring(Capture& capture) const {
+void Recorder::append_pre_trigger(Capture& capture) const {
   const std::int64_t first_index = capture.get_info().buffer_first_index;
   const RecordLossReason gap_reason = get_gap_reason(first_index);
-  ring_.for_each_part([&](std::int64_t part_index, std::span<const WaveformSample> samples) {
-    capture.append_samples(part_index, samples, gap_reason);
-  });
+  capture.append_samples(ring_, ring_.get_first_index(), gap_reason);
   if (first_index < resume_index_) capture.set_gap_reason(gap_reason);
 }
 

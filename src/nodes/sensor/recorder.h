@@ -12,15 +12,19 @@ namespace peerex {
 /// The records that a sensor can hold until the archives release them.
 inline constexpr std::size_t kCaptureSlotCount = 8;
 
-/// Keeps a sensor's newest samples, and captures one record for each trigger.
+/// Returns the number of samples that a sensor's ring must hold.
+[[nodiscard]] std::size_t get_ring_capacity(const RecorderConfig& config);
+
+/// Captures one record for each trigger from a sensor's ring.
 class Recorder {
  public:
-  Recorder(const BootContext& context, TriggerAnnouncer& announcer, RecordDisk& disk);
+  Recorder(const BootContext& context, const SampleRing& ring, TriggerAnnouncer& announcer, RecordDisk& disk);
 
-  /// Call it first in each step.
-  void append_block(const WaveformBlock& block);
-  /// The cycle of the newest block. It follows the converter's sample counter, not the node's clock.
-  [[nodiscard]] Cycle get_cycle() const { return cycle_; }
+  /// Call it after the ring, which ended at `expected_index`, has received a block that begins at `first_index`. It may
+  /// be omitted if the two are equal and no capture is open.
+  void capture_block(std::int64_t first_index, std::int64_t expected_index);
+  /// The cycle of the ring's newest block. It follows the converter's sample counter, not the node's clock.
+  [[nodiscard]] Cycle get_cycle() const { return timing_.get_cycle(ring_.get_end_index()); }
 
   /// Starts the captures that the announcer's triggers lack.
   void start_captures();
@@ -39,7 +43,9 @@ class Recorder {
   }
 
   /// In the order in which they were started.
-  [[nodiscard]] std::span<Capture* const> get_open_captures() const { return open_captures_; }
+  [[nodiscard]] std::span<Capture* const> get_open_captures() const {
+    return {open_captures_.data(), open_captures_.size()};
+  }
 
  private:
   /// A trigger that must not be captured again.
@@ -53,12 +59,11 @@ class Recorder {
   bool assign_provisional_capture(Cycle trigger_cycle);
   [[nodiscard]] bool is_recordable(Cycle trigger_cycle) const;
   [[nodiscard]] Capture* allocate_slot();
-  void copy_ring(Capture& capture) const;
+  void append_pre_trigger(Capture& capture) const;
   [[nodiscard]] RecordLossReason get_gap_reason(std::int64_t sample_index) const;
 
-  SampleRing ring_;
-  Cycle cycle_ = kNoCycle;
-  std::vector<Capture*> open_captures_;
+  const SampleRing& ring_;
+  StaticVector<Capture*, kCaptureSlotCount> open_captures_;
   TriggerAnnouncer& announcer_;
   RecordDisk& disk_;
   RecordTiming timing_;
@@ -67,8 +72,8 @@ class Recorder {
   std::int64_t boot_index_ = 0;
   std::int64_t resume_index_ = 0;
   std::uint64_t next_capture_id_;
-  std::vector<Capture> slots_;
   boost::circular_buffer<ClosedTrigger> closed_triggers_;
+  StaticVector<Capture, kCaptureSlotCount> slots_;
 };
 
 }  // namespace peerex

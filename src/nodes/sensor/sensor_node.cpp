@@ -1,5 +1,6 @@
 #include "nodes/sensor/sensor_node.h"
 
+#include "core/prefetch.h"
 #include "nodes/messages/sample.h"
 #include "nodes/sensor/uploader.h"
 #include "nodes/sensor/voltage_detector.h"
@@ -7,30 +8,44 @@
 namespace peerex {
 namespace {
 
+/// The disk, the uploader, and the recorder up to its second capture slot.
+constexpr std::size_t kTransferStateBytes =
+    sizeof(RecordDisk) + sizeof(Uploader) + sizeof(Recorder) - (kCaptureSlotCount - 1) * sizeof(Capture);
+
 class SensorNode final : public Node {
  public:
   explicit SensorNode(const BootContext& context)
       : detector_(context.plant.recorder),
+        ring_(get_ring_capacity(context.plant.recorder)),
         announcer_(context, core_),
         core_(context),
         disk_(context, core_),
-        recorder_(context, announcer_, disk_),
-        uploader_(context, core_.get_participant(), recorder_) {}
+        uploader_(context, core_.get_participant(), recorder_),
+        recorder_(context, ring_, announcer_, disk_) {}
 
   void step(const StepInput& input, std::span<const StorageCompletion> completions, StepOutput& output) override {
-    core_.begin_step(input, output);
     const SensorReading& reading = *input.sensor_reading;
+    const WaveformBlock& block = reading.waveform;
+    // These come first, so that their cache misses overlap with the publication.
+    if (is_transferring_) prefetch_bytes({reinterpret_cast<const std::byte*>(&disk_), kTransferStateBytes});
+    const std::int64_t expected_index = ring_.get_end_index();
+    ring_.append_samples(block.first_sample_index, {block.samples.data(), block.sample_count});
+
+    core_.begin_step(input, output);
     const Sample sample = make_sample(reading.measurement);
     Writer<Sample>(core_.get_participant()).write(sample);
 
-    recorder_.append_block(reading.waveform);
+    const bool is_contiguous = block.first_sample_index == expected_index;
+    cycle_ = is_contiguous ? cycle_ + 1 : recorder_.get_cycle();
+    if (is_transferring_ || !is_contiguous) recorder_.capture_block(block.first_sample_index, expected_index);
     const bool has_event = detector_.detect_excursion(sample.voltage_pu) || input.manual_trigger;
-    if (announcer_.step(recorder_.get_cycle(), has_event, output)) {
+    if (announcer_.step(cycle_, has_event, output)) {
       // A trigger that this sensor learns of late was not caused by the present voltage.
-      if (announcer_.has_trigger_near(recorder_.get_cycle())) detector_.disarm_near_threshold(sample.voltage_pu);
+      if (announcer_.has_trigger_near(cycle_)) detector_.disarm_near_threshold(sample.voltage_pu);
       recorder_.start_captures();
+      is_transferring_ = true;
     }
-    if (is_disk_failing_ || !completions.empty() || !recorder_.get_open_captures().empty() ||
+    if (is_transferring_ || !completions.empty() ||
         !core_.get_participant().get_accepted_frames(RecordCredit::kTopic).empty()) {
       transfer_records(completions);
     }
@@ -39,22 +54,28 @@ class SensorNode final : public Node {
     core_.end_step(output);
   }
 
+  [[nodiscard]] std::size_t get_hot_size() const override { return get_byte_offset(this, core_.get_hot_end()); }
+
  private:
   void transfer_records(std::span<const StorageCompletion> completions) {
     disk_.step(completions);
     if (std::exchange(is_disk_failing_, disk_.is_failing()) && !is_disk_failing_) recorder_.remove_closed_spools();
     recorder_.spool_captures(completions);
     uploader_.step();
+    is_transferring_ = is_disk_failing_ || !recorder_.get_open_captures().empty();
   }
 
-  // Besides the core, a step without a record touches only the first cache line of this object and of the recorder.
+  /// A capture may be open, or the disk is failing. Otherwise a step touches no member after core_.
+  bool is_transferring_ = true;
   bool is_disk_failing_ = false;
   VoltageDetector detector_;
+  Cycle cycle_ = kNoCycle;
+  SampleRing ring_;
   TriggerAnnouncer announcer_;
   NodeCore core_;
   RecordDisk disk_;
-  alignas(64) Recorder recorder_;
   Uploader uploader_;
+  Recorder recorder_;
 };
 
 }  // namespace

@@ -19,12 +19,7 @@ bool is_valid_header(const SpoolHeader& header) {
 
 }  // namespace
 
-SpoolHeader make_spool_header(const CaptureInfo& info, std::size_t sample_offset,
-                              std::span<const WaveformSample> samples) {
-  SpoolHeader header{.samples_crc = compute_crc32c(std::as_bytes(samples)),
-                     .sample_count = static_cast<std::uint32_t>(samples.size()),
-                     .sample_offset = sample_offset,
-                     .info = info};
+SpoolHeader seal_spool_header(SpoolHeader header) {
   header.header_crc = compute_header_crc(header);
   return header;
 }

@@ -47,8 +47,8 @@ struct SpoolHeader {
 };
 static_assert(sizeof(SpoolHeader) == 80);
 
-[[nodiscard]] SpoolHeader make_spool_header(const CaptureInfo& info, std::size_t sample_offset,
-                                            std::span<const WaveformSample> samples);
+/// Sets header_crc.
+[[nodiscard]] SpoolHeader seal_spool_header(SpoolHeader header);
 
 struct SpoolContent {
   /// Of the last valid segment.

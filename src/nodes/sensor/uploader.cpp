@@ -1,5 +1,7 @@
 #include "nodes/sensor/uploader.h"
 
+#include "core/prefetch.h"
+
 namespace peerex {
 
 Uploader::Uploader(const BootContext& context, Participant& participant, Recorder& recorder)
@@ -10,6 +12,7 @@ Uploader::Uploader(const BootContext& context, Participant& participant, Recorde
       unit_(context.plant.layout.get_unit(context.node)),
       sensor_index_(context.plant.layout.get_role_index(context.node)),
       first_archive_(context.plant.layout.get_node(NodeRole::kArchive, kNoUnit, 0)),
+      chunk_scratch_(std::make_unique_for_overwrite<WaveformSample[]>(chunk_sample_count_)),
       windows_(context.plant.layout.archive_count) {}
 
 void Uploader::step() {
@@ -88,15 +91,19 @@ void Uploader::send_chunks() {
 bool Uploader::send_chunk(const SendWindow& window) {
   Capture* capture = recorder_.find_capture(window.get_key().trigger_cycle);
   if (capture == nullptr) return false;
-  const std::span samples = capture->get_record_samples();
-  const bool has_last_sample = samples.size() == capture->get_info().extent.sample_count;
+  const std::uint32_t sample_count = capture->get_record_sample_count();
+  const bool has_last_sample = sample_count == capture->get_info().extent.sample_count;
   const auto chunk_index =
-      window.find_due_chunk((samples.size() + (has_last_sample ? chunk_sample_count_ - 1 : 0)) / chunk_sample_count_);
+      window.find_due_chunk((sample_count + (has_last_sample ? chunk_sample_count_ - 1 : 0)) / chunk_sample_count_);
   if (!chunk_index) return false;
 
   RecordChunk chunk = make_message(capture->get_info(), ChunkKind::kData);
   chunk.chunk_index = *chunk_index;
-  const ByteView tail = get_chunk_bytes(samples, *chunk_index, chunk_sample_count_);
+  const std::uint32_t offset = *chunk_index * chunk_sample_count_;
+  const ByteView tail = std::as_bytes(
+      capture->read_samples(chunk.extent.first_sample_index + offset,
+                            {chunk_scratch_.get(), std::min(sample_count - offset, chunk_sample_count_)}));
+  prefetch_bytes(tail);
   std::uint32_t& unsent_chunk = capture->get_upload_state().unsent_chunk;
   if (!Writer<RecordChunk>(participant_)
            .write_with_tail(chunk, tail, {.is_retransmission = *chunk_index < unsent_chunk})) {

@@ -35,6 +35,7 @@ class Uploader {
   UnitId unit_;
   std::uint16_t sensor_index_;
   NodeId first_archive_;
+  std::unique_ptr<WaveformSample[]> chunk_scratch_;
   StaticVector<SendWindow, kMaxArchiveCount> windows_;
 };
 

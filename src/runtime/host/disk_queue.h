@@ -9,12 +9,15 @@
 
 namespace peerex {
 
-/// A storage request in a DiskQueue. Its path, new path and data lie back to back in the queue's arena.
+/// A storage request in a DiskQueue. Its path and new path lie back to back in the queue's arena.
+/// Its data follows them, or lies in the buffer memory.
 struct QueuedRequest {
   std::uint64_t tag;
   std::uint64_t file_offset;
   TimeNs completion_ns;
   std::uint32_t arena_offset;
+  /// From the start of the arena.
+  std::uint32_t data_offset;
   /// For a read, the space reserved for the result.
   std::uint32_t data_size;
   std::uint32_t result_size;
@@ -36,7 +39,12 @@ struct alignas(64) DiskCounters {
   FutexWord synced_count;
   /// Requests whose completion the node has received; no crash undoes them.
   std::atomic<std::uint32_t> retired_count;
+  /// The buffer memory that the node has allocated. The DiskService populates it, which keeps page faults out of steps.
+  std::atomic<std::uint32_t> allocated_buffer_bytes;
 };
+
+/// A node notifies the DiskService each time it has allocated this much buffer memory.
+inline constexpr std::size_t kBufferPopulationBytes = 512 << 10;
 
 /// Compares request numbers across the wrap-around.
 [[nodiscard]] constexpr bool is_request_before(std::uint32_t first, std::uint32_t second) {
@@ -49,6 +57,8 @@ struct DiskQueue {
   /// A ring whose size is a power of two.
   std::span<QueuedRequest> requests;
   std::span<std::byte> arena;
+  /// Follows the arena; see StorageQueue::allocate_buffer().
+  std::span<std::byte> buffer_memory;
 
   [[nodiscard]] QueuedRequest& get_request(std::uint32_t number) const {
     return requests[number & (requests.size() - 1)];
@@ -60,7 +70,7 @@ struct DiskQueue {
     return {get_path(request).data() + request.path_size, request.new_path_size};
   }
   [[nodiscard]] std::span<std::byte> get_data(const QueuedRequest& request) const {
-    return arena.subspan(request.arena_offset + request.path_size + request.new_path_size, request.data_size);
+    return {arena.data() + request.data_offset, request.data_size};
   }
 };
 

@@ -1,6 +1,7 @@
 #include "runtime/host/node_disk.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -28,6 +29,24 @@ std::string read_range(const FileDescriptor& file, std::uint64_t offset, std::si
   return bytes;
 }
 
+/// Returns a closed descriptor if the file does not exist.
+FileDescriptor open_existing_file(const fs::path& path) {
+  const int descriptor = open(path.c_str(), O_RDWR | O_CLOEXEC);
+  return descriptor < 0 && errno == ENOENT ? FileDescriptor() : FileDescriptor(check_system_call(descriptor, "open"));
+}
+
+std::uint64_t get_file_size(const FileDescriptor& file) {
+  return check_system_call(lseek(file.get(), 0, SEEK_END), "lseek");
+}
+
+/// Returns null for an empty file.
+std::shared_ptr<const void> map_file(const FileDescriptor& file, std::size_t size) {
+  if (size == 0) return nullptr;
+  void* const address = mmap(nullptr, size, PROT_READ, MAP_SHARED, file.get(), 0);
+  check_system_call(address == MAP_FAILED ? -1 : 0, "mmap");
+  return {address, [size](void* mapping) { munmap(mapping, size); }};
+}
+
 /// A failure of the real disk reaches the node as an injected one does.
 template <typename Operation>
 StorageStatus run_for_status(const Operation& operation) {
@@ -52,7 +71,15 @@ void NodeDisk::execute_started_requests() {
   while (!undo_log_.empty() && is_request_before(undo_log_.front().request_number, retired_count)) {
     undo_log_.pop_front();
   }
+  populate_buffer_memory();
   execute_until(queue_.counters->started_count);
+}
+
+void NodeDisk::populate_buffer_memory() {
+  const std::size_t allocated_bytes = queue_.counters->allocated_buffer_bytes;
+  const std::size_t end = std::min(allocated_bytes + 2 * kBufferPopulationBytes, queue_.buffer_memory.size());
+  if (allocated_bytes == 0 || end <= populated_buffer_bytes_) return;
+  populate_pages(queue_.buffer_memory.first(end).subspan(std::exchange(populated_buffer_bytes_, end)));
 }
 
 void NodeDisk::roll_back(TimeNs time_ns) {
@@ -67,6 +94,7 @@ void NodeDisk::roll_back(TimeNs time_ns) {
     if (!is_request_before(undo_log_.back().request_number, kept_count)) restore_file(undo_log_.back());
   }
   counters.submitted_count = counters.started_count = counters.synced_count = counters.retired_count = 0;
+  counters.allocated_buffer_bytes = 0;
 }
 
 void NodeDisk::execute_until(std::uint32_t end_number) {
@@ -132,7 +160,7 @@ std::uint32_t NodeDisk::execute_batch(std::uint32_t first_number, std::uint32_t 
 void NodeDisk::execute_transfers(Job& job) const {
   const fs::path path = directory_ / queue_.get_path(queue_.get_request(job.request_numbers.front()));
   const StorageStatus status = run_for_status([&] {
-    FileDescriptor file = fs::exists(path) ? open_file(path, O_RDWR) : FileDescriptor();
+    FileDescriptor file = open_existing_file(path);
     bool needs_sync = false;
     bool needs_write_back = false;
     for (const std::uint32_t number : job.request_numbers) {
@@ -164,7 +192,7 @@ void NodeDisk::execute_write(std::uint32_t number, const fs::path& path, FileDes
     create_parent_directories(path, job);
     file = open_file(path, O_RDWR | O_CREAT);
   } else {
-    record.file_size = check_system_call(lseek(file.get(), 0, SEEK_END), "lseek");
+    record.file_size = get_file_size(file);
     if (record.offset < *record.file_size)
       record.overwritten_bytes = read_range(file, record.offset, request.data_size);
   }
@@ -177,9 +205,9 @@ void NodeDisk::execute_unlink(std::uint32_t number, Job& job) const {
   const bool is_rename = request.operation == StorageOperation::kRename;
   const fs::path path = directory_ / queue_.get_path(request);
   UndoRecord record{.request_number = number, .path = is_rename ? directory_ / queue_.get_new_path(request) : path};
-  if (fs::exists(record.path)) {
-    record.file_size = fs::file_size(record.path);
-    record.overwritten_bytes = read_range(open_file(record.path, O_RDONLY), 0, *record.file_size);
+  if (const FileDescriptor file = open_existing_file(record.path); file.get() >= 0) {
+    record.file_size = get_file_size(file);
+    record.unlinked_content = map_file(file, *record.file_size);
   }
   if (is_rename) {
     create_parent_directories(record.path, job);
@@ -215,6 +243,9 @@ void NodeDisk::restore_file(const UndoRecord& record) {
   if (record.file_size) {
     const FileDescriptor file = open_file(record.path, O_WRONLY | O_CREAT);
     write_at(file, record.offset, std::as_bytes(std::span(record.overwritten_bytes)));
+    if (record.unlinked_content) {
+      write_at(file, 0, {static_cast<const std::byte*>(record.unlinked_content.get()), *record.file_size});
+    }
     check_system_call(ftruncate(file.get(), static_cast<off_t>(*record.file_size)), "ftruncate");
     check_system_call(fdatasync(file.get()), "fdatasync");
   } else {

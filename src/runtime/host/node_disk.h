@@ -37,6 +37,8 @@ class NodeDisk {
     std::optional<std::uint64_t> file_size;
     std::uint64_t offset = 0;
     std::string overwritten_bytes;
+    /// The content of a file that the request unlinked. The mapping keeps it without a copy or a file descriptor.
+    std::shared_ptr<const void> unlinked_content;
   };
 
   /// Requests that one thread executes in order, and what they changed.
@@ -46,6 +48,7 @@ class NodeDisk {
     std::set<std::filesystem::path> changed_directories;
   };
 
+  void populate_buffer_memory();
   void execute_until(std::uint32_t end_number);
   /// Executes as many requests from `first_number` as can share syncs, and returns the number of the next one.
   [[nodiscard]] std::uint32_t execute_batch(std::uint32_t first_number, std::uint32_t end_number);
@@ -62,6 +65,7 @@ class NodeDisk {
   std::filesystem::path directory_;
   const DiskQueue& queue_;
   ParallelFor run_in_parallel_;
+  std::size_t populated_buffer_bytes_ = 0;
   /// In request order.
   std::deque<UndoRecord> undo_log_;
 };

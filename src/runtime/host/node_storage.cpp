@@ -1,6 +1,9 @@
 #include "runtime/host/node_storage.h"
 
 #include <algorithm>
+#include <boost/align/align_up.hpp>
+
+#include "core/prefetch.h"
 
 namespace peerex {
 namespace {
@@ -15,6 +18,11 @@ StorageStatus get_injected_status(StorageOperation operation, const DiskConditio
   return StorageStatus::kOk;
 }
 
+bool is_in_range(ByteView bytes, ByteView range) {
+  return !bytes.empty() && std::less_equal()(range.data(), bytes.data()) &&
+         std::less()(&bytes.back(), range.data() + range.size());
+}
+
 }  // namespace
 
 NodeStorage::NodeStorage(const DiskQueues& queues, NodeId node, TimeNs sync_time_ns, CompletionMode mode)
@@ -27,7 +35,9 @@ bool NodeStorage::submit(const StorageRequest& request) {
   const std::size_t data_size = is_read ? request.read_size : request.data.size();
   if (step_ == nullptr || submitted_count_ - retired_count_ == queue_.requests.size()) return false;
   if (data_size > queue_.arena.size()) return false;
-  const auto arena_offset = allocate_arena(request.path.size() + request.new_path.size() + data_size);
+  const bool is_in_place = !is_read && is_in_range(request.data, queue_.buffer_memory);
+  const std::size_t paths_size = request.path.size() + request.new_path.size();
+  const auto arena_offset = allocate_arena(paths_size + (is_in_place ? 0 : data_size));
   if (!arena_offset) return false;
 
   const TimeNs duration_ns = std::max(sync_time_ns_ + step_->disk_condition.extra_delay_ns, request.write_back_ns);
@@ -37,6 +47,8 @@ bool NodeStorage::submit(const StorageRequest& request) {
             .file_offset = request.offset,
             .completion_ns = last_completion_ns_,
             .arena_offset = *arena_offset,
+            .data_offset = static_cast<std::uint32_t>(is_in_place ? request.data.data() - queue_.arena.data()
+                                                                  : *arena_offset + paths_size),
             .data_size = static_cast<std::uint32_t>(data_size),
             .result_size = 0,
             .path_size = static_cast<std::uint32_t>(request.path.size()),
@@ -46,7 +58,7 @@ bool NodeStorage::submit(const StorageRequest& request) {
             .status = get_injected_status(request.operation, step_->disk_condition)};
   std::byte* destination = queue_.arena.data() + *arena_offset;
   for (const ByteView part : {std::as_bytes(std::span(request.path)), std::as_bytes(std::span(request.new_path)),
-                              is_read ? ByteView() : request.data}) {
+                              is_read || is_in_place ? ByteView() : request.data}) {
     destination = std::copy_n(part.data(), part.size(), destination);
   }
   queue_.counters->submitted_count.store(++submitted_count_, std::memory_order_release);
@@ -54,6 +66,14 @@ bool NodeStorage::submit(const StorageRequest& request) {
   start_ns_ = std::min(start_ns_, step_->true_time_ns + request.write_back_ns / kWriteBackStartDivisor);
   next_event_ns_ = std::min(next_event_ns_, start_ns_);
   return true;
+}
+
+void* NodeStorage::allocate_buffer(std::size_t size) {
+  const std::size_t offset = queue_.counters->allocated_buffer_bytes;
+  if (size > queue_.buffer_memory.size() - offset) return nullptr;
+  queue_.counters->allocated_buffer_bytes = boost::alignment::align_up(offset + size, kCacheLineBytes);
+  if (offset == 0 || offset % kBufferPopulationBytes + size >= kBufferPopulationBytes) queues_.notify_service(node_);
+  return queue_.buffer_memory.data() + offset;
 }
 
 std::optional<std::uint32_t> NodeStorage::allocate_arena(std::size_t size) {

@@ -37,6 +37,7 @@ class NodeStorage final : public StorageQueue {
 
   /// Returns false in a node's constructor, which has no plant time.
   [[nodiscard]] bool submit(const StorageRequest& request) override;
+  [[nodiscard]] void* allocate_buffer(std::size_t size) override;
 
  private:
   [[nodiscard]] std::span<const StorageCompletion> collect_completions();

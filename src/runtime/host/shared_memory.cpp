@@ -18,6 +18,11 @@ SharedMemory::SharedMemory(std::size_t size) : data_(nullptr, Unmapper{size}) {
 
 void SharedMemory::Unmapper::operator()(std::byte* data) const { munmap(data, size); }
 
+void populate_pages(std::span<std::byte> bytes) {
+  const std::size_t page_offset = reinterpret_cast<std::uintptr_t>(bytes.data()) % getpagesize();
+  madvise(bytes.data() - page_offset, page_offset + bytes.size(), MADV_POPULATE_WRITE);
+}
+
 void wait_on_futex(const FutexWord& word, std::uint32_t value) {
   syscall(SYS_futex, &word, FUTEX_WAIT, value, nullptr);
 }

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <limits>
 #include <memory>
+#include <span>
 
 namespace peerex {
 
@@ -28,6 +29,9 @@ class SharedMemory {
 
   std::unique_ptr<std::byte, Unmapper> data_;
 };
+
+/// Best effort: allocates and maps the pages of `bytes`, and leaves their content.
+void populate_pages(std::span<std::byte> bytes);
 
 /// std::atomic::wait() works only within one process, and has no timeout.
 using FutexWord = std::atomic<std::uint32_t>;

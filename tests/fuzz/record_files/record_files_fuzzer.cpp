@@ -33,7 +33,10 @@ std::vector<std::byte> seal_spool(ByteView input) {
   for (; input.size() >= sizeof(SpoolHeader); input = input.subspan(sizeof(SpoolHeader))) {
     const auto header = load_value<SpoolHeader>(input.data());
     const std::vector<WaveformSample> samples(header.sample_count % 16);
-    std::ranges::copy(get_bytes(make_spool_header(header.info, header.sample_offset, samples)),
+    std::ranges::copy(get_bytes(seal_spool_header({.samples_crc = compute_crc32c(std::as_bytes(std::span(samples))),
+                                                   .sample_count = static_cast<std::uint32_t>(samples.size()),
+                                                   .sample_offset = header.sample_offset,
+                                                   .info = header.info})),
                       std::back_inserter(file));
     std::ranges::copy(std::as_bytes(std::span(samples)), std::back_inserter(file));
   }

@@ -9,6 +9,7 @@
 #include "nodes/sensor/record_timing.h"
 #include "nodes/sensor/sample_ring.h"
 #include "nodes/sensor/spool_format.h"
+#include "tests/nodes/records/memory_disk.h"
 
 namespace peerex {
 namespace {
@@ -76,26 +77,34 @@ RC_GTEST_PROP(RecordTiming, EveryRecordHasTheSameLengthAndEndsWithABlock, (std::
 }
 
 RC_GTEST_PROP(SampleRing, HoldsTheNewestSamplesWithSkippedOnesMissing, ()) {
-  const std::size_t capacity = *rc::gen::inRange(1, 100);
+  const std::size_t capacity = *rc::gen::inRange(1, 7000);
   SampleRing ring(capacity);
   Samples history = make_samples(0, 1);
   ring.append_samples(0, history);
   for (int count = *rc::gen::inRange(0, 30); count > 0; --count) {
     const std::int64_t first_index =
-        std::max<std::int64_t>(0, std::ssize(history) + *rc::gen::element(0, 0, 0, -5, -40, 7, 120));
-    const Samples block = make_samples(first_index, *rc::gen::inRange(1, 33));
+        std::max<std::int64_t>(0, std::ssize(history) + *rc::gen::element(0, 0, 0, -5, -40, 7, 120, 3000, 8000));
+    const Samples block = make_samples(first_index, *rc::gen::inRange(1, 33) * *rc::gen::element(1, 100));
     ring.append_samples(first_index, block);
     while (std::ssize(history) < first_index) history.push_back(kMissingSample);
     while (history.size() < first_index + block.size()) history.push_back(block[history.size() - first_index]);
   }
   Samples content(ring.get_first_index(), kMissingSample);
-  ring.for_each_part([&](std::int64_t first_index, std::span<const WaveformSample> part) {
-    RC_ASSERT(first_index == std::ssize(content));
+  for (std::int64_t index = ring.get_first_index(); index < ring.get_end_index(); index = std::ssize(content)) {
+    const std::span part = ring.get_block(index)->get_samples(index, ring.get_end_index());
     content.insert(content.end(), part.begin(), part.end());
-  });
+  }
   const std::size_t kept_count = std::min(capacity, history.size());
   RC_ASSERT(content.size() == history.size());
   RC_ASSERT(std::ranges::equal(std::span(content).last(kept_count), std::span(history).last(kept_count)));
+}
+
+SpoolHeader make_spool_header(const CaptureInfo& info, std::size_t sample_offset,
+                              std::span<const WaveformSample> samples) {
+  return seal_spool_header({.samples_crc = compute_crc32c(std::as_bytes(samples)),
+                            .sample_count = static_cast<std::uint32_t>(samples.size()),
+                            .sample_offset = sample_offset,
+                            .info = info});
 }
 
 RC_GTEST_PROP(SpoolFormat, DamageKeepsExactlyTheSegmentsBeforeIt,
@@ -167,7 +176,10 @@ RC_GTEST_PROP(ReceiveWindow, OrdersChunksThatArriveShuffledAndRepeated, ()) {
   const Samples samples = make_samples(0, *rc::gen::inRange(1, 1000));
   RecordChunk chunk{.extent = {0, 0, static_cast<std::uint32_t>(samples.size()), 12'800}};
   Random random(*rc::gen::arbitrary<std::uint64_t>());
-  ReceiveWindow window(kChunkSampleCount);
+  MemoryDisk disk;
+  RowBufferPool pool(disk, std::size_t{ReceiveWindow::kSegmentChunkCount} * kChunkSampleCount);
+  RowSummary expected_summary;
+  ReceiveWindow window(pool, kChunkSampleCount);
   window.start_transfer({}, {}, 0);
   Samples received;
   while (!window.is_finished()) {
@@ -177,7 +189,10 @@ RC_GTEST_PROP(ReceiveWindow, OrdersChunksThatArriveShuffledAndRepeated, ()) {
     window.add_chunk(chunk, bytes);
     const std::span rows = window.get_ready_rows(false);
     for (const ComtradeRow& row : rows) received.push_back(row.values);
+    if (rows.empty()) continue;
+    expected_summary.add_rows(rows);
     window.consume_rows(rows);
+    RC_ASSERT(window.get_summary() == expected_summary);
   }
   RC_ASSERT(received == samples);
 }

@@ -18,8 +18,17 @@ class MemoryDisk final : public StorageQueue, public BootDisk {
     if (queue_.size() >= queue_capacity) return false;
     const Cycle delay_cycles = std::max(2 + extra_delay_cycles, request.write_back_ns / kMillisecond);
     queue_.push_back({request, std::string(request.path), std::string(request.new_path),
-                      std::vector(request.data.begin(), request.data.end()), cycle_ + delay_cycles});
+                      std::vector(request.data.begin(), request.data.end()), cycle_ + delay_cycles,
+                      buffers_.contains(request.data.data())});
     return true;
+  }
+
+  void* allocate_buffer(std::size_t size) override {
+    if (buffers_.size() == kMaxBufferCount) return nullptr;
+    std::vector<std::byte> buffer(size);
+    std::byte* const address = buffer.data();
+    buffers_[address] = std::move(buffer);
+    return address;
   }
 
   [[nodiscard]] std::vector<StoredFile> list_files() const override {
@@ -40,13 +49,16 @@ class MemoryDisk final : public StorageQueue, public BootDisk {
     read_results_.clear();
     std::vector<StorageCompletion> completions;
     for (; !queue_.empty() && queue_.front().due_cycle <= cycle; queue_.pop_front()) {
-      completions.push_back(execute_request(queue_.front()));
+      QueuedRequest& queued = queue_.front();
+      if (queued.is_in_place) queued.data.assign(queued.request.data.begin(), queued.request.data.end());
+      completions.push_back(execute_request(queued));
     }
     return completions;
   }
 
   void cut_power() {
     queue_.clear();
+    buffers_.clear();
     while (!unsynced_ranges_.empty()) corrupt_unsynced_data(std::string(unsynced_ranges_.begin()->first));
   }
 
@@ -60,13 +72,17 @@ class MemoryDisk final : public StorageQueue, public BootDisk {
   int request_count = 0;
 
  private:
+  /// So few that a dump also uses heap buffers.
+  static constexpr std::size_t kMaxBufferCount = 4;
+
   struct QueuedRequest {
-    /// Its views have expired.
+    /// Its views have expired, except data that is in place.
     StorageRequest request;
     std::string path;
     std::string new_path;
     std::vector<std::byte> data;
     Cycle due_cycle;
+    bool is_in_place;
   };
 
   StorageCompletion execute_request(const QueuedRequest& queued) {
@@ -107,6 +123,7 @@ class MemoryDisk final : public StorageQueue, public BootDisk {
 
   Cycle cycle_ = 0;
   std::deque<QueuedRequest> queue_;
+  std::map<const std::byte*, std::vector<std::byte>> buffers_;
   std::vector<std::vector<std::byte>> read_results_;
   std::map<std::string, std::vector<std::pair<std::size_t, std::size_t>>> unsynced_ranges_;
 };

@@ -39,6 +39,7 @@ class Disk : public testing::Test {
   }
 
   std::unique_ptr<Node> create_node(const BootContext& context) {
+    storage_ = &context.storage;
     return std::make_unique<FunctionNode>([this, &storage = context.storage](auto&, auto completions, auto&) {
       for (const auto& [tag, status, data] : completions) results_.emplace_back(tag, status, to_text(data));
       accepted_count_ = 0;
@@ -49,6 +50,7 @@ class Disk : public testing::Test {
   std::vector<StorageRequest> requests_;
   std::vector<Result> results_;
   int accepted_count_ = 0;
+  StorageQueue* storage_ = nullptr;
   ExecutorFixture fixture_{std::bind_front(&Disk::create_node, this)};
   std::unique_ptr<NodeExecutor> executor_ = make_inprocess_executor(fixture_.environment, fixture_.assignment);
 };
@@ -58,6 +60,23 @@ TEST_F(Disk, CompletesAfterTheSyncTime) {
   EXPECT_THAT(run_step_at(kSyncTimeNs - 1), IsEmpty());
   EXPECT_THAT(run_step_at(kSyncTimeNs), ElementsAre(Result{7, kOk, ""}));
   EXPECT_EQ(fixture_.read_files(kNode).at("a/b/file"), "data");
+}
+
+TEST_F(Disk, AnArchiveWritesFromBufferMemoryInPlaceAndGetsItBackAtARestart) {
+  constexpr std::size_t kBufferBytes = 40 << 20;
+  const NodeId archive = fixture_.environment.plant.layout.get_node(NodeRole::kArchive, kNoUnit, 0);
+  for (const char content : {'a', 'b'}) {
+    executor_->start_node(archive, 0);
+    auto* const buffer = static_cast<std::byte*>(storage_->allocate_buffer(kBufferBytes));
+    ASSERT_NE(buffer, nullptr);
+    EXPECT_EQ(storage_->allocate_buffer(kBufferBytes), nullptr);
+    requests_ = {{.path = "rows", .data = {buffer + 100, 3}, .write_back_ns = kSecond}};
+    run_step(*executor_, {archive, 0});
+    // The request has not started, so only a write in place can show this change.
+    std::fill_n(buffer + 100, 3, static_cast<std::byte>(content));
+    executor_->crash_node(archive, kSecond, DiskState::kKept);
+    EXPECT_EQ(fixture_.read_files(archive).at("rows"), std::string(3, content));
+  }
 }
 
 TEST_F(Disk, WriteBackIntervalDelaysLaterRequests) {
