@@ -29,10 +29,11 @@ They were compared by reasoning; only the last was built.
   failing disk, not consecutive ones.
 - `not_archived` does not satisfy the clause `stalled`: an archive that returns must still collect the record.
 
-## Related defects from a campaign of 104,000 runs
+## Related defects from campaigns
 
 | Regression scenario | Cause | Fix |
 |---|---|---|
 | `retention_before_a_loss_is_reported` | Two newer losses were synced first, so retention erased an older one between its commit and its report | An outcome does not expire before it is synced |
 | None: found by reading the retention rule after that | A trigger that arrived after newer records had superseded it was settled with no outcome | The archive reports `superseded` |
 | `late_trigger_disarms_the_sensors` | Sensors near the threshold disarm at a new trigger. An isolated sensor's old trigger arrived on a slow ramp, and the real crossing went unrecorded | Only a trigger within the hold-off disarms |
+| `sensors_accept_a_wrong_clock` | Only archives compared a proposing controller's clock with their own, so sensors accepted a trigger 7.6 s in the future | Sensors apply the same rule |

@@ -60,11 +60,9 @@ class ArchiveNode final : public Node {
     // Before it has caught up, an archive would take the records that the retention rule has deleted for lost.
     if (exchange_.has_caught_up()) {
       Reader<TriggerList>(participant).for_each([this](const TriggerList& list, const MessageInfo& info) {
-        // A controller's proposal has the cycle of its clock, and no samples to confirm that.
-        const bool may_propose = layout_.get_role(info.source) == NodeRole::kSensor ||
-                                 std::abs(info.cycle - core_.get_participant().get_cycle()) <= holdoff_cycles_;
+        const bool is_proposer = may_propose(layout_, info, core_.get_participant().get_cycle(), holdoff_cycles_);
         for_each_trigger(list, info.tail, [&](Cycle cycle, TriggerState state) {
-          if (may_propose || state != TriggerState::kOverdue) receive_trigger(info.source, cycle, state);
+          if (is_proposer || state != TriggerState::kOverdue) receive_trigger(info.source, cycle, state);
         });
         confirm_collection(list, info);
       });

@@ -34,7 +34,7 @@ TriggerAnnouncer::TriggerAnnouncer(const BootContext& context, NodeCore& core)
   triggers_.reserve(kMaxTriggerCount);
 }
 
-void TriggerAnnouncer::receive_messages() {
+void TriggerAnnouncer::receive_messages(Cycle own_cycle) {
   Reader<RecordCredit>(core_.get_participant()).for_each([this](const RecordCredit& credit, const MessageInfo&) {
     if (credit.kind == CreditKind::kTriggerAccepted) {
       add_trigger(credit.key.trigger_cycle, TriggerState::kAccepted);
@@ -44,7 +44,8 @@ void TriggerAnnouncer::receive_messages() {
   });
   Cycle proposed_cycle = kNever;
   Reader<TriggerList>(core_.get_participant()).for_each([&](const TriggerList& list, const MessageInfo& info) {
-    proposed_cycle = std::min(proposed_cycle, receive_list(list, info.tail));
+    const Cycle cycle = receive_list(list, info.tail);
+    if (may_propose(layout_, info, own_cycle, holdoff_cycles_)) proposed_cycle = std::min(proposed_cycle, cycle);
   });
   if (proposed_cycle != kNever && may_accept(proposed_cycle)) add_trigger(proposed_cycle, TriggerState::kAccepted);
 }

@@ -35,7 +35,7 @@ class TriggerAnnouncer {
     const Participant& participant = core_.get_participant();
     if (!participant.get_accepted_frames(TriggerList::kTopic).empty() ||
         !participant.get_accepted_frames(RecordCredit::kTopic).empty()) {
-      receive_messages();
+      receive_messages(cycle);
     }
     if (!is_sensor_ && std::abs(cycle - previous_cycle_) > holdoff_cycles_) [[unlikely]] {
       discard_proposals();
@@ -56,7 +56,7 @@ class TriggerAnnouncer {
 
  private:
   [[nodiscard]] std::int64_t get_step() const { return core_.get_participant().get_step(); }
-  void receive_messages();
+  void receive_messages(Cycle own_cycle);
   /// Returns the earliest proposal of the list that this node may accept, or kNever.
   Cycle receive_list(const TriggerList& list, ByteView cycles);
   [[nodiscard]] bool may_accept(Cycle proposed_cycle);
@@ -102,6 +102,13 @@ class TriggerAnnouncer {
   /// Expired triggers that newer ones displaced. They return to triggers_ when an archive has settled others.
   boost::circular_buffer<Cycle> evicted_cycles_;
 };
+
+/// A controller's proposal has the cycle of its clock, and no samples to confirm that. So it counts only if that clock
+/// agrees with `own_cycle`.
+[[nodiscard]] inline bool may_propose(const Layout& layout, const MessageInfo& sender, Cycle own_cycle,
+                                      Cycle holdoff_cycles) {
+  return layout.get_role(sender.source) == NodeRole::kSensor || std::abs(sender.cycle - own_cycle) <= holdoff_cycles;
+}
 
 /// Calls handle(Cycle, TriggerState) for each valid entry of a received list; `cycles` is the message's tail.
 template <typename Handler>
