@@ -158,9 +158,7 @@ CheckResult check_stored_run(const StoredRun& run, int job_count) {
   result.units.resize(unit_count);
   std::vector<std::optional<UnitEvidence>> units(unit_count);
   std::vector<std::vector<BusDisturbance>> disturbances(unit_count);
-  run_parallel_tasks(segment_count + unit_count, job_count, [&](std::size_t index) {
-    if (index < segment_count) return station.history.verify_segment(index);
-    const std::size_t unit = index - segment_count;
+  run_parallel_tasks(unit_count, job_count, [&](std::size_t unit) {
     disturbances[unit] = find_bus_disturbances(units[unit].emplace(station, unit));
   });
 
@@ -175,6 +173,7 @@ CheckResult check_stored_run(const StoredRun& run, int job_count) {
     findings[unit] = check_unit(*units[unit], bus_disturbances, assessment);
     result.units[unit] = std::move(assessment);
   });
+  run_parallel_tasks(segment_count, job_count, [&](std::size_t index) { station.history.verify_segment(index); });
 
   check_service_liveness(station, result);
   for (const NodeRole role : {NodeRole::kGateway, NodeRole::kArchive}) {

@@ -14,7 +14,7 @@ constexpr Cycle kMaxSampleAgeCycleCount = 2;
 
 HostStalls::HostStalls(const StoredRun& run)
     : HostStalls(run.get_plant(), run.get_info().clock == "host"
-                                      ? nlohmann::json::parse(run.read_details())["realtime"]["cpus"]
+                                      ? nlohmann::json::parse(run.read_details().summary)["realtime"]["cpus"]
                                       : nlohmann::json()) {}
 
 HostStalls::HostStalls(const PlantConfig& plant, const nlohmann::json& cpus)

@@ -9,6 +9,7 @@ IntervalSet::IntervalSet(std::initializer_list<TimeInterval> intervals) {
 void IntervalSet::add(TimeInterval interval) {
   interval = {std::max(interval.start_ns, -kNever), std::min(interval.end_ns, kNever)};
   if (interval.start_ns >= interval.end_ns) return;
+  if (empty() || intervals_.back().end_ns < interval.start_ns) return intervals_.push_back(interval);
   const auto first = std::ranges::lower_bound(intervals_, interval.start_ns, {}, &TimeInterval::end_ns);
   const auto last = std::ranges::upper_bound(intervals_, interval.end_ns, {}, &TimeInterval::start_ns);
   if (first != last) {
@@ -32,16 +33,28 @@ IntervalSet IntervalSet::operator|(const IntervalSet& other) const {
 }
 
 IntervalSet IntervalSet::operator&(const IntervalSet& other) const {
+  const bool is_smaller = intervals_.size() < other.intervals_.size();
   IntervalSet result;
-  for (auto left = begin(), right = other.begin(); left != end() && right != other.end();) {
-    result.add({std::max(left->start_ns, right->start_ns), std::min(left->end_ns, right->end_ns)});
-    ++(left->end_ns < right->end_ns ? left : right);
+  for (const TimeInterval& interval : is_smaller ? *this : other) {
+    for (const TimeInterval& overlap : (is_smaller ? other : *this).find_overlapping(interval))
+      result.add({std::max(interval.start_ns, overlap.start_ns), std::min(interval.end_ns, overlap.end_ns)});
   }
   return result;
 }
 
 IntervalSet IntervalSet::operator-(const IntervalSet& other) const {
-  return empty() || other.empty() ? *this : *this & ~other;
+  IntervalSet result;
+  for (TimeInterval remainder : intervals_) {
+    for (const TimeInterval& overlap : other.find_overlapping(remainder))
+      result.add({std::exchange(remainder.start_ns, overlap.end_ns), overlap.start_ns});
+    result.add(remainder);
+  }
+  return result;
+}
+
+std::span<const TimeInterval> IntervalSet::find_overlapping(TimeInterval interval) const {
+  return {std::ranges::upper_bound(intervals_, interval.start_ns, {}, &TimeInterval::end_ns),
+          std::ranges::lower_bound(intervals_, interval.end_ns, {}, &TimeInterval::start_ns)};
 }
 
 IntervalSet IntervalSet::operator~() const {

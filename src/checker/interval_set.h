@@ -15,7 +15,7 @@ class IntervalSet {
   IntervalSet() = default;
   IntervalSet(std::initializer_list<TimeInterval> intervals);
 
-  /// Ignores an empty interval. O(log n) for intervals that are added in time order.
+  /// Ignores an empty interval. O(1) for intervals that are added in time order.
   void add(TimeInterval interval);
   IntervalSet& operator|=(const IntervalSet& other);
   [[nodiscard]] IntervalSet operator|(const IntervalSet& other) const;
@@ -46,6 +46,9 @@ class IntervalSet {
   [[nodiscard]] auto end() const { return intervals_.end(); }
 
  private:
+  /// Requires that `interval` is not empty.
+  [[nodiscard]] std::span<const TimeInterval> find_overlapping(TimeInterval interval) const;
+
   std::vector<TimeInterval> intervals_;
 };
 

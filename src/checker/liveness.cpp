@@ -14,35 +14,47 @@ constexpr Cycle kProbeCycleCount = 2;
 constexpr Cycle kUnpromptedFrameCycleCount = 52;
 constexpr Cycle kClearingCycleCount = 150;
 
-/// Returns whether faults explain why the observer heard nothing from `subject`. `silent` is when the subject was
-/// unhealthy or had no path to the observer.
-bool is_declaration_justified(const StationEvidence& station, NodeId subject, const AlarmSpan& alarm,
-                              const IntervalSet& silent) {
-  const NodeFaults& observer = station.faults.get_node(alarm.observer);
+/// What faults did to one observer's view of one subject.
+struct Observability {
+  Observability(const FaultTimeline& faults, NodeId observer_id, NodeId subject, const IntervalSet& unhealthy)
+      : observer(observer_id),
+        pauses(faults.get_node(observer).get_intervals(EventType::kPause)),
+        silent(unhealthy | faults.find_outages(subject, observer)),
+        cannot_probe(faults.find_outages(observer, subject) | faults.get_node(observer).throttled) {}
+
+  NodeId observer;
+  IntervalSet pauses;
+  /// The subject was unhealthy or had no path to the observer.
+  IntervalSet silent;
+  IntervalSet cannot_probe;
+};
+
+/// Returns whether faults explain why the observer had heard nothing from the subject by `time_ns`.
+bool is_declaration_justified(const StationEvidence& station, const Observability& view, TimeNs time_ns) {
+  const auto pauses_end = std::ranges::upper_bound(view.pauses, time_ns, {}, &TimeInterval::end_ns);
   // Returns the last `cycle_count` cycles in which the observer ran.
   const auto get_preceding = [&](Cycle cycle_count) {
-    TimeInterval preceding{alarm.interval.start_ns - cycle_count * station.cycle_ns, alarm.interval.start_ns + 1};
-    for (const IntervalSet pauses = observer.get_intervals(EventType::kPause);
-         const TimeInterval& pause : std::views::reverse(pauses)) {
-      if (pause.end_ns > preceding.start_ns && pause.end_ns < preceding.end_ns)
-        preceding.start_ns -= pause.get_duration_ns();
-    }
-    return IntervalSet{preceding} - observer.stopped;
+    TimeInterval preceding{time_ns - cycle_count * station.cycle_ns, time_ns + 1};
+    for (auto pause = pauses_end; pause != view.pauses.begin() && (--pause)->end_ns > preceding.start_ns;)
+      preceding.start_ns -= pause->get_duration_ns();
+    return IntervalSet{preceding} - station.faults.get_node(view.observer).stopped;
   };
   const IntervalSet round_trip = get_preceding(kProbeCycleCount);
-  if (!(silent & round_trip).empty()) return true;
-  const IntervalSet cannot_probe = station.faults.find_outages(alarm.observer, subject) | observer.throttled;
-  return !(silent & get_preceding(kUnpromptedFrameCycleCount)).empty() && !(cannot_probe & round_trip).empty();
+  if (!(view.silent & round_trip).empty()) return true;
+  return !(view.silent & get_preceding(kUnpromptedFrameCycleCount)).empty() &&
+         !(view.cannot_probe & round_trip).empty();
 }
 
 void check_declarations(const StationEvidence& station, NodeId subject, const IntervalSet& unhealthy,
                         const IntervalSet& beyond_premise, CheckMetrics& metrics, PromiseLog& log) {
   // A node about which nothing was declared is one check that passed.
   log.add_checks(1 + std::ssize(station.death_alarms[subject]));
+  // Each observer's alarms are consecutive.
+  std::optional<Observability> view;
   for (const AlarmSpan& alarm : station.death_alarms[subject]) {
     const TimeNs time_ns = alarm.interval.start_ns;
-    const IntervalSet silent = unhealthy | station.faults.find_outages(subject, alarm.observer);
-    if (!is_declaration_justified(station, subject, alarm, silent)) {
+    if (!view || view->observer != alarm.observer) view.emplace(station.faults, alarm.observer, subject, unhealthy);
+    if (!is_declaration_justified(station, *view, time_ns)) {
       ++metrics.false_death_count;
       log.add_breach({kFalseDeath, subject, alarm.interval, beyond_premise.contains(time_ns)},
                      "{} declared it dead while it was healthy and reachable",
@@ -50,8 +62,8 @@ void check_declarations(const StationEvidence& station, NodeId subject, const In
       continue;
     }
     const IntervalSet active{{time_ns, std::min(alarm.interval.end_ns, station.window.end_ns)}};
-    for (const TimeInterval& interval : active - silent - station.faults.find_outages(alarm.observer, subject) -
-                                            station.faults.get_node(alarm.observer).faulted) {
+    for (const TimeInterval& interval :
+         active - view->silent - view->cannot_probe - station.faults.get_node(alarm.observer).faulted) {
       if (interval.get_duration_ns() <= kClearingCycleCount * station.cycle_ns) continue;
       log.add_breach({kDeathNotCleared, subject, interval, beyond_premise.covers(interval)},
                      "{} kept the alarm node_dead for {} cycles in which it was healthy and reachable; the limit is {}",
@@ -71,19 +83,37 @@ IntervalSet find_deaths(const NodeFaults& faults) {
   return deaths;
 }
 
-/// Returns whether a peer heard `controller` just before `interval`, and was healthy and heard a sensor throughout.
-bool has_observer(const UnitEvidence& evidence, NodeId controller, TimeInterval interval) {
-  const TimeInterval before{interval.start_ns - 2 * evidence.cycle_ns, interval.start_ns - evidence.cycle_ns};
-  return std::ranges::any_of(evidence.get_nodes(NodeRole::kController), [&](NodeId peer) {
-    return peer != controller && !evidence.get_unhealthy(peer).overlaps({before.start_ns, interval.end_ns}) &&
-           !evidence.station.faults.find_outages(controller, peer).overlaps(before) &&
-           evidence.find_reception(NodeRole::kSensor, peer).covers(interval);
+/// When one peer of a controller is able to declare its death.
+struct PeerObserver {
+  const IntervalSet& unhealthy;
+  /// Of the path from the controller.
+  IntervalSet outages;
+  IntervalSet sensor_reception;
+};
+
+std::vector<PeerObserver> list_peer_observers(const UnitEvidence& evidence, NodeId controller) {
+  std::vector<PeerObserver> peers;
+  for (const NodeId peer : evidence.get_nodes(NodeRole::kController)) {
+    if (peer == controller) continue;
+    peers.push_back({evidence.get_unhealthy(peer), evidence.station.faults.find_outages(controller, peer),
+                     evidence.find_reception(NodeRole::kSensor, peer)});
+  }
+  return peers;
+}
+
+/// Returns whether a peer heard the controller just before `interval`, and was healthy and heard a sensor throughout.
+bool has_observer(std::span<const PeerObserver> peers, TimeInterval interval, TimeNs cycle_ns) {
+  const TimeInterval before{interval.start_ns - 2 * cycle_ns, interval.start_ns - cycle_ns};
+  return std::ranges::any_of(peers, [&](const PeerObserver& peer) {
+    return !peer.unhealthy.overlaps({before.start_ns, interval.end_ns}) && !peer.outages.overlaps(before) &&
+           peer.sensor_reception.covers(interval);
   });
 }
 
 void check_detection(const UnitEvidence& evidence, NodeId controller, CheckMetrics& metrics, PromiseLog& log) {
   const StationEvidence& station = evidence.station;
   const NodeFaults& faults = station.faults.get_node(controller);
+  const std::vector<PeerObserver> peers = list_peer_observers(evidence, controller);
   IntervalSet declared;
   for (const AlarmSpan& alarm : station.death_alarms[controller]) declared.add(alarm.interval);
 
@@ -97,7 +127,7 @@ void check_detection(const UnitEvidence& evidence, NodeId controller, CheckMetri
     const TimeNs limit_ns = silent_from_ns + kDetectionCycleCount * evidence.cycle_ns;
     const TimeNs end_ns = std::min(death.end_ns, station.window.end_ns);
     if (death.start_ns < station.window.start_ns || limit_ns >= end_ns ||
-        !has_observer(evidence, controller, {death.start_ns, limit_ns})) {
+        !has_observer(peers, {death.start_ns, limit_ns}, evidence.cycle_ns)) {
       continue;
     }
     log.add_checks(1);

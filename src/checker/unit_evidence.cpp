@@ -24,7 +24,7 @@ std::optional<TimeNs> find_first_time(const HistoryReader& history, NodeId node,
 /// Returns when a controller that restarted at `restart_ns` has driven, with a working disk, for long enough to sync
 /// its store; kNever if it has not.
 TimeNs find_store_time(const StationEvidence& station, const ControllerTrace& trace, TimeNs restart_ns) {
-  IntervalSet unable{{-kNever, restart_ns}};
+  IntervalSet unable = IntervalSet{{-kNever, restart_ns}} | station.faults.get_node(trace.node).crashed;
   for (const auto& [event, interval] : station.faults.get_node(trace.node).spans) {
     if (event->type == EventType::kDiskFault)
       unable.add({interval.start_ns, interval.end_ns + from_us(event->delay_us)});

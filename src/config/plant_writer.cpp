@@ -79,7 +79,7 @@ std::string format_topology(const PlantConfig& plant) {
 }  // namespace
 
 std::string format_plant(const PlantConfig& plant) {
-  const PlantConfig reference = read_reference_plant();
+  static const PlantConfig reference = read_reference_plant();
   return format_difference(write_sections(plant), write_sections(reference)) +
          format_units(plant.units, reference.units.front()) + format_topology(plant);
 }

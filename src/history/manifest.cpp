@@ -42,7 +42,7 @@ void write_text(const std::filesystem::path& path, std::string_view text) {
 
 void write_manifest(const std::filesystem::path& run_directory, const HistoryManifest& manifest) {
   write_text(get_history_directory(run_directory) / "manifest.xxh128",
-             write_history_json(run_directory, "manifest", manifest));
+             write_history_json(run_directory, "manifest", nlohmann::json(manifest).dump() + "\n"));
 }
 
 HistoryManifest read_manifest(const std::filesystem::path& run_directory) {
@@ -71,8 +71,7 @@ std::filesystem::path get_history_directory(const std::filesystem::path& run_dir
 }
 
 std::string write_history_json(const std::filesystem::path& run_directory, const std::string& name,
-                               const nlohmann::json& document) {
-  const std::string text = document.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
+                               std::string_view text) {
   write_text(get_history_directory(run_directory) / (name + ".json"), text);
   return compute_checksum_text(text);
 }

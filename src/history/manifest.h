@@ -32,7 +32,7 @@ struct HistoryManifest {
 /// Writes history/NAME.json and returns its checksum. The file is not synced: a torn write fails the checksum, and
 /// replay.toml repeats the run.
 std::string write_history_json(const std::filesystem::path& run_directory, const std::string& name,
-                               const nlohmann::json& document);
+                               std::string_view text);
 void write_manifest(const std::filesystem::path& run_directory, const HistoryManifest& manifest);
 
 // These functions throw EvidenceError if the file is missing, altered or of another format version.

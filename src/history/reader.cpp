@@ -61,6 +61,7 @@ void HistoryReader::add_segment(std::uint32_t segment_index) {
 }
 
 void HistoryReader::add_stream_ranges(std::uint32_t segment_index, std::span<const BlockEntry> index) {
+  verified_blocks_.emplace_back(index.size());
   IndexRange* range = nullptr;
   for (std::uint32_t entry = 0; entry < index.size(); ++entry) {
     if (entry == 0 || index[entry].stream != index[entry - 1].stream) {
@@ -76,9 +77,10 @@ void HistoryReader::verify_segment(std::size_t segment_index) const {
   const auto file = open_segment(segment_index);
   const IndexRange range{static_cast<std::uint32_t>(segment_index), 0,
                          static_cast<std::uint32_t>(segments_[segment_index].block_count)};
-  std::vector<BlockEntry> entries = read_entries(*file, range);
-  std::ranges::sort(entries, {}, &BlockEntry::offset);
-  for (const BlockEntry& entry : entries) read_block(*file, segment_index, entry);
+  const std::vector<BlockEntry> entries = read_entries(*file, range);
+  for (std::size_t index = 0; index < entries.size(); ++index) {
+    if (!verified_blocks_[segment_index][index]) read_block(*file, segment_index, index, entries[index]);
+  }
 }
 
 std::string HistoryReader::get_segment_path(std::size_t segment_index) const {
@@ -113,7 +115,7 @@ std::vector<BlockEntry> HistoryReader::read_entries(const FileDescriptor& file, 
   return entries;
 }
 
-ByteView HistoryReader::read_block(const FileDescriptor& file, std::size_t segment_index,
+ByteView HistoryReader::read_block(const FileDescriptor& file, std::size_t segment_index, std::size_t entry_index,
                                    const BlockEntry& entry) const {
   thread_local std::vector<std::byte> buffer(kMaxEncodedBlockBytes);
   const std::span block(buffer.data(), entry.size);
@@ -121,6 +123,7 @@ ByteView HistoryReader::read_block(const FileDescriptor& file, std::size_t segme
     throw EvidenceError("{}: the block at offset {} does not match its checksum", get_segment_path(segment_index),
                         entry.offset);
   }
+  verified_blocks_[segment_index][entry_index].store(true, std::memory_order_relaxed);
   return block;
 }
 
@@ -135,9 +138,9 @@ BlockCursor::BlockCursor(const HistoryReader& reader, StreamId stream, TimeInter
 std::size_t BlockCursor::find_next_block() {
   while (next_entry_ < entries_.size() || !remaining_ranges_.empty()) {
     if (next_entry_ == entries_.size()) {
-      segment_index_ = remaining_ranges_.front().segment_index;
-      file_ = reader_->open_segment(segment_index_);
-      entries_ = reader_->read_entries(*file_, remaining_ranges_.front());
+      range_ = remaining_ranges_.front();
+      file_ = reader_->open_segment(range_.segment_index);
+      entries_ = reader_->read_entries(*file_, range_);
       remaining_ranges_ = remaining_ranges_.subspan(1);
       next_entry_ = 0;
     }
@@ -153,9 +156,10 @@ std::size_t BlockCursor::find_next_block() {
 std::pair<std::size_t, std::size_t> BlockCursor::read_rows(std::span<std::byte> rows) {
   const BlockEntry& entry = entries_[next_entry_ - 1];
   const std::size_t row_size = get_row_size(stream_);
-  if (!decode_block(reader_->read_block(*file_, segment_index_, entry), row_size, rows)) {
+  if (!decode_block(reader_->read_block(*file_, range_.segment_index, range_.first_entry + next_entry_ - 1, entry),
+                    row_size, rows)) {
     throw EvidenceError("{}: the block at offset {} does not decode to {} rows",
-                        reader_->get_segment_path(segment_index_), entry.offset, entry.row_count);
+                        reader_->get_segment_path(range_.segment_index), entry.offset, entry.row_count);
   }
   std::size_t first_index = 0;
   std::size_t end_index = 0;
@@ -164,8 +168,8 @@ std::pair<std::size_t, std::size_t> BlockCursor::read_rows(std::span<std::byte> 
     const auto time_ns = load_value<TimeNs>(rows.data() + offset);
     if (time_ns < previous_ns) {
       throw EvidenceError("{}: in the stream of row type {} and source {}, time {} ns follows {} ns",
-                          reader_->get_segment_path(segment_index_), stream_ % kRowTypeCount, stream_ / kRowTypeCount,
-                          TimeNs{time_ns}, TimeNs{previous_ns});
+                          reader_->get_segment_path(range_.segment_index), stream_ % kRowTypeCount,
+                          stream_ / kRowTypeCount, TimeNs{time_ns}, TimeNs{previous_ns});
     }
     previous_ns = time_ns;
     first_index += time_ns < window_.start_ns ? 1 : 0;

@@ -14,7 +14,7 @@
 namespace peerex {
 
 /// Random access to the blocks of a history. Thread-safe. Every function throws EvidenceError if what it reads is
-/// damaged. It keeps 24 bytes for each stream and segment, and no rows.
+/// damaged. It keeps 24 bytes for each stream and segment, 1 for each block, and no rows.
 class HistoryReader {
  public:
   /// Verifies the size and the index of each segment.
@@ -24,7 +24,7 @@ class HistoryReader {
 
   [[nodiscard]] int get_format_version() const { return format_version_; }
   [[nodiscard]] std::size_t get_segment_count() const { return segments_.size(); }
-  /// Verifies the checksum of every block of a segment, including those that no cursor visits.
+  /// Verifies the checksum of every block of a segment that no cursor has read.
   void verify_segment(std::size_t segment_index) const;
 
  private:
@@ -45,7 +45,8 @@ class HistoryReader {
   [[nodiscard]] std::shared_ptr<const FileDescriptor> open_segment(std::size_t segment_index) const;
   [[nodiscard]] std::vector<BlockEntry> read_entries(const FileDescriptor& file, const IndexRange& range) const;
   /// The result is valid until the calling thread reads another block.
-  ByteView read_block(const FileDescriptor& file, std::size_t segment_index, const BlockEntry& entry) const;
+  ByteView read_block(const FileDescriptor& file, std::size_t segment_index, std::size_t entry_index,
+                      const BlockEntry& entry) const;
 
   std::filesystem::path directory_;
   std::vector<SegmentInfo> segments_;
@@ -53,6 +54,8 @@ class HistoryReader {
   /// Empty, or parallel to segments_.
   std::vector<RecoveredSegment> recovered_segments_;
   std::unordered_map<StreamId, std::vector<IndexRange>> stream_ranges_;
+  /// For each segment, in the order of its index.
+  mutable std::vector<std::vector<std::atomic<bool>>> verified_blocks_;
   mutable std::mutex mutex_;
   mutable std::vector<std::weak_ptr<const FileDescriptor>> open_files_;
   mutable std::shared_ptr<const FileDescriptor> last_opened_file_;
@@ -73,7 +76,7 @@ class BlockCursor {
   StreamId stream_;
   TimeInterval window_;
   std::span<const HistoryReader::IndexRange> remaining_ranges_;
-  std::size_t segment_index_ = 0;
+  HistoryReader::IndexRange range_;
   std::shared_ptr<const FileDescriptor> file_;
   std::vector<BlockEntry> entries_;
   std::size_t next_entry_ = 0;

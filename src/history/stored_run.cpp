@@ -43,8 +43,9 @@ StoredRun::~StoredRun() = default;
 
 const RunInfo& StoredRun::get_info() const { return manifest_->run; }
 
-std::string StoredRun::read_details() const {
-  return read_verified_file(get_history_directory(directory_) / "details.json", manifest_->details_checksum);
+RunDetails StoredRun::read_details() const {
+  return split_run_details(
+      read_verified_file(get_history_directory(directory_) / "details.json", manifest_->details_checksum));
 }
 
 std::string StoredRun::get_digest() const { return manifest_->content.digest.format_text(); }

@@ -6,6 +6,7 @@
 
 #include "config/scenario.h"
 #include "history/reader.h"
+#include "history/run_details.h"
 
 namespace peerex {
 
@@ -30,7 +31,7 @@ class StoredRun {
   [[nodiscard]] const HistoryReader& get_history() const { return *history_; }
   /// Its `details` are empty; read_details() returns them as JSON text.
   [[nodiscard]] const RunInfo& get_info() const;
-  [[nodiscard]] std::string read_details() const;
+  [[nodiscard]] RunDetails read_details() const;
   [[nodiscard]] std::string get_digest() const;
   /// The plant time of which the history holds every row.
   [[nodiscard]] TimeInterval get_window() const;

@@ -3,15 +3,19 @@
 #include <algorithm>
 #include <optional>
 
+#include "core/parallel_tasks.h"
 #include "history/block_codec.h"
 #include "history/manifest.h"
 #include "history/recovery.h"
 #include "history/row_buffers.h"
+#include "history/run_details.h"
 
 namespace peerex {
 namespace {
 
 constexpr StreamId kEventStream = get_stream_id<EventRow>(0);
+/// The kernel serialises the writes to one file.
+constexpr int kMaxFlushJobCount = 4;
 constexpr std::size_t kMinFirstBlockRowCount = 32;
 
 /// Streams that get one row per cycle would all fill their blocks in the same cycle. First blocks of different lengths
@@ -49,14 +53,14 @@ class HistoryWriter::Implementation {
     cursor.end = cursor.next + row_count * row_size;
   }
 
-  HistoryContent finish_streams(HistoryWriter& writer) {
+  HistoryContent finish_streams(HistoryWriter& writer, int job_count) {
     segments_.disable_retention();
+    run_parallel_tasks(streams_.size(), std::min(job_count, kMaxFlushJobCount), [&](std::size_t stream) {
+      if (streams_[stream]) flush_stream(stream, std::exchange(writer.get_cursor(stream), {}));
+    });
     HistoryContent content;
-    for (StreamId stream = 0; stream < streams_.size(); ++stream) {
-      if (!streams_[stream]) continue;
-      flush_stream(stream, std::exchange(writer.get_cursor(stream), {}));
-      content.digest.add(streams_[stream]->hasher.get_digest());
-      streams_[stream].reset();
+    for (std::unique_ptr<Stream>& stream : streams_) {
+      if (stream) content.digest.add(std::exchange(stream, nullptr)->hasher.get_digest());
     }
     write_blocks(segments_, kEventStream, event_rows_);
     content.segments = segments_.finish();
@@ -115,12 +119,13 @@ HistoryWriter::~HistoryWriter() = default;
 
 void HistoryWriter::start_block(StreamId stream) { implementation_->start_block(stream, get_cursor(stream)); }
 
-std::string HistoryWriter::finish(const RunInfo& info) {
+std::string HistoryWriter::finish(RunInfo info, int job_count) {
   const std::filesystem::path& run_directory = implementation_->get_run_directory();
   HistoryManifest manifest{.run = {info.runtime, info.clock, info.duration_ns, info.process_count},
                            .scenario_checksum = compute_checksum_text(read_file(run_directory / "replay.toml")),
-                           .details_checksum = write_history_json(run_directory, "details", info.details)};
-  manifest.content = implementation_->finish_streams(*this);
+                           .details_checksum = write_history_json(
+                               run_directory, "details", format_run_details(std::move(info.details), job_count))};
+  manifest.content = implementation_->finish_streams(*this, job_count);
   write_manifest(run_directory, manifest);
   remove_recovery_files(run_directory);
   return manifest.content.digest.format_text();

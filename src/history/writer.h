@@ -61,7 +61,7 @@ class HistoryWriter {
   }
 
   /// Flushes every stream, writes the manifest and returns the digest. run_directory/replay.toml must be final.
-  std::string finish(const RunInfo& info);
+  std::string finish(RunInfo info, int job_count = 1);
 
  private:
   struct Cursor {

@@ -1,5 +1,7 @@
 #include "report/export.h"
 
+#include <atomic>
+
 #include "checker/promises.h"
 #include "core/parallel_tasks.h"
 #include "report/csv_writer.h"
@@ -227,17 +229,30 @@ class TableExporter {
     sink_(csv.get_text());
   }
 
-  /// Runs job_count_ tasks at a time, and passes their text to the sink in index order.
+  /// Runs the tasks on job_count_ threads, and passes their text to the sink in index order, up to the first error.
   void export_in_order(std::size_t task_count, const std::function<void(std::size_t, CsvWriter&)>& run_task) const {
-    std::vector<CsvWriter> writers(job_count_);
-    for (std::size_t first = 0; first < task_count; first += writers.size()) {
-      run_parallel_tasks(std::min(writers.size(), task_count - first), job_count_,
-                         [&](std::size_t index) { run_task(first + index, writers[index]); });
-      for (CsvWriter& writer : writers) {
-        sink_(writer.get_text());
-        writer.clear();
+    std::atomic<std::size_t> written_count = 0;
+    std::atomic<bool> has_failed = false;
+    run_parallel_tasks(task_count, job_count_, [&](std::size_t index) {
+      const auto wait_for_turn = [&] {
+        for (std::size_t count = written_count; count != index; count = written_count) written_count.wait(count);
+      };
+      std::exception_ptr error;
+      try {
+        thread_local CsvWriter csv;
+        csv.clear();
+        if (!has_failed) run_task(index, csv);
+        wait_for_turn();
+        if (!has_failed) sink_(csv.get_text());
+      } catch (...) {
+        error = std::current_exception();
+        wait_for_turn();
+        has_failed = true;
       }
-    }
+      ++written_count;
+      written_count.notify_all();
+      if (error) std::rethrow_exception(error);
+    });
   }
 
   template <typename Row>

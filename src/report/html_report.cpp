@@ -127,6 +127,7 @@ void add_latency_section(const StoredRun& run, int job_count, HtmlPage& page) {
 void add_sections(const StoredRun& run, const CheckResult& result, int job_count, HtmlPage& page) {
   // Two of the sections start threads of their own.
   const int section_job_count = std::max(job_count / 3, 1);
+  const RunDetails run_details = run.read_details();
   const std::vector<std::function<void(HtmlPage&)>> sections{
       [&](HtmlPage& part) { add_timeline_section(run, result, part); },
       [&](HtmlPage& part) { add_violation_section(run, result, part); },
@@ -135,8 +136,10 @@ void add_sections(const StoredRun& run, const CheckResult& result, int job_count
       [&](HtmlPage& part) { add_excursion_table(result, part); },
       [&](HtmlPage& part) { add_rejoin_section(run, result, part); },
       [&](HtmlPage& part) { add_latency_section(run, section_job_count, part); },
+      [&](HtmlPage& part) { add_lan_section("LAN A", run_details.lans[0], part); },
+      [&](HtmlPage& part) { add_lan_section("LAN B", run_details.lans[1], part); },
       [&](HtmlPage& part) {
-        const auto details = nlohmann::json::parse(run.read_details());
+        const auto details = nlohmann::json::parse(run_details.summary);
         add_runtime_sections(details, part);
         add_record_section(run, result, part);
         add_unit_section(result, part);

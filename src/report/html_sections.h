@@ -21,7 +21,9 @@ void add_timeline_section(const StoredRun& run, const CheckResult& result, HtmlP
 void add_violation_section(const StoredRun& run, const CheckResult& result, HtmlPage& page);
 /// A close view of each rejoin.
 void add_rejoin_section(const StoredRun& run, const CheckResult& result, HtmlPage& page);
-/// Link load, port statistics, CPU time per step and pacing lag, from RunInfo::details.
+/// Link load and port statistics, from an element of RunDetails::lans.
+void add_lan_section(std::string_view name, std::string_view lan_json, HtmlPage& page);
+/// CPU time per step and pacing lag, from RunDetails::summary.
 void add_runtime_sections(const nlohmann::json& details, HtmlPage& page);
 
 }  // namespace peerex

@@ -130,13 +130,14 @@ std::string format_json_report(const StoredRun* run, const CheckResult& result, 
     report["units"][get_unit_name(unit)] = convert_unit(result.units[unit]);
   }
   for (const char* const key : {"excursions", "rejoins", "events"}) report[key] = Json::array();
+  const RunDetails details = run != nullptr ? run->read_details() : RunDetails();
   if (run != nullptr) {
     add_lists(*run, result, report);
     add_realtime_members(*run, result, report);
-    add_new_members(Json::parse(run->read_details()), report);
+    add_new_members(Json::parse(details.summary), report);
     add_network_metrics_to_units(report);
   }
-  return report.dump(1, ' ', false, Json::error_handler_t::replace) + "\n";
+  return append_network_member(report.dump(1, ' ', false, Json::error_handler_t::replace), details);
 }
 
 }  // namespace peerex

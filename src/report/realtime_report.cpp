@@ -38,7 +38,7 @@ std::string describe_quantiles(const nlohmann::json& durations) {
 
 void add_realtime_notes(const StoredRun& run, const CheckResult& result, std::vector<std::string>& notes) {
   if (!uses_host_clock(run)) return;
-  const auto details = nlohmann::json::parse(run.read_details());
+  const auto details = nlohmann::json::parse(run.read_details().summary);
   const nlohmann::json& realtime = details.at("realtime");
   const MissTotals totals = sum_misses(result);
   notes.push_back(fmt::format("Speed {}, {} real-time priority. Safety clauses: {}", realtime.value("speed", 0.0),

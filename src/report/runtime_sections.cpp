@@ -61,7 +61,11 @@ PageTable make_port_table(const json& ports) {
   return table;
 }
 
-void add_lan(std::string_view name, const json& lan, HtmlPage& page) {
+}  // namespace
+
+void add_lan_section(std::string_view name, std::string_view lan_json, HtmlPage& page) {
+  const json lan = lan_json.empty() ? json() : json::parse(lan_json);
+  if (lan.empty()) return;
   const auto& loads = lan.at("load").at("ports").get_ref<const json::array_t&>();
   const double interval_ms = lan.at("load").at("interval_ms");
   // The port on which records and control frames compete is the one to look at; without records, the busiest.
@@ -83,15 +87,11 @@ void add_lan(std::string_view name, const json& lan, HtmlPage& page) {
   page.end_details();
 }
 
-}  // namespace
-
 void add_runtime_sections(const json& details, HtmlPage& page) {
   const auto find_detail = [&](const char* path) {
     const json::json_pointer pointer(path);
     return details.contains(pointer) && !details[pointer].empty() ? &details[pointer] : nullptr;
   };
-  if (const json* const lan = find_detail("/network/a")) add_lan("LAN A", *lan, page);
-  if (const json* const lan = find_detail("/network/b")) add_lan("LAN B", *lan, page);
   if (const json* const step_cpu = find_detail("/step_cpu")) {
     page.add_heading("CPU time per step");
     page.add_paragraph(

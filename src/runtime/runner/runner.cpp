@@ -70,7 +70,7 @@ void record_run(const Scenario& scenario, const RunOptions& options) {
                                  {"retransmission_count", processes.retransmission_count}};
   }
   if (options.edit_run_info) options.edit_run_info(info);
-  history.finish(info);
+  history.finish(std::move(info), options.job_count);
 }
 
 }  // namespace

@@ -125,8 +125,8 @@ TEST(PlantRecords, CreditsHoldTheDumpAtItsRateAndWithoutThemAnOverloadedTrunkLos
       event = [{{ at_ms = 700, type = "trigger_record", target = "u*" }}])",
                                    is_shaped));
     EXPECT_EQ(run.get_metrics().records_complete, 12);
-    const double peak_mbit_s =
-        nlohmann::json::parse(StoredRun(run.get_directory()).read_details())["metrics"]["peak_shared_record_mbit_s"];
+    const double peak_mbit_s = nlohmann::json::parse(
+        StoredRun(run.get_directory()).read_details().summary)["metrics"]["peak_shared_record_mbit_s"];
     EXPECT_NEAR(peak_mbit_s, is_shaped ? 60 : 150, is_shaped ? 2 : 50);
   }
 }
