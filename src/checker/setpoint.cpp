@@ -3,6 +3,7 @@
 #include <set>
 #include <unordered_map>
 
+#include "checker/disk_losses.h"
 #include "checker/promises.h"
 #include "checker/setpoint_replies.h"
 
@@ -74,7 +75,8 @@ class TargetChecker {
     for (; newer != acknowledgements_.end() && span.end_ns > newer->second->replied_ns;
          newer = acknowledgements_.upper_bound(newer->second->reply.version)) {
       const RequestAttempt& acknowledged = *newer->second;
-      const bool is_erased = evidence_.is_erased(acknowledged.reply.version, {acknowledged.sent_ns, span.start_ns});
+      const bool is_erased = evidence_.is_erased(acknowledged.reply.version, {acknowledged.sent_ns, span.start_ns}) &&
+                             !is_kept_by_bridges(evidence_, acknowledged, span.start_ns);
       judge_stale_span(node, span, acknowledged,
                        has_decreased && previous->setpoint.version >= acknowledged.reply.version, is_erased);
       if (!is_erased) break;

@@ -2,7 +2,7 @@
 
 #include <unordered_map>
 
-#include "checker/request_id_loss.h"
+#include "checker/disk_losses.h"
 
 namespace peerex {
 namespace {
@@ -16,9 +16,9 @@ constexpr Clause kNotAcknowledged{"not_acknowledged"};
 
 constexpr int kQuorumSize = 3;
 constexpr Cycle kReplyCycleCount = 100;
-/// The controllers' table of request ids is bounded. A retry is owed an acknowledgement while fewer attempts than this
-/// were sent to its unit since its first one.
-constexpr std::ptrdiff_t kRememberedAttemptCount = 128;
+/// The controllers' table of request ids is bounded. A retry is owed an acknowledgement while fewer other requests than
+/// this were sent to its unit since its first attempt.
+constexpr std::size_t kRememberedRequestCount = 128;
 
 bool is_valid_request(const RegulatorConfig& regulator, const ClientRequest& request) {
   const double value_pu = request.value_pu;
@@ -85,8 +85,9 @@ class ReplyChecker {
     if (first->is_refused()) check_refusal(attempt, *first);
 
     const bool is_valid = is_valid_request(evidence_.station.plant.units[evidence_.unit].regulator, attempt.request);
-    const bool is_forgotten = attempt.reply.reason == ReplyReason::kRequestIdExpired &&
-                              (&attempt - first >= kRememberedAttemptCount || may_have_earlier_attempt(*first));
+    const bool is_forgotten =
+        attempt.reply.reason == ReplyReason::kRequestIdExpired &&
+        (count_valid_requests({first, &attempt}) > kRememberedRequestCount || may_have_earlier_attempt(*first));
     if (attempt.is_acknowledged()) {
       check_acknowledgement(attempt, *first, is_valid);
     } else if (is_valid && !was_acknowledged && attempt.is_refused() && first != &attempt) {
@@ -106,6 +107,15 @@ class ReplyChecker {
 
   [[nodiscard]] TimeNs get_reply_limit(const RequestAttempt& attempt) const {
     return std::min(attempt.replied_ns, attempt.sent_ns + kReplyCycleCount * evidence_.cycle_ns);
+  }
+
+  [[nodiscard]] std::size_t count_valid_requests(std::span<const RequestAttempt> attempts) const {
+    std::unordered_set<std::uint64_t> keys;
+    for (const RequestAttempt& attempt : attempts) {
+      if (is_valid_request(evidence_.station.plant.units[evidence_.unit].regulator, attempt.request))
+        keys.insert(attempt.request.request_key);
+    }
+    return keys.size();
   }
 
   void count_result(const RequestAttempt& attempt) {

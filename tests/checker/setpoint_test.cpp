@@ -70,6 +70,22 @@ TEST(Setpoint, IsErasedOnlyIfTheRemainingDisksCannotShowIt) {
   check_loss({"old", "old", "old", "old"}, "setpoint setpoint_erased outside");
 }
 
+TEST(Setpoint, IsNotErasedWhileTheBridgesOrAnAudibleControllerHaveIt) {
+  for (const auto& [bridges, c4_down_ms, expected] : {std::tuple("u01.b1", 50, "setpoint older_returned fail"),
+                                                      std::tuple("u01.b*", 2, "setpoint older_returned fail"),
+                                                      std::tuple("u01.b*", 50, "setpoint setpoint_erased outside")}) {
+    SyntheticRun run(fmt::format(R"(event = [
+        {{at_ms = 200, type = 'crash', target = 'u01.c[123]', disk = 'old', duration_ms = 10}},
+        {{at_ms = 200, type = 'crash', target = 'u01.c4', duration_ms = {}}},
+        {{at_ms = 200, type = 'crash', target = '{}', duration_ms = 20}}])",
+                                 c4_down_ms, bridges));
+    run.set_joining("u01.c4", 200, 210);
+    add_applied_request(run, "first", 100, 1.001, 7);
+    run.set_target("", 200, 0, 1);
+    EXPECT_GT(std::ranges::count(list_violations(run.write_and_check()), expected), 0) << bridges << c4_down_ms;
+  }
+}
+
 TEST(Setpoint, CountsAStoreAsLostUntilItsDiskCouldSync) {
   for (const auto& [duration_ms, expected] :
        {std::pair(30, "setpoint older_returned fail"), std::pair(50, "setpoint setpoint_erased outside")}) {

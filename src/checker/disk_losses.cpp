@@ -1,4 +1,4 @@
-#include "checker/request_id_loss.h"
+#include "checker/disk_losses.h"
 
 namespace peerex {
 namespace {
@@ -33,18 +33,6 @@ TimeInterval find_holding_interval(const UnitEvidence& evidence, const Controlle
   return {start_ns, end_ns};
 }
 
-/// Returns when the frames of `controller` reach every running peer in time. A restarted peer accepts them only
-/// after discovery, which needs both directions.
-IntervalSet find_audible_times(const UnitEvidence& evidence, NodeId controller) {
-  const FaultTimeline& faults = evidence.station.faults;
-  IntervalSet inaudible = faults.get_node(controller).stopped | faults.get_node(controller).throttled;
-  for (const NodeId peer : evidence.get_nodes(NodeRole::kController)) {
-    inaudible |= faults.get_node(peer).get_intervals(EventType::kClockError);
-    if (peer != controller) inaudible |= faults.find_mutual_outages(controller, peer);
-  }
-  return ~inaudible.widen(0, kContactCycleCount * evidence.cycle_ns);
-}
-
 /// Returns whether every peer has synced a table that was `offered` to it after its last loss of a disk before
 /// `time_ns`.
 bool has_reached_peers(const UnitEvidence& evidence, NodeId holder, const IntervalSet& offered, TimeNs time_ns) {
@@ -64,6 +52,36 @@ bool has_reached_peers(const UnitEvidence& evidence, NodeId holder, const Interv
 }
 
 }  // namespace
+
+IntervalSet find_audible_times(const UnitEvidence& evidence, NodeId controller) {
+  const FaultTimeline& faults = evidence.station.faults;
+  IntervalSet inaudible = faults.get_node(controller).stopped | faults.get_node(controller).throttled;
+  for (const NodeId peer : evidence.get_nodes(NodeRole::kController)) {
+    inaudible |= faults.get_node(peer).get_intervals(EventType::kClockError);
+    if (peer != controller) inaudible |= faults.find_mutual_outages(controller, peer);
+  }
+  return ~inaudible.widen(0, kContactCycleCount * evidence.cycle_ns);
+}
+
+bool is_kept_by_bridges(const UnitEvidence& evidence, const RequestAttempt& acknowledged, TimeNs time_ns) {
+  const FaultTimeline& faults = evidence.station.faults;
+  return std::ranges::any_of(evidence.controllers, [&](const ControllerTrace& source) {
+    const auto span = std::ranges::find_if(source.driving_spans, [&](const DrivingSpan& candidate) {
+      return candidate.setpoint.version >= acknowledged.reply.version && candidate.end_ns > acknowledged.sent_ns;
+    });
+    if (span == source.driving_spans.end() || span->start_ns > acknowledged.replied_ns) return false;
+    const TimeNs start_ns = std::max(span->start_ns, acknowledged.sent_ns);
+    const TimeInterval first_command{start_ns - evidence.cycle_ns, start_ns + 2 * evidence.cycle_ns};
+    const auto is_unreliable = [&](NodeId bridge) {
+      IntervalSet unavailable = faults.get_node(bridge).faulted_or_rejoining;
+      for (const NodeId controller : evidence.get_nodes(NodeRole::kController))
+        unavailable |= faults.find_mutual_outages(bridge, controller);
+      return unavailable.overlaps({first_command.start_ns, time_ns});
+    };
+    return !faults.get_node(source.node).faulted.overlaps(first_command) &&
+           std::ranges::count_if(evidence.get_nodes(NodeRole::kBridge), is_unreliable) <= 1;
+  });
+}
 
 bool is_request_id_lost(const UnitEvidence& evidence, const RequestAttempt& proof, const RequestAttempt& attempt) {
   if (!evidence.request_id_erasures.overlaps({proof.sent_ns, attempt.replied_ns})) return false;

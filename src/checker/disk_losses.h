@@ -1,0 +1,20 @@
+#pragma once
+
+#include "checker/unit_evidence.h"
+
+namespace peerex {
+
+/// Returns when the frames of `controller` reach every running peer in time. A restarted peer accepts them only
+/// after discovery, which needs both directions.
+[[nodiscard]] IntervalSet find_audible_times(const UnitEvidence& evidence, NodeId controller);
+
+/// Returns whether all bridges but one got the acknowledged setpoint, and could report it to every controller until
+/// `time_ns`. No loss of disks then excuses an older setpoint.
+[[nodiscard]] bool is_kept_by_bridges(const UnitEvidence& evidence, const RequestAttempt& acknowledged, TimeNs time_ns);
+
+/// Returns whether lost disks can have left the controllers that answer `attempt` without its request id, and without
+/// a peer from which to learn it. The reply to `proof` showed that a quorum had synced that id.
+[[nodiscard]] bool is_request_id_lost(const UnitEvidence& evidence, const RequestAttempt& proof,
+                                      const RequestAttempt& attempt);
+
+}  // namespace peerex
