@@ -83,6 +83,7 @@ int PlantRunner::run_until_stopped(RunOptions options, const RunFunction& run, s
     };
     options.simulation.on_cycle = [&](SimulationControl& control) {
       extend_cycle_limit(control.get_time_ns());
+      service.sync_request_ids();
       if (control.get_time_ns() < 0 || is_stopping || service.get_event_count() >= event_limit) return;
       service.serve_requests(control);
       if (on_ready) std::exchange(on_ready, nullptr)();
@@ -117,7 +118,8 @@ void PlantRunner::prepare_run(RunOptions& options) {
   options.existing_run = ExistingRun::kKeepNodeData;
   options.history.is_recoverable = true;
   options.runtime = Runtime::kLockstep;
-  // An outside request waits for the next callback.
+  // An outside request waits for the next callback, and then for its gateway's step at the start of a cycle.
+  options.simulation.callback_lead_ns = from_us(timing.clock_error_us);
   options.simulation.callback_interval_cycles = 1;
   options.create_node = [this](const BootContext& context) {
     const bool is_gateway = context.plant.layout.get_role(context.node) == NodeRole::kGateway;

@@ -17,7 +17,7 @@ class RequestIdLog {
   RequestIdLog(const PlantDirectory& directory, const TimingConfig& timing, SimulationControl& control);
 
   void append_request(std::string_view request_id, TimeNs time_ns);
-  /// Makes the appended ids durable. Call it before a node can receive one of their requests.
+  /// Makes the appended ids durable. Call it before a gateway can write one of their requests.
   void sync_requests();
 
  private:

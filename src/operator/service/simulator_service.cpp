@@ -63,7 +63,6 @@ void SimulatorService::serve_requests(SimulationControl& control) {
   for (Connection& connection : std::exchange(connections_, {})) {
     if (!serve_connection(control, connection)) connections_.push_back(std::move(connection));
   }
-  request_ids_->sync_requests();
 }
 
 std::vector<Event> SimulatorService::list_remaining_events(TimeNs time_ns) const {

@@ -19,6 +19,8 @@ class SimulatorService {
   void load_request_ids(const PlantDirectory& directory, SimulationControl& control) {
     request_ids_.emplace(directory, plant_.timing, control);
   }
+  /// Call it first in each cycle's callback. The requests of the previous callback are then still in their quorum read.
+  void sync_request_ids() { request_ids_->sync_requests(); }
   /// Answers the waiting requests; it waits for no client. Call it from SimulationOptions::on_cycle.
   void serve_requests(SimulationControl& control);
 

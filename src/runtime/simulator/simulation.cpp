@@ -50,9 +50,12 @@ class Simulation : SimulationControl {
 
   SimulationResult run() {
     options_.on_start(*this);
-    for (TimeNs callback_time_ns = plant_.start_ns; plant_.segment_end_ns < plant_.end_ns;) {
+    TimeNs callback_time_ns = plant_.start_ns + floor_mod(-options_.callback_lead_ns, plant_.cycle_ns);
+    while (plant_.segment_end_ns < plant_.end_ns) {
       if (plant_.segment_end_ns == callback_time_ns) {
         callback_time_ns += options_.callback_interval_cycles * plant_.cycle_ns;
+        // Input that arrives during the wait must not be left for the next callback.
+        pacer_.wait_until(plant_.segment_end_ns + options_.callback_lead_ns);
         injector_.poll_process_faults();
         options_.on_cycle(*this);
       }

@@ -44,6 +44,8 @@ struct SimulationOptions {
   std::vector<Setpoint> initial_setpoints;
   /// All threads stop this often, so that on_cycle can run and stopped processes can be polled.
   int callback_interval_cycles = 16;
+  /// The callbacks come this long before the start of a cycle.
+  TimeNs callback_lead_ns = 0;
   /// Called before the first step, at each callback interval, and after the last delivery.
   std::function<void(SimulationControl&)> on_start = [](SimulationControl&) {};
   std::function<void(SimulationControl&)> on_cycle = [](SimulationControl&) {};
