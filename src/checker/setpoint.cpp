@@ -22,6 +22,9 @@ constexpr Cycle kApplyCycleCount = 5;
 /// An unacknowledged version has expired this long after the last attempt of its request.
 constexpr Cycle kExpiryCycleCount = 200;
 
+/// Adding 0 turns -0 into 0.
+std::uint64_t get_value_key(double value_pu) { return std::bit_cast<std::uint64_t>(value_pu + 0.0); }
+
 class TargetChecker {
  public:
   TargetChecker(const UnitEvidence& evidence, AttemptSet refused_attempts, CheckMetrics& metrics, PromiseLog& log)
@@ -32,7 +35,7 @@ class TargetChecker {
         log_(log),
         refused_attempts_(std::move(refused_attempts)) {
     for (const RequestAttempt& attempt : station_.attempts[evidence.unit]) {
-      attempts_by_value_[std::bit_cast<std::uint64_t>(attempt.request.value_pu)].push_back(&attempt);
+      attempts_by_value_[get_value_key(attempt.request.value_pu)].push_back(&attempt);
       if (!attempt.is_acknowledged()) continue;
       const RequestAttempt*& first = acknowledgements_[attempt.reply.version];
       if (first == nullptr || attempt.replied_ns < first->replied_ns) first = &attempt;
@@ -121,8 +124,7 @@ class TargetChecker {
 
   /// Returns the attempts that had asked for the span's mode and value when it began.
   [[nodiscard]] auto list_attempts(const DrivingSpan& span) {
-    std::vector<const RequestAttempt*> attempts =
-        attempts_by_value_[std::bit_cast<std::uint64_t>(span.setpoint.value_pu)];
+    std::vector<const RequestAttempt*> attempts = attempts_by_value_[get_value_key(span.setpoint.value_pu)];
     std::erase_if(attempts, [&](const RequestAttempt* attempt) {
       return attempt->request.mode != span.setpoint.mode || attempt->sent_ns > span.start_ns;
     });
@@ -168,8 +170,7 @@ class TargetChecker {
              other->sent_ns < attempt.replied_ns && attempt.sent_ns < other->replied_ns;
     };
     return span.start_ns <= attempt.replied_ns + kApplyCycleCount * cycle_ns_ &&
-           std::ranges::any_of(attempts_by_value_.at(std::bit_cast<std::uint64_t>(attempt.request.value_pu)),
-                               is_concurrent);
+           std::ranges::any_of(attempts_by_value_.at(get_value_key(attempt.request.value_pu)), is_concurrent);
   }
 
   [[nodiscard]] TimeNs get_expiry_time(const RequestAttempt& attempt) const {

@@ -89,15 +89,13 @@ RequestQueue::Votes RequestQueue::find_quorum(const Votes& votes, std::size_t si
 }
 
 RequestEntry RequestQueue::select_entry(std::uint64_t request_key, const Votes& votes) {
-  StaticVector<RequestEntry, kControllersPerUnit> entries;
+  RequestEntries entries;
   for (const Vote* vote : votes) {
     const SetpointReply::Item* item = vote->find_item(request_key);
     if (item != nullptr && item->entry.version != 0) entries.push_back(item->entry);
   }
-  if (entries.empty()) return {};
   // A controller that hears no peer keeps an entry which the other three have replaced and will never vote for.
-  return std::ranges::max(
-      entries, {}, [&](const RequestEntry& entry) { return std::pair(std::ranges::count(entries, entry), entry); });
+  return entries.empty() ? RequestEntry{} : select_plurality(entries);
 }
 
 bool RequestQueue::is_excluded_by_entry(const Attempt& attempt, const Votes& votes, const RequestEntry& entry,
@@ -187,7 +185,9 @@ std::optional<ClientReply> RequestQueue::finish_read(Attempt& attempt, const Vot
     }
   }
   const std::uint64_t next_version = (last_version_ / gateway_count_ + 1) * gateway_count_;
-  last_version_ = std::max(next_version, get_first_version(attempt.read_cycle)) + gateway_index_;
+  // The latest vote follows the read of an uncontended attempt, whose version is applied at once and must be the lower.
+  const Cycle cycle = attempt.is_contended ? quorum.back()->cycle : attempt.read_cycle;
+  last_version_ = std::max(next_version, get_first_version(cycle)) + gateway_index_;
   attempt.version = last_version_;
   return std::nullopt;
 }

@@ -25,8 +25,18 @@ struct RequestEntry {
   auto operator<=>(const RequestEntry&) const = default;
 };
 
+/// The entries that different controllers have for one request.
+using RequestEntries = StaticVector<RequestEntry, kControllersPerUnit>;
+
+/// Returns the most frequent entry, and of those the highest. Requires !entries.empty().
+[[nodiscard]] inline RequestEntry select_plurality(const RequestEntries& entries) {
+  return std::ranges::max(
+      entries, {}, [&](const RequestEntry& entry) { return std::pair(std::ranges::count(entries, entry), entry); });
+}
+
 [[nodiscard]] inline std::uint64_t hash_content(ControlMode mode, double value_pu) {
-  return mix_bits(std::bit_cast<std::uint64_t>(value_pu)) + static_cast<std::uint64_t>(mode);
+  // Adding 0 turns -0 into 0.
+  return mix_bits(std::bit_cast<std::uint64_t>(value_pu + 0.0)) + static_cast<std::uint64_t>(mode);
 }
 
 [[nodiscard]] inline RequestEntry make_request_entry(const KeyedSetpoint& target) {

@@ -143,7 +143,7 @@ void PlantRunner::prepare_run(RunOptions& options) {
 void PlantRunner::keep_previous_run() const {
   const std::filesystem::path& directory = front_end_.directory.get_path();
   const std::filesystem::path destination = front_end_.directory.get_state_directory() / "previous";
-  if (!exists(directory / "history")) return;
+  if (!exists(directory / "history") || !exists(directory / "replay.toml")) return;
   rotate_directories(destination);
   create_directory(destination);
   for (const char* name : {"replay.toml", "report.json", "report.html", "junit.xml"}) {
