@@ -75,6 +75,10 @@ struct BootContext {
 /// A deterministic state machine that does no I/O. The host calls step() once per cycle while the node runs.
 class Node {
  public:
+  /// Nodes are packed apart from their other allocations, so that the steps of a whole plant touch few pages.
+  static void* operator new(std::size_t size);
+  static void operator delete(void* node, std::size_t size);
+
   virtual ~Node() = default;
   virtual void step(const StepInput& input, std::span<const StorageCompletion> completions, StepOutput& output) = 0;
   /// An ordinary step uses this many bytes at the start of the object. The host prefetches them.

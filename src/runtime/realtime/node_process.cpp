@@ -41,6 +41,7 @@ class NodeProcess {
         events_(context.scenario, context.released_events, std::bind_front(&NodeProcess::is_relevant, this)),
         socket_(context.ports),
         host_(context.environment, context.disk_queues, node, incarnation, CompletionMode::kNonBlocking) {
+    inbox_.attach_due_frames(due_frames_, 0);
     for (const Flow& flow : context.flows) flow_topics_.push_back(flow.topic);
     if (role_ == NodeRole::kSensor) transducer_ = std::make_unique<Transducer>(plant_, node, context.scenario.seed);
     if (unit_ == kNoUnit) socket_.enlarge_receive_buffer();
@@ -163,7 +164,7 @@ class NodeProcess {
     StepInput& input = request_.input;
     input.local_time_ns = timer_.get_local_latch_ns();
     input.cycle = timer_.get_cycle();
-    input.frames = inbox_.collect_frames(latch_ns, frames_);
+    input.frames = inbox_.collect_frames(latch_ns, frames_.data());
     input.client_requests = {requests.data(), requests.size()};
     const TimeNs cpu_time_ns = host_.run_step(request_, output_);
     input.manual_trigger = false;
@@ -231,6 +232,7 @@ class NodeProcess {
   NodeCondition condition_;
   PlantSocket socket_;
   PacketArena arena_;
+  DueFrames due_frames_;
   Inbox inbox_;
   boost::circular_buffer<Timed<ClientRequest>> queued_requests_{kMaxQueuedRequestCount};
   std::unique_ptr<Transducer> transducer_;
@@ -243,7 +245,7 @@ class NodeProcess {
   /// Bit n: the source with role index n has delivered wake_policy_.topic.
   unsigned source_mask_ = 0;
   int arrival_count_ = 0;
-  std::vector<ReceivedFrame> frames_;
+  std::array<ReceivedFrame, Inbox::kMaxFrameCount> frames_;
   SensorReading reading_;
   StepRequest request_;
   StepEvidence evidence_;

@@ -2,9 +2,6 @@
 
 #include <algorithm>
 
-#include "config/schedule.h"
-#include "nodes/interface/node.h"
-
 namespace peerex {
 namespace {
 
@@ -45,6 +42,7 @@ void Inbox::Entry::copy_payload() {
 void Inbox::add_delivery(const Delivery& delivery, LanId lan, bool copy_payload) {
   const std::size_t index = (delivery.traffic_class == TrafficClass::kControl ? 0 : kLanCount) + lan;
   occupied_queues_ |= 1U << index;
+  if (index < kLanCount) set_due_time(-kNever);
   Queue& queue = queues_[index];
   const ByteView payload = delivery.packet->get_payload();
   Entry& added = queue.emplace_back();
@@ -63,33 +61,41 @@ void Inbox::add_delivery(const Delivery& delivery, LanId lan, bool copy_payload)
   }
 }
 
-std::span<const ReceivedFrame> Inbox::collect_frames(TimeNs latch_ns, std::vector<ReceivedFrame>& buffer) const {
-  if (buffer.empty()) buffer.resize(kMaxControlFramesPerStep + kMaxBackgroundFramesPerStep);
-  ReceivedFrame* next = buffer.data();
+std::span<const ReceivedFrame> Inbox::collect_frames(TimeNs latch_ns, ReceivedFrame* buffer) const {
+  ReceivedFrame* next = buffer;
   for (std::size_t index = 0; index < queues_.size(); ++index) {
-    const LanId lan = index % kLanCount;
-    const std::ptrdiff_t due_count = index < kLanCount ? due_counts_[lan] : 0;
-    for (const auto& packets : std::span(due_frames_).first(due_count)) {
-      *next++ = {packets[lan]->get_payload().data(), packets[lan]->envelope.size, lan};
-    }
-    if ((occupied_queues_ >> index & 1) == 0) continue;
-    const Queue& queue = queues_[index];
-    const std::span arrived(queue.begin(), find_first_after(queue, get_poll_time_ns(index, latch_ns)));
-    auto quotas = compute_quotas(arrived, get_capacity(index) - due_count);
-    for (const Entry& entry : arrived) {
-      if (quotas[static_cast<std::size_t>(entry.traffic_class)]-- > 0) *next++ = {entry.data, entry.size, lan};
-    }
+    const ReceivedFrame* const first = next;
+    if (index < kLanCount) next = due_frames_->collect_frames(role_index_, index, next);
+    if (occupied_queues_ >> index & 1) next = collect_queued_frames(index, latch_ns, next - first, next);
   }
-  return {buffer.data(), next};
+  return {buffer, next};
+}
+
+ReceivedFrame* Inbox::collect_queued_frames(std::size_t index, TimeNs latch_ns, std::ptrdiff_t due_count,
+                                            ReceivedFrame* next) const {
+  const Queue& queue = queues_[index];
+  const std::span arrived(queue.begin(), find_first_after(queue, get_poll_time_ns(index, latch_ns)));
+  auto quotas = compute_quotas(arrived, get_capacity(index) - due_count);
+  for (const Entry& entry : arrived) {
+    if (quotas[static_cast<std::size_t>(entry.traffic_class)]-- <= 0) continue;
+    prefetch_for_read(entry.data);
+    *next++ = {entry.data, entry.size, static_cast<LanId>(index % kLanCount)};
+  }
+  return next;
 }
 
 void Inbox::copy_payloads() {
-  due_time_ns_ = -kNever;
+  std::array<ReceivedFrame, DueFrames::kMaxFrameCount> frames;
   for (std::size_t lan = 0; lan < kLanCount; ++lan) {
-    for (const auto& packets : std::span(due_frames_).first(std::exchange(due_counts_[lan], 0))) {
-      add_delivery({packets[lan], -kNever}, lan, true);
+    auto position = queues_[lan].begin();
+    for (const ReceivedFrame& frame :
+         std::span(frames.data(), due_frames_->collect_frames(role_index_, lan, frames.data()))) {
+      position = queues_[lan].insert(position, {-kNever, frame.data, frame.size, TrafficClass::kControl}) + 1;
+      occupied_queues_ |= 1U << lan;
     }
   }
+  due_frames_->consume_frames(role_index_);
+  set_due_time(-kNever);
   for (Queue& queue : queues_) std::ranges::for_each(queue, &Entry::copy_payload);
 }
 

@@ -43,16 +43,12 @@ NodeTask::NodeTask(SimulatedPlant& plant, NodeExecutor& executor, WorkerPool& po
                          make_delivery_channel(plant, placement, worker_index)},
       runner_(plant, executor, placement, worker_index) {
   const PlantConfig& config = plant.scenario.plant;
+  for (int unit = 0; unit < config.layout.unit_count; ++unit) {
+    if (placement.tracker_workers[unit] == worker_index) tracked_units_.push_back(unit);
+  }
   for (std::size_t id = 0; id < plant.nodes.size(); ++id) {
     const SimulatedNode& node = plant.nodes[id];
-    const bool has_inbox = placement.node_workers[id] == worker_index;
-    const bool has_tracker = node.unit != kNoUnit && placement.tracker_workers[node.unit] == worker_index;
-    if (!has_inbox && !has_tracker) continue;
-    receivers_.resize(plant.nodes.size());
-    receivers_[id] = {has_inbox, has_tracker ? node.unit : kNoUnit};
-    if (has_tracker && (tracked_units_.empty() || tracked_units_.back() != node.unit))
-      tracked_units_.push_back(node.unit);
-    if (!has_inbox) continue;
+    if (placement.node_workers[id] != worker_index) continue;
     auto queue = std::ranges::find(queues_, node.role, &RoleQueue::role);
     if (queue == queues_.end()) {
       queue = queues_.insert(
@@ -62,6 +58,23 @@ NodeTask::NodeTask(SimulatedPlant& plant, NodeExecutor& executor, WorkerPool& po
     queue->steps.push_back({kNever, static_cast<NodeId>(id), node.unit});
   }
   for (const Flow& flow : plant.flows) flow_units_.push_back(flow.unit);
+  if (!queues_.empty() || !tracked_units_.empty()) create_receivers(placement, worker_index);
+}
+
+void NodeTask::create_receivers(const TaskPlacement& placement, int worker_index) {
+  due_frames_.reserve(std::ranges::count(plant_.nodes, 0, &SimulatedNode::role_index));
+  for (std::size_t id = 0; id < plant_.nodes.size(); ++id) {
+    SimulatedNode& node = plant_.nodes[id];
+    if (node.role_index == 0) due_frames_.emplace_back();
+    const bool has_tracker = node.unit != kNoUnit && placement.tracker_workers[node.unit] == worker_index;
+    const bool has_inbox = placement.node_workers[id] == worker_index;
+    if (has_inbox) node.inbox.attach_due_frames(due_frames_.back(), node.role_index);
+    receivers_.push_back(
+        {static_cast<std::uint16_t>(due_frames_.size() - 1), node.role_index, 0, has_tracker ? node.unit : kNoUnit});
+    const std::span group = std::span(receivers_).last(node.role_index + 1);
+    const unsigned inbox_mask = group.front().inbox_mask | unsigned{has_inbox} << node.role_index;
+    for (Receiver& receiver : group) receiver.inbox_mask = inbox_mask;
+  }
 }
 
 bool NodeTask::poll() {
@@ -94,7 +107,6 @@ bool NodeTask::read_channels() {
     progress.copies_resolved_ns = std::min(progress.copies_resolved_ns, copies_resolved_ns);
     has_received |= delivery_channels_[lan].drain([&](std::span<const Delivery> deliveries) {
       prefetch_bytes(std::as_bytes(deliveries));
-      for (const Delivery& delivery : deliveries) __builtin_prefetch(delivery.packet);
       receive_deliveries(deliveries, lan);
     });
   }
@@ -106,34 +118,66 @@ bool NodeTask::read_channels() {
   return true;
 }
 
+inline unsigned NodeTask::get_inbox_mask(const Delivery& delivery) const {
+  const Receiver& receiver = receivers_[delivery.receiver];
+  return ((1U << delivery.receiver_count) - 1) << receiver.role_index & receiver.inbox_mask;
+}
+
+inline void NodeTask::visit_inboxes(const Delivery& delivery, unsigned inbox_mask, auto visit) const {
+  for (; inbox_mask != 0; inbox_mask &= inbox_mask - 1) {
+    const std::size_t receiver_index = std::countr_zero(inbox_mask) - receivers_[delivery.receiver].role_index;
+    visit(plant_.nodes[delivery.receiver + receiver_index], receiver_index);
+  }
+}
+
+inline void NodeTask::prefetch_receivers(const Delivery& delivery) const {
+  prefetch_for_read(delivery.packet);
+  if (delivery.receiver == kNoNode) return;
+  const Receiver& receiver = receivers_[delivery.receiver];
+  if (delivery.traffic_class != TrafficClass::kControl) {
+    return visit_inboxes(delivery, get_inbox_mask(delivery),
+                         [](const SimulatedNode& node, std::size_t) { node.prefetch_state(); });
+  }
+  due_frames_[receiver.group_index].prefetch_counts();
+  if (receiver.tracked_unit != kNoUnit) plant_.trackers[receiver.tracked_unit].prefetch_state();
+}
+
+inline void NodeTask::prefetch_entries(const Delivery& delivery, LanId lan) const {
+  if (delivery.receiver == kNoNode) return;
+  const Receiver& receiver = receivers_[delivery.receiver];
+  if (delivery.traffic_class != TrafficClass::kControl) {
+    visit_inboxes(delivery, get_inbox_mask(delivery),
+                  [lan](const SimulatedNode& node, std::size_t) { node.inbox.prefetch_background_end(lan); });
+  } else if (receiver.tracked_unit != kNoUnit && delivery.packet->tag != 0) {
+    plant_.trackers[receiver.tracked_unit].prefetch_message(*delivery.packet);
+  }
+}
+
+inline void NodeTask::receive_delivery(const Delivery& delivery, LanId lan) {
+  if (delivery.receiver == kNoNode) return track_packet(*delivery.packet);
+  const Receiver& receiver = receivers_[delivery.receiver];
+  unsigned inbox_mask = get_inbox_mask(delivery);
+  if (delivery.traffic_class == TrafficClass::kControl && !delivery.is_corrupt && !delivery.is_transient) {
+    if (receiver.tracked_unit != kNoUnit && delivery.packet->tag != 0)
+      plant_.trackers[receiver.tracked_unit].add_arrival(delivery, lan);
+    if (inbox_mask == 0) return;
+    inbox_mask = due_frames_[receiver.group_index].add_delivery(delivery, lan, receiver.role_index, inbox_mask);
+  }
+  visit_inboxes(delivery, inbox_mask, [&](SimulatedNode& node, std::size_t receiver_index) {
+    queue_delivery(node, delivery.select_receiver(receiver_index), lan);
+  });
+}
+
 void NodeTask::receive_deliveries(std::span<const Delivery> deliveries, LanId lan) {
   if (receivers_.empty()) return;
-  const Receiver* const receivers = receivers_.data();
-  SimulatedNode* const nodes = plant_.nodes.data();
-  DeliveryTracker* const trackers = plant_.trackers.data();
-  const auto receive = [&](const Delivery& delivery, std::size_t receiver_count) __attribute__((always_inline)) {
-    const std::size_t first_id = delivery.receiver;
-    const UnitId tracked_unit = receivers[first_id].tracked_unit;
-    const bool is_good_control =
-        delivery.traffic_class == TrafficClass::kControl && !delivery.is_corrupt && !delivery.is_transient;
-    if (is_good_control && tracked_unit != kNoUnit && delivery.packet->tag != 0) {
-      trackers[tracked_unit].add_arrival(delivery, lan);
-    }
-    for (std::size_t id = first_id; id != first_id + receiver_count; ++id) {
-      if (!receivers[id].has_inbox) continue;
-      if (!is_good_control || !nodes[id].inbox.add_if_due(delivery, id - first_id, lan)) [[unlikely]] {
-        queue_delivery(nodes[id], delivery.select_receiver(id - first_id), lan);
-      }
-    }
-  };
-  for (const Delivery& delivery : deliveries) {
-    if (delivery.receiver == kNoNode) {
-      track_packet(*delivery.packet);
-    } else if (delivery.receiver_count == 1) {
-      receive(delivery, 1);  // The constant removes the loops.
-    } else {
-      receive(delivery, delivery.receiver_count);
-    }
+  // Each stage of prefetches reads what the preceding one has loaded.
+  constexpr std::size_t kStageDistance = 8;
+  for (std::size_t position = 0; position < deliveries.size() + 2 * kStageDistance; ++position) {
+    if (position < deliveries.size()) prefetch_receivers(deliveries[position]);
+    if (const std::size_t index = position - kStageDistance; index < deliveries.size())
+      prefetch_entries(deliveries[index], lan);
+    if (const std::size_t index = position - 2 * kStageDistance; index < deliveries.size())
+      receive_delivery(deliveries[index], lan);
   }
 }
 

@@ -41,7 +41,11 @@ class alignas(64) NodeTask : public Task {
  private:
   /// What this worker has of a receiver.
   struct Receiver {
-    bool has_inbox = false;
+    /// Into due_frames_.
+    std::uint16_t group_index = 0;
+    std::uint8_t role_index = 0;
+    /// The nodes of the receiver's unit and role that run on this worker.
+    std::uint8_t inbox_mask = 0;
     /// kNoUnit unless this worker has the tracker.
     UnitId tracked_unit = kNoUnit;
   };
@@ -76,7 +80,14 @@ class alignas(64) NodeTask : public Task {
     bool operator==(const Progress&) const = default;
   };
 
+  void create_receivers(const TaskPlacement& placement, int worker_index);
   bool read_channels();
+  [[nodiscard]] unsigned get_inbox_mask(const Delivery& delivery) const;
+  /// Calls visit(node, receiver_index) for the delivery's receivers in inbox_mask.
+  void visit_inboxes(const Delivery& delivery, unsigned inbox_mask, auto visit) const;
+  void prefetch_receivers(const Delivery& delivery) const;
+  void prefetch_entries(const Delivery& delivery, LanId lan) const;
+  void receive_delivery(const Delivery& delivery, LanId lan);
   void queue_delivery(SimulatedNode& node, const Delivery& delivery, LanId lan) const;
   [[nodiscard]] bool is_ready(const RoleQueue& queue, const PendingStep& step) const;
   bool run_ready_steps();
@@ -89,6 +100,7 @@ class alignas(64) NodeTask : public Task {
   SchedulingPolicy policy_;
   /// Indexed by NodeId; empty if the worker has no inbox and no tracker.
   std::vector<Receiver> receivers_;
+  std::vector<DueFrames> due_frames_;
   std::vector<UnitId> flow_units_;
   std::vector<RoleQueue> queues_;
   std::vector<UnitId> tracked_units_;

@@ -9,6 +9,10 @@ Packet& PacketArena::create_packet(TimeNs publish_time_ns, const FrameEnvelope& 
   std::byte* address = current_.bytes->data() + used_bytes_;
   used_bytes_ += size;
   current_.last_publish_ns = std::max(current_.last_publish_ns, publish_time_ns);
+  constexpr std::size_t kPrefetchBytes = 1024;
+  const std::size_t prefetch_end = std::min(used_bytes_ + kPrefetchBytes, kBlockBytes);
+  for (std::size_t offset = used_bytes_ + kPrefetchBytes - size; offset < prefetch_end; offset += kCacheLineBytes)
+    prefetch_for_write(current_.bytes->data() + offset);
   std::memcpy(address + sizeof(Packet), payload, envelope.size);
   return *new (address) Packet{publish_time_ns, envelope};
 }

@@ -28,9 +28,13 @@ struct alignas(64) SimulatedNode {
   bool manual_trigger = false;
   bool is_firing_cancelled = false;
   TimeNs clock_offset_ns;
+  Inbox inbox;
   /// Only a sensor uses it.
   Transducer transducer;
-  Inbox inbox;
+
+  void prefetch_state() const {
+    prefetch_bytes({reinterpret_cast<const std::byte*>(&role), reinterpret_cast<const std::byte*>(&inbox + 1)});
+  }
 };
 
 /// The state that the simulator's threads share. Time advances in segments, between which events are applied. During a

@@ -26,19 +26,52 @@ void StepRunner::run_steps(std::span<const NodeId> nodes) {
   if (requests_.size() < nodes.size()) {
     requests_.resize(nodes.size());
     readings_.resize(nodes.size());
-    frame_buffers_.resize(nodes.size());
+    frames_.resize(nodes.size() * Inbox::kMaxFrameCount);
   }
-  for (const NodeId id : nodes) {
-    const SimulatedNode& node = plant_.nodes[id];
-    prefetch_for_write(&node.timer);
-    prefetch_bytes({reinterpret_cast<const std::byte*>(&node.role), 2 * kCacheLineBytes});
-  }
+  prefetch_inputs(nodes);
+  ReceivedFrame* next_frame = frames_.data();
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     StepRequest& request = requests_[index];
     prepare_request(nodes[index], request, readings_[index]);
-    request.input.frames = plant_.nodes[request.node].inbox.collect_frames(request.true_time_ns, frame_buffers_[index]);
+    request.input.frames = plant_.nodes[request.node].inbox.collect_frames(request.true_time_ns, next_frame);
+    next_frame += request.input.frames.size();
   }
   executor_.run_steps(worker_index_, std::span(requests_).first(nodes.size()), *this);
+}
+
+void StepRunner::prefetch_inputs(std::span<const NodeId> nodes) const {
+  // Each pass reads what the preceding one has loaded, so the misses of the whole batch overlap.
+  const auto visit_nodes = [&](auto visit) {
+    const DueFrames* group = nullptr;
+    for (const NodeId id : nodes) {
+      const SimulatedNode& node = plant_.nodes[id];
+      const DueFrames* const previous_group = std::exchange(group, &node.inbox.get_due_frames());
+      visit(node, group != previous_group);
+    }
+  };
+  for (const NodeId id : nodes) {
+    prefetch_for_write(&plant_.nodes[id].timer);
+    plant_.nodes[id].prefetch_state();
+  }
+  visit_nodes([&](const SimulatedNode& node, bool starts_group) {
+    node.inbox.prefetch_queues();
+    if (node.role == NodeRole::kSensor) prefetch_for_read(&node.transducer);
+    if (!starts_group || node.unit == kNoUnit) return;
+    node.inbox.get_due_frames().prefetch_counts();
+    if (tracker_workers_[node.unit] == worker_index_) plant_.trackers[node.unit].prefetch_state();
+    if (node.role == NodeRole::kController) return;
+    const UnitSnapshot& snapshot = plant_.physics.get_snapshot(node.role, node.unit, node.timer.get_latch_ns());
+    prefetch_bytes(node.role == NodeRole::kSensor ? get_bytes(snapshot) : get_bytes(snapshot.bridges));
+  });
+  visit_nodes([&](const SimulatedNode& node, bool starts_group) {
+    if (!starts_group || node.unit == kNoUnit) return;
+    node.inbox.get_due_frames().prefetch_entries();
+    if (tracker_workers_[node.unit] == worker_index_ && node.role != NodeRole::kBridge)
+      plant_.trackers[node.unit].prefetch_free_messages(node.timer.get_release_ns());
+  });
+  visit_nodes([&](const SimulatedNode& node, bool starts_group) {
+    if (starts_group) node.inbox.get_due_frames().prefetch_payloads();
+  });
 }
 
 void StepRunner::prepare_request(NodeId id, StepRequest& request, SensorReading& reading) {

@@ -37,6 +37,7 @@ class StepRunner : StepSink {
   }
 
  private:
+  void prefetch_inputs(std::span<const NodeId> nodes) const;
   void prepare_request(NodeId id, StepRequest& request, SensorReading& reading);
   void handle_output(const StepRequest& request, const StepOutput& output, TimeNs cpu_time_ns) override;
   void handle_failure(const StepRequest& request, ProcessChange change) override;
@@ -50,7 +51,7 @@ class StepRunner : StepSink {
   std::vector<StepRequest> requests_;
   std::vector<SensorReading> readings_;
   WaveformSynthesiser synthesiser_{plant_.scenario.plant};
-  std::vector<std::vector<ReceivedFrame>> frame_buffers_;
+  std::vector<ReceivedFrame> frames_;
   StepEvidence evidence_;
   DeferredOutputs deferred_;
   std::vector<std::pair<NodeId, ProcessChange>> failures_;

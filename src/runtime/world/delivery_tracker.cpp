@@ -15,8 +15,9 @@ DeliveryTracker::DeliveryTracker(const PlantConfig& plant, const FlowTable& flow
       first_start_ns_(get_unit_phase_ns(plant, unit)) {
   for (const Flow& flow : std::span(flows).subspan(first_flow_)) {
     if (plant.layout.get_unit(flow.source) != unit) break;
-    Route& route = routes_.emplace_back();
     if (!is_tracked(flow.topic)) continue;
+    routes_.resize(&flow - &flows[first_flow_]);
+    Route& route = routes_.emplace_back();
     route.source = flow.source - first_node_;
     route.first_subscriber = flow.subscribers.front() - first_node_;
     route.subscriber_count = flow.subscribers.size();
@@ -41,7 +42,7 @@ void DeliveryTracker::add_message(Packet& packet) {
 }
 
 void DeliveryTracker::grow_buckets() {
-  std::vector<Bucket> grown(2 * buckets_.size());
+  decltype(buckets_) grown(2 * buckets_.size());
   check_invariant(grown.size() <= 1U << (32 - kIndexBits), "a tag identifies every unresolved cycle");
   for (std::size_t index = first_cycle_index_; index <= first_cycle_index_ + bucket_mask_; ++index) {
     grown[index % grown.size()] = std::move(get_bucket(index));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bitset>
+#include <boost/container/small_vector.hpp>
 #include <vector>
 
 #include "history/writer.h"
@@ -26,8 +27,7 @@ class alignas(64) DeliveryTracker {
 
   /// Requires a good copy of a packet that add_message() has tagged.
   void add_arrival(const Delivery& delivery, LanId lan) {
-    const std::uint32_t tag = delivery.packet->tag;
-    Message& message = get_bucket(tag >> kIndexBits)[(tag & kIndexMask) - 1];
+    Message& message = get_message(*delivery.packet);
     const std::size_t first_slot = delivery.receiver - first_node_ - message.route.first_subscriber;
     for (std::size_t index = 0; index < delivery.receiver_count; ++index) {
       const TimeNs latency_ns =
@@ -35,6 +35,19 @@ class alignas(64) DeliveryTracker {
       std::uint32_t& first_ns = message.latencies_ns[lan][first_slot + index];
       first_ns = std::min(first_ns, static_cast<std::uint32_t>(latency_ns));
     }
+  }
+
+  void prefetch_state() const {
+    prefetch_bytes({reinterpret_cast<const std::byte*>(this), reinterpret_cast<const std::byte*>(&failures_)});
+  }
+  /// Requires a tagged packet.
+  void prefetch_message(const Packet& packet) { prefetch_bytes(get_bytes(get_message(packet))); }
+  /// Prefetches the memory for the messages that the nodes of one role publish at time_ns.
+  void prefetch_free_messages(TimeNs time_ns) {
+    prefetch_bytes(std::as_bytes(std::span(routes_)));
+    const Bucket& bucket = get_bucket(first_cycle_index_ + (time_ns - first_start_ns_ >= cycle_ns_));
+    prefetch_bytes(std::as_bytes(
+        std::span(bucket.data() + bucket.size(), std::min(bucket.capacity() - bucket.size(), kSlotCount))));
   }
 
   /// Writes the rows of each cycle that ends by resolved_ns. All copies of earlier packets must have been added.
@@ -68,6 +81,9 @@ class alignas(64) DeliveryTracker {
   using Bucket = std::vector<Message>;
 
   [[nodiscard]] Bucket& get_bucket(std::size_t cycle_index) { return buckets_[cycle_index & bucket_mask_]; }
+  [[nodiscard]] Message& get_message(const Packet& packet) {
+    return get_bucket(packet.tag >> kIndexBits)[(packet.tag & kIndexMask) - 1];
+  }
   void grow_buckets();
   void summarize_message(const Message& message, DeliverySummary& summary);
   void add_failures(const Message& message, DeliverySummary& summary);
@@ -84,7 +100,7 @@ class alignas(64) DeliveryTracker {
   std::size_t first_cycle_index_ = 0;
   TimeNs first_start_ns_;
   /// A ring with one bucket for each unresolved cycle.
-  std::vector<Bucket> buckets_{2};
+  boost::container::small_vector<Bucket, 2> buckets_{2};
   std::size_t bucket_mask_ = 1;
   std::vector<Route> routes_;
   std::vector<std::pair<TimeNs, DeliveryFailure>> failures_;

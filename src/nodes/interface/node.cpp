@@ -1,0 +1,21 @@
+#include "nodes/interface/node.h"
+
+#include <memory_resource>
+
+#include "core/prefetch.h"
+
+namespace peerex {
+namespace {
+
+std::pmr::memory_resource& get_node_pool() {
+  static std::pmr::synchronized_pool_resource pool({.largest_required_pool_block = 16'384});
+  return pool;
+}
+
+}  // namespace
+
+void* Node::operator new(std::size_t size) { return get_node_pool().allocate(size, kCacheLineBytes); }
+
+void Node::operator delete(void* node, std::size_t size) { get_node_pool().deallocate(node, size, kCacheLineBytes); }
+
+}  // namespace peerex
