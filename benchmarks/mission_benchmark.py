@@ -16,6 +16,8 @@ from typing import Any
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[1]
 MISSION = SOURCE_DIRECTORY / "scenarios/mission.toml"
 RUNTIMES = ["--transport udp", "--transport shm", "--runtime inprocess", "--runtime inprocess --jobs 1"]
+# One run in 199 has 40 units, so any other count gives different workloads to different numbers of jobs.
+CAMPAIGN_RUNS_PER_JOB = 199
 SCALE_SCENARIO = """
 duration_ms = 6000
 operators.rate_per_s = 20
@@ -95,13 +97,28 @@ class Benchmark:
                   f"export bridges {self.time_command('export', run, 'bridges'):.2f} s,",
                   f"one unit's {self.time_command('export', run, 'bridges', '--unit', 'u07'):.2f} s")
 
+    def run_campaigns(self, cpu_sets: list[list[int]]) -> float:
+        """Runs one campaign on each set of CPUs at once, and returns their summed unit-seconds per second."""
+        directories = [self.directory / f"campaign{index}" for index in range(len(cpu_sets))]
+        processes = [
+            subprocess.Popen(["taskset", "--cpu-list", ",".join(map(str, cpus)), self.program, "campaign", "--force",
+                              "--runs", str(CAMPAIGN_RUNS_PER_JOB * len(cpus)), "--output", directory],
+                             stdout=subprocess.DEVNULL)
+            for cpus, directory in zip(cpu_sets, directories)]
+        if any([process.wait() for process in processes]):
+            raise SystemExit("a campaign failed")
+        reports = [json.loads((directory / "campaign.json").read_text()) for directory in directories]
+        return sum(float(report["coverage"]["totals"]["unit_ms"] / report["throughput"]["wall_s"]) / 1000
+                   for report in reports)
+
     def measure_campaign(self) -> None:
-        core_count = len(os.sched_getaffinity(0))
-        for job_count in sorted({1, max(core_count // 4, 1), core_count}):
-            run_count = 60 * job_count
-            wall_s = self.time_command("campaign", "--runs", run_count, "--jobs", job_count, "--force",
-                                       "--output", self.directory / "campaign")
-            print(f"campaign --jobs {job_count}: {run_count / wall_s:.1f} runs/s")
+        cpus = sorted(os.sched_getaffinity(0))
+        one_job_rate = self.run_campaigns([cpus[-1:]])
+        print(f"campaign on 1 core: {one_job_rate:.1f} unit-seconds/s")
+        # Copies of the one-job campaign share no work, so they show the machine's own limit.
+        for name, cpu_sets in [("campaign", [cpus]), ("independent copies", [[cpu] for cpu in cpus])]:
+            rate = self.run_campaigns(cpu_sets)
+            print(f"{name} on {len(cpus)} cores: {rate:.0f}, {rate / one_job_rate / len(cpus):.0%} of linear")
 
 
 PARTS: dict[str, Callable[[Benchmark], None]] = {

@@ -68,6 +68,7 @@ std::map<std::string, CountTable> measure_coverage(const FaultSchedule& schedule
   const CheckMetrics& metrics = result.metrics;
   CountTable& totals = tables["totals"];
   totals = {{"plant_ms", result.duration_ns / kMillisecond},
+            {"unit_ms", std::ssize(result.units) * result.duration_ns / kMillisecond},
             {"runs_within_premise", schedule.is_within_premise},
             {"runs_beyond_premise", std::ranges::any_of(result.units, has_exceeded_premise)},
             {"runs_recovered", result.recovery == Recovery::kRecovered},
