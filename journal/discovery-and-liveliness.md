@@ -83,3 +83,25 @@ In run 1492 of seed 1104 a joining controller babbled in the control class, whic
 12 cycles after it had stopped. They then renewed its lease. The age limit for announcements now covers every frame outside
 the control streams. By itself it would make the bridges declare a joining controller with a late clock dead, so an old
 `liveliness` frame still counts if it is exactly as old as the previous one: a clock error is constant, and a queue's delay is not.
+
+## Probes that do not get through
+
+With the checker's allowance cut to 52 cycles, two runs at 40 units had false deaths at a gateway.
+
+- **Run 5870 of seed 1210.** A cut trunk lost a plant-wide round, and every node then queried its missing nodes at 4 a step.
+  That is about 430 kB a cycle for links that carry 125, and the gateway got no reply to 8 probes of a healthy bridge. A node now
+  sends 4 such queries in the time of a round, so the slots spread them. Measured: a wholly lost round is repaired in 643 cycles,
+  with under 62.5 kB in any cycle.
+- **Run 497 of seed 1208.** The gateway's own babble had blocked its probes until 3 cycles before the declaration. Hearing other
+  nodes proves only one direction, so a long lease now also needs a recent reply to a probe of another node.
+
+| Rejected | Why |
+|---|---|
+| A topic for probes in the status class | It would not help against the babble, and adds 724 flows |
+| Repeat the multicast join if many nodes are missing | One unit that is switched off would cause plant-wide rounds for ever |
+
+The same arithmetic predicted congestion from the replies to a restart of 80 controllers, and 2 of 5 scenarios written for
+it had false deaths. More than 24 replies to other units are now one multicast. At first that raised a LAN's return from at
+most 549,625 announcements to 643,104 (700,560 with a limit of 8), and exempting the first slots only gave 617,184. The
+cause was elsewhere: the sensors notice the return last, had queued replies by then, and still sent them after their own join.
+A multicast now empties the queue.

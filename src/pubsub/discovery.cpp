@@ -16,6 +16,8 @@ constexpr int kTransitCycles = 2;
 constexpr int kRoundTripCycles = 2 * kTransitCycles;
 /// Replies to other units wait this long, so that a plant-wide round is answered by one multicast.
 constexpr int kReplyBatchingCycles = 8;
+/// Every node can owe this many at once, and together they must not congest a trunk, which would delay probes.
+constexpr std::size_t kMaxPlantUnicastReplies = 24;
 constexpr int kMaxRepairIntervalCycles = 8192;
 constexpr std::size_t kMaxRepairRecordsPerStep = 128;
 
@@ -33,18 +35,25 @@ Discovery::Discovery(const ParticipantConfig& config, NeighbourTable& neighbours
   const int node_count = config.plant.layout.get_node_count();
   const auto add_group = [&](UnitId flow_key, std::size_t end_index, int nodes_per_cycle, int batching_cycles) {
     const std::size_t begin_index = groups_.empty() ? 0 : groups_.back().end_index;
-    groups_.push_back({.flow_key = flow_key,
-                       .begin_index = begin_index,
-                       .end_index = end_index,
-                       .slot_cycles = node_ / nodes_per_cycle,
-                       .round_cycles = node_count / nodes_per_cycle + batching_cycles + 2 * kRoundTripCycles,
-                       .reply_delay_cycles = node_ / nodes_per_cycle + batching_cycles,
-                       .reply_queue = boost::circular_buffer<std::uint16_t>(end_index - begin_index)});
+    groups_.push_back(
+        {.flow_key = flow_key,
+         .begin_index = begin_index,
+         .end_index = end_index,
+         .slot_cycles = node_ / nodes_per_cycle,
+         .round_cycles = node_count / nodes_per_cycle + batching_cycles + 2 * kRoundTripCycles,
+         .reply_delay_cycles = node_ / nodes_per_cycle + batching_cycles,
+         .query_interval_cycles = node_count / nodes_per_cycle + 1,
+         .max_unicast_reply_count = std::max<std::size_t>(kMaxUnicastsPerStep, (end_index - begin_index) / 8),
+         .reply_queue = boost::circular_buffer<std::uint16_t>(end_index - begin_index)});
   };
   add_group(config.plant.layout.get_unit(node_), neighbours.get_neighbours().size(), kNeighbourAnnouncementsPerCycle,
             0);
   if (config.plant.discovery.scope == DiscoveryScope::kPlant && std::ssize(neighbours.get_neighbours()) < node_count) {
     add_group(kNoUnit, node_count, kPlantAnnouncementsPerCycle, kReplyBatchingCycles);
+    // The first slots of a round normally precede many nodes' listening, and a multicast from each would cost more.
+    if (Group& group = groups_.back(); group.slot_cycles >= kRoundTripCycles) {
+      group.max_unicast_reply_count = std::min(group.max_unicast_reply_count, kMaxPlantUnicastReplies);
+    }
   }
   records_.resize(groups_.back().end_index);
   missing_lans_.resize(records_.size(), kBothLans);
@@ -233,21 +242,23 @@ bool Discovery::send_multicast(Group& group, AnnouncementKind kind, LanMask lans
   for (std::size_t lan = 0; lan < kLanCount; ++lan) {
     if (has_lan(lans, lan)) group.multicast_steps[lan] = step;
   }
+  while ((group.reply_lans & ~lans) == 0 && !group.reply_queue.empty()) remove_first_reply(group);
   return true;
 }
 
+void Discovery::remove_first_reply(Group& group) {
+  records_[group.reply_queue.front()].is_reply_queued = false;
+  group.reply_queue.pop_front();
+}
+
 void Discovery::send_replies(Group& group) {
-  const auto remove_first_reply = [&] {
-    records_[group.reply_queue.front()].is_reply_queued = false;
-    group.reply_queue.pop_front();
-  };
-  if (group.reply_queue.size() > std::max<std::size_t>(kMaxUnicastsPerStep, group.reply_queue.capacity() / 8)) {
-    if (!send_multicast(group, AnnouncementKind::kReply, group.reply_lans)) return;
-    while (!group.reply_queue.empty()) remove_first_reply();
+  if (group.reply_queue.size() > group.max_unicast_reply_count &&
+      !send_multicast(group, AnnouncementKind::kReply, group.reply_lans)) {
+    return;
   }
   for (int count = 0; count < kMaxUnicastsPerStep && !group.reply_queue.empty() && has_spare_tokens(group); ++count) {
     if (!send_announcement({}, group, neighbours_.get_node(group.reply_queue.front()), group.reply_lans)) return;
-    remove_first_reply();
+    remove_first_reply(group);
   }
   if (group.reply_queue.empty()) {
     group.reply_step = kNoStep;
@@ -265,6 +276,7 @@ void Discovery::query_missing_nodes(Group& group) {
     const LanMask lans = missing_lans_[group.repair_index] & ~down_lans_;
     if (lans == 0) continue;
     if (++query_count > kMaxUnicastsPerStep || !has_spare_tokens(group) || !send_query(group.repair_index)) return;
+    group.repair_step = publisher_.get_step() + group.query_interval_cycles;
   }
   if (group.repair_index < group.end_index) return;
   group.repair_index = group.begin_index;

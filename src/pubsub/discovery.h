@@ -76,6 +76,10 @@ class Discovery {
     int slot_cycles = 0;
     int round_cycles = 0;
     int reply_delay_cycles = 0;
+    /// The interval between steps that query missing nodes, so that the nodes keep their slots.
+    int query_interval_cycles = 0;
+    /// More replies than this are replaced by one multicast.
+    std::size_t max_unicast_reply_count = 0;
 
     StepIndex join_step = kNoStep;
     LanMask join_lans = 0;
@@ -98,6 +102,7 @@ class Discovery {
   void schedule_join(LanMask lans, StepIndex step);
   bool send_announcement(Announcement announcement, const Group& group, NodeId destination, LanMask lans);
   bool send_multicast(Group& group, AnnouncementKind kind, LanMask lans);
+  void remove_first_reply(Group& group);
   void send_replies(Group& group);
   void query_missing_nodes(Group& group);
   /// Only joins, probes and the replies to probes are sent while this is false, so that the shaper does not hold them.

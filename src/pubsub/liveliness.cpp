@@ -5,9 +5,6 @@
 namespace peerex {
 namespace {
 
-// The suspect is probed in each of the last cycles of its lease. Otherwise a partition that healed between two
-// heartbeats would let the lease of a reachable node expire.
-constexpr int kProbingCycles = 8;
 constexpr int kMaxProbesPerRound = 12;
 /// A probe counts against a suspect only if the observer heard another node this recently.
 constexpr int kMaxReferenceAgeCycles = 4;
@@ -45,6 +42,10 @@ void LivelinessMonitor::restore_neighbour(std::size_t index, StepIndex step) {
   if (neighbour.down_paths == 0) renew_lease(activity, step);
   activity.state = NeighbourState::kAlive;
   neighbour.probe_count = 0;
+}
+
+void LivelinessMonitor::record_reply(std::size_t index) {
+  if (std::ranges::count(unanswered_references_, index) != 0) unanswered_references_.clear();
 }
 
 void LivelinessMonitor::set_isolated(bool is_isolated, StepIndex step) {
@@ -104,9 +105,12 @@ StepIndex LivelinessMonitor::check_leases(StepIndex step, Cycle cycle) {
 StepIndex LivelinessMonitor::check_suspects(StepIndex step, Cycle cycle) {
   StepIndex reference_age_cycles = StepStamp::kMaxAgeCycles;
   StepIndex shortest_lease_cycles = kInfiniteCycles;
+  bool needs_round_trip = false;
   for (const std::size_t index : reference_indices_) {
     const NeighbourActivity& activity = neighbours_.get_activities()[index];
     if (activity.state == NeighbourState::kDead) continue;
+    needs_round_trip |=
+        activity.state == NeighbourState::kSuspected && !neighbours_.get_neighbours()[index].has_control_lease();
     reference_age_cycles = std::min(reference_age_cycles, activity.assertion.get_age_cycles(step));
     shortest_lease_cycles =
         std::min<StepIndex>(shortest_lease_cycles, neighbours_.get_neighbours()[index].lease_cycles);
@@ -116,7 +120,7 @@ StepIndex LivelinessMonitor::check_suspects(StepIndex step, Cycle cycle) {
     silent_lans_ = kBothLans;
     return kNoStep;
   }
-  if (reference_age_cycles > 0) probe_reference();
+  if (reference_age_cycles > 0 || needs_round_trip) probe_reference();
   const bool has_clock_jumped = std::exchange(probe_cycle_offset_, cycle - step) != cycle - step;
   probe_suspects(reference_age_cycles <= kMaxReferenceAgeCycles, has_clock_jumped);
   return step + 1;
@@ -130,7 +134,9 @@ void LivelinessMonitor::probe_suspects(bool is_reference_heard, bool has_clock_j
     if (activity.state != NeighbourState::kSuspected) continue;
     // Steps around a pause or a clock step are not a cycle apart, so they do not measure a round trip.
     if (has_clock_jumped) neighbour.probe_count = 0;
-    if (!is_reference_heard) {
+    // A node that sends rarely can have returned unnoticed, unless this node's probes get through.
+    const bool are_probes_blocked = !neighbour.has_control_lease() && unanswered_references_.size() == kProbingCycles;
+    if (!is_reference_heard || are_probes_blocked) {
       neighbour.probe_count = 0;
     } else if (neighbour.probe_count == kProbingCycles) {
       activity.state = NeighbourState::kDead;
@@ -150,6 +156,8 @@ void LivelinessMonitor::probe_reference() {
     const std::size_t index = reference_indices_[reference_cursor_];
     if (neighbours_.get_activities()[index].state == NeighbourState::kAlive) {
       discovery_.send_query(index);
+      if (unanswered_references_.size() == kProbingCycles) unanswered_references_.erase(unanswered_references_.begin());
+      unanswered_references_.push_back(index);
       return;
     }
   }

@@ -15,6 +15,9 @@ class LivelinessMonitor {
   /// Handles a new frame from a new incarnation, or from a neighbour that is not kAlive.
   void restore_neighbour(std::size_t index, StepIndex step);
 
+  /// Handles a neighbour's announcement of the kind kReply.
+  void record_reply(std::size_t index);
+
   /// Returns the next step in which a timer can expire. O(neighbours), with a bounded number of probes and deaths.
   [[nodiscard]] StepIndex check_leases(StepIndex step, Cycle cycle);
 
@@ -22,6 +25,10 @@ class LivelinessMonitor {
   [[nodiscard]] LanMask get_silent_lans() const { return silent_lans_; }
 
  private:
+  /// A suspect is probed in each of the last cycles of its lease. Otherwise a partition that healed between two
+  /// heartbeats would let the lease of a reachable node expire.
+  static constexpr int kProbingCycles = 8;
+
   [[nodiscard]] StepIndex check_suspects(StepIndex step, Cycle cycle);
   void set_isolated(bool is_isolated, StepIndex step);
   void probe_suspects(bool is_reference_heard, bool has_clock_jumped);
@@ -42,6 +49,8 @@ class LivelinessMonitor {
   /// The supervised neighbours, gateways and archives: a frame from one shows that the observer is not isolated.
   std::vector<std::uint16_t> reference_indices_;
   std::size_t reference_cursor_ = 0;
+  /// The newest of the references that were probed since one last replied.
+  StaticVector<std::uint16_t, kProbingCycles> unanswered_references_;
   NodeId node_;
 };
 

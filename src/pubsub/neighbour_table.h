@@ -61,6 +61,7 @@ struct Neighbour {
   std::uint8_t liveliness_age_cycles = 0;
 
   [[nodiscard]] bool is_supervised() const { return lease_cycles != kInfiniteCycles; }
+  [[nodiscard]] bool has_control_lease() const { return lease_cycles <= kControlLeaseCycles; }
 };
 
 /// The neighbours of a unit's node are the nodes of its unit, the gateways and the archives. The neighbours of a

@@ -117,6 +117,7 @@ void Participant::receive_announcement(const ReceivedFrame& received) {
   const std::size_t index = neighbours_.get_index(frame.header.source);
   if (index >= neighbours_.get_neighbours().size()) return;
   if (reception == Discovery::Reception::kNewIncarnation) restore_neighbour(index);
+  if (load_value<Announcement>(frame.body.data()).kind == AnnouncementKind::kReply) liveliness_.record_reply(index);
   record_reception(
       neighbours_.get_activities()[index], index, received.lan,
       reception != Discovery::Reception::kSecondCopy && check_frame_age(index, HeaderView(received.get_payload())));
@@ -125,7 +126,7 @@ void Participant::receive_announcement(const ReceivedFrame& received) {
 bool Participant::check_frame_age(std::size_t index, HeaderView header) {
   // Only a control lease is short enough for a delayed frame to matter.
   Neighbour& neighbour = neighbours_.get_neighbours()[index];
-  if (neighbour.lease_cycles != kControlLeaseCycles) return true;
+  if (!neighbour.has_control_lease()) return true;
   // A node with a late clock stays alive through its control frames, which are not checked, or its `liveliness` frames.
   // Those all have the same age, unlike frames that a queue releases together.
   if (header.get_topic() == Topic::kLiveliness) {

@@ -143,6 +143,26 @@ TEST(Discovery, ReturnOfALanCausesOnePlantWideRound) {
   EXPECT_EQ(station.count_conditions(), 0);
 }
 
+TEST(Discovery, RepairOfALostRoundFitsATrunk) {
+  TestStation station(make_test_plant(40, DiscoveryScope::kPlant));
+  station.is_dropped = [&](NodeId source, NodeId receiver, LanId) {
+    return std::max(source, receiver) < 720 && source / 18 != receiver / 18;
+  };
+  station.run_cycles(35);
+  station.is_dropped = nullptr;
+  for (int count = 0; station.count_missing_nodes() != 0; ++count) {
+    ASSERT_LT(count, 1000);
+    station.run_cycles(1);
+    std::size_t byte_count = 0;
+    for (const auto& frame : station.sent_frames) {
+      if (frame->get_header().topic != Topic::kAnnouncement) continue;
+      byte_count += frame->payload.size() + station.plant.network.frame_overhead_bytes;
+    }
+    // Half of a cycle at 1 Gbit/s.
+    ASSERT_LE(byte_count, 62'500) << count;
+  }
+}
+
 TEST(Discovery, RestartBehindAFailedTrunkCausesNoStorm) {
   TestStation station(make_test_plant(4, DiscoveryScope::kPlant));
   station.run_cycles(60);

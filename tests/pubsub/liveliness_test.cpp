@@ -170,6 +170,16 @@ TEST_F(LivelinessTest, RestartedNodeThatCannotHearQueriesStaysAlive) {
   EXPECT_EQ(station.count_raised(Alarm::kNodeDead), death_count);
 }
 
+TEST_F(LivelinessTest, ObserverThatCannotSendDefersDeclarationsOfLongLeases) {
+  station.is_dropped = [](NodeId source, NodeId, LanId) { return source == kGateway1; };
+  station.nodes[kBridge1].participant.reset();
+  station.run_cycles(400);
+  EXPECT_FALSE(is_declared_dead(kGateway1, kBridge1));
+  station.is_dropped = nullptr;
+  station.run_cycles(11);
+  EXPECT_TRUE(is_declared_dead(kGateway1, kBridge1));
+}
+
 TEST(Liveliness, LastProbesOfAnyNumberOfObserversAreAnsweredInTime) {
   for (const NodeId observer_count : {1, 4, 5, 8, 9, 36}) {
     TestStation station(make_test_plant(2));
