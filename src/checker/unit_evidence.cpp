@@ -9,6 +9,8 @@ namespace {
 
 /// One step submits a write, and a later one sees its completion.
 constexpr Cycle kStoreStepCount = 2;
+/// At 1.25 times the rate, a bucket gains the tokens for a second frame in 4 cycles, after the first frame's cycle.
+constexpr Cycle kBurstRefillCycleCount = 5;
 /// A controller stops driving at most this long after the fault that causes it.
 constexpr Cycle kStopDelayCycleCount = 5;
 
@@ -243,9 +245,13 @@ TimeNs UnitEvidence::find_rejoin_time(NodeId node, TimeInterval window) const {
 }
 
 IntervalSet UnitEvidence::find_unhealthy_controller(const ControllerTrace& trace) const {
-  const IntervalSet& faulted = station.faults.get_node(trace.node).faulted;
-  // Excess frames have emptied the token buckets, which need one cycle to refill.
-  IntervalSet unhealthy = faulted | station.faults.get_node(trace.node).throttled.widen(0, cycle_ns);
+  const NodeFaults& faults = station.faults.get_node(trace.node);
+  const IntervalSet& faulted = faults.faulted;
+  // Excess frames have emptied the token buckets. They pass one frame a cycle later, but they need longer to pass the
+  // two frames that a clock step brings together.
+  IntervalSet unhealthy = faulted | faults.throttled.widen(0, cycle_ns) |
+                          (faults.get_intervals(EventType::kClockError).widen(0, cycle_ns) &
+                           faults.throttled.widen(0, kBurstRefillCycleCount * cycle_ns));
   const IntervalSet gaps = find_command_gaps(trace);
   if (gaps.empty()) return unhealthy;
 

@@ -135,6 +135,19 @@ TEST(Rejoin, RequiresAMatchWithAPeerThatOnlyBridgesHear) {
   EXPECT_FALSE(is_judged("'u01.b?'"));
 }
 
+TEST(Health, CoversTheFrameAfterAClockStepOnlyWhileThePolicerRefills) {
+  const auto check_loss = [](int step_ms) {
+    SyntheticRun run(fmt::format(R"(event = [
+        {{at_ms = 50, target = 'u01.c1', duration_ms = 49, type = 'slow', delay_us = 1000}},
+        {{at_ms = 0, target = 'u01.c1', duration_ms = {}, type = 'clock_error', offset_us = -400}}])",
+                                 step_ms));
+    run.add_delivery_failure("u01.c1", "u01.b1", step_ms + 0.55);
+    return run.write_and_check().verdict;
+  };
+  EXPECT_EQ(check_loss(104), Verdict::kPass);
+  EXPECT_EQ(check_loss(105), Verdict::kFail);
+}
+
 TEST(Health, EndsWithTheFaultOfASensorInUseOrOneCycleAfterExcessFrames) {
   const auto check_loss = [](std::string_view fault, double time_ms) {
     SyntheticRun run(fmt::format("event = [{{at_ms = 50, target = 'u01.s1', duration_ms = 50, {}}}]", fault));
