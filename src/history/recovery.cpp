@@ -9,9 +9,9 @@
 #include <set>
 
 #include "core/error.h"
-#include "history/block_codec.h"
 #include "history/evidence_error.h"
 #include "history/manifest.h"
+#include "history/row_buffers.h"
 
 namespace peerex {
 namespace {
@@ -58,35 +58,44 @@ class HistoryRecovery {
   void add_buffers(ByteView buffers) {
     const auto file = std::make_shared<FileDescriptor>(check_system_call(memfd_create("rows", 0), "memfd_create"));
     history_.segments.push_back({"buffered rows", file});
-    std::uint64_t file_size = 0;
     while (buffers.size() >= sizeof(RowBufferHeader)) {
       const auto header = load_value<RowBufferHeader>(buffers.data());
-      if (header.format_version == 0) break;
+      if (header.stream_count == 0) break;
       if (header.format_version != RowBufferHeader::kFormatVersion) {
         throw EvidenceError("the buffered rows have format version {}; this program reads version {}",
                             header.format_version, RowBufferHeader::kFormatVersion);
       }
-      const std::size_t row_size = get_row_size(header.stream);
-      const std::size_t size = sizeof header + kMaxBlockRowCount * row_size;
-      if (buffers.size() < size) throw EvidenceError("the buffered rows of stream {} are truncated", header.stream);
-      const ByteView rows = find_used_rows(buffers.first(size).subspan(sizeof header), row_size);
+      const std::size_t size = RowBufferHeader::get_buffer_size(get_row_size(header.streams[0]));
+      if (buffers.size() < size || header.stream_count > kBufferLaneCount)
+        throw EvidenceError("the buffered rows of stream {} are truncated or damaged", header.streams[0]);
+      add_buffer(header, buffers.first(size).subspan(sizeof header), *file);
       buffers = buffers.subspan(size);
-      if (rows.empty()) continue;
-
-      const ByteView block = encode_block(rows, row_size);
-      BlockEntry entry = describe_block(header.stream, rows, block);
-      // The writer may have died between writing these rows as a block and marking them unused.
-      const BlockEntry& last_entry = last_entries_[header.stream];
-      if (entry.checksum == last_entry.checksum || entry.first_time_ns < last_entry.last_time_ns) continue;
-      entry.offset = std::exchange(file_size, file_size + block.size());
-      write_all(*file, block);
-      add_entry(entry);
     }
   }
 
   RecoveredHistory take_history() { return std::move(history_); }
 
  private:
+  void add_buffer(const RowBufferHeader& header, ByteView lanes, const FileDescriptor& file) {
+    const std::size_t row_size = get_row_size(header.streams[0]);
+    for (std::size_t lane = 0; lane < header.stream_count; ++lane) {
+      const StreamId stream = header.streams[lane];
+      if (get_row_size(stream) != row_size)
+        throw EvidenceError("stream {} shares a buffer with another row type", stream);
+      const ByteView rows = find_used_rows(gather_rows(lanes.subspan(lane * row_size), row_size), row_size);
+      if (rows.empty()) continue;
+
+      const ByteView block = encode_block(rows, row_size);
+      BlockEntry entry = describe_block(stream, rows, block);
+      // The writer may have died between writing these rows as a block and marking them unused.
+      const BlockEntry& last_entry = last_entries_[stream];
+      if (entry.checksum == last_entry.checksum || entry.first_time_ns < last_entry.last_time_ns) continue;
+      entry.offset = std::exchange(file_size_, file_size_ + block.size());
+      write_all(file, block);
+      add_entry(entry);
+    }
+  }
+
   void add_entry(const BlockEntry& entry) {
     history_.segments.back().index.push_back(entry);
     history_.window.end_ns = std::max(history_.window.end_ns, std::min(entry.last_time_ns, kNever - 1) + 1);
@@ -95,6 +104,8 @@ class HistoryRecovery {
 
   RecoveredHistory history_{.window = {0, 0}};
   std::map<StreamId, BlockEntry> last_entries_;
+  /// Of the segment in memory.
+  std::uint64_t file_size_ = 0;
 };
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <vector>
 
+#include "history/block_codec.h"
 #include "history/segment.h"
 #include "history/time_interval.h"
 
@@ -10,15 +11,21 @@
 
 namespace peerex {
 
-/// In the buffer file, precedes the kMaxBlockRowCount rows of each stream. Stored as bytes.
+/// In the buffer file, precedes the kMaxBlockRowCount rows of each of kBufferLaneCount streams. Stored as bytes.
 struct RowBufferHeader {
   static constexpr std::uint32_t kFormatVersion = 1;
 
-  /// 0 until the buffer is initialised.
   std::uint32_t format_version = 0;
-  StreamId stream = 0;
+  /// 0 until the buffer is initialised.
+  std::uint32_t stream_count = 0;
+  std::array<StreamId, kBufferLaneCount> streams{};
   /// Aligns the rows to a cache line.
-  std::array<std::byte, 56> padding{};
+  std::array<std::byte, 40> padding{};
+
+  /// Includes the header.
+  [[nodiscard]] static constexpr std::size_t get_buffer_size(std::size_t row_size) {
+    return sizeof(RowBufferHeader) + kBufferLaneCount * kMaxBlockRowCount * row_size;
+  }
 };
 
 /// Fills the unused rows of the buffer file, which therefore have a negative time.

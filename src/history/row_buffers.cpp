@@ -9,7 +9,6 @@
 
 #include "core/error.h"
 #include "history/block_codec.h"
-#include "history/recovery.h"
 
 namespace peerex {
 namespace {
@@ -20,7 +19,7 @@ constexpr std::size_t kSmallPageBytes = 4 << 20;
 }  // namespace
 
 RowBuffers::RowBuffers(std::size_t stream_count, const std::filesystem::path& path)
-    : size_(kSmallPageBytes + stream_count * (sizeof(RowBufferHeader) + kMaxBlockRowCount * kMaxRowBytes)) {
+    : size_(kSmallPageBytes + stream_count * RowBufferHeader::get_buffer_size(kMaxRowBytes)) {
   if (!path.empty()) {
     create_directories(path.parent_path());
     file_ = open_file(path, O_RDWR | O_CREAT | O_TRUNC);
@@ -30,33 +29,55 @@ RowBuffers::RowBuffers(std::size_t stream_count, const std::filesystem::path& pa
   void* const memory = mmap(nullptr, size_, PROT_READ | PROT_WRITE, flags, file_.get(), 0);
   check_system_call(memory == MAP_FAILED ? -1 : 0, "map the history's buffers");
   memory_ = static_cast<std::byte*>(memory);
-  // Each cycle appends to some 800 buffers, so with ordinary pages nearly every append misses the TLB
+  // Each cycle appends to some 200 buffers, and huge pages shorten the page walks
   // (journal/history-encoding.md).
   if (!has_file()) madvise(memory_ + kSmallPageBytes, size_ - kSmallPageBytes, MADV_HUGEPAGE);
 }
 
 RowBuffers::~RowBuffers() { munmap(memory_, size_); }
 
-std::byte* RowBuffers::allocate_buffer(StreamId stream) {
-  const std::size_t rows_size = kMaxBlockRowCount * get_row_size(stream);
-  const std::size_t size = sizeof(RowBufferHeader) + rows_size;
-  const std::scoped_lock lock(mutex_);
+RowBufferHeader* RowBuffers::allocate_buffer(std::size_t row_size) {
+  const std::size_t size = RowBufferHeader::get_buffer_size(row_size);
   const std::size_t offset = std::exchange(used_bytes_, used_bytes_ + size);
   if (has_file()) {
     // A write reports a full disk as an error, whereas a store to a hole would raise SIGBUS.
     constexpr std::string_view kOperation = "write the history's buffers";
-    write_at(file_, offset + sizeof(RowBufferHeader), std::vector(rows_size, kUnusedRowByte), kOperation);
-    write_at(file_, offset, get_bytes(RowBufferHeader{RowBufferHeader::kFormatVersion, stream}), kOperation);
+    write_at(file_, offset + sizeof(RowBufferHeader), std::vector(size - sizeof(RowBufferHeader), kUnusedRowByte),
+             kOperation);
+    write_at(file_, offset, get_bytes(RowBufferHeader{}), kOperation);
   }
-  return memory_ + offset + sizeof(RowBufferHeader);
+  return new (memory_ + offset) RowBufferHeader{RowBufferHeader::kFormatVersion};
 }
 
-void RowBuffers::mark_unused(std::span<std::byte> rows) const {
-  if (!has_file() || rows.empty()) return;
-  // One store hides every row, whatever the order of the other stores.
-  std::memcpy(rows.data(), get_bytes(TimeNs{-1}).data(), sizeof(TimeNs));
+RowBuffers::Lane RowBuffers::allocate_lane(StreamId stream) {
+  const std::scoped_lock lock(mutex_);
+  RowBufferHeader*& header = open_buffers_[{std::this_thread::get_id(), stream % kRowTypeCount}];
+  if (header == nullptr || header->stream_count == kBufferLaneCount) header = allocate_buffer(get_row_size(stream));
+  header->streams[header->stream_count] = stream;
   std::atomic_signal_fence(std::memory_order_release);
-  std::ranges::fill(rows, kUnusedRowByte);
+  return {reinterpret_cast<std::byte*>(header + 1) + header->stream_count++ * get_row_size(stream), header->streams[0]};
+}
+
+void RowBuffers::mark_unused(std::span<std::byte> lane, std::size_t row_size) const {
+  if (!has_file()) return;
+  // The first store hides every row.
+  for (std::size_t offset = 0; offset < lane.size(); offset += kBufferLaneCount * row_size) {
+    std::memcpy(&lane[offset], get_bytes(TimeNs{-1}).data(), sizeof(TimeNs));
+    std::atomic_signal_fence(std::memory_order_release);
+  }
+}
+
+ByteView gather_rows(ByteView lane, std::size_t row_size) {
+  constexpr std::size_t kPrefetchRowCount = 24;
+  thread_local std::vector<std::byte> rows(kMaxBlockRowCount * kMaxRowBytes);
+  const std::size_t stride = kBufferLaneCount * row_size;
+  auto end = rows.begin();
+  for (std::size_t offset = 0; offset < lane.size(); offset += stride) {
+    if (const std::size_t ahead = offset + kPrefetchRowCount * stride; ahead < lane.size())
+      prefetch_bytes(lane.subspan(ahead, row_size));
+    end = std::ranges::copy(lane.subspan(offset, row_size), end).out;
+  }
+  return {rows.begin(), end};
 }
 
 }  // namespace peerex

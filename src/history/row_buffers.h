@@ -1,9 +1,11 @@
 #pragma once
 
+#include <map>
 #include <mutex>
+#include <thread>
 
 #include "core/file.h"
-#include "history/stream.h"
+#include "history/recovery.h"
 
 namespace peerex {
 
@@ -16,12 +18,20 @@ class RowBuffers {
   RowBuffers& operator=(const RowBuffers&) = delete;
   ~RowBuffers();
 
-  /// Returns memory for kMaxBlockRowCount rows. Thread-safe; at most one call for each stream.
-  [[nodiscard]] std::byte* allocate_buffer(StreamId stream);
-  /// Hides `rows`, which begin a buffer, from recovery.
-  void mark_unused(std::span<std::byte> rows) const;
+  struct Lane {
+    /// Memory for kMaxBlockRowCount rows, each kBufferLaneCount rows after the preceding one.
+    std::byte* rows;
+    /// The stream in the first lane of the same buffer.
+    StreamId first_stream;
+  };
+
+  /// Thread-safe; at most one call for each stream. Streams of different threads get different buffers.
+  [[nodiscard]] Lane allocate_lane(StreamId stream);
+  /// Hides the rows that begin a lane from recovery.
+  void mark_unused(std::span<std::byte> lane, std::size_t row_size) const;
 
  private:
+  [[nodiscard]] RowBufferHeader* allocate_buffer(std::size_t row_size);
   [[nodiscard]] bool has_file() const { return file_.get() >= 0; }
 
   FileDescriptor file_;
@@ -29,6 +39,11 @@ class RowBuffers {
   std::byte* memory_ = nullptr;
   std::mutex mutex_;
   std::size_t used_bytes_ = 0;
+  /// The newest buffer of each thread and row type.
+  std::map<std::pair<std::thread::id, std::size_t>, RowBufferHeader*> open_buffers_;
 };
+
+/// Returns the rows in `lane` back to back. The result is valid until the thread's next call.
+[[nodiscard]] ByteView gather_rows(ByteView lane, std::size_t row_size);
 
 }  // namespace peerex

@@ -40,6 +40,10 @@ template <typename Row>
   return static_cast<StreamId>(stored_id / type_count * kRowTypeCount + stored_id % type_count);
 }
 
+/// This many streams of one row type share a buffer, in which their rows alternate. Nodes that step together then write
+/// to one page.
+inline constexpr std::size_t kBufferLaneCount = 4;
+
 /// Returns sizeof(Timed<Row>) for the stream's row type.
 [[nodiscard]] constexpr std::size_t get_row_size(StreamId stream) {
   constexpr auto kSizes = []<typename... Rows>(boost::mp11::mp_list<Rows...>) {

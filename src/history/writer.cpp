@@ -19,10 +19,10 @@ constexpr int kMaxFlushJobCount = 4;
 constexpr std::size_t kMinFirstBlockRowCount = 32;
 
 /// Streams that get one row per cycle would all fill their blocks in the same cycle. First blocks of different lengths
-/// spread that work evenly.
-std::size_t get_first_block_row_count(StreamId stream) {
+/// spread that work evenly. The streams of one buffer stay in step.
+std::size_t get_first_block_row_count(StreamId first_stream) {
   constexpr std::size_t kMultiplier = 179;
-  return kMinFirstBlockRowCount + stream * kMultiplier % (kMaxBlockRowCount - kMinFirstBlockRowCount + 1);
+  return kMinFirstBlockRowCount + first_stream * kMultiplier % (kMaxBlockRowCount - kMinFirstBlockRowCount + 1);
 }
 
 }  // namespace
@@ -45,12 +45,13 @@ class HistoryWriter::Implementation {
       flush_stream(stream, cursor);
     } else {
       streams_[stream] = std::make_unique<Stream>();
-      streams_[stream]->rows = buffers_.allocate_buffer(stream);
+      const RowBuffers::Lane lane = buffers_.allocate_lane(stream);
+      streams_[stream]->rows = lane.rows;
       streams_[stream]->hasher.add_bytes(get_bytes(stream));
-      row_count = get_first_block_row_count(stream);
+      row_count = get_first_block_row_count(lane.first_stream);
     }
     cursor.next = streams_[stream]->rows;
-    cursor.end = cursor.next + row_count * row_size;
+    cursor.end = cursor.next + row_count * kBufferLaneCount * row_size;
   }
 
   HistoryContent finish_streams(HistoryWriter& writer, int job_count) {
@@ -77,7 +78,8 @@ class HistoryWriter::Implementation {
   };
 
   void flush_stream(StreamId stream, const Cursor& cursor) {
-    const std::span rows(streams_[stream]->rows, cursor.next);
+    const std::span lane(streams_[stream]->rows, cursor.next);
+    const ByteView rows = gather_rows(lane, get_row_size(stream));
     streams_[stream]->hasher.add_bytes(rows);
     if (stream == kEventStream) {
       event_rows_.insert(event_rows_.end(), rows.begin(), rows.end());
@@ -85,7 +87,7 @@ class HistoryWriter::Implementation {
     } else {
       write_blocks(segments_, stream, rows);
     }
-    buffers_.mark_unused(rows);
+    buffers_.mark_unused(lane, get_row_size(stream));
   }
 
   static void write_blocks(SegmentWriter& segments, StreamId stream, ByteView remaining_rows) {

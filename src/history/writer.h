@@ -44,11 +44,16 @@ class HistoryWriter {
       start_block(stream);
     }
     std::byte* const destination = cursor.next;
-    cursor.next += sizeof(Timed<Row>);
+    cursor.next += kBufferLaneCount * sizeof(Timed<Row>);
     std::memcpy(destination + sizeof time_ns, &row, sizeof row);
     // The time marks the row as used, so recovery never sees half a row.
     std::atomic_signal_fence(std::memory_order_release);
     std::memcpy(destination, &time_ns, sizeof time_ns);
+  }
+
+  template <typename Row>
+  void prefetch_cursor(int source) {
+    prefetch_for_write(&get_cursor(get_stream_id<Row>(source)));
   }
 
   /// Starts loading the memory that the next append() to this stream writes. Only for the thread that appends.

@@ -12,6 +12,7 @@ class BridgeNode final : public Node {
   explicit BridgeNode(const BootContext& context);
 
   void step(const StepInput& input, std::span<const StorageCompletion> completions, StepOutput& output) override;
+  [[nodiscard]] std::size_t get_hot_size() const override { return get_byte_offset(this, core_.get_hot_end()); }
 
  private:
   BridgeNode(const BootContext& context, const Layout& layout, UnitId unit);

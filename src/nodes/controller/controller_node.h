@@ -12,6 +12,7 @@ class ControllerNode final : public Node {
   explicit ControllerNode(const BootContext& context);
 
   void step(const StepInput& input, std::span<const StorageCompletion> completions, StepOutput& output) override;
+  [[nodiscard]] std::size_t get_hot_size() const override { return get_byte_offset(this, core_.get_hot_end()); }
 
  private:
   struct ReceivedStates {

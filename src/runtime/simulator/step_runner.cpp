@@ -18,9 +18,11 @@ StepRunner::StepRunner(SimulatedPlant& plant, NodeExecutor& executor, const Task
     : plant_(plant),
       executor_(executor),
       worker_index_(worker_index),
-      tracker_workers_(placement.tracker_workers),
       packet_channels_{make_packet_channel(plant, placement, worker_index),
-                       make_packet_channel(plant, placement, worker_index)} {}
+                       make_packet_channel(plant, placement, worker_index)} {
+  for (std::size_t unit = 0; unit < placement.tracker_workers.size(); ++unit)
+    tracked_units_[unit] = placement.tracker_workers[unit] == worker_index;
+}
 
 void StepRunner::run_steps(std::span<const NodeId> nodes) {
   if (requests_.size() < nodes.size()) {
@@ -28,7 +30,7 @@ void StepRunner::run_steps(std::span<const NodeId> nodes) {
     readings_.resize(nodes.size());
     frames_.resize(nodes.size() * Inbox::kMaxFrameCount);
   }
-  prefetch_inputs(nodes);
+  prefetch_steps(plant_, nodes, tracked_units_);
   ReceivedFrame* next_frame = frames_.data();
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     StepRequest& request = requests_[index];
@@ -37,41 +39,6 @@ void StepRunner::run_steps(std::span<const NodeId> nodes) {
     next_frame += request.input.frames.size();
   }
   executor_.run_steps(worker_index_, std::span(requests_).first(nodes.size()), *this);
-}
-
-void StepRunner::prefetch_inputs(std::span<const NodeId> nodes) const {
-  // Each pass reads what the preceding one has loaded, so the misses of the whole batch overlap.
-  const auto visit_nodes = [&](auto visit) {
-    const DueFrames* group = nullptr;
-    for (const NodeId id : nodes) {
-      const SimulatedNode& node = plant_.nodes[id];
-      const DueFrames* const previous_group = std::exchange(group, &node.inbox.get_due_frames());
-      visit(node, group != previous_group);
-    }
-  };
-  for (const NodeId id : nodes) {
-    prefetch_for_write(&plant_.nodes[id].timer);
-    plant_.nodes[id].prefetch_state();
-  }
-  visit_nodes([&](const SimulatedNode& node, bool starts_group) {
-    node.inbox.prefetch_queues();
-    if (node.role == NodeRole::kSensor) prefetch_for_read(&node.transducer);
-    if (!starts_group || node.unit == kNoUnit) return;
-    node.inbox.get_due_frames().prefetch_counts();
-    if (tracker_workers_[node.unit] == worker_index_) plant_.trackers[node.unit].prefetch_state();
-    if (node.role == NodeRole::kController) return;
-    const UnitSnapshot& snapshot = plant_.physics.get_snapshot(node.role, node.unit, node.timer.get_latch_ns());
-    prefetch_bytes(node.role == NodeRole::kSensor ? get_bytes(snapshot) : get_bytes(snapshot.bridges));
-  });
-  visit_nodes([&](const SimulatedNode& node, bool starts_group) {
-    if (!starts_group || node.unit == kNoUnit) return;
-    node.inbox.get_due_frames().prefetch_entries();
-    if (tracker_workers_[node.unit] == worker_index_ && node.role != NodeRole::kBridge)
-      plant_.trackers[node.unit].prefetch_free_messages(node.timer.get_release_ns());
-  });
-  visit_nodes([&](const SimulatedNode& node, bool starts_group) {
-    if (starts_group) node.inbox.get_due_frames().prefetch_payloads();
-  });
 }
 
 void StepRunner::prepare_request(NodeId id, StepRequest& request, SensorReading& reading) {
@@ -87,15 +54,10 @@ void StepRunner::prepare_request(NodeId id, StepRequest& request, SensorReading&
   input.sensor_reading = nullptr;
   input.bridge_reading = {};
   input.client_requests = {};
-  if (node.role == NodeRole::kController) {
-    plant_.history.prefetch_row<ControllerObservation>(id);
-  } else if (node.role == NodeRole::kBridge) {
-    plant_.history.prefetch_row<Firing>(id);
-    plant_.physics.prefetch_firing(node.unit, node.role_index, node.timer.get_release_ns());
+  if (node.role == NodeRole::kBridge) {
     input.bridge_reading =
         plant_.physics.get_snapshot(node.role, node.unit, request.true_time_ns).bridges[node.role_index];
   } else if (node.role == NodeRole::kSensor) {
-    plant_.history.prefetch_row<WaveformChecksum>(id);
     node.transducer.read(plant_.physics.get_snapshot(node.role, node.unit, request.true_time_ns), synthesiser_,
                          reading);
     input.sensor_reading = &reading;
@@ -157,7 +119,7 @@ void StepRunner::publish_frames(NodeId node, TimeNs publish_ns, std::span<const 
                               *sender.condition.wrong_command);
     }
     // The LANs announce the packet to a tracker on another worker.
-    if (DeliveryTracker::is_tracked(topic) && tracker_workers_[sender.unit] == worker_index_) {
+    if (DeliveryTracker::is_tracked(topic) && tracked_units_[sender.unit]) {
       plant_.trackers[sender.unit].add_message(packet);
     }
     for (std::size_t lan = 0; lan < kLanCount; ++lan) {

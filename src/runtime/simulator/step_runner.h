@@ -7,7 +7,7 @@
 #include "runtime/simulator/channel.h"
 #include "runtime/simulator/deferred_outputs.h"
 #include "runtime/simulator/packet_arena.h"
-#include "runtime/simulator/simulated_plant.h"
+#include "runtime/simulator/step_prefetch.h"
 #include "runtime/simulator/task_placement.h"
 
 namespace peerex {
@@ -37,7 +37,6 @@ class StepRunner : StepSink {
   }
 
  private:
-  void prefetch_inputs(std::span<const NodeId> nodes) const;
   void prepare_request(NodeId id, StepRequest& request, SensorReading& reading);
   void handle_output(const StepRequest& request, const StepOutput& output, TimeNs cpu_time_ns) override;
   void handle_failure(const StepRequest& request, ProcessChange change) override;
@@ -45,7 +44,7 @@ class StepRunner : StepSink {
   SimulatedPlant& plant_;
   NodeExecutor& executor_;
   int worker_index_;
-  std::vector<int> tracker_workers_;
+  UnitSet tracked_units_;
   PacketArena control_arena_;
   PacketArena background_arena_;
   std::vector<StepRequest> requests_;
