@@ -37,3 +37,4 @@ They were compared by reasoning; only the last was built.
 | None: found by reading the retention rule after that | A trigger that arrived after newer records had superseded it was settled with no outcome | The archive reports `superseded` |
 | `late_trigger_disarms_the_sensors` | Sensors near the threshold disarm at a new trigger. An isolated sensor's old trigger arrived on a slow ramp, and the real crossing went unrecorded | Only a trigger within the hold-off disarms |
 | `sensors_accept_a_wrong_clock` | Only archives compared a proposing controller's clock with their own, so sensors accepted a trigger 7.6 s in the future | Sensors apply the same rule |
+| `proposal_for_a_deleted_trigger` | Retention had deleted the trigger that covered an isolated controller's proposal, so an archive accepted a second one | An archive accepts no proposal that would expire at once |

@@ -171,7 +171,8 @@ class RecordChecker {
         reason == RecordLossReason::kNotArchived
             ? count_available_archives(record, reporter, report_times.end_ns) == 0
             : count_available_archives(record, record.sensor, report_times.end_ns) < station_.layout.archive_count;
-    if (reason == RecordLossReason::kSpoolFull || has_fault) return;
+    const bool is_due_to_retention = reason == RecordLossReason::kSuperseded && record.is_expired;
+    if (reason == RecordLossReason::kSpoolFull || is_due_to_retention || has_fault) return;
     log_.add_breach(
         make_breach(kLostWithoutFault, record, instant),
         "the record of trigger_cycle {} was lost ({}) although the sensor and the archives were healthy and reachable",

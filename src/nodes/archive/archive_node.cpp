@@ -84,6 +84,11 @@ class ArchiveNode final : public Node {
     // Most announcements are repetitions, which the first sensor's record shows without looking up the others.
     const CatalogRecord* first_record = catalog_.find_record(key);
     if (first_record != nullptr && state == TriggerState::kSettled) return;
+    // Retention may have deleted the trigger that covers so old a proposal. The unit's sensors can still accept it.
+    if (first_record == nullptr && state == TriggerState::kOverdue &&
+        is_superseded(catalog_.get_records(), key, RecordStage::kLost, retention_count_)) {
+      return;
+    }
     const bool is_settled = (first_record == nullptr || first_record->has_synced_outcome()) && expect_unit_records(key);
     if (state == TriggerState::kOverdue || (is_settled && state != TriggerState::kSettled)) {
       send_reply(source, key, is_settled ? CreditKind::kTriggerSettled : CreditKind::kTriggerAccepted);
