@@ -26,6 +26,17 @@ The first guess (Ks1 = 10) missed the twin target, because speed noise passes th
 precise speed sensor would have hidden that, so speed keeps the full `noise_rms_pu`. A slower filter nearly halves the
 deviation at no cost in damping.
 
+At 60 Hz with 5% droop, that tuning missed the doubling of the inter-unit damping. From `peerex commission`:
+
+| Change | 50 Hz: local, inter-unit (needs 0.188) | 60 Hz with droop: inter-unit (needs 0.203) |
+|---|---|---|
+| None | 0.138, 0.203 | 0.201 |
+| Ks1 = 6.5 | 0.146, 0.212 | 0.209 |
+| T1 = 0.16 | 0.142, 0.210 | 0.206 |
+| T1 = 0.18 | 0.145, 0.216 | 0.211 |
+
+T1 is now 0.17. Unlike Ks1, it leaves the gain at low frequencies, where the voltage follows the stabiliser's noise.
+
 ## Costs
 
 - The stabiliser is still the main source of deviation. Over 60 s and 40 units, with the grid's fluctuation, the largest

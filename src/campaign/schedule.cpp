@@ -15,10 +15,11 @@ struct OperatingCondition {
   double value_pu;
 };
 
-/// If all other units step by 5%, the bus takes a unit that missed its request more than 1% from its reference.
 constexpr auto kOperatingConditions = std::to_array<OperatingCondition>({
     {"voltage_step", "", ControlMode::kVoltage, 1.035},
-    {"ramp_and_droop", "regulator = { ramp_pu_s = 0.02, droop_pu = 0.05 }", ControlMode::kVoltage, 1.035},
+    {"highest_voltage", "", ControlMode::kVoltage, 1.1},
+    {"lowest_voltage", "", ControlMode::kVoltage, 0.9},
+    {"ramp_and_droop", "regulator = { ramp_pu_s = 0.02, droop_pu = 0.05 }", ControlMode::kVoltage, 1.1},
     {"field_current", "", ControlMode::kFieldCurrent, 1.8},
     {"reactive_power", "", ControlMode::kReactivePower, 0.3},
     {"power_factor", "", ControlMode::kPowerFactor, -0.98},

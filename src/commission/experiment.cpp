@@ -27,6 +27,7 @@ Experiment::Experiment(const Scenario& source, UnitId unit) {
   get_generator().breaker_closed = true;
   // Test steps bypass the operators' setpoint ramp.
   get_regulator().ramp_pu_s = 0;
+  get_regulator().limiters.step_limit_pu = 1;
 
   TopologyKind kind = parse_enum<TopologyKind>(plant.network.topology).value();
   if (kind == TopologyKind::kCustom) kind = TopologyKind::kSharedTrunk;

@@ -75,7 +75,7 @@ struct StabiliserConfig {
   double t8 = 1.5, t9 = 0.3;
   int m = 5, n = 1;
   /// Gain and the lead-lag stages t1/t2, t3/t4 and t10/t11.
-  double ks1 = 6, t1 = 0.14, t2 = 0.02, t3 = 0.14, t4 = 0.02, t10 = 0, t11 = 0;
+  double ks1 = 6, t1 = 0.17, t2 = 0.02, t3 = 0.14, t4 = 0.02, t10 = 0, t11 = 0;
   double vsi1_max = 0.1, vsi1_min = -0.1, vsi2_max = 2, vsi2_min = -2, vst_max = 0.05, vst_min = -0.05;
 
   template <typename Visitor>
@@ -121,6 +121,8 @@ struct LimiterConfig {
   double vhz_limit_pu = 1.12;
   /// Continuous stator current, and the time for which the stator may carry 1.5 times that current.
   double scl_limit_pu = 1.05, scl_time_s = 30;
+  /// On the grid, the part of a setpoint change that is applied at once, and the rate at which the rest follows.
+  double step_limit_pu = 0.02, step_ramp_pu_s = 0.04;
 
   template <typename Visitor>
   void visit_fields(Visitor& visit) {
@@ -133,6 +135,8 @@ struct LimiterConfig {
     visit("vhz_limit_pu", vhz_limit_pu, Range{0.9, 2});
     visit("scl_limit_pu", scl_limit_pu, Range{0.1, 5});
     visit("scl_time_s", scl_time_s, Range{0, 1000});
+    visit("step_limit_pu", step_limit_pu, Range{0, 1});
+    visit("step_ramp_pu_s", step_ramp_pu_s, Range{0.001, 100});
   }
 };
 
@@ -153,7 +157,7 @@ struct RegulatorConfig {
   double flashing_voltage_pu = 1, flashing_end_pu = 0.2;
   /// Voltage error that is equivalent to 1 pu of field-current error, and to 1 pu of reactive-current error.
   double field_current_gain = 0.3, reactive_current_gain = 0.2;
-  double field_ramp_pu_s = 0.2;
+  double field_ramp_pu_s = 0.1;
   /// Rate of the voltage reference for 1 pu of reactive-power error.
   double reactive_power_gain_per_s = 0.15;
   double field_setpoint_max_pu = 4, reactive_setpoint_max_pu = 1, power_factor_min = 0.7;

@@ -34,6 +34,10 @@ constexpr double kSoftStartThresholdPu = 0.1;
 /// A synchronised machine that is this far below the lowest valid setpoint is in a grid fault.
 constexpr double kFaultMarginPu = 0.05;
 constexpr double kMinDivisorPu = 0.01;
+/// The field voltage of de-excitation relative to that at vrmin. The margin covers the loss of one of two bridges.
+constexpr double kInversionRatio = 0.98;
+/// The fraction of its error that one cycle corrects. The loop has two cycles of delay.
+constexpr double kInversionGain = 0.1;
 
 /// The median of an even number of peers can lie between two values.
 bool has_ramp(const RegulatorState& state, double ramp) {
@@ -84,6 +88,12 @@ double Regulator::get_final_reference_pu(const Measurement& measurement, const S
   return std::clamp(reference_pu, config_.setpoint_min_pu, config_.setpoint_max_pu);
 }
 
+bool Regulator::is_step_limited(const Measurement& measurement, const Setpoint& setpoint,
+                                const RegulatorState& state) const {
+  return config_.limiters.enabled && config_.ramp_pu_s == 0 && measurement.is_breaker_closed() &&
+         setpoint.mode == ControlMode::kVoltage && has_ramp(state, kNormalRamp);
+}
+
 double Regulator::get_no_load_command() const {
   return std::min(1 / std::max(get_ceiling_voltage_pu(config_.kp, config_.kc), kMinDivisorPu), config_.vrmax);
 }
@@ -91,7 +101,9 @@ double Regulator::get_no_load_command() const {
 double Regulator::get_target_voltage_pu(const Measurement& measurement, const Setpoint& setpoint,
                                         const RegulatorState& state) const {
   double reference_pu = state[kVoltageReferenceIndex];
-  if (has_ramp(state, kSoftStartRamp)) reference_pu = get_final_reference_pu(measurement, setpoint, reference_pu);
+  if (has_ramp(state, kSoftStartRamp) || is_step_limited(measurement, setpoint, state)) {
+    reference_pu = get_final_reference_pu(measurement, setpoint, reference_pu);
+  }
   if (config_.droop_pu == 0) return reference_pu;
   const std::complex<double> droop_pu = get_droop_voltage_pu(measurement, config_.droop_pu);
   return std::sqrt(std::max(reference_pu * reference_pu - droop_pu.imag() * droop_pu.imag(), 0.0)) - droop_pu.real();
@@ -152,9 +164,9 @@ RegulatorOutput Regulator::step(Measurement measurement, const Setpoint& setpoin
     measurement.voltage_pu += voltage_pu - unfiltered_pu;
     stabiliser_pu = stabiliser_.step(measurement, get_stabiliser_state(state));
   }
-  if (is_de_exciting(measurement, setpoint)) return run_open_loop(measurement, Limiter::kDeExcitation, state);
+  if (is_de_exciting(measurement, setpoint)) return run_sequence(measurement, Limiter::kDeExcitation, state);
   if (has_voltage && has_ramp(state, kSoftStartRamp) && voltage_pu < config_.flashing_end_pu) {
-    return run_open_loop(measurement, Limiter::kFieldFlashing, state);
+    return run_sequence(measurement, Limiter::kFieldFlashing, state);
   }
 
   if (setpoint.mode != ControlMode::kVoltage) state[kRampIndex] = std::max(state[kRampIndex], kTransferRamp);
@@ -170,14 +182,28 @@ RegulatorOutput Regulator::step(Measurement measurement, const Setpoint& setpoin
   return {run_pi_controller(error.value_pu + stabiliser_pu, state), error.limiter_mask};
 }
 
-RegulatorOutput Regulator::run_open_loop(const Measurement& measurement, Limiter sequence,
-                                         RegulatorState& state) const {
+RegulatorOutput Regulator::run_sequence(const Measurement& measurement, Limiter sequence, RegulatorState& state) const {
   limiters_.step(measurement, 0, get_limiter_state(state));
-  state[kIntegratorIndex] = state[kOutputFilterIndex] = get_no_load_command();
+  state[kIntegratorIndex] = get_no_load_command();
+  double& command = state[kOutputFilterIndex];
+  command =
+      sequence == Limiter::kDeExcitation ? compute_inverting_command(measurement, command) : get_no_load_command();
   state[kVoltageReferenceIndex] = std::max(state[kVoltageFilterIndex], config_.flashing_end_pu);
   state[kFieldReferenceIndex] = measurement.field_current_pu;
   state[kRampIndex] = kSoftStartRamp;
-  return {sequence == Limiter::kDeExcitation ? config_.vrmin : state[kIntegratorIndex], get_mask(sequence)};
+  return {command, get_mask(sequence)};
+}
+
+double Regulator::compute_inverting_command(const Measurement& measurement, double previous_command) const {
+  if (std::isnan(measurement.voltage_pu)) return config_.vrmin;
+  // At a fixed angle, the voltage's decay would depend on how many bridges conduct (journal/de-excitation.md).
+  const double ceiling_pu =
+      get_ceiling_voltage_pu(config_.kp * measurement.voltage_pu, config_.kc * measurement.field_current_pu);
+  const double error =
+      kInversionRatio * config_.vrmin - measurement.field_voltage_pu / std::max(ceiling_pu, kMinDivisorPu);
+  // The upper bound keeps the bridges inverting whatever the sensors read.
+  return std::clamp(previous_command + kInversionGain * error, config_.vrmin,
+                    (2 * kInversionRatio - 1) * config_.vrmin);
 }
 
 ControlError Regulator::regulate_voltage(const Measurement& measurement, const Setpoint& setpoint, double voltage_pu,
@@ -193,11 +219,15 @@ ControlError Regulator::regulate_voltage(const Measurement& measurement, const S
   const bool is_soft_start = has_ramp(state, kSoftStartRamp);
   double rate_pu_s = has_ramp(state, kTransferRamp) ? config_.transfer_ramp_pu_s : config_.ramp_pu_s;
   if (is_soft_start) rate_pu_s = config_.soft_start_ramp_pu_s;
+  // A large step would move the common bus faster than the other units can follow (journal/step-limiter.md).
+  const bool is_limited = is_step_limited(measurement, setpoint, state);
+  if (is_limited) rate_pu_s = config_.limiters.step_ramp_pu_s;
   reference_pu = rate_pu_s > 0 ? limit_rate(reference_pu, target_pu, rate_pu_s * cycle_s_) : target_pu;
   const bool has_arrived = reference_pu == target_pu;
   if (has_arrived && setpoint.mode == ControlMode::kVoltage && !is_soft_start) state[kRampIndex] = kNormalRamp;
 
-  const double voltage_error_pu = reference_pu - voltage_pu;
+  const double voltage_error_pu =
+      limit_rate(reference_pu, target_pu, is_limited ? config_.limiters.step_limit_pu : 0) - voltage_pu;
   ControlError error = limiters_.step(measurement, voltage_error_pu, get_limiter_state(state));
   // The outer loop must not wind up against a limiter.
   if ((error.value_pu - voltage_error_pu) * reactive_change_pu < 0) reference_pu = previous_reference_pu;

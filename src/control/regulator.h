@@ -50,12 +50,16 @@ class Regulator {
   [[nodiscard]] double compensate_voltage(const Measurement& measurement) const;
   [[nodiscard]] double get_final_reference_pu(const Measurement& measurement, const Setpoint& setpoint,
                                               double reference_pu) const;
+  /// Returns whether the step limiter acts. The state's voltage reference is then the base from which it allows a step.
+  [[nodiscard]] bool is_step_limited(const Measurement& measurement, const Setpoint& setpoint,
+                                     const RegulatorState& state) const;
   [[nodiscard]] double get_no_load_command() const;
   ControlError regulate_voltage(const Measurement& measurement, const Setpoint& setpoint, double voltage_pu,
                                 RegulatorState& state) const;
   ControlError regulate_field_current(const Measurement& measurement, const Setpoint& setpoint,
                                       RegulatorState& state) const;
-  RegulatorOutput run_open_loop(const Measurement& measurement, Limiter sequence, RegulatorState& state) const;
+  RegulatorOutput run_sequence(const Measurement& measurement, Limiter sequence, RegulatorState& state) const;
+  [[nodiscard]] double compute_inverting_command(const Measurement& measurement, double previous_command) const;
   double run_pi_controller(double error_pu, RegulatorState& state) const;
 
   RegulatorConfig config_;

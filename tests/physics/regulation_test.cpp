@@ -139,8 +139,9 @@ Trajectory run_into_limiter(Limiter limiter, std::string_view settings, double s
 
 TEST(Limiters, OverExcitationDelayIsInverseToTheOverload) {
   const auto measure_delay_ms = [](double setpoint_pu) {
-    const Trajectory unit = run_into_limiter(Limiter::kOverExcitation,
-                                             "regulator = { oel_limit_pu = 1.5, oel_peak_time_s = 0.6 }", setpoint_pu);
+    const Trajectory unit =
+        run_into_limiter(Limiter::kOverExcitation,
+                         "regulator = { oel_limit_pu = 1.5, oel_peak_time_s = 0.6, step_limit_pu = 1 }", setpoint_pu);
     EXPECT_NEAR(unit.back().field_current_pu, 1.5, 0.003);
     return std::ranges::find_if(unit, &MachineObservation::twin_limiter_mask) - unit.begin();
   };
