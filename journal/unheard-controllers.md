@@ -28,10 +28,18 @@ Only the last was built. The others failed on paper.
    The limit is not the 3 cycles of silence, which would stop a sole survivor that three adjacent bridges do not hear.
 2. A joiner that hears no driving peer sends an empty frame on its command flow, and starts only on a witness of it. The probe
    uses the command's own shaper, policer and path, so it needs no bandwidth and adds no cycle to a start.
-3. A delay can begin between a peer's last probe and its first command. So the standstill begins again when a peer's probes end.
+3. A delay can begin between a peer's last probe and its first command. So nobody starts for a round after a peer's probes end.
+   The first version restarted the standstill instead. That was a livelock, found in 2 of about 250,000 campaign runs: the
+   probes of a controller that reaches only some bridges end in every round, and its three peers never started.
+4. It also begins again after a cycle in which the joiner received nothing. `spec/start.pml` fails without any one of these rules.
+5. A standstill lasts a whole round of witnesses. It was 6 cycles, enough to overlap a setpoint's fence. In 1 of 48,000 campaign
+   runs, a joiner then started on six deaf or lost witnesses while the other two bridges heard its peers. The cost is 2 more
+   cycles to restart a unit that lacks a controller.
+6. A late controller keeps driving while it hears a peer that the bridges do not hear. So peer states no longer expire, and
+   the arrival of a driving one of any age defers a start. This lasts only as long as rule 1 lets that controller drive.
 
 ## What remains
 
 Two controllers that hear each other keep driving when both are cut off from every other controller and bridge; that is a
 partition, and no message could tell the other side. A joiner that loses the only witness of a peer's probe can start
-within 6 cycles after that peer.
+within a round after that peer.

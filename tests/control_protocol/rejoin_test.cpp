@@ -71,6 +71,14 @@ TEST(Rejoin, JoinersWaitWhileAnUnreachablePeerDrives) {
   EXPECT_THAT(run.get_final_setpoints(), Each(1.0));
 }
 
+TEST(Rejoin, RestartedControllersJoinOnceTheirDrivingPeerHearsThem) {
+  const UnitRun run(1600, {make_event(5, "isolate", "u01.c4", 1495, "direction = 'in', from = 'u01.c[123]'"),
+                           make_event(10, "crash", "u01.c[123]", 10)});
+  EXPECT_TRUE(run.is_safe());
+  EXPECT_TRUE(run.is_bumpless());
+  EXPECT_THAT(run.get_final_setpoints(), Each(1.0));
+}
+
 TEST(Rejoin, FollowsASoleSurvivorWhoseOutputsAreACycleLate) {
   const UnitRun run(200, {make_transient(), make_event(8, "slow", "u01.c4", 0, "delay_us = 1100"),
                           make_event(10, "crash", "u01.c[123]", 10)});
@@ -108,7 +116,8 @@ TEST(Standstill, TimelyControllerReplacesUnheardPeers) {
                                    make_event(10, "isolate", "u01.c[234]", 60, "direction = 'out'")}) {
     const UnitRun run(100, {make_transient(), fault, make_event(8, "pause", "u01.c1", 5)});
     EXPECT_LE(get_max_state_difference(run), 0.002);
-    EXPECT_FALSE(run.read_rows<Firing>("u01.b1", {from_ms(23)}).front().row.is_held());
+    // The peers drive for a round, and their last state arrives 4 cycles later.
+    EXPECT_FALSE(run.read_rows<Firing>("u01.b1", {from_ms(25)}).front().row.is_held());
     EXPECT_THAT(run.get_final_setpoints(), Each(1.0));
   }
 }
@@ -233,7 +242,8 @@ INSTANTIATE_TEST_SUITE_P(
         {"UnderExcitationLimiter", "value_pu = 0.92", "regulator.uel_q0_pu = -0.01\nregulator.uel_q1_pu = -0.01"},
         {"VoltsPerHertzLimiter", "value_pu = 1.08", "regulator.vhz_limit_pu = 1.02"},
         {"StatorCurrentLimiter", "value_pu = 1.09",
-         "generator.parameter_spread = 0\nregulator.scl_limit_pu = 0.8\nregulator.scl_time_s = 0.1"},
+         "generator.parameter_spread = 0\nregulator.scl_limit_pu = 0.8\nregulator.scl_time_s = 0.1\n"
+         "regulator.step_limit_pu = 1"},
     }),
     testing::PrintToStringParamName());
 

@@ -108,7 +108,8 @@ ControllerNode::ReceivedStates ControllerNode::read_peer_states(Cycle cycle) {
   };
   if (std::exchange(has_early_state_, false)) {
     for (std::size_t index = 0; index < kControllersPerUnit; ++index) {
-      if (const auto* cached = early_states_.find_message(index)) add_state(index, cached->cycle, cached->message);
+      const auto* cached = early_states_.find_message(index);
+      if (cached != nullptr && cached->cycle >= cycle - 2) add_state(index, cached->cycle, cached->message);
     }
   }
   Reader<PeerState>(core_.get_participant()).for_each([&](const PeerState& state, const MessageInfo& info) {
@@ -126,6 +127,7 @@ std::uint8_t ControllerNode::classify_peers(const ReceivedStates& received, Repl
   for (std::size_t index = 0; index < kControllersPerUnit; ++index) {
     if (!received.states[index]) continue;
     const PeerState& peer = *received.states[index];
+    input.has_driving_state |= peer.is_driving();
     if (received.cycles[index] == input.cycle - 2 && peer.is_driving()) input.late_peers.push_back(&peer);
     if (received.cycles[index] != input.cycle - 1) continue;
     server_.compare_table_digest(index, peer.table_digest);

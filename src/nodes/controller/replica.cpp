@@ -48,12 +48,13 @@ bool is_current(const Witness* witness) { return witness != nullptr && witness->
 
 Replica::Replica(const Regulator& regulator, int bridge_count, const std::optional<KeyedSetpoint>& stored_target)
     : fence_length_(get_fence_length(bridge_count)),
-      listening_cycles_(std::max(bridge_count - fence_length_, kVoteWindowCycles) + 1),
+      listening_cycles_(std::max(bridge_count, kVoteWindowCycles + 1)),
       state_{.origin = stored_target ? SetpointOrigin::kStore : SetpointOrigin::kNone,
              .target = stored_target.value_or(KeyedSetpoint{})},
       regulator_(regulator) {}
 
 void Replica::begin_cycle(const ReplicaInput& input) {
+  const bool was_driving = state_.is_driving();
   if (input.cycle != cycle_ + 1 || input.was_paused) stop_driving();
   cycle_ = input.cycle;
   is_unit_blank_ = false;
@@ -70,7 +71,8 @@ void Replica::begin_cycle(const ReplicaInput& input) {
     follow_late_peers(input);
   } else {
     shadow_.reset();
-    update_standstill(input);
+    // This controller's last state lets an unheard peer drive for one cycle more.
+    if (!was_driving) update_standstill(input);
     if (can_start(input)) start_driving(input);
     is_unit_blank_ = has_listened_since(standstill_.first_witness_cycle) && !standstill_.newest_target &&
                      std::ranges::count(list_states(input.joining_peers, &state_), SetpointOrigin::kNone,
@@ -194,17 +196,22 @@ bool Replica::matches_peer(const Shadow& shadow, const Setpoint& setpoint, const
 }
 
 void Replica::update_standstill(const ReplicaInput& input) {
-  if (input.witness == nullptr) return;
+  if (input.has_driving_state) standstill_.last_driving_state_cycle = cycle_;
+  const unsigned probe_mask = input.witness != nullptr ? input.witness->probe_mask & ~input.own_mask : 0;
+  for (std::size_t index = 0; index < kControllersPerUnit; ++index) {
+    if ((input.joining_mask >> index & 1U) != 0) standstill_.probe_cycles[index] = kNoCycle;
+    if ((probe_mask >> index & 1U) != 0) standstill_.probe_cycles[index] = cycle_;
+  }
+  if (input.witness == nullptr) {
+    // A controller that receives nothing may miss a peer's probe and start.
+    if (input.measurement == nullptr) standstill_.first_witness_cycle = kNoCycle;
+    return;
+  }
   if (input.witness->heard_mask != 0) {
     standstill_ = {};
     return;
   }
   if (standstill_.first_witness_cycle == kNoCycle) standstill_.first_witness_cycle = cycle_;
-  if (const std::uint8_t probe_mask = input.witness->probe_mask; probe_mask != 0) {
-    // A peer whose probes have ended may have started, with commands that are late or lost.
-    const unsigned ended_mask = std::exchange(standstill_.probe_mask, probe_mask) & ~probe_mask;
-    if ((ended_mask & ~(input.joining_mask | input.own_mask)) != 0) standstill_.first_witness_cycle = cycle_;
-  }
   if (input.witness->validity == WitnessValidity::kNone) return;
   if (cycle_ - standstill_.last_informed_cycle > fence_length_) standstill_.first_informed_cycle = cycle_;
   standstill_.last_informed_cycle = cycle_;
@@ -213,6 +220,14 @@ void Replica::update_standstill(const ReplicaInput& input) {
 
 bool Replica::has_listened_since(Cycle first_cycle) const {
   return first_cycle != kNoCycle && cycle_ - first_cycle + 1 >= listening_cycles_;
+}
+
+bool Replica::has_unheard_driver() const {
+  // A late state can miss one step. A peer that started on an earlier witness stops after listening_cycles_.
+  return standstill_.last_driving_state_cycle >= cycle_ - 1 ||
+         std::ranges::any_of(standstill_.probe_cycles, [&](Cycle probe_cycle) {
+           return probe_cycle < cycle_ && probe_cycle > cycle_ - listening_cycles_;
+         });
 }
 
 bool Replica::can_start(const ReplicaInput& input) const {
@@ -229,7 +244,7 @@ bool Replica::can_start(const ReplicaInput& input) const {
   if (are_all_present && has_memory && memory_count >= 2) return true;
 
   // Otherwise only the bridges can tell that no unreachable controller drives.
-  if (!has_listened_since(standstill_.first_witness_cycle)) return false;
+  if (!has_listened_since(standstill_.first_witness_cycle) || has_unheard_driver()) return false;
 
   const bool is_confirmed_by_witnesses =
       has_memory && standstill_.last_informed_cycle == cycle_ && has_listened_since(standstill_.first_informed_cycle);

@@ -18,6 +18,8 @@ struct ReplicaInput {
   const Witness* witness = nullptr;
   /// Driving peers whose newest state is one cycle older still.
   PeerStates late_peers;
+  /// A peer's newest state in this step, of any age, shows that it drives.
+  bool has_driving_state = false;
   /// This controller's bit in the witness's masks, and the bits of joining_peers.
   std::uint8_t own_mask = 0;
   std::uint8_t joining_mask = 0;
@@ -67,10 +69,10 @@ class Replica {
 
   /// What the witnesses have shown since the last sign of a driving controller.
   struct Standstill {
-    /// The first witness after which no unreachable controller can have started.
     Cycle first_witness_cycle = kNoCycle;
-    /// Of the latest witness that had a probe.
-    std::uint8_t probe_mask = 0;
+    /// For each peer, the last witness of its probe, unless a joining state has followed it.
+    std::array<Cycle, kControllersPerUnit> probe_cycles{kNoCycle, kNoCycle, kNoCycle, kNoCycle};
+    Cycle last_driving_state_cycle = kNoCycle;
     /// The bounds of the latest run of witnesses with a setpoint that has no gap as long as a fence.
     Cycle first_informed_cycle = kNoCycle;
     Cycle last_informed_cycle = kNoCycle;
@@ -95,11 +97,13 @@ class Replica {
   [[nodiscard]] bool matches_peer(const Shadow& shadow, const Setpoint& setpoint, const ReplicaInput& input) const;
   void update_standstill(const ReplicaInput& input);
   [[nodiscard]] bool has_listened_since(Cycle first_cycle) const;
+  /// Returns whether a peer whose outputs are late or lost may be driving.
+  [[nodiscard]] bool has_unheard_driver() const;
   [[nodiscard]] bool can_start(const ReplicaInput& input) const;
   void start_driving(const ReplicaInput& input);
 
   int fence_length_;
-  /// Any run of witnesses of this length overlaps every fence.
+  /// Any run of witnesses of this length includes every bridge, and outlasts a vote window.
   int listening_cycles_;
   /// Consecutive cycles with neither a driving peer's state nor a witness.
   int silent_cycle_count_ = 0;
