@@ -1,6 +1,8 @@
-/* Shared by cycle.pml and register.pml. See docs/control-protocol.md for what the models cover. */
+/* Shared by the models. See docs/control-protocol.md for what they cover. */
 
+#ifndef CONTROLLER_COUNT
 #define CONTROLLER_COUNT 4
+#endif
 #define QUORUM_SIZE 3
 
 #define MAX(a, b) ((a) > (b) -> (a) : (b))

@@ -29,6 +29,7 @@
 #ifndef MIN_LISTENING_CYCLES
 #define MIN_LISTENING_CYCLES 3
 #endif
+/* The shortest run of witnesses that overlaps every fence. The code listens for a whole round, which is no shorter. */
 #ifndef LISTENING_CYCLES
 #define LISTENING_CYCLES MAX(BRIDGE_COUNT - SILENCE_LIMIT + 1, MIN_LISTENING_CYCLES)
 #endif

@@ -48,7 +48,7 @@ byte sent_attempt_count, fault_count;
 byte last_version;
 bool has_lost_disk;
 byte acknowledged_version, first_acknowledged_version;
-bool is_first_applied;
+bool is_first_applied, is_first_refused;
 /* The version from the earlier quorum read of the first request, and whether it is acknowledged, and whether the later
    read's higher version is applied. */
 byte earlier_read_version;
@@ -56,7 +56,7 @@ bool is_earlier_acknowledged, is_later_applied;
 
 /* One controller, unpacked. `entry` is the first request's version in its table, or 0. */
 hidden byte version, entry, disk_version, disk_entry, is_driving, has_copy, has_store, is_caught_up;
-hidden byte loop_index, match_count, present_count, copy_count, highest_version, highest_entry;
+hidden byte loop_index, match_count, present_count, copy_count, highest_version, read_entry;
 
 inline unpack_controller(word) {
   version = GET_FIELD(word, 0, 3);
@@ -149,13 +149,13 @@ inline pause_controller(controller) {
   }
 }
 
-/* SetpointServer::compare_table_digest. */
+/* SetpointServer::update_catch_up. The code also waits for a third peer, but only if it hears that peer. */
 inline compare_tables(controller) {
   d_step {
     unpack_controller(controllers[controller]);
     match_count = 0;
     for (loop_index : 0 .. CONTROLLER_COUNT - 1) {
-      match_count = match_count + (loop_index != controller && IS_DRIVING(loop_index) && GET_ENTRY(loop_index) == entry)
+      match_count = match_count + (loop_index != controller && GET_ENTRY(loop_index) == entry)
     }
     is_caught_up = is_caught_up || match_count >= QUORUM_SIZE - 1;
     store_controller(controller)
@@ -180,10 +180,10 @@ inline follow_peer(controller, peer) {
   }
 }
 
-/* SetpointServer::repair_tables. An entry that a quorum has seen wins, but after a fault a controller may not know. */
+/* SetpointServer::merge_entry. An entry that a quorum has seen wins, but after a fault a controller may not know. */
 inline repair_table(controller, peer) {
   d_step {
-    IS_DRIVING(controller) && IS_DRIVING(peer) && GET_ENTRY(peer) != 0 &&
+    GET_ENTRY(peer) != 0 &&
         (COUNT_ENTRIES(GET_ENTRY(peer)) >= QUORUM_SIZE ||
          GET_ENTRY(peer) > GET_ENTRY(controller) &&
              (fault_count > 0 || GET_ENTRY(controller) == 0 || COUNT_ENTRIES(GET_ENTRY(controller)) < QUORUM_SIZE)) ->
@@ -239,7 +239,7 @@ inline apply_write(controller, gateway) {
     fi;
     check_concurrent_versions();
     if
-    :: gateway.attempt != SECOND_REQUEST -> entry = gateway.version; is_first_applied = true
+    :: gateway.attempt != SECOND_REQUEST -> entry = gateway.version; is_first_applied = true; assert(!is_first_refused)
     :: else
     fi;
     store_controller(controller)
@@ -264,22 +264,28 @@ inline accept_request(gateway, gateway_index) {
   }
 }
 
-#ifdef BREAK_REFUSE_RETRY
-#define IS_REFUSED(gateway) (gateway.version == 0)
+/* Without a quorum, a gateway refuses only a request that is never retried. */
+#if defined(BREAK_REFUSE_RETRY)
+#define REFUSABLE_ATTEMPT RETRY
+#elif defined(BREAK_REFUSE_FIRST_ATTEMPT)
+#define REFUSABLE_ATTEMPT FIRST_ATTEMPT
 #else
-#define IS_REFUSED(gateway) (gateway.version == 0 && gateway.attempt != RETRY)
+#define REFUSABLE_ATTEMPT SECOND_REQUEST
 #endif
-
-/* A refusal says nothing about a retry that the client sent without waiting for it. */
-#define IS_RETRIED(gateway) (gateway.attempt == FIRST_ATTEMPT && sent_attempt_count == RETRY)
 
 inline abandon_attempt(gateway) {
   d_step {
     gateway.attempt != NO_ATTEMPT ->
-    assert(!(IS_REFUSED(gateway) && gateway.attempt != SECOND_REQUEST && is_first_applied && !IS_RETRIED(gateway)));
+    is_first_refused = is_first_refused ||
+        gateway.version == 0 && gateway.attempt == REFUSABLE_ATTEMPT && gateway.attempt != SECOND_REQUEST;
+    assert(!(is_first_refused && is_first_applied));
     end_attempt(gateway)
   }
 }
+
+/* The entry with the most votes ranks first, and of those the highest. */
+#define RANK_ENTRY(value, absent_controller) \
+  (8 * (COUNT_ENTRIES(value) - (GET_ENTRY(absent_controller) == value)) + value)
 
 /* RequestQueue::finish_read. Versions only count here, as they do when plant time is behind the stored version. */
 inline read_quorum(gateway, gateway_index, absent_controller) {
@@ -287,7 +293,7 @@ inline read_quorum(gateway, gateway_index, absent_controller) {
     gateway.attempt != NO_ATTEMPT && gateway.version == 0 &&
         ANSWERING_COUNT - IS_ANSWERING(absent_controller) == QUORUM_SIZE ->
     highest_version = (gateway.attempt == RETRY -> last_version : 0);
-    highest_entry = 0;
+    read_entry = 0;
     for (loop_index : 0 .. CONTROLLER_COUNT - 1) {
       if
       :: loop_index != absent_controller ->
@@ -295,12 +301,18 @@ inline read_quorum(gateway, gateway_index, absent_controller) {
          highest_version = MAX(highest_version, GET_VERSION(loop_index));
 #endif
 #ifndef BREAK_NO_REQUEST_TABLE
-         highest_entry = MAX(highest_entry, GET_ENTRY(loop_index))
+         if
+         :: GET_ENTRY(loop_index) != 0 &&
+                (read_entry == 0 ||
+                 RANK_ENTRY(GET_ENTRY(loop_index), absent_controller) > RANK_ENTRY(read_entry, absent_controller)) ->
+            read_entry = GET_ENTRY(loop_index)
+         :: else
+         fi
 #endif
       :: else
       fi
     }
-    gateway.version = (gateway.attempt != SECOND_REQUEST && highest_entry != 0 -> highest_entry :
+    gateway.version = (gateway.attempt != SECOND_REQUEST && read_entry != 0 -> read_entry :
                        (highest_version / GATEWAY_COUNT + 1) * GATEWAY_COUNT + gateway_index);
     last_version = (gateway_index == 0 -> last_version : (gateway.attempt == RETRY -> 0 : gateway.version));
     if
@@ -308,7 +320,7 @@ inline read_quorum(gateway, gateway_index, absent_controller) {
 #ifndef BREAK_NO_CONTENTION
     /* Two quorums share two controllers, which remember the other poll unless they have restarted. */
     :: gateway.attempt != SECOND_REQUEST && earlier_read_version != 0 -> gateway.is_contended = true
-    :: earlier_read_version != 0 && highest_entry == 0 && fault_count > 0
+    :: earlier_read_version != 0 && read_entry == 0 && fault_count > 0
 #endif
     :: else
     fi;

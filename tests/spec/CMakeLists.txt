@@ -38,12 +38,21 @@ add_broken_models(
 
 add_correct_model(register FAULT_LIMIT=1)
 add_broken_models(register FAULT_LIMIT=1
-                  BREAK_NO_VERSION_READ BREAK_NO_REQUEST_TABLE BREAK_REFUSE_RETRY BREAK_JOINER_KEEPS_VERSION)
+                  BREAK_NO_VERSION_READ BREAK_NO_REQUEST_TABLE BREAK_REFUSE_RETRY BREAK_REFUSE_FIRST_ATTEMPT
+                  BREAK_JOINER_KEEPS_VERSION)
 add_broken_models(register FAULT_LIMIT=0 BREAK_NO_CONTENTION)
 add_broken_models(register FAULT_LIMIT=2,ONLY_OLD_DISK_FAULTS BREAK_NO_TABLE_CATCH_UP)
+
+set(start_definitions CONTROLLER_COUNT=3,LISTENING_CYCLES=3)
+add_correct_model(start ${start_definitions},PRIVATE_VERSIONS)
+add_broken_models(start ${start_definitions},PRIVATE_VERSIONS BREAK_NO_UNSHARED_LIMIT)
+add_broken_models(start ${start_definitions} BREAK_UNHEARD_KEEPS_DRIVING BREAK_NO_PROBE BREAK_IGNORE_ENDED_PROBES
+                  BREAK_DEAF_KEEPS_LISTENING UNHEARD_LIMIT=4)
 
 # The larger searches take minutes, so they are a build target and not tests.
 make_spin_command(cycle BRIDGE_COUNT=8 16384)
 set(cycle_command ${command})
+make_spin_command(start LISTENING_CYCLES=4 16384)
+set(start_command ${command})
 make_spin_command(register FAULT_LIMIT=2 16384)
-add_custom_target(full_model_check COMMAND ${cycle_command} COMMAND ${command} USES_TERMINAL)
+add_custom_target(full_model_check COMMAND ${cycle_command} COMMAND ${start_command} COMMAND ${command} USES_TERMINAL)
