@@ -173,7 +173,7 @@ CheckResult check_stored_run(const StoredRun& run, int job_count) {
     findings[unit] = check_unit(*units[unit], bus_disturbances, assessment);
     result.units[unit] = std::move(assessment);
   });
-  run_parallel_tasks(segment_count, job_count, [&](std::size_t index) { station.history.verify_segment(index); });
+  for (std::size_t index = 0; index < segment_count; ++index) station.history.verify_segment(index, job_count);
 
   check_service_liveness(station, result);
   for (const NodeRole role : {NodeRole::kGateway, NodeRole::kArchive}) {

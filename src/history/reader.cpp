@@ -5,12 +5,14 @@
 
 #include <algorithm>
 
+#include "core/parallel_tasks.h"
 #include "history/checksum.h"
 
 namespace peerex {
 namespace {
 
 constexpr std::uint64_t kMaxSegmentBlockCount = 1 << 22;
+constexpr std::size_t kBlocksPerTask = 1024;
 
 bool try_read_at(const FileDescriptor& file, std::span<std::byte> bytes, std::uint64_t offset) {
   return pread(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)) == std::ssize(bytes);
@@ -73,14 +75,17 @@ void HistoryReader::add_stream_ranges(std::uint32_t segment_index, std::span<con
   }
 }
 
-void HistoryReader::verify_segment(std::size_t segment_index) const {
+void HistoryReader::verify_segment(std::size_t segment_index, int job_count) const {
   const auto file = open_segment(segment_index);
   const IndexRange range{static_cast<std::uint32_t>(segment_index), 0,
                          static_cast<std::uint32_t>(segments_[segment_index].block_count)};
   const std::vector<BlockEntry> entries = read_entries(*file, range);
-  for (std::size_t index = 0; index < entries.size(); ++index) {
-    if (!verified_blocks_[segment_index][index]) read_block(*file, segment_index, index, entries[index]);
-  }
+  run_parallel_tasks(entries.size() / kBlocksPerTask + 1, job_count, [&](std::size_t task) {
+    const std::size_t end_index = std::min((task + 1) * kBlocksPerTask, entries.size());
+    for (std::size_t index = task * kBlocksPerTask; index < end_index; ++index) {
+      if (!verified_blocks_[segment_index][index]) read_block(*file, segment_index, index, entries[index]);
+    }
+  });
 }
 
 std::string HistoryReader::get_segment_path(std::size_t segment_index) const {

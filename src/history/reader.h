@@ -25,7 +25,7 @@ class HistoryReader {
   [[nodiscard]] int get_format_version() const { return format_version_; }
   [[nodiscard]] std::size_t get_segment_count() const { return segments_.size(); }
   /// Verifies the checksum of every block of a segment that no cursor has read.
-  void verify_segment(std::size_t segment_index) const;
+  void verify_segment(std::size_t segment_index, int job_count = 1) const;
 
  private:
   friend class BlockCursor;
