@@ -84,6 +84,9 @@ In run 1492 of seed 1104 a joining controller babbled in the control class, whic
 the control streams. By itself it would make the bridges declare a joining controller with a late clock dead, so an old
 `liveliness` frame still counts if it is exactly as old as the previous one: a clock error is constant, and a queue's delay is not.
 
+That fix missed the join: three more runs (1294 of seed 1313 is one) matched a new incarnation from a queued announcement, and a
+match renewed the lease whatever its age. It no longer does.
+
 ## Probes that do not get through
 
 With the checker's allowance cut to 52 cycles, two runs at 40 units had false deaths at a gateway.

@@ -88,8 +88,11 @@ void Participant::receive_frames(std::span<const ReceivedFrame> frames) {
   SequenceWindow* const window = neighbours_.find_secondary_window(index, header.get_topic());
   if (window == nullptr) return;
   const bool is_first_copy = window->accept_sequence(header.get_sequence());
+  const bool is_newest = is_first_copy && window->is_newest(header.get_sequence());
+  const bool has_constant_age =
+      is_newest && header.get_topic() == Topic::kLiveliness && update_liveliness_age(index, header.get_cycle());
   record_reception(activity, index, received.lan,
-                   is_first_copy && window->is_newest(header.get_sequence()) && check_frame_age(index, header));
+                   has_constant_age || (is_newest && !is_stale(index, header.get_cycle())));
   if (is_first_copy) accept_unexpired_frame(received);
 }
 
@@ -104,8 +107,13 @@ void Participant::receive_unmatched_frame(const ReceivedFrame& received, std::si
   const bool is_incompatible = neighbour.is_discovered && neighbour.matched_topics != neighbour.provisioned_topics;
   if (header.get_topic() == Topic::kCommand && !is_incompatible) accept_unexpired_frame(received);
   // The sender may be unable to hear the query, and so remain unmatched for longer than its lease.
-  record_reception(neighbours_.get_activities()[index], index, received.lan,
-                   !neighbour.is_discovered || check_frame_age(index, header));
+  // Before the first match the window is free to order the frames by cycle, which does not depend on this node's clock.
+  NeighbourActivity& activity = neighbours_.get_activities()[index];
+  const std::uint64_t unsigned_cycle = static_cast<std::uint64_t>(header.get_cycle()) ^ std::uint64_t{1} << 63;
+  const bool is_newest = !neighbour.is_discovered && activity.primary_window.accept_sequence(unsigned_cycle) &&
+                         activity.primary_window.is_newest(unsigned_cycle);
+  const bool is_control = get_topic_spec(header.get_topic()).qos.transport_priority == TrafficClass::kControl;
+  record_reception(activity, index, received.lan, (is_newest && is_control) || !is_stale(index, header.get_cycle()));
 }
 
 void Participant::receive_announcement(const ReceivedFrame& received) {
@@ -116,24 +124,22 @@ void Participant::receive_announcement(const ReceivedFrame& received) {
   timer_step_ = discovery_step_ = get_step();
   const std::size_t index = neighbours_.get_index(frame.header.source);
   if (index >= neighbours_.get_neighbours().size()) return;
-  if (reception == Discovery::Reception::kNewIncarnation) restore_neighbour(index);
+  const bool asserts_liveliness =
+      reception != Discovery::Reception::kSecondCopy && !is_stale(index, frame.header.cycle);
+  if (reception == Discovery::Reception::kNewIncarnation && asserts_liveliness) restore_neighbour(index);
   if (load_value<Announcement>(frame.body.data()).kind == AnnouncementKind::kReply) liveliness_.record_reply(index);
-  record_reception(
-      neighbours_.get_activities()[index], index, received.lan,
-      reception != Discovery::Reception::kSecondCopy && check_frame_age(index, HeaderView(received.get_payload())));
+  record_reception(neighbours_.get_activities()[index], index, received.lan, asserts_liveliness);
 }
 
-bool Participant::check_frame_age(std::size_t index, HeaderView header) {
-  // Only a control lease is short enough for a delayed frame to matter.
-  Neighbour& neighbour = neighbours_.get_neighbours()[index];
-  if (!neighbour.has_control_lease()) return true;
-  // A node with a late clock stays alive through its control frames, which are not checked, or its `liveliness` frames.
-  // Those all have the same age, unlike frames that a queue releases together.
-  if (header.get_topic() == Topic::kLiveliness) {
-    const auto age_cycles = static_cast<std::uint8_t>(get_cycle() - static_cast<std::uint8_t>(header.get_cycle()));
-    if (std::exchange(neighbour.liveliness_age_cycles, age_cycles) == age_cycles) return true;
-  }
-  return header.get_cycle() >= get_cycle() - kMaxAssertionAgeCycles;
+bool Participant::is_stale(std::size_t index, Cycle frame_cycle) const {
+  // Only a control lease is short enough for a delayed frame to matter. A node with a late clock stays alive through
+  // its control frames or its `liveliness` frames.
+  return frame_cycle < get_cycle() - kMaxAssertionAgeCycles && neighbours_.get_neighbours()[index].has_control_lease();
+}
+
+bool Participant::update_liveliness_age(std::size_t index, Cycle frame_cycle) {
+  const auto age_cycles = static_cast<std::uint8_t>(get_cycle() - static_cast<std::uint8_t>(frame_cycle));
+  return std::exchange(neighbours_.get_neighbours()[index].liveliness_age_cycles, age_cycles) == age_cycles;
 }
 
 void Participant::restore_neighbour(std::size_t index) {

@@ -78,8 +78,11 @@ class Participant {
   void accept_unexpired_frame(const ReceivedFrame& frame);
   void receive_announcement(const ReceivedFrame& received);
   void record_reception(NeighbourActivity& activity, std::size_t index, LanId lan, bool asserts_liveliness);
-  /// Returns false if the frame may have been queued or repeated since its sender died.
-  [[nodiscard]] bool check_frame_age(std::size_t index, HeaderView header);
+  /// Returns whether a frame may have been queued or repeated since its sender died.
+  [[nodiscard]] bool is_stale(std::size_t index, Cycle frame_cycle) const;
+  /// Returns whether the age of a `liveliness` frame equals that of the one before. A clock error is constant, unlike
+  /// the delay of frames that a queue releases together.
+  [[nodiscard]] bool update_liveliness_age(std::size_t index, Cycle frame_cycle);
   void restore_neighbour(std::size_t index);
   void set_down_lans(LanMask down_lans);
   void prefetch_leases() const;
