@@ -11,7 +11,7 @@ namespace {
 
 /// The LAN polls its socket, so that no sender pays for waking it and each receiver gets its frames in few datagrams.
 constexpr TimeNs kPollsPerCycle = 32;
-constexpr int kReceiversPerSend = 4;
+constexpr TimeNs kBackgroundBatchesPerCycle = 4;
 constexpr Cycle kReclaimIntervalCycleCount = 4;
 
 /// A crash is absent because it is real: it starts with the launcher's signal, not at its scheduled time.
@@ -29,7 +29,7 @@ class LanProcess {
         lan_(context.scenario.plant, context.flows, lan, context.scenario.seed),
         events_(context.scenario, context.released_events, is_emulated_by_lan),
         socket_(context.ports),
-        transmit_queue_(context.scenario.plant.layout.get_node_count()) {
+        transmit_queue_(context.scenario.plant.layout.get_node_count(), context.cycle_ns / kBackgroundBatchesPerCycle) {
     socket_.enlarge_receive_buffer();
     socket_.register_process(process_);
     advance_lan(context.start_ns);
@@ -55,23 +55,23 @@ class LanProcess {
   void run_thread() {
     PlantSocket sending_socket(context_.ports);
     TimeNs next_drain_ns = -kNever;
+    TransmitQueue::Task task;
     for (TimeNs next_poll_ns = context_.start_ns; next_poll_ns <= context_.stop_ns;) {
       // A thread that slept on a mutex would take longer to wake than the lock is held.
       while (is_locked_.exchange(true, std::memory_order_acquire)) std::this_thread::yield();
       const TimeNs now_ns = context_.clock.get_time_ns();
       if (now_ns >= get_next_poll_ns()) poll_lan(std::min(now_ns, context_.stop_ns));
-      for (int count = 0; count < kReceiversPerSend && !transmit_queue_.is_empty(); ++count) {
-        transmit_queue_.move_frames(sending_socket, process_);
-      }
-      const bool has_backlog = !transmit_queue_.is_empty();
+      task = transmit_queue_.take_task(now_ns);
       next_poll_ns = get_next_poll_ns();
       is_locked_.store(false, std::memory_order_release);
+      for (std::size_t index = task.first_index; index < task.end_index; ++index)
+        task.batch->copy_frames(index, sending_socket, process_);
       sending_socket.send_datagrams();
       if (now_ns >= next_drain_ns) {
         sending_socket.receive_datagrams([](const PlantDatagram&) {});  // Counts the foreign ones.
         next_drain_ns = now_ns + context_.cycle_ns;
       }
-      if (!has_backlog) context_.clock.sleep_until(next_poll_ns);
+      if (!task.batch) context_.clock.sleep_until(next_poll_ns);
     }
   }
 
@@ -93,7 +93,9 @@ class LanProcess {
   /// A frame cannot enter the emulator in its past. The tag holds the time by which it was moved.
   void accept_frame(const FrameItem& item, const std::byte* payload) {
     const TimeNs shift_ns = std::max<TimeNs>(lan_time_ns_ - item.publish_ns, 0);
-    if (shift_ns > kSecond) return;
+    // Expired control frames would enter together, and delay their flows' current ones in the shapers.
+    const bool is_control = context_.flows[item.envelope.flow].traffic_class == TrafficClass::kControl;
+    if (shift_ns > (is_control ? 2 * context_.cycle_ns : kSecond)) return;
     Packet& packet = arena_.create_packet(item.publish_ns + shift_ns, item.envelope, payload);
     packet.tag = shift_ns;
     lan_.send(packet);
@@ -103,16 +105,7 @@ class LanProcess {
     lan_time_ns_ = std::max(lan_time_ns_, time_ns);
     deliveries_.clear();
     lan_.advance(lan_time_ns_, deliveries_);
-    for (const Delivery& delivery : deliveries_) {
-      const Packet& packet = *delivery.packet;
-      for (std::size_t index = 0; index < delivery.receiver_count; ++index) {
-        const FrameItem item{packet.publish_time_ns - packet.tag, packet.envelope, delivery.traffic_class,
-                             !delivery.is_corrupt && !delivery.is_transient, delivery.get_arrival_time_ns(index)};
-        const std::span copy = transmit_queue_.add_frame(delivery.receiver + index, item, packet.get_payload());
-        if (delivery.is_corrupt && !copy.empty())
-          copy[delivery.corrupt_bit_index / 8] ^= std::byte{1} << delivery.corrupt_bit_index % 8;
-      }
-    }
+    for (const Delivery& delivery : deliveries_) transmit_queue_.add_delivery(delivery);
   }
 
   void reclaim_packets() {

@@ -19,6 +19,7 @@ namespace {
 constexpr Cycle kConverterBufferCycleCount = 32;
 /// A node that has more frames than this to read has not run for many cycles. The remainder counts as lost.
 constexpr int kMaxArrivalRecordsPerStep = 4096;
+constexpr std::size_t kPopulatedArenaBytes = 1 << 20;
 constexpr std::size_t kMaxQueuedRequestCount = 4096;
 
 /// Runs one node on the host's clock.
@@ -44,6 +45,9 @@ class NodeProcess {
     inbox_.attach_due_frames(due_frames_, 0);
     for (const Flow& flow : context.flows) flow_topics_.push_back(flow.topic);
     if (role_ == NodeRole::kSensor) transducer_ = std::make_unique<Transducer>(plant_, node, context.scenario.seed);
+    // A trigger makes all sensors spool at once, and their page faults would contend for one lock in the kernel.
+    if (role_ == NodeRole::kSensor)
+      populate_pages(context.disk_queues.get_queue(node).arena.first(kPopulatedArenaBytes));
     if (unit_ == kNoUnit) socket_.enlarge_receive_buffer();
     request_.node = node;
   }

@@ -1,6 +1,7 @@
 #include "runtime/realtime/plant_clock.h"
 
 #include <cerrno>
+#include <optional>
 #include <thread>
 
 namespace peerex {
@@ -9,6 +10,16 @@ TimeNs read_host_clock(clockid_t clock) {
   timespec time{};
   clock_gettime(clock, &time);
   return time.tv_sec * kSecond + time.tv_nsec;
+}
+
+TimeNs convert_timestamp(TimeNs calendar_ns, HostClockPair before, HostClockPair after) {
+  std::optional<TimeNs> latest_ns;
+  for (const HostClockPair& clocks : {before, after}) {
+    const TimeNs time_ns = clocks.monotonic_ns + (calendar_ns - clocks.calendar_ns);
+    if (time_ns >= before.monotonic_ns && time_ns <= after.monotonic_ns)
+      latest_ns = std::max(latest_ns, std::optional(time_ns));
+  }
+  return latest_ns.value_or(after.monotonic_ns);
 }
 
 void PlantClock::start(TimeNs epoch_ns, double speed) const {

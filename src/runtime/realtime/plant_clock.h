@@ -9,6 +9,19 @@ namespace peerex {
 
 [[nodiscard]] TimeNs read_host_clock(clockid_t clock = CLOCK_MONOTONIC);
 
+/// Both host clocks at one instant. Their difference changes only when the date is set.
+struct HostClockPair {
+  TimeNs calendar_ns = 0;
+  TimeNs monotonic_ns = 0;
+};
+
+/// A stall between the two reads can only make convert_timestamp() return a later time.
+[[nodiscard]] inline HostClockPair read_host_clocks() { return {read_host_clock(CLOCK_REALTIME), read_host_clock()}; }
+
+/// Returns the monotonic time of a kernel timestamp, which is always CLOCK_REALTIME, that was taken between `before`
+/// and `after`. If the date was set in between and the timestamp fits both dates, it returns the later time.
+[[nodiscard]] TimeNs convert_timestamp(TimeNs calendar_ns, HostClockPair before, HostClockPair after);
+
 /// Plant time as a linear function of the host's monotonic clock. Forked processes share it.
 class PlantClock {
  public:

@@ -17,6 +17,7 @@ struct DatagramHeader {
   std::uint64_t run_token = 0;
   DatagramRoute route;
   std::uint32_t padding = 0;
+  HostClockPair send_time;
 };
 
 sockaddr_in make_loopback_address(in_port_t port) { return {AF_INET, port, {htonl(INADDR_LOOPBACK)}}; }
@@ -91,8 +92,10 @@ std::span<std::byte> PlantSocket::add_item(DatagramRoute route, std::size_t size
 void PlantSocket::send_datagrams() {
   std::array<mmsghdr, kDatagramsPerBatch> messages;
   std::size_t message_count = 0;
+  const HostClockPair send_time = read_host_clocks();
   for (std::size_t index = 0; index < pending_count_; ++index) {
     Batch::Slot& slot = outgoing_->slots[index];
+    slot.header.send_time = send_time;
     slot.address = make_loopback_address(directory_.get_port(slot.header.route.destination));
     if (slot.address.sin_port != 0) messages[message_count++] = outgoing_->messages[index];
   }
@@ -111,9 +114,7 @@ void PlantSocket::receive_datagrams(const std::function<void(const PlantDatagram
       batch.messages[index].msg_hdr.msg_controllen = batch.slots[index].timestamp.size();
     }
     count = recvmmsg(socket_.get(), batch.messages.data(), kDatagramsPerBatch, 0, nullptr);
-    // The kernel stamps datagrams with CLOCK_REALTIME. In this order, a stall between the reads only adds latency.
-    const TimeNs calendar_ns = read_host_clock(CLOCK_REALTIME);
-    const TimeNs monotonic_ns = read_host_clock();
+    const HostClockPair receive_time = read_host_clocks();
     for (int index = 0; index < count; ++index) {
       const Batch::Slot& slot = batch.slots[index];
       const std::size_t size = batch.messages[index].msg_len;
@@ -122,9 +123,8 @@ void PlantSocket::receive_datagrams(const std::function<void(const PlantDatagram
         continue;
       }
       const auto timestamp = load_value<timespec>(slot.timestamp.data() + CMSG_LEN(0));
-      const TimeNs age_ns = std::max<TimeNs>(calendar_ns - timestamp.tv_sec * kSecond - timestamp.tv_nsec, 0);
       handle({slot.header.route, std::span(batch.contents[index]).first(size - sizeof slot.header),
-              monotonic_ns - age_ns});
+              convert_timestamp(timestamp.tv_sec * kSecond + timestamp.tv_nsec, slot.header.send_time, receive_time)});
     }
   }
 }

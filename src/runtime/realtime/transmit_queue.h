@@ -1,55 +1,83 @@
 #pragma once
 
-#include <boost/circular_buffer.hpp>
+#include <memory>
 
+#include "network/lan.h"
 #include "runtime/realtime/plant_socket.h"
 
 namespace peerex {
 
-/// Frames that the emulator has delivered and that wait for a thread to send them. Receivers of control and setpoint
-/// frames are served first, so that a status frame to every node of the plant does not delay them.
-class TransmitQueue {
+/// Delivered frames, each stored once, and the list of each receiver's. It does not change once its sending has begun.
+class DeliveryBatch {
  public:
-  explicit TransmitQueue(std::size_t node_count) : receivers_(node_count) {
-    for (auto& queue : queues_) queue.set_capacity(node_count);
-  }
+  explicit DeliveryBatch(std::size_t node_count) : last_links_(node_count, kNoLink) {}
 
-  /// Returns the queued copy of the payload, which is empty if the receiver's buffer is full.
-  std::span<std::byte> add_frame(NodeId node, const FrameItem& item, ByteView payload) {
-    Receiver& receiver = receivers_[node];
-    if (receiver.items.size() > kMaxBytesPerReceiver) return {};
-    const std::size_t priority = item.traffic_class <= TrafficClass::kSetpoint ? 0 : 1;
-    if (!std::exchange(receiver.is_queued[priority], true)) queues_[priority].push_back(node);
-    for (const ByteView part : {get_bytes(item), payload})
-      receiver.items.insert(receiver.items.end(), part.begin(), part.end());
-    return std::span(receiver.items).last(payload.size());
-  }
+  /// Drops the delivery if the batch is full. The packet's tag is the time by which its publication was moved.
+  void add_delivery(const Delivery& delivery);
+  void clear_frames();
 
-  [[nodiscard]] bool is_empty() const { return queues_[0].empty() && queues_[1].empty(); }
-
-  /// Moves all frames of the next receiver to the pending datagrams of `socket`. Requires !is_empty().
-  void move_frames(PlantSocket& socket, ProcessIndex source) {
-    const std::size_t priority = queues_[0].empty() ? 1 : 0;
-    const NodeId node = queues_[priority].front();
-    queues_[priority].pop_front();
-    Receiver& receiver = receivers_[node];
-    receiver.is_queued[priority] = false;
-    visit_frame_items(receiver.items, [&](const FrameItem& item, const std::byte* payload) {
-      add_frame_item(socket, {source, node}, item, payload);
-    });
-    receiver.items.clear();
-  }
+  [[nodiscard]] std::size_t get_receiver_count() const { return receivers_.size(); }
+  /// Adds the frames of one receiver to the pending datagrams of `socket`.
+  void copy_frames(std::size_t receiver_index, PlantSocket& socket, ProcessIndex source) const;
 
  private:
-  static constexpr std::size_t kMaxBytesPerReceiver = 1 << 20;
+  static constexpr std::uint32_t kNoLink = UINT32_MAX;
 
+  /// One frame for one receiver.
+  struct Link {
+    TimeNs arrival_ns;
+    std::uint32_t item_offset;
+    std::uint32_t next_link;
+  };
   struct Receiver {
-    std::vector<std::byte> items;
-    std::array<bool, 2> is_queued{};
+    NodeId node;
+    std::uint32_t first_link;
   };
 
+  std::vector<std::byte> items_;
+  std::vector<Link> links_;
   std::vector<Receiver> receivers_;
-  std::array<boost::circular_buffer<NodeId>, 2> queues_;
+  /// Indexed by NodeId.
+  std::vector<std::uint32_t> last_links_;
+};
+
+/// Frames that the emulator has delivered and that wait for a thread to send them. Control and setpoint frames go
+/// first, so that an announcement to every node of the plant does not delay them.
+///
+/// Its functions need the caller's lock. Copying a frame for each receiver, which is most of the work, does not.
+class TransmitQueue {
+ public:
+  /// A few receivers of one batch.
+  struct Task {
+    std::shared_ptr<const DeliveryBatch> batch;
+    std::size_t first_index = 0;
+    std::size_t end_index = 0;
+  };
+
+  /// Frames of the other classes are collected for `background_interval_ns`, so that they share datagrams.
+  TransmitQueue(std::size_t node_count, TimeNs background_interval_ns);
+
+  void add_delivery(const Delivery& delivery) {
+    priorities_[delivery.traffic_class <= TrafficClass::kSetpoint ? 0 : 1].collecting->add_delivery(delivery);
+  }
+  /// Returns a task without a batch if nothing is due. Release a task under the lock, because its batch is then reused.
+  [[nodiscard]] Task take_task(TimeNs now_ns);
+
+ private:
+  struct Priority {
+    std::shared_ptr<DeliveryBatch> collecting;
+    std::shared_ptr<DeliveryBatch> sending;
+    std::size_t next_index = 0;
+    TimeNs interval_ns = 0;
+    TimeNs next_batch_ns = -kNever;
+  };
+
+  [[nodiscard]] std::shared_ptr<DeliveryBatch> acquire_batch();
+
+  std::size_t node_count_;
+  /// At most two for each priority and one for each thread.
+  std::vector<std::shared_ptr<DeliveryBatch>> batches_;
+  std::array<Priority, 2> priorities_;
 };
 
 }  // namespace peerex
