@@ -52,3 +52,10 @@ In 5 of 200 random runs the independent check reported `not_acknowledged` as `ou
 controllers had no fault of their own, but other nodes' faults had stopped them. `src/checker` counts such a controller as
 unhealthy in order to place the premise, and used that for progress too, which hid the breach. By the promise's words it is
 healthy. Progress now uses those words, and the wider notion only decides between `fail` and `outside`.
+
+## A gateway did not know how long a request had waited
+
+Run 11618 of campaign seed 1333: a gateway restarted during a pause, and a retry waited 355 ms for its first step. It
+inferred the wait from the gap since its previous step, and had none, so it understated the retry's age and gave an evicted
+request a new version. The same inference missed the part of a backlog that one step cannot take. The host now reports the
+wait, as a socket's receive timestamp would. Refusing everything in the first step was simpler, but fixes only the first case.

@@ -145,6 +145,16 @@ TEST(Setpoints, PausedGatewayWritesNothingLate) {
   EXPECT_THAT(run.get_final_setpoints(), Each(1.002));
 }
 
+TEST(Setpoints, BacklogOfAPauseExpiresEvenIfItTakesSeveralSteps) {
+  const UnitRun run(260,
+                    {make_event(5, "pause", "gateway1", 200),
+                     make_event(10, "setpoint", "u01", 0,
+                                "value_pu = 1.001, gateway = 'gateway1', repeat_count = 130, repeat_interval_ms = 0.1"),
+                     make_request(50, 1.002, "c", 2)});
+  EXPECT_TRUE(run.has_passed());
+  EXPECT_THAT(run.get_final_setpoints(), Each(1.002));
+}
+
 TEST(Setpoints, UnacknowledgedVersionOnOneDiskNeverSurfaces) {
   // Only c1 receives the write, and nobody hears c1 before it loses power.
   const UnitRun run(

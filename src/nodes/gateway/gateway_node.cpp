@@ -33,7 +33,7 @@ void GatewayNode::step(const StepInput& input, std::span<const StorageCompletion
       });
   read_replies();
   for (const ClientRequest& request : input.client_requests) {
-    accept_request(request, elapsed_cycles);
+    accept_request(request, input.request_wait_cycles);
   }
   send_polls();
   report_results(output);

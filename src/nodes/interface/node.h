@@ -39,7 +39,14 @@ struct StepInput {
   bool manual_trigger = false;
   /// Bridges only: the gate timer's status shows that the previous step's firing did not take place.
   bool is_firing_cancelled = false;
+  /// Gateways only: no element of client_requests has waited longer for this step, by the host's count.
+  std::uint32_t request_wait_cycles = 0;
 };
+
+/// Returns StepInput::request_wait_cycles for a wait of `wait_ns`.
+[[nodiscard]] constexpr std::uint32_t count_wait_cycles(TimeNs wait_ns, TimeNs cycle_ns) {
+  return std::clamp<TimeNs>(wait_ns / cycle_ns + 1, 1, UINT32_MAX);
+}
 
 /// What one step produces. The host clears it before the step and releases it at the step's release instant.
 struct StepOutput {

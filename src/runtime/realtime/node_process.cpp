@@ -158,6 +158,9 @@ class NodeProcess {
   void run_step() {
     const TimeNs latch_ns = timer_.get_latch_ns();
     StaticVector<ClientRequest, kMaxClientRequestsPerStep> requests;
+    if (!queued_requests_.empty())
+      request_.input.request_wait_cycles =
+          count_wait_cycles(latch_ns - queued_requests_.front().time_ns, context_.cycle_ns);
     for (; !queued_requests_.empty() && queued_requests_.front().time_ns <= latch_ns &&
            requests.size() < kMaxClientRequestsPerStep;
          queued_requests_.pop_front()) {

@@ -169,6 +169,7 @@ void EventInjector::send_request(const Event& event, int client_index) {
                                                [&](NodeId node) { return plant_.nodes[node].condition.is_running(); });
   SimulatedNode& gateway = plant_.nodes[row.gateway];
   if (!gateway.condition.is_crashed && gateway.client_requests.size() < kMaxQueuedClientRequests) {
+    if (gateway.client_requests.empty()) gateway.first_request_ns = event.start_ns;
     gateway.client_requests.push_back(row.request);
   }
 }

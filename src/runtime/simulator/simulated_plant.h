@@ -19,6 +19,8 @@ struct alignas(64) SimulatedNode {
   NodeTimer timer;
   NodeCondition condition;
   std::vector<ClientRequest> client_requests;
+  /// When client_requests was last empty.
+  TimeNs first_request_ns = 0;
 
   alignas(64) NodeRole role;
   std::uint8_t role_index;

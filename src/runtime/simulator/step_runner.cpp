@@ -64,6 +64,7 @@ void StepRunner::prepare_request(NodeId id, StepRequest& request, SensorReading&
   } else if (node.role == NodeRole::kGateway) {
     input.client_requests = {node.client_requests.data(),
                              std::min(node.client_requests.size(), kMaxClientRequestsPerStep)};
+    input.request_wait_cycles = count_wait_cycles(request.true_time_ns - node.first_request_ns, plant_.cycle_ns);
   }
 }
 
