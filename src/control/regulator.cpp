@@ -146,6 +146,11 @@ RegulatorState Regulator::make_initial_state(const Measurement& measurement, con
   state[kVoltageFilterIndex] = voltage_pu;
   const bool is_at_setpoint = setpoint.mode == ControlMode::kVoltage && !needs_soft_start;
   state[kVoltageReferenceIndex] = is_at_setpoint ? setpoint.value_pu : voltage_pu;
+  if (!is_at_setpoint && estimate.is_breaker_closed()) {
+    // The outer loops would take half a minute to raise a reference that was taken from a grid fault.
+    const bool is_in_fault = voltage_pu < config_.setpoint_min_pu - kFaultMarginPu;
+    state[kVoltageReferenceIndex] = get_final_reference_pu(estimate, setpoint, is_in_fault ? 1 : voltage_pu);
+  }
   state[kFieldReferenceIndex] = estimate.field_current_pu;
   state[kRampIndex] = needs_soft_start ? kSoftStartRamp : kNormalRamp;
   Limiters::reset_state(estimate, get_limiter_state(state));

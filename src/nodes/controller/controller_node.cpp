@@ -96,7 +96,7 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
 ControllerNode::ReceivedStates ControllerNode::read_peer_states(Cycle cycle) {
   ReceivedStates received;
   // Bit k of element n: controller k's state of cycle + n has arrived.
-  std::array<unsigned, 3> future_masks{};
+  std::array<unsigned, 2> future_masks{};
   const auto add_state = [&](std::size_t index, Cycle state_cycle, const PeerState& state) {
     if (index >= kControllersPerUnit) return;
     if (state_cycle >= cycle && state_cycle < cycle + std::ssize(future_masks)) {
@@ -118,7 +118,7 @@ ControllerNode::ReceivedStates ControllerNode::read_peer_states(Cycle cycle) {
   });
   if (has_early_state_) early_states_.update_cache();
   // One faulty peer can send such a burst, and must not stop the others.
-  received.has_backlog = std::popcount(future_masks[0] & future_masks[1] & future_masks[2]) >= 2;
+  received.has_backlog = std::popcount(future_masks[0] & future_masks[1]) >= 2;
   return received;
 }
 

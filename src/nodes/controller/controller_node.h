@@ -21,7 +21,7 @@ class ControllerNode final : public Node {
 
     std::array<Cycle, kControllersPerUnit> cycles;
     std::array<std::optional<PeerState>, kControllersPerUnit> states;
-    /// Two peers' states of this cycle and the next two arrived in one step, so they were queued during a pause.
+    /// Two peers' states of this cycle and the next arrived in one step, so they were queued during a pause.
     bool has_backlog = false;
   };
 

@@ -92,6 +92,13 @@ void Replica::preview_setpoint(const Setpoint& setpoint) {
   shadow_->setpoint = setpoint;
 }
 
+bool Replica::is_probing() const {
+  if (state_.is_driving() || shadow_) return false;
+  // Probes that end delay the peers' start, so a restarted controller sends none before it may start itself.
+  const Cycle first_cycle = standstill_.first_witness_cycle;
+  return state_.origin == SetpointOrigin::kMemory || (first_cycle != kNoCycle && has_listened_since(first_cycle - 1));
+}
+
 void Replica::initialise_target(const KeyedSetpoint& target) {
   state_.target.adopt_if_newer(target);
   state_.origin = SetpointOrigin::kStore;

@@ -45,7 +45,7 @@ class Replica {
   /// Returns whether all four controllers are present and neither they nor the witnesses have a setpoint.
   [[nodiscard]] bool is_unit_blank() const { return is_unit_blank_; }
   /// Returns whether the controller must send a probe in this cycle.
-  [[nodiscard]] bool is_probing() const { return !state_.is_driving() && !shadow_; }
+  [[nodiscard]] bool is_probing() const;
   /// Gives a blank unit the setpoint to start with.
   void initialise_target(const KeyedSetpoint& target);
   /// Advances the regulator, in shadow while joining. Returns nullopt if it has no measurement or no peer to follow.
