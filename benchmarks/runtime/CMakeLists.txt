@@ -5,3 +5,6 @@ target_link_libraries(executor_benchmark PRIVATE peerex_runtime_process benchmar
 pkg_check_modules(liburing REQUIRED IMPORTED_TARGET liburing)
 add_executable(activation_benchmark activation_benchmark.cpp)
 target_link_libraries(activation_benchmark PRIVATE peerex_runtime_host benchmark::benchmark_main PkgConfig::liburing)
+
+add_executable(step_time_benchmark step_time_benchmark.cpp)
+target_link_libraries(step_time_benchmark PRIVATE peerex_runtime_runner)

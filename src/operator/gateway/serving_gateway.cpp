@@ -12,14 +12,12 @@ namespace {
 
 constexpr std::chrono::milliseconds kViewInterval{50};
 
-/// A new thread inherits the node's single CPU, on which it would compete with the steps, and its batch policy.
+/// A new thread inherits the node's single CPU, on which it would compete with the steps.
 void reset_thread_scheduling() {
   cpu_set_t cpus{};
   sched_getaffinity(getppid(), sizeof cpus, &cpus);
   if (CPU_COUNT(&cpus) > 1) CPU_CLR(sched_getcpu(), &cpus);
   sched_setaffinity(0, sizeof cpus, &cpus);
-  const sched_param parameters{};
-  sched_setscheduler(0, SCHED_OTHER, &parameters);
 }
 
 class ServingGateway final : public Node {

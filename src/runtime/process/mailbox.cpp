@@ -4,8 +4,6 @@ namespace peerex {
 namespace {
 
 constexpr std::size_t kPageBytes = 4096;
-/// The nodes share their worker's CPU, so a yield normally runs them all, and costs less than a sleep and a wake-up.
-constexpr int kMaxYieldCount = 4;
 
 std::size_t round_to_pages(std::size_t size) { return (size + kPageBytes - 1) / kPageBytes * kPageBytes; }
 
@@ -20,9 +18,7 @@ Mailboxes::Mailboxes(std::size_t mailbox_size, const WorkerAssignment& assignmen
   for (const int worker_index : assignment.node_workers) {
     const std::size_t node = mailboxes_.size();
     const int bit_index = node_counts[worker_index]++ % WakeGroup::kMaxNodeCount;
-    if (bit_index == 0)
-      open_groups[worker_index] = groups_.get_pointer<WakeGroup>(
-          1 ? node * kPageBytes : (worker_index * 2 + node_counts[worker_index] / 31) * 64);
+    if (bit_index == 0) open_groups[worker_index] = groups_.get_pointer<WakeGroup>(node * kPageBytes);
     mailboxes_.push_back({open_groups[worker_index],
                           1U << bit_index,
                           {memory_.get_pointer<std::byte>(node * round_to_pages(mailbox_size)), mailbox_size}});
@@ -43,11 +39,7 @@ void Mailboxes::activate_nodes(std::span<const StepRequest* const> requests) con
 bool Mailboxes::wait_for_node(const StepRequest& request, ReplyHandler& handler) const {
   const Mailbox& mailbox = mailboxes_[request.node];
   FutexWord& due_mask = mailbox.group->due_mask;
-  for (int attempt = 0; (due_mask & mailbox.bit) != 0; ++attempt) {
-    if (attempt < kMaxYieldCount) {
-      invoke_system_call(SYS_sched_yield);
-      continue;
-    }
+  while ((due_mask & mailbox.bit) != 0) {
     const std::uint32_t mask = due_mask |= WakeGroup::kWorkerBit;
     if ((mask & mailbox.bit) != 0) wait_on_futex(due_mask, mask, kReplyPollInterval);
     const bool is_delayed = due_mask.fetch_and(~WakeGroup::kWorkerBit) == mask && (mask & mailbox.bit) != 0;

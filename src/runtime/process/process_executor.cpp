@@ -1,7 +1,5 @@
 #include "runtime/process/process_executor.h"
 
-#include <sched.h>
-
 #include <algorithm>
 
 #include "core/error.h"
@@ -9,24 +7,35 @@
 #include "runtime/host/step_codec.h"
 #include "runtime/process/process_supervisor.h"
 #include "runtime/process/step_transport.h"
+#include "runtime/process/system_call.h"
 
 namespace peerex {
 namespace {
 
 constexpr std::chrono::seconds kStallReportInterval{5};
 
-/// A SCHED_BATCH thread does not preempt the thread that wakes it. So a worker sends all its requests and each node
-/// on its CPU then runs once, with about one context switch for each step.
-void use_batch_scheduling() {
-  const sched_param parameters{};
-  sched_setscheduler(0, SCHED_BATCH, &parameters);
+/// The first version of the kernel's sched_attr, whose header conflicts with <sched.h>.
+struct SchedulingAttributes {
+  std::uint32_t size, policy;
+  std::uint64_t flags;
+  std::int32_t nice, priority;
+  std::uint64_t runtime_ns, deadline_ns, period_ns;
+};
+
+/// A woken thread with a shorter time slice preempts other programs at once, within its fair share of the CPU.
+/// Otherwise one busy core makes the whole plant wait for a slice at each step. Linux before 6.12 ignores the request.
+void request_short_time_slice() {
+  SchedulingAttributes attributes{};
+  invoke_system_call(SYS_sched_getattr, 0, &attributes, sizeof attributes);
+  attributes.runtime_ns = 100 * kMicrosecond;
+  invoke_system_call(SYS_sched_setattr, 0, &attributes);
 }
 
 /// Runs the steps of one worker thread, and turns the states of its nodes' processes into failures.
 class WorkerDriver final : public ReplyHandler {
  public:
   WorkerDriver(const Layout& layout, ProcessSupervisor& supervisor) : layout_(layout), supervisor_(supervisor) {
-    use_batch_scheduling();
+    request_short_time_slice();
     supervisor.publish_process_table();
   }
 
@@ -155,7 +164,7 @@ class ProcessExecutor final : public NodeExecutor {
 
   /// The main function of a node's process.
   void run_node(NodeId node, std::uint64_t incarnation) {
-    use_batch_scheduling();
+    request_short_time_slice();
     StepServer server(environment_, queues_, node, incarnation);
     transport_->serve_steps(node, server);
   }

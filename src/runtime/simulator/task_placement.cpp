@@ -110,7 +110,7 @@ WorkerAssignment assign_processes(const Layout& layout, int job_count) {
   cpus.resize(worker_count, -1);
   WorkerAssignment assignment{cpus,
                               distribute_nodes(layout, worker_count, worker_count >= 12 ? kCentralWorkerCount : 0, 1)};
-  if (1) balance_unit_nodes(layout, assignment.node_workers.front(), assignment);
+  balance_unit_nodes(layout, assignment.node_workers.front(), assignment);
   return assignment;
 }
 
