@@ -67,9 +67,6 @@ void print_results(std::span<const StepTimes> times, std::size_t cycle_count) {
   const auto worst =
       std::ranges::max_element(windows, {}, [](const auto& window) { return window.get_quantile(0.999); });
   print_quantiles(fmt::format("worst window, from cycle {}", (worst - windows.begin()) * kWindowCycleCount), *worst);
-  for (size_t i = 0; i < windows.size(); ++i)
-    if (windows[i].get_quantile(0.999) > 10000)
-      fmt::print("{}:{}/{} ", i, windows[i].get_quantile(0.99) / 1000, windows[i].get_quantile(0.999) / 1000);  // TMP
 }
 
 void measure_steps(const Scenario& scenario) {

@@ -18,7 +18,7 @@ namespace {
 SchedulingPolicy choose_policy(Runtime runtime, std::size_t worker_count) {
   if (worker_count < 5) return {};
   if (runtime == Runtime::kInprocess) return {.max_batch_size = 16, .max_window_ns = 120 * kMicrosecond};
-  return {.max_batch_size = 128 / worker_count + 1, .max_window_ns = 50 * kMicrosecond};
+  return {.max_batch_size = 1, .max_window_ns = 100 * kMicrosecond};
 }
 
 nlohmann::json describe_pacing(double speed, const DurationHistogram& lags) {

@@ -30,15 +30,12 @@ EventInjector::EventInjector(SimulatedPlant& plant, NodeExecutor& executor, Defe
       operators_(plant.scenario),
       clients_(plant.scenario, plant.history),
       ended_irregular_until_ns_(plant.irregular_until_ns),
-      boot_counts_(plant.nodes.size()) {
+      boot_counts_(plant.nodes.size(), 1) {
   for (const Event& event : plant.scenario.events) {
     timeline_.add_event(event);
     if (event.after_acknowledgement.empty()) plant.physics.get_physics().schedule_event(event);
   }
-  for (std::size_t node = 0; node < plant.nodes.size(); ++node) {
-    boot_node(node);
-    plant.nodes[node].timer.start(plant.start_ns);
-  }
+  for (SimulatedNode& node : plant.nodes) node.timer.start(plant.start_ns);
 }
 
 TimeNs EventInjector::get_event_limit_ns() const {

@@ -14,7 +14,7 @@ namespace peerex {
 /// Applies scripted, generated and unscripted events to the simulated plant. It runs only between segments.
 class EventInjector {
  public:
-  /// Starts every node. The references outlive the injector.
+  /// Requires that `executor` has started every node once. The references outlive the injector.
   EventInjector(SimulatedPlant& plant, NodeExecutor& executor, DeferredOutputs& deferred, ReplayLog& replay_log);
 
   /// No event starts or ends before the result, which is at most the end of the run.

@@ -6,6 +6,7 @@
 #include "runtime/simulator/lan_task.h"
 #include "runtime/simulator/pacer.h"
 #include "runtime/simulator/physics_task.h"
+#include "runtime/world/incarnation.h"
 
 namespace peerex {
 namespace {
@@ -16,6 +17,13 @@ void move_elements(std::vector<Value>& source, std::vector<Value>& destination) 
   source.clear();
 }
 
+/// Node processes boot while the rest of the simulation is constructed.
+std::unique_ptr<NodeExecutor> start_nodes(std::unique_ptr<NodeExecutor> executor, const Scenario& scenario) {
+  for (int node = 0; node < scenario.plant.layout.get_node_count(); ++node)
+    executor->start_node(node, make_incarnation(scenario, node, 0));
+  return executor;
+}
+
 /// Divides plant time into segments that end at events. Within a segment the nodes, the LANs and the physics advance
 /// concurrently, each as far as the others' watermarks allow; see journal/simulator-scheduling.md.
 class Simulation : SimulationControl {
@@ -23,7 +31,7 @@ class Simulation : SimulationControl {
   Simulation(const Scenario& scenario, const HostEnvironment& environment, const SimulationOptions& options,
              HistoryWriter& history)
       : options_(options),
-        executor_(options.create_executor(environment, options.assignment)),
+        executor_(start_nodes(options.create_executor(environment, options.assignment), scenario)),
         replay_log_(environment.run_directory, scenario),
         plant_(scenario, environment.flows, history, options.initial_setpoints),
         injector_(plant_, *executor_, deferred_, replay_log_),
