@@ -7,6 +7,7 @@
 #include "config/schedule.h"
 #include "control/regulator.h"
 #include "core/error.h"
+#include "core/prefetch.h"
 #include "core/random.h"
 #include "physics/grid.h"
 #include "physics/load_flow.h"
@@ -116,7 +117,11 @@ class StationPhysics::Implementation {
   void end_event(const Event& event, TimeNs end_ns) { schedule_.end_event(event, end_ns); }
 
   void step(std::span<const UnitFiring> firings, std::span<UnitSnapshot> snapshots) {
-    for (std::size_t index = 0; index < units_.size(); ++index) apply_firing(index, firings[index]);
+    for (std::size_t index = 0; index < units_.size(); ++index) {
+      // The nodes' steps have evicted the machines from the cache.
+      if (index + 1 < units_.size()) prefetch_unit(index + 1);
+      apply_firing(index, firings[index]);
+    }
     if (time_ns_ >= 0) integrate_cycle();
     for (std::size_t index = 0; index < units_.size(); ++index) {
       write_snapshot(units_[index], time_ns_ + units_[index].phase_ns, snapshots[index]);
@@ -169,6 +174,12 @@ class StationPhysics::Implementation {
                       .twin_limiter_mask = awaits_flashing ? get_mask(Limiter::kFieldFlashing) : std::uint8_t{0},
                       .twin_state = regulator.make_initial_state(instruments.measurement, setpoint),
                       .twin_regulator = regulator});
+  }
+
+  void prefetch_unit(std::size_t index) const {
+    prefetch_bytes(get_bytes(generators_[index]));
+    prefetch_bytes(get_bytes(twin_generators_[index]));
+    prefetch_bytes(std::as_bytes(std::span(&units_[index], 1)));
   }
 
   void apply_firing(std::size_t index, const UnitFiring& firing) {

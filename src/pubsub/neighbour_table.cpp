@@ -42,7 +42,7 @@ NeighbourTable::NeighbourTable(const ParticipantConfig& config)
 }
 
 std::size_t NeighbourTable::get_hot_size() const {
-  if (control_writer_count_ == 0 || activities_.size() > kInlineNeighbourCount) return 0;
+  if (control_writer_count_ == 0 || !is_inline()) return 0;
   return get_byte_offset(this, activities_.data() + control_writer_count_);
 }
 

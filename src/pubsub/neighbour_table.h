@@ -94,6 +94,8 @@ class NeighbourTable {
     return {activities_.data(), activities_.size()};
   }
 
+  [[nodiscard]] bool is_inline() const { return activities_.size() <= kInlineNeighbourCount; }
+
   /// Returns the number of bytes, from the start of this object, that the reception of control frames touches.
   [[nodiscard]] std::size_t get_hot_size() const;
 

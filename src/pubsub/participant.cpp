@@ -56,6 +56,7 @@ void Participant::receive_frames(std::span<const ReceivedFrame> frames) {
     frames = frames.first(kMaxFramesPerStep);
   }
   const std::span<NeighbourActivity> activities = neighbours_.get_activities();
+  if (!neighbours_.is_inline()) prefetch_activities(frames);
   received_frames_ = frames.data();
   accepted_frames_ = inline_frames_.data();
   accepted_count_ = 0;
@@ -151,6 +152,14 @@ void Participant::set_down_lans(LanMask down_lans) {
   down_lans_ = down_lans;
   discovery_.set_down_lans(down_lans);
   timer_step_ = discovery_step_ = get_step();
+}
+
+void Participant::prefetch_activities(std::span<const ReceivedFrame> frames) const {
+  for (const ReceivedFrame& frame : frames) {
+    if (frame.size < sizeof(FrameHeader)) continue;
+    const std::size_t index = neighbours_.get_index(HeaderView(frame.get_payload()).get_source());
+    if (index < neighbours_.get_activities().size()) prefetch_bytes(get_bytes(neighbours_.get_activities()[index]));
+  }
 }
 
 void Participant::prefetch_leases() const {

@@ -44,6 +44,9 @@ class Participant {
 
   void end_step() { publisher_.end_step(); }
 
+  /// See Publisher::prefetch_flow().
+  void prefetch_flow(Topic topic) { publisher_.prefetch_flow(topic); }
+
   /// See Publisher::write().
   bool write(Topic topic, ByteView message, ByteView tail, const WriteOptions& options) {
     return publisher_.write(topic, message, tail, options);
@@ -85,6 +88,7 @@ class Participant {
   [[nodiscard]] bool update_liveliness_age(std::size_t index, Cycle frame_cycle);
   void restore_neighbour(std::size_t index);
   void set_down_lans(LanMask down_lans);
+  void prefetch_activities(std::span<const ReceivedFrame> frames) const;
   void prefetch_leases() const;
   void run_timers();
 

@@ -92,6 +92,7 @@ bool Publisher::write(Topic topic, ByteView message, ByteView tail, const WriteO
   std::copy(tail.begin(), tail.end(), std::copy(message.begin(), message.end(), payload + sizeof header));
   seal_frame({payload, size});
   flow.assertion_step = step_;
+  if (flow_index >= control_flow_count_) recent_flow_index_ = flow_index;
   if (flow.is_transient_local) {
     std::ranges::find(retained_frames_, flow_index, &RetainedFrame::flow_index)
         ->payload.assign(payload, payload + size);

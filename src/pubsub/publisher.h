@@ -3,6 +3,7 @@
 #include <array>
 #include <vector>
 
+#include "core/prefetch.h"
 #include "pubsub/participant_config.h"
 #include "pubsub/source_shaper.h"
 
@@ -27,6 +28,17 @@ class Publisher {
     ++step_;
     cycle_ = cycle;
     frames_ = &frames;
+    if (step_ >= heartbeat_step_) prefetch_flow(Topic::kHeartbeat);
+    // An upload or an exchange writes the same flow in many consecutive steps.
+    if (recent_flow_index_ != kNoFlowIndex)
+      prefetch_bytes(get_bytes(get_flow(std::exchange(recent_flow_index_, kNoFlowIndex))));
+  }
+
+  /// Prepares for a write() of `topic`, of which the node has a flow, later in this step.
+  void prefetch_flow(Topic topic) {
+    prefetch_bytes(get_bytes(get_flow(flow_ranges_[static_cast<std::size_t>(topic)].first)));
+    if (get_topic_spec(topic).qos.durability == Durability::kTransientLocal)
+      prefetch_for_write(retained_frames_.data());
   }
 
   /// Sends the heartbeats, liveliness assertions and retained messages that are due.
@@ -50,6 +62,8 @@ class Publisher {
   [[nodiscard]] bool has_topic(Topic topic) const { return flow_ranges_[static_cast<std::size_t>(topic)].count != 0; }
 
  private:
+  static constexpr std::uint8_t kNoFlowIndex = UINT8_MAX;
+
   struct OutgoingFlow {
     SourceShaper shaper;
     std::uint64_t sequence = 0;
@@ -96,6 +110,8 @@ class Publisher {
   int frame_overhead_bytes_;
   NodeId node_;
   std::uint8_t control_flow_count_ = 0;
+  /// The background flow that was last written since begin_step().
+  std::uint8_t recent_flow_index_ = kNoFlowIndex;
   std::array<FlowRange, kTopicCount> flow_ranges_{};
   StepIndex heartbeat_step_ = kNoStep;
   /// No retained frame is due before this step.

@@ -22,6 +22,11 @@ class NodeCore {
 
   void begin_step(const StepInput& input, StepOutput& output) {
     participant_.begin_step(input.cycle, input.frames, output.frames);
+    if (is_status_due()) [[unlikely]] {
+      participant_.prefetch_flow(Topic::kStatus);
+      prefetch_for_write(&periodic_status_step_);
+      prefetch_bytes(std::as_bytes(std::span(&status_detail_, 1)));
+    }
   }
 
   void end_step(StepOutput& output) {
