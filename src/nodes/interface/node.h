@@ -90,6 +90,8 @@ class Node {
   virtual void step(const StepInput& input, std::span<const StorageCompletion> completions, StepOutput& output) = 0;
   /// An ordinary step uses this many bytes at the start of the object. The host prefetches them.
   [[nodiscard]] virtual std::size_t get_hot_size() const { return 384; }
+  /// Starts loading what the next step writes outside the object. It reads only the object's first two cache lines.
+  virtual void prefetch_buffers() const {}
 };
 
 using NodeFactory = std::function<std::unique_ptr<Node>(const BootContext&)>;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/circular_buffer.hpp>
 
+#include "core/prefetch.h"
 #include "nodes/sensor/sample_block.h"
 
 namespace peerex {
@@ -22,6 +23,12 @@ class SampleRing {
     }
   }
 
+  /// The next samples go to memory that left every cache long ago; see journal/record-cost.md.
+  void prefetch_free_samples() const {
+    constexpr std::size_t kSampleCount = 13;
+    prefetch_bytes(std::as_bytes(free_samples_.first(std::min(kSampleCount, free_samples_.size()))));
+  }
+
   [[nodiscard]] std::int64_t get_first_index() const { return std::max(first_index_, end_index_ - capacity_); }
   [[nodiscard]] std::int64_t get_end_index() const { return end_index_; }
   /// Whatever keeps blocks of the ring adds as many to this pool.
@@ -37,10 +44,6 @@ class SampleRing {
     std::ranges::copy(samples, free_samples_.begin());
     free_samples_ = free_samples_.subspan(samples.size());
     end_index_ += std::ssize(samples);
-    // The next samples go to memory that left every cache long ago; see journal/record-cost.md.
-    for (std::size_t offset = 4; offset <= 16; offset += 4) {
-      __builtin_prefetch(free_samples_.data() + std::min(offset, free_samples_.size()), 1, 1);
-    }
   }
   void append_across_blocks(std::int64_t first_index, std::span<const WaveformSample> samples);
   void push_samples(std::span<const WaveformSample> samples);

@@ -55,6 +55,7 @@ class SensorNode final : public Node {
   }
 
   [[nodiscard]] std::size_t get_hot_size() const override { return get_byte_offset(this, core_.get_hot_end()); }
+  void prefetch_buffers() const override { ring_.prefetch_free_samples(); }
 
  private:
   void transfer_records(std::span<const StorageCompletion> completions) {

@@ -35,7 +35,9 @@ class InprocessExecutor final : public NodeExecutor {
     // A node has left the cache since its last step. The page walks of the whole batch overlap, and the
     // misses of each node overlap with the preceding node's step.
     for (const StepRequest& request : requests) prefetch_for_write(&slots_[request.node]);
-    for (const StepRequest& request : requests) slots_[request.node].host->prefetch_first_line();
+    for (const StepRequest& request : requests) slots_[request.node].host->prefetch_node_start();
+    if (!requests.empty()) slots_[requests.front().node].host->prefetch_node();
+    for (const StepRequest& request : requests) slots_[request.node].host->prefetch_buffers();
     for (const StepRequest& request : requests) {
       if (&request != &requests.back()) slots_[(&request)[1].node].host->prefetch_node();
       const TimeNs cpu_time_ns = slots_[request.node].host->run_step(request, output);

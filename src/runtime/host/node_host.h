@@ -19,7 +19,10 @@ class NodeHost {
            CompletionMode mode = CompletionMode::kBlocking);
   NodeHost(NodeHost&&) = delete;
 
-  void prefetch_first_line() const { __builtin_prefetch(node_.get()); }
+  void prefetch_node_start() const {
+    prefetch_bytes({reinterpret_cast<const std::byte*>(node_.get()), 2 * kCacheLineBytes});
+  }
+  void prefetch_buffers() const { node_->prefetch_buffers(); }
   void prefetch_node() const { prefetch_bytes({reinterpret_cast<const std::byte*>(node_.get()), hot_size_}); }
 
   /// Clears `output` and runs one step. Returns the duration of Node::step(), or 0 if this step was not timed.

@@ -78,7 +78,7 @@ ReceivedFrame* Inbox::collect_queued_frames(std::size_t index, TimeNs latch_ns, 
   auto quotas = compute_quotas(arrived, get_capacity(index) - due_count);
   for (const Entry& entry : arrived) {
     if (quotas[static_cast<std::size_t>(entry.traffic_class)]-- <= 0) continue;
-    prefetch_for_read(entry.data);
+    prefetch_bytes({entry.data, std::min<std::size_t>(entry.size, 4 * kCacheLineBytes)});
     *next++ = {entry.data, entry.size, static_cast<LanId>(index % kLanCount)};
   }
   return next;
