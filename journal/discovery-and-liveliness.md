@@ -108,3 +108,7 @@ it had false deaths. More than 24 replies to other units are now one multicast. 
 most 549,625 announcements to 643,104 (700,560 with a limit of 8), and exempting the first slots only gave 617,184. The
 cause was elsewhere: the sensors notice the return last, had queued replies by then, and still sent them after their own join.
 A multicast now empties the queue.
+
+Afterwards 300 random 40-unit scenarios that end an outage near the end of a lease, during restarts and switch reboots, had no
+false death. With `timing.cycle_us = 500` similar scenarios still have some: each direction of a probe waits 350 µs for the
+poll of the low-priority queues, so no round trip fits in 2 cycles at every phase. That is not fixed.
