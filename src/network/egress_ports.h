@@ -33,18 +33,20 @@ class EgressPorts {
   void set_tap(PortId port, const std::function<void(const Delivery&)>& tap);
   /// Discards what the port stores.
   void clear_port(PortId port);
-  /// Calls visit(const FrameProperties&) with at least the frames of `traffic_class` that wait in a switch or a port.
+  /// Calls visit(const FrameProperties&) with at least the frames of `traffic_class` that wait at `group`.
+  void visit_frames(const PortGroup& group, TrafficClass traffic_class, const auto& visit) const {
+    for (const Arrival& arrival : group.arrivals) visit(get_frame(arrival));
+    if (is_express(traffic_class)) return;
+    for (const PortId port : group.deferred_ports) {
+      const PortDetail& detail = details_[port];
+      for (const Arrival& offer : detail.queues[get_queue_index(traffic_class)].offers) visit(get_frame(offer));
+      if (detail.preemptable != Preemptable::kNone) visit(get_frame(detail.preemptable_offer));
+    }
+  }
+  /// The same for every group.
   void visit_frames(TrafficClass traffic_class, const auto& visit) const {
-    const auto visit_arrival = [&](const Arrival& arrival) { visit(get_frame(arrival)); };
-    ingress_.get_groups().visit_active_groups([&](const PortGroup& group) {
-      for (const Arrival& arrival : group.arrivals) visit_arrival(arrival);
-      if (is_express(traffic_class)) return;
-      for (const PortId port : group.deferred_ports) {
-        const PortDetail& detail = details_[port];
-        for (const Arrival& offer : detail.queues[get_queue_index(traffic_class)].offers) visit_arrival(offer);
-        if (detail.preemptable != Preemptable::kNone) visit_arrival(detail.preemptable_offer);
-      }
-    });
+    ingress_.get_groups().visit_active_groups(
+        [&](const PortGroup& group) { visit_frames(group, traffic_class, visit); });
   }
   [[nodiscard]] bool has_packet_copies() const { return !copies_.is_empty(); }
   /// True if a port babbles, or holds a duplicate that is not yet due.

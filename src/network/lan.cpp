@@ -59,9 +59,12 @@ class Lan::Implementation {
 
   [[nodiscard]] TimeNs find_oldest_publish_time(TrafficClass traffic_class) const {
     TimeNs oldest_ns = now_ns_;
-    egress_.visit_frames(traffic_class, [&](const FrameProperties& frame) {
-      if (frame.traffic_class != traffic_class || frame.is_copy) return;
-      oldest_ns = std::min(oldest_ns, frame.publish_time_ns);
+    ingress_.get_groups().visit_active_groups([&](const PortGroup& group) {
+      if (traffic_class == TrafficClass::kControl && !ingress_.can_hold_control_before(group, now_ns_)) return;
+      egress_.visit_frames(group, traffic_class, [&](const FrameProperties& frame) {
+        if (frame.traffic_class != traffic_class || frame.is_copy) return;
+        oldest_ns = std::min(oldest_ns, frame.publish_time_ns);
+      });
     });
     return oldest_ns;
   }

@@ -26,9 +26,10 @@ class SwitchIngress {
 
   [[nodiscard]] FrameTable& get_frames() { return frames_; }
   [[nodiscard]] PortGroups& get_groups() { return groups_; }
+  [[nodiscard]] const PortGroups& get_groups() const { return groups_; }
 
   [[nodiscard]] LanStreamId get_stream_id(FlowId flow) const { return stream_ids_[flow]; }
-  void prefetch_stream(LanStreamId stream) const { __builtin_prefetch(&streams_[stream]); }
+  void prefetch_stream(LanStreamId stream) const { prefetch_for_read(&streams_[stream]); }
   /// Stores a published packet as the allocated frame `frame_index`, adds it to the arrivals of its source's port, and
   /// returns that port.
   [[gnu::always_inline]] PortId add_packet(const PacketDescriptor& packet, FrameIndex frame_index) {
@@ -43,13 +44,16 @@ class SwitchIngress {
     const std::uint16_t hop_index = route_frame(frame, envelope.flow);
     frame.traffic_class = frame.profile->traffic_class;
     frame.is_regular = frame.wire_bytes <= frame.profile->max_regular_bytes && frame.destination == kNoNode;
-    __builtin_prefetch(frame.shaper_buckets);
-    __builtin_prefetch(frame.hops);
-    __builtin_prefetch(frame.hops + hop_index);
+    prefetch_for_read(frame.shaper_buckets);
+    prefetch_for_read(frame.hops);
+    prefetch_for_read(frame.hops + hop_index);
+    const TimeNs offer_time_ns = packet.publish_time_ns + envelope.shaper_delay_ns + stack_delay_ns_;
+    if (envelope.shaper_delay_ns != 0 && frame.traffic_class == TrafficClass::kControl) [[unlikely]] {
+      last_delayed_offer_ns_ = std::max(last_delayed_offer_ns_, offer_time_ns);
+    }
     const Stream& stream = streams_[frame.stream];
-    groups_.add_arrival(
-        groups_.get_group(stream.source_switch, GroupKind::kSources),
-        {packet.publish_time_ns + envelope.shaper_delay_ns + stack_delay_ns_, frame_index, hop_index, stream.source});
+    groups_.add_arrival(groups_.get_group(stream.source_switch, GroupKind::kSources),
+                        {offer_time_ns, frame_index, hop_index, stream.source});
     return get_up_port(stream.source);
   }
 
@@ -68,6 +72,13 @@ class SwitchIngress {
   /// the switch delay, and ascends for each port.
   void receive_frame(GroupKind sender_kind, PortId port, const FrameProperties& frame, const Arrival& offer,
                      TimeNs time_ns);
+
+  /// False only if `group` holds no control frame that was published before time_ns. Most frames of a LAN are ones that
+  /// the caller has sent ahead of time.
+  [[nodiscard]] bool can_hold_control_before(const PortGroup& group, TimeNs time_ns) const {
+    return group.kind != GroupKind::kSources || !group.deferred_ports.empty() ||
+           group.earliest_time_ns <= std::max(time_ns + stack_delay_ns_, last_delayed_offer_ns_);
+  }
 
   /// No shaper holds a control frame after the result.
   [[nodiscard]] TimeNs get_control_hold_end() const { return shaper_classes_.front().last_eligibility_time_ns; }
@@ -117,6 +128,8 @@ class SwitchIngress {
   int frame_overhead_bytes_;
   TimeNs stack_delay_ns_;
   bool has_policing_;
+  /// No control frame that its source shaper delayed reaches its port later.
+  TimeNs last_delayed_offer_ns_ = -kNever;
   /// Indexed by FlowId.
   std::vector<LanStreamId> stream_ids_;
   std::vector<Stream> streams_;

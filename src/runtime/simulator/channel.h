@@ -113,7 +113,7 @@ class Channel<Item, WatermarkCount>::Reader : public Channel {
   /// Lets the consumer overlap the cache misses of several channels.
   void prefetch_items() const {
     const std::size_t end = shared_->published_count.load(std::memory_order_relaxed);
-    for (std::size_t position = read_count_; position != end; ++position) __builtin_prefetch(get_slot(position));
+    for (std::size_t position = read_count_; position != end; ++position) prefetch_for_read(get_slot(position));
   }
 
   /// Calls consume(std::span<const Item>) with the published items, and returns whether there were any.
