@@ -21,7 +21,9 @@ LanCounters::LanCounters(const PlantConfig& plant, const FlowTable& flows, LanId
   const int unit_node_count = plant.layout.unit_count * plant.layout.get_nodes_per_unit();
   for (PortId port = 0; port < port_count; ++port) {
     const PortEnds ends = get_port_ends(topology_, port);
-    if (ends.is_connected() && ends.link >= unit_node_count) load_series_.ports.push_back(port);
+    if (!ends.is_connected() || ends.link < unit_node_count) continue;
+    load_ports_.push_back(port);
+    get_direction(get_port_direction(topology_, port)).load_series.ports.push_back(port);
   }
 }
 
@@ -62,25 +64,48 @@ TimeNs LanCounters::find_max_latency(TrafficClass traffic_class) const {
   return max_latency_ns;
 }
 
-ControlMaxima LanCounters::find_control_maxima(bool is_disturbed) const {
-  ControlMaxima maxima = earlier_maxima_[is_disturbed ? 1 : 0];
-  if (is_disturbed != is_disturbed_) return maxima;
+const SharedRecordPeak& LanCounters::get_shared_record_peak() const {
+  const auto& [up, down] = directions_;
+  return (down.shared_record_peak.is_higher_than(up.shared_record_peak) ? down : up).shared_record_peak;
+}
+
+LoadSeries LanCounters::make_load_series() const {
+  const auto& [up, down] = directions_;
+  LoadSeries series{up.load_series.interval_ns, load_ports_, up.load_series.samples};
+  for (std::size_t index = 0; index < series.samples.size(); ++index) {
+    std::ranges::copy(down.load_series.samples[index], std::back_inserter(series.samples[index]));
+  }
+  return series;
+}
+
+void LanCounters::add_recent_maxima(PortDirection direction, ControlMaxima& maxima) const {
+  for (PortId port = 0; port < maxima.backlogs_bytes.size(); ++port) {
+    if (get_port_direction(topology_, port) != direction) continue;
+    maxima.backlogs_bytes[port] =
+        std::max(maxima.backlogs_bytes[port], get_max_backlog_bytes(port, TrafficClass::kControl));
+  }
+  if (direction == PortDirection::kUp) return;
   for (std::size_t stream = 0; stream < maxima.latencies_ns.size(); ++stream) {
     maxima.latencies_ns[stream] = std::max(maxima.latencies_ns[stream], max_latencies_ns_[stream]);
   }
-  for (PortId port = 0; port < maxima.backlogs_bytes.size(); ++port) {
-    maxima.backlogs_bytes[port] =
-        std::max(maxima.backlogs_bytes[port], get_max_backlog_bytes(port, TrafficClass::kControl));
+}
+
+ControlMaxima LanCounters::find_control_maxima(bool is_disturbed) const {
+  ControlMaxima maxima = earlier_maxima_[is_disturbed ? 1 : 0];
+  for (const PortDirection direction : kPortDirections) {
+    if (get_direction(direction).is_disturbed == is_disturbed) add_recent_maxima(direction, maxima);
   }
   return maxima;
 }
 
-void LanCounters::set_disturbed(bool is_disturbed) {
-  if (is_disturbed == is_disturbed_) return;
-  earlier_maxima_[is_disturbed_ ? 1 : 0] = find_control_maxima(is_disturbed_);
-  is_disturbed_ = is_disturbed;
+void LanCounters::set_disturbed(PortDirection direction, bool is_disturbed) {
+  if (is_disturbed == std::exchange(get_direction(direction).is_disturbed, is_disturbed)) return;
+  add_recent_maxima(direction, earlier_maxima_[is_disturbed ? 0 : 1]);
+  for (PortId port = 0; port < ports_.size(); ++port) {
+    if (get_port_direction(topology_, port) == direction) set_max_backlog(port, TrafficClass::kControl, 0);
+  }
+  if (direction == PortDirection::kUp) return;
   std::fill_n(max_latencies_ns_.begin(), earlier_maxima_.front().latencies_ns.size(), 0);
-  for (PortId port = 0; port < ports_.size(); ++port) set_max_backlog(port, TrafficClass::kControl, 0);
 }
 
 std::uint64_t LanCounters::get_byte_count(PortId port, TrafficClass traffic_class) const {
@@ -100,18 +125,19 @@ void LanCounters::count_drop(PortId port, const FrameProperties& frame, DropReas
   ++get_class(frame.traffic_class).drop_counts[port][static_cast<std::size_t>(reason)];
 }
 
-void LanCounters::sample_load() {
-  auto& samples = load_series_.samples;
-  auto& sample = samples.emplace_back(load_series_.ports.size());
+void LanCounters::sample_load(PortDirection direction) {
+  LoadSeries& series = get_direction(direction).load_series;
+  auto& samples = series.samples;
+  auto& sample = samples.emplace_back(series.ports.size());
   for (std::size_t index = 0; index < sample.size(); ++index) {
     for (std::size_t class_index = 0; class_index < kTrafficClassCount; ++class_index) {
-      sample[index][class_index] = get_byte_count(load_series_.ports[index], kAllTrafficClasses[class_index]);
+      sample[index][class_index] = get_byte_count(series.ports[index], kAllTrafficClasses[class_index]);
     }
   }
   if (samples.size() <= LoadSeries::kMaxIntervalCount) return;
   for (std::size_t index = 2; index < samples.size(); index += 2) samples[index / 2] = std::move(samples[index]);
   samples.resize(LoadSeries::kMaxIntervalCount / 2 + 1);
-  load_series_.interval_ns *= 2;
+  series.interval_ns *= 2;
 }
 
 void LanCounters::count_record_transmission(PortId port, const FrameProperties& frame, TimeNs start_ns) {
@@ -129,11 +155,9 @@ void LanCounters::extend_record_window(PortId port, int wire_bytes, TimeNs start
     window.byte_count -= window.transmissions.front().second;
     window.transmissions.pop_front();
   }
-  // The earliest of equal peaks is kept, whatever the order in which the ports are swept.
-  const SharedRecordPeak& peak = shared_record_peak_;
-  if (std::tie(window.byte_count, peak.end_time_ns, peak.port) > std::tie(peak.byte_count, start_ns, port)) {
-    shared_record_peak_ = {window.byte_count, port, start_ns};
-  }
+  const SharedRecordPeak candidate{window.byte_count, port, start_ns};
+  SharedRecordPeak& peak = get_direction(get_port_direction(topology_, port)).shared_record_peak;
+  if (candidate.is_higher_than(peak)) peak = candidate;
 }
 
 }  // namespace peerex

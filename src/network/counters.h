@@ -37,6 +37,10 @@ struct SharedRecordPeak {
   PortId port = 0;
   TimeNs end_time_ns = 0;
 
+  /// The earliest of equal peaks is the highest, whatever the order in which the ports are swept.
+  [[nodiscard]] bool is_higher_than(const SharedRecordPeak& other) const {
+    return std::tie(byte_count, other.end_time_ns, other.port) > std::tie(other.byte_count, end_time_ns, port);
+  }
   [[nodiscard]] double get_rate_mbit_s() const { return 8 * static_cast<double>(byte_count) / to_us(kWindowNs); }
 };
 
@@ -63,6 +67,7 @@ struct ControlMaxima {
 };
 
 /// What one LAN has measured since its construction. Its size does not depend on the length of the run.
+/// Two threads may count at the same time if one has the up ports, and the other the down ports and the deliveries.
 class LanCounters {
  public:
   using LatencyHistogram = std::array<std::uint64_t, LatencyBuckets::kCount>;
@@ -79,13 +84,15 @@ class LanCounters {
   [[nodiscard]] const LatencyHistogram& get_latency_histogram(TrafficClass traffic_class) const {
     return get_class(traffic_class).latency_histogram;
   }
-  [[nodiscard]] const SharedRecordPeak& get_shared_record_peak() const { return shared_record_peak_; }
-  [[nodiscard]] const LoadSeries& get_load_series() const { return load_series_; }
+  [[nodiscard]] const SharedRecordPeak& get_shared_record_peak() const;
+  /// Those of the load series, ascending.
+  [[nodiscard]] const std::vector<PortId>& get_load_ports() const { return load_ports_; }
+  [[nodiscard]] LoadSeries make_load_series() const;
 
   /// Returns the maxima during the disturbances (see ScheduleMonitor), or those outside them.
   [[nodiscard]] ControlMaxima find_control_maxima(bool is_disturbed) const;
-  [[nodiscard]] bool is_disturbed() const { return is_disturbed_; }
-  void set_disturbed(bool is_disturbed);
+  [[nodiscard]] bool is_disturbed(PortDirection direction) const { return get_direction(direction).is_disturbed; }
+  void set_disturbed(PortDirection direction, bool is_disturbed);
 
   [[nodiscard]] TimeNs get_max_backlog(PortId port, TrafficClass traffic_class) const {
     return get_usage(*this, port, traffic_class).max_backlog_ns;
@@ -130,8 +137,11 @@ class LanCounters {
   }
 
   void count_drop(PortId port, const FrameProperties& frame, DropReason reason);
-  /// Appends the sample that is due at LoadSeries::get_next_sample_time().
-  void sample_load();
+  [[nodiscard]] TimeNs get_next_sample_time(PortDirection direction) const {
+    return get_direction(direction).load_series.get_next_sample_time();
+  }
+  /// Appends the load sample that is due at that time.
+  void sample_load(PortDirection direction);
 
  private:
   /// The vectors are indexed by port.
@@ -140,7 +150,7 @@ class LanCounters {
     std::vector<PortUsage> usages;
     std::vector<std::array<std::uint64_t, QueueDelayBuckets::kCount>> queue_delay_counts;
     std::vector<std::array<std::uint64_t, kDropReasonCount>> drop_counts;
-    LatencyHistogram latency_histogram{};
+    alignas(kCacheLineBytes) LatencyHistogram latency_histogram{};
 
     void add_counts(PortId port, const PortUsage& usage, PortClassTotals& totals) const;
   };
@@ -150,6 +160,20 @@ class LanCounters {
     std::int64_t byte_count = 0;
   };
 
+  struct alignas(2 * kCacheLineBytes) DirectionCounters {
+    LoadSeries load_series;
+    SharedRecordPeak shared_record_peak;
+    bool is_disturbed = false;
+  };
+
+  [[nodiscard]] DirectionCounters& get_direction(PortDirection direction) {
+    return directions_[static_cast<std::size_t>(direction)];
+  }
+  [[nodiscard]] const DirectionCounters& get_direction(PortDirection direction) const {
+    return directions_[static_cast<std::size_t>(direction)];
+  }
+  /// Raises `maxima` to what the direction has measured since its disturbance last began or ended.
+  void add_recent_maxima(PortDirection direction, ControlMaxima& maxima) const;
   [[nodiscard]] ClassCounters& get_class(TrafficClass traffic_class) {
     return classes_[get_class_index(traffic_class)];
   }
@@ -181,15 +205,14 @@ class LanCounters {
   /// Indexed by LanStreamId.
   std::vector<TrafficClass> stream_classes_;
   std::array<ClassCounters, kTrafficClassCount> classes_;
-  /// Indexed by LanStreamId. Like PortUsage::max_backlog_ns, it restarts for control traffic when is_disturbed_
+  /// Indexed by LanStreamId. Like PortUsage::max_backlog_ns, it restarts for control traffic when is_disturbed
   /// changes.
   std::vector<TimeNs> max_latencies_ns_;
-  /// Up to that restart, indexed by is_disturbed_.
+  /// Up to that restart, indexed by is_disturbed.
   std::array<ControlMaxima, 2> earlier_maxima_;
-  bool is_disturbed_ = false;
   std::vector<RecordWindow> record_windows_;
-  SharedRecordPeak shared_record_peak_;
-  LoadSeries load_series_;
+  std::vector<PortId> load_ports_;
+  std::array<DirectionCounters, kPortDirections.size()> directions_;
 };
 
 }  // namespace peerex

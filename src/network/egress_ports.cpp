@@ -249,7 +249,7 @@ void EgressPorts::inject_frame(PortId port, TransitFrame frame) {
   if (!frame.is_duplicate) {
     // A backlog of repetitions would prolong the babble beyond its event.
     if (has_backlog(port, frame)) return;
-    frame.hop_index = ingress_.route_frame(frame, frame.packet->envelope.flow);
+    frame.hop_index = ingress_.route_frame(frame, ingress_.get_stream_id(frame.packet->envelope.flow));
   }
   frame.is_regular = false;
   admit_frame(port, frame, {frame.time_ns, ingress_.get_frames().add_frame(frame), frame.hop_index, kNoDevice});

@@ -25,8 +25,10 @@ class EgressPorts {
   /// Forwards the switches' arrivals and starts the transmissions that precede limit_ns. A frame travels up the tree
   /// and then down, so the ports form an acyclic graph. A sweep visits the port groups once in topological order, and
   /// needs no global event queue; see journal/lan-emulation.md. It appends the frames that reach a node to
-  /// `deliveries`.
-  void sweep_ports(TimeNs limit_ns, std::vector<Delivery>& deliveries);
+  /// `deliveries`. If that is nullptr, it leaves out the down ports.
+  void sweep_ports(TimeNs limit_ns, std::vector<Delivery>* deliveries);
+  /// Calls FrameTable::compact_frames().
+  void compact_frames();
 
   /// A condition applies to the frames whose departure is computed while it is set.
   void set_condition(PortId port, const PortCondition& condition, TimeNs now_ns);
@@ -48,6 +50,7 @@ class EgressPorts {
     ingress_.get_groups().visit_active_groups(
         [&](const PortGroup& group) { visit_frames(group, traffic_class, visit); });
   }
+  [[nodiscard]] const Packet* copy_packet(const Packet& packet) { return copies_.copy_packet(packet); }
   [[nodiscard]] bool has_packet_copies() const { return !copies_.is_empty(); }
   /// True if a port babbles, or holds a duplicate that is not yet due.
   [[nodiscard]] bool has_pending_injections() const;
@@ -119,7 +122,6 @@ class EgressPorts {
   /// Tries to forward the group's arrivals before time_ns. Returns true if a frame at time_ns is then the next.
   /// Requires that the parent switch sends no more frames with earlier times.
   bool advance_down_group(PortGroup& group, TimeNs time_ns);
-  void compact_frames();
 
   // egress_ports.cpp
 

@@ -4,23 +4,22 @@
 
 namespace peerex {
 
-void EgressPorts::sweep_ports(TimeNs limit_ns, std::vector<Delivery>& deliveries) {
+void EgressPorts::sweep_ports(TimeNs limit_ns, std::vector<Delivery>* deliveries) {
   sweep_limit_ns_ = limit_ns;
-  deliveries_ = &deliveries;
+  deliveries_ = deliveries;
   ingress_.get_groups().visit_active_groups([&](PortGroup& group) {
     if (group.earliest_time_ns < limit_ns) {
       if (group.kind == GroupKind::kSources) {
         forward_up<GroupKind::kSources>(group, limit_ns);
       } else if (group.kind == GroupKind::kUp) {
         forward_up<GroupKind::kUp>(group, limit_ns);
-      } else {
+      } else if (deliveries != nullptr) {
         forward_down(group, limit_ns);
       }
     }
     if (!group.deferred_ports.empty()) flush_ports(group.deferred_ports, limit_ns);
     ingress_.get_groups().deactivate_if_empty(group);
   });
-  compact_frames();
 }
 
 void EgressPorts::compact_frames() {

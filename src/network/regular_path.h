@@ -4,7 +4,7 @@
 
 namespace peerex {
 
-/// Takes regular frames (see FrameProperties::is_regular) across ordinary hops.
+/// Takes regular frames (see FrameAttributes::is_regular) across ordinary hops.
 ///
 /// On an ordinary hop the port is plain, the frame finds its buckets full and no control frame in a shaper, and it sets
 /// no new maximum. Each function stops before the first hop that is not, which it leaves unchanged for EgressPorts. So

@@ -32,7 +32,7 @@ json make_port_rows(const LanCounters& counters) {
     for (const TrafficClass traffic_class : kAllTrafficClasses) {
       const PortClassTotals totals = counters.get_port_totals(port, traffic_class);
       const bool has_queued = totals.frame_count > totals.queue_delay_histogram.front();
-      const bool is_shared_link = std::ranges::binary_search(counters.get_load_series().ports, port);
+      const bool is_shared_link = std::ranges::binary_search(counters.get_load_ports(), port);
       if (!has_queued && totals.get_drop_count() == 0 && !(is_shared_link && totals.frame_count > 0)) continue;
       json& row = rows.emplace_back();
       row["port"] = get_port_name(counters.get_topology(), port);
@@ -67,8 +67,7 @@ json make_class_summary(const LanCounters& counters, TrafficClass traffic_class)
           {"latency_histogram", trim_histogram(histogram)}};
 }
 
-json make_port_load(const LanCounters& counters, std::size_t port_index) {
-  const LoadSeries& series = counters.get_load_series();
+json make_port_load(const LanCounters& counters, const LoadSeries& series, std::size_t port_index) {
   json load{{"port", get_port_name(counters.get_topology(), series.ports[port_index])}};
   for (std::size_t class_index = 0; class_index < kTrafficClassCount; ++class_index) {
     std::vector<double> rates_mbit_s;
@@ -83,7 +82,7 @@ json make_port_load(const LanCounters& counters, std::size_t port_index) {
 }
 
 json make_load_series(const LanCounters& counters) {
-  const LoadSeries& series = counters.get_load_series();
+  const LoadSeries series = counters.make_load_series();
   std::vector<std::size_t> port_indices(series.samples.empty() ? 0 : series.ports.size());
   std::iota(port_indices.begin(), port_indices.end(), 0);
   std::ranges::stable_sort(port_indices, std::greater{}, [&](std::size_t index) {
@@ -91,7 +90,7 @@ json make_load_series(const LanCounters& counters) {
   });
   port_indices.resize(std::min(port_indices.size(), kMaxLoadPortCount));
   json ports = json::array();
-  for (const std::size_t index : port_indices) ports.push_back(make_port_load(counters, index));
+  for (const std::size_t index : port_indices) ports.push_back(make_port_load(counters, series, index));
   return {{"interval_ms", to_ms(series.interval_ns)}, {"ports", ports}};
 }
 

@@ -21,11 +21,11 @@ std::vector<TimeNs> compute_policer_tolerances(const PlantConfig& plant, const F
   return tolerances_ns;
 }
 
-SwitchIngress::SwitchIngress(const PlantConfig& plant, const FlowTable& flows, LanId lan, const PortBundles& bundles,
-                             LanCounters& counters)
+SwitchIngress::SwitchIngress(const PlantConfig& plant, const FlowTable& flows, LanId lan,
+                             const ForwardingTable& forwarding, LanCounters& counters)
     : topology_(plant.topology[lan]),
       counters_(counters),
-      forwarding_(topology_, flows, bundles),
+      forwarding_(forwarding),
       node_count_(plant.layout.get_node_count()),
       frame_overhead_bytes_(plant.network.frame_overhead_bytes),
       stack_delay_ns_(from_us(plant.timing.stack_delay_us)),

@@ -21,7 +21,7 @@ namespace peerex {
 /// of the port groups that forward it.
 class SwitchIngress {
  public:
-  SwitchIngress(const PlantConfig& plant, const FlowTable& flows, LanId lan, const PortBundles& bundles,
+  SwitchIngress(const PlantConfig& plant, const FlowTable& flows, LanId lan, const ForwardingTable& forwarding,
                 LanCounters& counters);
 
   [[nodiscard]] FrameTable& get_frames() { return frames_; }
@@ -36,12 +36,12 @@ class SwitchIngress {
     const FrameEnvelope& envelope = packet.envelope;
     // A temporary would be copied with wide loads, which stall after its narrow stores.
     FrameProperties& frame = *new (&frames_.get_frame(frame_index)) FrameProperties{
-        .packet = packet.packet,
-        .publish_time_ns = packet.publish_time_ns,
-        .wire_bytes = static_cast<std::uint16_t>(envelope.size + frame_overhead_bytes_),
-        .destination = envelope.destination,
-        .is_retransmission = envelope.is_retransmission};
-    const std::uint16_t hop_index = route_frame(frame, envelope.flow);
+        {.packet = packet.packet,
+         .publish_time_ns = packet.publish_time_ns,
+         .wire_bytes = static_cast<std::uint16_t>(envelope.size + frame_overhead_bytes_),
+         .destination = envelope.destination,
+         .is_retransmission = envelope.is_retransmission}};
+    const std::uint16_t hop_index = route_frame(frame, stream_ids_[envelope.flow]);
     frame.traffic_class = frame.profile->traffic_class;
     frame.is_regular = frame.wire_bytes <= frame.profile->max_regular_bytes && frame.destination == kNoNode;
     prefetch_for_read(frame.shaper_buckets);
@@ -57,9 +57,9 @@ class SwitchIngress {
     return get_up_port(stream.source);
   }
 
-  /// Sets the route and the meters of a frame of `flow`, and returns the hop index of its source's switch.
-  [[gnu::always_inline]] std::uint16_t route_frame(FrameProperties& frame, FlowId flow) {
-    frame.stream = stream_ids_[flow];
+  /// Sets the route and the meters of a frame of stream_id, and returns the hop index of its source's switch.
+  [[gnu::always_inline]] std::uint16_t route_frame(FrameProperties& frame, LanStreamId stream_id) {
+    frame.stream = stream_id;
     const Stream& stream = streams_[frame.stream];
     frame.profile = &profiles_[stream.profile_index];
     frame.hops = forwarding_.get_hops(stream.first_hop).data();
@@ -123,7 +123,7 @@ class SwitchIngress {
 
   const LanTopology& topology_;
   LanCounters& counters_;
-  ForwardingTable forwarding_;
+  const ForwardingTable& forwarding_;
   unsigned node_count_;
   int frame_overhead_bytes_;
   TimeNs stack_delay_ns_;

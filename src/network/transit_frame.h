@@ -23,7 +23,7 @@ struct StreamProfile {
   WireRate policer_rate;
   TimeNs policer_capacity_ns = 0;
   int max_frame_bytes = 0;
-  /// See FrameProperties::is_regular; -1 if the stream is not express.
+  /// See FrameAttributes::is_regular; -1 if the stream is not express.
   int max_regular_bytes = -1;
   TrafficClass traffic_class = TrafficClass::kControl;
   /// As in Route.
@@ -32,16 +32,10 @@ struct StreamProfile {
   auto operator<=>(const StreamProfile&) const = default;
 };
 
-/// What the copies of a packet inside the LAN have in common, looked up once for all their hops.
-struct FrameProperties {
+/// The part of a frame that refers to no state of its LanStage.
+struct FrameAttributes {
   const Packet* packet = nullptr;
   TimeNs publish_time_ns = 0;
-  const StreamProfile* profile = nullptr;
-  /// The flow's route.
-  const RouteHop* hops = nullptr;
-  /// Indexed by RouteHop::switch_index. The policer's bucket precedes them.
-  MeterBucket* shaper_buckets = nullptr;
-  TimeNs shaper_cost_ns = 0;
   LanStreamId stream = 0;
   TrafficClass traffic_class = TrafficClass::kControl;
   bool is_corrupt = false;
@@ -55,6 +49,16 @@ struct FrameProperties {
   bool is_retransmission = false;
   /// The frame is express, multicast, intact and not a copy, and its size conforms whenever a bucket is full.
   bool is_regular = false;
+};
+
+/// What the copies of a packet inside the LAN have in common, looked up once for all their hops.
+struct FrameProperties : FrameAttributes {
+  const StreamProfile* profile = nullptr;
+  /// The flow's route.
+  const RouteHop* hops = nullptr;
+  /// Indexed by RouteHop::switch_index. The policer's bucket precedes them.
+  MeterBucket* shaper_buckets = nullptr;
+  TimeNs shaper_cost_ns = 0;
 
   [[nodiscard]] MeterBucket& get_policer_bucket() const { return shaper_buckets[-1]; }
   [[nodiscard]] TimeNs get_policer_cost_ns() const { return profile->policer_rate.get_duration_ns(wire_bytes); }

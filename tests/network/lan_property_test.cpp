@@ -186,5 +186,21 @@ TEST(LanProperty, TapsOnEveryLinkChangeNoDeliveryAndNoStatistic) {
   }));
 }
 
+TEST(LanProperty, SplittingTheStagesChangesNoDeliveryAndNoStatistic) {
+  EXPECT_TRUE(rc::check([] {
+    Random random(*rc::gen::noShrink(rc::gen::arbitrary<std::uint64_t>()));
+    const TestNetwork network = make_random_network(random);
+    const std::vector<Event> events = make_random_faults(network, random);
+    Lan lan(network.plant, network.flows, 0, 1);
+    Lan split_lan(network.plant, network.flows, 0, 1);
+    split_lan.split_stages();
+    const auto run = [&](Lan& emulator) {
+      return group_deliveries(run_lan(emulator, network, 4 * kTrafficDurationNs, events, 100 * kMicrosecond));
+    };
+    RC_ASSERT(run(lan) == run(split_lan));
+    RC_ASSERT(make_lan_statistics(lan).dump() == make_lan_statistics(split_lan).dump());
+  }));
+}
+
 }  // namespace
 }  // namespace peerex

@@ -12,7 +12,7 @@ constexpr std::size_t kMaxPortCount = 256;
 
 nlohmann::json NetworkSampler::take_sample(const LanCounters& counters, TimeNs interval_ns) {
   const LanTopology& topology = counters.get_topology();
-  const std::vector<PortId>& ports = counters.get_load_series().ports;
+  const std::vector<PortId>& ports = counters.get_load_ports();
   previous_totals_.resize(std::min(ports.size(), kMaxPortCount));
   nlohmann::json rows = nlohmann::json::array();
   for (std::size_t index = 0; index < previous_totals_.size(); ++index) {

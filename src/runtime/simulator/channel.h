@@ -30,10 +30,11 @@ class Channel {
     for (std::atomic<TimeNs>& watermark : shared_->watermarks) watermark = start_ns;
   }
 
-  /// Any thread may call it. A later drain() passes every item that the result covers.
+  /// Any thread may call it. A later drain() passes every item that the result covers. No watermark is from an earlier
+  /// publish() than the last one in the array.
   [[nodiscard]] Watermarks get_watermarks() const {
     Watermarks watermarks;
-    for (std::size_t index = 0; index < WatermarkCount; ++index)
+    for (std::size_t index = WatermarkCount; index-- > 0;)
       watermarks[index] = shared_->watermarks[index].load(std::memory_order_acquire);
     return watermarks;
   }
@@ -69,8 +70,8 @@ class Channel<Item, WatermarkCount>::Writer : public Channel {
   }
 
   /// Takes back the cache lines for the next pushes, which the consumer's hardware prefetcher tends to have read.
-  void prefetch_free_slots() const {
-    for (std::size_t offset = 0; offset < kPrefetchDistance; offset += kItemsPerLine) {
+  void prefetch_free_slots(std::size_t item_count = kPrefetchDistance) const {
+    for (std::size_t offset = 0; offset < item_count; offset += kItemsPerLine) {
       prefetch_for_write(get_slot(write_count_ + offset));
     }
   }

@@ -4,28 +4,40 @@
 
 namespace peerex {
 
-LanTask::LanTask(SimulatedPlant& plant, LanId lan, std::deque<NodeTask>& node_tasks, const TaskPlacement& placement,
-                 TimeNs max_window_ns, std::function<void(TimeNs)> before_window)
+LanTask::LanTask(SimulatedPlant& plant, LanId lan, LanStage& stage, TimeNs max_window_ns)
     : plant_(plant),
       id_(lan),
-      lan_(plant.lans[lan]),
+      stage_(stage),
       max_window_ns_(max_window_ns),
-      before_window_(std::move(before_window)),
-      local_task_(node_tasks[placement.lan_workers[lan]]),
-      worker_index_(placement.lan_workers[lan]),
       now_ns_(plant.start_ns),
       published_ns_(now_ns_),
       control_resolved_ns_(now_ns_),
       background_resolved_ns_(now_ns_),
       copies_resolved_ns_(now_ns_),
-      next_background_search_ns_(now_ns_) {
+      next_background_search_ns_(now_ns_) {}
+
+LanTask::LanTask(SimulatedPlant& plant, LanId lan, std::deque<NodeTask>& node_tasks, TimeNs max_window_ns)
+    : LanTask(plant, lan, plant.lans[lan].get_up_stage(), max_window_ns) {
+  connect_inputs(node_tasks);
+  down_stage_output_.emplace(DownboundChannel(plant.nodes.size(), plant.start_ns));
+}
+
+LanTask::LanTask(SimulatedPlant& plant, LanId lan, std::deque<NodeTask>& node_tasks, const TaskPlacement& placement,
+                 TimeNs max_window_ns, std::function<void(TimeNs)> before_window, const LanTask* up_task)
+    : LanTask(plant, lan, plant.lans[lan].get_down_stage(), max_window_ns) {
+  before_window_ = std::move(before_window);
+  worker_index_ = placement.lan_workers[lan];
+  local_task_ = &node_tasks[worker_index_];
+  if (up_task != nullptr && up_task->down_stage_output_) {
+    up_stage_input_.emplace(*up_task->down_stage_output_);
+  } else {
+    connect_inputs(node_tasks);
+  }
   worker_outputs_.resize(node_tasks.size());
   outputs_.reserve(node_tasks.size());
   for (std::size_t worker = 0; worker < node_tasks.size(); ++worker) {
     NodeTask& task = node_tasks[worker];
-    if (task.is_empty()) continue;
-    inputs_.emplace_back(task.get_packet_channel(lan));
-    worker_outputs_[worker] = &outputs_.emplace_back(task.get_delivery_channel(lan));
+    if (!task.is_empty()) worker_outputs_[worker] = &outputs_.emplace_back(task.get_delivery_channel(lan));
   }
   worker_outputs_[worker_index_] = nullptr;
   const std::vector<int>& workers = placement.node_workers;
@@ -44,21 +56,56 @@ LanTask::LanTask(SimulatedPlant& plant, LanId lan, std::deque<NodeTask>& node_ta
   }
 }
 
+void LanTask::connect_inputs(std::deque<NodeTask>& node_tasks) {
+  for (NodeTask& task : node_tasks) {
+    if (!task.is_empty()) inputs_.emplace_back(task.get_packet_channel(id_));
+  }
+}
+
 bool LanTask::poll() {
   if (published_ns_ == now_ns_) {
-    TimeNs limit_ns = std::min(plant_.segment_end_ns, now_ns_ + max_window_ns_);
-    for (const PacketChannel::Reader& input : inputs_)
-      limit_ns = std::min(limit_ns, input.get_watermarks()[kPublishedWatermark]);
-    const bool has_sent = send_packets();
-    if (limit_ns <= now_ns_) return has_sent;
-    // The next window frees the packets of transient deliveries, so their receivers must have copied them.
-    if (has_transient_deliveries_ && !std::ranges::all_of(outputs_, &DeliveryChannel::Writer::is_drained))
-      return has_sent;
-    before_window_(now_ns_);
-    advance_lan(limit_ns);
+    const TimeNs limit_ns = read_watermarks();
+    const bool has_input = receive_frames() || send_packets();
+    if (limit_ns <= now_ns_) return has_input;
+    // The next window frees the packets of transient outputs, so their receivers must have copied them.
+    if (has_transient_outputs_ && !are_outputs_drained()) return has_input;
+    if (before_window_) before_window_(now_ns_);
+    now_ns_ = limit_ns;
+    ++window_count_;
+    has_transient_outputs_ = false;
+    if (down_stage_output_) {
+      advance_up_stage(*down_stage_output_);
+    } else {
+      advance_down_stage();
+    }
+    update_resolved_times();
   }
-  publish_deliveries();
+  publish_outputs();
   return true;
+}
+
+TimeNs LanTask::read_watermarks() {
+  TimeNs limit_ns = std::min(plant_.segment_end_ns, now_ns_ + max_window_ns_);
+  for (const PacketChannel::Reader& input : inputs_)
+    limit_ns = std::min(limit_ns, input.get_watermarks()[kPublishedWatermark]);
+  if (!up_stage_input_) return limit_ns;
+  const auto [disturbance_end_ns, control_ns, background_ns, copies_ns, up_time_ns] = up_stage_input_->get_watermarks();
+  stage_.set_up_stage_state(disturbance_end_ns, control_ns);
+  up_control_resolved_ns_ = control_ns;
+  up_background_resolved_ns_ = background_ns;
+  up_copies_resolved_ns_ = copies_ns;
+  return std::min(limit_ns, up_time_ns);
+}
+
+bool LanTask::are_outputs_drained() const {
+  return down_stage_output_ ? down_stage_output_->is_drained()
+                            : std::ranges::all_of(outputs_, &DeliveryChannel::Writer::is_drained);
+}
+
+bool LanTask::receive_frames() {
+  if (!up_stage_input_) return false;
+  up_stage_input_->prefetch_items();
+  return up_stage_input_->drain([&](std::span<const DownboundFrame> frames) { stage_.receive_frames(frames); });
 }
 
 bool LanTask::send_packets() {
@@ -66,7 +113,7 @@ bool LanTask::send_packets() {
   bool has_sent = false;
   for (PacketChannel::Reader& input : inputs_) {
     has_sent |= input.drain([&](std::span<const PacketDescriptor> packets) {
-      lan_.send(packets);
+      stage_.send(packets);
       if (has_remote_trackers_) announce_packets(packets);
     });
   }
@@ -77,7 +124,7 @@ void LanTask::announce_packets(std::span<const PacketDescriptor> packets) {
   for (const PacketDescriptor& descriptor : packets) {
     const int tracker_worker = flow_trackers_[descriptor.envelope.flow];
     if (tracker_worker == worker_index_) {
-      local_task_.track_packet(*descriptor.packet);
+      local_task_->track_packet(*descriptor.packet);
     } else if (tracker_worker >= 0) {
       worker_outputs_[tracker_worker]->push({.packet = descriptor.packet});
     }
@@ -85,7 +132,7 @@ void LanTask::announce_packets(std::span<const PacketDescriptor> packets) {
 }
 
 inline void LanTask::route_delivery(const Delivery& delivery) {
-  if (delivery.is_transient) has_transient_deliveries_ = true;
+  if (delivery.is_transient) has_transient_outputs_ = true;
   DeliveryChannel::Writer* const tracker =
       delivery.traffic_class == TrafficClass::kControl ? node_routes_[delivery.receiver].tracker : nullptr;
   if (tracker != nullptr) tracker->push(delivery);
@@ -98,32 +145,43 @@ inline void LanTask::route_delivery(const Delivery& delivery) {
   }
 }
 
-void LanTask::advance_lan(TimeNs limit_ns) {
-  now_ns_ = limit_ns;
-  ++window_count_;
-  deliveries_.clear();
-  for (const DeliveryChannel::Writer& output : outputs_) output.prefetch_free_slots();
-  has_transient_deliveries_ = false;
-  lan_.advance(limit_ns, deliveries_);
-  if (worker_outputs_.size() > 1) {
-    for (const Delivery& delivery : deliveries_) route_delivery(delivery);
-  }
-  local_task_.receive_deliveries(deliveries_, id_);
-
-  control_resolved_ns_ = lan_.find_oldest_publish_time(TrafficClass::kControl);
-  if (!lan_.holds_control_copies()) copies_resolved_ns_ = control_resolved_ns_;
-  // This search visits every queue, and only the reuse of memory depends on it.
-  if (now_ns_ < next_background_search_ns_) return;
-  next_background_search_ns_ = now_ns_ + 4 * plant_.cycle_ns;
-  background_resolved_ns_ = now_ns_;
-  for (std::size_t index = 1; index < kTrafficClassCount; ++index) {
-    background_resolved_ns_ =
-        std::min(background_resolved_ns_, lan_.find_oldest_publish_time(static_cast<TrafficClass>(index)));
+void LanTask::advance_up_stage(DownboundChannel::Writer& output) {
+  output.prefetch_free_slots(downbound_frames_.size());
+  downbound_frames_.clear();
+  stage_.advance_up(now_ns_, downbound_frames_);
+  for (const DownboundFrame& item : downbound_frames_) {
+    if (item.frame.is_copy) has_transient_outputs_ = true;
+    output.push(item);
   }
 }
 
-void LanTask::publish_deliveries() {
-  bool is_complete = true;
+void LanTask::advance_down_stage() {
+  deliveries_.clear();
+  for (const DeliveryChannel::Writer& output : outputs_) output.prefetch_free_slots();
+  stage_.advance(now_ns_, deliveries_);
+  if (worker_outputs_.size() > 1) {
+    for (const Delivery& delivery : deliveries_) route_delivery(delivery);
+  }
+  local_task_->receive_deliveries(deliveries_, id_);
+}
+
+void LanTask::update_resolved_times() {
+  control_resolved_ns_ = std::min(up_control_resolved_ns_, stage_.find_oldest_publish_time(TrafficClass::kControl));
+  if (!stage_.holds_control_copies()) copies_resolved_ns_ = std::min(up_copies_resolved_ns_, control_resolved_ns_);
+  // This search visits every queue, and only the reuse of memory depends on it.
+  if (now_ns_ < next_background_search_ns_) return;
+  next_background_search_ns_ = now_ns_ + 4 * plant_.cycle_ns;
+  background_resolved_ns_ = std::min(up_background_resolved_ns_, now_ns_);
+  for (std::size_t index = 1; index < kTrafficClassCount; ++index) {
+    background_resolved_ns_ =
+        std::min(background_resolved_ns_, stage_.find_oldest_publish_time(static_cast<TrafficClass>(index)));
+  }
+}
+
+void LanTask::publish_outputs() {
+  bool is_complete =
+      !down_stage_output_ || down_stage_output_->publish({stage_.get_disturbance_end(), control_resolved_ns_,
+                                                          background_resolved_ns_, copies_resolved_ns_, now_ns_});
   for (DeliveryChannel::Writer& output : outputs_)
     is_complete &= output.publish({now_ns_, control_resolved_ns_, background_resolved_ns_, copies_resolved_ns_});
   if (is_complete) {

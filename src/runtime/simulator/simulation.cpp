@@ -47,11 +47,19 @@ class Simulation : SimulationControl {
       physics_task_.add_input(task.get_packet_channel(0));
     }
     for (std::size_t lan = 0; lan < kLanCount; ++lan) {
+      LanTask* up_task = nullptr;
+      if (placement.up_stage_workers[lan] != placement.lan_workers[lan]) {
+        plant_.lans[lan].split_stages();
+        up_task = &lan_tasks_.emplace_back(plant_, lan, node_tasks_, options.policy.max_window_ns);
+        pool_.add_task(placement.up_stage_workers[lan], *up_task, true);
+      }
       // No node can advance without LAN A, so pacing it paces the plant.
-      lan_tasks_.emplace_back(plant_, lan, node_tasks_, placement, options.policy.max_window_ns,
-                              [this, lan](TimeNs time_ns) {
-                                if (lan == 0) pacer_.wait_until(time_ns);
-                              });
+      lan_tasks_.emplace_back(
+          plant_, lan, node_tasks_, placement, options.policy.max_window_ns,
+          [this, lan](TimeNs time_ns) {
+            if (lan == 0) pacer_.wait_until(time_ns);
+          },
+          up_task);
       pool_.add_task(placement.lan_workers[lan], lan_tasks_.back(), true);
     }
   }

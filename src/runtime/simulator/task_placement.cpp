@@ -12,6 +12,8 @@ namespace {
 
 /// One for each LAN and one for the physics.
 constexpr int kCentralWorkerCount = 3;
+/// With a second one for each LAN.
+constexpr int kSplitCentralWorkerCount = kCentralWorkerCount + kLanCount;
 
 /// Every node waits for the slowest step, and during a dump that is an archive's. With enough workers, each archive
 /// therefore shares a worker only with a gateway. The other nodes go round the remaining workers in groups.
@@ -89,11 +91,15 @@ void balance_unit_nodes(const Layout& layout, int first_worker, WorkerAssignment
 WorkerAssignment assign_units(const Layout& layout, int job_count) {
   // The LANs are the bottleneck from about five units per worker.
   constexpr int kMinUnitsPerWorker = 5;
-  const int worker_count =
-      layout.unit_count < kMinUnitsPerWorker
-          ? 1
-          : std::min(job_count, layout.unit_count / kMinUnitsPerWorker + kCentralWorkerCount + layout.archive_count);
-  const int central_count = worker_count >= 8 ? kCentralWorkerCount : worker_count >= 5 ? int{kLanCount} : 0;
+  constexpr int kMinUnitsForSplitLans = 30;
+  const int node_worker_count = layout.unit_count / kMinUnitsPerWorker + layout.archive_count;
+  int worker_count =
+      layout.unit_count < kMinUnitsPerWorker ? 1 : std::min(job_count, node_worker_count + kCentralWorkerCount);
+  int central_count = worker_count >= 8 ? kCentralWorkerCount : worker_count >= 5 ? int{kLanCount} : 0;
+  if (layout.unit_count >= kMinUnitsForSplitLans && job_count >= node_worker_count + kSplitCentralWorkerCount) {
+    central_count = kSplitCentralWorkerCount;
+    worker_count = node_worker_count + central_count;
+  }
   return {std::vector(worker_count, -1),
           distribute_nodes(layout, worker_count, central_count, layout.get_nodes_per_unit())};
 }
@@ -119,10 +125,13 @@ TaskPlacement::TaskPlacement(const Layout& layout, const WorkerAssignment& assig
   const auto worker_count = static_cast<int>(assignment.worker_cpus.size());
   lan_workers = {0, 1 % worker_count};
   physics_worker = 2 % worker_count;
+  const bool has_free_workers = std::ranges::min(node_workers) >= kSplitCentralWorkerCount;
+  up_stage_workers = has_free_workers ? std::array{kCentralWorkerCount, kCentralWorkerCount + 1} : lan_workers;
   for (int unit = 0; unit < layout.unit_count; ++unit) {
     const std::span workers =
         std::span(node_workers).subspan(layout.get_node(NodeRole::kController, unit, 0), layout.get_nodes_per_unit());
     const bool is_spread = std::ranges::count(workers, workers.front()) < std::ssize(workers);
+    if (is_spread) up_stage_workers = lan_workers;
     const bool is_physics_worker_free = std::ranges::count(node_workers, physics_worker) == 0;
     tracker_workers.push_back(!is_spread               ? workers.front()
                               : is_physics_worker_free ? physics_worker

@@ -24,6 +24,9 @@ struct TaskPlacement {
 
   std::vector<int> node_workers;
   std::array<int, kLanCount> lan_workers{};
+  /// A LAN is split if its entry differs from that of lan_workers, which needs the first five workers to have no
+  /// nodes, and each unit to have one worker.
+  std::array<int, kLanCount> up_stage_workers{};
   int physics_worker = 0;
   /// Indexed by UnitId.
   std::vector<int> tracker_workers;

@@ -37,6 +37,12 @@ void use_five_workers(WorkerAssignment& assignment) {
   for (int node = 0; node < std::ssize(assignment.node_workers); ++node) assignment.node_workers[node] = node % 5;
 }
 
+/// Five workers without nodes give each LAN two threads.
+void use_split_lans(WorkerAssignment& assignment) {
+  assignment.worker_cpus.insert(assignment.worker_cpus.end(), 5, -1);
+  for (int& worker : assignment.node_workers) worker += 5;
+}
+
 class ScheduleIndependence : public testing::TestWithParam<std::vector<std::string>> {};
 
 TEST_P(ScheduleIndependence, EveryScheduleGivesTheDigestOfTheCausalOne) {
@@ -48,6 +54,7 @@ TEST_P(ScheduleIndependence, EveryScheduleGivesTheDigestOfTheCausalOne) {
 
   EXPECT_EQ(get_digest({}), expected);
   EXPECT_EQ(get_digest({.job_count = 2}), expected);
+  EXPECT_EQ(get_digest({.edit_assignment = use_split_lans, .policy = {{16, 120 * kMicrosecond}}}), expected);
   EXPECT_EQ(get_digest({.edit_assignment = use_five_workers, .policy = {{3, 70 * kMicrosecond}}}), expected);
   EXPECT_EQ(get_digest({.runtime = Runtime::kLockstep, .job_count = 2}), expected);
   EXPECT_EQ(get_digest({.runtime = Runtime::kLockstep, .transport = Transport::kSharedMemory}), expected);
@@ -87,7 +94,7 @@ TEST(Duplicates, OutliveTheWindowInWhichAnotherThreadReceivesThem) {
 TEST(ConcurrentWorkers, GiveTheDigestOfOneThreadUnderEveryFault) {
   const Scenario scenario = parse_scenario(kEveryFault, std::vector<std::string>{"duration_ms=200"});
   const std::string expected = PlantRun(scenario).get_result().digest;
-  EXPECT_EQ(PlantRun(scenario, {.job_count = 6}).get_result().digest, expected);
+  EXPECT_EQ(PlantRun(scenario, {.job_count = 2, .edit_assignment = use_split_lans}).get_result().digest, expected);
   EXPECT_EQ(PlantRun(scenario, {.edit_assignment = use_five_workers}).get_result().digest, expected);
 }
 
