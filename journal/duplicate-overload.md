@@ -7,7 +7,8 @@ and `link_noise` on `a.rack1/up` duplicated 91% of its frames. Control frames fi
 it 109% of its rate. Duplicates join the port's own control queue and pass no meter, so the queue grew to 68 KB and held
 the originals too. The first guess, that duplicates held the originals in the next switch's shaper, was wrong.
 
-A scenario of two events with `duplicate_ratio = 1` reaches 1,409 µs.
+Two events reach 1,409 µs within 20 ms: `link_down` on `b.rack1/up`, and 12 ms of `link_noise` on `a.rack1/up` with
+`duplicate_ratio = 1` and `duplicate_delay_us = 4485`.
 
 ## Options
 
@@ -16,9 +17,10 @@ A scenario of two events with `duplicate_ratio = 1` reaches 1,409 µs.
 | Let the checker treat the path as broken | It widens an allowance, and the premise says that a slow path works |
 | Keep every link below half its rate | Peer states would have to shrink by a fifth, and 50 units would fail again |
 | Eliminate duplicates in the switches | It protects the later links, but not the noisy one, and the nodes' own elimination would go untested |
-| Bound the queue that duplicates can build | Chosen |
+| Drop a control duplicate that would wait over 50 µs at a port | Built and reverted |
 
-No plant can meet a deadline over a link that is offered more than its rate, so the fault was ill-defined there. `babble`
-already has such a bound: a rate above the link's only saturates it. A port now drops a control duplicate that would wait
-longer than `control_max_residence_us` behind other control frames. This changes the fault, not the plant. Runs in which
-no duplicate waits that long are unchanged, and in the others the duplicates still fill the link.
+With that bound the two runs had worst latencies of 99 and 101 µs, and ratios up to 0.7 were unaffected. But the
+independent check rejected it: no real port can know that a frame is a duplicate, so it eased the fault and did not improve
+the plant. A scenario would have passed with a fault that was not fully injected.
+
+So the verdict stands. The plant does not meet its deadline when its only working path is offered more than its rate.

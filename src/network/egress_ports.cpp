@@ -129,13 +129,7 @@ inline bool EgressPorts::accept_backlog(PortId port, const FrameProperties& fram
   Port& state = ports_[port];
   const TimeNs start_ns = std::max(time_ns, state.busy_until_ns);
   const TimeNs end_ns = start_ns + state.rate.get_duration_ns(frame.wire_bytes);
-  const TimeNs backlog_start_ns = std::max(time_ns, state.background_end_ns);
-  // No meter limits duplicates, so they could offer a link more than its rate; see journal/duplicate-overload.md.
-  if (frame.is_duplicate && start_ns - backlog_start_ns > from_us(network_.control_max_residence_us)) {
-    counters_.count_drop(port, frame, DropReason::kMaxResidence);
-    return false;
-  }
-  if (!accept_backlog(port, frame, end_ns - backlog_start_ns)) return false;
+  if (!accept_backlog(port, frame, end_ns - std::max(time_ns, state.background_end_ns))) return false;
   counters_.count_transmission(port, frame, time_ns, start_ns);
   if (!is_express(frame.traffic_class)) state.background_end_ns = end_ns;
   state.busy_until_ns = end_ns;

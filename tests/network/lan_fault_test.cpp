@@ -93,17 +93,6 @@ TEST_F(LanFault, NoiseLosesCorruptsAndDuplicatesAtItsRatios) {
   }
 }
 
-TEST_F(LanFault, ControlDuplicatesSaturateALinkButDelayOriginalsByAtMostTheResidenceTime) {
-  network.plant.network.control_max_residence_us = 50;
-  for (TimeNs index = 0; index < 4000; ++index) network.add_packet(index * 1250, {.destination = 1, .size = 125});
-  const auto deliveries = run_network({{.type = EventType::kLinkNoise, .duplicate_ratio = 1, .duplicate_delay_us = 1}});
-  const auto duplicate_count = std::ranges::count_if(deliveries, &Delivery::is_transient);
-  EXPECT_EQ(std::ssize(deliveries) - duplicate_count, 4000);
-  // The originals leave 1,000 us unused, and the last 50 us of backlog follow them.
-  EXPECT_NEAR(duplicate_count, 1050, 60);
-  EXPECT_LE(lan->get_counters().find_max_latency(TrafficClass::kControl), 54'000);
-}
-
 TEST_F(LanFault, ReportsADelayedControlDuplicateUntilItIsDelivered) {
   network.add_packet(0, {.destination = 1, .size = 125});
   const std::vector<Event> events{
