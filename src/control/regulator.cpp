@@ -73,7 +73,7 @@ Regulator::Regulator(const UnitConfig& unit, double cycle_s)
       voltage_filter_(0, config_.tr, cycle_s),
       output_filter_(0, config_.ta, cycle_s),
       limiters_(unit, cycle_s),
-      stabiliser_(unit, cycle_s) {}
+      stabiliser_(config_.stabiliser, unit.generator, cycle_s) {}
 
 double Regulator::compensate_voltage(const Measurement& measurement) const {
   if (config_.droop_pu == 0) return measurement.voltage_pu;

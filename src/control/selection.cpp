@@ -103,14 +103,6 @@ RegulatorState select_state(std::span<const RegulatorState* const> states) {
   return median;
 }
 
-HoldReason check_command(const FiringCommand& command, const CommandLimits& limits) {
-  if (command.cycle >= limits.firing_cycle || command.sample_cycle > command.cycle) return HoldReason::kNoCommand;
-  if (command.sample_cycle < limits.firing_cycle - kMaxSampleAgeCycles) return HoldReason::kStaleSample;
-  if (!(command.value >= limits.min_value && command.value <= limits.max_value)) return HoldReason::kInvalidValue;
-  if (command.cycle <= limits.last_applied_cycle) return HoldReason::kOutOfOrder;
-  return HoldReason::kNone;
-}
-
 const FiringCommand& select_command(std::span<const FiringCommand* const> commands, double last_value) {
   const auto get_sort_key = [](const FiringCommand* command) {
     return std::tuple(command->value, command->setpoint.version, command->sample_cycle);

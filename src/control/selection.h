@@ -55,7 +55,13 @@ struct CommandLimits {
 
 /// Returns why `command` must not be applied, or kNone. kOutOfOrder and kInvalidValue imply that it is timely:
 /// from before firing_cycle, with a sample age of at most kMaxSampleAgeCycles.
-[[nodiscard]] HoldReason check_command(const FiringCommand& command, const CommandLimits& limits);
+[[nodiscard]] inline HoldReason check_command(const FiringCommand& command, const CommandLimits& limits) {
+  if (command.cycle >= limits.firing_cycle || command.sample_cycle > command.cycle) return HoldReason::kNoCommand;
+  if (command.sample_cycle < limits.firing_cycle - kMaxSampleAgeCycles) return HoldReason::kStaleSample;
+  if (!(command.value >= limits.min_value && command.value <= limits.max_value)) return HoldReason::kInvalidValue;
+  if (command.cycle <= limits.last_applied_cycle) return HoldReason::kOutOfOrder;
+  return HoldReason::kNone;
+}
 
 /// Returns the median of those of 1 to kControllersPerUnit valid commands that have the newest cycle. Of an even
 /// count it takes the middle command that is nearer to `last_value`.

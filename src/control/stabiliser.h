@@ -16,7 +16,7 @@ class Stabiliser {
   static constexpr std::size_t kStateSize = 9 + kMaxRampFilterOrder;
   using State = std::span<double, kStateSize>;
 
-  Stabiliser(const UnitConfig& unit, double cycle_s);
+  Stabiliser(const StabiliserConfig& config, const GeneratorConfig& generator, double cycle_s);
 
   /// Sets `state` to the steady state at the measured power and rated speed, in which the output is 0.
   /// One sample's speed noise would remain in the washouts for seconds.
@@ -29,10 +29,21 @@ class Stabiliser {
   template <bool kIsReset>
   double run_stages(const Measurement& measurement, State state) const;
 
-  StabiliserConfig config_;
+  struct Bounds {
+    double minimum, maximum;
+
+    [[nodiscard]] double clamp_value(double value) const { return std::clamp(value, minimum, maximum); }
+  };
+
+  bool is_enabled_;
+  /// The ramp-tracking filter has ramp_lead_count_ stages of ramp_lead_, and then stages of ramp_lag_.
+  std::uint8_t ramp_lead_count_, ramp_stage_count_;
+  double ks1_, ks2_, ks3_;
+  Bounds speed_bounds_, power_bounds_, output_bounds_;
   double dispatch_pu_;
   double dispatch_tolerance_pu_;
-  std::array<FirstOrderFilter, kStateSize> stages_;
+  std::array<FirstOrderFilter, kStateSize - kMaxRampFilterOrder> stages_;
+  FirstOrderFilter ramp_lead_, ramp_lag_;
 };
 
 }  // namespace peerex

@@ -179,7 +179,7 @@ TEST_F(PsseReference, Pss2bReferenceStepMatchesWithinTolerance) {
                                .vst_min = -0.1};
   Generator generator(unit, 60, std::polar(1.0, 25.085 * kRadiansPerDegree), {0.9, 0.29993});
   const GridEquivalent grid{0.95512, 1.0 / Phasor(0, 0.45)};
-  const Stabiliser stabiliser(unit, kStepS);
+  const Stabiliser stabiliser(unit.regulator.stabiliser, unit.generator, kStepS);
   std::array<double, Stabiliser::kStateSize> state{};
   stabiliser.reset_state(generator.get_output(0).get_measurement(true), state);
   // The case's SEXS exciter is not a model of the product.

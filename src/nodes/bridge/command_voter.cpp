@@ -1,9 +1,5 @@
 #include "nodes/bridge/command_voter.h"
 
-#include <bit>
-#include <cmath>
-#include <limits>
-
 namespace peerex {
 
 CommandVoter::CommandVoter(const RegulatorConfig& config)
@@ -21,23 +17,6 @@ void CommandVoter::begin_cycle(Cycle cycle) {
   firing_.hold_reason = HoldReason::kNoCommand;
   firing_.heard_mask = 0;
   timely_mask_ = probe_mask_ = 0;
-}
-
-void CommandVoter::add_command(std::size_t controller_index, Cycle command_cycle, const Command& command,
-                               CommandSet& set) {
-  const FiringCommand candidate{command_cycle, command.sample_cycle, command.value, command.target.setpoint};
-  const HoldReason rejection = check_command(candidate, limits_);
-  firing_.hold_reason = std::max(firing_.hold_reason, rejection);
-  if (rejection == HoldReason::kNoCommand || rejection == HoldReason::kStaleSample) return;
-
-  const unsigned controller_bit = 1U << controller_index;
-  timely_mask_ |= controller_bit;
-  record_target(command.target);
-  if (rejection == HoldReason::kInvalidValue) set.invalid_value_mask |= controller_bit;
-  if (rejection != HoldReason::kNone) return;
-  if ((firing_.heard_mask & controller_bit) != 0 && set.commands[controller_index].cycle > command_cycle) return;
-  set.commands[controller_index] = candidate;
-  firing_.heard_mask |= controller_bit;
 }
 
 void CommandVoter::add_probe(std::size_t controller_index, Cycle probe_cycle) {
@@ -72,23 +51,6 @@ Witness CommandVoter::make_witness() const {
     witness.validity = is_target_current() ? WitnessValidity::kCurrent : WitnessValidity::kExpired;
   }
   return witness;
-}
-
-double CommandVoter::get_deviation(std::size_t controller_index, const CommandSet& set) const {
-  if ((set.invalid_value_mask >> controller_index & 1U) != 0) return std::numeric_limits<double>::infinity();
-  const FiringCommand& command = set.commands[controller_index];
-  if ((firing_.heard_mask >> controller_index & 1U) == 0 || command.cycle != firing_.command_cycle) return 0;
-  if (command.value != firing_.command && std::popcount(firing_.heard_mask) < kQuorumSize) return 0;
-  return std::abs(command.value - firing_.command);
-}
-
-void CommandVoter::record_target(const KeyedSetpoint& target) {
-  // The previous incarnation may have been part of a fence that a controller with an older setpoint has not yet run
-  // into. Witnessing that older setpoint would confirm it.
-  if (step_count_ <= kSilenceLimitCycles) return;
-  if (target.setpoint.version < target_.setpoint.version && is_target_current()) return;
-  target_ = target;
-  target_cycle_ = limits_.firing_cycle;
 }
 
 bool CommandVoter::is_target_current() const {

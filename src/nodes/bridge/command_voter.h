@@ -1,5 +1,9 @@
 #pragma once
 
+#include <bit>
+#include <cmath>
+#include <limits>
+
 #include "control/selection.h"
 #include "nodes/messages/control_messages.h"
 
@@ -56,5 +60,41 @@ class CommandVoter {
   /// The last firing cycle for which a command carried target_.
   Cycle target_cycle_ = kNoCycle;
 };
+
+// These run for each controller in each step.
+
+inline void CommandVoter::add_command(std::size_t controller_index, Cycle command_cycle, const Command& command,
+                                      CommandSet& set) {
+  const FiringCommand candidate{command_cycle, command.sample_cycle, command.value, command.target.setpoint};
+  const HoldReason rejection = check_command(candidate, limits_);
+  firing_.hold_reason = std::max(firing_.hold_reason, rejection);
+  if (rejection == HoldReason::kNoCommand || rejection == HoldReason::kStaleSample) return;
+
+  const unsigned controller_bit = 1U << controller_index;
+  timely_mask_ |= controller_bit;
+  record_target(command.target);
+  if (rejection == HoldReason::kInvalidValue) set.invalid_value_mask |= controller_bit;
+  if (rejection != HoldReason::kNone) return;
+  if ((firing_.heard_mask & controller_bit) != 0 && set.commands[controller_index].cycle > command_cycle) return;
+  set.commands[controller_index] = candidate;
+  firing_.heard_mask |= controller_bit;
+}
+
+inline double CommandVoter::get_deviation(std::size_t controller_index, const CommandSet& set) const {
+  if ((set.invalid_value_mask >> controller_index & 1U) != 0) return std::numeric_limits<double>::infinity();
+  const FiringCommand& command = set.commands[controller_index];
+  if ((firing_.heard_mask >> controller_index & 1U) == 0 || command.cycle != firing_.command_cycle) return 0;
+  if (command.value != firing_.command && std::popcount(firing_.heard_mask) < kQuorumSize) return 0;
+  return std::abs(command.value - firing_.command);
+}
+
+inline void CommandVoter::record_target(const KeyedSetpoint& target) {
+  // The previous incarnation may have been part of a fence that a controller with an older setpoint has not yet run
+  // into. Witnessing that older setpoint would confirm it.
+  if (step_count_ <= kSilenceLimitCycles) return;
+  if (target.setpoint.version < target_.setpoint.version && is_target_current()) return;
+  target_ = target;
+  target_cycle_ = limits_.firing_cycle;
+}
 
 }  // namespace peerex

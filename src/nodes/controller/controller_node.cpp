@@ -28,24 +28,20 @@ ControllerNode::ControllerNode(const BootContext& context)
 ControllerNode::ControllerNode(const BootContext& context, const Layout& layout, UnitId unit)
     : node_(context.node),
       controller_index_(layout.get_role_index(context.node)),
-      core_(context),
       sensors_(context.plant, context.node),
-      early_states_(core_.get_participant(), layout.get_node(NodeRole::kController, unit, 0)),
       store_(context.disk, context.storage),
       replica_(Regulator(context.plant.units[unit], to_seconds(from_us(context.plant.timing.cycle_us))),
                layout.bridges_per_unit, store_.get_target()),
+      core_(context),
       server_(context.plant.units[unit].regulator, core_.get_participant(), replica_, store_),
-      triggers_(context, core_) {}
+      triggers_(context, core_),
+      early_states_(core_.get_participant(), layout.get_node(NodeRole::kController, unit, 0)) {}
 
 void ControllerNode::step(const StepInput& input, std::span<const StorageCompletion> completions, StepOutput& output) {
-  // Other nodes' steps have evicted this state from the cache. The misses overlap with the frames' checksums.
-  prefetch_bytes(get_bytes(sensors_));
-  prefetch_bytes(
-      std::as_bytes(std::span(&store_, 1)).first(sizeof store_ - RequestTable::kCapacity * sizeof(RequestTable::Row)));
-  prefetch_for_write(&server_);
+  // These refer to core_, so they follow its cold part, beyond the range that the host prefetches.
+  prefetch_bytes(std::as_bytes(std::span(&server_, 1)).first(2 * kCacheLineBytes));
   prefetch_for_write(&triggers_);
   core_.begin_step(input, output);
-  prefetch_bytes(std::as_bytes(std::span(&replica_, 1)));
   store_.handle_completions(completions);
 
   const std::optional<SelectedMeasurement> selected = sensors_.read_measurement(core_);

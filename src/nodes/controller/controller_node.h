@@ -38,14 +38,14 @@ class ControllerNode final : public Node {
   std::size_t controller_index_;
   bool has_disk_error_ = false;
   bool has_early_state_ = false;
-  NodeCore core_;
   SensorInputs sensors_;
-  /// Updated only when a peer's clock is so early that its state arrives a step before it is needed.
-  CachingReader<PeerState, kControllersPerUnit> early_states_;
   SetpointStore store_;
   Replica replica_;
+  NodeCore core_;
   SetpointServer server_;
   TriggerAnnouncer triggers_;
+  /// Updated only when a peer's clock is so early that its state arrives a step before it is needed.
+  CachingReader<PeerState, kControllersPerUnit> early_states_;
 };
 
 }  // namespace peerex

@@ -66,20 +66,21 @@ void Replica::begin_cycle(const ReplicaInput& input) {
     merge_peers(input);
   } else if (!input.driving_peers.empty()) {
     follow_peers(input);
-  } else if (!input.late_peers.empty() && previous_measurement_ && input.witness != nullptr) {
+  } else if (!input.late_peers.empty() && joining_->previous_measurement && input.witness != nullptr) {
     // The timely witness shows that the peer is late, and not this clock early, and that no fence began since.
     follow_late_peers(input);
   } else {
-    shadow_.reset();
+    joining_->shadow.reset();
     // This controller's last state lets an unheard peer drive for one cycle more.
     if (!was_driving) update_standstill(input);
     if (can_start(input)) start_driving(input);
-    is_unit_blank_ = has_listened_since(standstill_.first_witness_cycle) && !standstill_.newest_target &&
-                     std::ranges::count(list_states(input.joining_peers, &state_), SetpointOrigin::kNone,
-                                        &PeerState::origin) == kControllersPerUnit;
+    is_unit_blank_ =
+        has_listened_since(joining_->standstill.first_witness_cycle) && !joining_->standstill.newest_target &&
+        std::ranges::count(list_states(input.joining_peers, &state_), SetpointOrigin::kNone, &PeerState::origin) ==
+            kControllersPerUnit;
   }
   if (!state_.is_driving()) {
-    previous_measurement_ = input.measurement != nullptr ? std::optional(*input.measurement) : std::nullopt;
+    joining_->previous_measurement = input.measurement != nullptr ? std::optional(*input.measurement) : std::nullopt;
   } else if (is_current(input.witness)) {
     adopt_target(input.witness->target);
   }
@@ -87,15 +88,17 @@ void Replica::begin_cycle(const ReplicaInput& input) {
 
 void Replica::preview_setpoint(const Setpoint& setpoint) {
   // Only once, because a write that reaches no peer is repeated for its whole lifespan and would prevent a match.
-  if (!shadow_ || setpoint.version <= std::max(shadow_->setpoint.version, previewed_version_)) return;
-  previewed_version_ = setpoint.version;
-  shadow_->setpoint = setpoint;
+  if (!joining_->shadow ||
+      setpoint.version <= std::max(joining_->shadow->setpoint.version, joining_->previewed_version))
+    return;
+  joining_->previewed_version = setpoint.version;
+  joining_->shadow->setpoint = setpoint;
 }
 
 bool Replica::is_probing() const {
-  if (state_.is_driving() || shadow_) return false;
+  if (state_.is_driving() || joining_->shadow) return false;
   // Probes that end delay the peers' start, so a restarted controller sends none before it may start itself.
-  const Cycle first_cycle = standstill_.first_witness_cycle;
+  const Cycle first_cycle = joining_->standstill.first_witness_cycle;
   return state_.origin == SetpointOrigin::kMemory || (first_cycle != kNoCycle && has_listened_since(first_cycle - 1));
 }
 
@@ -105,7 +108,7 @@ void Replica::initialise_target(const KeyedSetpoint& target) {
 }
 
 std::optional<RegulatorOutput> Replica::regulate(const ReplicaInput& input) {
-  if (!state_.is_driving() && !shadow_) return std::nullopt;
+  if (!state_.is_driving() && !joining_->shadow) return std::nullopt;
   const RegulatorOutput output = regulator_.step(*input.measurement, get_setpoint(), state_.regulator);
   state_.command = output.command;
   state_.regulator_cycle = cycle_;
@@ -116,9 +119,9 @@ void Replica::stop_driving() {
   state_.state = ControllerState::kJoining;
   silent_cycle_count_ = unheard_cycle_count_ = unshared_cycle_count_ = 0;
   fence_ = {};
-  previous_measurement_.reset();
-  standstill_ = {};
-  shadow_.reset();
+  joining_->previous_measurement.reset();
+  joining_->standstill = {};
+  joining_->shadow.reset();
 }
 
 bool Replica::detect_isolation(const ReplicaInput& input) {
@@ -159,7 +162,7 @@ void Replica::follow_late_peers(const ReplicaInput& input) {
   ReplicaInput projected_input{.cycle = input.cycle, .measurement = input.measurement};
   for (const PeerState* late_peer : input.late_peers) {
     PeerState& peer = projected_states.emplace_back(*late_peer);
-    peer.command = regulator_.step(*previous_measurement_, peer.target.setpoint, peer.regulator).command;
+    peer.command = regulator_.step(*joining_->previous_measurement, peer.target.setpoint, peer.regulator).command;
     ++peer.regulator_cycle;
     projected_input.driving_peers.push_back(&peer);
   }
@@ -167,34 +170,34 @@ void Replica::follow_late_peers(const ReplicaInput& input) {
 }
 
 void Replica::follow_peers(const ReplicaInput& input) {
-  standstill_ = {};
+  joining_->standstill = {};
   adopt_regulator_state(list_states(input.driving_peers), state_);
   if (input.measurement == nullptr) {
-    shadow_.reset();
+    joining_->shadow.reset();
     return;
   }
   std::optional<KeyedSetpoint> target;
   for (const PeerState* peer : input.driving_peers) keep_newest(target, peer->target);
 
-  const int match_count = shadow_ && matches_peer(*shadow_, target->setpoint, input)
-                              ? std::min(shadow_->match_count + 1, kShadowMatchCycles)
+  const int match_count = joining_->shadow && matches_peer(*joining_->shadow, target->setpoint, input)
+                              ? std::min(joining_->shadow->match_count + 1, kShadowMatchCycles)
                               : 0;
-  if (match_count < kShadowMatchCycles || shadow_->setpoint != target->setpoint) {
-    shadow_ = Shadow{match_count, target->setpoint, state_.regulator};
+  if (match_count < kShadowMatchCycles || joining_->shadow->setpoint != target->setpoint) {
+    joining_->shadow = Shadow{match_count, target->setpoint, state_.regulator};
     return;
   }
   // A peer that drove through the shadow cycles has every acknowledged version, so a higher one here is dropped.
   state_.target = *target;
   state_.origin = SetpointOrigin::kMemory;
   state_.state = ControllerState::kDriving;
-  shadow_.reset();
+  joining_->shadow.reset();
 }
 
 bool Replica::matches_peer(const Shadow& shadow, const Setpoint& setpoint, const ReplicaInput& input) const {
   // The previous cycle is recomputed with the setpoint that the peers had in it. Otherwise every write would restart
   // the count, and a busy unit could not meet the time to rejoin.
   RegulatorState state = shadow.initial_state;
-  const double command = regulator_.step(*previous_measurement_, setpoint, state).command;
+  const double command = regulator_.step(*joining_->previous_measurement, setpoint, state).command;
   // The whole state counts: at the ceiling, command and integrator match whatever the measurement is.
   return std::ranges::any_of(input.driving_peers, [&](const PeerState* peer) {
     return peer->target.setpoint == setpoint && std::abs(peer->command - command) <= kShadowTolerance &&
@@ -203,26 +206,27 @@ bool Replica::matches_peer(const Shadow& shadow, const Setpoint& setpoint, const
 }
 
 void Replica::update_standstill(const ReplicaInput& input) {
-  if (input.has_driving_state) standstill_.last_driving_state_cycle = cycle_;
+  if (input.has_driving_state) joining_->standstill.last_driving_state_cycle = cycle_;
   const unsigned probe_mask = input.witness != nullptr ? input.witness->probe_mask & ~input.own_mask : 0;
   for (std::size_t index = 0; index < kControllersPerUnit; ++index) {
-    if ((input.joining_mask >> index & 1U) != 0) standstill_.probe_cycles[index] = kNoCycle;
-    if ((probe_mask >> index & 1U) != 0) standstill_.probe_cycles[index] = cycle_;
+    if ((input.joining_mask >> index & 1U) != 0) joining_->standstill.probe_cycles[index] = kNoCycle;
+    if ((probe_mask >> index & 1U) != 0) joining_->standstill.probe_cycles[index] = cycle_;
   }
   if (input.witness == nullptr) {
     // A controller that receives nothing may miss a peer's probe and start.
-    if (input.measurement == nullptr) standstill_.first_witness_cycle = kNoCycle;
+    if (input.measurement == nullptr) joining_->standstill.first_witness_cycle = kNoCycle;
     return;
   }
   if (input.witness->heard_mask != 0) {
-    standstill_ = {};
+    joining_->standstill = {};
     return;
   }
-  if (standstill_.first_witness_cycle == kNoCycle) standstill_.first_witness_cycle = cycle_;
+  if (joining_->standstill.first_witness_cycle == kNoCycle) joining_->standstill.first_witness_cycle = cycle_;
   if (input.witness->validity == WitnessValidity::kNone) return;
-  if (cycle_ - standstill_.last_informed_cycle > fence_length_) standstill_.first_informed_cycle = cycle_;
-  standstill_.last_informed_cycle = cycle_;
-  keep_newest(standstill_.newest_target, input.witness->target);
+  if (cycle_ - joining_->standstill.last_informed_cycle > fence_length_)
+    joining_->standstill.first_informed_cycle = cycle_;
+  joining_->standstill.last_informed_cycle = cycle_;
+  keep_newest(joining_->standstill.newest_target, input.witness->target);
 }
 
 bool Replica::has_listened_since(Cycle first_cycle) const {
@@ -231,8 +235,8 @@ bool Replica::has_listened_since(Cycle first_cycle) const {
 
 bool Replica::has_unheard_driver() const {
   // A late state can miss one step. A peer that started on an earlier witness stops after listening_cycles_.
-  return standstill_.last_driving_state_cycle >= cycle_ - 1 ||
-         std::ranges::any_of(standstill_.probe_cycles, [&](Cycle probe_cycle) {
+  return joining_->standstill.last_driving_state_cycle >= cycle_ - 1 ||
+         std::ranges::any_of(joining_->standstill.probe_cycles, [&](Cycle probe_cycle) {
            return probe_cycle < cycle_ && probe_cycle > cycle_ - listening_cycles_;
          });
 }
@@ -251,17 +255,17 @@ bool Replica::can_start(const ReplicaInput& input) const {
   if (are_all_present && has_memory && memory_count >= 2) return true;
 
   // Otherwise only the bridges can tell that no unreachable controller drives.
-  if (!has_listened_since(standstill_.first_witness_cycle) || has_unheard_driver()) return false;
+  if (!has_listened_since(joining_->standstill.first_witness_cycle) || has_unheard_driver()) return false;
 
-  const bool is_confirmed_by_witnesses =
-      has_memory && standstill_.last_informed_cycle == cycle_ && has_listened_since(standstill_.first_informed_cycle);
+  const bool is_confirmed_by_witnesses = has_memory && joining_->standstill.last_informed_cycle == cycle_ &&
+                                         has_listened_since(joining_->standstill.first_informed_cycle);
   return is_confirmed_by_witnesses || (present.size() >= kQuorumSize && copy_count >= 2) ||
-         (are_all_present && (copy_count >= 1 || standstill_.newest_target));
+         (are_all_present && (copy_count >= 1 || joining_->standstill.newest_target));
 }
 
 void Replica::start_driving(const ReplicaInput& input) {
   const StateList present = list_states(input.joining_peers, &state_);
-  std::optional<KeyedSetpoint> target = standstill_.newest_target;
+  std::optional<KeyedSetpoint> target = joining_->standstill.newest_target;
   for (const PeerState* state : present) {
     if (state->origin != SetpointOrigin::kNone) keep_newest(target, state->target);
   }

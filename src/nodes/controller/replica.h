@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "core/static_vector.h"
 #include "nodes/messages/control_messages.h"
 
@@ -55,7 +57,9 @@ class Replica {
   /// The state to publish.
   [[nodiscard]] const PeerState& get_state() const { return state_; }
   /// The setpoint that regulate() uses.
-  [[nodiscard]] const Setpoint& get_setpoint() const { return shadow_ ? shadow_->setpoint : state_.target.setpoint; }
+  [[nodiscard]] const Setpoint& get_setpoint() const {
+    return !state_.is_driving() && joining_->shadow ? joining_->shadow->setpoint : state_.target.setpoint;
+  }
   /// See SetpointReply::fenced_version.
   [[nodiscard]] std::uint64_t get_fenced_version() const { return fence_.version; }
 
@@ -79,11 +83,19 @@ class Replica {
     std::optional<KeyedSetpoint> newest_target;
   };
 
-  /// With previous_measurement_, the inputs of the latest shadow computation.
+  /// With previous_measurement, the inputs of the latest shadow computation.
   struct Shadow {
     int match_count = 0;
     Setpoint setpoint;
     RegulatorState initial_state{};
+  };
+
+  /// What a driving controller does not touch.
+  struct JoiningState {
+    Standstill standstill;
+    std::optional<Shadow> shadow;
+    std::uint64_t previewed_version = 0;
+    std::optional<Measurement> previous_measurement;
   };
 
   void stop_driving();
@@ -116,11 +128,7 @@ class Replica {
   Fence fence_;
   PeerState state_;
   Regulator regulator_;
-  Standstill standstill_;
-  std::optional<Shadow> shadow_;
-  std::uint64_t previewed_version_ = 0;
-  /// Kept only while joining.
-  std::optional<Measurement> previous_measurement_;
+  std::unique_ptr<JoiningState> joining_ = std::make_unique<JoiningState>();
 };
 
 }  // namespace peerex

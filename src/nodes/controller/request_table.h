@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "nodes/messages/setpoint_messages.h"
 
 namespace peerex {
@@ -17,13 +19,18 @@ class RequestTable {
     std::uint64_t revision = 0;
   };
 
+  RequestTable() { rows_.reserve(kCapacity); }
+  /// A copy would lose the capacity, and allocate in a step.
+  RequestTable(RequestTable&&) = default;
+  RequestTable& operator=(RequestTable&&) = default;
+
   /// Of two entries with one key, and in a full table, the higher versions stay. Ignores version 0.
   void insert_entry(const RequestEntry& entry);
   /// Requires a row with the same key.
   void replace_entry(const RequestEntry& entry);
   [[nodiscard]] const Row* find_row(std::uint64_t request_key) const;
 
-  [[nodiscard]] std::span<const Row> get_rows() const { return {rows_.data(), rows_.size()}; }
+  [[nodiscard]] std::span<const Row> get_rows() const { return rows_; }
   /// Increases with each change.
   [[nodiscard]] std::uint64_t get_revision() const { return revision_; }
   [[nodiscard]] std::uint64_t get_digest() const { return digest_; }
@@ -33,7 +40,8 @@ class RequestTable {
  private:
   std::uint64_t revision_ = 0;
   std::uint64_t digest_ = 0;
-  StaticVector<Row, kCapacity> rows_;
+  /// On the heap, because a step with no request does not use them.
+  std::vector<Row> rows_;
 };
 
 }  // namespace peerex

@@ -4,11 +4,11 @@ namespace peerex {
 
 SetpointStore::SetpointStore(const BootDisk& disk, StorageQueue& storage) : storage_(&storage) {
   const auto file = disk.read_file(kSetpointStorePath);
-  const std::optional<StoreSnapshot> snapshot = file ? decode_store(*file) : std::nullopt;
+  std::optional<StoreSnapshot> snapshot = file ? decode_store(*file) : std::nullopt;
   is_write_required_ = !snapshot;
   if (!snapshot) return;
   target_ = snapshot->target;
-  table_ = snapshot->table;
+  table_ = std::move(snapshot->table);
   next_generation_ = snapshot->generation + 1;
 }
 

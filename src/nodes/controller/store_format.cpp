@@ -56,9 +56,9 @@ StoreSlot encode_store_slot(std::uint64_t generation, const KeyedSetpoint& targe
 }
 
 std::optional<StoreSnapshot> decode_store(ByteView file) {
-  const std::optional<StoreSnapshot> first = decode_slot(file, 0);
-  const std::optional<StoreSnapshot> second = decode_slot(file, kStoreSlotBytes);
-  return !first || (second && second->generation > first->generation) ? second : first;
+  std::optional<StoreSnapshot> first = decode_slot(file, 0);
+  std::optional<StoreSnapshot> second = decode_slot(file, kStoreSlotBytes);
+  return !first || (second && second->generation > first->generation) ? std::move(second) : std::move(first);
 }
 
 }  // namespace peerex
