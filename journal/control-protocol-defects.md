@@ -16,6 +16,8 @@ Those that the model found are in `setpoint-fence.md`.
 | A bridge paused between choosing and firing later held the command that it had never fired. | The node could not know that its firing was cancelled. | The step input carries the gate timer's status, and the bridge withdraws that selection. | `HoldAfterAPauseRepeatsTheLastCommandThatWasFired` |
 | A controller that no observer had heard since its own boot was declared dead after 1,000 cycles. | Undiscovered nodes had a separate, long lease. | One lease, from the observer's boot. That alone made a mute observer declare the sensors whose frames it could not match, so those frames now renew it. | `NodeThatNeverAnnouncedIsDeclaredDead` |
 | Requests a and b were acknowledged as versions 192 and 194, and a then replaced b as 225. | See `concurrent-attempts.md`. | A contended write takes effect only from three tables. | `ConcurrentAttemptOnAnUnheardControllerDoesNotReplaceANewerRequest` |
+| A controller drove after a pause of two cycles that a clock step hid. | The test for a backlog needed three queued cycles. | Two suffice. | `clock_step_hides_a_short_pause` |
+| In power-factor mode, the voltage was 14% low 15 s after a restart. | The initial voltage reference came from a sample inside a grid fault. | It is 1 pu in a fault, and otherwise within the setpoint's limits. | `power_factor_restart_in_a_grid_fault` |
 
 ## Findings that were not defects of the protocol
 
@@ -24,7 +26,7 @@ Those that the model found are in `setpoint-fence.md`.
 - **0.063% from the twin, and 0.057% in another run.** Both were de-excitations, in which the command is at its limit and
   nothing corrects an error. The first guess, sensor noise, was wrong: without it the figures are 0.065% and 0.054%.
   Without the bridge faults they are 0.0014% and 0.0042%. The remaining bridges carry more current each, which changes
-  the field voltage at the same command, and the difference accumulates.
+  the field voltage at the same command, and the difference accumulates. See `de-excitation.md` for the later fix.
 - **A unit 1.00% from its reference and 0.001% from its twin.** Its neighbours had stepped by up to 9%. Without the
   equipment faults the run passes. With them, the unit's own reference stayed at 1.0, so nothing excused the excursion.
-  The twin breaches the promise too, and the verdict remains `fail`; the generator now makes smaller steps.
+  The twin breaches the promise too, and the verdict remains `fail`; `step-limiter.md` has the later fix.

@@ -33,6 +33,8 @@ A campaign then found the same effect from field-current ramps of 0.2 pu/s on ei
 
 ## Costs
 
-A step of 10% takes 1.8 s to come within 1%, and not 0.5 to 0.9 s. If all four controllers restart during the ramp, the rest
-is applied at once. Starting the base from the measured voltage would avoid that, but would prolong a dip after a restart in
+A step of 10% takes 1.8 s to come within 1%, and not 0.5 to 0.9 s.
+If all four controllers restart during the ramp, the rest
+is applied at once, which took the voltage 1.7% from the twin in a step of 5%.
+Starting the base from the measured voltage would avoid that, but would prolong a dip after a restart in
 a grid fault.

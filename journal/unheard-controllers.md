@@ -37,6 +37,8 @@ Only the last was built. The others failed on paper.
    cycles to restart a unit that lacks a controller.
 6. A late controller keeps driving while it hears a peer that the bridges do not hear. So peer states no longer expire, and
    the arrival of a driving one of any age defers a start. This lasts only as long as rule 1 lets that controller drive.
+7. A restarted controller probes only at the end of its standstill. Its earlier probes, once they turned late, had delayed
+   three healthy peers beyond their 10 cycles.
 
 ## What remains
 

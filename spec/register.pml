@@ -149,7 +149,7 @@ inline pause_controller(controller) {
   }
 }
 
-/* SetpointServer::update_catch_up. The code also waits for a third peer, but only if it hears that peer. */
+/* TableReplicator::update_catch_up. The code also waits for a third peer, but only if it hears that peer. */
 inline compare_tables(controller) {
   d_step {
     unpack_controller(controllers[controller]);
@@ -180,13 +180,11 @@ inline follow_peer(controller, peer) {
   }
 }
 
-/* SetpointServer::merge_entry. An entry that a quorum has seen wins, but after a fault a controller may not know. */
+/* TableReplicator::merge_pages. Where two peers have other entries, the model takes either, not only their plurality. */
 inline repair_table(controller, peer) {
   d_step {
     GET_ENTRY(peer) != 0 &&
-        (COUNT_ENTRIES(GET_ENTRY(peer)) >= QUORUM_SIZE ||
-         GET_ENTRY(peer) > GET_ENTRY(controller) &&
-             (fault_count > 0 || GET_ENTRY(controller) == 0 || COUNT_ENTRIES(GET_ENTRY(controller)) < QUORUM_SIZE)) ->
+        (GET_ENTRY(controller) == 0 || COUNT_ENTRIES(0) + COUNT_ENTRIES(GET_ENTRY(controller)) < QUORUM_SIZE) ->
     unpack_controller(controllers[controller]);
     entry = GET_ENTRY(peer);
     store_controller(controller)

@@ -52,7 +52,7 @@ add_broken_models(start ${start_definitions} BREAK_UNHEARD_KEEPS_DRIVING BREAK_N
 # The larger searches take minutes, so they are a build target and not tests.
 make_spin_command(cycle BRIDGE_COUNT=8 16384)
 set(cycle_command ${command})
-make_spin_command(start LISTENING_CYCLES=4 16384)
+make_spin_command(start LISTENING_CYCLES=3 16384)
 set(start_command ${command})
 make_spin_command(register FAULT_LIMIT=2 16384)
 add_custom_target(full_model_check COMMAND ${cycle_command} COMMAND ${start_command} COMMAND ${command} USES_TERMINAL)
