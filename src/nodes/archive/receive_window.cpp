@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "core/prefetch.h"
+
 namespace peerex {
 
 void ReceiveWindow::start_transfer(const RecordExtent& extent, const RowSummary& stored_rows, std::uint32_t end_row) {
@@ -27,7 +29,9 @@ bool ReceiveWindow::add_chunk(const RecordChunk& chunk, ByteView samples) {
   }
   RowBuffer& buffer = segments_[offset / kSegmentChunkCount].rows;
   if (!buffer) buffer = pool_->acquire_buffer();
-  encode_comtrade_rows(samples, first_row, extent_.sample_rate_hz, get_chunk_rows(offset).data());
+  const std::span rows = get_chunk_rows(offset);
+  prefetch_bytes(std::as_bytes(rows));
+  encode_comtrade_rows(samples, first_row, extent_.sample_rate_hz, rows.data());
   // Rows are summarised as soon as they are in order, which is usually while they are still in the cache.
   std::uint32_t ordered_count = std::countr_one(received_mask_);
   received_mask_ |= std::uint64_t{1} << offset;

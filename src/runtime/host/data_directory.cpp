@@ -47,13 +47,28 @@ void DataDirectory::replace_content(const InitialFiles& files) const {
 }
 
 void create_node_directories(const HostEnvironment& environment) {
-  constexpr int kNodesPerThread = 64;
-  const int node_count = environment.plant.layout.get_node_count();
-  fs::create_directories(environment.run_directory / "nodes");
-  run_parallel_tasks(node_count, (node_count + kNodesPerThread - 1) / kNodesPerThread, [&](std::size_t node) {
+  // Concurrent syncs share the device's cache flushes.
+  constexpr int kStoresPerThread = 4;
+  const Layout& layout = environment.plant.layout;
+  const bool is_new_plant = fs::create_directories(environment.run_directory / "nodes");
+  std::vector<fs::path> empty_directories;
+  std::vector<std::pair<DataDirectory, InitialFiles>> stores;
+  for (int node = 0; node < layout.get_node_count(); ++node) {
     const DataDirectory directory(environment, node);
-    if (!fs::exists(directory.get_path()))
-      directory.replace_content(environment.get_initial_files(environment.plant, node));
+    if (!is_new_plant && fs::exists(directory.get_path())) continue;
+    if (InitialFiles files = environment.get_initial_files(environment.plant, node); !files.empty()) {
+      stores.emplace_back(directory, std::move(files));
+    } else if (layout.get_role(node) != NodeRole::kBridge) {
+      empty_directories.push_back(directory.get_path());
+    }
+  }
+  // Each mkdir() locks the parent directory, so one task creates all directories that need no sync of their own.
+  run_parallel_tasks(stores.size() + 1, static_cast<int>(stores.size() / kStoresPerThread) + 1, [&](std::size_t index) {
+    if (index > 0) {
+      stores[index - 1].first.replace_content(stores[index - 1].second);
+      return;
+    }
+    for (const fs::path& path : empty_directories) fs::create_directory(path);
   });
   sync_directory(environment.run_directory / "nodes");
   sync_directory(environment.run_directory);

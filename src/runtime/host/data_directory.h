@@ -23,6 +23,7 @@ class DataDirectory final : public BootDisk {
 };
 
 /// Creates each missing data directory with its node's initial files, synced. An existing directory is left unchanged.
+/// A bridge stores nothing, so it gets no empty directory; a node's first write creates a missing one.
 void create_node_directories(const HostEnvironment& environment);
 
 }  // namespace peerex

@@ -7,6 +7,8 @@ constexpr std::size_t kHeaderBytes = 4096;
 constexpr std::size_t kPendingWordsOffset = 64;
 constexpr std::size_t kArenaBytesPerRequest = 4096;
 constexpr std::size_t kMebibyte = 1 << 20;
+/// Page faults in one shared mapping take one lock, and all sensors spool at once. Each mapping slows every fork.
+constexpr int kMappingCount = 8;
 
 std::size_t get_arena_bytes(NodeRole role) {
   if (role == NodeRole::kArchive) return 64 * kMebibyte;
@@ -22,28 +24,32 @@ std::size_t get_queue_bytes(NodeRole role) {
          get_buffer_bytes(role);
 }
 
-std::size_t get_total_bytes(const Layout& layout) {
-  std::size_t size = kHeaderBytes;
-  for (int node = 0; node < layout.get_node_count(); ++node) size += get_queue_bytes(layout.get_role(node));
-  return size;
+DiskQueue make_queue(const SharedMemory& memory, std::size_t offset, NodeRole role) {
+  const std::size_t buffer_offset = offset + get_queue_bytes(role) - get_buffer_bytes(role);
+  return {memory.get_pointer<DiskCounters>(offset),
+          {memory.get_pointer<QueuedRequest>(offset + sizeof(DiskCounters)), get_request_capacity(role)},
+          {memory.get_pointer<std::byte>(buffer_offset - get_arena_bytes(role)), get_arena_bytes(role)},
+          {memory.get_pointer<std::byte>(buffer_offset), get_buffer_bytes(role)}};
 }
 
 }  // namespace
 
 DiskQueues::DiskQueues(const Layout& layout)
-    : memory_(get_total_bytes(layout)),
+    : memory_(kHeaderBytes),
       pending_words_(memory_.get_pointer<std::atomic<std::uint64_t>>(kPendingWordsOffset),
-                     layout.get_node_count() / kNodesPerWord + 1) {
-  std::size_t offset = kHeaderBytes;
-  for (int node = 0; node < layout.get_node_count(); ++node) {
-    const NodeRole role = layout.get_role(node);
-    const std::size_t end_offset = offset + get_queue_bytes(role);
-    const std::size_t buffer_offset = end_offset - get_buffer_bytes(role);
-    queues_.push_back({memory_.get_pointer<DiskCounters>(offset),
-                       {memory_.get_pointer<QueuedRequest>(offset + sizeof(DiskCounters)), get_request_capacity(role)},
-                       {memory_.get_pointer<std::byte>(buffer_offset - get_arena_bytes(role)), get_arena_bytes(role)},
-                       {memory_.get_pointer<std::byte>(buffer_offset), get_buffer_bytes(role)}});
-    offset = end_offset;
+                     layout.get_node_count() / kNodesPerWord + 1),
+      queues_(layout.get_node_count()) {
+  const int node_count = layout.get_node_count();
+  for (int first_node = 0; first_node < std::min(kMappingCount, node_count); ++first_node) {
+    std::size_t size = 0;
+    for (int node = first_node; node < node_count; node += kMappingCount)
+      size += get_queue_bytes(layout.get_role(node));
+    const SharedMemory& memory = queue_mappings_.emplace_back(size);
+    std::size_t offset = 0;
+    for (int node = first_node; node < node_count; node += kMappingCount) {
+      queues_[node] = make_queue(memory, offset, layout.get_role(node));
+      offset += get_queue_bytes(layout.get_role(node));
+    }
   }
 }
 

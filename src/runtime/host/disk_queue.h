@@ -95,6 +95,7 @@ class DiskQueues {
  private:
   SharedMemory memory_;
   std::span<std::atomic<std::uint64_t>> pending_words_;
+  std::vector<SharedMemory> queue_mappings_;
   std::vector<DiskQueue> queues_;
 };
 

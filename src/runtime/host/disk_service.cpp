@@ -9,8 +9,8 @@
 namespace peerex {
 namespace {
 
-/// Also bounds the service's open files.
-constexpr int kMaxThreadCount = 16;
+/// Concurrent syncs share the device's cache flushes. This also bounds the service's open files.
+constexpr int kMaxThreadCount = 48;
 
 }  // namespace
 
@@ -118,7 +118,7 @@ void DiskService::add_thread_if_none_is_idle() {
 NodeDisk& DiskService::get_disk(NodeId node) {
   if (!disks_[node]) {
     disks_[node] = std::make_unique<NodeDisk>(DataDirectory(environment_, node).get_path(), queues_.get_queue(node),
-                                              std::bind_front(&DiskService::run_in_parallel, this));
+                                              write_back_, std::bind_front(&DiskService::run_in_parallel, this));
   }
   return *disks_[node];
 }

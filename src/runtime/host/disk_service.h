@@ -9,6 +9,7 @@
 
 #include "runtime/host/disk_queue.h"
 #include "runtime/host/node_executor.h"
+#include "runtime/host/write_back_queue.h"
 
 namespace peerex {
 
@@ -48,6 +49,7 @@ class DiskService {
 
   HostEnvironment environment_;
   const DiskQueues& queues_;
+  WriteBackQueue write_back_;
   std::mutex mutex_;
   /// Created on first use.
   std::vector<std::unique_ptr<NodeDisk>> disks_;

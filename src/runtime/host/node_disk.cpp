@@ -15,7 +15,18 @@ namespace {
 namespace fs = std::filesystem;
 
 /// Data whose sync is deferred goes to the device in pieces of this size, so that the final sync is short.
-constexpr std::uint64_t kWriteBackBytes = 256 << 10;
+constexpr std::uint64_t kWriteBackBytes = 128 << 10;
+/// Synced writes of this size, such as a spool's, leave the page cache: reusing its pages is cheaper than touching
+/// more.
+constexpr std::size_t kUncachedWriteBytes = 64 << 10;
+/// Waking a thread costs about as much as a write that does not wait for the device.
+constexpr std::int64_t kUnsyncedFilesPerTask = 16;
+
+/// Each file's pieces have their own phase, so that files which grow together load the device evenly.
+bool ends_write_back_piece(const QueuedRequest& request, std::string_view path) {
+  const std::uint64_t phase = std::hash<std::string_view>()(path);
+  return (request.file_offset + phase) % kWriteBackBytes + request.data_size >= kWriteBackBytes;
+}
 
 /// Returns the number of bytes read, which is less than buffer.size() only at the end of the file.
 std::size_t read_at(const FileDescriptor& file, std::uint64_t offset, std::span<std::byte> buffer) {
@@ -37,6 +48,11 @@ FileDescriptor open_existing_file(const fs::path& path) {
 
 std::uint64_t get_file_size(const FileDescriptor& file) {
   return check_system_call(lseek(file.get(), 0, SEEK_END), "lseek");
+}
+
+/// Keeps the last page, which an append would otherwise read from the device.
+void drop_cached_pages(const FileDescriptor& file) {
+  posix_fadvise(file.get(), 0, static_cast<off_t>(get_file_size(file) - 1), POSIX_FADV_DONTNEED);
 }
 
 /// Returns null for an empty file.
@@ -62,8 +78,11 @@ StorageStatus run_for_status(const Operation& operation) {
 
 }  // namespace
 
-NodeDisk::NodeDisk(fs::path directory, const DiskQueue& queue, ParallelFor run_in_parallel)
-    : directory_(std::move(directory)), queue_(queue), run_in_parallel_(std::move(run_in_parallel)) {}
+NodeDisk::NodeDisk(fs::path directory, const DiskQueue& queue, WriteBackQueue& write_back, ParallelFor run_in_parallel)
+    : directory_(std::move(directory)),
+      queue_(queue),
+      write_back_(write_back),
+      run_in_parallel_(std::move(run_in_parallel)) {}
 
 void NodeDisk::execute_started_requests() {
   const std::lock_guard lock(mutex_);
@@ -130,12 +149,10 @@ std::uint32_t NodeDisk::execute_batch(std::uint32_t first_number, std::uint32_t 
     }
   }
 
-  // Waking a thread costs about as much as a write that does not wait for the device.
-  if (has_data_sync) {
-    run_in_parallel_(jobs.size(), [&](std::size_t index) { execute_transfers(jobs[index]); });
-  } else {
-    for (Job& job : jobs) execute_transfers(job);
-  }
+  const std::size_t task_count = has_data_sync ? jobs.size() : ceil_div(std::ssize(jobs), kUnsyncedFilesPerTask);
+  run_in_parallel_(task_count, [&](std::size_t task_index) {
+    for (std::size_t index = task_index; index < jobs.size(); index += task_count) execute_transfers(jobs[index]);
+  });
   for (const std::uint32_t number : unlink_job.request_numbers) {
     queue_.get_request(number).status = run_for_status([&] { execute_unlink(number, unlink_job); });
   }
@@ -163,12 +180,14 @@ void NodeDisk::execute_transfers(Job& job) const {
     FileDescriptor file = open_existing_file(path);
     bool needs_sync = false;
     bool needs_write_back = false;
+    std::size_t synced_bytes = 0;
     for (const std::uint32_t number : job.request_numbers) {
       QueuedRequest& request = queue_.get_request(number);
       if (request.operation == StorageOperation::kWrite) {
         execute_write(number, path, file, job);
         needs_sync |= !request.defers_sync;
-        needs_write_back |= request.file_offset % kWriteBackBytes + request.data_size >= kWriteBackBytes;
+        needs_write_back |= ends_write_back_piece(request, queue_.get_path(request));
+        if (!request.defers_sync) synced_bytes += request.data_size;
       } else if (file.get() < 0) {
         request.status = StorageStatus::kNotFound;
       } else {
@@ -176,9 +195,11 @@ void NodeDisk::execute_transfers(Job& job) const {
       }
     }
     if (needs_sync) {
+      if (const int error = write_back_.remove_file(path)) throw std::system_error(error, std::generic_category());
       check_system_call(fdatasync(file.get()), "fdatasync");
+      if (synced_bytes >= kUncachedWriteBytes) drop_cached_pages(file);
     } else if (needs_write_back) {
-      check_system_call(sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE), "sync_file_range");
+      write_back_.add_file(path);
     }
   });
   if (status == StorageStatus::kOk) return;
@@ -214,6 +235,7 @@ void NodeDisk::execute_unlink(std::uint32_t number, Job& job) const {
     fs::rename(path, record.path);
     record.renamed_from = path;
   } else {
+    write_back_.remove_file(path);
     check_system_call(unlink(path.c_str()), "unlink");
   }
   job.changed_directories.insert(path.parent_path());

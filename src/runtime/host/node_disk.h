@@ -8,6 +8,7 @@
 #include "core/file.h"
 #include "runtime/host/data_directory.h"
 #include "runtime/host/disk_queue.h"
+#include "runtime/host/write_back_queue.h"
 
 namespace peerex {
 
@@ -18,7 +19,8 @@ using ParallelFor = std::function<void(std::size_t, const std::function<void(std
 /// retires the requests. Thread-safe. Holds one file descriptor for each thread that works for it, and none when idle.
 class NodeDisk {
  public:
-  NodeDisk(std::filesystem::path directory, const DiskQueue& queue, ParallelFor run_in_parallel);
+  NodeDisk(std::filesystem::path directory, const DiskQueue& queue, WriteBackQueue& write_back,
+           ParallelFor run_in_parallel);
 
   /// Executes and syncs the requests that the node has started.
   void execute_started_requests();
@@ -64,6 +66,7 @@ class NodeDisk {
   std::mutex mutex_;
   std::filesystem::path directory_;
   const DiskQueue& queue_;
+  WriteBackQueue& write_back_;
   ParallelFor run_in_parallel_;
   std::size_t populated_buffer_bytes_ = 0;
   /// In request order.

@@ -11,6 +11,8 @@ namespace {
 /// A request waits for this fraction of its write-back interval, so that later requests share its sync. The remainder
 /// of the interval hides the duration of the real sync.
 constexpr TimeNs kWriteBackStartDivisor = 4;
+/// From this size, one system call is cheaper than the page faults that it saves.
+constexpr std::size_t kMinPopulationBytes = 16 << 10;
 
 StorageStatus get_injected_status(StorageOperation operation, const DiskCondition& condition) {
   if (condition.is_full && operation == StorageOperation::kWrite) return StorageStatus::kNoSpace;
@@ -89,6 +91,9 @@ std::optional<std::uint32_t> NodeStorage::allocate_arena(std::size_t size) {
   }
   if (offset + size >= limit) return std::nullopt;
   arena_end_ = offset + size;
+  if (arena_end_ >= touched_arena_bytes_ + kMinPopulationBytes)
+    populate_pages(queue_.arena.first(arena_end_).subspan(touched_arena_bytes_));
+  touched_arena_bytes_ = std::max(touched_arena_bytes_, arena_end_);
   return offset;
 }
 

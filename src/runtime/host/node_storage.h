@@ -57,6 +57,7 @@ class NodeStorage final : public StorageQueue {
   std::uint32_t submitted_count_ = 0;
   std::uint32_t retired_count_ = 0;
   std::size_t arena_end_ = 0;
+  std::size_t touched_arena_bytes_ = 0;
   std::vector<StorageCompletion> completions_;
   const DiskQueues& queues_;
   const DiskQueue& queue_;

@@ -84,7 +84,7 @@ RC_GTEST_PROP(SampleRing, HoldsTheNewestSamplesWithSkippedOnesMissing, ()) {
   for (int count = *rc::gen::inRange(0, 30); count > 0; --count) {
     const std::int64_t first_index =
         std::max<std::int64_t>(0, std::ssize(history) + *rc::gen::element(0, 0, 0, -5, -40, 7, 120, 3000, 8000));
-    const Samples block = make_samples(first_index, *rc::gen::inRange(1, 33) * *rc::gen::element(1, 100));
+    const Samples block = make_samples(first_index, *rc::gen::inRange<std::size_t>(1, 33) * *rc::gen::element(1, 100));
     ring.append_samples(first_index, block);
     while (std::ssize(history) < first_index) history.push_back(kMissingSample);
     while (history.size() < first_index + block.size()) history.push_back(block[history.size() - first_index]);

@@ -1,8 +1,12 @@
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
 #include <deque>
 
+#include "core/file.h"
 #include "core/random.h"
+#include "core/temporary_directory.h"
 #include "runtime/host/disk_service.h"
 #include "runtime/host/inprocess_executor.h"
 #include "runtime/host/node_host.h"
@@ -77,6 +81,18 @@ TEST_F(Disk, AnArchiveWritesFromBufferMemoryInPlaceAndGetsItBackAtARestart) {
     executor_->crash_node(archive, kSecond, DiskState::kKept);
     EXPECT_EQ(fixture_.read_files(archive).at("rows"), std::string(3, content));
   }
+}
+
+TEST(WriteBackQueue, ReportsTheErrorOfAWriteBackOnce) {
+  const TemporaryDirectory directory;
+  const std::string path = directory.get_path() / "fifo";
+  ASSERT_EQ(mkfifo(path.c_str(), 0600), 0);
+  WriteBackQueue queue;
+  queue.add_file(path);
+  // This returns once the queue's thread has opened the FIFO, on which sync_file_range() fails.
+  const FileDescriptor reader = open_file(path, O_RDONLY);
+  EXPECT_EQ(queue.remove_file(path), ESPIPE);
+  EXPECT_EQ(queue.remove_file(path), 0);
 }
 
 TEST_F(Disk, WriteBackIntervalDelaysLaterRequests) {
