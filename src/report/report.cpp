@@ -122,6 +122,7 @@ SecondCheck check_run_again(const std::filesystem::path& run_directory, int job_
   if (stored.is_object() && stored["wall_s"].is_number()) check.wall_s = stored["wall_s"];
   if (is_confirmed_earlier_report(run_directory, stored, check.result)) {
     restore_original_reports(run_directory);
+    check.is_report_partly_compared = true;
     return check;
   }
   try {

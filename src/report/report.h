@@ -16,6 +16,8 @@ struct SecondCheck {
   CheckResult result;
   /// The wall time of the run, or 0 if that is not known.
   double wall_s = 0;
+  /// The history has an earlier format, so only the digest and the verdict of report.json were compared.
+  bool is_report_partly_compared = false;
 };
 
 /// Checks a stored run and calls refresh_report_texts(), whose error becomes Verdict::kNoVerdict.

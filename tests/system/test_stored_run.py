@@ -160,7 +160,8 @@ def test_report_draws_its_charts_and_its_command_repeats_the_run():
 def test_run_with_history_format_version_1_is_checked_and_exported():
     run = Path(shutil.copytree(Path(__file__).parent / "history_version_1", "run"))
     report_text = (run / "report.json").read_text()
-    assert "rejoin     pass" in run_peerex("check", run).stdout
+    summary = run_peerex("check", run).stdout
+    assert "rejoin     pass" in summary and "only its digest and verdict were compared" in summary
     assert (run / "report.json").read_text() == report_text
     rows = export_rows(run, "controllers", "--node", "u01.c2")
     assert [row["state"] for row in rows] == ["driving"] * 5 + ["joining"] * 3 + ["driving"] * 7
