@@ -172,7 +172,8 @@ class RecordChecker {
             ? count_available_archives(record, reporter, report_times.end_ns) == 0
             : count_available_archives(record, record.sensor, report_times.end_ns) < station_.layout.archive_count;
     const bool is_due_to_retention = reason == RecordLossReason::kSuperseded && record.is_expired;
-    if (reason == RecordLossReason::kSpoolFull || is_due_to_retention || has_fault) return;
+    const bool is_possible = reason != RecordLossReason::kSuperseded || station_.plant.recorder.retention_count > 0;
+    if (reason == RecordLossReason::kSpoolFull || is_due_to_retention || (has_fault && is_possible)) return;
     log_.add_breach(
         make_breach(kLostWithoutFault, record, instant),
         "the record of trigger_cycle {} was lost ({}) although the sensor and the archives were healthy and reachable",
@@ -350,7 +351,7 @@ std::vector<RecordOutcome> check_records(const UnitEvidence& evidence, UnitAsses
       const auto is_superseded = [](const ArchiveReport* report) {
         return report->row.reason == RecordLossReason::kSuperseded;
       };
-      if (retention_count == 0 || !std::ranges::all_of(record.reports, is_superseded))
+      if (retention_count > 0 && !std::ranges::all_of(record.reports, is_superseded))
         std::erase_if(record.reports, is_superseded);
       outcomes.push_back(checker.check_record(record));
     }

@@ -112,6 +112,8 @@ TEST(Records, RequiresAReasonAndAFaultForALoss) {
   check_loss(kCrash, RecordLossReason::kSourceUnreachable, {});
   check_loss(kCrash, RecordLossReason::kNone, {"records lost_without_reason fail"});
   check_loss("", RecordLossReason::kSourceUnreachable, {"records lost_without_fault fail"});
+  check_loss(kCrash, RecordLossReason::kSuperseded, {"records lost_without_fault fail"});
+  check_loss("recorder.retention_count = 1", RecordLossReason::kSuperseded, {"records lost_without_fault fail"});
 }
 
 TEST(Records, LetsALostRecordCompleteLater) {
