@@ -34,7 +34,7 @@ A campaign then found the same effect from field-current ramps of 0.2 pu/s on ei
 ## Costs
 
 A step of 10% takes 1.8 s to come within 1%, and not 0.5 to 0.9 s.
-If all four controllers restart during the ramp, the rest
-is applied at once, which took the voltage 1.7% from the twin in a step of 5%.
-Starting the base from the measured voltage would avoid that, but would prolong a dip after a restart in
-a grid fault.
+
+A restart of all four controllers loses the base. At first the rest of the step was then applied at once, which took the
+voltage 1.7% from the twin in a step of 5%. The base now restarts from the measured voltage, as far as the setpoint's age, which
+its version gives, leaves room for an unfinished ramp. So a restart in a shallow dip soon after a setpoint recovers at the ramp's rate.

@@ -36,9 +36,12 @@ Only the last was built. The others failed on paper.
    runs, a joiner then started on six deaf or lost witnesses while the other two bridges heard its peers. The cost is 2 more
    cycles to restart a unit that lacks a controller.
 6. A late controller keeps driving while it hears a peer that the bridges do not hear. So peer states no longer expire, and
-   the arrival of a driving one of any age defers a start. This lasts only as long as rule 1 lets that controller drive.
-7. A restarted controller probes only at the end of its standstill. Its earlier probes, once they turned late, had delayed
+   the arrival of a driving one defers a start. At first a state of any age did, which failed about 70 of 365,000 campaign
+   runs: after an outage, a controller that was 26 ms late delayed its three peers. Now it must date from the standstill.
+7. A controller probes only when it may start in the next cycle. Needless probes that were late or partly lost had delayed
    three healthy peers beyond their 10 cycles.
+8. Two controllers that are cut off from each other can start in the same cycle with different states. Joiners followed their
+   mean and matched neither for 170 cycles. After a mismatch, a joiner now alternates between the mean and one of the two.
 
 ## What remains
 

@@ -122,7 +122,8 @@ double Regulator::compute_steady_error(const Measurement& measurement, const Set
   return limiters_.step(measurement, error_pu, get_limiter_state(state)).value_pu;
 }
 
-RegulatorState Regulator::make_initial_state(const Measurement& measurement, const Setpoint& setpoint) const {
+RegulatorState Regulator::make_initial_state(const Measurement& measurement, const Setpoint& setpoint,
+                                             std::optional<Cycle> setpoint_age_cycles) const {
   Measurement estimate = measurement;
   if (std::isnan(measurement.voltage_pu)) {
     estimate.voltage_pu = measurement.is_breaker_closed() ? 1 : std::min(measurement.field_current_pu, 1.0);
@@ -146,13 +147,19 @@ RegulatorState Regulator::make_initial_state(const Measurement& measurement, con
   state[kVoltageFilterIndex] = voltage_pu;
   const bool is_at_setpoint = setpoint.mode == ControlMode::kVoltage && !needs_soft_start;
   state[kVoltageReferenceIndex] = is_at_setpoint ? setpoint.value_pu : voltage_pu;
+  const bool is_in_fault = voltage_pu < config_.setpoint_min_pu - kFaultMarginPu;
   if (!is_at_setpoint && estimate.is_breaker_closed()) {
     // The outer loops would take half a minute to raise a reference that was taken from a grid fault.
-    const bool is_in_fault = voltage_pu < config_.setpoint_min_pu - kFaultMarginPu;
     state[kVoltageReferenceIndex] = get_final_reference_pu(estimate, setpoint, is_in_fault ? 1 : voltage_pu);
   }
   state[kFieldReferenceIndex] = estimate.field_current_pu;
   state[kRampIndex] = needs_soft_start ? kSoftStartRamp : kNormalRamp;
+  if (setpoint_age_cycles && !is_in_fault && is_step_limited(estimate, setpoint, state)) {
+    const double ramped_pu = config_.limiters.step_ramp_pu_s * cycle_s_ * static_cast<double>(*setpoint_age_cycles);
+    state[kVoltageReferenceIndex] =
+        std::clamp(voltage_pu, std::min(config_.setpoint_min_pu + ramped_pu, setpoint.value_pu),
+                   std::max(config_.setpoint_max_pu - ramped_pu, setpoint.value_pu));
+  }
   Limiters::reset_state(estimate, get_limiter_state(state));
   stabiliser_.reset_state(estimate, get_stabiliser_state(state));
   return state;

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 
 #include "config/machine.h"
 #include "control/filter.h"
@@ -9,6 +10,7 @@
 #include "control/stabiliser.h"
 #include "core/setpoint.h"
 #include "core/signals.h"
+#include "core/time.h"
 
 namespace peerex {
 
@@ -31,7 +33,9 @@ class Regulator {
   Regulator(const UnitConfig& unit, double cycle_s);
 
   /// Returns the state that continues the measured operating point. Only for use when no peer has a state.
-  [[nodiscard]] RegulatorState make_initial_state(const Measurement& measurement, const Setpoint& setpoint) const;
+  /// The step limiter continues from the measured voltage if setpoint_age_cycles leaves room for an unfinished ramp.
+  [[nodiscard]] RegulatorState make_initial_state(const Measurement& measurement, const Setpoint& setpoint,
+                                                  std::optional<Cycle> setpoint_age_cycles = {}) const;
 
   /// Advances `state` by one cycle. A NaN voltage_pu means that all voltage measurement is lost, and selects
   /// field-current control; active and reactive power are then ignored.

@@ -133,14 +133,16 @@ TEST(ColdStart, TwinEntersServiceWithTheUnitDuringAGridFault) {
 }
 
 TEST(RestartWithoutState, DuringFieldForcingDoesNotKickTheVoltage) {
-  for (const int at_ms : {120, 200, 280}) {
-    const PlantRun run(
-        fmt::format("duration_ms = 1500\nplant.unit_count = 1\nregulator.step_limit_pu = 1\n"
-                    "event = [{{ at_ms = 100, type = 'setpoint', target = 'u01', value_pu = 1.05 }},"
-                    "{{ at_ms = {}, type = 'crash', target = 'u01.c*', duration_ms = 10 }}]",
-                    at_ms));
-    EXPECT_TRUE(run.is_safe());
-    EXPECT_LE(run.get_metrics().max_twin_deviation_pct.value, 1) << at_ms;
+  for (const char* settings : {"", "regulator.step_limit_pu = 1"}) {
+    for (const int at_ms : {120, 200, 280}) {
+      const PlantRun run(
+          fmt::format("duration_ms = 1500\nplant.unit_count = 1\n{}\n"
+                      "event = [{{ at_ms = 100, type = 'setpoint', target = 'u01', value_pu = 1.05 }},"
+                      "{{ at_ms = {}, type = 'crash', target = 'u01.c*', duration_ms = 10 }}]",
+                      settings, at_ms));
+      EXPECT_TRUE(run.is_safe());
+      EXPECT_LE(run.get_metrics().max_twin_deviation_pct.value, 1) << at_ms << settings;
+    }
   }
 }
 

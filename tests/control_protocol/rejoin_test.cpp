@@ -191,10 +191,10 @@ TEST(ColdStart, UnitEntersServiceWithOneNodeOfEachRoleDown) {
 
 TEST(ColdStart, TwinStartsWithTheControllersWhenAGridFaultPrecedesTheFirstFiring) {
   for (int fault_ms = 5; fault_ms < 14; ++fault_ms) {
-    // Two valid commands make the bridges wait for a third.
+    // A single valid command makes the bridges wait.
     const UnitRun run(
         900,
-        {make_event(0, "crash", "u01.c1", 5), make_event(0, "wrong_output", "u01.c2", 9, "value_pu = -1"),
+        {make_event(0, "crash", "u01.c1", 5), make_event(0, "wrong_output", "u01.c[23]", 9, "value_pu = -1"),
          fmt::format("at_ms = {}.5, type = 'grid_fault', duration_ms = 22, reactance_pu = 0.1", fault_ms)},
         "start = 'cold'");
     EXPECT_LE(run.get_metrics().max_twin_deviation_pct.value, 0.05);

@@ -32,7 +32,8 @@ const Firing& CommandVoter::select_firing(const CommandSet& set) {
   }
   if (!firing_.has_command() && candidate_count > 0) ++discovery_cycle_count_;
   const bool is_discovering = !firing_.has_command() && discovery_cycle_count_ <= kDiscoveryCycles;
-  if (candidate_count >= (is_discovering ? kQuorumSize : 1)) {
+  const bool has_agreement = candidate_count == 2 && candidates[0]->value == candidates[1]->value;
+  if (has_agreement || candidate_count >= (is_discovering ? kQuorumSize : 1)) {
     const FiringCommand& selected = select_command({candidates.data(), candidate_count}, firing_.command);
     limits_.last_applied_cycle = selected.cycle;
     firing_.command_cycle = selected.cycle;

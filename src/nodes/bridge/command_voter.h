@@ -23,8 +23,9 @@ class CommandVoter {
   /// After this many consecutive cycles of timely commands that are all out of order, the bridge concludes that it
   /// applied its last command by a wrong clock, and starts a new order.
   static constexpr int kOrderResetCycles = 100;
-  /// For this many cycles with a valid command, the first firing needs a quorum: the first controller to be discovered
-  /// may be wrong or about to fail. The count does not start at boot, because a network fault can delay discovery.
+  /// For this many cycles with a valid command, the first firing needs three, or two equal ones: the first controller
+  /// to be discovered may be wrong or about to fail. The count does not start at boot, because a network fault can
+  /// delay discovery.
   static constexpr int kDiscoveryCycles = 10;
 
   explicit CommandVoter(const RegulatorConfig& config);

@@ -30,8 +30,8 @@ ControllerNode::ControllerNode(const BootContext& context, const Layout& layout,
       controller_index_(layout.get_role_index(context.node)),
       sensors_(context.plant, context.node),
       store_(context.disk, context.storage),
-      replica_(Regulator(context.plant.units[unit], to_seconds(from_us(context.plant.timing.cycle_us))),
-               layout.bridges_per_unit, store_.get_target()),
+      replica_(Regulator(context.plant.units[unit], to_seconds(from_us(context.plant.timing.cycle_us))), layout,
+               store_.get_target()),
       core_(context),
       server_(context.plant.units[unit].regulator, core_.get_participant(), replica_, store_),
       triggers_(context, core_),
@@ -123,7 +123,7 @@ std::uint8_t ControllerNode::classify_peers(const ReceivedStates& received, Repl
   for (std::size_t index = 0; index < kControllersPerUnit; ++index) {
     if (!received.states[index]) continue;
     const PeerState& peer = *received.states[index];
-    input.has_driving_state |= peer.is_driving();
+    if (peer.is_driving()) input.driving_state_cycle = std::max(input.driving_state_cycle, received.cycles[index]);
     if (received.cycles[index] == input.cycle - 2 && peer.is_driving()) input.late_peers.push_back(&peer);
     if (received.cycles[index] != input.cycle - 1) continue;
     server_.compare_table_digest(index, peer.table_digest);

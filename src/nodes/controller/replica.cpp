@@ -31,6 +31,11 @@ void adopt_regulator_state(const StateList& states, PeerState& result) {
   result.regulator_cycle = newest_cycle;
 }
 
+/// Of exactly two peers, takes the regulator state that is lexicographically lower, so that no identity is favoured.
+void adopt_lowest_state(const ReplicaInput::PeerStates& peers, PeerState& result) {
+  if (peers.size() == 2) result.regulator = std::min(peers[0]->regulator, peers[1]->regulator);
+}
+
 /// Bounds the difference of each component and of any sum of components; errors of opposite sign cannot cancel.
 double sum_absolute_differences(const RegulatorState& first, const RegulatorState& second) {
   return std::inner_product(first.begin(), first.end(), second.begin(), 0.0, std::plus{},
@@ -46,9 +51,10 @@ bool is_current(const Witness* witness) { return witness != nullptr && witness->
 
 }  // namespace
 
-Replica::Replica(const Regulator& regulator, int bridge_count, const std::optional<KeyedSetpoint>& stored_target)
-    : fence_length_(get_fence_length(bridge_count)),
-      listening_cycles_(std::max(bridge_count, kVoteWindowCycles + 1)),
+Replica::Replica(const Regulator& regulator, const Layout& layout, const std::optional<KeyedSetpoint>& stored_target)
+    : versions_per_cycle_(kVersionTicksPerCycle * layout.gateway_count),
+      fence_length_(get_fence_length(layout.bridges_per_unit)),
+      listening_cycles_(std::max(layout.bridges_per_unit, kVoteWindowCycles + 1)),
       state_{.origin = stored_target ? SetpointOrigin::kStore : SetpointOrigin::kNone,
              .target = stored_target.value_or(KeyedSetpoint{})},
       regulator_(regulator) {}
@@ -57,7 +63,7 @@ void Replica::begin_cycle(const ReplicaInput& input) {
   const bool was_driving = state_.is_driving();
   if (input.cycle != cycle_ + 1 || input.was_paused) stop_driving();
   cycle_ = input.cycle;
-  is_unit_blank_ = false;
+  is_unit_blank_ = is_probing_ = false;
 
   if (state_.is_driving() && (input.measurement == nullptr || detect_isolation(input))) stop_driving();
 
@@ -74,6 +80,8 @@ void Replica::begin_cycle(const ReplicaInput& input) {
     // This controller's last state lets an unheard peer drive for one cycle more.
     if (!was_driving) update_standstill(input);
     if (can_start(input)) start_driving(input);
+    // Probes that end delay the peers' start, so none is sent without need.
+    is_probing_ = !state_.is_driving() && may_start_next_cycle(input);
     is_unit_blank_ =
         has_listened_since(joining_->standstill.first_witness_cycle) && !joining_->standstill.newest_target &&
         std::ranges::count(list_states(input.joining_peers, &state_), SetpointOrigin::kNone, &PeerState::origin) ==
@@ -93,13 +101,6 @@ void Replica::preview_setpoint(const Setpoint& setpoint) {
     return;
   joining_->previewed_version = setpoint.version;
   joining_->shadow->setpoint = setpoint;
-}
-
-bool Replica::is_probing() const {
-  if (state_.is_driving() || joining_->shadow) return false;
-  // Probes that end delay the peers' start, so a restarted controller sends none before it may start itself.
-  const Cycle first_cycle = joining_->standstill.first_witness_cycle;
-  return state_.origin == SetpointOrigin::kMemory || (first_cycle != kNoCycle && has_listened_since(first_cycle - 1));
 }
 
 void Replica::initialise_target(const KeyedSetpoint& target) {
@@ -183,9 +184,13 @@ void Replica::follow_peers(const ReplicaInput& input) {
                               ? std::min(joining_->shadow->match_count + 1, kShadowMatchCycles)
                               : 0;
   if (match_count < kShadowMatchCycles || joining_->shadow->setpoint != target->setpoint) {
-    joining_->shadow = Shadow{match_count, target->setpoint, state_.regulator};
+    // Two peers that do not hear each other keep different states, whose mean matches neither.
+    const bool follows_one_peer = joining_->shadow && joining_->shadow->follows_one_peer != (match_count == 0);
+    if (follows_one_peer) adopt_lowest_state(input.driving_peers, state_);
+    joining_->shadow = Shadow{match_count, target->setpoint, state_.regulator, follows_one_peer};
     return;
   }
+  if (joining_->shadow->follows_one_peer) adopt_lowest_state(input.driving_peers, state_);
   // A peer that drove through the shadow cycles has every acknowledged version, so a higher one here is dropped.
   state_.target = *target;
   state_.origin = SetpointOrigin::kMemory;
@@ -206,7 +211,11 @@ bool Replica::matches_peer(const Shadow& shadow, const Setpoint& setpoint, const
 }
 
 void Replica::update_standstill(const ReplicaInput& input) {
-  if (input.has_driving_state) joining_->standstill.last_driving_state_cycle = cycle_;
+  // A state from before the standstill does not contradict it.
+  const Cycle first_cycle = joining_->standstill.first_witness_cycle;
+  if (first_cycle != kNoCycle && input.driving_state_cycle >= first_cycle) {
+    joining_->standstill.last_driving_state_cycle = cycle_;
+  }
   const unsigned probe_mask = input.witness != nullptr ? input.witness->probe_mask & ~input.own_mask : 0;
   for (std::size_t index = 0; index < kControllersPerUnit; ++index) {
     if ((input.joining_mask >> index & 1U) != 0) joining_->standstill.probe_cycles[index] = kNoCycle;
@@ -241,6 +250,20 @@ bool Replica::has_unheard_driver() const {
          });
 }
 
+bool Replica::may_start_next_cycle(const ReplicaInput& input) const {
+  const Standstill& standstill = joining_->standstill;
+  const auto ends_next_cycle = [&](Cycle first_cycle) {
+    return first_cycle != kNoCycle && has_listened_since(first_cycle - 1);
+  };
+  const std::size_t present_count = input.joining_peers.size() + 1;
+  if (present_count >= kQuorumSize && ends_next_cycle(standstill.first_witness_cycle)) return true;
+  if (state_.origin != SetpointOrigin::kMemory) return false;
+  // All four can be present in the first cycle after an outage.
+  const bool is_in_outage = input.measurement == nullptr && input.witness == nullptr;
+  return is_in_outage || present_count == kControllersPerUnit ||
+         (cycle_ - standstill.last_informed_cycle < fence_length_ && ends_next_cycle(standstill.first_informed_cycle));
+}
+
 bool Replica::can_start(const ReplicaInput& input) const {
   if (input.measurement == nullptr) return false;
   // A controller whose commands arrive late or never would drive without preventing another start.
@@ -272,7 +295,11 @@ void Replica::start_driving(const ReplicaInput& input) {
   state_.target = *target;
   adopt_regulator_state(present, state_);
   if (state_.regulator_cycle == kNoCycle) {
-    state_.regulator = regulator_.make_initial_state(*input.measurement, target->setpoint);
+    // A version that is ahead of the clock is from an earlier run.
+    const auto version_cycle = static_cast<Cycle>(target->setpoint.version / versions_per_cycle_);
+    const bool has_age = target->setpoint.version != 0 && version_cycle <= cycle_;
+    state_.regulator = regulator_.make_initial_state(*input.measurement, target->setpoint,
+                                                     has_age ? std::optional(cycle_ - version_cycle) : std::nullopt);
   }
   state_.origin = SetpointOrigin::kMemory;
   state_.state = ControllerState::kDriving;

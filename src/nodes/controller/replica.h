@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "config/layout.h"
 #include "core/static_vector.h"
 #include "nodes/messages/control_messages.h"
 
@@ -20,8 +21,8 @@ struct ReplicaInput {
   const Witness* witness = nullptr;
   /// Driving peers whose newest state is one cycle older still.
   PeerStates late_peers;
-  /// A peer's newest state in this step, of any age, shows that it drives.
-  bool has_driving_state = false;
+  /// The latest cycle, of any age, in which a peer's newest state in this step shows it driving.
+  Cycle driving_state_cycle = kNoCycle;
   /// This controller's bit in the witness's masks, and the bits of joining_peers.
   std::uint8_t own_mask = 0;
   std::uint8_t joining_mask = 0;
@@ -37,7 +38,7 @@ class Replica {
   static constexpr int kShadowMatchCycles = 3;
   static constexpr double kShadowTolerance = 0.002;
 
-  Replica(const Regulator& regulator, int bridge_count, const std::optional<KeyedSetpoint>& stored_target);
+  Replica(const Regulator& regulator, const Layout& layout, const std::optional<KeyedSetpoint>& stored_target);
 
   void begin_cycle(const ReplicaInput& input);
   /// Takes `target` if its version is higher. Requires a driving replica.
@@ -47,7 +48,7 @@ class Replica {
   /// Returns whether all four controllers are present and neither they nor the witnesses have a setpoint.
   [[nodiscard]] bool is_unit_blank() const { return is_unit_blank_; }
   /// Returns whether the controller must send a probe in this cycle.
-  [[nodiscard]] bool is_probing() const;
+  [[nodiscard]] bool is_probing() const { return is_probing_; }
   /// Gives a blank unit the setpoint to start with.
   void initialise_target(const KeyedSetpoint& target);
   /// Advances the regulator, in shadow while joining. Returns nullopt if it has no measurement or no peer to follow.
@@ -88,6 +89,8 @@ class Replica {
     int match_count = 0;
     Setpoint setpoint;
     RegulatorState initial_state{};
+    /// initial_state is one peer's, not the median.
+    bool follows_one_peer = false;
   };
 
   /// What a driving controller does not touch.
@@ -111,9 +114,11 @@ class Replica {
   [[nodiscard]] bool has_listened_since(Cycle first_cycle) const;
   /// Returns whether a peer whose outputs are late or lost may be driving.
   [[nodiscard]] bool has_unheard_driver() const;
+  [[nodiscard]] bool may_start_next_cycle(const ReplicaInput& input) const;
   [[nodiscard]] bool can_start(const ReplicaInput& input) const;
   void start_driving(const ReplicaInput& input);
 
+  int versions_per_cycle_;
   int fence_length_;
   /// Any run of witnesses of this length includes every bridge, and outlasts a vote window.
   int listening_cycles_;
@@ -124,6 +129,7 @@ class Replica {
   /// The cycles in which peers or witnesses showed only lower versions, since one last showed this version.
   int unshared_cycle_count_ = 0;
   bool is_unit_blank_ = false;
+  bool is_probing_ = false;
   Cycle cycle_ = kNoCycle;
   Fence fence_;
   PeerState state_;

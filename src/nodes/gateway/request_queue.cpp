@@ -5,9 +5,7 @@
 namespace peerex {
 namespace {
 
-/// More than a gateway can assign in one cycle, so that versions do not run ahead of plant time.
-constexpr std::uint64_t kTicksPerCycle = 16;
-static_assert(kTicksPerCycle > kMaxRequestsPerPoll);
+static_assert(kVersionTicksPerCycle > kMaxRequestsPerPoll);
 /// Leaves half of the range below 2^53 for counting, whatever the clocks say.
 constexpr std::uint64_t kMaxTimeVersion = std::uint64_t{1} << 52;
 
@@ -193,7 +191,7 @@ std::optional<ClientReply> RequestQueue::finish_read(Attempt& attempt, const Vot
 }
 
 std::uint64_t RequestQueue::get_first_version(Cycle cycle) const {
-  const std::uint64_t versions_per_cycle = kTicksPerCycle * gateway_count_;
+  const std::uint64_t versions_per_cycle = std::uint64_t{kVersionTicksPerCycle} * gateway_count_;
   const auto max_cycle = static_cast<Cycle>(kMaxTimeVersion / versions_per_cycle);
   return std::clamp(cycle, Cycle{0}, max_cycle) * versions_per_cycle;
 }
