@@ -1,0 +1,33 @@
+# Narrowing the checker's allowances
+
+## Problem
+
+Several exceptions in `docs/guarantees.md` were added after a failure, with a round number. Nobody had tried a smaller one.
+
+## Trials
+
+Each trial changed one value and ran 4,000 default schedules with a seed of its own. A failure counts only if it passes with the
+old value.
+
+| Allowance | Was | Tried | Failed runs | Now |
+|---|---|---|---|---|
+| A miss after the premise is restored | 2 cycles | 1 | 0 | 1, the age of a sample |
+| A bridge's earliest rejoin | 2 cycles | 1; 0 | 0; 1, in the step that a wrong clock had scheduled | 0, and 1 after `clock_error`, `slow` or `babble` |
+| A sensor's earliest rejoin | 2 cycles | 0 | 17. The two that were shrunk are a policed frame after `slow` | The same |
+| The least base of a percentage | 0.5 pu | 0.25; 0.1 | 0; 0 | 0.1 pu |
+| A displaced voltage when the twin fails too | `outside` | `fail` | 0 | `fail` |
+| Time for a breach to displace the voltage | 1 s | 0.25 s | 2 | 1 s |
+| Time for the bus to settle | 1 s | 0.25 s | 1 | 1 s |
+| A neighbour's share of the deviation | 1 | 0.6 | 0 | 1. The share depends on the plant's reactances, and 1 is the only bound for every plant |
+
+An observer that cannot probe had 400 cycles. It now has 52, the period of a node's unprompted frames and their transit.
+
+The distance from the twin is relative to the twin's voltage where that exceeds a low reference. With 0.1 pu alone, 0.02% at full
+voltage would become 0.2% at the instant of a de-excitation.
+
+## One allowance grew
+
+In three runs (seed 1209, run 7562, was the first) a controller's `slow` or `babble` emptied its policer, and a clock step then
+brought two frames together. The second was dropped just after the last fault had ended. The node cannot see that, and no finite
+bucket avoids it. The controller now has the cycle after `clock_error` that sensors and bridges have, but only within 5 cycles of
+its excess frames. That is inside its 10 cycles to rejoin.
