@@ -20,6 +20,8 @@ constexpr Cycle kTimeoutCycleCount = 2000;
 constexpr double kTransferFactor = 2;
 constexpr TimeNs kCompetitionNs = 30 * kSecond;
 constexpr double kSensorRateMbitS = 20;
+/// A sensor that learns of a trigger this late still has all its samples.
+constexpr TimeNs kRingReserveNs = kSecond;
 /// An archive notices a disk fault only when a write has failed.
 constexpr Cycle kDiskFaultDetectionCycleCount = 500;
 
@@ -159,6 +161,18 @@ class RecordChecker {
     return first;
   }
 
+  /// Returns whether no node knew the trigger within the rings' reserve, and a fault can have kept it on one sensor.
+  [[nodiscard]] bool is_delayed_by_fault(const RecordEvidence& record) const {
+    TimeInterval delay{evidence_.get_cycle_start_ns(record.trigger_cycle), kNever};
+    for (const auto& [node, interval, report] : record.knowledge)
+      delay.end_ns = std::min(delay.end_ns, interval.start_ns);
+    return delay.get_duration_ns() >= kRingReserveNs &&
+           std::ranges::any_of(evidence_.get_nodes(NodeRole::kSensor), [&](NodeId sensor) {
+             return sensor != record.sensor &&
+                    (evidence_.get_unhealthy(sensor) | faults_.find_outages(sensor, record.sensor)).overlaps(delay);
+           });
+  }
+
   /// `report_times` spans the first and the last report of the loss.
   void check_loss(const RecordEvidence& record, NodeId reporter, RecordLossReason reason, TimeInterval report_times) {
     const TimeInterval instant{report_times.start_ns, report_times.start_ns};
@@ -172,6 +186,7 @@ class RecordChecker {
             ? count_available_archives(record, reporter, report_times.end_ns) == 0
             : count_available_archives(record, record.sensor, report_times.end_ns) < station_.layout.archive_count;
     const bool is_due_to_retention = reason == RecordLossReason::kSuperseded && record.is_expired;
+    if (reason == RecordLossReason::kTriggerMissed && is_delayed_by_fault(record)) return;
     const bool is_possible = reason != RecordLossReason::kSuperseded || station_.plant.recorder.retention_count > 0;
     if (reason == RecordLossReason::kSpoolFull || is_due_to_retention || (has_fault && is_possible)) return;
     log_.add_breach(

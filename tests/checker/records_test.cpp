@@ -116,6 +116,19 @@ TEST(Records, RequiresAReasonAndAFaultForALoss) {
   check_loss("recorder.retention_count = 1", RecordLossReason::kSuperseded, {"records lost_without_fault fail"});
 }
 
+TEST(Records, AllowsAMissedTriggerOnlyIfAFaultDelayedItForASecond) {
+  const auto check_loss = [](std::string_view scenario, double report_ms, const std::set<std::string>& expected) {
+    SyntheticRun run(scenario, {"recorder.post_trigger_ms=30", "duration_ms=1300"});
+    run.add_lost_record("u01.s1", kTriggerCycle, report_ms, RecordLossReason::kTriggerMissed);
+    expect_violations(run, expected);
+  };
+  constexpr std::string_view kIsolation =
+      "event = [{at_ms = 90, type = 'isolate', target = 'u01.s3', duration_ms = 950}]";
+  check_loss(kIsolation, 1101, {});
+  check_loss(kIsolation, 1099, {"records lost_without_fault fail"});
+  check_loss("", 1101, {"records lost_without_fault fail"});
+}
+
 TEST(Records, LetsALostRecordCompleteLater) {
   TriggeredRun run;
   run.add_lost_record("u01.s3", kTriggerCycle, 140, RecordLossReason::kSourceUnreachable);
