@@ -19,7 +19,7 @@ constexpr std::size_t kSmallPageBytes = 4 << 20;
 }  // namespace
 
 RowBuffers::RowBuffers(std::size_t stream_count, const std::filesystem::path& path)
-    : size_(kSmallPageBytes + stream_count * RowBufferHeader::get_buffer_size(kMaxRowBytes)) {
+    : size_(kSmallPageBytes + 2 * stream_count * RowBufferHeader::get_buffer_size(kMaxRowBytes)) {
   if (!path.empty()) {
     create_directories(path.parent_path());
     file_ = open_file(path, O_RDWR | O_CREAT | O_TRUNC);
@@ -38,7 +38,7 @@ RowBuffers::~RowBuffers() { munmap(memory_, size_); }
 
 RowBufferHeader* RowBuffers::allocate_buffer(std::size_t row_size) {
   const std::size_t size = RowBufferHeader::get_buffer_size(row_size);
-  const std::size_t offset = std::exchange(used_bytes_, used_bytes_ + size);
+  const std::size_t offset = std::exchange(used_bytes_, used_bytes_ + (has_file() ? size : 2 * size));
   if (has_file()) {
     // A write reports a full disk as an error, whereas a store to a hole would raise SIGBUS.
     constexpr std::string_view kOperation = "write the history's buffers";
@@ -55,7 +55,9 @@ RowBuffers::Lane RowBuffers::allocate_lane(StreamId stream) {
   if (header == nullptr || header->stream_count == kBufferLaneCount) header = allocate_buffer(get_row_size(stream));
   header->streams[header->stream_count] = stream;
   std::atomic_signal_fence(std::memory_order_release);
-  return {reinterpret_cast<std::byte*>(header + 1) + header->stream_count++ * get_row_size(stream), header->streams[0]};
+  std::byte* const rows = reinterpret_cast<std::byte*>(header + 1) + header->stream_count++ * get_row_size(stream);
+  return {rows, has_file() ? nullptr : rows + RowBufferHeader::get_buffer_size(get_row_size(stream)),
+          header->streams[0]};
 }
 
 void RowBuffers::mark_unused(std::span<std::byte> lane, std::size_t row_size) const {

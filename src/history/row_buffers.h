@@ -21,6 +21,8 @@ class RowBuffers {
   struct Lane {
     /// Memory for kMaxBlockRowCount rows, each kBufferLaneCount rows after the preceding one.
     std::byte* rows;
+    /// As much again, or nullptr if the buffers are in a file.
+    std::byte* spare_rows;
     /// The stream in the first lane of the same buffer.
     StreamId first_stream;
   };
@@ -29,10 +31,10 @@ class RowBuffers {
   [[nodiscard]] Lane allocate_lane(StreamId stream);
   /// Hides the rows that begin a lane from recovery.
   void mark_unused(std::span<std::byte> lane, std::size_t row_size) const;
+  [[nodiscard]] bool has_file() const { return file_.get() >= 0; }
 
  private:
   [[nodiscard]] RowBufferHeader* allocate_buffer(std::size_t row_size);
-  [[nodiscard]] bool has_file() const { return file_.get() >= 0; }
 
   FileDescriptor file_;
   std::size_t size_;

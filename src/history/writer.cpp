@@ -1,6 +1,10 @@
 #include "history/writer.h"
 
 #include <algorithm>
+#include <boost/asio/packaged_task.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <future>
 #include <optional>
 
 #include "core/parallel_tasks.h"
@@ -42,11 +46,12 @@ class HistoryWriter::Implementation {
     const std::size_t row_size = get_row_size(stream);
     std::size_t row_count = kMaxBlockRowCount;
     if (streams_[stream]) {
-      flush_stream(stream, cursor);
+      flush_full_lane(stream, cursor);
     } else {
       streams_[stream] = std::make_unique<Stream>();
       const RowBuffers::Lane lane = buffers_.allocate_lane(stream);
       streams_[stream]->rows = lane.rows;
+      streams_[stream]->spare_rows = lane.spare_rows;
       streams_[stream]->hasher.add_bytes(get_bytes(stream));
       row_count = get_first_block_row_count(lane.first_stream);
     }
@@ -55,9 +60,13 @@ class HistoryWriter::Implementation {
   }
 
   HistoryContent finish_streams(HistoryWriter& writer, int job_count) {
+    for (const std::unique_ptr<Stream>& stream : streams_) {
+      if (stream) stream->wait_for_flush();
+    }
     segments_.disable_retention();
     run_parallel_tasks(streams_.size(), std::min(job_count, kMaxFlushJobCount), [&](std::size_t stream) {
-      if (streams_[stream]) flush_stream(stream, std::exchange(writer.get_cursor(stream), {}));
+      if (streams_[stream])
+        flush_lane(stream, {streams_[stream]->rows, std::exchange(writer.get_cursor(stream), {}).next});
     });
     HistoryContent content;
     for (std::unique_ptr<Stream>& stream : streams_) {
@@ -69,16 +78,36 @@ class HistoryWriter::Implementation {
     return content;
   }
 
+  void start_flush_thread() {
+    if (!buffers_.has_file()) flush_thread_.emplace(1);
+  }
+
   [[nodiscard]] const std::filesystem::path& get_run_directory() const { return run_directory_; }
 
  private:
   struct Stream {
     std::byte* rows = nullptr;
+    /// The flush thread may be reading these.
+    std::byte* spare_rows = nullptr;
+    std::future<void> flush;
     StreamHasher hasher;
+
+    void wait_for_flush() {
+      if (flush.valid()) flush.get();
+    }
   };
 
-  void flush_stream(StreamId stream, const Cursor& cursor) {
-    const std::span lane(streams_[stream]->rows, cursor.next);
+  void flush_full_lane(StreamId id, const Cursor& cursor) {
+    Stream& stream = *streams_[id];
+    const std::span lane(stream.rows, cursor.next);
+    if (!flush_thread_) return flush_lane(id, lane);
+    stream.wait_for_flush();
+    stream.flush =
+        boost::asio::post(*flush_thread_, std::packaged_task<void()>([this, id, lane] { flush_lane(id, lane); }));
+    std::swap(stream.rows, stream.spare_rows);
+  }
+
+  void flush_lane(StreamId stream, std::span<std::byte> lane) {
     const ByteView rows = gather_rows(lane, get_row_size(stream));
     streams_[stream]->hasher.add_bytes(rows);
     if (stream == kEventStream) {
@@ -109,6 +138,7 @@ class HistoryWriter::Implementation {
   /// Written last, out of the reach of retention: a fault that began before the retained window can still be active.
   /// They take less memory than the scenario's own list of events.
   std::vector<std::byte> event_rows_;
+  std::optional<boost::asio::thread_pool> flush_thread_;
 };
 
 HistoryWriter::HistoryWriter(const std::filesystem::path& run_directory, const Layout& layout,
@@ -120,6 +150,8 @@ HistoryWriter::HistoryWriter(const std::filesystem::path& run_directory, const L
 HistoryWriter::~HistoryWriter() = default;
 
 void HistoryWriter::start_block(StreamId stream) { implementation_->start_block(stream, get_cursor(stream)); }
+
+void HistoryWriter::start_flush_thread() { implementation_->start_flush_thread(); }
 
 std::string HistoryWriter::finish(RunInfo info, int job_count) {
   const std::filesystem::path& run_directory = implementation_->get_run_directory();

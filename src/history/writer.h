@@ -65,6 +65,10 @@ class HistoryWriter {
     prefetch_for_write(cursor.next + sizeof(Timed<Row>) - 1);
   }
 
+  /// From now on another thread encodes and writes the blocks, and a later call throws its errors. A recoverable
+  /// history ignores this. No append() may be in progress.
+  void start_flush_thread();
+
   /// Flushes every stream, writes the manifest and returns the digest. run_directory/replay.toml must be final.
   std::string finish(RunInfo info, int job_count = 1);
 

@@ -79,15 +79,19 @@ TEST(History, ReadsExactlyTheRowsOfAnyWindow) {
 
 TEST(History, DigestIsIndependentOfThreadsAndSegments) {
   const std::string digest = write_interleaved(RunDirectory());
-  const RunDirectory directory;
-  HistoryWriter writer(directory.get_path(), kLayout, {.segment_bytes = 1});
-  {
-    std::vector<std::jthread> threads;
-    threads.reserve(kSourceCount);
-    for (int source = 0; source < kSourceCount; ++source) threads.emplace_back(append_stream, std::ref(writer), source);
+  for (const bool has_flush_thread : {false, true}) {
+    const RunDirectory directory;
+    HistoryWriter writer(directory.get_path(), kLayout, {.segment_bytes = 1});
+    if (has_flush_thread) writer.start_flush_thread();
+    {
+      std::vector<std::jthread> threads;
+      threads.reserve(kSourceCount);
+      for (int source = 0; source < kSourceCount; ++source)
+        threads.emplace_back(append_stream, std::ref(writer), source);
+    }
+    EXPECT_EQ(writer.finish(kRunInfo), digest);
+    EXPECT_TRUE(has_all_rows(StoredRun(directory.get_path()), {0, kRowCount}));
   }
-  EXPECT_EQ(writer.finish(kRunInfo), digest);
-  EXPECT_TRUE(has_all_rows(StoredRun(directory.get_path()), {0, kRowCount}));
 }
 
 TEST(History, DigestDependsOnValueTimeAndSource) {

@@ -14,9 +14,11 @@
 namespace peerex {
 namespace {
 
+constexpr std::size_t kMinPipelinedWorkerCount = 5;
+
 /// With few workers every core is busy anyway, and long windows and batches cost the least.
 SchedulingPolicy choose_policy(Runtime runtime, std::size_t worker_count) {
-  if (worker_count < 5) return {};
+  if (worker_count < kMinPipelinedWorkerCount) return {};
   if (runtime == Runtime::kInprocess) return {.max_batch_size = 16, .max_window_ns = 120 * kMicrosecond};
   return {.max_batch_size = 1, .max_window_ns = 100 * kMicrosecond};
 }
@@ -58,6 +60,12 @@ void record_run(const Scenario& scenario, const RunOptions& options) {
   };
 
   HistoryWriter history(options.output_directory, plant.layout, options.history);
+  simulation.create_executor = [&, create_executor = simulation.create_executor](const auto&... arguments) {
+    // The executor may fork, so it precedes the thread. Without that thread, all workers would wait for one's block.
+    std::unique_ptr<NodeExecutor> executor = create_executor(arguments...);
+    if (simulation.assignment.worker_cpus.size() >= kMinPipelinedWorkerCount) history.start_flush_thread();
+    return executor;
+  };
   const SimulationResult result = simulate(scenario, environment, simulation, history);
   info.duration_ns = result.duration_ns;
   info.process_count = is_lockstep ? processes.process_count : 1;
