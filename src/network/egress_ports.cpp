@@ -20,14 +20,14 @@ EgressPorts::EgressPorts(const PlantConfig& plant, const FlowTable& flows, LanId
       has_priority_queues_(network_.priority_queues),
       has_preemption_(network_.has_preemption()),
       ports_(ports),
-      details_(get_port_count(topology_)),
+      detail_slots_(get_port_count(topology_)),
       offer_times_ns_(topology_.devices.size()),
       regular_path_(topology_, ports, offer_times_ns_, ingress, counters) {
-  for (PortId port = 0; port < details_.size(); ++port) {
+  for (PortId port = 0; port < detail_slots_.size(); ++port) {
     const PortEnds ends = get_port_ends(topology_, port);
     if (!ends.is_connected()) continue;
     const GroupKind kind = get_group_kind(port);
-    details_[port].group =
+    detail_slots_[port].group =
         &ingress.get_groups().get_group(kind == GroupKind::kSources ? ends.receiver : ends.transmitter, kind);
   }
 }
@@ -54,9 +54,24 @@ void EgressPorts::split_bundle_of(PortId port) {
   }
 }
 
-void EgressPorts::set_condition(PortId port, const PortCondition& condition, TimeNs now_ns) {
+EgressPorts::PortDetail& EgressPorts::acquire_detail(PortId port) {
   split_bundle_of(port);
-  PortDetail& detail = details_[port];
+  std::unique_ptr<PortDetail>& detail = detail_slots_[port].detail;
+  if (!detail) {
+    if (free_details_.empty()) free_details_.push_back(std::make_unique<PortDetail>());
+    detail = std::move(free_details_.back());
+    free_details_.pop_back();
+  }
+  return *detail;
+}
+
+void EgressPorts::release_unused_detail(PortId port) {
+  std::unique_ptr<PortDetail>& detail = detail_slots_[port].detail;
+  if (!detail->faults && !detail->tap) free_details_.push_back(std::move(detail));
+}
+
+void EgressPorts::set_condition(PortId port, const PortCondition& condition, TimeNs now_ns) {
+  PortDetail& detail = acquire_detail(port);
   if (!detail.faults)
     detail.faults = std::make_unique<PortFaults>(network_, flows_, copies_, derive_seed(seed_, "port", port));
   detail.faults->set_condition(condition, now_ns);
@@ -64,13 +79,13 @@ void EgressPorts::set_condition(PortId port, const PortCondition& condition, Tim
 }
 
 void EgressPorts::set_tap(PortId port, const std::function<void(const Delivery&)>& tap) {
-  split_bundle_of(port);
-  details_[port].tap = tap;
+  acquire_detail(port).tap = tap;
   update_port_flags(port);
 }
 
 void EgressPorts::clear_port(PortId port) {
-  PortDetail& detail = details_[port];
+  if (!detail_slots_[port].detail) return;
+  PortDetail& detail = get_detail(port);
   if (detail.preemptable == Preemptable::kTransmitting) detail.preemptable = Preemptable::kInterrupted;
   discard_frames(port, kNever, DropReason::kFault);
   if (detail.faults) detail.faults->discard_duplicates();
@@ -79,7 +94,7 @@ void EgressPorts::clear_port(PortId port) {
 bool EgressPorts::has_pending_injections() const {
   bool has_injections = false;
   ingress_.get_groups().visit_active_groups([&](const PortGroup& group) {
-    for (const PortId port : group.deferred_ports) has_injections = has_injections || details_[port].has_injections();
+    for (const PortId port : group.deferred_ports) has_injections = has_injections || get_detail(port).has_injections();
   });
   return has_injections;
 }
@@ -91,8 +106,8 @@ void EgressPorts::release_packet_copies() {
     if (frame.is_copy) referenced_packets.push_back(frame.packet);
   };
   for (const TrafficClass traffic_class : kAllTrafficClasses) visit_frames(traffic_class, visit);
-  for (const PortDetail& detail : details_) {
-    if (detail.faults) detail.faults->visit_frames(visit);
+  for (const DetailSlot& slot : detail_slots_) {
+    if (slot.detail && slot.detail->faults) slot.detail->faults->visit_frames(visit);
   }
   copies_.collect_garbage(std::move(referenced_packets));
 }
@@ -137,8 +152,7 @@ inline bool EgressPorts::accept_backlog(PortId port, const FrameProperties& fram
 }
 
 bool EgressPorts::offer_to_busy_port(PortId port, const FrameProperties& frame, const Arrival& offer) {
-  split_bundle_of(port);
-  PortDetail& detail = details_[port];
+  PortDetail& detail = acquire_detail(port);
   if (detail.has_deferred_work) run_deferred_work(port, offer.time_ns);
   if (detail.faults) detail.faults->set_recent_frame(frame);
   const bool can_proceed =
@@ -150,13 +164,13 @@ bool EgressPorts::offer_to_busy_port(PortId port, const FrameProperties& frame, 
 
 void EgressPorts::admit_frame(PortId port, const FrameProperties& frame, const Arrival& offer) {
   if (must_enqueue(port, frame, offer.time_ns)) return enqueue_frame(port, frame, offer);
-  if (details_[port].preemptable == Preemptable::kTransmitting) preempt_transmission(port, offer.time_ns);
+  if (get_detail(port).preemptable == Preemptable::kTransmitting) preempt_transmission(port, offer.time_ns);
   if (reserve_link(port, frame, offer.time_ns)) complete_transmission(port, offer);
 }
 
 void EgressPorts::enqueue_frame(PortId port, const FrameProperties& frame, const Arrival& offer) {
   const Port& state = ports_[port];
-  PortDetail& detail = details_[port];
+  PortDetail& detail = get_detail(port);
   const std::size_t queue_index = get_queue_index(frame.traffic_class);
   Queue& queue = detail.queues[queue_index];
   const TimeNs backlog_ns = queue.backlog_ns + state.rate.get_duration_ns(frame.wire_bytes);
@@ -172,22 +186,22 @@ void EgressPorts::enqueue_frame(PortId port, const FrameProperties& frame, const
 }
 
 Arrival EgressPorts::dequeue_frame(PortId port, int queue_index) {
-  Queue& queue = details_[port].queues[queue_index];
+  Queue& queue = get_detail(port).queues[queue_index];
   const Arrival offer = queue.offers.front();
   free_offers_.splice(free_offers_.begin(), queue.offers, queue.offers.begin());
   queue.backlog_ns -= ports_[port].rate.get_duration_ns(get_frame(offer).wire_bytes);
-  if (queue.offers.empty()) details_[port].queue_mask &= ~(1U << queue_index);
+  if (queue.offers.empty()) get_detail(port).queue_mask &= ~(1U << queue_index);
   return offer;
 }
 
 void EgressPorts::complete_transmission(PortId port, const Arrival& offer) {
-  if (details_[port].is_intercepted()) return intercept_transmission(port, offer);
+  if (get_detail(port).is_intercepted()) return intercept_transmission(port, offer);
   propagate_frame(port, get_frame(offer), offer);
 }
 
 void EgressPorts::intercept_transmission(PortId port, Arrival offer) {
   const Port& state = ports_[port];
-  const PortDetail& detail = details_[port];
+  const PortDetail& detail = get_detail(port);
   TransitFrame frame{get_frame(offer), offer.time_ns, offer.hop_index};
   if (detail.faults && !detail.faults->impair_frame(frame, state.busy_until_ns)) {
     return counters_.count_drop(port, frame, DropReason::kFault);
@@ -204,7 +218,7 @@ void EgressPorts::intercept_transmission(PortId port, Arrival offer) {
 
 void EgressPorts::preempt_transmission(PortId port, TimeNs time_ns) {
   Port& state = ports_[port];
-  PortDetail& detail = details_[port];
+  PortDetail& detail = get_detail(port);
   const TimeNs interruption_ns =
       std::max(time_ns, detail.fragment_start_ns + state.rate.get_duration_ns(kMinBytesBeforePreemption));
   const TimeNs remaining_ns = state.busy_until_ns - interruption_ns;
@@ -219,14 +233,14 @@ void EgressPorts::preempt_transmission(PortId port, TimeNs time_ns) {
 
 bool EgressPorts::has_backlog(PortId port, const TransitFrame& frame) const {
   if (!is_express(frame.traffic_class))
-    return !details_[port].queues[get_queue_index(frame.traffic_class)].offers.empty();
+    return !get_detail(port).queues[get_queue_index(frame.traffic_class)].offers.empty();
   const Port& state = ports_[port];
   return state.busy_until_ns - std::max(frame.time_ns, state.background_end_ns) >
          state.rate.get_duration_ns(frame.wire_bytes);
 }
 
 void EgressPorts::run_deferred_work(PortId port, TimeNs limit_ns) {
-  PortFaults* faults = details_[port].faults.get();
+  PortFaults* faults = get_detail(port).faults.get();
   while (true) {
     // A transmission can schedule a duplicate, so the injection time is read again after each one.
     const TimeNs injection_time_ns = faults != nullptr ? faults->get_next_injection_time() : kNever;
@@ -251,7 +265,7 @@ void EgressPorts::inject_frame(PortId port, TransitFrame frame) {
 
 bool EgressPorts::step_transmitter(PortId port, TimeNs limit_ns) {
   const Port& state = ports_[port];
-  PortDetail& detail = details_[port];
+  PortDetail& detail = get_detail(port);
   if (detail.preemptable == Preemptable::kTransmitting && state.busy_until_ns <= limit_ns) {
     detail.preemptable = Preemptable::kNone;
     complete_transmission(port, detail.preemptable_offer);
@@ -268,12 +282,12 @@ bool EgressPorts::step_transmitter(PortId port, TimeNs limit_ns) {
 
 void EgressPorts::start_queued_frame(PortId port, TimeNs start_ns) {
   Port& state = ports_[port];
-  const Arrival offer = dequeue_frame(port, std::countr_zero(details_[port].queue_mask));
+  const Arrival offer = dequeue_frame(port, std::countr_zero(get_detail(port).queue_mask));
   const FrameProperties& frame = get_frame(offer);
   const TimeNs duration_ns = state.rate.get_duration_ns(frame.wire_bytes);
   counters_.count_transmission(port, frame, offer.time_ns, start_ns);
   if (has_preemption_) {
-    details_[port].preemptable_offer = offer;
+    get_detail(port).preemptable_offer = offer;
     return start_fragment(port, start_ns, duration_ns);
   }
   state.busy_until_ns = state.background_end_ns = start_ns + duration_ns;
@@ -282,13 +296,13 @@ void EgressPorts::start_queued_frame(PortId port, TimeNs start_ns) {
 
 void EgressPorts::start_fragment(PortId port, TimeNs start_ns, TimeNs duration_ns) {
   Port& state = ports_[port];
-  details_[port].preemptable = Preemptable::kTransmitting;
+  get_detail(port).preemptable = Preemptable::kTransmitting;
   state.busy_until_ns = state.background_end_ns = start_ns + duration_ns;
-  details_[port].fragment_start_ns = start_ns;
+  get_detail(port).fragment_start_ns = start_ns;
 }
 
 void EgressPorts::discard_frames(PortId port, TimeNs cutoff_ns, DropReason reason) {
-  PortDetail& detail = details_[port];
+  PortDetail& detail = get_detail(port);
   for (unsigned mask = detail.queue_mask; mask != 0; mask &= mask - 1) {
     const int queue_index = std::countr_zero(mask);
     const auto& offers = detail.queues[queue_index].offers;
@@ -303,24 +317,34 @@ void EgressPorts::discard_frames(PortId port, TimeNs cutoff_ns, DropReason reaso
 }
 
 void EgressPorts::update_port_flags(PortId port) {
-  PortDetail& detail = details_[port];
+  PortDetail& detail = get_detail(port);
   detail.has_deferred_work = !detail.is_empty() || detail.has_injections();
   ports_[port].set_plain(!detail.has_deferred_work && !detail.is_intercepted());
-  if (detail.has_deferred_work && !detail.is_listed) {
+  if (detail.is_listed) return;
+  if (detail.has_deferred_work) {
     detail.is_listed = true;
-    ingress_.get_groups().add_deferred_port(*detail.group, port);
+    ingress_.get_groups().add_deferred_port(*detail_slots_[port].group, port);
+  } else {
+    release_unused_detail(port);
   }
 }
 
 void EgressPorts::flush_ports(std::vector<PortId>& ports, TimeNs limit_ns) {
+  std::size_t kept_count = 0;
   for (const PortId port : ports) {
-    if (details_[port].has_deferred_work) {
+    PortDetail& detail = get_detail(port);
+    if (detail.has_deferred_work) {
       run_deferred_work(port, limit_ns);
       update_port_flags(port);
     }
-    details_[port].is_listed = details_[port].has_deferred_work;
+    detail.is_listed = detail.has_deferred_work;
+    if (detail.is_listed) {
+      ports[kept_count++] = port;
+    } else {
+      release_unused_detail(port);
+    }
   }
-  std::erase_if(ports, [&](PortId port) { return !details_[port].is_listed; });
+  ports.resize(kept_count);
 }
 
 }  // namespace peerex

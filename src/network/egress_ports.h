@@ -40,7 +40,7 @@ class EgressPorts {
     for (const Arrival& arrival : group.arrivals) visit(get_frame(arrival));
     if (is_express(traffic_class)) return;
     for (const PortId port : group.deferred_ports) {
-      const PortDetail& detail = details_[port];
+      const PortDetail& detail = get_detail(port);
       for (const Arrival& offer : detail.queues[get_queue_index(traffic_class)].offers) visit(get_frame(offer));
       if (detail.preemptable != Preemptable::kNone) visit(get_frame(detail.preemptable_offer));
     }
@@ -65,7 +65,7 @@ class EgressPorts {
     TimeNs backlog_ns = 0;
   };
 
-  /// The state that a plain port does not touch.
+  /// The state of a port that has deferred work, a tap, or has had a fault.
   struct alignas(kCacheLineBytes) PortDetail {
     /// Bit n is set if queue n is not empty.
     std::uint8_t queue_mask = 0;
@@ -73,7 +73,6 @@ class EgressPorts {
     bool has_deferred_work = false;
     /// The port is among the deferred ports of its group.
     bool is_listed = false;
-    PortGroup* group = nullptr;
     std::unique_ptr<PortFaults> faults;
     std::function<void(const Delivery&)> tap;
     alignas(sizeof(Queue)) std::array<Queue, kTrafficClassCount> queues;
@@ -88,6 +87,13 @@ class EgressPorts {
     [[nodiscard]] bool is_empty() const { return queue_mask == 0 && preemptable == Preemptable::kNone; }
   };
 
+  struct DetailSlot {
+    std::unique_ptr<PortDetail> detail;
+    PortGroup* group = nullptr;
+  };
+
+  /// Requires that the port is listed, or is between acquire_detail() and update_port_flags().
+  [[nodiscard]] PortDetail& get_detail(PortId port) const { return *detail_slots_[port].detail; }
   [[nodiscard]] const FrameProperties& get_frame(const Arrival& arrival) const {
     return ingress_.get_frames().get_frame(arrival.frame_index);
   }
@@ -125,6 +131,10 @@ class EgressPorts {
 
   // egress_ports.cpp
 
+  /// Also splits the port's bundle.
+  PortDetail& acquire_detail(PortId port);
+  /// Requires that the port has no deferred work and is not listed.
+  void release_unused_detail(PortId port);
   /// Offers any frame to any port. Times ascend for each port. Returns true if the port has scheduled the frame and the
   /// caller must send it across the link, and false if the port has taken care of it.
   bool transmit_frame(PortId port, const FrameProperties& frame, Arrival offer);
@@ -142,7 +152,7 @@ class EgressPorts {
   /// otherwise takes it.
   bool offer_to_busy_port(PortId port, const FrameProperties& frame, const Arrival& offer);
   [[nodiscard]] bool must_enqueue(PortId port, const FrameProperties& frame, TimeNs time_ns) const {
-    return !(is_express(frame.traffic_class) || details_[port].is_empty()) ||
+    return !(is_express(frame.traffic_class) || get_detail(port).is_empty()) ||
            !can_bypass_queue(ports_[port], frame, time_ns);
   }
   void admit_frame(PortId port, const FrameProperties& frame, const Arrival& offer);
@@ -180,7 +190,9 @@ class EgressPorts {
   bool has_preemption_;
   PacketCopies copies_;
   std::span<Port> ports_;
-  std::vector<PortDetail> details_;
+  std::vector<DetailSlot> detail_slots_;
+  /// Most ports queue a frame only briefly, so a few details that stay in the cache serve them all.
+  std::vector<std::unique_ptr<PortDetail>> free_details_;
   /// The unused nodes of the queues. The most recently used one is first, because it is in the cache.
   std::list<Arrival> free_offers_;
   TimeNs sweep_limit_ns_ = -kNever;

@@ -27,7 +27,7 @@ void EgressPorts::compact_frames() {
     ingress_.get_groups().visit_active_groups([&](PortGroup& group) {
       for (Arrival& arrival : group.arrivals) relocate(arrival.frame_index);
       for (const PortId port : group.deferred_ports) {
-        PortDetail& detail = details_[port];
+        PortDetail& detail = get_detail(port);
         for (Queue& queue : detail.queues) {
           for (Arrival& offer : queue.offers) relocate(offer.frame_index);
         }
