@@ -4,12 +4,9 @@ namespace peerex {
 
 LanCounters::LanCounters(const PlantConfig& plant, const FlowTable& flows, LanId lan, const PortBundles& bundles,
                          std::span<Port> ports)
-    : topology_(plant.topology[lan]),
-      bundles_(bundles),
-      ports_(ports),
-      max_latencies_ns_(flows.size()),
-      record_windows_(get_port_count(topology_)) {
+    : topology_(plant.topology[lan]), bundles_(bundles), ports_(ports), max_latencies_ns_(flows.size()) {
   const std::size_t port_count = get_port_count(topology_);
+  for (DirectionCounters& direction : directions_) direction.record_window = RecordWindow(port_count);
   for (ClassCounters& counters : classes_) {
     if (&counters != &get_class(TrafficClass::kControl)) counters.usages.resize(ports.size());
     counters.drop_counts.resize(ports.size());
@@ -66,7 +63,8 @@ TimeNs LanCounters::find_max_latency(TrafficClass traffic_class) const {
 
 const SharedRecordPeak& LanCounters::get_shared_record_peak() const {
   const auto& [up, down] = directions_;
-  return (down.shared_record_peak.is_higher_than(up.shared_record_peak) ? down : up).shared_record_peak;
+  return (down.record_window.get_peak().is_higher_than(up.record_window.get_peak()) ? down : up)
+      .record_window.get_peak();
 }
 
 LoadSeries LanCounters::make_load_series() const {
@@ -142,22 +140,10 @@ void LanCounters::sample_load(PortDirection direction) {
 
 void LanCounters::count_record_transmission(PortId port, const FrameProperties& frame, TimeNs start_ns) {
   if (frame.is_copy || frame.is_retransmission) return;
+  RecordWindow& window = get_direction(get_port_direction(topology_, port)).record_window;
   for (auto [member, end] = bundles_.get_member_ports(port); member != end; ++member) {
-    if (get_byte_count(member, TrafficClass::kControl) > 0) extend_record_window(member, frame.wire_bytes, start_ns);
+    if (get_byte_count(member, TrafficClass::kControl) > 0) window.add_transmission(member, frame.wire_bytes, start_ns);
   }
-}
-
-void LanCounters::extend_record_window(PortId port, int wire_bytes, TimeNs start_ns) {
-  RecordWindow& window = record_windows_[port];
-  window.transmissions.emplace_back(start_ns, wire_bytes);
-  window.byte_count += wire_bytes;
-  while (window.transmissions.front().first <= start_ns - SharedRecordPeak::kWindowNs) {
-    window.byte_count -= window.transmissions.front().second;
-    window.transmissions.pop_front();
-  }
-  const SharedRecordPeak candidate{window.byte_count, port, start_ns};
-  SharedRecordPeak& peak = get_direction(get_port_direction(topology_, port)).shared_record_peak;
-  if (candidate.is_higher_than(peak)) peak = candidate;
 }
 
 }  // namespace peerex

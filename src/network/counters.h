@@ -1,11 +1,11 @@
 #pragma once
 
 #include <array>
-#include <boost/container/deque.hpp>
 #include <numeric>
 #include <vector>
 
 #include "network/port.h"
+#include "network/record_window.h"
 #include "network/transit_frame.h"
 
 namespace peerex {
@@ -27,21 +27,6 @@ struct PortClassTotals {
   std::array<std::uint64_t, QueueDelayBuckets::kCount> queue_delay_histogram{};
 
   [[nodiscard]] std::uint64_t get_drop_count() const { return std::reduce(drop_counts.begin(), drop_counts.end()); }
-};
-
-/// The most first-transmission record traffic in any 100 ms on one port that also carries control frames.
-struct SharedRecordPeak {
-  static constexpr TimeNs kWindowNs = 100 * kMillisecond;
-
-  std::int64_t byte_count = 0;
-  PortId port = 0;
-  TimeNs end_time_ns = 0;
-
-  /// The earliest of equal peaks is the highest, whatever the order in which the ports are swept.
-  [[nodiscard]] bool is_higher_than(const SharedRecordPeak& other) const {
-    return std::tie(byte_count, other.end_time_ns, other.port) > std::tie(other.byte_count, end_time_ns, port);
-  }
-  [[nodiscard]] double get_rate_mbit_s() const { return 8 * static_cast<double>(byte_count) / to_us(kWindowNs); }
 };
 
 /// Cumulative bytes by class at the multiples of interval_ns from time 0, on the links of switches, gateways and
@@ -136,6 +121,8 @@ class LanCounters {
     get_class(TrafficClass::kControl).latency_histogram[LatencyBuckets::get_short_index(latency_ns)] += receiver_count;
   }
 
+  /// Must follow each sweep.
+  void update_record_peak(PortDirection direction) { get_direction(direction).record_window.update_peak(); }
   void count_drop(PortId port, const FrameProperties& frame, DropReason reason);
   [[nodiscard]] TimeNs get_next_sample_time(PortDirection direction) const {
     return get_direction(direction).load_series.get_next_sample_time();
@@ -154,15 +141,9 @@ class LanCounters {
 
     void add_counts(PortId port, const PortUsage& usage, PortClassTotals& totals) const;
   };
-  struct RecordWindow {
-    /// Start time and size of each transmission.
-    boost::container::deque<std::pair<TimeNs, int>> transmissions;
-    std::int64_t byte_count = 0;
-  };
-
   struct alignas(2 * kCacheLineBytes) DirectionCounters {
     LoadSeries load_series;
-    SharedRecordPeak shared_record_peak;
+    RecordWindow record_window;
     bool is_disturbed = false;
   };
 
@@ -197,7 +178,6 @@ class LanCounters {
   [[nodiscard]] std::uint64_t get_byte_count(PortId port, TrafficClass traffic_class) const;
   [[nodiscard]] double get_max_backlog_bytes(PortId port, TrafficClass traffic_class) const;
   void count_record_transmission(PortId port, const FrameProperties& frame, TimeNs start_ns);
-  void extend_record_window(PortId port, int wire_bytes, TimeNs start_ns);
 
   const LanTopology& topology_;
   const PortBundles& bundles_;
@@ -210,7 +190,6 @@ class LanCounters {
   std::vector<TimeNs> max_latencies_ns_;
   /// Up to that restart, indexed by is_disturbed.
   std::array<ControlMaxima, 2> earlier_maxima_;
-  std::vector<RecordWindow> record_windows_;
   std::vector<PortId> load_ports_;
   std::array<DirectionCounters, kPortDirections.size()> directions_;
 };

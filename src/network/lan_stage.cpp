@@ -79,6 +79,7 @@ void LanStage::sweep_until(TimeNs limit_ns, std::vector<Delivery>* deliveries) {
   const auto sweep_ports = [&](TimeNs end_ns) {
     sweep_start_ns_.store(std::exchange(now_ns_, end_ns), std::memory_order_release);
     egress_.sweep_ports(end_ns, deliveries);
+    for (const PortDirection direction : directions_) shared_.counters.update_record_peak(direction);
   };
   LanCounters& counters = shared_.counters;
   while (counters.get_next_sample_time(directions_.front()) <= limit_ns) {
