@@ -24,3 +24,10 @@ independent check rejected it: no real port can know that a frame is a duplicate
 the plant. A scenario would have passed with a fault that was not fully injected.
 
 So the verdict stands. The plant does not meet its deadline when its only working path is offered more than its rate.
+
+## Duplicates of babble
+
+Another run failed `freshness` with one unit: a bridge babbled control frames, its link duplicated 48% of them, and the
+other LAN was down. The policer dropped the babble but passed its duplicates, which overflowed the controllers' inboxes.
+This was a defect of the emulated switch, because a real policer would drop both. Only the duplicates of published
+frames now bypass the meters.

@@ -88,7 +88,7 @@ void SwitchIngress::receive_frame(GroupKind sender_kind, PortId port, const Fram
 }
 
 inline bool SwitchIngress::police_frame(PortId port, const FrameProperties& frame, TimeNs time_ns) {
-  if (!has_policing_ || frame.is_duplicate) return true;
+  if (!has_policing_ || frame.bypasses_meters) return true;
   const StreamProfile& profile = *frame.profile;
   const TimeNs cost_ns = frame.get_policer_cost_ns();
   if (frame.traffic_class != profile.traffic_class || frame.wire_bytes > profile.max_frame_bytes ||
@@ -101,8 +101,7 @@ inline bool SwitchIngress::police_frame(PortId port, const FrameProperties& fram
 }
 
 TimeNs SwitchIngress::shape_frame(PortId port, const FrameProperties& frame, const RouteHop& hop, TimeNs time_ns) {
-  // Duplicates bypass the meters: they exist to test the receivers, and must not displace the originals.
-  if (frame.is_duplicate) return time_ns;
+  if (frame.bypasses_meters) return time_ns;
   MeterBucket& bucket = frame.shaper_buckets[hop.switch_index];
   ShaperClass& shapers = shaper_classes_[get_class_index(frame.traffic_class)];
   TimeNs eligibility_time_ns =
