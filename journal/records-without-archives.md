@@ -38,3 +38,4 @@ They were compared by reasoning; only the last was built.
 | `late_trigger_disarms_the_sensors` | Sensors near the threshold disarm at a new trigger. An isolated sensor's old trigger arrived on a slow ramp, and the real crossing went unrecorded | Only a trigger within the hold-off disarms |
 | `sensors_accept_a_wrong_clock` | Only archives compared a proposing controller's clock with their own, so sensors accepted a trigger 7.6 s in the future | Sensors apply the same rule |
 | `proposal_for_a_deleted_trigger` | Retention had deleted the trigger that covered an isolated controller's proposal, so an archive accepted a second one | An archive accepts no proposal that would expire at once |
+| `isolated_sensor_triggers_too_late`, written to test the rings' reserve | The checker looked for a fault only at a record's own sensor | It accepts the loss if another sensor had a fault for the whole reserve. Proposals no longer back off, so a shorter outage loses nothing |

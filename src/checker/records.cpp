@@ -161,7 +161,7 @@ class RecordChecker {
     return first;
   }
 
-  /// Returns whether no node knew the trigger within the rings' reserve, and a fault can have kept it on one sensor.
+  /// Returns whether no node knew the trigger within the rings' reserve, and another sensor had a fault throughout.
   [[nodiscard]] bool is_delayed_by_fault(const RecordEvidence& record) const {
     TimeInterval delay{evidence_.get_cycle_start_ns(record.trigger_cycle), kNever};
     for (const auto& [node, interval, report] : record.knowledge)
@@ -169,7 +169,8 @@ class RecordChecker {
     return delay.get_duration_ns() >= kRingReserveNs &&
            std::ranges::any_of(evidence_.get_nodes(NodeRole::kSensor), [&](NodeId sensor) {
              return sensor != record.sensor &&
-                    (evidence_.get_unhealthy(sensor) | faults_.find_outages(sensor, record.sensor)).overlaps(delay);
+                    (evidence_.get_unhealthy(sensor) | faults_.find_outages(sensor, record.sensor))
+                        .covers({delay.start_ns + evidence_.cycle_ns, delay.start_ns + kRingReserveNs});
            });
   }
 

@@ -123,10 +123,11 @@ TEST(Records, AllowsAMissedTriggerOnlyIfAFaultDelayedItForASecond) {
     expect_violations(run, expected);
   };
   constexpr std::string_view kIsolation =
-      "event = [{at_ms = 90, type = 'isolate', target = 'u01.s3', duration_ms = 950}]";
+      "event = [{at_ms = 90, type = 'isolate', target = 'u01.s3', duration_ms = 1010}]";
   check_loss(kIsolation, 1101, {});
   check_loss(kIsolation, 1099, {"records lost_without_fault fail"});
-  check_loss("", 1101, {"records lost_without_fault fail"});
+  check_loss("event = [{at_ms = 90, type = 'isolate', target = 'u01.s3', duration_ms = 990}]", 1101,
+             {"records lost_without_fault fail"});
 }
 
 TEST(Records, LetsALostRecordCompleteLater) {

@@ -237,6 +237,8 @@ void TriggerAnnouncer::announce_triggers() {
   bool is_settled = true;
   for (const Trigger& trigger : triggers_) {
     is_settled &= trigger.state == TriggerState::kSettled;
+    // The other sensors' rings are overwriting the samples of this proposal.
+    if (is_sensor_ && !trigger.is_accepted()) repeat_steps_ = kMinRepeatSteps;
     // A controller can see the trigger contact one cycle before the sensors do, so it lets them go first.
     if (!is_sensor_ && trigger.state == TriggerState::kProposed) continue;
     list.states[cycles.size()] = trigger.state;

@@ -5,11 +5,15 @@ namespace {
 
 /// A sensor that learns of a trigger up to this late still has the whole pre-trigger interval.
 constexpr int kRingReserveMs = 1000;
+/// A sensor that was cut off for the whole reserve repeats its proposal within this time.
+constexpr Cycle kProposalRepeatCycles = 60;
 
 }  // namespace
 
-std::size_t get_ring_capacity(const RecorderConfig& config) {
-  return static_cast<std::size_t>(config.pre_trigger_ms + kRingReserveMs) * config.sample_rate_hz / 1000 +
+std::size_t get_ring_capacity(const PlantConfig& plant) {
+  const RecorderConfig& config = plant.recorder;
+  const auto repeat_ms = ceil_div(kProposalRepeatCycles * from_us(plant.timing.cycle_us), kMillisecond);
+  return static_cast<std::size_t>(config.pre_trigger_ms + kRingReserveMs + repeat_ms) * config.sample_rate_hz / 1000 +
          2 * kMaxWaveformSamplesPerCycle;
 }
 

@@ -13,7 +13,7 @@ namespace peerex {
 inline constexpr std::size_t kCaptureSlotCount = 8;
 
 /// Returns the number of samples that a sensor's ring must hold.
-[[nodiscard]] std::size_t get_ring_capacity(const RecorderConfig& config);
+[[nodiscard]] std::size_t get_ring_capacity(const PlantConfig& plant);
 
 /// Captures one record for each trigger from a sensor's ring.
 class Recorder {

@@ -16,7 +16,7 @@ class SensorNode final : public Node {
  public:
   explicit SensorNode(const BootContext& context)
       : detector_(context.plant.recorder),
-        ring_(get_ring_capacity(context.plant.recorder)),
+        ring_(get_ring_capacity(context.plant)),
         announcer_(context, core_),
         core_(context),
         disk_(context, core_),

@@ -191,6 +191,15 @@ TEST(Trigger, ATriggerThatArrivesAfterNewerRecordsHaveSupersededItEndsLost) {
   EXPECT_EQ(station.get_outcome(0, 1, 300).reason, RecordLossReason::kSuperseded);
 }
 
+TEST_F(TriggerTest, AProposalThatIsCutOffForTheRingsWholeReserveLosesNothing) {
+  RecordStation::TestNode& sensor = station_.get_sensor(0);
+  sensor.can_send = false;
+  sensor.has_manual_trigger = true;
+  station_.run_cycles(1000);
+  sensor.can_send = true;
+  EXPECT_TRUE(station_.run_until_all(RecordStage::kComplete));
+}
+
 TEST(Trigger, ASlowTransferDoesNotExpire) {
   RecordStation station({"recorder.dump_rate_mbit_s=1", "recorder.pre_trigger_ms=500"});
   station.run_cycles(500);
