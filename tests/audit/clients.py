@@ -19,6 +19,8 @@ from .setpoint_promise import Attempt
 
 CLIENT_COUNT = 20
 MODBUS_CLIENT_COUNT = 6
+# The Modbus clients, and two HTTP clients that send no request_id.
+SINGLE_ATTEMPT_CLIENT_COUNT = 8
 RATE_PER_S = 200
 ZIPF_EXPONENT = 1.1
 REPLY_TIMEOUT_S = 3
@@ -29,11 +31,12 @@ MODBUS_RESULTS = {3: "refused", 6: "refused", 11: "unknown"}
 
 
 def send_http(plant: Plant, attempt: Attempt) -> Attempt:
-    body = {"value_pu": attempt.value_pu, "request_id": attempt.request_id}
+    body = {"value_pu": attempt.value_pu, **({"request_id": attempt.request_id} if attempt.request_id else {})}
     status, text = plant.send_request(GATEWAYS.index(attempt.gateway), f"units/{attempt.unit}/setpoint", body,
                                       REPLY_TIMEOUT_S)
     reply = json.loads(text)
-    if status not in HTTP_RESULTS or reply.get("result", "refused") != HTTP_RESULTS[status]:
+    if (status not in HTTP_RESULTS or reply.get("result", "refused") != HTTP_RESULTS[status]
+            or (status == 503 and attempt.request_id)):
         raise ValueError(f"undocumented reply to {attempt}: status {status}, body {reply}")
     if status == 200:
         attempt = replace(attempt, version=int(reply["version"]), replied_us=1000 * reply["plant_ms"])
@@ -86,6 +89,13 @@ class Clients:
         self.attempts.append(replace(attempt, replied_time=time.monotonic()))
         return attempt.result
 
+    def send_to_both_gateways(self, plant: Plant, request: Attempt) -> None:
+        with ThreadPoolExecutor(len(GATEWAYS)) as executor:
+            futures = [executor.submit(self.send_attempt, plant, replace(request, gateway=gateway), False)
+                       for gateway in GATEWAYS]
+        for future in futures:
+            future.result()
+
     def send_with_retries(self, plant: Plant, request: Attempt, generator: random.Random) -> None:
         """Retries through the other gateway after `unknown` or no reply, and sometimes after an acknowledgement."""
         for _ in range(MAX_ATTEMPT_COUNT):
@@ -96,6 +106,7 @@ class Clients:
         if result == "acknowledged" and generator.random() < 0.05:
             conflict = replace(request, value_pu=self.create_request(generator).value_pu)
             self.send_attempt(plant, conflict, uses_modbus=False)
+            self.send_to_both_gateways(plant, conflict)
 
     def run_client(self, plant: Plant, client_index: int, stop_event: threading.Event) -> None:
         generator = self.generators[client_index]
@@ -105,6 +116,10 @@ class Clients:
                 due_ms += 1000 * generator.expovariate(RATE_PER_S / CLIENT_COUNT)
                 if client_index < MODBUS_CLIENT_COUNT:
                     self.send_attempt(plant, self.create_request(generator), uses_modbus=True)
+                elif client_index < SINGLE_ATTEMPT_CLIENT_COUNT:
+                    self.send_attempt(plant, replace(self.create_request(generator), request_id=""), uses_modbus=False)
+                elif generator.random() < 0.15:
+                    self.send_to_both_gateways(plant, self.create_request(generator))
                 else:
                     self.send_with_retries(plant, self.create_request(generator), generator)
 

@@ -85,8 +85,8 @@ def check_voltage(unit: UnitHistory, premise: Premise) -> Iterator[Violation]:
     causes_us += [float(row["time_us"]) for previous, row in itertools.pairwise(unit.machines)
                   if abs(float(row["reference_pu"]) - float(previous["reference_pu"])) >= 0.005 - 1e-9]
 
-    def is_acceptable(row: Row) -> bool:
-        voltage, reference, twin = (float(row[name]) for name in ("voltage_pu", "reference_pu", "twin_voltage_pu"))
+    def is_acceptable(row: Row, column: str = "voltage_pu") -> bool:
+        voltage, reference, twin = (float(row[name]) for name in (column, "reference_pu", "twin_voltage_pu"))
         if abs(voltage - reference) <= 0.01 * reference:
             return True
         has_cause = row["twin_limiter_mask"] != "0" or any(
@@ -97,9 +97,14 @@ def check_voltage(unit: UnitHistory, premise: Premise) -> Iterator[Violation]:
     for group in group_consecutive(cycle for cycle in unit.list_service_cycles()
                                    if cycle not in rows or not is_acceptable(rows[cycle])):
         start_us = unit.get_time_us(group[0])
-        deviation_pu = max((abs(float(rows[cycle]["voltage_pu"]) - float(rows[cycle]["twin_voltage_pu"]))
-                            if cycle in rows else math.inf) for cycle in group)
-        yield Violation("voltage", "excursion", unit.name, start_us, f"{len(group)} cycles from {rows.get(group[0])}",
+        message = f"{len(group)} cycles from {rows.get(group[0])}"
+        # No fault explains a missing row, or a breach by the twin, which has no faults.
+        if not all(cycle in rows and is_acceptable(rows[cycle], "twin_voltage_pu") for cycle in group):
+            yield Violation("voltage", "excursion", unit.name, start_us, message, True, math.inf)
+            continue
+        deviation_pu = max(abs(float(rows[cycle]["voltage_pu"]) - float(rows[cycle]["twin_voltage_pu"]))
+                           for cycle in group)
+        yield Violation("voltage", "excursion", unit.name, start_us, message,
                         premise.holds_during(start_us - SETTLING_TIME_US, start_us), deviation_pu)
 
 
@@ -153,10 +158,21 @@ def matches_peer(row: Row, peer_row: Row, previous_peer_row: Row) -> bool:
             and abs(float(row["integrator"]) - float(peer_row["integrator"])) <= MATCH_TOLERANCE)
 
 
+def matches_components(state: Row | None, peer_state: Row | None) -> bool:
+    """Compares two rows of the regulators table. A missing row matches nothing."""
+    return state is not None and peer_state is not None and all(
+        abs(float(state[name]) - float(peer_state[name])) <= MATCH_TOLERANCE
+        for name in state if name.startswith("state_"))
+
+
 def check_rejoin_safety(unit: UnitHistory, premise: Premise) -> Iterator[Violation]:
     """A peer counts as driving only if its frames can reach the joining controller or a bridge."""
     commands = unit.index_commands()
+    states = {(row["node"], row["time_us"]): row for row in unit.regulators}
     for node, rows in commands.items():
+        # A clock step also leaves a gap in true cycles, but no regulators row. History version 1 has none at all.
+        join_times = {row["time_us"] for previous, row in itertools.pairwise(unit.node_rows[node])
+                      if states and (not previous["command"] or int(row["cycle"]) != int(previous["cycle"]) + 1)}
         for cycle, row in rows.items():
             if row["state"] != "driving":
                 yield Violation("rejoin", "command_while_joining", node, float(row["time_us"]), str(row))
@@ -167,6 +183,12 @@ def check_rejoin_safety(unit: UnitHistory, premise: Premise) -> Iterator[Violati
                          and any(conditions.has_path(name, other) for other in [node, *list_nodes(unit.name, "b")])]
                 if peers and not any(matches_peer(row, *peer) for peer in peers):
                     yield Violation("rejoin", "state_mismatch", node, float(row["time_us"]), f"{row}; {peers[0][0]}")
+                state = states.get((node, row["time_us"]))
+                peer_states = [states.get((peer_row["node"], peer_row["time_us"])) for peer_row, _ in peers]
+                if (peers and row["time_us"] in join_times
+                        and not any(matches_components(state, peer_state) for peer_state in peer_states)):
+                    yield Violation("rejoin", "component_mismatch", node, float(row["time_us"]),
+                                    f"{state}; {peer_states[0]}")
 
 
 def check_rejoin_progress(unit: UnitHistory, premise: Premise) -> Iterator[Violation]:

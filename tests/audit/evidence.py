@@ -114,6 +114,7 @@ class UnitHistory:
         self.machines = export_table(run.directory, "machines", "--unit", name)
         self.deliveries = export_table(run.directory, "deliveries", "--unit", name)
         self.delivery_failures = export_table(run.directory, "delivery_failures", "--unit", name)
+        self.regulators = export_table(run.directory, "regulators", "--unit", name)
         self.phase_us = run.units.index(name) * CYCLE_US / len(run.units)
         self.node_rows: dict[str, list[Row]] = {node: [] for node in list_nodes(name, "cb")}
         for table in ("controllers", "bridges"):

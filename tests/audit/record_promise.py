@@ -12,6 +12,8 @@ TRIGGERING_VOLTAGE_PU = 0.75
 WAVEFORM_TOLERANCE_PU = 0.01
 # More than three times the transfer time of the reference plant's whole dump.
 TRANSFER_TIMEOUT_US = 10e6
+# The documented 1,500 cycles without an answer, and 500 for an archive to detect that its disk fails.
+NOT_ARCHIVED_TIMEOUT_US = 2000 * CYCLE_US
 
 
 def find_file_error(unit: UnitHistory, row: Row, voltages: dict[int, float]) -> str:
@@ -69,6 +71,21 @@ def check_triggers(unit: UnitHistory, premise: Premise, rows: list[Row],
             yield Violation("records", "no_outcome", sensor, trigger_us, "the table has no row for this sensor")
 
 
+def requires_not_archived(unit: UnitHistory, trigger_us: float) -> bool:
+    """Returns whether no archive worked during the run's last timeout, while a sensor that knew the trigger ran."""
+    run = unit.run
+    start_us = run.duration_us - NOT_ARCHIVED_TIMEOUT_US
+    failed_archives = {archive for archive in ARCHIVES
+                       for event in run.select_events(archive, "crash", "pause", "isolate", "disk_fault")
+                       if event.parameters.get("mode") != "slow" and "from" not in event.parameters
+                       and event.start_us <= start_us and event.end_us >= run.duration_us}
+    has_reporter = any(not is_active(run.select_events(sensor, "crash"), trigger_us, run.duration_us)
+                       and not is_active(run.select_events(sensor), start_us, run.duration_us)
+                       for sensor in list_nodes(unit.name, "s"))
+    return (failed_archives == set(ARCHIVES) and has_reporter
+            and trigger_us + 1000 * run.settings["recorder"]["post_trigger_ms"] <= start_us)
+
+
 def check_records(unit: UnitHistory, premise: Premise) -> Iterator[Violation]:
     run = unit.run
     rows = [row for row in run.records if row["node"] in list_nodes(unit.name, "s")]
@@ -82,9 +99,10 @@ def check_records(unit: UnitHistory, premise: Premise) -> Iterator[Violation]:
         elif row["state"] == "lost":
             conditions = premise.get_conditions(trigger_us - 1000 * run.settings["recorder"]["pre_trigger_ms"],
                                                 float(row["ended_us"]))
-            is_fault_free = all(conditions.healthy_nodes.issuperset((row["node"], archive))
-                                and conditions.are_connected(row["node"], archive) for archive in ARCHIVES)
+            are_available = [conditions.healthy_nodes.issuperset((row["node"], archive))
+                             and conditions.are_connected(row["node"], archive) for archive in ARCHIVES]
+            is_fault_free = any(are_available) if row["reason"] == "not_archived" else all(are_available)
             if not row["reason"] or (is_fault_free and row["reason"] != "spool_full"):
                 yield Violation("records", "unexplained_loss", row["node"], trigger_us, str(row))
-        elif trigger_us + TRANSFER_TIMEOUT_US < run.duration_us:
+        elif trigger_us + TRANSFER_TIMEOUT_US < run.duration_us or requires_not_archived(unit, trigger_us):
             yield Violation("records", "no_outcome", row["node"], trigger_us, str(row))

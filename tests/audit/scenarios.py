@@ -17,6 +17,10 @@ NODE_FAULTS: list[dict[str, Any]] = [
     *({"type": "disk_fault", "mode": mode} for mode in ("full", "sync_error")),
     {"type": "disk_fault", "mode": "slow", "delay_us": 60000},
 ]
+ARCHIVE_OUTAGES: list[dict[str, Any]] = [
+    {"type": "crash"}, {"type": "pause"}, {"type": "isolate"},
+    *({"type": "disk_fault", "mode": mode} for mode in ("full", "sync_error")),
+]
 LAN_FAULTS: list[tuple[str, dict[str, Any]]] = [
     ("{}.room", {"type": "switch_reboot"}), ("{}.rack[12]", {"type": "switch_reboot"}),
     ("{}.hall/up", {"type": "link_down", "direction": "in"}), ("u01.*/{}", {"type": "link_down", "direction": "out"}),
@@ -53,6 +57,10 @@ def run_random_scenario(directory: Path, seed: int) -> None:
     events = [fault | {"at_ms": round(generator.uniform(150, 700), 2),
                        "duration_ms": round(0.3 * 1000 ** generator.random(), 2)} for fault in faults]
     events.append({"type": "grid_fault", "at_ms": 200, "duration_ms": 100, "reactance_pu": 0.1})
-    run_scenario(directory, events, ["duration_ms=2500", f"seed={seed}", "plant.unit_count=2", *SHORT_RECORDS,
+    duration_ms = 2500
+    if seed % 8 == 7:
+        duration_ms = 3200
+        events.append(generator.choice(ARCHIVE_OUTAGES) | {"target": ARCHIVES, "at_ms": generator.randint(150, 700)})
+    run_scenario(directory, events, [f"duration_ms={duration_ms}", f"seed={seed}", "plant.unit_count=2", *SHORT_RECORDS,
                                      "operators.client_count=20", "operators.rate_per_s=200",
                                      "operators.zipf_exponent=1.1"])

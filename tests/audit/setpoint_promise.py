@@ -4,7 +4,7 @@ import bisect
 import itertools
 import math
 import struct
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 
@@ -81,6 +81,8 @@ def check_replies(unit: UnitHistory, attempts: list[Attempt]) -> Iterator[Violat
             yield create_violation("retry_changed_version", first, versions)
         if versions and min(versions) <= acknowledged.get_version_before(first.sent_time):
             yield create_violation("version_not_newer", first, versions)
+        if {"refused", "acknowledged"} <= {attempt.result for attempt in request}:
+            yield create_violation("refused_and_acknowledged", first)
         if not is_valid_value(unit, first.value_pu):
             if any(attempt.result == "acknowledged" for attempt in request):
                 yield create_violation("invalid_acknowledged", first)
@@ -94,8 +96,9 @@ def check_targets(unit: UnitHistory, attempts: list[Attempt]) -> Iterator[Violat
     """Checks the target of every driving controller in every cycle against the replies."""
     required = RunningMaximum([(-math.inf if item.is_from_earlier_run else item.replied_us + APPLY_LIMIT_US,
                                 item.version) for item in attempts if item.version and item.replied_us is not None])
-    allowed_values = {encode_value(last.value_pu) for *_, last in group_requests(attempts)
-                      if last.result != "refused" and is_valid_value(unit, last.value_pu)}
+    allowed_values = {encode_value(request[0].value_pu) for request in group_requests(attempts)
+                      if is_valid_value(unit, request[0].value_pu)
+                      and all(attempt.result != "refused" for attempt in request)}
     values = {item.version: encode_value(item.value_pu) for item in attempts if item.version is not None}
     for node in list_nodes(unit.name, "c"):
         previous_cycle, previous_version = -math.inf, 0
@@ -142,31 +145,31 @@ def check_restored_value(unit: UnitHistory, attempts: list[Attempt]) -> Iterator
             yield Violation("setpoint", "lost_in_restart", node, 0, str(rows[min(rows)]))
 
 
-def list_interrupted_replies(unit: UnitHistory, recorded: list[Attempt]) -> dict[bytes, Attempt]:
-    """A gateway that stops inside a step may have answered its client without a history row. That answer binds too."""
-    versions = {encode_value(row["setpoint_pu"]): int(row["setpoint_version"])
-                for rows in unit.index_commands().values() for row in rows.values()}
-    return {encode_value(item.value_pu): replace(item, version=versions.get(encode_value(item.value_pu)),
-                                                 replied_us=event.start_us)
-            for item in recorded if item.reason == "no_reply"
-            for event in unit.run.select_events(item.gateway, "crash", "pause")
-            if 0 <= event.start_us - item.sent_time <= REPLY_TIMEOUT_US}
+def check_recorded_replies(rows: list[Row], client_attempts: list[Attempt]) -> Iterator[Violation]:
+    """Checks that each acknowledgement that a client received in this run has its own row in the setpoints table."""
+    row_counts = Counter((row["unit"], row["gateway"], encode_value(row["value_pu"]), version)
+                         for row in rows if row["result"] == "acknowledged" for version in (int(row["version"]), None))
+    for attempt in client_attempts:
+        if attempt.result == "acknowledged" and not attempt.is_from_earlier_run:
+            key = (attempt.unit, attempt.gateway, encode_value(attempt.value_pu), attempt.version)
+            row_counts[key] -= 1
+            if row_counts[key] < 0:
+                yield create_violation("reply_not_in_history", attempt)
 
 
 def check_setpoints(unit: UnitHistory, premise: Premise, client_attempts: list[Attempt]) -> Iterator[Violation]:
     """client_attempts is empty, or every attempt on this plant directory. Each client request has a unique value."""
     recorded = [parse_attempt(row) for row in unit.run.setpoints if row["unit"] == unit.name]
+    unit_attempts = [attempt for attempt in client_attempts if attempt.unit == unit.name]
     yield from check_progress(unit, premise, recorded)
-    acknowledgements = list_interrupted_replies(unit, recorded)
-    acknowledgements |= {encode_value(item.value_pu): item for item in reversed(recorded) if item.version is not None}
+    yield from check_recorded_replies(unit.run.setpoints, unit_attempts)
+    acknowledgements = {encode_value(item.value_pu): item for item in sorted(
+        recorded, key=lambda item: item.replied_time, reverse=True) if item.version is not None}
     attempts = [] if client_attempts else recorded
-    for attempt in (attempt for attempt in client_attempts if attempt.unit == unit.name):
-        if attempt.result == "acknowledged" and not attempt.is_from_earlier_run:
-            match = acknowledgements.get(encode_value(attempt.value_pu))
-            if match is None or len({attempt.version, match.version} - {None}) > 1:
-                yield create_violation("reply_not_in_history", attempt, match)
-            else:
-                attempt = replace(attempt, version=attempt.version or match.version, replied_us=match.replied_us)
+    for attempt in unit_attempts:
+        match = acknowledgements.get(encode_value(attempt.value_pu))
+        if match and attempt.result == "acknowledged" and not attempt.is_from_earlier_run:
+            attempt = replace(attempt, version=attempt.version or match.version, replied_us=match.replied_us)
         attempts.append(attempt)
     for check in (check_replies, check_targets, check_restored_value):
         yield from check(unit, attempts)

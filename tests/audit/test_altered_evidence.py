@@ -59,6 +59,8 @@ def test_unaltered_evidence_passes(unit):
     ("setpoint.wrong_value", "u01.c1", [100], {"setpoint_pu": "1.001"}),
     ("rejoin.command_while_joining", "u01.c1", [100], {"state": "joining"}),
     ("rejoin.state_mismatch", "u01.c2", range(200, 212), {"integrator": "0.3"}),
+    ("rejoin.component_mismatch", "regulators", range(200, 212), {"state_17": "nan"}),
+    ("rejoin.component_mismatch", "regulators", range(200, 212), {"time_us": "0"}),
     ("rejoin.slow_rejoin", "u01.c2", range(200, 211), {"state": "joining", "command": ""}),
 ])
 def test_altered_row_fails(unit, clause, table, cycles, changes):
@@ -78,6 +80,11 @@ def test_delivery_failure_counts_only_between_healthy_nodes(unit, receiver, late
 @pytest.mark.parametrize("clause, alter_attempts", [
     ("refused_or_unrequested", lambda first, second: [first, replace(second, result="refused", version=None)]),
     ("reply_not_in_history", lambda first, second: [first, second, replace(second, value_pu=1.003)]),
+    ("reply_not_in_history", lambda first, second: [first, second, second]),
+    ("reply_not_in_history", lambda first, second: [first, replace(second, version=second.version + 1)]),
+    ("refused_and_acknowledged", lambda first, second: [first, replace(second, result="refused"), second]),
+    ("refused_or_unrequested", lambda first, second: [
+        first, *(replace(second, result=result, version=None) for result in ("refused", "unknown"))]),
     ("invalid_acknowledged", lambda first, second: [first, second, replace(second, value_pu=1.2)]),
     ("version_not_newer", lambda first, second: [replace(first, sent_time=1e6, replied_time=2e6), second]),
     ("retry_changed_version", lambda first, second: [first, second, replace(first, version=second.version + 1)]),
@@ -87,6 +94,38 @@ def test_delivery_failure_counts_only_between_healthy_nodes(unit, receiver, late
 ])
 def test_altered_client_record_fails(unit, clause, alter_attempts):
     assert f"setpoint.{clause}" in list_failed_clauses(unit, alter_attempts(*map(parse_attempt, unit.run.setpoints)))
+
+
+@pytest.mark.parametrize("error, expected", [(0.0019, set()), (0.0021, {"rejoin.component_mismatch"})])
+def test_opposite_component_errors_do_not_cancel(unit, error, expected):
+    for row in unit.regulators:
+        if row["node"] == "u01.c2":
+            row.update(state_4=str(float(row["state_4"]) + error), state_17=str(float(row["state_17"]) - error))
+    assert list_failed_clauses(unit) == expected
+
+
+def test_no_fault_excuses_an_excursion_that_the_twin_shares(unit):
+    unit.run.events.append(Event("pause", "u01.c1", 160000, 161000, {}))
+    unit.machines[170].update(voltage_pu="1.013")
+    assert "voltage.excursion" not in list_failed_clauses(unit)
+    unit.machines[170].update(twin_voltage_pu="1.013")
+    assert "voltage.excursion" in list_failed_clauses(unit)
+
+
+def test_one_working_archive_forbids_not_archived(unit):
+    unit.run.events.append(Event("crash", "archive1", 0, 600000, {}))
+    unit.run.records[0].update(state="lost", reason="not_archived")
+    assert list_failed_clauses(unit) == {"records.unexplained_loss"}
+
+
+@pytest.mark.parametrize("mode, expected", [("nan", set()), ("frozen", {"records.false_complete"})])
+def test_only_a_nan_fault_excuses_a_missing_value(unit, tmp_path, mode, expected):
+    unit.run.directory = shutil.copytree(unit.run.directory, tmp_path / "run")
+    unit.run.events.append(Event("sensor_fault", "u01.s1", 0, 600000, {"mode": mode}))
+    for path in unit.run.directory.glob("nodes/archive?/records/u01_s1_*.dat"):
+        data = path.read_bytes()
+        path.write_bytes(data[:8] + b"\x00\x80" + data[10:])
+    assert list_failed_clauses(unit) == expected
 
 
 def test_pause_does_not_excuse_a_hold_without_alarm(unit):

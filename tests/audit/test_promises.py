@@ -6,9 +6,9 @@ from collections import defaultdict
 import pytest
 
 from .capture import read_sample_arrivals
-from .checker import audit_run, list_failures
-from .evidence import export_table
-from .scenarios import SHORT_RECORDS, run_random_scenario, run_scenario
+from .checker import audit_run, check_unit, list_failures
+from .evidence import Run, UnitHistory, export_table
+from .scenarios import ARCHIVE_OUTAGES, SHORT_RECORDS, run_random_scenario, run_scenario
 from .workload import Workload
 
 
@@ -29,6 +29,16 @@ def test_promises_hold_in_random_scenario(run_directory, seed):
     verdicts = audit_run(run_directory, [])
     assert list_failures(verdicts) == []
     assert seed % 2 or set(verdicts.values()) == {("pass", "pass")}
+
+
+@pytest.mark.parametrize("outage", ARCHIVE_OUTAGES)
+def test_records_must_end_lost_while_no_archive_works(run_directory, outage):
+    events = [outage | {"target": "archive?", "at_ms": 50}, {"type": "trigger_record", "target": "u01", "at_ms": 120}]
+    run_scenario(run_directory, events, ["duration_ms=2450", "plant.unit_count=1", *SHORT_RECORDS])
+    unit = UnitHistory(Run(run_directory), "u01")
+    assert [(row["state"], row["reason"]) for row in unit.run.records] == 6 * [("lost", "not_archived")]
+    unit.run.records[0]["state"] = "pending"
+    assert [(item.clause, item.node) for item in check_unit(unit, [])] == [("no_outcome", "u01.s1")]
 
 
 def test_both_checkers_fail_a_slow_path(run_directory):

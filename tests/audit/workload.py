@@ -6,14 +6,16 @@ import hashlib
 import json
 import random
 import signal
+import tempfile
 from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
 from .checker import audit_run, list_failures
 from .clients import Clients
-from .evidence import ARCHIVES, GATEWAYS, export_table, list_nodes, list_units
+from .evidence import ARCHIVES, GATEWAYS, export_table, list_nodes, list_units, run_program
 from .plant import Plant
+from .setpoint_promise import check_recorded_replies
 
 # Longer than the time to rejoin after a restart, so that consecutive faults do not overlap.
 RECOVERY_MS = 130
@@ -113,11 +115,22 @@ class Workload:
                 self.failures.append(f"records: {name} was complete; its download has status {status} or changed")
             self.record_digests[name] = digest
 
+    def check_replay(self) -> None:
+        with tempfile.TemporaryDirectory(dir=self.directory.parent) as temporary_directory:
+            output_directory = Path(temporary_directory, "replay")
+            run_program("run", self.directory / "replay.toml", "--output", output_directory, "--runtime", "inprocess",
+                        "--jobs", 2, allowed_statuses=(0, 1))
+            digests = {json.loads((path / "report.json").read_text())["digest"]
+                       for path in (self.directory, output_directory)}
+        if len(digests) > 1:
+            self.failures.append(f"the run and its replay.toml have different digests: {digests}")
+
     def judge_run(self) -> dict[str, tuple[str, str]]:
         self.download_records()
         self.plant.shut_down()
         verdicts = audit_run(self.directory, self.clients.attempts)
         self.failures += list_failures(verdicts)
+        self.check_replay()
         self.signalled_events -= {(row["type"], row["target"]) for row in export_table(self.directory, "events")}
         self.failures += [f"the events table lacks {event}" for event in self.signalled_events]
         attempts = [attempt for attempt in self.clients.attempts if not attempt.is_from_earlier_run]
@@ -159,11 +172,13 @@ class Workload:
             self.inject_faults_within_premise()
             self.wait_for_new_records(1)
             self.plant.kill_processes()
+        rows = export_table(self.directory, "setpoints")
+        self.failures += [f"killed run: {item}" for item in check_recorded_replies(rows, self.clients.attempts)]
 
     def run_beyond_premise(self) -> None:
         with self.start_plant():
             self.wait_for(20)
-            acknowledged = [attempt for attempt in self.clients.attempts if attempt.version is not None]
+            acknowledged = [attempt for attempt in self.clients.attempts if attempt.version and attempt.request_id]
             self.plant.wait_until(self.inject_fault("isolate", ["gateway2"], 100) - 100)
             with self.clients.generate_load(self.plant):
                 # A retry from before the restart, first through a gateway that has no quorum.
@@ -183,7 +198,7 @@ class Workload:
     def run_phases(self) -> list[str]:
         """Returns a message for each failure."""
         for run_phase in (self.run_within_premise, self.run_until_killed, self.run_beyond_premise):
-            # The next `up` would delete the history that shows a failure.
+            # The next `up` would change the disks that show a failure.
             if not self.failures:
                 run_phase()
         return self.failures
