@@ -158,8 +158,11 @@ def matches_peer(row: Row, peer_row: Row, previous_peer_row: Row) -> bool:
             and abs(float(row["integrator"]) - float(peer_row["integrator"])) <= MATCH_TOLERANCE)
 
 
-def matches_components(state: Row | None, peer_state: Row | None) -> bool:
-    """Compares two rows of the regulators table. A missing row matches nothing."""
+def matches_components(states: dict[tuple[str, str], Row], own: tuple[Row, Row], peer: tuple[Row, Row]) -> bool:
+    """own and peer are the rows of the first command's cycle and the one before. A missing state matches nothing."""
+    # A joiner learns setpoints from its peers' previous cycle, so it lacks one that reaches them in this cycle.
+    age = int(own[0]["setpoint_version"] == peer[1]["setpoint_version"] != peer[0]["setpoint_version"])
+    state, peer_state = (states.get((rows[age]["node"], rows[age]["time_us"])) for rows in (own, peer))
     return state is not None and peer_state is not None and all(
         abs(float(state[name]) - float(peer_state[name])) <= MATCH_TOLERANCE
         for name in state if name.startswith("state_"))
@@ -171,8 +174,8 @@ def check_rejoin_safety(unit: UnitHistory, premise: Premise) -> Iterator[Violati
     states = {(row["node"], row["time_us"]): row for row in unit.regulators}
     for node, rows in commands.items():
         # A clock step also leaves a gap in true cycles, but no regulators row. History version 1 has none at all.
-        join_times = {row["time_us"] for previous, row in itertools.pairwise(unit.node_rows[node])
-                      if states and (not previous["command"] or int(row["cycle"]) != int(previous["cycle"]) + 1)}
+        joins = {row["time_us"]: (row, previous) for previous, row in itertools.pairwise(unit.node_rows[node])
+                 if states and (not previous["command"] or int(row["cycle"]) != int(previous["cycle"]) + 1)}
         for cycle, row in rows.items():
             if row["state"] != "driving":
                 yield Violation("rejoin", "command_while_joining", node, float(row["time_us"]), str(row))
@@ -183,12 +186,10 @@ def check_rejoin_safety(unit: UnitHistory, premise: Premise) -> Iterator[Violati
                          and any(conditions.has_path(name, other) for other in [node, *list_nodes(unit.name, "b")])]
                 if peers and not any(matches_peer(row, *peer) for peer in peers):
                     yield Violation("rejoin", "state_mismatch", node, float(row["time_us"]), f"{row}; {peers[0][0]}")
-                state = states.get((node, row["time_us"]))
-                peer_states = [states.get((peer_row["node"], peer_row["time_us"])) for peer_row, _ in peers]
-                if (peers and row["time_us"] in join_times
-                        and not any(matches_components(state, peer_state) for peer_state in peer_states)):
+                join = joins.get(row["time_us"])
+                if peers and join and not any(matches_components(states, join, peer) for peer in peers):
                     yield Violation("rejoin", "component_mismatch", node, float(row["time_us"]),
-                                    f"{state}; {peer_states[0]}")
+                                    f"{row}; {peers[0][0]}")
 
 
 def check_rejoin_progress(unit: UnitHistory, premise: Premise) -> Iterator[Violation]:
