@@ -4,7 +4,8 @@
 
 The nodes and `src/checker` grew together, so they can share a wrong reading of a promise. The history also shows what
 the simulator recorded, which need not be what a client was told. `tests/audit` is a second checker, in Python. It was
-written from the promises and the manual, without reading the sources of the nodes or of the first checker.
+written from the promises and the manual, without reading the sources of the nodes or of the first checker. The
+additions under [Third review](#third-review) were made after reading that checker's changes; they share no code with it.
 
 ## What is promised, and how it is checked
 
@@ -14,15 +15,18 @@ written from the promises and the manual, without reading the sources of the nod
 | `freshness` | Every miss of a healthy bridge, a missing row included |
 | `voltage` | Every cycle against the reference and the twin |
 | `order` | Cycle order, sample age in true time, the firing instant, that the fired value was published, and that a hold keeps its value and raises the alarm |
-| `setpoint` | The clients' own record: real-time order of versions, retries, refusals, and every driving controller's target from 5 cycles after a reply. Each request has a unique value, so Modbus writes can be traced without an id |
-| `rejoin` | Version and integrator at the first command after a gap; 10 or 100 cycles to drive |
-| `records` | An outcome for each sensor and cause. A separate COMTRADE reader checks each row, compares the archives' copies, and compares the waveform's magnitude with the machine's voltage |
+| `setpoint` | The clients' own record: real-time order of versions, retries, refusals (no attempt of a refused request is acknowledged or applied), and every driving controller's target from 5 cycles after a reply. Each request has a unique value, so Modbus writes can be traced without an id |
+| `rejoin` | Version, integrator and each component of the `regulators` table at the first command after a gap; 10 or 100 cycles to drive |
+| `records` | An outcome for each sensor and cause, within 2,000 cycles of the record's end while no archive works. A separate COMTRADE reader checks each row, compares the archives' copies, and compares the waveform's magnitude with the machine's voltage |
 | `liveness` | Each `node_dead` against health and paths; 20 cycles to declare a controller |
 | Restarts keep setpoints and records | SIGKILL of all processes during a dump, then `up`. Earlier replies still bind, and each record once listed as complete must download |
+| The history has every acknowledgement | Each one that a client received has its own `setpoints` row, with the same gateway and version, in a killed run too |
+| Each run of `up` can be replayed | `replay.toml` in one process gives the digest of each judged live run |
 | Signals from outside are recorded | Each SIGSTOP and SIGKILL is in the `events` table |
 
 The live workload has 14 HTTP and 6 Modbus clients at 200 requests per plant second (Zipf exponent 1.1), with retries
-through the other gateway, reused ids and invalid values. It makes three runs in one directory: faults within the
+through the other gateway, attempts through both at once, requests without an id, reused ids and invalid values.
+It makes three runs in one directory: faults within the
 premise, a run that is killed, and faults beyond the premise. `test_altered_evidence.py` alters a correct run's tables,
 replies and files, and expects the matching clause to fail.
 
@@ -42,13 +46,13 @@ python3 -m tests.audit check runs/mission              # any stored run
 | A correct retry after a restart was judged `version_not_newer` | False failure | Fixed |
 | One controller that babbled above the link rate lost frames for 3 ms after the event | Yes | Fixed |
 | With both archives down, triggers after the 24th had no outcome | Yes | Fixed |
-| A gateway that stops inside a step may have told its client `acknowledged` while the history says `unknown` | No | Documented. The audit holds the plant to that reply too |
-| Of two overlapping attempts with one id, one can be `refused` and the other applied | No | Documented |
+| A gateway that stops inside a step may have told its client `acknowledged` while the history says `unknown` | No | Fixed |
+| Of two overlapping attempts with one id, one can be `refused` and the other applied | No | Fixed |
 | Records stay `pending` while both archives' disks are full | No | Fixed; see records-without-archives.md |
 | A unit that loses control moves its neighbours from their twins. By the promise's words that is `fail` | As `outside` | Documented; both checkers say `outside` |
 | A controller that was down from a cold start was declared dead only after 1,000 cycles | No | Fixed |
 | Altered dates in a `.cfg` passed `peerex check` | No | Fixed |
-| On two units, a valid step of one to 1.1 pu moves the other by 1%, exactly like its twin, and fails `voltage` | Yes | Open |
+| On two units, a valid step of one to 1.1 pu moves the other by 1%, exactly like its twin, and fails `voltage` | Yes | Fixed; see step-limiter.md |
 | With several threads, a LAN freed a duplicated packet before another worker had read it. The simulator crashed in all three 40-unit live checks that reached their second run | No | Fixed. AddressSanitizer showed it in a replay. The first fix also waited for unpublished items, and deadlocked |
 
 Reading `docs/guarantees.md` against the promises gave 13 groups of readings that were more lenient than their words.
@@ -102,9 +106,30 @@ reasons. Each was narrowed.
 | No alarm while a bridge has no command | Also for 100 cycles after any pause | In its first 100 cycles after a boot |
 | `moved_by_other_unit` | Any deviation from the twin | At most the other unit's deviation |
 
+## Third review
+
+A later reading, again independent of the writing, covered each replaced test, changed allowance and changed fault since
+version 0.1.0. Most were as strict or stricter. These were not, or needed a judgement:
+
+| Change | Judgement | Outcome |
+|---|---|---|
+| A restart test turned off the new step limiter | It hid a regression. With the defaults, a restart during a step to 1.05 pu left the twin by 1.62%, against the test's 1% and 0.21% before; to 1.1 pu, by 5.9% | The controller was fixed, and the test has both settings |
+| A port dropped the duplicates that overloaded its link | It softened the fault. Ratios 0.3, 0.5 and 0.7 kept their latencies, but ratio 1 went from 2,142 µs to 101 µs | Reverted; the overload is a known failure |
+| `src/checker` ignored `superseded` reports in a plant without retention | Unlisted | Fixed |
+| A controller is unhealthy for 1 cycle after a clock step while its policer refills | Wider, but within the 10 cycles to rejoin, and tested on both sides | Accepted |
+| `trigger_missed` is accepted after a fault of another sensor | The promise asks only for a reason, and the ring is bounded | Accepted. The audit requires the outage to last the ring's whole reserve |
+| The second review's three narrowings | All are stricter. The first had no test. The third let a missing row, or a breach by the twin itself, be excused | Tested; neither is excused now |
+
+Two of the audit's own failures in that round were wrong guesses:
+
+- The new comparison of state components failed in 3 of 400 runs. In each, a setpoint reached the peers in the cycle of the
+  joiner's first command. In that case alone, the audit now compares the cycle before.
+- `moved_by_other_unit` counted its 1.5 s from the start of the other unit's excursion, which in seed 20071 lasted 1.56 s.
+  It now counts from the end. This widens the allowance.
+
 ## Limits
 
 The audit takes the exported tables on trust, apart from the replies, the record files and one capture. It supports the
-reference topology and voltage mode. It cannot see regulator states other than the integrator, and it checks samples to
-0.01 pu, not bit for bit. A killed run has no readable history, so only what it confirmed to clients is judged. The seed
+reference topology and voltage mode. It checks samples to 0.01 pu, not bit for bit. Of a killed run it judges only
+what was confirmed to clients. The seed
 fixes the live workload's choices, but not their timing.

@@ -38,7 +38,8 @@ def attribute_excursions(violations: list[Violation]) -> list[Violation]:
     causes = [item for item in violations if item.promise == "voltage" and not item.must_hold]
     return [replace(item, clause="moved_by_other_unit", must_hold=False)
             if item.promise == "voltage" and item.must_hold and any(
-                cause.node != item.node and abs(item.time_us - cause.time_us) <= COUPLING_TIME_US
+                cause.node != item.node
+                and -COUPLING_TIME_US <= item.time_us - cause.time_us <= cause.duration_us + COUPLING_TIME_US
                 and item.max_twin_deviation_pu <= cause.max_twin_deviation_pu for cause in causes)
             else item for item in violations]
 

@@ -105,7 +105,8 @@ def check_voltage(unit: UnitHistory, premise: Premise) -> Iterator[Violation]:
         deviation_pu = max(abs(float(rows[cycle]["voltage_pu"]) - float(rows[cycle]["twin_voltage_pu"]))
                            for cycle in group)
         yield Violation("voltage", "excursion", unit.name, start_us, message,
-                        premise.holds_during(start_us - SETTLING_TIME_US, start_us), deviation_pu)
+                        premise.holds_during(start_us - SETTLING_TIME_US, start_us), deviation_pu,
+                        len(group) * CYCLE_US)
 
 
 def check_bridge_order(unit: UnitHistory, bridge: str, published: set[tuple[str, str]]) -> Iterator[Violation]:

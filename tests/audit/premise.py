@@ -23,6 +23,7 @@ class Violation:
     message: str
     must_hold: bool = True
     max_twin_deviation_pu: float = 0
+    duration_us: float = 0
 
 
 @dataclass(frozen=True)

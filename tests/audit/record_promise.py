@@ -9,6 +9,7 @@ from .premise import Premise, Violation, group_consecutive
 
 HOLD_OFF_US = 100 * CYCLE_US
 TRIGGERING_VOLTAGE_PU = 0.75
+RING_RESERVE_CYCLES = 1000
 WAVEFORM_TOLERANCE_PU = 0.01
 # More than three times the transfer time of the reference plant's whole dump.
 TRANSFER_TIMEOUT_US = 10e6
@@ -86,6 +87,14 @@ def requires_not_archived(unit: UnitHistory, trigger_us: float) -> bool:
             and trigger_us + 1000 * run.settings["recorder"]["post_trigger_ms"] <= start_us)
 
 
+def is_trigger_delayed(unit: UnitHistory, premise: Premise, sensor: str, trigger_us: float) -> bool:
+    """Returns whether one other sensor was unhealthy or cut off for as long as `sensor` kept the trigger's samples."""
+    times_us = (trigger_us + cycle * CYCLE_US for cycle in range(1, RING_RESERVE_CYCLES))
+    conditions = {premise.get_conditions(time_us, time_us) for time_us in times_us}
+    return any(not any(other in item.healthy_nodes and item.has_path(other, sensor) for item in conditions)
+               for other in list_nodes(unit.name, "s") if other != sensor)
+
+
 def check_records(unit: UnitHistory, premise: Premise) -> Iterator[Violation]:
     run = unit.run
     rows = [row for row in run.records if row["node"] in list_nodes(unit.name, "s")]
@@ -102,7 +111,9 @@ def check_records(unit: UnitHistory, premise: Premise) -> Iterator[Violation]:
             are_available = [conditions.healthy_nodes.issuperset((row["node"], archive))
                              and conditions.are_connected(row["node"], archive) for archive in ARCHIVES]
             is_fault_free = any(are_available) if row["reason"] == "not_archived" else all(are_available)
-            if not row["reason"] or (is_fault_free and row["reason"] != "spool_full"):
+            is_at_limit = row["reason"] == "spool_full" or (
+                row["reason"] == "trigger_missed" and is_trigger_delayed(unit, premise, row["node"], trigger_us))
+            if not row["reason"] or (is_fault_free and not is_at_limit):
                 yield Violation("records", "unexplained_loss", row["node"], trigger_us, str(row))
         elif trigger_us + TRANSFER_TIMEOUT_US < run.duration_us or requires_not_archived(unit, trigger_us):
             yield Violation("records", "no_outcome", row["node"], trigger_us, str(row))

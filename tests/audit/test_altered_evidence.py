@@ -112,6 +112,13 @@ def test_no_fault_excuses_an_excursion_that_the_twin_shares(unit):
     assert "voltage.excursion" in list_failed_clauses(unit)
 
 
+@pytest.mark.parametrize("end_us, expected", [(1.11e6, {"records.unexplained_loss"}), (1.12e6, set())])
+def test_only_a_cut_for_the_whole_ring_reserve_excuses_a_missed_trigger(unit, end_us, expected):
+    unit.run.events.append(Event("isolate", "u01.s6", 0, end_us, {}))
+    unit.run.records[0].update(state="lost", reason="trigger_missed")
+    assert list_failed_clauses(unit) == expected
+
+
 def test_one_working_archive_forbids_not_archived(unit):
     unit.run.events.append(Event("crash", "archive1", 0, 600000, {}))
     unit.run.records[0].update(state="lost", reason="not_archived")
@@ -134,9 +141,9 @@ def test_pause_does_not_excuse_a_hold_without_alarm(unit):
     assert "order.hold_without_alarm" in list_failed_clauses(unit)
 
 
-@pytest.mark.parametrize("time_us, deviation_pu, must_hold", [(1e6, 0.04, False), (1e6, 0.06, True), (2e6, 0.04, True)])
+@pytest.mark.parametrize("time_us, deviation_pu, must_hold", [(2e6, 0.04, False), (1e6, 0.06, True), (3e6, 0.04, True)])
 def test_other_unit_explains_only_a_smaller_concurrent_excursion(time_us, deviation_pu, must_hold):
-    cause = Violation("voltage", "excursion", "u01", 0, "", False, 0.05)
+    cause = Violation("voltage", "excursion", "u01", 0, "", False, 0.05, 1e6)
     effect = Violation("voltage", "excursion", "u02", time_us, "", True, deviation_pu)
     assert attribute_excursions([cause, effect])[1].must_hold == must_hold
 
