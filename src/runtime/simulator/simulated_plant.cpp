@@ -3,11 +3,11 @@
 namespace peerex {
 
 SimulatedNode::SimulatedNode(const Scenario& scenario, NodeId node)
-    : timer(scenario.plant, node, scenario.seed),
-      role(scenario.plant.layout.get_role(node)),
+    : role(scenario.plant.layout.get_role(node)),
       role_index(scenario.plant.layout.get_role_index(node)),
       unit(scenario.plant.layout.get_unit(node)),
       clock_offset_ns(NodeClock(scenario.plant, node, scenario.seed).to_local(0)),
+      timer(scenario.plant, node, scenario.seed),
       transducer(scenario.plant, node, scenario.seed) {}
 
 SimulatedPlant::SimulatedPlant(const Scenario& plant_scenario, const FlowTable& flow_table,

@@ -12,17 +12,11 @@
 
 namespace peerex {
 
-/// The hardware around one node's program. What every step needs is contiguous; the rest is at both ends.
+/// The hardware around one node's program. What every step needs comes first.
 struct alignas(64) SimulatedNode {
   SimulatedNode(const Scenario& scenario, NodeId node);
 
-  NodeTimer timer;
-  NodeCondition condition;
-  std::vector<ClientRequest> client_requests;
-  /// When client_requests was last empty.
-  TimeNs first_request_ns = 0;
-
-  alignas(64) NodeRole role;
+  NodeRole role;
   std::uint8_t role_index;
   UnitId unit;
   /// False implies that `condition` has its default value.
@@ -31,8 +25,13 @@ struct alignas(64) SimulatedNode {
   bool is_firing_cancelled = false;
   TimeNs clock_offset_ns;
   Inbox inbox;
+  NodeTimer timer;
   /// Only a sensor uses it.
   Transducer transducer;
+  NodeCondition condition;
+  std::vector<ClientRequest> client_requests;
+  /// When client_requests was last empty.
+  TimeNs first_request_ns = 0;
 
   void prefetch_state() const {
     prefetch_bytes({reinterpret_cast<const std::byte*>(&role), reinterpret_cast<const std::byte*>(&inbox + 1)});
