@@ -1,4 +1,5 @@
 #include "checker/promises.h"
+#include "config/schedule.h"
 
 namespace peerex {
 namespace {
@@ -8,11 +9,17 @@ constexpr Clause kDeathNotCleared{"death_not_cleared"};
 constexpr Clause kUndetectedDeath{"undetected_death"};
 
 constexpr Cycle kDetectionCycleCount = 20;
-/// The round trip of a probe: no observer can learn sooner that a node is back.
-constexpr Cycle kProbeCycleCount = 2;
 /// The longest period of a node's unprompted frames, and their transit.
 constexpr Cycle kUnpromptedFrameCycleCount = 52;
 constexpr Cycle kClearingCycleCount = 150;
+
+/// Returns the round trip of a probe: no observer can learn sooner that a node is back. Each end polls and executes,
+/// and the probe waits up to one cycle for the subject's step.
+Cycle get_probe_cycle_count(const TimingConfig& timing) {
+  const TimeNs execution_ns =
+      from_us(std::max({timing.sensor_execution_us, timing.controller_execution_us, timing.bridge_execution_us}));
+  return 1 + ceil_div(2 * (kBackgroundPollLeadNs + execution_ns), from_us(timing.cycle_us));
+}
 
 /// What faults did to one observer's view of one subject.
 struct Observability {
@@ -39,7 +46,7 @@ bool is_declaration_justified(const StationEvidence& station, const Observabilit
       preceding.start_ns -= pause->get_duration_ns();
     return IntervalSet{preceding} - station.faults.get_node(view.observer).stopped;
   };
-  const IntervalSet round_trip = get_preceding(kProbeCycleCount);
+  const IntervalSet round_trip = get_preceding(get_probe_cycle_count(station.plant.timing));
   if (!(view.silent & round_trip).empty()) return true;
   return !(view.silent & get_preceding(kUnpromptedFrameCycleCount)).empty() &&
          !(view.cannot_probe & round_trip).empty();
