@@ -31,7 +31,9 @@ MODBUS_RESULTS = {3: "refused", 6: "refused", 11: "unknown"}
 
 
 def send_http(plant: Plant, attempt: Attempt) -> Attempt:
-    body = {"value_pu": attempt.value_pu, **({"request_id": attempt.request_id} if attempt.request_id else {})}
+    body: dict[str, object] = {"value_pu": attempt.value_pu}
+    if attempt.request_id:
+        body["request_id"] = attempt.request_id
     status, text = plant.send_request(GATEWAYS.index(attempt.gateway), f"units/{attempt.unit}/setpoint", body,
                                       REPLY_TIMEOUT_S)
     reply = json.loads(text)

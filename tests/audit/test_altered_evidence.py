@@ -114,7 +114,7 @@ def test_no_fault_excuses_an_excursion_that_the_twin_shares(unit):
 
 @pytest.mark.parametrize("end_us, expected", [(1.11e6, {"records.unexplained_loss"}), (1.12e6, set())])
 def test_only_a_cut_for_the_whole_ring_reserve_excuses_a_missed_trigger(unit, end_us, expected):
-    unit.run.events.append(Event("isolate", "u01.s6", 0, end_us, {}))
+    unit.run.events += [Event("link_down", f"u01.s6/{lan}", 0, end_us, {}) for lan in "ab"]
     unit.run.records[0].update(state="lost", reason="trigger_missed")
     assert list_failed_clauses(unit) == expected
 
