@@ -142,6 +142,11 @@ class ReplyChecker {
     // The refusal of a reused id rests on the controllers' entry for that id.
     if (!attempt.is_refused() && refused.reply.reason == ReplyReason::kRequestIdConflict &&
         was_request_id_lost(refused, attempt)) {
+      if (attempt.reply.version != 0) {
+        log_.add_breach({kSetpointErased, attempt.gateway, {attempt.sent_ns, get_reply_limit(attempt)}, true},
+                        "gave version {} to request_id {}, which was refused as reused", attempt.reply.version,
+                        attempt.request_id);
+      }
       return;
     }
     refused_attempts_.insert(&attempt);

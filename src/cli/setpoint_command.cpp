@@ -22,6 +22,11 @@ class SetpointCommand : public PlantCommand {
       return 0;
     }
     const std::string reason = outcome["reason"];
+    if (outcome["result"] == "unknown" && reason == get_name(ReplyReason::kRequestIdConflict)) {
+      throw std::runtime_error(fmt::format(
+          "unknown ({}): the id was also used with another value or mode; check the unit's setpoint, and use a new id",
+          reason));
+    }
     if (outcome["result"] == "unknown") {
       throw std::runtime_error(
           fmt::format("unknown ({}): the setpoint may or may not take effect; repeat it with --request-id {}", reason,

@@ -189,6 +189,17 @@ TEST(Setpoint, ExtendsARefusalToEveryAttemptOfTheRequest) {
   }
 }
 
+TEST(Setpoint, ReportsARefusedReuseThatIsAppliedAfterTheIdWasErased) {
+  SyntheticRun run(R"(event = [{at_ms = 200, type = 'crash', target = 'u01.c[123]', disk = 'old', duration_ms = 5},
+                               {at_ms = 210, type = 'pause', target = 'u01.c4'}])");
+  add_applied_request(run, "first", 100, 1.001, 7);
+  run.add_request("first", 150, 1.002, kRefused, 0);
+  run.edit_rows<ClientReply>("gateway1", 150, 160,
+                             [](ClientReply& reply) { reply.reason = ReplyReason::kRequestIdConflict; });
+  add_applied_request(run, "first", 300, 1.002, 8);
+  expect_violations(run, {"setpoint setpoint_erased outside"});
+}
+
 TEST(Setpoint, AllowsRefusingAReusedIdButNotARetry) {
   SyntheticRun run("event = [{at_ms = 200, type = 'crash', target = ['u01.c1', 'u01.c2']}]");
   add_applied_request(run, "first", 100, 1.001, 7);

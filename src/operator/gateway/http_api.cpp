@@ -163,7 +163,9 @@ HttpResponse make_setpoint_response(const PlantConfig& plant, const SetpointSubm
 
   body["reason"] = get_name(reply.reason);
   if (reply.result == SetpointResult::kUnknown) {
-    body["error"] = "the setpoint may or may not take effect; repeat the request with the same request_id";
+    body["error"] = reply.reason == ReplyReason::kRequestIdConflict
+                        ? "request_id was also used with another value_pu or mode; check the unit, and use a new id"
+                        : "the setpoint may or may not take effect; repeat the request with the same request_id";
     return make_json_response(body, HttpStatus::gateway_timeout);
   }
   if (reply.reason == ReplyReason::kInvalidValue) {

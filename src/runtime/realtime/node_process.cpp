@@ -223,6 +223,7 @@ class NodeProcess {
     socket_.send_datagrams();
   }
 
+  DueFrames due_frames_;
   RealtimeContext& context_;
   const PlantConfig& plant_;
   const PlantClock& clock_;
@@ -239,7 +240,6 @@ class NodeProcess {
   NodeCondition condition_;
   PlantSocket socket_;
   PacketArena arena_;
-  DueFrames due_frames_;
   Inbox inbox_;
   boost::circular_buffer<Timed<ClientRequest>> queued_requests_{kMaxQueuedRequestCount};
   std::unique_ptr<Transducer> transducer_;
