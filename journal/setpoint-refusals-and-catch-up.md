@@ -59,3 +59,11 @@ Run 11618 of campaign seed 1333: a gateway restarted during a pause, and a retry
 inferred the wait from the gap since its previous step, and had none, so it understated the retry's age and gave an evicted
 request a new version. The same inference missed the part of a backlog that one step cannot take. The host now reports the
 wait, as a socket's receive timestamp would. Refusing everything in the first step was simpler, but fixes only the first case.
+
+## A slow path counted as no path
+
+Run 251 of campaign seed 1424: with one controller paused and one LAN down, a unit accepted no setpoint. It took another
+unit's controller babbling in the setpoint class and a reboot of its rack's switch, presumably because the next shaper then
+keeps a backlog. The gateway kept only each controller's latest vote, so a vote that lagged by over 2 cycles never
+formed a quorum. It now keeps a lifespan of votes and falls back on earlier ones. That is as safe as delaying the faster paths.
+A wider vote window was no option: the model refutes 3 cycles.

@@ -38,8 +38,10 @@ bool RequestQueue::add_request(const ClientRequest& request, std::int64_t arriva
 
 void RequestQueue::add_reply(std::size_t controller_index, Cycle cycle, const SetpointReply& reply,
                              const SetpointReply::Items& items) {
-  Vote& vote = votes_[controller_index];
-  if (vote.cycle == kNoCycle || reply.poll_number > vote.reply.poll_number) vote = {cycle, reply, items};
+  std::vector<Vote>& votes = votes_[controller_index];
+  if (attempts_.empty() || (!votes.empty() && reply.poll_number <= votes.back().reply.poll_number)) return;
+  if (votes.size() == kSetpointLifespanCycles) votes.erase(votes.begin());
+  votes.push_back({cycle, reply, items});
 }
 
 RequestQueue::Poll RequestQueue::advance_requests(std::int64_t now, std::vector<ClientReply>& results) {
@@ -73,6 +75,9 @@ RequestQueue::Poll RequestQueue::advance_requests(std::int64_t now, std::vector<
       items.push_back({{{attempt->version, request.value_pu, request.mode}, request.request_key}, attempt->read_cycle});
     }
     ++attempt;
+  }
+  if (attempts_.empty()) {
+    for (std::vector<Vote>& votes : votes_) votes.clear();
   }
   return {header, items};
 }
@@ -120,19 +125,24 @@ bool RequestQueue::is_committed(const Attempt& attempt, const Votes& votes) {
   return !find_quorum(synced_votes, kControllersPerUnit).empty() || !find_quorum(fenced_votes, kQuorumSize).empty();
 }
 
-RequestQueue::Votes RequestQueue::collect_votes(const Attempt& attempt) const {
+RequestQueue::Votes RequestQueue::collect_votes(const Attempt& attempt, Cycle max_cycle) const {
   Votes votes;
   if (!attempt.first_poll_number) return votes;
-  for (const Vote& vote : votes_) {
-    if (vote.cycle == kNoCycle || vote.reply.poll_number < *attempt.first_poll_number) continue;
-    votes.insert(std::ranges::upper_bound(votes, vote.cycle, {}, &Vote::cycle), &vote);
+  for (const std::vector<Vote>& replies : votes_) {
+    const auto vote =
+        std::find_if(replies.rbegin(), replies.rend(), [&](const Vote& other) { return other.cycle <= max_cycle; });
+    if (vote == replies.rend() || vote->reply.poll_number < *attempt.first_poll_number) continue;
+    votes.insert(std::ranges::upper_bound(votes, vote->cycle, {}, &Vote::cycle), &*vote);
   }
   return votes;
 }
 
 std::optional<ClientReply> RequestQueue::advance_attempt(Attempt& attempt, std::int64_t now) {
   const ClientRequest& request = attempt.request;
-  const Votes votes = collect_votes(attempt);
+  Votes votes = collect_votes(attempt, kNever);
+  // The votes over a slow path form a quorum only with the earlier votes over the faster ones.
+  if (votes.size() >= kQuorumSize && find_quorum(votes, kQuorumSize).empty())
+    votes = collect_votes(attempt, votes[votes.size() - kQuorumSize]->cycle + kVoteWindowCycles);
   for (const Vote* vote : votes) {
     const SetpointReply::Item* item = vote->find_item(request.request_key);
     attempt.is_contended |= item != nullptr && (attempt.version == 0 || item->entry.version != attempt.version);

@@ -69,7 +69,8 @@ class RequestQueue {
   [[nodiscard]] bool is_excluded_by_entry(const Attempt& attempt, const Votes& votes, const RequestEntry& entry,
                                           std::int64_t now) const;
   [[nodiscard]] static bool is_committed(const Attempt& attempt, const Votes& votes);
-  [[nodiscard]] Votes collect_votes(const Attempt& attempt) const;
+  /// Returns each controller's latest reply to `attempt` that is not after `max_cycle`.
+  [[nodiscard]] Votes collect_votes(const Attempt& attempt, Cycle max_cycle) const;
   [[nodiscard]] std::optional<ClientReply> advance_attempt(Attempt& attempt, std::int64_t now);
   [[nodiscard]] std::optional<ClientReply> finish_read(Attempt& attempt, const Votes& quorum,
                                                        std::uint64_t known_version, std::int64_t now);
@@ -80,8 +81,8 @@ class RequestQueue {
   std::uint64_t gateway_index_;
   std::uint64_t last_version_ = 0;
   std::deque<Attempt> attempts_;
-  /// The latest reply of each controller.
-  std::array<Vote, kControllersPerUnit> votes_;
+  /// Each controller's replies of the last lifespan, oldest first.
+  std::array<std::vector<Vote>, kControllersPerUnit> votes_;
 };
 
 /// Returns the result of a request for which this attempt wrote nothing. It is kRefused only for AttemptKind::kOnly,
