@@ -73,9 +73,38 @@ All 32,000 bridge cycles were fresh, and no safety clause was breached. Wall lat
 1.3/3.7/4.9/77.8 ms, so `deadline` (10 ms) failed. No host stall was measured. The probes do not see the tunnels, which
 are the likely cause; that was not confirmed.
 
-## Open
+## Bursts of misses in the mission
 
 The mission at speed 0.12 (loaded) breached no safety clause and had 99.61% fresh cycles. Nearly all of its 7,047
 unexplained misses were in three bursts: at the start, when LAN B delivered up to 0.5 s of wall time late, and near
-1,500 and 3,100 ms. The cause was not found. The probes see only a CPU that is taken away, not a thread that blocks in
+1,500 and 3,100 ms. The probes see only a CPU that is taken away, not a thread that blocks in
 the kernel, for example on the page faults of a queue that grows in a burst.
+
+A profile in slices of 100 ms showed two causes.
+
+- **Discovery storms,** at the start and at 3,100 ms. The LAN copied each announcement twice for every receiver while it held
+  its lock, and its other threads spun. A receiver's control frames also carried its whole backlog of announcements. A frame
+  is now stored once, copied outside the lock, and sent in a batch of its own priority.
+- **The trigger,** at 1,500 ms. 240 sensors touched new pages of one shared mapping together, and contended for its lock in
+  `shmem_add_to_page_cache`. Each now maps 1 MiB of its storage queue at boot.
+
+The first 3,300 ms at speed 0.1, on 22 loaded vCPUs. The last run also had the sensors' shared sample blocks, which remove
+a copy at the trigger, so the gain there is not that of the mapping alone.
+
+| | Fresh | Unexplained misses | Of those, at the trigger | At rediscovery |
+|---|---|---|---|---|
+| Before | 99.855, 99.734% | 810, 2,245 | 544, 535 | 230, 1,534 |
+| After | 99.989% | 13 | 0 | 13 |
+
+## Eight units
+
+Quiet, alternating runs of 60 s at speed 1, before and after those changes:
+
+| | Fresh | Unexplained misses | In a row | Measured stalls |
+|---|---|---|---|---|
+| Before | 99.811, 99.915, 99.982% | 354, 185, 103 | 3, 6, 2 | 31,336, 9,443, 4,197 |
+| After | 99.988, 99.996, 99.883% | 47, 36, 1,217 | 1, 2, 5 | 8,103, 3,950, 11,885 |
+
+One run of six met the target, and the host varied more than the change. The densest unexplained misses lie among stalls of
+0.2 to 2 ms on several CPUs, and most are missing firings. A stall explains one only within 200 µs of the firing instant.
+The likely cause is the work that piles up behind an earlier stall; that was not confirmed, and the rule was not widened.
