@@ -35,7 +35,17 @@ At 60 Hz with 5% droop, that tuning missed the doubling of the inter-unit dampin
 | T1 = 0.16 | 0.142, 0.210 | 0.206 |
 | T1 = 0.18 | 0.145, 0.216 | 0.211 |
 
-T1 is now 0.17. Unlike Ks1, it leaves the gain at low frequencies, where the voltage follows the stabiliser's noise.
+T1 = 0.17 was chosen first, because it leaves the gain for slow noise alone. That was wrong: it damps the slower swing on one
+line less, and two campaign runs with a line trip, a grid fault and low excitation then outlasted their 5 s.
+
+| T1, Ks1 | Error from 5.4 s in those two runs | Mission's recovery | Mission's twin deviation, first 4 s |
+|---|---|---|---|
+| 0.14, 6 | 1.08%, 0.94% | 2.36% | 0.016% |
+| 0.17, 6 | 1.15%, 1.17% | 2.50% | 0.017% |
+| 0.14, 6.5 | 0.90%, 0.87% | 2.47% | 0.018% |
+| **0.14, 7** | 0.75%, 0.86% | 2.57% | 0.019% |
+
+Ks1 = 7 gives an inter-unit damping of 0.217 at 60 Hz with droop.
 
 ## Costs
 
