@@ -10,7 +10,10 @@ class ShowCommand : public Subcommand {
   void add_options(std::vector<Option>& options) override { scenario_options_.add_options(options); }
 
   int run_command() override {
-    fmt::print("{}", format_scenario(scenario_options_.load_scenario()));
+    Scenario scenario = scenario_options_.load_scenario();
+    // The output may be saved in any directory.
+    if (!scenario.initial_state.empty()) scenario.initial_state = absolute(scenario.initial_state);
+    fmt::print("{}", format_scenario(scenario));
     return 0;
   }
 

@@ -86,8 +86,11 @@ Scenario read_scenario(toml::table document, const std::filesystem::path& direct
   documents[2] = std::move(document);
   std::ranges::transform(overrides, std::back_inserter(documents), parse_override);
   TableReader root(documents);
-  const bool is_plant_file_overridden = TableReader(std::span(documents).subspan(3)).contains("plant_file");
-  documents[1] = load_plant_file(root, is_plant_file_overridden ? std::filesystem::path() : directory);
+  // A path in an override is relative to the working directory.
+  const auto get_base_directory = [&](std::string_view key) {
+    return TableReader(std::span(documents).subspan(3)).contains(key) ? std::filesystem::path() : directory;
+  };
+  documents[1] = load_plant_file(root, get_base_directory("plant_file"));
 
   Scenario scenario{.duration_ns = file_duration_ns};
   root.read_time_ms("duration_ms", scenario.duration_ns, kMillisecond);
@@ -95,7 +98,7 @@ Scenario read_scenario(toml::table document, const std::filesystem::path& direct
   root("start", scenario.start);
   std::string initial_state;
   root("initial_state", initial_state);
-  if (!initial_state.empty()) scenario.initial_state = directory / initial_state;
+  if (!initial_state.empty()) scenario.initial_state = get_base_directory("initial_state") / initial_state;
   root("stopped_early", scenario.is_stopped_early);
   scenario.plant = read_plant(root);
   scenario.operators = read_operators(root.get_table("operators"), scenario.plant.layout);
@@ -172,7 +175,8 @@ std::string format_scenario(const Scenario& scenario) {
   header.add_value("seed", std::in_range<std::int64_t>(seed) ? seed_text : format_toml_string(seed_text));
   if (scenario.station) header.add_value(kStationKey, std::to_string(scenario.station->index + 1));
   if (scenario.start != StartMode::kSteady) header.add_value("start", format_toml_string(get_name(scenario.start)));
-  if (!scenario.initial_state.empty()) header.add_value("initial_state", format_toml_string(kInitialStateDirectory));
+  if (!scenario.initial_state.empty())
+    header.add_value("initial_state", format_toml_string(scenario.initial_state.string()));
   if (scenario.is_stopped_early) header.add_value("stopped_early", "true");
 
   std::string text = header.format_table() + format_plant(scenario.plant);

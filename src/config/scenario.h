@@ -79,8 +79,8 @@ struct Scenario {
 [[nodiscard]] std::vector<Event> parse_events(std::string_view text, const PlantConfig& plant);
 
 /// Returns TOML that parses to exactly `scenario`, less the events that can never start. It refers to no other file
-/// than kInitialStateDirectory.
-/// It holds only the values that differ from the defaults. Appending format_event() text adds an event.
+/// than `initial_state`, and holds only the values that differ from the defaults. Appending format_event() text adds
+/// an event.
 [[nodiscard]] std::string format_scenario(const Scenario& scenario);
 [[nodiscard]] std::string format_event(const Event& event, const PlantConfig& plant);
 /// Returns the user-facing name of the event's target; empty for an event on the whole grid.

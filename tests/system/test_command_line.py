@@ -38,6 +38,14 @@ def test_plant_file_is_relative_to_the_scenario_and_is_overridden_by_it():
     assert "unit_count = 2\nfrequency_hz = 60\n" in run_peerex("show", scenario).stdout
 
 
+@pytest.mark.parametrize("options, expected_path", [([], "inputs/disks"), (["--set", "initial_state=other"], "other")])
+def test_show_prints_the_absolute_path_of_the_initial_state(options, expected_path):
+    Path("inputs").mkdir()
+    Path("inputs/scenario.toml").write_text('initial_state = "disks"')
+    output = run_peerex("show", "inputs/scenario.toml", *options).stdout
+    assert f'initial_state = "{Path.cwd() / expected_path}"\n' in output
+
+
 def test_error_in_the_plant_file_names_that_file():
     write_scenario("[plant]\nunit_count = 0\n", "own.plant.toml")
     result = run_peerex("show", MISSION, "--set", "plant_file=own.plant.toml", expected_status=2)

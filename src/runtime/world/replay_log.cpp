@@ -14,7 +14,9 @@ constexpr std::size_t kDurationLineWidth = 40;
 
 ReplayLog::ReplayLog(const std::filesystem::path& run_directory, const Scenario& scenario)
     : scenario_(scenario), path_(run_directory / "replay.toml"), file_(open_file(path_, O_WRONLY | O_CREAT | O_TRUNC)) {
-  append_text(format_scenario(scenario));
+  // The run has its own copy, so that its directory can be moved.
+  if (!scenario_.initial_state.empty()) scenario_.initial_state = kInitialStateDirectory;
+  append_text(format_scenario(scenario_));
   scenario_size_ = file_size_;
 }
 
