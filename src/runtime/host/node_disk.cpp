@@ -41,8 +41,8 @@ std::string read_range(const FileDescriptor& file, std::uint64_t offset, std::si
 }
 
 /// Returns a closed descriptor if the file does not exist.
-FileDescriptor open_existing_file(const fs::path& path) {
-  const int descriptor = open(path.c_str(), O_RDWR | O_CLOEXEC);
+FileDescriptor open_existing_file(const fs::path& path, int access_mode) {
+  const int descriptor = open(path.c_str(), access_mode | O_CLOEXEC);
   return descriptor < 0 && errno == ENOENT ? FileDescriptor() : FileDescriptor(check_system_call(descriptor, "open"));
 }
 
@@ -177,7 +177,7 @@ std::uint32_t NodeDisk::execute_batch(std::uint32_t first_number, std::uint32_t 
 void NodeDisk::execute_transfers(Job& job) const {
   const fs::path path = directory_ / queue_.get_path(queue_.get_request(job.request_numbers.front()));
   const StorageStatus status = run_for_status([&] {
-    FileDescriptor file = open_existing_file(path);
+    FileDescriptor file = open_existing_file(path, O_RDWR);
     bool needs_sync = false;
     bool needs_write_back = false;
     std::size_t synced_bytes = 0;
@@ -226,7 +226,7 @@ void NodeDisk::execute_unlink(std::uint32_t number, Job& job) const {
   const bool is_rename = request.operation == StorageOperation::kRename;
   const fs::path path = directory_ / queue_.get_path(request);
   UndoRecord record{.request_number = number, .path = is_rename ? directory_ / queue_.get_new_path(request) : path};
-  if (const FileDescriptor file = open_existing_file(record.path); file.get() >= 0) {
+  if (const FileDescriptor file = open_existing_file(record.path, O_RDONLY); file.get() >= 0) {
     record.file_size = get_file_size(file);
     record.unlinked_content = map_file(file, *record.file_size);
   }

@@ -116,6 +116,13 @@ TEST_F(Disk, ReportsAnErrorOfTheRealDisk) {
   EXPECT_THAT(run_step_at(kSecond), ElementsAre(Result{0, kIoError, ""}));
 }
 
+TEST_F(Disk, RemovesAReadOnlyFile) {
+  permissions(DataDirectory(fixture_.environment, kNode).get_path() / "store", std::filesystem::perms::owner_read);
+  run_step_at(0, {{.operation = kRemove, .path = "store"}});
+  EXPECT_THAT(run_step_at(kSecond), ElementsAre(Result{0, kOk, ""}));
+  EXPECT_THAT(fixture_.read_files(kNode), IsEmpty());
+}
+
 TEST_F(Disk, RefusesRequestsBeyondItsCapacity) {
   run_step_at(0, {{.operation = kRead, .path = "store", .read_size = 1 << 20}});
   EXPECT_EQ(accepted_count_, 0);
