@@ -13,7 +13,9 @@ namespace peerex {
 
 /// In the buffer file, precedes the kMaxBlockRowCount rows of each of kBufferLaneCount streams. Stored as bytes.
 struct RowBufferHeader {
+  /// Also the version of the index logs, and of the stream ids and rows in both.
   static constexpr std::uint32_t kFormatVersion = 1;
+  static_assert(kHistoryFormatVersion == 2, "an unfinished history has no manifest, so kFormatVersion must change too");
 
   std::uint32_t format_version = 0;
   /// 0 until the buffer is initialised.

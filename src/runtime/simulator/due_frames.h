@@ -9,8 +9,7 @@
 namespace peerex {
 
 /// The intact control frames that the next steps of a unit's nodes of one role certainly receive. Those nodes get
-/// nearly the same frames, so one list serves all that run on one worker. Bit n of a mask is the node with role index
-/// n.
+/// nearly the same frames, so one list serves all that run on one worker. Bit n of a mask is role index n.
 class alignas(kCacheLineBytes) DueFrames {
  public:
   /// For each LAN.
@@ -70,6 +69,7 @@ class alignas(kCacheLineBytes) DueFrames {
 
  private:
   static constexpr std::size_t kMaxNodeCount = std::max(kMaxSensorsPerUnit, kMaxBridgesPerUnit);
+  static_assert(kControllersPerUnit <= kMaxNodeCount && kMaxNodeCount <= 8, "a mask has one byte");
 
   struct Entry {
     const std::byte* data;
