@@ -42,6 +42,8 @@ Only the last was built. The others failed on paper.
    three healthy peers beyond their 10 cycles.
 8. Two controllers that are cut off from each other can start in the same cycle with different states. Joiners followed their
    mean and matched neither for 170 cycles. After a mismatch, a joiner now alternates between the mean and one of the two.
+9. A controller accepts the witness of a bridge that it has not yet discovered. In 2 of 388,000 runs, a restarted controller had
+   dropped the only witness of a driving peer for that reason.
 
 ## What remains
 

@@ -52,6 +52,7 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
                              .own_mask = static_cast<std::uint8_t>(1U << controller_index_)};
   const ReceivedStates peer_states = read_peer_states(input.cycle);
   replica_input.was_paused = peer_states.has_backlog;
+  replica_input.has_future_state = peer_states.has_future_state;
   std::uint8_t peer_mask = classify_peers(peer_states, replica_input);
 
   const PeerState& state = replica_.get_state();
@@ -95,6 +96,7 @@ ControllerNode::ReceivedStates ControllerNode::read_peer_states(Cycle cycle) {
   std::array<unsigned, 2> future_masks{};
   const auto add_state = [&](std::size_t index, Cycle state_cycle, const PeerState& state) {
     if (index >= kControllersPerUnit) return;
+    received.has_future_state |= state_cycle >= cycle;
     if (state_cycle >= cycle && state_cycle < cycle + std::ssize(future_masks)) {
       future_masks[state_cycle - cycle] |= 1U << index;
     }

@@ -23,6 +23,7 @@ class ControllerNode final : public Node {
     std::array<std::optional<PeerState>, kControllersPerUnit> states;
     /// Two peers' states of this cycle and the next arrived in one step, so they were queued during a pause.
     bool has_backlog = false;
+    bool has_future_state = false;
   };
 
   ControllerNode(const BootContext& context, const Layout& layout, UnitId unit);

@@ -259,7 +259,7 @@ bool Replica::may_start_next_cycle(const ReplicaInput& input) const {
   if (present_count >= kQuorumSize && ends_next_cycle(standstill.first_witness_cycle)) return true;
   if (state_.origin != SetpointOrigin::kMemory) return false;
   // All four can be present in the first cycle after an outage.
-  const bool is_in_outage = input.measurement == nullptr && input.witness == nullptr;
+  const bool is_in_outage = input.measurement == nullptr && input.witness == nullptr && !input.has_future_state;
   return is_in_outage || present_count == kControllersPerUnit ||
          (cycle_ - standstill.last_informed_cycle < fence_length_ && ends_next_cycle(standstill.first_informed_cycle));
 }

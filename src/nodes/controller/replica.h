@@ -28,6 +28,8 @@ struct ReplicaInput {
   std::uint8_t joining_mask = 0;
   /// The received frames show a pause, although a clock step may have left no gap in `cycle`.
   bool was_paused = false;
+  /// A peer's state of this cycle or a later one arrived, so the network works and a clock is wrong.
+  bool has_future_state = false;
 };
 
 /// One controller's copy of the unit's regulator state and setpoint, and its decision whether to drive.
