@@ -112,6 +112,7 @@ class LanCounters {
     count_short_delay(port.control_usage, &port - ports_.data(), TrafficClass::kControl, delay_ns);
   }
 
+  void prefetch_stream(LanStreamId stream) const { prefetch_for_read(&max_latencies_ns_[stream]); }
   /// Returns the largest latency that is short and is no new maximum of the stream.
   [[nodiscard]] TimeNs get_short_latency_limit(LanStreamId stream) const {
     return std::min(max_latencies_ns_[stream], LatencyBuckets::kMaxShortNs);

@@ -34,6 +34,7 @@ void LanStage::send(std::span<const PacketDescriptor> packets) {
     const LanStreamId stream = ingress_.get_stream_id(packet.envelope.flow);
     schedule_monitor.prefetch_stream(stream);
     ingress_.prefetch_stream(stream);
+    shared_.counters.prefetch_stream(stream);
   }
   FrameIndex frame_index = ingress_.get_frames().allocate_frames(packets.size());
   for (const PacketDescriptor& packet : packets) {
