@@ -12,6 +12,8 @@ correctly. A race that does not change the history passes such a test.
 | The history and disk tests | None |
 | The simulator's tests | 32, all of one race |
 | 20 units on 9 threads for 700 ms, with every kind of fault and a dump | None |
+| The first 3.3 s of the mission on 12 threads, with a capture | None |
+| A campaign of 6 runs | None |
 | `peerex up` with 2 units, setpoints, faults, a dump, `echo` and metrics requests | None |
 
 A LAN that duplicates a packet copied its whole header, while a tracker on another thread could be writing the header's

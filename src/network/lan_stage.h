@@ -8,7 +8,7 @@
 namespace peerex {
 
 /// What the stages of one LAN share. Each writes only what belongs to its own ports.
-struct SharedLanState {
+struct SharedLanState {  // NOLINT(clang-analyzer-optin.performance.Padding): members are in construction order.
   SharedLanState(const PlantConfig& plant_config, const FlowTable& flow_table, LanId lan_id, std::uint64_t run_seed);
 
   const PlantConfig& plant;

@@ -24,7 +24,7 @@ std::chrono::microseconds choose_max_spin_time(std::size_t worker_count, bool is
 }  // namespace
 
 WorkerPool::WorkerPool(std::span<const int> worker_cpus, bool is_paced)
-    : max_spin_time_(choose_max_spin_time(worker_cpus.size(), is_paced)), workers_(worker_cpus.size()) {
+    : workers_(worker_cpus.size()), max_spin_time_(choose_max_spin_time(worker_cpus.size(), is_paced)) {
   sched_getaffinity(0, sizeof original_affinity_, &original_affinity_);
   for (std::size_t index = 1; index < workers_.size(); ++index) {
     threads_.emplace_back([this, &worker = workers_[index], cpu = worker_cpus[index]] {
