@@ -29,7 +29,8 @@ constexpr std::size_t kMaxQueuedRequestCount = 4096;
 class NodeProcess {
  public:
   NodeProcess(RealtimeContext& context, NodeId node, std::uint64_t incarnation)
-      : context_(context),
+      : synthesiser_(context.scenario.plant),
+        context_(context),
         plant_(context.scenario.plant),
         clock_(context.clock),
         ring_(context.rings[node]),
@@ -223,7 +224,10 @@ class NodeProcess {
     socket_.send_datagrams();
   }
 
+  // Aligned to cache lines.
   DueFrames due_frames_;
+  WaveformSynthesiser synthesiser_;
+
   RealtimeContext& context_;
   const PlantConfig& plant_;
   const PlantClock& clock_;
@@ -243,7 +247,6 @@ class NodeProcess {
   Inbox inbox_;
   boost::circular_buffer<Timed<ClientRequest>> queued_requests_{kMaxQueuedRequestCount};
   std::unique_ptr<Transducer> transducer_;
-  WaveformSynthesiser synthesiser_{plant_};
   NodeHost host_;
 
   // The current step.
