@@ -44,6 +44,9 @@ Only the last was built. The others failed on paper.
    mean and matched neither for 170 cycles. After a mismatch, a joiner now alternates between the mean and one of the two.
 9. A controller accepts the witness of a bridge that it has not yet discovered. In 2 of 388,000 runs, a restarted controller had
    dropped the only witness of a driving peer for that reason.
+10. A controller whose clock is late can receive a peer's first driving state before its own step of that cycle. It then joins
+    that peer instead of starting. The campaign's case vanished after an unrelated change of timing and seemed fixed, but 9 of
+    400 variants with other seeds and offsets still failed. With this rule none does.
 
 ## What remains
 

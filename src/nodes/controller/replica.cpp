@@ -265,7 +265,7 @@ bool Replica::may_start_next_cycle(const ReplicaInput& input) const {
 }
 
 bool Replica::can_start(const ReplicaInput& input) const {
-  if (input.measurement == nullptr) return false;
+  if (input.measurement == nullptr || input.has_current_driving_state) return false;
   // A controller whose commands arrive late or never would drive without preventing another start.
   if (input.witness == nullptr || (input.witness->probe_mask & input.own_mask) == 0) return false;
   const StateList present = list_states(input.joining_peers, &state_);
