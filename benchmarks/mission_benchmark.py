@@ -70,6 +70,18 @@ class Benchmark:
             lags = (f"{name} {pacing[f'lag_{name}_us'] / 1000:.2f}" for name in ["p50", "p99", "max"])
             print(f"{options}: lag", *lags, "ms")
 
+    def measure_contention(self) -> None:
+        cpus = sorted(os.sched_getaffinity(0))
+        for busy_cpus in [[], cpus[::8], cpus]:
+            loops = [subprocess.Popen(["taskset", "-c", str(cpu), "sha256sum", "/dev/zero"]) for cpu in busy_cpus]
+            try:
+                times_s = [self.time_run("--set duration_ms=500")[0] for _ in range(self.repeat_count)]
+            finally:
+                for loop in loops:
+                    loop.kill()
+                    loop.wait()
+            print(f"500 ms, with another program on {len(busy_cpus)} cores: {format_times(times_s)}")
+
     def measure_scale(self) -> None:
         scenario = self.directory / "scale.toml"
         scenario.write_text(SCALE_SCENARIO)
