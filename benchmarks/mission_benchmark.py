@@ -72,7 +72,7 @@ class Benchmark:
 
     def measure_contention(self) -> None:
         cpus = sorted(os.sched_getaffinity(0))
-        for busy_cpus in [[], cpus[::8], cpus]:
+        for busy_cpus in [cpus[:0], cpus[::8], cpus]:
             loops = [subprocess.Popen(["taskset", "-c", str(cpu), "sha256sum", "/dev/zero"]) for cpu in busy_cpus]
             try:
                 times_s = [self.time_run("--set duration_ms=500")[0] for _ in range(self.repeat_count)]

@@ -4,6 +4,8 @@
 
 A node's step takes about a microsecond, and getting to its process and back takes ten times that or more.
 
+`lockstep-speed.md` has the later design, which sends fewer datagrams and drops `SCHED_BATCH`.
+
 ## Options
 
 `activation_benchmark`: one worker and 24 empty nodes in three windows, which is one core's share. The figures are

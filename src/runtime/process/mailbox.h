@@ -44,7 +44,8 @@ struct Mailbox {
   }
 
   void finish_activation() const {
-    if ((group->due_mask -= bit) == WakeGroup::kWorkerBit) group->wake_waiters(WakeGroup::kWorkerBit);
+    const std::uint32_t remaining_mask = group->due_mask -= bit;
+    if (remaining_mask == WakeGroup::kWorkerBit) group->wake_waiters(WakeGroup::kWorkerBit);
   }
 };
 

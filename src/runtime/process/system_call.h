@@ -8,7 +8,7 @@
 namespace peerex {
 
 /// Like syscall(2), but inline, and an error is returned as -errno. A node starts each step with an empty TLB, and the
-/// way through the C library touches several more pages (journal/process-transports.md).
+/// way through the C library touches several more pages (journal/lockstep-speed.md).
 template <typename... Arguments>
 long invoke_system_call(long number, Arguments... arguments) {
   [[maybe_unused]] const auto to_word = []<typename Value>(Value value) -> long {

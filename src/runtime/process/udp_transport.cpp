@@ -2,7 +2,7 @@
 // timer and converters, are in its mailbox. So a step that receives or sends no frame saves that datagram.
 //
 // In one activation a node receives at most one fragment and sends at most one. An ordinary step needs one activation,
-// and the worker repeats it for a long message or a lost datagram. See journal/process-transports.md.
+// and the worker repeats it for a long message or a lost datagram. See journal/lockstep-speed.md.
 #include <sys/random.h>
 
 #include "core/error.h"
@@ -161,7 +161,7 @@ class UdpWorker {
   std::array<Exchange, kMaxRequestsInFlight> exchange_slots_;
 };
 
-/// Receives the next fragment of a request into its place in `buffer`, unless it was lost.
+/// Receives the next fragment of a request at its offset in `buffer`, unless it was lost.
 void receive_request_fragment(const FrameSocket& socket, TransferState& state, std::span<std::byte> buffer) {
   while (const std::optional<FragmentLabel> label = socket.receive_fragment(buffer.subspan(state.received_size))) {
     if (label->sequence != state.sequence || label->offset != state.received_size) continue;

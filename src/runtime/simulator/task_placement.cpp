@@ -32,7 +32,7 @@ std::vector<int> distribute_nodes(const Layout& layout, int worker_count, int ce
   return node_workers;
 }
 
-/// Nodes of one unit and role that run on one worker, which then reads their common inputs once.
+/// The nodes of one unit and role. They run on one worker, which then reads their common inputs once.
 struct NodeGroup {
   /// When their steps can run, as a fraction of the cycle.
   double phase;
@@ -47,21 +47,17 @@ std::vector<NodeGroup> make_node_groups(const Layout& layout) {
   struct RoleLoad {
     NodeRole role;
     int node_count;
-    int max_group_size;
     double phase;
     int step_cost;
   };
-  const std::array loads{RoleLoad{NodeRole::kSensor, layout.sensors_per_unit, 3, 0.0, 10},
-                         RoleLoad{NodeRole::kController, layout.controllers_per_unit, 4, 0.5, 14},
-                         RoleLoad{NodeRole::kBridge, layout.bridges_per_unit, 4, 0.95, 10}};
+  const std::array loads{RoleLoad{NodeRole::kSensor, layout.sensors_per_unit, 0.0, 10},
+                         RoleLoad{NodeRole::kController, layout.controllers_per_unit, 0.5, 14},
+                         RoleLoad{NodeRole::kBridge, layout.bridges_per_unit, 0.95, 10}};
   std::vector<NodeGroup> groups;
   for (int unit = 0; unit < layout.unit_count; ++unit) {
     for (const RoleLoad& load : loads) {
-      for (int index = 0; index < load.node_count; index += load.max_group_size) {
-        groups.push_back({std::fmod(load.phase + static_cast<double>(unit) / layout.unit_count, 1),
-                          layout.get_node(load.role, unit, index),
-                          std::min(load.max_group_size, load.node_count - index), load.step_cost});
-      }
+      groups.push_back({std::fmod(load.phase + static_cast<double>(unit) / layout.unit_count, 1),
+                        layout.get_node(load.role, unit, 0), load.node_count, load.step_cost});
     }
   }
   std::ranges::stable_sort(groups, {}, &NodeGroup::phase);
