@@ -99,6 +99,7 @@ class HistoryRecovery {
   void add_entry(const BlockEntry& entry) {
     history_.segments.back().index.push_back(entry);
     history_.window.end_ns = std::max(history_.window.end_ns, std::min(entry.last_time_ns, kNever - 1) + 1);
+    history_.row_count += static_cast<std::int64_t>(std::min<std::uint64_t>(entry.row_count, kMaxBlockRowCount));
     last_entries_[entry.stream] = entry;
   }
 

@@ -42,6 +42,7 @@ struct RecoveredHistory {
   std::vector<RecoveredSegment> segments;
   /// From the retention limit to just after the newest row.
   TimeInterval window;
+  std::int64_t row_count = 0;
 };
 
 /// Changes no file. Throws EvidenceError if the writer is still running or a file is unreadable.

@@ -14,6 +14,13 @@ Scenario read_scenario(const std::filesystem::path& path, std::optional<std::str
   }
 }
 
+/// No checksum covers a recovered window, and a reader's work is proportional to its length. Every cycle has a row.
+void validate_window(const RecoveredHistory& history, TimeNs cycle_ns) {
+  if (history.window.end_ns - history.row_count * cycle_ns <= history.window.start_ns) return;
+  throw EvidenceError("the unfinished history has a damaged time: {} rows cannot cover {:.3f} to {:.3f} ms",
+                      history.row_count, to_ms(history.window.start_ns), to_ms(history.window.end_ns));
+}
+
 }  // namespace
 
 StoredRun::StoredRun(const std::filesystem::path& run_directory, UnfinishedRun policy)
@@ -26,6 +33,7 @@ StoredRun::StoredRun(const std::filesystem::path& run_directory, UnfinishedRun p
     manifest_->content.retained_from_ns = history.window.start_ns;
     manifest_->run.duration_ns = history.window.end_ns;
     scenario_ = read_scenario(run_directory / "replay.toml", std::nullopt);
+    validate_window(history, from_us(get_plant().timing.cycle_us));
     history_ = std::make_unique<HistoryReader>(std::move(history), history_directory);
   } else {
     scenario_ = read_scenario(run_directory / "replay.toml", manifest_->scenario_checksum);

@@ -143,6 +143,15 @@ TEST(History, RecoversEveryRetainedRowOfAnUnfinishedRun) {
   }));
 }
 
+TEST(History, RecoveryRejectsATimeBeyondItsRowCount) {
+  const RunDirectory directory;
+  {
+    HistoryWriter writer(directory.get_path(), kLayout, {.is_recoverable = true});
+    for (const TimeNs time_ns : {TimeNs{0}, TimeNs{1} << 57}) writer.append(0, time_ns, make_row(0, 0));
+  }
+  EXPECT_THROW(StoredRun(directory.get_path(), UnfinishedRun::kRecover), EvidenceError);
+}
+
 TEST(History, FinishDeletesTheRecoveryFiles) {
   const RunDirectory directory;
   EXPECT_EQ(write_interleaved(directory, {.is_recoverable = true}), write_interleaved(RunDirectory()));
