@@ -95,12 +95,11 @@ void Replica::begin_cycle(const ReplicaInput& input) {
 }
 
 void Replica::preview_setpoint(const Setpoint& setpoint) {
+  std::optional<Shadow>& shadow = joining_->shadow;
   // Only once, because a write that reaches no peer is repeated for its whole lifespan and would prevent a match.
-  if (!joining_->shadow ||
-      setpoint.version <= std::max(joining_->shadow->setpoint.version, joining_->previewed_version))
-    return;
+  if (!shadow || setpoint.version <= std::max(shadow->setpoint.version, joining_->previewed_version)) return;
   joining_->previewed_version = setpoint.version;
-  joining_->shadow->setpoint = setpoint;
+  shadow->setpoint = setpoint;
 }
 
 void Replica::initialise_target(const KeyedSetpoint& target) {
@@ -171,31 +170,32 @@ void Replica::follow_late_peers(const ReplicaInput& input) {
 }
 
 void Replica::follow_peers(const ReplicaInput& input) {
+  std::optional<Shadow>& shadow = joining_->shadow;
   joining_->standstill = {};
   adopt_regulator_state(list_states(input.driving_peers), state_);
   if (input.measurement == nullptr) {
-    joining_->shadow.reset();
+    shadow.reset();
     return;
   }
   std::optional<KeyedSetpoint> target;
   for (const PeerState* peer : input.driving_peers) keep_newest(target, peer->target);
 
-  const int match_count = joining_->shadow && matches_peer(*joining_->shadow, target->setpoint, input)
-                              ? std::min(joining_->shadow->match_count + 1, kShadowMatchCycles)
+  const int match_count = shadow && matches_peer(*shadow, target->setpoint, input)
+                              ? std::min(shadow->match_count + 1, kShadowMatchCycles)
                               : 0;
-  if (match_count < kShadowMatchCycles || joining_->shadow->setpoint != target->setpoint) {
+  if (match_count < kShadowMatchCycles || shadow->setpoint != target->setpoint) {
     // Two peers that do not hear each other keep different states, whose mean matches neither.
-    const bool follows_one_peer = joining_->shadow && joining_->shadow->follows_one_peer != (match_count == 0);
+    const bool follows_one_peer = shadow && shadow->follows_one_peer != (match_count == 0);
     if (follows_one_peer) adopt_lowest_state(input.driving_peers, state_);
-    joining_->shadow = Shadow{match_count, target->setpoint, state_.regulator, follows_one_peer};
+    shadow = Shadow{match_count, target->setpoint, state_.regulator, follows_one_peer};
     return;
   }
-  if (joining_->shadow->follows_one_peer) adopt_lowest_state(input.driving_peers, state_);
+  if (shadow->follows_one_peer) adopt_lowest_state(input.driving_peers, state_);
   // A peer that drove through the shadow cycles has every acknowledged version, so a higher one here is dropped.
   state_.target = *target;
   state_.origin = SetpointOrigin::kMemory;
   state_.state = ControllerState::kDriving;
-  joining_->shadow.reset();
+  shadow.reset();
 }
 
 bool Replica::matches_peer(const Shadow& shadow, const Setpoint& setpoint, const ReplicaInput& input) const {
@@ -211,31 +211,31 @@ bool Replica::matches_peer(const Shadow& shadow, const Setpoint& setpoint, const
 }
 
 void Replica::update_standstill(const ReplicaInput& input) {
+  Standstill& standstill = joining_->standstill;
   // A state from before the standstill does not contradict it.
-  const Cycle first_cycle = joining_->standstill.first_witness_cycle;
+  const Cycle first_cycle = standstill.first_witness_cycle;
   if (first_cycle != kNoCycle && input.driving_state_cycle >= first_cycle) {
-    joining_->standstill.last_driving_state_cycle = cycle_;
+    standstill.last_driving_state_cycle = cycle_;
   }
   const unsigned probe_mask = input.witness != nullptr ? input.witness->probe_mask & ~input.own_mask : 0;
   for (std::size_t index = 0; index < kControllersPerUnit; ++index) {
-    if ((input.joining_mask >> index & 1U) != 0) joining_->standstill.probe_cycles[index] = kNoCycle;
-    if ((probe_mask >> index & 1U) != 0) joining_->standstill.probe_cycles[index] = cycle_;
+    if ((input.joining_mask >> index & 1U) != 0) standstill.probe_cycles[index] = kNoCycle;
+    if ((probe_mask >> index & 1U) != 0) standstill.probe_cycles[index] = cycle_;
   }
   if (input.witness == nullptr) {
     // A controller that receives nothing may miss a peer's probe and start.
-    if (input.measurement == nullptr) joining_->standstill.first_witness_cycle = kNoCycle;
+    if (input.measurement == nullptr) standstill.first_witness_cycle = kNoCycle;
     return;
   }
   if (input.witness->heard_mask != 0) {
-    joining_->standstill = {};
+    standstill = {};
     return;
   }
-  if (joining_->standstill.first_witness_cycle == kNoCycle) joining_->standstill.first_witness_cycle = cycle_;
+  if (standstill.first_witness_cycle == kNoCycle) standstill.first_witness_cycle = cycle_;
   if (input.witness->validity == WitnessValidity::kNone) return;
-  if (cycle_ - joining_->standstill.last_informed_cycle > fence_length_)
-    joining_->standstill.first_informed_cycle = cycle_;
-  joining_->standstill.last_informed_cycle = cycle_;
-  keep_newest(joining_->standstill.newest_target, input.witness->target);
+  if (cycle_ - standstill.last_informed_cycle > fence_length_) standstill.first_informed_cycle = cycle_;
+  standstill.last_informed_cycle = cycle_;
+  keep_newest(standstill.newest_target, input.witness->target);
 }
 
 bool Replica::has_listened_since(Cycle first_cycle) const {
@@ -243,9 +243,10 @@ bool Replica::has_listened_since(Cycle first_cycle) const {
 }
 
 bool Replica::has_unheard_driver() const {
+  const Standstill& standstill = joining_->standstill;
   // A late state can miss one step. A peer that started on an earlier witness stops after listening_cycles_.
-  return joining_->standstill.last_driving_state_cycle >= cycle_ - 1 ||
-         std::ranges::any_of(joining_->standstill.probe_cycles, [&](Cycle probe_cycle) {
+  return standstill.last_driving_state_cycle >= cycle_ - 1 ||
+         std::ranges::any_of(standstill.probe_cycles, [&](Cycle probe_cycle) {
            return probe_cycle < cycle_ && probe_cycle > cycle_ - listening_cycles_;
          });
 }
@@ -265,6 +266,7 @@ bool Replica::may_start_next_cycle(const ReplicaInput& input) const {
 }
 
 bool Replica::can_start(const ReplicaInput& input) const {
+  const Standstill& standstill = joining_->standstill;
   if (input.measurement == nullptr || input.has_current_driving_state) return false;
   // A controller whose commands arrive late or never would drive without preventing another start.
   if (input.witness == nullptr || (input.witness->probe_mask & input.own_mask) == 0) return false;
@@ -278,12 +280,12 @@ bool Replica::can_start(const ReplicaInput& input) const {
   if (are_all_present && has_memory && memory_count >= 2) return true;
 
   // Otherwise only the bridges can tell that no unreachable controller drives.
-  if (!has_listened_since(joining_->standstill.first_witness_cycle) || has_unheard_driver()) return false;
+  if (!has_listened_since(standstill.first_witness_cycle) || has_unheard_driver()) return false;
 
-  const bool is_confirmed_by_witnesses = has_memory && joining_->standstill.last_informed_cycle == cycle_ &&
-                                         has_listened_since(joining_->standstill.first_informed_cycle);
+  const bool is_confirmed_by_witnesses =
+      has_memory && standstill.last_informed_cycle == cycle_ && has_listened_since(standstill.first_informed_cycle);
   return is_confirmed_by_witnesses || (present.size() >= kQuorumSize && copy_count >= 2) ||
-         (are_all_present && (copy_count >= 1 || joining_->standstill.newest_target));
+         (are_all_present && (copy_count >= 1 || standstill.newest_target));
 }
 
 void Replica::start_driving(const ReplicaInput& input) {

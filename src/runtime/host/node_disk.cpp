@@ -14,7 +14,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// Data whose sync is deferred goes to the device in pieces of this size, so that the final sync is short.
+/// Data whose sync is deferred goes to the device in chunks of this size, so that the final sync is short.
 constexpr std::uint64_t kWriteBackBytes = 128 << 10;
 /// Synced writes of this size, such as a spool's, leave the page cache: reusing its pages is cheaper than touching
 /// more.
@@ -22,8 +22,8 @@ constexpr std::size_t kUncachedWriteBytes = 64 << 10;
 /// Waking a thread costs about as much as a write that does not wait for the device.
 constexpr std::int64_t kUnsyncedFilesPerTask = 16;
 
-/// Each file's pieces have their own phase, so that files which grow together load the device evenly.
-bool ends_write_back_piece(const QueuedRequest& request, std::string_view path) {
+/// Each file's chunks have their own phase, so that files which grow together load the device evenly.
+bool ends_write_back_chunk(const QueuedRequest& request, std::string_view path) {
   const std::uint64_t phase = std::hash<std::string_view>()(path);
   return (request.file_offset + phase) % kWriteBackBytes + request.data_size >= kWriteBackBytes;
 }
@@ -186,7 +186,7 @@ void NodeDisk::execute_transfers(Job& job) const {
       if (request.operation == StorageOperation::kWrite) {
         execute_write(number, path, file, job);
         needs_sync |= !request.defers_sync;
-        needs_write_back |= ends_write_back_piece(request, queue_.get_path(request));
+        needs_write_back |= ends_write_back_chunk(request, queue_.get_path(request));
         if (!request.defers_sync) synced_bytes += request.data_size;
       } else if (file.get() < 0) {
         request.status = StorageStatus::kNotFound;
