@@ -25,9 +25,16 @@ An observer that cannot probe had 400 cycles. It now has 52, the period of a nod
 The distance from the twin is relative to the twin's voltage where that exceeds a low reference. With 0.1 pu alone, 0.02% at full
 voltage would become 0.2% at the instant of a de-excitation.
 
-## One allowance grew
+## Three allowances grew
 
 In three runs (seed 1209, run 7562, was the first) a controller's `slow` or `babble` emptied its policer, and a clock step then
 brought two frames together. The second was dropped just after the last fault had ended. The node cannot see that, and no finite
 bucket avoids it. The controller now has the cycle after `clock_error` that sensors and bridges have, but only within 5 cycles of
 its excess frames. That is inside its 10 cycles to rejoin.
+
+A probe's round trip was 2 cycles at any timing. With `timing.cycle_us = 500` the two poll leads alone take 1.4 cycles, and 16
+correct declarations counted as false. It is now computed from the timing, and is still 2 in the reference plant.
+
+In seed 1338, run 5409, no controller ran for over 500 ms after a grid fault, and the breaker opened. The bridges held a high
+command, as they must, and the protection tripped the unit on overvoltage. After 15 s the checker called the dead machine a `fail`
+within the premise. Resetting a trip automatically would be unsafe, so such a trip now stays `outside`.

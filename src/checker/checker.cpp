@@ -77,7 +77,8 @@ std::string find_final_defect(const UnitEvidence& evidence, const UnitAssessment
   for (const Promise promise : kPromises) {
     const PromiseResult& result = assessment.get_promise(promise);
     if (result.last_violation_ns >= std::max<TimeNs>(final_cycles.start_ns, 0) &&
-        !(promise == Promise::kVoltage && is_voltage_settling(evidence))) {
+        !(promise == Promise::kVoltage &&
+          (is_voltage_settling(evidence) || has_tripped_beyond_premise(evidence, assessment)))) {
       return fmt::format("{} still breaches {}", get_unit_name(evidence.unit), get_name(promise));
     }
   }
@@ -113,7 +114,11 @@ UnitFindings check_unit(const UnitEvidence& evidence, std::span<const BusDisturb
   const TimeNs end_ns = station.window.end_ns;
   if (!station.faults.get_equipment_faults().overlaps({end_ns - kRecoveryCycleCount * station.cycle_ns, end_ns})) {
     assessment.recovery_message = find_final_defect(evidence, assessment);
-    assessment.recovery = assessment.recovery_message.empty() ? Recovery::kRecovered : Recovery::kNotRecovered;
+    if (!assessment.recovery_message.empty()) {
+      assessment.recovery = Recovery::kNotRecovered;
+    } else if (!has_tripped_beyond_premise(evidence, assessment)) {
+      assessment.recovery = Recovery::kRecovered;
+    }
   }
   return findings;
 }

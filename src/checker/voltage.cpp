@@ -87,6 +87,10 @@ IntervalSet find_control_losses(const UnitEvidence& evidence) {
   return evidence.beyond_premise - start_up;
 }
 
+bool has_recent_loss(const IntervalSet& control_losses, TimeNs time_ns, TimeNs delay_ns) {
+  return control_losses.overlaps({time_ns - delay_ns, time_ns + 1});
+}
+
 class RampDetector {
  public:
   explicit RampDetector(TimeNs cycle_ns) : min_change_pu_(kMinRampPuS * to_seconds(cycle_ns)) {}
@@ -113,15 +117,15 @@ class DisplacementTracker {
         limits_(control_losses_.widen(0, kMaxDisplacementNs)),
         ramp_(evidence.cycle_ns) {}
 
-  /// Returns the only times at which add_row() can return true.
+  /// Returns the only times at which add_row() can return true for a unit that has not tripped.
   [[nodiscard]] const IntervalSet& get_limits() const { return limits_; }
 
   /// Takes the rows in time order. Returns whether a breach of the premise explains this one.
   bool add_row(TimeNs time_ns, const MachineObservation& row, double deviation_pct) {
+    const auto follows_loss = [&](TimeNs delay_ns) { return has_recent_loss(control_losses_, time_ns, delay_ns); };
+    if (row.trip_mask != 0 && !is_trip_explained_) is_trip_explained_ = follows_loss(kOnsetNs);
+    if (is_trip_explained_.value_or(false)) return true;
     if (!limits_.contains(time_ns)) return false;
-    const auto follows_loss = [&](TimeNs delay_ns) {
-      return control_losses_.overlaps({time_ns - delay_ns, time_ns + 1});
-    };
     const bool is_displaced = follows_loss(kOnsetNs) ? deviation_pct > kTargetDeviationPct
                                                      : deviation_pct > kMaxExcusedDeviationPct && time_ns < settled_ns_;
     // A swinging voltage passes through the twin's without having settled.
@@ -135,6 +139,8 @@ class DisplacementTracker {
   IntervalSet control_losses_;
   IntervalSet limits_;
   RampDetector ramp_;
+  /// Set at the first trip, which is permanent.
+  std::optional<bool> is_trip_explained_;
   TimeNs settled_ns_ = -kNever;
   TimeNs last_ramp_ns_ = -kNever;
 };
@@ -252,6 +258,10 @@ std::vector<BusDisturbance> find_bus_disturbances(const UnitEvidence& evidence) 
   for (const TimeInterval& interval : displacement.get_limits())
     visit_rows<MachineObservation>(evidence.station.history, evidence.unit, interval, add_row);
   return disturbances;
+}
+
+bool has_tripped_beyond_premise(const UnitEvidence& evidence, const UnitAssessment& assessment) {
+  return assessment.trip_mask != 0 && has_recent_loss(find_control_losses(evidence), assessment.trip_ns, kOnsetNs);
 }
 
 bool is_voltage_settling(const UnitEvidence& evidence) {

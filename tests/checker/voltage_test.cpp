@@ -143,6 +143,19 @@ TEST(Voltage, MustRecoverWithin15SecondsOr60OnARamp) {
   }
 }
 
+TEST(Voltage, StaysOutsideAfterATripOnlyIfThePremiseWasBreached) {
+  for (const auto& [trip_ms, verdict, recovery] : {std::tuple(1060, Verdict::kOutside, Recovery::kNotJudged),
+                                                   std::tuple(1080, Verdict::kFail, Recovery::kNotRecovered)}) {
+    SyntheticRun run("event = [{at_ms = 50, type = 'crash', target = 'u01.b*', duration_ms = 20}]",
+                     {"duration_ms=15200", "plant.bridges_per_unit=2"});
+    set_voltages(run, 60, 15200, 0.5, 1);
+    run.edit_rows<MachineObservation>("u01", trip_ms, 15200, [](MachineObservation& row) { row.trip_mask = 1; });
+    const CheckResult result = run.write_and_check();
+    EXPECT_EQ(result.verdict, verdict);
+    EXPECT_EQ(result.recovery, recovery);
+  }
+}
+
 TEST(Voltage, DoesNotTakeAColdStartForAFault) {
   SyntheticRun run("start = 'cold'");
   set_voltages(run, 300, 310, 0.95, 1);
