@@ -29,5 +29,8 @@ So the verdict stands. The plant does not meet its deadline when its only workin
 
 Another run failed `freshness` with one unit: a bridge babbled control frames, its link duplicated 48% of them, and the
 other LAN was down. The policer dropped the babble but passed its duplicates, which overflowed the controllers' inboxes.
-This was a defect of the emulated switch, because a real policer would drop both. Only the duplicates of published
-frames now bypass the meters.
+This was a defect of the emulated switch, because a real policer would drop both.
+
+The first fix charged them to the flow's own bucket. That failed 13 of 290,000 runs: duplicates that arrived after the
+babble had ended took the tokens of the healthy node's new frames. A real policer would do that to any duplicate, but in
+this model no duplicate takes its flow's tokens. The duplicates of babble now have a policer bucket of their own.

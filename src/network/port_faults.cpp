@@ -86,7 +86,7 @@ bool PortFaults::impair_frame(TransitFrame& frame, TimeNs end_ns) {
     duplicate.time_ns = end_ns + from_us(noise->duplicate_delay_us);
     duplicate.packet = copies_.copy_packet(*frame.packet);
     duplicate.is_copy = duplicate.is_duplicate = true;
-    duplicate.bypasses_meters = !frame.is_copy;
+    duplicate.is_duplicate_of_babble = frame.is_copy;
     duplicates_.emplace(duplicate.time_ns, duplicate);
   }
   const int bit_count = 8 * frame.packet->envelope.size;

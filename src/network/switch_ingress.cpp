@@ -88,20 +88,22 @@ void SwitchIngress::receive_frame(GroupKind sender_kind, PortId port, const Fram
 }
 
 inline bool SwitchIngress::police_frame(PortId port, const FrameProperties& frame, TimeNs time_ns) {
-  if (!has_policing_ || frame.bypasses_meters) return true;
+  if (!has_policing_ || (frame.is_duplicate && !frame.is_duplicate_of_babble)) return true;
+  MeterBucket& bucket = frame.is_duplicate ? duplicate_buckets_[frame.stream] : frame.get_policer_bucket();
   const StreamProfile& profile = *frame.profile;
   const TimeNs cost_ns = frame.get_policer_cost_ns();
   if (frame.traffic_class != profile.traffic_class || frame.wire_bytes > profile.max_frame_bytes ||
-      time_ns < frame.get_policer_bucket().get_conformance_time(cost_ns, profile.policer_capacity_ns)) {
+      time_ns < bucket.get_conformance_time(cost_ns, profile.policer_capacity_ns)) {
     counters_.count_drop(port, frame, DropReason::kPoliced);
     return false;
   }
-  frame.get_policer_bucket().consume_tokens(time_ns, cost_ns);
+  bucket.consume_tokens(time_ns, cost_ns);
   return true;
 }
 
 TimeNs SwitchIngress::shape_frame(PortId port, const FrameProperties& frame, const RouteHop& hop, TimeNs time_ns) {
-  if (frame.bypasses_meters) return time_ns;
+  // Duplicates exist to test the receivers, and must not take the tokens of the originals.
+  if (frame.is_duplicate) return time_ns;
   MeterBucket& bucket = frame.shaper_buckets[hop.switch_index];
   ShaperClass& shapers = shaper_classes_[get_class_index(frame.traffic_class)];
   TimeNs eligibility_time_ns =

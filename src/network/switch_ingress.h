@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <vector>
 
 #include "network/counters.h"
@@ -135,6 +136,8 @@ class SwitchIngress {
   std::vector<Stream> streams_;
   std::vector<StreamProfile> profiles_;
   std::vector<MeterBucket> buckets_;
+  /// Limit the duplicates of babble to their stream's contract, which the duplicates of published frames keep anyway.
+  std::map<LanStreamId, MeterBucket> duplicate_buckets_;
   std::array<ShaperClass, kTrafficClassCount> shaper_classes_;
   PortGroups groups_;
   FrameTable frames_;

@@ -47,9 +47,7 @@ struct FrameAttributes {
   std::uint16_t wire_bytes = 0;
   NodeId destination = kNoNode;
   bool is_retransmission = false;
-  /// Set for the duplicate of a published frame. It exists to test the receivers, and must not take the original's
-  /// tokens.
-  bool bypasses_meters = false;
+  bool is_duplicate_of_babble = false;
   /// The frame is express, multicast, intact and not a copy, and its size conforms whenever a bucket is full.
   bool is_regular = false;
 };
