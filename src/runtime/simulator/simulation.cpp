@@ -37,7 +37,7 @@ class Simulation : SimulationControl {
         injector_(plant_, *executor_, deferred_, replay_log_),
         pacer_(options.speed, plant_.cycle_ns),
         physics_task_(plant_),
-        pool_(options.assignment.worker_cpus, options.speed > 0) {
+        pool_(options.assignment.worker_cpus) {
     const TaskPlacement placement(scenario.plant.layout, options.assignment);
     pool_.add_task(placement.physics_worker, physics_task_, true);
     for (int index = 0; index < std::ssize(options.assignment.worker_cpus); ++index) {

@@ -11,20 +11,8 @@
 #include "core/cpus.h"
 
 namespace peerex {
-namespace {
 
-/// Waking the sleepers must take less time than a worker spins. Otherwise the first ones sleep again before the last
-/// one wakes, and one stall makes every later wait a sleep.
-std::chrono::microseconds choose_max_spin_time(std::size_t worker_count, bool is_paced) {
-  constexpr std::chrono::microseconds kMinTime{400};
-  constexpr std::chrono::microseconds kTimePerWorker{100};
-  return is_paced ? kMinTime : std::max(kMinTime, kTimePerWorker * static_cast<int>(worker_count));
-}
-
-}  // namespace
-
-WorkerPool::WorkerPool(std::span<const int> worker_cpus, bool is_paced)
-    : workers_(worker_cpus.size()), max_spin_time_(choose_max_spin_time(worker_cpus.size(), is_paced)) {
+WorkerPool::WorkerPool(std::span<const int> worker_cpus) : workers_(worker_cpus.size()) {
   sched_getaffinity(0, sizeof original_affinity_, &original_affinity_);
   for (std::size_t index = 1; index < workers_.size(); ++index) {
     threads_.emplace_back([this, &worker = workers_[index], cpu = worker_cpus[index]] {
@@ -83,8 +71,9 @@ void WorkerPool::run_tasks(Worker& worker) try {
   interrupt();
 }
 
-void WorkerPool::wait_until(Worker& worker, const std::function<bool()>& poll) const {
+void WorkerPool::wait_until(Worker& worker, const std::function<bool()>& poll) {
   using Clock = std::chrono::steady_clock;
+  constexpr std::chrono::microseconds kMaxSpinTime{400};
   if (poll()) return;
   const Clock::time_point start_time = Clock::now();
   Clock::duration idle_time{};
@@ -100,8 +89,8 @@ void WorkerPool::wait_until(Worker& worker, const std::function<bool()>& poll) c
   if (worker.is_sleeping) worker.is_sleeping = 0;
   worker.idle_time.store(worker.idle_time.load() + idle_time, std::memory_order_relaxed);
   // Long waits mean that cores are oversubscribed or the run is paced. Spinning then only takes time from others.
-  worker.spin_time = idle_time < max_spin_time_
-                         ? std::min<Clock::duration>(worker.spin_time + max_spin_time_ / 32, max_spin_time_)
+  worker.spin_time = idle_time < kMaxSpinTime
+                         ? std::min<Clock::duration>(worker.spin_time + kMaxSpinTime / 32, kMaxSpinTime)
                          : worker.spin_time / 2;
 }
 

@@ -29,8 +29,7 @@ class Task {
 class WorkerPool {
  public:
   /// Has one worker for each entry of `worker_cpus`, pinned to that CPU unless it is -1.
-  /// `is_paced` says that the tasks wait for the wall clock, so that long spins would only waste CPU time.
-  WorkerPool(std::span<const int> worker_cpus, bool is_paced);
+  explicit WorkerPool(std::span<const int> worker_cpus);
   ~WorkerPool();
 
   /// A central task exchanges data with every task; other tasks only with central ones.
@@ -56,7 +55,7 @@ class WorkerPool {
 
   void run_tasks(Worker& worker);
   /// Returns when `poll` has returned true.
-  void wait_until(Worker& worker, const std::function<bool()>& poll) const;
+  static void wait_until(Worker& worker, const std::function<bool()>& poll);
   void wake_workers(bool only_central);
 
   std::deque<Worker> workers_;
@@ -66,7 +65,6 @@ class WorkerPool {
   alignas(64) std::atomic<std::uint64_t> segment_count_ = 0;
   std::atomic<bool> is_interrupted_ = false;
   std::atomic<bool> is_closing_ = false;
-  std::chrono::microseconds max_spin_time_;
   alignas(64) std::atomic<std::size_t> running_count_ = 0;
   std::vector<std::jthread> threads_;
 };
