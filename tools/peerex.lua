@@ -52,7 +52,10 @@ local MESSAGES = {
     { 0, "uint64", "gateway_incarnation" }, { 8, "int64", "poll_number" }, { 16, "uint64", "version" },
     { 24, "uint64", "fenced_version" }, { 32, "uint64", "eviction_version" }, { 40, "bytes", "items" },
   },
-  request_table = { { 0, "uint64", "table_digest" }, { 8, "uint64", "confirmed_mask" }, { 16, "bytes", "items" } },
+  request_table = {
+    { 0, "uint64", "table_digest" }, { 8, "uint32", "confirmed_mask" }, { 12, "uint32", "provisional_mask" },
+    { 16, "bytes", "items" },
+  },
   status = {
     { 0, "int64", "uptime_cycles" }, { 8, "uint16", "active_alarm_count" }, { 10, "uint16", "listed_alarm_count" },
     { 16, "bytes", "alarms_and_detail" },

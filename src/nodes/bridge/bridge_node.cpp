@@ -5,8 +5,6 @@
 namespace peerex {
 namespace {
 
-/// A bridge that has never had a command raises its alarm only after the time that a cold start may take.
-constexpr int kStartupCycles = 100;
 constexpr double kOutvotedRaiseDeviation = 0.01;
 constexpr double kOutvotedClearDeviation = 0.002;
 
@@ -60,9 +58,7 @@ void BridgeNode::publish_witness() {
 }
 
 void BridgeNode::update_alarms(const Firing& firing, const CommandSet& commands) {
-  const bool is_starting = !firing.has_command() && startup_step_count_ < kStartupCycles;
-  if (is_starting) ++startup_step_count_;
-  const bool is_holding = firing.is_held() && !is_starting;
+  const bool is_holding = firing.is_held() && !voter_.is_starting();
   if (std::exchange(is_holding_, is_holding) != is_holding) core_.set_alarm(Alarm::kBridgeHolding, node_, is_holding);
 
   for (std::size_t index = 0; index < kControllersPerUnit; ++index) {

@@ -24,8 +24,6 @@ class BridgeNode final : public Node {
   NodeId first_controller_;
   int bridge_index_;
   int bridge_count_;
-  /// Counts only until the first command.
-  int startup_step_count_ = 0;
   bool is_holding_ = false;
   std::array<bool, kControllersPerUnit> is_outvoted_{};
   CommandVoter voter_;

@@ -31,7 +31,7 @@ const Firing& CommandVoter::select_firing(const CommandSet& set) {
     if ((firing_.heard_mask >> index & 1U) != 0) candidates[candidate_count++] = &set.commands[index];
   }
   if (!firing_.has_command() && candidate_count > 0) ++discovery_cycle_count_;
-  const bool is_discovering = !firing_.has_command() && discovery_cycle_count_ <= kDiscoveryCycles;
+  const bool is_discovering = is_starting() && discovery_cycle_count_ <= kDiscoveryCycles;
   const bool has_agreement = candidate_count == 2 && candidates[0]->value == candidates[1]->value;
   if (has_agreement || candidate_count >= (is_discovering ? kQuorumSize : 1)) {
     const FiringCommand& selected = select_command({candidates.data(), candidate_count}, firing_.command);

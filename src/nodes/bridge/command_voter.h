@@ -27,6 +27,8 @@ class CommandVoter {
   /// to be discovered may be wrong or about to fail. The count does not start at boot, because a network fault can
   /// delay discovery.
   static constexpr int kDiscoveryCycles = 10;
+  /// This long after boot the bridge counts as healthy, so it fires whenever the others do, and alarms otherwise.
+  static constexpr int kStartupCycles = 100;
 
   explicit CommandVoter(const RegulatorConfig& config);
 
@@ -39,6 +41,7 @@ class CommandVoter {
   /// The result's trim is 0.
   const Firing& select_firing(const CommandSet& set);
 
+  [[nodiscard]] bool is_starting() const { return !firing_.has_command() && step_count_ <= kStartupCycles; }
   [[nodiscard]] Witness make_witness() const;
   /// Returns the difference between the controller's command and the selected one; infinity for an invalid value.
   /// Returns 0 if the controller sent none, or if too few others did to tell which one is wrong.

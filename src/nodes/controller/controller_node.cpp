@@ -53,7 +53,7 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
   const ReceivedStates peer_states = read_peer_states(input.cycle);
   replica_input.was_paused = peer_states.has_backlog;
   replica_input.has_future_state = peer_states.has_future_state;
-  replica_input.has_current_driving_state = peer_states.has_current_driving_state;
+  replica_input.has_future_driving_state = peer_states.has_future_driving_state;
   std::uint8_t peer_mask = classify_peers(peer_states, replica_input);
 
   const PeerState& state = replica_.get_state();
@@ -98,7 +98,7 @@ ControllerNode::ReceivedStates ControllerNode::read_peer_states(Cycle cycle) {
   const auto add_state = [&](std::size_t index, Cycle state_cycle, const PeerState& state) {
     if (index >= kControllersPerUnit) return;
     received.has_future_state |= state_cycle >= cycle;
-    received.has_current_driving_state |= state_cycle == cycle && state.is_driving();
+    received.has_future_driving_state |= state_cycle >= cycle && state.is_driving();
     if (state_cycle >= cycle && state_cycle < cycle + std::ssize(future_masks)) {
       future_masks[state_cycle - cycle] |= 1U << index;
     }
@@ -109,7 +109,7 @@ ControllerNode::ReceivedStates ControllerNode::read_peer_states(Cycle cycle) {
   if (std::exchange(has_early_state_, false)) {
     for (std::size_t index = 0; index < kControllersPerUnit; ++index) {
       const auto* cached = early_states_.find_message(index);
-      if (cached != nullptr && cached->cycle >= cycle - 2) add_state(index, cached->cycle, cached->message);
+      if (cached != nullptr && cached->cycle >= cycle - 1) add_state(index, cached->cycle, cached->message);
     }
   }
   Reader<PeerState>(core_.get_participant()).for_each([&](const PeerState& state, const MessageInfo& info) {

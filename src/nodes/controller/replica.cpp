@@ -214,7 +214,7 @@ void Replica::update_standstill(const ReplicaInput& input) {
   Standstill& standstill = joining_->standstill;
   // A state from before the standstill does not contradict it.
   const Cycle first_cycle = standstill.first_witness_cycle;
-  if (first_cycle != kNoCycle && input.driving_state_cycle >= first_cycle) {
+  if (input.has_future_driving_state || (first_cycle != kNoCycle && input.driving_state_cycle >= first_cycle)) {
     standstill.last_driving_state_cycle = cycle_;
   }
   const unsigned probe_mask = input.witness != nullptr ? input.witness->probe_mask & ~input.own_mask : 0;
@@ -267,7 +267,7 @@ bool Replica::may_start_next_cycle(const ReplicaInput& input) const {
 
 bool Replica::can_start(const ReplicaInput& input) const {
   const Standstill& standstill = joining_->standstill;
-  if (input.measurement == nullptr || input.has_current_driving_state) return false;
+  if (input.measurement == nullptr) return false;
   // A controller whose commands arrive late or never would drive without preventing another start.
   if (input.witness == nullptr || (input.witness->probe_mask & input.own_mask) == 0) return false;
   const StateList present = list_states(input.joining_peers, &state_);
@@ -277,7 +277,7 @@ bool Replica::can_start(const ReplicaInput& input) const {
   const auto copy_count = memory_count + std::ranges::count(present, SetpointOrigin::kStore, &PeerState::origin);
   // Nobody else can be driving, and one of any two memories holds each acknowledged version.
   // A restarted controller always waits, until any vote of its previous incarnation has left the vote window.
-  if (are_all_present && has_memory && memory_count >= 2) return true;
+  if (are_all_present && has_memory && memory_count >= 2) return !input.has_future_driving_state;
 
   // Otherwise only the bridges can tell that no unreachable controller drives.
   if (!has_listened_since(standstill.first_witness_cycle) || has_unheard_driver()) return false;

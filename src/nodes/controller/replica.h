@@ -30,8 +30,8 @@ struct ReplicaInput {
   bool was_paused = false;
   /// A peer's state of this cycle or a later one arrived, so the network works and a clock is wrong.
   bool has_future_state = false;
-  /// Such a state shows that a peer already drives in this cycle.
-  bool has_current_driving_state = false;
+  /// Such a state shows that its peer drives.
+  bool has_future_driving_state = false;
 };
 
 /// One controller's copy of the unit's regulator state and setpoint, and its decision whether to drive.

@@ -9,6 +9,8 @@ namespace {
 constexpr int kRepairDelayCycles = 3;
 /// A peer that hears nobody never gets an equal table. In this time it has sent its own twice.
 constexpr int kCatchUpTimeoutCycles = kRepairDelayCycles + 2 * RequestTable::kCapacity / kMaxEntriesPerPage;
+/// After this many cycles provisional entries count too, because the other entries may never settle a dispute.
+constexpr int kDisputeTimeoutCycles = 10;
 
 }  // namespace
 
@@ -27,6 +29,8 @@ void TableReplicator::exchange_pages() {
   });
   DisputedKeys disputed_keys;
   if (has_different_page) merge_pages(disputed_keys);
+  dispute_cycle_count_ =
+      has_mismatch ? std::min(dispute_cycle_count_ + int{!disputed_keys.empty()}, kDisputeTimeoutCycles) : 0;
   if (mismatch_cycle_count_ == kRepairDelayCycles || !disputed_keys.empty()) send_page(disputed_keys);
 }
 
@@ -75,14 +79,18 @@ void TableReplicator::merge_pages(DisputedKeys& disputed_keys) {
 }
 
 void TableReplicator::resolve_dispute(const RequestTable::Row& row, const Pages& pages) {
-  RequestEntries entries{row.entry};
+  const bool counts_provisional = dispute_cycle_count_ == kDisputeTimeoutCycles;
+  RequestEntries entries;
+  if (counts_provisional || !is_provisional(row)) entries.push_back(row.entry);
   RequestEntries confirmed_entries;
   if (is_confirmed(row)) confirmed_entries.push_back(row.entry);
   for (const Page& page : pages) {
     const auto entry = std::ranges::find(page.entries, row.entry.request_key, &RequestEntry::request_key);
     if (entry == page.entries.end()) continue;
-    if (page.is_timely) entries.push_back(*entry);
-    if ((page.header.confirmed_mask >> (entry - page.entries.begin()) & 1U) != 0) confirmed_entries.push_back(*entry);
+    const unsigned entry_bit = 1U << (entry - page.entries.begin());
+    if (page.is_timely && (counts_provisional || (page.header.provisional_mask & entry_bit) == 0))
+      entries.push_back(*entry);
+    if ((page.header.confirmed_mask & entry_bit) != 0) confirmed_entries.push_back(*entry);
   }
   // The entry may be acknowledged without this controller knowing. Only two peers that lack it rule that out.
   const std::size_t other_count = entries.size() - std::ranges::count(entries, row.entry);
@@ -98,6 +106,7 @@ void TableReplicator::send_page(const DisputedKeys& disputed_keys) {
   RequestTablePage::Items entries;
   const auto add_row = [&](const RequestTable::Row& row) {
     if (is_confirmed(row)) page.confirmed_mask |= 1U << entries.size();
+    if (is_provisional(row)) page.provisional_mask |= 1U << entries.size();
     entries.push_back(row.entry);
   };
   // All peers answer a dispute in the next cycle, so its sender gets their entries together.

@@ -9,7 +9,8 @@ namespace peerex {
 /// replaced through it. The referenced objects outlive it.
 class TableReplicator {
  public:
-  TableReplicator(Participant& participant, RequestTable& table) : participant_(&participant), table_(&table) {}
+  TableReplicator(Participant& participant, RequestTable& table)
+      : participant_(&participant), table_(&table), boot_revision_(table.get_revision()) {}
 
   /// Call it, before exchange_pages(), with each peer's digest of the previous cycle, whether it drives or not.
   void compare_digest(std::size_t peer_index, std::uint64_t digest) {
@@ -39,6 +40,10 @@ class TableReplicator {
   /// The requests for which a peer has sent another entry. They take at most half of a page.
   using DisputedKeys = StaticVector<std::uint64_t, kMaxEntriesPerPage / 2>;
 
+  /// Returns whether the row can stand in for another entry that was lost with the disk.
+  [[nodiscard]] bool is_provisional(const RequestTable::Row& row) const {
+    return !is_caught_up_ && row.revision > boot_revision_;
+  }
   void update_catch_up();
   [[nodiscard]] Pages read_pages() const;
   void merge_pages(DisputedKeys& disputed_keys);
@@ -47,6 +52,7 @@ class TableReplicator {
 
   Participant* participant_;
   RequestTable* table_;
+  std::uint64_t boot_revision_;
   std::uint64_t confirmed_revision_ = 0;
   /// The peers whose digest arrived in this step, and those of them with an equal table.
   std::uint8_t heard_peer_mask_ = 0;
@@ -58,6 +64,8 @@ class TableReplicator {
   std::array<std::uint8_t, kControllersPerUnit> unmatched_cycle_counts_{};
   int mismatch_cycle_count_ = 0;
   int unsettled_cycle_count_ = 0;
+  /// The steps with a dispute since the last step without a mismatch.
+  int dispute_cycle_count_ = 0;
   std::size_t next_page_row_ = 0;
 };
 

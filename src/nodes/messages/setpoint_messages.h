@@ -94,7 +94,9 @@ struct RequestTablePage {
   /// A receiver whose table has this digest skips the page.
   std::uint64_t table_digest = 0;
   /// Bit n: the sender has seen entry n in the tables of a quorum.
-  std::uint64_t confirmed_mask = 0;
+  std::uint32_t confirmed_mask = 0;
+  /// Bit n: the sender got entry n after its boot, and has not yet caught up.
+  std::uint32_t provisional_mask = 0;
 };
 
 /// Decodes the whole items in `tail`, up to the capacity of Message::Items.
