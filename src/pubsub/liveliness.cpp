@@ -40,6 +40,7 @@ void LivelinessMonitor::restore_neighbour(std::size_t index, StepIndex step) {
   }
   // A path that is known to be down stays down until a frame arrives on it.
   if (neighbour.down_paths == 0) renew_lease(activity, step);
+  if (activity.state == NeighbourState::kSuspected) restoration_step_ = step;
   activity.state = NeighbourState::kAlive;
   neighbour.probe_count = 0;
 }
@@ -122,11 +123,11 @@ StepIndex LivelinessMonitor::check_suspects(StepIndex step, Cycle cycle) {
   }
   if (reference_age_cycles > 0 || needs_round_trip) probe_reference();
   const bool has_clock_jumped = std::exchange(probe_cycle_offset_, cycle - step) != cycle - step;
-  probe_suspects(reference_age_cycles <= kMaxReferenceAgeCycles, has_clock_jumped);
+  probe_suspects(step, reference_age_cycles <= kMaxReferenceAgeCycles, has_clock_jumped);
   return step + 1;
 }
 
-void LivelinessMonitor::probe_suspects(bool is_reference_heard, bool has_clock_jumped) {
+void LivelinessMonitor::probe_suspects(StepIndex step, bool is_reference_heard, bool has_clock_jumped) {
   int probe_count = 0;
   for (const std::size_t index : reference_indices_) {
     Neighbour& neighbour = neighbours_.get_neighbours()[index];
@@ -136,7 +137,10 @@ void LivelinessMonitor::probe_suspects(bool is_reference_heard, bool has_clock_j
     if (has_clock_jumped) neighbour.probe_count = 0;
     // A node that sends rarely can have returned unnoticed, unless this node's probes get through.
     const bool are_probes_blocked = !neighbour.has_control_lease() && unanswered_references_.size() == kProbingCycles;
-    if (!is_reference_heard || are_probes_blocked) {
+    // While other suspects return, the network is recovering and replies queue. That defers it for at most one lease.
+    const bool is_recovering = !neighbour.has_control_lease() && step - restoration_step_ <= 1 &&
+                               activity.assertion.get_age_cycles(step) < StepIndex{2} * neighbour.lease_cycles;
+    if (!is_reference_heard || are_probes_blocked || is_recovering) {
       neighbour.probe_count = 0;
     } else if (neighbour.probe_count == kProbingCycles) {
       activity.state = NeighbourState::kDead;

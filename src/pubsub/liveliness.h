@@ -31,12 +31,14 @@ class LivelinessMonitor {
 
   [[nodiscard]] StepIndex check_suspects(StepIndex step, Cycle cycle);
   void set_isolated(bool is_isolated, StepIndex step);
-  void probe_suspects(bool is_reference_heard, bool has_clock_jumped);
+  void probe_suspects(StepIndex step, bool is_reference_heard, bool has_clock_jumped);
   void probe_reference();
   void check_paths(std::size_t index, StepIndex step);
   void set_down_paths(std::size_t index, LanMask down_paths);
 
   NeighbourTable& neighbours_;
+  /// The last step in which a suspect was heard again.
+  StepIndex restoration_step_ = 0;
   StepIndex age_limit_step_ = 0;
   /// The supervised neighbours have indices below it.
   std::uint16_t supervised_end_index_ = 0;
