@@ -10,6 +10,8 @@ Each has a scenario of the same name in `tests/campaign/regressions`.
 | `suspects_return_with_the_trunk` | With 40 units, observers declared nodes dead for 1 ms just after a trunk returned. Queued replies are the likely cause; that was not traced | A suspect's return restarts the probing of the others, for at most one further lease. Controllers and sensors keep their short lease |
 | `wiped_controller_copies_a_losing_entry` | Overlapping attempts gave a request two versions, and one controller kept the loser. A wiped controller copied that. The two others had lost in a reboot the knowledge that theirs was confirmed, so the tie went to the higher version | An entry copied before catching up is provisional, and does not count in the first 10 cycles of a dispute |
 
-Rejected for the last one, without building them: giving ties to the lower version has the mirror-image defect, and never
-counting provisional entries can deadlock four restarted controllers. If a holder of the acknowledged version stays away for
-those 10 cycles, the others still cannot tell which of the two versions it was. `spec/register.pml` does not have this rule.
+Never counting provisional entries was rejected, because it can deadlock four restarted controllers. If a holder of the
+acknowledged version stays away for those 10 cycles, the others cannot tell which of the two versions it was. The next
+campaign found that case (`wiped_controller_decides_a_tie`), in which the retry replaced a newer request. The wiped
+controller now sides with the lower version. At worst a retry then reports a lower version than its first reply, and changes
+nothing. `spec/register.pml` has neither rule.

@@ -94,8 +94,13 @@ void TableReplicator::resolve_dispute(const RequestTable::Row& row, const Pages&
   }
   // The entry may be acknowledged without this controller knowing. Only two peers that lack it rule that out.
   const std::size_t other_count = entries.size() - std::ranges::count(entries, row.entry);
-  if (confirmed_entries.empty() && other_count <= kControllersPerUnit - kQuorumSize) return;
-  const RequestEntry selected = select_plurality(confirmed_entries.empty() ? entries : confirmed_entries);
+  RequestEntry selected = row.entry;
+  if (!confirmed_entries.empty() || other_count > kControllersPerUnit - kQuorumSize) {
+    selected = select_plurality(confirmed_entries.empty() ? entries : confirmed_entries);
+  } else if (is_provisional(row) && !entries.empty() && dispute_cycle_count_ >= kDisputeTimeoutCycles / 2) {
+    // This entry is about to decide the dispute. A retry with the lower version cannot replace a newer request.
+    selected = std::min(selected, std::ranges::min(entries));
+  }
   if (selected == row.entry) return;
   table_->replace_entry(selected);
   unsettled_cycle_count_ = kVoteWindowCycles;
