@@ -89,4 +89,29 @@ Seed 1115 of `tests/audit` was first taken for the same defect as the first row.
 tolerance applies. Making it wait for peers whose commands every bridge rejects would keep a healthy controller from regulating.
 
 One failure in 800 one-unit runs of seed 200 was never examined. Those runs pass now, but the generator and the checker have
-changed since, so its cause is unknown. `docs/campaigns.md` has the campaigns after these fixes, and their four failures.
+changed since, so its cause is unknown. After these fixes, 4 of 26,400 runs failed.
+
+## Campaigns of several hundred thousand runs
+
+At that rate a campaign of 20,000 runs says little about a fix. Each round below had new seeds, and the rounds from the second on had a
+stricter checker. A round of about 250,000 runs, with 16 failures, was stopped early and is not listed.
+
+| Runs | With 40 units | Failed | Mostly |
+|---|---|---|---|
+| 104,000 | 528 | 8 | The checker's view of a stopped controller; records; false deaths |
+| 44,000 | 220 | | The trials in [checker-allowances.md](checker-allowances.md) |
+| 380,000 | 600 | 22 | Starts beside an unheard peer; concurrent attempts of one request |
+| 365,104 | 3,640 | 80 | A regression: the fix for those starts let a slow peer's old states delay a start |
+| 388,200 | 3,736 | 8 | Duplicates that overload a link |
+| 290,350 | 2,672 | 25 | A regression: policing the duplicates of babble emptied a healthy node's bucket |
+| 310,864 | 336 | 4 | Four different causes |
+| 326,900 | 3,376 | 8 | A further fault during a unit's restart |
+| 165,450 | 1,675 | 3 | The same; `docs/campaigns.md` has this round |
+
+Both regressions passed every test, and failed about one run in 5,000 and one in 24,000. A change to the protocol or to the
+switch therefore needs a round of this size. A shrunk scenario that stops failing is weak evidence too: one safety failure
+disappeared after an unrelated change, while 9 of 400 variants of it still failed.
+
+Four runs lost an acknowledged setpoint with three stores, although the fourth controller's states were arriving: the others had
+not discovered it yet. Accepting the states of any unmatched writer let replayed frames of old incarnations through, which a
+test caught. They are now accepted only from a peer that was never discovered.

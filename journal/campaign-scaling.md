@@ -13,7 +13,7 @@ The benchmark gave 81% of linear on 8 cores and 54% on 32. The target is 80%.
 - **Threads.** A run's disk threads woke on other cores. One job took 8.1 s of CPU unpinned, and 5.1 s pinned.
 - **The last runs.** A long run could start last.
 
-I had suspected a kernel lock. The campaign now equals the independent copies, so none is particular to it.
+I had suspected a kernel lock. With one unit the campaign equals the independent copies, so none is particular to it.
 
 ## Changes
 
@@ -34,5 +34,9 @@ All figures are for `--seed 200 --set plant.unit_count=1` on a shared 32-core ma
 
 The changes help one core more than 32, so throughput rose and its share of linear fell. One core's rate varied from 12 to 21
 within a quarter of an hour, so the share is uncertain by more than its distance from the target.
+
+On a fresh machine with generated plants, in one run of the benchmark, one core did 29.0 unit-seconds a second and 32 did 538, or
+58% of linear. The independent copies did 587, or 63%. The target is missed, and the campaign has 92% of what this machine gives. I
+did not separate shared physical cores, memory bandwidth and the kernel as causes of that limit.
 
 A reused worker can carry one run's memory damage into the next. Shrinking still uses a new process for each trial.
