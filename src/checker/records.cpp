@@ -92,13 +92,19 @@ class RecordChecker {
     return found == record.reports.end() ? nullptr : *found;
   }
 
+  /// Returns when the archive loses the disk on which it made the report, or kNever.
+  [[nodiscard]] TimeNs find_wipe_time(const ArchiveReport& report) const {
+    TimeNs wipe_ns = kNever;
+    for (const auto& [event, interval] : faults_.get_node(report.archive).spans) {
+      if (event->type == EventType::kCrash && event->disk != DiskState::kKept && interval.end_ns > report.time_ns)
+        wipe_ns = std::min(wipe_ns, interval.start_ns);
+    }
+    return wipe_ns;
+  }
+
   /// Returns whether the report is of a complete copy on a disk that no later fault wiped.
   [[nodiscard]] bool is_kept_copy(const ArchiveReport& report) const {
-    return is_complete(report) &&
-           std::ranges::none_of(faults_.get_node(report.archive).spans, [&](const EventSpan& span) {
-             return span.event->type == EventType::kCrash && span.event->disk != DiskState::kKept &&
-                    span.interval.end_ns > report.time_ns;
-           });
+    return is_complete(report) && find_wipe_time(report) == kNever;
   }
 
   [[nodiscard]] Breach make_breach(Clause clause, const RecordEvidence& record, TimeInterval interval) const {
@@ -285,7 +291,11 @@ class RecordChecker {
   }
 
   void check_replication(const RecordEvidence& record, const ArchiveReport& source, NodeId archive, TimeNs copied_ns) {
-    const IntervalSet able = IntervalSet{{source.time_ns, copied_ns}} - evidence_.get_unhealthy(archive) -
+    IntervalSet has_copy;
+    for (const ArchiveReport* report : record.reports) {
+      if (report->archive == archive && is_complete(*report)) has_copy.add({report->time_ns, find_wipe_time(*report)});
+    }
+    const IntervalSet able = IntervalSet{{source.time_ns, copied_ns}} - has_copy - evidence_.get_unhealthy(archive) -
                              evidence_.get_unhealthy(source.archive) -
                              faults_.find_mutual_outages(source.archive, archive);
     if (const auto overrun = find_overrun(able, record.time_limit_ns)) {
