@@ -60,7 +60,29 @@ Those that remain are under "Exceptions" there.
 
 ## Results
 
-After the last fixes, with the allowances narrowed as under [Second review](#second-review):
+At commit 3f22989, after the last fixes:
+
+| Runs | Result |
+|---|---|
+| `pytest tests/audit` | 68 tests pass |
+| The mission, 724 processes | Both checkers pass all eight promises |
+| Live, seed 403, 724 processes, `--jobs 8`, within the premise | Both pass all eight: 9,314 ms, 2,432 attempts, 358 records complete and 122 lost to faults |
+| The same directory after the killed run, beyond the premise | No `fail`: 5,946 ms, 1,343 attempts; the last trigger's 240 records were still `pending`. Both give `outside` for `freshness` and `voltage`, and the audit also for `liveness` |
+| Random, seeds 42000 to 42399 | No `fail`. Both give `outside` for `freshness` in 177 runs, `voltage` in 114 and `setpoint` in 14. The audit alone gives it once for `setpoint` and once for `liveness` |
+| Three virtual machines, seed 7303 | Both pass all eight: 8,000 ms, 1,554 acknowledgements, 48 records, no missed cycle |
+
+Seeds 31000 to 31399, two commits earlier, had no `fail` and three such differences. In one, all four controllers were paused,
+so no peer could declare a death. In two, a controller lost its samples within 100 cycles of a restart; `src/checker` leaves it
+out of the quorum for that whole time, although it had rejoined.
+
+The machines ran 2 units with `peerex host`, four grid faults and 200 scripted requests per second; `up` and its real clients need
+one machine. One had rack 1 and `archive2`, and lost power twice, the second time with its disk. Another had rack 2 and
+`gateway2`, and was partitioned. The same faults with seed 7302 had given a false `fail`: `src/checker` ignored an archive's
+copy that was wiped later, and reported `not_replicated`. That run's replay passes since the fix. The replay of seed 7303 has
+another digest, by the documented exception: the real disk kept a write that was in progress, which changed three rows of a
+joining controller.
+
+For version 0.1.0, with the allowances narrowed as under [Second review](#second-review):
 
 | Runs | Result |
 |---|---|
@@ -118,6 +140,10 @@ version 0.1.0. Most were as strict or stricter. These were not, or needed a judg
 | `src/checker` ignored `superseded` reports in a plant without retention | Unlisted | Fixed |
 | A controller is unhealthy for 1 cycle after a clock step while its policer refills | Wider, but within the 10 cycles to rejoin, and tested on both sides | Accepted |
 | `trigger_missed` is accepted after a fault of another sensor | The promise asks only for a reason, and the ring is bounded | Accepted. The audit requires the outage to last the ring's whole reserve |
+| A protective trip within 1 s of a breach of the premise stays `outside` | The trip is permanent, and its cause is beyond the premise | Accepted |
+| A probe's round trip follows the timing | Unchanged in the reference plant | Accepted |
+| The duplicates of babble have a policer bucket of their own | No real policer can tell duplicates apart, but the model never charged them to their flow | Accepted as a property of the model, not a fix of the plant |
+| The larger search of `spec/start.pml` has a standstill of 3 cycles, not 4 | Weaker, and no reason was recorded | Open |
 | The second review's three narrowings | All are stricter. The first had no test. The third let a missing row, or a breach by the twin itself, be excused | Tested; neither is excused now |
 
 Two of the audit's own failures in that round were wrong guesses:
@@ -130,6 +156,7 @@ Two of the audit's own failures in that round were wrong guesses:
 ## Limits
 
 The audit takes the exported tables on trust, apart from the replies, the record files and one capture. It supports the
-reference topology and voltage mode. It checks samples to 0.01 pu, not bit for bit. Of a killed run it judges only
+reference topology and voltage mode. It does not time the repair of one archive from the other.
+It checks samples to 0.01 pu, not bit for bit. Of a killed run it judges only
 what was confirmed to clients. The seed
 fixes the live workload's choices, but not their timing.
