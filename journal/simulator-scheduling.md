@@ -46,6 +46,11 @@ plant on one thread and never saw it; the independent check crashed on it at 40 
 to drain after such a window, and a test runs campaign schedules on five threads. The first fix deadlocked, because it
 also waited for items that were pushed but not yet published.
 
+One more defect made the same test fail once. A loop around its two-worker case repeated that in 8 of 1,189 runs: the
+last two `deliveries` rows of one worker's units were missing. The worker had read the LAN's final time together with its
+previous watermark for resolved packets, and finished. All accesses were atomic, so ThreadSanitizer saw nothing, and 1,100
+runs of the command on an overloaded machine had not shown it. The time is now stored last and read first.
+
 ## Window and batch size
 
 | Short mission; batch, window | 2, 60 µs | 3, 100 µs | 5, 120 µs | 32, 60 µs | 32, 120 µs | 32, no limit |

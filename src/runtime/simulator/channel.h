@@ -31,6 +31,7 @@ class Channel {
   }
 
   /// Any thread may call it. A later drain() passes every item that the result covers. No watermark is from an earlier
+  /// publish() than the first one. No watermark is from an earlier
   /// publish() than the last one in the array.
   [[nodiscard]] Watermarks get_watermarks() const {
     Watermarks watermarks;
@@ -87,7 +88,7 @@ class Channel<Item, WatermarkCount>::Writer : public Channel {
     }
     shared_->published_count.store(write_count_, std::memory_order_release);
     if (!overflow_.empty()) return false;
-    for (std::size_t index = 0; index < WatermarkCount; ++index)
+    for (std::size_t index = WatermarkCount; index-- > 0;)
       shared_->watermarks[index].store(watermarks[index], std::memory_order_release);
     return true;
   }

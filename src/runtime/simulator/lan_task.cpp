@@ -89,7 +89,7 @@ TimeNs LanTask::read_watermarks() {
   for (const PacketChannel::Reader& input : inputs_)
     limit_ns = std::min(limit_ns, input.get_watermarks()[kPublishedWatermark]);
   if (!up_stage_input_) return limit_ns;
-  const auto [disturbance_end_ns, control_ns, background_ns, copies_ns, up_time_ns] = up_stage_input_->get_watermarks();
+  const auto [up_time_ns, disturbance_end_ns, control_ns, background_ns, copies_ns] = up_stage_input_->get_watermarks();
   stage_.set_up_stage_state(disturbance_end_ns, control_ns);
   up_control_resolved_ns_ = control_ns;
   up_background_resolved_ns_ = background_ns;
@@ -180,8 +180,8 @@ void LanTask::update_resolved_times() {
 
 void LanTask::publish_outputs() {
   bool is_complete =
-      !down_stage_output_ || down_stage_output_->publish({stage_.get_disturbance_end(), control_resolved_ns_,
-                                                          background_resolved_ns_, copies_resolved_ns_, now_ns_});
+      !down_stage_output_ || down_stage_output_->publish({now_ns_, stage_.get_disturbance_end(), control_resolved_ns_,
+                                                          background_resolved_ns_, copies_resolved_ns_});
   for (DeliveryChannel::Writer& output : outputs_)
     is_complete &= output.publish({now_ns_, control_resolved_ns_, background_resolved_ns_, copies_resolved_ns_});
   if (is_complete) {

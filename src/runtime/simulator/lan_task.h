@@ -8,8 +8,8 @@
 
 namespace peerex {
 
-/// Connects the stages of a split LAN. Its watermarks are the up stage's disturbance end, its three resolved times and
-/// its time.
+/// Connects the stages of a split LAN. Its watermarks are the up stage's time, its disturbance end and its three
+/// resolved times.
 using DownboundChannel = Channel<DownboundFrame, 5>;
 
 /// Advances one LAN as far as every node's publications are known, and sends each delivery to the task that needs it.

@@ -7,6 +7,21 @@
 namespace peerex {
 namespace {
 
+TEST(Channel, NoWatermarkIsOlderThanTheFirst) {
+  constexpr TimeNs kEndNs = 1'000'000;
+  // Watermarks in several cache lines make a torn read likely.
+  using WideChannel = Channel<int, 64>;
+  const WideChannel channel(4, 0);
+  const std::jthread producer([&] {
+    WideChannel::Writer writer(channel);
+    for (TimeNs time_ns = 1; time_ns <= kEndNs; ++time_ns) std::ignore = writer.publish({time_ns, time_ns});
+  });
+  for (WideChannel::Watermarks watermarks{}; watermarks[0] < kEndNs;) {
+    watermarks = channel.get_watermarks();
+    ASSERT_GE(watermarks.back(), watermarks[0]);
+  }
+}
+
 TEST(Channel, AWatermarkNeverOvertakesItsItems) {
   constexpr TimeNs kItemCount = 4000;
   const Channel<TimeNs, 1> channel(64, 0);
