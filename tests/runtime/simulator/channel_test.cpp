@@ -14,7 +14,11 @@ TEST(Channel, NoWatermarkIsOlderThanTheFirst) {
   const WideChannel channel(4, 0);
   const std::jthread producer([&] {
     WideChannel::Writer writer(channel);
-    for (TimeNs time_ns = 1; time_ns <= kEndNs; ++time_ns) std::ignore = writer.publish({time_ns, time_ns});
+    for (TimeNs time_ns = 1; time_ns <= kEndNs; ++time_ns) {
+      WideChannel::Watermarks watermarks;
+      watermarks.fill(time_ns);
+      std::ignore = writer.publish(watermarks);
+    }
   });
   for (WideChannel::Watermarks watermarks{}; watermarks[0] < kEndNs;) {
     watermarks = channel.get_watermarks();
