@@ -49,7 +49,8 @@ also waited for items that were pushed but not yet published.
 One more defect made the same test fail once. A loop around its two-worker case repeated that in 8 of 1,189 runs: the
 last two `deliveries` rows of one worker's units were missing. The worker had read the LAN's final time together with its
 previous watermark for resolved packets, and finished. All accesses were atomic, so ThreadSanitizer saw nothing, and 1,100
-runs of the command on an overloaded machine had not shown it. The time is now stored last and read first.
+runs of the command on an overloaded machine had not shown it. The split of the LANs had reversed the order of reading.
+A first fix reversed only the order of storing, and 5 of 1,599 runs still differed. The time is now stored last and read first.
 
 ## Window and batch size
 

@@ -31,11 +31,10 @@ class Channel {
   }
 
   /// Any thread may call it. A later drain() passes every item that the result covers. No watermark is from an earlier
-  /// publish() than the first one. No watermark is from an earlier
-  /// publish() than the last one in the array.
+  /// publish() than the first one.
   [[nodiscard]] Watermarks get_watermarks() const {
     Watermarks watermarks;
-    for (std::size_t index = WatermarkCount; index-- > 0;)
+    for (std::size_t index = 0; index < WatermarkCount; ++index)
       watermarks[index] = shared_->watermarks[index].load(std::memory_order_acquire);
     return watermarks;
   }
