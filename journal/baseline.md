@@ -21,3 +21,17 @@ virtual machine:
 |---|---|
 | `baseline` | 27.0, 26.2 and 20.0 s |
 | acb931f, with every feature | 10.2, 9.8 and 9.6 s |
+
+The same comparison on another quiet machine, after the later speed work:
+
+| Commit | Runs |
+|---|---|
+| `baseline` | 20.4, 18.0 and 16.7 s |
+| b0fec5a | 7.5, 7.8 and 7.4 s |
+
+A third machine's host was taking cores away, more so during the later commit's turns. There shared memory showed no gain:
+
+| Commit | UDP | Shared memory | One process | One core |
+|---|---|---|---|---|
+| 73cae10 | 9.6, 13.0, 11.9 s | 5.9, 8.8, 6.8 s | 3.7, 4.0, 3.8 s | 12.6, 14.2, 13.6 s |
+| 9a952fb | 9.2, 10.8, 9.1 s | 6.9, 11.4, 6.5 s | 3.0, 2.9, 3.0 s | 10.4, 10.4, 10.3 s |
