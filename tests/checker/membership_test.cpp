@@ -56,11 +56,16 @@ TEST(Health, KeepsAControllerThatStopsWithAFaultedPeerHealthy) {
   EXPECT_THAT(expect_violations(run, {"deadline lost fail"}).units[0].beyond_premise, testing::IsEmpty());
 }
 
+/// `sender` has `fault` from 50 to 100 ms, and its message at time_ms is lost.
+Verdict check_loss_after_fault(std::string_view fault, const char* sender, const char* receiver, double time_ms) {
+  SyntheticRun run(fmt::format("event = [{{at_ms = 50, target = '{}', duration_ms = 50, {}}}]", sender, fault));
+  run.add_delivery_failure(sender, receiver, time_ms);
+  return run.write_and_check().verdict;
+}
+
 TEST(Health, EndsWithTheFaultOfADrivingControllerOrOneCycleAfterExcessFrames) {
   const auto check_loss = [](std::string_view fault, double time_ms) {
-    SyntheticRun run(fmt::format("event = [{{at_ms = 50, target = 'u01.c1', duration_ms = 50, {}}}]", fault));
-    run.add_delivery_failure("u01.c1", "u01.b1", time_ms);
-    return run.write_and_check().verdict;
+    return check_loss_after_fault(fault, "u01.c1", "u01.b1", time_ms);
   };
   constexpr std::string_view kBabble = "type = 'babble', traffic_class = 'control', rate_mbit_s = 50";
   EXPECT_EQ(check_loss("type = 'wrong_output', value_pu = 1", 100.55), Verdict::kFail);
@@ -150,9 +155,7 @@ TEST(Health, CoversTheFrameAfterAClockStepOnlyWhileThePolicerRefills) {
 
 TEST(Health, EndsWithTheFaultOfASensorInUseOrOneCycleAfterExcessFrames) {
   const auto check_loss = [](std::string_view fault, double time_ms) {
-    SyntheticRun run(fmt::format("event = [{{at_ms = 50, target = 'u01.s1', duration_ms = 50, {}}}]", fault));
-    run.add_delivery_failure("u01.s1", "u01.c1", time_ms);
-    return run.write_and_check().verdict;
+    return check_loss_after_fault(fault, "u01.s1", "u01.c1", time_ms);
   };
   constexpr std::string_view kBabble = "type = 'babble', traffic_class = 'control', rate_mbit_s = 50";
   EXPECT_EQ(check_loss("type = 'sensor_fault', mode = 'frozen'", 101.05), Verdict::kFail);
