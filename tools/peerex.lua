@@ -1,9 +1,9 @@
--- Wireshark dissector for wire format 1 (docs/wire-format.md):
+-- Wireshark dissector for wire format 2 (docs/wire-format.md):
 --   tshark -X lua_script:peerex.lua -r CAPTURE.pcap
 
 local protocol = Proto("peerex", "peerex publish-subscribe")
 
-local WIRE_VERSION = 1
+local WIRE_VERSION = 2
 local HEADER_BYTES = 32
 
 local function enumerate(names)
@@ -38,9 +38,9 @@ local MESSAGES = {
   peer_state = {
     { 0, "uint8", "state", enumerate({ "joining", "driving" }) },
     { 1, "uint8", "origin", enumerate({ "none", "store", "memory" }) },
-    { 8, "uint64", "setpoint_version" }, { 16, "double", "setpoint_pu" }, { 24, "uint8", "mode", MODES },
-    { 32, "uint64", "request_key" }, { 40, "uint64", "table_digest" }, { 48, "double", "command" },
-    { 56, "int64", "regulator_cycle" }, { 64, "bytes", "regulator" },
+    { 2, "uint8", "mode", MODES }, { 4, "float", "command" }, { 8, "uint64", "setpoint_version" },
+    { 16, "double", "setpoint_pu" }, { 24, "uint64", "request_key" }, { 32, "uint64", "table_digest" },
+    { 40, "int64", "regulator_cycle" }, { 48, "bytes", "regulator" },
   },
   witness = {
     { 0, "uint64", "setpoint_version" }, { 8, "double", "setpoint_pu" }, { 16, "uint8", "mode", MODES },
@@ -95,6 +95,13 @@ end
 declare_fields(HEADER, "peerex.")
 for topic, layout in pairs(MESSAGES) do declare_fields(layout, "peerex." .. topic .. ".") end
 protocol.fields = fields
+
+-- Stored captures can have wire format 1, whose peer state has the same fields at other offsets.
+local PEER_STATE_V1 = {}
+for index, offset in ipairs({ 0, 1, 24, 48, 8, 16, 32, 40, 56, 64 }) do
+  local entry = MESSAGES.peer_state[index]
+  PEER_STATE_V1[index] = { offset, entry[2] == "float" and "double" or entry[2], field = entry.field }
+end
 
 local bad_checksum = ProtoExpert.new("peerex.bad_checksum", "Bad checksum", expert.group.CHECKSUM, expert.severity.ERROR)
 local undecodable = ProtoExpert.new("peerex.undecodable", "Truncated header or unknown version",
@@ -151,17 +158,19 @@ function protocol.dissector(buffer, packet, root)
   local tree = root:add(protocol, buffer())
   add_fields(tree, buffer, 0, HEADER)
   local has_header = buffer:len() >= HEADER_BYTES
+  local version = has_header and buffer(4, 1):uint()
   if has_header and compute_crc32c(buffer:raw(4)) ~= buffer(0, 4):le_uint() then
     packet.cols.info = "Bad checksum"
     tree:add_proto_expert_info(bad_checksum)
-  elseif not has_header or buffer(4, 1):uint() ~= WIRE_VERSION then
+  elseif not has_header or version < 1 or version > WIRE_VERSION then
     tree:add_proto_expert_info(undecodable)
   else
     local topic = TOPICS[buffer(5, 1):uint()] or "unknown"
     local source_name = get_node_name(buffer(6, 2):le_uint())
     tree:add(source_name_field, buffer(6, 2), source_name):set_generated()
     packet.cols.info = string.format("%s from %s, cycle %s", topic, source_name, tostring(buffer(24, 8):le_int64()))
-    add_fields(tree, buffer, HEADER_BYTES, MESSAGES[topic] or {})
+    local layout = version == 1 and topic == "peer_state" and PEER_STATE_V1 or MESSAGES[topic]
+    add_fields(tree, buffer, HEADER_BYTES, layout or {})
   end
 end
 

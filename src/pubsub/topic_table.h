@@ -58,7 +58,7 @@ using TopicTable = std::array<TopicSpec, kTopicCount>;
 inline constexpr TopicTable kTopicTable{{
     /* sample */ {make_control_qos(1, kControlLeaseCycles), 28, 2},
     /* command */ {make_control_qos(1, kControlLeaseCycles), 48, 2},
-    /* peer_state */ {make_peer_state_qos(), 280, 2},
+    /* peer_state */ {make_peer_state_qos(), 156, 2},
     /* witness */ {make_control_qos(kMaxBridgesPerUnit, 40), 40, 2},
     /* setpoint_request */ {make_reliable_qos(TrafficClass::kSetpoint), 336, 4, 1.25},
     /* setpoint_reply */ {make_reliable_qos(TrafficClass::kSetpoint), 296, 16, 4},

@@ -1,5 +1,5 @@
 #include "campaign/campaign.h"
-#include "nodes/messages/control_messages.h"
+#include "nodes/messages/peer_state_message.h"
 #include "nodes/messages/setpoint_messages.h"
 #include "tests/campaign/broken_node.h"
 #include "tests/support/plant_run.h"
@@ -171,11 +171,11 @@ class ControllerWithCancellingStateErrors : public BrokenNode {
     for (ReceivedFrame& frame : frames) {
       const auto decoded = decode_frame(frame.get_payload());
       if (driving_cycle_ == input.cycle - 1 || !decoded) continue;
-      if (!decode_message<PeerState>(*decoded).value_or(PeerState{}).is_driving()) continue;
+      if (!decode_message<PeerStateMessage>(*decoded).value_or(PeerStateMessage{}).is_driving()) continue;
       auto& payload = payloads.emplace_back(frame.get_payload().begin(), frame.get_payload().end());
-      modify_message<PeerState>(payload, [](PeerState& state) {
-        state.regulator[kFieldReferenceIndex] += 0.01;
-        state.regulator.back() -= 0.01;
+      modify_message<PeerStateMessage>(payload, [](PeerStateMessage& state) {
+        state.regulator[kFieldReferenceIndex] += 0.01F;
+        state.regulator.back() -= 0.01F;
       });
       frame = {payload.data(), frame.size, frame.lan};
     }

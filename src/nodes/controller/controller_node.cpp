@@ -69,7 +69,7 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
     core_.get_participant().write(kProbeTopic, {}, {}, {});
   }
   replica_.set_table_digest(store_.get_table().get_digest());
-  Writer<PeerState>(core_.get_participant()).write(state);
+  Writer<PeerStateMessage>(core_.get_participant()).write(encode_peer_state(state));
 
   const Measurement& measurement = selected ? selected->measurement : kNoMeasurement;
   output.controller = ControllerObservation{
@@ -95,7 +95,7 @@ ControllerNode::ReceivedStates ControllerNode::read_peer_states(Cycle cycle) {
   ReceivedStates received;
   // Bit k of element n: controller k's state of cycle + n has arrived.
   std::array<unsigned, 2> future_masks{};
-  const auto add_state = [&](std::size_t index, Cycle state_cycle, const PeerState& state) {
+  const auto add_state = [&](std::size_t index, Cycle state_cycle, const PeerStateMessage& state) {
     if (index >= kControllersPerUnit) return;
     received.has_future_state |= state_cycle >= cycle;
     received.has_future_driving_state |= state_cycle >= cycle && state.is_driving();
@@ -104,7 +104,7 @@ ControllerNode::ReceivedStates ControllerNode::read_peer_states(Cycle cycle) {
     }
     if (state_cycle >= cycle || state_cycle < received.cycles[index]) return;
     received.cycles[index] = state_cycle;
-    received.states[index] = state;
+    received.states[index] = decode_peer_state(state);
   };
   if (std::exchange(has_early_state_, false)) {
     for (std::size_t index = 0; index < kControllersPerUnit; ++index) {
@@ -112,10 +112,11 @@ ControllerNode::ReceivedStates ControllerNode::read_peer_states(Cycle cycle) {
       if (cached != nullptr && cached->cycle >= cycle - 1) add_state(index, cached->cycle, cached->message);
     }
   }
-  Reader<PeerState>(core_.get_participant()).for_each([&](const PeerState& state, const MessageInfo& info) {
-    add_state(info.source + controller_index_ - node_, info.cycle, state);
-    has_early_state_ |= info.cycle == cycle;
-  });
+  Reader<PeerStateMessage>(core_.get_participant())
+      .for_each([&](const PeerStateMessage& state, const MessageInfo& info) {
+        add_state(info.source + controller_index_ - node_, info.cycle, state);
+        has_early_state_ |= info.cycle == cycle;
+      });
   if (has_early_state_) early_states_.update_cache();
   // One faulty peer can send such a burst, and must not stop the others.
   received.has_backlog = std::popcount(future_masks[0] & future_masks[1]) >= 2;

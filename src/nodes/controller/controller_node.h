@@ -2,6 +2,7 @@
 
 #include "nodes/controller/sensor_inputs.h"
 #include "nodes/controller/setpoint_server.h"
+#include "nodes/messages/peer_state_message.h"
 #include "nodes/records/trigger_announcer.h"
 
 namespace peerex {
@@ -47,7 +48,7 @@ class ControllerNode final : public Node {
   SetpointServer server_;
   TriggerAnnouncer triggers_;
   /// Updated only when a peer's clock is so early that its state arrives a step before it is needed.
-  CachingReader<PeerState, kControllersPerUnit> early_states_;
+  CachingReader<PeerStateMessage, kControllersPerUnit> early_states_;
 };
 
 }  // namespace peerex

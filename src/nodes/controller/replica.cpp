@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "control/selection.h"
+#include "control/state_rounding.h"
 
 namespace peerex {
 namespace {
@@ -108,8 +109,13 @@ void Replica::initialise_target(const KeyedSetpoint& target) {
 }
 
 std::optional<RegulatorOutput> Replica::regulate(const ReplicaInput& input) {
-  if (!state_.is_driving() && !joining_->shadow) return std::nullopt;
-  const RegulatorOutput output = regulator_.step(*input.measurement, get_setpoint(), state_.regulator);
+  if (!state_.is_driving() && !joining_->shadow) {
+    // An adopted median can be the mean of two floats.
+    round_state(state_.regulator, cycle_);
+    return std::nullopt;
+  }
+  const RegulatorOutput output =
+      step_and_round(regulator_, *input.measurement, get_setpoint(), cycle_, state_.regulator);
   state_.command = output.command;
   state_.regulator_cycle = cycle_;
   return output;
@@ -162,7 +168,9 @@ void Replica::follow_late_peers(const ReplicaInput& input) {
   ReplicaInput projected_input{.cycle = input.cycle, .measurement = input.measurement};
   for (const PeerState* late_peer : input.late_peers) {
     PeerState& peer = projected_states.emplace_back(*late_peer);
-    peer.command = regulator_.step(*joining_->previous_measurement, peer.target.setpoint, peer.regulator).command;
+    peer.command =
+        step_and_round(regulator_, *joining_->previous_measurement, peer.target.setpoint, cycle_ - 1, peer.regulator)
+            .command;
     ++peer.regulator_cycle;
     projected_input.driving_peers.push_back(&peer);
   }
@@ -202,7 +210,8 @@ bool Replica::matches_peer(const Shadow& shadow, const Setpoint& setpoint, const
   // The previous cycle is recomputed with the setpoint that the peers had in it. Otherwise every write would restart
   // the count, and a busy unit could not meet the time to rejoin.
   RegulatorState state = shadow.initial_state;
-  const double command = regulator_.step(*joining_->previous_measurement, setpoint, state).command;
+  const double command =
+      step_and_round(regulator_, *joining_->previous_measurement, setpoint, cycle_ - 1, state).command;
   // The whole state counts: at the ceiling, command and integrator match whatever the measurement is.
   return std::ranges::any_of(input.driving_peers, [&](const PeerState* peer) {
     return peer->target.setpoint == setpoint && std::abs(peer->command - command) <= kShadowTolerance &&

@@ -31,12 +31,10 @@ enum class SetpointOrigin : std::uint8_t {
 };
 
 /// A controller's state at the end of the frame's cycle. Joining controllers publish it too.
+/// Its wire form is PeerStateMessage.
 struct PeerState {
-  static constexpr Topic kTopic = Topic::kPeerState;
-
   ControllerState state = ControllerState::kJoining;
   SetpointOrigin origin = SetpointOrigin::kNone;
-  std::array<std::uint8_t, 6> padding{};
   /// While joining: the setpoint that the controller last drove with or read from its store.
   KeyedSetpoint target;
   /// Equal on peers whose request tables are equal.

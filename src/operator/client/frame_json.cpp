@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "nodes/common/status.h"
-#include "nodes/messages/control_messages.h"
+#include "nodes/messages/peer_state_message.h"
 #include "nodes/messages/setpoint_messages.h"
 #include "operator/view/plant_json.h"
 #include "pubsub/wire.h"
@@ -18,11 +18,12 @@ nlohmann::json describe_message(const DecodedFrame& frame) {
             {"sample_cycle", command->sample_cycle},
             {"setpoint", describe_setpoint(command->target.setpoint)}};
   }
-  if (const auto peer = decode_message<PeerState>(frame)) {
-    return {{"state", get_name(peer->state)},
-            {"command", peer->command},
-            {"integrator", peer->regulator[kIntegratorIndex]},
-            {"setpoint", describe_setpoint(peer->target.setpoint)}};
+  if (const auto message = decode_message<PeerStateMessage>(frame)) {
+    const PeerState peer = decode_peer_state(*message);
+    return {{"state", get_name(peer.state)},
+            {"command", peer.command},
+            {"integrator", peer.regulator[kIntegratorIndex]},
+            {"setpoint", describe_setpoint(peer.target.setpoint)}};
   }
   if (const auto witness = decode_message<Witness>(frame))
     return {{"heard_mask", witness->heard_mask}, {"setpoint", describe_setpoint(witness->target.setpoint)}};

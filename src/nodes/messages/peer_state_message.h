@@ -1,0 +1,59 @@
+#pragma once
+
+#include <algorithm>
+
+#include "nodes/messages/control_messages.h"
+
+namespace peerex {
+
+#pragma pack(push, 4)
+/// The wire form of PeerState. Its size keeps control frames below half the rate of a rack's link, so that the link
+/// can carry each of them twice (docs/network.md). Each 4 bytes take 0.4% of that link in the reference plant.
+struct PeerStateMessage {
+  static constexpr Topic kTopic = Topic::kPeerState;
+
+  ControllerState state = ControllerState::kJoining;
+  SetpointOrigin origin = SetpointOrigin::kNone;
+  ControlMode mode = ControlMode::kVoltage;
+  std::uint8_t padding = 0;
+  float command = 0;
+  std::uint64_t setpoint_version = 0;
+  double setpoint_pu = 0;
+  std::uint64_t request_key = 0;
+  std::uint64_t table_digest = 0;
+  Cycle regulator_cycle = kNoCycle;
+  std::array<float, kRegulatorStateSize> regulator{};
+
+  [[nodiscard]] bool is_driving() const { return state == ControllerState::kDriving; }
+};
+#pragma pack(pop)
+
+/// Requires a regulator state that round_state() has rounded. Only `command` loses precision: peers compare it within
+/// a tolerance, and never apply it.
+[[nodiscard]] inline PeerStateMessage encode_peer_state(const PeerState& state) {
+  PeerStateMessage message{.state = state.state,
+                           .origin = state.origin,
+                           .mode = state.target.setpoint.mode,
+                           .command = static_cast<float>(state.command),
+                           .setpoint_version = state.target.setpoint.version,
+                           .setpoint_pu = state.target.setpoint.value_pu,
+                           .request_key = state.target.request_key,
+                           .table_digest = state.table_digest,
+                           .regulator_cycle = state.regulator_cycle};
+  std::ranges::transform(state.regulator, message.regulator.begin(),
+                         [](double component) { return static_cast<float>(component); });
+  return message;
+}
+
+[[nodiscard]] inline PeerState decode_peer_state(const PeerStateMessage& message) {
+  PeerState state{.state = message.state,
+                  .origin = message.origin,
+                  .target = {{message.setpoint_version, message.setpoint_pu, message.mode}, message.request_key},
+                  .table_digest = message.table_digest,
+                  .command = message.command,
+                  .regulator_cycle = message.regulator_cycle};
+  std::ranges::copy(message.regulator, state.regulator.begin());
+  return state;
+}
+
+}  // namespace peerex
