@@ -40,7 +40,7 @@ local MESSAGES = {
     { 1, "uint8", "origin", enumerate({ "none", "store", "memory" }) },
     { 2, "uint8", "mode", MODES }, { 4, "float", "command" }, { 8, "uint64", "setpoint_version" },
     { 16, "double", "setpoint_pu" }, { 24, "uint64", "request_key" }, { 32, "uint64", "table_digest" },
-    { 40, "int64", "regulator_cycle" }, { 48, "bytes", "regulator" },
+    { 40, "int64", "regulator_cycle" }, { 48, "bytes", "regulator" }, { 3, "uint8", "sensor_count" },
   },
   witness = {
     { 0, "uint64", "setpoint_version" }, { 8, "double", "setpoint_pu" }, { 16, "uint8", "mode", MODES },

@@ -46,14 +46,15 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
 
   const std::optional<SelectedMeasurement> selected = sensors_.read_measurement(core_);
   const std::optional<Witness> witness = read_witness(input.cycle - 1);
+  const std::uint8_t sensor_mask = selected ? selected->sensor_mask : 0;
   ReplicaInput replica_input{.cycle = input.cycle,
                              .measurement = selected ? &selected->measurement : nullptr,
+                             .sensor_count = static_cast<std::uint8_t>(std::popcount(sensor_mask)),
                              .witness = witness ? &*witness : nullptr,
                              .own_mask = static_cast<std::uint8_t>(1U << controller_index_)};
   const ReceivedStates peer_states = read_peer_states(input.cycle);
   replica_input.was_paused = peer_states.has_backlog;
-  replica_input.has_future_state = peer_states.has_future_state;
-  replica_input.has_future_driving_state = peer_states.has_future_driving_state;
+  replica_input.driving_state_cycle = peer_states.driving_state_cycle;
   std::uint8_t peer_mask = classify_peers(peer_states, replica_input);
 
   const PeerState& state = replica_.get_state();
@@ -82,7 +83,7 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
       .state = state.state,
       .limiter_mask = result.value_or(RegulatorOutput{}).limiter_mask,
       .peer_mask = peer_mask,
-      .sensor_mask = selected ? selected->sensor_mask : std::uint8_t{0}};
+      .sensor_mask = sensor_mask};
   if (result && peer_mask != (1U << kControllersPerUnit) - 1)
     output.notifications.emplace_back(make_snapshot(input.cycle, state.regulator));
   if (was_driving != state.is_driving()) core_.request_status();
@@ -97,8 +98,7 @@ ControllerNode::ReceivedStates ControllerNode::read_peer_states(Cycle cycle) {
   std::array<unsigned, 2> future_masks{};
   const auto add_state = [&](std::size_t index, Cycle state_cycle, const PeerStateMessage& state) {
     if (index >= kControllersPerUnit) return;
-    received.has_future_state |= state_cycle >= cycle;
-    received.has_future_driving_state |= state_cycle >= cycle && state.is_driving();
+    if (state.is_driving()) received.driving_state_cycle = std::max(received.driving_state_cycle, state_cycle);
     if (state_cycle >= cycle && state_cycle < cycle + std::ssize(future_masks)) {
       future_masks[state_cycle - cycle] |= 1U << index;
     }
@@ -128,7 +128,6 @@ std::uint8_t ControllerNode::classify_peers(const ReceivedStates& received, Repl
   for (std::size_t index = 0; index < kControllersPerUnit; ++index) {
     if (!received.states[index]) continue;
     const PeerState& peer = *received.states[index];
-    if (peer.is_driving()) input.driving_state_cycle = std::max(input.driving_state_cycle, received.cycles[index]);
     if (received.cycles[index] == input.cycle - 2 && peer.is_driving()) input.late_peers.push_back(&peer);
     if (received.cycles[index] != input.cycle - 1) continue;
     server_.compare_table_digest(index, peer.table_digest);
@@ -137,7 +136,6 @@ std::uint8_t ControllerNode::classify_peers(const ReceivedStates& received, Repl
       driving_mask |= 1U << index;
     } else {
       input.joining_peers.push_back(&peer);
-      input.joining_mask |= 1U << index;
     }
   }
   return driving_mask;

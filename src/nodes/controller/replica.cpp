@@ -12,6 +12,9 @@
 namespace peerex {
 namespace {
 
+/// The median of this many samples outvotes one bad sensor.
+constexpr int kVotingSensorCount = 3;
+
 using StateList = StaticVector<const PeerState*, kControllersPerUnit>;
 
 StateList list_states(const ReplicaInput::PeerStates& peers, const PeerState* own_state = nullptr) {
@@ -25,9 +28,14 @@ StateList list_states(const ReplicaInput::PeerStates& peers, const PeerState* ow
 void adopt_regulator_state(const StateList& states, PeerState& result) {
   const Cycle newest_cycle = std::ranges::max(states, {}, &PeerState::regulator_cycle)->regulator_cycle;
   StaticVector<const RegulatorState*, kControllersPerUnit> newest_states;
+  StaticVector<const RegulatorState*, kControllersPerUnit> voted_states;
   for (const PeerState* state : states) {
-    if (state->regulator_cycle == newest_cycle) newest_states.push_back(&state->regulator);
+    if (state->regulator_cycle != newest_cycle) continue;
+    newest_states.push_back(&state->regulator);
+    if (state->sensor_count >= kVotingSensorCount) voted_states.push_back(&state->regulator);
   }
+  // Two states have no majority, and their mean would follow a bad sensor that one of them could not outvote.
+  if (newest_states.size() == 2 && voted_states.size() == 1) newest_states = voted_states;
   result.regulator = select_state({newest_states.data(), newest_states.size()});
   result.regulator_cycle = newest_cycle;
 }
@@ -50,12 +58,17 @@ void keep_newest(std::optional<KeyedSetpoint>& newest, const KeyedSetpoint& cand
 
 bool is_current(const Witness* witness) { return witness != nullptr && witness->validity == WitnessValidity::kCurrent; }
 
+bool is_probe_witnessed(const ReplicaInput& input) {
+  return input.witness != nullptr && (input.witness->probe_mask & input.own_mask) != 0;
+}
+
 }  // namespace
 
 Replica::Replica(const Regulator& regulator, const Layout& layout, const std::optional<KeyedSetpoint>& stored_target)
     : versions_per_cycle_(kVersionTicksPerCycle * layout.gateway_count),
       fence_length_(get_fence_length(layout.bridges_per_unit)),
       listening_cycles_(std::max(layout.bridges_per_unit, kVoteWindowCycles + 1)),
+      confirmation_cycles_(layout.bridges_per_unit == 2 ? 2 : 1),
       state_{.origin = stored_target ? SetpointOrigin::kStore : SetpointOrigin::kNone,
              .target = stored_target.value_or(KeyedSetpoint{})},
       regulator_(regulator) {}
@@ -66,7 +79,13 @@ void Replica::begin_cycle(const ReplicaInput& input) {
   cycle_ = input.cycle;
   is_unit_blank_ = is_probing_ = false;
 
-  if (state_.is_driving() && (input.measurement == nullptr || detect_isolation(input))) stop_driving();
+  if (state_.is_driving() && input.measurement == nullptr) stop_driving();
+  if (state_.is_driving() && detect_isolation(input)) {
+    const Standstill standstill = joining_->standstill;
+    stop_driving();
+    // One faulty bridge can fail one start. More retries would keep the peers from ever completing a standstill.
+    if (standstill.first_start_cycle == cycle_ - 1) joining_->standstill = standstill;
+  }
 
   if (state_.is_driving()) {
     update_fence(input.witness);
@@ -81,8 +100,7 @@ void Replica::begin_cycle(const ReplicaInput& input) {
     // This controller's last state lets an unheard peer drive for one cycle more.
     if (!was_driving) update_standstill(input);
     if (can_start(input)) start_driving(input);
-    // Probes that end delay the peers' start, so none is sent without need.
-    is_probing_ = !state_.is_driving() && may_start_next_cycle(input);
+    is_probing_ = !state_.is_driving();
     is_unit_blank_ =
         has_listened_since(joining_->standstill.first_witness_cycle) && !joining_->standstill.newest_target &&
         std::ranges::count(list_states(input.joining_peers, &state_), SetpointOrigin::kNone, &PeerState::origin) ==
@@ -117,6 +135,7 @@ std::optional<RegulatorOutput> Replica::regulate(const ReplicaInput& input) {
   const RegulatorOutput output =
       step_and_round(regulator_, *input.measurement, get_setpoint(), cycle_, state_.regulator);
   state_.command = output.command;
+  state_.sensor_count = input.sensor_count;
   state_.regulator_cycle = cycle_;
   return output;
 }
@@ -135,7 +154,12 @@ bool Replica::detect_isolation(const ReplicaInput& input) {
   const bool has_witness = input.witness != nullptr;
   silent_cycle_count_ = has_peer || has_witness ? 0 : silent_cycle_count_ + 1;
   // The same witnesses let a joiner start with its own state, so an unheard controller must have stopped by then.
-  unheard_cycle_count_ = has_peer || (has_witness && input.witness->heard_mask != 0) ? 0 : unheard_cycle_count_ + 1;
+  if (has_peer || (has_witness && input.witness->heard_mask != 0)) {
+    unheard_cycle_count_ = 0;
+  } else if (!is_probe_witnessed(input)) {
+    // Outputs that are one cycle late are still timely, and the first witness then shows the last probe.
+    ++unheard_cycle_count_;
+  }
   // A write that only an unheard controller has would surface whenever it is heard again. Rejoining drops it.
   count_unshared_cycles(input);
   return silent_cycle_count_ >= kSilenceLimitCycles || unheard_cycle_count_ >= listening_cycles_ ||
@@ -165,7 +189,8 @@ void Replica::update_fence(const Witness* witness) {
 void Replica::follow_late_peers(const ReplicaInput& input) {
   // The bridges still apply a peer's commands when they are a cycle late, so it prevents a start and must be joinable.
   StaticVector<PeerState, kControllersPerUnit - 1> projected_states;
-  ReplicaInput projected_input{.cycle = input.cycle, .measurement = input.measurement};
+  ReplicaInput projected_input{
+      .cycle = input.cycle, .measurement = input.measurement, .sensor_count = input.sensor_count};
   for (const PeerState* late_peer : input.late_peers) {
     PeerState& peer = projected_states.emplace_back(*late_peer);
     peer.command =
@@ -191,7 +216,10 @@ void Replica::follow_peers(const ReplicaInput& input) {
   const int match_count = shadow && matches_peer(*shadow, target->setpoint, input)
                               ? std::min(shadow->match_count + 1, kShadowMatchCycles)
                               : 0;
-  if (match_count < kShadowMatchCycles || shadow->setpoint != target->setpoint) {
+  // The matches predict this cycle only if its measurement is about as good as the peers'.
+  const bool lacks_samples = std::ranges::any_of(
+      input.driving_peers, [&](const PeerState* peer) { return 2 * input.sensor_count < peer->sensor_count; });
+  if (match_count < kShadowMatchCycles || shadow->setpoint != target->setpoint || lacks_samples) {
     // Two peers that do not hear each other keep different states, whose mean matches neither.
     const bool follows_one_peer = shadow && shadow->follows_one_peer != (match_count == 0);
     if (follows_one_peer) adopt_lowest_state(input.driving_peers, state_);
@@ -221,18 +249,19 @@ bool Replica::matches_peer(const Shadow& shadow, const Setpoint& setpoint, const
 
 void Replica::update_standstill(const ReplicaInput& input) {
   Standstill& standstill = joining_->standstill;
-  // A state from before the standstill does not contradict it.
   const Cycle first_cycle = standstill.first_witness_cycle;
-  if (input.has_future_driving_state || (first_cycle != kNoCycle && input.driving_state_cycle >= first_cycle)) {
+  if (input.driving_state_cycle >= (first_cycle != kNoCycle ? first_cycle : cycle_)) {
     standstill.last_driving_state_cycle = cycle_;
+  } else if (input.driving_state_cycle != kNoCycle) {
+    standstill.last_old_state_cycle = cycle_;
   }
-  const unsigned probe_mask = input.witness != nullptr ? input.witness->probe_mask & ~input.own_mask : 0;
-  for (std::size_t index = 0; index < kControllersPerUnit; ++index) {
-    if ((input.joining_mask >> index & 1U) != 0) standstill.probe_cycles[index] = kNoCycle;
-    if ((probe_mask >> index & 1U) != 0) standstill.probe_cycles[index] = cycle_;
+  if (input.joining_peers.size() + 1 < kQuorumSize) {
+    standstill.first_quorum_cycle = kNoCycle;
+  } else if (standstill.first_quorum_cycle == kNoCycle) {
+    standstill.first_quorum_cycle = cycle_;
   }
   if (input.witness == nullptr) {
-    // A controller that receives nothing may miss a peer's probe and start.
+    // A controller that receives nothing may miss a peer's start.
     if (input.measurement == nullptr) standstill.first_witness_cycle = kNoCycle;
     return;
   }
@@ -251,34 +280,11 @@ bool Replica::has_listened_since(Cycle first_cycle) const {
   return first_cycle != kNoCycle && cycle_ - first_cycle + 1 >= listening_cycles_;
 }
 
-bool Replica::has_unheard_driver() const {
-  const Standstill& standstill = joining_->standstill;
-  // A late state can miss one step. A peer that started on an earlier witness stops after listening_cycles_.
-  return standstill.last_driving_state_cycle >= cycle_ - 1 ||
-         std::ranges::any_of(standstill.probe_cycles, [&](Cycle probe_cycle) {
-           return probe_cycle < cycle_ && probe_cycle > cycle_ - listening_cycles_;
-         });
-}
-
-bool Replica::may_start_next_cycle(const ReplicaInput& input) const {
-  const Standstill& standstill = joining_->standstill;
-  const auto ends_next_cycle = [&](Cycle first_cycle) {
-    return first_cycle != kNoCycle && has_listened_since(first_cycle - 1);
-  };
-  const std::size_t present_count = input.joining_peers.size() + 1;
-  if (present_count >= kQuorumSize && ends_next_cycle(standstill.first_witness_cycle)) return true;
-  if (state_.origin != SetpointOrigin::kMemory) return false;
-  // All four can be present in the first cycle after an outage.
-  const bool is_in_outage = input.measurement == nullptr && input.witness == nullptr && !input.has_future_state;
-  return is_in_outage || present_count == kControllersPerUnit ||
-         (cycle_ - standstill.last_informed_cycle < fence_length_ && ends_next_cycle(standstill.first_informed_cycle));
-}
-
 bool Replica::can_start(const ReplicaInput& input) const {
   const Standstill& standstill = joining_->standstill;
   if (input.measurement == nullptr) return false;
   // A controller whose commands arrive late or never would drive without preventing another start.
-  if (input.witness == nullptr || (input.witness->probe_mask & input.own_mask) == 0) return false;
+  if (!is_probe_witnessed(input)) return false;
   const StateList present = list_states(input.joining_peers, &state_);
   const bool are_all_present = present.size() == kControllersPerUnit;
   const bool has_memory = state_.origin == SetpointOrigin::kMemory;
@@ -286,10 +292,17 @@ bool Replica::can_start(const ReplicaInput& input) const {
   const auto copy_count = memory_count + std::ranges::count(present, SetpointOrigin::kStore, &PeerState::origin);
   // Nobody else can be driving, and one of any two memories holds each acknowledged version.
   // A restarted controller always waits, until any vote of its previous incarnation has left the vote window.
-  if (are_all_present && has_memory && memory_count >= 2) return !input.has_future_driving_state;
+  if (are_all_present && has_memory && memory_count >= 2) {
+    // A clock that steps back replaces a peer's driving state with a joining one of the same cycle.
+    return input.witness->heard_mask == 0 && input.driving_state_cycle < cycle_ - 1;
+  }
 
   // Otherwise only the bridges can tell that no unreachable controller drives.
-  if (!has_listened_since(standstill.first_witness_cycle) || has_unheard_driver()) return false;
+  if (!has_listened_since(standstill.first_witness_cycle)) return false;
+  // The late states of a peer that still drives can miss one step.
+  if (standstill.last_driving_state_cycle >= cycle_ - 1) return false;
+  // The sender of older states has stopped by now, unless the states of another absent peer keep it driving.
+  if (standstill.last_old_state_cycle >= cycle_ - 1 && !has_listened_since(standstill.first_quorum_cycle)) return false;
 
   const bool is_confirmed_by_witnesses =
       has_memory && standstill.last_informed_cycle == cycle_ && has_listened_since(standstill.first_informed_cycle);
@@ -314,6 +327,9 @@ void Replica::start_driving(const ReplicaInput& input) {
   }
   state_.origin = SetpointOrigin::kMemory;
   state_.state = ControllerState::kDriving;
+  if (joining_->standstill.first_start_cycle == kNoCycle) joining_->standstill.first_start_cycle = cycle_;
+  // The standstill continues until the first command is heard. If it is not, a peer may start in the next cycle.
+  unheard_cycle_count_ = listening_cycles_ - confirmation_cycles_;
 }
 
 }  // namespace peerex

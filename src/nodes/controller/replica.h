@@ -15,23 +15,19 @@ struct ReplicaInput {
   Cycle cycle = 0;
   /// nullptr without a fresh sample.
   const Measurement* measurement = nullptr;
+  std::uint8_t sensor_count = 0;
   /// The peers' states, and the witness (or nullptr), of the previous cycle.
   PeerStates driving_peers;
   PeerStates joining_peers;
   const Witness* witness = nullptr;
   /// Driving peers whose newest state is one cycle older still.
   PeerStates late_peers;
-  /// The latest cycle, of any age, in which a peer's newest state in this step shows it driving.
+  /// The latest cycle of a driving state that arrived in this step: of any age, or in the future if a clock is wrong.
   Cycle driving_state_cycle = kNoCycle;
-  /// This controller's bit in the witness's masks, and the bits of joining_peers.
+  /// This controller's bit in the witness's masks.
   std::uint8_t own_mask = 0;
-  std::uint8_t joining_mask = 0;
   /// The received frames show a pause, although a clock step may have left no gap in `cycle`.
   bool was_paused = false;
-  /// A peer's state of this cycle or a later one arrived, so the network works and a clock is wrong.
-  bool has_future_state = false;
-  /// Such a state shows that its peer drives.
-  bool has_future_driving_state = false;
 };
 
 /// One controller's copy of the unit's regulator state and setpoint, and its decision whether to drive.
@@ -79,9 +75,12 @@ class Replica {
   /// What the witnesses have shown since the last sign of a driving controller.
   struct Standstill {
     Cycle first_witness_cycle = kNoCycle;
-    /// For each peer, the last witness of its probe, unless a joining state has followed it.
-    std::array<Cycle, kControllersPerUnit> probe_cycles{kNoCycle, kNoCycle, kNoCycle, kNoCycle};
+    Cycle first_start_cycle = kNoCycle;
     Cycle last_driving_state_cycle = kNoCycle;
+    /// The last arrival of a driving state from before first_witness_cycle.
+    Cycle last_old_state_cycle = kNoCycle;
+    /// Since this cycle, three controllers have been present in every cycle.
+    Cycle first_quorum_cycle = kNoCycle;
     /// The bounds of the latest run of witnesses with a setpoint that has no gap as long as a fence.
     Cycle first_informed_cycle = kNoCycle;
     Cycle last_informed_cycle = kNoCycle;
@@ -116,9 +115,6 @@ class Replica {
   [[nodiscard]] bool matches_peer(const Shadow& shadow, const Setpoint& setpoint, const ReplicaInput& input) const;
   void update_standstill(const ReplicaInput& input);
   [[nodiscard]] bool has_listened_since(Cycle first_cycle) const;
-  /// Returns whether a peer whose outputs are late or lost may be driving.
-  [[nodiscard]] bool has_unheard_driver() const;
-  [[nodiscard]] bool may_start_next_cycle(const ReplicaInput& input) const;
   [[nodiscard]] bool can_start(const ReplicaInput& input) const;
   void start_driving(const ReplicaInput& input);
 
@@ -126,6 +122,8 @@ class Replica {
   int fence_length_;
   /// Any run of witnesses of this length includes every bridge, and outlasts a vote window.
   int listening_cycles_;
+  /// A start must be heard within this many cycles. Of only two bridges, the next to witness is always the other one.
+  int confirmation_cycles_;
   /// Consecutive cycles with neither a driving peer's state nor a witness.
   int silent_cycle_count_ = 0;
   /// Consecutive cycles with neither a driving peer's state nor a witness of a timely command.

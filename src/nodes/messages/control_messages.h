@@ -35,6 +35,8 @@ enum class SetpointOrigin : std::uint8_t {
 struct PeerState {
   ControllerState state = ControllerState::kJoining;
   SetpointOrigin origin = SetpointOrigin::kNone;
+  /// The number of sensors behind the last step of `regulator`.
+  std::uint8_t sensor_count = 0;
   /// While joining: the setpoint that the controller last drove with or read from its store.
   KeyedSetpoint target;
   /// Equal on peers whose request tables are equal.

@@ -15,7 +15,7 @@ struct PeerStateMessage {
   ControllerState state = ControllerState::kJoining;
   SetpointOrigin origin = SetpointOrigin::kNone;
   ControlMode mode = ControlMode::kVoltage;
-  std::uint8_t padding = 0;
+  std::uint8_t sensor_count = 0;
   float command = 0;
   std::uint64_t setpoint_version = 0;
   double setpoint_pu = 0;
@@ -34,7 +34,8 @@ struct PeerStateMessage {
   PeerStateMessage message{.state = state.state,
                            .origin = state.origin,
                            .mode = state.target.setpoint.mode,
-                           .command = static_cast<float>(state.command),
+                           .sensor_count = state.sensor_count,
+.command = static_cast<float>(state.command),
                            .setpoint_version = state.target.setpoint.version,
                            .setpoint_pu = state.target.setpoint.value_pu,
                            .request_key = state.target.request_key,
@@ -48,7 +49,8 @@ struct PeerStateMessage {
 [[nodiscard]] inline PeerState decode_peer_state(const PeerStateMessage& message) {
   PeerState state{.state = message.state,
                   .origin = message.origin,
-                  .target = {{message.setpoint_version, message.setpoint_pu, message.mode}, message.request_key},
+                  .sensor_count = message.sensor_count,
+.target = {{message.setpoint_version, message.setpoint_pu, message.mode}, message.request_key},
                   .table_digest = message.table_digest,
                   .command = message.command,
                   .regulator_cycle = message.regulator_cycle};
