@@ -116,6 +116,42 @@ class FaultPattern {
     }
   }
 
+  /// An outage stops every controller, and further faults begin and end while they start the unit again.
+  void add_interrupted_start() {
+    duration_ns_ = random_.draw_duration_ns(3, 60);
+    jitter_ns_ = std::min(jitter_ns_, 5 * builder_.get_cycle_ns());
+    const EventType type = random_.draw_choice({kCrash, kPause, kIsolate, kIsolate});
+    const std::vector<NodeId> controllers = builder_.draw_nodes(kController, unit_, kAllNodes);
+    for (const NodeId node : controllers) add_concurrent_fault(builder_.draw_node_fault(node, 0, type));
+    for (const NodeRole role : {kSensor, kBridge}) {
+      if (random_.draw_boolean()) faults.push_back(builder_.draw_node_fault(builder_.draw_node(role, unit_), 0));
+    }
+    TimeNs start_ns = random_.draw_time_ns(duration_ns_);
+    TimeNs end_ns = duration_ns_ + random_.draw_time_ns(10 * builder_.get_cycle_ns());
+    for (int count = 1 + random_.draw_index(3); count > 0; --count) {
+      Event fault = builder_.draw_node_fault(controllers[random_.draw_boolean(0.9) ? 0 : 1], start_ns);
+      if (count > 1) fault.duration_ns = end_ns - start_ns;
+      faults.push_back(fault);
+      start_ns = end_ns + random_.draw_time_ns(2 * builder_.get_cycle_ns());
+      end_ns = start_ns + random_.draw_duration_ns(0.5, 6);
+    }
+  }
+
+  /// Controllers rejoin while one peer is cut off from some nodes and a sensor has a fault.
+  void add_rejoin_during_cut() {
+    const std::vector<NodeId> controllers = builder_.draw_nodes(kController, unit_, 2 + random_.draw_index(2));
+    add_concurrent_fault(builder_.draw_node_fault(builder_.draw_node(kSensor, unit_), 0, kSensorFault));
+    Event cut{.type = kIsolate, .target = controllers[0], .direction = random_.draw_enumerator<Direction>()};
+    cut.from = builder_.draw_nodes(kSensor, unit_, random_.draw_index(builder_.get_layout().get_role_count(kSensor)));
+    for (const NodeId node : std::span(controllers).subspan(1)) {
+      cut.from.push_back(node);
+      Event fault = builder_.draw_node_fault(node, 0, random_.draw_choice({kCrash, kPause}));
+      fault.duration_ns = random_.draw_duration_ns(1, 30);
+      faults.push_back(fault);
+    }
+    add_concurrent_fault(cut);
+  }
+
  private:
   NodeRole draw_role() { return random_.draw_boolean(0.35) ? kController : random_.draw_enumerator<NodeRole>(); }
 
@@ -150,6 +186,8 @@ constexpr auto kPatterns = std::to_array<std::pair<const char*, void (FaultPatte
     {"pattern.partition", &FaultPattern::add_partition},
     {"pattern.faults_on_both_lans", &FaultPattern::add_faults_on_both_lans},
     {"pattern.loss_on_both_lans", &FaultPattern::add_loss_on_both_lans},
+    {"pattern.interrupted_start", &FaultPattern::add_interrupted_start},
+    {"pattern.rejoin_during_cut", &FaultPattern::add_rejoin_during_cut},
 });
 
 /// Keeps some controllers from receiving or syncing `request`.
