@@ -63,6 +63,20 @@ IntervalSet find_audible_times(const UnitEvidence& evidence, NodeId controller) 
   return ~inaudible.widen(0, kContactCycleCount * evidence.cycle_ns);
 }
 
+IntervalSet find_hidden_times(const UnitEvidence& evidence, NodeId controller) {
+  const FaultTimeline& faults = evidence.station.faults;
+  IntervalSet reaching;
+  for (const NodeId peer : evidence.get_nodes(NodeRole::kController)) {
+    if (peer == controller) continue;
+    reaching |= ~faults.find_outages(controller, peer);
+    for (const NodeId bridge : evidence.get_nodes(NodeRole::kBridge)) {
+      reaching |= ~(faults.find_outages(controller, bridge) | faults.get_node(bridge).stopped |
+                    faults.find_outages(bridge, peer));
+    }
+  }
+  return ~reaching;
+}
+
 bool is_kept_by_bridges(const UnitEvidence& evidence, const RequestAttempt& acknowledged, TimeNs time_ns) {
   const FaultTimeline& faults = evidence.station.faults;
   return std::ranges::any_of(evidence.controllers, [&](const ControllerTrace& source) {

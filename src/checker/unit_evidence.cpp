@@ -199,7 +199,8 @@ IntervalSet UnitEvidence::find_erasures() const {
   const std::vector<IntervalSet> lost_stores = find_lost_stores({DiskState::kEmpty, DiskState::kOld});
   IntervalSet result = find_overlaps(lost_stores, 3) |
                        (find_overlaps(lost_stores, 2) & find_overlaps(find_lost_stores({DiskState::kOld}), 1));
-  for (const ControllerTrace& trace : controllers) result = result - trace.commanding;
+  for (const ControllerTrace& trace : controllers)
+    result = result - (trace.commanding - find_hidden_times(*this, trace.node));
   return result;
 }
 
