@@ -75,7 +75,7 @@ send in every cycle, because nothing tells it that a path has returned; "Leases"
 In run 4540 of seed 1006 the observer's clock stepped between its last probe, which a partition dropped, and the
 declaration two steps later. The two steps took 2.5 cycles. Probes now go out in every cycle instead of every second one,
 and start again when the observer's cycle numbers are not consecutive. A clock step of less than a cycle is invisible to
-the node, and can still add up to a cycle to the last round trip.
+the node, and could still add up to a cycle to the last round trip, until [step-interval.md](step-interval.md).
 
 ## Assertions behind babble
 

@@ -67,7 +67,7 @@ local MESSAGES = {
     { 32, "uint8", "kind", enumerate({ "grant", "release", "trigger_accepted", "trigger_settled" }) },
   },
   announcement = {
-    { 0, "uint64", "known_incarnation" }, { 8, "uint64", "superseded_incarnation" },
+    { 0, "uint64", "argument" }, { 8, "uint64", "superseded_incarnation" },
     { 16, "uint16", "listening_cycles" }, { 18, "uint16", "reader_topics" },
     { 20, "uint8", "kind", enumerate({ "reply", "join", "query" }) }, { 24, "bytes", "writers" },
   },

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "core/identifiers.h"
 #include "pubsub/qos.h"
 #include "pubsub/topics.h"
 
@@ -20,12 +21,16 @@ struct WriterAnnouncement {
 };
 static_assert(sizeof(WriterAnnouncement) == 12);
 
+/// Returns the node's bit in a set of 64 that stands for any number of nodes. The nodes of a unit have different bits.
+[[nodiscard]] constexpr std::uint64_t get_node_bit(NodeId node) { return std::uint64_t{1} << node % 64; }
+
 /// One WriterAnnouncement for each of the sender's topics follows it.
 struct Announcement {
   static constexpr Topic kTopic = Topic::kAnnouncement;
 
-  /// In a query, the incarnation that the sender holds for the destination; otherwise 0.
-  std::uint64_t known_incarnation = 0;
+  /// In a query, the incarnation that the sender holds for the destination. In a reply, get_node_bit() of each
+  /// neighbour whose query it answers. In a join, 0.
+  std::uint64_t argument = 0;
   /// An incarnation of the sender's node that a query showed to be older than the sender, or 0.
   std::uint64_t superseded_incarnation = 0;
   /// In a join, the cycles for which the sender has been receiving on the frame's LANs.
@@ -33,6 +38,10 @@ struct Announcement {
   TopicMask reader_topics = 0;
   AnnouncementKind kind = AnnouncementKind::kReply;
   std::array<std::uint8_t, 3> padding{};
+
+  [[nodiscard]] bool answers_query_of(NodeId node) const {
+    return kind == AnnouncementKind::kReply && (argument & get_node_bit(node)) != 0;
+  }
 };
 
 }  // namespace peerex

@@ -91,8 +91,9 @@ Discovery::Reception Discovery::process_announcement(const DecodedFrame& frame, 
     alarms_.set_condition({.subject = node_, .alarm = Alarm::kCapacityExceeded, .active = 1});
     return Reception::kDiscarded;
   }
-  if (announcement->known_incarnation != 0 && announcement->known_incarnation != incarnation_) {
-    superseded_incarnation_ = announcement->known_incarnation;
+  if (announcement->kind == AnnouncementKind::kQuery && announcement->argument != 0 &&
+      announcement->argument != incarnation_) {
+    superseded_incarnation_ = announcement->argument;
   }
 
   NodeRecord& record = records_[index];
@@ -168,6 +169,7 @@ void Discovery::queue_reply(std::size_t index, const Announcement& request, LanI
 }
 
 void Discovery::queue_probe_reply(NodeId sender) {
+  probe_sender_bits_ = (probe_senders_.empty() ? 0 : probe_sender_bits_) | get_node_bit(sender);
   if (probe_senders_.size() <= kMaxUnicastsPerStep && std::ranges::count(probe_senders_, sender) == 0) {
     probe_senders_.push_back(sender);
   }
@@ -176,10 +178,11 @@ void Discovery::queue_probe_reply(NodeId sender) {
 void Discovery::answer_probes() {
   // A query's LAN may work in one direction only.
   if (probe_senders_.size() > kMaxUnicastsPerStep) {
-    if (send_multicast(groups_[0], AnnouncementKind::kReply, kBothLans)) probe_senders_.clear();
+    if (send_multicast(groups_[0], {.argument = probe_sender_bits_}, kBothLans)) probe_senders_.clear();
     return;
   }
-  while (!probe_senders_.empty() && send_announcement({}, groups_[0], probe_senders_.back(), kBothLans)) {
+  while (!probe_senders_.empty() && send_announcement({.argument = get_node_bit(probe_senders_.back())}, groups_[0],
+                                                      probe_senders_.back(), kBothLans)) {
     probe_senders_.pop_back();
   }
 }
@@ -191,7 +194,7 @@ void Discovery::request_announcement(std::size_t index) {
 
 bool Discovery::send_query(std::size_t index) {
   NodeRecord& record = records_[index];
-  const Announcement query{.known_incarnation = record.incarnation, .kind = AnnouncementKind::kQuery};
+  const Announcement query{.argument = record.incarnation, .kind = AnnouncementKind::kQuery};
   if (!send_announcement(query, get_group(index), neighbours_.get_node(index), kBothLans)) return false;
   record.query_step = publisher_.get_step();
   return true;
@@ -231,13 +234,13 @@ bool Discovery::send_announcement(Announcement announcement, const Group& group,
                           {.unit = group.flow_key, .destination = destination, .lans = lans});
 }
 
-bool Discovery::send_multicast(Group& group, AnnouncementKind kind, LanMask lans) {
+bool Discovery::send_multicast(Group& group, Announcement announcement, LanMask lans) {
   const StepIndex step = publisher_.get_step();
   StepIndex listening_cycles = UINT16_MAX;
   for (std::size_t lan = 0; lan < kLanCount; ++lan) {
     if (has_lan(lans, lan)) listening_cycles = std::min(listening_cycles, step - listening_steps_[lan]);
   }
-  const Announcement announcement{.listening_cycles = static_cast<std::uint16_t>(listening_cycles), .kind = kind};
+  announcement.listening_cycles = listening_cycles;
   if (!send_announcement(announcement, group, kNoNode, lans)) return false;
   for (std::size_t lan = 0; lan < kLanCount; ++lan) {
     if (has_lan(lans, lan)) group.multicast_steps[lan] = step;
@@ -253,7 +256,7 @@ void Discovery::remove_first_reply(Group& group) {
 
 void Discovery::send_replies(Group& group) {
   if (group.reply_queue.size() > group.max_unicast_reply_count &&
-      !send_multicast(group, AnnouncementKind::kReply, group.reply_lans)) {
+      !send_multicast(group, {.kind = AnnouncementKind::kReply}, group.reply_lans)) {
     return;
   }
   for (int count = 0; count < kMaxUnicastsPerStep && !group.reply_queue.empty() && has_spare_tokens(group); ++count) {
@@ -288,7 +291,7 @@ StepIndex Discovery::run_timers() {
   const StepIndex step = publisher_.get_step();
   StepIndex due_step = probe_senders_.empty() ? kNoStep : step;
   for (Group& group : groups_) {
-    if (step >= group.join_step && send_multicast(group, AnnouncementKind::kJoin, group.join_lans)) {
+    if (step >= group.join_step && send_multicast(group, {.kind = AnnouncementKind::kJoin}, group.join_lans)) {
       group.join_step = kNoStep;
       group.join_lans = 0;
       group.repair_step = step + group.round_cycles;

@@ -101,7 +101,7 @@ class Discovery {
   void queue_reply(std::size_t index, const Announcement& request, LanId lan);
   void schedule_join(LanMask lans, StepIndex step);
   bool send_announcement(Announcement announcement, const Group& group, NodeId destination, LanMask lans);
-  bool send_multicast(Group& group, AnnouncementKind kind, LanMask lans);
+  bool send_multicast(Group& group, Announcement announcement, LanMask lans);
   void remove_first_reply(Group& group);
   void send_replies(Group& group);
   void query_missing_nodes(Group& group);
@@ -123,6 +123,8 @@ class Discovery {
   std::array<std::uint16_t, kLanCount> missing_node_counts_{};
   /// The neighbours whose queries are unanswered. A full list is answered by one multicast.
   StaticVector<NodeId, kMaxUnicastsPerStep + 1> probe_senders_;
+  /// get_node_bit() of each of them, and of those that the list could not hold.
+  std::uint64_t probe_sender_bits_ = 0;
   /// For each LAN, the step at which this node booted or found that the LAN had come back.
   std::array<StepIndex, kLanCount> listening_steps_{};
   /// One for each node in scope, by NeighbourTable index.

@@ -63,7 +63,7 @@ void LivelinessMonitor::set_isolated(bool is_isolated, StepIndex step) {
   }
 }
 
-StepIndex LivelinessMonitor::check_leases(StepIndex step, Cycle cycle) {
+StepIndex LivelinessMonitor::check_leases(StepIndex step) {
   if (is_isolated_) return kNoStep;
   const std::span<const Neighbour> neighbours = neighbours_.get_neighbours().first(supervised_end_index_);
   const std::span<NeighbourActivity> activities = neighbours_.get_activities();
@@ -100,10 +100,10 @@ StepIndex LivelinessMonitor::check_leases(StepIndex step, Cycle cycle) {
     check_paths(index, step);
   }
   silent_lans_ = silent_lans;
-  return wait_cycles > 0 ? step + wait_cycles : check_suspects(step, cycle);
+  return wait_cycles > 0 ? step + wait_cycles : check_suspects(step);
 }
 
-StepIndex LivelinessMonitor::check_suspects(StepIndex step, Cycle cycle) {
+StepIndex LivelinessMonitor::check_suspects(StepIndex step) {
   StepIndex reference_age_cycles = StepStamp::kMaxAgeCycles;
   StepIndex shortest_lease_cycles = kInfiniteCycles;
   bool needs_round_trip = false;
@@ -122,19 +122,19 @@ StepIndex LivelinessMonitor::check_suspects(StepIndex step, Cycle cycle) {
     return kNoStep;
   }
   if (reference_age_cycles > 0 || needs_round_trip) probe_reference();
-  const bool has_clock_jumped = std::exchange(probe_cycle_offset_, cycle - step) != cycle - step;
-  probe_suspects(step, reference_age_cycles <= kMaxReferenceAgeCycles, has_clock_jumped);
+  probe_suspects(step, reference_age_cycles <= kMaxReferenceAgeCycles);
   return step + 1;
 }
 
-void LivelinessMonitor::probe_suspects(StepIndex step, bool is_reference_heard, bool has_clock_jumped) {
+void LivelinessMonitor::probe_suspects(StepIndex step, bool is_reference_heard) {
   int probe_count = 0;
   for (const std::size_t index : reference_indices_) {
     Neighbour& neighbour = neighbours_.get_neighbours()[index];
     NeighbourActivity& activity = neighbours_.get_activities()[index];
     if (activity.state != NeighbourState::kSuspected) continue;
-    // Steps around a pause or a clock step are not a cycle apart, so they do not measure a round trip.
-    if (has_clock_jumped) neighbour.probe_count = 0;
+    // Irregular steps do not measure a round trip, and the receive queue can have overflowed between them. So the
+    // suspect has one more period, which is less than a third of its lease, to be heard without a probe.
+    if (step - irregular_step_ <= neighbour.lease_cycles / 3) neighbour.probe_count = 0;
     // A node that sends rarely can have returned unnoticed, unless this node's probes get through.
     const bool are_probes_blocked = !neighbour.has_control_lease() && unanswered_references_.size() == kProbingCycles;
     // While other suspects return, the network is recovering and replies queue. That defers it for at most one lease.

@@ -15,11 +15,14 @@ class LivelinessMonitor {
   /// Handles a new frame from a new incarnation, or from a neighbour that is not kAlive.
   void restore_neighbour(std::size_t index, StepIndex step);
 
-  /// Handles a neighbour's announcement of the kind kReply.
+  /// Handles a neighbour's reply to a query of this node.
   void record_reply(std::size_t index);
 
+  /// Handles a step that does not begin one cycle after the previous one. Call before its check_leases().
+  void record_irregular_step(StepIndex step) { irregular_step_ = step; }
+
   /// Returns the next step in which a timer can expire. O(neighbours), with a bounded number of probes and deaths.
-  [[nodiscard]] StepIndex check_leases(StepIndex step, Cycle cycle);
+  [[nodiscard]] StepIndex check_leases(StepIndex step);
 
   /// The LANs on which the last check_leases() found the path of every supervised neighbour expired.
   [[nodiscard]] LanMask get_silent_lans() const { return silent_lans_; }
@@ -29,9 +32,9 @@ class LivelinessMonitor {
   /// heartbeats would let the lease of a reachable node expire.
   static constexpr int kProbingCycles = 8;
 
-  [[nodiscard]] StepIndex check_suspects(StepIndex step, Cycle cycle);
+  [[nodiscard]] StepIndex check_suspects(StepIndex step);
   void set_isolated(bool is_isolated, StepIndex step);
-  void probe_suspects(StepIndex step, bool is_reference_heard, bool has_clock_jumped);
+  void probe_suspects(StepIndex step, bool is_reference_heard);
   void probe_reference();
   void check_paths(std::size_t index, StepIndex step);
   void set_down_paths(std::size_t index, LanMask down_paths);
@@ -46,8 +49,7 @@ class LivelinessMonitor {
   bool is_isolated_ = false;
   Discovery& discovery_;
   AlarmSink& alarms_;
-  /// The cycle minus the step, in the last round of probes.
-  Cycle probe_cycle_offset_ = 0;
+  StepIndex irregular_step_ = 0;
   /// The supervised neighbours, gateways and archives: a frame from one shows that the observer is not isolated.
   std::vector<std::uint16_t> reference_indices_;
   std::size_t reference_cursor_ = 0;

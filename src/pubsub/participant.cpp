@@ -134,7 +134,7 @@ void Participant::receive_announcement(const ReceivedFrame& received) {
   const bool asserts_liveliness =
       reception != Discovery::Reception::kSecondCopy && !is_stale(index, frame.header.cycle);
   if (reception == Discovery::Reception::kNewIncarnation && asserts_liveliness) restore_neighbour(index);
-  if (load_value<Announcement>(frame.body.data()).kind == AnnouncementKind::kReply) liveliness_.record_reply(index);
+  if (load_value<Announcement>(frame.body.data()).answers_query_of(node_)) liveliness_.record_reply(index);
   record_reception(neighbours_.get_activities()[index], index, received.lan, asserts_liveliness);
 }
 
@@ -176,7 +176,7 @@ void Participant::prefetch_leases() const {
 void Participant::run_timers() {
   if (get_step() >= discovery_step_) discovery_.answer_probes();
   if (get_step() >= liveliness_step_) {
-    liveliness_step_ = liveliness_.check_leases(get_step(), get_cycle());
+    liveliness_step_ = liveliness_.check_leases(get_step());
     const LanMask down_lans = down_lans_ | liveliness_.get_silent_lans();
     if (down_lans != down_lans_) set_down_lans(down_lans);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <cstdlib>
 #include <memory>
 
 #include "pubsub/discovery.h"
@@ -27,6 +28,15 @@ class Participant {
   explicit Participant(const ParticipantConfig& config);
   Participant(const Participant&) = delete;
   Participant& operator=(const Participant&) = delete;
+
+  /// Call before begin_step() with the time since the previous step. If that is not one cycle, within the tolerance of
+  /// two oscillators, the node has been paused or its clock is wrong, and the probes of its suspects start again.
+  void check_step_interval(TimeNs interval_ns) {
+    const TimeNs cycle_ns = publisher_.get_cycle_ns();
+    if (std::abs(interval_ns - cycle_ns) > cycle_ns / 1000) [[unlikely]] {
+      liveliness_.record_irregular_step(get_step() + 1);
+    }
+  }
 
   /// Processes `received`, which may hold any bytes. Both it and `outgoing` stay valid until end_step().
   void begin_step(Cycle cycle, std::span<const ReceivedFrame> received, FrameBatch& outgoing) {

@@ -59,6 +59,7 @@ class Publisher {
 
   [[nodiscard]] StepIndex get_step() const { return step_; }
   [[nodiscard]] Cycle get_cycle() const { return cycle_; }
+  [[nodiscard]] TimeNs get_cycle_ns() const { return cycle_ns_; }
   [[nodiscard]] bool has_topic(Topic topic) const { return flow_ranges_[static_cast<std::size_t>(topic)].count != 0; }
 
  private:

@@ -180,6 +180,51 @@ TEST_F(LivelinessTest, ObserverThatCannotSendDefersDeclarationsOfLongLeases) {
   EXPECT_TRUE(is_declared_dead(kGateway1, kBridge1));
 }
 
+TEST_F(LivelinessTest, RepliesToOtherNodesDoNotConfirmProbes) {
+  station.is_dropped = [](NodeId source, NodeId, LanId) { return source == kGateway1; };
+  station.nodes[kSensor1].participant.reset();
+  for (int count = 0; count < 50; ++count) {
+    // Every other node answers these joins with a multicast.
+    for (NodeId bridge = kBridge1; bridge < kGateway1; ++bridge) station.boot_node(bridge);
+    station.run_cycles(7);
+  }
+  EXPECT_EQ(station.nodes[kGateway1].raise_counts[Alarm::kNodeDead], 0);
+}
+
+TEST_F(LivelinessTest, MulticastReplyConfirmsTheProbesThatItAnswers) {
+  // The six sensors suspect the archive together, and probe the same other nodes in the same steps.
+  station.nodes[kArchive1].participant.reset();
+  station.run_cycles(180);
+  for (NodeId sensor = kSensor1; sensor < kBridge1; ++sensor) EXPECT_TRUE(is_declared_dead(sensor, kArchive1));
+}
+
+TEST_F(LivelinessTest, ResumedObserverWaitsForOneMoreStatusPeriod) {
+  station.nodes[kBridge1].participant.reset();
+  station.boot_node(kGateway1);
+  station.run_cycles(160);
+  station.nodes[kGateway1].is_paused = true;
+  station.run_cycles(100);
+  station.nodes[kGateway1].is_paused = false;
+  station.run_cycles(kStatusPeriodCycles + 2);
+  EXPECT_FALSE(is_declared_dead(kGateway1, kBridge1));
+  station.run_cycles(20);
+  EXPECT_TRUE(is_declared_dead(kGateway1, kBridge1));
+}
+
+TEST_F(LivelinessTest, ObserverWithAWrongClockRateDefersDeclarations) {
+  station.nodes[kBridge1].step_interval_error_ns = 2 * kMicrosecond;
+  station.nodes[kBridge1 + 1].step_interval_error_ns = -2 * kMicrosecond;
+  station.nodes[kBridge1 + 2].step_interval_error_ns = kMicrosecond / 5;
+  station.nodes[kController1].participant.reset();
+  station.run_cycles(20);
+  EXPECT_FALSE(is_declared_dead(kBridge1, kController1));
+  EXPECT_FALSE(is_declared_dead(kBridge1 + 1, kController1));
+  EXPECT_TRUE(is_declared_dead(kBridge1 + 2, kController1));
+  station.nodes[kBridge1].step_interval_error_ns = 0;
+  station.run_cycles(20);
+  EXPECT_TRUE(is_declared_dead(kBridge1, kController1));
+}
+
 TEST(Liveliness, LastProbesOfAnyNumberOfObserversAreAnsweredInTime) {
   for (const NodeId observer_count : {1, 4, 5, 8, 9, 36}) {
     TestStation station(make_test_plant(2));

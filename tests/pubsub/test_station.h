@@ -58,6 +58,9 @@ class TestStation {
     bool is_paused = false;
     bool publishes_control = true;
     Cycle clock_offset_cycles = 0;
+    /// What the node's free-running counter measures for one cycle of its clock, minus the cycle.
+    TimeNs step_interval_error_ns = 0;
+    Cycle last_step_cycle = 0;
     std::vector<std::pair<FramePointer, LanId>> input_queue;
     std::set<std::tuple<Alarm, NodeId, LanId>> conditions;
     std::map<Alarm, int> raise_counts;
@@ -158,6 +161,8 @@ class TestStation {
       received_.push_back({frame->payload.data(), static_cast<std::uint16_t>(frame->payload.size()), lan});
     }
     batch_->clear();
+    const Cycle interval_cycles = cycle - std::exchange(node.last_step_cycle, cycle);
+    participant.check_step_interval(interval_cycles * from_us(plant.timing.cycle_us) + node.step_interval_error_ns);
     participant.begin_step(cycle + node.clock_offset_cycles, received_, *batch_);
     for (std::size_t index = 0; index < kTopicCount; ++index) {
       const auto topic = static_cast<Topic>(index);

@@ -21,6 +21,7 @@ class NodeCore {
   [[nodiscard]] const std::byte* get_hot_end() const { return participant_.get_hot_end(); }
 
   void begin_step(const StepInput& input, StepOutput& output) {
+    participant_.check_step_interval(input.step_interval_ns);
     participant_.begin_step(input.cycle, input.frames, output.frames);
     if (is_status_due()) [[unlikely]] {
       participant_.prefetch_flow(Topic::kStatus);

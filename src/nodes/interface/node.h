@@ -27,6 +27,9 @@ struct StepInput {
   TimeNs local_time_ns = 0;
   /// The unit's cycle that contains local_time_ns. A bridge's step fires at the start of cycle + 1.
   Cycle cycle = 0;
+  /// The time since the previous step's latch by the processor's free-running counter, which clock synchronisation
+  /// neither steps nor slews. Unspecified in the first step.
+  TimeNs step_interval_ns = 0;
   /// Control frames first. Frames of one class and LAN are in arrival order.
   std::span<const ReceivedFrame> frames;
   /// Sensors only.

@@ -11,7 +11,7 @@ namespace peerex {
 namespace {
 
 /// The last character is the version of the protocol.
-constexpr std::array kMagic{'P', 'X', 'H', '1'};
+constexpr std::array kMagic{'P', 'X', 'H', '2'};
 
 struct Header {
   std::array<char, 4> magic;

@@ -15,6 +15,7 @@ class NodeTimer {
   [[nodiscard]] TimeNs get_release_ns() const { return latch_ns_ + execution_ns_; }
   [[nodiscard]] TimeNs get_local_latch_ns() const { return local_latch_ns_; }
   [[nodiscard]] Cycle get_cycle() const { return cycle_; }
+  [[nodiscard]] TimeNs get_step_interval_ns() const { return get_release_ns() - last_release_ns_; }
 
   void start(TimeNs now_ns);
   void stop() { latch_ns_ = kNever; }

@@ -47,7 +47,7 @@ class NodeCoreTest : public testing::Test, BootDisk, StorageQueue {
       payload += envelope.size;
     }
     output.clear();
-    core.begin_step({.cycle = cycle, .frames = frames}, output);
+    core.begin_step({.cycle = cycle, .step_interval_ns = kMillisecond, .frames = frames}, output);
     if (&core != &sensor) table->update_cache();
     core.end_step(output);
   }

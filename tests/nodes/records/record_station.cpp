@@ -150,6 +150,7 @@ void RecordStation::run_step(TestNode& node) {
   reading_.measurement.voltage_pu = node.voltage_pu;
   output_->clear();
   node.program->step({.cycle = cycle + node.clock_offset_cycles,
+                      .step_interval_ns = from_us(plant.timing.cycle_us),
                       .frames = frames,
                       .sensor_reading = &reading_,
                       .manual_trigger = std::exchange(node.has_manual_trigger, false)},
