@@ -60,6 +60,18 @@ bool has_stored_copy(const UnitEvidence& evidence, const ControllerTrace& trace,
   return synced_ns != kNever && synced_ns <= time_ns;
 }
 
+/// Returns when two bridges can lose their witnesses. A bridge sends one in a round, so a policer that excess frames
+/// have emptied needs a round to pass the next.
+IntervalSet find_witness_shortages(const UnitEvidence& evidence) {
+  const auto bridges = evidence.get_nodes(NodeRole::kBridge);
+  std::vector<IntervalSet> policed;
+  for (const NodeId bridge : bridges) {
+    const NodeFaults& faults = evidence.station.faults.get_node(bridge);
+    policed.push_back(faults.faulted | faults.throttled.widen(0, std::ssize(bridges) * evidence.cycle_ns));
+  }
+  return find_overlaps(policed, 2);
+}
+
 }  // namespace
 
 UnitEvidence::UnitEvidence(const StationEvidence& station_evidence, UnitId unit_id)
@@ -258,7 +270,7 @@ IntervalSet UnitEvidence::find_unhealthy_controller(const ControllerTrace& trace
 
   const IntervalSet obstructed = faulted | unable_to_start | ~find_reception(NodeRole::kSensor, trace.node);
   // While a peer drives, the only way back is to match that peer, so one that is out of reach blocks the start.
-  IntervalSet able_to_start = ~obstructed;
+  IntervalSet able_to_start = ~(obstructed | find_witness_shortages(*this));
   for (const ControllerTrace& peer : controllers) able_to_start = able_to_start - peer.commanding;
   const IntervalSet able = find_rejoin_opportunities(trace.node) | able_to_start;
   for (const TimeInterval& gap : gaps) {

@@ -263,13 +263,17 @@ void Replica::update_standstill(const ReplicaInput& input) {
   if (input.witness == nullptr) {
     // A controller that receives nothing may miss a peer's start.
     if (input.measurement == nullptr) standstill.first_witness_cycle = kNoCycle;
+    if (input.measurement != nullptr && joining_->previous_measurement) standstill.last_silent_bridge_cycle = cycle_;
     return;
   }
   if (input.witness->heard_mask != 0) {
     standstill = {};
     return;
   }
-  if (standstill.first_witness_cycle == kNoCycle) standstill.first_witness_cycle = cycle_;
+  if (standstill.first_witness_cycle == kNoCycle) {
+    // A silent bridge's turn counts. Otherwise it would delay both the beginning of the round and its end.
+    standstill.first_witness_cycle = standstill.last_silent_bridge_cycle == cycle_ - 1 ? cycle_ - 1 : cycle_;
+  }
   if (input.witness->validity == WitnessValidity::kNone) return;
   if (cycle_ - standstill.last_informed_cycle > fence_length_) standstill.first_informed_cycle = cycle_;
   standstill.last_informed_cycle = cycle_;

@@ -75,6 +75,8 @@ class Replica {
   /// What the witnesses have shown since the last sign of a driving controller.
   struct Standstill {
     Cycle first_witness_cycle = kNoCycle;
+    /// The last cycle without a witness in which this controller was receiving samples.
+    Cycle last_silent_bridge_cycle = kNoCycle;
     Cycle first_start_cycle = kNoCycle;
     Cycle last_driving_state_cycle = kNoCycle;
     /// The last arrival of a driving state from before first_witness_cycle.
