@@ -149,7 +149,9 @@ local function add_fields(tree, buffer, base_offset, layout)
     local offset = base_offset + entry[1]
     local length = TYPE_BYTES[entry[2]] or buffer:len() - offset
     if length <= 0 or offset + length > buffer:len() then return end
-    tree:add_le(entry.field, buffer(offset, length))
+    local range = buffer(offset, length)
+    -- An explicit value lets the double of PEER_STATE_V1 fill a float field.
+    if entry[2] == "double" then tree:add(entry.field, range, range:le_float()) else tree:add_le(entry.field, range) end
   end
 end
 

@@ -14,10 +14,10 @@ import pytest
 from program import MISSION, PROGRAM, SOURCE_DIRECTORY, run_peerex, write_scenario
 
 
-def run_scenario(text, *arguments):
+def run_scenario(text, *arguments, expected_status=0):
     """Returns the process result and the report."""
     result = run_peerex("run", write_scenario(text), "--output", "run", "--runtime", "inprocess", "--jobs", 1,
-                        *arguments)
+                        *arguments, expected_status=expected_status)
     return result, json.loads(Path("run/report.json").read_text())
 
 
@@ -25,8 +25,9 @@ def export_rows(table, *arguments):
     return list(csv.DictReader(io.StringIO(run_peerex("export", "run", table, *arguments).stdout)))
 
 
-def read_capture(display_filter, *fields):
-    [capture] = Path("run/captures").iterdir()
+def read_capture(display_filter, *fields, capture=None):
+    if capture is None:
+        [capture] = Path("run/captures").iterdir()
     command = ["tshark", "-r", capture, "-Y", display_filter]
     command += ["-X", f"lua_script:{SOURCE_DIRECTORY}/tools/peerex.lua", "-o", "peerex.unit_count:1", "-T", "fields"]
     output = subprocess.check_output(command + [f"-e{field}" for field in fields], text=True)
@@ -41,6 +42,41 @@ def test_reference_plant_has_a_bound_of_half_the_deadline():
     for name, lan in analysis["lans"].items():
         assert len(lan["flows"]) == 40 * (6 + 4 + 4 + 8)
         assert lan["single_points_of_failure"][0]["name"] == f"{name}.room"
+
+
+def get_duplicate_limit(scope, *arguments):
+    analysis = json.loads(run_peerex("analyze", write_scenario("duration_ms = 1"), "--json", *arguments).stdout)
+    ports = [port for port in analysis["lans"]["b"]["ports"] if port["control_flow_count"]]
+    return min(port["max_duplicate_ratio"][scope] for port in ports)
+
+
+def run_with_duplicates(target, ratio, *arguments, expected_status=0):
+    """Returns the report of a run in which LAN A is down."""
+    return run_scenario(f"""
+        duration_ms = 250
+        operators = {{ client_count = 20, rate_per_s = 200, step_pu = 0.0001 }}
+        event = [{{ at_ms = 1, type = "switch_reboot", target = "a.room" }},
+                 {{ at_ms = 5, type = "link_noise", target = "{target}", duplicate_ratio = {ratio} }},
+                 {{ at_ms = 10, type = "trigger_record", target = "u*" }}]""",
+                        *arguments, expected_status=expected_status)[1]
+
+
+@pytest.mark.parametrize("link", ["b.rack1/up", "b.hall/up"])
+def test_each_link_of_the_reference_plant_can_duplicate_every_frame(link):
+    assert get_duplicate_limit("one_link") == 1
+    report = run_with_duplicates(link, 1)
+    assert report["metrics"]["max_control_latency_us"] <= 200
+    for traffic_class in ("control", "setpoint", "status", "discovery"):
+        assert report["network"]["b"]["classes"][traffic_class]["drop_count"] == 0
+
+
+@pytest.mark.parametrize("scope, target", [("one_link", "b.rack1/up"), ("all_links", "*/*")])
+def test_deadline_fails_just_above_the_analysed_duplicate_limit(scope, target):
+    overrides = ["--set", "plant.unit_count=12", "--set", 'link."?.rack?/up".rate_mbit_s=200']
+    limit = get_duplicate_limit(scope, *overrides)
+    run_with_duplicates(target, 0.7 * limit, *overrides)
+    report = run_with_duplicates(target, 1.1 * limit, *overrides, expected_status=1)
+    assert report["promises"]["deadline"]["verdict"] == "fail"
 
 
 def test_slow_link_fails_analyze_and_run_warns_but_continues():
@@ -145,6 +181,25 @@ def test_capture_matches_the_history_and_the_counters():
     for row in rows:
         expected = (float(row["command"]), float(row["setpoint_pu"]))
         assert captured[row["node"], row["cycle"]] == pytest.approx(expected, abs=1e-6)
+
+
+def test_dissector_decodes_peer_states():
+    run_scenario("""
+        duration_ms = 30
+        plant.unit_count = 1
+        event = [{ at_ms = 5, type = "setpoint", target = "u01", value_pu = 1.002 }]""", "--capture", "u01.c1/a")
+    fields = ["command", "setpoint_version", "setpoint_pu"]
+    [values] = read_capture('peerex.source_name == "u01.c2" && peerex.peer_state.regulator_cycle == 25',
+                            *(f"peerex.peer_state.{field}" for field in fields))
+    [row] = [row for row in export_rows("controllers", "--node", "u01.c2") if row["cycle"] == "25"]
+    assert list(map(float, values)) == pytest.approx([float(row[field]) for field in fields], abs=1e-6)
+
+
+def test_dissector_decodes_a_peer_state_of_wire_version_1():
+    fields = ["version", "peer_state.command", "peer_state.setpoint_pu", "peer_state.regulator_cycle"]
+    [values] = read_capture("peerex", *(f"peerex.{field}" for field in fields),
+                            capture=SOURCE_DIRECTORY / "tests/system/wire_version_1.pcap")
+    assert list(map(float, values)) == pytest.approx([1, 0.2421837, 1, 5], abs=1e-6)
 
 
 def test_dissector_flags_corrupt_frames_only():

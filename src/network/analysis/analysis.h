@@ -22,9 +22,18 @@ struct BoundPair {
   double unscheduled = 0;
 };
 
+/// The duplicate_ratio of link_noise, at most 1, up to which control frames and their duplicates fit a port's rate.
+struct DuplicateLimits {
+  /// With noise on the port's own link only.
+  double one_link = 1;
+  /// With the same noise on every link of the LAN.
+  double all_links = 1;
+};
+
 struct PortAnalysis {
   /// Control: the periodic load. Other classes: the most that their contracts and the link admit.
   std::array<double, kTrafficClassCount> utilisation_pct{};
+  DuplicateLimits max_duplicate_ratio;
   int control_flow_count = 0;
   /// A control frame's queueing and transmission. The scheduled figure is the most that the port adds to a flow's
   /// scheduled bound.

@@ -35,6 +35,8 @@ json make_port_row(const LanTopology& topology, PortId port, const PortAnalysis&
   if (result.control_flow_count > 0) {
     row["delay_bound_us"] = make_bounds(result.delay_us);
     row["backlog_bound_bytes"] = make_bounds(result.backlog_bytes);
+    row["max_duplicate_ratio"] = {{"one_link", round_figure(result.max_duplicate_ratio.one_link)},
+                                  {"all_links", round_figure(result.max_duplicate_ratio.all_links)}};
   }
   return row;
 }

@@ -51,6 +51,12 @@ std::string format_bound(double value, int decimal_count, std::string_view unit)
 
 std::string format_time_bound(double time_us) { return format_bound(time_us, 1, "µs"); }
 
+/// Rounds down, so that the printed ratios fit too.
+std::string format_duplicate_limits(const DuplicateLimits& limits) {
+  return fmt::format("{:.2f} / {:.2f}", std::floor(100 * limits.one_link) / 100,
+                     std::floor(100 * limits.all_links) / 100);
+}
+
 char get_lan_letter(LanId lan) { return lan == 0 ? 'A' : 'B'; }
 
 std::string format_flow_table(const NetworkAnalysis& analysis, LanId lan) {
@@ -91,14 +97,17 @@ std::string format_port_table(const LanTopology& topology, const LanAnalysis& re
     const bool has_control = row.control_flow_count > 0;
     table.add_row(
         get_port_name(topology, port),
-        fmt::format("{:8g}{:10.1f}{:>11}{:>11}", topology.devices[ends.link].rate_mbit_s,
+        fmt::format("{:8g}{:10.1f}{:>11}{:>11}{:>13}", topology.devices[ends.link].rate_mbit_s,
                     fmt::join(row.utilisation_pct, ""), has_control ? format_time_bound(row.delay_us.scheduled) : "-",
-                    has_control ? format_bound(row.backlog_bytes.scheduled, 0, "B") : "-"));
+                    has_control ? format_bound(row.backlog_bytes.scheduled, 0, "B") : "-",
+                    has_control ? format_duplicate_limits(row.max_duplicate_ratio) : "-"));
   }
   return "  Utilisation in % (control: periodic load; other classes: the most that their contracts admit),\n"
-         "  and the scheduled delay and backlog of control frames:\n" +
-         table.format_rows("Port", fmt::format("{:>8}{:>10}{:>11}{:>11}", "Mbit/s",
-                                               fmt::join(get_enum_names(TrafficClass{}), ""), "Delay", "Backlog"));
+         "  the scheduled delay and backlog of control frames, and the largest duplicate_ratio at which they fit\n"
+         "  the port (with link_noise on this link / on every link of the LAN):\n" +
+         table.format_rows(
+             "Port", fmt::format("{:>8}{:>10}{:>11}{:>11}{:>13}", "Mbit/s",
+                                 fmt::join(get_enum_names(TrafficClass{}), ""), "Delay", "Backlog", "Duplicates"));
 }
 
 std::string format_lan(const NetworkAnalysis& analysis, LanId lan) {

@@ -27,6 +27,7 @@ class PortBoundSolver {
     for (const PortId port : map_.ordered_ports) {
       PortAnalysis& result = bounds_.ports[port];
       result.utilisation_pct = compute_utilisation(port);
+      result.max_duplicate_ratio = compute_duplicate_limits(port, result.utilisation_pct.front());
       result.control_flow_count = static_cast<int>(map_.ports[port].crossing_indices.size());
       result.fixed_delay_us = to_us(get_fixed_delay_ns(plant_, topology_, port));
       bound_unscheduled(port);
@@ -63,13 +64,28 @@ class PortBoundSolver {
       if (rate_mbit_s > 0 && !network_.shaping) rate_mbit_s = kUnbounded;
       utilisation_pct[index] = 100 * std::min(1.0, rate_mbit_s / get_rate_mbit_s(port));
     }
-    double control_us_per_cycle = 0;
-    for (const std::size_t index : traffic.crossing_indices) {
-      const Flow& flow = flows_[map_.crossings[index].flow];
-      control_us_per_cycle += get_wire_time_us(port, flow.max_frame_bytes) / flow.period_cycles;
-    }
-    utilisation_pct.front() = 100 * control_us_per_cycle / plant_.timing.cycle_us;
+    utilisation_pct.front() = 0;
+    for (const std::size_t index : traffic.crossing_indices) utilisation_pct.front() += get_load_pct(index);
     return utilisation_pct;
+  }
+
+  [[nodiscard]] double get_load_pct(std::size_t crossing_index) const {
+    const PortCrossing& crossing = map_.crossings[crossing_index];
+    const Flow& flow = flows_[crossing.flow];
+    return 100 * get_wire_time_us(crossing.port, flow.max_frame_bytes) / flow.period_cycles / plant_.timing.cycle_us;
+  }
+
+  /// Each noisy link from a flow's source up to the port adds duplicates of the original frames only.
+  [[nodiscard]] DuplicateLimits compute_duplicate_limits(PortId port, double control_pct) const {
+    if (control_pct == 0) return {};
+    double all_duplicates_pct = 0;
+    for (const std::size_t index : map_.ports[port].crossing_indices) {
+      for (std::optional link_index = index; link_index; link_index = map_.crossings[*link_index].upstream_index) {
+        all_duplicates_pct += get_load_pct(index);
+      }
+    }
+    const double spare_pct = std::max(100 - control_pct, 0.0);
+    return {std::min(spare_pct / control_pct, 1.0), std::min(spare_pct / all_duplicates_pct, 1.0)};
   }
 
   /// Returns the longest wait of a control frame for a frame of lower priority.
