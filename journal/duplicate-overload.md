@@ -23,7 +23,24 @@ With that bound the two runs had worst latencies of 99 and 101 µs, and ratios u
 independent check rejected it: no real port can know that a frame is a duplicate, so it eased the fault and did not improve
 the plant. A scenario would have passed with a fault that was not fully injected.
 
-So the verdict stands. The plant does not meet its deadline when its only working path is offered more than its rate.
+The second option was then built ([compact-peer-state.md](compact-peer-state.md)). Control frames fill 45.3% of the link,
+and the five campaign runs that had failed in this way pass.
+
+## Several noisy links
+
+Duplicates from earlier links of a path add to a port's load, so no frame size is enough for every set of noisy links: with
+ratio 1 on all links, samples and witnesses alone offer a rack's link 116%. The generator can draw overlapping noise, so
+40,000 schedules with 40 units (seeds 7001 to 7005) were scanned, without running them, for noise on the trunk and the rack
+links that offers a rack's link more than its rate.
+
+| Peer state | Schedules with an overload | Of those, during a fault on the other LAN |
+|---|---|---|
+| 280 bytes | 388 | 188 |
+| 156 bytes | 0 | 0 |
+
+Elimination by sequence number in every switch would now hold each port to twice its load. It was not built. A faithful one
+also removes the repetitions of `babble`, so that neither fault would reach the policers and nodes that it is meant to test.
+A written scenario can therefore still overload the only working LAN; `analyze` gives the ratios at which it does.
 
 ## Duplicates of babble
 

@@ -5,6 +5,7 @@ import io
 import json
 import os
 import random
+import struct
 import subprocess
 from decimal import Decimal
 from pathlib import Path
@@ -75,7 +76,7 @@ def test_deadline_fails_just_above_the_analysed_duplicate_limit(scope, target):
     overrides = ["--set", "plant.unit_count=12", "--set", 'link."?.rack?/up".rate_mbit_s=200']
     limit = get_duplicate_limit(scope, *overrides)
     run_with_duplicates(target, 0.7 * limit, *overrides)
-    report = run_with_duplicates(target, 1.1 * limit, *overrides, expected_status=1)
+    report = run_with_duplicates(target, 1.1 * limit, *overrides, "--force", expected_status=1)
     assert report["promises"]["deadline"]["verdict"] == "fail"
 
 
@@ -183,16 +184,17 @@ def test_capture_matches_the_history_and_the_counters():
         assert captured[row["node"], row["cycle"]] == pytest.approx(expected, abs=1e-6)
 
 
-def test_dissector_decodes_peer_states():
+def test_published_peer_state_equals_the_controllers_own():
     run_scenario("""
         duration_ms = 30
         plant.unit_count = 1
         event = [{ at_ms = 5, type = "setpoint", target = "u01", value_pu = 1.002 }]""", "--capture", "u01.c1/a")
     fields = ["command", "setpoint_version", "setpoint_pu"]
-    [values] = read_capture('peerex.source_name == "u01.c2" && peerex.peer_state.regulator_cycle == 25',
-                            *(f"peerex.peer_state.{field}" for field in fields))
+    [(regulator, *values)] = read_capture('peerex.source_name == "u01.c2" && peerex.peer_state.regulator_cycle == 25',
+                                          *(f"peerex.peer_state.{field}" for field in ["regulator", *fields]))
     [row] = [row for row in export_rows("controllers", "--node", "u01.c2") if row["cycle"] == "25"]
     assert list(map(float, values)) == pytest.approx([float(row[field]) for field in fields], abs=1e-6)
+    assert struct.unpack_from("<f", bytes.fromhex(regulator)) == (float(row["integrator"]),)
 
 
 def test_dissector_decodes_a_peer_state_of_wire_version_1():
