@@ -14,4 +14,4 @@ Never counting provisional entries was rejected, because it can deadlock four re
 acknowledged version stays away for those 10 cycles, the others cannot tell which of the two versions it was. The next
 campaign found that case (`wiped_controller_decides_a_tie`), in which the retry replaced a newer request. The wiped
 controller now sides with the lower version. At worst a retry then reports a lower version than its first reply, and changes
-nothing. `spec/register.pml` has neither rule.
+nothing. [Reserved versions](reserved-versions.md) corrects both rules.

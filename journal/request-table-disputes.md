@@ -30,4 +30,6 @@ retried later, under 20 to 55% loss on all controllers' links, or with partial c
 
 The three changes were measured together. The general campaign had needed thousands of runs for one case.
 
+Confirmation by equal digests was later found unsafe and removed; see [Reserved versions](reserved-versions.md).
+
 Run 1571 of the same campaign retried a request for -0 with 0, which hashed differently and counted as a reused id.

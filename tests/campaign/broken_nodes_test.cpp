@@ -82,8 +82,8 @@ class GatewayWithoutQuorum : public BrokenNode {
 
   bool accept_frame(const DecodedFrame& frame) override {
     if (!decode_message<SetpointReply>(frame)) return true;
-    for (const auto& [entry, is_synced] : decode_items<SetpointReply>(frame.body.subspan(sizeof(SetpointReply)))) {
-      if (is_synced != 0) synced_entries_.push_back(entry);
+    for (const SetpointReply::Item& item : decode_items<SetpointReply>(frame.body.subspan(sizeof(SetpointReply)))) {
+      if (item.is_synced != 0) synced_entries_.push_back(item.entry);
     }
     return true;
   }

@@ -30,6 +30,11 @@ class RequestTable {
   void replace_entry(const RequestEntry& entry);
   [[nodiscard]] const Row* find_row(std::uint64_t request_key) const;
 
+  /// A row is provisional from its insertion until the next call of this function.
+  void establish_rows() { established_revision_ = revision_; }
+  [[nodiscard]] bool is_provisional(const Row& row) const { return row.revision > established_revision_; }
+  [[nodiscard]] std::uint64_t get_established_revision() const { return established_revision_; }
+
   [[nodiscard]] std::span<const Row> get_rows() const { return rows_; }
   /// Increases with each change.
   [[nodiscard]] std::uint64_t get_revision() const { return revision_; }
@@ -39,6 +44,7 @@ class RequestTable {
 
  private:
   std::uint64_t revision_ = 0;
+  std::uint64_t established_revision_ = 0;
   std::uint64_t digest_ = 0;
   /// On the heap, because a step with no request does not use them.
   std::vector<Row> rows_;

@@ -9,6 +9,8 @@ void SetpointServer::serve_polls() {
   // All writes precede all replies, so that a read sees the other gateway's write of the same cycle.
   const Reader<SetpointPoll> polls(*participant_);
   polls.for_each([this](const SetpointPoll& poll, const MessageInfo& info) { apply_poll(poll, info); });
+  // Before the catch-up, a new row can stand in for another entry that was lost with the disk.
+  if (replicator_.is_caught_up()) store_->get_table().establish_rows();
   if (is_driving) store_->sync_changes();
   polls.for_each([this](const SetpointPoll& poll, const MessageInfo& info) { send_reply(poll, info); });
 }
@@ -44,7 +46,7 @@ void SetpointServer::apply_write(const SetpointPoll::Item& write, bool is_conten
   }
   store_->get_table().insert_entry(entry);
   // The peers may acknowledge the request with a lower version. This one would then replace the requests in between.
-  if (is_contended && (row == nullptr || !replicator_.is_confirmed(*row))) return;
+  if (is_contended) return;
   replica_->adopt_target(write.target);
   store_->set_target(replica_->get_state().target);
 }
@@ -59,7 +61,8 @@ void SetpointServer::send_reply(const SetpointPoll& poll, const MessageInfo& inf
   for (const SetpointPoll::Item& item : decode_items<SetpointPoll>(info.tail)) {
     const RequestTable::Row* row = table.find_row(item.target.request_key);
     if (row != nullptr) {
-      items.push_back({row->entry, store_->is_synced(*row) && !replicator_.is_unsettled(*row)});
+      const bool is_settled = !replicator_.is_unsettled(*row);
+      items.push_back({row->entry, is_settled && store_->is_synced(*row), is_settled && store_->is_entry_synced(*row)});
     } else if (std::ranges::count(other_keys, item.target.request_key) != 0) {
       items.push_back({.entry = {.request_key = item.target.request_key}});
     }

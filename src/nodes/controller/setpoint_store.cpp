@@ -36,7 +36,7 @@ void SetpointStore::handle_completions(std::span<const StorageCompletion> comple
 }
 
 void SetpointStore::sync_changes() {
-  const Content content{target_->setpoint.version, table_.get_revision()};
+  const Content content{target_->setpoint.version, table_.get_revision(), table_.get_established_revision()};
   if (content.version < synced_.version) {
     // A dropped version must leave the disk, and must not be vouched for meanwhile.
     synced_.version = content.version;

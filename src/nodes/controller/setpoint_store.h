@@ -22,9 +22,13 @@ class SetpointStore {
   /// Submits a write if anything is not synced. Requires a target.
   void sync_changes();
 
+  /// Returns whether a power loss would keep `row`, and not as a provisional one.
+  [[nodiscard]] bool is_entry_synced(const RequestTable::Row& row) const {
+    return row.revision <= synced_.established_revision;
+  }
   /// Returns whether a power loss would keep `row` and a setpoint of at least its version.
   [[nodiscard]] bool is_synced(const RequestTable::Row& row) const {
-    return row.revision <= synced_.table_revision && row.entry.version <= synced_.version;
+    return is_entry_synced(row) && row.entry.version <= synced_.version;
   }
   /// True from a write that fails or outlasts a setpoint's lifespan, until one succeeds in time.
   [[nodiscard]] bool has_disk_error() const { return has_disk_error_; }
@@ -33,6 +37,7 @@ class SetpointStore {
   struct Content {
     std::uint64_t version = 0;
     std::uint64_t table_revision = 0;
+    std::uint64_t established_revision = 0;
 
     bool operator==(const Content&) const = default;
   };

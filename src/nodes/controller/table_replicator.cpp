@@ -9,13 +9,12 @@ namespace {
 constexpr int kRepairDelayCycles = 3;
 /// A peer that hears nobody never gets an equal table. In this time it has sent its own twice.
 constexpr int kCatchUpTimeoutCycles = kRepairDelayCycles + 2 * RequestTable::kCapacity / kMaxEntriesPerPage;
-/// After this many cycles provisional entries count too, because the other entries may never settle a dispute.
+/// After this many cycles lower provisional entries count too, because the others may never settle a dispute.
 constexpr int kDisputeTimeoutCycles = 10;
 
 }  // namespace
 
 void TableReplicator::exchange_pages() {
-  if (std::popcount(equal_peer_mask_) >= kQuorumSize - 1) confirmed_revision_ = table_->get_revision();
   if (unsettled_cycle_count_ > 0) --unsettled_cycle_count_;
   update_catch_up();
   // A controller that hears no peer may still be heard, and have the only copy of a request.
@@ -79,29 +78,27 @@ void TableReplicator::merge_pages(DisputedKeys& disputed_keys) {
 }
 
 void TableReplicator::resolve_dispute(const RequestTable::Row& row, const Pages& pages) {
-  const bool counts_provisional = dispute_cycle_count_ == kDisputeTimeoutCycles;
+  const bool has_timed_out = dispute_cycle_count_ == kDisputeTimeoutCycles;
   RequestEntries entries;
-  if (counts_provisional || !is_provisional(row)) entries.push_back(row.entry);
-  RequestEntries confirmed_entries;
-  if (is_confirmed(row)) confirmed_entries.push_back(row.entry);
+  if (!is_provisional(row)) entries.push_back(row.entry);
   for (const Page& page : pages) {
     const auto entry = std::ranges::find(page.entries, row.entry.request_key, &RequestEntry::request_key);
-    if (entry == page.entries.end()) continue;
-    const unsigned entry_bit = 1U << (entry - page.entries.begin());
-    if (page.is_timely && (counts_provisional || (page.header.provisional_mask & entry_bit) == 0))
-      entries.push_back(*entry);
-    if ((page.header.confirmed_mask & entry_bit) != 0) confirmed_entries.push_back(*entry);
+    if (entry == page.entries.end() || !page.is_timely) continue;
+    const bool is_established = (page.header.provisional_mask >> (entry - page.entries.begin()) & 1U) == 0;
+    // Without proof, the lower version wins: a retry with it cannot replace a newer request.
+    if (is_established || (has_timed_out && *entry < row.entry)) entries.push_back(*entry);
   }
   // The entry may be acknowledged without this controller knowing. Only two peers that lack it rule that out.
   const std::size_t other_count = entries.size() - std::ranges::count(entries, row.entry);
   RequestEntry selected = row.entry;
-  if (!confirmed_entries.empty() || other_count > kControllersPerUnit - kQuorumSize) {
-    selected = select_plurality(confirmed_entries.empty() ? entries : confirmed_entries);
+  if (other_count > kControllersPerUnit - kQuorumSize) {
+    selected = select_plurality(entries);
   } else if (is_provisional(row) && !entries.empty() && dispute_cycle_count_ >= kDisputeTimeoutCycles / 2) {
-    // This entry is about to decide the dispute. A retry with the lower version cannot replace a newer request.
+    // A peer with a lower entry never yields to this one.
     selected = std::min(selected, std::ranges::min(entries));
   }
   if (selected == row.entry) return;
+  if (unsettled_cycle_count_ == 0) settled_revision_ = table_->get_revision();
   table_->replace_entry(selected);
   unsettled_cycle_count_ = kVoteWindowCycles;
 }
@@ -110,7 +107,6 @@ void TableReplicator::send_page(const DisputedKeys& disputed_keys) {
   RequestTablePage page{table_->get_digest()};
   RequestTablePage::Items entries;
   const auto add_row = [&](const RequestTable::Row& row) {
-    if (is_confirmed(row)) page.confirmed_mask |= 1U << entries.size();
     if (is_provisional(row)) page.provisional_mask |= 1U << entries.size();
     entries.push_back(row.entry);
   };

@@ -5,12 +5,11 @@
 
 namespace peerex {
 
-/// Keeps a controller's request table equal to its peers'. An entry that three tables have in one cycle is never
-/// replaced through it. The referenced objects outlive it.
+/// Keeps a controller's request table equal to its peers'. It never replaces an entry that three tables have,
+/// unless that is provisional. The referenced objects outlive it.
 class TableReplicator {
  public:
-  TableReplicator(Participant& participant, RequestTable& table)
-      : participant_(&participant), table_(&table), boot_revision_(table.get_revision()) {}
+  TableReplicator(Participant& participant, RequestTable& table) : participant_(&participant), table_(&table) {}
 
   /// Call it, before exchange_pages(), with each peer's digest of the previous cycle, whether it drives or not.
   void compare_digest(std::size_t peer_index, std::uint64_t digest) {
@@ -22,11 +21,9 @@ class TableReplicator {
 
   /// Returns whether the table has every request that this controller's disk may have lost.
   [[nodiscard]] bool is_caught_up() const { return is_caught_up_; }
-  /// Returns whether the row has been in three tables in one cycle.
-  [[nodiscard]] bool is_confirmed(const RequestTable::Row& row) const { return row.revision <= confirmed_revision_; }
   /// Returns whether a vote for the row could still combine with the vote of a peer that has given up the same entry.
   [[nodiscard]] bool is_unsettled(const RequestTable::Row& row) const {
-    return unsettled_cycle_count_ > 0 && !is_confirmed(row);
+    return unsettled_cycle_count_ > 0 && row.revision > settled_revision_;
   }
 
  private:
@@ -40,9 +37,8 @@ class TableReplicator {
   /// The requests for which a peer has sent another entry. They take at most half of a page.
   using DisputedKeys = StaticVector<std::uint64_t, kMaxEntriesPerPage / 2>;
 
-  /// Returns whether the row can stand in for another entry that was lost with the disk.
   [[nodiscard]] bool is_provisional(const RequestTable::Row& row) const {
-    return !is_caught_up_ && row.revision > boot_revision_;
+    return !is_caught_up_ && table_->is_provisional(row);
   }
   void update_catch_up();
   [[nodiscard]] Pages read_pages() const;
@@ -52,8 +48,8 @@ class TableReplicator {
 
   Participant* participant_;
   RequestTable* table_;
-  std::uint64_t boot_revision_;
-  std::uint64_t confirmed_revision_ = 0;
+  /// While unsettled_cycle_count_ is positive, the table's revision before the first of the recent replacements.
+  std::uint64_t settled_revision_ = 0;
   /// The peers whose digest arrived in this step, and those of them with an equal table.
   std::uint8_t heard_peer_mask_ = 0;
   std::uint8_t equal_peer_mask_ = 0;

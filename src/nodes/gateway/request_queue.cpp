@@ -8,6 +8,9 @@ namespace {
 static_assert(kVersionTicksPerCycle > kMaxRequestsPerPoll);
 /// Leaves half of the range below 2^53 for counting, whatever the clocks say.
 constexpr std::uint64_t kMaxTimeVersion = std::uint64_t{1} << 52;
+/// For this long after a first attempt was sent, any quorum reports a retry that has overtaken it. Later, restarts or
+/// the other gateway's next polls can have erased that knowledge.
+constexpr std::int64_t kPollMemoryCycles = 5;
 
 ClientReply make_reply(const ClientRequest& request, std::uint64_t version, SetpointResult result, ReplyReason reason) {
   return {request.attempt_id, version, request.unit, result, reason};
@@ -71,7 +74,8 @@ RequestQueue::Poll RequestQueue::advance_requests(std::int64_t now, std::vector<
     }
     if (items.size() < kMaxRequestsPerPoll) {
       if (!attempt->first_poll_number) attempt->first_poll_number = now;
-      if (attempt->is_contended) header.contended_mask |= 1U << items.size();
+      if (attempt->is_contended && attempt->reserved_version != attempt->version)
+        header.contended_mask |= 1U << items.size();
       items.push_back({{{attempt->version, request.value_pu, request.mode}, request.request_key}, attempt->read_cycle});
     }
     ++attempt;
@@ -112,6 +116,15 @@ bool RequestQueue::is_excluded_by_entry(const Attempt& attempt, const Votes& vot
          entry.version < get_first_version(votes[1]->cycle - (now - attempt.arrival_time));
 }
 
+bool RequestQueue::is_reserved(const RequestEntry& entry, const Votes& votes) {
+  Votes synced_votes;
+  for (const Vote* vote : votes) {
+    const SetpointReply::Item* item = vote->find_item(entry.request_key);
+    if (item != nullptr && item->entry == entry && item->is_entry_synced != 0) synced_votes.push_back(vote);
+  }
+  return !find_quorum(synced_votes, kQuorumSize).empty();
+}
+
 bool RequestQueue::is_committed(const Attempt& attempt, const Votes& votes) {
   Votes synced_votes;
   Votes fenced_votes;
@@ -150,6 +163,7 @@ std::optional<ClientReply> RequestQueue::advance_attempt(Attempt& attempt, std::
   const RequestEntry known_entry = select_entry(request.request_key, votes);
   const bool has_conflict =
       known_entry.version != 0 && known_entry.content_hash != hash_content(request.mode, request.value_pu);
+  if (attempt.is_contended && is_reserved(known_entry, votes)) attempt.reserved_version = known_entry.version;
 
   if (attempt.version == 0) {
     const Votes quorum = find_quorum(votes, kQuorumSize);
@@ -192,6 +206,10 @@ std::optional<ClientReply> RequestQueue::finish_read(Attempt& attempt, const Vot
       return make_reply(attempt.request, 0, SetpointResult::kUnknown, ReplyReason::kRequestIdExpired);
     }
   }
+  // An entry that only the fourth controller has can still spread and be acknowledged.
+  const AttemptKind kind = attempt.request.kind;
+  attempt.is_contended |=
+      kind == AttemptKind::kRetry || (kind == AttemptKind::kFirst && now - attempt.arrival_time > kPollMemoryCycles);
   const std::uint64_t next_version = (last_version_ / gateway_count_ + 1) * gateway_count_;
   // The latest vote follows the read of an uncontended attempt, whose version is applied at once and must be the lower.
   const Cycle cycle = attempt.is_contended ? quorum.back()->cycle : attempt.read_cycle;

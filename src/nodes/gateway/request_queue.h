@@ -44,8 +44,10 @@ class RequestQueue {
     std::int64_t deadline = 0;
     /// The first poll that contains the request.
     std::optional<std::int64_t> first_poll_number;
-    /// A controller reported another attempt of the same request.
+    /// Another attempt of the same request may have another version.
     bool is_contended = false;
+    /// The version whose entry a quorum has synced, or 0. A contended attempt may put only that one in force.
+    std::uint64_t reserved_version = 0;
     /// 0 during the read.
     std::uint64_t version = 0;
     Cycle read_cycle = kNoCycle;
@@ -68,6 +70,8 @@ class RequestQueue {
   /// Returns whether `entry`, which has other content, shows that no attempt of this request is ever applied.
   [[nodiscard]] bool is_excluded_by_entry(const Attempt& attempt, const Votes& votes, const RequestEntry& entry,
                                           std::int64_t now) const;
+  /// Returns whether a quorum has synced `entry`, so that no other version of its request can be acknowledged.
+  [[nodiscard]] static bool is_reserved(const RequestEntry& entry, const Votes& votes);
   [[nodiscard]] static bool is_committed(const Attempt& attempt, const Votes& votes);
   /// Returns each controller's latest reply to `attempt` that is not after `max_cycle`.
   [[nodiscard]] Votes collect_votes(const Attempt& attempt, Cycle max_cycle) const;

@@ -57,8 +57,8 @@ struct SetpointPoll {
 
   /// Increases with each step of the gateway's incarnation.
   std::int64_t poll_number = 0;
-  /// Bit n: another attempt may have given the request of item n another version. Such a write takes effect only once
-  /// it is in the request tables of a quorum.
+  /// Bit n: another attempt may have given the request of item n another version, and no quorum has synced this one.
+  /// Such a write only enters the request table.
   std::uint64_t contended_mask = 0;
 };
 
@@ -70,7 +70,9 @@ struct SetpointReply {
     /// Version 0: the request is not in the table, but it was in the other gateway's latest poll.
     RequestEntry entry;
     /// 1 if the entry, and a setpoint of its version or a higher one, are applied and synced.
-    std::uint64_t is_synced = 0;
+    std::uint32_t is_synced = 0;
+    /// 1 if the entry is synced, whatever the setpoint is.
+    std::uint32_t is_entry_synced = 0;
   };
   using Items = StaticVector<Item, kMaxRequestsPerPoll>;
 
@@ -93,10 +95,8 @@ struct RequestTablePage {
 
   /// A receiver whose table has this digest skips the page.
   std::uint64_t table_digest = 0;
-  /// Bit n: the sender has seen entry n in the tables of a quorum.
-  std::uint32_t confirmed_mask = 0;
-  /// Bit n: the sender got entry n after its boot, and has not yet caught up.
-  std::uint32_t provisional_mask = 0;
+  /// Bit n: the sender has not been caught up since it got entry n.
+  std::uint64_t provisional_mask = 0;
 };
 
 /// Decodes the whole items in `tail`, up to the capacity of Message::Items.

@@ -47,9 +47,15 @@ bool is_synced(SetpointStore& store, std::uint64_t version) {
   return store.is_synced(*store.get_table().find_row(make_target(version).request_key));
 }
 
+bool is_stored_as_provisional(ByteView file, std::uint64_t version) {
+  const StoreSnapshot snapshot = decode_store(file).value();
+  return snapshot.table.is_provisional(*snapshot.table.find_row(make_target(version).request_key));
+}
+
 void submit_target(SetpointStore& store, std::uint64_t version) {
   store.handle_completions({});
   store.set_target(make_target(version));
+  store.get_table().establish_rows();
   store.sync_changes();
 }
 
@@ -94,6 +100,40 @@ TEST(SetpointStore, DroppedVersionLeavesTheDisk) {
   EXPECT_FALSE(is_synced(store, 2));
   disk.complete_write(store);
   EXPECT_EQ(SetpointStore(disk, disk).get_target(), make_target(1));
+}
+
+TEST(SetpointStore, ProvisionalRowStaysProvisionalAfterARestart) {
+  FakeDisk disk;
+  SetpointStore store(disk, disk);
+  for (const std::uint64_t version : {1, 2}) {
+    submit_target(store, version);
+    disk.complete_write(store);
+  }
+  store.get_table().replace_entry({3, make_target(1).request_key});
+  store.sync_changes();
+  disk.complete_write(store);
+  EXPECT_TRUE(is_stored_as_provisional(disk.file, 1));
+  EXPECT_FALSE(is_stored_as_provisional(disk.file, 2));
+  EXPECT_FALSE(store.is_entry_synced(store.get_table().get_rows().front()));
+
+  submit_target(store, 2);
+  disk.complete_write(store);
+  EXPECT_FALSE(is_stored_as_provisional(disk.file, 1));
+  EXPECT_TRUE(store.is_entry_synced(store.get_table().get_rows().front()));
+}
+
+TEST(StoreFormat, ReadsVersion1) {
+  // A slot that release 0.1.0 wrote.
+  constexpr std::array<std::uint64_t, 10> kSlot{
+      0x455358509ef27ed5, 0x10001544e5054,   0x1, 0xcc0, 0x3ff028f5c28f5c29, 0x0, 0xa279d1435a8672a1, 0xcc0,
+      0xa279d1435a8672a1, 0x98b29bbef036d081};
+  std::vector<std::byte> file(kStoreSlotBytes);
+  std::ranges::copy(get_bytes(kSlot), std::back_inserter(file));
+  const StoreSnapshot snapshot = decode_store(file).value();
+  EXPECT_EQ(snapshot.target.setpoint, (Setpoint{3264, 1.01}));
+  ASSERT_EQ(snapshot.table.get_rows().size(), 1);
+  EXPECT_EQ(snapshot.table.get_rows().front().entry, make_request_entry(snapshot.target));
+  EXPECT_FALSE(snapshot.table.is_provisional(snapshot.table.get_rows().front()));
 }
 
 TEST(StoreFormat, RejectsEveryBitFlipAndEveryTruncation) {
