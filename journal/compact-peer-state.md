@@ -59,6 +59,7 @@ rounding error.
 | Scheduled latency bound | 108.8 µs | 103.8 µs |
 | Mission without the stagger: worst latency | 414.5 µs | 290.6 µs |
 | Mission on one core of a busy host: user time, alternating | 10.31, 10.45, 11.21, 11.38 s | 10.90, 10.44, 12.36, 11.54 s |
+| The same in 10 simultaneous pairs: median (range) | 9.38 s (8.33 to 11.44) | 9.14 s (8.41 to 10.11) |
 | Share of its profile: checksums | 6.35% | 5.54% |
 | Share of its profile: the controller's step, reading peer states, and rounding | 3.69% | 4.46% |
 
