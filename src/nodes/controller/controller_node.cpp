@@ -28,6 +28,7 @@ ControllerNode::ControllerNode(const BootContext& context)
 ControllerNode::ControllerNode(const BootContext& context, const Layout& layout, UnitId unit)
     : node_(context.node),
       controller_index_(layout.get_role_index(context.node)),
+      max_step_interval_ns_(from_us(context.plant.timing.cycle_us) * 3 / 2),
       sensors_(context.plant, context.node),
       store_(context.disk, context.storage),
       replica_(Regulator(context.plant.units[unit], to_seconds(from_us(context.plant.timing.cycle_us))), layout,
@@ -53,7 +54,7 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
                              .witness = witness ? &*witness : nullptr,
                              .own_mask = static_cast<std::uint8_t>(1U << controller_index_)};
   const ReceivedStates peer_states = read_peer_states(input.cycle);
-  replica_input.was_paused = peer_states.has_backlog;
+  replica_input.was_paused = input.step_interval_ns > max_step_interval_ns_;
   replica_input.driving_state_cycle = peer_states.driving_state_cycle;
   std::uint8_t peer_mask = classify_peers(peer_states, replica_input);
 
@@ -66,7 +67,7 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
   if (state.is_driving()) {
     Writer<Command>(core_.get_participant()).write({selected->oldest_sample_cycle, state.command, state.target});
     if (was_driving) peer_mask |= 1U << controller_index_;
-  } else if (replica_.is_probing()) {
+  } else {
     core_.get_participant().write(kProbeTopic, {}, {}, {});
   }
   replica_.set_table_digest(store_.get_table().get_digest());
@@ -94,14 +95,9 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
 
 ControllerNode::ReceivedStates ControllerNode::read_peer_states(Cycle cycle) {
   ReceivedStates received;
-  // Bit k of element n: controller k's state of cycle + n has arrived.
-  std::array<unsigned, 2> future_masks{};
   const auto add_state = [&](std::size_t index, Cycle state_cycle, const PeerStateMessage& state) {
     if (index >= kControllersPerUnit) return;
     if (state.is_driving()) received.driving_state_cycle = std::max(received.driving_state_cycle, state_cycle);
-    if (state_cycle >= cycle && state_cycle < cycle + std::ssize(future_masks)) {
-      future_masks[state_cycle - cycle] |= 1U << index;
-    }
     if (state_cycle >= cycle || state_cycle < received.cycles[index]) return;
     received.cycles[index] = state_cycle;
     received.states[index] = decode_peer_state(state);
@@ -118,8 +114,6 @@ ControllerNode::ReceivedStates ControllerNode::read_peer_states(Cycle cycle) {
         has_early_state_ |= info.cycle == cycle;
       });
   if (has_early_state_) early_states_.update_cache();
-  // One faulty peer can send such a burst, and must not stop the others.
-  received.has_backlog = std::popcount(future_masks[0] & future_masks[1]) >= 2;
   return received;
 }
 

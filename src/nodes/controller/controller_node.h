@@ -22,8 +22,6 @@ class ControllerNode final : public Node {
 
     std::array<Cycle, kControllersPerUnit> cycles;
     std::array<std::optional<PeerState>, kControllersPerUnit> states;
-    /// Two peers' states of this cycle and the next arrived in one step, so they were queued during a pause.
-    bool has_backlog = false;
     Cycle driving_state_cycle = kNoCycle;
   };
 
@@ -38,6 +36,7 @@ class ControllerNode final : public Node {
 
   NodeId node_;
   std::size_t controller_index_;
+  TimeNs max_step_interval_ns_;
   bool has_disk_error_ = false;
   bool has_early_state_ = false;
   SensorInputs sensors_;

@@ -75,9 +75,12 @@ Replica::Replica(const Regulator& regulator, const Layout& layout, const std::op
 
 void Replica::begin_cycle(const ReplicaInput& input) {
   const bool was_driving = state_.is_driving();
-  if (input.cycle != cycle_ + 1 || input.was_paused) stop_driving();
+  if (input.cycle != cycle_ + 1 || input.was_paused) {
+    stop_driving();
+    joining_->resume_cycle = input.cycle;
+  }
   cycle_ = input.cycle;
-  is_unit_blank_ = is_probing_ = false;
+  is_unit_blank_ = false;
 
   if (state_.is_driving() && input.measurement == nullptr) stop_driving();
   if (state_.is_driving() && detect_isolation(input)) {
@@ -100,7 +103,6 @@ void Replica::begin_cycle(const ReplicaInput& input) {
     // This controller's last state lets an unheard peer drive for one cycle more.
     if (!was_driving) update_standstill(input);
     if (can_start(input)) start_driving(input);
-    is_probing_ = !state_.is_driving();
     is_unit_blank_ =
         has_listened_since(joining_->standstill.first_witness_cycle) && !joining_->standstill.newest_target &&
         std::ranges::count(list_states(input.joining_peers, &state_), SetpointOrigin::kNone, &PeerState::origin) ==
@@ -263,7 +265,9 @@ void Replica::update_standstill(const ReplicaInput& input) {
   if (input.witness == nullptr) {
     // A controller that receives nothing may miss a peer's start.
     if (input.measurement == nullptr) standstill.first_witness_cycle = kNoCycle;
-    if (input.measurement != nullptr && joining_->previous_measurement) standstill.last_silent_bridge_cycle = cycle_;
+    // A pause fills the receive queue, so the first step after it can lack samples.
+    const bool was_receiving = joining_->previous_measurement || joining_->resume_cycle == cycle_ - 1;
+    if (input.measurement != nullptr && was_receiving) standstill.last_silent_bridge_cycle = cycle_;
     return;
   }
   if (input.witness->heard_mask != 0) {

@@ -26,7 +26,7 @@ struct ReplicaInput {
   Cycle driving_state_cycle = kNoCycle;
   /// This controller's bit in the witness's masks.
   std::uint8_t own_mask = 0;
-  /// The received frames show a pause, although a clock step may have left no gap in `cycle`.
+  /// The step interval shows a pause, although a clock step may have left no gap in `cycle`.
   bool was_paused = false;
 };
 
@@ -47,8 +47,6 @@ class Replica {
   void preview_setpoint(const Setpoint& setpoint);
   /// Returns whether all four controllers are present and neither they nor the witnesses have a setpoint.
   [[nodiscard]] bool is_unit_blank() const { return is_unit_blank_; }
-  /// Returns whether the controller must send a probe in this cycle.
-  [[nodiscard]] bool is_probing() const { return is_probing_; }
   /// Gives a blank unit the setpoint to start with.
   void initialise_target(const KeyedSetpoint& target);
   /// Advances the regulator, in shadow while joining. Returns nullopt if it has no measurement or no peer to follow.
@@ -103,6 +101,8 @@ class Replica {
     Standstill standstill;
     std::optional<Shadow> shadow;
     std::uint64_t previewed_version = 0;
+    /// The first cycle after the latest boot, pause or clock step.
+    Cycle resume_cycle = kNoCycle;
     std::optional<Measurement> previous_measurement;
   };
 
@@ -133,7 +133,6 @@ class Replica {
   /// The cycles in which peers or witnesses showed only lower versions, since one last showed this version.
   int unshared_cycle_count_ = 0;
   bool is_unit_blank_ = false;
-  bool is_probing_ = false;
   Cycle cycle_ = kNoCycle;
   Fence fence_;
   PeerState state_;

@@ -20,7 +20,7 @@ struct Command {
   KeyedSetpoint target;
 };
 
-/// What a joining controller that hears no driving peer sends instead of a command: a frame with no body, from whose
+/// What a joining controller sends instead of a command: a frame with no body, from whose
 /// witness it learns whether its commands would arrive in time.
 inline constexpr Topic kProbeTopic = Command::kTopic;
 
