@@ -114,7 +114,7 @@ class TargetChecker {
                       "drove with setpoint_version {} as {} {}, but that version was {} {}", setpoint.version,
                       get_name(setpoint.mode), setpoint.value_pu, get_name(origin.mode), origin.value_pu);
     } else if (const TimeNs expiry_ns = find_expiry_time(span).value_or(kNever);
-               span.start_ns > expiry_ns && is_surfacing(node, span)) {
+               span.start_ns > expiry_ns && !has_concurrent_origin(span) && is_surfacing(node, span)) {
       log_.add_breach(
           make_breach(kSurfacedLate, node, interval),
           "applied the unacknowledged setpoint_version {}, which two driving peers lacked, {:.0f} ms after it expired",
@@ -171,6 +171,13 @@ class TargetChecker {
     };
     return span.start_ns <= attempt.replied_ns + kApplyCycleCount * cycle_ns_ &&
            std::ranges::any_of(attempts_by_value_.at(get_value_key(attempt.request.value_pu)), is_concurrent);
+  }
+
+  /// Such a version is in no reply, so an expired request with an equal value appears to be its origin.
+  [[nodiscard]] bool has_concurrent_origin(const DrivingSpan& span) {
+    return std::ranges::any_of(list_attempts(span), [&](const RequestAttempt* attempt) {
+      return !refused_attempts_.contains(attempt) && may_have_assigned(*attempt, span);
+    });
   }
 
   [[nodiscard]] TimeNs get_expiry_time(const RequestAttempt& attempt) const {

@@ -98,10 +98,10 @@ bool is_any_peer_detectable(const UnitEvidence& evidence, NodeId joiner, TimeNs 
   const auto bridges = evidence.get_nodes(NodeRole::kBridge);
   return std::ranges::any_of(evidence.controllers, [&](const ControllerTrace& peer) {
     if (peer.node == joiner) return false;
-    // A slow peer that has just stopped has no state of this cycle, and that of the previous one has not arrived.
-    const IntervalSet& throttled = evidence.station.faults.get_node(peer.node).throttled;
-    if (!peer.commanding.contains(due_ns + evidence.cycle_ns) &&
-        throttled.overlaps({due_ns - evidence.cycle_ns, due_ns}))
+    // A late peer that has just stopped has no state of this cycle, and that of the previous one has not arrived.
+    const NodeFaults& faults = evidence.station.faults.get_node(peer.node);
+    const IntervalSet late = faults.throttled | faults.get_intervals(EventType::kClockError);
+    if (!peer.commanding.contains(due_ns + evidence.cycle_ns) && late.overlaps({due_ns - evidence.cycle_ns, due_ns}))
       return false;
     // The bridges take turns, so the joiner is certain to get one particular bridge's witness only in a whole round.
     return is_heard_driving(evidence, peer, joiner, due_ns) ||

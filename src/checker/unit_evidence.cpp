@@ -151,7 +151,8 @@ bool UnitEvidence::is_erased(std::uint64_t version, TimeInterval interval) const
       return has_stored_copy(*this, trace, version, erasure.end_ns);
     });
     const auto empty_count = std::ranges::count_if(controllers, [&](const ControllerTrace& trace) {
-      const EventSpan* const loss = find_last_disk_loss(station, trace.node, erasure.end_ns);
+      // A start counts the stores in the states of the previous cycle.
+      const EventSpan* const loss = find_last_disk_loss(station, trace.node, erasure.end_ns - cycle_ns);
       return loss != nullptr && loss->event->disk == DiskState::kEmpty &&
              !trace.commanding.overlaps({loss->interval.end_ns, erasure.end_ns});
     });
