@@ -205,7 +205,7 @@ void add_degraded_quorum(ScheduleBuilder& builder, const Event& request) {
   }
 }
 
-void add_pattern(ScheduleBuilder& builder) {
+void add_pattern(ScheduleBuilder& builder, TimeNs request_ns) {
   ScheduleRandom& random = builder.random;
   const UnitId unit = builder.draw_unit();
   const auto& [name, add_faults] = kPatterns[random.draw_index(kPatterns.size())];
@@ -214,7 +214,7 @@ void add_pattern(ScheduleBuilder& builder) {
   (pattern.*add_faults)();
 
   // Most patterns begin while a request is in progress or as it is acknowledged, and some get a retry of it.
-  Event request = builder.draw_request(unit, builder.draw_start_ns());
+  Event request = builder.draw_request(unit, request_ns);
   const bool has_request = random.draw_boolean(0.7);
   const bool follows_acknowledgement = has_request && random.draw_boolean(0.35);
   const TimeNs start_ns = request.start_ns + (has_request ? random.draw_time_ns(10 * builder.get_cycle_ns()) : 0);
@@ -236,11 +236,27 @@ void add_pattern(ScheduleBuilder& builder) {
   }
 }
 
+/// Fills the run with short episodes of one or two patterns. Most defects need a fault to begin or end in a particular
+/// cycle of a recovery, so the number of recoveries matters more than the length of the faults.
+void add_episodes(ScheduleBuilder& builder) {
+  constexpr TimeNs kEpisodeNs = 130 * kMillisecond;
+  builder.features.insert("pattern.episodes");
+  const TimeNs fault_end_ns = builder.fault_end_ns;
+  for (TimeNs start_ns = 0; start_ns + kEpisodeNs <= fault_end_ns; start_ns += kEpisodeNs) {
+    for (int count = 1 + builder.random.draw_index(2); count > 0; --count) {
+      builder.fault_end_ns = start_ns + builder.random.draw_duration_ns(40, 110);
+      add_pattern(builder, start_ns + builder.random.draw_time_ns(20 * kMillisecond));
+    }
+  }
+  builder.fault_end_ns = fault_end_ns;
+}
+
 }  // namespace
 
 void add_faults_beyond_premise(ScheduleBuilder& builder) {
   for (int count = 1 + builder.random.draw_index(7 + builder.get_layout().unit_count); count > 0; --count)
-    add_pattern(builder);
+    add_pattern(builder, builder.draw_start_ns());
+  if (builder.random.draw_boolean(0.3)) add_episodes(builder);
   // A recovered unit accepts requests, and one that has lost every copy of its setpoint waits for one.
   const TimeNs recovered_ns = builder.fault_end_ns + kRecoveryCycleCount * builder.get_cycle_ns();
   for (int unit = 0; unit < builder.get_layout().unit_count; ++unit)
