@@ -172,7 +172,7 @@ class NodeProcess {
     StepInput& input = request_.input;
     input.local_time_ns = timer_.get_local_latch_ns();
     input.cycle = timer_.get_cycle();
-    input.step_interval_ns = timer_.get_step_interval_ns();
+    input.step_interval_ns = timer_.measure_step_interval_ns();
     input.frames = inbox_.collect_frames(latch_ns, frames_.data());
     input.client_requests = {requests.data(), requests.size()};
     const TimeNs cpu_time_ns = host_.run_step(request_, output_);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "config/schedule.h"
 #include "runtime/world/node_clock.h"
 
@@ -15,7 +17,8 @@ class NodeTimer {
   [[nodiscard]] TimeNs get_release_ns() const { return latch_ns_ + execution_ns_; }
   [[nodiscard]] TimeNs get_local_latch_ns() const { return local_latch_ns_; }
   [[nodiscard]] Cycle get_cycle() const { return cycle_; }
-  [[nodiscard]] TimeNs get_step_interval_ns() const { return get_release_ns() - last_release_ns_; }
+  /// Returns the time since the latch at which this was last called. Call it once in each step that runs.
+  [[nodiscard]] TimeNs measure_step_interval_ns() { return latch_ns_ - std::exchange(last_latch_ns_, latch_ns_); }
 
   void start(TimeNs now_ns);
   void stop() { latch_ns_ = kNever; }
@@ -37,6 +40,7 @@ class NodeTimer {
   TimeNs latch_ns_ = kNever;
   TimeNs local_latch_ns_ = 0;
   Cycle cycle_ = 0;
+  TimeNs last_latch_ns_ = -kNever;
   TimeNs last_release_ns_ = -kNever;
   TimeNs cycle_ns_ = 0;
   TimeNs execution_ns_ = 0;

@@ -49,7 +49,7 @@ void StepRunner::prepare_request(NodeId id, StepRequest& request, SensorReading&
   StepInput& input = request.input;
   input.local_time_ns = node.timer.get_local_latch_ns();
   input.cycle = node.timer.get_cycle();
-  input.step_interval_ns = node.timer.get_step_interval_ns();
+  input.step_interval_ns = node.timer.measure_step_interval_ns();
   input.manual_trigger = node.manual_trigger;
   input.is_firing_cancelled = node.is_firing_cancelled;
   input.sensor_reading = nullptr;
