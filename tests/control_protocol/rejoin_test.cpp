@@ -86,6 +86,14 @@ TEST(Rejoin, FollowsASoleSurvivorWhoseOutputsAreACycleLate) {
   EXPECT_THAT(run.get_final_setpoints(), Each(1.0));
 }
 
+TEST(Rejoin, RestartedPeersStartAlthoughAPeerFailsToStartInEveryRound) {
+  const UnitRun run(200, {make_event(100, "isolate", "u01.c1", 0, "direction = 'out', from = ['u01.b[2-8]']"),
+                          make_event(100, "isolate", "u01.c2", 0, "direction = 'out', from = ['u01.b*']"),
+                          make_event(100, "pause", "u01.c[12]", 30), make_event(100, "crash", "u01.c[34]", 35)});
+  EXPECT_TRUE(run.is_safe());
+  EXPECT_THAT(run.get_final_setpoints(), Each(1.0));
+}
+
 /// Returns the largest difference between the state sums of controllers that publish a command in the same cycle.
 double get_max_state_difference(const UnitRun& run) {
   std::map<Cycle, float> first_sums;

@@ -83,12 +83,7 @@ void Replica::begin_cycle(const ReplicaInput& input) {
   is_unit_blank_ = false;
 
   if (state_.is_driving() && input.measurement == nullptr) stop_driving();
-  if (state_.is_driving() && detect_isolation(input)) {
-    const Standstill standstill = joining_->standstill;
-    stop_driving();
-    // One faulty bridge can fail one start. More retries would keep the peers from ever completing a standstill.
-    if (standstill.first_start_cycle == cycle_ - 1) joining_->standstill = standstill;
-  }
+  if (state_.is_driving() && detect_isolation(input)) stop_in_isolation();
 
   if (state_.is_driving()) {
     update_fence(input.witness);
@@ -101,7 +96,7 @@ void Replica::begin_cycle(const ReplicaInput& input) {
   } else {
     joining_->shadow.reset();
     // This controller's last state lets an unheard peer drive for one cycle more.
-    if (!was_driving) update_standstill(input);
+    if (!was_driving || joining_->standstill.start_count > 0) update_standstill(input);
     if (can_start(input)) start_driving(input);
     is_unit_blank_ =
         has_listened_since(joining_->standstill.first_witness_cycle) && !joining_->standstill.newest_target &&
@@ -149,6 +144,14 @@ void Replica::stop_driving() {
   joining_->previous_measurement.reset();
   joining_->standstill = {};
   joining_->shadow.reset();
+}
+
+void Replica::stop_in_isolation() {
+  const Standstill standstill = joining_->standstill;
+  stop_driving();
+  if (standstill.last_start_cycle != cycle_ - 1) return;
+  // One faulty bridge can fail one start. More retries would keep the peers from ever completing a standstill.
+  joining_->standstill = standstill.start_count == 1 ? standstill : Standstill{.must_complete = true};
 }
 
 bool Replica::detect_isolation(const ReplicaInput& input) {
@@ -252,7 +255,8 @@ bool Replica::matches_peer(const Shadow& shadow, const Setpoint& setpoint, const
 void Replica::update_standstill(const ReplicaInput& input) {
   Standstill& standstill = joining_->standstill;
   const Cycle first_cycle = standstill.first_witness_cycle;
-  if (input.driving_state_cycle >= (first_cycle != kNoCycle ? first_cycle : cycle_)) {
+  if (input.driving_state_cycle >=
+      (first_cycle != kNoCycle ? std::max(first_cycle, cycle_ - listening_cycles_ + 1) : cycle_)) {
     standstill.last_driving_state_cycle = cycle_;
   } else if (input.driving_state_cycle != kNoCycle) {
     standstill.last_old_state_cycle = cycle_;
@@ -300,7 +304,7 @@ bool Replica::can_start(const ReplicaInput& input) const {
   const auto copy_count = memory_count + std::ranges::count(present, SetpointOrigin::kStore, &PeerState::origin);
   // Nobody else can be driving, and one of any two memories holds each acknowledged version.
   // A restarted controller always waits, until any vote of its previous incarnation has left the vote window.
-  if (are_all_present && has_memory && memory_count >= 2) {
+  if (are_all_present && has_memory && memory_count >= 2 && !standstill.must_complete) {
     // A clock that steps back replaces a peer's driving state with a joining one of the same cycle.
     return input.witness->heard_mask == 0 && input.driving_state_cycle < cycle_ - 1;
   }
@@ -335,7 +339,8 @@ void Replica::start_driving(const ReplicaInput& input) {
   }
   state_.origin = SetpointOrigin::kMemory;
   state_.state = ControllerState::kDriving;
-  if (joining_->standstill.first_start_cycle == kNoCycle) joining_->standstill.first_start_cycle = cycle_;
+  joining_->standstill.last_start_cycle = cycle_;
+  ++joining_->standstill.start_count;
   // The standstill continues until the first command is heard. If it is not, a peer may start in the next cycle.
   unheard_cycle_count_ = listening_cycles_ - confirmation_cycles_;
 }

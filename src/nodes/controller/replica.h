@@ -75,9 +75,12 @@ class Replica {
     Cycle first_witness_cycle = kNoCycle;
     /// The last cycle without a witness in which this controller was receiving samples.
     Cycle last_silent_bridge_cycle = kNoCycle;
-    Cycle first_start_cycle = kNoCycle;
+    /// Two starts have failed, so the presence of all four does not permit the next.
+    bool must_complete = false;
+    int start_count = 0;
+    Cycle last_start_cycle = kNoCycle;
     Cycle last_driving_state_cycle = kNoCycle;
-    /// The last arrival of a driving state from before first_witness_cycle.
+    /// The last arrival of a driving state from before first_witness_cycle, or from before the latest round.
     Cycle last_old_state_cycle = kNoCycle;
     /// Since this cycle, three controllers have been present in every cycle.
     Cycle first_quorum_cycle = kNoCycle;
@@ -107,6 +110,8 @@ class Replica {
   };
 
   void stop_driving();
+  /// Also decides what remains of the standstill if a start has just failed.
+  void stop_in_isolation();
   /// Updates the counters of a driving replica, and returns whether one has reached its limit.
   [[nodiscard]] bool detect_isolation(const ReplicaInput& input);
   void count_unshared_cycles(const ReplicaInput& input);
