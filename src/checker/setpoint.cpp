@@ -164,7 +164,8 @@ class TargetChecker {
 
   /// Concurrent attempts of one request can each assign one version, and their replies report only the highest.
   [[nodiscard]] bool may_have_assigned(const RequestAttempt& attempt, const DrivingSpan& span) const {
-    if (attempt.reply.version < span.setpoint.version) return false;
+    if (attempt.reply.version < span.setpoint.version && !may_have_forgotten(attempt, span.setpoint.version))
+      return false;
     const auto is_concurrent = [&](const RequestAttempt* other) {
       return other != &attempt && other->request.request_key == attempt.request.request_key &&
              other->sent_ns < attempt.replied_ns && attempt.sent_ns < other->replied_ns;
@@ -173,7 +174,19 @@ class TargetChecker {
            std::ranges::any_of(attempts_by_value_.at(get_value_key(attempt.request.value_pu)), is_concurrent);
   }
 
-  /// Such a version is in no reply, so an expired request with an equal value appears to be its origin.
+  /// A disk that is lost during `attempt` can take the majority from its higher `version`. That version must not
+  /// replace a request that was acknowledged as newer.
+  [[nodiscard]] bool may_have_forgotten(const RequestAttempt& attempt, std::uint64_t version) const {
+    const auto newer = acknowledgements_.upper_bound(attempt.reply.version);
+    if (newer != acknowledgements_.end() && newer->first <= version) return false;
+    return std::ranges::any_of(evidence_.find_lost_stores({DiskState::kEmpty, DiskState::kOld}),
+                               [&](const IntervalSet& lost) {
+                                 return lost.overlaps({attempt.sent_ns, attempt.replied_ns});
+                               });
+  }
+
+  /// The version of a concurrent attempt can be in no reply, so an expired request with an equal value appears to be
+  /// its origin.
   [[nodiscard]] bool has_concurrent_origin(const DrivingSpan& span) {
     return std::ranges::any_of(list_attempts(span), [&](const RequestAttempt* attempt) {
       return !refused_attempts_.contains(attempt) && may_have_assigned(*attempt, span);

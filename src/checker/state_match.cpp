@@ -17,8 +17,10 @@ std::optional<TimeInterval> find_delivered_frames(const UnitEvidence& evidence, 
   for (const auto& [event, interval] : faults.get_node(sender).spans) {
     if (event->type == EventType::kBabble && event->traffic_class == TrafficClass::kControl)
       withheld.add({interval.start_ns, interval.end_ns + evidence.cycle_ns});
-    if (event->type != EventType::kSlow || interval.start_ns >= due_ns || interval.end_ns <= published.start_ns)
-      continue;
+    if (event->type != EventType::kSlow) continue;
+    // After the fault, delayed frames and new ones together exceed the flow's rate.
+    withheld.add({interval.end_ns, interval.end_ns + from_us(event->delay_us) + evidence.cycle_ns});
+    if (interval.start_ns >= due_ns || interval.end_ns <= published.start_ns) continue;
     // Until its first delayed frame arrives, a slow node is as silent as a crashed one.
     published.start_ns -= from_us(event->delay_us);
     withheld.add({-kNever, interval.start_ns});
@@ -95,6 +97,8 @@ std::optional<std::string> describe_difference(const StepState& own, std::span<c
 bool is_any_peer_detectable(const UnitEvidence& evidence, NodeId joiner, TimeNs time_ns) {
   // Between the peers' previous release and this one.
   const TimeNs due_ns = time_ns - evidence.cycle_ns / 2;
+  // A joiner whose clock is late still latches before the next witness; any later, and it has no samples.
+  const TimeNs witness_due_ns = time_ns - evidence.cycle_ns * 2 / 3;
   const auto bridges = evidence.get_nodes(NodeRole::kBridge);
   return std::ranges::any_of(evidence.controllers, [&](const ControllerTrace& peer) {
     if (peer.node == joiner) return false;
@@ -105,10 +109,11 @@ bool is_any_peer_detectable(const UnitEvidence& evidence, NodeId joiner, TimeNs 
       return false;
     // The bridges take turns, so the joiner is certain to get one particular bridge's witness only in a whole round.
     return is_heard_driving(evidence, peer, joiner, due_ns) ||
-           std::ranges::all_of(bridges,
-                               [&](NodeId bridge) { return can_witness(evidence, bridge, peer, joiner, due_ns, 1); }) ||
+           std::ranges::all_of(
+               bridges,
+               [&](NodeId bridge) { return can_witness(evidence, bridge, peer, joiner, witness_due_ns, 1); }) ||
            std::ranges::any_of(bridges, [&](NodeId bridge) {
-             return can_witness(evidence, bridge, peer, joiner, due_ns, std::ssize(bridges));
+             return can_witness(evidence, bridge, peer, joiner, witness_due_ns, std::ssize(bridges));
            });
   });
 }

@@ -245,6 +245,13 @@ IntervalSet UnitEvidence::find_unhealthy_field_node(NodeId node) const {
 
 TimeNs UnitEvidence::find_rejoin_time(NodeId node, TimeInterval window) const {
   if (station.layout.get_role(node) == NodeRole::kBridge) {
+    // The cut of an unhealthy bridge is no breach of the premise, but it also loses the commands of the next firing.
+    IntervalSet cut_off{{window.end_ns - cycle_ns, window.end_ns + 1}};
+    for (const NodeId controller : get_nodes(NodeRole::kController))
+      cut_off = cut_off & station.faults.find_outages(controller, node);
+    for (const TimeInterval& cut : cut_off) {
+      if (cut.end_ns <= window.end_ns) window.end_ns = cut.end_ns + cycle_ns;
+    }
     return find_first_time<Firing>(station.history, node, window, [](const Firing& row) { return !row.is_held(); })
         .value_or(window.end_ns);
   }

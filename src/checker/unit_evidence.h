@@ -52,10 +52,11 @@ class UnitEvidence {
   /// quorum need not know it.
   IntervalSet request_id_erasures;
 
- private:
-  [[nodiscard]] IntervalSet find_premise_breaches(std::span<const IntervalSet> unhealthy) const;
   /// Returns, for each controller, the times from a crash that leaves one of `disk_states` until its next sync.
   [[nodiscard]] std::vector<IntervalSet> find_lost_stores(std::initializer_list<DiskState> disk_states) const;
+
+ private:
+  [[nodiscard]] IntervalSet find_premise_breaches(std::span<const IntervalSet> unhealthy) const;
   [[nodiscard]] IntervalSet find_missing_quorum() const;
   [[nodiscard]] IntervalSet find_erasures() const;
   /// Returns when two stores are lost and a third is lost or unavailable: they can be all that held a request id.
