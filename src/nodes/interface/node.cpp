@@ -1,5 +1,7 @@
 #include "nodes/interface/node.h"
 
+#include <sanitizer/asan_interface.h>
+
 #include <memory_resource>
 
 #include "core/prefetch.h"
@@ -14,8 +16,16 @@ std::pmr::memory_resource& get_node_pool() {
 
 }  // namespace
 
-void* Node::operator new(std::size_t size) { return get_node_pool().allocate(size, kCacheLineBytes); }
+void* Node::operator new(std::size_t size) {
+  void* const node = get_node_pool().allocate(size, kCacheLineBytes);
+  ASAN_UNPOISON_MEMORY_REGION(node, size);
+  return node;
+}
 
-void Node::operator delete(void* node, std::size_t size) { get_node_pool().deallocate(node, size, kCacheLineBytes); }
+void Node::operator delete(void* node, std::size_t size) {
+  // The pool keeps the block, so AddressSanitizer sees no deallocation.
+  ASAN_POISON_MEMORY_REGION(node, size);
+  get_node_pool().deallocate(node, size, kCacheLineBytes);
+}
 
 }  // namespace peerex

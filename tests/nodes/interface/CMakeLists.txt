@@ -1,0 +1,1 @@
+peerex_add_tests(nodes_interface peerex_nodes_interface)
