@@ -30,6 +30,7 @@ toml::table load_plant_file(TableReader& scenario, const std::filesystem::path& 
     scenario.reject("plant_file", error.what());
   }
   toml::table document = parse_document(text, path);
+  if (document.empty()) scenario.reject("plant_file", "the file is empty; omit plant_file for the reference plant");
   for (const char* key :
        {"duration_ms", "seed", "start", "initial_state", "plant_file", "operators", "event", "station_loss_ms"}) {
     if (document.contains(key)) TableReader({&document, 1}).reject(key, "valid in a scenario, but not in a plant file");

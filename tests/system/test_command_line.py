@@ -17,6 +17,7 @@ def test_version_names_the_program():
     (["show", "absent.toml"], "cannot read absent.toml: No such file"),
     (["show", "."], "Is a directory"),
     (["show", "/dev/null"], "the scenario is empty"),
+    (["show", MISSION, "--set", "plant_file=/dev/null"], "the file is empty"),
     (["show", "/dev/zero"], "exceeds the limit of 32 MiB"),
     (["show", MISSION, "--seed", "-1"], "expected an integer from 0"),
     (["show", MISSION, "--set", "network.shaping"], "expected section.key=value"),
