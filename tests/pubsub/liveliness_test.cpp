@@ -13,6 +13,13 @@ class LivelinessTest : public testing::Test {
     return station.nodes[observer].has_condition(Alarm::kNodeDead, subject);
   }
 
+  void repeat_frames(std::span<const TestStation::FramePointer> frames, int cycle_count) {
+    for (int count = 0; count < cycle_count; ++count) {
+      for (const auto& frame : frames) station.deliver_frame(frame);
+      station.run_cycles(1);
+    }
+  }
+
   TestStation station{make_test_plant(1)};
 };
 
@@ -37,10 +44,7 @@ TEST_F(LivelinessTest, EachDeadControllerIsDeclaredWithin20Cycles) {
 TEST_F(LivelinessTest, RepeatedFramesDoNotKeepADeadNodeAlive) {
   const auto last_frames = station.sent_frames;
   station.nodes[kController1].participant.reset();
-  for (int count = 0; count < 20; ++count) {
-    for (const auto& frame : last_frames) station.deliver_frame(frame);
-    station.run_cycles(1);
-  }
+  repeat_frames(last_frames, 20);
   EXPECT_TRUE(is_declared_dead(kController2, kController1));
 }
 
@@ -51,10 +55,7 @@ TEST_F(LivelinessTest, FramesOfOldIncarnationsDoNotKeepADeadNodeAlive) {
     station.run_cycles(10);
   }
   station.nodes[kController1].participant.reset();
-  for (int count = 0; count < 20; ++count) {
-    for (const auto& frame : old_frames) station.deliver_frame(frame);
-    station.run_cycles(1);
-  }
+  repeat_frames(old_frames, 20);
   EXPECT_TRUE(is_declared_dead(kController2, kController1));
 }
 

@@ -47,12 +47,8 @@ bool FaultInjector::is_running(ProcessIndex process) const {
 
 void FaultInjector::apply_events(TimeNs time_ns) {
   while (get_next_time_ns() <= time_ns) {
-    if (timeline_.get_next_time_ns() <= operators_.get_next_time_ns()) {
-      timeline_.apply_next(std::bind_front(&FaultInjector::apply_transition, this));
-    } else {
-      const OperatorTraffic::Request request = operators_.generate_request();
-      send_request(request.event, request.client_index);
-    }
+    apply_next_event(timeline_, operators_, std::bind_front(&FaultInjector::apply_transition, this),
+                     std::bind_front(&FaultInjector::send_request, this));
   }
 }
 

@@ -58,12 +58,8 @@ TimeNs EventInjector::get_acknowledgement_limit_ns() const {
 
 void EventInjector::apply_events(TimeNs time_ns) {
   while (get_next_event_time_ns() <= std::min(time_ns, plant_.end_ns - 1)) {
-    if (timeline_.get_next_time_ns() <= operators_.get_next_time_ns()) {
-      timeline_.apply_next(std::bind_front(&EventInjector::apply_transition, this));
-    } else {
-      const OperatorTraffic::Request request = operators_.generate_request();
-      send_request(request.event, request.client_index);
-    }
+    apply_next_event(timeline_, operators_, std::bind_front(&EventInjector::apply_transition, this),
+                     std::bind_front(&EventInjector::send_request, this));
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include "config/scenario.h"
 #include "core/random.h"
+#include "runtime/world/event_timeline.h"
 
 namespace peerex {
 
@@ -36,5 +37,13 @@ class OperatorTraffic {
   std::vector<double> cumulative_weights_;
   std::vector<Setpoint> setpoints_;
 };
+
+/// Passes on the timeline's next transition or the operators' next request, whichever is earlier. At one instant the
+/// transition comes first.
+void apply_next_event(EventTimeline& timeline, OperatorTraffic& operators, auto apply_transition, auto send_request) {
+  if (timeline.get_next_time_ns() <= operators.get_next_time_ns()) return timeline.apply_next(apply_transition);
+  const OperatorTraffic::Request request = operators.generate_request();
+  send_request(request.event, request.client_index);
+}
 
 }  // namespace peerex
