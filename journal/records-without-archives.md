@@ -39,3 +39,17 @@ They were compared by reasoning; only the last was built.
 | `sensors_accept_a_wrong_clock` | Only archives compared a proposing controller's clock with their own, so sensors accepted a trigger 7.6 s in the future | Sensors apply the same rule |
 | `proposal_for_a_deleted_trigger` | Retention had deleted the trigger that covered an isolated controller's proposal, so an archive accepted a second one | An archive accepts no proposal that would expire at once |
 | `isolated_sensor_triggers_too_late`, written to test the rings' reserve | The checker looked for a fault only at a record's own sensor | It accepts the loss if another sensor had a fault for the whole reserve. Proposals no longer back off, so a shorter outage loses nothing |
+
+## Listing them in a running plant
+
+`peerex records` read only the archives' index files, so with both archives down it listed nothing. These options were
+compared by reasoning:
+
+| Source of the list | Problem |
+|---|---|
+| Gateways subscribe to the trigger lists | 400 more senders share a gateway's receive queue at each trigger, and a list holds only 24 triggers |
+| The sensors' status messages | They have room for 8 triggers, and an archive's own report is missed |
+| The open history | Retention deletes it, and each run starts a new one |
+| The simulator writes the reports to one more index file | Chosen. It costs the plant's network nothing |
+
+An archive's outcome deletes the entry. Hiding it behind the archive's index would bring it back once retention had deleted the record.

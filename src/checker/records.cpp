@@ -129,8 +129,9 @@ class RecordChecker {
       };
       if (record.is_expired && !(has_file(".cfg") && has_file(".dat"))) continue;
       if (const std::optional<std::string> defect = content.find_copy_defect(path)) {
-        log_.add_breach(make_breach(kFalseComplete, record, {copy->time_ns, station_.window.end_ns}),
-                        "{} was reported complete, but {}", path, *defect);
+        outcome.copy_defects.push_back(fmt::format("{} was reported complete, but {}", path, *defect));
+        log_.add_breach(make_breach(kFalseComplete, record, {copy->time_ns, station_.window.end_ns}), "{}",
+                        outcome.copy_defects.back());
       } else if (++outcome.copy_count == 1) {
         outcome.path = path + ".cfg";
       }

@@ -179,6 +179,8 @@ struct RecordOutcome {
   std::string path;
   /// Archives that hold a verified copy at the end of the run.
   int copy_count = 0;
+  /// For each other copy that was reported complete, its path and defect.
+  std::vector<std::string> copy_defects;
 };
 
 struct CheckResult : Assessment {

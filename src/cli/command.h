@@ -13,6 +13,9 @@
 
 namespace peerex {
 
+inline constexpr int kBadInputStatus = 2;
+inline constexpr int kNoVerdictStatus = 3;
+
 /// Describes an option to main.cpp, the only file that includes CLI11, whose headers are slow to compile.
 struct Option {
   /// "--name", or "NAME" for a positional argument.

@@ -5,6 +5,10 @@
 namespace peerex {
 namespace {
 
+void print_messages(std::span<const std::string> messages) {
+  for (const std::string& message : messages) fmt::print(stderr, "peerex: {}\n", message);
+}
+
 class ExportCommand : public Subcommand {
  public:
   void add_options(std::vector<Option>& options) override {
@@ -22,15 +26,20 @@ class ExportCommand : public Subcommand {
     require_run_directory(run_directory_);
     const StoredRun run(run_directory_, UnfinishedRun::kRecover);
     if (run.is_recovered()) {
-      fmt::print(stderr, "peerex: the run did not finish; its rows end at {:.3f} ms, and no manifest verifies them\n",
-                 to_ms(run.get_window().end_ns));
+      fmt::print(stderr,
+                 "peerex: the run did not finish; its rows end at {:.3f} ms, and no checksum covers the last {} of "
+                 "each node or unit\n",
+                 to_ms(run.get_window().end_ns), kMaxBlockRowCount);
     }
-    export_table(run, *parse_enum<HistoryTable>(table_name_), make_filter(run.get_layout()), job_count_,
-                 [](std::string_view text) {
-                   check_system_call(std::fwrite(text.data(), 1, text.size(), stdout) == text.size() ? 0 : -1,
-                                     "cannot write to standard output");
-                 });
-    return 0;
+    print_messages(run.get_damage());
+    const std::vector<std::string> warnings =
+        export_table(run, *parse_enum<HistoryTable>(table_name_), make_filter(run.get_layout()), job_count_,
+                     [](std::string_view text) {
+                       check_system_call(std::fwrite(text.data(), 1, text.size(), stdout) == text.size() ? 0 : -1,
+                                         "cannot write to standard output");
+                     });
+    print_messages(warnings);
+    return run.get_damage().empty() ? 0 : kNoVerdictStatus;
   }
 
  private:

@@ -11,9 +11,6 @@
 namespace peerex {
 namespace {
 
-constexpr int kBadInputStatus = 2;
-constexpr int kNoVerdictStatus = 3;
-
 CLI::Option* bind_option(CLI::App& parser, const Option& option, bool* flag) {
   return parser.add_flag(option.name, *flag, option.description);
 }

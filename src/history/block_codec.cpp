@@ -120,4 +120,9 @@ bool decode_block(ByteView block, std::size_t row_size, std::span<std::byte> row
   return input.empty();
 }
 
+std::size_t find_block_size(ByteView bytes) {
+  const std::size_t size = ZSTD_findFrameCompressedSize(bytes.data(), bytes.size());
+  return ZSTD_isError(size) != 0 ? 0 : size;
+}
+
 }  // namespace peerex

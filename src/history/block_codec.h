@@ -21,4 +21,7 @@ inline constexpr std::size_t kMaxEncodedBlockBytes = kMaxBlockRowCount * kMaxRow
 /// Fills `rows`, which has the same requirements. Returns false if `block` does not encode exactly that many rows.
 [[nodiscard]] bool decode_block(ByteView block, std::size_t row_size, std::span<std::byte> rows);
 
+/// Returns the size of the block that begins `bytes`, or 0 if they begin with no whole block.
+[[nodiscard]] std::size_t find_block_size(ByteView bytes);
+
 }  // namespace peerex

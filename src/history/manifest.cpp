@@ -79,7 +79,8 @@ std::string write_history_json(const std::filesystem::path& run_directory, const
 std::string read_verified_file(const std::filesystem::path& path, std::string_view checksum) {
   std::string text = read_evidence_file(path);
   if (compute_checksum_text(text) != checksum) {
-    throw EvidenceError("{} does not match the checksum that was stored when the run finished", path.string());
+    throw EvidenceError("{} does not match the checksum in {}: one of them is truncated or altered", path.string(),
+                        path.filename() == "manifest.json" ? "manifest.xxh128" : "manifest.json");
   }
   return text;
 }

@@ -18,10 +18,6 @@ bool try_read_at(const FileDescriptor& file, std::span<std::byte> bytes, std::ui
   return pread(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)) == std::ssize(bytes);
 }
 
-bool is_valid_entry(const BlockEntry& entry) {
-  return entry.row_count >= 1 && entry.row_count <= kMaxBlockRowCount && entry.size <= kMaxEncodedBlockBytes;
-}
-
 }  // namespace
 
 HistoryReader::HistoryReader(std::filesystem::path directory, std::vector<SegmentInfo> segments, int format_version)

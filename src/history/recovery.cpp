@@ -2,111 +2,130 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
-#include <sys/mman.h>
 
 #include <algorithm>
 #include <map>
 #include <set>
 
 #include "core/error.h"
+#include "history/buffer_recovery.h"
+#include "history/checksum.h"
 #include "history/evidence_error.h"
 #include "history/manifest.h"
-#include "history/row_buffers.h"
 
 namespace peerex {
 namespace {
 
-std::set<std::filesystem::path> list_index_logs(const std::filesystem::path& directory) {
+/// Includes a segment of which only the index log exists.
+std::set<std::filesystem::path> list_segments(const std::filesystem::path& directory) {
   std::set<std::filesystem::path> paths;
-  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
-    if (entry.path().extension() == kIndexLogExtension) paths.insert(entry.path());
+  for (std::filesystem::path path : std::filesystem::directory_iterator(directory)) {
+    if (path.extension() == kIndexLogExtension) path.replace_extension();
+    if (path.extension() == ".segment") paths.insert(path);
   }
   return paths;
 }
 
-/// Returns the leading rows of `buffer` whose times are at least 0 and ascending.
-ByteView find_used_rows(ByteView buffer, std::size_t row_size) {
-  std::size_t size = 0;
-  for (TimeNs previous_ns = 0; size < buffer.size(); size += row_size) {
-    const auto time_ns = load_value<TimeNs>(&buffer[size]);
-    if (time_ns < std::exchange(previous_ns, time_ns)) break;
+/// A log of format version 1 is one start_ns and then the entries, with no checksums.
+std::vector<IndexRecord> migrate_index_log(ByteView log) {
+  std::vector<IndexRecord> records;
+  for (std::size_t offset = sizeof(TimeNs); offset + sizeof(BlockEntry) <= log.size(); offset += sizeof(BlockEntry)) {
+    const auto entry = load_value<BlockEntry>(&log[offset]);
+    if (is_valid_entry(entry)) records.push_back({entry, load_value<TimeNs>(log.data())});
   }
-  return buffer.first(size);
+  return records;
+}
+
+/// Omits the damaged records, and those of zeros, which belong to blocks whose write had not returned.
+std::vector<IndexRecord> read_index_log(const std::filesystem::path& path) {
+  const std::string content = exists(path) ? read_file(path) : "";
+  const ByteView log = std::as_bytes(std::span(content));
+  std::vector<IndexRecord> records;
+  for (std::size_t offset = 0; offset + sizeof(IndexRecord) <= log.size(); offset += sizeof(IndexRecord)) {
+    const auto record = load_value<IndexRecord>(&log[offset]);
+    if (std::ranges::equal(get_bytes(record), get_bytes(make_index_record(record.entry, record.start_ns))))
+      records.push_back(record);
+  }
+  return records.empty() ? migrate_index_log(log) : records;
 }
 
 class HistoryRecovery {
  public:
+  explicit HistoryRecovery(const std::filesystem::path& buffer_path) : buffers_(buffer_path, history_.damage) {}
+
   /// Takes either the event stream's blocks or all others, because finish() copies the events to the main segments.
   void add_segments(const std::filesystem::path& directory, bool selects_events) {
-    for (std::filesystem::path path : list_index_logs(directory)) {
-      const std::string text = read_file(path);
-      const ByteView log = std::as_bytes(std::span(text));
-      if (log.size() < sizeof(TimeNs)) continue;
-      if (history_.segments.empty()) history_.window.start_ns = load_value<TimeNs>(log.data());
-      path.replace_extension();
+    for (const std::filesystem::path& path : list_segments(directory)) {
+      std::vector<IndexRecord> records = read_index_log(get_index_log_path(path));
+      const std::string content = exists(path) ? read_file(path) : "";
+      report_unindexed_blocks(get_index_log_path(path), std::as_bytes(std::span(content)), records);
+      remove_damaged_blocks(path, std::as_bytes(std::span(content)), records);
+      if (records.empty()) continue;
+      if (history_.segments.empty()) history_.window.start_ns = records[0].start_ns;
       history_.segments.push_back({path.filename(), std::make_shared<FileDescriptor>(open_file(path, O_RDONLY))});
-      for (ByteView rest = log.subspan(sizeof(TimeNs)); rest.size() >= sizeof(BlockEntry);
-           rest = rest.subspan(sizeof(BlockEntry))) {
-        const auto entry = load_value<BlockEntry>(rest.data());
-        // An entry of zeros belongs to a block whose write had not returned.
-        if (entry.row_count != 0 && (entry.stream == get_stream_id<EventRow>(0)) == selects_events) add_entry(entry);
+      for (const IndexRecord& record : records) {
+        if ((record.entry.stream == get_stream_id<EventRow>(0)) != selects_events) continue;
+        history_.segments.back().index.push_back(record.entry);
+        last_entries_[record.entry.stream] = record.entry;
+        history_.written_end_ns = std::max(history_.written_end_ns, record.entry.last_time_ns);
       }
     }
   }
 
-  /// Encodes the buffered rows into one more segment, in memory.
-  void add_buffers(ByteView buffers) {
-    const auto file = std::make_shared<FileDescriptor>(check_system_call(memfd_create("rows", 0), "memfd_create"));
-    history_.segments.push_back({"buffered rows", file});
-    while (buffers.size() >= sizeof(RowBufferHeader)) {
-      const auto header = load_value<RowBufferHeader>(buffers.data());
-      if (header.stream_count == 0) break;
-      if (header.format_version != RowBufferHeader::kFormatVersion) {
-        throw EvidenceError("the buffered rows have format version {}; this program reads version {}",
-                            header.format_version, RowBufferHeader::kFormatVersion);
+  RecoveredHistory take_history() {
+    history_.segments.push_back(buffers_.make_segment(last_entries_));
+    for (const RecoveredSegment& segment : history_.segments) {
+      for (const BlockEntry& entry : segment.index) {
+        history_.window.end_ns = std::max(history_.window.end_ns, std::min(entry.last_time_ns, kNever - 1) + 1);
+        history_.row_count += static_cast<std::int64_t>(entry.row_count);
       }
-      const std::size_t size = RowBufferHeader::get_buffer_size(get_row_size(header.streams[0]));
-      if (buffers.size() < size || header.stream_count > kBufferLaneCount)
-        throw EvidenceError("the buffered rows of stream {} are truncated or damaged", header.streams[0]);
-      add_buffer(header, buffers.first(size).subspan(sizeof header), *file);
-      buffers = buffers.subspan(size);
     }
+    return std::move(history_);
   }
-
-  RecoveredHistory take_history() { return std::move(history_); }
 
  private:
-  void add_buffer(const RowBufferHeader& header, ByteView lanes, const FileDescriptor& file) {
-    const std::size_t row_size = get_row_size(header.streams[0]);
-    for (std::size_t lane = 0; lane < header.stream_count; ++lane) {
-      const StreamId stream = header.streams[lane];
-      if (get_row_size(stream) != row_size)
-        throw EvidenceError("stream {} shares a buffer with another row type", stream);
-      const ByteView rows = find_used_rows(gather_rows(lanes.subspan(lane * row_size), row_size), row_size);
-      if (rows.empty()) continue;
-
-      const ByteView block = encode_block(rows, row_size);
-      BlockEntry entry = describe_block(stream, rows, block);
-      // The writer may have died between writing these rows as a block and marking them unused.
-      const BlockEntry& last_entry = last_entries_[stream];
-      if (entry.checksum == last_entry.checksum || entry.first_time_ns < last_entry.last_time_ns) continue;
-      entry.offset = std::exchange(file_size_, file_size_ + block.size());
-      write_all(file, block);
-      add_entry(entry);
+  /// The writer logs a block before it frees the block's rows, so every block is in the log or in the buffers.
+  void report_unindexed_blocks(const std::filesystem::path& log_path, ByteView segment,
+                               std::span<const IndexRecord> records) {
+    std::map<std::uint64_t, std::size_t> block_sizes;
+    for (const IndexRecord& record : records) block_sizes[record.entry.offset] = record.entry.size;
+    int block_count = 0;
+    for (std::size_t offset = 0, size = 1; offset < segment.size() && size != 0; offset += size) {
+      const bool is_indexed = block_sizes.contains(offset);
+      size = is_indexed ? block_sizes[offset] : find_block_size(segment.subspan(offset));
+      if (!is_indexed && size != 0 && !buffers_.has_block(compute_block_checksum(segment.subspan(offset, size))))
+        ++block_count;
     }
+    if (block_count == 0) return;
+    history_.damage.push_back(
+        fmt::format("{} is {}. Missing: {} of its segment's {} blocks, each with up to {} rows of one stream",
+                    log_path.string(), exists(log_path) ? "truncated or damaged" : "missing", block_count,
+                    block_count + records.size(), kMaxBlockRowCount));
   }
 
-  void add_entry(const BlockEntry& entry) {
-    history_.segments.back().index.push_back(entry);
-    history_.window.end_ns = std::max(history_.window.end_ns, std::min(entry.last_time_ns, kNever - 1) + 1);
-    history_.row_count += static_cast<std::int64_t>(std::min<std::uint64_t>(entry.row_count, kMaxBlockRowCount));
-    last_entries_[entry.stream] = entry;
+  void remove_damaged_blocks(const std::filesystem::path& path, ByteView segment, std::vector<IndexRecord>& records) {
+    BlockEntry missing{.first_time_ns = kNever};
+    bool is_truncated = false;
+    std::erase_if(records, [&](const IndexRecord& record) {
+      const BlockEntry& entry = record.entry;
+      is_truncated = entry.offset > segment.size() || entry.size > segment.size() - entry.offset;
+      if (!is_truncated && compute_block_checksum(segment.subspan(entry.offset, entry.size)) == entry.checksum)
+        return false;
+      missing.row_count += entry.row_count;
+      missing.first_time_ns = std::min(missing.first_time_ns, entry.first_time_ns);
+      missing.last_time_ns = std::max(missing.last_time_ns, entry.last_time_ns);
+      return true;
+    });
+    if (missing.row_count == 0) return;
+    const char* const cause = is_truncated ? "is truncated" : "has blocks that do not match their checksums";
+    history_.damage.push_back(fmt::format("{} {}. Missing: {} rows between {:.3f} and {:.3f} ms", path.string(),
+                                          exists(path) ? cause : "is missing", missing.row_count,
+                                          to_ms(missing.first_time_ns), to_ms(missing.last_time_ns)));
   }
 
   RecoveredHistory history_{.window = {0, 0}};
+  BufferRecovery buffers_;
   std::map<StreamId, BlockEntry> last_entries_;
-  /// Of the segment in memory.
-  std::uint64_t file_size_ = 0;
 };
 
 }  // namespace
@@ -119,23 +138,28 @@ std::filesystem::path get_row_buffer_path(const std::filesystem::path& run_direc
   return get_recovery_directory(run_directory) / "buffers";
 }
 
+bool has_unfinished_history(const std::filesystem::path& run_directory) {
+  return exists(get_row_buffer_path(run_directory)) ||
+         (exists(get_recovery_directory(run_directory)) &&
+          !exists(get_history_directory(run_directory) / "manifest.json"));
+}
+
 void remove_recovery_files(const std::filesystem::path& run_directory) {
   // The buffer file marks the history as unfinished, so it is deleted first.
   remove(get_row_buffer_path(run_directory));
   remove_all(get_recovery_directory(run_directory));
-  for (const std::filesystem::path& path : list_index_logs(get_history_directory(run_directory))) remove(path);
+  for (const std::filesystem::path& path : list_segments(get_history_directory(run_directory)))
+    remove(get_index_log_path(path));
 }
 
 RecoveredHistory recover_history(const std::filesystem::path& run_directory) try {
   const std::filesystem::path buffer_path = get_row_buffer_path(run_directory);
-  if (flock(open_file(buffer_path, O_RDONLY).get(), LOCK_SH | LOCK_NB) != 0) {
+  if (exists(buffer_path) && flock(open_file(buffer_path, O_RDONLY).get(), LOCK_SH | LOCK_NB) != 0) {
     throw EvidenceError("the plant in {} is still running; `peerex down` stops it", run_directory.string());
   }
-  HistoryRecovery recovery;
+  HistoryRecovery recovery(buffer_path);
   recovery.add_segments(get_history_directory(run_directory), false);
   recovery.add_segments(get_recovery_directory(run_directory), true);
-  const std::string buffers = read_file(buffer_path);
-  recovery.add_buffers(std::as_bytes(std::span(buffers)));
   return recovery.take_history();
 } catch (const std::system_error& error) {
   throw EvidenceError("{}", error.what());

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
+#include <optional>
 #include <vector>
 
 #include "history/block_codec.h"
@@ -13,16 +15,16 @@ namespace peerex {
 
 /// In the buffer file, precedes the kMaxBlockRowCount rows of each of kBufferLaneCount streams. Stored as bytes.
 struct RowBufferHeader {
-  /// Also the version of the index logs, and of the stream ids and rows in both.
-  static constexpr std::uint32_t kFormatVersion = 1;
-  static_assert(kHistoryFormatVersion == 2, "an unfinished history has no manifest, so kFormatVersion must change too");
-
   std::uint32_t format_version = 0;
   /// 0 until the buffer is initialised.
   std::uint32_t stream_count = 0;
   std::array<StreamId, kBufferLaneCount> streams{};
+  /// These two reveal damage, and are 0 in format version 1.
+  std::array<StreamId, kBufferLaneCount> inverted_streams{};
+  /// In the file's first header, the size of the initialised buffers.
+  std::uint64_t initialised_size = 0;
   /// Aligns the rows to a cache line.
-  std::array<std::byte, 40> padding{};
+  std::array<std::byte, 16> padding{};
 
   /// Includes the header.
   [[nodiscard]] static constexpr std::size_t get_buffer_size(std::size_t row_size) {
@@ -32,20 +34,27 @@ struct RowBufferHeader {
 
 /// Fills the unused rows of the buffer file, which therefore have a negative time.
 inline constexpr std::byte kUnusedRowByte{0xff};
+inline constexpr TimeNs kUnusedRowTimeNs = -1;
 
 /// Holds the buffer file and the segments of the event stream until the history is finished.
 [[nodiscard]] std::filesystem::path get_recovery_directory(const std::filesystem::path& run_directory);
 [[nodiscard]] std::filesystem::path get_row_buffer_path(const std::filesystem::path& run_directory);
+[[nodiscard]] bool has_unfinished_history(const std::filesystem::path& run_directory);
 void remove_recovery_files(const std::filesystem::path& run_directory);
 
 struct RecoveredHistory {
   std::vector<RecoveredSegment> segments;
   /// From the retention limit to just after the newest row.
   TimeInterval window;
+  /// The time of the newest row that is not from the buffer file.
+  TimeNs written_end_ns = 0;
   std::int64_t row_count = 0;
+  /// For each damaged file, a message with its path, the cause and the rows that `segments` therefore lack.
+  std::vector<std::string> damage;
 };
 
-/// Changes no file. Throws EvidenceError if the writer is still running or a file is unreadable.
+/// Verifies every block, and changes no file. Throws EvidenceError if the writer is still running or a file is
+/// unreadable.
 [[nodiscard]] RecoveredHistory recover_history(const std::filesystem::path& run_directory);
 
 }  // namespace peerex

@@ -46,7 +46,7 @@ RowBufferHeader* RowBuffers::allocate_buffer(std::size_t row_size) {
              kOperation);
     write_at(file_, offset, get_bytes(RowBufferHeader{}), kOperation);
   }
-  return new (memory_ + offset) RowBufferHeader{RowBufferHeader::kFormatVersion};
+  return new (memory_ + offset) RowBufferHeader{kRecoveryFormatVersion};
 }
 
 RowBuffers::Lane RowBuffers::allocate_lane(StreamId stream) {
@@ -54,8 +54,11 @@ RowBuffers::Lane RowBuffers::allocate_lane(StreamId stream) {
   RowBufferHeader*& header = open_buffers_[{std::this_thread::get_id(), stream % kRowTypeCount}];
   if (header == nullptr || header->stream_count == kBufferLaneCount) header = allocate_buffer(get_row_size(stream));
   header->streams[header->stream_count] = stream;
+  header->inverted_streams[header->stream_count] = ~stream;
   std::atomic_signal_fence(std::memory_order_release);
   std::byte* const rows = reinterpret_cast<std::byte*>(header + 1) + header->stream_count++ * get_row_size(stream);
+  std::atomic_signal_fence(std::memory_order_release);
+  reinterpret_cast<RowBufferHeader*>(memory_)->initialised_size = used_bytes_;
   return {rows, has_file() ? nullptr : rows + RowBufferHeader::get_buffer_size(get_row_size(stream)),
           header->streams[0]};
 }
@@ -64,7 +67,7 @@ void RowBuffers::mark_unused(std::span<std::byte> lane, std::size_t row_size) co
   if (!has_file()) return;
   // The first store hides every row.
   for (std::size_t offset = 0; offset < lane.size(); offset += kBufferLaneCount * row_size) {
-    std::memcpy(&lane[offset], get_bytes(TimeNs{-1}).data(), sizeof(TimeNs));
+    std::memcpy(&lane[offset], get_bytes(kUnusedRowTimeNs).data(), sizeof(TimeNs));
     std::atomic_signal_fence(std::memory_order_release);
   }
 }

@@ -6,9 +6,24 @@
 #include <algorithm>
 
 #include "core/error.h"
+#include "history/block_codec.h"
 #include "history/checksum.h"
 
 namespace peerex {
+
+IndexRecord make_index_record(const BlockEntry& entry, TimeNs start_ns) {
+  IndexRecord record{entry, start_ns};
+  record.crc32c = compute_crc32c(get_bytes(record).first(offsetof(IndexRecord, crc32c)));
+  return record;
+}
+
+std::filesystem::path get_index_log_path(std::filesystem::path segment_path) {
+  return segment_path.concat(kIndexLogExtension);
+}
+
+bool is_valid_entry(const BlockEntry& entry) {
+  return entry.row_count >= 1 && entry.row_count <= kMaxBlockRowCount && entry.size <= kMaxEncodedBlockBytes;
+}
 
 BlockEntry describe_block(StreamId stream, ByteView rows, ByteView block) {
   const std::size_t row_size = get_row_size(stream);
@@ -29,18 +44,16 @@ void SegmentWriter::write_block(BlockEntry entry, ByteView block) {
   std::unique_lock lock(mutex_);
   if (file_size_ + index_.size() * sizeof(BlockEntry) >= options_.segment_bytes) close_segment();
   if (!file_) open_segment();
-  const std::uint64_t log_offset = sizeof(TimeNs) + index_.size() * sizeof(BlockEntry);
+  const std::uint64_t log_offset = index_.size() * sizeof(IndexRecord);
+  const TimeNs start_ns = closed_until_ns_;
   entry.offset = file_size_;
   file_size_ += block.size();
   index_.push_back(entry);
   const auto [file, index_log] = std::pair(file_, index_log_);
   lock.unlock();
   write_at(*file, entry.offset, block, "write a history segment");
-  if (index_log) write_at(*index_log, log_offset, get_bytes(entry), "write a history index");
-}
-
-std::filesystem::path SegmentWriter::get_index_log_path(const std::string& file_name) const {
-  return (directory_ / file_name).concat(kIndexLogExtension);
+  if (index_log)
+    write_at(*index_log, log_offset, get_bytes(make_index_record(entry, start_ns)), "write a history index");
 }
 
 void SegmentWriter::open_segment() {
@@ -48,8 +61,7 @@ void SegmentWriter::open_segment() {
   file_name_ = fmt::format("main-{:06}.segment", segment_count_++);
   file_ = std::make_shared<FileDescriptor>(open_file(directory_ / file_name_, kFlags));
   if (!options_.is_recoverable) return;
-  index_log_ = std::make_shared<FileDescriptor>(open_file(get_index_log_path(file_name_), kFlags));
-  write_at(*index_log_, 0, get_bytes(closed_until_ns_), "write a history index");
+  index_log_ = std::make_shared<FileDescriptor>(open_file(get_index_log_path(directory_ / file_name_), kFlags));
 }
 
 void SegmentWriter::close_segment() {
@@ -68,7 +80,7 @@ void SegmentWriter::close_segment() {
 
   while (options_.retention_bytes != 0 && closed_bytes_ > options_.retention_bytes && closed_segments_.size() > 1) {
     const ClosedSegment& oldest = closed_segments_.front();
-    std::filesystem::remove(get_index_log_path(oldest.info.file_name));
+    std::filesystem::remove(get_index_log_path(directory_ / oldest.info.file_name));
     std::filesystem::remove(directory_ / oldest.info.file_name);
     retained_from_ns_ = std::max(retained_from_ns_, oldest.last_time_ns + 1);
     closed_bytes_ -= oldest.size;

@@ -40,9 +40,28 @@ struct RecoveredSegment {
   std::vector<BlockEntry> index;
 };
 
-/// With HistoryOptions::is_recoverable, each segment has an index log, whose name is the segment's plus this. It holds
-/// a TimeNs that is later than every row of the earlier segments, and then the entries in the order of their blocks.
+/// With HistoryOptions::is_recoverable, each segment has an index log, whose name is the segment's plus this.
 inline constexpr std::string_view kIndexLogExtension = ".index";
+
+/// Of the index logs and the buffer file, and of the stream ids and rows in both.
+inline constexpr std::uint32_t kRecoveryFormatVersion = 2;
+static_assert(kHistoryFormatVersion == 2, "kRecoveryFormatVersion must change too");
+
+/// An index log holds one for each block, in the order of the blocks. Stored as bytes.
+struct IndexRecord {
+  BlockEntry entry;
+  /// Later than every row of the earlier segments.
+  TimeNs start_ns = 0;
+  std::uint32_t format_version = kRecoveryFormatVersion;
+  /// Of the preceding members.
+  std::uint32_t crc32c = 0;
+};
+
+[[nodiscard]] IndexRecord make_index_record(const BlockEntry& entry, TimeNs start_ns);
+[[nodiscard]] std::filesystem::path get_index_log_path(std::filesystem::path segment_path);
+
+/// Returns whether the row count and size are within the limits of a block.
+[[nodiscard]] bool is_valid_entry(const BlockEntry& entry);
 
 /// Returns the entry, without its offset, of the `block` that encodes `rows`.
 [[nodiscard]] BlockEntry describe_block(StreamId stream, ByteView rows, ByteView block);
@@ -70,7 +89,6 @@ class SegmentWriter {
 
   void open_segment();
   void close_segment();
-  [[nodiscard]] std::filesystem::path get_index_log_path(const std::string& file_name) const;
 
   std::filesystem::path directory_;
   HistoryOptions options_;

@@ -25,6 +25,8 @@ class StoredRun {
   [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
   /// A recovered run has rows and a scenario, but no digest or details, and supports no verdict.
   [[nodiscard]] bool is_recovered() const { return is_recovered_; }
+  /// For each damaged file of a recovered run, a message with its path, the cause and what is missing.
+  [[nodiscard]] const std::vector<std::string>& get_damage() const { return damage_; }
   [[nodiscard]] const Scenario& get_scenario() const { return scenario_; }
   [[nodiscard]] const PlantConfig& get_plant() const { return scenario_.plant; }
   [[nodiscard]] const Layout& get_layout() const { return scenario_.plant.layout; }
@@ -39,8 +41,11 @@ class StoredRun {
   [[nodiscard]] bool has_regulator_snapshots() const { return history_->get_format_version() > 1; }
 
  private:
+  void recover_run();
+
   std::filesystem::path directory_;
   bool is_recovered_;
+  std::vector<std::string> damage_;
   std::unique_ptr<HistoryManifest> manifest_;
   Scenario scenario_;
   std::unique_ptr<const HistoryReader> history_;

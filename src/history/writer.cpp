@@ -83,6 +83,7 @@ class HistoryWriter::Implementation {
   }
 
   [[nodiscard]] const std::filesystem::path& get_run_directory() const { return run_directory_; }
+  [[nodiscard]] bool is_recoverable() const { return buffers_.has_file(); }
 
  private:
   struct Stream {
@@ -152,6 +153,8 @@ HistoryWriter::~HistoryWriter() = default;
 void HistoryWriter::start_block(StreamId stream) { implementation_->start_block(stream, get_cursor(stream)); }
 
 void HistoryWriter::start_flush_thread() { implementation_->start_flush_thread(); }
+
+bool HistoryWriter::is_recoverable() const { return implementation_->is_recoverable(); }
 
 std::string HistoryWriter::finish(RunInfo info, int job_count) {
   const std::filesystem::path& run_directory = implementation_->get_run_directory();

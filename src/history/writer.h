@@ -69,6 +69,8 @@ class HistoryWriter {
   /// history ignores this. No append() may be in progress.
   void start_flush_thread();
 
+  [[nodiscard]] bool is_recoverable() const;
+
   /// Flushes every stream, writes the manifest and returns the digest. run_directory/replay.toml must be final.
   std::string finish(RunInfo info, int job_count = 1);
 

@@ -19,14 +19,16 @@ std::optional<Value> make_cell(bool is_present, Value value) {
 
 class TableExporter {
  public:
-  TableExporter(const StoredRun& run, const ExportFilter& filter, int job_count, const TextSink& sink)
+  TableExporter(const StoredRun& run, const ExportFilter& filter, int job_count, const TextSink& sink,
+                std::vector<std::string>& warnings)
       : run_(run),
         layout_(run.get_layout()),
         filter_(filter),
         window_{std::max(filter.window.start_ns, run.get_window().start_ns),
                 std::min(filter.window.end_ns, run.get_window().end_ns)},
         job_count_(job_count),
-        sink_(sink) {}
+        sink_(sink),
+        warnings_(warnings) {}
 
   void export_bridges() const {
     sink_("time_us,node,cycle,held,command_cycle,sample_cycle,command,hold_reason,heard_mask,trim,setpoint_version\n");
@@ -89,6 +91,7 @@ class TableExporter {
     sink_("node,trigger_us,state,sample_count,path,reason,trigger_cycle,ended_us,copy_count\n");
     const StationEvidence station(run_);
     const std::vector<Source> units = select_units();
+    std::vector<std::vector<std::string>> unit_defects(units.size());
     export_in_order(units.size(), [&](std::size_t index, CsvWriter& csv) {
       UnitAssessment assessment;
       for (const RecordOutcome& record : check_records(UnitEvidence(station, units[index].id), assessment)) {
@@ -96,8 +99,10 @@ class TableExporter {
         csv.add_row(layout_.get_node_name(record.sensor), to_us(record.trigger_ns), record.stage, record.sample_count,
                     record.path, record.reason, record.trigger_cycle,
                     make_cell(record.end_ns != kNever, to_us(record.end_ns)), record.copy_count);
+        std::ranges::copy(record.copy_defects, std::back_inserter(unit_defects[index]));
       }
     });
+    for (auto& defects : unit_defects) std::ranges::move(defects, std::back_inserter(warnings_));
   }
 
   void export_deliveries() const {
@@ -116,7 +121,13 @@ class TableExporter {
     sink_("time_us,type,target,active\n");
     visit_rows<EventRow>(
         run_.get_history(), 0, {filter_.window.start_ns, window_.end_ns}, [&](TimeNs time_ns, const EventRow& row) {
-          const Event& event = run_.get_scenario().events.at(row.event_index);
+          const std::vector<Event>& events = run_.get_scenario().events;
+          if (row.event_index >= events.size()) {
+            throw EvidenceError("{} is truncated: it has {} events, and the history has event number {} at {:.3f} ms",
+                                (run_.get_directory() / "replay.toml").string(), events.size(), row.event_index + 1,
+                                to_ms(time_ns));
+          }
+          const Event& event = events[row.event_index];
           if (matches_event(event))
             export_row(to_us(time_ns), event.type, get_target_name(event, run_.get_plant()), row.active);
         });
@@ -271,19 +282,22 @@ class TableExporter {
   TimeInterval window_;
   int job_count_;
   const TextSink& sink_;
+  std::vector<std::string>& warnings_;
 };
 
 }  // namespace
 
-void export_table(const StoredRun& run, HistoryTable table, const ExportFilter& filter, int job_count,
-                  const TextSink& sink) {
+std::vector<std::string> export_table(const StoredRun& run, HistoryTable table, const ExportFilter& filter,
+                                      int job_count, const TextSink& sink) {
   constexpr std::array kFunctions{
       &TableExporter::export_bridges,   &TableExporter::export_controllers, &TableExporter::export_machines,
       &TableExporter::export_setpoints, &TableExporter::export_records,     &TableExporter::export_deliveries,
       &TableExporter::export_events,    &TableExporter::export_alarms,      &TableExporter::export_delivery_failures,
       &TableExporter::export_discovery, &TableExporter::export_regulators};
   static_assert(kFunctions.size() == get_enum_names(HistoryTable{}).size());
-  std::invoke(kFunctions[static_cast<std::size_t>(table)], TableExporter(run, filter, job_count, sink));
+  std::vector<std::string> warnings;
+  std::invoke(kFunctions[static_cast<std::size_t>(table)], TableExporter(run, filter, job_count, sink, warnings));
+  return warnings;
 }
 
 }  // namespace peerex

@@ -36,8 +36,8 @@ struct ExportFilter {
 using TextSink = std::function<void(std::string_view)>;
 
 /// Passes one table as CSV to `sink`, in pieces of bounded size. Throws EvidenceError if a row that it reads is
-/// damaged.
-void export_table(const StoredRun& run, HistoryTable table, const ExportFilter& filter, int job_count,
-                  const TextSink& sink);
+/// damaged. For the table of records, returns a message about each damaged copy.
+std::vector<std::string> export_table(const StoredRun& run, HistoryTable table, const ExportFilter& filter,
+                                      int job_count, const TextSink& sink);
 
 }  // namespace peerex

@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
 
@@ -136,6 +137,7 @@ TEST(History, RecoversEveryRetainedRowOfAnUnfinishedRun) {
     }
     RC_ASSERT_THROWS_AS(StoredRun(directory.get_path(), UnfinishedRun::kRefuse), EvidenceError);
     const StoredRun run(directory.get_path(), UnfinishedRun::kRecover);
+    RC_ASSERT(run.get_damage().empty());
     RC_ASSERT(run.get_window().end_ns == row_count);
     RC_ASSERT(run.get_window().start_ns == 0 || retention_bytes != 0UL);
     RC_ASSERT(has_all_rows(run, run.get_window()));
@@ -150,6 +152,124 @@ TEST(History, RecoveryRejectsATimeBeyondItsRowCount) {
     for (const TimeNs time_ns : {TimeNs{0}, TimeNs{1} << 57}) writer.append(0, time_ns, make_row(0, 0));
   }
   EXPECT_THROW(StoredRun(directory.get_path(), UnfinishedRun::kRecover), EvidenceError);
+}
+
+/// An unfinished history of several segments.
+class KilledRun : public testing::Test {
+ protected:
+  KilledRun() {
+    HistoryWriter writer(directory.get_path(), kLayout, {.segment_bytes = 10'000, .is_recoverable = true});
+    for (std::int64_t index = 0; index < kRowCount; ++index) {
+      for (int source = 0; source < kSourceCount; ++source) writer.append(source, index, make_row(source, index));
+      writer.append(0, index * kMillisecond, MachineObservation{});
+    }
+  }
+
+  [[nodiscard]] StoredRun recover_run() const { return StoredRun(directory.get_path(), UnfinishedRun::kRecover); }
+
+  /// Returns whether the only damage message contains `text`, and the recovered rows are correct.
+  [[nodiscard]] bool reports_damage(std::string_view text) const {
+    const StoredRun run = recover_run();
+    for (int source = 0; source < kSourceCount; ++source) {
+      const auto rows = read_rows<WaveformChecksum>(run.get_history(), source);
+      EXPECT_GT(rows.size(), kRowCount / 2);
+      for (const auto& [time_ns, row] : rows)
+        EXPECT_TRUE(std::ranges::equal(get_bytes(row), get_bytes(make_row(source, time_ns))));
+    }
+    return run.get_damage().size() == 1 && run.get_damage()[0].find(text) != std::string::npos;
+  }
+
+  [[nodiscard]] bool is_intact() const {
+    const StoredRun run = recover_run();
+    return run.get_damage().empty() && has_all_rows(run, {0, kRowCount});
+  }
+
+  RunDirectory directory;
+  std::filesystem::path segment_path = get_history_directory(directory.get_path()) / "main-000001.segment";
+  std::filesystem::path index_path = get_index_log_path(segment_path);
+  std::filesystem::path buffer_path = get_row_buffer_path(directory.get_path());
+};
+
+TEST_F(KilledRun, NamesATruncatedOrDeletedFile) {
+  for (const std::filesystem::path& path : {segment_path, index_path, buffer_path}) {
+    const std::string content = read_file(path);
+    // The last size is a whole number of buffers or index records.
+    const std::size_t element_size =
+        path == buffer_path ? RowBufferHeader::get_buffer_size(sizeof(Timed<WaveformChecksum>)) : sizeof(IndexRecord);
+    for (const std::size_t size : {std::size_t{0}, content.size() / 2 + 1, element_size}) {
+      replace_file(path, content.substr(0, size));
+      EXPECT_TRUE(reports_damage(path.string() + " is truncated")) << path << size;
+    }
+    remove(path);
+    EXPECT_TRUE(reports_damage(path.string() + " is missing")) << path;
+    replace_file(path, content);
+  }
+  EXPECT_TRUE(is_intact());
+}
+
+TEST_F(KilledRun, NamesAFileWithAnAlteredByte) {
+  for (const auto& [path, size] : {std::pair(segment_path, std::size_t{16}),
+                                   {index_path, sizeof(IndexRecord)},
+                                   {buffer_path, offsetof(RowBufferHeader, initialised_size)}}) {
+    const std::string content = read_file(path);
+    const FileDescriptor file = open_file(path, O_WRONLY);
+    for (std::size_t offset = 0; offset < size; ++offset) {
+      write_at(file, offset, get_bytes(static_cast<char>(content[offset] ^ 7)));
+      EXPECT_TRUE(reports_damage(path.string() + " ")) << path << offset;
+      write_at(file, offset, get_bytes(content[offset]));
+    }
+  }
+}
+
+TEST_F(KilledRun, ReportsABufferedTimeThatHidesLaterRows) {
+  write_at(open_file(buffer_path, O_WRONLY), sizeof(RowBufferHeader), get_bytes(kUnusedRowTimeNs));
+  EXPECT_TRUE(reports_damage("times out of order"));
+}
+
+TEST_F(KilledRun, ReportsASegmentThatWasDeletedWithItsIndex) {
+  remove(segment_path);
+  remove(index_path);
+  EXPECT_TRUE(reports_damage("lacks a segment"));
+}
+
+TEST_F(KilledRun, ReadsRecoveryFormatVersion1) {
+  for (const std::filesystem::path& path : std::filesystem::directory_iterator(segment_path.parent_path())) {
+    if (path.extension() != kIndexLogExtension) continue;
+    const std::string records = read_file(path);
+    std::string log = records.substr(offsetof(IndexRecord, start_ns), sizeof(TimeNs));
+    for (std::size_t offset = 0; offset < records.size(); offset += sizeof(IndexRecord))
+      log += records.substr(offset, sizeof(BlockEntry));
+    replace_file(path, log);
+  }
+  const auto header = load_value<RowBufferHeader>(reinterpret_cast<const std::byte*>(read_file(buffer_path).data()));
+  write_at(open_file(buffer_path, O_WRONLY), 0, get_bytes(RowBufferHeader{1, header.stream_count, header.streams}));
+  EXPECT_TRUE(is_intact());
+}
+
+TEST(History, KillDuringTheWriteOfABlockLosesNoRow) {
+  const RunDirectory directory;
+  const std::filesystem::path buffer_path = get_row_buffer_path(directory.get_path());
+  const auto index_path = get_index_log_path(get_history_directory(directory.get_path()) / "main-000000.segment");
+  std::string full_buffers;
+  std::int64_t row_count = -1;
+  for (HistoryWriter writer(directory.get_path(), kLayout, {.is_recoverable = true}); !exists(index_path);
+       ++row_count) {
+    full_buffers = read_file(buffer_path);
+    writer.append(0, row_count + 1, make_row(0, row_count + 1));
+  }
+  const auto expect_all_rows = [&] {
+    const StoredRun run(directory.get_path(), UnfinishedRun::kRecover);
+    EXPECT_EQ(run.get_damage(), std::vector<std::string>());
+    EXPECT_EQ(std::ssize(read_rows<WaveformChecksum>(run.get_history(), 0)), row_count);
+  };
+  // The kill comes while the rows are being marked unused, before that, and before the block is logged.
+  replace_file(buffer_path, full_buffers);
+  write_at(open_file(buffer_path, O_WRONLY), sizeof(RowBufferHeader), get_bytes(kUnusedRowTimeNs));
+  expect_all_rows();
+  replace_file(buffer_path, full_buffers);
+  expect_all_rows();
+  resize_file(index_path, 0);
+  expect_all_rows();
 }
 
 TEST(History, FinishDeletesTheRecoveryFiles) {

@@ -39,6 +39,27 @@ def test_setpoints_and_records_survive_a_restart(is_killed):
         plant.run_command("down")
 
 
+def test_records_without_an_archive_are_listed_until_it_returns():
+    def list_outcomes():
+        return [(record["state"], record["reason"]) for record in plant.fetch_json("records")["records"]]
+
+    scenario = write_scenario('plant.unit_count = 1\nevent = [{ at_ms = 0, type = "crash", target = "archive*" }]')
+    arguments = [scenario, *SHORT_RECORDS, "--set", "recorder.retention_count=1", "--jobs", 1]
+    with start_plant(*arguments) as plant:
+        plant.inject_fault("trigger_record", "u01", "at_ms=100")
+        assert wait_until(list_outcomes) == 6 * [("lost", "not_archived")]
+    # In the warm-up of a steady start the archives would run and collect the records.
+    with start_plant(*arguments, "--set", "start=cold") as plant:
+        assert plant.run_command("records").stdout.count("lost: not_archived") == 6
+        plant.run_command("clear")
+        old_record = plant.wait_for_records("u01", 6)[0]
+        # The report must not return when retention deletes the complete record.
+        plant.inject_fault("trigger_record", "u01", "at_ms=100")
+        wait_until(lambda: old_record["name"] not in plant.run_command("records").stdout)
+        wait_until(lambda: list_outcomes() == 6 * [("complete", "")])
+        plant.run_command("down")
+
+
 def test_retries_are_recognised_after_a_restart():
     path = "units/u01/setpoint"
     evicted, newest = {"value_pu": 1.001, "request_id": "evicted"}, {"value_pu": 1.003, "request_id": "newest"}
@@ -158,6 +179,29 @@ def test_killed_run_keeps_its_history_for_four_restarts():
     assert len(kept_runs) == 4
     for run in kept_runs:
         run_peerex("check", run)
+
+
+def test_export_names_each_truncated_file_of_a_killed_run():
+    with start_plant(*SMALL_PLANT, *SHORT_RECORDS) as plant:
+        plant.inject_fault("trigger_record", "u01", "at_ms=100")
+        record_name = plant.wait_for_records("u01", 6)[0]["name"]
+        plant.wait_for_time(plant.inject_fault("pause", "u01.c2"))
+        plant.run_command("clear")
+        plant.wait_for_time(plant.inject_fault("pause", "u01.c3") + 100)
+    rows = set(run_peerex("export", "plant", "machines").stdout.splitlines())
+    segment = "history/main-000000.segment"
+    for name in ["replay.toml", segment, f"{segment}.index", "history/unfinished/buffers"]:
+        path = Path("plant", name)
+        content = path.read_bytes()
+        os.truncate(path, content.rindex(b"[[event]]") if name == "replay.toml" else len(content) // 2)
+        export = run_peerex("export", "plant", "machines", expected_status=3)
+        assert f"{path} is truncated" in export.stderr and "Missing: " in export.stderr
+        assert export.stdout and set(export.stdout.splitlines()) <= rows
+        assert str(path) in run_peerex("export", "plant", "events", expected_status=3).stderr.splitlines()[-1]
+        path.write_bytes(content)
+    for path in Path("plant/nodes").glob(f"archive*/records/{record_name}.dat"):
+        os.truncate(path, 24)
+    assert f"{record_name} was reported complete, but the .dat" in run_peerex("export", "plant", "records").stderr
 
 
 def test_killed_plant_has_no_verdict_and_keeps_its_log():

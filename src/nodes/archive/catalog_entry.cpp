@@ -37,6 +37,15 @@ std::optional<CatalogEntry> decode_entry(ByteView bytes, const Layout& layout) {
   return has_valid_fields && is_consistent ? std::optional(entry) : std::nullopt;
 }
 
+std::vector<CatalogEntry> decode_entries(std::string_view content, const Layout& layout) {
+  std::vector<CatalogEntry> entries;
+  for (std::size_t offset = 0; offset < content.size(); offset += sizeof(CatalogEntry)) {
+    if (const auto entry = decode_entry(std::as_bytes(std::span(content)).subspan(offset), layout))
+      entries.push_back(*entry);
+  }
+  return entries;
+}
+
 bool is_better_entry(const CatalogEntry& peer, const CatalogEntry& own) {
   if (own.stage == RecordStage::kTriggered && peer.stage == RecordStage::kLost && peer.is_final != 0) return true;
   return peer.rows.valid_count > own.rows.valid_count && peer.rows.prefix_count >= own.rows.prefix_count &&

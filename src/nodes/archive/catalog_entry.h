@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "nodes/records/comtrade.h"
 
@@ -43,6 +44,9 @@ static_assert(sizeof(CatalogEntry) == 64);
 
 /// Returns nullopt unless `bytes` begins with a sealed, consistent entry of a sensor in `layout`. Accepts any bytes.
 [[nodiscard]] std::optional<CatalogEntry> decode_entry(ByteView bytes, const Layout& layout);
+
+/// Returns the entries of an index file that decode.
+[[nodiscard]] std::vector<CatalogEntry> decode_entries(std::string_view content, const Layout& layout);
 
 /// Returns whether replacing `own` with `peer` gains samples or an outcome.
 [[nodiscard]] bool is_better_entry(const CatalogEntry& peer, const CatalogEntry& own);

@@ -29,6 +29,10 @@ class PlantDirectory {
   [[nodiscard]] std::filesystem::path get_log_path() const { return get_state_directory() / "log"; }
   [[nodiscard]] std::filesystem::path get_token_path() const { return get_state_directory() / "token"; }
   [[nodiscard]] std::filesystem::path get_request_ids_path() const { return get_state_directory() / "request-ids.v1"; }
+  /// The records that are lost as not_archived, in the format of an archive's index.
+  [[nodiscard]] std::filesystem::path get_unarchived_index_path() const {
+    return get_state_directory() / "unarchived.bin";
+  }
   [[nodiscard]] std::filesystem::path get_state_directory() const { return path_ / "operator"; }
   [[nodiscard]] std::filesystem::path get_node_directory(const Layout& layout, NodeId node) const {
     return path_ / "nodes" / layout.get_node_name(node);

@@ -11,12 +11,15 @@
 #include "nodes/factory/factory.h"
 #include "operator/runner/initial_state.h"
 #include "operator/service/simulator_service.h"
+#include "operator/service/unarchived_index.h"
 
 namespace peerex {
 namespace {
 
 /// The stored cycle limit stays between half of this and all of it ahead of the plant.
 constexpr Cycle kCycleLease = 10'000;
+/// The reports of all units about one trigger then cost one or two writes.
+constexpr Cycle kUnarchivedIndexPeriodCycles = 250;
 constexpr int kKeptRunCount = 4;
 
 std::atomic<bool> has_stop_signal = false;
@@ -72,6 +75,9 @@ PlantRunner::PlantRunner(const PlantDirectory& directory, Scenario scenario, con
 
 int PlantRunner::run_until_stopped(RunOptions options, const RunFunction& run, std::function<void()> on_ready) {
   install_stop_handlers();
+  UnarchivedIndex unarchived_index(front_end_.directory, scenario_.plant.layout);
+  options.simulation.on_record_observation = std::bind_front(&UnarchivedIndex::add_observation, &unarchived_index);
+  options.simulation.on_finish = [&](SimulationControl&) { unarchived_index.write_changes(); };
   int exit_status = 0;
   for (bool is_stopping = false; !is_stopping && !has_stop_signal;) {
     prepare_run(options);
@@ -84,6 +90,7 @@ int PlantRunner::run_until_stopped(RunOptions options, const RunFunction& run, s
     options.simulation.on_cycle = [&](SimulationControl& control) {
       extend_cycle_limit(control.get_time_ns());
       service.sync_request_ids();
+      if (get_cycle(control.get_time_ns()) % kUnarchivedIndexPeriodCycles == 0) unarchived_index.write_changes();
       if (control.get_time_ns() < 0 || is_stopping || service.get_event_count() >= event_limit) return;
       service.serve_requests(control);
       if (on_ready) std::exchange(on_ready, nullptr)();

@@ -16,19 +16,20 @@ std::optional<std::string> try_read_file(const std::filesystem::path& path) try 
 
 RecordIndex::RecordIndex(const PlantDirectory& directory, const PlantConfig& plant) : plant_(plant) {
   const Layout& layout = plant.layout;
+  const auto add_copies = [&](const std::filesystem::path& index_path, int archive_index) {
+    for (const CatalogEntry& entry : decode_entries(try_read_file(index_path).value_or(""), layout))
+      copies_.push_back({entry, archive_index});
+  };
   for (int index = 0; index < layout.archive_count; ++index) {
     archive_directories_.push_back(
         directory.get_node_directory(layout, layout.get_node(NodeRole::kArchive, kNoUnit, index)));
-    const std::string content = try_read_file(archive_directories_.back() / kIndexPath).value_or("");
-    for (std::size_t offset = 0; offset < content.size(); offset += sizeof(CatalogEntry)) {
-      if (const auto entry = decode_entry(std::as_bytes(std::span(content)).subspan(offset), layout))
-        copies_.push_back({*entry, index});
-    }
+    add_copies(archive_directories_.back() / kIndexPath, index);
   }
+  add_copies(directory.get_unarchived_index_path(), 0);
   std::ranges::sort(copies_, {}, [](const Copy& copy) {
     const CatalogEntry& entry = copy.entry;
     return std::tuple(-entry.key.trigger_cycle, entry.key, entry.stage != RecordStage::kComplete,
-                      entry.stage != RecordStage::kLost);
+                      entry.stage != RecordStage::kLost, entry.reason == RecordLossReason::kNotArchived);
   });
 }
 

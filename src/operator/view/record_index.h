@@ -7,7 +7,8 @@
 
 namespace peerex {
 
-/// The records in the archives' index files at the time of construction. It only reads.
+/// The records in the archives' index files and in the index of unarchived records, at the time of construction. It
+/// only reads.
 class RecordIndex {
  public:
   /// `plant` outlives the index.
@@ -22,6 +23,7 @@ class RecordIndex {
  private:
   struct Copy {
     CatalogEntry entry;
+    /// Meaningful for a complete record.
     int archive_index;
   };
 

@@ -35,6 +35,10 @@ void SimulatedPlant::apply_evidence(const StepEvidence& evidence) {
   const TimeNs nominal_release_ns = evidence.release_ns + node.clock_offset_ns;
   evidence.write_rows(history, nominal_release_ns >= 0 && nominal_release_ns < end_ns);
   if (evidence.firing) physics.add_firing(node.unit, node.role_index, evidence.release_ns, *evidence.firing);
+  for (const StepEvidence::Notification& notification : evidence.notifications) {
+    const auto* const observation = std::get_if<RecordObservation>(&notification);
+    if (observation != nullptr && on_record_observation) on_record_observation(*observation);
+  }
 }
 
 }  // namespace peerex

@@ -63,6 +63,8 @@ struct SimulatedPlant {
   std::vector<TimeNs> irregular_until_ns;
   std::vector<Topic> flow_topics;
   PhysicsCoupling physics;
+  /// As in SimulationOptions.
+  std::function<void(const RecordObservation&)> on_record_observation;
 };
 
 }  // namespace peerex

@@ -32,12 +32,13 @@ class Simulation : SimulationControl {
              HistoryWriter& history)
       : options_(options),
         executor_(start_nodes(options.create_executor(environment, options.assignment), scenario)),
-        replay_log_(environment.run_directory, scenario),
+        replay_log_(environment.run_directory, scenario, history.is_recoverable()),
         plant_(scenario, environment.flows, history, options.initial_setpoints),
         injector_(plant_, *executor_, deferred_, replay_log_),
         pacer_(options.speed, plant_.cycle_ns),
         physics_task_(plant_),
         pool_(options.assignment.worker_cpus) {
+    plant_.on_record_observation = options.on_record_observation;
     const TaskPlacement placement(scenario.plant.layout, options.assignment);
     pool_.add_task(placement.physics_worker, physics_task_, true);
     for (int index = 0; index < std::ssize(options.assignment.worker_cpus); ++index) {

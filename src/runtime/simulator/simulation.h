@@ -50,6 +50,8 @@ struct SimulationOptions {
   std::function<void(SimulationControl&)> on_start = [](SimulationControl&) {};
   std::function<void(SimulationControl&)> on_cycle = [](SimulationControl&) {};
   std::function<void(SimulationControl&)> on_finish = [](SimulationControl&) {};
+  /// If set, called from any worker for each RecordObservation that enters the history.
+  std::function<void(const RecordObservation&)> on_record_observation;
 };
 
 struct SimulationResult {

@@ -12,10 +12,11 @@ constexpr std::size_t kDurationLineWidth = 40;
 
 }  // namespace
 
-ReplayLog::ReplayLog(const std::filesystem::path& run_directory, const Scenario& scenario)
+ReplayLog::ReplayLog(const std::filesystem::path& run_directory, const Scenario& scenario, bool is_recoverable)
     : scenario_(scenario), path_(run_directory / "replay.toml"), file_(open_file(path_, O_WRONLY | O_CREAT | O_TRUNC)) {
   // The run has its own copy, so that its directory can be moved.
   if (!scenario_.initial_state.empty()) scenario_.initial_state = kInitialStateDirectory;
+  if (is_recoverable) checksum_.emplace(run_directory);
   append_text(format_scenario(scenario_));
   scenario_size_ = file_size_;
 }
@@ -31,8 +32,10 @@ ReplayLog::OpenEvent ReplayLog::open_event(const Event& event) {
 
 void ReplayLog::close_event(const OpenEvent& event, TimeNs end_ns) {
   const std::string line = fmt::format("duration_ms = {:.6f}", to_ms(end_ns - event.start_ns));
+  if (checksum_) checksum_->clear_text();
   check_system_call(pwrite(file_.get(), line.data(), line.size(), scenario_size_ + event.duration_offset),
                     "cannot write replay.toml");
+  if (checksum_) checksum_->add_text(read_file(path_));
 }
 
 void ReplayLog::close_scripted_events(const std::map<std::uint32_t, TimeNs>& durations_ns) {
@@ -50,7 +53,10 @@ void ReplayLog::finish(TimeNs duration_ns) {
 
 void ReplayLog::rewrite_scenario() {
   const std::string text = format_scenario(scenario_);
-  replace_file(path_, text + read_file(path_).substr(scenario_size_));
+  const std::string file_text = text + read_file(path_).substr(scenario_size_);
+  if (checksum_) checksum_->clear_text();
+  replace_file(path_, file_text);
+  if (checksum_) checksum_->add_text(file_text);
   scenario_size_ = std::ssize(text);
   file_ = open_file(path_, O_WRONLY);
   file_size_ = check_system_call(lseek(file_.get(), 0, SEEK_END), "lseek");
@@ -59,6 +65,7 @@ void ReplayLog::rewrite_scenario() {
 void ReplayLog::append_text(std::string_view text) {
   write_all(file_, std::as_bytes(std::span(text)));
   file_size_ += std::ssize(text);
+  if (checksum_) checksum_->add_text(text);
 }
 
 }  // namespace peerex

@@ -6,6 +6,7 @@
 
 #include "config/scenario.h"
 #include "core/file.h"
+#include "history/scenario_checksum.h"
 
 namespace peerex {
 
@@ -19,7 +20,8 @@ class ReplayLog {
     std::int64_t duration_offset;
   };
 
-  ReplayLog(const std::filesystem::path& run_directory, const Scenario& scenario);
+  /// `is_recoverable` is that of the run's HistoryOptions.
+  ReplayLog(const std::filesystem::path& run_directory, const Scenario& scenario, bool is_recoverable = false);
 
   void append_event(const Event& event);
   /// Appends an event without a duration, and a blank line that close_event() overwrites.
@@ -38,6 +40,7 @@ class ReplayLog {
   Scenario scenario_;
   std::filesystem::path path_;
   FileDescriptor file_;
+  std::optional<ScenarioChecksumWriter> checksum_;
   std::int64_t file_size_ = 0;
   std::int64_t scenario_size_ = 0;
 };
