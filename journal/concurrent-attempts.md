@@ -20,5 +20,5 @@ Only overlapping attempts and retries pay the additional cycle.
 Not built: reserving every version before it is applied would add a round trip of 2 cycles to a p99 of 8.1 ms. A lock
 on the request id would make a retry wait 50 cycles for a crashed gateway, and needs a rule for a split of two and two.
 
-`spec/register.pml` finds the defect with `BREAK_NO_CONTENTION`. Its first counterexample with the rule in place was an
+`spec/register.pml` finds the defect with `BREAK_NO_POLL_REPORT`. Its first counterexample with the rule in place was an
 omission of the model: a gateway gave two requests one version, which `last_version_` prevents.

@@ -143,7 +143,7 @@ version 0.1.0. Most were as strict or stricter. These were not, or needed a judg
 | A protective trip within 1 s of a breach of the premise stays `outside` | The trip is permanent, and its cause is beyond the premise | Accepted |
 | A probe's round trip follows the timing | Unchanged in the reference plant | Accepted |
 | The duplicates of babble have a policer bucket of their own | No real policer can tell duplicates apart, but the model never charged them to their flow | Accepted as a property of the model, not a fix of the plant |
-| The larger search of `spec/start.pml` has a standstill of 3 cycles, not 4 | Weaker, and no reason was recorded | Open |
+| The larger search of `spec/start.pml` has a standstill of 3 cycles, not 4 | Weaker, and no reason was recorded | It passes with 4, and now has 8; see [Model coverage](model-coverage.md) |
 | The second review's three narrowings | All are stricter. The first had no test. The third let a missing row, or a breach by the twin itself, be excused | Tested; neither is excused now |
 
 Two of the audit's own failures in that round were wrong guesses:

@@ -38,7 +38,7 @@ most one loses a disk. The changes were measured together; each scenario above s
 |---|---|---|---|
 | Before | 600 | 11 | 29,850 |
 | After, with the new start rules too | The same 600 | 1 | 29,757 |
-| After | 2,400 others | 0 | |
+| After | 3,400 others | 0 | |
 
 | Attempt, without a fault during it | Before | After |
 |---|---|---|
@@ -46,6 +46,8 @@ most one loses a disk. The changes were measured together; each scenario above s
 | Retry of an acknowledged request | 4.1 ms | 4.1 ms |
 | Two at once | 9.1 ms | 11.1 ms |
 | Retry that no table knows | 7.1 ms | 11.1 ms |
+
+The acknowledgement times under load in `docs/control-protocol.md` are the same before and after, to 0.01 ms.
 
 ## What remains
 

@@ -31,7 +31,7 @@ Only the last was built. The others failed on paper.
 3. A delay can begin between a peer's last probe and its first command. So nobody starts for a round after a peer's probes end.
    The first version restarted the standstill instead. That was a livelock, found in 2 of about 250,000 campaign runs: the
    probes of a controller that reaches only some bridges end in every round, and its three peers never started.
-4. It also begins again after a cycle in which the joiner received nothing. `spec/start.pml` fails without any one of these rules.
+4. It also begins again after a cycle in which the joiner received nothing. The first `spec/start.pml` failed without any one of these rules.
 5. A standstill lasts a whole round of witnesses. It was 6 cycles, enough to overlap a setpoint's fence. In 1 of 48,000 campaign
    runs, a joiner then started on six deaf or lost witnesses while the other two bridges heard its peers. The cost is 2 more
    cycles to restart a unit that lacks a controller.

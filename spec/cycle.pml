@@ -13,7 +13,7 @@
 
 /* Just booted, with OLD in its store. */
 #define INITIAL_CONTROLLER 0
-#include "common.pml"
+#include "controllers.pml"
 
 #ifndef BRIDGE_COUNT
 #define BRIDGE_COUNT 8

@@ -14,12 +14,13 @@
    loss of all four. A second disk is lost only once all four answer again.
 
    cycle.pml justifies treating the votes, and the stop of a stale fourth controller, as one action.
+   table.pml follows a request with two versions through faults.
 
    Each BREAK_ macro removes one rule, and must make the search fail. */
 
 /* Driving, with a store, and caught up. */
 #define INITIAL_CONTROLLER (15 << 12)
-#include "common.pml"
+#include "controllers.pml"
 
 /* At most 2: with more, the syncs that the model omits would matter. */
 #ifndef FAULT_LIMIT
@@ -76,25 +77,84 @@ inline unpack_controller(word) {
 #define GET_ENTRY(controller) GET_FIELD(controllers[controller], 3, 3)
 #define IS_DRIVING(controller) GET_FIELD(controllers[controller], 12, 1)
 #define HAS_COPY(controller) GET_FIELD(controllers[controller], 13, 1)
+#define IS_CAUGHT_UP(controller) GET_FIELD(controllers[controller], 15, 1)
 #ifdef BREAK_NO_TABLE_CATCH_UP
 #define IS_ANSWERING(controller) IS_DRIVING(controller)
 #else
-#define IS_ANSWERING(controller) (IS_DRIVING(controller) && GET_FIELD(controllers[controller], 15, 1))
+#define IS_ANSWERING(controller) (IS_DRIVING(controller) && IS_CAUGHT_UP(controller))
 #endif
 #define ANSWERING_COUNT (IS_ANSWERING(0) + IS_ANSWERING(1) + IS_ANSWERING(2) + IS_ANSWERING(3))
 #define COUNT_ENTRIES(value) \
   ((GET_ENTRY(0) == value) + (GET_ENTRY(1) == value) + (GET_ENTRY(2) == value) + (GET_ENTRY(3) == value))
 
+#define DISK_FIELDS (63 << 6 | 1 << 14)
+#define ENTRY_FIELDS (7 << 3 | 7 << 9)
+#define CAUGHT_UP_FIELD (1 << 15)
+#define IS_READING(gateway) (gateway.attempt != NO_ATTEMPT && gateway.version == 0)
+
+/* After the last read, tables only block writes and votes, and after a fault no property depends on that. Without them
+   the model has more behaviours but fewer states. */
+inline clear_tables() {
+  earlier_read_version = 0;
+  is_first_applied = false;
+  for (loop_index : 0 .. GATEWAY_COUNT - 1) {
+    gateways[loop_index].attempt = (gateways[loop_index].attempt == NO_ATTEMPT -> NO_ATTEMPT : SECOND_REQUEST);
+    gateways[loop_index].is_contended = false
+  }
+  for (loop_index : 0 .. CONTROLLER_COUNT - 1) {
+    controllers[loop_index] = controllers[loop_index] & ~ENTRY_FIELDS | CAUGHT_UP_FIELD
+  }
+}
+
+/* Clears the variables that no later step reads, so that states which differ only in them are stored once. */
+inline normalise_state() {
+  if
+  :: fault_count == FAULT_LIMIT ->
+     has_lost_disk = false;
+     for (loop_index : 0 .. CONTROLLER_COUNT - 1) {
+       controllers[loop_index] = controllers[loop_index] & ~DISK_FIELDS
+     }
+  :: else
+  fi;
+  if
+  :: fault_count > 0 ->
+     earlier_read_version = earlier_read_version != 0;
+     is_earlier_acknowledged = false;
+     is_later_applied = false
+  :: else
+  fi;
+  last_version = (sent_attempt_count == RETRY && !IS_READING(gateways[1]) -> 0 : last_version);
+  if
+  :: fault_count > 0 && sent_attempt_count == RETRY && !IS_READING(gateways[0]) && !IS_READING(gateways[1]) ->
+     clear_tables()
+  :: else
+  fi;
+  sort_controllers(CONTROLLER_COUNT)
+}
+
 inline store_controller(controller) {
   controllers[controller] = PACKED_CONTROLLER;
   assert(!is_driving || version >= acknowledged_version);
-  sort_controllers(CONTROLLER_COUNT)
+  normalise_state()
 }
 
 inline sync_store() {
   disk_version = version;
   disk_entry = entry;
   has_store = true
+}
+
+/* Also stops the fourth controller if it lacks an acknowledged version. */
+inline sync_quorum(absent_controller) {
+  for (loop_index : 0 .. CONTROLLER_COUNT - 1) {
+    unpack_controller(controllers[loop_index]);
+    if
+    :: loop_index != absent_controller -> sync_store()
+    :: else
+    fi;
+    is_driving = is_driving && version >= acknowledged_version;
+    controllers[loop_index] = PACKED_CONTROLLER
+  }
 }
 
 inline load_store() {
@@ -135,7 +195,7 @@ inline restart_all_controllers() {
       load_store();
       controllers[loop_index] = PACKED_CONTROLLER
     }
-    sort_controllers(CONTROLLER_COUNT)
+    normalise_state()
   }
 }
 
@@ -152,12 +212,13 @@ inline pause_controller(controller) {
 /* TableReplicator::update_catch_up. The code also waits for a third peer, but only if it hears that peer. */
 inline compare_tables(controller) {
   d_step {
+    !IS_CAUGHT_UP(controller) ->
     unpack_controller(controllers[controller]);
     match_count = 0;
     for (loop_index : 0 .. CONTROLLER_COUNT - 1) {
       match_count = match_count + (loop_index != controller && GET_ENTRY(loop_index) == entry)
     }
-    is_caught_up = is_caught_up || match_count >= QUORUM_SIZE - 1;
+    is_caught_up = match_count >= QUORUM_SIZE - 1;
     store_controller(controller)
   }
 }
@@ -165,7 +226,7 @@ inline compare_tables(controller) {
 /* Replica::merge_peers and follow_peers. A setpoint brings its request's key along. */
 inline follow_peer(controller, peer) {
   d_step {
-    IS_DRIVING(peer) ->
+    IS_DRIVING(peer) && controllers[peer] != controllers[controller] ->
     unpack_controller(controllers[controller]);
 #ifdef BREAK_JOINER_KEEPS_VERSION
     version = MAX(version, GET_VERSION(peer));
@@ -180,11 +241,13 @@ inline follow_peer(controller, peer) {
   }
 }
 
-/* TableReplicator::merge_pages. Where two peers have other entries, the model takes either, not only their plurality. */
+/* TableReplicator::merge_pages, without its timing, which table.pml has. Where two peers have other entries, the model
+   takes either, not only their plurality. Before catching up, it may take any lower entry, as for a provisional one. */
 inline repair_table(controller, peer) {
   d_step {
-    GET_ENTRY(peer) != 0 &&
-        (GET_ENTRY(controller) == 0 || COUNT_ENTRIES(0) + COUNT_ENTRIES(GET_ENTRY(controller)) < QUORUM_SIZE) ->
+    GET_ENTRY(peer) != 0 && GET_ENTRY(peer) != GET_ENTRY(controller) &&
+        (GET_ENTRY(controller) == 0 || COUNT_ENTRIES(0) + COUNT_ENTRIES(GET_ENTRY(controller)) < QUORUM_SIZE ||
+         !IS_CAUGHT_UP(controller) && GET_ENTRY(peer) < GET_ENTRY(controller)) ->
     unpack_controller(controllers[controller]);
     entry = GET_ENTRY(peer);
     store_controller(controller)
@@ -230,9 +293,10 @@ inline apply_write(controller, gateway) {
         (gateway.attempt == SECOND_REQUEST || GET_ENTRY(controller) == 0 || GET_ENTRY(controller) == gateway.version) ->
     unpack_controller(controllers[controller]);
     if
-    :: !gateway.is_contended || entry == gateway.version && COUNT_ENTRIES(entry) >= QUORUM_SIZE ->
+    :: !gateway.is_contended ->
        version = MAX(version, gateway.version);
-       is_later_applied = is_later_applied || gateway.attempt != SECOND_REQUEST && gateway.version > earlier_read_version
+       is_later_applied =
+           is_later_applied || gateway.attempt != SECOND_REQUEST && gateway.version > earlier_read_version
     :: else
     fi;
     check_concurrent_versions();
@@ -258,7 +322,8 @@ inline accept_request(gateway, gateway_index) {
         sent_attempt_count + 1 != (gateway_index == 0 -> RETRY : FIRST_ATTEMPT) ->
     sent_attempt_count++;
     gateway.attempt = sent_attempt_count;
-    gateway.earlier_version = (gateway.attempt == RETRY -> first_acknowledged_version : acknowledged_version)
+    gateway.earlier_version = (gateway.attempt == RETRY -> first_acknowledged_version : acknowledged_version);
+    first_acknowledged_version = (gateway.attempt == RETRY -> 0 : first_acknowledged_version)
   }
 }
 
@@ -277,7 +342,8 @@ inline abandon_attempt(gateway) {
     is_first_refused = is_first_refused ||
         gateway.version == 0 && gateway.attempt == REFUSABLE_ATTEMPT && gateway.attempt != SECOND_REQUEST;
     assert(!(is_first_refused && is_first_applied));
-    end_attempt(gateway)
+    end_attempt(gateway);
+    normalise_state()
   }
 }
 
@@ -285,12 +351,29 @@ inline abandon_attempt(gateway) {
 #define RANK_ENTRY(value, absent_controller) \
   (8 * (COUNT_ENTRIES(value) - (GET_ENTRY(absent_controller) == value)) + value)
 
-/* RequestQueue::finish_read. Versions only count here, as they do when plant time is behind the stored version. */
+/* Two quorums share two controllers, which report the other gateway's poll while its attempt lasts. A retry is always
+   contended, and so is a first attempt that is slow enough for the controllers to have forgotten such a poll. */
+#ifdef BREAK_UNCONTENDED_RETRY
+#define IS_RETRY_CONTENDED (read_entry != 0 || gateways[0].attempt == FIRST_ATTEMPT)
+#else
+#define IS_RETRY_CONTENDED true
+#endif
+#if defined(BREAK_UNCONTENDED_SLOW_ATTEMPT)
+#define IS_OVERTAKEN_ATTEMPT_CONTENDED (read_entry != 0 || gateways[1].attempt == RETRY)
+#elif defined(BREAK_NO_POLL_REPORT)
+#define IS_OVERTAKEN_ATTEMPT_CONTENDED (read_entry != 0 || gateways[1].attempt != RETRY)
+#else
+#define IS_OVERTAKEN_ATTEMPT_CONTENDED true
+#endif
+
+/* RequestQueue::finish_read. Versions only count here, as they do when plant time is behind the stored version,
+   except that without a fault an overtaken first attempt gets a higher version than its retry. */
 inline read_quorum(gateway, gateway_index, absent_controller) {
   d_step {
     gateway.attempt != NO_ATTEMPT && gateway.version == 0 &&
         ANSWERING_COUNT - IS_ANSWERING(absent_controller) == QUORUM_SIZE ->
-    highest_version = (gateway.attempt == RETRY -> last_version : 0);
+    highest_version = (gateway.attempt == RETRY -> last_version :
+                       (gateway.attempt == FIRST_ATTEMPT -> earlier_read_version : 0));
     read_entry = 0;
     for (loop_index : 0 .. CONTROLLER_COUNT - 1) {
       if
@@ -312,26 +395,45 @@ inline read_quorum(gateway, gateway_index, absent_controller) {
     }
     gateway.version = (gateway.attempt != SECOND_REQUEST && read_entry != 0 -> read_entry :
                        (highest_version / GATEWAY_COUNT + 1) * GATEWAY_COUNT + gateway_index);
-    last_version = (gateway_index == 0 -> last_version : (gateway.attempt == RETRY -> 0 : gateway.version));
+    last_version = (gateway_index == 0 -> last_version : gateway.version);
+    gateway.is_contended = gateway.attempt == RETRY && IS_RETRY_CONTENDED ||
+        gateway.attempt == FIRST_ATTEMPT && earlier_read_version != 0 && IS_OVERTAKEN_ATTEMPT_CONTENDED;
     if
     :: gateway.attempt != SECOND_REQUEST && earlier_read_version == 0 -> earlier_read_version = gateway.version
-#ifndef BREAK_NO_CONTENTION
-    /* Two quorums share two controllers, which remember the other poll unless they have restarted. */
-    :: gateway.attempt != SECOND_REQUEST && earlier_read_version != 0 -> gateway.is_contended = true
-    :: earlier_read_version != 0 && read_entry == 0 && fault_count > 0
-#endif
     :: else
     fi;
     assert(gateway.attempt != SECOND_REQUEST || gateway.version > gateway.earlier_version);
     assert(gateway.attempt != RETRY || gateway.earlier_version == 0 || gateway.version == gateway.earlier_version);
-    gateway.earlier_version = 0
+    gateway.earlier_version = 0;
+    normalise_state()
+  }
+}
+
+/* RequestQueue::advance_attempt. One answer is a plurality if the others are lost. */
+inline adopt_entry(controller, gateway) {
+  d_step {
+    gateway.version != 0 && gateway.attempt != SECOND_REQUEST && IS_ANSWERING(controller) &&
+        GET_ENTRY(controller) != 0 && GET_ENTRY(controller) != gateway.version ->
+    gateway.version = GET_ENTRY(controller);
+    gateway.is_contended = true
+  }
+}
+
+/* RequestQueue::is_reserved. */
+inline reserve_version(gateway, absent_controller) {
+  d_step {
+    gateway.is_contended && ANSWERING_COUNT - IS_ANSWERING(absent_controller) == QUORUM_SIZE &&
+        COUNT_ENTRIES(gateway.version) - (GET_ENTRY(absent_controller) == gateway.version) == QUORUM_SIZE ->
+    gateway.is_contended = false;
+    sync_quorum(absent_controller);
+    normalise_state()
   }
 }
 
 /* RequestQueue::is_committed. */
 inline count_votes(gateway, absent_controller) {
   d_step {
-    gateway.version != 0 ->
+    gateway.version != 0 && ANSWERING_COUNT - IS_ANSWERING(absent_controller) == QUORUM_SIZE ->
     match_count = 0;
     for (loop_index : 0 .. CONTROLLER_COUNT - 1) {
       unpack_controller(controllers[loop_index]);
@@ -348,19 +450,11 @@ inline count_votes(gateway, absent_controller) {
        first_acknowledged_version =
            (gateway.attempt == FIRST_ATTEMPT && sent_attempt_count < RETRY -> gateway.version :
             first_acknowledged_version);
-       end_attempt(gateway)
+       end_attempt(gateway);
+       sync_quorum(absent_controller)
     :: else
     fi;
-    for (loop_index : 0 .. CONTROLLER_COUNT - 1) {
-      unpack_controller(controllers[loop_index]);
-      if
-      :: match_count >= QUORUM_SIZE && loop_index != absent_controller -> sync_store()
-      :: else
-      fi;
-      is_driving = is_driving && version >= acknowledged_version;
-      controllers[loop_index] = PACKED_CONTROLLER
-    }
-    sort_controllers(CONTROLLER_COUNT)
+    normalise_state()
   }
 }
 
@@ -368,6 +462,7 @@ inline count_votes(gateway, absent_controller) {
 
 /* Process n acts on the nth word of the sorted array. */
 active [CONTROLLER_COUNT] proctype run_controller() {
+end:
   do
   :: restart_controller(_pid, OLD_DISK)
 #ifndef ONLY_OLD_DISK_FAULTS
@@ -380,6 +475,8 @@ active [CONTROLLER_COUNT] proctype run_controller() {
   :: compare_tables(_pid)
   :: apply_write(_pid, gateways[0])
   :: apply_write(_pid, gateways[1])
+  :: adopt_entry(_pid, gateways[0])
+  :: adopt_entry(_pid, gateways[1])
   :: follow_peer(_pid, GET_PEER(1))
   :: follow_peer(_pid, GET_PEER(2))
   :: follow_peer(_pid, GET_PEER(3))
@@ -396,6 +493,7 @@ active [CONTROLLER_COUNT] proctype run_controller() {
 #define GATEWAY_INDEX (_pid - CONTROLLER_COUNT)
 
 active [GATEWAY_COUNT] proctype run_gateway() {
+end:
   do
   :: accept_request(gateways[GATEWAY_INDEX], GATEWAY_INDEX)
   :: abandon_attempt(gateways[GATEWAY_INDEX])
@@ -403,6 +501,10 @@ active [GATEWAY_COUNT] proctype run_gateway() {
   :: read_quorum(gateways[GATEWAY_INDEX], GATEWAY_INDEX, 1)
   :: read_quorum(gateways[GATEWAY_INDEX], GATEWAY_INDEX, 2)
   :: read_quorum(gateways[GATEWAY_INDEX], GATEWAY_INDEX, 3)
+  :: reserve_version(gateways[GATEWAY_INDEX], 0)
+  :: reserve_version(gateways[GATEWAY_INDEX], 1)
+  :: reserve_version(gateways[GATEWAY_INDEX], 2)
+  :: reserve_version(gateways[GATEWAY_INDEX], 3)
   :: count_votes(gateways[GATEWAY_INDEX], 0)
   :: count_votes(gateways[GATEWAY_INDEX], 1)
   :: count_votes(gateways[GATEWAY_INDEX], 2)

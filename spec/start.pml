@@ -1,212 +1,342 @@
-/* One unit, cycle by cycle, with controllers whose outputs are late or lost.
+/* Starts in one unit, cycle by cycle, under partial and one-way cuts.
+
+   A wrong start involves two controllers, so the model has the start rules of one, the joiner, and the stop rules of
+   another, the peer. The other two controllers drive or join arbitrarily in each cycle. So do the joiner and the peer,
+   wherever those rules do not constrain them. By symmetry, this covers every pair of the four.
 
    Properties, as assertions:
-   - No controller starts from its own regulator state while a peer continues to drive.
-   - With PRIVATE_VERSIONS: a controller drives only for a bounded time with a version that nobody else has heard.
+   - The joiner does not start beside a driving peer that it can detect: a driving state arrived in this step or the
+     previous one, or any bridge has reported a command in the last round. An old state counts only if
+     one of the other two controllers may have kept the peer driving.
+   - Otherwise it starts beside a driving peer only if a partial cut hid from it the peer's last reason to drive, if the
+     peer started in the previous cycle and its start is still pending, or if it repeats its own failed start.
+   - With samples, witnesses of no command and two joining controllers, it starts within a round, whatever old states
+     arrive and even if the first witness is missing.
+   - It repeats a failed start at once, but after two failures it leaves the others a whole standstill.
+   - With PRIVATE_VERSIONS: the peer drives only for a bounded time with a version that nobody else has heard.
 
-   In any cycle, any controller may pause, lack samples, receive nothing, or have all its outputs arrive too late or
-   never, and the witness may be missing. Loss that affects only some of a controller's inputs, or only some receivers of
-   its outputs, is not modelled: it can form a partition, in which both sides drive. The conditions on the setpoint,
-   which cycle.pml covers, always hold.
+   In each cycle, any state, command, probe, sample or witness may be lost for any subset of its receivers, any
+   controller may pause, and the peer's state may be early, or late by any time. The conditions on the setpoint, which
+   cycle.pml covers, always hold. Joining a peer that is one cycle late is not modelled.
 
    Each BREAK_ macro removes one rule, and must make the search fail. */
 
-/* Joining. */
-#define INITIAL_CONTROLLER 0
 #include "common.pml"
 
-#define SILENCE_LIMIT 3
-/* The bridge count, at most 7. */
+#ifndef BRIDGE_COUNT
+#define BRIDGE_COUNT 8
+#endif
 #ifndef LISTENING_CYCLES
-#define LISTENING_CYCLES 4
+#define LISTENING_CYCLES MAX(BRIDGE_COUNT, 3)
 #endif
 #ifndef UNHEARD_LIMIT
 #define UNHEARD_LIMIT LISTENING_CYCLES
 #endif
+#ifndef CONFIRMATION_CYCLES
+#define CONFIRMATION_CYCLES (1 + (BRIDGE_COUNT == 2))
+#endif
+#ifndef RETRY_LIMIT
+#define RETRY_LIMIT 1
+#endif
+#ifndef DEFERRAL_CYCLES
+#define DEFERRAL_CYCLES 2
+#endif
 /* Stands for kSetpointLifespanCycles. */
 #define LIFESPAN_CYCLES 1
 
-/* What arrived in time from the previous cycle. The witness shows a command if a driving peer's state arrived. */
-bool has_witness;
-byte heard_driver_count, heard_joiner_count;
-/* Controllers that are unheard and whose probe was witnessed less than LISTENING_CYCLES ago. */
-byte ended_probe_count;
+#define COUNT_DOWN(counter) counter = MAX(counter, 1) - 1
 
-/* In this cycle. */
-bool has_started, has_continued;
-/* The cycles for which one controller has driven with a write that only it received; 0 if none does. */
+/* The joiner. is_starting: it started in the previous cycle. late_state_cycles and old_state_cycles are the cycles for
+   which Standstill::last_driving_state_cycle and last_old_state_cycle still count. */
+bool is_driving, is_starting, must_complete, had_sample, has_resumed, was_bridge_silent;
+byte standstill_cycles, quorum_cycles, late_state_cycles, old_state_cycles, retry_count;
+
+/* The peer. */
+bool is_peer_driving, is_peer_starting;
+byte unheard_cycles, unshared_cycles;
+
+/* Only the properties read these. is_overlap_allowed: an exception of the second property applies. */
+bool is_overlap_allowed, may_follow_other;
+byte state_evidence_cycles, witness_evidence_cycles;
+byte healthy_cycles, failed_start_count, joining_cycles;
 byte private_version_cycles;
-/* The next controller to run in this cycle. */
-byte turn = CONTROLLER_COUNT;
 
-/* The running controller, unpacked; all zero between steps. While it drives, cycle_count is
-   Replica::unheard_cycle_count_, and otherwise the length of its standstill. */
-bool is_driving, is_probing, is_heard, has_private_version;
-byte cycle_count, silent_cycles, unshared_cycles;
-/* Its peers' Standstill::probe_cycles, as the cycles that remain. A peer that missed the witness listens for longer. */
-byte probe_cycles;
-/* Its inputs. */
-bool is_receiving, has_sample;
+/* What the peer receives in this cycle. */
+#define NO_CONTACT 0
+#define JOINER_STATE 1
+#define OTHER_STATE 2
+#define COMMAND_WITNESS 3
+#define PROBE_WITNESS 4
 
-hidden byte loop_index;
+/* The peer's state that reaches the joiner. A late one was published in the latest round of the standstill, an old one
+   before that. A replaced one arrives with a joining state of the same cycle, after the peer's clock stepped back. */
+#define NO_STATE 0
+#define TIMELY_STATE 1
+#define OLD_DRIVING_STATE 2
+#define LATE_DRIVING_STATE 3
+#define FUTURE_DRIVING_STATE 4
+#define REPLACED_DRIVING_STATE 5
 
-inline unpack_controller(word) {
-  cycle_count = GET_FIELD(word, 0, 3);
-  silent_cycles = GET_FIELD(word, 3, 2);
-  unshared_cycles = GET_FIELD(word, 5, 2);
-  is_driving = GET_FIELD(word, 7, 1);
-  is_probing = GET_FIELD(word, 8, 1);
-  is_heard = GET_FIELD(word, 9, 1);
-  has_private_version = GET_FIELD(word, 10, 1);
-  probe_cycles = GET_FIELD(word, 11, 3)
-}
+/* The states of the other two controllers that reach the joiner. */
+#define OTHERS_INCOMPLETE 0
+#define OTHERS_JOINING 1
+#define OTHER_DRIVING 2
 
-#define PACKED_CONTROLLER \
-  (cycle_count | silent_cycles << 3 | unshared_cycles << 5 | is_driving << 7 | is_probing << 8 | is_heard << 9 | \
-   has_private_version << 10 | probe_cycles << 11)
+/* This cycle's inputs; all zero between cycles. */
+byte peer_contact, peer_state, other_states;
+bool was_paused, has_sample, has_witness, shows_command, shows_probe;
 
-#define RECEIVES_WITNESS (is_receiving && has_witness)
-hidden byte has_driving_peer, are_all_present;
+hidden byte was_driving, was_peer_driving, has_started, has_start_failed, is_first_start;
 
-/* A joiner drops its private version, as register.pml shows. */
-inline stop_driving() {
-  is_driving = false;
-  cycle_count = 0;
-  silent_cycles = 0;
-  unshared_cycles = 0;
-  private_version_cycles = (has_private_version -> 0 : private_version_cycles);
-  has_private_version = false
-}
+#define HAS_DRIVING_PEER (other_states == OTHER_DRIVING || peer_state == TIMELY_STATE && was_peer_driving)
+#define ARE_ALL_PRESENT \
+  (other_states == OTHERS_JOINING && (peer_state == TIMELY_STATE || peer_state == REPLACED_DRIVING_STATE))
+#define IS_IN_OUTAGE (!has_sample && !has_witness)
+#define IS_BRIDGE_SILENT (!has_witness && has_sample && (had_sample || has_resumed) && !was_paused)
 
-/* Replica::detect_isolation. */
-inline continue_driving() {
-  silent_cycles = (has_driving_peer || RECEIVES_WITNESS -> 0 : silent_cycles + 1);
-#ifndef BREAK_UNHEARD_KEEPS_DRIVING
-  cycle_count = (has_driving_peer || RECEIVES_WITNESS && heard_driver_count > 0 -> 0 : cycle_count + 1);
-#endif
-#ifndef BREAK_NO_UNSHARED_LIMIT
-  unshared_cycles = unshared_cycles + (has_private_version && has_driving_peer);
-#endif
+inline choose_flag(flag, is_possible) {
   if
-  :: !has_sample || silent_cycles == SILENCE_LIMIT || cycle_count == UNHEARD_LIMIT ||
-         unshared_cycles > LIFESPAN_CYCLES ->
-     stop_driving()
-  :: else -> has_continued = true
+  :: is_possible -> flag = true
+  :: skip
   fi
 }
+
+inline choose_inputs() {
+  select (other_states : OTHERS_INCOMPLETE .. OTHER_DRIVING);
+  select (peer_state : NO_STATE .. REPLACED_DRIVING_STATE);
+  choose_flag(was_paused, true);
+  choose_flag(has_sample, true);
+  choose_flag(has_witness, true);
+  choose_flag(shows_command, has_witness);
+  choose_flag(shows_probe, has_witness);
+  if
+  :: is_driving -> peer_contact = JOINER_STATE
+  :: other_states != OTHERS_JOINING -> peer_contact = OTHER_STATE
+  :: !has_witness || shows_command -> peer_contact = COMMAND_WITNESS
+  :: !is_peer_driving || is_peer_starting -> peer_contact = PROBE_WITNESS
+  :: skip
+  fi
+}
+
+inline clear_inputs() {
+  peer_contact = NO_CONTACT;
+  peer_state = NO_STATE;
+  other_states = OTHERS_INCOMPLETE;
+  was_paused = false;
+  has_sample = false;
+  has_witness = false;
+  shows_command = false;
+  shows_probe = false
+}
+
+/* A joiner drops its private version, as register.pml shows. */
+inline stop_peer() {
+  is_peer_driving = false;
+  is_peer_starting = false;
+  unheard_cycles = 0;
+  unshared_cycles = 0;
+  is_overlap_allowed = false;
+  may_follow_other = false;
+  state_evidence_cycles = 0;
+  private_version_cycles = 0
+}
+
+/* Replica::start_driving and detect_isolation. */
+inline run_peer() {
+  is_peer_starting = peer_contact == PROBE_WITNESS && !is_peer_driving;
+  if
+  :: peer_contact == NO_CONTACT -> unheard_cycles = unheard_cycles + is_peer_driving
+  :: peer_contact == PROBE_WITNESS ->
+     is_overlap_allowed = is_peer_driving || BRIDGE_COUNT == 2;
+     is_peer_driving = true;
+     unheard_cycles = LISTENING_CYCLES - CONFIRMATION_CYCLES
+  :: else ->
+     is_peer_driving = true;
+     unheard_cycles = 0;
+     may_follow_other = other_states != OTHERS_JOINING;
+     is_overlap_allowed = peer_contact == JOINER_STATE && is_starting || !IS_IN_OUTAGE &&
+         (peer_contact == OTHER_STATE && other_states != OTHER_DRIVING ||
+          peer_contact == COMMAND_WITNESS && !has_witness);
+#if defined(BREAK_UNSHARED_IGNORES_WITNESS)
+     unshared_cycles = unshared_cycles + (private_version_cycles > 0 && peer_contact != COMMAND_WITNESS)
+#elif !defined(BREAK_NO_UNSHARED_LIMIT)
+     unshared_cycles = unshared_cycles + (private_version_cycles > 0)
+#endif
+  fi;
+  if
+  :: unheard_cycles == UNHEARD_LIMIT || unshared_cycles > LIFESPAN_CYCLES -> stop_peer()
+  :: else -> private_version_cycles = private_version_cycles + (private_version_cycles > 0)
+  fi;
+  assert(private_version_cycles <= (LIFESPAN_CYCLES + 1) * LISTENING_CYCLES)
+}
+
+inline reset_standstill() {
+  standstill_cycles = 0;
+  quorum_cycles = 0;
+  late_state_cycles = 0;
+  old_state_cycles = 0;
+  retry_count = 0;
+  must_complete = false;
+  was_bridge_silent = false
+}
+
+#if defined(BREAK_IGNORE_OLD_STATES)
+#define IGNORED_STATE OLD_DRIVING_STATE
+#elif defined(BREAK_IGNORE_LATE_STATES)
+#define IGNORED_STATE LATE_DRIVING_STATE
+#elif defined(BREAK_IGNORE_FUTURE_STATES)
+#define IGNORED_STATE FUTURE_DRIVING_STATE
+#elif defined(BREAK_IGNORE_REPLACED_STATES)
+#define IGNORED_STATE REPLACED_DRIVING_STATE
+#else
+#define IGNORED_STATE NO_STATE
+#endif
 
 /* Replica::update_standstill. */
 inline update_standstill() {
   if
-  :: RECEIVES_WITNESS && heard_driver_count > 0 -> cycle_count = 0
+  :: peer_state != IGNORED_STATE && peer_state > OLD_DRIVING_STATE -> late_state_cycles = DEFERRAL_CYCLES
+  :: peer_state != IGNORED_STATE && peer_state == OLD_DRIVING_STATE -> old_state_cycles = DEFERRAL_CYCLES
+  :: else
+  fi;
+#ifndef BREAK_OLD_STATES_ALWAYS_DEFER
+  quorum_cycles = (other_states == OTHERS_JOINING -> MIN(quorum_cycles + 1, LISTENING_CYCLES) : 0);
+#endif
+  if
+  :: shows_command -> reset_standstill()
 #ifndef BREAK_DEAF_KEEPS_LISTENING
-  :: !RECEIVES_WITNESS && !has_sample -> cycle_count = 0
+  :: IS_IN_OUTAGE -> standstill_cycles = 0
 #endif
-  :: else -> cycle_count = MIN(cycle_count + (cycle_count > 0 || RECEIVES_WITNESS), LISTENING_CYCLES)
-  fi
+  :: !shows_command && has_witness && standstill_cycles == 0 -> standstill_cycles = 1 + was_bridge_silent
+  :: else -> standstill_cycles = MIN(standstill_cycles + (standstill_cycles > 0), LISTENING_CYCLES)
+  fi;
+#if defined(BREAK_SKIP_SILENT_BRIDGE_AFTER_PAUSE)
+  was_bridge_silent = IS_BRIDGE_SILENT && standstill_cycles == 0 && had_sample
+#elif !defined(BREAK_SKIP_SILENT_BRIDGE)
+  was_bridge_silent = IS_BRIDGE_SILENT && standstill_cycles == 0
+#endif
 }
 
-/* Replica::can_start. */
-#ifdef BREAK_NO_PROBE
-#define IS_PROBE_CONFIRMED true
+/* Replica::can_start. The other two controllers' states can defer a start too, which here looks like a lost probe. */
+#ifdef BREAK_ALL_PRESENT_IGNORE_WITNESS
+#define CAN_ALL_START (peer_state == TIMELY_STATE)
 #else
-#define IS_PROBE_CONFIRMED (is_probing && is_heard)
+#define CAN_ALL_START (!shows_command && (peer_state == TIMELY_STATE || peer_state == IGNORED_STATE))
 #endif
-#ifdef BREAK_IGNORE_ENDED_PROBES
-#define HAS_UNHEARD_DRIVER false
+#define IS_STANDSTILL_COMPLETE \
+  (standstill_cycles == LISTENING_CYCLES && late_state_cycles == 0 && \
+   (old_state_cycles == 0 || quorum_cycles == LISTENING_CYCLES))
+#define CAN_START \
+  (has_sample && shows_probe && (ARE_ALL_PRESENT && !must_complete && CAN_ALL_START || IS_STANDSTILL_COMPLETE))
+
+#if defined(BREAK_LISTEN_WHILE_STOPPING)
+#define IS_LISTENING true
+#elif defined(BREAK_FAILED_START_SKIPS_STATES)
+#define IS_LISTENING !was_driving
 #else
-#define HAS_UNHEARD_DRIVER (ended_probe_count > (probe_cycles > 0 && !is_heard))
+#define IS_LISTENING (!was_driving || retry_count > 0)
 #endif
-#define CAN_START (has_sample && RECEIVES_WITNESS && IS_PROBE_CONFIRMED && \
-                   (are_all_present || cycle_count == LISTENING_CYCLES && !HAS_UNHEARD_DRIVER))
 
-/* Replica::begin_cycle. */
-inline begin_cycle(was_paused, is_shadow_matching) {
-  has_driving_peer = is_receiving && heard_driver_count > (is_driving && is_heard);
-  are_all_present = heard_joiner_count - (!is_driving && is_heard) == CONTROLLER_COUNT - 1;
-  if
-  :: was_paused -> stop_driving()
-  :: !was_paused && is_driving -> continue_driving()
-  :: else
-  fi;
-  if
-  :: !is_driving && has_driving_peer -> cycle_count = 0; is_driving = is_shadow_matching
-  :: !is_driving && !has_driving_peer ->
-     update_standstill();
-     if
-     :: CAN_START -> cycle_count = 0; is_driving = true; has_started = true
-     :: else
-     fi
-  :: else
-  fi;
-  probe_cycles = (is_heard -> (has_witness && is_probing -> LISTENING_CYCLES - 1 : 0) : MAX(probe_cycles, 1) - 1);
-  is_probing = !is_driving && !(has_driving_peer && has_sample)
-}
-
-inline run_controller() {
-  d_step { unpack_controller(controllers[turn]) }
-  if
-  :: skip
-  :: is_receiving = true
-  :: is_receiving = true; has_sample = true
-  fi;
-  if
-  :: d_step { begin_cycle(true, false) }
-  :: d_step { begin_cycle(false, false) }
-  :: d_step { has_sample && !is_driving && heard_driver_count > 0 -> begin_cycle(false, true) }
-  fi;
-  if
-  :: is_heard = true
-  :: is_heard = false; is_probing = false
-#ifdef PRIVATE_VERSIONS
-  :: is_driving && private_version_cycles == 0 -> is_heard = false; has_private_version = true
-#endif
-  fi;
-  d_step {
-    printf("controller: driving %d, heard %d, receiving %d, count %d\n", is_driving, is_heard, is_receiving,
-           cycle_count);
-    if
-    :: has_private_version && is_heard -> has_private_version = false; unshared_cycles = 0; private_version_cycles = 0
-    :: has_private_version && !is_heard -> private_version_cycles++
-    :: else
-    fi;
-    assert(!(has_started && has_continued));
-    assert(private_version_cycles <= (LIFESPAN_CYCLES + 1) * LISTENING_CYCLES);
-    controllers[turn] = PACKED_CONTROLLER;
-    turn++;
-    sort_controllers(turn);
-    unpack_controller(0);
-    is_receiving = false;
-    has_sample = false
-  }
-}
-
-inline end_cycle() {
-  heard_driver_count = 0;
-  heard_joiner_count = 0;
-  ended_probe_count = 0;
-  for (loop_index : 0 .. CONTROLLER_COUNT - 1) {
-    unpack_controller(controllers[loop_index]);
-    heard_driver_count = MIN(heard_driver_count + (is_heard && is_driving), 2);
-    heard_joiner_count = heard_joiner_count + (is_heard && !is_driving);
-    ended_probe_count = MIN(ended_probe_count + (probe_cycles > 0 && !is_heard), 2)
-  }
-  unpack_controller(0);
+/* Replica::begin_cycle and stop_in_isolation. While driving, was_paused also stands for isolation. */
+inline run_joiner() {
   has_started = false;
-  has_continued = false;
-  turn = 0
+  has_start_failed = is_starting && !was_paused && has_sample && !HAS_DRIVING_PEER && !shows_command && !shows_probe;
+  if
+  :: was_paused || is_driving && !has_sample -> is_driving = false; reset_standstill()
+  :: has_start_failed -> is_driving = false; retry_count++
+  :: else
+  fi;
+  if
+  :: is_driving || HAS_DRIVING_PEER -> reset_standstill()
+#ifdef BREAK_ALL_PRESENT_RETRY_FOREVER
+  :: retry_count > RETRY_LIMIT -> reset_standstill()
+#else
+  :: retry_count > RETRY_LIMIT -> reset_standstill(); must_complete = true
+#endif
+  :: else
+  fi;
+  if
+  :: !is_driving && !HAS_DRIVING_PEER ->
+     if
+     :: IS_LISTENING -> update_standstill()
+     :: else
+     fi;
+     has_started = CAN_START;
+     is_driving = has_started
+  :: else
+  fi;
+  is_starting = has_started
+}
+
+inline check_start() {
+  witness_evidence_cycles = (shows_command -> BRIDGE_COUNT : witness_evidence_cycles);
+  if
+  :: is_peer_driving && (peer_state > OLD_DRIVING_STATE || peer_state == OLD_DRIVING_STATE && may_follow_other) ->
+     state_evidence_cycles = 2
+  :: else
+  fi;
+  assert(!has_started || state_evidence_cycles == 0 && !shows_command);
+  assert(!(has_started && was_peer_driving && is_peer_driving) || is_overlap_allowed && witness_evidence_cycles == 0)
+}
+
+#define IS_UNDISTURBED (other_states == OTHERS_JOINING && !HAS_DRIVING_PEER && peer_state <= OLD_DRIVING_STATE)
+#define IS_HEALTHY \
+  (!was_driving && !was_paused && has_sample && has_witness && !shows_command && IS_UNDISTURBED && \
+   (shows_probe || healthy_cycles == 0))
+
+inline check_progress() {
+  joining_cycles = (was_driving || failed_start_count == 0 -> 0 : joining_cycles + 1);
+  if
+  :: joining_cycles == LISTENING_CYCLES || was_paused || shows_command || HAS_DRIVING_PEER ||
+         was_driving && !has_start_failed ->
+     failed_start_count = 0
+  :: else -> failed_start_count = failed_start_count + has_start_failed
+  fi;
+  assert(!has_started || failed_start_count < 2);
+  if
+  :: IS_HEALTHY -> healthy_cycles = MIN(healthy_cycles + 1, LISTENING_CYCLES)
+  :: has_start_failed && IS_UNDISTURBED && is_first_start
+  :: else -> healthy_cycles = IS_BRIDGE_SILENT && IS_UNDISTURBED
+  fi;
+  assert(!IS_HEALTHY || healthy_cycles < LISTENING_CYCLES || has_started)
+}
+
+inline run_cycle() {
+  was_driving = is_driving;
+  was_peer_driving = is_peer_driving;
+  is_first_start = retry_count == 0;
+  run_peer();
+  run_joiner();
+  printf("cycle: contact %d, state %d, others %d, paused %d, sample %d, witness %d, command %d; ", peer_contact,
+         peer_state, other_states, was_paused, has_sample, has_witness, shows_command);
+  printf("standstill %d, driving %d, peer driving %d\n", standstill_cycles, is_driving, is_peer_driving);
+  check_start();
+  check_progress();
+  had_sample = has_sample && !is_driving && standstill_cycles == 0;
+  has_resumed = was_paused && !has_sample && standstill_cycles == 0;
+  COUNT_DOWN(late_state_cycles);
+  COUNT_DOWN(old_state_cycles);
+  COUNT_DOWN(state_evidence_cycles);
+  COUNT_DOWN(witness_evidence_cycles);
+  clear_inputs()
+}
+
+inline join_driver() {
+  is_driving = true;
+  had_sample = false;
+  has_resumed = false;
+  healthy_cycles = 0;
+  reset_standstill()
 }
 
 active proctype run_unit() {
   do
-  :: atomic { turn < CONTROLLER_COUNT -> run_controller() }
-  :: atomic {
-       d_step { turn == CONTROLLER_COUNT -> end_cycle() }
-       if
-       :: has_witness = false
-       :: has_witness = true
-       fi;
-       printf("cycle: witness %d\n", has_witness)
-     }
+  :: atomic { choose_inputs(); d_step { run_cycle() } }
+  /* These amend the cycle that has just run: the peer stops, the joiner joins a driver, or the peer gets a write. */
+  :: d_step { is_peer_driving -> stop_peer() }
+  :: d_step { !is_driving -> join_driver() }
+#ifdef PRIVATE_VERSIONS
+  :: d_step { is_peer_driving && private_version_cycles == 0 -> private_version_cycles = 1 }
+#endif
   od
 }

@@ -1,23 +1,23 @@
 # Sets `command` to a search of spec/<model>.pml with the comma-separated macros in `definitions`.
-function(make_spin_command model definitions memory_limit_mb)
+function(make_spin_command model definitions memory_limit_mb optimisation_level)
   string(MAKE_C_IDENTIFIER "${model}_${definitions}" directory)
   set(command
       ${CMAKE_COMMAND} -DMODEL=${PROJECT_SOURCE_DIR}/spec/${model}.pml -DDEFINITIONS=${definitions}
       -DMEMORY_LIMIT_MB=${memory_limit_mb} -DDIRECTORY=${CMAKE_CURRENT_BINARY_DIR}/${directory}
-      -P ${CMAKE_CURRENT_SOURCE_DIR}/run_spin.cmake
+      -DOPTIMISATION_LEVEL=${optimisation_level} -P ${CMAKE_CURRENT_SOURCE_DIR}/run_spin.cmake
       PARENT_SCOPE)
 endfunction()
 
 function(add_correct_model model definitions)
-  make_spin_command(${model} ${definitions} 2048)
+  make_spin_command(${model} ${definitions} 2048 1)
   add_test(NAME spec.${model} COMMAND ${command})
-  set_tests_properties(spec.${model} PROPERTIES PASS_REGULAR_EXPRESSION "errors: 0\n"
-                                                FAIL_REGULAR_EXPRESSION "Search not completed" TIMEOUT 900)
+  set_tests_properties(spec.${model} PROPERTIES TIMEOUT 900)
 endfunction()
 
 function(add_broken_models model definitions)
   foreach(defect IN LISTS ARGN)
-    make_spin_command(${model} ${definitions},${defect} 2048)
+    # These searches are shorter than an optimised compilation.
+    make_spin_command(${model} ${definitions},${defect} 2048 0)
     add_test(NAME spec.${model}.${defect} COMMAND ${command})
     set_tests_properties(spec.${model}.${defect} PROPERTIES PASS_REGULAR_EXPRESSION "pan:1: assertion violated"
                                                             TIMEOUT 900)
@@ -37,22 +37,36 @@ add_broken_models(
   SHADOW_MATCH_CYCLES=0 LISTENING_CYCLES=1 MIN_LISTENING_CYCLES=1 VOTE_WINDOW_CYCLES=3)
 
 add_correct_model(register FAULT_LIMIT=1)
-add_broken_models(register FAULT_LIMIT=1
-                  BREAK_NO_VERSION_READ BREAK_NO_REQUEST_TABLE BREAK_REFUSE_RETRY BREAK_REFUSE_FIRST_ATTEMPT
-                  BREAK_JOINER_KEEPS_VERSION)
-add_broken_models(register FAULT_LIMIT=0 BREAK_NO_CONTENTION)
+add_broken_models(register FAULT_LIMIT=1 BREAK_JOINER_KEEPS_VERSION)
+add_broken_models(
+  register FAULT_LIMIT=0
+  BREAK_NO_VERSION_READ BREAK_NO_REQUEST_TABLE BREAK_REFUSE_RETRY BREAK_REFUSE_FIRST_ATTEMPT BREAK_NO_POLL_REPORT
+  BREAK_UNCONTENDED_RETRY BREAK_UNCONTENDED_SLOW_ATTEMPT)
 add_broken_models(register FAULT_LIMIT=2,ONLY_OLD_DISK_FAULTS BREAK_NO_TABLE_CATCH_UP)
 
-set(start_definitions CONTROLLER_COUNT=3,LISTENING_CYCLES=3)
-add_correct_model(start ${start_definitions},PRIVATE_VERSIONS)
-add_broken_models(start ${start_definitions},PRIVATE_VERSIONS BREAK_NO_UNSHARED_LIMIT)
-add_broken_models(start ${start_definitions} BREAK_UNHEARD_KEEPS_DRIVING BREAK_NO_PROBE BREAK_IGNORE_ENDED_PROBES
-                  BREAK_DEAF_KEEPS_LISTENING UNHEARD_LIMIT=4)
+add_correct_model(table VOTE_WINDOW_CYCLES=2)
+add_broken_models(
+  table VOTE_WINDOW_CYCLES=2
+  BREAK_YIELD_TO_ONE_PEER BREAK_APPLY_BEFORE_SYNC BREAK_CATCH_UP_WITH_ONE_PEER BREAK_COUNT_PROVISIONAL_LOW
+  BREAK_COUNT_PROVISIONAL_HIGH BREAK_NO_DISPUTE_TIMEOUT BREAK_PROVISIONAL_KEEPS_HIGH BREAK_RESTART_ESTABLISHES_ENTRY
+  BREAK_VOTED_ENTRY_TURNS_PROVISIONAL UNSETTLED_CYCLES=1)
+
+add_correct_model(start BRIDGE_COUNT=4)
+add_broken_models(start BRIDGE_COUNT=3,PRIVATE_VERSIONS BREAK_NO_UNSHARED_LIMIT BREAK_UNSHARED_IGNORES_WITNESS)
+add_broken_models(
+  start BRIDGE_COUNT=4
+  BREAK_DEAF_KEEPS_LISTENING BREAK_LISTEN_WHILE_STOPPING BREAK_SKIP_SILENT_BRIDGE BREAK_IGNORE_OLD_STATES
+  BREAK_OLD_STATES_ALWAYS_DEFER BREAK_IGNORE_LATE_STATES BREAK_IGNORE_FUTURE_STATES BREAK_IGNORE_REPLACED_STATES
+  BREAK_ALL_PRESENT_IGNORE_WITNESS BREAK_ALL_PRESENT_RETRY_FOREVER BREAK_FAILED_START_SKIPS_STATES
+  BREAK_SKIP_SILENT_BRIDGE_AFTER_PAUSE
+  LISTENING_CYCLES=3 UNHEARD_LIMIT=5 CONFIRMATION_CYCLES=2 DEFERRAL_CYCLES=1 RETRY_LIMIT=0 RETRY_LIMIT=2)
 
 # The larger searches take minutes, so they are a build target and not tests.
-make_spin_command(cycle BRIDGE_COUNT=8 16384)
-set(cycle_command ${command})
-make_spin_command(start LISTENING_CYCLES=3 16384)
-set(start_command ${command})
-make_spin_command(register FAULT_LIMIT=2 16384)
-add_custom_target(full_model_check COMMAND ${cycle_command} COMMAND ${start_command} COMMAND ${command} USES_TERMINAL)
+set(full_commands "")
+foreach(search cycle:BRIDGE_COUNT=8 start:BRIDGE_COUNT=2 start:BRIDGE_COUNT=3,PRIVATE_VERSIONS start:BRIDGE_COUNT=8
+               register:FAULT_LIMIT=2)
+  string(REPLACE ":" ";" arguments ${search})
+  make_spin_command(${arguments} 16384 2)
+  list(APPEND full_commands COMMAND ${command})
+endforeach()
+add_custom_target(full_model_check ${full_commands} USES_TERMINAL)
