@@ -63,7 +63,7 @@ IntervalSet find_audible_times(const UnitEvidence& evidence, NodeId controller) 
   return ~inaudible.widen(0, kContactCycleCount * evidence.cycle_ns);
 }
 
-IntervalSet find_hidden_times(const UnitEvidence& evidence, NodeId controller) {
+IntervalSet find_hidden_starts(const UnitEvidence& evidence, NodeId controller) {
   const FaultTimeline& faults = evidence.station.faults;
   IntervalSet reaching;
   for (const NodeId peer : evidence.get_nodes(NodeRole::kController)) {
@@ -74,7 +74,13 @@ IntervalSet find_hidden_times(const UnitEvidence& evidence, NodeId controller) {
                     faults.find_outages(bridge, peer));
     }
   }
-  return ~reaching;
+  IntervalSet starts;
+  for (const ControllerTrace& peer : evidence.controllers) {
+    if (peer.node == controller) continue;
+    for (const TimeInterval& commanding : peer.commanding)
+      starts.add({commanding.start_ns - evidence.cycle_ns, commanding.start_ns});
+  }
+  return starts & (~reaching).widen(0, kContactCycleCount * evidence.cycle_ns);
 }
 
 bool is_kept_by_bridges(const UnitEvidence& evidence, const RequestAttempt& acknowledged, TimeNs time_ns) {

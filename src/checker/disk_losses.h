@@ -8,8 +8,9 @@ namespace peerex {
 /// after discovery, which needs both directions.
 [[nodiscard]] IntervalSet find_audible_times(const UnitEvidence& evidence, NodeId controller);
 
-/// Returns when `controller` has a path to no peer, neither directly nor through a bridge's witness.
-[[nodiscard]] IntervalSet find_hidden_times(const UnitEvidence& evidence, NodeId controller);
+/// Returns the cycle before each start of a peer while `controller` has a path to no peer, neither directly nor through
+/// a bridge's witness.
+[[nodiscard]] IntervalSet find_hidden_starts(const UnitEvidence& evidence, NodeId controller);
 
 /// Returns whether all bridges but one got the acknowledged setpoint, and could report it to every controller until
 /// `time_ns`. No loss of disks then excuses an older setpoint.

@@ -89,7 +89,7 @@ void FreshnessChecker::add_miss(TimeNs time_ns, std::string_view reason) {
   raise_maximum(metrics_.max_miss_run, static_cast<double>(++miss_run_), time_ns,
                 [&] { return evidence_.get_node_name(bridge_); });
   // A firing depends on the samples of one cycle before.
-  const bool is_beyond_premise = evidence_.beyond_premise.overlaps({time_ns - evidence_.cycle_ns, time_ns});
+  const bool is_beyond_premise = evidence_.beyond_premise.overlaps({time_ns - evidence_.cycle_ns, time_ns + 1});
   log_.add_breach({kMissedCycle, bridge_, {time_ns, time_ns}, is_beyond_premise}, "applied no new valid command: {}",
                   reason);
 }

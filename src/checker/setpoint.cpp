@@ -188,9 +188,14 @@ class TargetChecker {
   /// The version of a concurrent attempt can be in no reply, so an expired request with an equal value appears to be
   /// its origin.
   [[nodiscard]] bool has_concurrent_origin(const DrivingSpan& span) {
-    return std::ranges::any_of(list_attempts(span), [&](const RequestAttempt* attempt) {
-      return !refused_attempts_.contains(attempt) && may_have_assigned(*attempt, span);
-    });
+    const std::vector<const RequestAttempt*> attempts = list_attempts(span);
+    const auto reports_version = [&](const RequestAttempt* attempt) {
+      return attempt->reply.version == span.setpoint.version;
+    };
+    return std::ranges::none_of(attempts, reports_version) &&
+           std::ranges::any_of(attempts, [&](const RequestAttempt* attempt) {
+             return !refused_attempts_.contains(attempt) && may_have_assigned(*attempt, span);
+           });
   }
 
   [[nodiscard]] TimeNs get_expiry_time(const RequestAttempt& attempt) const {

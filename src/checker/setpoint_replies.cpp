@@ -226,7 +226,10 @@ class ReplyChecker {
       if (faults_.find_mutual_outages(node, attempt.gateway).overlaps(interval)) continue;
       // A controller that other nodes' faults keep from driving is still healthy in the promise's words.
       const IntervalSet& unhealthy = evidence_.get_unhealthy(node);
-      healthy_count += !(unhealthy & faults_.get_node(node).faulted_or_rejoining).overlaps(interval);
+      const NodeFaults& faults = faults_.get_node(node);
+      healthy_count += std::ranges::none_of(
+          IntervalSet{interval} & unhealthy & faults.faulted_or_rejoining,
+          [&](const TimeInterval& part) { return faults.faulted.overlaps(unhealthy.find_next(part.start_ns)); });
       able_count += !unhealthy.overlaps(interval);
     }
     if (healthy_count < kQuorumSize) return;

@@ -19,8 +19,8 @@ std::optional<TimeInterval> find_delivered_frames(const UnitEvidence& evidence, 
       withheld.add({interval.start_ns, interval.end_ns + evidence.cycle_ns});
     if (event->type != EventType::kSlow) continue;
     // After the fault, delayed frames and new ones together exceed the flow's rate.
-    withheld.add({interval.end_ns, interval.end_ns + from_us(event->delay_us) + evidence.cycle_ns});
-    if (interval.start_ns >= due_ns || interval.end_ns <= published.start_ns) continue;
+    const TimeNs end_ns = interval.end_ns + from_us(event->delay_us) + evidence.cycle_ns;
+    if (interval.start_ns >= due_ns || end_ns <= published.start_ns) continue;
     // Until its first delayed frame arrives, a slow node is as silent as a crashed one.
     published.start_ns -= from_us(event->delay_us);
     withheld.add({-kNever, interval.start_ns});
@@ -42,6 +42,15 @@ bool can_witness(const UnitEvidence& evidence, NodeId bridge, const ControllerTr
          !evidence.station.faults.find_outages(bridge, joiner).overlaps(interval) &&
          std::ranges::all_of(std::views::iota(Cycle{0}, cycle_count), [&](Cycle age) {
            return is_heard_driving(evidence, peer, bridge, due_ns - age * evidence.cycle_ns);
+         });
+}
+
+/// Returns whether a fault delays the node's frames in `interval`.
+bool is_late(const NodeFaults& faults, TimeInterval interval) {
+  return faults.throttled.overlaps(interval) || std::ranges::any_of(faults.spans, [&](const EventSpan& span) {
+           const double drift_us = span.event->drift_ppm * to_seconds(interval.end_ns - span.interval.start_ns);
+           return span.event->type == EventType::kClockError && IntervalSet{span.interval}.overlaps(interval) &&
+                  span.event->offset_us + drift_us < 0;
          });
 }
 
@@ -103,9 +112,8 @@ bool is_any_peer_detectable(const UnitEvidence& evidence, NodeId joiner, TimeNs 
   return std::ranges::any_of(evidence.controllers, [&](const ControllerTrace& peer) {
     if (peer.node == joiner) return false;
     // A late peer that has just stopped has no state of this cycle, and that of the previous one has not arrived.
-    const NodeFaults& faults = evidence.station.faults.get_node(peer.node);
-    const IntervalSet late = faults.throttled | faults.get_intervals(EventType::kClockError);
-    if (!peer.commanding.contains(due_ns + evidence.cycle_ns) && late.overlaps({due_ns - evidence.cycle_ns, due_ns}))
+    if (!peer.commanding.contains(due_ns + evidence.cycle_ns) &&
+        is_late(evidence.station.faults.get_node(peer.node), {due_ns - evidence.cycle_ns, due_ns}))
       return false;
     // The bridges take turns, so the joiner is certain to get one particular bridge's witness only in a whole round.
     return is_heard_driving(evidence, peer, joiner, due_ns) ||

@@ -67,7 +67,11 @@ IntervalSet find_witness_shortages(const UnitEvidence& evidence) {
   std::vector<IntervalSet> policed;
   for (const NodeId bridge : bridges) {
     const NodeFaults& faults = evidence.station.faults.get_node(bridge);
-    policed.push_back(faults.faulted | faults.throttled.widen(0, std::ssize(bridges) * evidence.cycle_ns));
+    IntervalSet& intervals = policed.emplace_back(faults.faulted);
+    for (const auto& [event, interval] : faults.spans) {
+      if (event->type == EventType::kBabble && event->traffic_class == TrafficClass::kControl)
+        intervals.add({interval.start_ns, interval.end_ns + std::ssize(bridges) * evidence.cycle_ns});
+    }
   }
   return find_overlaps(policed, 2);
 }
@@ -213,7 +217,7 @@ IntervalSet UnitEvidence::find_erasures() const {
   IntervalSet result = find_overlaps(lost_stores, 3) |
                        (find_overlaps(lost_stores, 2) & find_overlaps(find_lost_stores({DiskState::kOld}), 1));
   for (const ControllerTrace& trace : controllers)
-    result = result - (trace.commanding - find_hidden_times(*this, trace.node));
+    result = result - (trace.commanding - find_hidden_starts(*this, trace.node));
   return result;
 }
 

@@ -139,5 +139,45 @@ TEST(Allowance, ConcurrentAttemptsExplainAnExpiredValueUntilFiveCyclesAfterTheir
   }
 }
 
+TEST(Allowance, ShortCutOfTheOnlyDrivingControllerErasesNothing) {
+  SyntheticRun run(R"(event = [{at_ms = 200, type = 'crash', target = 'u01.c[123]', disk = 'old', duration_ms = 100},
+                               {at_ms = 210, type = 'isolate', target = 'u01.c4', duration_ms = 1}])");
+  run.add_request("first", 100, 1.001, kAcknowledged, 7);
+  run.set_target("", 103, 7, 1.001);
+  for (const char* const name : {"u01.c1", "u01.c2", "u01.c3"}) run.set_target(name, 200, 0, 1);
+  EXPECT_TRUE(has_violation(run, "setpoint older_returned fail"));
+}
+
+TEST(Allowance, BabbleOfAnotherClassDoesNotDeferTheTimeToStart) {
+  EXPECT_EQ(find_start_limit_ms("u01.b[12]", "status"), 70);
+}
+
+TEST(Allowance, StoppedPeerWhoseClockIsNotLateIsDetectable) {
+  MismatchedJoin run("type = 'clock_error', offset_us = 11");
+  run.set_joining("u01.c1", 104, 400);
+  EXPECT_TRUE(run.is_judged());
+}
+
+TEST(Allowance, SlowPeerThatKeptDrivingIsDetectableWhileItCatchesUp) {
+  EXPECT_TRUE(MismatchedJoin("type = 'slow', delay_us = 20000, duration_ms = 35").is_judged());
+}
+
+TEST(Allowance, ConcurrentAttemptsDoNotExplainTheVersionOfAnExpiredReply) {
+  SyntheticRun run;
+  run.add_request("expired", 50, 1.001, kUnknown, 7);
+  for (const double sent_ms : {300.0, 300.1}) run.add_request("second", sent_ms, 1.001, kUnknown, 9);
+  run.set_target("u01.c1", 303, 7, 1.001);
+  EXPECT_TRUE(has_violation(run, "setpoint surfaced_late fail"));
+}
+
+TEST(Allowance, RejoinedControllerCountsInTheQuorum) {
+  SyntheticRun run(R"(event = [{at_ms = 50, type = 'crash', target = 'u01.c1', duration_ms = 10},
+                               {at_ms = 80, type = 'crash', target = 'u01.c2'},
+                               {at_ms = 90, type = 'isolate', target = 'u01.s?', from = 'u01.c1', duration_ms = 30}])");
+  run.set_joining("u01.c1", 91, 124);
+  run.add_request("first", 100, 1.001, kRefused, 0);
+  EXPECT_TRUE(has_violation(run, "setpoint not_acknowledged outside"));
+}
+
 }  // namespace
 }  // namespace peerex
