@@ -73,7 +73,9 @@ def check_freshness(unit: UnitHistory, premise: Premise) -> Iterator[Violation]:
                                                        unit.get_time_us(cycle) + 1).healthy_nodes)
         for group in group_consecutive(misses):
             start_us, end_us = unit.get_time_us(group[0]), unit.get_time_us(group[-1])
-            must_hold = (premise.holds_during(start_us - MAX_SAMPLE_AGE_CYCLES * CYCLE_US, start_us)
+            # The misses can have begun while the bridge was unhealthy.
+            first_miss = max((cycle + 1 for cycle in applied if cycle < group[0]), default=group[0])
+            must_hold = (premise.holds_during(unit.get_time_us(first_miss - MAX_SAMPLE_AGE_CYCLES), start_us)
                          or premise.holds_during(end_us - RESUME_LIMIT_CYCLES * CYCLE_US, end_us))
             yield Violation("freshness", "missed", bridge, start_us, f"{len(group)} consecutive misses", must_hold)
 
@@ -170,7 +172,7 @@ def matches_components(states: dict[tuple[str, str], Row], own: tuple[Row, Row],
 
 
 def check_rejoin_safety(unit: UnitHistory, premise: Premise) -> Iterator[Violation]:
-    """A peer counts as driving only if its frames can reach the joining controller or a bridge."""
+    """A peer counts as driving if it has a path to the joiner or a bridge, or its state crossed a lossy one."""
     commands = unit.index_commands()
     states = {(row["node"], row["time_us"]): row for row in unit.regulators}
     for node, rows in commands.items():
@@ -184,7 +186,8 @@ def check_rejoin_safety(unit: UnitHistory, premise: Premise) -> Iterator[Violati
                 conditions = premise.get_conditions(unit.get_time_us(cycle - 1), unit.get_time_us(cycle))
                 peers = [(peer[cycle], peer[cycle - 1]) for name, peer in commands.items()
                          if cycle in peer and cycle - 1 in peer
-                         and any(conditions.has_path(name, other) for other in [node, *list_nodes(unit.name, "b")])]
+                         and (any(conditions.has_path(name, other) for other in [node, *list_nodes(unit.name, "b")])
+                              or int(row["peer_mask"]) >> list(commands).index(name) & 1)]
                 if peers and not any(matches_peer(row, *peer) for peer in peers):
                     yield Violation("rejoin", "state_mismatch", node, float(row["time_us"]), f"{row}; {peers[0][0]}")
                 join = joins.get(row["time_us"])

@@ -88,11 +88,15 @@ def requires_not_archived(unit: UnitHistory, trigger_us: float) -> bool:
 
 
 def is_trigger_delayed(unit: UnitHistory, premise: Premise, sensor: str, trigger_us: float) -> bool:
-    """Returns whether one other sensor was unhealthy or cut off for as long as `sensor` kept the trigger's samples."""
+    """Returns whether only sensors that were unhealthy or cut off for the whole ring reserve knew the trigger."""
     times_us = (trigger_us + cycle * CYCLE_US for cycle in range(1, RING_RESERVE_CYCLES))
     conditions = {premise.get_conditions(time_us, time_us) for time_us in times_us}
-    return any(not any(other in item.healthy_nodes and item.has_path(other, sensor) for item in conditions)
-               for other in list_nodes(unit.name, "s") if other != sensor)
+    are_audible = {other: [other in item.healthy_nodes and item.has_path(other, sensor) for item in conditions]
+                   for other in list_nodes(unit.name, "s") if other != sensor}
+    informed = {row["node"] for row in unit.run.records
+                if row["state"] == "complete" and float(row["trigger_us"]) == trigger_us}
+    return (not all(map(any, are_audible.values()))
+            and not any(all(flags) for other, flags in are_audible.items() if other in informed))
 
 
 def check_records(unit: UnitHistory, premise: Premise) -> Iterator[Violation]:

@@ -112,10 +112,46 @@ def test_no_fault_excuses_an_excursion_that_the_twin_shares(unit):
     assert "voltage.excursion" in list_failed_clauses(unit)
 
 
-@pytest.mark.parametrize("end_us, expected", [(1.11e6, {"records.unexplained_loss"}), (1.12e6, set())])
-def test_only_a_cut_for_the_whole_ring_reserve_excuses_a_missed_trigger(unit, end_us, expected):
+@pytest.mark.parametrize("has_new_setpoint, ages, expected", [
+    (True, [0], False), (False, [0], True), (True, [0, 1], True)])
+def test_only_a_new_setpoint_moves_the_match_to_the_previous_cycle(unit, has_new_setpoint, ages, expected):
+    first_cycle = min(cycle for cycle in unit.index_commands()["u01.c2"] if cycle >= 200)
+    for node, rows in unit.index_commands().items():
+        if has_new_setpoint and node != "u01.c2":
+            rows[first_cycle]["setpoint_version"] += "0"
+    for row in unit.regulators:
+        if row["node"] == "u01.c2" and first_cycle - unit.get_cycle(row) in ages:
+            row["state_17"] = "1"
+    assert ("rejoin.component_mismatch" in list_failed_clauses(unit)) == expected
+
+
+@pytest.mark.parametrize("peer_mask, expected", [("13", set()), ("12", {"rejoin.component_mismatch"})])
+def test_peer_on_a_lossy_path_counts_only_if_its_state_arrived(unit, peer_mask, expected):
+    unit.run.events += [Event("link_noise", f"u01.c1/{lan}", 190000, 220000, {"loss_ratio": 0.3}) for lan in "ab"]
+    for row in unit.regulators:
+        if row["node"] in ("u01.c3", "u01.c4") and unit.get_cycle(row) < 220:
+            row["state_17"] = "1"
+    for row in unit.node_rows["u01.c2"]:
+        row["peer_mask"] = peer_mask
+    assert list_failed_clauses(unit) == expected
+
+
+@pytest.mark.parametrize("lans, end_cycle, expected", [("ab", 330, False), ("ab", 331, True), ("a", 330, True)])
+def test_bridge_that_becomes_healthy_after_an_outage_has_the_same_time_to_resume(unit, lans, end_cycle, expected):
+    unit.run.events += [Event("switch_reboot", f"{lan}.room", 300000, 320000, {}) for lan in lans]
+    unit.run.events.append(Event("disk_fault", "u01.b1", 290000, 315000, {}))
+    for row in unit.node_rows["u01.b1"]:
+        if 301 <= unit.get_cycle(row) < end_cycle:
+            row["held"] = "1"
+    assert ("freshness.missed" in list_failed_clauses(unit)) == expected
+
+
+@pytest.mark.parametrize("end_us, lost_count, expected", [
+    (1.11e6, 5, {"records.unexplained_loss"}), (1.12e6, 5, set()), (1.12e6, 4, {"records.unexplained_loss"})])
+def test_only_a_cut_for_the_whole_ring_reserve_excuses_a_missed_trigger(unit, end_us, lost_count, expected):
     unit.run.events += [Event("link_down", f"u01.s6/{lan}", 0, end_us, {}) for lan in "ab"]
-    unit.run.records[0].update(state="lost", reason="trigger_missed")
+    for row in unit.run.records[:lost_count]:
+        row.update(state="lost", reason="trigger_missed")
     assert list_failed_clauses(unit) == expected
 
 
