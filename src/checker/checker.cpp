@@ -77,8 +77,7 @@ std::string find_final_defect(const UnitEvidence& evidence, const UnitAssessment
   for (const Promise promise : kPromises) {
     const PromiseResult& result = assessment.get_promise(promise);
     if (result.last_violation_ns >= std::max<TimeNs>(final_cycles.start_ns, 0) &&
-        !(promise == Promise::kVoltage &&
-          (is_voltage_settling(evidence) || has_tripped_beyond_premise(evidence, assessment)))) {
+        !(promise == Promise::kVoltage && (is_voltage_settling(evidence) || has_tripped_beyond_premise(evidence)))) {
       return fmt::format("{} still breaches {}", get_unit_name(evidence.unit), get_name(promise));
     }
   }
@@ -116,7 +115,7 @@ UnitFindings check_unit(const UnitEvidence& evidence, std::span<const BusDisturb
     assessment.recovery_message = find_final_defect(evidence, assessment);
     if (!assessment.recovery_message.empty()) {
       assessment.recovery = Recovery::kNotRecovered;
-    } else if (!has_tripped_beyond_premise(evidence, assessment)) {
+    } else if (!has_tripped_beyond_premise(evidence)) {
       assessment.recovery = Recovery::kRecovered;
     }
   }

@@ -22,8 +22,8 @@ std::vector<Excursion> check_voltage(const UnitEvidence& evidence, std::span<con
                                      UnitAssessment& assessment);
 /// Returns whether, at the end of the run, the unit may still be catching up with its twin after the last fault.
 [[nodiscard]] bool is_voltage_settling(const UnitEvidence& evidence);
-/// Returns whether faults beyond the premise made the protection trip the unit. Requires check_voltage().
-[[nodiscard]] bool has_tripped_beyond_premise(const UnitEvidence& evidence, const UnitAssessment& assessment);
+/// Returns whether faults beyond the premise made the protection trip the unit.
+[[nodiscard]] bool has_tripped_beyond_premise(const UnitEvidence& evidence);
 void check_setpoint(const UnitEvidence& evidence, UnitAssessment& assessment);
 std::vector<RejoinInterval> check_rejoin(const UnitEvidence& evidence, UnitAssessment& assessment);
 std::vector<RecordOutcome> check_records(const UnitEvidence& evidence, UnitAssessment& assessment);

@@ -91,6 +91,20 @@ bool has_recent_loss(const IntervalSet& control_losses, TimeNs time_ns, TimeNs d
   return control_losses.overlaps({time_ns - delay_ns, time_ns + 1});
 }
 
+/// Returns when the protection tripped the unit if that was within kOnsetNs of `control_losses`, and otherwise kNever.
+TimeNs find_trip_beyond_premise(const UnitEvidence& evidence, const IntervalSet& control_losses) {
+  // A trip is permanent, so the row before a loss shows an earlier one.
+  TimeNs trip_ns = kNever;
+  for (const TimeInterval& interval :
+       control_losses.widen(evidence.cycle_ns, kOnsetNs) & IntervalSet{evidence.station.window}) {
+    visit_rows<MachineObservation>(evidence.station.history, evidence.unit, interval,
+                                   [&](TimeNs time_ns, const MachineObservation& row) {
+                                     if (row.trip_mask != 0) trip_ns = std::min(trip_ns, time_ns);
+                                   });
+  }
+  return trip_ns != kNever && has_recent_loss(control_losses, trip_ns, kOnsetNs) ? trip_ns : kNever;
+}
+
 class RampDetector {
  public:
   explicit RampDetector(TimeNs cycle_ns) : min_change_pu_(kMinRampPuS * to_seconds(cycle_ns)) {}
@@ -115,7 +129,8 @@ class DisplacementTracker {
   explicit DisplacementTracker(const UnitEvidence& evidence)
       : control_losses_(find_control_losses(evidence)),
         limits_(control_losses_.widen(0, kMaxDisplacementNs)),
-        ramp_(evidence.cycle_ns) {}
+        ramp_(evidence.cycle_ns),
+        explained_trip_ns_(find_trip_beyond_premise(evidence, control_losses_)) {}
 
   /// Returns the only times at which add_row() can return true for a unit that has not tripped.
   [[nodiscard]] const IntervalSet& get_limits() const { return limits_; }
@@ -123,8 +138,7 @@ class DisplacementTracker {
   /// Takes the rows in time order. Returns whether a breach of the premise explains this one.
   bool add_row(TimeNs time_ns, const MachineObservation& row, double deviation_pct) {
     const auto follows_loss = [&](TimeNs delay_ns) { return has_recent_loss(control_losses_, time_ns, delay_ns); };
-    if (row.trip_mask != 0 && !is_trip_explained_) is_trip_explained_ = follows_loss(kOnsetNs);
-    if (is_trip_explained_.value_or(false)) return true;
+    if (time_ns >= explained_trip_ns_) return true;
     if (!limits_.contains(time_ns)) return false;
     const bool is_displaced = follows_loss(kOnsetNs) ? deviation_pct > kTargetDeviationPct
                                                      : deviation_pct > kMaxExcusedDeviationPct && time_ns < settled_ns_;
@@ -139,8 +153,7 @@ class DisplacementTracker {
   IntervalSet control_losses_;
   IntervalSet limits_;
   RampDetector ramp_;
-  /// Set at the first trip, which is permanent.
-  std::optional<bool> is_trip_explained_;
+  TimeNs explained_trip_ns_;
   TimeNs settled_ns_ = -kNever;
   TimeNs last_ramp_ns_ = -kNever;
 };
@@ -260,8 +273,8 @@ std::vector<BusDisturbance> find_bus_disturbances(const UnitEvidence& evidence) 
   return disturbances;
 }
 
-bool has_tripped_beyond_premise(const UnitEvidence& evidence, const UnitAssessment& assessment) {
-  return assessment.trip_mask != 0 && has_recent_loss(find_control_losses(evidence), assessment.trip_ns, kOnsetNs);
+bool has_tripped_beyond_premise(const UnitEvidence& evidence) {
+  return find_trip_beyond_premise(evidence, find_control_losses(evidence)) != kNever;
 }
 
 bool is_voltage_settling(const UnitEvidence& evidence) {

@@ -144,7 +144,8 @@ TEST(Voltage, MustRecoverWithin15SecondsOr60OnARamp) {
 }
 
 TEST(Voltage, StaysOutsideAfterATripOnlyIfThePremiseWasBreached) {
-  for (const auto& [trip_ms, verdict, recovery] : {std::tuple(1060, Verdict::kOutside, Recovery::kNotJudged),
+  for (const auto& [trip_ms, verdict, recovery] : {std::tuple(40, Verdict::kFail, Recovery::kNotRecovered),
+                                                   std::tuple(1060, Verdict::kOutside, Recovery::kNotJudged),
                                                    std::tuple(1080, Verdict::kFail, Recovery::kNotRecovered)}) {
     SyntheticRun run("event = [{at_ms = 50, type = 'crash', target = 'u01.b*', duration_ms = 20}]",
                      {"duration_ms=15200", "plant.bridges_per_unit=2"});
