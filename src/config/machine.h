@@ -72,7 +72,7 @@ struct StabiliserConfig {
   double ks2 = -1;
   double ks3 = 1;
   /// Ramp-tracking filter ((1 + s t8) / (1 + s t9)^m)^n.
-  double t8 = 1.5, t9 = 0.3;
+  double t8 = 3, t9 = 0.6;
   int m = 5, n = 1;
   /// Gain and the lead-lag stages t1/t2, t3/t4 and t10/t11.
   double ks1 = 7, t1 = 0.14, t2 = 0.02, t3 = 0.14, t4 = 0.02, t10 = 0, t11 = 0;
@@ -156,7 +156,7 @@ struct RegulatorConfig {
   /// The flashing source's field voltage, and the terminal voltage at which it is switched off.
   double flashing_voltage_pu = 1, flashing_end_pu = 0.2;
   /// Voltage error that is equivalent to 1 pu of field-current error, and to 1 pu of reactive-current error.
-  double field_current_gain = 0.3, reactive_current_gain = 0.2;
+  double field_current_gain = 0.3, reactive_current_gain = 0.4;
   double field_ramp_pu_s = 0.1;
   /// Rate of the voltage reference for 1 pu of reactive-power error.
   double reactive_power_gain_per_s = 0.15;

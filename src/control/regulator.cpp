@@ -28,6 +28,11 @@ constexpr double kSoftStartRamp = 2;
 /// The field-current reference tracks slowly, so that it still holds the operating point from before a failure of the
 /// voltage measurement.
 constexpr double kFieldTrackingTimeS = 1;
+/// On the grid, the voltage reference tracks at most this fast, so that a transfer does not keep the voltage of a
+/// fault.
+constexpr double kVoltageTrackingPuS = 0.1;
+/// Time constant with which the integrator returns to the no-load command during a soft start's ramp.
+constexpr double kSoftStartLeakS = 0.05;
 constexpr double kSoftStartTolerancePu = 0.004;
 /// An unloaded machine that a regulator without state finds this far below its reference gets a soft start.
 constexpr double kSoftStartThresholdPu = 0.1;
@@ -123,7 +128,7 @@ double Regulator::compute_steady_error(const Measurement& measurement, const Set
 }
 
 RegulatorState Regulator::make_initial_state(const Measurement& measurement, const Setpoint& setpoint,
-                                             std::optional<Cycle> setpoint_age_cycles) const {
+                                             const StartContext& context) const {
   Measurement estimate = measurement;
   if (std::isnan(measurement.voltage_pu)) {
     estimate.voltage_pu = measurement.is_breaker_closed() ? 1 : std::min(measurement.field_current_pu, 1.0);
@@ -154,14 +159,15 @@ RegulatorState Regulator::make_initial_state(const Measurement& measurement, con
   }
   state[kFieldReferenceIndex] = estimate.field_current_pu;
   state[kRampIndex] = needs_soft_start ? kSoftStartRamp : kNormalRamp;
-  if (setpoint_age_cycles && !is_in_fault && is_step_limited(estimate, setpoint, state)) {
-    const double ramped_pu = config_.limiters.step_ramp_pu_s * cycle_s_ * static_cast<double>(*setpoint_age_cycles);
+  if (context.setpoint_age_cycles && !is_in_fault && is_step_limited(estimate, setpoint, state)) {
+    const double ramped_pu =
+        config_.limiters.step_ramp_pu_s * cycle_s_ * static_cast<double>(*context.setpoint_age_cycles);
     state[kVoltageReferenceIndex] =
         std::clamp(voltage_pu, std::min(config_.setpoint_min_pu + ramped_pu, setpoint.value_pu),
                    std::max(config_.setpoint_max_pu - ramped_pu, setpoint.value_pu));
   }
   Limiters::reset_state(estimate, get_limiter_state(state));
-  stabiliser_.reset_state(estimate, get_stabiliser_state(state));
+  stabiliser_.reset_state(estimate, get_stabiliser_state(state), context.is_restart);
   return state;
 }
 
@@ -186,7 +192,7 @@ RegulatorOutput Regulator::step(Measurement measurement, const Setpoint& setpoin
   if (has_voltage && setpoint.mode != ControlMode::kFieldCurrent) {
     error = regulate_voltage(measurement, setpoint, voltage_pu, state);
   } else {
-    if (has_voltage) state[kVoltageReferenceIndex] = voltage_pu;
+    if (has_voltage) track_voltage(measurement, voltage_pu, state);
     error = regulate_field_current(measurement, setpoint, state);
     if (!has_voltage) error.limiter_mask |= get_mask(Limiter::kFieldCurrentFallback);
   }
@@ -245,11 +251,19 @@ ControlError Regulator::regulate_voltage(const Measurement& measurement, const S
   if ((error.value_pu - voltage_error_pu) * reactive_change_pu < 0) reference_pu = previous_reference_pu;
   if (is_soft_start) {
     error.limiter_mask |= get_mask(Limiter::kSoftStart);
-    // An integrator that supplied the ramp's forcing would overshoot at its end.
-    if (!has_arrived) state[kIntegratorIndex] = get_no_load_command();
+    // An integrator that supplied the ramp's forcing would overshoot at its end. A reset instead of the leak would
+    // make the voltage dip after a small setpoint change in the last cycles of the soft start.
+    double& integrator = state[kIntegratorIndex];
+    if (!has_arrived) integrator += (get_no_load_command() - integrator) * cycle_s_ / (kSoftStartLeakS + cycle_s_);
     if (has_arrived && error.value_pu < kSoftStartTolerancePu) state[kRampIndex] = kNormalRamp;
   }
   return error;
+}
+
+void Regulator::track_voltage(const Measurement& measurement, double voltage_pu, RegulatorState& state) const {
+  double& reference_pu = state[kVoltageReferenceIndex];
+  reference_pu = measurement.is_breaker_closed() ? limit_rate(reference_pu, voltage_pu, kVoltageTrackingPuS * cycle_s_)
+                                                 : voltage_pu;
 }
 
 ControlError Regulator::regulate_field_current(const Measurement& measurement, const Setpoint& setpoint,

@@ -27,15 +27,22 @@ struct RegulatorOutput {
   std::uint8_t limiter_mask = 0;
 };
 
+/// What a regulator without state knows of the time before its start.
+struct StartContext {
+  /// The step limiter continues from the measured voltage if this leaves room for an unfinished ramp.
+  std::optional<Cycle> setpoint_age_cycles;
+  /// The bridges hold a command, so an earlier state has been lost.
+  bool is_restart = false;
+};
+
 /// One unit's control law. It holds only constants, so equal arguments give bit-identical results on every peer.
 class Regulator {
  public:
   Regulator(const UnitConfig& unit, double cycle_s);
 
   /// Returns the state that continues the measured operating point. Only for use when no peer has a state.
-  /// The step limiter continues from the measured voltage if setpoint_age_cycles leaves room for an unfinished ramp.
   [[nodiscard]] RegulatorState make_initial_state(const Measurement& measurement, const Setpoint& setpoint,
-                                                  std::optional<Cycle> setpoint_age_cycles = {}) const;
+                                                  const StartContext& context = {}) const;
 
   /// Advances `state` by one cycle. A NaN voltage_pu means that all voltage measurement is lost, and selects
   /// field-current control; active and reactive power are then ignored.
@@ -60,6 +67,7 @@ class Regulator {
   [[nodiscard]] double get_no_load_command() const;
   ControlError regulate_voltage(const Measurement& measurement, const Setpoint& setpoint, double voltage_pu,
                                 RegulatorState& state) const;
+  void track_voltage(const Measurement& measurement, double voltage_pu, RegulatorState& state) const;
   ControlError regulate_field_current(const Measurement& measurement, const Setpoint& setpoint,
                                       RegulatorState& state) const;
   RegulatorOutput run_sequence(const Measurement& measurement, Limiter sequence, RegulatorState& state) const;

@@ -14,6 +14,11 @@ namespace {
 constexpr float kInfinity = std::numeric_limits<float>::infinity();
 constexpr double kNan = std::numeric_limits<double>::quiet_NaN();
 constexpr int kMinVotingSampleCount = 3;
+/// An outlier is farther from its neighbour than this fraction of the range of all values. Among six, it would bias the
+/// median by a quarter of one sensor's noise, which no filter removes (journal/twin-deviation.md).
+constexpr float kOutlierGapRatio = 0.7F;
+/// Voltage, active power and reactive power, which depend on a sensor's voltage transformer.
+constexpr std::size_t kScreenedColumnCount = 3;
 
 /// Beyond anything that a machine produces, even in a terminal short circuit. Noise makes a zero voltage negative.
 constexpr SampleValues kMinValues{-0.5F, -50, -50, -100, -500, -1, 0};
@@ -75,8 +80,17 @@ std::optional<SelectedMeasurement> select_measurement(const std::array<SensorSam
   const auto get_median = [&](std::size_t column) {
     const std::size_t index = column / kLaneCount;
     const std::size_t lane = column % kLaneCount;
-    const int count = valid_counts[index][lane];
-    return count == 0 ? kNan : (double{rows[(count - 1) / 2][index][lane]} + rows[count / 2][index][lane]) / 2;
+    const auto get_value = [&](int rank) { return rows[rank][index][lane]; };
+    const int last_rank = valid_counts[index][lane] - 1;
+    if (last_rank < 0) return kNan;
+    // The sum of the lowest and the highest rank that count.
+    int rank_sum = last_rank;
+    if (column < kScreenedColumnCount && last_rank >= kMinVotingSampleCount) {
+      const float max_gap = kOutlierGapRatio * (get_value(last_rank) - get_value(0));
+      rank_sum += static_cast<int>(get_value(1) - get_value(0) > max_gap);
+      rank_sum -= static_cast<int>(get_value(last_rank) - get_value(last_rank - 1) > max_gap);
+    }
+    return (double{get_value(rank_sum / 2)} + get_value((rank_sum + 1) / 2)) / 2;
   };
   Measurement& median = selected.measurement;
   median = {get_median(0), get_median(1), get_median(2), get_median(3), get_median(4), get_median(5), get_median(6)};

@@ -26,12 +26,13 @@ struct SelectedMeasurement {
   /// voltage_pu is NaN if no sensor gives a valid voltage and power.
   Measurement measurement;
   Cycle oldest_sample_cycle = kNoCycle;
-  /// Bit k: the voltage of sensor k entered the median.
+  /// Bit k: the voltage of sensor k is fresh and within its range.
   std::uint8_t sensor_mask = 0;
 };
 
 /// Returns the median of each quantity over its valid values, or nullopt if no field measurement is valid.
 /// It uses the samples of `cycle` and, if they are too few to outvote one sensor, those of the cycle before.
+/// Of four or more voltages or powers, it omits a single outlier.
 [[nodiscard]] std::optional<SelectedMeasurement> select_measurement(
     const std::array<SensorSample, kMaxSensorsPerUnit>& samples, Cycle cycle);
 

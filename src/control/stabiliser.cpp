@@ -1,5 +1,7 @@
 #include "control/stabiliser.h"
 
+#include <cmath>
+
 namespace peerex {
 namespace {
 
@@ -7,7 +9,19 @@ constexpr int kSpeedStageIndex = 0;
 constexpr int kPowerStageIndex = 3;
 constexpr int kLeadLagStageIndex = 6;
 constexpr int kRampStageIndex = 9;
+/// The fraction by which the ramp-tracking filter's time constants are reduced. A filter of the maximum order needs
+/// this component for its last stage, and has no reduction.
+constexpr int kLagReductionIndex = Stabiliser::kStateSize - 1;
+
 constexpr double kPowerNoisePu = 0.005;
+/// After a restart, or a first start in a transient, t9 starts at one of the values below and grows by this many
+/// seconds per second.
+constexpr double kLagGrowthRatio = 0.04;
+constexpr double kRestartLagS = 0.05;
+/// A first start has no earlier trajectory to return to, so it accepts less of the speed's noise.
+constexpr double kFirstStartLagS = 0.3;
+/// The distance from a steady state at which a first start reaches kFirstStartLagS.
+constexpr double kTransientImbalancePu = 0.05;
 
 }  // namespace
 
@@ -32,8 +46,23 @@ Stabiliser::Stabiliser(const StabiliserConfig& config, const GeneratorConfig& ge
               FirstOrderFilter(config.t1, config.t2, cycle_s),
               FirstOrderFilter(config.t3, config.t4, cycle_s),
               FirstOrderFilter(config.t10, config.t11, cycle_s)},
-      ramp_lead_(config.t8, config.t9, cycle_s),
-      ramp_lag_(0, config.t9, cycle_s) {}
+      t8_(config.t8),
+      t9_(config.t9),
+      cycle_s_(cycle_s),
+      ramp_stages_(make_ramp_stages(1)) {}
+
+Stabiliser::RampStages Stabiliser::make_ramp_stages(double time_ratio) const {
+  return {{t8_ * time_ratio, t9_ * time_ratio, cycle_s_}, {0, t9_ * time_ratio, cycle_s_}};
+}
+
+bool Stabiliser::can_reduce_lag() const { return ramp_stage_count_ < kMaxRampFilterOrder && t9_ > kRestartLagS; }
+
+Stabiliser::RampStages Stabiliser::advance_ramp_stages(State state) const {
+  double& reduction = state[kLagReductionIndex];
+  if (reduction <= 0 || !can_reduce_lag()) return ramp_stages_;
+  reduction = std::clamp(reduction - kLagGrowthRatio * cycle_s_ / t9_, 0.0, 1 - kRestartLagS / t9_);
+  return make_ramp_stages(1 - reduction);
+}
 
 template <bool kIsReset>
 double Stabiliser::run_stages(const Measurement& measurement, State state) const {
@@ -50,18 +79,29 @@ double Stabiliser::run_stages(const Measurement& measurement, State state) const
   const double power =
       ks2_ * apply_three_stages(power_bounds_.clamp_value(measurement.active_power_pu), kPowerStageIndex);
   double mechanical = speed + ks3_ * power;
+  const auto [lead, lag] = advance_ramp_stages(state);
   for (int stage = 0; stage < ramp_stage_count_; ++stage) {
-    mechanical = apply_filter(mechanical, stage < ramp_lead_count_ ? ramp_lead_ : ramp_lag_, kRampStageIndex + stage);
+    mechanical = apply_filter(mechanical, stage < ramp_lead_count_ ? lead : lag, kRampStageIndex + stage);
   }
   return output_bounds_.clamp_value(apply_three_stages(ks1_ * (mechanical - power), kLeadLagStageIndex));
 }
 
-void Stabiliser::reset_state(const Measurement& measurement, State state) const {
+void Stabiliser::reset_state(const Measurement& measurement, State state, bool is_restart) const {
   // The filters need the mean power, of which one sample of a rotor swing says little (journal/regulator-state.md).
   const double mean_power_pu = measurement.is_breaker_closed()
                                    ? limit_rate(dispatch_pu_, measurement.active_power_pu, dispatch_tolerance_pu_)
                                    : measurement.active_power_pu;
   run_stages<true>({.active_power_pu = mean_power_pu}, state);
+  if (!can_reduce_lag()) return;
+  // The errors of that power and speed look like a change of turbine power, which reaches the output until the
+  // ramp-tracking filter has followed it (journal/stateless-restart.md).
+  const double imbalance_pu = std::abs(measurement.field_voltage_pu - measurement.field_current_pu) +
+                              std::abs(measurement.active_power_pu - mean_power_pu);
+  const double first_start_reduction =
+      std::min(imbalance_pu / kTransientImbalancePu, 1.0) * std::max(1 - kFirstStartLagS / t9_, 0.0);
+  // A restart does not rely on imbalance_pu, which passes through 0 in a small rotor swing.
+  const double reduction = is_restart ? 1 - kRestartLagS / t9_ : first_start_reduction;
+  state[kLagReductionIndex] = measurement.is_breaker_closed() ? reduction : 0;
 }
 
 double Stabiliser::step(const Measurement& measurement, State state) const {

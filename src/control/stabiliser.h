@@ -19,13 +19,23 @@ class Stabiliser {
   Stabiliser(const StabiliserConfig& config, const GeneratorConfig& generator, double cycle_s);
 
   /// Sets `state` to the steady state at the measured power and rated speed, in which the output is 0.
-  /// One sample's speed noise would remain in the washouts for seconds.
-  void reset_state(const Measurement& measurement, State state) const;
+  /// One sample's speed noise would remain in the washouts for seconds. If `is_restart`, or in a transient, the
+  /// ramp-tracking filter starts with reduced time constants, which removes the error of this state sooner.
+  void reset_state(const Measurement& measurement, State state, bool is_restart = false) const;
 
   /// Advances `state` by one cycle and returns the signal that is added to the voltage error.
   double step(const Measurement& measurement, State state) const;
 
  private:
+  struct RampStages {
+    FirstOrderFilter lead, lag;
+  };
+
+  /// Returns the stages with t8 and t9 multiplied by `time_ratio`.
+  [[nodiscard]] RampStages make_ramp_stages(double time_ratio) const;
+  [[nodiscard]] bool can_reduce_lag() const;
+  /// Lets reduced time constants grow for one cycle, and returns this cycle's stages.
+  [[nodiscard]] RampStages advance_ramp_stages(State state) const;
   template <bool kIsReset>
   double run_stages(const Measurement& measurement, State state) const;
 
@@ -36,14 +46,15 @@ class Stabiliser {
   };
 
   bool is_enabled_;
-  /// The ramp-tracking filter has ramp_lead_count_ stages of ramp_lead_, and then stages of ramp_lag_.
+  /// The ramp-tracking filter has ramp_lead_count_ lead stages, and then lag stages.
   std::uint8_t ramp_lead_count_, ramp_stage_count_;
   double ks1_, ks2_, ks3_;
   Bounds speed_bounds_, power_bounds_, output_bounds_;
   double dispatch_pu_;
   double dispatch_tolerance_pu_;
   std::array<FirstOrderFilter, kStateSize - kMaxRampFilterOrder> stages_;
-  FirstOrderFilter ramp_lead_, ramp_lag_;
+  double t8_, t9_, cycle_s_;
+  RampStages ramp_stages_;
 };
 
 }  // namespace peerex

@@ -18,7 +18,7 @@ double select_value(const std::vector<FiringCommand>& commands, double last_valu
   return select_command(pointers, last_value).value;
 }
 
-RC_GTEST_PROP(SelectMeasurement, IsTheMedianOfAnySubsetOfSensors,
+RC_GTEST_PROP(SelectMeasurement, IsTheMedianOfAnySubsetOfSensorsWithoutItsOutlier,
               (const std::array<std::uint8_t, 8>& levels, std::uint8_t mask)) {
   RC_PRE(mask != 0);
   std::array<SensorSample, kMaxSensorsPerUnit> samples;
@@ -29,9 +29,36 @@ RC_GTEST_PROP(SelectMeasurement, IsTheMedianOfAnySubsetOfSensors,
     sorted.push_back(levels[index] / 128.0);
   }
   std::ranges::sort(sorted);
+  if (sorted.size() >= 4) {
+    const double range = sorted.back() - sorted.front();
+    const double low_excess = 10 * (sorted[1] - sorted[0]) - 7 * range;
+    const double high_excess = 10 * (sorted.back() - sorted[sorted.size() - 2]) - 7 * range;
+    RC_PRE(range == 0 || (low_excess != 0 && high_excess != 0));
+    if (low_excess > 0) sorted.erase(sorted.begin());
+    if (high_excess > 0) sorted.pop_back();
+  }
   const SelectedMeasurement selected = select_measurement(samples, 7).value();
   RC_ASSERT(selected.measurement.voltage_pu == (sorted[(sorted.size() - 1) / 2] + sorted[sorted.size() / 2]) / 2);
   RC_ASSERT(selected.sensor_mask == mask);
+}
+
+RC_GTEST_PROP(SelectMeasurement, StaysAmongFourGoodSensorsWhateverTwoOthersRead,
+              (const std::array<std::uint8_t, 6>& levels)) {
+  std::array<SensorSample, kMaxSensorsPerUnit> samples;
+  std::ranges::transform(levels, samples.begin(), [](float level) { return make_sensor_sample(7, level / 128); });
+  const auto [minimum, maximum] = std::ranges::minmax(std::span(levels).first(4));
+  const double selected_level = select_measurement(samples, 7).value().measurement.voltage_pu * 128;
+  RC_ASSERT(selected_level >= minimum && selected_level <= maximum);
+}
+
+TEST(SelectMeasurement, OneBadSensorDoesNotBiasTheMedian) {
+  for (const float bad_pu : {0.9F, 1.1F}) {
+    const auto selected = select_measurement(
+        {make_sensor_sample(7, 0.998F), make_sensor_sample(7, 0.999F), make_sensor_sample(7, 1),
+         make_sensor_sample(7, 1.001F), make_sensor_sample(7, 1.002F), make_sensor_sample(7, bad_pu)},
+        7);
+    EXPECT_EQ(selected.value().measurement.voltage_pu, 1);
+  }
 }
 
 TEST(SelectMeasurement, RejectsFutureStaleOutOfRangeAndNanSamples) {

@@ -149,6 +149,16 @@ TEST(Standstill, UnitResumesFromMemoryAfterAnOutage) {
   }
 }
 
+TEST(PowerLoss, StabiliserRecoversItsStateDuringARotorSwing) {
+  for (const int crash_ms : {300, 550, 800, 1050}) {
+    const UnitRun run(crash_ms + 3000, {make_transient(), make_event(crash_ms, "crash", "u01.c*", 8)});
+    double max_deviation_pu = 0;
+    for (const auto& sample : run.read_rows<MachineObservation>("u01", {from_ms(crash_ms + 2000)}))
+      max_deviation_pu = std::max(max_deviation_pu, std::abs(sample.row.voltage_pu - sample.row.twin_voltage_pu));
+    EXPECT_THAT(max_deviation_pu, testing::AllOf(testing::Gt(0), testing::Le(0.002)));
+  }
+}
+
 TEST(PowerLoss, AcknowledgedSetpointSurvivesOneOldOrEmptyDisk) {
   for (const char* disk : {"old", "empty"}) {
     for (const double late_restart_ms : {20, 150}) {
@@ -247,7 +257,7 @@ INSTANTIATE_TEST_SUITE_P(
         {"PowerFactor", "mode = 'power_factor', value_pu = 0.95"},
         {"OverExcitationLimiter", "value_pu = 1.08",
          "regulator.oel_limit_pu = 1.45\nregulator.oel_peak_ratio = 1.05\nregulator.oel_peak_time_s = 0.2"},
-        {"UnderExcitationLimiter", "value_pu = 0.92", "regulator.uel_q0_pu = -0.01\nregulator.uel_q1_pu = -0.01"},
+        {"UnderExcitationLimiter", "value_pu = 0.92", "regulator.uel_q0_pu = 0.04\nregulator.uel_q1_pu = 0.04"},
         {"VoltsPerHertzLimiter", "value_pu = 1.08", "regulator.vhz_limit_pu = 1.02"},
         {"StatorCurrentLimiter", "value_pu = 1.09",
          "generator.parameter_spread = 0\nregulator.scl_limit_pu = 0.8\nregulator.scl_time_s = 0.1\n"

@@ -74,6 +74,14 @@ TEST(Modes, ReturnToVoltageModeRampsFromThePresentVoltage) {
   EXPECT_NEAR(unit.back().voltage_pu, 1, 0.0005);
 }
 
+TEST(Modes, ReturnToVoltageModeDuringAGridFaultDoesNotKeepTheFaultVoltage) {
+  const Trajectory unit = run_unit(4000, "",
+                                   format_setpoint(0, 1.43, "field_current") + format_setpoint(180, 1) +
+                                       "{ at_ms = 100, type = 'grid_fault', duration_ms = 100, reactance_pu = 0.15 }");
+  EXPECT_LE(unit.get_maximum([](const auto& row) { return std::abs(row.voltage_pu - 1); }, 1000), 0.03);
+  EXPECT_EQ(unit.back().reference_pu, 1);
+}
+
 TEST(Modes, ReactivePowerAndPowerFactorReachTheirSetpoints) {
   EXPECT_NEAR(run_unit(15000, "", format_setpoint(0, 0.25, "reactive_power")).back().reactive_power_pu, 0.25, 0.002);
   const MachineObservation row = run_unit(15000, "", format_setpoint(0, -0.995, "power_factor")).back();
@@ -156,6 +164,13 @@ TEST(Limiters, UnderExcitationHoldsReactivePowerOnItsLine) {
   EXPECT_NEAR(row.reactive_power_pu, -0.1 * (1 - row.active_power_pu) * row.voltage_pu * row.voltage_pu, 0.001);
 }
 
+TEST(Limiters, UnderExcitationOnOneLineStaysNearTheTwin) {
+  const Trajectory unit = run_unit(40000, "regulator = { uel_q0_pu = 0.05, uel_q1_pu = 0.05 }",
+                                   format_setpoint(20, 0.9) + "{ at_ms = 10, type = 'line_trip', line = 1 }");
+  EXPECT_EQ(unit.back().twin_limiter_mask, get_mask(Limiter::kUnderExcitation));
+  EXPECT_LE(unit.get_maximum(get_twin_deviation), 0.0005);
+}
+
 TEST(Limiters, VoltsPerHertzLimitsTheVoltage) {
   EXPECT_NEAR(run_into_limiter(Limiter::kVoltsPerHertz, "regulator.vhz_limit_pu = 1.03", 1.08).back().voltage_pu, 1.03,
               0.0005);
@@ -199,6 +214,16 @@ TEST(Sequences, ColdStartFlashesTheFieldAndRampsWithoutOvershoot) {
   EXPECT_LE(unit.get_maximum([](const auto& row) { return row.twin_limiter_mask != 0 ? 0 : get_voltage_error(row); }),
             0.005);
   EXPECT_EQ(unit.back().twin_limiter_mask, 0);
+}
+
+TEST(Sequences, HigherSetpointAtTheEndOfASoftStartDoesNotLowerTheVoltage) {
+  const std::string settings = "generator.breaker_closed = false\nsensor.noise_rms_pu = 0";
+  const std::string events = format_setpoint(0, 0, "off") + format_setpoint(70, 1);
+  const Trajectory undisturbed = run_unit(1500, settings, events);
+  int end_ms = 100;
+  while (undisturbed.at(end_ms).twin_limiter_mask != 0) ++end_ms;
+  const Trajectory unit = run_unit(1500, settings, events + format_setpoint(end_ms - 10, 1.0003));
+  EXPECT_GT(unit.at(end_ms + 200).voltage_pu, undisturbed.at(end_ms + 200).voltage_pu);
 }
 
 TEST(Sequences, OffDeExcitesOnlyOnceTheBreakerIsOpen) {

@@ -254,6 +254,7 @@ bool Replica::matches_peer(const Shadow& shadow, const Setpoint& setpoint, const
 
 void Replica::update_standstill(const ReplicaInput& input) {
   Standstill& standstill = joining_->standstill;
+  if (input.measurement != nullptr) standstill.operating_point.add_measurement(*input.measurement);
   const Cycle first_cycle = standstill.first_witness_cycle;
   if (input.driving_state_cycle >=
       (first_cycle != kNoCycle ? std::max(first_cycle, cycle_ - listening_cycles_ + 1) : cycle_)) {
@@ -334,8 +335,10 @@ void Replica::start_driving(const ReplicaInput& input) {
     // A version that is ahead of the clock is from an earlier run.
     const auto version_cycle = static_cast<Cycle>(target->setpoint.version / versions_per_cycle_);
     const bool has_age = target->setpoint.version != 0 && version_cycle <= cycle_;
-    state_.regulator = regulator_.make_initial_state(*input.measurement, target->setpoint,
-                                                     has_age ? std::optional(cycle_ - version_cycle) : std::nullopt);
+    state_.regulator = regulator_.make_initial_state(
+        joining_->standstill.operating_point.smooth_measurement(*input.measurement), target->setpoint,
+        {.setpoint_age_cycles = has_age ? std::optional(cycle_ - version_cycle) : std::nullopt,
+         .is_restart = joining_->standstill.newest_target.has_value()});
   }
   state_.origin = SetpointOrigin::kMemory;
   state_.state = ControllerState::kDriving;

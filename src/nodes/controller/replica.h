@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "config/layout.h"
+#include "control/operating_point.h"
 #include "core/static_vector.h"
 #include "nodes/messages/control_messages.h"
 
@@ -88,6 +89,7 @@ class Replica {
     Cycle first_informed_cycle = kNoCycle;
     Cycle last_informed_cycle = kNoCycle;
     std::optional<KeyedSetpoint> newest_target;
+    OperatingPointFilter operating_point;
   };
 
   /// With previous_measurement, the inputs of the latest shadow computation.

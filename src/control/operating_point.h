@@ -1,0 +1,31 @@
+#pragma once
+
+#include <array>
+
+#include "core/signals.h"
+
+namespace peerex {
+
+/// Averages the measurements before a start without state. The regulator's slow filters would otherwise keep the noise
+/// of one sample for seconds (journal/twin-deviation.md).
+class OperatingPointFilter {
+ public:
+  void add_measurement(const Measurement& measurement);
+
+  /// Returns `newest` with each steady one of voltage, active power and field current replaced by its recent mean.
+  [[nodiscard]] Measurement smooth_measurement(Measurement newest) const;
+
+ private:
+  struct Mean {
+    double Measurement::*quantity;
+    double value_pu = 0;
+    int sample_count = 0;
+
+    [[nodiscard]] bool is_steady(const Measurement& measurement) const;
+  };
+
+  std::array<Mean, 3> means_{
+      {{&Measurement::voltage_pu}, {&Measurement::active_power_pu}, {&Measurement::field_current_pu}}};
+};
+
+}  // namespace peerex
