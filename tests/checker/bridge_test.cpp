@@ -45,6 +45,15 @@ TEST(Freshness, IsOutsideWhileCutOffAndFailsIfTheHoldOutlastsTheCut) {
             Verdict::kFail);
 }
 
+TEST(Freshness, IsOutsideOnlyIfThePremiseIsBreachedByTheFiringInstant) {
+  for (const auto& [breach_ms, expected] :
+       {std::pair(100.0, "freshness missed_cycle outside"), std::pair(100.001, "freshness missed_cycle fail")}) {
+    SyntheticRun run(fmt::format("event = [{{at_ms = {}, type = 'pause', target = 'u01.s[12]'}}]", breach_ms));
+    run.erase_rows<Firing>("u01.b1", 100, 101);
+    expect_violations(run, {expected});
+  }
+}
+
 TEST(Freshness, ExemptsARestartedBridgeFor100Cycles) {
   SyntheticRun run("event = [{at_ms = 50, type = 'crash', target = 'u01.b1', duration_ms = 50}]");
   run.erase_rows<Firing>("u01.b1", 100, 200);
