@@ -32,7 +32,7 @@ A node steps on its own clock, so its local time shows neither fault. The other 
 
 This adds a hardware assumption: a counter that clock synchronisation neither steps nor slews, like
 `CLOCK_MONOTONIC_RAW` beside a network interface's PTP clock. A fault that makes both drift together is not modelled, and
-would bring back the drift row. The node gets only the interval, and only liveliness reads it. It replaces the test for
+would bring back the drift row. The node gets only the interval. It replaces the test for
 non-consecutive cycle numbers.
 
 ## A pause, and replies meant for others

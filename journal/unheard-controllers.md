@@ -53,3 +53,5 @@ Only the last was built. The others failed on paper.
 Two controllers that hear each other keep driving when both are cut off from every other controller and bridge; that is a
 partition, and no message could tell the other side. A joiner that loses the only witness of a peer's probe can start
 within a round after that peer.
+
+Rules 3 and 7 were later replaced; see `confirmed-starts.md`.
