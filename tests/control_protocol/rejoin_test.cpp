@@ -90,7 +90,10 @@ TEST(Rejoin, DoesNotEndInACycleWithOnlyABadSensor) {
   const auto find_first_command_ms = [](const std::string& extra_event) {
     const UnitRun run(80, {make_event(5, "sensor_fault", "u01.s1", 0, "mode = 'gain', gain = 0.9"),
                            make_event(10, "pause", "u01.c2", 10), extra_event});
-    return to_ms(run.get_result().rejoins.at(0).end_ns);
+    for (const auto& [time_ns, row] : run.read_rows<ControllerObservation>("u01.c2", {20 * kMillisecond})) {
+      if (row.command_published != 0) return to_ms(time_ns);
+    }
+    return 0.0;
   };
   const double join_ms = std::floor(find_first_command_ms(make_event(70, "crash", "archive1")));
   EXPECT_GT(find_first_command_ms(make_event(join_ms, "isolate", "u01.s[2-6]", 20, "from = 'u01.c2'")), join_ms + 20);
