@@ -52,6 +52,9 @@ c1's. The joiners could not hear c1, so they could not predict c4, and the mean 
 | A joiner's shadow state breaks the tie | On paper: two joiners would have to predict each other |
 | The state with three or more sensors wins | Chosen; one byte. A pattern for this case failed 14 of 8,000 runs before, and none after |
 
+A rule that a joiner needs half its peers' sensors was built and removed. No test could show its use, because a controller
+with fewer than three samples adds the previous cycle's.
+
 ## False alarms
 
 Nine scenarios showed the checker demanding what no protocol can do, such as a match with a peer that had stopped, or a

@@ -86,19 +86,6 @@ TEST(Rejoin, FollowsASoleSurvivorWhoseOutputsAreACycleLate) {
   EXPECT_THAT(run.get_final_setpoints(), Each(1.0));
 }
 
-TEST(Rejoin, DoesNotEndInACycleWithOnlyABadSensor) {
-  const auto find_first_command_ms = [](const std::string& extra_event) {
-    const UnitRun run(80, {make_event(5, "sensor_fault", "u01.s1", 0, "mode = 'gain', gain = 0.9"),
-                           make_event(10, "pause", "u01.c2", 10), extra_event});
-    for (const auto& [time_ns, row] : run.read_rows<ControllerObservation>("u01.c2", {20 * kMillisecond})) {
-      if (row.command_published != 0) return to_ms(time_ns);
-    }
-    return 0.0;
-  };
-  const double join_ms = std::floor(find_first_command_ms(make_event(70, "crash", "archive1")));
-  EXPECT_GT(find_first_command_ms(make_event(join_ms, "isolate", "u01.s[2-6]", 20, "from = 'u01.c2'")), join_ms + 20);
-}
-
 TEST(Rejoin, RestartedPeersStartAlthoughAPeerFailsToStartInEveryRound) {
   const UnitRun run(200, {make_event(100, "isolate", "u01.c1", 0, "direction = 'out', from = ['u01.b[2-8]']"),
                           make_event(100, "isolate", "u01.c2", 0, "direction = 'out', from = ['u01.b*']"),

@@ -194,8 +194,7 @@ void Replica::update_fence(const Witness* witness) {
 void Replica::follow_late_peers(const ReplicaInput& input) {
   // The bridges still apply a peer's commands when they are a cycle late, so it prevents a start and must be joinable.
   StaticVector<PeerState, kControllersPerUnit - 1> projected_states;
-  ReplicaInput projected_input{
-      .cycle = input.cycle, .measurement = input.measurement, .sensor_count = input.sensor_count};
+  ReplicaInput projected_input{.cycle = input.cycle, .measurement = input.measurement};
   for (const PeerState* late_peer : input.late_peers) {
     PeerState& peer = projected_states.emplace_back(*late_peer);
     peer.command =
@@ -221,10 +220,7 @@ void Replica::follow_peers(const ReplicaInput& input) {
   const int match_count = shadow && matches_peer(*shadow, target->setpoint, input)
                               ? std::min(shadow->match_count + 1, kShadowMatchCycles)
                               : 0;
-  // The matches predict this cycle only if its measurement is about as good as the peers'.
-  const bool lacks_samples = std::ranges::any_of(
-      input.driving_peers, [&](const PeerState* peer) { return 2 * input.sensor_count < peer->sensor_count; });
-  if (match_count < kShadowMatchCycles || shadow->setpoint != target->setpoint || lacks_samples) {
+  if (match_count < kShadowMatchCycles || shadow->setpoint != target->setpoint) {
     // Two peers that do not hear each other keep different states, whose mean matches neither.
     const bool follows_one_peer = shadow && shadow->follows_one_peer != (match_count == 0);
     if (follows_one_peer) adopt_lowest_state(input.driving_peers, state_);
