@@ -42,12 +42,12 @@ For the whole mission, with the other modules' changes of the same day, in secon
 
 | Function | 76 bytes, ns | Share of the mission, % | |
 |---|---|---|---|
-| `crc32_iscsi_00` | 8.5 | 5.6, 5.0, 4.8 | Used at first |
-| `crc32_iscsi`, the declared dispatcher | 14.8 | 6.1, 6.9, 7.2 | Kept. Alignment does not help it |
+| `crc32_iscsi_00` | 8.5 | 5.6, 5.0, 4.8 | Kept |
+| `crc32_iscsi`, the declared dispatcher | 14.8 | 6.1, 6.9, 7.2 | Alignment does not help it |
 | An inline loop of `crc32` instructions | 5.6 | not built | The project takes CRC32C from a library |
 
-The undeclared kernel was later given up. Both return the same values, so speed was its only merit, and a release of ISA-L
-may drop a symbol that no header declares. The cost was higher than the table suggests. On a loaded AMD EPYC, ISA-L's
+The undeclared kernel was once given up, because a release of ISA-L may drop a symbol that no header declares. It came back:
+such a release would fail to link, not give wrong values, and the cost was higher than the table suggests. On a loaded AMD EPYC, ISA-L's
 share of the one-core mission's user time was 12.0, 11.6 and 13.6% with `crc32_iscsi`, and 6.5, 6.5 and 6.2% with the kernel
 (`perf record`, alternating runs). The smaller peer state is near the dispatcher's worst length. In ns:
 

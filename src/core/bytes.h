@@ -1,13 +1,14 @@
 #pragma once
 
-#include <isa-l/crc.h>
-
 #include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
 #include <span>
 #include <type_traits>
+
+// ISA-L's SSE4.2 kernel. Its dispatcher, crc32_iscsi(), prefers one that is slower on frames: journal/frame-cost.md.
+extern "C" unsigned int crc32_iscsi_00(const void* buffer, int size, unsigned int initial_crc);
 
 namespace peerex {
 
@@ -37,9 +38,7 @@ template <typename Value>
 
 /// `previous_crc` is the checksum of the bytes that precede `bytes`.
 [[nodiscard]] inline std::uint32_t compute_crc32c(ByteView bytes, std::uint32_t previous_crc = 0) {
-  // ISA-L only reads the buffer, although its parameter is not const.
-  auto* const buffer = reinterpret_cast<unsigned char*>(const_cast<std::byte*>(bytes.data()));
-  return ~crc32_iscsi(buffer, static_cast<int>(bytes.size()), ~previous_crc);
+  return ~crc32_iscsi_00(bytes.data(), static_cast<int>(bytes.size()), ~previous_crc);
 }
 
 }  // namespace peerex
