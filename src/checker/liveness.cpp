@@ -133,20 +133,19 @@ void check_detection(const UnitEvidence& evidence, NodeId controller, CheckMetri
     }
     const TimeNs limit_ns = silent_from_ns + kDetectionCycleCount * evidence.cycle_ns;
     const TimeNs end_ns = std::min(death.end_ns, station.window.end_ns);
-    if (death.start_ns < station.window.start_ns || limit_ns >= end_ns ||
-        !has_observer(peers, {death.start_ns, limit_ns}, evidence.cycle_ns)) {
-      continue;
-    }
+    if (death.start_ns < station.window.start_ns || limit_ns >= end_ns) continue;
+    const bool is_observable = has_observer(peers, {death.start_ns, limit_ns}, evidence.cycle_ns);
+    const bool is_beyond_premise = evidence.beyond_premise.overlaps({death.start_ns, limit_ns});
+    if (!is_observable && !is_beyond_premise) continue;
     log.add_checks(1);
     const TimeNs declared_ns = std::clamp(declared.find_next(silent_from_ns).start_ns, silent_from_ns, end_ns);
     const Cycle cycle_count = ceil_div(declared_ns - silent_from_ns, evidence.cycle_ns);
-    raise_maximum(metrics.max_death_detection_cycles, static_cast<double>(cycle_count), declared_ns,
-                  [&] { return evidence.get_node_name(controller); });
+    if (is_observable) {
+      raise_maximum(metrics.max_death_detection_cycles, static_cast<double>(cycle_count), declared_ns,
+                    [&] { return evidence.get_node_name(controller); });
+    }
     if (declared_ns <= limit_ns) continue;
-    log.add_breach({kUndetectedDeath,
-                    controller,
-                    {death.start_ns, declared_ns},
-                    evidence.beyond_premise.overlaps({death.start_ns, limit_ns})},
+    log.add_breach({kUndetectedDeath, controller, {death.start_ns, declared_ns}, is_beyond_premise},
                    "was dead for {} cycles without the alarm node_dead; the limit is {}", cycle_count,
                    kDetectionCycleCount);
   }
