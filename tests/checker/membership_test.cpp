@@ -236,6 +236,12 @@ TEST(Liveness, KnowsOfAFaultInTheWarmUp) {
   expect_violations(run, {"liveness false_death fail"});
 }
 
+TEST(Liveness, ReportsAnUndeclaredDeathThatNoPeerCouldObserve) {
+  SyntheticRun run("event = [{at_ms = 50, type = 'crash', target = 'u01.c?', duration_ms = 50}]");
+  run.erase_rows<AlarmChange>("u01.b8", 0, 400);
+  EXPECT_THAT(list_violations(run.write_and_check()), testing::Contains("liveness undetected_death outside"));
+}
+
 TEST(Liveness, RequiresADeclarationWithinTwentyCycles) {
   SyntheticRun run(kCrash);
   run.erase_rows<AlarmChange>("u01.b8", 0, 400);

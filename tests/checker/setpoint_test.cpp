@@ -173,6 +173,7 @@ TEST(Setpoint, ForgetsARequestIdOnlyIfTheFourthControllerCannotSendIt) {
         fault));
     add_applied_request(run, "first", 100, 1.001, 7);
     add_applied_request(run, "first", 300, 1.001, 8);
+    if (std::string_view(fault).ends_with("'out'")) run.add_alarm("u01.c1", Alarm::kNodeDead, "u01.c4", 215, 1000);
     expect_violations(run, {expected});
   }
 }
