@@ -14,6 +14,9 @@ constexpr int kRampStageIndex = 9;
 constexpr int kLagReductionIndex = Stabiliser::kStateSize - 1;
 
 constexpr double kPowerNoisePu = 0.005;
+/// Above kFaultVoltagePu, a power below this fraction of the dispatch is taken as the turbine's, and not as a swing.
+constexpr double kReloadingPowerRatio = 0.6;
+constexpr double kFaultVoltagePu = 0.85;
 /// After a restart, or a first start in a transient, t9 starts at one of the values below and grows by this many
 /// seconds per second.
 constexpr double kLagGrowthRatio = 0.04;
@@ -88,7 +91,9 @@ double Stabiliser::run_stages(const Measurement& measurement, State state) const
 
 void Stabiliser::reset_state(const Measurement& measurement, State state, bool is_restart) const {
   // The filters need the mean power, of which one sample of a rotor swing says little (journal/regulator-state.md).
-  const double mean_power_pu = measurement.is_breaker_closed()
+  const bool is_reloading =
+      measurement.voltage_pu > kFaultVoltagePu && measurement.active_power_pu < kReloadingPowerRatio * dispatch_pu_;
+  const double mean_power_pu = measurement.is_breaker_closed() && !is_reloading
                                    ? limit_rate(dispatch_pu_, measurement.active_power_pu, dispatch_tolerance_pu_)
                                    : measurement.active_power_pu;
   run_stages<true>({.active_power_pu = mean_power_pu}, state);

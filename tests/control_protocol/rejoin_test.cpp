@@ -159,6 +159,11 @@ TEST(PowerLoss, StabiliserRecoversItsStateDuringARotorSwing) {
   }
 }
 
+TEST(PowerLoss, StabiliserDoesNotAssumeTheDispatchWhileTheUnitReloads) {
+  const UnitRun run(6000, {make_event(5, "load_rejection", "u01", 2000), make_event(4000, "crash", "u01.c*", 8)});
+  EXPECT_LE(run.get_metrics().max_twin_deviation_pct.value, 1);
+}
+
 TEST(PowerLoss, AcknowledgedSetpointSurvivesOneOldOrEmptyDisk) {
   for (const char* disk : {"old", "empty"}) {
     for (const double late_restart_ms : {20, 150}) {
