@@ -115,9 +115,11 @@ bool is_any_peer_detectable(const UnitEvidence& evidence, NodeId joiner, TimeNs 
     if (!peer.commanding.contains(due_ns + evidence.cycle_ns) &&
         is_late(evidence.station.faults.get_node(peer.node), {due_ns - evidence.cycle_ns, due_ns}))
       return false;
+    if (is_heard_driving(evidence, peer, joiner, due_ns)) return true;
+    // With an early clock, witness_due_ns precedes the cycle in which the peer has stopped.
+    if (!peer.commanding.contains(due_ns)) return false;
     // The bridges take turns, so the joiner is certain to get one particular bridge's witness only in a whole round.
-    return is_heard_driving(evidence, peer, joiner, due_ns) ||
-           std::ranges::all_of(
+    return std::ranges::all_of(
                bridges,
                [&](NodeId bridge) { return can_witness(evidence, bridge, peer, joiner, witness_due_ns, 1); }) ||
            std::ranges::any_of(bridges, [&](NodeId bridge) {
