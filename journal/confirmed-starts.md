@@ -30,6 +30,7 @@ such runs. Episodes are now part of every campaign; the rounds below forced them
 | 3 | 144,000 | 15 | The same after a pause (5). A pause hidden by a clock step (4). Followers sent no probe, so they could not replace a failed starter. One false death. Four false alarms |
 | 4 | 192,000 | 10 | The step interval left out a pause inside a step (7). States that were 11 ms late deferred a start. Two false alarms |
 | 5 | 224,000 | 1 | One false alarm |
+| 6 | 128,000 | 0 | |
 
 Unlimited retries would be a livelock: a controller that reaches one bridge would reset its peers' standstill in every round.
 `spec/start.pml` found the same livelock through the rule for four present controllers, which no campaign could report,
@@ -60,4 +61,5 @@ with fewer than three samples adds the previous cycle's.
 Nine scenarios showed the checker demanding what no protocol can do, such as a match with a peer that had stopped, or a
 firing whose commands a cut had dropped. A second reader confirmed each, but found five of the corrections wider than their
 reasons. One let a 1 ms cut excuse an old setpoint 90 ms later. All five were narrowed, and `tests/checker/allowance_test.cpp`
-shows the clauses failing just beyond them.
+shows the clauses failing just beyond them. The correction for a late clock then caused a false alarm with an early one, in 2 of
+143,000 runs.

@@ -47,6 +47,23 @@ line less, and two campaign runs with a line trip, a grid fault and low excitati
 
 Ks1 = 7 gives an inter-unit damping of 0.217 at 60 Hz with droop.
 
+## Large swings
+
+One of 143,000 campaign runs later outlasted its 5 s again, with no equipment fault: one line, a setpoint of 0.9 pu and a
+116 ms fault. The two runs above had not been the worst case. The table has the largest error from 5 s after a 120 ms fault of
+0.05 pu, over five fault times, and one unit's recovery from the mission's fault. T9 is 0.6 (`twin-deviation.md`).
+
+| Ks1 | T1, T3 | Output limits | Swing | Recovery |
+|---|---|---|---|---|
+| 7 | 0.14 | ±0.05 | 1.91% | 2.20% |
+| 7 | 0.14 | +0.1, −0.075 | 1.05% | 2.52% |
+| 7 | 0.14 | ±0.1 | 0.97% | 2.70% |
+| 7 | 0.125 | ±0.1 | 0.96% | 2.23% |
+| **7.5** | **0.125** | **±0.1** | 0.77% | 2.41% |
+
+The output limits mattered most, and they do not affect noise. Ks1 = 10 would also do, but the distance from the twin grows with
+the gain. The inter-unit damping at 60 Hz with droop is now 0.213. Narrowing the campaign's events was not considered a fix.
+
 ## Costs
 
 - The stabiliser is still the main source of deviation. Over 60 s and 40 units, with the grid's fluctuation, the largest

@@ -75,8 +75,8 @@ struct StabiliserConfig {
   double t8 = 3, t9 = 0.6;
   int m = 5, n = 1;
   /// Gain and the lead-lag stages t1/t2, t3/t4 and t10/t11.
-  double ks1 = 7, t1 = 0.14, t2 = 0.02, t3 = 0.14, t4 = 0.02, t10 = 0, t11 = 0;
-  double vsi1_max = 0.1, vsi1_min = -0.1, vsi2_max = 2, vsi2_min = -2, vst_max = 0.05, vst_min = -0.05;
+  double ks1 = 7.5, t1 = 0.125, t2 = 0.02, t3 = 0.125, t4 = 0.02, t10 = 0, t11 = 0;
+  double vsi1_max = 0.1, vsi1_min = -0.1, vsi2_max = 2, vsi2_min = -2, vst_max = 0.1, vst_min = -0.1;
 
   template <typename Visitor>
   void visit_fields(Visitor& visit) {
