@@ -5,7 +5,7 @@
 The nodes and `src/checker` grew together, so they can share a wrong reading of a promise. The history also shows what
 the simulator recorded, which need not be what a client was told. `tests/audit` is a second checker, in Python. It was
 written from the promises and the manual, without reading the sources of the nodes or of the first checker. The
-additions under [Third review](#third-review) were made after reading that checker's changes; they share no code with it.
+changes of the third and fourth reviews were made after reading that checker; they share no code with it.
 
 ## What is promised, and how it is checked
 
@@ -152,6 +152,42 @@ Two of the audit's own failures in that round were wrong guesses:
   joiner's first command. In that case alone, the audit now compares the cycle before.
 - `moved_by_other_unit` counted its 1.5 s from the start of the other unit's excursion, which in seed 20071 lasted 1.56 s.
   It now counts from the end. This widens the allowance.
+
+## Fourth review
+
+Denser fault schedules led to nine new allowances in `src/checker`. For each, the new nodes ran its scenario and the
+earlier checker judged the run. Each alarm was false or, in the first two rows, a case of the stated exception for several
+lost disks. But five allowances were wider than their reasons: a synthetic history with a true breach passed. All five were
+narrowed, and `tests/checker/allowance_test.cpp` tests both sides of each limit.
+
+| Allowance | What it also excused | Now |
+|---|---|---|
+| An erasure beside a driving controller that reaches no peer | An old setpoint 90 ms after a cut of 1 ms | Only if a peer starts during the cut or within 5 cycles of it |
+| A store that is lost in the cycle before a start still counts | Nothing | Accepted |
+| The time to start begins a round after two bridges babble | Slow bridges and any traffic class. At 64 phases, babble of the control class needed it in 30 of 128 runs, other classes in 0 of 384, and `slow` in 0 of 192 | Only the control class |
+| A cut in the last cycle of a bridge's time to rejoin | Nothing | Accepted |
+| A peer with a wrong clock that has just stopped | A clock that is 11 µs early | Only a late clock |
+| A slow peer that catches up | 21 cycles of a peer that drove throughout | Only if its delayed frames do not show it driving |
+| A witness is due 2/3 of a cycle before a command | Nothing | Accepted |
+| Concurrent attempts explain an expired request's value | The very version that the expired request's reply named | Only a version in no reply |
+| An unreported higher version after a lost disk | Nothing | Accepted |
+
+The step interval, a new input of the nodes, leaves clock steps and pauses as hard as they were. It eases drift, because
+a bad oscillator would move both time bases. `docs/guarantees.md` now states that as an assumption.
+
+Each difference between the two checkers was diagnosed. The two changes that relax the audit had a second reading.
+
+| Seeds | Difference | Outcome |
+|---|---|---|
+| 77127 | The audit failed `rejoin`. It ignored a peer on a lossy path, whose state the joiner had received and matched within 0.0012 | The audit counts a peer whose state arrived |
+| 500897 | The audit failed `freshness`. A bridge became healthy during the start after an outage, so its misses seemed to begin within the premise | They begin at the first miss |
+| 31171, 31299 | `src/checker` left a rejoined controller out of the quorum for 100 cycles, and gave `pass` for `outside` | Fixed |
+| 500217, and the live runs | `src/checker` skipped a death that no peer could observe, and gave `pass` for `outside` | Fixed |
+| 510483 | `src/checker` counts a bridge's 100 cycles from the end of any fault that overlaps its crash, and the audit from its boot | Left: the promise's words allow both |
+
+The audit's last two relaxations of the third review had had no second reading. The match in the previous cycle was as narrow
+as its reason, but untested. The late trigger was too wide: it excused a loss although a sensor in reach had recorded that
+trigger. It no longer does.
 
 ## Limits
 
