@@ -172,6 +172,9 @@ narrowed, and `tests/checker/allowance_test.cpp` tests both sides of each limit.
 | Concurrent attempts explain an expired request's value | The very version that the expired request's reply named | Only a version in no reply |
 | An unreported higher version after a lost disk | Nothing | Accepted |
 
+Three later corrections were accepted, each with a test of its limit: a breach of the premise that begins exactly at a firing,
+a witnessed peer that stopped before a start, and one derivation of a trip beyond the premise instead of two.
+
 The step interval, a new input of the nodes, leaves clock steps and pauses as hard as they were. It eases drift, because
 a bad oscillator would move both time bases. `docs/guarantees.md` now states that as an assumption.
 

@@ -106,6 +106,15 @@ TEST(Allowance, WitnessCoversCommandsUntilTwoThirdsOfACycleBeforeTheJoin) {
   }
 }
 
+TEST(Allowance, WitnessedPeerCountsUnlessItStoppedHalfACycleBeforeTheJoin) {
+  for (const auto& [delay_ms, expected] : {std::pair(0.51, true), std::pair(0.49, false)}) {
+    MismatchedJoin run("type = 'isolate', from = 'u01.c2'");
+    run.set_joining("u01.c1", 103, 400);
+    run.delay_peer_steps(delay_ms);
+    EXPECT_EQ(run.is_judged(), expected) << delay_ms;
+  }
+}
+
 TEST(Allowance, StartOfASlowPeerIsUndetectableUntilItsDelayedFramesHavePassed) {
   for (const auto& [duration_ms, expected] : {std::pair(38.0, true), std::pair(38.1, false)}) {
     MismatchedJoin run(fmt::format("type = 'slow', delay_us = 4000, duration_ms = {}", duration_ms));
