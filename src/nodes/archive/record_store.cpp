@@ -6,6 +6,8 @@ namespace peerex {
 namespace {
 
 constexpr std::string_view kTemporaryDirectory = "incoming/";
+/// Creating a file locks its directory, and a dump creates the files of all units together (journal/paced-lag.md).
+constexpr int kUnitsPerTemporarySubdirectory = 5;
 constexpr int kMaxSubmissionsPerStep = 8;
 
 bool has_intact_files(const BootContext& context, const std::vector<StoredFile>& files, const CatalogEntry& entry) {
@@ -182,8 +184,11 @@ void RecordStore::discard_damaged_record(CatalogRecord& record) {
 }
 
 std::string RecordStore::get_temporary_path(JobId job_id, std::string_view extension) const {
+  const auto subdirectory_count =
+      static_cast<JobId>(ceil_div(plant_.layout.unit_count, kUnitsPerTemporarySubdirectory));
   // Files cannot be truncated, so a name is never used twice.
-  return fmt::format("{}{:016x}{}", kTemporaryDirectory, incarnation_ + job_id, extension);
+  return fmt::format("{}{}/{:016x}{}", kTemporaryDirectory, job_id % subdirectory_count, incarnation_ + job_id,
+                     extension);
 }
 
 }  // namespace peerex
