@@ -16,7 +16,7 @@ TimeNs get_sync_time_ns(const PlantConfig& plant, NodeId node) {
 NodeHost::NodeHost(const HostEnvironment& environment, const DiskQueues& queues, NodeId node, std::uint64_t incarnation,
                    CompletionMode mode)
     : steps_until_timed_(1 + node % kTimedStepInterval),
-      storage_(queues, node, get_sync_time_ns(environment.plant, node), mode) {
+      storage_(queues, node, environment.plant.layout.get_unit(node), get_sync_time_ns(environment.plant, node), mode) {
   const DataDirectory directory(environment, node);
   node_ = environment.create_node({environment.plant, environment.flows, node, incarnation, directory, storage_});
   hot_size_ = node_->get_hot_size();

@@ -8,11 +8,20 @@
 namespace peerex {
 namespace {
 
-/// A request waits for this fraction of its write-back interval, so that later requests share its sync. The remainder
-/// of the interval hides the duration of the real sync.
-constexpr TimeNs kWriteBackStartDivisor = 4;
 /// From this size, one system call is cheaper than the page faults that it saves.
 constexpr std::size_t kMinPopulationBytes = 16 << 10;
+
+/// A request waits for a part of its write-back interval, so that later requests join its batch. The remainder of the
+/// interval, at least a quarter, hides the duration of the real I/O. The delay changes no completion time.
+TimeNs get_start_delay_ns(const StorageRequest& request, UnitId unit) {
+  constexpr TimeNs kMaxSyncBatchingNs = 12 * kMillisecond;
+  constexpr TimeNs kSyncOffsetPerUnitNs = 2 * kMillisecond;
+  const TimeNs batching_ns = request.write_back_ns / 4;
+  if (request.defers_sync) return batching_ns;
+  // All sensors spool in the same cycle. Without an offset, a setpoint's sync would wait behind all of theirs.
+  const TimeNs offset_ns = unit == kNoUnit ? 0 : unit * kSyncOffsetPerUnitNs;
+  return std::min(batching_ns, kMaxSyncBatchingNs) + std::min(offset_ns, request.write_back_ns / 2);
+}
 
 StorageStatus get_injected_status(StorageOperation operation, const DiskCondition& condition) {
   if (condition.is_full && operation == StorageOperation::kWrite) return StorageStatus::kNoSpace;
@@ -27,8 +36,13 @@ bool is_in_range(ByteView bytes, ByteView range) {
 
 }  // namespace
 
-NodeStorage::NodeStorage(const DiskQueues& queues, NodeId node, TimeNs sync_time_ns, CompletionMode mode)
-    : queues_(queues), queue_(queues.get_queue(node)), sync_time_ns_(sync_time_ns), node_(node), mode_(mode) {
+NodeStorage::NodeStorage(const DiskQueues& queues, NodeId node, UnitId unit, TimeNs sync_time_ns, CompletionMode mode)
+    : queues_(queues),
+      queue_(queues.get_queue(node)),
+      sync_time_ns_(sync_time_ns),
+      node_(node),
+      unit_(unit),
+      mode_(mode) {
   completions_.reserve(queue_.requests.size());
 }
 
@@ -65,7 +79,7 @@ bool NodeStorage::submit(const StorageRequest& request) {
   }
   queue_.counters->submitted_count.store(++submitted_count_, std::memory_order_release);
 
-  start_ns_ = std::min(start_ns_, step_->true_time_ns + request.write_back_ns / kWriteBackStartDivisor);
+  start_ns_ = std::min(start_ns_, step_->true_time_ns + get_start_delay_ns(request, unit_));
   next_event_ns_ = std::min(next_event_ns_, start_ns_);
   return true;
 }

@@ -18,7 +18,7 @@ enum class CompletionMode : std::uint8_t {
 class NodeStorage final : public StorageQueue {
  public:
   /// The node's queue must be new, or reset by DiskService::cut_power().
-  NodeStorage(const DiskQueues& queues, NodeId node, TimeNs sync_time_ns, CompletionMode mode);
+  NodeStorage(const DiskQueues& queues, NodeId node, UnitId unit, TimeNs sync_time_ns, CompletionMode mode);
 
   /// Returns the step's completions. They and `request` stay in use until end_step().
   [[nodiscard]] std::span<const StorageCompletion> begin_step(const StepRequest& request) {
@@ -63,6 +63,7 @@ class NodeStorage final : public StorageQueue {
   const DiskQueue& queue_;
   TimeNs sync_time_ns_;
   NodeId node_;
+  UnitId unit_;
   CompletionMode mode_;
 };
 

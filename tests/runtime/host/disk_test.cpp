@@ -101,6 +101,24 @@ TEST_F(Disk, WriteBackIntervalDelaysLaterRequests) {
   EXPECT_THAT(run_step_at(kSecond), ElementsAre(Result{1, kOk, ""}, Result{2, kOk, ""}));
 }
 
+TEST_F(Disk, UnitsStartBulkSyncsInTurnAndWellBeforeTheirCompletion) {
+  const auto find_start_time_ns = [&](UnitId unit, TimeNs write_back_ns) {
+    const DiskQueues queues(fixture_.environment.plant.layout);
+    NodeStorage storage(queues, kNode, unit, kSyncTimeNs, CompletionMode::kNonBlocking);
+    for (StepRequest step{kNode, 0}; step.true_time_ns < kSecond; step.true_time_ns += kMillisecond) {
+      std::ignore = storage.begin_step(step);
+      if (step.true_time_ns == 0 && !storage.submit({.path = "spool", .write_back_ns = write_back_ns})) break;
+      storage.end_step();
+      if (queues.get_queue(kNode).counters->started_count > 0) return step.true_time_ns;
+    }
+    return kNever;
+  };
+  EXPECT_LT(find_start_time_ns(0, 170 * kMillisecond), find_start_time_ns(1, 170 * kMillisecond));
+  EXPECT_LT(find_start_time_ns(38, 170 * kMillisecond), find_start_time_ns(39, 170 * kMillisecond));
+  EXPECT_LE(find_start_time_ns(39, 20 * kMillisecond), 15 * kMillisecond);
+  EXPECT_EQ(find_start_time_ns(39, 0), 0);
+}
+
 TEST_F(Disk, FaultsFailOrDelayRequestsAndLeaveTheFiles) {
   const StorageRequest write{.path = "store", .data = to_bytes("changed")};
   run_step_at(0, {write}, {.is_full = true});
