@@ -1,6 +1,7 @@
 #include "runtime/simulator/simulation.h"
 
 #include <deque>
+#include <future>
 
 #include "runtime/simulator/event_injector.h"
 #include "runtime/simulator/lan_task.h"
@@ -17,11 +18,13 @@ void move_elements(std::vector<Value>& source, std::vector<Value>& destination) 
   source.clear();
 }
 
-/// Node processes boot while the rest of the simulation is constructed.
-std::unique_ptr<NodeExecutor> start_nodes(std::unique_ptr<NodeExecutor> executor, const Scenario& scenario) {
-  for (int node = 0; node < scenario.plant.layout.get_node_count(); ++node)
-    executor->start_node(node, make_incarnation(scenario, node, 0));
-  return executor;
+/// With several workers, the nodes boot while the rest of the simulation is constructed. Nothing else may call
+/// `executor` until the future is ready.
+std::future<void> start_nodes(NodeExecutor& executor, const Scenario& scenario, std::size_t worker_count) {
+  return std::async(worker_count > 1 ? std::launch::async : std::launch::deferred, [&executor, &scenario] {
+    for (int node = 0; node < scenario.plant.layout.get_node_count(); ++node)
+      executor.start_node(node, make_incarnation(scenario, node, 0));
+  });
 }
 
 /// Divides plant time into segments that end at events. Within a segment the nodes, the LANs and the physics advance
@@ -31,7 +34,8 @@ class Simulation : SimulationControl {
   Simulation(const Scenario& scenario, const HostEnvironment& environment, const SimulationOptions& options,
              HistoryWriter& history)
       : options_(options),
-        executor_(start_nodes(options.create_executor(environment, options.assignment), scenario)),
+        executor_(options.create_executor(environment, options.assignment)),
+        nodes_started_(start_nodes(*executor_, scenario, options.assignment.worker_cpus.size())),
         replay_log_(environment.run_directory, scenario, history.is_recoverable()),
         plant_(scenario, environment.flows, history, options.initial_setpoints),
         injector_(plant_, *executor_, deferred_, replay_log_),
@@ -39,6 +43,7 @@ class Simulation : SimulationControl {
         physics_task_(plant_),
         pool_(options.assignment.worker_cpus) {
     plant_.on_record_observation = options.on_record_observation;
+    nodes_started_.get();
     const TaskPlacement placement(scenario.plant.layout, options.assignment);
     pool_.add_task(placement.physics_worker, physics_task_, true);
     for (int index = 0; index < std::ssize(options.assignment.worker_cpus); ++index) {
@@ -155,6 +160,7 @@ class Simulation : SimulationControl {
 
   const SimulationOptions& options_;
   std::unique_ptr<NodeExecutor> executor_;
+  std::future<void> nodes_started_;
   ReplayLog replay_log_;
   SimulatedPlant plant_;
   DeferredOutputs deferred_;
