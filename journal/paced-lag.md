@@ -1,0 +1,65 @@
+# Why a paced mission fell behind the wall clock
+
+## Problem
+
+With `--speed 1` the mission lagged by up to 40 to 198 ms in every runtime, and unpaced it waited 0.16 s for an archive. We
+suspected the syncs or the archives' steps. Neither was the main cause.
+
+## Cause
+
+Temporary timers logged each wait for the disk, each batch and each system call. All figures are from 32-core AMD EPYC
+virtual machines, with ext4 without a journal on virtio. Variants ran in turn, and none changed the digest.
+
+| Plant time | Lag in one process | Cause |
+|---|---|---|
+| 1.5 s | 14 to 34 ms; 13 to 51 on tmpfs | The trigger. In a profile, 39% of the workers' time went to populating the sensors' queues |
+| 2.5 s | 11 to 16 ms | A setpoint's sync waits behind 240 spools |
+| 3.1 s | Up to 12 ms | The discovery storm |
+| 3.8 s | Up to 189 ms | The archives create 480 configuration files |
+
+Without a journal, ext4 skips recently deleted inodes one by one (`recently_deleted` in the profile), and holds the directory's
+lock meanwhile. All temporary files were in `incoming/`, so the disk threads waited for each other. The benchmark deletes each
+run before the next, as `--force` does. With no deletions the largest lag was 21 and 31 ms.
+
+## Options
+
+Each run followed the deletion of earlier ones. The waits are from six unpaced missions in one process, as median and range.
+The lags are from three paced runs of the first 4.2 s.
+
+| Variant | Wait for archives, ms | Wait for setpoints, ms | Largest lag, ms |
+|---|---|---|---|
+| Before | 113 (27 to 204) | 226 (188 to 239) | 15; 189; 33 |
+| Eight subdirectories of `incoming/` | 48 (42 to 58) | 228 (216 to 253) | 23; 22; 47 |
+| Syncs start after 12 ms and 2 ms for each unit, instead of 42 ms | 171 (43 to 283) | 214 (153 to 225) | 28; 18; 89 |
+| **Both** | 48 (35 to 68) | 202 (197 to 217) | 25; 23; 23 (4 s, another machine) |
+
+The offsets remove the lag at 2.5 s: paced setpoints waited 13 to 19 ms in all, instead of 29 to 38. Unpaced, their gain is
+within the noise.
+
+Booting the nodes on a thread while the LANs are constructed shortened that phase from 150 ms (132 to 476) to 111 ms (100 to
+116), and was adopted.
+
+## Not adopted
+
+The paced rows have three runs each, and include both changes. Over shared memory those alone gave 20, 22 and 38 ms, but they
+ran first in each round, when file creation was fastest.
+
+| Variant | Result |
+|---|---|
+| Populate 256 KiB of each sensor's queue at boot | Lag 12 to 20 ms in one process, and 37 to 72 over shared memory. It costs 45 ms of start-up and 60 MiB |
+| that with 16 disk threads | 10 to 12 ms, and 22 to 106 |
+| that with `SCHED_BATCH` for the disk threads | 11 to 15 ms, and 47 to 58 |
+| that with `SCHED_IDLE` | 51 to 62 ms over shared memory |
+| that with the disk threads on the two cores without a worker | 21 to 144 ms over shared memory: the archives wait again |
+| that with `M_TOP_PAD` of 16 MB | 20 to 33 ms in one process |
+| Serve at most 12 or 24 sensors at once | Unpaced, the spools then waited 141 and 100 ms instead of 16 (one run each) |
+| Free the queues' pages on eight threads at the end | 15 to 20 ms, which is not worth threads in a destructor |
+| Create the node directories during the network analysis | Not distinguishable from the variation of 41 to 245 ms |
+
+## What remains
+
+Over shared memory, lags of up to 106 ms at 1.5 and 3.7 s were not waits for the disk. They coincide with file creation, so
+the disk threads probably take the pinned workers' cores; that was not confirmed.
+
+On tmpfs the mission takes 2.1 to 2.3 s in one process. On the disk it also waits 0.2 s for the setpoints' syncs, whose plant
+time passes sooner than a real sync ends. Creating the node directories takes 33 ms, and over 100 ms after deletions.
