@@ -13,7 +13,6 @@ namespace {
 
 constexpr float kInfinity = std::numeric_limits<float>::infinity();
 constexpr double kNan = std::numeric_limits<double>::quiet_NaN();
-constexpr int kMinVotingSampleCount = 3;
 /// An outlier is farther from its neighbour than this fraction of the range of all values. Among six, it would bias the
 /// median by a quarter of one sensor's noise, which no filter removes (journal/twin-deviation.md).
 constexpr float kOutlierGapRatio = 0.7F;

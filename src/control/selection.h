@@ -10,6 +10,9 @@
 
 namespace peerex {
 
+/// The median of this many samples outvotes one bad sensor.
+inline constexpr int kMinVotingSampleCount = 3;
+
 /// At the firing instant, the oldest sample behind a command is at most this old.
 inline constexpr Cycle kMaxSampleAgeCycles = 2;
 

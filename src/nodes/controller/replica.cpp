@@ -12,9 +12,6 @@
 namespace peerex {
 namespace {
 
-/// The median of this many samples outvotes one bad sensor.
-constexpr int kVotingSensorCount = 3;
-
 using StateList = StaticVector<const PeerState*, kControllersPerUnit>;
 
 StateList list_states(const ReplicaInput::PeerStates& peers, const PeerState* own_state = nullptr) {
@@ -32,7 +29,7 @@ void adopt_regulator_state(const StateList& states, PeerState& result) {
   for (const PeerState* state : states) {
     if (state->regulator_cycle != newest_cycle) continue;
     newest_states.push_back(&state->regulator);
-    if (state->sensor_count >= kVotingSensorCount) voted_states.push_back(&state->regulator);
+    if (state->sensor_count >= kMinVotingSampleCount) voted_states.push_back(&state->regulator);
   }
   // Two states have no majority, and their mean would follow a bad sensor that one of them could not outvote.
   if (newest_states.size() == 2 && voted_states.size() == 1) newest_states = voted_states;
