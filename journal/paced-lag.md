@@ -39,6 +39,20 @@ within the noise.
 Booting the nodes on a thread while the LANs are constructed shortened that phase from 150 ms (132 to 476) to 111 ms (100 to
 116), and was adopted.
 
+## Result
+
+Three alternating rounds against c751a21, which also lacks that day's protocol changes. The host took cores away in the first.
+
+| Whole mission | c751a21 | After |
+|---|---|---|
+| UDP | 8.15, 7.83, 7.81 s | 12.18, 7.65, 7.92 s |
+| Shared memory | 5.79, 4.61, 4.39 s | 11.95, 5.06, 4.94 s |
+| One process, nine runs | 2.75 s (2.48 to 3.11) | 2.51 s (2.42 to 2.79) |
+| One core | 10.08, 9.15, 9.25 s | 10.01, 9.95, 9.29 s |
+| Largest paced lag in one process (c751a21: the first 4.2 s) | 153, 180, 158 ms | 51, 22, 33 ms |
+
+Shared memory was slower in every round. Three rounds on a host whose speed drifts do not show whether that loss is real.
+
 ## Not adopted
 
 The paced rows have three runs each, and include both changes. Over shared memory those alone gave 20, 22 and 38 ms, but they
