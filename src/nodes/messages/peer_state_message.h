@@ -35,7 +35,7 @@ struct PeerStateMessage {
                            .origin = state.origin,
                            .mode = state.target.setpoint.mode,
                            .sensor_count = state.sensor_count,
-.command = static_cast<float>(state.command),
+                           .command = static_cast<float>(state.command),
                            .setpoint_version = state.target.setpoint.version,
                            .setpoint_pu = state.target.setpoint.value_pu,
                            .request_key = state.target.request_key,
@@ -50,7 +50,7 @@ struct PeerStateMessage {
   PeerState state{.state = message.state,
                   .origin = message.origin,
                   .sensor_count = message.sensor_count,
-.target = {{message.setpoint_version, message.setpoint_pu, message.mode}, message.request_key},
+                  .target = {{message.setpoint_version, message.setpoint_pu, message.mode}, message.request_key},
                   .table_digest = message.table_digest,
                   .command = message.command,
                   .regulator_cycle = message.regulator_cycle};
