@@ -51,3 +51,9 @@ same step and get a multicast. An exact list would add 91 bytes to a reply, so i
 not use. Nodes whose numbers differ by a multiple of 64 can still confirm each other's probes.
 
 A scenario with four events reproduces the case. Of 200 variations of its times and seed, 38 had false deaths before, and none after.
+
+## Dead nodes also show a recovery
+
+Two of 3,000 runs with 40 units had a false death 2 ms after a trunk returned, while the replies to probes queued. Returning
+suspects already deferred a declaration, but here the other nodes had been declared dead. They now defer it too. Of 60
+variations of the outage's length, 9 failed before and none after.

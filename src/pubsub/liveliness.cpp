@@ -40,7 +40,7 @@ void LivelinessMonitor::restore_neighbour(std::size_t index, StepIndex step) {
   }
   // A path that is known to be down stays down until a frame arrives on it.
   if (neighbour.down_paths == 0) renew_lease(activity, step);
-  if (activity.state == NeighbourState::kSuspected) restoration_step_ = step;
+  if (activity.state != NeighbourState::kAlive) restoration_step_ = step;
   activity.state = NeighbourState::kAlive;
   neighbour.probe_count = 0;
 }
@@ -137,7 +137,7 @@ void LivelinessMonitor::probe_suspects(StepIndex step, bool is_reference_heard) 
     if (step - irregular_step_ <= neighbour.lease_cycles / 3) neighbour.probe_count = 0;
     // A node that sends rarely can have returned unnoticed, unless this node's probes get through.
     const bool are_probes_blocked = !neighbour.has_control_lease() && unanswered_references_.size() == kProbingCycles;
-    // While other suspects return, the network is recovering and replies queue. That defers it for at most one lease.
+    // While other nodes return, the network is recovering and replies queue. That defers it for at most one lease.
     const bool is_recovering = !neighbour.has_control_lease() && step - restoration_step_ <= 1 &&
                                activity.assertion.get_age_cycles(step) < StepIndex{2} * neighbour.lease_cycles;
     if (!is_reference_heard || are_probes_blocked || is_recovering) {

@@ -40,7 +40,7 @@ class LivelinessMonitor {
   void set_down_paths(std::size_t index, LanMask down_paths);
 
   NeighbourTable& neighbours_;
-  /// The last step in which a suspect was heard again.
+  /// The last step in which a suspected or dead node was heard again.
   StepIndex restoration_step_ = 0;
   StepIndex age_limit_step_ = 0;
   /// The supervised neighbours have indices below it.
