@@ -12,3 +12,7 @@ regulator.
 | Let two equal commands suffice for a first firing | Not built: it leaves the gap when one controller starts alone or one is wrong. |
 | Let the controllers discard their state until the bridges fire | Not built: it matches the twin by regulating worse. |
 | The twin's regulator starts with the first valid command at a bridge, and its output takes effect with the first firing | 0.0135% on the same run. Chosen. |
+
+Run 50198 of seed 6001 later left a unit 0.47% from its twin. A controller whose clock was 392 µs early had only the previous
+cycle's samples. It started alone, from before the fault, and the twin from inside it. The twin cannot know the age of a command
+that no bridge has applied, so a booted controller with old samples now lets its peers start first.

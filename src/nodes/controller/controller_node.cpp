@@ -51,6 +51,7 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
   ReplicaInput replica_input{.cycle = input.cycle,
                              .measurement = selected ? &selected->measurement : nullptr,
                              .sensor_count = static_cast<std::uint8_t>(std::popcount(sensor_mask)),
+                             .has_old_samples = selected && selected->oldest_sample_cycle < input.cycle,
                              .witness = witness ? &*witness : nullptr,
                              .own_mask = static_cast<std::uint8_t>(1U << controller_index_)};
   const ReceivedStates peer_states = read_peer_states(input.cycle);

@@ -305,6 +305,10 @@ bool Replica::can_start(const ReplicaInput& input) const {
 
   // Otherwise only the bridges can tell that no unreachable controller drives.
   if (!has_listened_since(standstill.first_witness_cycle)) return false;
+  // The first sample determines a new regulator state, so a peer with current samples gets a round to start first.
+  if (memory_count == 0 && input.has_old_samples &&
+      !has_listened_since(standstill.first_witness_cycle + listening_cycles_))
+    return false;
   // The late states of a peer that still drives can miss one step.
   if (standstill.last_driving_state_cycle >= cycle_ - 1) return false;
   // The sender of older states has stopped by now, unless the states of another absent peer keep it driving.

@@ -17,6 +17,8 @@ struct ReplicaInput {
   /// nullptr without a fresh sample.
   const Measurement* measurement = nullptr;
   std::uint8_t sensor_count = 0;
+  /// The measurement includes samples of the previous cycle.
+  bool has_old_samples = false;
   /// The peers' states, and the witness (or nullptr), of the previous cycle.
   PeerStates driving_peers;
   PeerStates joining_peers;
