@@ -60,7 +60,22 @@ Those that remain are under "Exceptions" there.
 
 ## Results
 
-At commit 3f22989, after the last fixes:
+At commit 4dbee0b, after the last fixes and the [fourth review](#fourth-review):
+
+| Runs | Result |
+|---|---|
+| `pytest tests/audit` | 77 tests pass |
+| The mission, 724 processes | Both checkers pass all eight promises |
+| Live, seed 603, 724 processes, `--jobs 8`, within the premise | Both pass all eight: 7,424 ms, 1,940 attempts, 397 records complete and 83 lost to faults |
+| The same directory after the killed run, beyond the premise | No `fail`: 6,115 ms, 1,346 attempts; 240 records were still `pending`. Both give `outside` for `freshness`, `voltage` and `liveness` |
+| Random, seeds 530000 to 530599 | No `fail`, and no difference. Both give `outside` for `freshness` in 256 runs, `voltage` in 165 and `setpoint` in 27 |
+| Three virtual machines, seed 7401, with the placement and host faults described below and five grid faults | Both pass all eight: 10,000 ms, 2,042 requests acknowledged and 1 `unknown`, 60 records in both archives, no missed cycle. The replay has the same digest |
+| The mission as stored by version 0.1.0, and by a later build with store format 1 | `check` passes with the stored digest, and each of their per-cycle, request, record, alarm and event tables exports byte for byte as before |
+| A 2-unit plant of each of those builds, killed under load | It starts with every acknowledged setpoint and all 33 confirmed records. No build can export a killed run of 0.1.0 |
+
+Three earlier commits had 2,400 other seeds. Their one `fail` was the audit's own error, in seed 500897.
+
+At commit 3f22989:
 
 | Runs | Result |
 |---|---|
@@ -186,6 +201,7 @@ Each difference between the two checkers was diagnosed. The two changes that rel
 | 500897 | The audit failed `freshness`. A bridge became healthy during the start after an outage, so its misses seemed to begin within the premise | They begin at the first miss |
 | 31171, 31299 | `src/checker` left a rejoined controller out of the quorum for 100 cycles, and gave `pass` for `outside` | Fixed |
 | 500217, and the live runs | `src/checker` skipped a death that no peer could observe, and gave `pass` for `outside` | Fixed |
+| 520145, 520317 | All four controllers were isolated. `src/checker` takes that for a death and gives `outside`; the audit counts only crashes and pauses | Left: `src/checker` is the stricter |
 | 510483 | `src/checker` counts a bridge's 100 cycles from the end of any fault that overlaps its crash, and the audit from its boot | Left: the promise's words allow both |
 
 The audit's last two relaxations of the third review had had no second reading. The match in the previous cycle was as narrow
