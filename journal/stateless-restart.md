@@ -32,11 +32,22 @@ deviates by 0.35%. The lag now shows at once, so the verdict is `outside`, and t
 | Option | Result |
 |---|---|
 | Infer from the setpoint's age how much of the immediate 0.02 pu is used | Median near the scenario 0.88% (linear) or 0.50% (quadratic), not 0.43% |
-| Start at 0.05 s after a cold start in a grid fault too | Speed noise gave 0.098% within the premise. A start at which no bridge holds a command uses 0.3 s |
+| Start at 0.05 s after a cold start in a grid fault too | Speed noise gave 0.098% within the premise. A start at which no bridge holds a command uses a longer time (below) |
 | Growth of 0.15 s per second | One run was 0.95% from the twin after 4 s |
 | Growth of 0.08 | 0.16% from 8 s after a restart in a swing; 0.06% with 0.04 |
 | Reduce T9 only if the field voltage shows a transient | 0.48% in a small swing, where that difference passes through 0, not 0.14% |
 | Assume the dispatch while the unit reloads after a load rejection | 0.82% after 15 s. Below 60% of the dispatch the measured power is now used: 0.02%, and a peak of 0.71%, not 5.8% |
+
+## When the bridges restart too
+
+That looks like a first start, which began at 0.3 s. One of 256,000 campaign runs then failed: the voltage stayed just within 0.2%
+of the twin's for 5 s, and left it again. The last column is the worst of 40 seeds for a cold start in a grid fault.
+
+| Initial T9 | Deviation at 1 s | From 6 s | Cold start |
+|---|---|---|---|
+| 0.3 s | 2.65% | 0.21% | 0.026% |
+| 0.15 s | 2.19% | 0.11% | 0.038% |
+| **0.1 s** | 1.64% | 0.08% | 0.043% |
 
 ## Costs and limits
 

@@ -21,8 +21,9 @@ constexpr double kFaultVoltagePu = 0.85;
 /// seconds per second.
 constexpr double kLagGrowthRatio = 0.04;
 constexpr double kRestartLagS = 0.05;
-/// A first start has no earlier trajectory to return to, so it accepts less of the speed's noise.
-constexpr double kFirstStartLagS = 0.3;
+/// A first start accepts less of the speed's noise. But a restart of the bridges too looks like one, and needs a short
+/// lag.
+constexpr double kFirstStartLagS = 0.1;
 /// The distance from a steady state at which a first start reaches kFirstStartLagS.
 constexpr double kTransientImbalancePu = 0.05;
 
