@@ -39,6 +39,7 @@ void UnarchivedIndex::write_changes() {
     content.append(reinterpret_cast<const char*>(&entry), sizeof entry);
   }
   replace_file(path_, content);
+  sync_directory(path_.parent_path());
 }
 
 }  // namespace peerex
