@@ -18,6 +18,10 @@ bool is_node_fault(EventType type) { return type <= EventType::kWrongOutput; }
 
 bool is_equipment_fault(EventType type) { return type <= EventType::kSwitchReboot; }
 
+bool is_control_babble(const Event& event) {
+  return event.type == EventType::kBabble && event.traffic_class == TrafficClass::kControl;
+}
+
 std::vector<EventSpan> read_event_spans(const StoredRun& run) {
   const std::vector<Event>& events = run.get_scenario().events;
   std::vector<EventSpan> spans;

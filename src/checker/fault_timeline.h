@@ -16,6 +16,7 @@ struct EventSpan {
 [[nodiscard]] bool is_node_fault(EventType type);
 /// Returns whether events of `type` target a node, a link or a switch.
 [[nodiscard]] bool is_equipment_fault(EventType type);
+[[nodiscard]] bool is_control_babble(const Event& event);
 
 /// Returns the events that occurred, in start order. They point into the scenario of `run`.
 [[nodiscard]] std::vector<EventSpan> read_event_spans(const StoredRun& run);

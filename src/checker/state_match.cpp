@@ -15,8 +15,7 @@ std::optional<TimeInterval> find_delivered_frames(const UnitEvidence& evidence, 
   TimeInterval published{due_ns - evidence.cycle_ns, due_ns};
   IntervalSet withheld = faults.get_node(sender).stopped | faults.find_outages(sender, receiver);
   for (const auto& [event, interval] : faults.get_node(sender).spans) {
-    if (event->type == EventType::kBabble && event->traffic_class == TrafficClass::kControl)
-      withheld.add({interval.start_ns, interval.end_ns + evidence.cycle_ns});
+    if (is_control_babble(*event)) withheld.add({interval.start_ns, interval.end_ns + evidence.cycle_ns});
     if (event->type != EventType::kSlow) continue;
     // After the fault, delayed frames and new ones together exceed the flow's rate.
     const TimeNs end_ns = interval.end_ns + from_us(event->delay_us) + evidence.cycle_ns;

@@ -69,7 +69,7 @@ IntervalSet find_witness_shortages(const UnitEvidence& evidence) {
     const NodeFaults& faults = evidence.station.faults.get_node(bridge);
     IntervalSet& intervals = policed.emplace_back(faults.faulted);
     for (const auto& [event, interval] : faults.spans) {
-      if (event->type == EventType::kBabble && event->traffic_class == TrafficClass::kControl)
+      if (is_control_babble(*event))
         intervals.add({interval.start_ns, interval.end_ns + std::ssize(bridges) * evidence.cycle_ns});
     }
   }
