@@ -57,3 +57,8 @@ A scenario with four events reproduces the case. Of 200 variations of its times 
 Two of 3,000 runs with 40 units had a false death 2 ms after a trunk returned, while the replies to probes queued. Returning
 suspects already deferred a declaration, but here the other nodes had been declared dead. They now defer it too. Of 60
 variations of the outage's length, 9 failed before and none after.
+
+One of 9,000 further runs still failed, after heavy loss on the other LAN. Two events reproduce that in 53 of 240 variations.
+The first guess, that a returning path must count too, changed none of them: the loss had already deferred the death by the
+whole lease that is allowed. That limit exists so that one flapping node cannot hide a death, so it no longer applies when two
+nodes or paths return in one step. With a hall switch's reboot as well, 66 of 480 variations failed before, and none after.

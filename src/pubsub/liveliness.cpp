@@ -40,9 +40,14 @@ void LivelinessMonitor::restore_neighbour(std::size_t index, StepIndex step) {
   }
   // A path that is known to be down stays down until a frame arrives on it.
   if (neighbour.down_paths == 0) renew_lease(activity, step);
-  if (activity.state != NeighbourState::kAlive) restoration_step_ = step;
+  if (activity.state != NeighbourState::kAlive) record_restoration(step);
   activity.state = NeighbourState::kAlive;
   neighbour.probe_count = 0;
+}
+
+void LivelinessMonitor::record_restoration(StepIndex step) {
+  if (restoration_step_ == step) mass_restoration_step_ = step;
+  restoration_step_ = step;
 }
 
 void LivelinessMonitor::record_reply(std::size_t index) {
@@ -137,9 +142,10 @@ void LivelinessMonitor::probe_suspects(StepIndex step, bool is_reference_heard) 
     if (step - irregular_step_ <= neighbour.lease_cycles / 3) neighbour.probe_count = 0;
     // A node that sends rarely can have returned unnoticed, unless this node's probes get through.
     const bool are_probes_blocked = !neighbour.has_control_lease() && unanswered_references_.size() == kProbingCycles;
-    // While other nodes return, the network is recovering and replies queue. That defers it for at most one lease.
-    const bool is_recovering = !neighbour.has_control_lease() && step - restoration_step_ <= 1 &&
-                               activity.assertion.get_age_cycles(step) < StepIndex{2} * neighbour.lease_cycles;
+    // While nodes or paths return, replies queue in the network. One that flaps defers a death by at most one lease.
+    const bool is_overdue = activity.assertion.get_age_cycles(step) >= StepIndex{2} * neighbour.lease_cycles;
+    const bool is_recovering =
+        !neighbour.has_control_lease() && step - (is_overdue ? mass_restoration_step_ : restoration_step_) <= 1;
     if (!is_reference_heard || are_probes_blocked || is_recovering) {
       neighbour.probe_count = 0;
     } else if (neighbour.probe_count == kProbingCycles) {
@@ -174,6 +180,7 @@ inline void LivelinessMonitor::check_paths(std::size_t index, StepIndex step) {
   const StepIndex lag_cycles = receptions[0].get_age_cycles(step) - receptions[1].get_age_cycles(step);
   const LanMask down_paths =
       (lag_cycles >= neighbour.lease_cycles ? 0b01 : 0) | (-lag_cycles >= neighbour.lease_cycles ? 0b10 : 0);
+  if ((neighbour.down_paths & ~down_paths) != 0) record_restoration(step);
   if (down_paths != neighbour.down_paths) set_down_paths(index, down_paths);
 }
 

@@ -36,12 +36,15 @@ class LivelinessMonitor {
   void set_isolated(bool is_isolated, StepIndex step);
   void probe_suspects(StepIndex step, bool is_reference_heard);
   void probe_reference();
+  void record_restoration(StepIndex step);
   void check_paths(std::size_t index, StepIndex step);
   void set_down_paths(std::size_t index, LanMask down_paths);
 
   NeighbourTable& neighbours_;
-  /// The last step in which a suspected or dead node was heard again.
+  /// The last step in which a suspected or dead node was heard again or a path came back.
   StepIndex restoration_step_ = 0;
+  /// The last step with two or more of those.
+  StepIndex mass_restoration_step_ = 0;
   StepIndex age_limit_step_ = 0;
   /// The supervised neighbours have indices below it.
   std::uint16_t supervised_end_index_ = 0;
