@@ -42,6 +42,11 @@ If the clock steps back by the pause's length, the queued frames look current. T
 so it failed when two peers were down, and once a controller drove for 70 cycles with an old setpoint. The step interval
 (`step-interval.md`) needs no peer, and replaced it.
 
+## A peer that restarted behind a cut
+
+In 1 of 185,000 later runs a controller started one cycle after a peer whose new incarnation it had not matched yet. Accepting
+every unmatched state lets replays of old incarnations through, so only those at most 3 cycles old are accepted.
+
 ## Two driving controllers
 
 `rejoin_during_a_partition` had been undiagnosed. c1 heard two sensors, one of them frozen, and c4 averaged its state with

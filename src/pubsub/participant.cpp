@@ -106,12 +106,12 @@ void Participant::receive_unmatched_frame(const ReceivedFrame& received, std::si
   // A match takes a round trip, in which a bridge would miss firings. It checks each command's age, order and value
   // itself, and counts a controller once, so it needs neither the writer's QoS nor duplicate elimination.
   const bool is_incompatible = neighbour.is_discovered && neighbour.matched_topics != neighbour.provisioned_topics;
-  // Likewise for a witness, whose loss could let a restarted controller start beside a driving peer, and for the
-  // state of a peer that it has not discovered yet, whose loss could let it start without the only copy of the
-  // setpoint.
+  // Likewise for a witness and a peer's state, whose loss could let a controller start beside a driving peer, or
+  // without the only copy of the setpoint. An old state of a discovered peer can be a replay of an earlier incarnation.
   const Topic topic = header.get_topic();
   const bool is_self_checked =
-      topic == Topic::kCommand || topic == Topic::kWitness || (topic == Topic::kPeerState && !neighbour.is_discovered);
+      topic == Topic::kCommand || topic == Topic::kWitness ||
+      (topic == Topic::kPeerState && (!neighbour.is_discovered || !is_stale(index, header.get_cycle())));
   if (is_self_checked && !is_incompatible) accept_unexpired_frame(received);
   // The sender may be unable to hear the query, and so remain unmatched for longer than its lease.
   // Before the first match the window is free to order the frames by cycle, which does not depend on this node's clock.
