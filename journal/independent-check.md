@@ -60,20 +60,22 @@ Those that remain are under "Exceptions" there.
 
 ## Results
 
-At commit 3e1df1f, after the last fixes and the [fourth review](#fourth-review):
+At commit 29c1f70, after the last fixes and the [fourth review](#fourth-review):
 
 | Runs | Result |
 |---|---|
 | `pytest tests/audit` | 77 tests pass |
 | The mission, 724 processes | Both checkers pass all eight promises |
-| Live, seed 604, 724 processes, `--jobs 8`, within the premise; two runs | Both pass all eight: 4,067 and 4,302 ms, 1,010 and 1,044 attempts. Each had 236 records complete, 4 lost to faults and 240 still `pending` |
-| The same directories after the killed run, beyond the premise | No `fail`: 3,693 and 4,220 ms, 901 and 984 attempts. Of 480 records, 480 and 475 were still `pending`, so these runs say little about `records`. Both give `outside` for `freshness`, `voltage` and `liveness` |
+| Live, seed 604, 724 processes, `--jobs 8`, within the premise | Both pass all eight: 4,123 ms, 1,013 attempts, 236 records complete, 4 lost to faults and 240 still `pending` |
+| The same directory after the killed run, beyond the premise | No `fail`: 4,007 ms, 990 attempts. All 480 of this run's records were still `pending`, so it says little about `records`. Both give `outside` for `freshness`, `voltage` and `liveness` |
 | Random, seeds 540000 to 540599 | No `fail`. Both give `outside` for `freshness` in 252 runs, `voltage` in 159, `setpoint` in 25 and `liveness` in 1. `src/checker` alone gives it for `liveness` in seed 540043, where all four controllers were isolated |
-| Three virtual machines, seed 7402, with the placement and host faults described below and five grid faults | Both pass all eight: 10,000 ms, 1,878 requests acknowledged and 4 `unknown`, 60 records in both archives, no missed cycle. The replay passes with another digest, by the documented exception: the real disk kept the setpoint of the last cycle before the power loss. Of all exported tables, only three rows of the joining `u02.c1` differ |
+| Three virtual machines, seed 7403, with the placement and host faults described below and five grid faults | Both pass all eight: 10,000 ms, 1,966 requests acknowledged and 2 `unknown`, 60 records in both archives, no missed cycle. The replay has the same digest |
 | The mission as stored by version 0.1.0, and by a later build with store format 1 (at commit 4dbee0b) | `check` passes with the stored digest, and each of their per-cycle, request, record, alarm and event tables exports byte for byte as before |
 | A 2-unit plant of each of those builds, killed under load (at commit 4dbee0b) | It starts with every acknowledged setpoint and all 33 confirmed records. No build can export a killed run of 0.1.0 |
 
 Four earlier commits had 3,000 other seeds. Their one `fail` was the audit's own error, in seed 500897.
+At commit 3e1df1f, the three machines passed with seed 7402, but the replay had another digest, by the documented exception:
+the real disk kept the setpoint of the last cycle before the power loss, which changed three rows of a joining controller.
 
 At commit 3f22989:
 
