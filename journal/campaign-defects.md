@@ -106,7 +106,7 @@ stricter checker. A round of about 250,000 runs, with 16 failures, was stopped e
 | 290,350 | 2,672 | 25 | A regression: policing the duplicates of babble emptied a healthy node's bucket |
 | 310,864 | 336 | 4 | Four different causes |
 | 326,900 | 3,376 | 8 | A further fault during a unit's restart |
-| 165,450 | 1,675 | 3 | The same; `docs/campaigns.md` has this round |
+| 165,450 | 1,675 | 3 | The same; see `confirmed-starts.md` |
 
 Both regressions passed every test, and failed about one run in 5,000 and one in 24,000. A change to the protocol or to the
 switch therefore needs a round of this size. A shrunk scenario that stops failing is weak evidence too: one safety failure

@@ -70,6 +70,11 @@ ran first in each round, when file creation was fastest.
 | Free the queues' pages on eight threads at the end | 15 to 20 ms, which is not worth threads in a destructor |
 | Create the node directories during the network analysis | Not distinguishable from the variation of 41 to 245 ms |
 
+## The cost over shared memory
+
+In eight shuffled rounds the mission took 4.92 s (4.34 to 5.32) with these changes and 4.79 s (4.51 to 5.08) without them, and was
+slower with them in seven. The staggered syncs are suspected, but no change was measured alone.
+
 ## What remains
 
 Over shared memory, lags of up to 106 ms at 1.5 and 3.7 s were not waits for the disk. They coincide with file creation, so
