@@ -52,10 +52,7 @@ local MESSAGES = {
     { 0, "uint64", "gateway_incarnation" }, { 8, "int64", "poll_number" }, { 16, "uint64", "version" },
     { 24, "uint64", "fenced_version" }, { 32, "uint64", "eviction_version" }, { 40, "bytes", "items" },
   },
-  request_table = {
-    { 0, "uint64", "table_digest" }, { 8, "uint32", "confirmed_mask" }, { 12, "uint32", "provisional_mask" },
-    { 16, "bytes", "items" },
-  },
+  request_table = { { 0, "uint64", "table_digest" }, { 8, "uint64", "provisional_mask" }, { 16, "bytes", "items" } },
   status = {
     { 0, "int64", "uptime_cycles" }, { 8, "uint16", "active_alarm_count" }, { 10, "uint16", "listed_alarm_count" },
     { 16, "bytes", "alarms_and_detail" },
@@ -94,6 +91,8 @@ end
 
 declare_fields(HEADER, "peerex.")
 for topic, layout in pairs(MESSAGES) do declare_fields(layout, "peerex." .. topic .. ".") end
+local CONFIRMED_MASK_V1 = { 8, "uint64", "confirmed_mask" }
+declare_fields({ CONFIRMED_MASK_V1 }, "peerex.request_table.")
 protocol.fields = fields
 
 -- Stored captures can have wire format 1, whose peer state has the same fields at other offsets.
@@ -102,6 +101,10 @@ for index, offset in ipairs({ 0, 1, 24, 48, 8, 16, 32, 40, 56, 64 }) do
   local entry = MESSAGES.peer_state[index]
   PEER_STATE_V1[index] = { offset, entry[2] == "float" and "double" or entry[2], field = entry.field }
 end
+local MESSAGES_V1 = {
+  peer_state = PEER_STATE_V1,
+  request_table = { MESSAGES.request_table[1], CONFIRMED_MASK_V1, MESSAGES.request_table[3] },
+}
 
 local bad_checksum = ProtoExpert.new("peerex.bad_checksum", "Bad checksum", expert.group.CHECKSUM, expert.severity.ERROR)
 local undecodable = ProtoExpert.new("peerex.undecodable", "Truncated header or unknown version",
@@ -171,7 +174,7 @@ function protocol.dissector(buffer, packet, root)
     local source_name = get_node_name(buffer(6, 2):le_uint())
     tree:add(source_name_field, buffer(6, 2), source_name):set_generated()
     packet.cols.info = string.format("%s from %s, cycle %s", topic, source_name, tostring(buffer(24, 8):le_int64()))
-    local layout = version == 1 and topic == "peer_state" and PEER_STATE_V1 or MESSAGES[topic]
+    local layout = version == 1 and MESSAGES_V1[topic] or MESSAGES[topic]
     add_fields(tree, buffer, HEADER_BYTES, layout or {})
   end
 end

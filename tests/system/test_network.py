@@ -204,6 +204,19 @@ def test_dissector_decodes_a_peer_state_of_wire_version_1():
     assert list(map(float, values)) == pytest.approx([1, 0.2421837, 1, 5], abs=1e-6)
 
 
+def test_dissector_decodes_the_provisional_entries_of_a_wiped_controller():
+    run_scenario("""
+        duration_ms = 70
+        plant.unit_count = 1
+        event = [{ at_ms = 1, type = "setpoint", target = "u01", value_pu = 1.001 },
+                 { at_ms = 20, type = "crash", target = "u01.c[34]" },
+                 { at_ms = 20, duration_ms = 2, type = "crash", target = "u01.c1", disk = "empty" },
+                 { at_ms = 45, type = "crash", target = "u01.c2" }]""", "--capture", "u01.c1/a")
+    pages = read_capture('peerex.request_table.table_digest && peerex.source_name == "u01.c1"',
+                         "peerex.request_table.provisional_mask")
+    assert list(pages[-1]) == ["1"]
+
+
 def test_dissector_flags_corrupt_frames_only():
     run_scenario("""
         duration_ms = 30
