@@ -11,7 +11,7 @@ add_library(peerex_all_modules INTERFACE)
 add_custom_target(all_tests)
 add_custom_target(all_fuzzers)
 
-# Builds the current directory as the library peerex_<name>; src/runtime/host is the module runtime_host.
+# Builds the current directory as the library peerex_<name>; src/executor/process is the module executor_process.
 # The build fails if a file includes a header of a module that MODULES does not list.
 function(peerex_add_module name)
   cmake_parse_arguments(ARG "" "" "MODULES;LIBRARIES" ${ARGN})

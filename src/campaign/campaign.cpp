@@ -10,7 +10,7 @@
 #include "core/error.h"
 #include "core/parallel_tasks.h"
 #include "physics/station.h"
-#include "runtime/runner/run_directory.h"
+#include "simulator/runner/run_directory.h"
 
 namespace peerex {
 namespace {

@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "campaign/coverage.h"
-#include "runtime/runner/runner.h"
+#include "simulator/runner/runner.h"
 
 namespace peerex {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "runtime/cascade/cascade.h"
+#include "cluster/cascade/cascade.h"
 
 // What run, host and check share for a cascade. Both functions return the exit status.
 

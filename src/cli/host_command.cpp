@@ -1,9 +1,9 @@
 #include "cli/cascade_command.h"
 #include "cli/run_command.h"
+#include "cluster/remote/node_server.h"
+#include "cluster/remote/remote_nodes.h"
+#include "executor/realtime/realtime.h"
 #include "operator/runner/initial_state.h"
-#include "runtime/realtime/realtime.h"
-#include "runtime/remote/node_server.h"
-#include "runtime/remote/remote_nodes.h"
 
 namespace peerex {
 namespace {

@@ -1,7 +1,7 @@
 #include <fmt/core.h>
 
 #include "cli/command.h"
-#include "runtime/interhost/plant_key.h"
+#include "cluster/link/plant_key.h"
 
 namespace peerex {
 namespace {

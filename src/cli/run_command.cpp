@@ -7,9 +7,9 @@
 #include "cli/cascade_command.h"
 #include "cli/progress_bar.h"
 #include "core/error.h"
+#include "executor/realtime/realtime.h"
 #include "operator/runner/initial_state.h"
 #include "report/report.h"
-#include "runtime/realtime/realtime.h"
 
 namespace peerex {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cli/shared_options.h"
-#include "runtime/runner/runner.h"
+#include "simulator/runner/runner.h"
 
 namespace peerex {
 

@@ -8,7 +8,7 @@
 #include "physics/grid.h"
 #include "physics/station.h"
 #include "report/report.h"
-#include "runtime/runner/runner.h"
+#include "simulator/runner/runner.h"
 
 namespace peerex {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "core/temporary_directory.h"
 #include "history/reader.h"
-#include "runtime/runner/runner.h"
+#include "simulator/runner/runner.h"
 
 namespace peerex {
 

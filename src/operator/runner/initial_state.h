@@ -1,7 +1,7 @@
 #pragma once
 
 #include "operator/plant/plant_directory.h"
-#include "runtime/runner/runner.h"
+#include "simulator/runner/runner.h"
 
 // A run on used disks keeps a copy of them in kInitialStateDirectory, so that its replay.toml can repeat it.
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "operator/gateway/serving_gateway.h"
-#include "runtime/runner/runner.h"
+#include "simulator/runner/runner.h"
 
 namespace peerex {
 

@@ -1,1 +1,1 @@
-peerex_add_module(operator_service MODULES core config pubsub network nodes_archive runtime_simulator operator_plant)
+peerex_add_module(operator_service MODULES core config pubsub network nodes_archive simulator_engine operator_plant)

@@ -3,7 +3,7 @@
 #include <set>
 
 #include "core/file.h"
-#include "runtime/simulator/simulation.h"
+#include "simulator/engine/simulation.h"
 
 namespace peerex {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "operator/plant/plant_directory.h"
-#include "runtime/simulator/simulation.h"
+#include "simulator/engine/simulation.h"
 
 namespace peerex {
 

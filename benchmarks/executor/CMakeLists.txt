@@ -1,0 +1,10 @@
+add_executable(executor_benchmark executor_benchmark.cpp)
+target_include_directories(executor_benchmark PRIVATE "${PROJECT_SOURCE_DIR}")
+target_link_libraries(executor_benchmark PRIVATE peerex_executor_process benchmark::benchmark_main)
+
+pkg_check_modules(liburing REQUIRED IMPORTED_TARGET liburing)
+add_executable(activation_benchmark activation_benchmark.cpp)
+target_link_libraries(activation_benchmark PRIVATE peerex_core benchmark::benchmark_main PkgConfig::liburing)
+
+add_executable(step_time_benchmark step_time_benchmark.cpp)
+target_link_libraries(step_time_benchmark PRIVATE peerex_simulator_runner)

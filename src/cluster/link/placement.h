@@ -1,0 +1,48 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cluster/link/plant_key.h"
+#include "config/plant.h"
+
+namespace peerex {
+
+/// Index into Placement::hosts.
+using HostId = std::uint16_t;
+
+struct HostAddress {
+  std::string name;
+  /// An IPv4 address or a name that resolves to one.
+  std::string address;
+  /// The host's only UDP port.
+  int port = 7450;
+};
+
+/// Assigns stations and nodes to hosts; see docs/deployment.md. Station indices are zero-based.
+struct Placement {
+  PlantKey key{};
+  /// A host that is silent for this much wall time counts as failed.
+  TimeNs failure_timeout_ns = kSecond;
+  /// A host that runs only nodes ends them once its station's host has been silent for this much wall time.
+  TimeNs shutdown_timeout_ns = 300 * kSecond;
+  /// Sorted by name.
+  std::vector<HostAddress> hosts;
+  /// For each station, the host of its simulator.
+  std::vector<HostId> station_hosts;
+  /// For each station, the host of each node.
+  std::vector<std::vector<HostId>> node_hosts;
+
+  /// Throws InputError if no host has that name.
+  [[nodiscard]] HostId find_host(const std::string& name) const;
+  [[nodiscard]] std::vector<NodeId> list_nodes(int station, HostId host) const;
+  /// True if some of the station's nodes are not on the host of its simulator.
+  [[nodiscard]] bool has_remote_nodes(int station) const;
+  /// Returns the stations whose simulator or nodes are on `host`.
+  [[nodiscard]] std::vector<int> list_stations(HostId host) const;
+};
+
+/// Reads the placement file and its key file. Invalid input throws InputError with the file, line and cause.
+[[nodiscard]] Placement load_placement(const std::filesystem::path& path, const PlantConfig& plant);
+
+}  // namespace peerex

@@ -1,0 +1,49 @@
+#include "cluster/remote/remote_protocol.h"
+
+#include <zstd.h>
+
+namespace peerex {
+namespace {
+
+constexpr TimeNs kReceiveTimeoutNs = 10 * kMillisecond;
+constexpr int kCompressionLevel = 1;
+
+std::size_t check_zstd(std::size_t result) {
+  if (ZSTD_isError(result))
+    throw std::runtime_error(fmt::format("message between hosts: {}", ZSTD_getErrorName(result)));
+  return result;
+}
+
+}  // namespace
+
+RemoteChannel::RemoteChannel(HostNetwork& network, int station, HostId node_host)
+    : network_(network),
+      peer_(node_host),
+      send_stream_(make_stream_id(HostProtocol::kNodeCommands, station << 8 | node_host)),
+      receive_stream_(make_stream_id(HostProtocol::kNodeReplies, station << 8 | node_host)) {
+  if (node_host != network.get_own_id()) return;
+  peer_ = network.get_placement().station_hosts[station];
+  std::swap(send_stream_, receive_stream_);
+}
+
+void RemoteChannel::send_message(HostSessionId session, ByteView content) const {
+  thread_local const std::shared_ptr<ZSTD_CCtx> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  std::vector<std::byte> compressed(ZSTD_compressBound(content.size()));
+  compressed.resize(check_zstd(ZSTD_compressCCtx(context.get(), compressed.data(), compressed.size(), content.data(),
+                                                 content.size(), kCompressionLevel)));
+  if (!network_.send_message(peer_, session, send_stream_, compressed)) network_.end_session(peer_, session);
+}
+
+std::optional<HostMessage> RemoteChannel::receive_message() const {
+  std::optional<HostMessage> message = network_.receive_message(receive_stream_, kReceiveTimeoutNs);
+  if (!message || message->sender != peer_) return std::nullopt;
+  thread_local const std::shared_ptr<ZSTD_DCtx> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
+  const std::vector<std::byte>& compressed = message->content;
+  const std::size_t size = check_zstd(ZSTD_getFrameContentSize(compressed.data(), compressed.size()));
+  std::vector<std::byte> content(std::min(size, ReliableLink::kMaxQueuedBytes));
+  check_zstd(ZSTD_decompressDCtx(context.get(), content.data(), content.size(), compressed.data(), compressed.size()));
+  message->content = std::move(content);
+  return message;
+}
+
+}  // namespace peerex

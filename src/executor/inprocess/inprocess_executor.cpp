@@ -1,0 +1,70 @@
+#include "executor/inprocess/inprocess_executor.h"
+
+#include "executor/inprocess/node_instance.h"
+#include "storage/disk_service.h"
+
+namespace peerex {
+namespace {
+
+class InprocessExecutor final : public NodeExecutor {
+ public:
+  InprocessExecutor(const HostEnvironment& environment, const WorkerAssignment& assignment)
+      : environment_(environment),
+        queues_(environment.plant.layout),
+        disks_(environment, queues_),
+        slots_(environment.plant.layout.get_node_count()) {
+    for (std::size_t index = 0; index < assignment.worker_cpus.size(); ++index) {
+      outputs_.push_back(std::make_unique_for_overwrite<StepOutput>());
+    }
+  }
+
+  void start_node(NodeId node, std::uint64_t incarnation) override {
+    slots_[node].host.emplace(environment_, queues_, node, incarnation);
+  }
+
+  void crash_node(NodeId node, TimeNs time_ns, DiskState disk) override {
+    slots_[node].host.reset();
+    disks_.cut_power(node, time_ns, disk);
+  }
+
+  /// A node that gets no steps is paused.
+  void set_paused(NodeId /*node*/, bool /*is_paused*/) override {}
+
+  void run_steps(int worker_index, std::span<const StepRequest> requests, StepSink& sink) override {
+    StepOutput& output = *outputs_[worker_index];
+    // A node has left the cache since its last step. The page walks of the whole batch overlap, and the
+    // misses of each node overlap with the preceding node's step.
+    for (const StepRequest& request : requests) prefetch_for_write(&slots_[request.node]);
+    for (const StepRequest& request : requests) slots_[request.node].host->prefetch_node_start();
+    if (!requests.empty()) slots_[requests.front().node].host->prefetch_node();
+    for (const StepRequest& request : requests) slots_[request.node].host->prefetch_buffers();
+    for (const StepRequest& request : requests) {
+      if (&request != &requests.back()) slots_[(&request)[1].node].host->prefetch_node();
+      const TimeNs cpu_time_ns = slots_[request.node].host->run_step(request, output);
+      sink.handle_output(request, output, cpu_time_ns);
+    }
+  }
+
+  ProcessChange poll_failed_node(NodeId /*node*/) override { return ProcessChange::kContinued; }
+
+ private:
+  /// Aligned so that nodes of different workers share no cache line.
+  struct alignas(64) Slot {
+    std::optional<NodeInstance> host;
+  };
+
+  HostEnvironment environment_;
+  DiskQueues queues_;
+  DiskService disks_;
+  std::vector<Slot> slots_;
+  std::vector<std::unique_ptr<StepOutput>> outputs_;
+};
+
+}  // namespace
+
+std::unique_ptr<NodeExecutor> make_inprocess_executor(const HostEnvironment& environment,
+                                                      const WorkerAssignment& assignment) {
+  return std::make_unique<InprocessExecutor>(environment, assignment);
+}
+
+}  // namespace peerex

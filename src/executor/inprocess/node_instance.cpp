@@ -1,0 +1,34 @@
+#include "executor/inprocess/node_instance.h"
+
+#include "config/schedule.h"
+#include "storage/data_directory.h"
+
+namespace peerex {
+namespace {
+
+/// A request never completes by its step's release instant, so a crash that discards a step discards its requests.
+TimeNs get_sync_time_ns(const PlantConfig& plant, NodeId node) {
+  return std::max(from_us(plant.timing.disk_sync_us), get_node_schedule(plant, node).execution_ns + 1);
+}
+
+}  // namespace
+
+NodeInstance::NodeInstance(const HostEnvironment& environment, const DiskQueues& queues, NodeId node,
+                           std::uint64_t incarnation, CompletionMode mode)
+    : steps_until_timed_(1 + node % kTimedStepInterval),
+      storage_(queues, node, environment.plant.layout.get_unit(node), get_sync_time_ns(environment.plant, node), mode) {
+  const DataDirectory directory(environment, node);
+  node_ = environment.create_node({environment.plant, environment.flows, node, incarnation, directory, storage_});
+  hot_size_ = node_->get_hot_size();
+}
+
+TimeNs NodeInstance::run_timed_step(const StepInput& input, std::span<const StorageCompletion> completions,
+                                    StepOutput& output) {
+  steps_until_timed_ = kTimedStepInterval;
+  // The thread's CPU clock needs a system call. The monotonic clock is an upper bound: it includes preemption.
+  const auto start = std::chrono::steady_clock::now();
+  node_->step(input, completions, output);
+  return std::max<TimeNs>(1, std::chrono::nanoseconds(std::chrono::steady_clock::now() - start).count());
+}
+
+}  // namespace peerex

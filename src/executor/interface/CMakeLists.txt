@@ -1,0 +1,1 @@
+peerex_add_module(executor_interface MODULES core config pubsub nodes_interface)

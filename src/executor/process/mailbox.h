@@ -1,0 +1,69 @@
+#pragma once
+
+#include <linux/futex.h>
+
+#include <bit>
+
+#include "core/prefetch.h"
+#include "core/shared_memory.h"
+#include "executor/process/step_transport.h"
+#include "executor/process/system_call.h"
+
+namespace peerex {
+
+/// Nodes of one worker that sleep on one futex, each with its own bit, so that one system call wakes any subset.
+struct alignas(kCacheLineBytes) WakeGroup {
+  static constexpr int kMaxNodeCount = 31;
+  /// Set while the worker sleeps. The last node to finish then wakes it.
+  static constexpr std::uint32_t kWorkerBit = 1U << kMaxNodeCount;
+
+  FutexWord due_mask;
+
+  void wake_waiters(std::uint32_t mask) const {
+    invoke_system_call(SYS_futex, &due_mask, FUTEX_WAKE_BITSET, std::popcount(mask), 0, 0, mask);
+  }
+};
+
+/// A node's shared memory. The node owns it from wait_until_due() to finish_activation(), and its worker at all other
+/// times. A reply overwrites its request, so that an ordinary step touches one page.
+struct Mailbox {
+  WakeGroup* group;
+  std::uint32_t bit;
+  std::span<std::byte> memory;
+
+  /// Returns the Header at the start of the memory, and the bytes after it.
+  template <typename Header>
+  [[nodiscard]] std::pair<Header&, std::span<std::byte>> split_memory() const {
+    return {*reinterpret_cast<Header*>(memory.data()), memory.subspan(sizeof(Header))};
+  }
+
+  void wait_until_due() const {
+    for (std::uint32_t mask = group->due_mask; (mask & bit) == 0; mask = group->due_mask) {
+      invoke_system_call(SYS_futex, &group->due_mask, FUTEX_WAIT_BITSET, mask, 0, 0, bit);
+    }
+  }
+
+  void finish_activation() const {
+    const std::uint32_t remaining_mask = group->due_mask -= bit;
+    if (remaining_mask == WakeGroup::kWorkerBit) group->wake_waiters(WakeGroup::kWorkerBit);
+  }
+};
+
+/// The mailboxes of all nodes, and the workers' operations on them.
+class Mailboxes {
+ public:
+  Mailboxes(std::size_t mailbox_size, const WorkerAssignment& assignment);
+
+  [[nodiscard]] const Mailbox& get_mailbox(NodeId node) const { return mailboxes_[node]; }
+  /// Passes their mailboxes to the nodes of one worker.
+  void activate_nodes(std::span<const StepRequest* const> requests) const;
+  /// Takes a mailbox back. Returns false if ReplyHandler::handle_delay() has ended the request.
+  [[nodiscard]] bool wait_for_node(const StepRequest& request, ReplyHandler& handler) const;
+
+ private:
+  SharedMemory groups_;
+  SharedMemory memory_;
+  std::vector<Mailbox> mailboxes_;
+};
+
+}  // namespace peerex

@@ -1,0 +1,191 @@
+#include "executor/process/process_executor.h"
+
+#include <algorithm>
+
+#include "core/error.h"
+#include "executor/interface/step_codec.h"
+#include "executor/process/process_supervisor.h"
+#include "executor/process/step_transport.h"
+#include "executor/process/system_call.h"
+#include "storage/disk_service.h"
+
+namespace peerex {
+namespace {
+
+constexpr std::chrono::seconds kStallReportInterval{5};
+
+/// The first version of the kernel's sched_attr, whose header conflicts with <sched.h>.
+struct SchedulingAttributes {
+  std::uint32_t size, policy;
+  std::uint64_t flags;
+  std::int32_t nice, priority;
+  std::uint64_t runtime_ns, deadline_ns, period_ns;
+};
+
+/// A woken thread with a shorter time slice preempts other programs at once, within its fair share of the CPU.
+/// Otherwise one busy core makes the whole plant wait for a slice at each step. Linux before 6.12 ignores the request.
+void request_short_time_slice() {
+  SchedulingAttributes attributes{};
+  invoke_system_call(SYS_sched_getattr, 0, &attributes, sizeof attributes);
+  attributes.runtime_ns = 100 * kMicrosecond;
+  invoke_system_call(SYS_sched_setattr, 0, &attributes);
+}
+
+/// Runs the steps of one worker thread, and turns the states of its nodes' processes into failures.
+class WorkerDriver final : public ReplyHandler {
+ public:
+  WorkerDriver(const Layout& layout, ProcessSupervisor& supervisor) : layout_(layout), supervisor_(supervisor) {
+    request_short_time_slice();
+    supervisor.publish_process_table();
+  }
+
+  void run_steps(StepTransport& transport, int worker_index, std::span<const StepRequest> requests, StepSink& sink) {
+    sink_ = &sink;
+    stall_report_time_.reset();
+    live_requests_.clear();
+    for (const StepRequest& request : requests) {
+      const ChildState state = supervisor_.get_state(request.node);
+      if (state == ChildState::kRunning) {
+        live_requests_.push_back(&request);
+      } else {
+        report_failure(request, state);
+      }
+    }
+    transport.exchange_steps(worker_index, live_requests_, *this);
+    for (const NodeId node : std::exchange(stopped_nodes_, {})) supervisor_.restore_stop(node);
+  }
+
+  void handle_reply(const StepRequest& request, ByteView encoded_output) override {
+    const TimeNs cpu_time_ns = decode_output(encoded_output, output_);
+    sink_->handle_output(request, output_, cpu_time_ns);
+  }
+
+  bool handle_delay(const StepRequest& request) override {
+    supervisor_.check_server(request.node);
+    const ChildState state = supervisor_.get_state(request.node);
+    if (state == ChildState::kRunning) {
+      report_stall(request);
+    } else if (state == ChildState::kStopped) {
+      // The signal may have arrived in the middle of the step, and no scenario can replay half a step. So the node
+      // finishes this step, and its pause starts with the next one.
+      supervisor_.suspend_stop(request.node);
+      stopped_nodes_.push_back(request.node);
+    } else {
+      report_failure(request, state);
+      return false;
+    }
+    return true;
+  }
+
+ private:
+  void report_failure(const StepRequest& request, ChildState state) {
+    if (state == ChildState::kFailed) {
+      throw NodeProcessError(fmt::format("the process of node {} failed at plant time {:.3f} ms",
+                                         layout_.get_node_name(request.node), to_ms(request.true_time_ns)));
+    }
+    sink_->handle_failure(request, state == ChildState::kStopped ? ProcessChange::kStopped : ProcessChange::kKilled);
+  }
+
+  void report_stall(const StepRequest& request) {
+    const auto now = std::chrono::steady_clock::now();
+    if (stall_report_time_ && now < *stall_report_time_) return;
+    if (std::exchange(stall_report_time_, now + kStallReportInterval)) {
+      fmt::print(stderr, "peerex: still waiting for node {} to finish its step at plant time {:.3f} ms\n",
+                 layout_.get_node_name(request.node), to_ms(request.true_time_ns));
+    }
+  }
+
+  const Layout& layout_;
+  ProcessSupervisor& supervisor_;
+  StepSink* sink_ = nullptr;
+  std::optional<std::chrono::steady_clock::time_point> stall_report_time_;
+  std::vector<const StepRequest*> live_requests_;
+  /// Nodes whose stop is suspended until the end of this call of run_steps().
+  std::vector<NodeId> stopped_nodes_;
+  StepOutput output_;
+};
+
+class ProcessExecutor final : public NodeExecutor {
+ public:
+  ProcessExecutor(const HostEnvironment& environment, const WorkerAssignment& assignment, Transport transport,
+                  ProcessStatistics* statistics)
+      : environment_(environment),
+        statistics_(statistics),
+        transport_(transport == Transport::kUdp ? make_udp_transport(environment.plant, assignment)
+                                                : make_shared_memory_transport(environment.plant, assignment)),
+        queues_(environment.plant.layout),
+        supervisor_(get_supervisor_options(assignment)),
+        drivers_(assignment.worker_cpus.size()),
+        has_started_(assignment.node_workers.size()) {
+    disks_.emplace(environment_, queues_);
+  }
+
+  ~ProcessExecutor() override {
+    if (statistics_ == nullptr) return;
+    statistics_->process_count += static_cast<int>(std::count(has_started_.begin(), has_started_.end(), true));
+    transport_->add_statistics(*statistics_);
+  }
+
+  void start_node(NodeId node, std::uint64_t incarnation) override {
+    has_started_[node] = true;
+    transport_->reset_node(node);
+    supervisor_.start_child(node, incarnation);
+  }
+
+  void crash_node(NodeId node, TimeNs time_ns, DiskState disk) override {
+    supervisor_.kill_child(node);
+    disks_->cut_power(node, time_ns, disk);
+  }
+
+  void set_paused(NodeId node, bool is_paused) override { supervisor_.set_paused(node, is_paused); }
+
+  void run_steps(int worker_index, std::span<const StepRequest> requests, StepSink& sink) override {
+    std::unique_ptr<WorkerDriver>& driver = drivers_[worker_index];
+    if (!driver) driver = std::make_unique<WorkerDriver>(environment_.plant.layout, supervisor_);
+    driver->run_steps(*transport_, worker_index, requests, sink);
+  }
+
+  ProcessChange poll_failed_node(NodeId node) override {
+    const ChildState state = supervisor_.get_state(node);
+    if (state == ChildState::kRunning) return ProcessChange::kContinued;
+    return state == ChildState::kStopped ? ProcessChange::kStopped : ProcessChange::kKilled;
+  }
+
+ private:
+  SupervisorOptions get_supervisor_options(const WorkerAssignment& assignment) {
+    SupervisorOptions options{.process_table_path = environment_.run_directory / "processes.json",
+                              .run_child = std::bind_front(&ProcessExecutor::run_node, this)};
+    for (const int worker_index : assignment.node_workers) {
+      options.children.push_back(
+          {environment_.plant.layout.get_node_name(options.children.size()), assignment.worker_cpus[worker_index]});
+    }
+    return options;
+  }
+
+  /// The main function of a node's process.
+  void run_node(NodeId node, std::uint64_t incarnation) {
+    request_short_time_slice();
+    StepServer server(environment_, queues_, node, incarnation);
+    transport_->serve_steps(node, server);
+  }
+
+  HostEnvironment environment_;
+  ProcessStatistics* statistics_;
+  std::unique_ptr<StepTransport> transport_;
+  DiskQueues queues_;
+  /// Its threads start after the supervisor has forked, and end after the nodes have.
+  std::optional<DiskService> disks_;
+  ProcessSupervisor supervisor_;
+  std::vector<std::unique_ptr<WorkerDriver>> drivers_;
+  std::vector<bool> has_started_;
+};
+
+}  // namespace
+
+ExecutorFactory make_process_executor(Transport transport, ProcessStatistics* statistics) {
+  return [=](const HostEnvironment& environment, const WorkerAssignment& assignment) {
+    return std::make_unique<ProcessExecutor>(environment, assignment, transport, statistics);
+  };
+}
+
+}  // namespace peerex

@@ -1,0 +1,70 @@
+#include "executor/process/process_supervisor.h"
+
+#include <poll.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+
+#include "core/error.h"
+
+namespace peerex {
+namespace {
+
+/// A fork takes about 0.5 ms, so a large plant starts from several servers in parallel.
+constexpr std::size_t kChildrenPerServer = 96;
+
+[[noreturn]] void throw_server_error() { throw std::runtime_error("a fork server has died, and its nodes with it"); }
+
+}  // namespace
+
+ProcessSupervisor::ProcessSupervisor(const SupervisorOptions& options)
+    : statuses_(options.children.size() * sizeof(ChildStatus)) {
+  const pid_t own_id = getpid();
+  while (servers_.size() * kChildrenPerServer < options.children.size()) {
+    std::array<int, 2> sockets{};
+    check_system_call(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets.data()), "socketpair");
+    Server& server = servers_.emplace_back();
+    server.socket = FileDescriptor(sockets[0]);
+    const FileDescriptor server_socket(sockets[1]);
+    server.process_id = check_system_call(fork(), "cannot start a fork server");
+    if (server.process_id != 0) continue;
+    servers_.clear();
+    run_fork_server(options, statuses_.get_pointer<ChildStatus>(), server_socket.get(), own_id);
+  }
+}
+
+ProcessSupervisor::~ProcessSupervisor() {
+  for (const Server& server : servers_) shutdown(server.socket.get(), SHUT_WR);
+  for (const Server& server : servers_) TEMP_FAILURE_RETRY(waitpid(server.process_id, nullptr, 0));
+}
+
+void ProcessSupervisor::start_child(std::size_t index, std::uint64_t argument) {
+  statuses_.get_pointer<ChildStatus>()[index].state = ChildState::kRunning;
+  send_command(ForkServerAction::kStart, index, argument);
+}
+
+void ProcessSupervisor::publish_process_table() {
+  std::call_once(publish_flag_, [this] {
+    for (std::size_t index = 0; index < servers_.size(); ++index)
+      send_command(ForkServerAction::kPublishTable, index * kChildrenPerServer);
+  });
+}
+
+void ProcessSupervisor::check_server(std::size_t index) const {
+  pollfd hangup{servers_[index / kChildrenPerServer].socket.get(), POLLHUP};
+  if (poll(&hangup, 1, 0) > 0) throw_server_error();
+}
+
+void ProcessSupervisor::send_command(ForkServerAction action, std::size_t index, std::uint64_t argument) {
+  Server& server = servers_[index / kChildrenPerServer];
+  const std::lock_guard lock(server.mutex);
+  const ForkServerCommand command{action, static_cast<std::uint32_t>(index), argument};
+  if (TEMP_FAILURE_RETRY(send(server.socket.get(), &command, sizeof command, MSG_NOSIGNAL)) < 0) throw_server_error();
+  if (action == ForkServerAction::kStart || action == ForkServerAction::kPublishTable) return;
+  char reply = 0;
+  if (TEMP_FAILURE_RETRY(recv(server.socket.get(), &reply, 1, 0)) <= 0) throw_server_error();
+}
+
+}  // namespace peerex

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <chrono>
+
+#include "executor/process/process_executor.h"
+#include "executor/process/step_server.h"
+
+namespace peerex {
+
+/// How long a worker sleeps without any reply before it looks at the state of the processes that it waits for.
+inline constexpr std::chrono::milliseconds kReplyPollInterval{5};
+
+class ReplyHandler {
+ public:
+  virtual ~ReplyHandler() = default;
+  virtual void handle_reply(const StepRequest& request, ByteView encoded_output) = 0;
+  /// Called each kReplyPollInterval for a missing reply. Returns false if the process is dead, which ends the request.
+  [[nodiscard]] virtual bool handle_delay(const StepRequest& request) = 0;
+};
+
+/// Carries encoded steps between worker threads and node processes. It is created before the fork server.
+class StepTransport {
+ public:
+  virtual ~StepTransport() = default;
+  /// Called in the launcher before each start of the node's process.
+  virtual void reset_node(NodeId /*node*/) {}
+  /// The main loop of the node's process; it does not return. Runs each step exactly once.
+  virtual void serve_steps(NodeId node, StepServer& server) = 0;
+  /// Returns when each request has had its reply or has been ended by ReplyHandler::handle_delay().
+  virtual void exchange_steps(int worker_index, std::span<const StepRequest* const> requests,
+                              ReplyHandler& handler) = 0;
+  virtual void add_statistics(ProcessStatistics& /*statistics*/) const {}
+};
+
+[[nodiscard]] std::unique_ptr<StepTransport> make_udp_transport(const PlantConfig& plant,
+                                                                const WorkerAssignment& assignment);
+[[nodiscard]] std::unique_ptr<StepTransport> make_shared_memory_transport(const PlantConfig& plant,
+                                                                          const WorkerAssignment& assignment);
+
+}  // namespace peerex

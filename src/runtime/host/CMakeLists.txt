@@ -1,1 +1,0 @@
-peerex_add_module(runtime_host MODULES core config pubsub nodes_interface)

@@ -1,3 +1,0 @@
-pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
-peerex_add_module(runtime_interhost MODULES core config runtime_host)
-target_link_libraries(peerex_runtime_interhost PRIVATE PkgConfig::sodium)

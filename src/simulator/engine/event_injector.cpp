@@ -1,0 +1,267 @@
+#include "simulator/engine/event_injector.h"
+
+#include "simulator/timeline/incarnation.h"
+
+namespace peerex {
+namespace {
+
+/// The backlog of a paused gateway's sockets. Further requests get no reply.
+constexpr std::size_t kMaxQueuedClientRequests = 4096;
+
+bool is_off_schedule(const NodeCondition& condition) {
+  return condition.clock_error || condition.output_delay_ns > 0 || condition.is_babbling;
+}
+
+bool affects_lans(EventType type) {
+  using enum EventType;
+  return type == kCrash || type == kIsolate || type == kBabble || type == kLinkDown || type == kLinkNoise ||
+         type == kSwitchReboot;
+}
+
+}  // namespace
+
+EventInjector::EventInjector(SimulatedPlant& plant, NodeExecutor& executor, DeferredOutputs& deferred,
+                             ReplayLog& replay_log)
+    : plant_(plant),
+
+      executor_(executor),
+      deferred_(deferred),
+      replay_log_(replay_log),
+      operators_(plant.scenario),
+      clients_(plant.scenario, plant.history),
+      ended_irregular_until_ns_(plant.irregular_until_ns),
+      boot_counts_(plant.nodes.size(), 1) {
+  for (const Event& event : plant.scenario.events) {
+    timeline_.add_event(event);
+    if (event.after_acknowledgement.empty()) plant.physics.get_physics().schedule_event(event);
+  }
+  for (SimulatedNode& node : plant.nodes) node.timer.start(plant.start_ns);
+}
+
+TimeNs EventInjector::get_event_limit_ns() const {
+  return std::min(get_next_event_time_ns(), get_acknowledgement_limit_ns());
+}
+
+TimeNs EventInjector::get_next_event_time_ns() const {
+  return std::min({timeline_.get_next_time_ns(), operators_.get_next_time_ns(), plant_.end_ns});
+}
+
+TimeNs EventInjector::get_acknowledgement_limit_ns() const {
+  const Layout& layout = plant_.scenario.plant.layout;
+  TimeNs limit_ns = kNever;
+  for (int index = 0; timeline_.is_waiting_for_acknowledgement() && index < layout.gateway_count; ++index) {
+    limit_ns =
+        std::min(limit_ns, plant_.nodes[layout.get_node(NodeRole::kGateway, kNoUnit, index)].timer.get_release_ns());
+  }
+  return limit_ns;
+}
+
+void EventInjector::apply_events(TimeNs time_ns) {
+  while (get_next_event_time_ns() <= std::min(time_ns, plant_.end_ns - 1)) {
+    apply_next_event(timeline_, operators_, std::bind_front(&EventInjector::apply_transition, this),
+                     std::bind_front(&EventInjector::send_request, this));
+  }
+}
+
+void EventInjector::apply_transition(const EventTimeline::Transition& transition, const Event& event) {
+  plant_.history.append(0, std::max<TimeNs>(transition.time_ns, 0),
+                        EventRow{transition.event_index, transition.is_start});
+
+  if (affects_node_condition(event.type)) update_node(transition, event);
+  if (affects_lans(event.type)) {
+    for (Lan& lan : plant_.lans) lan.set_active_events(timeline_.get_active_events());
+  }
+  if (event.type == EventType::kSetpoint) {
+    operators_.follow_setpoint(event.target, event.control_mode, event.value_pu);
+    send_request(event, static_cast<int>(transition.event_index % plant_.scenario.plant.layout.gateway_count));
+  }
+  if (event.type == EventType::kTriggerRecord) {
+    for (SimulatedNode& node : plant_.nodes)
+      node.manual_trigger |= node.unit == event.target && node.condition.is_running();
+  }
+}
+
+void EventInjector::update_node(const EventTimeline::Transition& transition, const Event& event) {
+  const NodeId id = event.target;
+  const TimeNs now_ns = transition.time_ns;
+  SimulatedNode& node = plant_.nodes[id];
+  const NodeCondition previous = std::exchange(node.condition, get_node_condition(id, timeline_.get_active_events()));
+  const NodeCondition& condition = node.condition;
+  const auto is_own = [id](const auto& output) { return output.node == id; };
+  const bool is_observed_pause = transition.is_start ? observed_pauses_.contains(transition.event_index)
+                                                     : observed_pauses_.erase(transition.event_index) > 0;
+
+  if (event.type == EventType::kCrash && transition.is_start) {
+    executor_.crash_node(id, now_ns, event.disk);
+    std::erase_if(deferred_.evidence, is_own);
+    std::erase_if(deferred_.frames, is_own);
+    node.client_requests.clear();
+    node.manual_trigger = false;
+  } else if (previous.is_crashed && !condition.is_crashed) {
+    node.inbox.discard_before(now_ns);
+    boot_node(id);
+    if (condition.is_paused && !process_faults_.contains(id)) executor_.set_paused(id, true);
+  } else if (previous.is_paused != condition.is_paused && !condition.is_crashed && !is_observed_pause) {
+    executor_.set_paused(id, condition.is_paused);
+  }
+  if (event.type == EventType::kClockError) node.timer.set_clock_fault(condition.clock_error, now_ns);
+  if (event.type == EventType::kSensorFault) node.transducer.set_fault(condition.sensor_fault);
+
+  if (node.unit != kNoUnit) {
+    plant_.trackers[node.unit].set_babbling(id, condition.is_babbling);
+    update_irregular_time(id, previous, now_ns);
+  }
+
+  node.has_fault = condition.has_fault;
+  node.inbox.copy_payloads();
+  if (!condition.is_running()) {
+    node.timer.stop();
+    // A bridge that is paused between choosing and firing has not armed its gate timer.
+    for (StepEvidence& evidence : deferred_.evidence) {
+      if (is_own(evidence) && std::exchange(evidence.firing, std::nullopt)) node.is_firing_cancelled = true;
+    }
+  } else if (!previous.is_running()) {
+    resume_node(id, now_ns);
+  }
+}
+
+void EventInjector::resume_node(NodeId node, TimeNs now_ns) {
+  NodeTimer& timer = plant_.nodes[node].timer;
+  timer.start(now_ns);
+  // Outputs are time-triggered. A step that has overrun its release instant takes the next one, in place of a new step.
+  bool has_overrun = false;
+  for (DeferredFrames& frames : deferred_.frames) {
+    if (frames.node != node || frames.publish_ns >= now_ns) continue;
+    frames.publish_ns = timer.get_release_ns();
+    has_overrun = true;
+  }
+  if (has_overrun) timer.advance();
+}
+
+void EventInjector::update_irregular_time(NodeId node, const NodeCondition& previous, TimeNs now_ns) {
+  const Layout& layout = plant_.scenario.plant.layout;
+  const UnitId unit = layout.get_unit(node);
+  // Delayed frames leave within their delay, and a timer returns to its schedule within two cycles.
+  TimeNs& ended_ns = ended_irregular_until_ns_[unit];
+  if (is_off_schedule(previous)) {
+    ended_ns = std::max(ended_ns, now_ns + previous.output_delay_ns + 2 * plant_.cycle_ns);
+  }
+  const std::span unit_nodes(&plant_.nodes[layout.get_node(NodeRole::kController, unit, 0)],
+                             layout.get_nodes_per_unit());
+  const bool is_irregular =
+      std::ranges::any_of(unit_nodes, [](const SimulatedNode& member) { return is_off_schedule(member.condition); });
+  plant_.irregular_until_ns[unit] = is_irregular ? kNever : ended_ns;
+}
+
+void EventInjector::boot_node(NodeId node) {
+  executor_.start_node(node, make_incarnation(plant_.scenario, node, boot_counts_[node]++));
+}
+
+void EventInjector::send_request(const Event& event, int client_index) {
+  const RequestRow row = clients_.send_request(event, client_index,
+                                               [&](NodeId node) { return plant_.nodes[node].condition.is_running(); });
+  SimulatedNode& gateway = plant_.nodes[row.gateway];
+  if (!gateway.condition.is_crashed && gateway.client_requests.size() < kMaxQueuedClientRequests) {
+    if (gateway.client_requests.empty()) gateway.first_request_ns = event.start_ns;
+    gateway.client_requests.push_back(row.request);
+  }
+}
+
+void EventInjector::release_evidence() {
+  // At one instant gateways come first, because their acknowledgements can start events at that instant.
+  std::ranges::sort(deferred_.evidence, {},
+                    [](const StepEvidence& step) { return std::pair(-step.release_ns, step.node); });
+  for (; !deferred_.evidence.empty(); deferred_.evidence.pop_back()) {
+    const StepEvidence& evidence = deferred_.evidence.back();
+    if (evidence.release_ns >= get_event_limit_ns()) return;
+    plant_.apply_evidence(evidence);
+    for (const StepEvidence::Notification& notification : evidence.notifications) {
+      const auto* reply = std::get_if<ClientReply>(&notification);
+      const std::optional<std::string> request_id = reply ? clients_.handle_reply(*reply) : std::nullopt;
+      if (!request_id) continue;
+      timeline_.handle_acknowledgement(*request_id, evidence.release_ns, [&](Event& event) {
+        if (event.type < EventType::kGridFault || event.type > EventType::kLoadRejection) return;
+        event.start_ns = std::max(event.start_ns, plant_.physics.get_earliest_event_time_ns(evidence.release_ns));
+        plant_.physics.get_physics().schedule_event(event);
+      });
+    }
+  }
+}
+
+TimeNs EventInjector::find_injection_time_ns() const {
+  // A step that latched before the end of the segment releases its outputs within a cycle.
+  const TimeNs time_ns =
+      std::max({plant_.segment_end_ns + plant_.cycle_ns, plant_.physics.get_next_step_time_ns(), TimeNs{0}});
+  return ceil_div(time_ns, kMicrosecond) * kMicrosecond;
+}
+
+TimeNs EventInjector::inject_event(Event event) {
+  event.after_acknowledgement.clear();
+  // A request affects only steps that latch after it, so it need not wait for outstanding outputs or the physics.
+  const bool is_request = event.type == EventType::kSetpoint;
+  event.start_ns = std::max(event.start_ns, is_request ? plant_.segment_end_ns : find_injection_time_ns());
+  plant_.physics.get_physics().schedule_event(event);
+  const std::uint32_t event_index = timeline_.add_event(event);
+  if (has_duration(event.type) && event.duration_ns == kNever) {
+    replay_entries_.emplace(event_index, replay_log_.open_event(event));
+  } else {
+    replay_log_.append_event(event);
+  }
+  return event.start_ns;
+}
+
+std::vector<Event> EventInjector::end_events(const std::function<bool(const Event&)>& is_selected) {
+  const TimeNs end_ns = find_injection_time_ns();
+  std::vector<Event> ended_events;
+  std::map<std::uint32_t, TimeNs> scripted_durations_ns;
+  for (const auto& [event_index, event] : timeline_.get_events()) {
+    const bool has_started = event.after_acknowledgement.empty() && event.start_ns < plant_.segment_end_ns;
+    if (!has_started || event.duration_ns != kNever || observed_pauses_.contains(event_index) || !is_selected(event))
+      continue;
+    plant_.physics.get_physics().end_event(event, end_ns);
+    timeline_.end_event(event_index, end_ns);
+    if (const auto entry = replay_entries_.extract(event_index)) {
+      replay_log_.close_event(entry.mapped(), end_ns);
+    } else {
+      scripted_durations_ns[event_index] = event.duration_ns;
+    }
+    ended_events.push_back(event);
+  }
+  std::erase_if(process_faults_,
+                [&](const auto& entry) { return !replay_entries_.contains(entry.second.event_index); });
+  replay_log_.close_scripted_events(scripted_durations_ns);
+  return ended_events;
+}
+
+void EventInjector::add_process_fault(NodeId node, ProcessChange change) {
+  // A pause must precede the latch to prevent the step. A crash at the release instant discards the step, and the LANs,
+  // in which it discards the frames in the node's ports, have not passed that instant.
+  NodeTimer& timer = plant_.nodes[node].timer;
+  const TimeNs start_ns = change == ProcessChange::kKilled ? timer.get_release_ns() : timer.get_latch_ns();
+  timer.stop();
+  process_faults_.insert_or_assign(node, open_process_fault(node, change, start_ns));
+}
+
+void EventInjector::poll_process_faults() {
+  for (auto& [node, fault] : process_faults_) {
+    const ProcessChange change = executor_.poll_failed_node(node);
+    if (change == fault.change || replay_entries_.at(fault.event_index).start_ns >= plant_.segment_end_ns) continue;
+    const TimeNs end_ns = find_injection_time_ns();
+    timeline_.end_event(fault.event_index, end_ns);
+    replay_log_.close_event(replay_entries_.extract(fault.event_index).mapped(), end_ns);
+    fault = change == ProcessChange::kContinued ? ProcessFault{change} : open_process_fault(node, change, end_ns);
+  }
+  std::erase_if(process_faults_, [](const auto& entry) { return entry.second.change == ProcessChange::kContinued; });
+}
+
+EventInjector::ProcessFault EventInjector::open_process_fault(NodeId node, ProcessChange change, TimeNs start_ns) {
+  const Event event{.type = change == ProcessChange::kKilled ? EventType::kCrash : EventType::kPause,
+                    .start_ns = start_ns,
+                    .target = node};
+  const std::uint32_t event_index = timeline_.add_event(event);
+  if (event.type == EventType::kPause) observed_pauses_.insert(event_index);
+  replay_entries_.emplace(event_index, replay_log_.open_event(event));
+  return {change, event_index};
+}
+
+}  // namespace peerex

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <map>
+
+#include "simulator/engine/deferred_outputs.h"
+#include "simulator/engine/simulated_plant.h"
+#include "simulator/timeline/event_timeline.h"
+#include "simulator/timeline/operator_traffic.h"
+#include "simulator/timeline/replay_log.h"
+#include "simulator/timeline/setpoint_clients.h"
+
+namespace peerex {
+
+/// Applies scripted, generated and unscripted events to the simulated plant. It runs only between segments.
+class EventInjector {
+ public:
+  /// Requires that `executor` has started every node once. The references outlive the injector.
+  EventInjector(SimulatedPlant& plant, NodeExecutor& executor, DeferredOutputs& deferred, ReplayLog& replay_log);
+
+  /// No event starts or ends before the result, which is at most the end of the run.
+  [[nodiscard]] TimeNs get_event_limit_ns() const;
+
+  /// Applies each event up to time_ns. Requires that the network and every earlier step have reached that time.
+  void apply_events(TimeNs time_ns);
+
+  /// Applies the deferred evidence that no event can affect any more.
+  void release_evidence();
+
+  /// The earliest time at which a new event affects nothing that has already been computed.
+  [[nodiscard]] TimeNs find_injection_time_ns() const;
+  TimeNs inject_event(Event event);
+  std::vector<Event> end_events(const std::function<bool(const Event&)>& is_selected);
+  void add_earlier_request(std::uint64_t request_key, TimeNs time_ns) {
+    clients_.add_earlier_request(request_key, time_ns);
+  }
+
+  /// Turns a step that failed because of an outside signal into a crash or pause event that has the same effect.
+  void add_process_fault(NodeId node, ProcessChange change);
+  /// Ends the events of processes that have been continued or may be restarted.
+  void poll_process_faults();
+
+ private:
+  struct ProcessFault {
+    ProcessChange change;
+    std::uint32_t event_index;
+  };
+
+  void apply_transition(const EventTimeline::Transition& transition, const Event& event);
+  void update_node(const EventTimeline::Transition& transition, const Event& event);
+  void resume_node(NodeId node, TimeNs now_ns);
+  void update_irregular_time(NodeId node, const NodeCondition& previous, TimeNs now_ns);
+  void boot_node(NodeId node);
+  void send_request(const Event& event, int client_index);
+  [[nodiscard]] ProcessFault open_process_fault(NodeId node, ProcessChange change, TimeNs start_ns);
+  /// While events wait for an acknowledgement, the release instant of the next gateway step; otherwise kNever.
+  [[nodiscard]] TimeNs get_acknowledgement_limit_ns() const;
+  [[nodiscard]] TimeNs get_next_event_time_ns() const;
+
+  SimulatedPlant& plant_;
+  NodeExecutor& executor_;
+  DeferredOutputs& deferred_;
+  ReplayLog& replay_log_;
+  EventTimeline timeline_;
+  OperatorTraffic operators_;
+  SetpointClients clients_;
+  /// For each unit, SimulatedPlant::irregular_until_ns for the faults that have ended.
+  std::vector<TimeNs> ended_irregular_until_ns_;
+  std::vector<std::uint64_t> boot_counts_;
+  std::map<NodeId, ProcessFault> process_faults_;
+  /// The unscripted faults that have no duration yet, by event index.
+  std::map<std::uint32_t, ReplayLog::OpenEvent> replay_entries_;
+  /// The pause events that mirror an outside SIGSTOP; the executor must not signal their processes.
+  std::set<std::uint32_t> observed_pauses_;
+};
+
+}  // namespace peerex

@@ -1,0 +1,39 @@
+#include "simulator/engine/node_timer.h"
+
+#include <algorithm>
+
+namespace peerex {
+
+NodeTimer::NodeTimer(const PlantConfig& plant, NodeId node, std::uint64_t seed)
+    : first_cycle_(plant.timing.first_cycle), clock_(plant, node, seed) {
+  const NodeSchedule schedule = get_node_schedule(plant, node);
+  cycle_ns_ = schedule.cycle_ns;
+  execution_ns_ = schedule.execution_ns;
+  latch_offset_ns_ = schedule.latch_offset_ns;
+}
+
+void NodeTimer::start(TimeNs now_ns) {
+  schedule_cycle(find_first_cycle(std::max(now_ns, last_release_ns_ + 1)), now_ns);
+}
+
+void NodeTimer::set_clock_fault(const Event* fault, TimeNs now_ns) {
+  clock_.set_fault(fault);
+  has_clock_fault_ = fault != nullptr;
+  // The timer moves to the nearest instant of the stepped clock, and expires at once if the clock has passed it.
+  if (latch_ns_ != kNever) schedule_cycle(find_first_cycle(latch_ns_ - cycle_ns_ / 2), now_ns);
+}
+
+void NodeTimer::schedule_cycle(Cycle cycle, TimeNs now_ns) {
+  const TimeNs scheduled_local_ns = (cycle - first_cycle_) * cycle_ns_ + latch_offset_ns_;
+  const TimeNs scheduled_ns = clock_.to_true(scheduled_local_ns);
+  cycle_ = cycle;
+  latch_ns_ = std::max({scheduled_ns, now_ns, last_release_ns_ + 1});
+  local_latch_ns_ = latch_ns_ == scheduled_ns ? scheduled_local_ns : clock_.to_local(latch_ns_);
+  is_periodic_ = latch_ns_ == scheduled_ns && !has_clock_fault_;
+}
+
+Cycle NodeTimer::find_first_cycle(TimeNs time_ns) const {
+  return first_cycle_ + ceil_div(clock_.to_local(time_ns) - latch_offset_ns_, cycle_ns_);
+}
+
+}  // namespace peerex

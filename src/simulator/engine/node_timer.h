@@ -1,0 +1,56 @@
+#pragma once
+
+#include <utility>
+
+#include "config/schedule.h"
+#include "simulator/timeline/node_clock.h"
+
+namespace peerex {
+
+/// The instants of a node's next step. Times are true unless they say otherwise. A new timer is stopped.
+class NodeTimer {
+ public:
+  NodeTimer(const PlantConfig& plant, NodeId node, std::uint64_t seed);
+
+  /// kNever while the timer is stopped.
+  [[nodiscard]] TimeNs get_latch_ns() const { return latch_ns_; }
+  [[nodiscard]] TimeNs get_release_ns() const { return latch_ns_ + execution_ns_; }
+  [[nodiscard]] TimeNs get_local_latch_ns() const { return local_latch_ns_; }
+  [[nodiscard]] Cycle get_cycle() const { return cycle_; }
+  /// Returns the time since the latch at which this was last called. Call it once in each step that runs.
+  [[nodiscard]] TimeNs measure_step_interval_ns() { return latch_ns_ - std::exchange(last_latch_ns_, latch_ns_); }
+
+  void start(TimeNs now_ns);
+  void stop() { latch_ns_ = kNever; }
+  void set_clock_fault(const Event* fault, TimeNs now_ns);
+
+  /// Moves to the following step.
+  void advance() {
+    last_release_ns_ = get_release_ns();
+    if (!is_periodic_) return schedule_cycle(cycle_ + 1, -kNever);
+    ++cycle_;
+    latch_ns_ += cycle_ns_;
+    local_latch_ns_ += cycle_ns_;
+  }
+
+ private:
+  void schedule_cycle(Cycle cycle, TimeNs now_ns);
+  [[nodiscard]] Cycle find_first_cycle(TimeNs time_ns) const;
+
+  TimeNs latch_ns_ = kNever;
+  TimeNs local_latch_ns_ = 0;
+  Cycle cycle_ = 0;
+  TimeNs last_latch_ns_ = -kNever;
+  TimeNs last_release_ns_ = -kNever;
+  TimeNs cycle_ns_ = 0;
+  TimeNs execution_ns_ = 0;
+  /// The following step is exactly one cycle after the next.
+  bool is_periodic_ = false;
+  bool has_clock_fault_ = false;
+
+  TimeNs latch_offset_ns_ = 0;
+  Cycle first_cycle_;
+  NodeClock clock_;
+};
+
+}  // namespace peerex

@@ -1,0 +1,62 @@
+#include "simulator/engine/physics_coupling.h"
+
+#include <bit>
+
+#include "config/schedule.h"
+#include "core/prefetch.h"
+
+namespace peerex {
+namespace {
+
+constexpr TimeNs kMaxToleranceNs = 50 * kMicrosecond;
+
+}  // namespace
+
+PhysicsCoupling::PhysicsCoupling(const Scenario& scenario, TimeNs start_ns, std::span<const Setpoint> initial_setpoints,
+                                 HistoryWriter& history)
+    : history_(history),
+      cycle_ns_(from_us(scenario.plant.timing.cycle_us)),
+      tolerance_ns_(std::min(cycle_ns_ / scenario.plant.layout.unit_count / 2, kMaxToleranceNs)),
+      ring_size_(std::bit_ceil<std::size_t>(3 + ceil_div(kBackgroundPollLeadNs + tolerance_ns_, cycle_ns_))),
+      snapshots_(ring_size_ * scenario.plant.units.size()),
+      firings_(snapshots_.size()),
+      unit_firings_(scenario.plant.units.size()),
+      // A bridge that latches before its unit's first sampling instant reads the preceding step.
+      next_step_(floor_div(start_ns, cycle_ns_) - 1),
+      physics_(scenario, next_step_, initial_setpoints) {
+  for (int unit = 0; unit < scenario.plant.layout.unit_count; ++unit) {
+    phases_ns_.push_back(get_unit_phase_ns(scenario.plant, unit));
+  }
+}
+
+TimeNs PhysicsCoupling::get_earliest_event_time_ns(TimeNs now_ns) const {
+  return (floor_div(now_ns + kBackgroundPollLeadNs + tolerance_ns_, cycle_ns_) + 1) * cycle_ns_;
+}
+
+void PhysicsCoupling::step(TimeNs end_ns) {
+  const std::int64_t firing_step = next_step_ - 1;
+  prefetch_bytes(std::as_bytes(std::span(&firings_[get_ring_index(firing_step)], unit_firings_.size())));
+  for (std::size_t unit = 0; unit < unit_firings_.size(); ++unit) {
+    unit_firings_[unit] = {};
+    const auto& slots = firings_[get_ring_index(firing_step) + unit];
+    for (int bridge_index = 0; bridge_index < std::ssize(slots); ++bridge_index) {
+      const FiringSlot& slot = slots[bridge_index];
+      if (slot.step == firing_step)
+        unit_firings_[unit].add_firing(bridge_index, {.command_cycle = slot.command_cycle,
+                                                      .command = slot.command,
+                                                      .setpoint = slot.setpoint,
+                                                      .trim = slot.trim,
+                                                      .hold_reason = slot.hold_reason,
+                                                      .heard_mask = slot.heard_mask});
+    }
+  }
+  const std::span snapshots(&snapshots_[get_ring_index(next_step_)], unit_firings_.size());
+  physics_.step(unit_firings_, snapshots);
+  ++next_step_;
+  for (int unit = 0; unit < std::ssize(snapshots); ++unit) {
+    const UnitSnapshot& snapshot = snapshots[unit];
+    if (snapshot.time_ns >= 0 && snapshot.time_ns < end_ns) history_.append(unit, snapshot.time_ns, snapshot.machine);
+  }
+}
+
+}  // namespace peerex

@@ -1,0 +1,183 @@
+#include "simulator/engine/simulation.h"
+
+#include <deque>
+#include <future>
+
+#include "simulator/engine/event_injector.h"
+#include "simulator/engine/lan_task.h"
+#include "simulator/engine/pacer.h"
+#include "simulator/engine/physics_task.h"
+#include "simulator/timeline/incarnation.h"
+
+namespace peerex {
+namespace {
+
+template <typename Value>
+void move_elements(std::vector<Value>& source, std::vector<Value>& destination) {
+  destination.insert(destination.end(), std::move_iterator(source.begin()), std::move_iterator(source.end()));
+  source.clear();
+}
+
+/// With several workers, the nodes boot while the rest of the simulation is constructed. Nothing else may call
+/// `executor` until the future is ready.
+std::future<void> start_nodes(NodeExecutor& executor, const Scenario& scenario, std::size_t worker_count) {
+  return std::async(worker_count > 1 ? std::launch::async : std::launch::deferred, [&executor, &scenario] {
+    for (int node = 0; node < scenario.plant.layout.get_node_count(); ++node)
+      executor.start_node(node, make_incarnation(scenario, node, 0));
+  });
+}
+
+/// Divides plant time into segments that end at events. Within a segment the nodes, the LANs and the physics advance
+/// concurrently, each as far as the others' watermarks allow; see journal/simulator-scheduling.md.
+class Simulation : SimulationControl {
+ public:
+  Simulation(const Scenario& scenario, const HostEnvironment& environment, const SimulationOptions& options,
+             HistoryWriter& history)
+      : options_(options),
+        executor_(options.create_executor(environment, options.assignment)),
+        nodes_started_(start_nodes(*executor_, scenario, options.assignment.worker_cpus.size())),
+        replay_log_(environment.run_directory, scenario, history.is_recoverable()),
+        plant_(scenario, environment.flows, history, options.initial_setpoints),
+        injector_(plant_, *executor_, deferred_, replay_log_),
+        pacer_(options.speed, plant_.cycle_ns),
+        physics_task_(plant_),
+        pool_(options.assignment.worker_cpus) {
+    plant_.on_record_observation = options.on_record_observation;
+    nodes_started_.get();
+    const TaskPlacement placement(scenario.plant.layout, options.assignment);
+    pool_.add_task(placement.physics_worker, physics_task_, true);
+    for (int index = 0; index < std::ssize(options.assignment.worker_cpus); ++index) {
+      NodeTask& task = node_tasks_.emplace_back(plant_, *executor_, pool_, placement, index, options.policy);
+      if (task.is_empty()) continue;
+      pool_.add_task(index, task, false);
+      physics_task_.add_input(task.get_packet_channel(0));
+    }
+    for (std::size_t lan = 0; lan < kLanCount; ++lan) {
+      LanTask* up_task = nullptr;
+      if (placement.up_stage_workers[lan] != placement.lan_workers[lan]) {
+        plant_.lans[lan].split_stages();
+        up_task = &lan_tasks_.emplace_back(plant_, lan, node_tasks_, options.policy.max_window_ns);
+        pool_.add_task(placement.up_stage_workers[lan], *up_task, true);
+      }
+      // No node can advance without LAN A, so pacing it paces the plant.
+      lan_tasks_.emplace_back(
+          plant_, lan, node_tasks_, placement, options.policy.max_window_ns,
+          [this, lan](TimeNs time_ns) {
+            if (lan == 0) pacer_.wait_until(time_ns);
+          },
+          up_task);
+      pool_.add_task(placement.lan_workers[lan], lan_tasks_.back(), true);
+    }
+  }
+
+  SimulationResult run() {
+    options_.on_start(*this);
+    TimeNs callback_time_ns = plant_.start_ns + floor_mod(-options_.callback_lead_ns, plant_.cycle_ns);
+    while (plant_.segment_end_ns < plant_.end_ns) {
+      if (plant_.segment_end_ns == callback_time_ns) {
+        callback_time_ns += options_.callback_interval_cycles * plant_.cycle_ns;
+        // Input that arrives during the wait must not be left for the next callback.
+        pacer_.wait_until(plant_.segment_end_ns + options_.callback_lead_ns);
+        injector_.poll_process_faults();
+        options_.on_cycle(*this);
+      }
+      injector_.apply_events(plant_.segment_end_ns);
+      do {
+        injector_.release_evidence();
+      } while (!run_segment(std::min(injector_.get_event_limit_ns(), callback_time_ns)));
+    }
+    drain_network();
+    options_.on_finish(*this);
+    replay_log_.finish(plant_.end_ns);
+    return collect_result();
+  }
+
+ private:
+  [[nodiscard]] TimeNs get_time_ns() const override { return plant_.segment_end_ns; }
+  [[nodiscard]] Lan& get_lan(LanId lan) override { return plant_.lans[lan]; }
+  [[nodiscard]] StationPhysics& get_physics() override { return plant_.physics.get_physics(); }
+  void add_earlier_request(std::uint64_t request_key, TimeNs time_ns) override {
+    injector_.add_earlier_request(request_key, time_ns);
+  }
+  TimeNs inject_event(Event event) override { return injector_.inject_event(std::move(event)); }
+  std::vector<Event> end_events(const std::function<bool(const Event&)>& is_selected) override {
+    return injector_.end_events(is_selected);
+  }
+
+  void request_stop() override {
+    plant_.end_ns =
+        std::min(plant_.end_ns, (ceil_div(injector_.find_injection_time_ns(), plant_.cycle_ns) + 1) * plant_.cycle_ns);
+  }
+
+  /// Returns false if a failed step interrupted the segment, whose end its event may then precede.
+  bool run_segment(TimeNs end_ns) {
+    plant_.segment_end_ns = end_ns;
+    std::erase_if(deferred_.frames, [&](const DeferredFrames& frames) {
+      if (frames.publish_ns >= end_ns || plant_.nodes[frames.node].condition.is_paused) return false;
+      StepRunner& runner = node_tasks_[options_.assignment.node_workers[frames.node]].get_runner();
+      runner.publish_frames(frames.node, frames.publish_ns, frames.envelopes, frames.payloads);
+      return true;
+    });
+    for (NodeTask& task : node_tasks_) task.begin_segment();
+    pool_.run_segment();
+
+    bool is_complete = true;
+    for (NodeTask& task : node_tasks_) {
+      StepRunner& runner = task.get_runner();
+      move_elements(runner.get_deferred_outputs().frames, deferred_.frames);
+      move_elements(runner.get_deferred_outputs().evidence, deferred_.evidence);
+      for (const auto& [node, change] : std::exchange(runner.get_failures(), {})) {
+        injector_.add_process_fault(node, change);
+        is_complete = false;
+      }
+    }
+    return is_complete;
+  }
+
+  /// Follows the messages that are in flight at the end until they arrive or are lost.
+  void drain_network() {
+    deferred_ = {};
+    for (SimulatedNode& node : plant_.nodes) node.timer.stop();
+    const auto is_drained = [&](const LanTask& lan) {
+      return lan.get_control_resolved_ns() >= plant_.end_ns + plant_.cycle_ns;
+    };
+    while (!std::ranges::all_of(lan_tasks_, is_drained)) run_segment(plant_.segment_end_ns + plant_.cycle_ns);
+  }
+
+  [[nodiscard]] SimulationResult collect_result() {
+    SimulationResult result{
+        .duration_ns = plant_.end_ns, .window_count = lan_tasks_.front().get_window_count(), .lags = pacer_.get_lags()};
+    result.step_times.resize(get_enum_names(NodeRole{}).size());
+    const std::chrono::nanoseconds wall_time = std::chrono::steady_clock::now() - start_time_;
+    for (int index = 0; index < std::ssize(node_tasks_); ++index) {
+      result.worker_busy_pct.push_back(static_cast<int>(100 - 100 * pool_.get_idle_time(index) / wall_time));
+      for (std::size_t role = 0; role < result.step_times.size(); ++role) {
+        result.step_times[role].merge(node_tasks_[index].get_runner().get_step_times(static_cast<NodeRole>(role)));
+      }
+    }
+    return result;
+  }
+
+  const SimulationOptions& options_;
+  std::unique_ptr<NodeExecutor> executor_;
+  std::future<void> nodes_started_;
+  ReplayLog replay_log_;
+  SimulatedPlant plant_;
+  DeferredOutputs deferred_;
+  EventInjector injector_;
+  Pacer pacer_;
+  std::deque<NodeTask> node_tasks_;
+  std::deque<LanTask> lan_tasks_;
+  PhysicsTask physics_task_;
+  std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();
+  WorkerPool pool_;
+};
+
+}  // namespace
+
+SimulationResult simulate(const Scenario& scenario, const HostEnvironment& environment,
+                          const SimulationOptions& options, HistoryWriter& history) {
+  return Simulation(scenario, environment, options, history).run();
+}
+
+}  // namespace peerex

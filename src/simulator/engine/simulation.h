@@ -1,0 +1,73 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "config/scenario.h"
+#include "core/histogram.h"
+#include "executor/interface/node_executor.h"
+#include "history/writer.h"
+#include "network/lan.h"
+#include "physics/station.h"
+#include "simulator/engine/scheduling_policy.h"
+
+namespace peerex {
+
+/// Access to a running simulation. Valid only inside the callbacks of SimulationOptions, while no worker runs.
+class SimulationControl {
+ public:
+  virtual ~SimulationControl() = default;
+  [[nodiscard]] virtual TimeNs get_time_ns() const = 0;
+  [[nodiscard]] virtual Lan& get_lan(LanId lan) = 0;
+  [[nodiscard]] virtual StationPhysics& get_physics() = 0;
+  /// Adds an event at the earliest instant that keeps the run reproducible, or at its start_ns if that is later.
+  /// Writes it to replay.toml and returns its start time.
+  virtual TimeNs inject_event(Event event) = 0;
+  /// Ends the selected events among the active ones that have no duration, and returns them with their durations.
+  /// A kill from outside counts as a crash; a stop from outside ends only with SIGCONT.
+  virtual std::vector<Event> end_events(const std::function<bool(const Event&)>& is_selected) = 0;
+  /// Declares an attempt of an earlier run on the same disks, so that a request with its key counts as a retry.
+  virtual void add_earlier_request(std::uint64_t request_key, TimeNs time_ns) = 0;
+  /// Ends the run at the earliest reproducible instant, as if that had been its duration.
+  virtual void request_stop() = 0;
+};
+
+struct SimulationOptions {
+  ExecutorFactory create_executor;
+  WorkerAssignment assignment;
+  SchedulingPolicy policy;
+  /// Plant seconds per wall second; 0 runs unpaced.
+  double speed = 0;
+  /// See StationPhysics.
+  std::vector<Setpoint> initial_setpoints;
+  /// All threads stop this often, so that on_cycle can run and stopped processes can be polled.
+  int callback_interval_cycles = 16;
+  /// The callbacks come this long before the start of a cycle.
+  TimeNs callback_lead_ns = 0;
+  /// Called before the first step, at each callback interval, and after the last delivery.
+  std::function<void(SimulationControl&)> on_start = [](SimulationControl&) {};
+  std::function<void(SimulationControl&)> on_cycle = [](SimulationControl&) {};
+  std::function<void(SimulationControl&)> on_finish = [](SimulationControl&) {};
+  /// If set, called from any worker for each RecordObservation that enters the history.
+  std::function<void(const RecordObservation&)> on_record_observation;
+};
+
+struct SimulationResult {
+  TimeNs duration_ns = 0;
+  std::int64_t window_count = 0;
+  /// For each worker, the percentage of the run in which it had work.
+  std::vector<int> worker_busy_pct;
+  /// Measured durations of Node::step(), indexed by NodeRole.
+  std::vector<DurationHistogram> step_times;
+  /// Lag behind the wall clock in each cycle of a paced run.
+  DurationHistogram lags;
+};
+
+/// Runs the scenario in plant time, writes replay.toml and appends to `history`.
+/// The nodes' data directories must exist.
+[[nodiscard]] SimulationResult simulate(const Scenario& scenario, const HostEnvironment& environment,
+                                        const SimulationOptions& options, HistoryWriter& history);
+
+}  // namespace peerex

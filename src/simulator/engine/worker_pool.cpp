@@ -1,0 +1,106 @@
+#include "simulator/engine/worker_pool.h"
+
+#include <linux/futex.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <boost/atomic/detail/pause.hpp>
+#include <utility>
+
+#include "core/cpus.h"
+
+namespace peerex {
+
+WorkerPool::WorkerPool(std::span<const int> worker_cpus) : workers_(worker_cpus.size()) {
+  sched_getaffinity(0, sizeof original_affinity_, &original_affinity_);
+  for (std::size_t index = 1; index < workers_.size(); ++index) {
+    threads_.emplace_back([this, &worker = workers_[index], cpu = worker_cpus[index]] {
+      pin_thread(cpu);
+      for (std::uint64_t segment_index = 0;; ++segment_index) {
+        wait_until(worker, [&] { return segment_count_ > segment_index || is_closing_; });
+        if (is_closing_) return;
+        run_tasks(worker);
+        if (--running_count_ == 0) wake_workers(false);
+      }
+    });
+  }
+  pin_thread(worker_cpus.front());
+}
+
+WorkerPool::~WorkerPool() {
+  is_closing_ = true;
+  wake_workers(false);
+  sched_setaffinity(0, sizeof original_affinity_, &original_affinity_);
+}
+
+void WorkerPool::add_task(int worker_index, Task& task, bool is_central) {
+  workers_[worker_index].tasks.push_back(&task);
+  workers_[worker_index].is_central |= is_central;
+}
+
+void WorkerPool::run_segment() {
+  is_interrupted_ = false;
+  running_count_ = threads_.size();
+  ++segment_count_;
+  wake_workers(false);
+  run_tasks(workers_.front());
+  wait_until(workers_.front(), [&] { return running_count_ == 0; });
+  if (error_) std::rethrow_exception(std::exchange(error_, nullptr));
+}
+
+void WorkerPool::interrupt() {
+  is_interrupted_ = true;
+  wake_workers(false);
+}
+
+void WorkerPool::run_tasks(Worker& worker) try {
+  const std::function<bool()> poll_tasks = [&] {
+    bool has_advanced = false;
+    for (Task* task : worker.tasks) {
+      if (!task->poll()) continue;
+      has_advanced = true;
+      wake_workers(!worker.is_central);
+    }
+    return has_advanced || is_interrupted_;
+  };
+  while (!is_interrupted_ && !std::ranges::all_of(worker.tasks, &Task::is_finished)) wait_until(worker, poll_tasks);
+} catch (...) {
+  const std::scoped_lock lock(error_mutex_);
+  if (!error_) error_ = std::current_exception();
+  interrupt();
+}
+
+void WorkerPool::wait_until(Worker& worker, const std::function<bool()>& poll) {
+  using Clock = std::chrono::steady_clock;
+  constexpr std::chrono::microseconds kMaxSpinTime{400};
+  if (poll()) return;
+  const Clock::time_point start_time = Clock::now();
+  Clock::duration idle_time{};
+  for (; !poll(); idle_time = Clock::now() - start_time) {
+    if (idle_time < worker.spin_time) {
+      boost::atomics::detail::pause();
+    } else if (worker.is_sleeping.exchange(1) == 1) {
+      // A poll has failed since the flag was set, so no wake-up can be missed. std::atomic::wait() would yield first,
+      // which costs a whole time slice on a busy core.
+      syscall(SYS_futex, &worker.is_sleeping, FUTEX_WAIT_PRIVATE, 1, nullptr);
+    }
+  }
+  if (worker.is_sleeping) worker.is_sleeping = 0;
+  worker.idle_time.store(worker.idle_time.load() + idle_time, std::memory_order_relaxed);
+  // Long waits mean that cores are oversubscribed or the run is paced. Spinning then only takes time from others.
+  worker.spin_time = idle_time < kMaxSpinTime
+                         ? std::min<Clock::duration>(worker.spin_time + kMaxSpinTime / 32, kMaxSpinTime)
+                         : worker.spin_time / 2;
+}
+
+void WorkerPool::wake_workers(bool only_central) {
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  for (Worker& worker : workers_) {
+    if ((worker.is_central || !only_central) && worker.is_sleeping && worker.is_sleeping.exchange(0)) {
+      syscall(SYS_futex, &worker.is_sleeping, FUTEX_WAKE_PRIVATE, 1);
+    }
+  }
+}
+
+}  // namespace peerex

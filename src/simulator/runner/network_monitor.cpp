@@ -1,0 +1,55 @@
+#include "simulator/runner/network_monitor.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "network/statistics.h"
+
+namespace peerex {
+
+NetworkMonitor::NetworkMonitor(const PlantConfig& plant, const FlowTable& flows, const RunOptions& options)
+    : options_(options), analysis_(analyze_network(plant, flows)) {
+  if (!analysis_.is_deadline_met()) options.on_warning(format_deadline_warning(analysis_));
+  const std::filesystem::path directory = options.output_directory / "captures";
+  for (const std::string& link_name : std::set(options.captured_links.begin(), options.captured_links.end())) {
+    std::string file_name = link_name + ".pcap";
+    std::ranges::replace(file_name, '/', '-');
+    create_directories(directory);
+    captures_.emplace_back(plant, flows, link_name, directory / file_name);
+  }
+}
+
+void NetworkMonitor::attach_captures(SimulationControl& control) {
+  for (LinkCapture& capture : captures_) capture.attach(control.get_lan(capture.get_lan()));
+}
+
+void NetworkMonitor::finish(SimulationControl& control, nlohmann::json& details) {
+  for (LinkCapture& capture : captures_) capture.finish();
+  int violation_count = 0;
+  for (std::size_t id = 0; id < kLanCount; ++id) {
+    const Lan& lan = control.get_lan(id);
+    const BoundCheck check = check_bounds(analysis_, id, lan);
+    for (const std::string& violation : check.violations) options_.on_warning("bound exceeded: " + violation + "\n");
+    violation_count += check.violation_count;
+
+    nlohmann::json statistics = make_lan_statistics(lan);
+    statistics["bound_check"] = check;
+    add_lan_statistics(id, std::move(statistics), details);
+  }
+  details["metrics"]["latency_bound_us"] = analysis_.get_latency_bound_us();
+  details["metrics"]["bound_violation_count"] = violation_count;
+}
+
+void add_lan_statistics(LanId lan, nlohmann::json statistics, nlohmann::json& details) {
+  const std::string peak_key = "peak_shared_record_mbit_s";
+  nlohmann::json& peak_mbit_s = *details["metrics"].emplace(peak_key, 0.0).first;
+  if (statistics[peak_key] > peak_mbit_s) {
+    peak_mbit_s = statistics[peak_key];
+    details["maxima"][peak_key] = {{"node", statistics["peak_shared_record_port"]},
+                                   {"time_us", statistics["peak_shared_record_time_us"]}};
+  }
+  details["network"][lan == 0 ? "a" : "b"] = std::move(statistics);
+}
+
+}  // namespace peerex

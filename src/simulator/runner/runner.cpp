@@ -1,0 +1,117 @@
+#include "simulator/runner/runner.h"
+
+#include "checker/checker.h"
+#include "config/schedule.h"
+#include "core/cpus.h"
+#include "core/error.h"
+#include "executor/inprocess/inprocess_executor.h"
+#include "history/run_info.h"
+#include "nodes/factory/factory.h"
+#include "simulator/engine/task_placement.h"
+#include "simulator/runner/network_monitor.h"
+#include "storage/data_directory.h"
+
+namespace peerex {
+namespace {
+
+constexpr std::size_t kMinPipelinedWorkerCount = 5;
+
+/// With few workers every core is busy anyway, and long windows and batches cost the least.
+SchedulingPolicy choose_policy(Runtime runtime, std::size_t worker_count) {
+  if (worker_count < kMinPipelinedWorkerCount) return {};
+  if (runtime == Runtime::kInprocess) return {.max_batch_size = 16, .max_window_ns = 120 * kMicrosecond};
+  return {.max_batch_size = 1, .max_window_ns = 100 * kMicrosecond};
+}
+
+nlohmann::json describe_pacing(double speed, const DurationHistogram& lags) {
+  return {{"speed", speed},
+          {"lag_p50_us", to_us(lags.get_quantile(0.5))},
+          {"lag_p99_us", to_us(lags.get_quantile(0.99))},
+          {"lag_max_us", to_us(lags.get_maximum())}};
+}
+
+void record_run(const Scenario& scenario, const RunOptions& options) {
+  const PlantConfig& plant = scenario.plant;
+  const bool is_lockstep = options.runtime == Runtime::kLockstep;
+  const FlowTable flows = build_flow_table(plant);
+  const HostEnvironment environment{plant, flows, options.output_directory,
+                                    options.create_node ? options.create_node : create_node, get_initial_files};
+  create_node_directories(environment);
+
+  RunInfo info{std::string(get_name(options.runtime)), "plant"};
+  ProcessStatistics processes;
+  SimulationOptions simulation = options.simulation;
+  const int job_count = std::min(options.job_count, static_cast<int>(get_allowed_cpus().size()));
+  simulation.assignment = (is_lockstep ? assign_processes : assign_units)(plant.layout, job_count);
+  simulation.policy = options.policy.value_or(choose_policy(options.runtime, simulation.assignment.worker_cpus.size()));
+  if (options.edit_assignment) options.edit_assignment(simulation.assignment);
+  if (!simulation.create_executor) {
+    simulation.create_executor =
+        is_lockstep ? make_process_executor(options.transport, &processes) : make_inprocess_executor;
+  }
+  NetworkMonitor network_monitor(plant, flows, options);
+  simulation.on_start = [&](SimulationControl& control) {
+    network_monitor.attach_captures(control);
+    options.simulation.on_start(control);
+  };
+  simulation.on_finish = [&](SimulationControl& control) {
+    network_monitor.finish(control, info.details);
+    options.simulation.on_finish(control);
+  };
+
+  HistoryWriter history(options.output_directory, plant.layout, options.history);
+  simulation.create_executor = [&, create_executor = simulation.create_executor](const auto&... arguments) {
+    // The executor may fork, so it precedes the thread. Without that thread, all workers would wait for one's block.
+    std::unique_ptr<NodeExecutor> executor = create_executor(arguments...);
+    if (simulation.assignment.worker_cpus.size() >= kMinPipelinedWorkerCount) history.start_flush_thread();
+    return executor;
+  };
+  const SimulationResult result = simulate(scenario, environment, simulation, history);
+  info.duration_ns = result.duration_ns;
+  info.process_count = is_lockstep ? processes.process_count : 1;
+  info.details["step_cpu"] = describe_step_times(plant, result.step_times);
+  info.details["simulator"] = {{"worker_busy_pct", result.worker_busy_pct}, {"window_count", result.window_count}};
+  if (simulation.speed > 0) info.details["pacing"] = describe_pacing(simulation.speed, result.lags);
+  if (is_lockstep) {
+    info.details["transport"] = {{"name", get_name(options.transport)},
+                                 {"foreign_datagram_count", processes.foreign_datagram_count},
+                                 {"retransmission_count", processes.retransmission_count}};
+  }
+  if (options.edit_run_info) options.edit_run_info(info);
+  history.finish(std::move(info), options.job_count);
+}
+
+}  // namespace
+
+nlohmann::json describe_step_times(const PlantConfig& plant, std::span<const DurationHistogram> step_times) {
+  nlohmann::json rows = nlohmann::json::array();
+  for (std::size_t index = 0; index < step_times.size(); ++index) {
+    const auto role = static_cast<NodeRole>(index);
+    const DurationHistogram& times = step_times[index];
+    rows.push_back({{"role", get_name(role)},
+                    {"budget_us", to_us(get_node_schedule(plant, plant.layout.get_node(role, 0, 0)).execution_ns)},
+                    {"sample_count", times.get_count()},
+                    {"p50_us", to_us(times.get_quantile(0.5))},
+                    {"p99_us", to_us(times.get_quantile(0.99))},
+                    {"p999_us", to_us(times.get_quantile(0.999))},
+                    {"max_us", to_us(times.get_maximum())}});
+  }
+  return rows;
+}
+
+void validate_run(const Scenario& scenario, const RunOptions& options) {
+  if (options.runtime == Runtime::kRealtime) throw InputError("this command does not support --runtime realtime");
+  const StationPhysics validated_operating_point(scenario, 0, options.simulation.initial_setpoints);
+  for (const std::string& link_name : options.captured_links)
+    std::ignore = find_link(scenario.plant.topology, link_name);
+}
+
+CheckResult run_scenario(const Scenario& scenario, const RunOptions& options) {
+  validate_run(scenario, options);
+  const FileDescriptor lock = claim_run_directory(options.output_directory, options.existing_run);
+  if (options.prepare_directory) options.prepare_directory();
+  record_run(scenario, options);
+  return check_run(options.output_directory, options.job_count);
+}
+
+}  // namespace peerex

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "checker/result.h"
+#include "executor/process/process_executor.h"
+#include "simulator/engine/simulation.h"
+#include "simulator/runner/run_directory.h"
+
+namespace peerex {
+
+enum class Runtime : std::uint8_t { kLockstep, kInprocess, kRealtime };
+constexpr auto get_enum_names(Runtime) { return make_names("lockstep", "inprocess", "realtime"); }
+
+struct RunOptions {
+  std::filesystem::path output_directory;
+  ExistingRun existing_run = ExistingRun::kRefuse;
+  Runtime runtime = Runtime::kInprocess;
+  Transport transport = Transport::kUdp;
+  /// The most threads to use. With 1, the simulation stays on the calling thread, and several can run in parallel.
+  int job_count = 1;
+  HistoryOptions history;
+  /// Links whose frames are written to captures/NAME.pcap.
+  std::vector<std::string> captured_links;
+  /// Receives whole lines: a delay bound above the deadline, or a measurement above its bound.
+  std::function<void(const std::string&)> on_warning = [](const std::string&) {};
+  /// Replaces the product's nodes, if set.
+  NodeFactory create_node;
+  /// Optional; called once the output directory is claimed, before any node boots.
+  std::function<void()> prepare_directory;
+  /// Optional; for an executor that runs nodes on other machines.
+  std::function<void(WorkerAssignment&)> edit_assignment;
+  /// Optional; called before the history is finished.
+  std::function<void(RunInfo&)> edit_run_info;
+  /// Replaces the policy that suits the runtime and the number of workers.
+  std::optional<SchedulingPolicy> policy;
+  /// The runner sets `assignment`, `policy` and, unless it is given, `create_executor`.
+  SimulationOptions simulation;
+};
+
+/// Returns the `step_cpu` rows of report.json. `step_times` is indexed by NodeRole.
+[[nodiscard]] nlohmann::json describe_step_times(const PlantConfig& plant,
+                                                 std::span<const DurationHistogram> step_times);
+
+/// Throws InputError if the plant has no operating point or a captured link does not exist.
+void validate_run(const Scenario& scenario, const RunOptions& options);
+
+/// Runs the scenario in plant time and checks the result. It writes no report.
+/// Throws InputError, before it changes anything, if the plant has no operating point or the directory is unusable.
+[[nodiscard]] CheckResult run_scenario(const Scenario& scenario, const RunOptions& options);
+
+}  // namespace peerex

@@ -1,0 +1,111 @@
+#include "simulator/timeline/delivery_tracker.h"
+
+#include "config/schedule.h"
+#include "core/error.h"
+
+namespace peerex {
+
+DeliveryTracker::DeliveryTracker(const PlantConfig& plant, const FlowTable& flows, UnitId unit, HistoryWriter& history)
+    : history_(history),
+      unit_(unit),
+      first_node_(plant.layout.get_node(NodeRole::kController, unit, 0)),
+      first_flow_(std::ranges::lower_bound(flows, first_node_, {}, &Flow::source) - flows.begin()),
+      cycle_ns_(from_us(plant.timing.cycle_us)),
+      deadline_ns_(from_us(plant.timing.deadline_us)),
+      first_start_ns_(get_unit_phase_ns(plant, unit)) {
+  for (const Flow& flow : std::span(flows).subspan(first_flow_)) {
+    if (plant.layout.get_unit(flow.source) != unit) break;
+    if (!is_tracked(flow.topic)) continue;
+    routes_.resize(&flow - &flows[first_flow_]);
+    Route& route = routes_.emplace_back();
+    route.source = flow.source - first_node_;
+    route.first_subscriber = flow.subscribers.front() - first_node_;
+    route.subscriber_count = flow.subscribers.size();
+    for (const NodeId subscriber : flow.subscribers)
+      route.subscriber_mask |= 1U << (subscriber - flow.subscribers.front());
+  }
+}
+
+void DeliveryTracker::add_message(Packet& packet) {
+  if (packet.publish_time_ns < first_start_ns_) return;
+  const std::size_t cycle_offset = (packet.publish_time_ns - first_start_ns_) / cycle_ns_;
+  while (cycle_offset > bucket_mask_) grow_buckets();
+  const std::size_t cycle_index = first_cycle_index_ + cycle_offset;
+  Bucket& bucket = get_bucket(cycle_index);
+  check_invariant(bucket.size() < kIndexMask, "a unit publishes fewer than 16,384 control messages in a cycle");
+  Message& message = bucket.emplace_back();
+  message.publish_time_ns = packet.publish_time_ns;
+  message.route = routes_[packet.envelope.flow - first_flow_];
+  message.is_sender_babbling = babbling_nodes_[message.route.source];
+  for (auto& lan_latencies : message.latencies_ns) lan_latencies.fill(kLost);
+  packet.tag = static_cast<std::uint32_t>(cycle_index << kIndexBits | bucket.size());
+}
+
+void DeliveryTracker::grow_buckets() {
+  decltype(buckets_) grown(2 * buckets_.size());
+  check_invariant(grown.size() <= 1U << (32 - kIndexBits), "a tag identifies every unresolved cycle");
+  for (std::size_t index = first_cycle_index_; index <= first_cycle_index_ + bucket_mask_; ++index) {
+    grown[index % grown.size()] = std::move(get_bucket(index));
+  }
+  buckets_ = std::move(grown);
+  bucket_mask_ = buckets_.size() - 1;
+}
+
+void DeliveryTracker::summarize_message(const Message& message, DeliverySummary& summary) {
+  // Adding 1 turns kLost into 0, so that the maxima ignore it without a branch.
+  const auto& [latencies_a_ns, latencies_b_ns] = message.latencies_ns;
+  std::uint32_t max_a = 0, max_b = 0, max_first = 0, delivered_count = 0;
+#pragma GCC unroll 1  // GCC does not vectorize the loop once it has unrolled it.
+  for (std::size_t slot = 0; slot < kSlotCount; ++slot) {
+    const std::uint32_t first = std::min(latencies_a_ns[slot], latencies_b_ns[slot]) + 1;
+    max_a = std::max(max_a, latencies_a_ns[slot] + 1);
+    max_b = std::max(max_b, latencies_b_ns[slot] + 1);
+    max_first = std::max(max_first, first);
+    delivered_count += first != 0;
+  }
+  summary.expected_count += message.route.subscriber_count;
+  summary.delivered_count += delivered_count;
+  const std::uint32_t latency_ns = max_first - 1;
+  if (delivered_count != message.route.subscriber_count || latency_ns > deadline_ns_) add_failures(message, summary);
+  if (delivered_count == 0 || message.is_sender_babbling) return;
+
+  summary.max_lan_latency_ns[0] = std::max(summary.max_lan_latency_ns[0] + 1, max_a) - 1;
+  summary.max_lan_latency_ns[1] = std::max(summary.max_lan_latency_ns[1] + 1, max_b) - 1;
+  if (latency_ns < summary.max_latency_ns) return;
+  std::size_t slot = 0;
+  while (std::min(latencies_a_ns[slot], latencies_b_ns[slot]) != latency_ns) ++slot;
+  // The tie-break makes the row independent of the order in which messages were added.
+  const NodeId receiver = first_node_ + message.route.first_subscriber + slot;
+  if (latency_ns > summary.max_latency_ns || receiver < summary.slowest_receiver) summary.slowest_receiver = receiver;
+  summary.max_latency_ns = latency_ns;
+}
+
+void DeliveryTracker::add_failures(const Message& message, DeliverySummary& summary) {
+  const Route& route = message.route;
+  for (std::size_t slot = 0; slot < kSlotCount; ++slot) {
+    const std::uint32_t latency_ns = std::min(message.latencies_ns[0][slot], message.latencies_ns[1][slot]);
+    if ((route.subscriber_mask >> slot & 1) == 0 || latency_ns <= deadline_ns_) continue;
+    summary.late_count += latency_ns != kLost;
+    failures_.emplace_back(
+        message.publish_time_ns,
+        DeliveryFailure{static_cast<NodeId>(first_node_ + route.source),
+                        static_cast<NodeId>(first_node_ + route.first_subscriber + slot), latency_ns});
+  }
+}
+
+void DeliveryTracker::write_first_bucket() {
+  Bucket& bucket = get_bucket(first_cycle_index_++);
+  DeliverySummary summary;
+  for (const Message& message : bucket) summarize_message(message, summary);
+  bucket.clear();
+  history_.append(unit_, first_start_ns_, summary);
+  first_start_ns_ += cycle_ns_;
+
+  std::ranges::sort(failures_, {}, [](const auto& row) {
+    return std::tuple(row.first, row.second.sender, row.second.receiver, row.second.latency_ns);
+  });
+  for (const auto& [publish_time_ns, failure] : failures_) history_.append(unit_, publish_time_ns, failure);
+  failures_.clear();
+}
+
+}  // namespace peerex

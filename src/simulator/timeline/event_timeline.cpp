@@ -1,0 +1,56 @@
+#include "simulator/timeline/event_timeline.h"
+
+namespace peerex {
+
+std::uint32_t EventTimeline::add_event(Event event) {
+  const std::uint32_t event_index = event_count_++;
+  const Event& stored = events_.emplace(event_index, std::move(event)).first->second;
+  if (stored.after_acknowledgement.empty()) {
+    schedule_transitions(event_index);
+  } else {
+    waiting_events_.emplace(stored.after_acknowledgement, event_index);
+  }
+  return event_index;
+}
+
+void EventTimeline::end_event(std::uint32_t event_index, TimeNs end_ns) {
+  Event& event = events_.at(event_index);
+  event.duration_ns = end_ns - event.start_ns;
+  transitions_.insert({end_ns, false, event_index});
+}
+
+void EventTimeline::handle_acknowledgement(const std::string& request_id, TimeNs time_ns,
+                                           const std::function<void(Event&)>& prepare) {
+  const auto [first, last] = waiting_events_.equal_range(request_id);
+  for (auto entry = first; entry != last; ++entry) {
+    Event& event = events_.at(entry->second);
+    event.start_ns += time_ns;
+    event.after_acknowledgement.clear();
+    prepare(event);
+    schedule_transitions(entry->second);
+  }
+  waiting_events_.erase(first, last);
+}
+
+void EventTimeline::apply_next(const std::function<void(const Transition&, const Event&)>& handle) {
+  const Transition transition = transitions_.extract(transitions_.begin()).value();
+  const Event& event = events_.at(transition.event_index);
+  const bool stays_active = transition.is_start && has_duration(event.type);
+  if (stays_active) {
+    active_events_.push_back(&event);
+  } else {
+    std::erase(active_events_, &event);
+  }
+  handle(transition, event);
+  if (!stays_active) events_.erase(transition.event_index);
+}
+
+void EventTimeline::schedule_transitions(std::uint32_t event_index) {
+  const Event& event = events_.at(event_index);
+  transitions_.insert({event.start_ns, true, event_index});
+  if (event.duration_ns != kNever && has_duration(event.type)) {
+    end_event(event_index, event.start_ns + event.duration_ns);
+  }
+}
+
+}  // namespace peerex

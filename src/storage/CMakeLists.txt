@@ -1,0 +1,1 @@
+peerex_add_module(storage MODULES core config nodes_interface executor_interface)

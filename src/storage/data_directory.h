@@ -1,0 +1,29 @@
+#pragma once
+
+#include <filesystem>
+#include <span>
+
+#include "executor/interface/node_executor.h"
+
+namespace peerex {
+
+/// The files of one node. Functions throw std::system_error on failure.
+class DataDirectory final : public BootDisk {
+ public:
+  DataDirectory(const HostEnvironment& environment, NodeId node);
+
+  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+  [[nodiscard]] std::vector<StoredFile> list_files() const override;
+  [[nodiscard]] std::optional<std::vector<std::byte>> read_file(std::string_view path) const override;
+  /// Deletes every file, writes `files` and syncs.
+  void replace_content(const InitialFiles& files) const;
+
+ private:
+  std::filesystem::path path_;
+};
+
+/// Creates each missing data directory with its node's initial files, synced. An existing directory is left unchanged.
+/// A bridge stores nothing, so it gets no empty directory; a node's first write creates a missing one.
+void create_node_directories(const HostEnvironment& environment);
+
+}  // namespace peerex

@@ -1,0 +1,279 @@
+#include "storage/node_disk.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <map>
+
+#include "core/error.h"
+
+namespace peerex {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Data whose sync is deferred goes to the device in chunks of this size, so that the final sync is short.
+constexpr std::uint64_t kWriteBackBytes = 128 << 10;
+/// Synced writes of this size, such as a spool's, leave the page cache: reusing its pages is cheaper than touching
+/// more.
+constexpr std::size_t kUncachedWriteBytes = 64 << 10;
+/// Waking a thread costs about as much as a write that does not wait for the device.
+constexpr std::int64_t kUnsyncedFilesPerTask = 16;
+
+/// Each file's chunks have their own phase, so that files which grow together load the device evenly.
+bool ends_write_back_chunk(const QueuedRequest& request, std::string_view path) {
+  const std::uint64_t phase = std::hash<std::string_view>()(path);
+  return (request.file_offset + phase) % kWriteBackBytes + request.data_size >= kWriteBackBytes;
+}
+
+/// Returns the number of bytes read, which is less than buffer.size() only at the end of the file.
+std::size_t read_at(const FileDescriptor& file, std::uint64_t offset, std::span<std::byte> buffer) {
+  return check_system_call(
+      TEMP_FAILURE_RETRY(pread(file.get(), buffer.data(), buffer.size(), static_cast<off_t>(offset))), "pread");
+}
+
+std::string read_range(const FileDescriptor& file, std::uint64_t offset, std::size_t size) {
+  std::string bytes(size, '\0');
+  bytes.resize(read_at(file, offset, std::as_writable_bytes(std::span(bytes))));
+  return bytes;
+}
+
+/// Returns a closed descriptor if the file does not exist.
+FileDescriptor open_existing_file(const fs::path& path, int access_mode) {
+  const int descriptor = open(path.c_str(), access_mode | O_CLOEXEC);
+  return descriptor < 0 && errno == ENOENT ? FileDescriptor() : FileDescriptor(check_system_call(descriptor, "open"));
+}
+
+std::uint64_t get_file_size(const FileDescriptor& file) {
+  return check_system_call(lseek(file.get(), 0, SEEK_END), "lseek");
+}
+
+/// Keeps the last page, which an append would otherwise read from the device.
+void drop_cached_pages(const FileDescriptor& file) {
+  posix_fadvise(file.get(), 0, static_cast<off_t>(get_file_size(file) - 1), POSIX_FADV_DONTNEED);
+}
+
+/// Returns null for an empty file.
+std::shared_ptr<const void> map_file(const FileDescriptor& file, std::size_t size) {
+  if (size == 0) return nullptr;
+  void* const address = mmap(nullptr, size, PROT_READ, MAP_SHARED, file.get(), 0);
+  check_system_call(address == MAP_FAILED ? -1 : 0, "mmap");
+  return {address, [size](void* mapping) { munmap(mapping, size); }};
+}
+
+/// A failure of the real disk reaches the node as an injected one does.
+template <typename Operation>
+StorageStatus run_for_status(const Operation& operation) {
+  try {
+    operation();
+    return StorageStatus::kOk;
+  } catch (const std::system_error& error) {
+    const int code = error.code().value();
+    if (code == ENOENT) return StorageStatus::kNotFound;
+    return code == ENOSPC || code == EDQUOT ? StorageStatus::kNoSpace : StorageStatus::kIoError;
+  }
+}
+
+}  // namespace
+
+NodeDisk::NodeDisk(fs::path directory, const DiskQueue& queue, WriteBackQueue& write_back, ParallelFor run_in_parallel)
+    : directory_(std::move(directory)),
+      queue_(queue),
+      write_back_(write_back),
+      run_in_parallel_(std::move(run_in_parallel)) {}
+
+void NodeDisk::execute_started_requests() {
+  const std::lock_guard lock(mutex_);
+  const std::uint32_t retired_count = queue_.counters->retired_count;
+  while (!undo_log_.empty() && is_request_before(undo_log_.front().request_number, retired_count)) {
+    undo_log_.pop_front();
+  }
+  populate_buffer_memory();
+  execute_until(queue_.counters->started_count);
+}
+
+void NodeDisk::populate_buffer_memory() {
+  const std::size_t allocated_bytes = queue_.counters->allocated_buffer_bytes;
+  const std::size_t end = std::min(allocated_bytes + 2 * kBufferPopulationBytes, queue_.buffer_memory.size());
+  if (allocated_bytes == 0 || end <= populated_buffer_bytes_) return;
+  populate_pages(queue_.buffer_memory.first(end).subspan(std::exchange(populated_buffer_bytes_, end)));
+}
+
+void NodeDisk::roll_back(TimeNs time_ns) {
+  const std::lock_guard lock(mutex_);
+  DiskCounters& counters = *queue_.counters;
+  std::uint32_t kept_count = counters.retired_count;
+  while (kept_count != counters.submitted_count && queue_.get_request(kept_count).completion_ns <= time_ns) {
+    ++kept_count;
+  }
+  execute_until(kept_count);
+  for (; !undo_log_.empty(); undo_log_.pop_back()) {
+    if (!is_request_before(undo_log_.back().request_number, kept_count)) restore_file(undo_log_.back());
+  }
+  counters.submitted_count = counters.started_count = counters.synced_count = counters.retired_count = 0;
+  counters.allocated_buffer_bytes = 0;
+}
+
+void NodeDisk::execute_until(std::uint32_t end_number) {
+  FutexWord& synced_count = queue_.counters->synced_count;
+  while (is_request_before(synced_count, end_number)) {
+    synced_count = execute_batch(synced_count, end_number);
+    wake_futex(synced_count);
+  }
+}
+
+std::uint32_t NodeDisk::execute_batch(std::uint32_t first_number, std::uint32_t end_number) {
+  // Renames and removals follow the batch's data syncs, so that a real power loss cannot expose a name before its
+  // data. That reordering is invisible as long as the batch ends before any request that uses one of their paths.
+  std::vector<Job> jobs;
+  std::map<std::string_view, std::size_t> job_indices;
+  Job unlink_job;
+  std::set<std::string_view> unlinked_paths;
+  bool has_data_sync = false;
+  std::uint32_t next_number = first_number;
+  for (; next_number != end_number; ++next_number) {
+    const QueuedRequest& request = queue_.get_request(next_number);
+    if (request.status != StorageStatus::kOk) continue;
+    const std::string_view path = queue_.get_path(request);
+    if (unlinked_paths.contains(path)) break;
+    if (request.operation == StorageOperation::kRename || request.operation == StorageOperation::kRemove) {
+      unlinked_paths.insert({path, queue_.get_new_path(request)});
+      unlink_job.request_numbers.push_back(next_number);
+    } else {
+      const auto [entry, is_new] = job_indices.try_emplace(path, jobs.size());
+      if (is_new) jobs.emplace_back();
+      has_data_sync |= request.operation == StorageOperation::kWrite && !request.defers_sync;
+      jobs[entry->second].request_numbers.push_back(next_number);
+    }
+  }
+
+  const std::size_t task_count = has_data_sync ? jobs.size() : ceil_div(std::ssize(jobs), kUnsyncedFilesPerTask);
+  run_in_parallel_(task_count, [&](std::size_t task_index) {
+    for (std::size_t index = task_index; index < jobs.size(); index += task_count) execute_transfers(jobs[index]);
+  });
+  for (const std::uint32_t number : unlink_job.request_numbers) {
+    queue_.get_request(number).status = run_for_status([&] { execute_unlink(number, unlink_job); });
+  }
+  jobs.push_back(std::move(unlink_job));
+
+  std::set<fs::path> changed_directories;
+  const std::ptrdiff_t old_record_count = std::ssize(undo_log_);
+  for (Job& job : jobs) {
+    changed_directories.merge(job.changed_directories);
+    std::ranges::move(job.undo_records, std::back_inserter(undo_log_));
+  }
+  std::ranges::sort(undo_log_.begin() + old_record_count, undo_log_.end(), is_request_before,
+                    &UndoRecord::request_number);
+  if (!sync_directories(changed_directories)) {
+    for (std::uint32_t number = first_number; number != next_number; ++number) {
+      queue_.get_request(number).status = StorageStatus::kIoError;
+    }
+  }
+  return next_number;
+}
+
+void NodeDisk::execute_transfers(Job& job) const {
+  const fs::path path = directory_ / queue_.get_path(queue_.get_request(job.request_numbers.front()));
+  const StorageStatus status = run_for_status([&] {
+    FileDescriptor file = open_existing_file(path, O_RDWR);
+    bool needs_sync = false;
+    bool needs_write_back = false;
+    std::size_t synced_bytes = 0;
+    for (const std::uint32_t number : job.request_numbers) {
+      QueuedRequest& request = queue_.get_request(number);
+      if (request.operation == StorageOperation::kWrite) {
+        execute_write(number, path, file, job);
+        needs_sync |= !request.defers_sync;
+        needs_write_back |= ends_write_back_chunk(request, queue_.get_path(request));
+        if (!request.defers_sync) synced_bytes += request.data_size;
+      } else if (file.get() < 0) {
+        request.status = StorageStatus::kNotFound;
+      } else {
+        request.result_size = read_at(file, request.file_offset, queue_.get_data(request));
+      }
+    }
+    if (needs_sync) {
+      if (const int error = write_back_.remove_file(path)) throw std::system_error(error, std::generic_category());
+      check_system_call(fdatasync(file.get()), "fdatasync");
+      if (synced_bytes >= kUncachedWriteBytes) drop_cached_pages(file);
+    } else if (needs_write_back) {
+      write_back_.add_file(path);
+    }
+  });
+  if (status == StorageStatus::kOk) return;
+  for (const std::uint32_t number : job.request_numbers) queue_.get_request(number).status = status;
+}
+
+void NodeDisk::execute_write(std::uint32_t number, const fs::path& path, FileDescriptor& file, Job& job) const {
+  const QueuedRequest& request = queue_.get_request(number);
+  UndoRecord record{.request_number = number, .path = path, .offset = request.file_offset};
+  if (file.get() < 0) {
+    create_parent_directories(path, job);
+    file = open_file(path, O_RDWR | O_CREAT);
+  } else {
+    record.file_size = get_file_size(file);
+    if (record.offset < *record.file_size)
+      record.overwritten_bytes = read_range(file, record.offset, request.data_size);
+  }
+  job.undo_records.push_back(std::move(record));
+  write_at(file, request.file_offset, queue_.get_data(request));
+}
+
+void NodeDisk::execute_unlink(std::uint32_t number, Job& job) const {
+  const QueuedRequest& request = queue_.get_request(number);
+  const bool is_rename = request.operation == StorageOperation::kRename;
+  const fs::path path = directory_ / queue_.get_path(request);
+  UndoRecord record{.request_number = number, .path = is_rename ? directory_ / queue_.get_new_path(request) : path};
+  if (const FileDescriptor file = open_existing_file(record.path, O_RDONLY); file.get() >= 0) {
+    record.file_size = get_file_size(file);
+    record.unlinked_content = map_file(file, *record.file_size);
+  }
+  if (is_rename) {
+    create_parent_directories(record.path, job);
+    fs::rename(path, record.path);
+    record.renamed_from = path;
+  } else {
+    write_back_.remove_file(path);
+    check_system_call(unlink(path.c_str()), "unlink");
+  }
+  job.changed_directories.insert(path.parent_path());
+  job.undo_records.push_back(std::move(record));
+}
+
+void NodeDisk::create_parent_directories(fs::path path, Job& job) const {
+  job.changed_directories.insert(path = path.parent_path());
+  if (!fs::create_directories(path)) return;
+  while (path != directory_.parent_path()) job.changed_directories.insert(path = path.parent_path());
+}
+
+bool NodeDisk::sync_directories(const std::set<fs::path>& directories) const {
+  const std::vector<fs::path> paths(directories.begin(), directories.end());
+  std::atomic<bool> is_synced = true;
+  run_in_parallel_(paths.size(), [&](std::size_t index) {
+    if (run_for_status([&] { sync_directory(paths[index]); }) != StorageStatus::kOk) is_synced = false;
+  });
+  return is_synced;
+}
+
+void NodeDisk::restore_file(const UndoRecord& record) {
+  if (!record.renamed_from.empty()) {
+    fs::rename(record.path, record.renamed_from);
+    sync_directory(record.renamed_from.parent_path());
+  }
+  if (record.file_size) {
+    const FileDescriptor file = open_file(record.path, O_WRONLY | O_CREAT);
+    write_at(file, record.offset, std::as_bytes(std::span(record.overwritten_bytes)));
+    if (record.unlinked_content) {
+      write_at(file, 0, {static_cast<const std::byte*>(record.unlinked_content.get()), *record.file_size});
+    }
+    check_system_call(ftruncate(file.get(), static_cast<off_t>(*record.file_size)), "ftruncate");
+    check_system_call(fdatasync(file.get()), "fdatasync");
+  } else {
+    fs::remove(record.path);
+  }
+  sync_directory(record.path.parent_path());
+}
+
+}  // namespace peerex

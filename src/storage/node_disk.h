@@ -1,0 +1,76 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <set>
+
+#include "core/file.h"
+#include "storage/data_directory.h"
+#include "storage/disk_queue.h"
+#include "storage/write_back_queue.h"
+
+namespace peerex {
+
+/// Calls a function with each index below a count, possibly on several threads, and returns when all calls have.
+using ParallelFor = std::function<void(std::size_t, const std::function<void(std::size_t)>&)>;
+
+/// Executes one node's DiskQueue on real files, ahead of the completion times, and keeps undo records until the node
+/// retires the requests. Thread-safe. Holds one file descriptor for each thread that works for it, and none when idle.
+class NodeDisk {
+ public:
+  NodeDisk(std::filesystem::path directory, const DiskQueue& queue, WriteBackQueue& write_back,
+           ParallelFor run_in_parallel);
+
+  /// Executes and syncs the requests that the node has started.
+  void execute_started_requests();
+  /// Leaves the effects of exactly the requests that complete by `time_ns`, and resets the queue.
+  /// The node must no longer run. Throws std::system_error if a file cannot be restored.
+  void roll_back(TimeNs time_ns);
+
+ private:
+  /// The state of one file before a request.
+  struct UndoRecord {
+    std::uint32_t request_number = 0;
+    std::filesystem::path path;
+    /// For a rename, where the file at `path` came from.
+    std::filesystem::path renamed_from;
+    /// nullopt if the file did not exist.
+    std::optional<std::uint64_t> file_size;
+    std::uint64_t offset = 0;
+    std::string overwritten_bytes;
+    /// The content of a file that the request unlinked. The mapping keeps it without a copy or a file descriptor.
+    std::shared_ptr<const void> unlinked_content;
+  };
+
+  /// Requests that one thread executes in order, and what they changed.
+  struct Job {
+    std::vector<std::uint32_t> request_numbers;
+    std::vector<UndoRecord> undo_records;
+    std::set<std::filesystem::path> changed_directories;
+  };
+
+  void populate_buffer_memory();
+  void execute_until(std::uint32_t end_number);
+  /// Executes as many requests from `first_number` as can share syncs, and returns the number of the next one.
+  [[nodiscard]] std::uint32_t execute_batch(std::uint32_t first_number, std::uint32_t end_number);
+  /// Executes the reads and writes of one file, and syncs it.
+  void execute_transfers(Job& job) const;
+  void execute_write(std::uint32_t number, const std::filesystem::path& path, FileDescriptor& file, Job& job) const;
+  /// Executes a rename or a removal.
+  void execute_unlink(std::uint32_t number, Job& job) const;
+  void create_parent_directories(std::filesystem::path path, Job& job) const;
+  [[nodiscard]] bool sync_directories(const std::set<std::filesystem::path>& directories) const;
+  static void restore_file(const UndoRecord& record);
+
+  std::mutex mutex_;
+  std::filesystem::path directory_;
+  const DiskQueue& queue_;
+  WriteBackQueue& write_back_;
+  ParallelFor run_in_parallel_;
+  std::size_t populated_buffer_bytes_ = 0;
+  /// In request order.
+  std::deque<UndoRecord> undo_log_;
+};
+
+}  // namespace peerex

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <vector>
+
+#include "executor/interface/node_executor.h"
+#include "storage/disk_queue.h"
+
+namespace peerex {
+
+/// What a step does if a request is due in plant time but its real sync has not finished.
+enum class CompletionMode : std::uint8_t {
+  kBlocking,     ///< Waits, so that the run is deterministic.
+  kNonBlocking,  ///< Leaves the completion to a later step.
+};
+
+/// The node's end of a DiskQueue. A request completes at the later of its predecessor's completion and
+/// submission + max(timing.disk_sync_us + extra_delay_ns, write_back_ns).
+class NodeStorage final : public StorageQueue {
+ public:
+  /// The node's queue must be new, or reset by DiskService::cut_power().
+  NodeStorage(const DiskQueues& queues, NodeId node, UnitId unit, TimeNs sync_time_ns, CompletionMode mode);
+
+  /// Returns the step's completions. They and `request` stay in use until end_step().
+  [[nodiscard]] std::span<const StorageCompletion> begin_step(const StepRequest& request) {
+    step_ = &request;
+    if (request.true_time_ns < next_event_ns_) [[likely]] {
+      return {};
+    }
+    return collect_completions();
+  }
+
+  void end_step() {
+    if (step_->true_time_ns >= next_event_ns_) [[unlikely]] {
+      schedule_next_event();
+    }
+  }
+
+  /// Returns false in a node's constructor, which has no plant time.
+  [[nodiscard]] bool submit(const StorageRequest& request) override;
+  [[nodiscard]] void* allocate_buffer(std::size_t size) override;
+
+ private:
+  [[nodiscard]] std::span<const StorageCompletion> collect_completions();
+  [[nodiscard]] bool wait_until_synced(std::uint32_t number);
+  /// Runs in the step after the delivery: a step whose process is killed before it replies counts as not run, so the
+  /// crash can precede the completions that this step received.
+  void retire_delivered_requests();
+  void schedule_next_event();
+  void start_requests();
+  [[nodiscard]] std::optional<std::uint32_t> allocate_arena(std::size_t size);
+
+  const StepRequest* step_ = nullptr;
+  /// The earlier of start_ns_ and the oldest request's completion.
+  TimeNs next_event_ns_ = kNever;
+  TimeNs start_ns_ = kNever;
+  TimeNs last_completion_ns_ = -kNever;
+  std::uint32_t submitted_count_ = 0;
+  std::uint32_t retired_count_ = 0;
+  std::size_t arena_end_ = 0;
+  std::size_t touched_arena_bytes_ = 0;
+  std::vector<StorageCompletion> completions_;
+  const DiskQueues& queues_;
+  const DiskQueue& queue_;
+  TimeNs sync_time_ns_;
+  NodeId node_;
+  UnitId unit_;
+  CompletionMode mode_;
+};
+
+}  // namespace peerex

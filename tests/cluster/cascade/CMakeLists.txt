@@ -1,0 +1,1 @@
+peerex_add_tests(cluster_cascade peerex_cluster_cascade)

@@ -1,0 +1,1 @@
+peerex_add_tests(cluster_link peerex_cluster_link)

@@ -1,0 +1,1 @@
+peerex_add_tests(executor_process peerex_executor_process)

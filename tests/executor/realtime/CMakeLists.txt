@@ -1,0 +1,1 @@
+peerex_add_tests(executor_realtime peerex_executor_realtime)

@@ -1,1 +1,0 @@
-peerex_add_tests(runtime_cascade peerex_runtime_cascade)

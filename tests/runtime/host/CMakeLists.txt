@@ -1,1 +1,0 @@
-peerex_add_tests(runtime_host peerex_runtime_host)

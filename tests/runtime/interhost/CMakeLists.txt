@@ -1,1 +1,0 @@
-peerex_add_tests(runtime_interhost peerex_runtime_interhost)

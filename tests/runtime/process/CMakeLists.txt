@@ -1,1 +1,0 @@
-peerex_add_tests(runtime_process peerex_runtime_process)

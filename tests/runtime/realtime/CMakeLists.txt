@@ -1,1 +1,0 @@
-peerex_add_tests(runtime_realtime peerex_runtime_realtime)

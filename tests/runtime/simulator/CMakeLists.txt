@@ -1,1 +1,0 @@
-peerex_add_tests(runtime_simulator peerex_test_support peerex_campaign)

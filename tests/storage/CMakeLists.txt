@@ -1,0 +1,1 @@
+peerex_add_tests(storage peerex_executor_inprocess)

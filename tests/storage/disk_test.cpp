@@ -1,0 +1,268 @@
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <sys/stat.h>
+
+#include <deque>
+
+#include "core/file.h"
+#include "core/random.h"
+#include "core/temporary_directory.h"
+#include "executor/inprocess/inprocess_executor.h"
+#include "executor/inprocess/node_instance.h"
+#include "storage/disk_service.h"
+#include "tests/executor/support/executor_fixture.h"
+
+namespace peerex {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Files = std::map<std::string, std::string>;
+using Result = std::tuple<std::uint64_t, StorageStatus, std::string>;
+using enum StorageOperation;
+using enum StorageStatus;
+
+constexpr NodeId kNode = 0;
+constexpr TimeNs kSyncTimeNs = 1500 * kMicrosecond;
+
+class Disk : public testing::Test {
+ protected:
+  Disk() { executor_->start_node(kNode, 0); }
+
+  /// Runs a step that submits `requests`, and returns its completions.
+  std::vector<Result> run_step_at(TimeNs time_ns, std::vector<StorageRequest> requests = {},
+                                  DiskCondition condition = {}) {
+    requests_ = std::move(requests);
+    run_step(*executor_, {kNode, time_ns, condition});
+    return std::exchange(results_, {});
+  }
+
+  void restart_at(TimeNs time_ns, DiskState disk = DiskState::kKept) {
+    executor_->crash_node(kNode, time_ns, disk);
+    executor_->start_node(kNode, 0);
+  }
+
+  std::unique_ptr<Node> create_node(const BootContext& context) {
+    storage_ = &context.storage;
+    return std::make_unique<FunctionNode>([this, &storage = context.storage](auto&, auto completions, auto&) {
+      for (const auto& [tag, status, data] : completions) results_.emplace_back(tag, status, to_text(data));
+      accepted_count_ = 0;
+      for (const StorageRequest& request : requests_) accepted_count_ += storage.submit(request) ? 1 : 0;
+    });
+  }
+
+  std::vector<StorageRequest> requests_;
+  std::vector<Result> results_;
+  int accepted_count_ = 0;
+  StorageQueue* storage_ = nullptr;
+  ExecutorFixture fixture_{std::bind_front(&Disk::create_node, this)};
+  std::unique_ptr<NodeExecutor> executor_ = make_inprocess_executor(fixture_.environment, fixture_.assignment);
+};
+
+TEST_F(Disk, CompletesAfterTheSyncTime) {
+  run_step_at(0, {{.tag = 7, .path = "a/b/file", .data = to_bytes("data")}});
+  EXPECT_THAT(run_step_at(kSyncTimeNs - 1), IsEmpty());
+  EXPECT_THAT(run_step_at(kSyncTimeNs), ElementsAre(Result{7, kOk, ""}));
+  EXPECT_EQ(fixture_.read_files(kNode).at("a/b/file"), "data");
+}
+
+TEST_F(Disk, AnArchiveWritesFromBufferMemoryInPlaceAndGetsItBackAtARestart) {
+  constexpr std::size_t kBufferBytes = 40 << 20;
+  const NodeId archive = fixture_.environment.plant.layout.get_node(NodeRole::kArchive, kNoUnit, 0);
+  for (const char content : {'a', 'b'}) {
+    executor_->start_node(archive, 0);
+    auto* const buffer = static_cast<std::byte*>(storage_->allocate_buffer(kBufferBytes));
+    ASSERT_NE(buffer, nullptr);
+    EXPECT_EQ(storage_->allocate_buffer(kBufferBytes), nullptr);
+    requests_ = {{.path = "rows", .data = {buffer + 100, 3}, .write_back_ns = kSecond}};
+    run_step(*executor_, {archive, 0});
+    // The request has not started, so only a write in place can show this change.
+    std::fill_n(buffer + 100, 3, static_cast<std::byte>(content));
+    executor_->crash_node(archive, kSecond, DiskState::kKept);
+    EXPECT_EQ(fixture_.read_files(archive).at("rows"), std::string(3, content));
+  }
+}
+
+TEST(WriteBackQueue, ReportsTheErrorOfAWriteBackOnce) {
+  const TemporaryDirectory directory;
+  const std::string path = directory.get_path() / "fifo";
+  ASSERT_EQ(mkfifo(path.c_str(), 0600), 0);
+  WriteBackQueue queue;
+  queue.add_file(path);
+  // This returns once the queue's thread has opened the FIFO, on which sync_file_range() fails.
+  const FileDescriptor reader = open_file(path, O_RDONLY);
+  EXPECT_EQ(queue.remove_file(path), ESPIPE);
+  EXPECT_EQ(queue.remove_file(path), 0);
+}
+
+TEST_F(Disk, WriteBackIntervalDelaysLaterRequests) {
+  run_step_at(0, {{.tag = 1, .path = "bulk", .write_back_ns = kSecond}, {.tag = 2, .path = "small"}});
+  EXPECT_THAT(run_step_at(kSecond - 1), IsEmpty());
+  EXPECT_THAT(run_step_at(kSecond), ElementsAre(Result{1, kOk, ""}, Result{2, kOk, ""}));
+}
+
+TEST_F(Disk, UnitsStartBulkSyncsInTurnAndWellBeforeTheirCompletion) {
+  const auto find_start_time_ns = [&](UnitId unit, TimeNs write_back_ns) {
+    const DiskQueues queues(fixture_.environment.plant.layout);
+    NodeStorage storage(queues, kNode, unit, kSyncTimeNs, CompletionMode::kNonBlocking);
+    for (StepRequest step{kNode, 0}; step.true_time_ns < kSecond; step.true_time_ns += kMillisecond) {
+      std::ignore = storage.begin_step(step);
+      if (step.true_time_ns == 0 && !storage.submit({.path = "spool", .write_back_ns = write_back_ns})) break;
+      storage.end_step();
+      if (queues.get_queue(kNode).counters->started_count > 0) return step.true_time_ns;
+    }
+    return kNever;
+  };
+  EXPECT_LT(find_start_time_ns(0, 170 * kMillisecond), find_start_time_ns(1, 170 * kMillisecond));
+  EXPECT_LT(find_start_time_ns(38, 170 * kMillisecond), find_start_time_ns(39, 170 * kMillisecond));
+  EXPECT_LE(find_start_time_ns(39, 20 * kMillisecond), 15 * kMillisecond);
+  EXPECT_EQ(find_start_time_ns(39, 0), 0);
+}
+
+TEST_F(Disk, FaultsFailOrDelayRequestsAndLeaveTheFiles) {
+  const StorageRequest write{.path = "store", .data = to_bytes("changed")};
+  run_step_at(0, {write}, {.is_full = true});
+  run_step_at(1, {write, {.operation = kRemove, .path = "store"}}, {.has_sync_error = true});
+  run_step_at(2, {{.operation = kRead, .path = "store", .read_size = 99}}, {.extra_delay_ns = kSecond});
+  EXPECT_THAT(run_step_at(kSecond),
+              ElementsAre(Result{0, kNoSpace, ""}, Result{0, kIoError, ""}, Result{0, kIoError, ""}));
+  EXPECT_THAT(run_step_at(2 + kSecond + kSyncTimeNs), ElementsAre(Result{0, kOk, "initial"}));
+}
+
+TEST_F(Disk, ReportsAnErrorOfTheRealDisk) {
+  run_step_at(0, {{.path = "store/file", .data = to_bytes("data")}});
+  EXPECT_THAT(run_step_at(kSecond), ElementsAre(Result{0, kIoError, ""}));
+}
+
+TEST_F(Disk, RemovesAReadOnlyFile) {
+  permissions(DataDirectory(fixture_.environment, kNode).get_path() / "store", std::filesystem::perms::owner_read);
+  run_step_at(0, {{.operation = kRemove, .path = "store"}});
+  EXPECT_THAT(run_step_at(kSecond), ElementsAre(Result{0, kOk, ""}));
+  EXPECT_THAT(fixture_.read_files(kNode), IsEmpty());
+}
+
+TEST_F(Disk, RefusesRequestsBeyondItsCapacity) {
+  run_step_at(0, {{.operation = kRead, .path = "store", .read_size = 1 << 20}});
+  EXPECT_EQ(accepted_count_, 0);
+  run_step_at(1, std::vector<StorageRequest>(300, {.path = "file"}));
+  EXPECT_EQ(accepted_count_, 256);
+}
+
+TEST_F(Disk, CrashAppliesTheDiskState) {
+  run_step_at(0, {{.path = "store", .data = to_bytes("changed")}, {.path = "new"}});
+  restart_at(kSecond);
+  EXPECT_EQ(fixture_.read_files(kNode), (Files{{"new", ""}, {"store", "changed"}}));
+  restart_at(kSecond, DiskState::kOld);
+  EXPECT_EQ(fixture_.read_files(kNode), (Files{{"store", "initial"}}));
+  restart_at(kSecond, DiskState::kEmpty);
+  create_node_directories(fixture_.environment);
+  EXPECT_THAT(fixture_.read_files(kNode), IsEmpty());
+}
+
+TEST_F(Disk, CrashBeforeTheLastStepUndoesWhatThatStepReceived) {
+  run_step_at(0, {{.path = "store", .data = to_bytes("changed")}});
+  EXPECT_THAT(run_step_at(2 * kMillisecond, {{.path = "new"}}), ElementsAre(Result{0, kOk, ""}));
+  restart_at(kSyncTimeNs - 1);
+  EXPECT_EQ(fixture_.read_files(kNode), (Files{{"store", "initial"}}));
+}
+
+TEST_F(Disk, ShutdownSyncsEverySubmittedRequest) {
+  run_step_at(0, {{.path = "store", .data = to_bytes("changed"), .write_back_ns = kSecond}});
+  executor_.reset();
+  EXPECT_EQ(fixture_.read_files(kNode).at("store"), "changed");
+}
+
+TEST_F(Disk, NonBlockingModeWithholdsACompletionUntilTheRealSync) {
+  const DiskQueues queues(fixture_.plant.layout);
+  NodeInstance host(fixture_.environment, queues, kNode, 0, CompletionMode::kNonBlocking);
+  StepOutput output;
+  requests_ = {{.tag = 3, .path = "file"}};
+  host.run_step({kNode, 0}, output);
+  requests_.clear();
+  host.run_step({kNode, kSecond}, output);
+  EXPECT_THAT(results_, IsEmpty());
+  { const DiskService service(fixture_.environment, queues); }
+  host.run_step({kNode, 2 * kSecond}, output);
+  EXPECT_THAT(results_, ElementsAre(Result{3, kOk, ""}));
+}
+
+TEST_F(Disk, HostTimesASampleOfSteps) {
+  int timed_step_count = 0;
+  for (int index = 0; index < 3 * NodeInstance::kTimedStepInterval; ++index) {
+    timed_step_count += run_step(*executor_, {kNode, index}).timed_step_count;
+  }
+  EXPECT_EQ(timed_step_count, 3);
+}
+
+Result apply_to_model(const StorageRequest& request, Files& files) {
+  const std::string path(request.path);
+  if (request.operation != kWrite && !files.contains(path)) return {request.tag, kNotFound, ""};
+  std::string content = files[path];
+  if (request.operation == kRead) {
+    return {request.tag, kOk, content.substr(std::min(request.offset, content.size()), request.read_size)};
+  }
+  files.erase(path);
+  if (request.operation == kRename) files[std::string(request.new_path)] = content;
+  if (request.operation == kWrite) {
+    content.resize(std::max(content.size(), request.offset));
+    files[path] = content.replace(request.offset, request.data.size(), to_text(request.data));
+  }
+  return {request.tag, kOk, ""};
+}
+
+StorageRequest draw_request(Random& random, std::string& data) {
+  static constexpr std::array<std::string_view, 4> kPaths{"store", "a", "directory/b", "directory/c"};
+  static constexpr std::array kOperations{kWrite, kWrite, kWrite, kRename, kRemove, kRead};
+  StorageRequest request{.tag = random.draw_bits(),
+                         .operation = kOperations[random.draw_bits() % kOperations.size()],
+                         .path = kPaths[random.draw_bits() % kPaths.size()],
+                         .offset = random.draw_bits() % 100,
+                         .write_back_ns = random.draw_integer(0, 3) * 4 * kMillisecond,
+                         .defers_sync = random.draw_bits() % 2 == 0};
+  // The large requests fill the queue's arena and make it wrap around.
+  data.assign(random.draw_integer(1, random.draw_bits() % 3 == 0 ? 400'000 : 50), static_cast<char>(request.tag));
+  if (request.operation == kWrite) request.data = to_bytes(data);
+  if (request.operation == kRead) request.read_size = data.size();
+  if (request.operation == kRename) request.new_path = kPaths[random.draw_bits() % kPaths.size()];
+  return request;
+}
+
+TEST_F(Disk, MatchesAModelAcrossRandomRequestsAndCrashes) {
+  struct Pending {
+    TimeNs completion_ns;
+    Result result;
+    Files files;
+  };
+  Random random(1);
+  Files synced_files = fixture_.read_files(kNode);
+  std::deque<Pending> pending;
+  int refusal_count = 0;
+  for (TimeNs time_ns = 0; time_ns < 600 * kMillisecond; time_ns += 500 * kMicrosecond) {
+    std::vector<Result> expected;
+    for (; !pending.empty() && pending.front().completion_ns <= time_ns; pending.pop_front()) {
+      expected.push_back(pending.front().result);
+      synced_files = pending.front().files;
+    }
+    if (random.draw_bits() % 40 == 0) {
+      restart_at(time_ns);
+      pending.clear();
+      ASSERT_TRUE(fixture_.read_files(kNode) == synced_files) << time_ns;
+      continue;
+    }
+    std::string data;
+    const StorageRequest request = draw_request(random, data);
+    ASSERT_TRUE(run_step_at(time_ns, {request}) == expected) << time_ns;
+    if (accepted_count_ == 0) {
+      ++refusal_count;
+      continue;
+    }
+    Files files = pending.empty() ? synced_files : pending.back().files;
+    Result result = apply_to_model(request, files);
+    pending.push_back({time_ns + std::max(kSyncTimeNs, request.write_back_ns), std::move(result), std::move(files)});
+  }
+  EXPECT_GT(refusal_count, 0);
+  EXPECT_LT(refusal_count, 200);
+}
+
+}  // namespace
+}  // namespace peerex
