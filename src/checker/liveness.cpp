@@ -18,7 +18,7 @@ constexpr Cycle kClearingCycleCount = 150;
 Cycle get_probe_cycle_count(const TimingConfig& timing) {
   const TimeNs execution_ns =
       from_us(std::max({timing.sensor_execution_us, timing.controller_execution_us, timing.bridge_execution_us}));
-  return 1 + ceil_div(2 * (kBackgroundPollLeadNs + execution_ns), from_us(timing.cycle_us));
+  return 1 + ceil_div(2 * (from_us(timing.background_poll_us) + execution_ns), from_us(timing.cycle_us));
 }
 
 /// What faults did to one observer's view of one subject.

@@ -25,6 +25,9 @@ struct TimingConfig {
   Cycle first_cycle = 0;
   /// Spreads the units' phases evenly across the cycle.
   bool stagger = true;
+  /// A step receives the control frames that arrived by its latch instant, and the frames of other classes that arrived
+  /// at least this long before it: a node polls its low-priority queues ahead of its control task.
+  double background_poll_us = 350;
 
   template <typename Visitor>
   void visit_fields(Visitor& visit) {
@@ -38,6 +41,7 @@ struct TimingConfig {
     visit("disk_sync_us", disk_sync_us, Range{0, 1e6});
     visit("first_cycle", first_cycle, Range{0, 1e15});
     visit("stagger", stagger);
+    visit("background_poll_us", background_poll_us, Range{100, 3000});
   }
 };
 

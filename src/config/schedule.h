@@ -8,10 +8,6 @@ namespace peerex {
 /// sensor noise. Nodes must have discovered each other and be driving when the warm-up ends.
 inline constexpr Cycle kWarmUpCycleCount = 128;
 
-/// A step receives the control frames that arrived by its latch instant, and the frames of other classes that arrived
-/// at least this long before it: a node polls its low-priority queues ahead of its control task.
-inline constexpr TimeNs kBackgroundPollLeadNs = 350 * kMicrosecond;
-
 /// When a node runs, by its own clock. Its step for cycle c latches its inputs at
 /// (c - first_cycle) * cycle_ns + latch_offset_ns, and its outputs are released execution_ns later.
 struct NodeSchedule {

@@ -84,11 +84,20 @@ enum class Alarm : std::uint8_t {
   kVoltageMeasurementLost,
   kIncompatibleQos,
   kCapacityExceeded,
+  kVoltageOutOfBand,
+  kUnitTripped,
+  kLostSynchronism,
+  kBreakerOpen,
+  kLimiterActive,
+  kStoreDamaged,
+  kSetpointRequired,
+  kLinkDown,
 };
 constexpr auto get_enum_names(Alarm) {
   return make_names("node_dead", "path_down", "bridge_holding", "peer_outvoted", "sensor_rejected", "record_lost",
                     "disk_error", "observer_isolated", "voltage_measurement_lost", "incompatible_qos",
-                    "capacity_exceeded");
+                    "capacity_exceeded", "voltage_out_of_band", "unit_tripped", "lost_synchronism", "breaker_open",
+                    "limiter_active", "store_damaged", "setpoint_required", "link_down");
 }
 
 /// A change of one alarm of the reporting node.

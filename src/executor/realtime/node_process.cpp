@@ -43,7 +43,7 @@ class NodeProcess {
         events_(context.scenario, context.released_events, std::bind_front(&NodeProcess::is_relevant, this)),
         socket_(context.ports),
         host_(context.environment, context.disk_queues, node, incarnation, CompletionMode::kNonBlocking) {
-    inbox_.attach_due_frames(due_frames_, 0);
+    inbox_.attach_due_frames(due_frames_, 0, from_us(context.scenario.plant.timing.background_poll_us));
     for (const Flow& flow : context.flows) flow_topics_.push_back(flow.topic);
     if (role_ == NodeRole::kSensor) transducer_ = std::make_unique<Transducer>(plant_, node, context.scenario.seed);
     // A trigger makes all sensors spool at once, and their page faults would contend for one lock in the kernel.
@@ -192,7 +192,7 @@ class NodeProcess {
   void consume_frames() {
     const TimeNs latch_ns = timer_.get_latch_ns();
     inbox_.consume_frames(latch_ns);
-    arena_.reclaim_blocks(latch_ns - kBackgroundPollLeadNs, latch_ns, 0);
+    arena_.reclaim_blocks(latch_ns - from_us(context_.scenario.plant.timing.background_poll_us), latch_ns, 0);
   }
 
   void commit_evidence(TimeNs publish_ns, TimeNs cpu_time_ns) {

@@ -10,10 +10,6 @@ constexpr std::ptrdiff_t get_capacity(std::size_t queue_index) {
       (queue_index < kLanCount ? kMaxControlFramesPerStep : kMaxBackgroundFramesPerStep) / kLanCount);
 }
 
-constexpr TimeNs get_poll_time_ns(std::size_t queue_index, TimeNs latch_ns) {
-  return queue_index < kLanCount ? latch_ns : latch_ns - kBackgroundPollLeadNs;
-}
-
 auto find_first_after(auto& queue, TimeNs time_ns) {
   auto entry = queue.end();
   while (entry != queue.begin() && entry[-1].arrival_time_ns > time_ns) --entry;

@@ -17,7 +17,8 @@ class Inbox {
   static constexpr std::size_t kMaxFrameCount = kMaxControlFramesPerStep + kMaxBackgroundFramesPerStep;
 
   /// Must be called first. `due_frames` holds the first entries of the control queues, and outlives the inbox's use.
-  void attach_due_frames(DueFrames& due_frames, std::uint8_t role_index) {
+  void attach_due_frames(DueFrames& due_frames, std::uint8_t role_index, TimeNs background_poll_ns) {
+    background_poll_ns_ = background_poll_ns;
     due_frames_ = &due_frames;
     role_index_ = role_index;
   }
@@ -47,7 +48,7 @@ class Inbox {
   /// Removes what a step that latched at latch_ns received or lost.
   void consume_frames(TimeNs latch_ns) {
     due_frames_->consume_frames(role_index_);
-    if (occupied_queues_ != 0) discard_arrived(latch_ns, latch_ns - kBackgroundPollLeadNs);
+    if (occupied_queues_ != 0) discard_arrived(latch_ns, latch_ns - background_poll_ns_);
   }
 
   /// Makes the inbox independent of the packets.
@@ -68,11 +69,15 @@ class Inbox {
   };
   using Queue = std::vector<Entry>;
 
+  [[nodiscard]] TimeNs get_poll_time_ns(std::size_t queue_index, TimeNs latch_ns) const {
+    return queue_index < kLanCount ? latch_ns : latch_ns - background_poll_ns_;
+  }
   ReceivedFrame* collect_queued_frames(std::size_t index, TimeNs latch_ns, std::ptrdiff_t due_count,
                                        ReceivedFrame* next) const;
   void discard_arrived(TimeNs control_time_ns, TimeNs background_time_ns);
 
   DueFrames* due_frames_ = nullptr;
+  TimeNs background_poll_ns_ = 0;
   std::uint8_t role_index_ = 0;
   /// Bit n: queues_[n] is not empty.
   std::uint8_t occupied_queues_ = 0;

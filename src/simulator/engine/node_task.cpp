@@ -68,7 +68,7 @@ void NodeTask::create_receivers(const TaskPlacement& placement, int worker_index
     if (node.role_index == 0) due_frames_.emplace_back();
     const bool has_tracker = node.unit != kNoUnit && placement.tracker_workers[node.unit] == worker_index;
     const bool has_inbox = placement.node_workers[id] == worker_index;
-    if (has_inbox) node.inbox.attach_due_frames(due_frames_.back(), node.role_index);
+    if (has_inbox) node.inbox.attach_due_frames(due_frames_.back(), node.role_index, plant_.background_poll_ns);
     receivers_.push_back(
         {static_cast<std::uint16_t>(due_frames_.size() - 1), node.role_index, 0, has_tracker ? node.unit : kNoUnit});
     const std::span group = std::span(receivers_).last(node.role_index + 1);
@@ -198,7 +198,9 @@ void NodeTask::queue_delivery(SimulatedNode& node, const Delivery& delivery, Lan
 bool NodeTask::is_ready(const RoleQueue& queue, const PendingStep& step) const {
   if (step.latch_ns >= plant_.segment_end_ns) return false;
   if (step.latch_ns > progress_.network_ns) {
-    if (!policy_.runs_steps_early || step.latch_ns > progress_.network_ns + kBackgroundPollLeadNs) return false;
+    if (!policy_.runs_steps_early ||
+        step.latch_ns > progress_.network_ns + std::min(plant_.background_poll_ns, PhysicsCoupling::kLookaheadNs))
+      return false;
     if (queue.quiet_time_ns != kNever &&
         std::max(step.latch_ns - queue.quiet_time_ns, plant_.irregular_until_ns[step.unit]) >=
             progress_.copies_resolved_ns) {
@@ -213,7 +215,8 @@ bool NodeTask::is_ready(const RoleQueue& queue, const PendingStep& step) const {
 bool NodeTask::run_ready_steps() {
   // Merges the queues by release instant, because the LANs wait for the earliest one.
   std::array<std::size_t, kRoleCount> visited_counts{};
-  const TimeNs last_latch_ns = progress_.network_ns + kBackgroundPollLeadNs;
+  const TimeNs last_latch_ns =
+      progress_.network_ns + std::min(plant_.background_poll_ns, PhysicsCoupling::kLookaheadNs);
   batch_.clear();
   while (batch_.size() < policy_.max_batch_size) {
     std::size_t earliest_index = kRoleCount;

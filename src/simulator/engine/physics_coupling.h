@@ -16,6 +16,9 @@ namespace peerex {
 /// distance between two units' phases, so every firing that a step needs precedes every reading of its result.
 class PhysicsCoupling {
  public:
+  /// How far the physics, and so a step, may run ahead of the LANs.
+  static constexpr TimeNs kLookaheadNs = 350 * kMicrosecond;
+
   /// `history` outlives the coupling.
   PhysicsCoupling(const Scenario& scenario, TimeNs start_ns, std::span<const Setpoint> initial_setpoints,
                   HistoryWriter& history);

@@ -16,6 +16,7 @@ SimulatedPlant::SimulatedPlant(const Scenario& plant_scenario, const FlowTable& 
       flows(flow_table),
       history(history_writer),
       cycle_ns(from_us(scenario.plant.timing.cycle_us)),
+      background_poll_ns(from_us(scenario.plant.timing.background_poll_us)),
       start_ns(scenario.start == StartMode::kSteady ? -kWarmUpCycleCount * cycle_ns : 0),
       end_ns(scenario.duration_ns),
       segment_end_ns(start_ns),

@@ -52,6 +52,7 @@ struct SimulatedPlant {
   const FlowTable& flows;
   HistoryWriter& history;
   TimeNs cycle_ns;
+  TimeNs background_poll_ns;
   TimeNs start_ns;
   TimeNs end_ns;
   /// The current segment runs the steps that latch before this time, and the LANs up to it.

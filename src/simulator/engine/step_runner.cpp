@@ -132,7 +132,7 @@ void StepRunner::publish_frames(NodeId node, TimeNs publish_ns, std::span<const 
 
 void StepRunner::reclaim_packets(TimeNs network_ns, TimeNs control_resolved_ns, TimeNs background_resolved_ns) {
   // An inbox refers to a packet that arrives at most a cycle from now, until the first step that polls it has run.
-  const TimeNs retention_ns = 4 * plant_.cycle_ns + kBackgroundPollLeadNs;
+  const TimeNs retention_ns = 4 * plant_.cycle_ns + plant_.background_poll_ns;
   control_arena_.reclaim_blocks(control_resolved_ns, network_ns, retention_ns);
   background_arena_.reclaim_blocks(background_resolved_ns, network_ns, retention_ns);
 }

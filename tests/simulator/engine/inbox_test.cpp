@@ -10,11 +10,13 @@ namespace {
 
 using testing::ElementsAre;
 
+constexpr TimeNs kBackgroundPollNs = 350 * kMicrosecond;
+
 class InboxTest : public testing::Test {
  protected:
   InboxTest() {
-    inbox_.attach_due_frames(due_frames_, 0);
-    sibling_.attach_due_frames(due_frames_, 1);
+    inbox_.attach_due_frames(due_frames_, 0, kBackgroundPollNs);
+    sibling_.attach_due_frames(due_frames_, 1, kBackgroundPollNs);
   }
 
   Delivery make_delivery(std::uint8_t value, TimeNs arrival_time_ns, TrafficClass traffic_class) {
@@ -40,7 +42,7 @@ class InboxTest : public testing::Test {
 };
 
 TEST_F(InboxTest, PollsBackgroundFramesBeforeTheLatch) {
-  const TimeNs poll_ns = kMillisecond - kBackgroundPollLeadNs;
+  const TimeNs poll_ns = kMillisecond - kBackgroundPollNs;
   inbox_.add_delivery(make_delivery(1, poll_ns, TrafficClass::kStatus), 0, false);
   inbox_.add_delivery(make_delivery(2, poll_ns + 1, TrafficClass::kStatus), 0, false);
   inbox_.add_delivery(make_delivery(3, kMillisecond, TrafficClass::kControl), 1, false);
