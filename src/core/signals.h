@@ -39,6 +39,8 @@ struct WaveformBlock {
 
 struct SensorReading {
   Measurement measurement;
+  /// The protection's trip contacts, as in MachineObservation::trip_mask. The breaker's contact is in `measurement`.
+  std::uint64_t trip_mask = 0;
   WaveformBlock waveform;
 };
 

@@ -33,6 +33,7 @@ void Transducer::read(const UnitSnapshot& snapshot, WaveformSynthesiser& synthes
   const double noise_rms_pu = snapshot.time_ns < 0 ? 0 : noise_rms_pu_;
   Measurement& measurement = reading.measurement;
   measurement = snapshot.measurement;
+  reading.trip_mask = snapshot.machine.trip_mask;
   for (double* value :
        {&measurement.voltage_pu, &measurement.active_power_pu, &measurement.reactive_power_pu,
         &measurement.field_current_pu, &measurement.field_voltage_pu, &measurement.speed_deviation_pu}) {
