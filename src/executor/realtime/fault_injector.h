@@ -1,7 +1,7 @@
 #pragma once
 
 #include "executor/realtime/run_recorder.h"
-#include "executor/realtime/station_hosts.h"
+#include "executor/realtime/realtime_hosts.h"
 #include "simulator/timeline/node_condition.h"
 #include "simulator/timeline/operator_traffic.h"
 #include "simulator/timeline/setpoint_clients.h"
@@ -12,7 +12,7 @@ namespace peerex {
 class FaultInjector final : public HostObserver {
  public:
   /// Starts the nodes, the LANs and the physics. The arguments outlive the injector.
-  FaultInjector(const RealtimeContext& context, StationHosts& hosts, HistoryWriter& history, EventLog& log,
+  FaultInjector(const RealtimeContext& context, RealtimeHosts& hosts, HistoryWriter& history, EventLog& log,
                 RunRecorder& recorder);
 
   /// kNever if nothing more is due within the run.
@@ -51,7 +51,7 @@ class FaultInjector final : public HostObserver {
   void end_unscripted_fault(ProcessIndex process, TimeNs end_ns);
 
   const RealtimeContext& context_;
-  StationHosts& hosts_;
+  RealtimeHosts& hosts_;
   EventLog& log_;
   RunRecorder& recorder_;
   EventTimeline timeline_;

@@ -63,7 +63,7 @@ class Launcher {
 
   RealtimeContext& context_;
   /// It forks, so it precedes the members that start threads or open files.
-  StationHosts hosts_;
+  RealtimeHosts hosts_;
   HistoryWriter history_;
   EventLog log_;
   RunRecorder recorder_;

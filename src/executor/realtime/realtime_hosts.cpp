@@ -1,10 +1,10 @@
-#include "executor/realtime/station_hosts.h"
+#include "executor/realtime/realtime_hosts.h"
 
 #include <nlohmann/json.hpp>
 
 namespace peerex {
 
-StationHosts::StationHosts(RealtimeContext& context, HostNetwork* network)
+RealtimeHosts::RealtimeHosts(RealtimeContext& context, HostNetwork* network)
     : context_(context), network_(network), local_host_(context) {
   if (network == nullptr) return;
   relay_.emplace(*network, context);
@@ -15,33 +15,33 @@ StationHosts::StationHosts(RealtimeContext& context, HostNetwork* network)
   }
 }
 
-StationHosts::~StationHosts() {
+RealtimeHosts::~RealtimeHosts() {
   for (const auto& [id, host] : remote_hosts_) send_command(id, ExitCommand{std::uncaught_exceptions() == 0});
   if (network_ != nullptr) network_->flush_messages();
 }
 
-void StationHosts::start_clock(const ClockCommand& command) {
+void RealtimeHosts::start_clock(const ClockCommand& command) {
   clock_command_ = command;
   for (const auto& [id, host] : remote_hosts_) send_command(id, command);
   local_host_.start_clock(command.epoch_ns, command.speed);
 }
 
-void StationHosts::execute_command(const ProcessCommand& command) {
+void RealtimeHosts::execute_command(const ProcessCommand& command) {
   if (network_ == nullptr) return local_host_.execute_command(command);
   const HostId id = get_process_host(network_->get_placement(), command.process);
   return remote_hosts_.contains(id) ? send_command(id, command) : local_host_.execute_command(command);
 }
 
-void StationHosts::release_event(const ReleasedEvent& event) {
+void RealtimeHosts::release_event(const ReleasedEvent& event) {
   context_.released_events.add_event(event);
   for (const auto& [id, host] : remote_hosts_) send_command(id, event);
 }
 
-void StationHosts::send_command(HostId host, const RealtimeCommand& command) {
+void RealtimeHosts::send_command(HostId host, const RealtimeCommand& command) {
   network_->send_message(host, remote_hosts_[host].session, kRealtimeControlStream, get_bytes(command));
 }
 
-void StationHosts::poll_hosts(HostObserver& observer) {
+void RealtimeHosts::poll_hosts(HostObserver& observer) {
   const auto handle_report = [&](HostId host, ByteView report) {
     visit_process_reports(report, std::bind_front(&HostObserver::handle_report, &observer, host));
   };
@@ -53,7 +53,7 @@ void StationHosts::poll_hosts(HostObserver& observer) {
   for (auto& [id, host] : remote_hosts_) update_host(id, host, observer);
 }
 
-void StationHosts::update_host(HostId id, RemoteHost& host, HostObserver& observer) {
+void RealtimeHosts::update_host(HostId id, RemoteHost& host, HostObserver& observer) {
   const Placement& placement = network_->get_placement();
   const HostStatus status = network_->get_status(id);
   const bool has_restarted = status.session != host.session && status.session != kNoHostSession;
@@ -72,7 +72,7 @@ void StationHosts::update_host(HostId id, RemoteHost& host, HostObserver& observ
   for (const NodeId node : placement.list_nodes(0, id)) observer.handle_host_return(node, has_restarted);
 }
 
-void StationHosts::add_details(nlohmann::json& details) const {
+void RealtimeHosts::add_details(nlohmann::json& details) const {
   if (network_ == nullptr) return;
   details["transport"]["rejected_datagram_count"] = network_->get_rejected_counts().get_total();
   for (const auto& [id, host] : remote_hosts_) {

@@ -6,7 +6,7 @@
 
 namespace peerex {
 
-/// Receives what StationHosts::poll_hosts() finds.
+/// Receives what RealtimeHosts::poll_hosts() finds.
 class HostObserver {
  public:
   virtual ~HostObserver() = default;
@@ -18,12 +18,12 @@ class HostObserver {
 };
 
 /// The hosts of a station, as its launcher sees them. Once the clock runs, no function waits for another host.
-class StationHosts {
+class RealtimeHosts {
  public:
   /// Waits until every host is present. `network` is null if there is only this one. The arguments outlive the object.
-  StationHosts(RealtimeContext& context, HostNetwork* network);
+  RealtimeHosts(RealtimeContext& context, HostNetwork* network);
   /// Tells the other hosts to exit, and whether an exception ended the run.
-  ~StationHosts();
+  ~RealtimeHosts();
 
   void start_clock(const ClockCommand& command);
   void execute_command(const ProcessCommand& command);
