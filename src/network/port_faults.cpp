@@ -78,8 +78,12 @@ bool PortFaults::impair_frame(TransitFrame& frame, TimeNs end_ns) {
   }
   const Event* noise = condition_.noise;
   if (noise == nullptr) return true;
-  // No two frames of a port end at the same instant, so each frame has a random stream of its own.
-  Random random(mix_bits(seed_ + static_cast<std::uint64_t>(end_ns)));
+  // Each frame has a random stream of its own: no two frames of a port end at the same instant, and a control flow
+  // publishes once in a step. The fate of a control frame thus does not depend on the traffic around it.
+  const bool is_published_control = frame.traffic_class == TrafficClass::kControl && !frame.is_copy;
+  const std::uint64_t frame_key =
+      is_published_control ? mix_bits(frame.packet->publish_time_ns) + frame.packet->envelope.flow : end_ns;
+  Random random(mix_bits(seed_ + frame_key));
   if (random.draw_real() < noise->loss_ratio) return false;
   if (random.draw_real() < noise->duplicate_ratio && !frame.is_duplicate) {
     TransitFrame duplicate = frame;

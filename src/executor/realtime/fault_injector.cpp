@@ -14,8 +14,8 @@ bool is_sent_as_signal(EventType type) { return type == EventType::kCrash || typ
 
 }  // namespace
 
-FaultInjector::FaultInjector(const RealtimeContext& context, RealtimeHosts& hosts, HistoryWriter& history, EventLog& log,
-                             RunRecorder& recorder)
+FaultInjector::FaultInjector(const RealtimeContext& context, RealtimeHosts& hosts, HistoryWriter& history,
+                             EventLog& log, RunRecorder& recorder)
     : context_(context),
       hosts_(hosts),
       log_(log),

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "executor/realtime/run_recorder.h"
 #include "executor/realtime/realtime_hosts.h"
+#include "executor/realtime/run_recorder.h"
 #include "simulator/timeline/node_condition.h"
 #include "simulator/timeline/operator_traffic.h"
 #include "simulator/timeline/setpoint_clients.h"
