@@ -5,6 +5,7 @@ local protocol = Proto("peerex", "peerex publish-subscribe")
 
 local WIRE_VERSION = 2
 local HEADER_BYTES = 32
+local MIN_PAYLOAD_BYTES = 42
 
 local function enumerate(names)
   local values = {}
@@ -158,7 +159,14 @@ local function add_fields(tree, buffer, base_offset, layout)
   end
 end
 
-function protocol.dissector(buffer, packet, root)
+-- Ethernet pads the frames of the topics that have no message, and the checksum does not cover the padding.
+local function remove_padding(buffer)
+  local topic = buffer:len() == MIN_PAYLOAD_BYTES and TOPICS[buffer(5, 1):uint()]
+  return (topic == "heartbeat" or topic == "liveliness") and buffer(0, HEADER_BYTES):tvb() or buffer
+end
+
+function protocol.dissector(padded_buffer, packet, root)
+  local buffer = remove_padding(padded_buffer)
   packet.cols.protocol = "PEEREX"
   local tree = root:add(protocol, buffer())
   add_fields(tree, buffer, 0, HEADER)

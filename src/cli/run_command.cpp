@@ -63,6 +63,15 @@ void RunArguments::add_options(std::vector<Option>& options) {
                      .description = "Plant seconds per wall second (default: 1 in realtime, otherwise unpaced)",
                      .range = Range{0.001, 1000}});
   options.push_back({"--capture", &run_.captured_links, "Write the frames of this link to DIR/captures as pcap"});
+  constexpr Range kCaptureTimeRangeMs{0, 1e12};
+  options.push_back({.name = "--capture-from-ms",
+                     .destination = &run_.capture_from_ms,
+                     .description = "Plant time at which the captures start (default: 0)",
+                     .range = kCaptureTimeRangeMs});
+  options.push_back({.name = "--capture-to-ms",
+                     .destination = &run_.capture_to_ms,
+                     .description = "Plant time at which the captures end (default: the end of the run)",
+                     .range = kCaptureTimeRangeMs});
   options.push_back(make_jobs_option(run_.job_count));
 }
 

@@ -6,6 +6,7 @@ LanCounters::LanCounters(const PlantConfig& plant, const FlowTable& flows, LanId
                          std::span<Port> ports)
     : topology_(plant.topology[lan]), bundles_(bundles), ports_(ports), max_latencies_ns_(flows.size()) {
   const std::size_t port_count = get_port_count(topology_);
+  down_ports_.resize(port_count);
   for (DirectionCounters& direction : directions_) direction.record_window = RecordWindow(port_count);
   for (ClassCounters& counters : classes_) {
     if (&counters != &get_class(TrafficClass::kControl)) counters.usages.resize(ports.size());

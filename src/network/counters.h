@@ -64,6 +64,11 @@ class LanCounters {
 
   [[nodiscard]] const LanTopology& get_topology() const { return topology_; }
   [[nodiscard]] PortClassTotals get_port_totals(PortId port, TrafficClass traffic_class) const;
+  /// True while the port carries nothing, because its link is cut, its transmitter has no power, or its receiver is a
+  /// rebooting switch. The frames that it is offered count only as drops.
+  [[nodiscard]] bool is_port_down(PortId port) const { return down_ports_[port]; }
+  /// `down_ports` is indexed by PortId. Requires that no thread counts.
+  void set_down_ports(std::vector<bool> down_ports) { down_ports_ = std::move(down_ports); }
   /// Latencies run from the publish call to each delivery. Copies that the network made are excluded.
   [[nodiscard]] TimeNs find_max_latency(TrafficClass traffic_class) const;
   [[nodiscard]] const LatencyHistogram& get_latency_histogram(TrafficClass traffic_class) const {
@@ -192,6 +197,7 @@ class LanCounters {
   /// Up to that restart, indexed by is_disturbed.
   std::array<ControlMaxima, 2> earlier_maxima_;
   std::vector<PortId> load_ports_;
+  std::vector<bool> down_ports_;
   std::array<DirectionCounters, kPortDirections.size()> directions_;
 };
 

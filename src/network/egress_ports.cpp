@@ -115,7 +115,8 @@ void EgressPorts::release_packet_copies() {
 bool EgressPorts::transmit_frame(PortId port, const FrameProperties& frame, Arrival offer) {
   const Port& state = ports_[port];
   const bool is_ready = state.is_plain() && can_bypass_queue(state, frame, offer.time_ns);
-  return (is_ready || offer_to_busy_port(port, frame, offer)) && reserve_link(port, frame, offer.time_ns);
+  return (is_ready || offer_to_busy_port(port, frame, offer)) &&
+         reserve_link(port, frame, offer.time_ns, /*is_down=*/false);
 }
 
 void EgressPorts::propagate_frame(PortId port, const FrameProperties& frame, const Arrival& offer) {
@@ -139,13 +140,13 @@ inline bool EgressPorts::accept_backlog(PortId port, const FrameProperties& fram
   return true;
 }
 
-[[gnu::always_inline]] inline bool EgressPorts::reserve_link(PortId port, const FrameProperties& frame,
-                                                             TimeNs time_ns) {
+[[gnu::always_inline]] inline bool EgressPorts::reserve_link(PortId port, const FrameProperties& frame, TimeNs time_ns,
+                                                             bool is_down) {
   Port& state = ports_[port];
   const TimeNs start_ns = std::max(time_ns, state.busy_until_ns);
   const TimeNs end_ns = start_ns + state.rate.get_duration_ns(frame.wire_bytes);
   if (!accept_backlog(port, frame, end_ns - std::max(time_ns, state.background_end_ns))) return false;
-  counters_.count_transmission(port, frame, time_ns, start_ns);
+  if (!is_down) counters_.count_transmission(port, frame, time_ns, start_ns);
   if (!is_express(frame.traffic_class)) state.background_end_ns = end_ns;
   state.busy_until_ns = end_ns;
   return true;
@@ -165,7 +166,7 @@ bool EgressPorts::offer_to_busy_port(PortId port, const FrameProperties& frame, 
 void EgressPorts::admit_frame(PortId port, const FrameProperties& frame, const Arrival& offer) {
   if (must_enqueue(port, frame, offer.time_ns)) return enqueue_frame(port, frame, offer);
   if (get_detail(port).preemptable == Preemptable::kTransmitting) preempt_transmission(port, offer.time_ns);
-  if (reserve_link(port, frame, offer.time_ns)) complete_transmission(port, offer);
+  if (reserve_link(port, frame, offer.time_ns, counters_.is_port_down(port))) complete_transmission(port, offer);
 }
 
 void EgressPorts::enqueue_frame(PortId port, const FrameProperties& frame, const Arrival& offer) {
@@ -285,7 +286,7 @@ void EgressPorts::start_queued_frame(PortId port, TimeNs start_ns) {
   const Arrival offer = dequeue_frame(port, std::countr_zero(get_detail(port).queue_mask));
   const FrameProperties& frame = get_frame(offer);
   const TimeNs duration_ns = state.rate.get_duration_ns(frame.wire_bytes);
-  counters_.count_transmission(port, frame, offer.time_ns, start_ns);
+  if (!counters_.is_port_down(port)) counters_.count_transmission(port, frame, offer.time_ns, start_ns);
   if (has_preemption_) {
     get_detail(port).preemptable_offer = offer;
     return start_fragment(port, start_ns, duration_ns);

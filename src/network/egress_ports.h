@@ -143,7 +143,8 @@ class EgressPorts {
   /// Returns false, and counts a drop, if backlog_ns of transmission time exceeds the capacity of a queue.
   bool accept_backlog(PortId port, const FrameProperties& frame, TimeNs backlog_ns);
   /// Schedules the frame directly after everything that the port has scheduled. Returns false if it is dropped.
-  bool reserve_link(PortId port, const FrameProperties& frame, TimeNs time_ns);
+  /// With is_down, the frame is no part of the port's load.
+  bool reserve_link(PortId port, const FrameProperties& frame, TimeNs time_ns, bool is_down);
   /// Returns true if the bundle was split, and its members are plain and idle at time_ns.
   bool join_bundle(PortId bundle_port, TimeNs time_ns);
   /// Does nothing unless `port` is a member of a joined bundle.

@@ -56,6 +56,7 @@ void Lan::set_active_events(std::span<const Event* const> events) {
   shared.schedule_monitor.observe_events(events, get_up_stage().get_time_ns());
   const LanCondition previous =
       std::exchange(state_->condition, resolve_lan_condition(shared.topology, shared.lan, events));
+  shared.counters.set_down_ports(find_down_ports(shared.topology, state_->condition));
   for (LanStage& stage : state_->stages) stage.set_condition(state_->condition, previous);
 }
 

@@ -56,6 +56,17 @@ LanCondition resolve_lan_condition(const LanTopology& topology, LanId lan, std::
   return condition;
 }
 
+std::vector<bool> find_down_ports(const LanTopology& topology, const LanCondition& condition) {
+  std::vector<bool> down_ports(get_port_count(topology));
+  for (const auto& [port, port_condition] : condition.ports) down_ports[port] = port_condition.is_cut;
+  for (const DeviceId device : condition.unpowered_devices) {
+    for (PortId port = 0; port < down_ports.size(); ++port) {
+      if (get_port_ends(topology, port).transmitter == device) down_ports[port] = true;
+    }
+  }
+  return down_ports;
+}
+
 void PortFaults::set_condition(const PortCondition& condition, TimeNs now_ns) {
   condition_ = condition;
   std::ranges::sort(condition_.blocked_sources);

@@ -32,6 +32,9 @@ struct LanCondition {
 [[nodiscard]] LanCondition resolve_lan_condition(const LanTopology& topology, LanId lan,
                                                  std::span<const Event* const> events);
 
+/// Returns for each PortId whether the port is cut or its transmitter has no power.
+[[nodiscard]] std::vector<bool> find_down_ports(const LanTopology& topology, const LanCondition& condition);
+
 /// Loses and corrupts the frames of one port, and generates its duplicates and babble.
 class PortFaults {
  public:

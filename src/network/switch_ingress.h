@@ -39,7 +39,7 @@ class SwitchIngress {
     FrameProperties& frame = *new (&frames_.get_frame(frame_index)) FrameProperties{
         {.packet = packet.packet,
          .publish_time_ns = packet.publish_time_ns,
-         .wire_bytes = static_cast<std::uint16_t>(envelope.size + frame_overhead_bytes_),
+         .wire_bytes = static_cast<std::uint16_t>(get_wire_bytes(envelope.size, frame_overhead_bytes_)),
          .destination = envelope.destination,
          .is_retransmission = envelope.is_retransmission}};
     const std::uint16_t hop_index = route_frame(frame, stream_ids_[envelope.flow]);

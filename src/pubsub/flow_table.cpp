@@ -88,8 +88,9 @@ Flow make_flow(const PlantConfig& plant, const Route& route, NodeId source, Unit
         flow.subscribers, plant.layout.get_node(NodeRole::kController, plant.layout.get_unit(source), 0));
     flow.subscribers.erase(own_unit, own_unit + plant.layout.get_nodes_per_unit() - 1);
   }
-  flow.max_frame_bytes = std::min(int{sizeof(FrameHeader)} + spec.max_message_bytes, plant.network.max_payload_bytes) +
-                         plant.network.frame_overhead_bytes;
+  const int payload_bytes = int{sizeof(FrameHeader)} + spec.max_message_bytes;
+  flow.max_frame_bytes =
+      get_wire_bytes(std::min(payload_bytes, plant.network.max_payload_bytes), plant.network.frame_overhead_bytes);
 
   double bytes_per_cycle = 0;
   flow.burst_bytes = spec.burst_frames * flow.max_frame_bytes;
@@ -100,8 +101,7 @@ Flow make_flow(const PlantConfig& plant, const Route& route, NodeId source, Unit
     bytes_per_cycle = kControlRateFactor * flow.max_frame_bytes / flow.period_cycles;
   } else {
     // A smaller network.max_payload_bytes gives more frames, not a lower rate.
-    bytes_per_cycle = spec.frames_per_cycle *
-                      (int{sizeof(FrameHeader)} + spec.max_message_bytes + plant.network.frame_overhead_bytes);
+    bytes_per_cycle = spec.frames_per_cycle * get_wire_bytes(payload_bytes, plant.network.frame_overhead_bytes);
     flow.burst_bytes += static_cast<int>(std::ceil(bytes_per_cycle * kJitterReserveCycles));
   }
   flow.rate_mbit_s = bytes_per_cycle * 8 / plant.timing.cycle_us;

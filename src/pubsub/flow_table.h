@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <vector>
 
@@ -16,6 +17,14 @@ inline constexpr double kControlRateFactor = 1.25;
 /// unused. They absorb queueing at the source's port and a step of its clock.
 inline constexpr int kJitterReserveCycles = 1;
 
+/// Ethernet's smallest frame, 64 bytes, with its preamble and inter-frame gap.
+inline constexpr int kMinWireBytes = 84;
+
+/// Returns the size on the wire of a frame, which is padded to kMinWireBytes.
+[[nodiscard]] constexpr int get_wire_bytes(int payload_bytes, int frame_overhead_bytes) {
+  return std::max(payload_bytes + frame_overhead_bytes, kMinWireBytes);
+}
+
 /// One writer's provisioned multicast stream. Control flows never leave their unit.
 struct Flow {
   Topic topic = Topic::kSample;
@@ -25,7 +34,7 @@ struct Flow {
   UnitId unit = kNoUnit;
   /// Ascending; never contains the source. Empty if the source's only peer would be a second gateway or archive.
   std::vector<NodeId> subscribers;
-  /// Sizes and rates are on the wire: they include network.frame_overhead_bytes.
+  /// Sizes and rates are on the wire: they include network.frame_overhead_bytes and padding.
   int max_frame_bytes = 0;
   /// The token bucket of the source shaper, and the contract that switches police on each LAN.
   int burst_bytes = 0;

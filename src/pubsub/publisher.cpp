@@ -67,8 +67,8 @@ inline std::size_t Publisher::find_flow_index(Topic topic, UnitId unit) const {
 }
 
 inline std::byte* Publisher::add_frame(OutgoingFlow& flow, std::size_t size, const WriteOptions& options) {
-  const auto delay_ns = flow.shaper.reserve_tokens(step_ * cycle_ns_, static_cast<int>(size) + frame_overhead_bytes_,
-                                                   flow.latency_budget_ns);
+  const auto delay_ns = flow.shaper.reserve_tokens(
+      step_ * cycle_ns_, get_wire_bytes(static_cast<int>(size), frame_overhead_bytes_), flow.latency_budget_ns);
   if (!delay_ns) return nullptr;
   return frames_->add_frame({.shaper_delay_ns = static_cast<std::uint32_t>(*delay_ns),
                              .flow = flow.id,

@@ -49,6 +49,26 @@ TEST_F(LanFault, IsolateAndLinkDownCutTheSelectedDirections) {
   }
 }
 
+TEST_F(LanFault, DownPortCountsDropsAndNoLoad) {
+  std::ignore = list_connections({{.type = EventType::kLinkDown, .direction = Direction::kOut}});
+  const LanCounters& counters = lan->get_counters();
+  const PortId down_port = get_down_port(network.plant.topology[0], 0);
+  EXPECT_TRUE(counters.is_port_down(get_up_port(0)));
+  EXPECT_FALSE(counters.is_port_down(down_port));
+  EXPECT_EQ(counters.get_port_totals(get_up_port(0), TrafficClass::kControl).byte_count, 0);
+  EXPECT_EQ(counters.get_port_totals(get_up_port(0), TrafficClass::kControl).get_drop_count(), 1);
+  EXPECT_EQ(counters.get_port_totals(down_port, TrafficClass::kControl).byte_count, 2 * 125);
+}
+
+TEST_F(LanFault, BothDirectionsOfARebootingSwitchAreDownUntilItReturns) {
+  const Event reboot{.type = EventType::kSwitchReboot, .target = network.get_root()};
+  const PortId down_port = get_down_port(network.plant.topology[0], 1);
+  std::ignore = list_connections({reboot});
+  EXPECT_TRUE(lan->get_counters().is_port_down(get_up_port(1)) && lan->get_counters().is_port_down(down_port));
+  lan->set_active_events({});
+  EXPECT_FALSE(lan->get_counters().is_port_down(get_up_port(1)) || lan->get_counters().is_port_down(down_port));
+}
+
 TEST_F(LanFault, IsolateFromAffectsOnlyTheListedNodes) {
   EXPECT_THAT(list_connections({{.type = EventType::kIsolate, .from = {1}}}),
               UnorderedElementsAre("0>2", "2>0", "1>2", "2>1"));

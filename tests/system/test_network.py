@@ -227,3 +227,40 @@ def test_dissector_flags_corrupt_frames_only():
     assert len(frames) > 300
     for time, message in frames:
         assert message == ("Bad checksum" if 0.01 <= float(time) < 0.02 else "")
+
+
+def test_capture_pads_short_frames_and_keeps_to_its_window():
+    text = "duration_ms = 200\nplant.unit_count = 1"
+    run_scenario(text, "--capture", "a.hall/up")
+    fields = ["frame.time_epoch", "frame.len", "_ws.col.Info"]
+    expected_frames = [frame for frame in read_capture("peerex", *fields) if 0.1 <= float(frame[0]) < 0.1605]
+    run_scenario(text, "--capture", "a.hall/up", "--capture-from-ms", 100, "--capture-to-ms", 160.5, "--force")
+    assert read_capture("peerex", *fields) == expected_frames
+    assert {length for _, length, info in expected_frames if info.startswith("heartbeat from")} == {"60"}
+    assert read_capture("frame.len < 60 || _ws.expert", "frame.len") == []
+
+
+@pytest.mark.parametrize("arguments, message", [
+    (["--capture-from-ms", 5], "require --capture"),
+    (["--capture", "a.hall/up", "--capture-from-ms", 5, "--capture-to-ms", 5], "must be above --capture-from-ms 5"),
+    (["--capture", "a.hall/up", "--capture-from-ms", 10], "must be below duration_ms = 10"),
+    (["--capture", "a.hall/up", "--capture-to-ms", "nan"], "--capture-to-ms")])
+def test_empty_capture_window_is_refused(arguments, message):
+    result = run_peerex("run", write_scenario("duration_ms = 10"), "--output", "run", *arguments, expected_status=2)
+    assert message in result.stderr and not Path("run").exists()
+
+
+@pytest.mark.parametrize("event", ['type = "link_down", target = "a.hall/up"',
+                                   'type = "switch_reboot", target = "a.room"'])
+def test_dead_trunk_carries_no_load(event):
+    _, report = run_scenario(f"""
+        duration_ms = 200
+        plant.unit_count = 2
+        event = [{{ at_ms = 0, {event} }}, {{ at_ms = 5, type = "trigger_record", target = "u*" }}]""")
+    lan_a, lan_b = report["network"]["a"], report["network"]["b"]
+    assert lan_a["peak_shared_record_mbit_s"] < lan_b["peak_shared_record_mbit_s"]
+    assert lan_a["peak_shared_record_port"].endswith(">a.hall")
+    assert all(sum(map(sum, port["mbit_s"].values())) == 0
+               for port in lan_a["load"]["ports"] if port["port"] == "a.hall>a.room")
+    [row] = [row for row in lan_a["ports"] if (row["port"], row["class"]) == ("a.hall>a.room", "record")]
+    assert row["byte_count"] == 0 < row["drops"]["fault"]

@@ -49,7 +49,7 @@ class PortBoundSolver {
   }
   /// As the emulator rounds it.
   [[nodiscard]] double get_min_wire_time_us(PortId port) const {
-    const int min_frame_bytes = int{sizeof(FrameHeader)} + network_.frame_overhead_bytes;
+    const int min_frame_bytes = get_wire_bytes(sizeof(FrameHeader), network_.frame_overhead_bytes);
     return to_us(WireRate(get_rate_mbit_s(port)).get_duration_ns(min_frame_bytes));
   }
 

@@ -8,6 +8,8 @@ namespace peerex {
 namespace {
 
 constexpr int kSnapshotBytes = 2048;
+/// Ethernet's smallest frame without its frame check sequence, which a capture omits.
+constexpr std::size_t kMinCapturedBytes = 60;
 /// Locally administered addresses: 02:50:58:LAN:NODE and the group address 03:50:58:LAN:FLOW.
 constexpr unsigned kNodeAddressPrefix = 0x0250;
 constexpr unsigned kFlowAddressPrefix = 0x0350;
@@ -47,8 +49,9 @@ Target find_link(const Topology& topology, const std::string& link_name) {
 }
 
 LinkCapture::LinkCapture(const PlantConfig& plant, const FlowTable& flows, const std::string& link_name,
-                         std::filesystem::path path)
+                         std::filesystem::path path, CaptureWindow window)
     : flows_(flows),
+      window_(window),
       link_(find_link(plant.topology, link_name)),
       path_(std::move(path)),
       dumper_(nullptr, pcap_dump_close) {
@@ -61,7 +64,7 @@ LinkCapture::LinkCapture(const PlantConfig& plant, const FlowTable& flows, const
 void LinkCapture::attach(Lan& lan) {
   lan.set_link_tap(link_.index, [this](const Delivery& delivery, TimeNs watermark_ns) {
     write_frames_before(watermark_ns);
-    if (delivery.arrival_time_ns >= 0) add_frame(delivery);
+    if (delivery.arrival_time_ns >= window_.start_ns && delivery.arrival_time_ns < window_.end_ns) add_frame(delivery);
   });
 }
 
@@ -76,7 +79,7 @@ void LinkCapture::add_frame(const Delivery& delivery) {
   auto bytes = make_ethernet_header(delivery, flows_[delivery.packet->envelope.flow].source, link_.lan);
   const std::size_t header_size = bytes.size();
   const ByteView payload = delivery.packet->get_payload();
-  bytes.resize(header_size + payload.size());
+  bytes.resize(std::max(header_size + payload.size(), kMinCapturedBytes));
   std::memcpy(bytes.data() + header_size, payload.data(), payload.size());
   if (delivery.is_corrupt) bytes[header_size + delivery.corrupt_bit_index / 8] ^= 1U << delivery.corrupt_bit_index % 8;
   pending_frames_.emplace(delivery.arrival_time_ns, std::move(bytes));

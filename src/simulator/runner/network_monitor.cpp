@@ -4,9 +4,35 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "core/error.h"
 #include "network/statistics.h"
 
 namespace peerex {
+namespace {
+
+CaptureWindow get_capture_window(const RunOptions& options) {
+  return {from_ms(options.capture_from_ms.value_or(0)),
+          options.capture_to_ms ? from_ms(*options.capture_to_ms) : kNever};
+}
+
+}  // namespace
+
+void validate_captures(const Scenario& scenario, const RunOptions& options) {
+  for (const std::string& link_name : options.captured_links) {
+    std::ignore = find_link(scenario.plant.topology, link_name);
+  }
+  if (!options.capture_from_ms && !options.capture_to_ms) return;
+  if (options.captured_links.empty()) throw InputError("--capture-from-ms and --capture-to-ms require --capture");
+  const CaptureWindow window = get_capture_window(options);
+  if (window.start_ns >= window.end_ns) {
+    throw InputError("--capture-to-ms {} must be above --capture-from-ms {}", to_ms(window.end_ns),
+                     to_ms(window.start_ns));
+  }
+  if (window.start_ns >= scenario.duration_ns) {
+    throw InputError("--capture-from-ms {} must be below duration_ms = {}", to_ms(window.start_ns),
+                     to_ms(scenario.duration_ns));
+  }
+}
 
 NetworkMonitor::NetworkMonitor(const PlantConfig& plant, const FlowTable& flows, const RunOptions& options)
     : options_(options), analysis_(analyze_network(plant, flows)) {
@@ -16,7 +42,7 @@ NetworkMonitor::NetworkMonitor(const PlantConfig& plant, const FlowTable& flows,
     std::string file_name = link_name + ".pcap";
     std::ranges::replace(file_name, '/', '-');
     create_directories(directory);
-    captures_.emplace_back(plant, flows, link_name, directory / file_name);
+    captures_.emplace_back(plant, flows, link_name, directory / file_name, get_capture_window(options));
   }
 }
 

@@ -8,6 +8,9 @@
 
 namespace peerex {
 
+/// Throws InputError if a captured link does not exist, or the capture window holds no part of the run.
+void validate_captures(const Scenario& scenario, const RunOptions& options);
+
 /// Observes the LANs of a run: captures links, collects statistics, and compares measurements with their bounds.
 class NetworkMonitor {
  public:

@@ -102,8 +102,7 @@ nlohmann::json describe_step_times(const PlantConfig& plant, std::span<const Dur
 void validate_run(const Scenario& scenario, const RunOptions& options) {
   if (options.runtime == Runtime::kRealtime) throw InputError("this command does not support --runtime realtime");
   const StationPhysics validated_operating_point(scenario, 0, options.simulation.initial_setpoints);
-  for (const std::string& link_name : options.captured_links)
-    std::ignore = find_link(scenario.plant.topology, link_name);
+  validate_captures(scenario, options);
 }
 
 CheckResult run_scenario(const Scenario& scenario, const RunOptions& options) {

@@ -22,6 +22,9 @@ struct RunOptions {
   HistoryOptions history;
   /// Links whose frames are written to captures/NAME.pcap.
   std::vector<std::string> captured_links;
+  /// The plant time that the captures cover; by default the whole run.
+  std::optional<double> capture_from_ms;
+  std::optional<double> capture_to_ms;
   /// Receives whole lines: a delay bound above the deadline, or a measurement above its bound.
   std::function<void(const std::string&)> on_warning = [](const std::string&) {};
   /// Replaces the product's nodes, if set.
@@ -42,7 +45,7 @@ struct RunOptions {
 [[nodiscard]] nlohmann::json describe_step_times(const PlantConfig& plant,
                                                  std::span<const DurationHistogram> step_times);
 
-/// Throws InputError if the plant has no operating point or a captured link does not exist.
+/// Throws InputError if the plant has no operating point or validate_captures() fails.
 void validate_run(const Scenario& scenario, const RunOptions& options);
 
 /// Runs the scenario in plant time and checks the result. It writes no report.

@@ -48,7 +48,7 @@ bool EventHeapLan::is_express(const Frame& frame) const {
 }
 
 int EventHeapLan::get_wire_bytes(const Frame& frame) const {
-  return frame.packet->envelope.size + plant_.network.frame_overhead_bytes;
+  return std::max(frame.packet->envelope.size + plant_.network.frame_overhead_bytes, 8 + 64 + 12);
 }
 
 void EventHeapLan::offer_frame(PortId port_id, Frame frame) {
