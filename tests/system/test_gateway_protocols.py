@@ -6,6 +6,8 @@ import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from email import message_from_string
+from email.utils import parsedate_to_datetime
 from http.client import HTTPException
 from contextlib import ExitStack
 from pathlib import Path
@@ -71,11 +73,36 @@ def test_http_checks_token_host_and_origin(unchanged_plant):
     assert plant.run_curl("status", "--header", "Host: localhost:9000", "--header", "Authorization:")[0] == 200
 
 
+def test_http_responses_have_a_date_and_wrong_methods_get_405(unchanged_plant):
+    for method, path, expected_status, expected_methods in [
+        ("GET", "status", 200, None), ("POST", "status", 405, "GET, HEAD, OPTIONS"),
+        ("POST", "/", 405, "GET, HEAD, OPTIONS"), ("DELETE", "faults", 405, "GET, HEAD, POST, OPTIONS"),
+        ("OPTIONS", "faults", 200, "GET, HEAD, POST, OPTIONS"), ("DELETE", "nothing", 404, None),
+    ]:
+        status, text = unchanged_plant.run_curl(path, "--include", "--request", method)
+        headers = message_from_string(text.partition("\n")[2])
+        assert (status, headers["Allow"]) == (expected_status, expected_methods), (method, path)
+        assert headers["Date"].endswith(" GMT")
+        assert abs(parsedate_to_datetime(headers["Date"]).timestamp() - time.time()) < 600
+
+
+def test_http_decodes_percent_escapes(unchanged_plant):
+    assert unchanged_plant.fetch_json("%75nits/%75%30%32")["name"] == "u02"
+    assert unchanged_plant.fetch_json("records?%75nit=u%301&limit=%31")["records"] == []
+    for path, expected_status, expected_text in [
+        ("units/%C3%BC%201", 404, '"ü 1"'), ("units/u%2", 400, "percent-encode"), ("units/u01%00", 404, "no route"),
+        ("units/u%2501", 404, '"u%01"'), ("records/a%2Fb.cfg", 404, "no route"), ("records?a%20b=1", 400, '"a b"'),
+    ]:
+        status, reply = unchanged_plant.send_request(path)
+        assert status == expected_status and expected_text in reply["error"], (path, reply)
+
+
 def test_http_serves_continue_and_version_1_0_clients(unchanged_plant):
     with socket.create_connection(("127.0.0.1", unchanged_plant.http_port), timeout=30) as connection:
         connection.sendall(b"HEAD / HTTP/1.0\r\nHost: localhost\r\nConnection: keep-alive\r\n\r\n")
         assert b"Connection: keep-alive" in connection.recv(4096)
-        connection.sendall(b"POST / HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n")
+        connection.sendall(b"POST /api/v1/faults HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\n"
+                           b"Content-Length: 2\r\n\r\n")
         assert connection.recv(4096) == b"HTTP/1.1 100 Continue\r\n\r\n"
         connection.sendall(b"{}")
         assert connection.recv(4096).startswith(b"HTTP/1.1 401")

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <charconv>
-#include <ranges>
 
 #include "core/error.h"
 #include "operator/console/assets.h"
@@ -17,34 +16,12 @@ namespace {
 namespace http = boost::beast::http;
 using nlohmann::json;
 
-constexpr std::string_view kUnitsPrefix = "/api/v1/units/";
 constexpr std::size_t kMaxRecordPageSize = 1000;
-
-struct RequestTarget {
-  explicit RequestTarget(std::string_view target)
-      : path(target.substr(0, target.find('?'))), query(target.substr(std::min(path.size() + 1, target.size()))) {}
-
-  /// Returns the path segment between `prefix` and `suffix`, if the path has that form.
-  [[nodiscard]] std::optional<std::string_view> match_segment(std::string_view prefix,
-                                                              std::string_view suffix = "") const {
-    if (!path.starts_with(prefix) || !path.substr(prefix.size()).ends_with(suffix)) return std::nullopt;
-    const std::string_view segment = path.substr(prefix.size(), path.size() - prefix.size() - suffix.size());
-    return segment.find('/') == std::string_view::npos ? std::optional(segment) : std::nullopt;
-  }
-
-  std::string_view path;
-  std::string_view query;
-};
 
 HttpResponse make_response(std::string body, std::string_view content_type, HttpStatus status = HttpStatus::ok) {
   HttpResponse response(status, 11, std::move(body));
   response.set(http::field::content_type, content_type);
   return response;
-}
-
-[[noreturn]] void throw_unknown_route(const HttpRequest& request) {
-  throw HttpError(HttpStatus::not_found, fmt::format("no route for {} {}", std::string_view(request.method_string()),
-                                                     std::string_view(request.target())));
 }
 
 UnitId find_unit(const FrontEnd& front_end, std::string_view name) {
@@ -83,35 +60,25 @@ std::size_t parse_count(std::string_view key, std::string_view text) {
   return count;
 }
 
-json list_records(const FrontEnd& front_end, std::string_view query) {
-  std::optional<UnitId> unit;
-  std::size_t offset = 0;
-  std::size_t limit = kMaxRecordPageSize;
-  for (const auto& part : std::views::split(query, '&')) {
-    const std::string_view parameter(part.begin(), part.end());
-    const std::string_view key = parameter.substr(0, parameter.find('='));
-    const std::string_view value = parameter.substr(std::min(key.size() + 1, parameter.size()));
-    if (key == "unit") {
-      unit = find_unit(front_end, value);
-    } else if (key == "offset" || key == "limit") {
-      (key == "offset" ? offset : limit) = parse_count(key, value);
-    } else {
-      throw InputError("unknown parameter \"{}\"; expected unit, offset or limit", key);
-    }
-  }
+json list_records(const FrontEnd& front_end, const HttpTarget& target) {
+  const auto query = target.parse_query({"unit", "offset", "limit"});
+  const auto unit = query.contains("unit") ? std::optional(find_unit(front_end, query.at("unit"))) : std::nullopt;
+  const std::size_t offset = query.contains("offset") ? parse_count("offset", query.at("offset")) : 0;
+  const std::size_t limit = query.contains("limit") ? parse_count("limit", query.at("limit")) : kMaxRecordPageSize;
   if (limit > kMaxRecordPageSize) throw InputError("limit: expected at most {}, got {}", kMaxRecordPageSize, limit);
   const RecordIndex index(front_end.get_options().directory, front_end.get_model().get_plant());
   return index.list_records(unit, offset, limit);
 }
 
-HttpResponse download_record(const FrontEnd& front_end, std::string_view file_name) {
-  const RecordIndex index(front_end.get_options().directory, front_end.get_model().get_plant());
+Awaitable<HttpResponse> download_record(const HttpCall& call) {
+  const std::string& file_name = call.argument;
+  const RecordIndex index(call.front_end.get_options().directory, call.front_end.get_model().get_plant());
   std::optional<std::string> content = index.read_record_file(file_name);
   if (!content)
     throw HttpError(HttpStatus::not_found, fmt::format("no archive has a complete, intact copy of \"{}\"", file_name));
   HttpResponse response = make_response(std::move(*content), "application/octet-stream");
   response.set(http::field::content_disposition, fmt::format("attachment; filename=\"{}\"", file_name));
-  return response;
+  co_return response;
 }
 
 json parse_body(const HttpRequest& request) try {
@@ -181,49 +148,77 @@ HttpResponse make_setpoint_response(const PlantConfig& plant, const SetpointSubm
   return make_json_response(body, HttpStatus::service_unavailable);
 }
 
+Awaitable<HttpResponse> write_setpoint(const HttpCall& call) {
+  const UnitId unit = find_unit(call.front_end, call.argument);
+  const SetpointSubmission submission = parse_submission(unit, parse_body(call.request), call.arrival_time);
+  const SetpointOutcome outcome = co_await call.front_end.submit_setpoint(submission);
+  co_return make_setpoint_response(call.front_end.get_model().get_plant(), submission, outcome);
+}
+
+Awaitable<HttpResponse> forward_to_simulator(FrontEnd& front_end, SimulatorCommand command, json arguments) {
+  const json reply = co_await front_end.call_simulator(command, std::move(arguments));
+  co_return make_json_response(reply);
+}
+
+Awaitable<HttpResponse> inject_fault(const HttpCall& call) {
+  const json event = parse_body(call.request);
+  // Validating here keeps invalid requests away from the simulator's thread.
+  std::ignore = parse_fault_request(event, call.front_end.get_model().get_plant());
+  return forward_to_simulator(call.front_end, SimulatorCommand::kFault, {{"event", event}});
+}
+
+Awaitable<HttpResponse> get_metrics(const HttpCall& call) {
+  const FrontEnd& front_end = call.front_end;
+  co_return make_response(
+      format_prometheus_metrics(get_status(front_end), front_end.get_telemetry("network"), front_end.get_statistics()),
+      "text/plain; version=0.0.4; charset=utf-8");
+}
+
+Awaitable<HttpResponse> get_asset(const HttpCall& call) {
+  const ConsoleAsset asset = find_console_asset("/" + call.argument).value();
+  co_return make_response(std::string(asset.content), asset.content_type);
+}
+
+/// Makes the handler of a route whose document is available at once.
+template <auto DescribeResource>
+Awaitable<HttpResponse> serve_json(const HttpCall& call) {
+  co_return make_json_response(DescribeResource(call));
+}
+
+json get_plant_document(const HttpCall& call) { return get_status(call.front_end); }
+json get_unit_document(const HttpCall& call) { return get_unit_status(call.front_end, call.argument); }
+json get_alarms_document(const HttpCall& call) { return describe_alarms(call.front_end.get_model()); }
+json get_network_document(const HttpCall& call) { return require_telemetry(call.front_end, "network"); }
+json get_faults_document(const HttpCall& call) { return require_telemetry(call.front_end, "faults"); }
+json get_records_document(const HttpCall& call) { return list_records(call.front_end, call.target); }
+
+constexpr auto kRoutes = std::to_array<HttpRoute>({
+    {http::verb::get, "/api/v1/status", serve_json<get_plant_document>},
+    {http::verb::get, "/api/v1/units/*", serve_json<get_unit_document>},
+    {http::verb::post, "/api/v1/units/*/setpoint", write_setpoint},
+    {http::verb::get, "/api/v1/alarms", serve_json<get_alarms_document>},
+    {http::verb::get, "/api/v1/network", serve_json<get_network_document>},
+    {http::verb::get, "/api/v1/records", serve_json<get_records_document>},
+    {http::verb::get, "/api/v1/records/*", download_record},
+    {http::verb::get, "/api/v1/faults", serve_json<get_faults_document>},
+    {http::verb::post, "/api/v1/faults", inject_fault},
+    {http::verb::get, "/metrics", get_metrics},
+});
+constexpr HttpRoute kAssetRoute{http::verb::get, "/*", get_asset};
+
 }  // namespace
 
 HttpResponse make_json_response(const json& body, HttpStatus status) {
   return make_response(format_json(body) + '\n', "application/json", status);
 }
 
-HttpResponse handle_http_read(const FrontEnd& front_end, const HttpRequest& request) {
-  const RequestTarget target(request.target());
-  const PlantModel& model = front_end.get_model();
-  if (target.path == "/api/v1/status") return make_json_response(get_status(front_end));
-  if (target.path == "/api/v1/alarms") return make_json_response(describe_alarms(model));
-  if (target.path == "/api/v1/network") return make_json_response(require_telemetry(front_end, "network"));
-  if (target.path == "/api/v1/faults") return make_json_response(require_telemetry(front_end, "faults"));
-  if (target.path == "/api/v1/records") return make_json_response(list_records(front_end, target.query));
-  if (const auto file_name = target.match_segment("/api/v1/records/")) return download_record(front_end, *file_name);
-  if (const auto unit = target.match_segment(kUnitsPrefix))
-    return make_json_response(get_unit_status(front_end, *unit));
-  if (target.path == "/metrics") {
-    return make_response(format_prometheus_metrics(get_status(front_end), front_end.get_telemetry("network"),
-                                                   front_end.get_statistics()),
-                         "text/plain; version=0.0.4; charset=utf-8");
-  }
-  if (const std::optional<ConsoleAsset> asset = find_console_asset(target.path))
-    return make_response(std::string(asset->content), asset->content_type);
-  throw_unknown_route(request);
-}
-
-Awaitable<HttpResponse> handle_http_write(FrontEnd& front_end, const HttpRequest& request, WallTime arrival_time) {
-  const RequestTarget target(request.target());
-  const PlantConfig& plant = front_end.get_model().get_plant();
-  if (const auto unit_name = target.match_segment(kUnitsPrefix, "/setpoint")) {
-    const UnitId unit = find_unit(front_end, *unit_name);
-    const SetpointSubmission submission = parse_submission(unit, parse_body(request), arrival_time);
-    const SetpointOutcome outcome = co_await front_end.submit_setpoint(submission);
-    co_return make_setpoint_response(plant, submission, outcome);
-  }
-  if (target.path != "/api/v1/faults") throw_unknown_route(request);
-  json arguments;
-  arguments["event"] = parse_body(request);
-  // Validating here keeps invalid requests away from the simulator's thread.
-  std::ignore = parse_fault_request(arguments["event"], plant);
-  const json reply = co_await front_end.call_simulator(SimulatorCommand::kFault, arguments);
-  co_return make_json_response(reply);
+std::vector<HttpRoute> find_http_routes(const HttpTarget& target) {
+  const std::optional<std::string> file_name = target.match_path(kAssetRoute.pattern);
+  if (file_name && find_console_asset("/" + *file_name)) return {kAssetRoute};
+  std::vector<HttpRoute> routes;
+  std::ranges::copy_if(kRoutes, std::back_inserter(routes),
+                       [&](const HttpRoute& route) { return target.match_path(route.pattern).has_value(); });
+  return routes;
 }
 
 }  // namespace peerex

@@ -4,6 +4,7 @@
 #include <boost/beast/http/string_body.hpp>
 
 #include "operator/gateway/front_end.h"
+#include "operator/gateway/http_target.h"
 
 namespace peerex {
 
@@ -21,11 +22,25 @@ struct HttpError : std::runtime_error {
 
 [[nodiscard]] HttpResponse make_json_response(const nlohmann::json& body, HttpStatus status = HttpStatus::ok);
 
-// The routes of docs/operating.md. They throw HttpError, or InputError for an invalid request.
+/// A request that has been matched to a route and, if it writes, authorised.
+struct HttpCall {
+  FrontEnd& front_end;
+  const HttpRequest& request;
+  const HttpTarget& target;
+  /// The path segment at the "*" of the route's pattern.
+  std::string argument;
+  WallTime arrival_time;
+};
 
-[[nodiscard]] HttpResponse handle_http_read(const FrontEnd& front_end, const HttpRequest& request);
-/// Requires an authorised request.
-[[nodiscard]] Awaitable<HttpResponse> handle_http_write(FrontEnd& front_end, const HttpRequest& request,
-                                                        WallTime arrival_time);
+struct HttpRoute {
+  boost::beast::http::verb method;
+  /// As in HttpTarget::match_path().
+  std::string_view pattern;
+  /// Throws HttpError, or InputError for an invalid request.
+  Awaitable<HttpResponse> (*handle_call)(const HttpCall&);
+};
+
+/// Returns the routes of docs/operating.md that match the path of `target`: one for each method that it supports.
+[[nodiscard]] std::vector<HttpRoute> find_http_routes(const HttpTarget& target);
 
 }  // namespace peerex

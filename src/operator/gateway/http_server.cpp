@@ -1,3 +1,4 @@
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <boost/asio/redirect_error.hpp>
@@ -69,7 +70,6 @@ void check_token(const std::string& token, const HttpRequest& request) {
 HttpResponse make_error_response(HttpStatus status, std::string_view message) {
   HttpResponse response = make_json_response({{"error", message}}, status);
   if (status == HttpStatus::unauthorized) response.set(http::field::www_authenticate, "Bearer");
-  if (status == HttpStatus::method_not_allowed) response.set(http::field::allow, "GET, HEAD, POST, OPTIONS");
   return response;
 }
 
@@ -83,16 +83,40 @@ HttpResponse make_parse_error_response(const boost::system::error_code& error) {
   return make_error_response(HttpStatus::bad_request, "invalid HTTP request: " + error.message());
 }
 
+std::string format_allowed_methods(const std::vector<HttpRoute>& routes) {
+  std::string methods;
+  for (const HttpRoute& route : routes) {
+    methods += fmt::format("{}, {}", std::string_view(to_string(route.method)),
+                           route.method == http::verb::get ? "HEAD, " : "");
+  }
+  return methods + "OPTIONS";
+}
+
+Awaitable<HttpResponse> dispatch_request(FrontEnd& front_end, const HttpRequest& request, WallTime arrival_time,
+                                         http::fields& headers) {
+  const http::verb method = request.method() == http::verb::head ? http::verb::get : request.method();
+  const HttpTarget target(request.target());
+  const std::vector<HttpRoute> routes = find_http_routes(target);
+  const auto route = std::ranges::find(routes, method, &HttpRoute::method);
+  if (route == routes.end()) {
+    if (!routes.empty()) headers.set(http::field::allow, format_allowed_methods(routes));
+    // A browser's preflight must succeed for any path, or the page cannot read the error of the request itself.
+    if (method == http::verb::options) co_return HttpResponse(HttpStatus::ok, request.version());
+    const std::string message = fmt::format("no route for {} {}", std::string_view(request.method_string()),
+                                            std::string_view(request.target()));
+    if (routes.empty()) throw HttpError(HttpStatus::not_found, message);
+    throw HttpError(HttpStatus::method_not_allowed, message + "; the path allows " + format_allowed_methods(routes));
+  }
+  if (method != http::verb::get) check_token(front_end.get_options().token, request);
+  const HttpCall call{front_end, request, target, *target.match_path(route->pattern), arrival_time};
+  co_return co_await route->handle_call(call);
+}
+
 Awaitable<HttpResponse> handle_request(FrontEnd& front_end, const HttpRequest& request, WallTime arrival_time,
                                        http::fields& headers) {
   try {
     check_origin(front_end.get_options().endpoints, request, headers);
-    const http::verb method = request.method();
-    if (method == http::verb::options) co_return HttpResponse(HttpStatus::ok, request.version());
-    if (method == http::verb::get || method == http::verb::head) co_return handle_http_read(front_end, request);
-    if (method != http::verb::post) throw HttpError(HttpStatus::method_not_allowed, "expected the method GET or POST");
-    check_token(front_end.get_options().token, request);
-    co_return co_await handle_http_write(front_end, request, arrival_time);
+    co_return co_await dispatch_request(front_end, request, arrival_time, headers);
   } catch (const HttpError& error) {
     co_return make_error_response(error.status, error.what());
   } catch (const InputError& error) {
@@ -138,6 +162,7 @@ Awaitable<bool> serve_http_request(FrontEnd& front_end, ClientConnection& connec
     response.version(parser.get().version());
   }
   for (const auto& header : headers) response.set(header.name_string(), header.value());
+  response.set(http::field::date, fmt::format("{:%a, %d %b %Y %H:%M:%S} GMT", fmt::gmtime(std::time(nullptr))));
   response.set(http::field::cache_control, "no-store");
   response.set("X-Content-Type-Options", "nosniff");
   response.keep_alive(!error && parser.get().keep_alive());
