@@ -7,6 +7,7 @@
 #include "core/error.h"
 #include "operator/console/assets.h"
 #include "operator/plant/fault_request.h"
+#include "operator/plant/trend_window.h"
 #include "operator/view/plant_json.h"
 #include "operator/view/record_index.h"
 
@@ -167,6 +168,22 @@ Awaitable<HttpResponse> inject_fault(const HttpCall& call) {
   return forward_to_simulator(call.front_end, SimulatorCommand::kFault, {{"event", event}});
 }
 
+Awaitable<HttpResponse> get_trend(const HttpCall& call, json arguments) {
+  auto query = call.target.parse_query({"window"});
+  const std::string& name = query.emplace("window", get_name(TrendWindow::kRun)).first->second;
+  const std::optional<TrendWindow> window = parse_enum<TrendWindow>(name);
+  if (!window)
+    throw InputError("window: expected one of {}, got \"{}\"", fmt::join(get_enum_names(TrendWindow{}), ", "), name);
+  arguments["window"] = *window;
+  return forward_to_simulator(call.front_end, SimulatorCommand::kTrend, std::move(arguments));
+}
+
+Awaitable<HttpResponse> get_unit_trend(const HttpCall& call) {
+  return get_trend(call, {{"unit", find_unit(call.front_end, call.argument)}});
+}
+
+Awaitable<HttpResponse> get_network_trend(const HttpCall& call) { return get_trend(call, json::object()); }
+
 Awaitable<HttpResponse> get_metrics(const HttpCall& call) {
   const FrontEnd& front_end = call.front_end;
   co_return make_response(
@@ -195,9 +212,11 @@ json get_records_document(const HttpCall& call) { return list_records(call.front
 constexpr auto kRoutes = std::to_array<HttpRoute>({
     {http::verb::get, "/api/v1/status", serve_json<get_plant_document>},
     {http::verb::get, "/api/v1/units/*", serve_json<get_unit_document>},
+    {http::verb::get, "/api/v1/units/*/trend", get_unit_trend},
     {http::verb::post, "/api/v1/units/*/setpoint", write_setpoint},
     {http::verb::get, "/api/v1/alarms", serve_json<get_alarms_document>},
     {http::verb::get, "/api/v1/network", serve_json<get_network_document>},
+    {http::verb::get, "/api/v1/network/trend", get_network_trend},
     {http::verb::get, "/api/v1/records", serve_json<get_records_document>},
     {http::verb::get, "/api/v1/records/*", download_record},
     {http::verb::get, "/api/v1/faults", serve_json<get_faults_document>},

@@ -10,9 +10,9 @@
 
 namespace peerex {
 
-enum class SimulatorCommand : std::uint8_t { kSetpoint, kFault, kTelemetry, kEcho, kStop, kClear };
+enum class SimulatorCommand : std::uint8_t { kSetpoint, kFault, kTelemetry, kEcho, kStop, kClear, kTrend };
 constexpr auto get_enum_names(SimulatorCommand) {
-  return make_names("setpoint", "fault", "telemetry", "echo", "stop", "clear");
+  return make_names("setpoint", "fault", "telemetry", "echo", "stop", "clear", "trend");
 }
 
 inline constexpr int kControlProtocolVersion = 1;

@@ -87,6 +87,8 @@ int PlantRunner::run_until_stopped(RunOptions options, const RunFunction& run, s
     options.simulation.on_start = [&](SimulationControl& control) {
       service.load_request_ids(front_end_.directory, control);
     };
+    options.simulation.on_physics_step = std::bind_front(&PlantTrends::add_physics_step, &service.get_trends());
+    options.simulation.on_deliveries = std::bind_front(&PlantTrends::add_deliveries, &service.get_trends());
     options.simulation.on_cycle = [&](SimulationControl& control) {
       extend_cycle_limit(control.get_time_ns());
       service.sync_request_ids();

@@ -1,5 +1,7 @@
 #include "operator/service/network_sampler.h"
 
+#include <ranges>
+
 #include "network/counters.h"
 
 namespace peerex {
@@ -7,6 +9,25 @@ namespace {
 
 /// Keeps the telemetry of two LANs within one control packet.
 constexpr std::size_t kMaxPortCount = 256;
+constexpr std::size_t kMaxListedLinkCount = 100;
+
+/// The links of switches come first, because each affects many nodes.
+nlohmann::json describe_down_links(const LanCounters& counters) {
+  const LanTopology& topology = counters.get_topology();
+  std::vector<DeviceId> links;
+  for (std::size_t index = 0; index < topology.devices.size(); ++index) {
+    const auto link = static_cast<DeviceId>(index);
+    if (topology.devices[link].parent == kNoDevice) continue;
+    if (counters.is_port_down(get_up_port(link)) || counters.is_port_down(get_down_port(topology, link)))
+      links.push_back(link);
+  }
+  std::ranges::stable_partition(links,
+                                [&](DeviceId link) { return topology.devices[link].link_name.ends_with("/up"); });
+  nlohmann::json names = nlohmann::json::array();
+  for (const DeviceId link : links | std::views::take(kMaxListedLinkCount))
+    names.push_back(topology.devices[link].link_name);
+  return {{"down_links", std::move(names)}, {"down_link_count", links.size()}};
+}
 
 }  // namespace
 
@@ -19,6 +40,7 @@ nlohmann::json NetworkSampler::take_sample(const LanCounters& counters, TimeNs i
     nlohmann::json& row = rows.emplace_back();
     row["name"] = get_port_name(topology, ports[index]);
     row["rate_mbit_s"] = topology.devices[get_port_ends(topology, ports[index]).link].rate_mbit_s;
+    row["down"] = counters.is_port_down(ports[index]);
     std::uint64_t drop_count = 0;
     for (const TrafficClass traffic_class : kAllTrafficClasses) {
       const PortClassTotals totals = counters.get_port_totals(ports[index], traffic_class);
@@ -32,23 +54,22 @@ nlohmann::json NetworkSampler::take_sample(const LanCounters& counters, TimeNs i
     row["drop_count"] = drop_count;
     row["recent_drop_count"] = drop_count - std::exchange(previous_totals_[index].drop_count, drop_count);
   }
-  return {{"ports", std::move(rows)},
-          {"recent_control_latency_us", sample_latency_us(counters)},
-          {"max_control_latency_us", to_us(counters.find_max_latency(TrafficClass::kControl))}};
+  nlohmann::json sample = describe_down_links(counters);
+  sample["ports"] = std::move(rows);
+  return sample;
 }
 
-/// Returns an upper bound of the interval's largest control latency, or null if no control frame was delivered.
-nlohmann::json NetworkSampler::sample_latency_us(const LanCounters& counters) {
-  const LanCounters::LatencyHistogram& latencies = counters.get_latency_histogram(TrafficClass::kControl);
-  auto previous = std::exchange(previous_latencies_, {latencies.begin(), latencies.end()});
-  previous.resize(latencies.size());
-  const double max_us = to_us(counters.find_max_latency(TrafficClass::kControl));
-  if (latencies.back() != previous.back()) return max_us;
-  for (std::size_t end = latencies.size() - 1; end > 0; --end) {
-    if (latencies[end - 1] != previous[end - 1])
-      return std::min(max_us, static_cast<double>(LatencyBuckets::get_lower_limit_us(end)));
-  }
-  return nullptr;
+nlohmann::json describe_deliveries(const DeliveryTotals& recent_totals, const DeliveryTotals& run_totals,
+                                   std::size_t path_index) {
+  const DeliveryTotals::Path& recent = recent_totals.paths[path_index];
+  const DeliveryTotals::Path& run = run_totals.paths[path_index];
+  return {
+      {"recent_control_latency_us", recent.max_latency_ns ? nlohmann::json(to_us(*recent.max_latency_ns)) : nullptr},
+      {"max_control_latency_us", to_us(run.max_latency_ns.value_or(0))},
+      {"recent_expected_count", recent_totals.expected_count},
+      {"recent_lost_count", recent.lost_count},
+      {"late_count", run.late_count},
+      {"lost_count", run.lost_count}};
 }
 
 }  // namespace peerex

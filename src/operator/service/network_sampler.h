@@ -2,17 +2,17 @@
 
 #include <nlohmann/json.hpp>
 
-#include "core/identifiers.h"
-#include "core/time.h"
+#include "simulator/timeline/delivery_totals.h"
 
 namespace peerex {
 
 class LanCounters;
 
-/// Turns one LAN's cumulative counters into the loads and latencies of the interval since the previous sample.
+/// Turns one LAN's cumulative counters into the loads of the interval since the previous sample.
 class NetworkSampler {
  public:
-  /// Covers the links of switches, gateways and archives. Requires interval_ns > 0.
+  /// The loads cover the links of switches, gateways and archives, and the links that are down cover all. Requires
+  /// interval_ns > 0.
   [[nodiscard]] nlohmann::json take_sample(const LanCounters& counters, TimeNs interval_ns);
 
  private:
@@ -21,11 +21,12 @@ class NetworkSampler {
     std::uint64_t drop_count = 0;
   };
 
-  [[nodiscard]] nlohmann::json sample_latency_us(const LanCounters& counters);
-
   /// Indexed like LoadSeries::ports.
   std::vector<PortTotals> previous_totals_;
-  std::vector<std::uint64_t> previous_latencies_;
 };
+
+/// Describes DeliveryTotals::paths[path_index] in the latest sample and in the whole run.
+[[nodiscard]] nlohmann::json describe_deliveries(const DeliveryTotals& recent_totals, const DeliveryTotals& run_totals,
+                                                 std::size_t path_index);
 
 }  // namespace peerex

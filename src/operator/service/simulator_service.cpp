@@ -108,6 +108,9 @@ std::string SimulatorService::handle_request(SimulationControl& control, const j
       return format_json(clear_faults(control, request));
     case SimulatorCommand::kTelemetry:
       return telemetry_;
+    case SimulatorCommand::kTrend:
+      return trends_.format_trend(request.contains("unit") ? std::optional<UnitId>(request["unit"]) : std::nullopt,
+                                  request.at("window"));
     case SimulatorCommand::kEcho: {
       if (echo_server_.is_full())
         throw InputError("{} echo clients are already connected", EchoServer::kMaxClientCount);
@@ -210,8 +213,11 @@ void SimulatorService::update_telemetry(SimulationControl& control) {
 
   json network{
       {"plant_ms", to_ms(time_ns)}, {"interval_ms", to_ms(interval_ns)}, {"deadline_us", plant_.timing.deadline_us}};
+  const DeliveryTotals deliveries = trends_.commit_values();
+  network["first_copy"] = describe_deliveries(deliveries, trends_.get_run_totals(), DeliveryTotals::kFirstCopyIndex);
   for (std::size_t lan = 0; lan < kLanCount; ++lan) {
     json& sample = network["lans"][lan] = samplers_[lan].take_sample(control.get_lan(lan).get_counters(), interval_ns);
+    sample.update(describe_deliveries(deliveries, trends_.get_run_totals(), lan));
     sample["name"] = lan == 0 ? "a" : "b";
   }
   telemetry_ = format_json({{"speed", to_seconds(interval_ns) / wall_interval.count()},

@@ -5,6 +5,7 @@
 #include "operator/plant/control_socket.h"
 #include "operator/service/echo_server.h"
 #include "operator/service/network_sampler.h"
+#include "operator/service/plant_trends.h"
 #include "operator/service/request_id_log.h"
 
 namespace peerex {
@@ -24,6 +25,7 @@ class SimulatorService {
   /// Answers the waiting requests; it waits for no client. Call it from SimulationOptions::on_cycle.
   void serve_requests(SimulationControl& control);
 
+  [[nodiscard]] PlantTrends& get_trends() { return trends_; }
   [[nodiscard]] bool is_stop_requested() const { return is_stop_requested_; }
   /// The scenario's events and the injected ones.
   [[nodiscard]] std::size_t get_event_count() const { return event_count_; }
@@ -59,6 +61,7 @@ class SimulatorService {
   std::size_t event_count_;
   bool is_stop_requested_ = false;
   std::array<NetworkSampler, kLanCount> samplers_;
+  PlantTrends trends_{plant_.layout.unit_count};
   Clock::time_point telemetry_wall_time_ = Clock::now();
   TimeNs telemetry_time_ns_;
   std::string telemetry_;

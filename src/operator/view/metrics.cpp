@@ -49,7 +49,7 @@ void add_lan_metrics(MetricList& metrics, const json& lan) {
   };
   metrics.add_gauge("control_latency_max_seconds", "Largest control latency of the run",
                     to_base_unit(lan["max_control_latency_us"]), labels);
-  metrics.add_gauge("control_latency_recent_seconds", "Upper bound of the control latency in the last sample",
+  metrics.add_gauge("control_latency_recent_seconds", "Largest control latency in the last sample",
                     to_base_unit(lan["recent_control_latency_us"]), labels);
   for (const json& port : lan["ports"]) {
     const prometheus::ClientMetric::Label port_label{"port", port["name"]};

@@ -55,7 +55,9 @@ void PhysicsCoupling::step(TimeNs end_ns) {
   ++next_step_;
   for (int unit = 0; unit < std::ssize(snapshots); ++unit) {
     const UnitSnapshot& snapshot = snapshots[unit];
-    if (snapshot.time_ns >= 0 && snapshot.time_ns < end_ns) history_.append(unit, snapshot.time_ns, snapshot.machine);
+    if (snapshot.time_ns < 0 || snapshot.time_ns >= end_ns) continue;
+    history_.append(unit, snapshot.time_ns, snapshot.machine);
+    if (observer_) observer_(unit, snapshot, unit_firings_[unit]);
   }
 }
 

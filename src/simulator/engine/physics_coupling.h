@@ -9,6 +9,9 @@
 
 namespace peerex {
 
+/// Receives one unit's result of a step of the physics, and the firing that went into it.
+using PhysicsObserver = std::function<void(UnitId, const UnitSnapshot&, const UnitFiring&)>;
+
 /// Connects nodes, which act at the instants of their own clocks, to the fixed steps of the physics.
 ///
 /// A firing takes effect at the unit's first nominal instant that is not more than a tolerance before it, and a sensor
@@ -24,6 +27,8 @@ class PhysicsCoupling {
                   HistoryWriter& history);
 
   [[nodiscard]] StationPhysics& get_physics() { return physics_; }
+  /// step() calls `observer` for each row that it records.
+  void set_observer(PhysicsObserver observer) { observer_ = std::move(observer); }
 
   /// A sensor or bridge that latches at latch_ns reads the last step that starts by the result.
   [[nodiscard]] TimeNs get_reading_time_ns(NodeRole role, UnitId unit, TimeNs latch_ns) const {
@@ -90,6 +95,7 @@ class PhysicsCoupling {
   std::vector<UnitSnapshot> snapshots_;
   std::vector<std::array<FiringSlot, kMaxBridgesPerUnit>> firings_;
   std::vector<UnitFiring> unit_firings_;
+  PhysicsObserver observer_;
   alignas(64) std::atomic<std::int64_t> next_step_;
   StationPhysics physics_;
 };

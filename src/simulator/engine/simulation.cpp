@@ -43,6 +43,8 @@ class Simulation : SimulationControl {
         physics_task_(plant_),
         pool_(options.assignment.worker_cpus) {
     plant_.on_record_observation = options.on_record_observation;
+    plant_.physics.set_observer(options.on_physics_step);
+    for (DeliveryTracker& tracker : plant_.trackers) tracker.set_observer(options.on_deliveries);
     nodes_started_.get();
     const TaskPlacement placement(scenario.plant.layout, options.assignment);
     pool_.add_task(placement.physics_worker, physics_task_, true);

@@ -11,7 +11,9 @@
 #include "history/writer.h"
 #include "network/lan.h"
 #include "physics/station.h"
+#include "simulator/engine/physics_coupling.h"
 #include "simulator/engine/scheduling_policy.h"
+#include "simulator/timeline/delivery_totals.h"
 
 namespace peerex {
 
@@ -52,6 +54,10 @@ struct SimulationOptions {
   std::function<void(SimulationControl&)> on_finish = [](SimulationControl&) {};
   /// If set, called from any worker for each RecordObservation that enters the history.
   std::function<void(const RecordObservation&)> on_record_observation;
+  /// If set, called for each unit and cycle from time 0, by the worker of the physics and by that of the unit's
+  /// tracker.
+  PhysicsObserver on_physics_step;
+  DeliveryObserver on_deliveries;
 };
 
 struct SimulationResult {

@@ -93,10 +93,39 @@ void DeliveryTracker::add_failures(const Message& message, DeliverySummary& summ
   }
 }
 
+DeliveryTotals DeliveryTracker::count_deliveries(const Bucket& bucket) const {
+  DeliveryTotals totals;
+  std::array<TimeNs, kLanCount + 1> max_latencies_ns{};
+  std::array<bool, kLanCount + 1> has_latency{};
+  for (const auto& [publish_time_ns, route, is_sender_babbling, lan_latencies_ns] : bucket) {
+    if (is_sender_babbling) continue;
+    totals.expected_count += route.subscriber_count;
+    const bool is_peer_state = route.source < kControllersPerUnit && route.first_subscriber < kControllersPerUnit;
+    for (std::size_t slot = 0; slot < kSlotCount; ++slot) {
+      if ((route.subscriber_mask >> slot & 1) == 0) continue;
+      const std::array latencies_ns{lan_latencies_ns[0][slot], lan_latencies_ns[1][slot],
+                                    std::min(lan_latencies_ns[0][slot], lan_latencies_ns[1][slot])};
+      for (std::size_t index = 0; index < latencies_ns.size(); ++index) {
+        const TimeNs latency_ns = latencies_ns[index];
+        totals.paths[index].lost_count += latency_ns == kLost;
+        if (latency_ns == kLost) continue;
+        totals.paths[index].late_count += latency_ns > deadline_ns_;
+        max_latencies_ns[index] = std::max(max_latencies_ns[index], latency_ns);
+        has_latency[index] |= !is_peer_state || latency_ns > deadline_ns_;
+      }
+    }
+  }
+  for (std::size_t index = 0; index < has_latency.size(); ++index) {
+    if (has_latency[index]) totals.paths[index].max_latency_ns = max_latencies_ns[index];
+  }
+  return totals;
+}
+
 void DeliveryTracker::write_first_bucket() {
   Bucket& bucket = get_bucket(first_cycle_index_++);
   DeliverySummary summary;
   for (const Message& message : bucket) summarize_message(message, summary);
+  if (observer_) observer_(unit_, first_start_ns_, count_deliveries(bucket));
   bucket.clear();
   history_.append(unit_, first_start_ns_, summary);
   first_start_ns_ += cycle_ns_;

@@ -7,6 +7,7 @@
 
 #include "history/writer.h"
 #include "network/lan.h"
+#include "simulator/timeline/delivery_totals.h"
 
 namespace peerex {
 
@@ -18,6 +19,9 @@ class alignas(64) DeliveryTracker {
   DeliveryTracker(const PlantConfig& plant, const FlowTable& flows, UnitId unit, HistoryWriter& history);
 
   [[nodiscard]] static bool is_tracked(Topic topic) { return topic <= Topic::kPeerState; }
+
+  /// write_rows() calls `observer` for each cycle.
+  void set_observer(DeliveryObserver observer) { observer_ = std::move(observer); }
 
   /// Starts tracking a packet and sets its tag, which is never 0. Ignores packets from before the unit's first cycle.
   void add_message(Packet& packet);
@@ -87,6 +91,7 @@ class alignas(64) DeliveryTracker {
   void grow_buckets();
   void summarize_message(const Message& message, DeliverySummary& summary);
   void add_failures(const Message& message, DeliverySummary& summary);
+  [[nodiscard]] DeliveryTotals count_deliveries(const Bucket& bucket) const;
   void write_first_bucket();
 
   HistoryWriter& history_;
@@ -103,6 +108,7 @@ class alignas(64) DeliveryTracker {
   boost::container::small_vector<Bucket, 2> buckets_{2};
   std::size_t bucket_mask_ = 1;
   std::vector<Route> routes_;
+  DeliveryObserver observer_;
   std::vector<std::pair<TimeNs, DeliveryFailure>> failures_;
 };
 

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <deque>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "core/time.h"
+#include "operator/plant/trend_window.h"
+
+namespace peerex {
+
+/// The least and the greatest of the finite values that were added.
+struct Extremes {
+  float min = INFINITY;
+  float max = -INFINITY;
+
+  [[nodiscard]] bool is_empty() const { return min > max; }
+  void add_value(double value) {
+    const auto narrowed = static_cast<float>(value);
+    if (std::isfinite(narrowed)) merge({narrowed, narrowed});
+  }
+  void merge(const Extremes& other) { *this = {std::min(min, other.min), std::max(max, other.max)}; }
+};
+
+/// One interval of a trend, indexed by column.
+using TrendRow = std::array<Extremes, 8>;
+
+/// The extremes of several columns in consecutive intervals of plant time, for each TrendWindow. Its size is bounded,
+/// and the window kRun never discards an extreme: its intervals double instead.
+class Trend {
+ public:
+  /// Every window's interval is a multiple of this.
+  static constexpr TimeNs kBaseIntervalNs = 25 * kMillisecond;
+  static constexpr std::int64_t kMaxRowCount = 600;
+
+  /// Merges `row` into the interval that contains time_ns >= 0. Times need not ascend.
+  void add_row(TimeNs time_ns, const TrendRow& row);
+  /// Returns {"start_ms", "interval_ms", "columns": {NAME: [[min, max] or null, ...]}} for the first columns.
+  [[nodiscard]] std::string format_json(TrendWindow window, std::span<const std::string_view> column_names) const;
+
+ private:
+  struct Series {
+    TimeNs interval_ns;
+    /// The start of rows.front(), in intervals since time 0.
+    std::int64_t first_index = 0;
+    std::deque<TrendRow> rows;
+
+    void double_interval();
+    /// Discards the oldest rows if necessary.
+    void add_row(TimeNs time_ns, const TrendRow& row);
+  };
+
+  /// Indexed by TrendWindow.
+  std::array<Series, 3> series_{{{kMillisecond * 100}, {kMillisecond * 1000}, {kBaseIntervalNs}}};
+};
+
+/// Collects rows for a Trend on another thread, at a lower cost for each value than Trend::add_row().
+class TrendBuffer {
+ public:
+  /// Returns the row of the base interval that contains `time_ns`.
+  [[nodiscard]] TrendRow& get_row(TimeNs time_ns) {
+    const TimeNs start_ns = time_ns - time_ns % Trend::kBaseIntervalNs;
+    if (rows_.empty() || rows_.back().first != start_ns) rows_.emplace_back(start_ns, TrendRow{});
+    return rows_.back().second;
+  }
+
+  void move_rows(Trend& trend) {
+    for (const auto& [start_ns, row] : rows_) trend.add_row(start_ns, row);
+    rows_.clear();
+  }
+
+ private:
+  std::vector<std::pair<TimeNs, TrendRow>> rows_;
+};
+
+}  // namespace peerex

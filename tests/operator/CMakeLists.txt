@@ -1,0 +1,1 @@
+peerex_add_tests(operator peerex_operator_service)
