@@ -31,6 +31,18 @@ constexpr std::size_t kHeaderFieldCount = 3;
 /// A ceiling VBMAX that acts only above this terminal voltage has no effect.
 constexpr double kMaxTerminalVoltagePu = 1.5;
 
+constexpr std::string_view kAddedFunctionsNotice =
+    "the units have the reference plant's limiters (over- and under-excitation, V/Hz, stator current, setpoint step) "
+    "and protection, which are not from the .dyr file; to compare with PSS/E, set limiters_enabled and "
+    "protection_enabled to false";
+
+/// A well-formed record with values that the plant cannot model. It concerns only its own machine.
+struct UnusableMachine {
+  const DyrRecord* record;
+  const DyrField* field;
+  std::string cause;
+};
+
 const std::map<std::string_view, Model>& get_models() {
   // clang-format off
   static const std::map<std::string_view, Model> models{
@@ -107,14 +119,44 @@ class DyrImporter {
       }
     }
     std::string unit_sections;
-    for (std::size_t unit = 0; unit < machines.size(); ++unit) unit_sections += import_unit(machines[unit], unit);
+    std::size_t unit_count = 0;
+    std::optional<UnusableMachine> first_unusable;
+    for (const std::string& machine : machines) {
+      const std::size_t notice_count = notices_.size();
+      try {
+        unit_sections += import_unit(machine, unit_count);
+        ++unit_count;
+      } catch (const UnusableMachine& unusable) {
+        if (!options.machines.empty()) reject(*unusable.record, *unusable.field, unusable.cause);
+        if (!first_unusable) first_unusable = unusable;
+        notices_.resize(notice_count);
+        add_notice(*unusable.record, "the machine is not imported: " + unusable.cause);
+      }
+    }
+    if (first_unusable) {
+      if (unit_count == 0) reject(*first_unusable->record, *first_unusable->field, first_unusable->cause);
+      notices_.push_back(fmt::format("only {} of {} GENSAL machines are imported", unit_count, machines.size()));
+    }
+    notices_.emplace_back(kAddedFunctionsNotice);
 
     std::string text =
         "# Imported from a PSS/E .dyr file. That format has no operating point, transformer or grid,\n"
         "# so those have the values of the reference plant until this file sets them.\n";
     for (const std::string& notice : notices_) text += "# " + notice + "\n";
-    text += fmt::format("\n[plant]\nunit_count = {}\nfrequency_hz = {}\n\n[generator]\nparameter_spread = 0\n",
-                        machines.size(), options.frequency_hz);
+    text += fmt::format(R"(
+[plant]
+unit_count = {}
+frequency_hz = {}
+
+[generator]
+parameter_spread = 0
+turbine = "constant_power"  # as in PSS/E without a governor
+protection_enabled = true
+
+[regulator]
+limiters_enabled = true
+)",
+                        unit_count, options.frequency_hz);
     return {text + unit_sections, notices_};
   }
 
@@ -206,9 +248,12 @@ class DyrImporter {
     for (std::size_t index = 0; index < fields.size(); ++index) {
       const auto& [name, key, modelled_value] = parameters[index];
       std::optional<double> value = parse_number(fields[index].text);
-      if (const auto error = value ? assign_field(config, key, *value) : "expected a number") {
-        reject(record, fields[index], fmt::format("unit {}: {} = {}: {}", unit_name, name, fields[index].text, *error));
-      }
+      const auto describe_error = [&](std::string_view error) {
+        return fmt::format("{} = {}: {}", parameters[index].name, fields[index].text, error);
+      };
+      if (!value) reject(record, fields[index], describe_error("expected a number"));
+      if (const auto error = assign_field(config, key, *value))
+        throw UnusableMachine{&record, &fields[index], describe_error(*error)};
       values[name] = *value;
       if (!key.empty()) writer(key, *value);
       if (modelled_value && value != modelled_value) {
@@ -216,8 +261,7 @@ class DyrImporter {
                                        *modelled_value));
       }
     }
-    if (const auto error = find_parameter_error(config))
-      reject(record, record[0], fmt::format("unit {}: {}", unit_name, error->message));
+    if (const auto error = find_parameter_error(config)) throw UnusableMachine{&record, record.data(), error->message};
     if (record[1].text == "ESST4B") list_ignored_limits(record, values);
     return writer.format_table();
   }

@@ -25,7 +25,9 @@ std::optional<ParameterError> find_parameter_error(const UnitConfig& unit) {
   const auto relations = std::to_array<Relation>({
       {machine.xd_p <= machine.xd, "generator.xd_p", machine.xd_p, "must not exceed xd", machine.xd},
       {machine.xd_pp <= machine.xd_p, "generator.xd_pp", machine.xd_pp, "must not exceed xd_p", machine.xd_p},
-      {machine.xl < machine.xd_pp, "generator.xl", machine.xl, "must be below xd_pp", machine.xd_pp},
+      {machine.xl <= machine.xd_pp, "generator.xl", machine.xl, "must not exceed xd_pp", machine.xd_pp},
+      // GENSAL divides by xd_p - xl.
+      {machine.xl < machine.xd_p, "generator.xl", machine.xl, "must be below xd_p", machine.xd_p},
       {machine.xq <= machine.xd, "generator.xq", machine.xq, "must not exceed xd", machine.xd},
       {machine.xq >= machine.xd_pp, "generator.xq", machine.xq, "must be at least xd_pp", machine.xd_pp},
       // With xd_pp = xd_p the machine has no direct-axis damper, and tdo_pp has no effect.

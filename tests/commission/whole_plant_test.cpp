@@ -159,5 +159,17 @@ TEST(VoltageMeasurementLoss, RaisesAnAlarmAndKeepsTheBridgesFiring) {
   for (const double voltage_pu : read_voltages(run)) ASSERT_NEAR(voltage_pu, 1, 0.002);
 }
 
+TEST(LeakageEqualToSubtransientReactance, GivesTheLimitOfSmallerLeakages) {
+  const auto run_fault = [](double leakage_pu) {
+    return read_voltages(
+        PlantRun(fmt::format("plant.unit_count = 1\ngenerator = {{ xd_pp = 0.2, xl = {}, parameter_spread = 0 }}\n"
+                             "event = [{{ at_ms = 100, type = 'grid_fault', reactance_pu = 0.1, duration_ms = 100 }}]",
+                             leakage_pu)));
+  };
+  const std::vector<double> voltages = run_fault(0.2);
+  EXPECT_TRUE(std::ranges::all_of(voltages, [](double voltage_pu) { return std::isfinite(voltage_pu); }));
+  EXPECT_LE(measure_max_difference(voltages, run_fault(0.1999)), 1e-4);
+}
+
 }  // namespace
 }  // namespace peerex

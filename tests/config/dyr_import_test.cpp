@@ -82,7 +82,8 @@ TEST(ImportDyr, ListsWhatItDoesNotImport) {
                           "line 4: ESST4B of 101:1: KIM = 0.2 is not supported; u01 behaves as with 0",
                           "line 4: ESST4B of 101:1: VMMAX = 0.9 is not supported; the limit is not applied",
                           "line 12: ESST4B of 102:1: VBMAX = 8.1 is not supported; the limit is not applied",
-                          "line 11: GENSAL of 102:1: no PSS2B record, so the stabiliser of u02 is off"));
+                          "line 11: GENSAL of 102:1: no PSS2B record, so the stabiliser of u02 is off",
+                          testing::HasSubstr("the units have the reference plant's limiters")));
   EXPECT_THAT(import_edited_example("102 'GENSAL'", "102 'GENROU'").notices,
               IsSupersetOf({"line 11: GENROU of 102:1: not imported: the model is not supported",
                             "line 12: ESST4B of 102:1: not imported: the machine has no GENSAL record"}));
@@ -90,21 +91,47 @@ TEST(ImportDyr, ListsWhatItDoesNotImport) {
               testing::HasSubstr("# line 11: GENSAL of 102:1: no ESST4B record, so u02 has the reference plant's"));
 }
 
-TEST(ImportDyr, RefusesAmbiguousOrImpossibleRecords) {
+TEST(ImportDyr, RefusesAmbiguousRecords) {
   const auto expect_refusal = [](const char* old_text, const char* new_text, const char* expected_message) {
     EXPECT_THAT([&] { return import_edited_example(old_text, new_text); }, throws_input_error(expected_message));
   };
   expect_refusal("7.5", "7,5", "x.dyr:2: GENSAL of 101:1: expected 12 values after the machine id, found 13");
-  expect_refusal("0.57", "O.57", "x.dyr:3: GENSAL of 101:1: unit u01: Xq = O.57: expected a number");
-  expect_refusal("4.7", "-4.7", "x.dyr:2: GENSAL of 101:1: unit u01: H = -4.7: out of range");
-  expect_refusal("0.32", "1.32", "x.dyr:11: GENSAL of 102:1: unit u02: generator.xd_p = 1.32");
-  expect_refusal("0  5  1", "0  5.5  1", "M = 5.5: expected an integer");
+  expect_refusal("0.57", "O.57", "x.dyr:3: GENSAL of 101:1: Xq = O.57: expected a number");
   expect_refusal("0.1  /", "0.1", "x.dyr:10: HYGOV of 101:1: the closing '/' is missing before line 11");
   expect_refusal("0.08  0.0  0.0  /", "0.08", "x.dyr:12: the file ends before");
   expect_refusal("102 'GENSAL'", "101 'GENSAL'", "x.dyr:11: GENSAL of 101:1: duplicates the record on line 2");
   expect_refusal("'HYGOV'", "'HYGOV", "the closing quote is missing");
   expect_refusal("// Two", "Two", "expected a bus number");
   expect_refusal("GENSAL", "GENROU", "found [ESST4B, GENROU, HYGOV, PSS2B]");
+}
+
+TEST(ImportDyr, HoldsTheTurbinePowerConstantAsPsseDoes) {
+  const PlantConfig plant = parse_scenario(import_dyr(read_example(), "x.dyr").plant_text).plant;
+  for (const UnitConfig& unit : plant.units) EXPECT_EQ(unit.generator.turbine, TurbineModel::kConstantPower);
+}
+
+TEST(ImportDyr, SkipsAMachineWithAnImpossibleValueUnlessItIsSelected) {
+  for (const auto& [old_text, new_text, cause] : {std::tuple("4.7", "-4.7", "GENSAL of 101:1: H = -4.7: out of range"),
+                                                  {"0.29", "1.29", "GENSAL of 101:1: generator.xd_p = 1.29"},
+                                                  {"0  5  1", "0  5.5  1", "M = 5.5: expected an integer"}}) {
+    const DyrImport result = import_edited_example(old_text, new_text);
+    const PlantConfig plant = parse_scenario(result.plant_text).plant;
+    ASSERT_EQ(plant.units.size(), 1);
+    EXPECT_EQ(plant.units[0].generator.h, 3.5);
+    EXPECT_THAT(result.notices, testing::Contains(testing::HasSubstr("of 101:1: the machine is not imported: ")));
+    EXPECT_THAT(result.notices, testing::Contains("only 1 of 2 GENSAL machines are imported"));
+    const std::string text = boost::replace_all_copy(read_example(), old_text, new_text);
+    EXPECT_THAT([&] { return import_dyr(text, "x.dyr", {{"101:1", "102:1"}}); }, throws_input_error(cause));
+  }
+}
+
+TEST(ImportDyr, AcceptsALeakageReactanceUpToTheSubtransientOne) {
+  const auto import_reactances = [](const std::string& reactances) {
+    return import_dyr("1 'GENSAL' 1  6.0 0.04 0.06 3.0 0.0  1.1 0.7 " + reactances + " 0.10 0.30 /", "x.dyr");
+  };
+  EXPECT_EQ(parse_scenario(import_reactances("0.3 0.2 0.2").plant_text).plant.units[0].generator.xl, 0.2);
+  EXPECT_THAT([&] { return import_reactances("0.3 0.2 0.21"); }, throws_input_error("must not exceed xd_pp"));
+  EXPECT_THAT([&] { return import_reactances("0.2 0.2 0.2"); }, throws_input_error("must be below xd_p"));
 }
 
 }  // namespace
