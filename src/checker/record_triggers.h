@@ -20,7 +20,8 @@ using UnitTriggers = std::map<Cycle, std::vector<TriggerKnowledge>>;
 /// Returns every trigger that a sensor, a controller or an archive reported.
 [[nodiscard]] UnitTriggers read_triggers(const UnitEvidence& evidence);
 
-/// Judges that each trigger_record event, and each time that the true voltage left the trigger band, led to a trigger.
+/// Judges that each trigger_record event, breaker opening and trip, and each time that the true voltage left the
+/// trigger band, led to a trigger.
 void check_trigger_causes(const UnitEvidence& evidence, const UnitTriggers& triggers, PromiseLog& log);
 
 }  // namespace peerex

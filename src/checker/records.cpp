@@ -46,9 +46,11 @@ class RecordChecker {
 
   RecordOutcome check_record(const RecordEvidence& record) {
     log_.add_checks(1);
+    const TimeNs trigger_ns = evidence_.get_cycle_start_ns(record.trigger_cycle);
     RecordOutcome outcome{.sensor = record.sensor,
                           .trigger_cycle = record.trigger_cycle,
-                          .trigger_ns = evidence_.get_cycle_start_ns(record.trigger_cycle)};
+                          // Whole microseconds, as in the .cfg file.
+                          .trigger_ns = floor_div(trigger_ns + kMicrosecond / 2, kMicrosecond) * kMicrosecond};
     const ArchiveReport* const complete =
         find_report(record, [](const ArchiveReport& report) { return is_complete(report); });
     const ArchiveReport* const kept =

@@ -19,6 +19,8 @@ struct GridEquivalent {
   Phasor line_admittance_pu;
   /// From the bus to earth.
   Phasor shunt_admittance_pu;
+
+  bool operator==(const GridEquivalent&) const = default;
 };
 
 /// The machines of one bus as one source: the sums of get_source_pu() * get_susceptance_pu() and of the susceptances.

@@ -40,6 +40,8 @@ struct Unit {
   Instruments plant;
   Rectifier rectifier;
   WaveformEnvelope envelope;
+  /// The switchings that no snapshot has included yet.
+  std::vector<EnvelopeStep> pending_steps;
 
   Instruments twin;
   /// The twin's sample of the cycle before twin.measurement: a command fires one cycle after its sample.
@@ -89,6 +91,11 @@ void write_snapshot(Unit& unit, TimeNs time_ns, UnitSnapshot& snapshot) {
   unit.rectifier.read_currents(unit.plant.is_tripped() ? 0 : measurement.field_current_pu, snapshot.bridges);
   snapshot.previous_envelope = unit.envelope;
   snapshot.envelope = unit.envelope = make_envelope(unit.plant.output);
+  snapshot.envelope_steps.count = 0;
+  while (!unit.pending_steps.empty() && unit.pending_steps.front().time_ns <= time_ns) {
+    snapshot.envelope_steps.add_step(unit.pending_steps.front());
+    unit.pending_steps.erase(unit.pending_steps.begin());
+  }
 }
 
 }  // namespace
@@ -192,7 +199,10 @@ class StationPhysics::Implementation {
     const auto set_supply = [&](Generator& generator, const Instruments& instruments, FieldSupply supply) {
       supply.is_flashing_enabled = unit.setpoint.mode != ControlMode::kOff;
       supply.is_field_breaker_open = instruments.is_tripped();
-      if (instruments.is_tripped()) generator.open_breaker();
+      if (instruments.is_tripped() && generator.is_breaker_closed()) {
+        generator.open_breaker();
+        has_breaker_tripped_ = true;
+      }
       generator.set_supply(supply, elapsed_s);
     };
     if (unit.has_fired || unit.plant.is_tripped()) {
@@ -252,11 +262,30 @@ class StationPhysics::Implementation {
                                       cascade_ ? cascade_->apply_changes(start_ns) : kNever});
       const Grids start_grids = get_grids(start_ns);
       const Grids end_grids = get_grids(end_ns);
-      if (has_change || awaits_synchronisation_) update_breakers(start_grids);
+      const bool may_breaker_operate = has_change || awaits_synchronisation_;
+      if (may_breaker_operate) update_breakers(start_grids);
+      // The grid also steps when another station of the cascade switches or sends its injection.
+      const bool has_grid_step = std::exchange(last_grid_, end_grids.plant) != start_grids.plant;
+      const bool is_switching = std::exchange(has_breaker_tripped_, false) || may_breaker_operate || has_grid_step;
+      if (is_switching) begin_envelope_steps(start_ns);
       advance_generators(generators_, start_grids.plant, end_grids.plant, to_seconds(end_ns - start_ns));
       advance_generators(twin_generators_, start_grids.twin, end_grids.twin, to_seconds(end_ns - start_ns));
+      if (is_switching) end_envelope_steps();
       sample_units(start_ns, end_ns);
       start_ns = end_ns;
+    }
+  }
+
+  /// Call it before the integration step that starts at the switching instant, and end_envelope_steps() after it.
+  void begin_envelope_steps(TimeNs time_ns) {
+    for (std::size_t index = 0; index < units_.size(); ++index) {
+      units_[index].pending_steps.push_back({time_ns, make_envelope(generators_[index].get_output(1))});
+    }
+  }
+
+  void end_envelope_steps() {
+    for (std::size_t index = 0; index < units_.size(); ++index) {
+      units_[index].pending_steps.back().after = make_envelope(generators_[index].get_output(0));
     }
   }
 
@@ -282,6 +311,9 @@ class StationPhysics::Implementation {
   bool is_cold_start_;
   /// A load rejection has ended for a machine that is still de-excited.
   bool awaits_synchronisation_ = false;
+  bool has_breaker_tripped_ = false;
+  /// The plant's grid at the end of the last integration step.
+  GridEquivalent last_grid_;
   GridSchedule schedule_;
   std::optional<CascadeGrid> cascade_;
   std::vector<Generator> generators_;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <complex>
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -10,18 +9,9 @@
 #include "core/signals.h"
 #include "physics/cascade_grid.h"
 #include "physics/rectifier.h"
+#include "physics/waveform_envelope.h"
 
 namespace peerex {
-
-/// The phasors and field quantities from which the waveforms of one instant follow.
-struct WaveformEnvelope {
-  std::complex<float> voltage_pu;
-  std::complex<float> current_pu;
-  float field_voltage_pu = 0;
-  float field_current_pu = 0;
-
-  bool operator==(const WaveformEnvelope&) const = default;
-};
 
 /// One unit's true signals at one sampling instant. Trivially copyable.
 struct UnitSnapshot {
@@ -32,6 +22,13 @@ struct UnitSnapshot {
   /// One cycle before time_ns, and at time_ns.
   WaveformEnvelope previous_envelope;
   WaveformEnvelope envelope;
+  /// The switchings after the previous sampling instant, up to and including time_ns.
+  EnvelopeSteps envelope_steps;
+
+  /// Returns all but the elements of envelope_steps, which few cycles have.
+  [[nodiscard]] ByteView get_hot_bytes() const {
+    return {reinterpret_cast<const std::byte*>(this), reinterpret_cast<const std::byte*>(&envelope_steps.elements)};
+  }
 };
 
 /// The machines, rectifiers and grid of one station, and their twin.

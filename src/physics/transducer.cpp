@@ -22,10 +22,11 @@ double draw_noise(Random& random) {
 Transducer::Transducer(const PlantConfig& plant, NodeId sensor, std::uint64_t seed)
     : seed_(derive_seed(seed, "sensor_noise", sensor)), noise_rms_pu_(plant.sensor.noise_rms_pu) {}
 
-void Transducer::set_fault(const Event* fault) {
-  if (fault == nullptr) return fault_.reset();
-  const FaultParameters parameters{fault->sensor_fault_mode, fault->gain, fault->start_ns, from_ms(fault->ramp_ms)};
-  if (!fault_ || fault_->parameters != parameters) fault_ = std::make_unique<Fault>(Fault{parameters});
+void Transducer::set_fault(const Event* fault, TimeNs now_ns) {
+  std::optional<FaultParameters> parameters;
+  if (fault != nullptr) parameters = {fault->sensor_fault_mode, fault->gain, fault->start_ns, from_ms(fault->ramp_ms)};
+  if (!faults_) faults_ = std::make_unique<std::vector<FaultInterval>>(1);
+  if (faults_->back().parameters != parameters) faults_->push_back({now_ns, parameters});
 }
 
 void Transducer::read(const UnitSnapshot& snapshot, WaveformSynthesiser& synthesiser, SensorReading& reading) {
@@ -40,22 +41,37 @@ void Transducer::read(const UnitSnapshot& snapshot, WaveformSynthesiser& synthes
     *value += noise_rms_pu * draw_noise(random);
   }
 
-  WaveformSynthesiser::Envelopes envelopes{snapshot.previous_envelope, snapshot.envelope};
-  if (fault_) {
-    const auto voltage_gain = static_cast<float>(apply_fault(snapshot.time_ns, measurement));
-    for (WaveformEnvelope& envelope : envelopes) envelope.voltage_pu *= voltage_gain;
-  }
-  WaveformBlock& block = reading.waveform;
-  synthesiser.synthesise_block(snapshot.time_ns, envelopes, static_cast<float>(noise_rms_pu), random, block);
-  if (fault_ && fault_->parameters.mode == SensorFaultMode::kNan) {
-    for (WaveformSample& sample : std::span(block.samples).first(block.sample_count)) {
-      std::fill_n(sample.begin(), kPhaseCount, kMissingWaveformCount);
-    }
-  }
+  if (faults_) return read_with_faults(snapshot, synthesiser, static_cast<float>(noise_rms_pu), random, reading);
+  synthesiser.synthesise_block(snapshot, 1, static_cast<float>(noise_rms_pu), random, reading.waveform);
 }
 
-double Transducer::apply_fault(TimeNs time_ns, Measurement& measurement) {
-  auto& [fault, frozen_measurement] = *fault_;
+void Transducer::read_with_faults(const UnitSnapshot& snapshot, WaveformSynthesiser& synthesiser, float noise_rms_pu,
+                                  Random random, SensorReading& reading) {
+  std::vector<FaultInterval>& faults = *faults_;
+  const Measurement healthy_measurement = reading.measurement;
+  WaveformBlock& block = reading.waveform;
+  for (FaultInterval& fault : faults) {
+    const bool is_first = &fault == &faults.front();
+    reading.measurement = healthy_measurement;
+    const auto gain = static_cast<float>(fault.apply_fault(snapshot.time_ns, reading.measurement));
+    WaveformBlock later_block;
+    WaveformBlock& source = is_first ? block : later_block;
+    synthesiser.synthesise_block(snapshot, gain, noise_rms_pu, random, source);
+    const std::int64_t skipped_count =
+        is_first ? 0 : synthesiser.find_sample_index(fault.start_ns) - block.first_sample_index;
+    for (std::size_t index = std::max<std::int64_t>(skipped_count, 0); index < block.sample_count; ++index) {
+      block.samples[index] = source.samples[index];
+      if (fault.parameters && fault.parameters->mode == SensorFaultMode::kNan)
+        std::fill_n(block.samples[index].begin(), kPhaseCount, kMissingWaveformCount);
+    }
+  }
+  while (faults.size() > 1 && faults[1].start_ns <= snapshot.time_ns) faults.erase(faults.begin());
+  if (faults.size() == 1 && !faults.front().parameters) faults_.reset();
+}
+
+double Transducer::FaultInterval::apply_fault(TimeNs time_ns, Measurement& measurement) {
+  if (!parameters) return 1;
+  const FaultParameters& fault = *parameters;
   if (fault.mode == SensorFaultMode::kFrozen) {
     if (!frozen_measurement) frozen_measurement = measurement;
     const double gain = frozen_measurement->voltage_pu / std::max(measurement.voltage_pu, 0.01);

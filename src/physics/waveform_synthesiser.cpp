@@ -33,7 +33,7 @@ constexpr auto kCountsPerPu = [] {
   return values;
 }();
 
-/// A fraction is a position within the cycle.
+/// A fraction is a position within the interval of `envelopes`.
 struct BlockParameters {
   WaveformSynthesiser::Envelopes envelopes;
   float first_fraction;
@@ -113,33 +113,61 @@ WaveformSynthesiser::WaveformSynthesiser(const PlantConfig& plant)
       turns_per_sample_(plant.frequency_hz / plant.recorder.sample_rate_hz),
       sample_rotation_(make_unit_phasor(turns_per_sample_)) {}
 
-void WaveformSynthesiser::synthesise_block(TimeNs time_ns, const Envelopes& envelopes, float noise_rms_pu,
+void WaveformSynthesiser::synthesise_block(const UnitSnapshot& snapshot, float voltage_gain, float noise_rms_pu,
                                            Random random, WaveformBlock& block) {
-  if (time_ns != time_ns_ || envelopes != envelopes_) {
-    time_ns_ = time_ns;
+  const Envelopes envelopes{snapshot.previous_envelope, snapshot.envelope};
+  const bool has_steps = snapshot.envelope_steps.count > 0;
+  if (snapshot.time_ns != time_ns_ || envelopes != envelopes_ || voltage_gain != voltage_gain_ || has_steps ||
+      has_steps_) {
+    time_ns_ = snapshot.time_ns;
     envelopes_ = envelopes;
-    update_signal();
+    voltage_gain_ = voltage_gain;
+    has_steps_ = has_steps;
+    update_signal(snapshot.envelope_steps.get_steps());
   }
   block.first_sample_index = first_sample_index_;
   block.sample_count = sample_count_;
   convert_signal(std::span(signal_).first(sample_count_), noise_rms_pu, random, block.samples.data());
 }
 
-void WaveformSynthesiser::update_signal() {
-  const TimeNs start_ns = time_ns_ - cycle_ns_;
+std::int64_t WaveformSynthesiser::find_sample_index(TimeNs time_ns) const {
+  // The samples at or after time_ns are those at or before -time_ns, mirrored.
+  return 1 - get_waveform_end_index(-time_ns, sample_rate_hz_);
+}
+
+void WaveformSynthesiser::update_signal(std::span<const EnvelopeStep> steps) {
+  TimeNs start_ns = time_ns_ - cycle_ns_;
   first_sample_index_ = get_waveform_end_index(start_ns, sample_rate_hz_);
-  sample_count_ = get_waveform_end_index(time_ns_, sample_rate_hz_) - first_sample_index_;
+  const std::int64_t end_index = get_waveform_end_index(time_ns_, sample_rate_hz_);
+  sample_count_ = end_index - first_sample_index_;
   check_invariant(sample_count_ <= kMaxWaveformSamplesPerCycle, "a cycle's samples fit in one WaveformBlock");
 
-  const float fraction_step = 1e9F / static_cast<float>(sample_rate_hz_ * cycle_ns_);
-  const std::int64_t remainder = floor_mod(start_ns, kSecond) * sample_rate_hz_ % kSecond;
-  const Phasor first_carrier = make_unit_phasor(static_cast<double>(first_sample_index_) * turns_per_sample_);
-  compute_signal({.envelopes = envelopes_,
-                  .first_fraction = (1 - static_cast<float>(remainder) * 1e-9F) * fraction_step,
+  WaveformEnvelope start_envelope = envelopes_[0];
+  std::int64_t index = first_sample_index_;
+  for (const EnvelopeStep& step : steps) {
+    const std::int64_t step_index = std::clamp(find_sample_index(step.time_ns), index, end_index);
+    interpolate_signal(start_ns, step.time_ns, {start_envelope, step.before}, index, step_index);
+    start_ns = step.time_ns;
+    start_envelope = step.after;
+    index = step_index;
+  }
+  interpolate_signal(start_ns, time_ns_, {start_envelope, envelopes_[1]}, index, end_index);
+}
+
+void WaveformSynthesiser::interpolate_signal(TimeNs start_ns, TimeNs end_ns, Envelopes envelopes,
+                                             std::int64_t first_index, std::int64_t end_index) {
+  for (WaveformEnvelope& envelope : envelopes) envelope.voltage_pu *= voltage_gain_;
+  const float fraction_step = 1e9F / static_cast<float>(sample_rate_hz_ * std::max<TimeNs>(end_ns - start_ns, 1));
+  // From start_ns to the first sample, in billionths of the sampling period.
+  const std::int64_t offset = (first_index - floor_div(start_ns, kSecond) * sample_rate_hz_) * kSecond -
+                              floor_mod(start_ns, kSecond) * sample_rate_hz_;
+  const Phasor first_carrier = make_unit_phasor(static_cast<double>(first_index) * turns_per_sample_);
+  compute_signal({.envelopes = envelopes,
+                  .first_fraction = static_cast<float>(offset) * 1e-9F * fraction_step,
                   .fraction_step = fraction_step,
                   .first_carrier = std::complex<float>(first_carrier),
                   .carrier_rotation = sample_rotation_},
-                 std::span(signal_).first(sample_count_));
+                 std::span(signal_).subspan(first_index - first_sample_index_, end_index - first_index));
 }
 
 }  // namespace peerex

@@ -216,5 +216,17 @@ TEST(Records, FailsIfAnEventOrADipTriggersNothing) {
   expect_violations(dip_run, {});
 }
 
+TEST(Records, FailsIfABreakerOpeningOrATripTriggersNothing) {
+  for (const auto edit : {+[](MachineObservation& row) { row.breaker_closed = 0; },
+                          +[](MachineObservation& row) { row.trip_mask = get_mask(Trip::kOvervoltage); }}) {
+    SyntheticRun run;
+    run.edit_rows<MachineObservation>("u01", 0, 400, [](MachineObservation& row) { row.breaker_closed = 1; });
+    run.edit_rows<MachineObservation>("u01", 100, 400, edit);
+    EXPECT_TRUE(list_violations(run.write_and_check()).contains("records trigger_missed fail"));
+    run.add_row("u01.s1", 101, RecordObservation{kTriggerCycle});
+    EXPECT_FALSE(list_violations(run.write_and_check()).contains("records trigger_missed fail"));
+  }
+}
+
 }  // namespace
 }  // namespace peerex

@@ -152,7 +152,7 @@ TEST(Voltage, StaysOutsideAfterATripOnlyIfThePremiseWasBreached) {
     set_voltages(run, 60, 15200, 0.5, 1);
     run.edit_rows<MachineObservation>("u01", trip_ms, 15200, [](MachineObservation& row) { row.trip_mask = 1; });
     const CheckResult result = run.write_and_check();
-    EXPECT_EQ(result.verdict, verdict);
+    EXPECT_EQ(result.get_promise(Promise::kVoltage).verdict, verdict);
     EXPECT_EQ(result.recovery, recovery);
   }
 }

@@ -46,8 +46,8 @@ class DirectUnit {
       }
       if (event.type != EventType::kSensorFault || layout.get_unit(event.target) != unit_) continue;
       Transducer& transducer = transducers_[layout.get_role_index(event.target)];
-      if (event.start_ns == time_ns) transducer.set_fault(&event);
-      if (event.start_ns + event.duration_ns == time_ns) transducer.set_fault(nullptr);
+      if (event.start_ns == time_ns) transducer.set_fault(&event, time_ns);
+      if (event.start_ns + event.duration_ns == time_ns) transducer.set_fault(nullptr, time_ns);
     }
   }
 

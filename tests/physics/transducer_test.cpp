@@ -97,29 +97,41 @@ TEST_F(ReferenceTransducer, WaveformDoesNotDependOnThePreviousReadingOfTheSameTi
 
 TEST_F(ReferenceTransducer, GainFaultRamps) {
   const Event fault{.start_ns = kSecond, .sensor_fault_mode = SensorFaultMode::kGain, .gain = 0.5, .ramp_ms = 2000};
-  transducer_.set_fault(&fault);
+  transducer_.set_fault(&fault, fault.start_ns);
   EXPECT_NEAR(read_at(transducer_, 2 * kSecond).measurement.voltage_pu, 0.75, 0.002);
   EXPECT_NEAR(read_at(transducer_, 9 * kSecond).measurement.active_power_pu, 0.4, 0.002);
 }
 
 TEST_F(ReferenceTransducer, FrozenFaultRepeatsItsFirstReadingUntilItEnds) {
   const Event fault{.sensor_fault_mode = SensorFaultMode::kFrozen};
-  transducer_.set_fault(&fault);
+  transducer_.set_fault(&fault, fault.start_ns);
   const double expected_pu = read_at(transducer_, 0).measurement.voltage_pu;
-  transducer_.set_fault(&fault);
+  transducer_.set_fault(&fault, fault.start_ns);
   EXPECT_EQ(read_at(transducer_, kSecond, 0.6).measurement.voltage_pu, expected_pu);
-  transducer_.set_fault(nullptr);
+  transducer_.set_fault(nullptr, kSecond);
   EXPECT_NEAR(read_at(transducer_, kSecond, 0.6).measurement.voltage_pu, 0.6, 0.002);
 }
 
 TEST_F(ReferenceTransducer, NanFaultAffectsOnlyVoltageInputs) {
-  const Event fault{.sensor_fault_mode = SensorFaultMode::kNan};
-  transducer_.set_fault(&fault);
+  const Event fault{.start_ns = -2 * kSecond, .sensor_fault_mode = SensorFaultMode::kNan};
+  transducer_.set_fault(&fault, fault.start_ns);
   const SensorReading reading = read_at(transducer_, -kSecond);
   EXPECT_TRUE(std::isnan(reading.measurement.voltage_pu));
   EXPECT_EQ(reading.measurement.field_current_pu, 1.4);
   EXPECT_EQ(reading.waveform.samples[0][2], kMissingWaveformCount);
   EXPECT_EQ(reading.waveform.samples[0][7], 3500);
+}
+
+TEST_F(ReferenceTransducer, FaultAffectsOnlyTheSamplesBetweenItsStartAndItsEnd) {
+  const Event fault{.start_ns = 200 * kMicrosecond, .sensor_fault_mode = SensorFaultMode::kNan};
+  transducer_.set_fault(&fault, fault.start_ns);
+  transducer_.set_fault(nullptr, 625 * kMicrosecond);
+  const WaveformBlock block = read_at(transducer_, kMillisecond).waveform;
+  ASSERT_EQ(block.first_sample_index, 1);
+  // Sample n is taken at n * 78.125 us.
+  for (int index = 1; index <= 12; ++index) {
+    EXPECT_EQ(block.samples[index - 1][0] == kMissingWaveformCount, index >= 3 && index < 8) << index;
+  }
 }
 
 }  // namespace

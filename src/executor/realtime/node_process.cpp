@@ -83,7 +83,7 @@ class NodeProcess {
       timeline.apply_next([&](const EventTimeline::Transition& transition, const Event& event) {
         condition_ = get_node_condition(node_, timeline.get_active_events());
         if (event.type == EventType::kClockError) timer_.set_clock_fault(condition_.clock_error, transition.time_ns);
-        if (event.type == EventType::kSensorFault) transducer_->set_fault(condition_.sensor_fault);
+        if (event.type == EventType::kSensorFault) transducer_->set_fault(condition_.sensor_fault, transition.time_ns);
         if (event.type == EventType::kTriggerRecord && condition_.is_running()) request_.input.manual_trigger = true;
       });
     }

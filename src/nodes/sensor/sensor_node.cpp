@@ -2,6 +2,7 @@
 
 #include "core/prefetch.h"
 #include "nodes/messages/sample.h"
+#include "nodes/sensor/contact_detector.h"
 #include "nodes/sensor/uploader.h"
 #include "nodes/sensor/voltage_detector.h"
 
@@ -38,7 +39,8 @@ class SensorNode final : public Node {
     const bool is_contiguous = block.first_sample_index == expected_index;
     cycle_ = is_contiguous ? cycle_ + 1 : recorder_.get_cycle();
     if (is_transferring_ || !is_contiguous) recorder_.capture_block(block.first_sample_index, expected_index);
-    const bool has_event = detector_.detect_excursion(sample.voltage_pu) || input.manual_trigger;
+    const bool has_operation = contact_detector_.detect_operation(reading, is_contiguous);
+    const bool has_event = detector_.detect_excursion(sample.voltage_pu) || has_operation || input.manual_trigger;
     if (announcer_.step(cycle_, has_event, output)) {
       // A trigger that this sensor learns of late was not caused by the present voltage.
       if (announcer_.has_trigger_near(cycle_)) detector_.disarm_near_threshold(sample.voltage_pu);
@@ -69,6 +71,7 @@ class SensorNode final : public Node {
   /// A capture may be open, or the disk is failing. Otherwise a step touches no member after core_.
   bool is_transferring_ = true;
   bool is_disk_failing_ = false;
+  ContactDetector contact_detector_;
   VoltageDetector detector_;
   Cycle cycle_ = kNoCycle;
   SampleRing ring_;

@@ -1,5 +1,6 @@
 #include "operator/view/record_index.h"
 
+#include "config/schedule.h"
 #include "nodes/archive/catalog.h"
 
 namespace peerex {
@@ -41,9 +42,12 @@ nlohmann::json RecordIndex::list_records(std::optional<UnitId> unit, std::size_t
     const RecordKey& key = entry.key;
     if (std::exchange(previous_key, key) == key || key.unit != unit.value_or(key.unit)) continue;
     if (count++ < offset || records.size() == limit) continue;
+    // As in the .cfg file: the unit's sampling instant, in whole microseconds.
+    const double trigger_us = static_cast<double>(key.trigger_cycle) * plant_.timing.cycle_us +
+                              std::round(to_us(get_unit_phase_ns(plant_, key.unit)));
     records.push_back({{"name", get_relative_path(key).filename()},
                        {"node", plant_.layout.get_node_name(get_sensor_node(plant_.layout, key))},
-                       {"trigger_unix_ms", static_cast<double>(key.trigger_cycle) * (plant_.timing.cycle_us / 1e3)},
+                       {"trigger_unix_ms", trigger_us / 1e3},
                        {"state", get_name(entry.stage)},
                        {"reason", get_name(entry.reason)},
                        {"sample_count", entry.rows.valid_count}});

@@ -105,7 +105,7 @@ void EventInjector::update_node(const EventTimeline::Transition& transition, con
     executor_.set_paused(id, condition.is_paused);
   }
   if (event.type == EventType::kClockError) node.timer.set_clock_fault(condition.clock_error, now_ns);
-  if (event.type == EventType::kSensorFault) node.transducer.set_fault(condition.sensor_fault);
+  if (event.type == EventType::kSensorFault) node.transducer.set_fault(condition.sensor_fault, now_ns);
 
   if (node.unit != kNoUnit) {
     plant_.trackers[node.unit].set_babbling(id, condition.is_babbling);

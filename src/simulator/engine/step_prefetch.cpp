@@ -32,7 +32,7 @@ void prefetch_steps(SimulatedPlant& plant, std::span<const NodeId> nodes, const 
         if (node.role != NodeRole::kBridge && tracked_units[node.unit]) plant.trackers[node.unit].prefetch_state();
         if (node.role == NodeRole::kController) return;
         const UnitSnapshot& snapshot = plant.physics.get_snapshot(node.role, node.unit, node.timer.get_latch_ns());
-        prefetch_bytes(node.role == NodeRole::kSensor ? get_bytes(snapshot) : get_bytes(snapshot.bridges));
+        prefetch_bytes(node.role == NodeRole::kSensor ? snapshot.get_hot_bytes() : get_bytes(snapshot.bridges));
       });
   run_pass(
       [&](NodeId id, const SimulatedNode& node) {
