@@ -12,6 +12,8 @@ namespace peerex {
 
 /// Drop of the rectifier's voltage per unit of kc * field current, while commutations do not overlap.
 inline constexpr double kCommutationDropFactor = 0.577;
+/// Commutations overlap once kc * field current exceeds this fraction of kp * terminal voltage.
+inline constexpr double kMaxLinearLoadRatio = 0.433;
 
 /// The quadratic open-circuit saturation curve through s10 and s12.
 class Saturation {
@@ -33,7 +35,7 @@ class Saturation {
 /// supply_pu is kp * terminal voltage, and load_pu is kc * field current.
 [[nodiscard]] inline double get_ceiling_voltage_pu(double supply_pu, double load_pu) {
   if (load_pu <= 0) return supply_pu;
-  if (load_pu <= 0.433 * supply_pu) return supply_pu - kCommutationDropFactor * load_pu;
+  if (load_pu <= kMaxLinearLoadRatio * supply_pu) return supply_pu - kCommutationDropFactor * load_pu;
   if (load_pu <= 0.75 * supply_pu) return std::sqrt(0.75 * supply_pu * supply_pu - load_pu * load_pu);
   return load_pu <= supply_pu ? 1.732 * (supply_pu - load_pu) : 0;
 }

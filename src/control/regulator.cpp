@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "control/characteristics.h"
-
 namespace peerex {
 namespace {
 
@@ -78,7 +76,8 @@ Regulator::Regulator(const UnitConfig& unit, double cycle_s)
       voltage_filter_(0, config_.tr, cycle_s),
       output_filter_(0, config_.ta, cycle_s),
       limiters_(unit, cycle_s),
-      stabiliser_(config_.stabiliser, unit.generator, cycle_s) {}
+      stabiliser_(config_.stabiliser, unit.generator, cycle_s),
+      saturation_(unit.generator) {}
 
 double Regulator::compensate_voltage(const Measurement& measurement) const {
   if (config_.droop_pu == 0) return measurement.voltage_pu;
@@ -273,7 +272,18 @@ ControlError Regulator::regulate_field_current(const Measurement& measurement, c
     reference_pu = limit_rate(reference_pu, setpoint.value_pu, config_.field_ramp_pu_s * cycle_s_);
     if (reference_pu == setpoint.value_pu) state[kRampIndex] = kTransferRamp;
   }
-  return limiters_.step(measurement, config_.field_current_gain * (reference_pu - measurement.field_current_pu),
+  double target_pu = reference_pu;
+  if (setpoint.mode != ControlMode::kFieldCurrent && !measurement.is_breaker_closed()) {
+    // The voltage measurement is lost, and the field current of a loaded machine would now cause an overvoltage.
+    const auto get_no_load_current_pu = [&](double flux_pu) {
+      return flux_pu + saturation_.get_extra_current_pu(flux_pu);
+    };
+    const double voltage_pu = state[kVoltageReferenceIndex];
+    reference_pu = std::min(reference_pu, get_no_load_current_pu(voltage_pu));
+    target_pu = std::min(reference_pu,
+                         get_no_load_current_pu(voltage_pu / (1 + std::max(measurement.speed_deviation_pu, 0.0))));
+  }
+  return limiters_.step(measurement, config_.field_current_gain * (target_pu - measurement.field_current_pu),
                         get_limiter_state(state));
 }
 

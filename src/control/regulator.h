@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "config/machine.h"
+#include "control/characteristics.h"
 #include "control/filter.h"
 #include "control/limiters.h"
 #include "control/stabiliser.h"
@@ -80,6 +81,7 @@ class Regulator {
   FirstOrderFilter output_filter_;
   Limiters limiters_;
   Stabiliser stabiliser_;
+  Saturation saturation_;
 };
 
 /// Returns whether the regulator de-excites the machine. With the breaker closed, kOff holds the voltage instead:

@@ -26,6 +26,8 @@ constexpr SampleValues kMaxValues{3, 50, 50, 100, 500, 2, 1};
 using FloatLanes [[gnu::vector_size(16)]] = float;
 using IntegerLanes [[gnu::vector_size(16)]] = int;
 constexpr std::size_t kLaneCount = 4;
+/// The lanes of the first vector that follow the screened columns.
+constexpr IntegerLanes kUnscreenedLanes{0, 0, 0, -1};
 constexpr std::size_t kVectorCount = sizeof(SampleValues) / sizeof(FloatLanes);
 using SampleRow = std::array<FloatLanes, kVectorCount>;
 using SampleRows = std::array<SampleRow, kMaxSensorsPerUnit>;
@@ -52,7 +54,7 @@ void sort_columns(SampleRows& rows) {
 }  // namespace
 
 std::optional<SelectedMeasurement> select_measurement(const std::array<SensorSample, kMaxSensorsPerUnit>& samples,
-                                                      Cycle cycle) {
+                                                      Cycle cycle, std::uint8_t excluded_mask) {
   const bool has_vote = std::ranges::count(samples, cycle, &SensorSample::cycle) >= kMinVotingSampleCount;
   const Cycle min_cycle = has_vote ? cycle : cycle + 1 - kMaxSampleAgeCycles;
 
@@ -66,8 +68,9 @@ std::optional<SelectedMeasurement> select_measurement(const std::array<SensorSam
     for (std::size_t index = 0; index < kVectorCount; ++index) {
       const FloatLanes values = std::bit_cast<SampleRow>(sample.values)[index];
       // A true lane is -1.
-      const IntegerLanes is_valid = (values >= std::bit_cast<SampleRow>(kMinValues)[index]) &
-                                    (values <= std::bit_cast<SampleRow>(kMaxValues)[index]);
+      IntegerLanes is_valid = (values >= std::bit_cast<SampleRow>(kMinValues)[index]) &
+                              (values <= std::bit_cast<SampleRow>(kMaxValues)[index]);
+      if (index == 0 && (excluded_mask >> sensor & 1U) != 0) is_valid &= kUnscreenedLanes;
       rows[sensor][index] = is_valid ? values : rows[sensor][index];
       valid_counts[index] -= is_valid;
     }

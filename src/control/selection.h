@@ -19,6 +19,9 @@ inline constexpr Cycle kMaxSampleAgeCycles = 2;
 /// The members of Measurement, in their order, padded to a whole number of SIMD registers.
 using SampleValues = std::array<float, 8>;
 inline constexpr std::size_t kVoltageIndex = 0;
+inline constexpr std::size_t kActivePowerIndex = 1;
+inline constexpr std::size_t kReactivePowerIndex = 2;
+inline constexpr std::size_t kFieldCurrentIndex = 3;
 
 struct SensorSample {
   Cycle cycle = kNoCycle;
@@ -29,15 +32,16 @@ struct SelectedMeasurement {
   /// voltage_pu is NaN if no sensor gives a valid voltage and power.
   Measurement measurement;
   Cycle oldest_sample_cycle = kNoCycle;
-  /// Bit k: the voltage of sensor k is fresh and within its range.
+  /// Bit k: the voltage of sensor k is fresh, within its range and not excluded.
   std::uint8_t sensor_mask = 0;
 };
 
 /// Returns the median of each quantity over its valid values, or nullopt if no field measurement is valid.
 /// It uses the samples of `cycle` and, if they are too few to outvote one sensor, those of the cycle before.
-/// Of four or more voltages or powers, it omits a single outlier.
+/// Of four or more voltages or powers, it omits a single outlier. It ignores the voltage and powers of the sensors in
+/// `excluded_mask`.
 [[nodiscard]] std::optional<SelectedMeasurement> select_measurement(
-    const std::array<SensorSample, kMaxSensorsPerUnit>& samples, Cycle cycle);
+    const std::array<SensorSample, kMaxSensorsPerUnit>& samples, Cycle cycle, std::uint8_t excluded_mask = 0);
 
 /// Returns the component-wise median of 1 to kControllersPerUnit states.
 [[nodiscard]] RegulatorState select_state(std::span<const RegulatorState* const> states);

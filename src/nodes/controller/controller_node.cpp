@@ -20,6 +20,13 @@ RegulatorSnapshot make_snapshot(Cycle cycle, const RegulatorState& state) {
   return snapshot;
 }
 
+/// Returns the unit's command of the previous cycle, or NaN unless the witness shows that commands reach the bridges.
+double find_fired_command(const PeerState& own_state, const ReplicaInput& input) {
+  if (input.witness == nullptr || input.witness->heard_mask == 0) return kNan;
+  if (own_state.is_driving()) return own_state.command;
+  return input.driving_peers.empty() ? kNan : input.driving_peers.front()->command;
+}
+
 }  // namespace
 
 ControllerNode::ControllerNode(const BootContext& context)
@@ -61,6 +68,7 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
 
   const PeerState& state = replica_.get_state();
   const bool was_driving = state.is_driving();
+  sensors_.set_fired_command(find_fired_command(state, replica_input));
   replica_.begin_cycle(replica_input);
   server_.serve_polls();
   const std::optional<RegulatorOutput> result = replica_.regulate(replica_input);

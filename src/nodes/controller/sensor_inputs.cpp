@@ -5,19 +5,13 @@
 #include "nodes/messages/sample.h"
 
 namespace peerex {
-namespace {
-
-constexpr double kMinTolerancePu = 0.01;
-constexpr double kNoiseToleranceFactor = 12;
-constexpr std::uint8_t kFrozenCycleCount = 30;
-
-}  // namespace
 
 SensorInputs::SensorInputs(const PlantConfig& plant, NodeId controller)
     : controller_(controller),
       first_sensor_(plant.layout.get_node(NodeRole::kSensor, plant.layout.get_unit(controller), 0)),
       sensor_count_(plant.layout.sensors_per_unit),
-      tolerance_pu_(std::max(kMinTolerancePu, kNoiseToleranceFactor * plant.sensor.noise_rms_pu)) {}
+      supervisor_(plant.units[plant.layout.get_unit(controller)], plant.sensor.noise_rms_pu,
+                  to_seconds(from_us(plant.timing.cycle_us))) {}
 
 std::optional<SelectedMeasurement> SensorInputs::read_measurement(NodeCore& core) {
   const Cycle cycle = core.get_participant().get_cycle();
@@ -29,37 +23,25 @@ std::optional<SelectedMeasurement> SensorInputs::read_measurement(NodeCore& core
                        {sample.voltage_pu, sample.active_power_pu, sample.reactive_power_pu, sample.field_current_pu,
                         sample.field_voltage_pu, sample.speed_deviation_pu, sample.breaker_closed}};
   });
-  std::optional<SelectedMeasurement> selected = select_measurement(samples_, cycle);
-  if (selected) update_alarms(*selected, core);
+  std::optional<SelectedMeasurement> selected = select_measurement(samples_, cycle, supervisor_.get_excluded_mask());
+  if (!selected) return selected;
+  supervisor_.update(std::span(samples_).first(sensor_count_), *selected, fired_command_);
+  update_alarms(*selected, core);
   return selected;
 }
 
 void SensorInputs::update_alarms(const SelectedMeasurement& selected, NodeCore& core) {
-  const double median_pu = selected.measurement.voltage_pu;
-  if (is_voltage_lost_ != std::isnan(median_pu)) {
+  if (is_voltage_lost_ != std::isnan(selected.measurement.voltage_pu)) {
     is_voltage_lost_ = !is_voltage_lost_;
     core.set_alarm(Alarm::kVoltageMeasurementLost, controller_, is_voltage_lost_);
   }
-  for (std::size_t index = 0; index < sensor_count_; ++index) {
-    if (samples_[index].cycle < selected.oldest_sample_cycle) continue;
-    Supervision& supervision = supervisions_[index];
-    const bool is_rejected = !check_voltage(samples_[index].values[kVoltageIndex], median_pu, supervision);
-    if (std::exchange(supervision.is_rejected, is_rejected) != is_rejected) {
-      core.set_alarm(Alarm::kSensorRejected, static_cast<NodeId>(first_sensor_ + index), is_rejected);
-    }
+  const unsigned changed_mask = rejected_mask_ ^ supervisor_.get_rejected_mask();
+  rejected_mask_ = supervisor_.get_rejected_mask();
+  for (std::size_t index = 0; changed_mask >> index != 0; ++index) {
+    if ((changed_mask >> index & 1U) == 0) continue;
+    core.set_alarm(Alarm::kSensorRejected, static_cast<NodeId>(first_sensor_ + index),
+                   (rejected_mask_ >> index & 1U) != 0);
   }
-  previous_median_pu_ = median_pu;
-}
-
-bool SensorInputs::check_voltage(float voltage_pu, double median_pu, Supervision& supervision) const {
-  // A frozen sensor can stay within the tolerance for minutes, but it lacks the noise of the others.
-  if (std::exchange(supervision.previous_voltage_pu, voltage_pu) != voltage_pu) {
-    supervision.unchanged_cycle_count = 0;
-  } else if (median_pu != previous_median_pu_ && supervision.unchanged_cycle_count < kFrozenCycleCount) {
-    ++supervision.unchanged_cycle_count;
-  }
-  const double tolerance_pu = supervision.is_rejected ? tolerance_pu_ / 2 : tolerance_pu_;
-  return std::abs(voltage_pu - median_pu) <= tolerance_pu && supervision.unchanged_cycle_count < kFrozenCycleCount;
 }
 
 }  // namespace peerex

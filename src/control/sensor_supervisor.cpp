@@ -1,0 +1,157 @@
+#include "control/sensor_supervisor.h"
+
+#include <limits>
+
+// The reasons for these rules and values are in journal/lost-voltage-sensing.md.
+
+namespace peerex {
+namespace {
+
+constexpr double kNan = std::numeric_limits<double>::quiet_NaN();
+
+/// The tolerance between sensors.
+constexpr double kMinTolerancePu = 0.01;
+constexpr double kNoiseToleranceFactor = 12;
+/// The tolerance between a sensor and the estimate, relative to that between sensors.
+constexpr double kEstimateToleranceFactor = 2;
+
+/// A sensor is excluded when the time integral of its error reaches this. A large error forces the field faster, and
+/// is less likely to be a coincidence of both estimates' errors.
+constexpr double kErrorIntegralPuS = 0.01;
+/// The error that a sensor is charged with at most, and if other sensors agree with the estimate.
+constexpr double kMaxErrorPu = 1;
+constexpr double kRecoveryTimeS = 0.02;
+
+constexpr std::uint8_t kFrozenCycleCount = 30;
+/// With less noise than this, a healthy voltage can keep its float value while the field current changes a little.
+constexpr double kMinVisibleNoisePu = 1e-5;
+constexpr float kNoiselessFieldChangePu = 0.01F;
+
+void assign_bit(std::uint8_t& mask, std::size_t index, bool value) {
+  mask = static_cast<std::uint8_t>((mask & ~(1U << index)) | (static_cast<unsigned>(value) << index));
+}
+
+bool has_bit(std::uint8_t mask, std::size_t index) { return (mask >> index & 1U) != 0; }
+
+}  // namespace
+
+SensorSupervisor::SensorSupervisor(const UnitConfig& unit, double noise_rms_pu, double cycle_s)
+    : min_field_change_pu_(noise_rms_pu < kMinVisibleNoisePu ? kNoiselessFieldChangePu : 0),
+      tolerance_pu_(std::max(kMinTolerancePu, kNoiseToleranceFactor * noise_rms_pu)),
+      cycle_s_(cycle_s),
+      estimator_(unit) {}
+
+void SensorSupervisor::update(std::span<const SensorSample> samples, const SelectedMeasurement& selected,
+                              double command) {
+  const double median_pu = selected.measurement.voltage_pu;
+  std::uint8_t valid_mask = 0;
+  std::uint8_t near_mask = 0;
+  std::uint8_t far_mask = 0;
+  for (std::size_t index = 0; index < samples.size(); ++index) {
+    if (samples[index].cycle < selected.oldest_sample_cycle) continue;
+    const SampleValues& values = samples[index].values;
+    const double distance_pu = std::abs(values[kVoltageIndex] - median_pu);
+    assign_bit(frozen_mask_, index, update_frozen_count(values, states_[index]));
+    assign_bit(valid_mask, index, std::isfinite(values[kVoltageIndex]));
+    assign_bit(near_mask, index, distance_pu <= tolerance_pu_ / 2);
+    assign_bit(far_mask, index, !(distance_pu <= tolerance_pu_));
+  }
+  // The median of an even split lies between the two groups, and outvotes neither.
+  const std::uint8_t blameless_mask = near_mask == 0 ? selected.sensor_mask : near_mask;
+  outvoted_mask_ = (outvoted_mask_ | far_mask) & ~blameless_mask;
+
+  const double estimate_pu = estimator_.estimate_voltage_pu(selected.measurement, command);
+  const bool is_contradicted = std::abs(median_pu - estimate_pu) > kEstimateToleranceFactor * tolerance_pu_;
+  if (near_mask != valid_mask || is_contradicted || has_progress_ || implausible_mask_ != 0) {
+    update_plausibility(samples, valid_mask, selected.measurement, estimate_pu);
+  }
+}
+
+bool SensorSupervisor::update_frozen_count(const SampleValues& values, SensorState& state) const {
+  if (values[kVoltageIndex] != state.voltage_pu) {
+    state.voltage_pu = values[kVoltageIndex];
+    state.field_current_pu = values[kFieldCurrentIndex];
+    state.unchanged_cycle_count = 0;
+  } else if (state.unchanged_cycle_count < kFrozenCycleCount &&
+             std::abs(values[kFieldCurrentIndex] - state.field_current_pu) > min_field_change_pu_) {
+    ++state.unchanged_cycle_count;
+  }
+  return state.unchanged_cycle_count == kFrozenCycleCount;
+}
+
+SensorSupervisor::References SensorSupervisor::find_references(std::span<const SensorSample> samples,
+                                                               std::uint8_t candidate_mask, double median_pu,
+                                                               double estimate_pu) const {
+  double nearest_pu = kNan;
+  double distance_pu = kEstimateToleranceFactor * tolerance_pu_;
+  for (std::size_t index = 0; index < samples.size(); ++index) {
+    const double voltage_pu = samples[index].values[kVoltageIndex];
+    if (!has_bit(candidate_mask, index) || !(std::abs(voltage_pu - estimate_pu) < distance_pu)) continue;
+    nearest_pu = voltage_pu;
+    distance_pu = std::abs(voltage_pu - estimate_pu);
+  }
+  int member_count = 0;
+  for (std::size_t index = 0; index < samples.size(); ++index) {
+    member_count += static_cast<int>(has_bit(candidate_mask, index) &&
+                                     std::abs(samples[index].values[kVoltageIndex] - nearest_pu) <= tolerance_pu_ / 2);
+  }
+  return {median_pu, estimate_pu, nearest_pu, member_count >= 2};
+}
+
+void SensorSupervisor::update_plausibility(std::span<const SensorSample> samples, std::uint8_t valid_mask,
+                                           const Measurement& median, double estimate_pu) {
+  const References references = find_references(samples, valid_mask & ~frozen_mask_, median.voltage_pu, estimate_pu);
+  has_progress_ = false;
+  for (std::size_t index = 0; index < samples.size(); ++index) {
+    if (!has_bit(valid_mask, index)) continue;
+    Measurement reading = median;
+    reading.voltage_pu = samples[index].values[kVoltageIndex];
+    reading.active_power_pu = samples[index].values[kActivePowerIndex];
+    reading.reactive_power_pu = samples[index].values[kReactivePowerIndex];
+
+    const bool is_implausible = has_bit(implausible_mask_, index);
+    float& progress = states_[index].progress;
+    if (is_implausible) {
+      progress = has_recovered(reading, references) ? progress + static_cast<float>(cycle_s_ / kRecoveryTimeS) : 0;
+    } else if (!std::isnan(estimate_pu)) {
+      const double error_pu = compute_error_pu(reading, references, 1);
+      progress = error_pu > 0 ? progress + static_cast<float>(error_pu * cycle_s_ / kErrorIntegralPuS) : 0;
+    }
+    if (progress >= 1) {
+      progress = 0;
+      assign_bit(implausible_mask_, index, !is_implausible);
+    }
+    has_progress_ |= progress > 0;
+
+    // A wrong majority does not outvote a sensor that both estimates prefer.
+    if (has_bit(outvoted_mask_, index) &&
+        std::abs(reading.voltage_pu - estimate_pu) < std::abs(median.voltage_pu - estimate_pu) &&
+        estimator_.is_better_voltage(median, reading.voltage_pu)) {
+      assign_bit(outvoted_mask_, index, false);
+    }
+  }
+}
+
+double SensorSupervisor::compute_error_pu(const Measurement& reading, const References& references,
+                                          double margin) const {
+  const double gap_pu = std::abs(reading.voltage_pu - references.nearest_pu);
+  if (gap_pu > margin * tolerance_pu_ && estimator_.is_better_voltage(reading, references.nearest_pu)) {
+    return references.is_nearest_shared ? kMaxErrorPu : std::min(gap_pu, kMaxErrorPu);
+  }
+  const double error_pu = std::abs(reading.voltage_pu - references.estimate_pu);
+  const bool is_wrong = error_pu > margin * kEstimateToleranceFactor * tolerance_pu_ &&
+                        estimator_.is_better_voltage(reading, references.estimate_pu);
+  return is_wrong ? std::min(error_pu, kMaxErrorPu) : 0;
+}
+
+bool SensorSupervisor::has_recovered(const Measurement& reading, const References& references) const {
+  if (!std::isnan(references.median_pu)) {
+    return std::abs(reading.voltage_pu - references.median_pu) <= tolerance_pu_ / 2 &&
+           compute_error_pu(reading, references, 0.5) == 0;
+  }
+  const double max_error_pu = kEstimateToleranceFactor * tolerance_pu_ / 2;
+  return std::abs(reading.voltage_pu - references.estimate_pu) <= max_error_pu ||
+         std::abs(estimator_.compute_field_residual_pu(reading, reading.voltage_pu)) <= max_error_pu;
+}
+
+}  // namespace peerex

@@ -1,0 +1,63 @@
+#pragma once
+
+#include "control/selection.h"
+#include "control/voltage_estimator.h"
+
+namespace peerex {
+
+/// Finds the sensors whose voltage inputs are wrong, also if they are a majority. See docs/control-protocol.md.
+class SensorSupervisor {
+ public:
+  SensorSupervisor(const UnitConfig& unit, double noise_rms_pu, double cycle_s);
+
+  /// Call it once in each cycle. `selected` is the selection from `samples` without the excluded sensors.
+  /// `command` is the one that the bridges were firing at the sampling instant, or NaN if that is unknown.
+  void update(std::span<const SensorSample> samples, const SelectedMeasurement& selected, double command);
+
+  /// Bit k: the voltage and powers of sensor k must not be used.
+  [[nodiscard]] std::uint8_t get_excluded_mask() const { return frozen_mask_ | implausible_mask_; }
+  /// Bit k: sensor k is excluded, invalid or outvoted.
+  [[nodiscard]] std::uint8_t get_rejected_mask() const { return get_excluded_mask() | outvoted_mask_; }
+
+ private:
+  struct SensorState {
+    /// The readings at the last change of the voltage.
+    float voltage_pu = 0;
+    float field_current_pu = 0;
+    /// The cycles since then in which the field current differed.
+    std::uint8_t unchanged_cycle_count = 0;
+    /// Rises from 0 while the evidence contradicts the sensor's bit in implausible_mask_, which changes at 1.
+    float progress = 0;
+  };
+
+  /// What one cycle's measurements say of the true voltage. Each is NaN if it is unknown.
+  struct References {
+    double median_pu;
+    double estimate_pu;
+    /// The reading nearest to estimate_pu.
+    double nearest_pu;
+    /// Another sensor agrees with nearest_pu.
+    bool is_nearest_shared;
+  };
+
+  [[nodiscard]] bool update_frozen_count(const SampleValues& values, SensorState& state) const;
+  [[nodiscard]] References find_references(std::span<const SensorSample> samples, std::uint8_t candidate_mask,
+                                           double median_pu, double estimate_pu) const;
+  void update_plausibility(std::span<const SensorSample> samples, std::uint8_t valid_mask, const Measurement& median,
+                           double estimate_pu);
+  /// Returns the evidence against a sensor in pu, or 0 if there is none beyond `margin` times the tolerances.
+  [[nodiscard]] double compute_error_pu(const Measurement& reading, const References& references, double margin) const;
+  [[nodiscard]] bool has_recovered(const Measurement& reading, const References& references) const;
+
+  std::uint8_t frozen_mask_ = 0;
+  std::uint8_t implausible_mask_ = 0;
+  std::uint8_t outvoted_mask_ = 0;
+  bool has_progress_ = false;
+  float min_field_change_pu_;
+  double tolerance_pu_;
+  double cycle_s_;
+  std::array<SensorState, kMaxSensorsPerUnit> states_;
+  VoltageEstimator estimator_;
+};
+
+}  // namespace peerex

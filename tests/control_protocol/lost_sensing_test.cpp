@@ -1,0 +1,115 @@
+#include "tests/control_protocol/unit_run.h"
+
+namespace peerex {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::UnorderedElementsAre;
+
+constexpr const char* kOpenBreaker = "generator.breaker_closed = false";
+constexpr const char* kColdStart = "generator.breaker_closed = false\nstart = 'cold'";
+constexpr const char* kZeroVoltage = "mode = 'gain', gain = 0";
+
+constexpr std::array kSensorFaults{kZeroVoltage,
+                                   "mode = 'frozen'",
+                                   "mode = 'gain', gain = 0.667",
+                                   "mode = 'gain', gain = 0.97",
+                                   "mode = 'gain', gain = 1.5",
+                                   "mode = 'gain', gain = -0.4",
+                                   "mode = 'gain', gain = 0.8, ramp_ms = 5000",
+                                   "mode = 'gain', gain = 1.2, ramp_ms = 5000"};
+
+double get_max_voltage_error_pu(const UnitRun& run) {
+  double error_pu = 0;
+  for (const auto& [time_ns, row] : run.read_rows<MachineObservation>("u01")) {
+    error_pu = std::max(error_pu, std::abs(row.voltage_pu - 1));
+  }
+  return error_pu;
+}
+
+std::string make_grid_fault(double duration_ms, double reactance_pu, std::string_view parameters = "") {
+  return fmt::format("at_ms = 200, type = 'grid_fault', duration_ms = {}, reactance_pu = {}{}", duration_ms,
+                     reactance_pu, parameters);
+}
+
+TEST(LostSensing, FaultOfAllSensorsHoldsTheFieldCurrent) {
+  for (const char* settings : {"", kOpenBreaker}) {
+    for (const char* fault : kSensorFaults) {
+      const UnitRun run(2000, {make_event(100, "sensor_fault", "u01.s*", 0, fault)}, settings);
+      EXPECT_THAT(run.get_alarm_changes("u01.c1", Alarm::kVoltageMeasurementLost), ElementsAre("+u01.c1"));
+      EXPECT_LT(get_max_voltage_error_pu(run), 0.05);
+    }
+  }
+}
+
+TEST(LostSensing, HealthySensorsAreFollowedAndNotBlamed) {
+  for (const char* fault : kSensorFaults) {
+    const UnitRun half(1500, {make_event(100, "sensor_fault", "u01.s[1-3]", 0, fault)});
+    EXPECT_THAT(half.get_alarm_changes("u01.c1", Alarm::kSensorRejected),
+                UnorderedElementsAre("+u01.s1", "+u01.s2", "+u01.s3"));
+    EXPECT_THAT(half.get_alarm_changes("u01.c1", Alarm::kVoltageMeasurementLost), IsEmpty());
+    EXPECT_LT(get_max_voltage_error_pu(half), 0.01);
+
+    const UnitRun majority(2000, {make_event(100, "sensor_fault", "u01.s[1-5]", 0, fault)});
+    EXPECT_THAT(majority.get_alarm_changes("u01.c1", Alarm::kSensorRejected),
+                UnorderedElementsAre("+u01.s1", "+u01.s2", "+u01.s3", "+u01.s4", "+u01.s5"));
+    EXPECT_LT(get_max_voltage_error_pu(majority), 0.05);
+  }
+}
+
+TEST(LostSensing, IsDetectedInEveryMode) {
+  for (const char* setpoint : {"mode = 'field_current', value_pu = 1.45", "mode = 'reactive_power', value_pu = 0.1",
+                               "mode = 'power_factor', value_pu = 0.99"}) {
+    const UnitRun run(1000, {make_event(10, "setpoint", "u01", 0, setpoint),
+                             make_event(100, "sensor_fault", "u01.s*", 0, "mode = 'gain', gain = 0.5")});
+    EXPECT_THAT(run.get_alarm_changes("u01.c1", Alarm::kVoltageMeasurementLost), ElementsAre("+u01.c1"));
+    EXPECT_LT(get_max_voltage_error_pu(run), 0.02);
+  }
+}
+
+TEST(LostSensing, EndsWhenTheSensorsRecover) {
+  const UnitRun run(1000, {make_event(100, "sensor_fault", "u01.s*", 400, "mode = 'gain', gain = 0.667")});
+  EXPECT_THAT(run.get_alarm_changes("u01.c1", Alarm::kVoltageMeasurementLost), ElementsAre("+u01.c1", "-u01.c1"));
+  EXPECT_LT(get_max_voltage_error_pu(run), 0.02);
+}
+
+TEST(LostSensing, LoadRejectionReducesTheFieldCurrent) {
+  const UnitRun run(
+      4000, {make_event(100, "sensor_fault", "u01.s*", 0, kZeroVoltage), make_event(500, "load_rejection", "u01")});
+  EXPECT_LT(get_max_voltage_error_pu(run), 0.05);
+}
+
+TEST(LostSensing, RestartedControllerDetectsItAndRejoins) {
+  const UnitRun run(600, {make_event(100, "sensor_fault", "u01.s[1-3]", 0, "mode = 'gain', gain = 0.667"),
+                          make_event(300, "crash", "u01.c2", 50)});
+  EXPECT_THAT(run.get_final_setpoints(), testing::Each(1.0));
+  EXPECT_LT(get_max_voltage_error_pu(run), 0.01);
+}
+
+TEST(LostSensing, StopsAStartAtTheEndOfFlashing) {
+  const UnitRun run(4000, {make_event(0, "sensor_fault", "u01.s*", 0, "mode = 'gain', gain = 0.667")}, kColdStart);
+  EXPECT_THAT(run.get_alarm_changes("u01.c1", Alarm::kVoltageMeasurementLost), ElementsAre("+u01.c1"));
+  EXPECT_LT(run.read_rows<MachineObservation>("u01").back().row.voltage_pu, 0.25);
+}
+
+TEST(LostSensing, IsNotReportedInAShortCircuitOrLoadRejection) {
+  for (const char* settings : {"", "plant.bridges_per_unit = 2", "generator.transformer_x_pu = 0.001"}) {
+    for (const std::string& event :
+         {make_grid_fault(150, 0.001), make_grid_fault(1500, 0.001), make_grid_fault(1500, 0.3),
+          make_grid_fault(60, 0.05, ", repeat_count = 8, repeat_interval_ms = 200"),
+          make_event(200, "load_rejection", "u01", 1500)}) {
+      // A holding bridge falsifies the estimate from the field voltage.
+      const UnitRun run(2500, {event, make_event(100, "isolate", "u01.b1")}, settings);
+      EXPECT_THAT(run.get_alarm_changes("u01.c1", Alarm::kSensorRejected), IsEmpty());
+    }
+  }
+}
+
+TEST(LostSensing, IsNotReportedInAStartOrDeExcitation) {
+  const UnitRun run(9000, {make_event(5000, "setpoint", "u01", 0, "mode = 'off', value_pu = 0")}, kColdStart);
+  EXPECT_THAT(run.get_alarm_changes("u01.c1", Alarm::kSensorRejected), IsEmpty());
+}
+
+}  // namespace
+}  // namespace peerex
