@@ -9,6 +9,7 @@
 #include "campaign/work_directory.h"
 #include "core/error.h"
 #include "core/parallel_tasks.h"
+#include "history/run_origin.h"
 #include "physics/station.h"
 #include "simulator/runner/run_directory.h"
 
@@ -39,11 +40,13 @@ FileDescriptor claim_output_directory(const CampaignOptions& options) {
     throw InputError("output directory {} already holds a campaign; choose another, or pass --force to replace it",
                      directory.string());
   }
-  if (!holds_campaign && exists(directory / "failures")) {
-    throw InputError("output directory {} holds no campaign, but a campaign would overwrite its entry failures",
-                     directory.string());
+  const std::array entries{"failures", "campaign.html"};
+  for (const char* const entry : entries) {
+    if (holds_campaign || !exists(directory / entry)) continue;
+    throw InputError("output directory {} holds no campaign, but a campaign would overwrite its entry {}",
+                     directory.string(), entry);
   }
-  remove_all(directory / "failures");
+  for (const char* const entry : entries) remove_all(directory / entry);
   replace_file(directory / "campaign.json", format_unfinished_campaign_json(options));
   return lock;
 }
@@ -179,10 +182,12 @@ CampaignResult run_campaign(const CampaignOptions& options) {
   const FileDescriptor lock = claim_output_directory(options);
   const WorkDirectory work_directory(options.output_directory, std::min(options.job_count, options.run_count));
   CampaignResult result;
+  const nlohmann::json origin = make_run_origin("");
   const auto start_time = std::chrono::steady_clock::now();
   run_schedules(options, work_directory, result);
   result.run_wall_s = std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
   shrink_failures(options, work_directory, result.failures);
+  replace_file(options.output_directory / "campaign.html", format_campaign_html(options, result, origin));
   replace_file(options.output_directory / "campaign.json", format_campaign_json(options, result));
   return result;
 }

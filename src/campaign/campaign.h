@@ -56,9 +56,9 @@ struct CampaignResult {
   [[nodiscard]] std::int64_t get_count(const std::string& table, const std::string& key) const;
 };
 
-/// Runs and checks the generated schedules, shrinks the failures, and writes campaign.json and failures/.
-/// Throws InputError, before it changes anything, for invalid overrides or an unusable directory.
-/// Requires that the caller has only one thread.
+/// Runs and checks the generated schedules, shrinks the failures, and writes campaign.json, campaign.html and
+/// failures/. Throws InputError, before it changes anything, for invalid overrides or an unusable directory. Requires
+/// that the caller has only one thread.
 [[nodiscard]] CampaignResult run_campaign(const CampaignOptions& options);
 
 }  // namespace peerex

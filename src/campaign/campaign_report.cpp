@@ -4,6 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "report/page_context.h"
+
 namespace peerex {
 namespace {
 
@@ -44,23 +46,65 @@ std::string format_counts(const CampaignResult& result, const std::string& table
   return fmt::format("{}", fmt::join(entries, ", "));
 }
 
-std::string format_coverage(const CampaignResult& result) {
-  std::string text = fmt::format("{:<16}{:>9}  {}\n", "Event", "Count", "Variants");
+PageTable make_event_coverage(const CampaignResult& result) {
+  PageTable table{{"Event", "Count", "Variants"}};
   for (const std::string_view name : get_enum_names(EventType{})) {
     const std::string type(name);
-    const std::string variants = format_counts(result, "variants", type + ".");
-    text += fmt::format("{:<16}{:>9}{}{}\n", type, result.get_count("events", type), variants.empty() ? "" : "  ",
-                        variants);
+    table.rows.push_back(
+        {type, std::to_string(result.get_count("events", type)), format_counts(result, "variants", type + ".")});
   }
-  text += "\n";
+  return table;
+}
+
+PageTable make_total_coverage(const CampaignResult& result) {
+  PageTable totals{{"Subject", "Counts"}};
   for (const auto& [title, table, prefix] : {std::tuple{"Faults on", "circumstances", "on_"},
                                              {"Faults during", "circumstances", "during_"},
                                              {"Runs", "totals", "runs_"},
                                              {"Setpoints", "totals", "setpoints_"},
                                              {"Records", "totals", "records_"}}) {
-    text += fmt::format("{:<16}{}\n", title, format_counts(result, table, prefix));
+    totals.rows.push_back({{title}, format_counts(result, table, prefix)});
   }
+  return totals;
+}
+
+std::string format_coverage(const CampaignResult& result) {
+  std::string text = fmt::format("{:<16}{:>9}  {}\n", "Event", "Count", "Variants");
+  for (const std::vector<TableCell>& row : make_event_coverage(result).rows)
+    text += fmt::format("{:<16}{:>9}{}{}\n", row[0].text, row[1].text, row[2].text.empty() ? "" : "  ", row[2].text);
+  text += "\n";
+  for (const std::vector<TableCell>& row : make_total_coverage(result).rows)
+    text += fmt::format("{:<16}{}\n", row[0].text, row[1].text);
   return text;
+}
+
+std::string describe_outcome(const CampaignOptions& options, const CampaignResult& result) {
+  return fmt::format(
+      "{} of {} runs failed. {} fault injections in {:.1f} s with --jobs {}: {:.0f} fault timings per hour.",
+      count_failed_runs(result), options.run_count, result.get_count("totals", "fault_injections"), result.run_wall_s,
+      options.job_count, get_faults_per_hour(result));
+}
+
+void add_failure_section(const CampaignResult& result, HtmlPage& page) {
+  if (result.has_passed()) return;
+  PageTable causes{{"Cause", "Failed runs"}};
+  for (const auto& [cause, count] : result.failure_counts)
+    causes.rows.push_back({{cause, Severity::kAlarm}, std::to_string(count)});
+  PageTable failures{{"Run", "Cause", "Events after shrinking", "Message", "Scenario"}};
+  for (const CampaignFailure& failure : result.failures) {
+    failures.rows.push_back({std::to_string(failure.run_index),
+                             failure.defect.cause,
+                             fmt::format("{} of {}", failure.event_count, failure.original_event_count),
+                             failure.defect.message,
+                             {failure.scenario_path, Severity::kNormal, failure.scenario_path}});
+  }
+  page.add_heading("Failures");
+  page.add_table(causes);
+  page.add_paragraph(fmt::format(
+      "{} of them were shrunk to the events that they need. Each scenario file has those events' targets and "
+      "parameters, and peerex run repeats it.",
+      result.failures.size()));
+  page.add_table(failures);
 }
 
 }  // namespace
@@ -106,12 +150,44 @@ std::string format_campaign_summary(const CampaignOptions& options, const Campai
                       failure.event_count, failure.original_event_count, failure.defect.message);
     }
   }
-  return text + fmt::format(
-                    "\n{}: {} of {} runs failed. {} fault injections in {:.1f} s with --jobs {}: {:.0f} fault "
-                    "timings per hour.\nReport: {}\n",
-                    result.has_passed() ? "PASS" : "FAIL", count_failed_runs(result), options.run_count,
-                    result.get_count("totals", "fault_injections"), result.run_wall_s, options.job_count,
-                    get_faults_per_hour(result), (options.output_directory / "campaign.json").string());
+  return text + fmt::format("\n{}: {}\nReport: {}\n", result.has_passed() ? "PASS" : "FAIL",
+                            describe_outcome(options, result), (options.output_directory / "campaign.html").string());
+}
+
+std::string format_campaign_html(const CampaignOptions& options, const CampaignResult& result,
+                                 const nlohmann::json& origin) {
+  HtmlPage page("peerex campaign report");
+  page.add_banner(result.has_passed() ? "pass" : "fail", describe_outcome(options, result),
+                  result.has_passed() ? Severity::kNormal : Severity::kAlarm);
+  add_origin_line(origin, page);
+  page.add_paragraph(
+      "Each run is a small plant with a seeded random schedule of faults. A run fails if it breaches a promise within "
+      "the premise or a safety clause beyond it, does not recover, or has no verdict.");
+  add_failure_section(result, page);
+
+  if (!result.maxima.empty()) {
+    PageTable maxima{{"Figure", "Value", "Run"}};
+    for (const auto& [name, maximum] : result.maxima) {
+      maxima.rows.push_back(
+          {format_identifier(name), fmt::format("{:.5g}", maximum.value), std::to_string(maximum.run_index)});
+    }
+    page.add_heading("Worst of the runs that passed within the premise");
+    page.add_table(maxima);
+  }
+  page.add_heading("Coverage");
+  page.add_table(make_event_coverage(result));
+  page.add_table(make_total_coverage(result));
+
+  PageTable settings{{"Option", "Value"},
+                     {{{"--seed"}, std::to_string(options.seed)},
+                      {{"--first-run"}, std::to_string(options.first_run_index)},
+                      {{"--runs"}, std::to_string(options.run_count)}}};
+  for (const std::string& override_text : options.overrides) settings.rows.push_back({{"--set"}, override_text});
+  page.add_heading("Settings");
+  page.add_paragraph("These options of peerex campaign repeat every run.");
+  page.add_table(settings);
+  add_terms_section(page);
+  return page.render_html();
 }
 
 }  // namespace peerex

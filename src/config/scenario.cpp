@@ -146,7 +146,9 @@ Scenario load_scenario(const std::filesystem::path& path, std::span<const std::s
         "{}: {} marks one station's part of a cascade, which cannot run alone; use the cascade's replay.toml",
         path.string(), kStationKey);
   }
-  return read_scenario(std::move(document), path.parent_path(), overrides);
+  Scenario scenario = read_scenario(std::move(document), path.parent_path(), overrides);
+  scenario.source_path = path.string();
+  return scenario;
 }
 
 Scenario parse_scenario(std::string_view text, std::span<const std::string> overrides) {

@@ -63,6 +63,8 @@ struct Scenario {
   std::optional<CascadeStation> station;
   /// Keeps the events that start after the end, because the history identifies each event by its index.
   bool is_stopped_early = false;
+  /// The file that load_scenario() read, for the reports. format_scenario() omits it.
+  std::string source_path;
 };
 
 /// The first station keeps the cascade's seed.

@@ -17,7 +17,7 @@ StationSummary summarize_report(const std::string& report_text) {
   StationSummary summary;
   for (const char* const key :
        {"verdict", "evidence_error", "runtime", "clock", "digest", "plant_ms", "wall_s", "process_count", "recovery",
-        "exchange", "hosts", "promises", "metrics", "maxima", "units", "excursions", "rejoins", "events"}) {
+        "origin", "exchange", "hosts", "promises", "metrics", "maxima", "units", "excursions", "rejoins", "events"}) {
     if (report.contains(key)) summary[key] = std::move(report[key]);
   }
   return summary;

@@ -9,6 +9,7 @@
 #include "history/checksum.h"
 #include "report/formats.h"
 #include "report/html_sections.h"
+#include "report/page_context.h"
 #include "report/report.h"
 #include "report/wording.h"
 
@@ -108,6 +109,21 @@ std::string describe_station(const Json& station) {
   return fmt::format("{} (as checked on host {})", describe_verdict(result), station.value("host", ""));
 }
 
+/// A lost station has no history, so the events are those of the scenario.
+void add_scenario_sections(const Scenario& scenario, HtmlPage& page) {
+  std::vector<EventSpan> spans;
+  spans.reserve(scenario.events.size());
+  for (const Event& event : scenario.events)
+    spans.push_back({&event, {event.start_ns, event.start_ns + event.duration_ns}});
+  add_event_section(spans, scenario.plant, scenario.duration_ns, page);
+  if (!spans.empty()) {
+    page.add_paragraph(
+        "A target without a station is in every station. With after_acknowledgement, the times count from that "
+        "acknowledgement.");
+  }
+  add_settings_section(scenario, page);
+}
+
 }  // namespace
 
 CascadeReport::CascadeReport(std::filesystem::path run_directory, std::vector<StationSummary> summaries, double wall_s)
@@ -127,6 +143,7 @@ CascadeReport::CascadeReport(std::filesystem::path run_directory, std::vector<St
     const std::string name = get_station_name(static_cast<int>(stations.size()));
     add_name_prefixes(name, summary);
     merge_station(summary, report_);
+    if (summary.contains("origin") && !report_.contains("origin")) report_["origin"] = summary["origin"];
     if (summary.contains("evidence_error")) {
       errors.push_back(fmt::format("{}: {}", name, summary["evidence_error"].get<std::string>()));
     } else {
@@ -181,6 +198,7 @@ std::string CascadeReport::format_summary(bool use_color) const {
 std::string CascadeReport::format_html() const {
   HtmlPage page("peerex cascade report");
   page.add_banner(get_name(get_verdict()), describe_outcome(), get_severity(get_verdict()));
+  add_origin_line(report_.value("origin", Json()), page);
   page.add_paragraph(describe_size());
 
   PageTable stations{{"Station", "Verdict"}};
@@ -216,6 +234,8 @@ std::string CascadeReport::format_html() const {
     page.add_table(violations);
   }
   page.add_paragraph("Digest: " + report_["digest"].get<std::string>());
+  add_scenario_sections(load_scenario(directory_ / "replay.toml"), page);
+  add_terms_section(page);
   return page.render_html();
 }
 

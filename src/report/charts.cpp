@@ -94,6 +94,7 @@ Chart make_latency_chart(const StoredRun& run, std::span<const UnitId> units, Ti
                              [](double left, double right) { return std::fmax(left, right); });
     }
   }
+  chart.add_limit("deadline", run.get_plant().timing.deadline_us);
   return chart;
 }
 

@@ -9,7 +9,7 @@ namespace peerex {
 
 /// Terminal voltage, the twin's voltage and the reference.
 [[nodiscard]] Chart make_voltage_chart(const StoredRun& run, UnitId unit, TimeInterval window);
-/// The worst control latency of `units`, to the first copy and on each LAN.
+/// The worst control latency of `units`, to the first copy and on each LAN, and the deadline.
 [[nodiscard]] Chart make_latency_chart(const StoredRun& run, std::span<const UnitId> units, TimeInterval window,
                                        int job_count);
 /// Each controller's published commands and, dashed, the shadow commands of `highlighted_node` if it is a controller,

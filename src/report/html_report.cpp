@@ -9,6 +9,7 @@
 #include "report/charts.h"
 #include "report/formats.h"
 #include "report/html_sections.h"
+#include "report/page_context.h"
 #include "report/realtime_report.h"
 #include "report/wording.h"
 
@@ -124,10 +125,10 @@ void add_latency_section(const StoredRun& run, int job_count, HtmlPage& page) {
   page.add_chart(make_latency_chart(run, units, run.get_window(), job_count));
 }
 
-void add_sections(const StoredRun& run, const CheckResult& result, int job_count, HtmlPage& page) {
+void add_sections(const StoredRun& run, const RunDetails& run_details, const CheckResult& result, int job_count,
+                  HtmlPage& page) {
   // Two of the sections start threads of their own.
   const int section_job_count = std::max(job_count / 3, 1);
-  const RunDetails run_details = run.read_details();
   const std::vector<std::function<void(HtmlPage&)>> sections{
       [&](HtmlPage& part) { add_timeline_section(run, result, part); },
       [&](HtmlPage& part) { add_violation_section(run, result, part); },
@@ -176,6 +177,7 @@ void add_promise_table(const CheckResult& result, HtmlPage& page) {
                           describe_figures(promise, result)});
   }
   page.add_table(table);
+  page.add_paragraph("The end of this report explains each promise and verdict, the premise and the twin.");
 }
 
 std::string format_html_report(const StoredRun* run, const CheckResult& result, double wall_s, int job_count) {
@@ -183,11 +185,15 @@ std::string format_html_report(const StoredRun* run, const CheckResult& result, 
   page.add_banner(get_name(result.verdict), describe_verdict(result), get_severity(result.verdict));
   if (run == nullptr) return page.render_html();
 
+  const RunDetails details = run->read_details();
+  add_origin_line(nlohmann::json::parse(details.summary)["origin"], page);
   page.add_paragraph(describe_run(*run, wall_s));
   add_promise_table(result, page);
   for (const std::string& note : list_notes(*run, result)) page.add_paragraph(note);
-  add_sections(*run, result, job_count, page);
+  add_sections(*run, details, result, job_count, page);
   add_repeat_section(*run, result, page);
+  add_settings_section(run->get_scenario(), page);
+  add_terms_section(page);
   return page.render_html();
 }
 

@@ -7,6 +7,7 @@
 
 #include "checker/fault_timeline.h"
 #include "report/charts.h"
+#include "report/page_context.h"
 #include "report/wording.h"
 
 namespace peerex {
@@ -145,6 +146,7 @@ void add_timeline_section(const StoredRun& run, const CheckResult& result, HtmlP
     page.add_paragraph(fmt::format("The last {} of {} events.", kMaxTimelineEventCount, spans.size()));
   }
   if (!rows.empty()) page.add_timeline(rows, to_ms(result.judged_from_ns), to_ms(result.duration_ns));
+  add_event_section(spans, run.get_plant(), result.duration_ns, page);
 }
 
 void add_violation_section(const StoredRun& run, const CheckResult& result, HtmlPage& page) {

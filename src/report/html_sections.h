@@ -15,7 +15,7 @@ namespace peerex {
 [[nodiscard]] ChartBand make_violation_band(const Violation& violation);
 
 void add_promise_table(const CheckResult& result, HtmlPage& page);
-/// The events, the times beyond the premise and the violations, on one time axis.
+/// The events, the times beyond the premise and the violations, on one time axis, and a table of the events.
 void add_timeline_section(const StoredRun& run, const CheckResult& result, HtmlPage& page);
 /// A table of the violations, and close views.
 void add_violation_section(const StoredRun& run, const CheckResult& result, HtmlPage& page);

@@ -50,6 +50,13 @@ void HtmlPage::add_paragraph(std::string_view text) { body_ += fmt::format("<p>{
 
 void HtmlPage::add_code(std::string_view text) { body_ += fmt::format("<pre>{}</pre>\n", escape_markup(text)); }
 
+void HtmlPage::add_definitions(std::span<const std::pair<std::string_view, std::string_view>> definitions) {
+  body_ += "<dl>\n";
+  for (const auto& [term, meaning] : definitions)
+    body_ += fmt::format("<dt>{}</dt><dd>{}</dd>\n", escape_markup(term), escape_markup(meaning));
+  body_ += "</dl>\n";
+}
+
 void HtmlPage::add_table(const PageTable& table) {
   body_ += "<div class=\"table\"><table><thead><tr>";
   for (const std::string& heading : table.headings)
@@ -73,8 +80,8 @@ void HtmlPage::add_chart(const Chart& chart) {
   std::vector<std::string> series;
   series.reserve(chart.series.size());
   for (const ChartSeries& entry : chart.series) {
-    series.push_back(fmt::format(R"({{"name":{},"isDashed":{},"values":{}}})", format_label(entry.name),
-                                 entry.is_dashed, format_numbers(entry.values, 1e-6)));
+    series.push_back(fmt::format(R"({{"name":{},"isDashed":{},"isLimit":{},"values":{}}})", format_label(entry.name),
+                                 entry.is_dashed, entry.is_limit, format_numbers(entry.values, 1e-6)));
   }
   std::vector<std::string> bands;
   bands.reserve(chart.bands.size());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -33,6 +34,8 @@ struct ChartSeries {
   /// One for each of Chart::x_values. NaN leaves a gap.
   std::vector<double> values;
   bool is_dashed = false;
+  /// A limit is drawn in the alarm colour.
+  bool is_limit = false;
 };
 
 /// A shaded range of the x axis.
@@ -50,6 +53,11 @@ struct Chart {
   std::vector<double> x_values;
   std::vector<ChartSeries> series;
   std::vector<ChartBand> bands;
+
+  /// Adds a horizontal line. Requires x_values.
+  void add_limit(std::string name, double value) {
+    series.push_back({std::move(name), std::vector(x_values.size(), value), true, true});
+  }
 };
 
 struct TimelineRow {
@@ -66,6 +74,8 @@ class HtmlPage {
   void add_banner(std::string_view headline, std::string_view text, Severity severity);
   void add_paragraph(std::string_view text);
   void add_code(std::string_view text);
+  /// Each pair is a term and its meaning.
+  void add_definitions(std::span<const std::pair<std::string_view, std::string_view>> definitions);
   void add_table(const PageTable& table);
   void add_chart(const Chart& chart);
   /// The bands are in milliseconds.

@@ -1,10 +1,10 @@
 // Draws the charts and sorts the tables of a page that HtmlPage wrote.
 
 /**
- * @typedef {{name: string, isDashed: boolean, values: (number | null)[]}} Series
+ * @typedef {{name: string, isDashed: boolean, isLimit: boolean, values: (number | null)[]}} Series
  * @typedef {{start: number, end: number, severity: "normal" | "warning" | "alarm"}} Band
  * @typedef {{xLabel: string, yLabel: string, xValues: number[], series: Series[], bands: Band[]}} Chart
- * @typedef {{toDomXCoord: (value: number) => number}} Graph
+ * @typedef {{toDomXCoord: (value: number) => number, resize: (width?: number, height?: number) => void}} Graph
  */
 
 /** @type {new (element: Element, rows: (number | null)[][], options: object) => Graph} */
@@ -12,20 +12,33 @@ const GraphClass = Reflect.get(window, "Dygraph");
 
 const SERIES_COLORS = ["#1f4e79", "#5aa0a8", "#7d858c", "#8a6fa8", "#6b8e4e", "#2b2f33", "#a08060", "#7f9fd0"];
 const BAND_COLORS = { normal: "#5b667026", warning: "#d99a1c40", alarm: "#b3261e33" };
+const LIMIT_COLOR = "#b3261e";
 const MAX_MARKED_POINT_COUNT = 200;
+/** Fits between the margins of A4 and Letter paper. */
+const PRINT_WIDTH_PX = 690;
+const PRINT_HEIGHT_PX = 210;
+
+/** @type {Map<HTMLElement, Graph>} */
+const graphs = new Map();
 
 /** @param {Element} figure */
 function drawChart(figure) {
   const plot = figure.querySelector(".plot");
   // dygraphs needs the element's size, so a collapsed chart is drawn when it is opened.
-  if (!plot || plot.hasChildNodes() || figure.closest("details:not([open])")) return;
+  if (!(plot instanceof HTMLElement) || plot.hasChildNodes() || figure.closest("details:not([open])")) return;
   /** @type {Chart} */
   const chart = JSON.parse(figure.querySelector("script")?.textContent ?? "");
   const rows = chart.xValues.map((x, index) => [x, ...chart.series.map((series) => series.values[index])]);
-  new GraphClass(plot, rows, {
+  const graph = new GraphClass(plot, rows, {
     labels: [chart.xLabel, ...chart.series.map((series) => series.name)],
     series: Object.fromEntries(
-      chart.series.map((series) => [series.name, { strokePattern: series.isDashed ? [5, 4] : null }]),
+      chart.series.map((series) => [
+        series.name,
+        {
+          strokePattern: series.isDashed ? [5, 4] : null,
+          ...(series.isLimit && { color: LIMIT_COLOR, strokeWidth: 1, drawPoints: false }),
+        },
+      ]),
     ),
     colors: SERIES_COLORS,
     xlabel: chart.xLabel,
@@ -41,13 +54,26 @@ function drawChart(figure) {
     axes: { y: { axisLabelWidth: 72 } },
     rightGap: 24,
     /** @type {(context: CanvasRenderingContext2D, area: {y: number, h: number}, graph: Graph) => void} */
-    underlayCallback: (context, area, graph) => {
+    underlayCallback: (context, area, drawnGraph) => {
       for (const band of chart.bands) {
-        const left = graph.toDomXCoord(band.start);
+        const left = drawnGraph.toDomXCoord(band.start);
         context.fillStyle = BAND_COLORS[band.severity];
-        context.fillRect(left, area.y, Math.max(graph.toDomXCoord(band.end) - left, 2), area.h);
+        context.fillRect(left, area.y, Math.max(drawnGraph.toDomXCoord(band.end) - left, 2), area.h);
       }
     },
+  });
+  graphs.set(plot, graph);
+}
+
+// A canvas keeps the width that it was drawn at, so the paper would cut it off.
+function resizeChartsForPaper() {
+  graphs.forEach((graph) => graph.resize(PRINT_WIDTH_PX, PRINT_HEIGHT_PX));
+}
+
+function resizeChartsForScreen() {
+  graphs.forEach((graph, plot) => {
+    plot.style.width = plot.style.height = "";
+    graph.resize();
   });
 }
 
@@ -69,6 +95,8 @@ function drawVisibleCharts() {
   document.querySelectorAll("figure").forEach(drawChart);
 }
 
+window.addEventListener("beforeprint", resizeChartsForPaper);
+window.addEventListener("afterprint", resizeChartsForScreen);
 document.addEventListener("toggle", drawVisibleCharts, true);
 document.querySelectorAll("th").forEach((heading) => heading.addEventListener("click", () => sortTable(heading)));
 drawVisibleCharts();

@@ -30,7 +30,7 @@ def find_run_directory(process_id):
 def test_seeded_campaign_covers_every_event_type_and_breaches_nothing():
     result = run_peerex("campaign", "--runs", 96, "--seed", 1, "--output", "out")
     assert "PASS: 0 of 96 runs failed" in result.stdout
-    assert [path.name for path in Path("out").iterdir()] == ["campaign.json"]
+    assert {path.name for path in Path("out").iterdir()} == {"campaign.html", "campaign.json"}
     coverage = read_campaign("out")["coverage"]
     assert len(coverage["events"]) == 18 and len(coverage["variants"]) >= 30 and len(coverage["checks"]) == 8
     assert all(event_type in result.stdout for event_type in coverage["events"])

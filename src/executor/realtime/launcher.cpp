@@ -2,6 +2,7 @@
 #include "executor/realtime/fault_injector.h"
 #include "executor/realtime/realtime.h"
 #include "history/run_info.h"
+#include "history/run_origin.h"
 #include "network/analysis/analysis.h"
 #include "storage/data_directory.h"
 
@@ -90,6 +91,7 @@ void record_run(const Scenario& scenario, const RunOptions& options, HostNetwork
   const double speed = options.simulation.speed > 0 ? options.simulation.speed : 1;
   RunInfo info{std::string(get_name(Runtime::kRealtime)), "host", scenario.duration_ns,
                context.processes.get_physics_process() + 1};
+  info.details["origin"] = make_run_origin(scenario.source_path);
   info.details["realtime"]["speed"] = speed;
   info.details["metrics"]["latency_bound_us"] = analysis.get_latency_bound_us();
   Launcher launcher(context, options, network);

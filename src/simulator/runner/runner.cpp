@@ -6,6 +6,7 @@
 #include "core/error.h"
 #include "executor/inprocess/inprocess_executor.h"
 #include "history/run_info.h"
+#include "history/run_origin.h"
 #include "nodes/factory/factory.h"
 #include "simulator/engine/task_placement.h"
 #include "simulator/runner/network_monitor.h"
@@ -39,6 +40,7 @@ void record_run(const Scenario& scenario, const RunOptions& options) {
   create_node_directories(environment);
 
   RunInfo info{std::string(get_name(options.runtime)), "plant"};
+  info.details["origin"] = make_run_origin(scenario.source_path);
   ProcessStatistics processes;
   SimulationOptions simulation = options.simulation;
   const int job_count = std::min(options.job_count, static_cast<int>(get_allowed_cpus().size()));

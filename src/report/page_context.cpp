@@ -1,0 +1,148 @@
+#include "report/page_context.h"
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/string.hpp>
+#include <map>
+#include <nlohmann/json.hpp>
+
+namespace peerex {
+namespace {
+
+/// Keeps the page small for a plant that has run for long.
+constexpr std::size_t kMaxEventRowCount = 2000;
+
+/// Indexed by Promise.
+constexpr std::array<std::string_view, kPromises.size()> kPromiseMeanings{
+    "Every sample, command and peer state between healthy nodes arrives within the control deadline.",
+    "Every healthy bridge gets a fresh, valid command in every cycle.",
+    "Each machine stays healthy and within 1% of its setpoint, apart from an allowance that decays after a "
+    "disturbance.",
+    "No bridge applies a command out of cycle order, or one built from samples more than 2 cycles old.",
+    "Every live controller applies an acknowledged setpoint within 5 cycles, and it is never reverted.",
+    "A returning controller drives no output until it has matched its peers, and does not kick the voltage.",
+    "Each disturbance is recorded, and each record completes or is reported lost. None is silently truncated.",
+    "A dead node is declared dead in time, and a healthy one never is."};
+
+constexpr auto kTermMeanings = std::to_array<std::pair<std::string_view, std::string_view>>({
+    {"premise",
+     "The faults that the design must tolerate: in each unit at most one unhealthy controller, one sensor and one "
+     "bridge, and a working path between its healthy nodes. A whole LAN may be down."},
+    {"twin",
+     "A copy of each machine with an ideal regulator: the same grid events and setpoints, but no network, noise or "
+     "equipment fault. The difference from it is the control system's own effect."},
+    {"pass", "Every check of the promise held."},
+    {"fail", "The promise was breached within the premise."},
+    {"outside", "The promise was breached, but by faults beyond the premise or by a physical limit of the plant."},
+    {"undecided", "The run ended before the promise could be judged. Run longer."},
+    {"not_exercised", "The run gave the promise nothing to check."},
+    {"no_verdict", "Evidence is missing or damaged."},
+});
+
+struct EventDescription {
+  std::string target;
+  std::string parameters;
+};
+
+/// Uses the keys of a scenario file, so that a reader can repeat the event.
+EventDescription describe_event(const Event& event, const PlantConfig& plant) {
+  std::vector<std::string> lines;
+  boost::split(lines, format_event(event, plant), boost::is_any_of("\n"));
+  EventDescription description{get_target_name(event, plant)};
+  std::vector<std::string> parameters;
+  for (const std::string& line : lines) {
+    const std::size_t key_size = line.find(" = ");
+    const std::string key = line.substr(0, key_size);
+    if (key == "target") {
+      description.target = line.substr(key_size + 3);
+      std::erase_if(description.target, boost::is_any_of("\"[]"));
+    } else if (key_size != std::string::npos && key != "at_ms" && key != "duration_ms" && key != "type") {
+      parameters.push_back(line);
+    }
+  }
+  if (description.target.empty()) description.target = "grid";
+  description.parameters = boost::join(parameters, ", ");
+  return description;
+}
+
+}  // namespace
+
+void add_origin_line(const nlohmann::json& origin, HtmlPage& page) {
+  if (origin.empty()) {
+    page.add_paragraph("The run did not record its scenario's file, the program's version or the date.");
+    return;
+  }
+  const std::string scenario = origin.value("scenario", "");
+  std::string date = origin.value("date", "");
+  boost::replace_first(date, "T", " ");
+  boost::replace_first(date, "Z", " UTC");
+  page.add_paragraph(fmt::format("Scenario: {}. Started on {} with peerex {}.",
+                                 scenario.empty() ? "generated, with the settings below" : scenario, date,
+                                 origin.value("version", "")));
+}
+
+void add_settings_section(Scenario scenario, HtmlPage& page) {
+  scenario.events.clear();
+  if (scenario.station) scenario.station->remote_events.clear();
+  page.add_heading("Settings");
+  page.add_paragraph("Every key that is not listed has the value of the reference plant.");
+  page.add_code(format_scenario(scenario));
+}
+
+void add_event_section(std::span<const EventSpan> spans, const PlantConfig& plant, TimeNs end_ns, HtmlPage& page) {
+  if (spans.empty()) return;
+  std::map<std::tuple<TimeNs, TimeNs, EventType, std::string>, std::vector<std::string>> groups;
+  for (const auto& [event, interval] : spans) {
+    auto [target, parameters] = describe_event(*event, plant);
+    groups[{interval.start_ns, std::min(interval.end_ns, end_ns), event->type, std::move(parameters)}].push_back(
+        std::move(target));
+  }
+  page.add_heading("Events");
+  if (groups.size() > kMaxEventRowCount) {
+    page.add_paragraph(
+        fmt::format("The last {} of {} rows. replay.toml has every event.", kMaxEventRowCount, groups.size()));
+    groups.erase(groups.begin(), std::prev(groups.end(), kMaxEventRowCount));
+  }
+  PageTable table{{"Start (ms)", "End (ms)", "Event", "Targets", "Parameters"}};
+  for (const auto& [key, targets] : groups) {
+    const auto& [start_ns, event_end_ns, type, parameters] = key;
+    const std::string end_text = event_end_ns == end_ns ? "end of run" : fmt::to_string(to_ms(event_end_ns));
+    table.rows.push_back({fmt::to_string(to_ms(start_ns)), has_duration(type) ? end_text : "",
+                          std::string(get_name(type)), boost::join(targets, ", "), parameters});
+  }
+  page.add_table(table);
+}
+
+void add_terms_section(HtmlPage& page) {
+  std::vector<std::pair<std::string_view, std::string_view>> promises;
+  promises.reserve(kPromises.size());
+  for (const Promise promise : kPromises)
+    promises.emplace_back(get_name(promise), kPromiseMeanings[static_cast<std::size_t>(promise)]);
+  page.add_heading("The promises");
+  page.add_definitions(promises);
+  page.add_heading("Terms and verdicts");
+  page.add_definitions(kTermMeanings);
+}
+
+std::string format_identifier(std::string_view identifier) {
+  std::string unit_text;
+  for (const auto& [suffix, unit] : {std::pair<std::string_view, const char*>{"_mbit_s", "Mbit/s"},
+                                     {"_pct", "%"},
+                                     {"_pu", "pu"},
+                                     {"_hz", "Hz"},
+                                     {"_us", "µs"},
+                                     {"_ms", "ms"},
+                                     {"_s", "s"},
+                                     {"_cycles", "cycles"}}) {
+    if (!identifier.ends_with(suffix)) continue;
+    identifier.remove_suffix(suffix.size());
+    unit_text = fmt::format(" ({})", unit);
+    break;
+  }
+  std::string words = boost::replace_all_copy(std::string(identifier), "_", " ");
+  if (words.starts_with("max ")) words.replace(0, 3, "largest");
+  if (!words.empty()) words[0] = static_cast<char>(std::toupper(static_cast<unsigned char>(words[0])));
+  return words + unit_text;
+}
+
+}  // namespace peerex

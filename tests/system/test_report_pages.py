@@ -1,0 +1,130 @@
+"""The run, cascade, commissioning and campaign reports, in a browser and on paper."""
+
+import base64
+import re
+import subprocess
+from datetime import datetime, timedelta, timezone
+from pathlib import Path
+
+from browser import open_console
+from program import run_peerex, write_scenario
+
+INPROCESS = ("--runtime", "inprocess", "--jobs", 1)
+TERMS = ["deadline", "freshness", "voltage", "order", "setpoint", "rejoin", "records", "liveness", "premise", "twin"]
+SCENARIO = """
+duration_ms = 1500
+plant.unit_count = 2
+regulator.droop_pu = 0.013
+event = [
+  { at_ms = 100, type = "link_noise", loss_ratio = 0.25, duration_ms = 50, target = [
+      "u01.b1/a", "u01.b2/a", "u01.b3/a", "u01.b4/a", "u01.b5/a"] },
+  { at_ms = 200.5, type = "setpoint", target = "u02", value_pu = 1.0007, request_id = "<b>first</b>" },
+  { at_ms = 300, type = "crash", target = "u02.c3", disk = "empty" },
+]
+"""
+# Keeps each chart's width at the instant of printing.
+MEASURE_PRINTED_CHARTS = """
+window.addEventListener("beforeprint", () => {
+  window.printedWidths = [...document.querySelectorAll("canvas")].map((canvas) => canvas.offsetWidth);
+});
+"""
+A4_TEXT_WIDTH_PX = 703
+
+
+def open_report(path):
+    return open_console(Path(path).resolve().as_uri())
+
+
+def read_rows(page):
+    return [row.split("\t") for row in page.read_texts("tbody tr")]
+
+
+def read_limits(page):
+    """Returns the values of each chart's limit lines, by the chart's title and the line's name."""
+    return page.driver.execute_script("""
+        return Object.fromEntries([...document.querySelectorAll("figure")].map((figure) => [
+          figure.querySelector("figcaption").textContent,
+          Object.fromEntries(JSON.parse(figure.querySelector("script").textContent).series
+            .filter((series) => series.isLimit).map((series) => [series.name, series.values]))]))""")
+
+
+def assert_context(page, scenario, setting):
+    text = page.read_texts("main")[0]
+    version = run_peerex("--version").stdout.strip()
+    match = re.search(rf"Scenario: {re.escape(str(scenario))}.*Started on (.*) UTC with {version}\.", text)
+    assert match, text
+    started = datetime.fromisoformat(match[1]).replace(tzinfo=timezone.utc)
+    assert timedelta(0) <= datetime.now(timezone.utc) - started < timedelta(hours=1)
+    assert setting in text
+    meanings = dict(zip(page.read_texts("dt"), page.read_texts("dd")))
+    assert all(len(meanings[term]) > 40 for term in TERMS)
+
+
+def assert_printed_whole(page):
+    """Each word of each table reaches the paper, and each chart fits it and returns to its size on the screen."""
+    read_widths = "return [...document.querySelectorAll('canvas')].map((canvas) => canvas.offsetWidth)"
+    screen_widths = page.driver.execute_script(read_widths)
+    page.driver.execute_script(MEASURE_PRINTED_CHARTS)
+    pdf = page.driver.execute_cdp_cmd("Page.printToPDF", {"paperWidth": 8.27, "paperHeight": 11.69})
+    assert all(width <= A4_TEXT_WIDTH_PX for width in page.driver.execute_script("return window.printedWidths"))
+    assert page.driver.execute_script(read_widths) == screen_widths
+    printed = subprocess.run(["pdftotext", "-raw", "-", "-"], input=base64.b64decode(pdf["data"]),
+                             capture_output=True, check=True).stdout.decode()
+    printed = "".join(printed.split())
+    cells = page.read_texts(":is(td, th):not(details:not([open]) *)")
+    assert cells and [word for cell in cells for word in cell.split() if word not in printed] == []
+
+
+def test_run_report_explains_itself():
+    scenario = write_scenario(SCENARIO)
+    run_peerex("run", scenario, "--output", "run", *INPROCESS)
+    html = Path("run/report.html").read_text()
+    with open_report("run/report.html") as page:
+        assert_context(page, scenario, "droop_pu = 0.013")
+        events = {row[2]: row for row in read_rows(page) if row[0] in ("100", "200.5", "300")}
+        assert events["link_noise"][1:4] == ["150", "link_noise", "u01.b1/a, u01.b2/a, u01.b3/a, u01.b4/a, u01.b5/a"]
+        assert "loss_ratio = 0.25" in events["link_noise"][4]
+        assert "value_pu = 1.0007" in events["setpoint"][4] and "<b>first</b>" in events["setpoint"][4]
+        assert events["crash"] == ["300", "end of run", "crash", "u02.c3", 'disk = "empty"']
+        limits = read_limits(page)
+        assert set(limits["Worst control latency (deadline 400 us)"]["deadline"]) == {400}
+        assert_printed_whole(page)
+    run_peerex("check", "run")
+    assert Path("run/report.html").read_text() == html
+
+
+def test_cascade_report_explains_itself():
+    scenario = write_scenario("""
+        duration_ms = 300
+        plant = { station_count = 2, unit_count = 1 }
+        event = [{ at_ms = 100, type = "slow", target = "s2.u01.c1", delay_us = 12, duration_ms = 20 }]""")
+    run_peerex("run", scenario, "--output", "run", *INPROCESS)
+    with open_report("run/report.html") as page:
+        assert_context(page, scenario, "station_count = 2")
+        assert [row[:4] for row in read_rows(page) if "delay_us = 12" in row[-1]] == [
+            ["100", "120", "slow", "s2.u01.c1"]]
+        assert_printed_whole(page)
+
+
+def test_commissioning_report_names_its_failures_in_words():
+    scenario = write_scenario("plant.unit_count = 1\nregulator = { kpr = 1, pss_enabled = false }")
+    procedures = [f"--procedure={name}" for name in ("no_load_step", "steady_state", "stabiliser_local_mode")]
+    run_peerex("commission", scenario, "--output", "out", *procedures, expected_status=1)
+    with open_report("out/commission.html") as page:
+        assert_context(page, scenario, "kpr = 1")
+        page.wait_for_text(".banner", "Failed: No-load step.", "Disabled, so not tested: Stabiliser, local mode.")
+        page.wait_for_text("tr", "No-load step", "FAIL", "Overshoot (%) is", "must be at most 15")
+        assert [text for text in page.read_texts("h2, td:first-child, figcaption, .legend") if "_" in text] == []
+        assert round(read_limits(page)["Terminal voltage (pu)"]["overshoot limit"][0], 3) == 1.065
+        assert_printed_whole(page)
+
+
+def test_campaign_report_links_its_failures():
+    run_peerex("campaign", "--runs", 2, "--jobs", 2, "--output", "out", "--set", "network.unit_uplink_delay_us=500",
+               "--set", "duration_ms=400", expected_status=1)
+    with open_report("out/campaign.html") as page:
+        assert_context(page, "generated", "network.unit_uplink_delay_us=500")
+        page.wait_for_text(".banner", "FAIL", "2 of 2 runs failed")
+        links = page.read_texts("td a")
+        assert len(links) == 2 and all(Path("out", link).exists() for link in links)
+        assert_printed_whole(page)
