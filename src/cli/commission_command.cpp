@@ -1,5 +1,5 @@
 #include "cli/shared_options.h"
-#include "commission/commissioning.h"
+#include "commission/commissioning_report.h"
 #include "core/error.h"
 
 namespace peerex {
@@ -29,7 +29,7 @@ class CommissionCommand : public Subcommand {
     const CommissioningResult result = commission_unit(scenario, options_);
     fmt::print("{}Plots: {}\n", format_commissioning_summary(result),
                (options_.output_directory / "commission.html").string());
-    return result.is_accepted() ? 0 : 1;
+    return result.get_verdict() == Verdict::kFail ? 1 : 0;
   }
 
  private:

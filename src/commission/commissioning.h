@@ -1,5 +1,7 @@
 #pragma once
 
+#include <nlohmann/json.hpp>
+
 #include "commission/procedures.h"
 
 namespace peerex {
@@ -16,14 +18,18 @@ struct CommissioningOptions {
 struct CommissioningResult {
   std::string unit_name;
   std::vector<ProcedureResult> procedures;
+  /// From make_run_origin().
+  nlohmann::json origin;
+  /// The one-unit plant that every procedure starts from.
+  Scenario tested_scenario;
 
-  [[nodiscard]] bool is_accepted() const;
+  [[nodiscard]] std::ptrdiff_t count_procedures(ProcedureVerdict verdict) const;
+  /// Returns kNotExercised if every procedure is disabled or has no limit.
+  [[nodiscard]] Verdict get_verdict() const;
 };
 
 /// Runs the procedures, and writes commission.json, commission.html and runs/ into the output directory.
 /// Throws InputError, before it writes anything, if the plant has no operating point or the directory holds results.
 [[nodiscard]] CommissioningResult commission_unit(const Scenario& scenario, const CommissioningOptions& options);
-
-[[nodiscard]] std::string format_commissioning_summary(const CommissioningResult& result);
 
 }  // namespace peerex

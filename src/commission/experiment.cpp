@@ -19,6 +19,7 @@ TimeNs from_seconds(double time_s) { return from_ms(time_s * 1e3); }
 
 Experiment::Experiment(const Scenario& source, UnitId unit) {
   scenario.seed = source.seed;
+  scenario.source_path = source.source_path;
   scenario.operators.units = {0};
   PlantConfig& plant = scenario.plant = source.plant;
   plant.station_count = plant.layout.unit_count = 1;
@@ -94,7 +95,7 @@ Trace run_experiment(Experiment experiment, double duration_s, const std::filesy
       run_scenario(experiment.scenario, {.output_directory = run_directory, .existing_run = ExistingRun::kReplace});
   write_reports(run_directory, result,
                 std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count());
-  Trace trace{run_directory.filename(), result.verdict, experiment.scenario.plant.timing.cycle_us * 1e-6};
+  Trace trace{run_directory.filename(), result, experiment.scenario.plant.timing.cycle_us * 1e-6};
   const StoredRun run(run_directory);
   visit_rows<MachineObservation>(run.get_history(), 0, {},
                                  [&](TimeNs, const MachineObservation& row) { trace.rows.push_back(row); });

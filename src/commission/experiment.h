@@ -48,7 +48,7 @@ struct TraceQuantity {
 /// The true state of the machine in each cycle of one run.
 struct Trace {
   std::string name;
-  Verdict verdict = Verdict::kNoVerdict;
+  Assessment assessment;
   double interval_s = 0;
   std::vector<MachineObservation> rows;
 

@@ -13,6 +13,8 @@ namespace {
 /// When each procedure's stimulus starts.
 constexpr double kStimulusS = 0.5;
 constexpr double kMaxBumpPct = 0.01;
+/// A missing bridge really changes the rectifier's voltage drop.
+constexpr double kMaxBridgeBumpPct = 0.05;
 constexpr std::size_t kChartPointCount = 1000;
 
 const TraceQuantity kVoltage{"Terminal voltage (pu)", &MachineObservation::voltage_pu};
@@ -21,7 +23,7 @@ const TraceQuantity kFieldVoltage{"Field voltage (pu)", &MachineObservation::fie
 const TraceQuantity kFieldCurrent{"Field current (pu)", &MachineObservation::field_current_pu};
 const TraceQuantity kActivePower{"Active power (pu)", &MachineObservation::active_power_pu};
 const TraceQuantity kSpeed{"Speed deviation (pu)", &MachineObservation::speed_deviation_pu};
-const TraceQuantity kSharing{"Mean over maximum bridge current", &MachineObservation::current_sharing_ratio};
+const TraceQuantity kSharing{"Mean over maximum bridge current (pu)", &MachineObservation::current_sharing_ratio};
 const TraceQuantity kStatorCurrent{"Stator current (pu)", [](const MachineObservation& row) {
                                      return std::hypot(row.active_power_pu, row.reactive_power_pu) / row.voltage_pu;
                                    }};
@@ -29,21 +31,41 @@ const TraceQuantity kSusceptance{"Reactive power at rated voltage (pu)", [](cons
                                    return row.reactive_power_pu / (row.voltage_pu * row.voltage_pu);
                                  }};
 
+/// A run that switches the stabiliser off, or steps into a limiter, is meant to leave the voltage promise's band.
+enum class VoltagePromise : std::uint8_t { kJudged, kNotJudged };
+
+ProcedureRun judge_run(const Trace& trace, VoltagePromise voltage_promise) {
+  ProcedureRun run{trace.name};
+  if (trace.assessment.verdict == Verdict::kNoVerdict) return {trace.name, Verdict::kNoVerdict};
+  for (const Promise promise : kPromises) {
+    const Verdict verdict = trace.assessment.get_promise(promise).verdict;
+    if (promise == Promise::kVoltage && voltage_promise == VoltagePromise::kNotJudged) continue;
+    if (verdict > run.verdict) run = {trace.name, verdict};
+    if (verdict == run.verdict) run.promise_names.push_back(get_name(promise));
+  }
+  return run;
+}
+
 struct ProcedureContext {
   std::filesystem::path runs_directory;
   ProcedureResult result;
 
-  Trace run_variant(std::string_view variant, const Experiment& experiment, double duration_s) {
+  Trace run_variant(std::string_view variant, const Experiment& experiment, double duration_s,
+                    VoltagePromise voltage_promise = VoltagePromise::kJudged) {
     const std::string name = variant.empty() ? result.name : fmt::format("{}.{}", result.name, variant);
     Trace trace = run_experiment(experiment, duration_s, runs_directory / name);
-    result.runs.emplace_back(name, trace.verdict);
+    result.runs.push_back(judge_run(trace, voltage_promise));
     return trace;
   }
 
   void add_figure(CommissioningFigure figure) { result.figures.push_back(std::move(figure)); }
 
-  void add_chart(const std::string& label, double interval_s, std::vector<ChartSeries> all_series) {
-    Chart chart{.title = label, .x_label = "Plant time (s)", .y_label = label};
+  /// `title` ends with the unit in parentheses.
+  void add_chart(const std::string& title, double interval_s, std::vector<ChartSeries> all_series) {
+    const std::size_t unit_index = title.rfind('(') + 1;
+    Chart chart{.title = title,
+                .x_label = "Plant time (s)",
+                .y_label = title.substr(unit_index, title.size() - unit_index - 1)};
     const std::size_t value_count = all_series.front().values.size();
     for (std::size_t index = 0; index < value_count;
          index += std::max<std::size_t>(value_count / kChartPointCount, 1)) {
@@ -55,15 +77,29 @@ struct ProcedureContext {
     result.charts.push_back(std::move(chart));
   }
 
-  void plot_quantity(const TraceQuantity& quantity, std::initializer_list<const Trace*> traces) {
-    std::vector<ChartSeries> series;
-    for (const Trace* trace : traces) series.push_back({trace->name, trace->get_values(quantity)});
-    add_chart(quantity.label, (*traces.begin())->interval_s, std::move(series));
+  /// Draws a limit on the last chart.
+  void plot_limit(std::string name, double value) { result.charts.back().add_limit(std::move(name), value); }
+
+  void plot_quantity(const TraceQuantity& quantity, const Trace& trace) {
+    add_chart(quantity.label, trace.interval_s, {{"measured", trace.get_values(quantity)}});
   }
 
   void plot_voltage(const Trace& trace) {
     add_chart(kVoltage.label, trace.interval_s,
-              {{trace.name, trace.get_values(kVoltage)}, {"reference", trace.get_values(kReference), true}});
+              {{"measured", trace.get_values(kVoltage)}, {"reference", trace.get_values(kReference), true}});
+  }
+
+  /// Plots the voltage of each variant minus the baseline's.
+  void plot_bumps(const std::vector<std::pair<std::string, Trace>>& variants, const Trace& baseline) {
+    std::vector<ChartSeries> differences;
+    for (const auto& [name, trace] : variants) {
+      std::ranges::transform(
+          trace.rows, baseline.rows, std::back_inserter(differences.emplace_back(ChartSeries{name}).values),
+          [](const auto& row, const auto& baseline_row) { return 100 * (row.voltage_pu - baseline_row.voltage_pu); });
+    }
+    add_chart("Voltage minus that of the same run without the event (%)", baseline.interval_s, std::move(differences));
+    plot_limit("upper limit", kMaxBumpPct);
+    plot_limit("lower limit", -kMaxBumpPct);
   }
 };
 
@@ -72,12 +108,19 @@ double measure_bump_pct(const Trace& trace, const Trace& baseline) {
 }
 
 void test_steady_state(ProcedureContext& context, Experiment& experiment) {
+  constexpr double kMaxErrorPct = 0.05;
   const Trace trace = context.run_variant("", experiment, 10);
-  context.add_figure(
-      {"max_error_pct", 100 * measure_max_difference(trace.get_values(kVoltage), trace.get_values(kReference)), 0.05});
-  context.add_figure(
-      {.name = "current_sharing_ratio", .value = std::ranges::min(trace.get_values(kSharing)), .minimum = 0.9});
+  context.add_figure({.name = "max_error_pct",
+                      .value = 100 * measure_max_difference(trace.get_values(kVoltage), trace.get_values(kReference)),
+                      .maximum = kMaxErrorPct,
+                      .label = "Largest voltage error (%)"});
+  context.add_figure({.name = "current_sharing_ratio",
+                      .value = std::ranges::min(trace.get_values(kSharing)),
+                      .minimum = 0.9,
+                      .label = "Mean over maximum bridge current"});
   context.plot_voltage(trace);
+  context.plot_limit("upper limit", trace.rows.front().reference_pu + kMaxErrorPct / 100);
+  context.plot_limit("lower limit", trace.rows.front().reference_pu - kMaxErrorPct / 100);
 }
 
 void test_step(ProcedureContext& context, Experiment& experiment, double step_pu,
@@ -90,7 +133,11 @@ void test_step(ProcedureContext& context, Experiment& experiment, double step_pu
   context.add_figure({"overshoot_pct", response.overshoot_pct, max_overshoot_pct});
   context.add_figure({"settling_time_s", response.settling_time_s, max_settling_time_s});
   context.plot_voltage(trace);
-  context.plot_quantity(kFieldVoltage, {&trace});
+  if (max_overshoot_pct) {
+    context.plot_limit("overshoot limit", std::lerp(trace.rows.front().voltage_pu, trace.rows.back().reference_pu,
+                                                    1 + *max_overshoot_pct / 100));
+  }
+  context.plot_quantity(kFieldVoltage, trace);
 }
 
 void test_no_load_step(ProcedureContext& context, Experiment& experiment) {
@@ -104,16 +151,18 @@ void test_on_load_step(ProcedureContext& context, Experiment& experiment) {
 }
 
 void test_load_rejection(ProcedureContext& context, Experiment& experiment) {
+  constexpr double kMaxVoltagePu = 1.15;
   experiment.set_load(0.9, 0.436);
   experiment.add_load_rejection(kStimulusS);
   const Trace trace = context.run_variant("", experiment, 10);
-  context.add_figure({"peak_voltage_pu", std::ranges::max(trace.get_values(kVoltage)), 1.15});
+  context.add_figure({"peak_voltage_pu", std::ranges::max(trace.get_values(kVoltage)), kMaxVoltagePu});
   context.add_figure(
       {"settling_time_s", measure_settling_time_s(trace.get_values(kVoltage, kStimulusS), trace.interval_s,
                                                   trace.rows.back().reference_pu, 0.01)});
   context.add_figure({"overspeed_pct", 100 * std::ranges::max(trace.get_values(kSpeed))});
   context.plot_voltage(trace);
-  context.plot_quantity(kFieldVoltage, {&trace});
+  context.plot_limit("limit", kMaxVoltagePu);
+  context.plot_quantity(kFieldVoltage, trace);
 }
 
 void test_stabiliser(ProcedureContext& context, Experiment& experiment) {
@@ -124,16 +173,23 @@ void test_stabiliser(ProcedureContext& context, Experiment& experiment) {
   experiment.add_setpoint(kPulseEndS, experiment.get_generator().setpoint_pu);
   const auto run_pulse = [&](const std::string& variant, bool is_enabled) {
     experiment.get_regulator().stabiliser.enabled = is_enabled;
-    const Trace trace = context.run_variant(variant, experiment, 6);
+    const Trace trace =
+        context.run_variant(variant, experiment, 6, is_enabled ? VoltagePromise::kJudged : VoltagePromise::kNotJudged);
     const Oscillation oscillation = measure_oscillation(trace.get_values(kSpeed, kRingDownStartS), trace.interval_s);
-    context.add_figure({variant + "_frequency_hz", oscillation.frequency_hz});
-    context.add_figure({variant + "_damping_ratio", oscillation.damping_ratio});
+    context.add_figure({.name = variant + "_frequency_hz",
+                        .value = oscillation.frequency_hz,
+                        .label = fmt::format("Frequency, stabiliser {} (Hz)", variant)});
+    context.add_figure({.name = variant + "_damping_ratio",
+                        .value = oscillation.damping_ratio,
+                        .label = "Damping ratio, stabiliser " + variant});
     return std::pair(trace, oscillation.damping_ratio);
   };
   const auto off = run_pulse("off", false);
   const auto on = run_pulse("on", true);
   context.result.figures.back().minimum = std::max(2 * off.second, 0.0);
-  context.plot_quantity(kActivePower, {&off.first, &on.first});
+  context.add_chart(
+      kActivePower.label, on.first.interval_s,
+      {{"stabiliser off", off.first.get_values(kActivePower)}, {"stabiliser on", on.first.get_values(kActivePower)}});
 }
 
 void test_stabiliser_on_stiff_bus(ProcedureContext& context, Experiment& experiment) {
@@ -152,16 +208,17 @@ void test_limiter(ProcedureContext& context, Experiment& experiment, const Trace
   limiters.enabled = true;
   set_limit(limiters, limit_pu);
   experiment.add_setpoint(kStimulusS, experiment.get_generator().setpoint_pu + step_pu);
-  const Trace trace = context.run_variant("", experiment, 12);
+  const Trace trace = context.run_variant("", experiment, 12, VoltagePromise::kNotJudged);
   const std::vector<double> values = trace.get_values(quantity, kStimulusS);
   constexpr double kTolerancePu = 0.005;
-  context.add_figure({"limit_pu", limit_pu});
-  context.add_figure({"extreme_pu", step_pu > 0 ? std::ranges::max(values) : std::ranges::min(values)});
+  context.add_figure({.name = "limit_pu", .value = limit_pu, .label = "Limit during the test (pu)"});
+  context.add_figure({.name = "extreme_pu",
+                      .value = step_pu > 0 ? std::ranges::max(values) : std::ranges::min(values),
+                      .label = "Extreme value (pu)"});
   context.add_figure({"settling_time_s", measure_settling_time_s(values, trace.interval_s, limit_pu, kTolerancePu)});
   context.add_figure({"final_error_pu", std::abs(values.back() - limit_pu), kTolerancePu});
-  context.add_chart(
-      quantity.label, trace.interval_s,
-      {{trace.name, trace.get_values(quantity)}, {"limit", std::vector(trace.rows.size(), limit_pu), true}});
+  context.plot_quantity(quantity, trace);
+  context.plot_limit("limit", limit_pu);
 }
 
 void test_over_excitation_limiter(ProcedureContext& context, Experiment& experiment) {
@@ -194,6 +251,7 @@ void test_stator_current_limiter(ProcedureContext& context, Experiment& experime
 }
 
 void test_start_and_stop(ProcedureContext& context, Experiment& experiment) {
+  constexpr double kMaxOvershootPct = 1;
   experiment.scenario.start = StartMode::kCold;
   experiment.get_generator().breaker_closed = false;
   const double setpoint_pu = experiment.get_generator().setpoint_pu;
@@ -207,10 +265,15 @@ void test_start_and_stop(ProcedureContext& context, Experiment& experiment) {
                       measure_settling_time_s(std::span(voltages).first(voltages.size() - decay.size()),
                                               trace.interval_s, setpoint_pu, 0.01),
                       stop_s});
-  context.add_figure({"overshoot_pct", 100 * std::max(std::ranges::max(voltages) / setpoint_pu - 1, 0.0), 1});
-  context.add_figure({"de_excitation_time_s", measure_settling_time_s(decay, trace.interval_s, 0, 0.05), field_time_s});
-  context.plot_quantity(kVoltage, {&trace});
-  context.plot_quantity(kFieldVoltage, {&trace});
+  context.add_figure(
+      {"overshoot_pct", 100 * std::max(std::ranges::max(voltages) / setpoint_pu - 1, 0.0), kMaxOvershootPct});
+  context.add_figure({.name = "de_excitation_time_s",
+                      .value = measure_settling_time_s(decay, trace.interval_s, 0, 0.05),
+                      .maximum = field_time_s,
+                      .label = "De-excitation to 0.05 pu (s)"});
+  context.plot_quantity(kVoltage, trace);
+  context.plot_limit("overshoot limit", setpoint_pu * (1 + kMaxOvershootPct / 100));
+  context.plot_quantity(kFieldVoltage, trace);
 }
 
 void test_mode_transfer(ProcedureContext& context, Experiment& experiment) {
@@ -230,24 +293,25 @@ void test_mode_transfer(ProcedureContext& context, Experiment& experiment) {
   const auto transfer_count = std::unique(modes.begin(), modes.end()) - modes.begin() - 1;
   context.add_figure({.name = "transfer_count", .value = static_cast<double>(transfer_count), .minimum = 4});
   context.add_figure({"bump_pct", measure_bump_pct(trace, baseline), kMaxBumpPct});
+  context.plot_bumps({{"with the transfers", trace}}, baseline);
 }
 
 void test_changeover(ProcedureContext& context, Experiment& experiment) {
   const Trace baseline = context.run_variant("baseline", experiment, 3);
-  std::vector<ChartSeries> differences;
+  std::vector<std::pair<std::string, Trace>> variants;
   for (const NodeRole role : {NodeRole::kController, NodeRole::kSensor, NodeRole::kBridge}) {
     Experiment with_fault = experiment;
     with_fault.add_crash(role, kStimulusS + 0.02, 0.3);
     const Trace trace = context.run_variant(get_name(role), with_fault, 3);
-    // A missing bridge really changes the rectifier's voltage drop.
-    context.add_figure({fmt::format("{}_bump_pct", get_name(role)), measure_bump_pct(trace, baseline),
-                        role == NodeRole::kBridge ? 0.05 : kMaxBumpPct});
-    ChartSeries& series = differences.emplace_back(ChartSeries{trace.name});
-    std::ranges::transform(
-        trace.rows, baseline.rows, std::back_inserter(series.values),
-        [](const auto& row, const auto& baseline_row) { return 100 * (row.voltage_pu - baseline_row.voltage_pu); });
+    context.add_figure({.name = fmt::format("{}_bump_pct", get_name(role)),
+                        .value = measure_bump_pct(trace, baseline),
+                        .maximum = role == NodeRole::kBridge ? kMaxBridgeBumpPct : kMaxBumpPct,
+                        .label = fmt::format("Bump, {} lost (%)", get_name(role))});
+    variants.emplace_back(fmt::format("{} lost", get_name(role)), trace);
   }
-  context.add_chart("Voltage minus baseline (%)", baseline.interval_s, std::move(differences));
+  context.plot_bumps(variants, baseline);
+  context.plot_limit("upper limit, bridge", kMaxBridgeBumpPct);
+  context.plot_limit("lower limit, bridge", -kMaxBridgeBumpPct);
 }
 
 void test_changeover_in_load_rejection(ProcedureContext& context, Experiment& experiment) {
@@ -255,40 +319,61 @@ void test_changeover_in_load_rejection(ProcedureContext& context, Experiment& ex
   test_changeover(context, experiment);
 }
 
+/// A function that a plant file can switch off.
+enum class OptionalFunction : std::uint8_t { kNone, kStabiliser, kLimiters };
+
+std::string find_disabling_key(OptionalFunction function, const RegulatorConfig& regulator) {
+  if (function == OptionalFunction::kStabiliser && !regulator.stabiliser.enabled) return "regulator.pss_enabled";
+  if (function == OptionalFunction::kLimiters && !regulator.limiters.enabled) return "regulator.limiters_enabled";
+  return "";
+}
+
 struct Procedure {
   std::string_view name;
+  std::string_view title;
   void (*run)(ProcedureContext&, Experiment&);
   std::string_view description;
+  OptionalFunction function = OptionalFunction::kNone;
 };
 
 constexpr auto kProcedures = std::to_array<Procedure>({
-    {"steady_state", test_steady_state, "10 s at the operating point, with sensor noise."},
-    {"no_load_step", test_no_load_step, "Breaker open; the reference steps from 0.95 to 1.05 pu."},
-    {"on_load_step", test_on_load_step, "At the operating point, the reference steps up by 0.03 pu."},
-    {"load_rejection", test_load_rejection, "The breaker opens at rated load and power factor 0.9."},
-    {"stabiliser_local_mode", test_stabiliser,
-     "A 0.05 pu reference pulse of 0.4 s swings the station against the grid."},
-    {"stabiliser_inter_unit_mode", test_stabiliser_on_stiff_bus,
-     "The same pulse swings one unit against a bus that the other units hold."},
-    {"over_excitation_limiter", test_over_excitation_limiter,
-     "A step across a lowered field-current limit with a shortened time."},
-    {"under_excitation_limiter", test_under_excitation_limiter, "A step down across a raised reactive-power limit."},
-    {"volts_per_hertz_limiter", test_volts_per_hertz_limiter, "Breaker open; a step across a lowered V/Hz limit."},
-    {"stator_current_limiter", test_stator_current_limiter,
-     "A step across a lowered stator-current limit with a shortened time."},
-    {"start_and_stop", test_start_and_stop, "Cold start of every node, field flashing, soft start and de-excitation."},
-    {"mode_transfer", test_mode_transfer,
+    {"steady_state", "Steady state", test_steady_state, "10 s at the operating point, with sensor noise."},
+    {"no_load_step", "No-load step", test_no_load_step, "Breaker open; the reference steps from 0.95 to 1.05 pu."},
+    {"on_load_step", "On-load step", test_on_load_step, "At the operating point, the reference steps up by 0.03 pu."},
+    {"load_rejection", "Load rejection", test_load_rejection, "The breaker opens at rated load and power factor 0.9."},
+    {"stabiliser_local_mode", "Stabiliser, local mode", test_stabiliser,
+     "A 0.05 pu reference pulse of 0.4 s swings the station against the grid.", OptionalFunction::kStabiliser},
+    {"stabiliser_inter_unit_mode", "Stabiliser, inter-unit mode", test_stabiliser_on_stiff_bus,
+     "A 0.05 pu reference pulse of 0.4 s swings one unit against a bus that the other units hold.",
+     OptionalFunction::kStabiliser},
+    {"over_excitation_limiter", "Over-excitation limiter", test_over_excitation_limiter,
+     "A 0.05 pu step across a lowered field-current limit with a shortened time.", OptionalFunction::kLimiters},
+    {"under_excitation_limiter", "Under-excitation limiter", test_under_excitation_limiter,
+     "A 0.05 pu step down across a raised reactive-power limit.", OptionalFunction::kLimiters},
+    {"volts_per_hertz_limiter", "V/Hz limiter", test_volts_per_hertz_limiter,
+     "Breaker open; a 0.05 pu step across a lowered V/Hz limit.", OptionalFunction::kLimiters},
+    {"stator_current_limiter", "Stator current limiter", test_stator_current_limiter,
+     "A 0.05 pu step across a lowered stator-current limit with a shortened time.", OptionalFunction::kLimiters},
+    {"start_and_stop", "Start and stop", test_start_and_stop,
+     "Cold start of every node, field flashing, soft start and de-excitation."},
+    {"mode_transfer", "Mode transfer", test_mode_transfer,
      "Voltage, field current, reactive power, power factor and back, without sensor noise."},
-    {"changeover", test_changeover, "A controller, a sensor or a bridge loses power for 0.3 s and rejoins."},
-    {"changeover_in_load_rejection", test_changeover_in_load_rejection,
-     "The same losses, 20 ms after the breaker opens."},
+    {"changeover", "Changeover", test_changeover,
+     "A controller, a sensor or a bridge loses power for 0.3 s and rejoins."},
+    {"changeover_in_load_rejection", "Changeover in a load rejection", test_changeover_in_load_rejection,
+     "A controller, a sensor or a bridge loses power for 0.3 s, from 20 ms after the breaker opens."},
 });
 
 }  // namespace
 
-bool ProcedureResult::is_accepted() const {
-  return error.empty() && std::ranges::all_of(figures, &CommissioningFigure::is_accepted) &&
-         std::ranges::all_of(runs, [](const auto& run) { return run.second == Verdict::kPass; });
+ProcedureVerdict ProcedureResult::get_verdict() const {
+  if (!disabling_key.empty()) return ProcedureVerdict::kDisabled;
+  if (!error.empty() || !std::ranges::all_of(figures, &CommissioningFigure::is_accepted) ||
+      std::ranges::any_of(runs, [](const ProcedureRun& run) { return run.verdict != Verdict::kPass; })) {
+    return ProcedureVerdict::kFail;
+  }
+  return std::ranges::any_of(figures, &CommissioningFigure::has_limit) ? ProcedureVerdict::kPass
+                                                                       : ProcedureVerdict::kNoLimit;
 }
 
 std::vector<std::string> list_procedure_names() {
@@ -301,8 +386,11 @@ ProcedureResult run_procedure(std::string_view name, const Experiment& experimen
                               const std::filesystem::path& runs_directory) {
   const Procedure& procedure =
       kProcedures.at(std::ranges::find(kProcedures, name, &Procedure::name) - kProcedures.begin());
-  ProcedureContext context{runs_directory, {std::string(name), std::string(procedure.description)}};
+  ProcedureContext context{runs_directory,
+                           {std::string(name), std::string(procedure.title), std::string(procedure.description)}};
   Experiment working_copy = experiment;
+  context.result.disabling_key = find_disabling_key(procedure.function, working_copy.get_regulator());
+  if (!context.result.disabling_key.empty()) return context.result;
   try {
     procedure.run(context, working_copy);
   } catch (const InputError& error) {

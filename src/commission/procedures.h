@@ -14,22 +14,46 @@ struct CommissioningFigure {
   double value = 0;
   std::optional<double> maximum;
   std::optional<double> minimum;
+  /// For people. Empty if the words of `name` say enough.
+  std::string label;
 
+  [[nodiscard]] bool has_limit() const { return maximum || minimum; }
   /// NaN meets no limit.
   [[nodiscard]] bool is_accepted() const { return (!maximum || value <= *maximum) && (!minimum || value >= *minimum); }
 };
 
+/// One run of a procedure.
+struct ProcedureRun {
+  /// The name of its directory.
+  std::string name;
+  /// The worst verdict of the promises that the procedure judges, and the promises that have it.
+  Verdict verdict = Verdict::kPass;
+  std::vector<std::string_view> promise_names;
+};
+
+enum class ProcedureVerdict : std::uint8_t {
+  kPass,
+  kFail,
+  /// The plant has switched the function off, so nothing ran.
+  kDisabled,
+  /// The figures were measured, but none has a limit.
+  kNoLimit,
+};
+constexpr auto get_enum_names(ProcedureVerdict) { return make_names("pass", "fail", "disabled", "no_limit"); }
+
 struct ProcedureResult {
   std::string name;
+  std::string title;
   std::string description;
   std::vector<CommissioningFigure> figures;
   std::vector<Chart> charts;
-  /// The name of each run's directory, and the verdict on its promises.
-  std::vector<std::pair<std::string, Verdict>> runs;
+  std::vector<ProcedureRun> runs;
   /// Why the procedure could not be completed on this unit; otherwise empty.
   std::string error;
+  /// The key whose value `false` disables the function under test; otherwise empty.
+  std::string disabling_key;
 
-  [[nodiscard]] bool is_accepted() const;
+  [[nodiscard]] ProcedureVerdict get_verdict() const;
 };
 
 [[nodiscard]] std::vector<std::string> list_procedure_names();

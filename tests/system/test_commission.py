@@ -12,7 +12,7 @@ def read_figure(procedure, name):
 
 def test_reference_unit_meets_every_limit():
     result = run_peerex("commission", MISSION, "--output", "out")
-    assert "14 of 14 commissioning procedures passed" in result.stdout
+    assert "13 of 13 commissioning procedures passed. Without a limit, so not counted: On-load step." in result.stdout
     assert 0 < read_figure("steady_state", "max_error_pct") <= 0.05
     assert read_figure("steady_state", "current_sharing_ratio") >= 0.9
     assert 0 < read_figure("no_load_step", "overshoot_pct") <= 15
@@ -25,6 +25,18 @@ def test_reference_unit_meets_every_limit():
         assert 0 < read_figure(procedure, "sensor_bump_pct") <= 0.01
     assert "Terminal voltage (pu)" in Path("out/commission.html").read_text()
     run_peerex("check", "out/runs/load_rejection")
+
+
+def test_disabled_functions_are_neither_run_nor_counted():
+    scenario = write_scenario("plant.unit_count = 1\nregulator = { pss_enabled = false, limiters_enabled = false }")
+    assert "7 of 7 commissioning procedures passed" in run_peerex("commission", scenario, "--output", "out").stdout
+    procedures = json.loads(Path("out/commission.json").read_text())["procedures"]
+    for name, procedure in procedures.items():
+        is_disabled = "stabiliser" in name or "limiter" in name
+        assert procedure["verdict"] == ("disabled" if is_disabled else "no_limit" if name == "on_load_step" else "pass")
+        assert ("runs" in procedure) != is_disabled
+    run_peerex("commission", scenario, "--output", "out", "--force", "--procedure", "volts_per_hertz_limiter")
+    assert json.loads(Path("out/commission.json").read_text())["verdict"] == "not_exercised"
 
 
 def test_badly_tuned_unit_fails():
