@@ -10,6 +10,8 @@ constexpr int kCreditsPerStep = 8;
 /// Units detect a grid fault a few cycles apart. A round among only the first would grant them too large a share.
 constexpr std::int64_t kFirstRoundDelaySteps = 5;
 constexpr std::int64_t kRecentDataSteps = 30;
+/// How long the repairs that waited for one record of a sensor may start before its next one.
+constexpr std::int64_t kRepairPrioritySteps = 200;
 
 float get_chunks_per_cycle(const PlantConfig& plant, double rate_mbit_s) {
   const std::size_t frame_bytes = plant.network.frame_overhead_bytes + sizeof(FrameHeader) + sizeof(RecordChunk) +
@@ -120,9 +122,7 @@ void Collector::start_round() {
   round_step_ = kNever;
   for (Channel& channel : channels_) {
     if (!channel.transfer && !disk_.is_failing()) {
-      // Sensors come first, because they may hold the only copy.
-      open_next_transfer(channel, Source::kSensor);
-      if (repair_count < kMaxRepairTransferCount) open_next_transfer(channel, Source::kPeer);
+      open_channel(channel, repair_count < kMaxRepairTransferCount);
       if (is_repairing(channel)) ++repair_count;
     }
     if (channel.transfer) round_.push_back(&channel);
@@ -135,6 +135,17 @@ void Collector::start_round() {
   round_share_ = chunks_per_cycle_ / static_cast<float>(std::max(sender_count, 1));
 }
 
+void Collector::open_channel(Channel& channel, bool may_repair) {
+  // Sensors come first, because they may hold the only copy. But while records overlap, the sensor always has another
+  // one, so the repairs get an interval after each.
+  const bool has_repairs = !channel.queues[static_cast<std::size_t>(Source::kPeer)].empty();
+  if (std::exchange(channel.was_sensor_served, false) && has_repairs)
+    channel.repair_priority_end_step = step_count_ + kRepairPrioritySteps;
+  if (may_repair && step_count_ < channel.repair_priority_end_step) open_next_transfer(channel, Source::kPeer);
+  open_next_transfer(channel, Source::kSensor);
+  if (may_repair) open_next_transfer(channel, Source::kPeer);
+}
+
 void Collector::open_next_transfer(Channel& channel, Source source) {
   std::set<RecordKey>& queue = channel.queues[static_cast<std::size_t>(source)];
   while (!channel.transfer && !queue.empty()) {
@@ -145,9 +156,11 @@ void Collector::open_next_transfer(Channel& channel, Source source) {
 
 void Collector::open_transfer(Channel& channel, CatalogRecord& record, Source source) {
   record.is_busy = true;
+  channel.was_sensor_served = source == Source::kSensor;
   channel.transfer = Transfer{.record = &record,
                               .key = record.entry.key,
                               .source = source,
+                              .is_preemptible = step_count_ >= channel.repair_priority_end_step,
                               .deadline_step = step_count_ + kSourceTimeoutSteps,
                               .job_id = store_.open_job(record.entry, source == Source::kPeer)};
   if (source == Source::kSensor) {
@@ -163,8 +176,9 @@ void Collector::send_credit(Channel& channel) {
   const Transfer& transfer = *channel.transfer;
   const bool is_from_peer = transfer.source == Source::kPeer;
   const bool is_sensor_waiting = !channel.queues[static_cast<std::size_t>(Source::kSensor)].empty();
-  const bool must_stop_repair = is_from_peer && (is_sensor_waiting || !exchange_.is_peer_reachable() ||
-                                                 transfer.record->peer_entry != transfer.expected_entry);
+  const bool must_stop_repair =
+      is_from_peer && ((is_sensor_waiting && transfer.is_preemptible) || !exchange_.is_peer_reachable() ||
+                       transfer.record->peer_entry != transfer.expected_entry);
   if (store_.has_failed(transfer.job_id) || must_stop_repair) {
     abort_transfer(channel);
   } else if (transfer.ending != Ending::kNone) {

@@ -34,6 +34,8 @@ class Collector {
     Source source = Source::kSensor;
     Ending ending = Ending::kNone;
     RecordLossReason reason = RecordLossReason::kNone;
+    /// A repair that gives way to the sensor's next record.
+    bool is_preemptible = false;
     std::int64_t deadline_step = 0;
     RecordStore::JobId job_id = 0;
     /// What a transfer from the peer must result in.
@@ -46,6 +48,10 @@ class Collector {
     /// When the sensor last sent data, to either archive.
     std::int64_t last_data_step = kNoCycle;
     bool is_flush_queued = false;
+    /// Whether the last transfer that was opened was from the sensor.
+    bool was_sensor_served = false;
+    /// Until this step, repairs come before the sensor's records.
+    std::int64_t repair_priority_end_step = 0;
     std::optional<Transfer> transfer;
     /// Indexed by Source.
     std::array<std::set<RecordKey>, 2> queues;
@@ -54,6 +60,7 @@ class Collector {
   [[nodiscard]] Channel& get_channel(const RecordKey& key);
   [[nodiscard]] std::optional<Source> choose_source(const CatalogRecord& record) const;
   void start_round();
+  void open_channel(Channel& channel, bool may_repair);
   void open_next_transfer(Channel& channel, Source source);
   void open_transfer(Channel& channel, CatalogRecord& record, Source source);
   void send_credit(Channel& channel);

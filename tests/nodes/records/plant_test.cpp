@@ -92,6 +92,22 @@ TEST_P(PlantRecordsTest, EveryRecordEndsAsExpected) {
 
 INSTANTIATE_TEST_SUITE_P(, PlantRecordsTest, testing::ValuesIn(kScenarios), testing::PrintToStringParamName());
 
+TEST(PlantRecords, OverlappingRecordsDoNotStarveARepair) {
+  const PlantRun run(R"(
+    duration_ms = 2800
+    plant.unit_count = 1
+    recorder = { pre_trigger_ms = 20, post_trigger_ms = 200 }
+    event = [{ at_ms = 100, type = "trigger_record", target = "u01", repeat_count = 18, repeat_interval_ms = 150 },
+             { at_ms = 1000, type = "crash", target = "archive2", duration_ms = 50, disk = "empty" }])");
+  EXPECT_EQ(run.get_metrics().records_lost, 0);
+  EXPECT_GE(run.get_metrics().records_complete, 16 * 6);
+  for (const RecordOutcome& record : run.get_result().records) {
+    if (record.trigger_cycle < 2000) {
+      EXPECT_EQ(record.copy_count, 2) << record.path;
+    }
+  }
+}
+
 TEST(PlantRecords, StalledArchivesAndFaultyDisksDelayNeitherControlNorSetpoints) {
   for (const char* fault :
        {"type = 'pause', target = 'archive*'", "type = 'disk_fault', target = ['archive*', 'u01.s*'], mode = 'full'",
