@@ -76,11 +76,13 @@ std::string describe_outcome(const CommissioningResult& result) {
 }
 
 void add_procedure_section(const ProcedureResult& procedure, HtmlPage& page) {
+  page.begin_section();
   page.add_heading(fmt::format("{}: {}", procedure.title, make_result_cell(procedure.get_verdict()).text));
   page.add_paragraph(procedure.description);
   if (const std::string findings = describe_findings(procedure); !findings.empty()) page.add_paragraph(findings + ".");
   if (!procedure.figures.empty()) page.add_table(make_figure_table(procedure));
   for (const Chart& chart : procedure.charts) page.add_chart(chart);
+  page.end_section();
 }
 
 }  // namespace

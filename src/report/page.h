@@ -83,6 +83,9 @@ class HtmlPage {
   /// What is added until end_details() can be collapsed.
   void begin_details(std::string_view summary, bool is_open = false, Severity severity = Severity::kNormal);
   void end_details();
+  /// What is added until end_section() is printed on one sheet if it fits.
+  void begin_section() { body_ += "<section>\n"; }
+  void end_section() { body_ += "</section>\n"; }
   /// Appends all that was added to `other`.
   void add_content(const HtmlPage& other) { body_ += other.body_; }
 

@@ -4,7 +4,7 @@
  * @typedef {{name: string, isDashed: boolean, isLimit: boolean, values: (number | null)[]}} Series
  * @typedef {{start: number, end: number, severity: "normal" | "warning" | "alarm"}} Band
  * @typedef {{xLabel: string, yLabel: string, xValues: number[], series: Series[], bands: Band[]}} Chart
- * @typedef {{toDomXCoord: (value: number) => number, resize: (width?: number, height?: number) => void}} Graph
+ * @typedef {{toDomXCoord: (value: number) => number}} Graph
  */
 
 /** @type {new (element: Element, rows: (number | null)[][], options: object) => Graph} */
@@ -16,27 +16,23 @@ const LIMIT_COLOR = "#b3261e";
 const MAX_MARKED_POINT_COUNT = 200;
 /** Fits between the margins of A4 and Letter paper. */
 const PRINT_WIDTH_PX = 690;
-const PRINT_HEIGHT_PX = 210;
-
-/** @type {Map<HTMLElement, Graph>} */
-const graphs = new Map();
 
 /** @param {Element} figure */
 function drawChart(figure) {
   const plot = figure.querySelector(".plot");
   // dygraphs needs the element's size, so a collapsed chart is drawn when it is opened.
-  if (!(plot instanceof HTMLElement) || plot.hasChildNodes() || figure.closest("details:not([open])")) return;
+  if (!plot || plot.hasChildNodes() || figure.closest("details:not([open])")) return;
   /** @type {Chart} */
   const chart = JSON.parse(figure.querySelector("script")?.textContent ?? "");
   const rows = chart.xValues.map((x, index) => [x, ...chart.series.map((series) => series.values[index])]);
-  const graph = new GraphClass(plot, rows, {
+  new GraphClass(plot, rows, {
     labels: [chart.xLabel, ...chart.series.map((series) => series.name)],
     series: Object.fromEntries(
       chart.series.map((series) => [
         series.name,
         {
           strokePattern: series.isDashed ? [5, 4] : null,
-          ...(series.isLimit && { color: LIMIT_COLOR, strokeWidth: 1, drawPoints: false }),
+          ...(series.isLimit && { color: LIMIT_COLOR, strokeWidth: 2, drawPoints: false }),
         },
       ]),
     ),
@@ -54,27 +50,23 @@ function drawChart(figure) {
     axes: { y: { axisLabelWidth: 72 } },
     rightGap: 24,
     /** @type {(context: CanvasRenderingContext2D, area: {y: number, h: number}, graph: Graph) => void} */
-    underlayCallback: (context, area, drawnGraph) => {
+    underlayCallback: (context, area, graph) => {
       for (const band of chart.bands) {
-        const left = drawnGraph.toDomXCoord(band.start);
+        const left = graph.toDomXCoord(band.start);
         context.fillStyle = BAND_COLORS[band.severity];
-        context.fillRect(left, area.y, Math.max(drawnGraph.toDomXCoord(band.end) - left, 2), area.h);
+        context.fillRect(left, area.y, Math.max(graph.toDomXCoord(band.end) - left, 2), area.h);
       }
     },
   });
-  graphs.set(plot, graph);
 }
 
-// A canvas keeps the width that it was drawn at, so the paper would cut it off.
-function resizeChartsForPaper() {
-  graphs.forEach((graph) => graph.resize(PRINT_WIDTH_PX, PRINT_HEIGHT_PX));
-}
-
-function resizeChartsForScreen() {
-  graphs.forEach((graph, plot) => {
-    plot.style.width = plot.style.height = "";
-    graph.resize();
-  });
+// A canvas keeps the width that it was drawn at, so the paper would cut it off. It is scaled, because Chromium prints a
+// canvas blank if it is drawn again at this point.
+function scaleChartsForPaper() {
+  for (const canvas of document.querySelectorAll("canvas")) {
+    const scale = Math.min(1, PRINT_WIDTH_PX / parseFloat(canvas.style.width));
+    canvas.closest("figure")?.style.setProperty("--print-scale", String(scale));
+  }
 }
 
 /** @param {HTMLTableCellElement} heading */
@@ -95,8 +87,7 @@ function drawVisibleCharts() {
   document.querySelectorAll("figure").forEach(drawChart);
 }
 
-window.addEventListener("beforeprint", resizeChartsForPaper);
-window.addEventListener("afterprint", resizeChartsForScreen);
+window.addEventListener("beforeprint", scaleChartsForPaper);
 document.addEventListener("toggle", drawVisibleCharts, true);
 document.querySelectorAll("th").forEach((heading) => heading.addEventListener("click", () => sortTable(heading)));
 drawVisibleCharts();

@@ -22,13 +22,9 @@ event = [
   { at_ms = 300, type = "crash", target = "u02.c3", disk = "empty" },
 ]
 """
-# Keeps each chart's width at the instant of printing.
-MEASURE_PRINTED_CHARTS = """
-window.addEventListener("beforeprint", () => {
-  window.printedWidths = [...document.querySelectorAll("canvas")].map((canvas) => canvas.offsetWidth);
-});
-"""
-A4_TEXT_WIDTH_PX = 703
+PAPER_WIDTH_IN = 8.27
+MARGIN_IN = 12 / 25.4
+PIXELS_PER_IN = 96
 
 
 def open_report(path):
@@ -60,19 +56,34 @@ def assert_context(page, scenario, setting):
     assert all(len(meanings[term]) > 40 for term in TERMS)
 
 
+def convert_pdf(pdf, *command):
+    return subprocess.run(command, input=pdf, capture_output=True, check=True).stdout
+
+
+def find_limit_line_ends_in(pdf):
+    """Returns the right end of each pixel row that is red for a third of its length, as only a limit line is."""
+    images = convert_pdf(pdf, "pdftoppm", "-r", str(PIXELS_PER_IN), "-")
+    ends_in = []
+    while header := re.match(rb"P6\s(\d+) (\d+)\s255\s", images):
+        row_size, row_count = 3 * int(header[1]), int(header[2])
+        pixels, images = images[header.end():], images[header.end() + row_size * row_count:]
+        for row in (pixels[index * row_size:(index + 1) * row_size] for index in range(row_count)):
+            columns = [index for index, (red, green) in enumerate(zip(row[::3], row[1::3])) if red - green > 45]
+            if len(columns) > row_size / 9:
+                ends_in.append(columns[-1] / PIXELS_PER_IN)
+    return ends_in
+
+
 def assert_printed_whole(page):
-    """Each word of each table reaches the paper, and each chart fits it and returns to its size on the screen."""
-    read_widths = "return [...document.querySelectorAll('canvas')].map((canvas) => canvas.offsetWidth)"
-    screen_widths = page.driver.execute_script(read_widths)
-    page.driver.execute_script(MEASURE_PRINTED_CHARTS)
-    pdf = page.driver.execute_cdp_cmd("Page.printToPDF", {"paperWidth": 8.27, "paperHeight": 11.69})
-    assert all(width <= A4_TEXT_WIDTH_PX for width in page.driver.execute_script("return window.printedWidths"))
-    assert page.driver.execute_script(read_widths) == screen_widths
-    printed = subprocess.run(["pdftotext", "-raw", "-", "-"], input=base64.b64decode(pdf["data"]),
-                             capture_output=True, check=True).stdout.decode()
-    printed = "".join(printed.split())
+    """Each word of each table reaches the paper, and the charts are drawn and end before the margin."""
+    options = {"paperWidth": PAPER_WIDTH_IN, "paperHeight": 11.69}
+    pdf = base64.b64decode(page.driver.execute_cdp_cmd("Page.printToPDF", options)["data"])
+    printed = "".join(convert_pdf(pdf, "pdftotext", "-raw", "-", "-").decode().split())
     cells = page.read_texts(":is(td, th):not(details:not([open]) *)")
     assert cells and [word for cell in cells for word in cell.split() if word not in printed] == []
+    if read_limits(page):
+        ends_in = find_limit_line_ends_in(pdf)
+        assert ends_in and max(ends_in) < PAPER_WIDTH_IN - MARGIN_IN - 0.1
 
 
 def test_run_report_explains_itself():
