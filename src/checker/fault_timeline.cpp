@@ -27,19 +27,25 @@ std::vector<EventSpan> read_event_spans(const StoredRun& run) {
   std::vector<EventSpan> spans;
   std::vector<std::optional<std::size_t>> span_indices(events.size());
   visit_rows<EventRow>(run.get_history(), 0, {0, run.get_window().end_ns}, [&](TimeNs time_ns, const EventRow& row) {
-    if (row.event_index >= events.size() || span_indices[row.event_index].has_value() == (row.active != 0)) {
+    const Event* const found = run.find_event(row.event_index);
+    if (found == nullptr || span_indices[found - events.data()].has_value() == (row.active != 0)) {
       throw EvidenceError("the event row at {} ns, with event_index {} and active {}, does not fit replay.toml",
                           time_ns, row.event_index, row.active);
     }
     // The start of a fault in the warm-up is stamped 0, and replay.toml has its true time.
-    const Event& event = events[row.event_index];
+    const Event& event = *found;
+    std::optional<std::size_t>& span_index = span_indices[found - events.data()];
     if (row.active != 0 && event.start_ns < 0) time_ns = event.start_ns;
+    // The host's disk failed these requests before the simulator could log the event.
+    for (const FailedRequest& request : event.failed_requests) {
+      if (row.active != 0) time_ns = std::min(time_ns, request.completion_ns);
+    }
     if (row.active == 0) {
-      spans[*span_indices[row.event_index]].interval.end_ns = time_ns;
+      spans[*span_index].interval.end_ns = time_ns;
       return;
     }
     const bool is_instantaneous = event.type == EventType::kSetpoint || event.type == EventType::kTriggerRecord;
-    span_indices[row.event_index] = spans.size();
+    span_index = spans.size();
     spans.push_back({&event, {time_ns, is_instantaneous ? time_ns : kNever}});
   });
   return spans;

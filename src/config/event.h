@@ -65,6 +65,15 @@ constexpr auto get_enum_names(RetryPolicy) { return make_names("listed", "none",
 
 inline constexpr std::size_t kMaxRequestIdBytes = 64;
 
+/// Identifies a storage request of one node.
+struct FailedRequest {
+  TimeNs completion_ns = 0;
+  /// Counts the node's requests since its boot.
+  std::uint32_t number = 0;
+
+  auto operator<=>(const FailedRequest&) const = default;
+};
+
 /// One occurrence of an [[event]] on one target: the loader expands globs, lists and repetitions.
 /// Events may overlap on a target. Its state is always that of the events that are active, the newest one winning.
 struct Event {
@@ -105,6 +114,9 @@ struct Event {
   NodeId gateway = kNoNode;
   /// Empty: the client generates one.
   std::string request_id;
+  /// For a kDiskFault that the host caused: its error message, and the earlier requests that really failed.
+  std::string cause;
+  std::vector<FailedRequest> failed_requests;
 };
 
 }  // namespace peerex

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <set>
+#include <sstream>
 
 #include "config/names.h"
 #include "config/schedule.h"
@@ -12,7 +13,7 @@
 namespace peerex {
 namespace {
 
-constexpr Range kDelayRangeUs{0, 60e6};
+constexpr Range kDelayRangeUs{0, 600e6};
 constexpr Range kRampRangeMs{0, 1e9};
 constexpr Range kRatioRange{0, 1};
 
@@ -70,7 +71,7 @@ void visit_parameters(Event& event, const PlantConfig& plant, Visitor& visit) {
       return visit("drift_ppm", event.drift_ppm, Range{-100'000, 100'000});
     case EventType::kDiskFault:
       visit_required("mode", event.disk_fault_mode);
-      if (event.disk_fault_mode != DiskFaultMode::kSlow) return;
+      if (event.disk_fault_mode != DiskFaultMode::kSlow) return visit("cause", event.cause);
       return visit_required("delay_us", event.delay_us, kDelayRangeUs);
     case EventType::kSensorFault:
       visit_required("mode", event.sensor_fault_mode);
@@ -105,6 +106,23 @@ void visit_parameters(Event& event, const PlantConfig& plant, Visitor& visit) {
     case EventType::kTriggerRecord:
       return;
   }
+}
+
+/// Each element is "NUMBER@COMPLETION_NS".
+std::vector<FailedRequest> read_failed_requests(TableReader& table) {
+  std::vector<std::string> texts;
+  table("failed_requests", texts);
+  std::vector<FailedRequest> requests;
+  for (const std::string& text : texts) {
+    std::istringstream stream(text);
+    FailedRequest& request = requests.emplace_back();
+    char separator = 0;
+    if (!(stream >> request.number >> separator >> request.completion_ns) || separator != '@' || !stream.eof() ||
+        request.completion_ns < -kMaxScenarioTimeNs) {
+      table.reject("failed_requests", "expected strings of the form NUMBER@COMPLETION_NS");
+    }
+  }
+  return requests;
 }
 
 class EventReader {
@@ -193,6 +211,7 @@ class EventReader {
       for (const Target node : target_names_.at(TargetKind::kNode).read_targets(table, "from"))
         event.from.push_back(node.index);
     }
+    if (!event.cause.empty()) event.failed_requests = read_failed_requests(table);
     if (event.type == EventType::kSetpoint) {
       table("retries", event.retry_policy);
       const std::vector<Target> gateways = gateway_names_.read_targets(table, "gateway");
@@ -301,6 +320,13 @@ std::string format_event(const Event& event, const PlantConfig& plant) {
     writer.add_value("gateway", format_toml_string(plant.layout.get_node_name(event.gateway)));
   }
   if (event.retry_policy != RetryPolicy::kListed) writer("retries", fields.retry_policy);
+  if (!event.failed_requests.empty()) {
+    std::vector<std::string> texts;
+    texts.reserve(event.failed_requests.size());
+    for (const auto& [completion_ns, number] : event.failed_requests)
+      texts.push_back(fmt::format("{}@{}", number, completion_ns));
+    writer.add_value("failed_requests", format_toml_strings(texts));
+  }
   return "\n[[event]]\n" + writer.format_table();
 }
 

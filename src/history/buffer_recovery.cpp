@@ -1,10 +1,9 @@
 #include "history/buffer_recovery.h"
 
-#include <sys/mman.h>
+#include <fmt/core.h>
 
 #include <algorithm>
 
-#include "core/error.h"
 #include "history/row_buffers.h"
 
 namespace peerex {
@@ -26,9 +25,7 @@ bool is_consistent(const RowBufferHeader& header, ByteView lanes) {
 }  // namespace
 
 BufferRecovery::BufferRecovery(std::filesystem::path path, std::vector<std::string>& damage)
-    : path_(std::move(path)),
-      damage_(damage),
-      file_(std::make_shared<FileDescriptor>(check_system_call(memfd_create("rows", 0), "memfd_create"))) {
+    : path_(std::move(path)), damage_(damage), file_(create_memory_file()) {
   const std::string content = exists(path_) ? read_file(path_) : "";
   ByteView unread = std::as_bytes(std::span(content));
   const std::optional<std::string> cause = exists(path_) ? add_buffers(unread) : "is missing";
@@ -43,6 +40,7 @@ std::optional<std::string> BufferRecovery::add_buffers(ByteView& buffers) {
     const auto header =
         buffers.size() < sizeof(RowBufferHeader) ? RowBufferHeader() : load_value<RowBufferHeader>(buffers.data());
     if (header.stream_count == 0 && offset >= initialised_size) return std::nullopt;
+    format_version_ = std::max(format_version_, header.format_version);
     if (offset == 0) initialised_size = header.initialised_size;
     if (header.format_version > kRecoveryFormatVersion) {
       return fmt::format("has a buffer of format version {}; this program reads versions 1 and {}",

@@ -16,6 +16,9 @@ class BufferRecovery {
   /// Returns the blocks that follow `last_entries`, the newest written block of each stream.
   [[nodiscard]] RecoveredSegment make_segment(const std::map<StreamId, BlockEntry>& last_entries);
 
+  /// Returns 0 if the file has no buffer.
+  [[nodiscard]] std::uint32_t get_format_version() const { return format_version_; }
+
  private:
   struct Lane {
     /// Of the leading rows whose times are at least 0 and ascending. Its row_count can be 0.
@@ -30,8 +33,9 @@ class BufferRecovery {
 
   std::filesystem::path path_;
   std::vector<std::string>& damage_;
-  std::shared_ptr<FileDescriptor> file_;
+  std::shared_ptr<const FileDescriptor> file_;
   std::uint64_t file_size_ = 0;
+  std::uint32_t format_version_ = 0;
   std::vector<Lane> lanes_;
 };
 

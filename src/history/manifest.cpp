@@ -41,8 +41,11 @@ void write_text(const std::filesystem::path& path, std::string_view text) {
 }  // namespace
 
 void write_manifest(const std::filesystem::path& run_directory, const HistoryManifest& manifest) {
+  nlohmann::json document = manifest;
+  if (!manifest.event_log_checksums.empty()) document["event_log_checksums"] = manifest.event_log_checksums;
+  if (!manifest.findings_checksum.empty()) document["findings_checksum"] = manifest.findings_checksum;
   write_text(get_history_directory(run_directory) / "manifest.xxh128",
-             write_history_json(run_directory, "manifest", nlohmann::json(manifest).dump() + "\n"));
+             write_history_json(run_directory, "manifest", document.dump() + "\n"));
 }
 
 HistoryManifest read_manifest(const std::filesystem::path& run_directory) {
@@ -60,7 +63,10 @@ HistoryManifest read_manifest(const std::filesystem::path& run_directory) {
       throw EvidenceError("{} has format_version {}; this program reads versions 1 and {}", path.string(),
                           document.at("format_version").dump(), kHistoryFormatVersion);
     }
-    return document.get<HistoryManifest>();
+    auto manifest = document.get<HistoryManifest>();
+    manifest.event_log_checksums = document.value("event_log_checksums", manifest.event_log_checksums);
+    manifest.findings_checksum = document.value("findings_checksum", "");
+    return manifest;
   } catch (const nlohmann::json::exception& error) {
     throw EvidenceError("{}: {}", path.string(), error.what());
   }
@@ -68,6 +74,10 @@ HistoryManifest read_manifest(const std::filesystem::path& run_directory) {
 
 std::filesystem::path get_history_directory(const std::filesystem::path& run_directory) {
   return run_directory / "history";
+}
+
+std::filesystem::path get_findings_path(const std::filesystem::path& run_directory) {
+  return get_history_directory(run_directory) / "findings.json";
 }
 
 std::string write_history_json(const std::filesystem::path& run_directory, const std::string& name,

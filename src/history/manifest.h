@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -25,9 +26,15 @@ struct HistoryManifest {
   std::string details_checksum;
   HistoryContent content;
   int format_version = kHistoryFormatVersion;
+  /// By the index of the log's first event.
+  std::map<std::uint32_t, std::string> event_log_checksums;
+  /// Empty unless a running plant checked rows before it deleted them.
+  std::string findings_checksum;
 };
 
 [[nodiscard]] std::filesystem::path get_history_directory(const std::filesystem::path& run_directory);
+/// The file in which a running plant keeps what its checks have found.
+[[nodiscard]] std::filesystem::path get_findings_path(const std::filesystem::path& run_directory);
 
 /// Writes history/NAME.json and returns its checksum. The file is not synced: a torn write fails the checksum, and
 /// replay.toml repeats the run.

@@ -73,6 +73,7 @@ class HistoryRecovery {
   }
 
   RecoveredHistory take_history() {
+    history_.format_version = buffers_.get_format_version();
     history_.segments.push_back(buffers_.make_segment(last_entries_));
     for (const RecoveredSegment& segment : history_.segments) {
       for (const BlockEntry& entry : segment.index) {

@@ -51,6 +51,8 @@ struct RecoveredHistory {
   std::int64_t row_count = 0;
   /// For each damaged file, a message with its path, the cause and the rows that `segments` therefore lack.
   std::vector<std::string> damage;
+  /// Of the buffer file; 0 if that is unreadable.
+  std::uint32_t format_version = 0;
 };
 
 /// Verifies every block, and changes no file. Throws EvidenceError if the writer is still running or a file is

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
@@ -38,14 +39,18 @@ RowBuffers::~RowBuffers() { munmap(memory_, size_); }
 
 RowBufferHeader* RowBuffers::allocate_buffer(std::size_t row_size) {
   const std::size_t size = RowBufferHeader::get_buffer_size(row_size);
-  const std::size_t offset = std::exchange(used_bytes_, used_bytes_ + (has_file() ? size : 2 * size));
   if (has_file()) {
     // A write reports a full disk as an error, whereas a store to a hole would raise SIGBUS.
-    constexpr std::string_view kOperation = "write the history's buffers";
-    write_at(file_, offset + sizeof(RowBufferHeader), std::vector(size - sizeof(RowBufferHeader), kUnusedRowByte),
-             kOperation);
-    write_at(file_, offset, get_bytes(RowBufferHeader{}), kOperation);
+    try {
+      write_at(file_, used_bytes_ + sizeof(RowBufferHeader),
+               std::vector(size - sizeof(RowBufferHeader), kUnusedRowByte));
+      write_at(file_, used_bytes_, get_bytes(RowBufferHeader{}));
+    } catch (const std::system_error&) {
+      std::ignore = ftruncate(file_.get(), static_cast<off_t>(used_bytes_));
+      return new (heap_buffers_.emplace_back(size).data()) RowBufferHeader{kRecoveryFormatVersion};
+    }
   }
+  const std::size_t offset = std::exchange(used_bytes_, used_bytes_ + (has_file() ? size : 2 * size));
   return new (memory_ + offset) RowBufferHeader{kRecoveryFormatVersion};
 }
 
@@ -58,7 +63,7 @@ RowBuffers::Lane RowBuffers::allocate_lane(StreamId stream) {
   std::atomic_signal_fence(std::memory_order_release);
   std::byte* const rows = reinterpret_cast<std::byte*>(header + 1) + header->stream_count++ * get_row_size(stream);
   std::atomic_signal_fence(std::memory_order_release);
-  reinterpret_cast<RowBufferHeader*>(memory_)->initialised_size = used_bytes_;
+  if (used_bytes_ > 0) reinterpret_cast<RowBufferHeader*>(memory_)->initialised_size = used_bytes_;
   return {rows, has_file() ? nullptr : rows + RowBufferHeader::get_buffer_size(get_row_size(stream)),
           header->streams[0]};
 }

@@ -41,6 +41,8 @@ class RowBuffers {
   std::byte* memory_ = nullptr;
   std::mutex mutex_;
   std::size_t used_bytes_ = 0;
+  /// The buffers for which the disk had no space. A kill loses their rows.
+  std::vector<std::vector<std::byte>> heap_buffers_;
   /// The newest buffer of each thread and row type.
   std::map<std::pair<std::thread::id, std::size_t>, RowBufferHeader*> open_buffers_;
 };

@@ -1,6 +1,7 @@
 #include "history/segment.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -8,6 +9,7 @@
 #include "core/error.h"
 #include "history/block_codec.h"
 #include "history/checksum.h"
+#include "history/evidence_error.h"
 
 namespace peerex {
 
@@ -19,6 +21,10 @@ IndexRecord make_index_record(const BlockEntry& entry, TimeNs start_ns) {
 
 std::filesystem::path get_index_log_path(std::filesystem::path segment_path) {
   return segment_path.concat(kIndexLogExtension);
+}
+
+std::shared_ptr<const FileDescriptor> create_memory_file() {
+  return std::make_shared<FileDescriptor>(check_system_call(memfd_create("rows", MFD_CLOEXEC), "memfd_create"));
 }
 
 bool is_valid_entry(const BlockEntry& entry) {
@@ -45,53 +51,117 @@ void SegmentWriter::write_block(BlockEntry entry, ByteView block) {
   if (file_size_ + index_.size() * sizeof(BlockEntry) >= options_.segment_bytes) close_segment();
   if (!file_) open_segment();
   const std::uint64_t log_offset = index_.size() * sizeof(IndexRecord);
-  const TimeNs start_ns = closed_until_ns_;
   entry.offset = file_size_;
   file_size_ += block.size();
   index_.push_back(entry);
-  const auto [file, index_log] = std::pair(file_, index_log_);
-  lock.unlock();
-  write_at(*file, entry.offset, block, "write a history segment");
-  if (index_log)
-    write_at(*index_log, log_offset, get_bytes(make_index_record(entry, start_ns)), "write a history index");
+  if (!options_.is_recoverable) {
+    const auto file = file_;
+    lock.unlock();
+    return write_at(*file, entry.offset, block, "write a history segment");
+  }
+  write_or_move_to_memory([&] {
+    write_at(*file_, entry.offset, block, "write a history segment");
+    if (is_in_memory_) return;
+    write_at(*index_log_, log_offset, get_bytes(make_index_record(entry, closed_until_ns_)), "write a history index");
+  });
 }
 
 void SegmentWriter::open_segment() {
-  constexpr int kFlags = O_WRONLY | O_CREAT | O_TRUNC;
+  constexpr int kFlags = O_RDWR | O_CREAT | O_TRUNC;
   file_name_ = fmt::format("main-{:06}.segment", segment_count_++);
-  file_ = std::make_shared<FileDescriptor>(open_file(directory_ / file_name_, kFlags));
-  if (!options_.is_recoverable) return;
-  index_log_ = std::make_shared<FileDescriptor>(open_file(get_index_log_path(directory_ / file_name_), kFlags));
+  is_in_memory_ = false;
+  write_or_move_to_memory([this] {
+    if (is_in_memory_) return;
+    file_ = std::make_shared<FileDescriptor>(open_file(directory_ / file_name_, kFlags));
+    if (!options_.is_recoverable) return;
+    index_log_ = std::make_shared<FileDescriptor>(open_file(get_index_log_path(directory_ / file_name_), kFlags));
+  });
+}
+
+void SegmentWriter::write_or_move_to_memory(const std::function<void()>& write) try {
+  write();
+} catch (const std::system_error& error) {
+  if (!options_.is_recoverable || is_in_memory_) throw;
+  if (write_error_.empty()) write_error_ = error.what();
+  const auto memory_file = create_memory_file();
+  if (file_) write_all(*memory_file, std::as_bytes(std::span<const char>(read_file(directory_ / file_name_))));
+  remove_files(file_name_);
+  file_ = memory_file;
+  index_log_.reset();
+  is_in_memory_ = true;
+  write();
 }
 
 void SegmentWriter::close_segment() {
   if (!file_) return;
   std::ranges::stable_sort(index_, {}, &BlockEntry::stream);
   const ByteView index_bytes = std::as_bytes(std::span(index_));
-  write_at(*file_, file_size_, index_bytes, "write a history segment");
+  write_or_move_to_memory([&] { write_at(*file_, file_size_, index_bytes, "write a history segment"); });
   closed_segments_.push_back({.info = {file_name_, file_size_, index_.size(), compute_checksum_text(index_bytes)},
                               .size = file_size_ + index_bytes.size(),
-                              .last_time_ns = std::ranges::max(index_, {}, &BlockEntry::last_time_ns).last_time_ns});
+                              .last_time_ns = std::ranges::max(index_, {}, &BlockEntry::last_time_ns).last_time_ns,
+                              .memory_file = is_in_memory_ ? file_ : nullptr});
   closed_bytes_ += closed_segments_.back().size;
   closed_until_ns_ = std::max(closed_until_ns_, closed_segments_.back().last_time_ns + 1);
   file_.reset();
   file_size_ = 0;
   index_.clear();
+  apply_retention();
+}
 
-  while (options_.retention_bytes != 0 && closed_bytes_ > options_.retention_bytes && closed_segments_.size() > 1) {
+void SegmentWriter::limit_deletion(TimeNs time_ns) {
+  deletion_limit_ns_ = time_ns;
+  apply_retention();
+}
+
+bool SegmentWriter::exceeds_retention() const {
+  return options_.retention_bytes != 0 && closed_bytes_ > options_.retention_bytes && closed_segments_.size() > 1;
+}
+
+void SegmentWriter::apply_retention() {
+  while (exceeds_retention() && closed_segments_.front().last_time_ns < deletion_limit_ns_) {
     const ClosedSegment& oldest = closed_segments_.front();
-    std::filesystem::remove(get_index_log_path(directory_ / oldest.info.file_name));
-    std::filesystem::remove(directory_ / oldest.info.file_name);
+    remove_files(oldest.info.file_name);
     retained_from_ns_ = std::max(retained_from_ns_, oldest.last_time_ns + 1);
     closed_bytes_ -= oldest.size;
     closed_segments_.pop_front();
   }
 }
 
+void SegmentWriter::remove_files(const std::string& file_name) const {
+  // A file that a failing disk keeps does no harm: the manifest does not list it.
+  std::error_code ignored_error;
+  std::filesystem::remove(get_index_log_path(directory_ / file_name), ignored_error);
+  std::filesystem::remove(directory_ / file_name, ignored_error);
+}
+
+std::vector<RecoveredSegment> SegmentWriter::open_segments(TimeNs start_ns) const {
+  std::vector<RecoveredSegment> segments;
+  for (const auto& [info, size, last_time_ns, memory_file] : closed_segments_) {
+    if (last_time_ns < start_ns) continue;
+    const auto file =
+        memory_file ? memory_file : std::make_shared<FileDescriptor>(open_file(directory_ / info.file_name, O_RDONLY));
+    std::vector<BlockEntry> index(info.block_count);
+    const std::span index_bytes = std::as_writable_bytes(std::span(index));
+    std::ignore = pread(file->get(), index_bytes.data(), index_bytes.size(), static_cast<off_t>(info.index_offset));
+    if (compute_checksum_text(index_bytes) != info.index_checksum)
+      throw EvidenceError("{}: the index is unreadable or damaged", (directory_ / info.file_name).string());
+    segments.push_back({info.file_name, file, std::move(index)});
+  }
+  if (file_) segments.push_back({file_name_, file_, index_});
+  return segments;
+}
+
 std::vector<SegmentInfo> SegmentWriter::finish() {
   close_segment();
   std::vector<SegmentInfo> segments;
-  std::ranges::transform(closed_segments_, std::back_inserter(segments), &ClosedSegment::info);
+  for (const ClosedSegment& segment : closed_segments_) {
+    segments.push_back(segment.info);
+    if (!segment.memory_file) continue;
+    const std::string content = read_file(fmt::format("/proc/self/fd/{}", segment.memory_file->get()));
+    write_at(open_file(directory_ / segment.info.file_name, O_WRONLY | O_CREAT | O_TRUNC), 0,
+             std::as_bytes(std::span(content)), "write a history segment");
+  }
   return segments;
 }
 

@@ -60,6 +60,8 @@ struct IndexRecord {
 [[nodiscard]] IndexRecord make_index_record(const BlockEntry& entry, TimeNs start_ns);
 [[nodiscard]] std::filesystem::path get_index_log_path(std::filesystem::path segment_path);
 
+[[nodiscard]] std::shared_ptr<const FileDescriptor> create_memory_file();
+
 /// Returns whether the row count and size are within the limits of a block.
 [[nodiscard]] bool is_valid_entry(const BlockEntry& entry);
 
@@ -71,24 +73,34 @@ class SegmentWriter {
  public:
   SegmentWriter(std::filesystem::path directory, HistoryOptions options);
 
-  /// Sets the offset of `entry`. Thread-safe; the write itself holds no lock.
+  /// Sets the offset of `entry`. Thread-safe; unless the history is recoverable, the write itself holds no lock.
   void write_block(BlockEntry entry, ByteView block);
-  /// From this call on, no segment is deleted.
-  void disable_retention() { options_.retention_bytes = 0; }
-  /// Closes the last segment and returns the retained ones, oldest first.
+  /// Closes the last segment, stores those that are in memory, and returns the retained ones, oldest first.
   [[nodiscard]] std::vector<SegmentInfo> finish();
-  /// No row at or after this time has been deleted.
-  [[nodiscard]] TimeNs get_retained_from_ns() const { return retained_from_ns_; }
+
+  // HistoryWriter describes these. No write_block() may be in progress.
+  void limit_deletion(TimeNs time_ns);
+  [[nodiscard]] RetentionState get_retention_state() const { return {retained_from_ns_, exceeds_retention()}; }
+  [[nodiscard]] const std::string& get_write_error() const { return write_error_; }
+  /// Returns the segments that can have rows at or after `start_ns`.
+  [[nodiscard]] std::vector<RecoveredSegment> open_segments(TimeNs start_ns) const;
 
  private:
   struct ClosedSegment {
     SegmentInfo info;
     std::uint64_t size = 0;
     TimeNs last_time_ns = 0;
+    /// Null if the segment is on the disk.
+    std::shared_ptr<const FileDescriptor> memory_file;
   };
 
   void open_segment();
   void close_segment();
+  /// If `write` fails in a recoverable history, moves the open segment to memory and calls it again.
+  void write_or_move_to_memory(const std::function<void()>& write);
+  [[nodiscard]] bool exceeds_retention() const;
+  void apply_retention();
+  void remove_files(const std::string& file_name) const;
 
   std::filesystem::path directory_;
   HistoryOptions options_;
@@ -103,6 +115,9 @@ class SegmentWriter {
   std::uint64_t closed_bytes_ = 0;
   TimeNs closed_until_ns_ = 0;
   TimeNs retained_from_ns_ = 0;
+  TimeNs deletion_limit_ns_ = kNever;
+  bool is_in_memory_ = false;
+  std::string write_error_;
 };
 
 }  // namespace peerex

@@ -4,18 +4,9 @@
 
 #include "core/error.h"
 #include "history/manifest.h"
-#include "history/scenario_checksum.h"
 
 namespace peerex {
 namespace {
-
-Scenario read_scenario(const std::filesystem::path& path, std::optional<std::string_view> checksum) {
-  try {
-    return parse_scenario(checksum ? read_verified_file(path, *checksum) : read_file(path));
-  } catch (const InputError& error) {
-    throw EvidenceError("{}: {}", path.string(), error.what());
-  }
-}
 
 void validate_window(TimeInterval window) {
   if (window.start_ns >= 0 && window.end_ns > window.start_ns && window.end_ns < kNever) return;
@@ -46,19 +37,63 @@ StoredRun::StoredRun(const std::filesystem::path& run_directory, UnfinishedRun p
     recover_run();
     return;
   }
-  scenario_ = read_scenario(run_directory / "replay.toml", manifest_->scenario_checksum);
+  EventFileTexts texts{{0, read_verified_file(get_event_file_path(directory_, 0), manifest_->scenario_checksum)}};
+  for (const auto& [first_index, checksum] : manifest_->event_log_checksums)
+    texts[first_index] = read_verified_file(get_event_file_path(directory_, first_index), checksum);
+  parse_event_files(texts);
   history_ = std::make_unique<HistoryReader>(get_history_directory(run_directory), manifest_->content.segments,
                                              manifest_->format_version);
-  validate_window(get_window());
+  window_ = {manifest_->content.retained_from_ns, manifest_->run.duration_ns};
+  validate_window(window_);
+}
+
+StoredRun::StoredRun(std::filesystem::path run_directory, RecoveredHistory history, const EventFileTexts& event_files)
+    : directory_(std::move(run_directory)),
+      is_recovered_(false),
+      manifest_(std::make_unique<HistoryManifest>(HistoryManifest{.run = {.clock = "plant", .duration_ns = kNever}})),
+      window_(history.window),
+      history_(std::make_unique<HistoryReader>(std::move(history), get_history_directory(directory_))) {
+  parse_event_files(event_files);
+}
+
+void StoredRun::parse_event_files(const EventFileTexts& texts) {
+  for (const auto& [first_index, text] : texts) {
+    const std::size_t offset = scenario_.events.size();
+    try {
+      if (first_index == 0) {
+        scenario_ = parse_scenario(text);
+      } else {
+        std::ranges::move(parse_events(text, scenario_.plant), std::back_inserter(scenario_.events));
+      }
+    } catch (const InputError& error) {
+      throw EvidenceError("{}: {}", get_event_file_path(directory_, first_index).string(), error.what());
+    }
+    event_ranges_[first_index] = {offset, scenario_.events.size() - offset};
+  }
+}
+
+const Event* StoredRun::find_event(std::uint32_t event_index) const {
+  const auto& [first_index, range] = *std::prev(event_ranges_.upper_bound(event_index));
+  const std::size_t index = event_index - first_index;
+  return index < range.count ? &scenario_.events[range.offset + index] : nullptr;
 }
 
 void StoredRun::recover_run() try {
   RecoveredHistory history = recover_history(directory_);
   damage_ = history.damage;
-  if (const auto message = ScenarioChecksumWriter::find_damage(directory_)) damage_.push_back(*message);
-  scenario_ = read_scenario(directory_ / "replay.toml", std::nullopt);
+  std::map<std::uint32_t, std::filesystem::path> paths = list_event_logs(directory_);
+  paths[0] = get_event_file_path(directory_, 0);
+  EventFileTexts texts;
+  for (const auto& [first_index, path] : paths) {
+    // Format version 1 has no checksums.
+    if (history.format_version > 1 || exists(get_event_checksum_path(directory_, first_index))) {
+      if (const auto message = find_event_file_damage(directory_, first_index)) damage_.push_back(*message);
+    }
+    texts[first_index] = read_file(path);
+  }
+  parse_event_files(texts);
+  window_ = history.window;
   const auto [start_ns, end_ns] = history.window;
-  manifest_->content.retained_from_ns = start_ns;
   manifest_->run.duration_ns = end_ns;
   validate_window(history.window);
   // No checksum covers the buffered times, and a reader's work is proportional to the window. Every cycle has a row.
@@ -90,6 +125,11 @@ RunDetails StoredRun::read_details() const {
 
 std::string StoredRun::get_digest() const { return manifest_->content.digest.format_text(); }
 
-TimeInterval StoredRun::get_window() const { return {manifest_->content.retained_from_ns, manifest_->run.duration_ns}; }
+bool StoredRun::has_later_rows() const { return window_.end_ns < manifest_->run.duration_ns; }
+
+std::string StoredRun::read_findings() const {
+  const std::string& checksum = manifest_->findings_checksum;
+  return checksum.empty() ? "" : read_verified_file(get_findings_path(directory_), checksum);
+}
 
 }  // namespace peerex

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "config/scenario.h"
+#include "history/event_files.h"
 #include "history/reader.h"
 #include "history/run_details.h"
 
@@ -15,11 +16,14 @@ struct HistoryManifest;
 /// What to do with the recoverable history of a run that was killed.
 enum class UnfinishedRun : std::uint8_t { kRefuse, kRecover };
 
-/// A finished run whose manifest, scenario and segment indices match their checksums, or a recovered run.
+/// A finished run whose manifest, scenario and segment indices match their checksums, a recovered run, or a snapshot
+/// of a running plant.
 class StoredRun {
  public:
   /// Throws EvidenceError.
   explicit StoredRun(const std::filesystem::path& run_directory, UnfinishedRun policy = UnfinishedRun::kRefuse);
+  /// A snapshot has no digest or details. Its window is `history.window`.
+  StoredRun(std::filesystem::path run_directory, RecoveredHistory history, const EventFileTexts& event_files);
   ~StoredRun();
 
   [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
@@ -28,6 +32,9 @@ class StoredRun {
   /// For each damaged file of a recovered run, a message with its path, the cause and what is missing.
   [[nodiscard]] const std::vector<std::string>& get_damage() const { return damage_; }
   [[nodiscard]] const Scenario& get_scenario() const { return scenario_; }
+  /// Returns the event that an EventRow refers to, or nullptr. The scenario's events include those of the event logs.
+  [[nodiscard]] const Event* find_event(std::uint32_t event_index) const;
+  [[nodiscard]] bool has_event_logs() const { return event_ranges_.size() > 1; }
   [[nodiscard]] const PlantConfig& get_plant() const { return scenario_.plant; }
   [[nodiscard]] const Layout& get_layout() const { return scenario_.plant.layout; }
   [[nodiscard]] const HistoryReader& get_history() const { return *history_; }
@@ -36,18 +43,34 @@ class StoredRun {
   [[nodiscard]] RunDetails read_details() const;
   [[nodiscard]] std::string get_digest() const;
   /// The plant time of which the history holds every row.
-  [[nodiscard]] TimeInterval get_window() const;
+  [[nodiscard]] TimeInterval get_window() const { return window_; }
+  /// Narrows get_window(), or restores it.
+  void select_window(TimeInterval window) { window_ = window; }
+  /// Returns whether the plant ran beyond the window's end.
+  [[nodiscard]] bool has_later_rows() const;
+  /// Returns the content of get_findings_path(), or an empty string if the run has none.
+  [[nodiscard]] std::string read_findings() const;
   /// False for a history of format version 1.
   [[nodiscard]] bool has_regulator_snapshots() const { return history_->get_format_version() > 1; }
 
  private:
+  /// Consecutive elements of the scenario's events.
+  struct EventRange {
+    std::size_t offset = 0;
+    std::size_t count = 0;
+  };
+
   void recover_run();
+  void parse_event_files(const EventFileTexts& texts);
 
   std::filesystem::path directory_;
   bool is_recovered_;
   std::vector<std::string> damage_;
   std::unique_ptr<HistoryManifest> manifest_;
   Scenario scenario_;
+  /// By the index of their first event.
+  std::map<std::uint32_t, EventRange> event_ranges_;
+  TimeInterval window_;
   std::unique_ptr<const HistoryReader> history_;
 };
 

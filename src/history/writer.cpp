@@ -9,6 +9,7 @@
 
 #include "core/parallel_tasks.h"
 #include "history/block_codec.h"
+#include "history/event_files.h"
 #include "history/manifest.h"
 #include "history/recovery.h"
 #include "history/row_buffers.h"
@@ -29,6 +30,18 @@ std::size_t get_first_block_row_count(StreamId first_stream) {
   return kMinFirstBlockRowCount + first_stream * kMultiplier % (kMaxBlockRowCount - kMinFirstBlockRowCount + 1);
 }
 
+/// Collects blocks as a SegmentWriter does.
+struct MemorySegment {
+  void write_block(BlockEntry entry, ByteView block) {
+    entry.offset = std::exchange(size, size + block.size());
+    write_all(*segment.file, block);
+    segment.index.push_back(entry);
+  }
+
+  RecoveredSegment segment{"the newest rows", create_memory_file()};
+  std::uint64_t size = 0;
+};
+
 }  // namespace
 
 class HistoryWriter::Implementation {
@@ -38,8 +51,7 @@ class HistoryWriter::Implementation {
         segments_(get_history_directory(run_directory), options),
         buffers_(stream_count, options.is_recoverable ? get_row_buffer_path(run_directory) : ""),
         streams_(stream_count) {
-    if (options.is_recoverable)
-      event_segments_.emplace(get_recovery_directory(run_directory), HistoryOptions{.is_recoverable = true});
+    if (options.is_recoverable) restart_event_segments();
   }
 
   void start_block(StreamId stream, Cursor& cursor) {
@@ -63,7 +75,7 @@ class HistoryWriter::Implementation {
     for (const std::unique_ptr<Stream>& stream : streams_) {
       if (stream) stream->wait_for_flush();
     }
-    segments_.disable_retention();
+    segments_.limit_deletion(0);
     run_parallel_tasks(streams_.size(), std::min(job_count, kMaxFlushJobCount), [&](std::size_t stream) {
       if (streams_[stream])
         flush_lane(stream, {streams_[stream]->rows, std::exchange(writer.get_cursor(stream), {}).next});
@@ -74,9 +86,34 @@ class HistoryWriter::Implementation {
     }
     write_blocks(segments_, kEventStream, event_rows_);
     content.segments = segments_.finish();
-    content.retained_from_ns = segments_.get_retained_from_ns();
+    content.retained_from_ns = segments_.get_retention_state().retained_from_ns;
     return content;
   }
+
+  RecoveredHistory take_snapshot(HistoryWriter& writer, TimeNs start_ns) {
+    RecoveredHistory snapshot{.segments = segments_.open_segments(start_ns)};
+    MemorySegment newest_rows;
+    write_blocks(newest_rows, kEventStream, event_rows_);
+    for (StreamId stream = 0; stream < streams_.size(); ++stream) {
+      if (!streams_[stream]) continue;
+      const ByteView lane(streams_[stream]->rows, writer.get_cursor(stream).next);
+      write_blocks(newest_rows, stream, gather_rows(lane, get_row_size(stream)));
+    }
+    snapshot.segments.push_back(std::move(newest_rows.segment));
+    return snapshot;
+  }
+
+  void remove_event_rows(const std::function<bool(std::uint32_t)>& is_selected) {
+    std::vector<std::byte> kept_rows;
+    for (std::size_t offset = 0; offset < event_rows_.size(); offset += sizeof(Timed<EventRow>)) {
+      const auto timed = load_value<Timed<EventRow>>(&event_rows_[offset]);
+      if (!is_selected(timed.row.event_index)) std::ranges::copy(get_bytes(timed), std::back_inserter(kept_rows));
+    }
+    event_rows_ = std::move(kept_rows);
+    restart_event_segments();
+  }
+
+  [[nodiscard]] SegmentWriter& get_segments() { return segments_; }
 
   void start_flush_thread() {
     if (!buffers_.has_file()) flush_thread_.emplace(1);
@@ -97,6 +134,11 @@ class HistoryWriter::Implementation {
       if (flush.valid()) flush.get();
     }
   };
+
+  void restart_event_segments() {
+    event_segments_.emplace(get_recovery_directory(run_directory_), HistoryOptions{.is_recoverable = true});
+    write_blocks(*event_segments_, kEventStream, event_rows_);
+  }
 
   void flush_full_lane(StreamId id, const Cursor& cursor) {
     Stream& stream = *streams_[id];
@@ -120,7 +162,7 @@ class HistoryWriter::Implementation {
     buffers_.mark_unused(lane, get_row_size(stream));
   }
 
-  static void write_blocks(SegmentWriter& segments, StreamId stream, ByteView remaining_rows) {
+  static void write_blocks(auto& segments, StreamId stream, ByteView remaining_rows) {
     const std::size_t row_size = get_row_size(stream);
     while (!remaining_rows.empty()) {
       const ByteView rows = remaining_rows.first(std::min(remaining_rows.size(), kMaxBlockRowCount * row_size));
@@ -156,12 +198,33 @@ void HistoryWriter::start_flush_thread() { implementation_->start_flush_thread()
 
 bool HistoryWriter::is_recoverable() const { return implementation_->is_recoverable(); }
 
+void HistoryWriter::limit_deletion(TimeNs time_ns) { implementation_->get_segments().limit_deletion(time_ns); }
+
+RetentionState HistoryWriter::get_retention_state() const {
+  return implementation_->get_segments().get_retention_state();
+}
+
+RecoveredHistory HistoryWriter::take_snapshot(TimeNs start_ns) {
+  return implementation_->take_snapshot(*this, start_ns);
+}
+
+void HistoryWriter::remove_event_rows(const std::function<bool(std::uint32_t)>& is_selected) {
+  start_block(kEventStream);
+  implementation_->remove_event_rows(is_selected);
+}
+
+const std::string& HistoryWriter::get_write_error() const { return implementation_->get_segments().get_write_error(); }
+
 std::string HistoryWriter::finish(RunInfo info, int job_count) {
   const std::filesystem::path& run_directory = implementation_->get_run_directory();
   HistoryManifest manifest{.run = {info.runtime, info.clock, info.duration_ns, info.process_count},
                            .scenario_checksum = compute_checksum_text(read_file(run_directory / "replay.toml")),
                            .details_checksum = write_history_json(
                                run_directory, "details", format_run_details(std::move(info.details), job_count))};
+  for (const auto& [first_index, path] : list_event_logs(run_directory))
+    manifest.event_log_checksums[first_index] = compute_checksum_text(read_file(path));
+  if (const std::filesystem::path path = get_findings_path(run_directory); exists(path))
+    manifest.findings_checksum = compute_checksum_text(read_file(path));
   manifest.content = implementation_->finish_streams(*this, job_count);
   write_manifest(run_directory, manifest);
   remove_recovery_files(run_directory);

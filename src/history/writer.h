@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstring>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -14,17 +15,26 @@
 
 namespace peerex {
 
+struct RecoveredHistory;
 struct RunInfo;
 
 struct HistoryOptions {
   /// A segment file is closed when it reaches this size.
   std::uint64_t segment_bytes = std::uint64_t{64} << 20;
-  /// If not 0, the oldest closed segments are deleted while together they exceed this size. The checker then judges
-  /// the retained window. EventRows are never deleted.
+  /// If not 0, the oldest closed segments are deleted while together they exceed this size, within the limit of
+  /// HistoryWriter::limit_deletion(). Retention deletes no EventRow.
   std::uint64_t retention_bytes = 0;
   /// Every appended row survives SIGKILL; see recovery.h. It is off because the buffers then have no huge pages, and
   /// a scenario can be run again. Turn it on for a run that cannot (journal/killed-run-history.md).
+  /// Rows that the disk refuses then stay in memory, and only finish() throws.
   bool is_recoverable = false;
+};
+
+struct RetentionState {
+  /// No row at or after this time has been deleted.
+  TimeNs retained_from_ns = 0;
+  /// Only HistoryWriter::limit_deletion() keeps the oldest segment.
+  bool is_blocked = false;
 };
 
 /// Writes run_directory/history. Memory does not grow with the length of the run. A history on which finish() was not
@@ -70,6 +80,18 @@ class HistoryWriter {
   void start_flush_thread();
 
   [[nodiscard]] bool is_recoverable() const;
+
+  // No append() may be in progress during the next five calls, which require a recoverable history.
+
+  /// Retention deletes no row at or after `time_ns`.
+  void limit_deletion(TimeNs time_ns);
+  [[nodiscard]] RetentionState get_retention_state() const;
+  /// Returns every row so far from `start_ns` on, and all EventRows. Later appends and deletions do not affect it.
+  [[nodiscard]] RecoveredHistory take_snapshot(TimeNs start_ns);
+  /// Deletes the EventRows whose event_index is selected. The digest still covers them.
+  void remove_event_rows(const std::function<bool(std::uint32_t)>& is_selected);
+  /// Returns the first failure of the disk, or an empty string.
+  [[nodiscard]] const std::string& get_write_error() const;
 
   /// Flushes every stream, writes the manifest and returns the digest. run_directory/replay.toml must be final.
   std::string finish(RunInfo info, int job_count = 1);

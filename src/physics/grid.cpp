@@ -55,7 +55,8 @@ void GridSchedule::add_event(const Event& event) {
 
 void GridSchedule::end_event(const Event& event, TimeNs end_ns) {
   const auto set_end = [&](ScheduledEvent& other) {
-    if (other.type != event.type || other.target != event.target || other.end_ns != event.start_ns + kNever) return;
+    if (other.type != event.type || other.target != event.target || other.end_ns != event.start_ns + event.duration_ns)
+      return;
     other.end_ns = end_ns;
     next_change_ns_ = std::min(next_change_ns_, end_ns);
   };

@@ -58,7 +58,7 @@ class GridSchedule {
 
   /// Ignores events of other types.
   void add_event(const Event& event);
-  /// Ends an event that was added without a duration.
+  /// Ends an event before its duration has passed.
   void end_event(const Event& event, TimeNs end_ns);
   /// Returns the first start or end that has not been applied, or kNever.
   [[nodiscard]] TimeNs get_next_change_ns() const { return next_change_ns_; }

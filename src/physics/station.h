@@ -48,7 +48,7 @@ class StationPhysics {
   /// Schedules a grid_fault, grid_voltage, line_trip or load_rejection and its end, and ignores other types.
   /// Requires start_ns >= n * cycle for the next step n. Results do not depend on how early an event is scheduled.
   void schedule_event(const Event& event);
-  /// Ends an event that was scheduled without a duration. `end_ns` has the same bound as a start.
+  /// Ends an event before its duration has passed. `end_ns` has the same bound as a start.
   void end_event(const Event& event, TimeNs end_ns);
 
   /// Computes the next step n. firings[u] is unit u's firing at (n - 1) * cycle + its phase.

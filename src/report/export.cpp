@@ -119,17 +119,17 @@ class TableExporter {
 
   void export_events() const {
     sink_("time_us,type,target,active\n");
+    const std::size_t event_count = run_.get_scenario().events.size();
     visit_rows<EventRow>(
         run_.get_history(), 0, {filter_.window.start_ns, window_.end_ns}, [&](TimeNs time_ns, const EventRow& row) {
-          const std::vector<Event>& events = run_.get_scenario().events;
-          if (row.event_index >= events.size()) {
+          const Event* const event = run_.find_event(row.event_index);
+          if (event == nullptr) {
             throw EvidenceError("{} is truncated: it has {} events, and the history has event number {} at {:.3f} ms",
-                                (run_.get_directory() / "replay.toml").string(), events.size(), row.event_index + 1,
+                                (run_.get_directory() / "replay.toml").string(), event_count, row.event_index + 1,
                                 to_ms(time_ns));
           }
-          const Event& event = events[row.event_index];
-          if (matches_event(event))
-            export_row(to_us(time_ns), event.type, get_target_name(event, run_.get_plant()), row.active);
+          if (matches_event(*event))
+            export_row(to_us(time_ns), event->type, get_target_name(*event, run_.get_plant()), row.active);
         });
   }
 
@@ -296,7 +296,8 @@ std::vector<std::string> export_table(const StoredRun& run, HistoryTable table, 
       &TableExporter::export_discovery, &TableExporter::export_regulators};
   static_assert(kFunctions.size() == get_enum_names(HistoryTable{}).size());
   std::vector<std::string> warnings;
-  std::invoke(kFunctions[static_cast<std::size_t>(table)], TableExporter(run, filter, job_count, sink, warnings));
+  const std::function<void(const TableExporter&)> export_rows = kFunctions[static_cast<std::size_t>(table)];
+  export_rows(TableExporter(run, filter, job_count, sink, warnings));
   return warnings;
 }
 

@@ -117,8 +117,8 @@ void DiskService::add_thread_if_none_is_idle() {
 
 NodeDisk& DiskService::get_disk(NodeId node) {
   if (!disks_[node]) {
-    disks_[node] = std::make_unique<NodeDisk>(DataDirectory(environment_, node).get_path(), queues_.get_queue(node),
-                                              write_back_, std::bind_front(&DiskService::run_in_parallel, this));
+    disks_[node] = std::make_unique<NodeDisk>(environment_, node, queues_.get_queue(node), write_back_,
+                                              std::bind_front(&DiskService::run_in_parallel, this));
   }
   return *disks_[node];
 }

@@ -63,23 +63,23 @@ std::shared_ptr<const void> map_file(const FileDescriptor& file, std::size_t siz
   return {address, [size](void* mapping) { munmap(mapping, size); }};
 }
 
-/// A failure of the real disk reaches the node as an injected one does.
 template <typename Operation>
-StorageStatus run_for_status(const Operation& operation) {
+std::optional<std::system_error> catch_error(const Operation& operation) {
   try {
     operation();
-    return StorageStatus::kOk;
+    return std::nullopt;
   } catch (const std::system_error& error) {
-    const int code = error.code().value();
-    if (code == ENOENT) return StorageStatus::kNotFound;
-    return code == ENOSPC || code == EDQUOT ? StorageStatus::kNoSpace : StorageStatus::kIoError;
+    return error;
   }
 }
 
 }  // namespace
 
-NodeDisk::NodeDisk(fs::path directory, const DiskQueue& queue, WriteBackQueue& write_back, ParallelFor run_in_parallel)
-    : directory_(std::move(directory)),
+NodeDisk::NodeDisk(const HostEnvironment& environment, NodeId node, const DiskQueue& queue, WriteBackQueue& write_back,
+                   ParallelFor run_in_parallel)
+    : directory_(DataDirectory(environment, node).get_path()),
+      node_(node),
+      errors_(environment.disk_errors),
       queue_(queue),
       write_back_(write_back),
       run_in_parallel_(std::move(run_in_parallel)) {}
@@ -110,7 +110,8 @@ void NodeDisk::roll_back(TimeNs time_ns) {
   }
   execute_until(kept_count);
   for (; !undo_log_.empty(); undo_log_.pop_back()) {
-    if (!is_request_before(undo_log_.back().request_number, kept_count)) restore_file(undo_log_.back());
+    if (!is_request_before(undo_log_.back().request_number, kept_count))
+      catch_error([&] { restore_file(undo_log_.back()); });
   }
   counters.submitted_count = counters.started_count = counters.synced_count = counters.retired_count = 0;
   counters.allocated_buffer_bytes = 0;
@@ -134,7 +135,9 @@ std::uint32_t NodeDisk::execute_batch(std::uint32_t first_number, std::uint32_t 
   bool has_data_sync = false;
   std::uint32_t next_number = first_number;
   for (; next_number != end_number; ++next_number) {
-    const QueuedRequest& request = queue_.get_request(next_number);
+    QueuedRequest& request = queue_.get_request(next_number);
+    if (errors_ != nullptr && request.status == StorageStatus::kOk)
+      request.status = errors_->find_replayed_status(node_, {request.completion_ns, next_number});
     if (request.status != StorageStatus::kOk) continue;
     const std::string_view path = queue_.get_path(request);
     if (unlinked_paths.contains(path)) break;
@@ -154,7 +157,7 @@ std::uint32_t NodeDisk::execute_batch(std::uint32_t first_number, std::uint32_t 
     for (std::size_t index = task_index; index < jobs.size(); index += task_count) execute_transfers(jobs[index]);
   });
   for (const std::uint32_t number : unlink_job.request_numbers) {
-    queue_.get_request(number).status = run_for_status([&] { execute_unlink(number, unlink_job); });
+    if (const auto error = catch_error([&] { execute_unlink(number, unlink_job); })) fail_request(number, *error);
   }
   jobs.push_back(std::move(unlink_job));
 
@@ -166,9 +169,9 @@ std::uint32_t NodeDisk::execute_batch(std::uint32_t first_number, std::uint32_t 
   }
   std::ranges::sort(undo_log_.begin() + old_record_count, undo_log_.end(), is_request_before,
                     &UndoRecord::request_number);
-  if (!sync_directories(changed_directories)) {
+  if (const auto error = sync_directories(changed_directories)) {
     for (std::uint32_t number = first_number; number != next_number; ++number) {
-      queue_.get_request(number).status = StorageStatus::kIoError;
+      if (queue_.get_request(number).status == StorageStatus::kOk) fail_request(number, *error);
     }
   }
   return next_number;
@@ -176,7 +179,7 @@ std::uint32_t NodeDisk::execute_batch(std::uint32_t first_number, std::uint32_t 
 
 void NodeDisk::execute_transfers(Job& job) const {
   const fs::path path = directory_ / queue_.get_path(queue_.get_request(job.request_numbers.front()));
-  const StorageStatus status = run_for_status([&] {
+  const std::optional<std::system_error> failure = catch_error([&] {
     FileDescriptor file = open_existing_file(path, O_RDWR);
     bool needs_sync = false;
     bool needs_write_back = false;
@@ -202,8 +205,25 @@ void NodeDisk::execute_transfers(Job& job) const {
       write_back_.add_file(path);
     }
   });
-  if (status == StorageStatus::kOk) return;
-  for (const std::uint32_t number : job.request_numbers) queue_.get_request(number).status = status;
+  if (!failure) return;
+  for (const std::uint32_t number : job.request_numbers) fail_request(number, *failure);
+  // Like an injected failure, it changes nothing.
+  for (; !job.undo_records.empty(); job.undo_records.pop_back())
+    catch_error([&] { restore_file(job.undo_records.back()); });
+}
+
+void NodeDisk::fail_request(std::uint32_t number, const std::system_error& error) const {
+  QueuedRequest& request = queue_.get_request(number);
+  const int code = error.code().value();
+  request.result_size = 0;
+  if (code == ENOENT) {
+    request.status = StorageStatus::kNotFound;
+    return;
+  }
+  request.status = code == ENOSPC || code == EDQUOT ? StorageStatus::kNoSpace : StorageStatus::kIoError;
+  if (errors_ == nullptr) return;
+  errors_->add_failure(node_, {request.completion_ns, number}, request.status,
+                       fmt::format("{}: {}", queue_.get_path(request), error.code().message()));
 }
 
 void NodeDisk::execute_write(std::uint32_t number, const fs::path& path, FileDescriptor& file, Job& job) const {
@@ -248,13 +268,13 @@ void NodeDisk::create_parent_directories(fs::path path, Job& job) const {
   while (path != directory_.parent_path()) job.changed_directories.insert(path = path.parent_path());
 }
 
-bool NodeDisk::sync_directories(const std::set<fs::path>& directories) const {
+std::optional<std::system_error> NodeDisk::sync_directories(const std::set<fs::path>& directories) const {
   const std::vector<fs::path> paths(directories.begin(), directories.end());
-  std::atomic<bool> is_synced = true;
-  run_in_parallel_(paths.size(), [&](std::size_t index) {
-    if (run_for_status([&] { sync_directory(paths[index]); }) != StorageStatus::kOk) is_synced = false;
-  });
-  return is_synced;
+  std::vector<std::optional<std::system_error>> errors(paths.size());
+  run_in_parallel_(paths.size(),
+                   [&](std::size_t index) { errors[index] = catch_error([&] { sync_directory(paths[index]); }); });
+  const auto failure = std::ranges::find_if(errors, [](const auto& error) { return error.has_value(); });
+  return failure == errors.end() ? std::nullopt : *failure;
 }
 
 void NodeDisk::restore_file(const UndoRecord& record) {

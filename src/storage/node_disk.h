@@ -7,6 +7,7 @@
 
 #include "core/file.h"
 #include "storage/data_directory.h"
+#include "storage/disk_error_log.h"
 #include "storage/disk_queue.h"
 #include "storage/write_back_queue.h"
 
@@ -19,13 +20,13 @@ using ParallelFor = std::function<void(std::size_t, const std::function<void(std
 /// retires the requests. Thread-safe. Holds one file descriptor for each thread that works for it, and none when idle.
 class NodeDisk {
  public:
-  NodeDisk(std::filesystem::path directory, const DiskQueue& queue, WriteBackQueue& write_back,
+  NodeDisk(const HostEnvironment& environment, NodeId node, const DiskQueue& queue, WriteBackQueue& write_back,
            ParallelFor run_in_parallel);
 
   /// Executes and syncs the requests that the node has started.
   void execute_started_requests();
   /// Leaves the effects of exactly the requests that complete by `time_ns`, and resets the queue.
-  /// The node must no longer run. Throws std::system_error if a file cannot be restored.
+  /// The node must no longer run. A request that a failing disk cannot undo keeps its effect.
   void roll_back(TimeNs time_ns);
 
  private:
@@ -60,11 +61,17 @@ class NodeDisk {
   /// Executes a rename or a removal.
   void execute_unlink(std::uint32_t number, Job& job) const;
   void create_parent_directories(std::filesystem::path path, Job& job) const;
-  [[nodiscard]] bool sync_directories(const std::set<std::filesystem::path>& directories) const;
+  [[nodiscard]] std::optional<std::system_error> sync_directories(
+      const std::set<std::filesystem::path>& directories) const;
+  /// A failure of the real disk reaches the node as an injected one does.
+  void fail_request(std::uint32_t number, const std::system_error& error) const;
   static void restore_file(const UndoRecord& record);
 
   std::mutex mutex_;
   std::filesystem::path directory_;
+  NodeId node_;
+  /// May be null.
+  DiskErrorLog* errors_;
   const DiskQueue& queue_;
   WriteBackQueue& write_back_;
   ParallelFor run_in_parallel_;

@@ -6,6 +6,7 @@
 
 #include "core/random.h"
 #include "core/temporary_directory.h"
+#include "history/event_file_writer.h"
 #include "history/manifest.h"
 #include "history/stored_run.h"
 
@@ -121,6 +122,12 @@ TEST(History, RetentionBoundsTheFilesAndKeepsAWholeWindow) {
   EXPECT_TRUE(has_all_rows(run, run.get_window()));
 }
 
+void add_replay_checksum(const RunDirectory& directory) {
+  EventFileWriter writer(directory.get_path(), 0, true);
+  writer.append_text(read_file(get_event_file_path(directory.get_path(), 0)));
+  writer.write_changes();
+}
+
 // The writer's destructor writes nothing, so it leaves what a kill leaves.
 TEST(History, RecoversEveryRetainedRowOfAnUnfinishedRun) {
   EXPECT_TRUE(rc::check([] {
@@ -129,6 +136,7 @@ TEST(History, RecoversEveryRetainedRowOfAnUnfinishedRun) {
     const RunDirectory directory;
     {
       HistoryWriter writer(directory.get_path(), kLayout, {5'000, retention_bytes, true});
+      add_replay_checksum(directory);
       for (std::int64_t index = 0; index < row_count; ++index) {
         for (int source = 0; source < kSourceCount; ++source) writer.append(source, index, make_row(source, index));
         writer.append(0, index, EventRow{});
@@ -159,6 +167,7 @@ class KilledRun : public testing::Test {
  protected:
   KilledRun() {
     HistoryWriter writer(directory.get_path(), kLayout, {.segment_bytes = 10'000, .is_recoverable = true});
+    add_replay_checksum(directory);
     for (std::int64_t index = 0; index < kRowCount; ++index) {
       for (int source = 0; source < kSourceCount; ++source) writer.append(source, index, make_row(source, index));
       writer.append(0, index * kMillisecond, MachineObservation{});
@@ -205,6 +214,11 @@ TEST_F(KilledRun, NamesATruncatedOrDeletedFile) {
     replace_file(path, content);
   }
   EXPECT_TRUE(is_intact());
+}
+
+TEST_F(KilledRun, NamesADeletedReplayChecksum) {
+  remove(get_event_checksum_path(directory.get_path(), 0));
+  EXPECT_TRUE(reports_damage("replay-checksum.v2 is missing"));
 }
 
 TEST_F(KilledRun, NamesAFileWithAnAlteredByte) {
@@ -257,6 +271,7 @@ TEST(History, KillDuringTheWriteOfABlockLosesNoRow) {
     full_buffers = read_file(buffer_path);
     writer.append(0, row_count + 1, make_row(0, row_count + 1));
   }
+  add_replay_checksum(directory);
   const auto expect_all_rows = [&] {
     const StoredRun run(directory.get_path(), UnfinishedRun::kRecover);
     EXPECT_EQ(run.get_damage(), std::vector<std::string>());

@@ -13,6 +13,8 @@ namespace peerex {
 /// Maps paths, relative to a node's data directory, to file contents.
 using InitialFiles = std::map<std::string, std::vector<std::byte>>;
 
+class DiskErrorLog;
+
 /// What every node host of a run shares. The referenced objects outlive the hosts.
 struct HostEnvironment {
   const PlantConfig& plant;
@@ -22,6 +24,8 @@ struct HostEnvironment {
   NodeFactory create_node;
   /// Returns a node's files in a new plant, which DiskState::kOld restores. Called from any thread.
   std::function<InitialFiles(const PlantConfig&, NodeId)> get_initial_files;
+  /// Optional; receives the failures of the real disk.
+  DiskErrorLog* disk_errors = nullptr;
 };
 
 /// The effect of the active disk_fault events on the storage requests of a step.

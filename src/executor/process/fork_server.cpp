@@ -205,7 +205,7 @@ class ForkServer {
 
   /// Repeats until the text is current, because it may replace the newer text of another server.
   /// The table is not synced, because process ids mean nothing after a power loss.
-  void write_process_table() {
+  void write_process_table() try {
     table_deadline_.reset();
     const std::string temporary_path = fmt::format("{}.{}.tmp", options_.process_table_path.string(), getpid());
     std::string written_text;
@@ -214,6 +214,9 @@ class ForkServer {
       std::filesystem::rename(temporary_path, options_.process_table_path);
       written_text = text;
     }
+  } catch (const std::system_error&) {
+    // A full disk must not end the nodes.
+    table_deadline_ = std::chrono::steady_clock::now() + std::chrono::seconds(1);
   }
 
   /// Sets the command name, and overwrites the inherited command line.

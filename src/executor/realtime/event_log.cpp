@@ -20,7 +20,8 @@ void EventLog::start_event(std::size_t event_index, const Event& event, TimeNs t
 
 std::size_t EventLog::start_unscripted_event(Event event) {
   event.start_ns = std::max<TimeNs>(event.start_ns, 0);
-  entries_.push_back({.replay_entry = replay_log_.open_event(event)});
+  replay_log_.append_event(event);
+  entries_.push_back({.unscripted_start_ns = event.start_ns});
   start_event(entries_.size() - 1, event, event.start_ns);
   return entries_.size() - 1;
 }
@@ -28,7 +29,8 @@ std::size_t EventLog::start_unscripted_event(Event event) {
 void EventLog::end_event(std::size_t event_index, TimeNs time_ns) {
   Entry& entry = entries_[event_index];
   entry.interval.end_ns = std::max(time_ns, entry.interval.start_ns + kMicrosecond);
-  if (entry.replay_entry) replay_log_.close_event(*entry.replay_entry, entry.interval.end_ns);
+  if (entry.unscripted_start_ns)
+    replay_log_.set_durations({{event_index, entry.interval.end_ns - *entry.unscripted_start_ns}});
 }
 
 void EventLog::account_for_step(NodeId node, const StepRecord& step) {

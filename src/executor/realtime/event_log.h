@@ -31,7 +31,8 @@ class EventLog {
  private:
   struct Entry {
     TimeInterval interval{kNever, kNever};
-    std::optional<ReplayLog::OpenEvent> replay_entry;
+    /// As in replay.toml.
+    std::optional<TimeNs> unscripted_start_ns;
   };
 
   TimeNs max_unread_ns_;

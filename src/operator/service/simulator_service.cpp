@@ -165,7 +165,8 @@ json SimulatorService::clear_faults(SimulationControl& control, const json& requ
              return fnmatch(pattern.c_str(), target.empty() ? "grid" : target.c_str(), 0) == 0;
            });
   };
-  const std::vector<Event> events = control.end_events(is_selected);
+  const std::vector<Event> events =
+      control.end_events([&](const Event& event) { return event.duration_ns == kNever && is_selected(event); });
   if (events.empty()) {
     throw InputError("no active {} without a duration has a target that matches {}", type.empty() ? "fault" : type,
                      fmt::join(patterns, " or "));

@@ -201,35 +201,26 @@ TimeNs EventInjector::inject_event(Event event) {
   const bool is_request = event.type == EventType::kSetpoint;
   event.start_ns = std::max(event.start_ns, is_request ? plant_.segment_end_ns : find_injection_time_ns());
   plant_.physics.get_physics().schedule_event(event);
-  const std::uint32_t event_index = timeline_.add_event(event);
-  if (has_duration(event.type) && event.duration_ns == kNever) {
-    replay_entries_.emplace(event_index, replay_log_.open_event(event));
-  } else {
-    replay_log_.append_event(event);
-  }
+  timeline_.add_event(event);
+  replay_log_.append_event(event);
   return event.start_ns;
 }
 
 std::vector<Event> EventInjector::end_events(const std::function<bool(const Event&)>& is_selected) {
   const TimeNs end_ns = find_injection_time_ns();
   std::vector<Event> ended_events;
-  std::map<std::uint32_t, TimeNs> scripted_durations_ns;
+  std::map<std::uint32_t, TimeNs> durations_ns;
   for (const auto& [event_index, event] : timeline_.get_events()) {
     const bool has_started = event.after_acknowledgement.empty() && event.start_ns < plant_.segment_end_ns;
-    if (!has_started || event.duration_ns != kNever || observed_pauses_.contains(event_index) || !is_selected(event))
-      continue;
+    const bool ends_later = event.duration_ns > end_ns - event.start_ns;
+    if (!has_started || !ends_later || observed_pauses_.contains(event_index) || !is_selected(event)) continue;
     plant_.physics.get_physics().end_event(event, end_ns);
     timeline_.end_event(event_index, end_ns);
-    if (const auto entry = replay_entries_.extract(event_index)) {
-      replay_log_.close_event(entry.mapped(), end_ns);
-    } else {
-      scripted_durations_ns[event_index] = event.duration_ns;
-    }
+    durations_ns[event_index] = event.duration_ns;
     ended_events.push_back(event);
   }
-  std::erase_if(process_faults_,
-                [&](const auto& entry) { return !replay_entries_.contains(entry.second.event_index); });
-  replay_log_.close_scripted_events(scripted_durations_ns);
+  std::erase_if(process_faults_, [&](const auto& entry) { return durations_ns.contains(entry.second.event_index); });
+  replay_log_.set_durations(durations_ns);
   return ended_events;
 }
 
@@ -245,10 +236,11 @@ void EventInjector::add_process_fault(NodeId node, ProcessChange change) {
 void EventInjector::poll_process_faults() {
   for (auto& [node, fault] : process_faults_) {
     const ProcessChange change = executor_.poll_failed_node(node);
-    if (change == fault.change || replay_entries_.at(fault.event_index).start_ns >= plant_.segment_end_ns) continue;
+    const TimeNs start_ns = timeline_.get_events().at(fault.event_index).start_ns;
+    if (change == fault.change || start_ns >= plant_.segment_end_ns) continue;
     const TimeNs end_ns = find_injection_time_ns();
     timeline_.end_event(fault.event_index, end_ns);
-    replay_log_.close_event(replay_entries_.extract(fault.event_index).mapped(), end_ns);
+    replay_log_.set_durations({{fault.event_index, end_ns - start_ns}});
     fault = change == ProcessChange::kContinued ? ProcessFault{change} : open_process_fault(node, change, end_ns);
   }
   std::erase_if(process_faults_, [](const auto& entry) { return entry.second.change == ProcessChange::kContinued; });
@@ -260,7 +252,7 @@ EventInjector::ProcessFault EventInjector::open_process_fault(NodeId node, Proce
                     .target = node};
   const std::uint32_t event_index = timeline_.add_event(event);
   if (event.type == EventType::kPause) observed_pauses_.insert(event_index);
-  replay_entries_.emplace(event_index, replay_log_.open_event(event));
+  replay_log_.append_event(event);
   return {change, event_index};
 }
 

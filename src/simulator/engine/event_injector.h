@@ -67,8 +67,6 @@ class EventInjector {
   std::vector<TimeNs> ended_irregular_until_ns_;
   std::vector<std::uint64_t> boot_counts_;
   std::map<NodeId, ProcessFault> process_faults_;
-  /// The unscripted faults that have no duration yet, by event index.
-  std::map<std::uint32_t, ReplayLog::OpenEvent> replay_entries_;
   /// The pause events that mirror an outside SIGSTOP; the executor must not signal their processes.
   std::set<std::uint32_t> observed_pauses_;
 };

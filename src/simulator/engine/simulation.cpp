@@ -98,6 +98,8 @@ class Simulation : SimulationControl {
   [[nodiscard]] TimeNs get_time_ns() const override { return plant_.segment_end_ns; }
   [[nodiscard]] Lan& get_lan(LanId lan) override { return plant_.lans[lan]; }
   [[nodiscard]] StationPhysics& get_physics() override { return plant_.physics.get_physics(); }
+  [[nodiscard]] HistoryWriter& get_history() override { return plant_.history; }
+  [[nodiscard]] ReplayLog& get_replay_log() override { return replay_log_; }
   void add_earlier_request(std::uint64_t request_key, TimeNs time_ns) override {
     injector_.add_earlier_request(request_key, time_ns);
   }

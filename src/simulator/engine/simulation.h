@@ -17,6 +17,8 @@
 
 namespace peerex {
 
+class ReplayLog;
+
 /// Access to a running simulation. Valid only inside the callbacks of SimulationOptions, while no worker runs.
 class SimulationControl {
  public:
@@ -24,10 +26,12 @@ class SimulationControl {
   [[nodiscard]] virtual TimeNs get_time_ns() const = 0;
   [[nodiscard]] virtual Lan& get_lan(LanId lan) = 0;
   [[nodiscard]] virtual StationPhysics& get_physics() = 0;
+  [[nodiscard]] virtual HistoryWriter& get_history() = 0;
+  [[nodiscard]] virtual ReplayLog& get_replay_log() = 0;
   /// Adds an event at the earliest instant that keeps the run reproducible, or at its start_ns if that is later.
   /// Writes it to replay.toml and returns its start time.
   virtual TimeNs inject_event(Event event) = 0;
-  /// Ends the selected events among the active ones that have no duration, and returns them with their durations.
+  /// Ends the selected events among the active ones, and returns them with their new durations.
   /// A kill from outside counts as a crash; a stop from outside ends only with SIGCONT.
   virtual std::vector<Event> end_events(const std::function<bool(const Event&)>& is_selected) = 0;
   /// Declares an attempt of an earlier run on the same disks, so that a request with its key counts as a retry.

@@ -1,5 +1,7 @@
 #include "simulator/runner/runner.h"
 
+#include <set>
+
 #include "checker/checker.h"
 #include "config/schedule.h"
 #include "core/cpus.h"
@@ -10,12 +12,15 @@
 #include "nodes/factory/factory.h"
 #include "simulator/engine/task_placement.h"
 #include "simulator/runner/network_monitor.h"
+#include "simulator/timeline/replay_log.h"
 #include "storage/data_directory.h"
+#include "storage/disk_error_log.h"
 
 namespace peerex {
 namespace {
 
 constexpr std::size_t kMinPipelinedWorkerCount = 5;
+constexpr Cycle kMaxInjectionDelayCycleCount = 4;
 
 /// With few workers every core is busy anyway, and long windows and batches cost the least.
 SchedulingPolicy choose_policy(Runtime runtime, std::size_t worker_count) {
@@ -31,12 +36,30 @@ nlohmann::json describe_pacing(double speed, const DurationHistogram& lags) {
           {"lag_max_us", to_us(lags.get_maximum())}};
 }
 
+/// Returns the events for the new failures of the host's disk, and warns of each node's first.
+std::vector<Event> take_disk_faults(DiskErrorLog& errors, const Scenario& scenario, const RunOptions& options,
+                                    std::set<NodeId>& reported_nodes) {
+  std::vector<Event> events = errors.take_events();
+  for (Event& event : events) {
+    if (scenario.station) event.stations = StationSet().set(scenario.station->index);
+    if (!reported_nodes.insert(event.target).second) continue;
+    options.on_warning(
+        fmt::format("the host's disk failed for {}: {}\n", get_target_name(event, scenario.plant), event.cause));
+  }
+  return events;
+}
+
 void record_run(const Scenario& scenario, const RunOptions& options) {
   const PlantConfig& plant = scenario.plant;
   const bool is_lockstep = options.runtime == Runtime::kLockstep;
   const FlowTable flows = build_flow_table(plant);
-  const HostEnvironment environment{plant, flows, options.output_directory,
-                                    options.create_node ? options.create_node : create_node, get_initial_files};
+  DiskErrorLog disk_errors(scenario.events);
+  const HostEnvironment environment{plant,
+                                    flows,
+                                    options.output_directory,
+                                    options.create_node ? options.create_node : create_node,
+                                    get_initial_files,
+                                    &disk_errors};
   create_node_directories(environment);
 
   RunInfo info{std::string(get_name(options.runtime)), "plant"};
@@ -51,12 +74,26 @@ void record_run(const Scenario& scenario, const RunOptions& options) {
     simulation.create_executor =
         is_lockstep ? make_process_executor(options.transport, &processes) : make_inprocess_executor;
   }
+  std::set<NodeId> reported_nodes;
   NetworkMonitor network_monitor(plant, flows, options);
   simulation.on_start = [&](SimulationControl& control) {
     network_monitor.attach_captures(control);
     options.simulation.on_start(control);
   };
+  simulation.on_cycle = [&](SimulationControl& control) {
+    // The start of an injected event must lie within the run.
+    const TimeNs cycle_ns = from_us(plant.timing.cycle_us);
+    if (control.get_time_ns() < scenario.duration_ns - kMaxInjectionDelayCycleCount * cycle_ns) {
+      for (const Event& event : take_disk_faults(disk_errors, scenario, options, reported_nodes))
+        control.inject_event(event);
+    }
+    options.simulation.on_cycle(control);
+  };
   simulation.on_finish = [&](SimulationControl& control) {
+    for (Event& event : take_disk_faults(disk_errors, scenario, options, reported_nodes)) {
+      event.start_ns = std::min(control.get_time_ns(), scenario.duration_ns);
+      control.get_replay_log().append_event(event);
+    }
     network_monitor.finish(control, info.details);
     options.simulation.on_finish(control);
   };

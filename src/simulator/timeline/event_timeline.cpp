@@ -15,6 +15,7 @@ std::uint32_t EventTimeline::add_event(Event event) {
 
 void EventTimeline::end_event(std::uint32_t event_index, TimeNs end_ns) {
   Event& event = events_.at(event_index);
+  if (event.duration_ns != kNever) transitions_.erase({event.start_ns + event.duration_ns, false, event_index});
   event.duration_ns = end_ns - event.start_ns;
   transitions_.insert({end_ns, false, event_index});
 }

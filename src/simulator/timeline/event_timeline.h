@@ -27,7 +27,7 @@ class EventTimeline {
   /// Returns the event's index: the number of events added before it.
   std::uint32_t add_event(Event event);
 
-  /// Ends an event that was added without a duration.
+  /// Sets the end of an event that has not ended.
   void end_event(std::uint32_t event_index, TimeNs end_ns);
 
   /// The events that have not ended, by index.

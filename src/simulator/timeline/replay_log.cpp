@@ -1,71 +1,128 @@
 #include "simulator/timeline/replay_log.h"
 
-#include <fcntl.h>
-#include <unistd.h>
+#include <fmt/core.h>
 
-#include "core/error.h"
+#include <algorithm>
+#include <ranges>
+
+#include "config/table_writer.h"
+#include "history/writer.h"
 
 namespace peerex {
 namespace {
 
+/// An event's duration is on a line of this width, so that a later one can overwrite it.
 constexpr std::size_t kDurationLineWidth = 40;
+/// Half of the largest scenario file.
+constexpr std::size_t kMaxAppendedBytes = std::size_t{16} << 20;
+/// No event starts this many cycles before one that was appended earlier.
+constexpr Cycle kMaxDisorderCycleCount = 10;
+
+std::string format_duration_line(TimeNs duration_ns) {
+  return fmt::format("{:<{}}", duration_ns == kNever ? "" : "duration_ms = " + format_toml_time_ms(duration_ns),
+                     kDurationLineWidth);
+}
 
 }  // namespace
 
 ReplayLog::ReplayLog(const std::filesystem::path& run_directory, const Scenario& scenario, bool is_recoverable)
-    : scenario_(scenario), path_(run_directory / "replay.toml"), file_(open_file(path_, O_WRONLY | O_CREAT | O_TRUNC)) {
+    : scenario_(scenario),
+      run_directory_(run_directory),
+      is_recoverable_(is_recoverable),
+      event_count_(scenario.events.size()) {
   // The run has its own copy, so that its directory can be moved.
   if (!scenario_.initial_state.empty()) scenario_.initial_state = kInitialStateDirectory;
-  if (is_recoverable) checksum_.emplace(run_directory);
-  append_text(format_scenario(scenario_));
-  scenario_size_ = file_size_;
+  add_file(0);
+  files_.at(0).scripted_count = event_count_;
+  update_scenario_text();
+  write_changes();
 }
 
-void ReplayLog::append_event(const Event& event) { append_text(format_event(event, scenario_.plant)); }
-
-ReplayLog::OpenEvent ReplayLog::open_event(const Event& event) {
-  append_event(event);
-  const OpenEvent result{event.start_ns, file_size_ - scenario_size_};
-  append_text(std::string(kDurationLineWidth, ' ') + '\n');
-  return result;
+void ReplayLog::append_event(const Event& event) {
+  const EventFile& newest = files_.rbegin()->second;
+  if (is_recoverable_ && (newest.events.size() >= max_event_count_ ||
+                          newest.writer.get_text().size() >= newest.scenario_size + kMaxAppendedBytes)) {
+    const TimeNs cycle_ns = from_us(scenario_.plant.timing.cycle_us);
+    if (!std::exchange(has_rotated_, true))
+      end_replay(std::max((event.start_ns / cycle_ns - kMaxDisorderCycleCount) * cycle_ns, kMillisecond));
+    add_file(event_count_);
+  }
+  EventFile& file = files_.rbegin()->second;
+  Event without_duration = event;
+  without_duration.duration_ns = kNever;
+  file.writer.append_text(format_event(without_duration, scenario_.plant));
+  file.events.push_back({file.writer.get_text().size() - file.scenario_size, event.start_ns + from_us(event.delay_us),
+                         has_duration(event.type) ? event.duration_ns : 0});
+  if (has_duration(event.type)) file.writer.append_text(format_duration_line(event.duration_ns) + '\n');
+  ++event_count_;
+  write_changes();
 }
 
-void ReplayLog::close_event(const OpenEvent& event, TimeNs end_ns) {
-  const std::string line = fmt::format("duration_ms = {:.6f}", to_ms(end_ns - event.start_ns));
-  if (checksum_) checksum_->clear_text();
-  check_system_call(pwrite(file_.get(), line.data(), line.size(), scenario_size_ + event.duration_offset),
-                    "cannot write replay.toml");
-  if (checksum_) checksum_->add_text(read_file(path_));
+void ReplayLog::set_durations(const std::map<std::uint32_t, TimeNs>& durations_ns) {
+  for (const auto& [event_index, duration_ns] : durations_ns) {
+    auto& [first_index, file] = *std::prev(files_.upper_bound(event_index));
+    if (event_index < scenario_.events.size()) {
+      scenario_.events[event_index].duration_ns = duration_ns;
+      continue;
+    }
+    AppendedEvent& event = file.events.at(event_index - first_index - file.scripted_count);
+    event.duration_ns = duration_ns;
+    file.writer.replace_text(file.scenario_size + event.duration_offset, kDurationLineWidth,
+                             format_duration_line(duration_ns));
+  }
+  if (!durations_ns.empty() && durations_ns.begin()->first < scenario_.events.size()) update_scenario_text();
+  write_changes();
 }
 
-void ReplayLog::close_scripted_events(const std::map<std::uint32_t, TimeNs>& durations_ns) {
-  for (const auto& [event_index, duration_ns] : durations_ns)
-    scenario_.events.at(event_index).duration_ns = duration_ns;
-  if (!durations_ns.empty()) rewrite_scenario();
+void ReplayLog::remove_ended_logs(TimeNs time_ns, HistoryWriter& history) {
+  const auto has_ended = [time_ns](const AppendedEvent& event) {
+    return event.duration_ns < time_ns - event.delayed_start_ns;
+  };
+  std::vector<std::uint32_t> first_indices;
+  for (const auto& [first_index, file] : files_) {
+    if (first_index != 0 && first_index != files_.rbegin()->first && std::ranges::all_of(file.events, has_ended))
+      first_indices.push_back(first_index);
+  }
+  if (first_indices.empty()) return;
+  history.remove_event_rows([&](std::uint32_t event_index) {
+    return std::ranges::binary_search(first_indices, std::prev(files_.upper_bound(event_index))->first);
+  });
+  for (const std::uint32_t first_index : first_indices) files_.extract(first_index).mapped().writer.remove_file();
+}
+
+EventFileTexts ReplayLog::copy_texts() const {
+  EventFileTexts texts;
+  for (const auto& [first_index, file] : files_) texts[first_index] = file.writer.get_text();
+  return texts;
 }
 
 void ReplayLog::finish(TimeNs duration_ns) {
-  if (duration_ns == scenario_.duration_ns) return;
+  if (!has_rotated_ && duration_ns != scenario_.duration_ns) end_replay(duration_ns);
+  for (EventFile& file : std::views::values(files_)) file.writer.write_changes();
+}
+
+void ReplayLog::add_file(std::uint32_t first_index) {
+  files_.emplace(first_index, EventFile{EventFileWriter(run_directory_, first_index, is_recoverable_)});
+}
+
+void ReplayLog::end_replay(TimeNs duration_ns) {
   scenario_.duration_ns = duration_ns;
   scenario_.is_stopped_early = true;
-  rewrite_scenario();
+  update_scenario_text();
 }
 
-void ReplayLog::rewrite_scenario() {
+void ReplayLog::update_scenario_text() {
+  EventFile& file = files_.at(0);
   const std::string text = format_scenario(scenario_);
-  const std::string file_text = text + read_file(path_).substr(scenario_size_);
-  if (checksum_) checksum_->clear_text();
-  replace_file(path_, file_text);
-  if (checksum_) checksum_->add_text(file_text);
-  scenario_size_ = std::ssize(text);
-  file_ = open_file(path_, O_WRONLY);
-  file_size_ = check_system_call(lseek(file_.get(), 0, SEEK_END), "lseek");
+  file.writer.replace_text(0, std::exchange(file.scenario_size, text.size()), text);
 }
 
-void ReplayLog::append_text(std::string_view text) {
-  write_all(file_, std::as_bytes(std::span(text)));
-  file_size_ += std::ssize(text);
-  if (checksum_) checksum_->add_text(text);
+void ReplayLog::write_changes() {
+  try {
+    for (EventFile& file : std::views::values(files_)) file.writer.write_changes();
+  } catch (const std::system_error&) {
+    if (!is_recoverable_) throw;
+  }
 }
 
 }  // namespace peerex

@@ -2,47 +2,67 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <limits>
 #include <map>
 
 #include "config/scenario.h"
-#include "core/file.h"
-#include "history/scenario_checksum.h"
+#include "history/event_file_writer.h"
 
 namespace peerex {
 
-/// Keeps replay.toml current while a plant runs. Appended events are held on disk only.
+class HistoryWriter;
+
+/// Keeps replay.toml, and the event logs that continue it, current while a plant runs. See history/event_files.h.
 class ReplayLog {
  public:
-  /// Identifies an event whose duration is still unknown.
-  struct OpenEvent {
-    TimeNs start_ns;
-    /// Counts from the end of the scenario's text.
-    std::int64_t duration_offset;
-  };
-
-  /// `is_recoverable` is that of the run's HistoryOptions.
+  /// `is_recoverable` is that of the run's HistoryOptions. With it, only finish() throws if a write fails.
   ReplayLog(const std::filesystem::path& run_directory, const Scenario& scenario, bool is_recoverable = false);
 
+  /// Starts another event log after every `max_event_count` appended events. replay.toml then ends at the first such
+  /// time.
+  void enable_rotation(std::size_t max_event_count) { max_event_count_ = max_event_count; }
+
+  /// The event's index is the number of earlier events, the scenario's included.
   void append_event(const Event& event);
-  /// Appends an event without a duration, and a blank line that close_event() overwrites.
-  [[nodiscard]] OpenEvent open_event(const Event& event);
-  void close_event(const OpenEvent& event, TimeNs end_ns);
-  /// Sets the durations of the scenario's own events, by event index.
-  void close_scripted_events(const std::map<std::uint32_t, TimeNs>& durations_ns);
+  /// Sets the durations of events, by event index.
+  void set_durations(const std::map<std::uint32_t, TimeNs>& durations_ns);
+
+  /// Deletes each closed event log, and its rows in `history`, whose events have no effect from `time_ns` on.
+  void remove_ended_logs(TimeNs time_ns, HistoryWriter& history);
+  [[nodiscard]] EventFileTexts copy_texts() const;
 
   /// Records the run's actual duration. No call may follow.
   void finish(TimeNs duration_ns);
 
  private:
-  void append_text(std::string_view text);
-  void rewrite_scenario();
+  struct AppendedEvent {
+    /// Counts from the end of the scenario's text.
+    std::size_t duration_offset;
+    /// Its effect ends its duration after this time.
+    TimeNs delayed_start_ns;
+    TimeNs duration_ns;
+  };
+  struct EventFile {
+    EventFileWriter writer;
+    /// The size of the scenario's text, and the number of its events; 0 in an event log.
+    std::size_t scenario_size = 0;
+    std::size_t scripted_count = 0;
+    std::vector<AppendedEvent> events;
+  };
+
+  void add_file(std::uint32_t first_index);
+  void end_replay(TimeNs duration_ns);
+  void update_scenario_text();
+  void write_changes();
 
   Scenario scenario_;
-  std::filesystem::path path_;
-  FileDescriptor file_;
-  std::optional<ScenarioChecksumWriter> checksum_;
-  std::int64_t file_size_ = 0;
-  std::int64_t scenario_size_ = 0;
+  std::filesystem::path run_directory_;
+  bool is_recoverable_;
+  std::size_t max_event_count_ = std::numeric_limits<std::size_t>::max();
+  std::uint32_t event_count_;
+  bool has_rotated_ = false;
+  /// By the index of their first event.
+  std::map<std::uint32_t, EventFile> files_;
 };
 
 }  // namespace peerex
