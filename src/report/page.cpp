@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/string.hpp>
 #include <nlohmann/json.hpp>
 
 #include "report/wording.h"
@@ -48,7 +49,12 @@ void HtmlPage::add_banner(std::string_view headline, std::string_view text, Seve
 
 void HtmlPage::add_paragraph(std::string_view text) { body_ += fmt::format("<p>{}</p>\n", escape_markup(text)); }
 
-void HtmlPage::add_code(std::string_view text) { body_ += fmt::format("<pre>{}</pre>\n", escape_markup(text)); }
+void HtmlPage::add_code(std::string_view text) {
+  std::vector<std::string> lines;
+  boost::split(lines, text, boost::is_any_of("\n"));
+  std::ranges::transform(lines, lines.begin(), escape_markup);
+  body_ += fmt::format("<pre>{}</pre>\n", fmt::join(lines, "\n"));
+}
 
 void HtmlPage::add_definitions(std::span<const std::pair<std::string_view, std::string_view>> definitions) {
   body_ += "<dl>\n";

@@ -51,7 +51,7 @@ def assert_context(page, scenario, setting):
     assert match, text
     started = datetime.fromisoformat(match[1]).replace(tzinfo=timezone.utc)
     assert timedelta(0) <= datetime.now(timezone.utc) - started < timedelta(hours=1)
-    assert setting in text
+    assert setting in re.split("[\n\t]", text)
     meanings = dict(zip(page.read_texts("dt"), page.read_texts("dd")))
     assert all(len(meanings[term]) > 40 for term in TERMS)
 
