@@ -3,6 +3,7 @@
 #include "checker/promises.h"
 #include "checker/record_content.h"
 #include "checker/record_triggers.h"
+#include "config/record_time_limit.h"
 
 namespace peerex {
 namespace {
@@ -14,12 +15,8 @@ constexpr Clause kStalled{"stalled"};
 constexpr Clause kNoOutcome{"no_outcome"};
 constexpr Clause kNotReplicated{"not_replicated"};
 
-/// The time to finish a record is kTimeoutCycleCount, which covers the declaration of a silent sensor and the commit,
-/// plus kTransferFactor times the transfer time of the records that were triggered within kCompetitionNs of it.
-constexpr Cycle kTimeoutCycleCount = 2000;
-constexpr double kTransferFactor = 2;
+/// The records that were triggered within this time of a record count towards its time limit.
 constexpr TimeNs kCompetitionNs = 30 * kSecond;
-constexpr double kSensorRateMbitS = 20;
 /// A sensor that learns of a trigger this late still has all its samples.
 constexpr TimeNs kRingReserveNs = kSecond;
 /// An archive notices a disk fault only when a write has failed.
@@ -317,26 +314,13 @@ class RecordChecker {
 };
 
 TimeNs compute_time_limit_ns(const StationEvidence& station, const UnitTriggers& triggers, Cycle trigger_cycle) {
-  const RecorderConfig& recorder = station.plant.recorder;
   const Cycle first_cycle = trigger_cycle - kCompetitionNs / station.cycle_ns;
   const Cycle end_cycle = trigger_cycle + kCompetitionNs / station.cycle_ns;
   const auto unit_trigger_count = std::distance(triggers.lower_bound(first_cycle), triggers.lower_bound(end_cycle));
   const auto station_trigger_count =
       std::max(unit_trigger_count, std::ranges::lower_bound(station.trigger_cycles, end_cycle) -
                                        std::ranges::lower_bound(station.trigger_cycles, first_cycle));
-  double station_rate_mbit_s = recorder.dump_rate_mbit_s;
-  for (const LanTopology& lan : station.plant.topology) {
-    for (const Device& device : lan.devices) {
-      if (device.parent != kNoDevice) station_rate_mbit_s = std::min(station_rate_mbit_s, device.rate_mbit_s);
-    }
-  }
-  const double record_mbit =
-      8e-9 * sizeof(WaveformSample) * recorder.sample_rate_hz * (recorder.pre_trigger_ms + recorder.post_trigger_ms);
-  const double transfer_s =
-      record_mbit *
-      std::max(static_cast<double>(unit_trigger_count) / kSensorRateMbitS,
-               static_cast<double>(station_trigger_count * station.layout.sensors_per_unit) / station_rate_mbit_s);
-  return kTimeoutCycleCount * station.cycle_ns + from_ms(1e3 * kTransferFactor * transfer_s);
+  return compute_record_time_limit_ns(station.plant, unit_trigger_count, station_trigger_count);
 }
 
 }  // namespace

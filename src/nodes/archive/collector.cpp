@@ -2,11 +2,11 @@
 
 #include <limits>
 
+#include "nodes/records/send_window.h"
+
 namespace peerex {
 namespace {
 
-constexpr std::int64_t kRoundSteps = 10;
-constexpr int kCreditsPerStep = 8;
 /// Units detect a grid fault a few cycles apart. A round among only the first would grant them too large a share.
 constexpr std::int64_t kFirstRoundDelaySteps = 5;
 constexpr std::int64_t kRecentDataSteps = 30;
@@ -108,7 +108,7 @@ void Collector::step(std::span<const StorageCompletion> completions) {
   }
   flush_channels();
   if (round_.empty() && step_count_ >= round_step_ && exchange_.has_caught_up()) start_round();
-  for (int count = 0; count < kCreditsPerStep && !round_.empty(); ++count, round_.pop_back()) {
+  for (int count = 0; count < kMaxCreditsPerStep && !round_.empty(); ++count, round_.pop_back()) {
     if (round_.back()->transfer) send_credit(*round_.back());
   }
 }
@@ -129,7 +129,7 @@ void Collector::start_round() {
     // A sensor that sends to the other archive uses the same links.
     if (channel.transfer || channel.last_data_step > step_count_ - kRecentDataSteps) ++sender_count;
     if (channel.transfer || !channel.queues[0].empty() || !channel.queues[1].empty()) {
-      round_step_ = step_count_ + kRoundSteps;
+      round_step_ = step_count_ + kMinCreditRoundSteps;
     }
   }
   round_share_ = chunks_per_cycle_ / static_cast<float>(std::max(sender_count, 1));

@@ -7,7 +7,6 @@ namespace {
 
 /// Outlasts a lost credit in the largest station, whose credit round takes 99 steps.
 constexpr std::int64_t kCreditLifetimeSteps = 250;
-constexpr std::uint16_t kRetransmissionTimeoutSteps = 15;
 
 }  // namespace
 

@@ -11,6 +11,10 @@ inline constexpr std::int64_t kOfferIntervalSteps = 100;
 
 /// The most that one sensor sends, whatever its credit.
 inline constexpr float kMaxSensorChunksPerCycle = 2;
+inline constexpr std::uint16_t kRetransmissionTimeoutSteps = 15;
+/// An archive sends each source one credit in a round.
+inline constexpr std::int64_t kMinCreditRoundSteps = 10;
+inline constexpr int kMaxCreditsPerStep = 8;
 /// The most that an archive sends of one record.
 inline constexpr float kMaxRepairChunksPerCycle = 3;
 
