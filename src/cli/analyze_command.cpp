@@ -21,11 +21,11 @@ class AnalyzeCommand : public Subcommand {
     const NetworkAnalysis analysis = analyze_network(scenario.plant, flows);
     if (is_json_) {
       fmt::print("{}\n", make_analysis_json(analysis).dump(2));
-      fmt::print(stderr, "{}", format_deadline_warning(analysis));
+      fmt::print(stderr, "{}", format_analysis_warning(analysis));
     } else {
       fmt::print("{}", format_analysis(analysis));
     }
-    return analysis.is_deadline_met() ? 0 : 1;
+    return analysis.is_accepted() ? 0 : 1;
   }
 
  private:
@@ -34,7 +34,7 @@ class AnalyzeCommand : public Subcommand {
 };
 
 const CommandRegistration<AnalyzeCommand> kRegistration(
-    "analyze", "Print the network's worst-case delay and backlog bounds, without running");
+    "analyze", "Check the network's delay bounds and its capacity for every class, without running");
 
 }  // namespace
 }  // namespace peerex

@@ -4,7 +4,12 @@ namespace peerex {
 
 LanCounters::LanCounters(const PlantConfig& plant, const FlowTable& flows, LanId lan, const PortBundles& bundles,
                          std::span<Port> ports)
-    : topology_(plant.topology[lan]), bundles_(bundles), ports_(ports), max_latencies_ns_(flows.size()) {
+    : topology_(plant.topology[lan]),
+      bundles_(bundles),
+      ports_(ports),
+      deadline_ns_(from_us(plant.timing.deadline_us)),
+      short_latency_limit_ns_(std::min(deadline_ns_, LatencyBuckets::kMaxShortNs)),
+      max_latencies_ns_(flows.size()) {
   const std::size_t port_count = get_port_count(topology_);
   down_ports_.resize(port_count);
   for (DirectionCounters& direction : directions_) direction.record_window = RecordWindow(port_count);
@@ -120,8 +125,32 @@ double LanCounters::get_max_backlog_bytes(PortId port, TrafficClass traffic_clas
   return static_cast<double>(backlog_ns) * rate_mbit_s / 8000;
 }
 
-void LanCounters::count_drop(PortId port, const FrameProperties& frame, DropReason reason) {
+void LanCounters::count_drop(PortId port, const FrameProperties& frame, DropReason reason, const ClassWaits& waits_ns) {
   ++get_class(frame.traffic_class).drop_counts[port][static_cast<std::size_t>(reason)];
+  trace_frame(port, frame, {.kind = HopEventKind::kDropped, .drop_reason = reason, .waits_ns = waits_ns});
+}
+
+void LanCounters::count_cut_frame(PortId port, const FrameProperties& frame) {
+  ++get_class(frame.traffic_class).drop_counts[port][static_cast<std::size_t>(DropReason::kFault)];
+  trace_frame(port, frame, {.kind = HopEventKind::kCut});
+}
+
+void LanCounters::trace_frame(PortId port, const FrameProperties& frame, HopEvent event) {
+  if (!is_tracing_ || frame.traffic_class != TrafficClass::kControl || frame.is_copy) return;
+  event.publish_time_ns = frame.publish_time_ns;
+  event.stream = frame.stream;
+  event.wire_bytes = frame.wire_bytes;
+  std::vector<HopEvent>& events = get_direction(get_port_direction(topology_, port)).hop_events;
+  for (auto [member, end] = bundles_.get_member_ports(port); member != end; ++member) {
+    events.emplace_back(event).port = member;
+  }
+}
+
+void LanCounters::take_hop_events(std::vector<HopEvent>& events) {
+  for (DirectionCounters& direction : directions_) {
+    events.insert(events.end(), direction.hop_events.begin(), direction.hop_events.end());
+    direction.hop_events.clear();
+  }
 }
 
 void LanCounters::sample_load(PortDirection direction) {

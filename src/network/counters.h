@@ -4,18 +4,12 @@
 #include <numeric>
 #include <vector>
 
+#include "network/hop_event.h"
 #include "network/port.h"
 #include "network/record_window.h"
 #include "network/transit_frame.h"
 
 namespace peerex {
-
-/// A drop by a switch's policer or shaper is counted on the port that sent the frame to that switch.
-enum class DropReason : std::uint8_t { kQueueFull, kExpired, kPoliced, kMaxResidence, kFault };
-constexpr auto get_enum_names(DropReason) {
-  return make_names("queue_full", "expired", "policed", "max_residence", "fault");
-}
-inline constexpr std::size_t kDropReasonCount = get_enum_names(DropReason{}).size();
 
 /// The totals of one traffic class on one port.
 struct PortClassTotals {
@@ -104,11 +98,14 @@ class LanCounters {
     if (frame.traffic_class == TrafficClass::kRecord) count_record_transmission(port, frame, start_ns);
   }
 
-  void count_delivery(const FrameProperties& frame, TimeNs arrival_time_ns, unsigned receiver_count) {
+  void count_delivery(PortId port, const FrameProperties& frame, TimeNs arrival_time_ns, unsigned receiver_count) {
     if (frame.is_copy) return;
     const TimeNs latency_ns = arrival_time_ns - frame.publish_time_ns;
     get_class(frame.traffic_class).latency_histogram[LatencyBuckets::get_index(latency_ns)] += receiver_count;
     if (latency_ns > max_latencies_ns_[frame.stream]) max_latencies_ns_[frame.stream] = latency_ns;
+    if (frame.traffic_class == TrafficClass::kControl && latency_ns > deadline_ns_) [[unlikely]] {
+      trace_frame(port, frame, {.kind = HopEventKind::kLate, .duration_ns = latency_ns});
+    }
   }
 
   /// count_transmission() for a control frame with a short delay.
@@ -118,9 +115,9 @@ class LanCounters {
   }
 
   void prefetch_stream(LanStreamId stream) const { prefetch_for_read(&max_latencies_ns_[stream]); }
-  /// Returns the largest latency that is short and is no new maximum of the stream.
+  /// Returns the largest latency that is short, meets the deadline and is no new maximum of the stream.
   [[nodiscard]] TimeNs get_short_latency_limit(LanStreamId stream) const {
-    return std::min(max_latencies_ns_[stream], LatencyBuckets::kMaxShortNs);
+    return std::min(max_latencies_ns_[stream], short_latency_limit_ns_);
   }
   /// count_delivery() for a control frame within that limit.
   void count_short_control_latency(TimeNs latency_ns, unsigned receiver_count) {
@@ -129,7 +126,18 @@ class LanCounters {
 
   /// Must follow each sweep.
   void update_record_peak(PortDirection direction) { get_direction(direction).record_window.update_peak(); }
-  void count_drop(PortId port, const FrameProperties& frame, DropReason reason);
+  /// Also traces the frame. `waits_ns` is the content of a full queue.
+  void count_drop(PortId port, const FrameProperties& frame, DropReason reason, const ClassWaits& waits_ns = {});
+  /// count_drop() for a frame on a port that is down or blocks the frame's source.
+  void count_cut_frame(PortId port, const FrameProperties& frame);
+
+  /// From now on, keeps the events of control frames until take_hop_events().
+  void start_tracing() { is_tracing_ = true; }
+  /// Keeps `event` if the frame is a published control frame. Sets the members that identify the frame and the port.
+  void trace_frame(PortId port, const FrameProperties& frame, HopEvent event);
+  /// Moves the kept events to the end of `events`. Requires that no thread counts.
+  void take_hop_events(std::vector<HopEvent>& events);
+
   [[nodiscard]] TimeNs get_next_sample_time(PortDirection direction) const {
     return get_direction(direction).load_series.get_next_sample_time();
   }
@@ -150,6 +158,7 @@ class LanCounters {
   struct alignas(2 * kCacheLineBytes) DirectionCounters {
     LoadSeries load_series;
     RecordWindow record_window;
+    std::vector<HopEvent> hop_events;
     bool is_disturbed = false;
   };
 
@@ -188,6 +197,9 @@ class LanCounters {
   const LanTopology& topology_;
   const PortBundles& bundles_;
   std::span<Port> ports_;
+  TimeNs deadline_ns_;
+  TimeNs short_latency_limit_ns_;
+  bool is_tracing_ = false;
   /// Indexed by LanStreamId.
   std::vector<TrafficClass> stream_classes_;
   std::array<ClassCounters, kTrafficClassCount> classes_;

@@ -21,6 +21,7 @@ EgressPorts::EgressPorts(const PlantConfig& plant, const FlowTable& flows, LanId
       has_preemption_(network_.has_preemption()),
       ports_(ports),
       detail_slots_(get_port_count(topology_)),
+      background_classes_(ports.size()),
       offer_times_ns_(topology_.devices.size()),
       regular_path_(topology_, ports, offer_times_ns_, ingress, counters) {
   for (PortId port = 0; port < detail_slots_.size(); ++port) {
@@ -50,6 +51,7 @@ void EgressPorts::split_bundle_of(PortId port) {
   for (auto [member, end] = bundles_.get_member_ports(*bundle_port); member != end; ++member) {
     ports_[member].busy_until_ns = ports_[*bundle_port].busy_until_ns;
     ports_[member].background_end_ns = ports_[*bundle_port].background_end_ns;
+    background_classes_[member] = background_classes_[*bundle_port];
     ports_[member].set_plain(true);
   }
 }
@@ -123,17 +125,39 @@ void EgressPorts::propagate_frame(PortId port, const FrameProperties& frame, con
   const Port& state = ports_[port];
   const TimeNs time_ns = state.get_arrival_time();
   if (state.receiver >= node_count_) return ingress_.receive_frame(get_group_kind(port), port, frame, offer, time_ns);
-  counters_.count_delivery(frame, time_ns, state.receiver_count);
+  counters_.count_delivery(port, frame, time_ns, state.receiver_count);
   // Assigning a temporary would stall on its narrow stores.
   new (&deliveries_->emplace_back()) Delivery(frame.make_delivery(state.receiver, time_ns, state.receiver_count));
 }
 
-inline bool EgressPorts::accept_backlog(PortId port, const FrameProperties& frame, TimeNs backlog_ns) {
+ClassWaits EgressPorts::find_waits(PortId port, TimeNs time_ns) const {
+  const Port& state = ports_[port];
+  std::array<TimeNs, kTrafficClassCount> waits_ns{};
+  if (!has_priority_queues_ && port < detail_slots_.size() && detail_slots_[port].detail) {
+    waits_ns = get_detail(port).class_backlogs_ns;
+  }
+  const TimeNs express_start_ns = std::max(time_ns, state.background_end_ns);
+  waits_ns[get_class_index(background_classes_[port])] += express_start_ns - time_ns;
+  waits_ns.front() += std::max<TimeNs>(state.busy_until_ns - express_start_ns, 0);
+  ClassWaits result;
+  std::ranges::transform(waits_ns, result.begin(), [](TimeNs wait_ns) {
+    return static_cast<std::uint32_t>(std::min<TimeNs>(wait_ns, UINT32_MAX));
+  });
+  return result;
+}
+
+inline void EgressPorts::trace_wait(PortId port, const FrameProperties& frame, TimeNs time_ns, TimeNs wait_ns) {
+  if (frame.traffic_class == TrafficClass::kControl && wait_ns >= kMinTracedWaitNs) [[unlikely]] {
+    counters_.trace_frame(port, frame, {.kind = HopEventKind::kQueued, .waits_ns = find_waits(port, time_ns)});
+  }
+}
+
+inline bool EgressPorts::accept_backlog(PortId port, const FrameProperties& frame, TimeNs time_ns, TimeNs backlog_ns) {
   if (backlog_ns <= counters_.get_max_backlog(port, frame.traffic_class)) [[likely]] {
     return true;
   }
   if (backlog_ns > ports_[port].rate.get_duration_ns(network_.queue_capacity_bytes)) {
-    counters_.count_drop(port, frame, DropReason::kQueueFull);
+    counters_.count_drop(port, frame, DropReason::kQueueFull, find_waits(port, time_ns));
     return false;
   }
   counters_.set_max_backlog(port, frame.traffic_class, backlog_ns);
@@ -145,9 +169,14 @@ inline bool EgressPorts::accept_backlog(PortId port, const FrameProperties& fram
   Port& state = ports_[port];
   const TimeNs start_ns = std::max(time_ns, state.busy_until_ns);
   const TimeNs end_ns = start_ns + state.rate.get_duration_ns(frame.wire_bytes);
-  if (!accept_backlog(port, frame, end_ns - std::max(time_ns, state.background_end_ns))) return false;
+  if (!accept_backlog(port, frame, time_ns, end_ns - std::max(time_ns, state.background_end_ns))) return false;
   if (!is_down) counters_.count_transmission(port, frame, time_ns, start_ns);
-  if (!is_express(frame.traffic_class)) state.background_end_ns = end_ns;
+  if (is_express(frame.traffic_class)) {
+    trace_wait(port, frame, time_ns, start_ns - time_ns);
+  } else {
+    state.background_end_ns = end_ns;
+    background_classes_[port] = frame.traffic_class;
+  }
   state.busy_until_ns = end_ns;
   return true;
 }
@@ -175,12 +204,15 @@ void EgressPorts::enqueue_frame(PortId port, const FrameProperties& frame, const
   const std::size_t queue_index = get_queue_index(frame.traffic_class);
   Queue& queue = detail.queues[queue_index];
   const TimeNs backlog_ns = queue.backlog_ns + state.rate.get_duration_ns(frame.wire_bytes);
-  if (!accept_backlog(port, frame, backlog_ns)) return;
+  if (!accept_backlog(port, frame, offer.time_ns, backlog_ns)) return;
+  trace_wait(port, frame, offer.time_ns,
+             queue.backlog_ns + std::max(state.busy_until_ns, offer.time_ns) - offer.time_ns);
 
   const bool was_idle = detail.is_empty() && state.busy_until_ns <= offer.time_ns;
   if (free_offers_.empty()) free_offers_.emplace_front();
   free_offers_.front() = offer;
   queue.offers.splice(queue.offers.end(), free_offers_, free_offers_.begin());
+  detail.class_backlogs_ns[get_class_index(frame.traffic_class)] += backlog_ns - queue.backlog_ns;
   queue.backlog_ns = backlog_ns;
   detail.queue_mask |= 1U << queue_index;
   if (was_idle) start_queued_frame(port, offer.time_ns);
@@ -190,7 +222,9 @@ Arrival EgressPorts::dequeue_frame(PortId port, int queue_index) {
   Queue& queue = get_detail(port).queues[queue_index];
   const Arrival offer = queue.offers.front();
   free_offers_.splice(free_offers_.begin(), queue.offers, queue.offers.begin());
-  queue.backlog_ns -= ports_[port].rate.get_duration_ns(get_frame(offer).wire_bytes);
+  const TimeNs duration_ns = ports_[port].rate.get_duration_ns(get_frame(offer).wire_bytes);
+  queue.backlog_ns -= duration_ns;
+  get_detail(port).class_backlogs_ns[get_class_index(get_frame(offer).traffic_class)] -= duration_ns;
   if (queue.offers.empty()) get_detail(port).queue_mask &= ~(1U << queue_index);
   return offer;
 }
@@ -204,8 +238,13 @@ void EgressPorts::intercept_transmission(PortId port, Arrival offer) {
   const Port& state = ports_[port];
   const PortDetail& detail = get_detail(port);
   TransitFrame frame{get_frame(offer), offer.time_ns, offer.hop_index};
-  if (detail.faults && !detail.faults->impair_frame(frame, state.busy_until_ns)) {
-    return counters_.count_drop(port, frame, DropReason::kFault);
+  if (detail.faults) {
+    if (detail.faults->is_frame_cut(frame)) return counters_.count_cut_frame(port, frame);
+    const bool was_corrupt = frame.is_corrupt;
+    if (!detail.faults->apply_noise(frame, state.busy_until_ns)) {
+      return counters_.count_drop(port, frame, DropReason::kFault);
+    }
+    if (frame.is_corrupt && !was_corrupt) counters_.trace_frame(port, frame, {.kind = HopEventKind::kCorrupted});
   }
   const TimeNs propagation_ns = topology_.devices[get_port_ends(topology_, port).link].delay_ns;
   if (detail.tap) detail.tap(frame.make_delivery(state.receiver, state.busy_until_ns + propagation_ns));
@@ -287,6 +326,7 @@ void EgressPorts::start_queued_frame(PortId port, TimeNs start_ns) {
   const FrameProperties& frame = get_frame(offer);
   const TimeNs duration_ns = state.rate.get_duration_ns(frame.wire_bytes);
   if (!counters_.is_port_down(port)) counters_.count_transmission(port, frame, offer.time_ns, start_ns);
+  background_classes_[port] = frame.traffic_class;
   if (has_preemption_) {
     get_detail(port).preemptable_offer = offer;
     return start_fragment(port, start_ns, duration_ns);

@@ -76,6 +76,8 @@ class EgressPorts {
     std::unique_ptr<PortFaults> faults;
     std::function<void(const Delivery&)> tap;
     alignas(sizeof(Queue)) std::array<Queue, kTrafficClassCount> queues;
+    /// The sum over the queues, for each traffic class.
+    std::array<TimeNs, kTrafficClassCount> class_backlogs_ns{};
     Arrival preemptable_offer{};
     /// While kTransmitting.
     TimeNs fragment_start_ns = 0;
@@ -141,7 +143,11 @@ class EgressPorts {
   /// Sends the frame whose transmission ends at busy_until_ns across the link.
   void propagate_frame(PortId port, const FrameProperties& frame, const Arrival& offer);
   /// Returns false, and counts a drop, if backlog_ns of transmission time exceeds the capacity of a queue.
-  bool accept_backlog(PortId port, const FrameProperties& frame, TimeNs backlog_ns);
+  bool accept_backlog(PortId port, const FrameProperties& frame, TimeNs time_ns, TimeNs backlog_ns);
+  /// Returns what precedes a control frame that is offered to the port at time_ns.
+  [[nodiscard]] ClassWaits find_waits(PortId port, TimeNs time_ns) const;
+  /// Traces a control frame that is offered at time_ns if wait_ns is long. Must precede the change of the port's state.
+  void trace_wait(PortId port, const FrameProperties& frame, TimeNs time_ns, TimeNs wait_ns);
   /// Schedules the frame directly after everything that the port has scheduled. Returns false if it is dropped.
   /// With is_down, the frame is no part of the port's load.
   bool reserve_link(PortId port, const FrameProperties& frame, TimeNs time_ns, bool is_down);
@@ -197,6 +203,8 @@ class EgressPorts {
   /// The unused nodes of the queues. The most recently used one is first, because it is in the cache.
   std::list<Arrival> free_offers_;
   TimeNs sweep_limit_ns_ = -kNever;
+  /// For each port, the class of the transmission that ends at Port::background_end_ns.
+  std::vector<TrafficClass> background_classes_;
   /// Indexed by DeviceId: when the multicast frame that is on its way down is offered to the ports of a switch.
   std::vector<TimeNs> offer_times_ns_;
   std::vector<Arrival> sort_scratch_;

@@ -83,6 +83,8 @@ void Lan::set_link_tap(DeviceId device, const LinkTap& tap) {
 
 const LanCounters& Lan::get_counters() const { return state_->shared.counters; }
 
+LanCounters& Lan::get_counters() { return state_->shared.counters; }
+
 const ScheduleMonitor& Lan::get_schedule_monitor() const { return state_->shared.schedule_monitor; }
 
 }  // namespace peerex

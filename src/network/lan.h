@@ -111,6 +111,7 @@ class Lan {
 
   /// Live totals up to the last advance() limit; see network/counters.h and network/statistics.h.
   [[nodiscard]] const LanCounters& get_counters() const;
+  [[nodiscard]] LanCounters& get_counters();
   [[nodiscard]] const ScheduleMonitor& get_schedule_monitor() const;
 
   /// Gives the up ports and the down ports a LanStage each, so that two threads can advance them. That changes no

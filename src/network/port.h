@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "core/prefetch.h"
+#include "network/hop_event.h"
 #include "network/logarithmic_buckets.h"
 #include "network/port_bundles.h"
 
@@ -27,8 +28,8 @@ struct alignas(kCacheLineBytes) Port {
   LinkRate rate;
   /// Propagation, plus the receiver's switch delay or stack delay.
   std::uint32_t delay_ns = 0;
-  /// An express frame that has left this soon after its offer has a short delay and sets no new maximum backlog.
-  /// Negative unless the port is plain.
+  /// An express frame that has left this soon after its offer has a short delay, leaves no HopEvent and sets no new
+  /// maximum backlog. Negative unless the port is plain.
   std::int32_t residence_limit_ns = 0;
   DeviceId receiver = kNoDevice;
   /// More than 1 for a bundle, whose receivers are consecutive.
@@ -39,9 +40,9 @@ struct alignas(kCacheLineBytes) Port {
   /// A plain port has no deferred work, is not intercepted, and is neither a split bundle nor a member of a joined one.
   [[nodiscard]] bool is_plain() const { return residence_limit_ns >= 0; }
   void set_plain(bool is_plain) {
+    static_assert(kMinTracedWaitNs <= QueueDelayBuckets::kMaxShortNs);
     residence_limit_ns =
-        is_plain ? static_cast<std::int32_t>(std::min(control_usage.max_backlog_ns, QueueDelayBuckets::kMaxShortNs))
-                 : -1;
+        is_plain ? static_cast<std::int32_t>(std::min(control_usage.max_backlog_ns, kMinTracedWaitNs)) : -1;
   }
   void update_limit() { set_plain(is_plain()); }
 

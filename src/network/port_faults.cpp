@@ -82,11 +82,12 @@ void PortFaults::set_condition(const PortCondition& condition, TimeNs now_ns) {
   }
 }
 
-bool PortFaults::impair_frame(TransitFrame& frame, TimeNs end_ns) {
-  if (condition_.is_cut ||
-      std::ranges::binary_search(condition_.blocked_sources, flows_[frame.packet->envelope.flow].source)) {
-    return false;
-  }
+bool PortFaults::is_frame_cut(const FrameProperties& frame) const {
+  return condition_.is_cut ||
+         std::ranges::binary_search(condition_.blocked_sources, flows_[frame.packet->envelope.flow].source);
+}
+
+bool PortFaults::apply_noise(TransitFrame& frame, TimeNs end_ns) {
   const Event* noise = condition_.noise;
   if (noise == nullptr) return true;
   // Each frame has a random stream of its own: no two frames of a port end at the same instant, and a control flow

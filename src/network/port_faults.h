@@ -46,8 +46,10 @@ class PortFaults {
     return condition_.is_cut || !condition_.blocked_sources.empty() || condition_.noise != nullptr;
   }
 
-  /// Applies the condition to a frame whose transmission ends at end_ns. Returns false if the frame is lost.
-  [[nodiscard]] bool impair_frame(TransitFrame& frame, TimeNs end_ns);
+  /// True if the port is cut or blocks the frame's source.
+  [[nodiscard]] bool is_frame_cut(const FrameProperties& frame) const;
+  /// Applies any link_noise to a frame whose transmission ends at end_ns. Returns false if the frame is lost.
+  [[nodiscard]] bool apply_noise(TransitFrame& frame, TimeNs end_ns);
   /// Makes `frame` the one that a babbling port repeats in its class.
   void set_recent_frame(const FrameProperties& frame);
 

@@ -116,6 +116,9 @@ TimeNs SwitchIngress::shape_frame(PortId port, const FrameProperties& frame, con
       counters_.count_drop(port, frame, DropReason::kMaxResidence);
       return kNever;
     }
+    if (eligibility_time_ns - time_ns >= kMinTracedWaitNs) {
+      counters_.trace_frame(port, frame, {.kind = HopEventKind::kHeld, .duration_ns = eligibility_time_ns - time_ns});
+    }
     shapers.eligibility_times_ns[port] = eligibility_time_ns;
     shapers.last_eligibility_time_ns = std::max(shapers.last_eligibility_time_ns, eligibility_time_ns);
   }

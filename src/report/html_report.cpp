@@ -7,6 +7,7 @@
 #include "core/parallel_tasks.h"
 #include "history/run_info.h"
 #include "report/charts.h"
+#include "report/control_traces.h"
 #include "report/formats.h"
 #include "report/html_sections.h"
 #include "report/page_context.h"
@@ -131,6 +132,7 @@ void add_sections(const StoredRun& run, const RunDetails& run_details, const Che
   const int section_job_count = std::max(job_count / 3, 1);
   const std::vector<std::function<void(HtmlPage&)>> sections{
       [&](HtmlPage& part) { add_timeline_section(run, result, part); },
+      [&](HtmlPage& part) { add_control_trace_section(run, result, part); },
       [&](HtmlPage& part) { add_violation_section(run, result, part); },
       [&](HtmlPage& part) { add_miss_section(run, result, part); },
       [&](HtmlPage& part) { add_voltage_section(run, result, section_job_count, part); },

@@ -1,6 +1,7 @@
 #include "checker/fault_timeline.h"
 #include "checker/metric_table.h"
 #include "history/run_info.h"
+#include "report/control_traces.h"
 #include "report/formats.h"
 #include "report/realtime_report.h"
 #include "report/wording.h"
@@ -136,6 +137,7 @@ std::string format_json_report(const StoredRun* run, const CheckResult& result, 
     add_realtime_members(*run, result, report);
     add_new_members(Json::parse(details.summary), report);
     add_network_metrics_to_units(report);
+    add_control_trace_members(*run, result, report);
   }
   return append_network_member(report.dump(1, ' ', false, Json::error_handler_t::replace), details);
 }

@@ -9,6 +9,7 @@
 #include "core/file.h"
 #include "core/parallel_tasks.h"
 #include "history/manifest.h"
+#include "report/control_traces.h"
 #include "report/formats.h"
 #include "report/wording.h"
 
@@ -151,6 +152,7 @@ std::string format_summary(const std::filesystem::path& run_directory, const Che
     text = describe_run(*run, wall_s) + "\n\n";
     text += format_promise_lines(result, use_color) + "\n";
     for (const std::string& note : list_notes(*run, result)) text += note + "\n";
+    text += format_control_traces(*run, result);
     text += fmt::format("Digest: {}\nReport: {}\n", result.digest,
                         make_printable((run_directory / "report.html").string()));
   }

@@ -53,7 +53,7 @@ TEST(Analysis, ReferencePlantNeedsAtMostHalfTheDeadline) {
   const TestNetwork network("discovery.scope = 'plant'");
   const NetworkAnalysis analysis = analyze_network(network.plant, network.flows);
   EXPECT_LE(analysis.get_latency_bound_us(), 200);
-  EXPECT_EQ(format_deadline_warning(analysis), "");
+  EXPECT_EQ(format_analysis_warning(analysis), "");
   EXPECT_TRUE(analysis.single_points_of_failure.empty());
 }
 
@@ -61,7 +61,7 @@ TEST(Analysis, SlowLinkIsNamedAndMakesTheOtherLanASinglePointOfFailure) {
   const TestNetwork network("plant.unit_count = 2\nlink.'u02.b3/b'.delay_us = 390");
   const NetworkAnalysis analysis = analyze_network(network.plant, network.flows);
   EXPECT_FALSE(analysis.is_deadline_met());
-  EXPECT_THAT(format_deadline_warning(analysis), AllOf(HasSubstr("links:\n  link u02.b3/b"), Not(HasSubstr("LAN A"))));
+  EXPECT_THAT(format_analysis_warning(analysis), AllOf(HasSubstr("links:\n  link u02.b3/b"), Not(HasSubstr("LAN A"))));
   EXPECT_THAT(analysis.single_points_of_failure, Contains(Field(&SinglePointOfFailure::name, "a.hall/up")));
   EXPECT_THAT(analysis.single_points_of_failure, Not(Contains(Field(&SinglePointOfFailure::name, "a.u01"))));
 }

@@ -85,7 +85,7 @@ void record_run(const Scenario& scenario, const RunOptions& options, HostNetwork
   RealtimeContext context(scenario, options, list_local_processes(scenario.plant.layout, network),
                           network != nullptr ? DatagramRelay::kMaxUnfragmentedSize : PlantSocket::kMaxContentSize);
   const NetworkAnalysis analysis = analyze_network(scenario.plant, context.flows);
-  if (!analysis.is_deadline_met()) options.on_warning(format_deadline_warning(analysis));
+  if (!analysis.is_accepted()) options.on_warning(format_analysis_warning(analysis));
   create_node_directories(context.environment);
 
   const double speed = options.simulation.speed > 0 ? options.simulation.speed : 1;

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "network/analysis/background_estimates.h"
 #include "network/analysis/port_bounds.h"
 
 namespace peerex {
@@ -40,6 +41,7 @@ LanAnalysis analyze_lan(const PlantConfig& plant, const FlowTable& flows, LanId 
     return std::pair(port.delay_us.scheduled, port.utilisation_pct.front());
   });
   result.bottleneck_port = static_cast<PortId>(bottleneck - result.ports.begin());
+  result.background = estimate_background_tasks(plant, lan, map, result.ports);
   return result;
 }
 
@@ -96,6 +98,12 @@ std::vector<SinglePointOfFailure> list_single_points_of_failure(const NetworkAna
 }
 
 }  // namespace
+
+bool NetworkAnalysis::is_accepted() const {
+  return is_deadline_met() && std::ranges::all_of(lans, [](const LanAnalysis& lan) {
+           return std::ranges::all_of(lan.background, &BackgroundEstimate::is_within_limit);
+         });
+}
 
 NetworkAnalysis analyze_network(const PlantConfig& plant, const FlowTable& flows) {
   NetworkAnalysis analysis{plant, flows};

@@ -2,13 +2,14 @@
 
 #include <array>
 #include <limits>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "network/port_model.h"
 #include "pubsub/flow_table.h"
 
-// Worst-case bounds for control traffic; docs/network-analysis.md derives them.
+// Worst-case bounds for control traffic, and estimates for the other classes; docs/network-analysis.md derives them.
 
 namespace peerex {
 
@@ -63,6 +64,23 @@ struct FailureImpact {
   int unprotected_flow_count = 0;
 };
 
+/// What the classes below control must achieve, in the order of their priorities.
+enum class BackgroundTask : std::uint8_t { kSetpoints, kLiveliness, kStartUp, kDump };
+constexpr auto get_enum_names(BackgroundTask) { return make_names("setpoints", "liveliness", "start_up", "dump"); }
+
+struct BackgroundEstimate {
+  double time_us = 0;
+  double limit_us = 0;
+  /// The port that takes the longest. The dump has none if the sensors' own rate limits it.
+  std::optional<PortId> port;
+  /// What the higher classes leave of that port's rate, or else the rate of one sensor.
+  double spare_rate_mbit_s = 0;
+
+  [[nodiscard]] bool is_within_limit() const { return time_us <= limit_us; }
+};
+/// Indexed by BackgroundTask.
+using BackgroundEstimates = std::array<BackgroundEstimate, get_enum_names(BackgroundTask{}).size()>;
+
 struct LanAnalysis {
   /// The maxima over `flows`.
   BoundPair latency_us;
@@ -74,6 +92,7 @@ struct LanAnalysis {
   PortId bottleneck_port = 0;
   /// By descending control_flow_count.
   std::vector<FailureImpact> failure_impacts;
+  BackgroundEstimates background;
 };
 
 struct SinglePointOfFailure {
@@ -94,11 +113,13 @@ struct NetworkAnalysis {
     return std::max(lans[0].latency_us.scheduled, lans[1].latency_us.scheduled);
   }
   [[nodiscard]] bool is_deadline_met() const { return get_latency_bound_us() <= plant.timing.deadline_us; }
+  /// True if each LAN by itself meets the deadline and the limit of every BackgroundTask.
+  [[nodiscard]] bool is_accepted() const;
 };
 
 [[nodiscard]] NetworkAnalysis analyze_network(const PlantConfig& plant, const FlowTable& flows);
 
-/// Returns lines that name the links on late paths, or an empty string if the deadline is met.
-[[nodiscard]] std::string format_deadline_warning(const NetworkAnalysis& analysis);
+/// Returns lines that name the link and the cause of each missed limit; empty if the analysis is accepted.
+[[nodiscard]] std::string format_analysis_warning(const NetworkAnalysis& analysis);
 
 }  // namespace peerex

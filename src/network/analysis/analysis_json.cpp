@@ -53,6 +53,15 @@ json make_lan_json(const NetworkAnalysis& analysis, LanId lan) {
     if (!get_port_ends(topology, port).is_connected()) continue;
     document["ports"].push_back(make_port_row(topology, port, result.ports[port]));
   }
+  for (std::size_t index = 0; index < result.background.size(); ++index) {
+    const BackgroundEstimate& estimate = result.background[index];
+    document["tasks"][get_name(static_cast<BackgroundTask>(index))] = {
+        {"estimate_ms", round_figure(estimate.time_us / 1000)},
+        {"limit_ms", round_figure(estimate.limit_us / 1000)},
+        {"within_limit", estimate.is_within_limit()},
+        {"port", estimate.port ? json(get_port_name(topology, *estimate.port)) : json()},
+        {"spare_rate_mbit_s", round_figure(estimate.spare_rate_mbit_s)}};
+  }
   for (const FailureImpact& impact : result.failure_impacts) {
     document["single_points_of_failure"].push_back(
         {{"name", impact.name}, {"control_flow_count", impact.control_flow_count}, {"unit_count", impact.unit_count}});
@@ -70,6 +79,7 @@ json make_analysis_json(const NetworkAnalysis& analysis) {
   const double unscheduled_us =
       std::max(analysis.lans[0].latency_us.unscheduled, analysis.lans[1].latency_us.unscheduled);
   return {{"format_version", kAnalysisFormatVersion},
+          {"accepted", analysis.is_accepted()},
           {"deadline_us", analysis.plant.timing.deadline_us},
           {"deadline_met", analysis.is_deadline_met()},
           {"latency_bound_us", round_figure(analysis.get_latency_bound_us())},

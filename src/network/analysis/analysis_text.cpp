@@ -110,6 +110,22 @@ std::string format_port_table(const LanTopology& topology, const LanAnalysis& re
                                  fmt::join(get_enum_names(TrafficClass{}), ""), "Delay", "Backlog", "Duplicates"));
 }
 
+std::string format_duration(double time_us) {
+  return time_us < 1e6 ? format_bound(time_us / 1e3, 1, "ms") : format_bound(time_us / 1e6, 2, "s");
+}
+
+std::string format_background_table(const LanTopology& topology, const BackgroundEstimates& estimates) {
+  constexpr std::string_view kRowFormat = "  {:12}{:>12}{:>12}  {}\n";
+  std::string text = fmt::format(kRowFormat, "Task", "Estimate", "Limit", "Slowest port");
+  for (std::size_t index = 0; index < estimates.size(); ++index) {
+    const BackgroundEstimate& estimate = estimates[index];
+    text += fmt::format(kRowFormat, get_name(static_cast<BackgroundTask>(index)), format_duration(estimate.time_us),
+                        format_duration(estimate.limit_us),
+                        estimate.port ? get_port_name(topology, *estimate.port) : "none: the sensors' rate");
+  }
+  return text;
+}
+
 std::string format_lan(const NetworkAnalysis& analysis, LanId lan) {
   const LanTopology& topology = analysis.plant.topology[lan];
   const LanAnalysis& result = analysis.lans[lan];
@@ -119,12 +135,13 @@ std::string format_lan(const NetworkAnalysis& analysis, LanId lan) {
     impacts.add_row(impact.name, fmt::format("{:15}{:7}", impact.control_flow_count, impact.unit_count));
   }
   return fmt::format(
-      "LAN {}: scheduled bound {}, unscheduled bound {}\n  Bottleneck: port {} of link {}, delay {}\n\n{}\n{}\n{}\n",
+      "LAN {}: scheduled bound {}, unscheduled bound {}\n  Bottleneck: port {} of link {}, delay "
+      "{}\n\n{}\n{}\n{}\n{}\n",
       get_lan_letter(lan), format_time_bound(result.latency_us.scheduled),
       format_time_bound(result.latency_us.unscheduled), get_port_name(topology, bottleneck),
       topology.devices[get_port_ends(topology, bottleneck).link].link_name,
       format_time_bound(result.ports[bottleneck].delay_us.scheduled), format_flow_table(analysis, lan),
-      format_port_table(topology, result),
+      format_background_table(topology, result.background), format_port_table(topology, result),
       impacts.format_rows("Single points of failure of this LAN", "  Control flows  Units"));
 }
 
@@ -164,10 +181,52 @@ std::string format_lan_warning(const NetworkAnalysis& analysis, LanId lan) {
   return text;
 }
 
+std::string describe_background_cause(const NetworkAnalysis& analysis, LanId lan, const BackgroundEstimate& estimate) {
+  if (!estimate.port) {
+    return fmt::format(
+        "each sensor uploads only {:.2f} Mbit/s, because of recorder.dump_rate_mbit_s, network.max_payload_bytes, "
+        "timing.cycle_us or the round trip to an archive",
+        estimate.spare_rate_mbit_s);
+  }
+  const LanTopology& topology = analysis.plant.topology[lan];
+  const Device& link = topology.devices[get_port_ends(topology, *estimate.port).link];
+  const PortAnalysis& port = analysis.lans[lan].ports[*estimate.port];
+  const double control_mbit_s = link.rate_mbit_s * port.utilisation_pct.front() / 100;
+  return fmt::format(
+      "link {} ({}, {:g} Mbit/s, fixed delay {}, queues of {} B): control takes {:.1f} Mbit/s and other higher classes "
+      "{:.1f}, which leaves {:.1f}",
+      link.link_name, get_port_name(topology, *estimate.port), link.rate_mbit_s, format_time_bound(port.fixed_delay_us),
+      analysis.plant.network.queue_capacity_bytes, control_mbit_s,
+      std::max(link.rate_mbit_s - control_mbit_s - estimate.spare_rate_mbit_s, 0.0), estimate.spare_rate_mbit_s);
+}
+
+std::string format_background_warning(const NetworkAnalysis& analysis, LanId lan) {
+  constexpr std::array<std::string_view, std::tuple_size_v<BackgroundEstimates>> kDescriptions{
+      "setpoints can time out: one message of each setpoint flow",
+      "healthy nodes can be declared dead: one status message and heartbeat of each node",
+      "a cold start can fail: the discovery of all nodes", "the dump does not fit: one record of each sensor"};
+  std::string text;
+  for (std::size_t index = 0; index < kDescriptions.size(); ++index) {
+    const BackgroundEstimate& estimate = analysis.lans[lan].background[index];
+    if (estimate.is_within_limit()) continue;
+    text += fmt::format(
+        "LAN {}: {} {}, and the limit is {}:\n  {}\n", get_lan_letter(lan), kDescriptions[index],
+        estimate.time_us == kUnbounded ? "may never get through" : "takes about " + format_duration(estimate.time_us),
+        format_duration(estimate.limit_us), describe_background_cause(analysis, lan, estimate));
+    if (static_cast<BackgroundTask>(index) == BackgroundTask::kDump && estimate.port &&
+        analysis.plant.network.shaping) {
+      text.insert(text.size() - 1,
+                  fmt::format("; recorder.dump_rate_mbit_s is {:g}", analysis.plant.recorder.dump_rate_mbit_s));
+    }
+  }
+  return text;
+}
+
 }  // namespace
 
-std::string format_deadline_warning(const NetworkAnalysis& analysis) {
-  return format_lan_warning(analysis, 0) + format_lan_warning(analysis, 1);
+std::string format_analysis_warning(const NetworkAnalysis& analysis) {
+  return format_lan_warning(analysis, 0) + format_lan_warning(analysis, 1) + format_background_warning(analysis, 0) +
+         format_background_warning(analysis, 1);
 }
 
 std::string format_analysis(const NetworkAnalysis& analysis) {
@@ -175,9 +234,11 @@ std::string format_analysis(const NetworkAnalysis& analysis) {
   GroupedTable points;
   for (const auto& [name, reason] : analysis.single_points_of_failure) points.add_row(name, "  " + reason);
   text += analysis.single_points_of_failure.empty() ? " none\n" : "\n" + points.format_rows("Name", "  Reason");
-  if (!analysis.is_deadline_met()) return text + "\n" + format_deadline_warning(analysis);
-  return text + fmt::format("\nEach LAN by itself meets the {:g} µs deadline: the scheduled bound is {}.\n",
-                            analysis.plant.timing.deadline_us, format_time_bound(analysis.get_latency_bound_us()));
+  if (!analysis.is_accepted()) return text + "\n" + format_analysis_warning(analysis);
+  return text + fmt::format(
+                    "\nEach LAN by itself meets the {:g} µs deadline: the scheduled bound is {}.\n"
+                    "It also has the capacity for setpoints, liveliness, a cold start and the dump.\n",
+                    analysis.plant.timing.deadline_us, format_time_bound(analysis.get_latency_bound_us()));
 }
 
 }  // namespace peerex

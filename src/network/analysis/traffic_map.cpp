@@ -34,6 +34,7 @@ struct RouteWalker {
     contract.burst_bytes += flow.burst_bytes;
     contract.rate_mbit_s += flow.rate_mbit_s;
     contract.max_frame_bytes = std::max(contract.max_frame_bytes, flow.max_frame_bytes);
+    ++traffic.flow_counts[static_cast<std::size_t>(flow.topic)];
     if (flow.topic == Topic::kRecordChunk) traffic.upload_rate_mbit_s += flow.rate_mbit_s;
 
     const std::size_t index = map.crossings.size();

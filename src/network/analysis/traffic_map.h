@@ -29,6 +29,8 @@ struct PortTraffic {
   std::array<ClassContract, kTrafficClassCount> contracts;
   /// The part of the record class's rate that the archives' credits limit.
   double upload_rate_mbit_s = 0;
+  /// Indexed by Topic.
+  std::array<int, kTopicCount> flow_counts{};
   std::vector<std::size_t> crossing_indices;
   /// The ports that feed this port's control queue.
   boost::container::flat_set<PortId> upstream_ports;

@@ -36,7 +36,7 @@ void validate_captures(const Scenario& scenario, const RunOptions& options) {
 
 NetworkMonitor::NetworkMonitor(const PlantConfig& plant, const FlowTable& flows, const RunOptions& options)
     : options_(options), analysis_(analyze_network(plant, flows)) {
-  if (!analysis_.is_deadline_met()) options.on_warning(format_deadline_warning(analysis_));
+  if (!analysis_.is_accepted()) options.on_warning(format_analysis_warning(analysis_));
   const std::filesystem::path directory = options.output_directory / "captures";
   for (const std::string& link_name : std::set(options.captured_links.begin(), options.captured_links.end())) {
     std::string file_name = link_name + ".pcap";
@@ -46,12 +46,19 @@ NetworkMonitor::NetworkMonitor(const PlantConfig& plant, const FlowTable& flows,
   }
 }
 
-void NetworkMonitor::attach_captures(SimulationControl& control) {
+void NetworkMonitor::attach_lans(SimulationControl& control) {
+  tracer_.emplace(analysis_.plant, analysis_.flows, std::array{&control.get_lan(0), &control.get_lan(1)});
   for (LinkCapture& capture : captures_) capture.attach(control.get_lan(capture.get_lan()));
+}
+
+void NetworkMonitor::collect_events() {
+  if (tracer_) tracer_->collect_events();
 }
 
 void NetworkMonitor::finish(SimulationControl& control, nlohmann::json& details) {
   for (LinkCapture& capture : captures_) capture.finish();
+  collect_events();
+  if (tracer_ && tracer_->has_traces()) details["control_traces"] = tracer_->make_traces();
   int violation_count = 0;
   for (std::size_t id = 0; id < kLanCount; ++id) {
     const Lan& lan = control.get_lan(id);

@@ -4,6 +4,7 @@
 
 #include "network/analysis/bound_check.h"
 #include "network/capture/link_capture.h"
+#include "network/trace/control_tracer.h"
 #include "simulator/runner/runner.h"
 
 namespace peerex {
@@ -14,17 +15,21 @@ void validate_captures(const Scenario& scenario, const RunOptions& options);
 /// Observes the LANs of a run: captures links, collects statistics, and compares measurements with their bounds.
 class NetworkMonitor {
  public:
-  /// Warns if the delay bound exceeds the deadline. The arguments outlive the monitor.
+  /// Warns if the analysis does not accept the plant. The arguments outlive the monitor.
   NetworkMonitor(const PlantConfig& plant, const FlowTable& flows, const RunOptions& options);
 
-  void attach_captures(SimulationControl& control);
-  /// Closes the captures, and adds the `network` statistics and their metrics to `details`.
+  /// Starts the captures and the tracing of control messages.
+  void attach_lans(SimulationControl& control);
+  /// Must be called regularly while no LAN advances, which bounds the memory of the tracing.
+  void collect_events();
+  /// Closes the captures, and adds the `network` statistics, their metrics and any `control_traces` to `details`.
   void finish(SimulationControl& control, nlohmann::json& details);
 
  private:
   const RunOptions& options_;
   NetworkAnalysis analysis_;
   std::deque<LinkCapture> captures_;
+  std::optional<ControlTracer> tracer_;
 };
 
 /// Adds the result of make_lan_statistics(), and the metric that follows from it, to `details`.

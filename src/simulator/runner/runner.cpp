@@ -77,7 +77,7 @@ void record_run(const Scenario& scenario, const RunOptions& options) {
   std::set<NodeId> reported_nodes;
   NetworkMonitor network_monitor(plant, flows, options);
   simulation.on_start = [&](SimulationControl& control) {
-    network_monitor.attach_captures(control);
+    network_monitor.attach_lans(control);
     options.simulation.on_start(control);
   };
   simulation.on_cycle = [&](SimulationControl& control) {
@@ -87,6 +87,7 @@ void record_run(const Scenario& scenario, const RunOptions& options) {
       for (const Event& event : take_disk_faults(disk_errors, scenario, options, reported_nodes))
         control.inject_event(event);
     }
+    network_monitor.collect_events();
     options.simulation.on_cycle(control);
   };
   simulation.on_finish = [&](SimulationControl& control) {
