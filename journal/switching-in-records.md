@@ -29,3 +29,9 @@ would give the unit a second trigger when it resumed.
 
 `trigger_us` differed from the `.cfg` in two ways: the table had fractions of a microsecond where the unit count does not
 divide the cycle, and a running plant's list left out the unit's phase, up to a whole cycle.
+
+## Cost
+
+`physics_benchmark`, old and new alternately, four times each on a loaded machine: `read_transducer` 89 to 121 ns before
+and 96 to 105 ns after; `step_station` 11 to 19 µs before and 13 to 17 µs after. A first version took the start of the run
+for a switching, so the benchmark, which repeats that snapshot, showed the cost of a cycle with one: 180 to 212 ns.

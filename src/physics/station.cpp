@@ -116,6 +116,7 @@ class StationPhysics::Implementation {
     }
     create_generators(scenario, setpoints);
     twin_generators_ = generators_;
+    last_grid_ = get_grids(std::max<TimeNs>(time_ns_, 0)).plant;
     for (const Setpoint& setpoint : setpoints) add_unit(scenario, setpoint);
   }
 

@@ -185,7 +185,10 @@ void add_promise_table(const CheckResult& result, HtmlPage& page) {
 std::string format_html_report(const StoredRun* run, const CheckResult& result, double wall_s, int job_count) {
   HtmlPage page("peerex run report");
   page.add_banner(get_name(result.verdict), describe_verdict(result), get_severity(result.verdict));
-  if (run == nullptr) return page.render_html();
+  if (run == nullptr) {
+    add_terms_section(page);
+    return page.render_html();
+  }
 
   const RunDetails details = run->read_details();
   add_origin_line(nlohmann::json::parse(details.summary)["origin"], page);

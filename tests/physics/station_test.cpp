@@ -63,6 +63,22 @@ TEST(Station, FaultWithinACycleReachesOnlyLaterPhases) {
   EXPECT_GT(units[1][11].voltage_pu, 0.99);
 }
 
+TEST(Station, SnapshotHasEnvelopeStepsOnlyForItsSwitchingsAndMergesThoseBeyondItsCapacity) {
+  const Scenario scenario = parse_scenario(R"(
+    plant.unit_count = 1
+    event = [{ at_ms = 1.1, type = 'line_trip', line = 1, duration_ms = 0.1, repeat_count = 3, repeat_interval_ms = 0.3 }])");
+  StationPhysics physics(scenario, 0);
+  for (const Event& event : scenario.events) physics.schedule_event(event);
+  std::vector<UnitSnapshot> snapshots(1);
+  for (int step = 0; step < 4; ++step) {
+    physics.step(std::vector<UnitFiring>(1), snapshots);
+    std::vector<double> times_us;
+    for (const EnvelopeStep& element : snapshots[0].envelope_steps.get_steps())
+      times_us.push_back(to_us(element.time_ns));
+    EXPECT_EQ(times_us, (step == 2 ? std::vector<double>{1100, 1200, 1400, 1800} : std::vector<double>{})) << step;
+  }
+}
+
 TEST(Station, ResultDoesNotDependOnWhenAnEventIsScheduled) {
   const Scenario scenario = parse_scenario(R"(
     plant.unit_count = 1

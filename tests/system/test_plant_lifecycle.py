@@ -6,6 +6,7 @@ import signal
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime, timedelta
 from pathlib import Path
 
 import pytest
@@ -37,6 +38,15 @@ def test_setpoints_and_records_survive_a_restart(is_killed):
         assert plant.wait_for_records("u01", 12)[6:] == records
         assert plant.send_request("units/u01/setpoint", {"value_pu": 1.002})[1]["version"] > version
         plant.run_command("down")
+
+
+def test_listed_trigger_time_is_that_of_the_configuration_file():
+    with start_plant(*SMALL_PLANT, *SHORT_RECORDS) as plant:
+        plant.inject_fault("trigger_record", "u02", "at_ms=100")
+        record = plant.wait_for_records("u02", 6)[0]
+        plant.run_command("records", "--download", record["name"])
+    trigger = datetime.strptime(Path(record["name"] + ".cfg").read_text().splitlines()[14], "%d/%m/%Y,%H:%M:%S.%f")
+    assert record["trigger_unix_ms"] == (trigger - datetime(1970, 1, 1)) / timedelta(milliseconds=1)
 
 
 def test_records_without_an_archive_are_listed_until_it_returns():
