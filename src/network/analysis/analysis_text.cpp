@@ -211,7 +211,7 @@ std::string format_background_warning(const NetworkAnalysis& analysis, LanId lan
     if (estimate.is_within_limit()) continue;
     text += fmt::format(
         "LAN {}: {} {}, and the limit is {}:\n  {}\n", get_lan_letter(lan), kDescriptions[index],
-        estimate.time_us == kUnbounded ? "may never get through" : "takes about " + format_duration(estimate.time_us),
+        estimate.time_us == kUnbounded ? "may never get through" : "can take " + format_duration(estimate.time_us),
         format_duration(estimate.limit_us), describe_background_cause(analysis, lan, estimate));
     if (static_cast<BackgroundTask>(index) == BackgroundTask::kDump && estimate.port &&
         analysis.plant.network.shaping) {
