@@ -80,6 +80,7 @@ std::map<std::string, CountTable> measure_coverage(const FaultSchedule& schedule
             {"records_complete", metrics.records_complete},
             {"records_lost", metrics.records_lost},
             {"records_pending", metrics.records_pending}};
+  tables["verdicts"][std::string(get_name(result.verdict))] = 1;
   for (const std::string& feature : schedule.features) tables["features"][feature] = 1;
   for (const Promise promise : kPromises)
     tables["checks"][std::string(get_name(promise))] = result.get_promise(promise).check_count;

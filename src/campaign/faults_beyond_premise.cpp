@@ -152,6 +152,21 @@ class FaultPattern {
     add_concurrent_fault(cut);
   }
 
+  /// Half or more of the sensors lose their voltage inputs, at once or by a drift.
+  void add_sensing_faults() {
+    Event fault{.type = kSensorFault, .sensor_fault_mode = random_.draw_enumerator<SensorFaultMode>()};
+    if (fault.sensor_fault_mode == SensorFaultMode::kGain) {
+      fault.gain = random_.draw_boolean() ? 0 : random_.draw_decimal(0.3, 1.5);
+      fault.ramp_ms = random_.draw_choice({0.0, 0.0, 100.0, 1000.0});
+    }
+    const int sensor_count = builder_.get_layout().sensors_per_unit;
+    for (const NodeId node :
+         builder_.draw_nodes(kSensor, unit_, sensor_count - random_.draw_index(sensor_count / 2 + 1))) {
+      fault.target = node;
+      add_concurrent_fault(fault);
+    }
+  }
+
  private:
   NodeRole draw_role() { return random_.draw_boolean(0.35) ? kController : random_.draw_enumerator<NodeRole>(); }
 
@@ -188,6 +203,7 @@ constexpr auto kPatterns = std::to_array<std::pair<const char*, void (FaultPatte
     {"pattern.loss_on_both_lans", &FaultPattern::add_loss_on_both_lans},
     {"pattern.interrupted_start", &FaultPattern::add_interrupted_start},
     {"pattern.rejoin_during_cut", &FaultPattern::add_rejoin_during_cut},
+    {"pattern.sensing_faults", &FaultPattern::add_sensing_faults},
 });
 
 /// Keeps some controllers from receiving or syncing `request`.

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "campaign/coverage.h"
+#include "campaign/machine_symptoms.h"
 #include "simulator/runner/runner.h"
 
 namespace peerex {
@@ -16,12 +17,19 @@ namespace {
 
 constexpr int kHeartbeatCycleCount = 256;
 
-std::vector<RunDefect> find_defects(const CheckResult& result, bool is_within_premise) {
+bool is_defect(Promise promise, const Violation& violation, const FaultSchedule& schedule) {
+  if (promise == Promise::kVoltage && !schedule.is_plant_healthy) return false;
+  if (violation.is_within_premise || violation.is_safety_clause) return true;
+  // A limiter acts without any fault.
+  return schedule.is_within_premise && violation.clause != kLimitedClause;
+}
+
+std::vector<RunDefect> find_defects(const CheckResult& result, const FaultSchedule& schedule) {
   if (result.verdict == Verdict::kNoVerdict) return {{"no_verdict", result.evidence_error}};
   std::vector<RunDefect> defects;
   for (const Promise promise : kPromises) {
     for (const Violation& violation : result.get_promise(promise).violations) {
-      if (!is_within_premise && !violation.is_within_premise && !violation.is_safety_clause) continue;
+      if (!is_defect(promise, violation, schedule)) continue;
       const std::string cause = fmt::format("{}.{}", get_name(promise), violation.clause);
       if (std::ranges::count(defects, cause, &RunDefect::cause) > 0) continue;
       defects.push_back({cause,
@@ -31,11 +39,26 @@ std::vector<RunDefect> find_defects(const CheckResult& result, bool is_within_pr
     }
   }
   std::ranges::stable_sort(defects, {}, &RunDefect::time_ns);
-  if (result.recovery == Recovery::kNotRecovered) {
-    const auto unit = std::ranges::find(result.units, Recovery::kNotRecovered, &UnitAssessment::recovery);
-    defects.push_back({"not_recovered", result.recovery_message, static_cast<UnitId>(unit - result.units.begin())});
-  }
+  const auto unit = std::ranges::find_if(result.units, [&](const UnitAssessment& assessment) {
+    return assessment.recovery == Recovery::kNotRecovered &&
+           (schedule.is_plant_healthy || !assessment.recovery_message.ends_with(get_name(Promise::kVoltage)));
+  });
+  if (unit != result.units.end())
+    defects.push_back({"not_recovered", unit->recovery_message, static_cast<UnitId>(unit - result.units.begin())});
   return defects;
+}
+
+/// Adds a defect if a unit that is visibly unhealthy has passed, and counts the verdicts by the state of the machine.
+void compare_with_traces(const StoredRun& run, const CheckResult& result, RunOutcome& outcome) {
+  for (std::size_t unit = 0; unit < result.units.size(); ++unit) {
+    const Verdict verdict = result.units[unit].get_promise(Promise::kVoltage).verdict;
+    const std::string_view symptom = find_machine_symptom(run, unit);
+    ++outcome.counts["machines"][fmt::format("{}.{}", symptom.empty() ? "healthy" : symptom, get_name(verdict))];
+    if (symptom.empty() || verdict != Verdict::kPass) continue;
+    outcome.defects.push_back({"false_pass",
+                               fmt::format("{} passed voltage, but its trace shows: {}", get_unit_name(unit), symptom),
+                               static_cast<UnitId>(unit)});
+  }
 }
 
 std::map<std::string, double> get_maxima(const CheckMetrics& metrics) {
@@ -62,10 +85,14 @@ std::string run_schedule(const FaultSchedule& schedule, const std::filesystem::p
   };
   const CheckResult result = run_scenario(schedule.scenario, options);
 
-  RunOutcome outcome{find_defects(result, schedule.is_within_premise)};
+  RunOutcome outcome{find_defects(result, schedule)};
   if (!exceeded_bound.empty()) outcome.defects.push_back({"bound_exceeded", exceeded_bound});
-  if (result.verdict != Verdict::kNoVerdict) outcome.counts = measure_coverage(schedule, run_directory, result);
-  if (schedule.is_within_premise && outcome.defects.empty()) outcome.maxima = get_maxima(result.metrics);
+  if (result.verdict != Verdict::kNoVerdict) {
+    outcome.counts = measure_coverage(schedule, run_directory, result);
+    compare_with_traces(StoredRun(run_directory), result, outcome);
+  }
+  if (schedule.is_within_premise && schedule.is_plant_healthy && outcome.defects.empty())
+    outcome.maxima = get_maxima(result.metrics);
   remove_all(run_directory);
   return nlohmann::json(outcome).dump();
 }

@@ -10,7 +10,7 @@ namespace peerex {
 
 /// Something that must hold and did not.
 struct RunDefect {
-  /// "PROMISE.CLAUSE", "no_verdict", "not_recovered", "bound_exceeded", "crash" or "hang".
+  /// "PROMISE.CLAUSE", "no_verdict", "false_pass", "not_recovered", "bound_exceeded", "crash" or "hang".
   std::string cause;
   std::string message;
   /// kNoUnit and kNever if they are unknown.

@@ -34,6 +34,25 @@ constexpr auto kOperatingConditions = std::to_array<OperatingCondition>({
     {"no_load", "generator.breaker_closed = false\nregulator.flashing_voltage_pu = 2", ControlMode::kVoltage, 1.02},
 });
 
+struct Tuning {
+  const char* name;
+  const char* settings;
+};
+
+constexpr auto kUnstableTunings = std::to_array<Tuning>({
+    {"no_stabiliser",
+     "regulator.pss_enabled = false\ngrid.lines = [{ r_pu = 0.02, x_pu = 0.8 }, { r_pu = 0.02, x_pu = 0.8 }]"},
+    {"high_gain", "regulator = { kpr = 900, tr = 0.05, ta = 0.05 }"},
+    {"high_gain_without_load", "regulator = { kpr = 900, tr = 0.05, ta = 0.05 }\ngenerator.breaker_closed = false"},
+    {"high_integral_gain", "regulator = { kpr = 1, kir = 300 }"},
+    {"high_stabiliser_gain", "regulator.pss_ks1 = 300"},
+    {"lagging_stabiliser", "regulator = { pss_ks1 = 40, pss_t1 = 0, pss_t2 = 0.3, pss_t3 = 0, pss_t4 = 0.1 }"},
+    {"low_gain", "regulator = { kpr = 0.1, kir = 0.01 }"},
+    {"no_limiters", "regulator.limiters_enabled = false"},
+});
+
+/// In each block of this many run indices, one even and one odd run have a plant that may be unhealthy.
+constexpr int kUnhealthyRunInterval = 16;
 /// One run in this many has the reference plant's 40 units. It is odd, so that they fall on both sides of the premise.
 constexpr int kFullPlantRunInterval = 199;
 
@@ -64,13 +83,16 @@ std::string draw_settings(ScheduleBuilder& builder, int run_index) {
   add_variant(0.8, "short_records",
               fmt::format("recorder.pre_trigger_ms = {:.0f}\nrecorder.post_trigger_ms = {:.0f}", pre_trigger_ms,
                           random.draw_magnitude(100, 400)));
-  // Larger steps at these rates make the setpoint's random walk faster than the machine can follow within 1%.
-  const auto [rate_per_s, step_pu] =
-      random.draw_choice<std::pair<int, double>>({{5, 5e-4}, {20, 3e-4}, {50, 2e-4}, {200, 1e-4}, {200, 1e-4}});
+  const int rate_per_s = random.draw_choice({5, 20, 50, 200, 200});
+  const double step_pu = random.draw_choice({1e-4, 5e-4, 5e-4, 2e-3, 1e-2});
   add_variant(0.6, "operator_traffic",
               fmt::format("operators = {{ client_count = 20, rate_per_s = {}, step_pu = {}, zipf_exponent = {} }}",
                           rate_per_s, step_pu, random.draw_choice({0.0, 1.1, 3.0})));
-  if (random.draw_boolean(0.4)) {
+  if (!builder.is_plant_healthy && random.draw_boolean(0.4)) {
+    const Tuning& tuning = kUnstableTunings[random.draw_index(kUnstableTunings.size())];
+    builder.features.insert(fmt::format("tuning.{}", tuning.name));
+    text += tuning.settings;
+  } else if (random.draw_boolean(0.4)) {
     const OperatingCondition& condition = kOperatingConditions[random.draw_index(kOperatingConditions.size())];
     builder.features.insert(fmt::format("regulator.{}", condition.name));
     builder.operating_point = {.version = 1, .value_pu = condition.value_pu, .mode = condition.mode};
@@ -85,6 +107,7 @@ TimeNs draw_recovery_time_ns(ScheduleBuilder& builder) {
   const TimeNs minimum_ns = 3 * kRecoveryCycleCount * builder.get_cycle_ns();
   const double quantile = builder.random.draw_real();
   const bool is_small_plant = builder.get_layout().unit_count <= 3;
+  if (!builder.is_plant_healthy && is_small_plant) return minimum_ns + builder.random.draw_integer(0, 12) * kSecond;
   if (quantile < 0.03 && is_small_plant) return minimum_ns + kControlLossSettlingNs;
   if (quantile < 0.05) return minimum_ns + kSettlingNs;
   if (quantile < 0.2) return builder.scenario.plant.recorder.post_trigger_ms * kMillisecond + kRecordProgressNs;
@@ -93,7 +116,8 @@ TimeNs draw_recovery_time_ns(ScheduleBuilder& builder) {
 
 /// Draws the plant and the duration, but no events.
 ScheduleBuilder start_schedule(std::uint64_t seed, int run_index, std::span<const std::string> overrides) {
-  ScheduleBuilder builder{{.is_within_premise = run_index % 2 == 0},
+  ScheduleBuilder builder{{.is_within_premise = run_index % 2 == 0,
+                           .is_plant_healthy = run_index % kUnhealthyRunInterval < kUnhealthyRunInterval - 2},
                           ScheduleRandom(derive_seed(seed, "campaign", run_index))};
   Scenario& scenario = builder.scenario;
   scenario = parse_scenario("duration_ms = inf\n" + draw_settings(builder, run_index), overrides);
@@ -122,6 +146,7 @@ FaultSchedule generate_schedule(std::uint64_t seed, int run_index, std::span<con
   ScheduleBuilder builder = start_schedule(seed, run_index, overrides);
   Scenario& scenario = builder.scenario;
   add_workload(builder);
+  if (!builder.is_plant_healthy) add_severe_workload(builder);
   if (builder.is_within_premise || builder.random.draw_boolean(0.3)) add_faults_within_premise(builder);
   if (!builder.is_within_premise) add_faults_beyond_premise(builder);
   std::ranges::stable_sort(scenario.events, {}, &Event::start_ns);

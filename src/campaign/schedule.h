@@ -11,6 +11,8 @@ struct FaultSchedule {
   Scenario scenario;
   /// The faults never exceed the premise, so all eight promises must hold.
   bool is_within_premise = true;
+  /// The tuning is stable and the grid events are survivable. Otherwise `voltage` may be breached in any way.
+  bool is_plant_healthy = true;
   /// The plant variants, workloads and fault patterns that the generator chose.
   std::set<std::string> features;
 };

@@ -139,15 +139,15 @@ DeviceId ScheduleBuilder::draw_path_device(LanId lan, NodeId node) {
 
 Event ScheduleBuilder::draw_request(UnitId unit, TimeNs start_ns) {
   const RegulatorConfig& regulator = scenario.plant.units[unit].regulator;
-  // A quick series of steps just below 0.5% is not excused, and no regulator can follow it.
-  const double level_pu = operating_point.value_pu + 0.007 * (random.draw_index(5) - 2);
-  Event event{.type = kSetpoint,
-              .start_ns = start_ns,
-              .target = unit,
-              .value_pu = random.draw_decimal(level_pu - 0.0004, level_pu + 0.0004),
-              .control_mode = operating_point.mode,
-              .gateway = random.draw_boolean(0.8) ? draw_node(NodeRole::kGateway, kNoUnit) : kNoNode,
-              .request_id = fmt::format("r{}", scenario.events.size())};
+  const double spread_pu = random.draw_choice({0.0004, 0.004, 0.015});
+  Event event{
+      .type = kSetpoint,
+      .start_ns = start_ns,
+      .target = unit,
+      .value_pu = random.draw_decimal(operating_point.value_pu - spread_pu, operating_point.value_pu + spread_pu),
+      .control_mode = operating_point.mode,
+      .gateway = random.draw_boolean(0.8) ? draw_node(NodeRole::kGateway, kNoUnit) : kNoNode,
+      .request_id = fmt::format("r{}", scenario.events.size())};
   if (event.control_mode == ControlMode::kVoltage)
     event.value_pu = std::clamp(event.value_pu, regulator.setpoint_min_pu, regulator.setpoint_max_pu);
   return event;

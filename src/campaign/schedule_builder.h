@@ -81,6 +81,8 @@ struct ScheduleBuilder : FaultSchedule {
 
 /// Adds grid events, setpoint requests and record triggers that a plant without equipment faults can regulate.
 void add_workload(ScheduleBuilder& builder);
+/// Adds long grid faults, islands, collapses of the grid voltage or setpoints that the machine may not survive.
+void add_severe_workload(ScheduleBuilder& builder);
 void add_faults_within_premise(ScheduleBuilder& builder);
 void add_faults_beyond_premise(ScheduleBuilder& builder);
 

@@ -12,6 +12,25 @@ bool can_trip_line(const PlantConfig& plant) {
          std::ranges::all_of(plant.units, [](const UnitConfig& unit) { return unit.regulator.stabiliser.enabled; });
 }
 
+/// A random walk of the source voltage, in steps and ramps.
+void add_grid_profile(ScheduleBuilder& builder) {
+  ScheduleRandom& random = builder.random;
+  builder.features.insert("grid.profile");
+  const double nominal_pu = builder.scenario.plant.grid.voltage_pu;
+  const double step_pu = random.draw_choice({0.0001, 0.003, 0.02});
+  double value_pu = nominal_pu;
+  for (TimeNs start_ns = random.draw_duration_ns(1, 300); start_ns < builder.fault_end_ns;) {
+    const double interval_ms = random.draw_magnitude(20, 500);
+    value_pu =
+        std::clamp(random.draw_decimal(value_pu - step_pu, value_pu + step_pu), nominal_pu - 0.05, nominal_pu + 0.05);
+    builder.add_event({.type = kGridVoltage,
+                       .start_ns = start_ns,
+                       .ramp_ms = random.draw_boolean() ? interval_ms : 0,
+                       .value_pu = value_pu});
+    start_ns += from_ms(interval_ms);
+  }
+}
+
 void add_grid_events(ScheduleBuilder& builder) {
   ScheduleRandom& random = builder.random;
   const PlantConfig& plant = builder.scenario.plant;
@@ -30,6 +49,7 @@ void add_grid_events(ScheduleBuilder& builder) {
                        .ramp_ms = random.draw_choice({0.0, 20.0, 200.0}),
                        .value_pu = random.draw_decimal(plant.grid.voltage_pu - 0.08, plant.grid.voltage_pu + 0.08)});
   }
+  if (random.draw_boolean(0.15)) add_grid_profile(builder);
   if (random.draw_boolean(0.2) && can_trip_line(plant)) {
     builder.add_event({.type = kLineTrip,
                        .start_ns = random.draw_time_ns(latest_start_ns),
@@ -92,6 +112,38 @@ void add_record_triggers(ScheduleBuilder& builder) {
 }
 
 }  // namespace
+
+void add_severe_workload(ScheduleBuilder& builder) {
+  ScheduleRandom& random = builder.random;
+  const TimeNs start_ns = random.draw_time_ns(builder.fault_end_ns / 2);
+  const double quantile = random.draw_real();
+  if (quantile < 0.25) {
+    builder.features.insert("grid.long_fault");
+    builder.add_event({.type = kGridFault,
+                       .start_ns = start_ns,
+                       .duration_ns = random.draw_duration_ns(150, 1000),
+                       .reactance_pu = random.draw_magnitude(1, 100) / 1000});
+  } else if (quantile < 0.45) {
+    builder.features.insert("grid.island");
+    const TimeNs duration_ns = random.draw_boolean() ? kNever : random.draw_duration_ns(50, 1000);
+    for (std::size_t line = 0; line < builder.scenario.plant.grid.lines.size(); ++line) {
+      builder.add_event({.type = kLineTrip,
+                         .start_ns = start_ns,
+                         .duration_ns = duration_ns,
+                         .target = static_cast<std::uint16_t>(line)});
+    }
+  } else if (quantile < 0.6) {
+    builder.features.insert("grid.extreme_voltage");
+    builder.add_event({.type = kGridVoltage, .start_ns = start_ns, .value_pu = random.draw_decimal(0.3, 1.5)});
+  } else if (quantile < 0.75) {
+    builder.features.insert("setpoint.extreme_field_current");
+    Event request = builder.draw_request(builder.draw_unit(), start_ns);
+    request.control_mode = ControlMode::kFieldCurrent;
+    request.value_pu =
+        random.draw_choice({0.0, builder.scenario.plant.units[request.target].regulator.field_setpoint_max_pu});
+    builder.add_event(request);
+  }
+}
 
 void add_workload(ScheduleBuilder& builder) {
   ScheduleRandom& random = builder.random;

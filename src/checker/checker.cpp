@@ -24,12 +24,14 @@ void append_all(std::vector<Element>& destination, const std::vector<Element>& s
   destination.insert(destination.end(), source.begin(), source.end());
 }
 
-void check_bridges(const UnitEvidence& evidence, UnitAssessment& assessment) {
+/// Returns the setpoints in force.
+std::vector<SetpointChange> check_bridges(const UnitEvidence& evidence, UnitAssessment& assessment) {
   const StationEvidence& station = evidence.station;
   PromiseLog freshness_log(station, evidence.unit, assessment.get_promise(Promise::kFreshness));
   PromiseLog order_log(station, evidence.unit, assessment.get_promise(Promise::kOrder));
   check_start_up(evidence, assessment.in_service_ns, freshness_log);
   PublishedCommands commands(evidence);
+  SetpointCollector setpoints;
   struct BridgeCheckers {
     NodeId bridge;
     FreshnessChecker freshness;
@@ -49,10 +51,12 @@ void check_bridges(const UnitEvidence& evidence, UnitAssessment& assessment) {
         const Cycle cycle = evidence.find_nearest_cycle(time_ns);
         checkers.freshness.add_firing(cycle, firing);
         checkers.order.add_firing(time_ns, cycle, firing);
+        setpoints.add_firing(time_ns, firing);
       });
     }
   }
   for (BridgeCheckers& checkers : bridges) checkers.freshness.finish();
+  return setpoints.list_changes(station.plant.units[evidence.unit]);
 }
 
 std::int64_t count_discovery_deliveries(const StationEvidence& station, auto nodes) {
@@ -65,7 +69,8 @@ std::int64_t count_discovery_deliveries(const StationEvidence& station, auto nod
 }
 
 /// Returns what is still wrong with the unit at the end of the run, or an empty string.
-std::string find_final_defect(const UnitEvidence& evidence, const UnitAssessment& assessment) {
+std::string find_final_defect(const UnitEvidence& evidence, const UnitAssessment& assessment,
+                              const VoltageFindings& voltage) {
   const TimeNs end_ns = evidence.station.window.end_ns;
   const TimeInterval final_cycles{end_ns - kFinalCycleCount * evidence.cycle_ns, end_ns};
   for (const ControllerTrace& trace : evidence.controllers) {
@@ -77,7 +82,7 @@ std::string find_final_defect(const UnitEvidence& evidence, const UnitAssessment
   for (const Promise promise : kPromises) {
     const PromiseResult& result = assessment.get_promise(promise);
     if (result.last_violation_ns >= std::max<TimeNs>(final_cycles.start_ns, 0) &&
-        !(promise == Promise::kVoltage && (is_voltage_settling(evidence) || has_tripped_beyond_premise(evidence)))) {
+        !(promise == Promise::kVoltage && (voltage.is_settling || voltage.has_explained_failure))) {
       return fmt::format("{} still breaches {}", get_unit_name(evidence.unit), get_name(promise));
     }
   }
@@ -93,17 +98,22 @@ void finish_assessment(Assessment& assessment) {
   }
 }
 
-UnitFindings check_unit(const UnitEvidence& evidence, std::span<const BusDisturbance> bus_disturbances,
-                        UnitAssessment& assessment) {
-  const StationEvidence& station = evidence.station;
+/// Judges the promises that do not depend on the other units, and returns what those units need to know of this one.
+MachineTrace check_control_path(const UnitEvidence& evidence, UnitAssessment& assessment) {
   assessment.in_service_ns = find_in_service_time(evidence);
   // The deliveries come first: they show that the history covers the whole window before the rest relies on it.
   check_deadline(evidence, assessment);
-  check_bridges(evidence, assessment);
+  return read_machine_trace(evidence, check_bridges(evidence, assessment), assessment.in_service_ns);
+}
+
+/// Continues check_control_path().
+UnitFindings check_unit(const UnitEvidence& evidence, const StationDisturbances& disturbances,
+                        UnitAssessment& assessment) {
+  const StationEvidence& station = evidence.station;
   check_setpoint(evidence, assessment);
   check_liveness(evidence, assessment);
-  UnitFindings findings{check_voltage(evidence, bus_disturbances, assessment), check_rejoin(evidence, assessment),
-                        check_records(evidence, assessment)};
+  const VoltageFindings voltage = check_voltage(evidence, disturbances, assessment);
+  UnitFindings findings{voltage.excursions, check_rejoin(evidence, assessment), check_records(evidence, assessment)};
   assessment.metrics.discovery_delivery_count =
       count_discovery_deliveries(station, get_unit_nodes(station.layout, evidence.unit));
   finish_assessment(assessment);
@@ -112,10 +122,10 @@ UnitFindings check_unit(const UnitEvidence& evidence, std::span<const BusDisturb
   assessment.beyond_premise.assign(beyond_premise.begin(), beyond_premise.end());
   const TimeNs end_ns = station.window.end_ns;
   if (!station.faults.get_equipment_faults().overlaps({end_ns - kRecoveryCycleCount * station.cycle_ns, end_ns})) {
-    assessment.recovery_message = find_final_defect(evidence, assessment);
+    assessment.recovery_message = find_final_defect(evidence, assessment, voltage);
     if (!assessment.recovery_message.empty()) {
       assessment.recovery = Recovery::kNotRecovered;
-    } else if (!has_tripped_beyond_premise(evidence)) {
+    } else if (!voltage.has_explained_failure) {
       assessment.recovery = Recovery::kRecovered;
     }
   }
@@ -132,6 +142,7 @@ void merge_unit(const UnitAssessment& unit, const UnitFindings& findings, CheckR
     total.safety_violation_count += part.safety_violation_count;
     total.last_violation_ns = std::max(total.last_violation_ns, part.last_violation_ns);
     append_all(total.violations, part.violations);
+    append_all(total.open_questions, part.open_questions);
   }
   for (const auto& field : kMaximumMetrics) {
     const Maximum& part = unit.metrics.*field.member;
@@ -161,20 +172,19 @@ CheckResult check_stored_run(const StoredRun& run, int job_count) {
   result.recovery = Recovery::kRecovered;
   result.units.resize(unit_count);
   std::vector<std::optional<UnitEvidence>> units(unit_count);
-  std::vector<std::vector<BusDisturbance>> disturbances(unit_count);
+  std::vector<MachineTrace> machines(unit_count);
   run_parallel_tasks(unit_count, job_count, [&](std::size_t unit) {
-    disturbances[unit] = find_bus_disturbances(units[unit].emplace(station, unit));
-  });
-
-  std::vector<UnitFindings> findings(unit_count);
-  run_parallel_tasks(unit_count, job_count, [&](std::size_t unit) {
-    std::vector<BusDisturbance> bus_disturbances;
-    for (std::size_t other = 0; other < unit_count; ++other) {
-      if (other != unit) append_all(bus_disturbances, disturbances[other]);
-    }
     // A local object, because threads would share the cache lines at the edges of the vector's elements.
     UnitAssessment assessment;
-    findings[unit] = check_unit(*units[unit], bus_disturbances, assessment);
+    machines[unit] = check_control_path(units[unit].emplace(station, unit), assessment);
+    result.units[unit] = std::move(assessment);
+  });
+
+  const StationDisturbances disturbances(station, machines);
+  std::vector<UnitFindings> findings(unit_count);
+  run_parallel_tasks(unit_count, job_count, [&](std::size_t unit) {
+    UnitAssessment assessment = std::move(result.units[unit]);
+    findings[unit] = check_unit(*units[unit], disturbances, assessment);
     result.units[unit] = std::move(assessment);
   });
   for (std::size_t index = 0; index < segment_count; ++index) station.history.verify_segment(index, job_count);

@@ -18,11 +18,13 @@ class TraceBuilder {
  public:
   TraceBuilder(const StationEvidence& station, NodeId controller)
       : cycle_ns_(station.cycle_ns),
+        regulator_(station.plant.units[station.layout.get_unit(controller)].regulator),
         crashed_(station.faults.get_node(controller).crashed),
         first_cycle_end_ns_(station.window.start_ns + cycle_ns_ + cycle_ns_ / 2),
         trace_{.node = controller} {}
 
   void add_row(TimeNs time_ns, const ControllerObservation& row) {
+    if (row.command_published != 0) add_limits(time_ns, row);
     if (trace_.row_count++ == 0) {
       run_ = {{time_ns, row}, time_ns, row.cycle, time_ns < first_cycle_end_ns_ && !has_restarted(time_ns)};
       return;
@@ -49,6 +51,17 @@ class TraceBuilder {
  private:
   [[nodiscard]] bool has_restarted(TimeNs time_ns) const { return crashed_.overlaps({time_ns - cycle_ns_, time_ns}); }
 
+  void add_limits(TimeNs time_ns, const ControllerObservation& row) {
+    // The intervals of consecutive rows overlap, whatever the clock's error.
+    const TimeInterval interval{time_ns, time_ns + cycle_ns_ + cycle_ns_ / 2};
+    constexpr double kTolerance = 1e-3;
+    if (row.command > regulator_.vrmax - kTolerance || row.command < regulator_.vrmin + kTolerance)
+      trace_.saturated.add(interval);
+    for (std::size_t index = 0; row.limiter_mask != 0 && index < kLimiterCount; ++index) {
+      if ((row.limiter_mask >> index & 1U) != 0) trace_.limiting[index].add(interval);
+    }
+  }
+
   void finish_run(TimeNs next_row_ns, bool is_next_adjacent) {
     const auto& [start_ns, row] = run_.first;
     const bool is_driving = row.state == ControllerState::kDriving || row.command_published != 0;
@@ -69,6 +82,7 @@ class TraceBuilder {
   }
 
   TimeNs cycle_ns_;
+  const RegulatorConfig& regulator_;
   const IntervalSet& crashed_;
   TimeNs first_cycle_end_ns_;
   ControllerTrace trace_;

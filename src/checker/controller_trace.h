@@ -25,6 +25,9 @@ struct FirstCommand {
   bool continues_cycles = false;
 };
 
+/// The first entries of Limiter are limits of the machine; the others are sequences of the regulator.
+inline constexpr std::size_t kLimiterCount = static_cast<std::size_t>(Limiter::kFieldFlashing);
+
 /// A controller's rows, reduced to their changes.
 struct ControllerTrace {
   NodeId node = kNoNode;
@@ -35,6 +38,9 @@ struct ControllerTrace {
   /// Commands that it published in the state `joining`.
   IntervalSet commanding_while_joining;
   std::vector<FirstCommand> first_commands;
+  /// When its commands came from each limiter, and when they were at regulator.vrmin or regulator.vrmax.
+  std::array<IntervalSet, kLimiterCount> limiting;
+  IntervalSet saturated;
 };
 
 [[nodiscard]] ControllerTrace read_controller_trace(const StationEvidence& station, NodeId controller);

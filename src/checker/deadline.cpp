@@ -1,5 +1,6 @@
 #include <unordered_map>
 
+#include "checker/limits.h"
 #include "checker/promises.h"
 
 namespace peerex {
@@ -7,9 +8,12 @@ namespace {
 
 constexpr Clause kLate{"late"};
 constexpr Clause kLost{"lost"};
+constexpr Clause kNotSent{"not_sent"};
 
 /// Messages of the last cycles can still be in transit when the run ends, so these cycles need no summary.
 constexpr Cycle kUnsettledCycleCount = 2;
+/// A shorter silence of all controllers is a matter of `freshness` alone.
+constexpr Cycle kMaxSilentCycleCount = 2;
 
 class DeadlineChecker {
  public:
@@ -67,6 +71,7 @@ class DeadlineChecker {
       throw EvidenceError("{} lost or late messages of {} have no failure row", unexplained_count_, get_name());
     }
     log_.add_checks(std::max<std::int64_t>(pair_count_, 0));
+    check_silence();
   }
 
  private:
@@ -80,6 +85,17 @@ class DeadlineChecker {
 
   [[noreturn]] void throw_missing_summary() const {
     throw EvidenceError("the history has no deliveries row for {} in cycle {}", get_name(), next_cycle_);
+  }
+
+  /// A command that is never published does not arrive in time either.
+  void check_silence() {
+    IntervalSet silent = ~evidence_.beyond_premise;
+    for (const ControllerTrace& trace : evidence_.controllers) silent = silent & evidence_.find_command_gaps(trace);
+    for (const TimeInterval& interval : silent) {
+      const Cycle cycle_count = interval.get_duration_ns() / evidence_.cycle_ns;
+      if (cycle_count <= (interval.start_ns < in_service_ns_ ? kStartUpCycleCount : kMaxSilentCycleCount)) continue;
+      log_.add_breach({kNotSent, kNoNode, interval}, "no controller published a command for {} cycles", cycle_count);
+    }
   }
 
   void raise_latency(TimeNs latency_ns, TimeNs time_ns, NodeId receiver) {

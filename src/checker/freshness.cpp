@@ -33,11 +33,20 @@ TimeNs find_in_service_time(const UnitEvidence& evidence) {
 void check_start_up(const UnitEvidence& evidence, TimeNs in_service_ns, PromiseLog& log) {
   const TimeInterval window = evidence.station.window;
   const IntervalSet out_of_service{{window.start_ns, std::min(in_service_ns, window.end_ns)}};
+  const TimeNs limit_ns = kStartUpCycleCount * evidence.cycle_ns;
+  bool is_overdue = false;
   for (const TimeInterval& interval : out_of_service - evidence.unable_to_start) {
-    if (interval.get_duration_ns() <= kStartUpCycleCount * evidence.cycle_ns) continue;
+    if (interval.get_duration_ns() <= limit_ns) continue;
+    is_overdue = true;
     log.add_checks(1);
     log.add_breach({kNotStarted, kNoNode, interval}, "the unit could start for {} cycles but did not; the limit is {}",
                    interval.get_duration_ns() / evidence.cycle_ns, kStartUpCycleCount);
+  }
+  if (in_service_ns != kNever || is_overdue) return;
+  if (window.get_duration_ns() > limit_ns) {
+    log.add_breach({kNotStarted, kNoNode, window, true}, "faults kept the unit from starting");
+  } else {
+    log.add_open_question("the unit has not started yet");
   }
 }
 

@@ -12,7 +12,14 @@ inline constexpr Cycle kRestartCycleCount = 100;
 /// A cold unit's time to enter service: the sensors' time to rejoin, and then the controllers'.
 inline constexpr Cycle kStartUpCycleCount = 2 * kRestartCycleCount;
 
-/// How long after a grid event or a reference step a voltage excursion can be excused.
+/// The time constant with which the allowance for a grid event or a setpoint change decays.
+inline constexpr double kDecayTimeS = 1.5;
+/// The voltage allowance for a sudden change of 1 pu of active power.
+inline constexpr double kPowerWeight = 0.2;
+/// A trip or a pole slip can follow this long after its cause, which is a change of at least kMinCausePu.
+inline constexpr TimeNs kFailureWindowNs = 5 * kSecond;
+inline constexpr double kMinCausePu = 0.01;
+/// A unit that faults have displaced is back once it has stayed close to its twin for this long.
 inline constexpr TimeNs kSettlingNs = 5 * kSecond;
 /// A unit's time to recover its voltage after faults beyond the premise. A stabiliser that lost its state during a
 /// rotor swing needs up to 11.8 s.

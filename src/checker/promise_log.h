@@ -52,6 +52,12 @@ class PromiseLog {
     }
   }
 
+  /// States that the run ended before the unit's promise could be judged.
+  void add_open_question(std::string message) {
+    result_.open_questions.push_back({get_unit_name(unit_), std::move(message)});
+    result_.verdict = std::max(result_.verdict, Verdict::kUndecided);
+  }
+
  private:
   struct Series {
     int violation_count = 0;

@@ -372,6 +372,8 @@ std::vector<RecordOutcome> check_records(const UnitEvidence& evidence, UnitAsses
   assessment.metrics.records_complete = std::ranges::count(outcomes, RecordStage::kComplete, &RecordOutcome::stage);
   assessment.metrics.records_lost = std::ranges::count(outcomes, RecordStage::kLost, &RecordOutcome::stage);
   assessment.metrics.records_pending = std::ranges::count(outcomes, RecordStage::kTriggered, &RecordOutcome::stage);
+  if (const std::int64_t count = assessment.metrics.records_pending; count > 0)
+    log.add_open_question(fmt::format("{} record{} still pending", count, count == 1 ? " is" : "s are"));
   return outcomes;
 }
 

@@ -19,8 +19,17 @@ inline constexpr std::array kPromises{Promise::kDeadline, Promise::kFreshness, P
                                       Promise::kSetpoint, Promise::kRejoin,    Promise::kRecords, Promise::kLiveness};
 
 /// In ascending precedence: the verdict of a whole is the maximum over its parts.
-enum class Verdict : std::uint8_t { kNotExercised, kPass, kOutside, kFail, kNoVerdict };
-constexpr auto get_enum_names(Verdict) { return make_names("not_exercised", "pass", "outside", "fail", "no_verdict"); }
+enum class Verdict : std::uint8_t { kNotExercised, kPass, kUndecided, kOutside, kFail, kNoVerdict };
+constexpr auto get_enum_names(Verdict) {
+  return make_names("not_exercised", "pass", "undecided", "outside", "fail", "no_verdict");
+}
+
+/// The clauses of `voltage` that describe the state of a machine, which a summary names first.
+inline constexpr std::string_view kTrippedClause = "tripped";
+inline constexpr std::string_view kLostSynchronismClause = "lost_synchronism";
+inline constexpr std::string_view kOverspeedClause = "overspeed";
+inline constexpr std::string_view kUndampedOscillationClause = "undamped_oscillation";
+inline constexpr std::string_view kLimitedClause = "limited";
 
 /// Consecutive breaches of one clause at one node.
 struct Violation {
@@ -42,6 +51,13 @@ struct Violation {
   [[nodiscard]] Verdict get_verdict() const { return is_within_premise ? Verdict::kFail : Verdict::kOutside; }
 };
 
+/// Something that the end of the run left to be judged.
+struct OpenQuestion {
+  /// A unit's name.
+  std::string node;
+  std::string message;
+};
+
 struct PromiseResult {
   Verdict verdict = Verdict::kNotExercised;
   std::int64_t check_count = 0;
@@ -53,6 +69,8 @@ struct PromiseResult {
   TimeNs last_violation_ns = -1;
   /// In time order. Capped for each node, clause and side of the premise.
   std::vector<Violation> violations;
+  /// At most one for each unit. Each makes the verdict at least kUndecided.
+  std::vector<OpenQuestion> open_questions;
 };
 
 /// The largest value of a metric and its first occurrence. `node` is empty if nothing was measured.
@@ -143,14 +161,14 @@ struct UnitAssessment : Assessment {
   std::string recovery_message;
 };
 
-/// An interval in which a unit's voltage was more than 1% from its reference and was excused.
+/// An interval in which a unit's voltage was more than 1% from its setpoint and was excused.
 struct Excursion {
   UnitId unit = 0;
   TimeNs start_ns = 0;
   TimeNs end_ns = 0;
   double max_error_pct = 0;
   double max_twin_deviation_pct = 0;
-  /// "grid_event", "reference_step" or "limiter".
+  /// "grid_event" or "reference_step".
   std::string cause;
 };
 

@@ -108,6 +108,10 @@ double Regulator::get_target_voltage_pu(const Measurement& measurement, const Se
   if (has_ramp(state, kSoftStartRamp) || is_step_limited(measurement, setpoint, state)) {
     reference_pu = get_final_reference_pu(measurement, setpoint, reference_pu);
   }
+  return remove_compensation(measurement, reference_pu);
+}
+
+double Regulator::remove_compensation(const Measurement& measurement, double reference_pu) const {
   if (config_.droop_pu == 0) return reference_pu;
   const std::complex<double> droop_pu = get_droop_voltage_pu(measurement, config_.droop_pu);
   return std::sqrt(std::max(reference_pu * reference_pu - droop_pu.imag() * droop_pu.imag(), 0.0)) - droop_pu.real();

@@ -57,6 +57,8 @@ class Regulator {
   /// voltage at which it will end.
   [[nodiscard]] double get_target_voltage_pu(const Measurement& measurement, const Setpoint& setpoint,
                                              const RegulatorState& state) const;
+  /// Returns the terminal voltage that, with droop compensation at the measured load, equals `reference_pu`.
+  [[nodiscard]] double remove_compensation(const Measurement& measurement, double reference_pu) const;
 
  private:
   [[nodiscard]] double compensate_voltage(const Measurement& measurement) const;

@@ -33,11 +33,12 @@ constexpr auto get_enum_names(Trip) { return make_names("overvoltage", "loss_of_
 /// The true state of one machine and of its twin at the unit's sampling instant. Stored as bytes.
 struct MachineObservation {
   double voltage_pu = 0;
-  /// The terminal voltage that the setpoint asks for, after the setpoint ramp and droop compensation. In
+  /// The terminal voltage that the setpoint asks for, after droop compensation and without a ramp. In
   /// reactive-power and power-factor mode the twin's outer loop supplies it. In field-current mode and during
   /// de-excitation, which ask for no voltage, it is the twin's voltage.
   double reference_pu = 0;
   double twin_voltage_pu = 0;
+  /// The same for the twin, but on the ramp that its regulator follows.
   double twin_reference_pu = 0;
   float field_voltage_pu = 0;
   float field_current_pu = 0;
@@ -52,7 +53,10 @@ struct MachineObservation {
   std::uint8_t twin_limiter_mask = 0;
   /// One bit for each protection function that has tripped the machine.
   std::uint8_t trip_mask = 0;
-  std::uint8_t breaker_closed = 0;
+  std::uint8_t breaker_closed : 1 = 0;
+  /// The twin has tripped, or slipped a pole in this cycle. Always 0 before history format version 3.
+  std::uint8_t twin_failed : 1 = 0;
+  std::uint8_t padding : 6 = 0;
 };
 
 }  // namespace peerex

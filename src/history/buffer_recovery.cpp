@@ -43,7 +43,7 @@ std::optional<std::string> BufferRecovery::add_buffers(ByteView& buffers) {
     format_version_ = std::max(format_version_, header.format_version);
     if (offset == 0) initialised_size = header.initialised_size;
     if (header.format_version > kRecoveryFormatVersion) {
-      return fmt::format("has a buffer of format version {}; this program reads versions 1 and {}",
+      return fmt::format("has a buffer of format version {}; this program reads versions 1 to {}",
                          header.format_version, kRecoveryFormatVersion);
     }
     const std::size_t row_size = get_row_size(header.streams[0]);

@@ -59,8 +59,9 @@ HistoryManifest read_manifest(const std::filesystem::path& run_directory) {
     if (exceeds_depth(document, kMaxDocumentDepth)) {
       throw EvidenceError("{} is nested more than {} levels deep", path.string(), kMaxDocumentDepth);
     }
-    if (document.at("format_version") != 1 && document.at("format_version") != kHistoryFormatVersion) {
-      throw EvidenceError("{} has format_version {}; this program reads versions 1 and {}", path.string(),
+    if (const auto& version = document.at("format_version");
+        !version.is_number_integer() || version < 1 || version > kHistoryFormatVersion) {
+      throw EvidenceError("{} has format_version {}; this program reads versions 1 to {}", path.string(),
                           document.at("format_version").dump(), kHistoryFormatVersion);
     }
     auto manifest = document.get<HistoryManifest>();

@@ -44,8 +44,8 @@ struct RecoveredSegment {
 inline constexpr std::string_view kIndexLogExtension = ".index";
 
 /// Of the index logs and the buffer file, and of the stream ids and rows in both.
-inline constexpr std::uint32_t kRecoveryFormatVersion = 2;
-static_assert(kHistoryFormatVersion == 2, "kRecoveryFormatVersion must change too");
+inline constexpr std::uint32_t kRecoveryFormatVersion = 3;
+static_assert(kHistoryFormatVersion == 3, "kRecoveryFormatVersion must change too");
 
 /// An index log holds one for each block, in the order of the blocks. Stored as bytes.
 struct IndexRecord {

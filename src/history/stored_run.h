@@ -52,6 +52,8 @@ class StoredRun {
   [[nodiscard]] std::string read_findings() const;
   /// False for a history of format version 1.
   [[nodiscard]] bool has_regulator_snapshots() const { return history_->get_format_version() > 1; }
+  /// False for a history before format version 3.
+  [[nodiscard]] bool has_twin_failures() const { return history_->get_format_version() > 2; }
 
  private:
   /// Consecutive elements of the scenario's events.

@@ -22,9 +22,14 @@ struct Instruments {
   /// At the newest sampling instant.
   GeneratorOutput output;
   Measurement measurement;
+  /// The rotor angle, which wraps at half a turn, has done so since the previous sample.
+  bool has_slipped_pole = false;
 
   void sample_generator(const Generator& generator, double fraction) {
+    const double previous_angle_turns = output.rotor_angle_turns;
     output = generator.get_output(fraction);
+    has_slipped_pole = measurement.is_breaker_closed() && generator.is_breaker_closed() &&
+                       std::abs(output.rotor_angle_turns - previous_angle_turns) > 0.5;
     measurement = output.get_measurement(generator.is_breaker_closed());
   }
 
@@ -57,6 +62,13 @@ struct Unit {
     }
     return twin_regulator.get_target_voltage_pu(measurement, setpoint, twin_state);
   }
+
+  /// Unlike the twin's reference, this has no ramp in voltage mode.
+  [[nodiscard]] double get_requested_voltage_pu() const {
+    return setpoint.mode == ControlMode::kVoltage
+               ? twin_regulator.remove_compensation(plant.measurement, setpoint.value_pu)
+               : get_reference_pu(plant.measurement);
+  }
 };
 
 struct Grids {
@@ -73,7 +85,7 @@ void write_snapshot(Unit& unit, TimeNs time_ns, UnitSnapshot& snapshot) {
   const Measurement& measurement = unit.plant.measurement;
   snapshot.time_ns = time_ns;
   snapshot.machine = {.voltage_pu = measurement.voltage_pu,
-                      .reference_pu = unit.get_reference_pu(measurement),
+                      .reference_pu = unit.get_requested_voltage_pu(),
                       .twin_voltage_pu = unit.twin.measurement.voltage_pu,
                       .twin_reference_pu = unit.get_reference_pu(unit.twin.measurement),
                       .field_voltage_pu = static_cast<float>(measurement.field_voltage_pu),
@@ -86,7 +98,8 @@ void write_snapshot(Unit& unit, TimeNs time_ns, UnitSnapshot& snapshot) {
                       .mode = unit.setpoint.mode,
                       .twin_limiter_mask = unit.twin_limiter_mask,
                       .trip_mask = unit.plant.protection.get_trip_mask(),
-                      .breaker_closed = static_cast<std::uint8_t>(measurement.breaker_closed)};
+                      .breaker_closed = measurement.is_breaker_closed(),
+                      .twin_failed = unit.twin.is_tripped() || unit.twin.has_slipped_pole};
   snapshot.measurement = measurement;
   unit.rectifier.read_currents(unit.plant.is_tripped() ? 0 : measurement.field_current_pu, snapshot.bridges);
   snapshot.previous_envelope = unit.envelope;
@@ -211,10 +224,11 @@ class StationPhysics::Implementation {
       unit.rectifier.apply_firing(firing, unit.plant.measurement, supply);
       set_supply(generators_[index], unit.plant, supply);
     }
-    // After a cold start the twin's regulator takes its first sample with the unit's controllers, and its bridge first
-    // fires with the unit's bridges, which can be several cycles later.
-    const bool is_twin_firing = unit.has_fired || !is_cold_start_;
-    if (time_ns_ >= 0 && (is_twin_firing || firing.is_commanded)) {
+    // The twin's regulator takes its first sample with the unit's controllers, so that their thermal limiters
+    // accumulate the same heat. In a steady start that is before time 0, while the machines stand still. After a cold
+    // start its bridge first fires with the unit's bridges, which can be several cycles later.
+    const bool is_twin_firing = time_ns_ >= 0 && (unit.has_fired || !is_cold_start_);
+    if (is_twin_firing || unit.has_fired || firing.is_commanded) {
       if (is_cold_start_ && !std::exchange(unit.has_twin_started, true)) {
         unit.twin_state = unit.twin_regulator.make_initial_state(unit.delayed_twin_measurement, unit.setpoint);
       }

@@ -29,7 +29,7 @@ Enum read_enum(const Json& name) {
 
 int get_precedence(Verdict verdict) {
   using enum Verdict;
-  constexpr std::array kOrder{kNotExercised, kPass, kNoVerdict, kOutside, kFail};
+  constexpr std::array kOrder{kNotExercised, kPass, kUndecided, kNoVerdict, kOutside, kFail};
   return static_cast<int>(std::ranges::find(kOrder, verdict) - kOrder.begin());
 }
 
@@ -86,9 +86,12 @@ CheckResult read_result(const Json& report) {
           {.start_ns = from_us(violation.at("start_us")),
            .end_ns = from_us(violation.at("end_us")),
            .node = violation.at("node"),
+           .clause = violation.at("clause"),
            .message = violation.at("message"),
            .is_within_premise = read_enum<Verdict>(violation.at("verdict")) == Verdict::kFail});
     }
+    for (const Json& question : source.value("open_questions", Json::array()))
+      outcome.open_questions.push_back({question.at("node"), question.at("message")});
     std::ranges::stable_sort(outcome.violations, {}, &Violation::start_ns);
   }
   const Json& metrics = report.at("metrics");

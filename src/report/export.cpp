@@ -63,13 +63,13 @@ class TableExporter {
     sink_(
         "time_us,unit,voltage_pu,reference_pu,twin_voltage_pu,field_voltage_pu,active_power_pu,reactive_power_pu,field_"
         "current_pu,speed_deviation_pu,rotor_angle_rad,current_sharing_ratio,mode,twin_reference_pu,twin_limiter_mask,"
-        "trip_mask,breaker_closed\n");
+        "trip_mask,breaker_closed,twin_failed\n");
     export_streams<MachineObservation>(
         select_units(), [](CsvWriter& csv, double time_us, const Source& source, const auto& row) {
           csv.add_row(time_us, source.name, row.voltage_pu, row.reference_pu, row.twin_voltage_pu, row.field_voltage_pu,
                       row.active_power_pu, row.reactive_power_pu, row.field_current_pu, row.speed_deviation_pu,
                       row.rotor_angle_rad, row.current_sharing_ratio, row.mode, row.twin_reference_pu,
-                      row.twin_limiter_mask, row.trip_mask, row.breaker_closed);
+                      row.twin_limiter_mask, row.trip_mask, row.breaker_closed != 0, row.twin_failed != 0);
         });
   }
 

@@ -171,6 +171,7 @@ void add_repeat_section(const StoredRun& run, const CheckResult& result, HtmlPag
 TableCell make_verdict_cell(Verdict verdict) { return {std::string(get_name(verdict)), get_severity(verdict)}; }
 
 void add_promise_table(const CheckResult& result, HtmlPage& page) {
+  for (const std::string& finding : list_machine_findings(result)) page.add_paragraph(finding);
   PageTable table{{"Promise", "Verdict", "Checks", "Violations", "Figures"}};
   for (const Promise promise : kPromises) {
     const PromiseResult& outcome = result.get_promise(promise);
@@ -179,6 +180,10 @@ void add_promise_table(const CheckResult& result, HtmlPage& page) {
                           describe_figures(promise, result)});
   }
   page.add_table(table);
+  for (const Promise promise : kPromises) {
+    if (const PromiseResult& outcome = result.get_promise(promise); outcome.verdict == Verdict::kUndecided)
+      page.add_paragraph(fmt::format("{} is undecided. {}", get_name(promise), describe_open_questions(outcome)));
+  }
   page.add_paragraph("The end of this report explains each promise and verdict, the premise and the twin.");
 }
 

@@ -113,7 +113,7 @@ void add_promise_violations(const StoredRun& run, Promise promise, const Promise
 
 Severity get_severity(Verdict verdict) {
   if (verdict >= Verdict::kFail) return Severity::kAlarm;
-  return verdict == Verdict::kOutside ? Severity::kWarning : Severity::kNormal;
+  return verdict >= Verdict::kUndecided ? Severity::kWarning : Severity::kNormal;
 }
 
 ChartBand make_violation_band(const Violation& violation) {

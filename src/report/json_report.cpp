@@ -25,11 +25,12 @@ Json convert_promise(const PromiseResult& result) {
                           {"verdict", get_name(violation.get_verdict())},
                           {"safety", violation.is_safety_clause}});
   }
-  return {{"verdict", get_name(result.verdict)},
-          {"check_count", result.check_count},
-          {"violation_count", result.violation_count},
-          {"safety_violation_count", result.safety_violation_count},
-          {"violations", std::move(violations)}};
+  Json open_questions = Json::array();
+  for (const auto& [node, message] : result.open_questions)
+    open_questions.push_back({{"node", node}, {"message", message}});
+  return {{"verdict", get_name(result.verdict)},       {"check_count", result.check_count},
+          {"violation_count", result.violation_count}, {"safety_violation_count", result.safety_violation_count},
+          {"violations", std::move(violations)},       {"open_questions", std::move(open_questions)}};
 }
 
 void add_assessment(const Assessment& assessment, Json& object) {

@@ -15,6 +15,10 @@ std::string format_outcome(Promise promise, const CheckResult& result) {
   if (outcome.verdict == Verdict::kNoVerdict) {
     return fmt::format(R"(<error type="no_verdict" message="{}"/>)", escape_markup(result.evidence_error));
   }
+  if (outcome.verdict == Verdict::kUndecided) {
+    return fmt::format(R"(<error type="undecided" message="{}; run longer"/>)",
+                       escape_markup(describe_open_questions(outcome)));
+  }
   std::string lines;
   for (const Violation& violation : outcome.violations) lines += escape_markup(describe_violation(violation)) + "\n";
   return fmt::format(R"(<failure type="{}" message="{} of {} checks failed">{}</failure>)", get_name(outcome.verdict),
@@ -31,7 +35,8 @@ std::string format_junit_report(const CheckResult& result, double wall_s) {
       "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n<testsuites>\n"
       "<testsuite name=\"peerex\" tests=\"{}\" failures=\"{}\" errors=\"{}\" skipped=\"{}\" time=\"{:.3f}\">\n",
       kPromises.size(), count_verdict(Verdict::kFail) + count_verdict(Verdict::kOutside),
-      count_verdict(Verdict::kNoVerdict), count_verdict(Verdict::kNotExercised), wall_s);
+      count_verdict(Verdict::kNoVerdict) + count_verdict(Verdict::kUndecided), count_verdict(Verdict::kNotExercised),
+      wall_s);
   for (const Promise promise : kPromises) {
     xml += fmt::format("<testcase classname=\"peerex.promises\" name=\"{}\">{}<system-out>{}</system-out></testcase>\n",
                        get_name(promise), format_outcome(promise, result),

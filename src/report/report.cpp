@@ -52,12 +52,18 @@ void restore_original_reports(const std::filesystem::path& run_directory) {
   }
 }
 
-/// The program that wrote an earlier history format made other checks, so only its digest and its pass can be
-/// confirmed.
-bool is_confirmed_earlier_report(const std::filesystem::path& run_directory, nlohmann::json& report,
-                                 const CheckResult& result) {
-  return get_exit_status(result.verdict) == 0 && report.is_object() && report["digest"] == result.digest &&
-         report["verdict"] == get_name(result.verdict) &&
+void replace_reports(const std::filesystem::path& run_directory, const ReportTexts& texts) {
+  for (const char* const name : kFileNames) {
+    const std::filesystem::path path = run_directory / name;
+    const std::filesystem::path original_path = get_original_path(run_directory, name);
+    if (exists(path) && !exists(original_path)) rename(path, original_path);
+  }
+  write_report_texts(run_directory, texts);
+}
+
+/// The program that wrote an earlier history format made other checks, so only its digest can be confirmed.
+bool is_earlier_report(const std::filesystem::path& run_directory, nlohmann::json& report, const CheckResult& result) {
+  return result.verdict != Verdict::kNoVerdict && report.is_object() && report["digest"] == result.digest &&
          read_manifest(run_directory).format_version < kHistoryFormatVersion;
 }
 
@@ -73,6 +79,7 @@ std::string format_first_violations(const PromiseResult& result) {
   if (result.violations.size() > violations.size()) {
     text += fmt::format("      {} of {} checks failed in all\n", result.violation_count, result.check_count);
   }
+  if (result.verdict == Verdict::kUndecided) text += fmt::format("      {}\n", describe_open_questions(result));
   return text;
 }
 
@@ -80,8 +87,8 @@ std::string format_first_violations(const PromiseResult& result) {
 
 std::string format_verdict(Verdict verdict, int width, bool use_color) {
   using fmt::terminal_color;
-  constexpr std::array kColors{terminal_color::bright_black, terminal_color::green, terminal_color::yellow,
-                               terminal_color::red, terminal_color::red};
+  constexpr std::array kColors{terminal_color::bright_black, terminal_color::green, terminal_color::cyan,
+                               terminal_color::yellow,       terminal_color::red,   terminal_color::red};
   const fmt::text_style style =
       use_color ? fg(kColors[static_cast<std::size_t>(verdict)]) | fmt::emphasis::bold : fmt::text_style{};
   return fmt::format(style, "{:<{}}", get_name(verdict), width);
@@ -102,12 +109,8 @@ void refresh_report_texts(const std::filesystem::path& run_directory, const Repo
         "{} {}; the history and the record files by themselves breach no promise", first_path.string(),
         exists(first_path) ? "was altered, or belongs to another run or program version" : "is missing");
   }
-  if (is_confirmed) restore_original_reports(run_directory);
-  for (const char* const name : kFileNames) {
-    const std::filesystem::path path = run_directory / name;
-    const std::filesystem::path original_path = get_original_path(run_directory, name);
-    if (!is_confirmed && exists(path) && !exists(original_path)) rename(path, original_path);
-  }
+  if (!is_confirmed) return replace_reports(run_directory, texts);
+  restore_original_reports(run_directory);
   write_report_texts(run_directory, texts);
 }
 
@@ -121,14 +124,19 @@ SecondCheck check_run_again(const std::filesystem::path& run_directory, int job_
   auto stored = nlohmann::json::parse(exists(first_path) ? read_file(first_path) : "", nullptr, false);
   SecondCheck check{check_run(run_directory, job_count)};
   if (stored.is_object() && stored["wall_s"].is_number()) check.wall_s = stored["wall_s"];
-  if (is_confirmed_earlier_report(run_directory, stored, check.result)) {
+  if (get_exit_status(check.result.verdict) == 0 && is_earlier_report(run_directory, stored, check.result) &&
+      stored["verdict"] == get_name(check.result.verdict)) {
     restore_original_reports(run_directory);
     check.is_report_partly_compared = true;
     return check;
   }
   try {
-    refresh_report_texts(run_directory, format_reports(run_directory, check.result, check.wall_s, job_count),
-                         check.result.verdict);
+    const ReportTexts texts = format_reports(run_directory, check.result, check.wall_s, job_count);
+    if (is_earlier_report(run_directory, stored, check.result)) {
+      replace_reports(run_directory, texts);
+    } else {
+      refresh_report_texts(run_directory, texts, check.result.verdict);
+    }
   } catch (const EvidenceError& error) {
     check.result = make_no_verdict_result(error.what());
   }
@@ -137,9 +145,11 @@ SecondCheck check_run_again(const std::filesystem::path& run_directory, int job_
 
 std::string format_promise_lines(const CheckResult& result, bool use_color) {
   std::string text;
+  for (const std::string& finding : list_machine_findings(result)) text += make_printable(finding) + "\n";
+  if (!text.empty()) text += "\n";
   for (const Promise promise : kPromises) {
     const PromiseResult& outcome = result.get_promise(promise);
-    text += fmt::format("  {:<11}{}{}\n{}", get_name(promise), format_verdict(outcome.verdict, 9, use_color),
+    text += fmt::format("  {:<11}{}{}\n{}", get_name(promise), format_verdict(outcome.verdict, 10, use_color),
                         describe_figures(promise, result), format_first_violations(outcome));
   }
   return text;
@@ -161,7 +171,7 @@ std::string format_summary(const std::filesystem::path& run_directory, const Che
 }
 
 int get_exit_status(Verdict verdict) {
-  if (verdict == Verdict::kNoVerdict) return 3;
+  if (verdict == Verdict::kNoVerdict || verdict == Verdict::kUndecided) return 3;
   return verdict >= Verdict::kOutside ? 1 : 0;
 }
 

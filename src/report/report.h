@@ -34,13 +34,13 @@ void refresh_report_texts(const std::filesystem::path& run_directory, const Repo
 
 /// Returns the verdict's name, padded to `width`.
 [[nodiscard]] std::string format_verdict(Verdict verdict, int width, bool use_color);
-/// Returns a line for each promise, with its first violations below it.
+/// Returns the machine findings, and then a line for each promise, with its first violations below it.
 [[nodiscard]] std::string format_promise_lines(const CheckResult& result, bool use_color);
 /// Returns the terminal summary, which ends with a newline.
 [[nodiscard]] std::string format_summary(const std::filesystem::path& run_directory, const CheckResult& result,
                                          double wall_s, bool use_color);
 
-/// Returns 0 if all promises held, 1 for kFail and kOutside, and 3 for kNoVerdict.
+/// Returns 0 if all promises held, 1 for kFail and kOutside, and 3 for kUndecided and kNoVerdict.
 [[nodiscard]] int get_exit_status(Verdict verdict);
 
 }  // namespace peerex

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <boost/locale/utf.hpp>
+#include <ranges>
+#include <set>
 
 #include "history/run_info.h"
 
@@ -12,6 +14,30 @@ namespace peerex {
 namespace {
 
 constexpr std::size_t kMaxListedItemCount = 4;
+
+struct MachineFinding {
+  std::string_view clause;
+  std::string_view name;
+  std::string_view heading;
+};
+
+constexpr auto kMachineFindings = std::to_array<MachineFinding>({
+    {kTrippedClause, "trip", "Tripped by protection"},
+    {kLostSynchronismClause, "lost synchronism", "Lost synchronism"},
+    {kOverspeedClause, "overspeed", "Overspeed"},
+    {kUndampedOscillationClause, "undamped oscillation", "Undamped oscillation"},
+    {kLimitedClause, "held off the setpoint by a limiter", "Held off the setpoint"},
+});
+
+/// Returns each unit's first violation of a clause of `voltage`.
+std::vector<const Violation*> list_violations(const CheckResult& result, std::string_view clause) {
+  std::vector<const Violation*> violations;
+  std::set<std::string_view> units;
+  for (const Violation& violation : result.get_promise(Promise::kVoltage).violations) {
+    if (violation.clause == clause && units.insert(violation.node).second) violations.push_back(&violation);
+  }
+  return violations;
+}
 
 void add_list_note(std::vector<std::string>& notes, std::string_view heading, const std::vector<std::string>& items) {
   if (items.empty()) return;
@@ -28,10 +54,21 @@ std::string describe_promises(const CheckResult& result) {
     }
     return fmt::to_string(fmt::join(names, ", "));
   };
-  if (result.verdict == Verdict::kFail) return "breached within the premise: " + list_promises(Verdict::kFail);
-  if (result.verdict == Verdict::kOutside) {
-    return "breached while the faults exceeded the premise: " + list_promises(Verdict::kOutside);
+  std::vector<std::string> parts;
+  for (const MachineFinding& finding : kMachineFindings) {
+    if (!list_violations(result, finding.clause).empty()) parts.emplace_back(finding.name);
   }
+  const std::string findings = parts.empty() ? "" : fmt::format("{}; ", fmt::join(parts, ", "));
+  if (result.verdict == Verdict::kFail)
+    return findings + "breached within the premise: " + list_promises(Verdict::kFail);
+  if (result.verdict == Verdict::kOutside) {
+    return findings +
+           (parts.empty() ? "breached while the faults exceeded the premise: "
+                          : "breached beyond the premise or at a physical limit: ") +
+           list_promises(Verdict::kOutside);
+  }
+  if (result.verdict == Verdict::kUndecided)
+    return fmt::format("the run ended before {} could be judged; run longer", list_promises(Verdict::kUndecided));
   const std::string not_exercised = list_promises(Verdict::kNotExercised);
   return not_exercised.empty() ? "all eight promises held" : "no promise was breached; not exercised: " + not_exercised;
 }
@@ -43,6 +80,29 @@ std::string describe_verdict(const CheckResult& result) {
   if (result.judged_from_ns == 0) return describe_promises(result);
   return fmt::format("retained history only, {}: {}", describe_interval(result.judged_from_ns, result.duration_ns),
                      describe_promises(result));
+}
+
+std::vector<std::string> list_machine_findings(const CheckResult& result) {
+  std::vector<std::string> findings;
+  for (const MachineFinding& finding : kMachineFindings) {
+    const std::vector<const Violation*> violations = list_violations(result, finding.clause);
+    if (violations.empty()) continue;
+    const Violation& first = *violations.front();
+    findings.push_back(fmt::format("{}: {} {}: {}", finding.heading, first.node,
+                                   describe_interval(first.start_ns, first.start_ns), first.message));
+    std::vector<std::string> other_units;
+    for (const Violation* const violation : violations | std::views::drop(1)) other_units.push_back(violation->node);
+    add_list_note(findings, "  Also", other_units);
+  }
+  return findings;
+}
+
+std::string describe_open_questions(const PromiseResult& result) {
+  if (result.open_questions.empty()) return {};
+  const auto& [node, message] = result.open_questions.front();
+  const std::size_t other_count = result.open_questions.size() - 1;
+  const std::string others = fmt::format(" (and {} more unit{})", other_count, other_count == 1 ? "" : "s");
+  return fmt::format("{}: {}{}", node, message, other_count > 0 ? others : "");
 }
 
 std::string describe_run(const StoredRun& run, double wall_s) {
@@ -97,8 +157,10 @@ std::string describe_interval(TimeNs start_ns, TimeNs end_ns) {
 }
 
 std::string describe_violation(const Violation& violation) {
+  const bool is_machine_finding = std::ranges::count(kMachineFindings, violation.clause, &MachineFinding::clause) > 0;
+  const char* const suffix = is_machine_finding ? " (outside)" : " (beyond the premise)";
   return fmt::format("{} {}{}: {}", violation.node, describe_interval(violation.start_ns, violation.end_ns),
-                     violation.is_within_premise ? "" : " (beyond the premise)", violation.message);
+                     violation.is_within_premise ? "" : suffix, violation.message);
 }
 
 std::vector<std::string> list_notes(const StoredRun& run, const CheckResult& result) {
@@ -108,17 +170,12 @@ std::vector<std::string> list_notes(const StoredRun& run, const CheckResult& res
                     describe_interval(0, result.judged_from_ns));
   }
   std::vector<std::string> beyond_premise;
-  std::vector<std::string> trips;
   std::vector<std::string> out_of_service;
   for (std::size_t index = 0; index < result.units.size(); ++index) {
     const UnitAssessment& unit = result.units[index];
     const std::string name = get_unit_name(index);
     for (const TimeInterval& interval : unit.beyond_premise) {
       beyond_premise.push_back(fmt::format("{} {}", name, describe_interval(interval.start_ns, interval.end_ns)));
-    }
-    if (unit.trip_mask != 0) {
-      trips.push_back(fmt::format("{} {} ({})", name, describe_interval(unit.trip_ns, unit.trip_ns),
-                                  get_name(static_cast<Trip>(std::countr_zero(unit.trip_mask)))));
     }
     if (unit.in_service_ns == kNever) out_of_service.push_back(name);
   }
@@ -127,7 +184,6 @@ std::vector<std::string> list_notes(const StoredRun& run, const CheckResult& res
     if (record.stage != RecordStage::kLost) continue;
     lost_records.push_back(fmt::format("{} ({})", run.get_layout().get_node_name(record.sensor), record.reason));
   }
-  add_list_note(notes, "Tripped by protection", trips);
   add_list_note(notes, "Never in service", out_of_service);
   add_list_note(notes, "Faults beyond the premise", beyond_premise);
   add_list_note(notes, "Lost records", lost_records);

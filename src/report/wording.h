@@ -12,13 +12,17 @@ namespace peerex {
 
 /// Returns one sentence that explains the verdict of the run.
 [[nodiscard]] std::string describe_verdict(const CheckResult& result);
+/// Returns a line for each of trips, lost synchronism, overspeed, undamped oscillation and limiters that the run has.
+[[nodiscard]] std::vector<std::string> list_machine_findings(const CheckResult& result);
+/// Returns the first open question and the number of the others, or an empty string.
+[[nodiscard]] std::string describe_open_questions(const PromiseResult& result);
 /// Returns the size, runtime, clock and speed of the run.
 [[nodiscard]] std::string describe_run(const StoredRun& run, double wall_s);
 /// Returns the figures that belong to a promise.
 [[nodiscard]] std::string describe_figures(Promise promise, const CheckResult& result);
 [[nodiscard]] std::string describe_interval(TimeNs start_ns, TimeNs end_ns);
 [[nodiscard]] std::string describe_violation(const Violation& violation);
-/// Returns the facts that qualify the verdict, such as trips, lost records and faults beyond the premise.
+/// Returns the facts that qualify the verdict, such as lost records and faults beyond the premise.
 [[nodiscard]] std::vector<std::string> list_notes(const StoredRun& run, const CheckResult& result);
 
 /// Replaces control characters and invalid UTF-8, so that users' text cannot drive a terminal or break a document.

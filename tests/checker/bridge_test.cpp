@@ -158,5 +158,13 @@ TEST(Order, AssumesThatTheClockOfTheBridgeIsRight) {
   expect_violations(run, {"order mistimed_firing fail"});
 }
 
+TEST(Freshness, DoesNotPassAUnitThatNeverStarted) {
+  for (const auto& [duration_ms, expected] : {std::pair(200, Verdict::kUndecided), std::pair(201, Verdict::kOutside)}) {
+    SyntheticRun run("start = 'cold'\nevent = [{at_ms = 0, type = 'crash', target = 'u01.b*'}]",
+                     {fmt::format("duration_ms={}", duration_ms)});
+    EXPECT_EQ(run.write_and_check().get_promise(Promise::kFreshness).verdict, expected);
+  }
+}
+
 }  // namespace
 }  // namespace peerex

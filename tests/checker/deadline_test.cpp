@@ -90,5 +90,14 @@ INSTANTIATE_TEST_SUITE_P(
     }),
     [](const auto& parameter) { return parameter.param.name; });
 
+TEST(Deadline, FailsIfNoControllerPublishesForMoreThanTwoCycles) {
+  for (const auto& [end_ms, expected] : {std::pair(102, Verdict::kPass), std::pair(103, Verdict::kFail)}) {
+    SyntheticRun run;
+    for (const char* const controller : {"u01.c1", "u01.c2", "u01.c3", "u01.c4"})
+      run.set_joining(controller, 100, end_ms);
+    EXPECT_EQ(run.write_and_check().get_promise(Promise::kDeadline).verdict, expected);
+  }
+}
+
 }  // namespace
 }  // namespace peerex

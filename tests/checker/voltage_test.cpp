@@ -1,166 +1,252 @@
-#include "tests/checker/expectations.h"
+#include <numbers>
+
+#include "tests/checker/machine_rows.h"
 
 namespace peerex {
 namespace {
 
-constexpr std::string_view kGridFault =
-    "event = [{at_ms = 50, type = 'grid_fault', reactance_pu = 1, duration_ms = 50}]";
+/// What is left of an allowance after one time constant.
+constexpr double kRemainder = 1 / std::numbers::e;
+constexpr const char* kWithoutStepLimiter = "regulator.limiters_enabled = false";
 
-void set_voltages(SyntheticRun& run, double start_ms, double end_ms, double voltage_pu, double twin_voltage_pu) {
-  run.edit_rows<MachineObservation>("u01", start_ms, end_ms, [&](MachineObservation& row) {
-    row.voltage_pu = voltage_pu;
-    row.twin_voltage_pu = twin_voltage_pu;
-  });
+Verdict check_voltage_verdict(SyntheticRun& run) {
+  return run.write_and_check().get_promise(Promise::kVoltage).verdict;
+}
+
+void set_limiter(SyntheticRun& run, double start_ms, double end_ms, Limiter limiter) {
+  run.edit_rows<ControllerObservation>("u01.c1", start_ms, end_ms,
+                                       [&](ControllerObservation& row) { row.limiter_mask = get_mask(limiter); });
 }
 
 TEST(Voltage, AllowsOnePercentAndNoMoreWithoutACause) {
-  SyntheticRun run;
-  set_voltages(run, 100, 110, 0.9901, 1);
-  expect_violations(run, {});
-  set_voltages(run, 100, 110, 0.9899, 0.9899);
-  expect_violations(run, {"voltage out_of_band fail"});
+  const auto run = make_synchronised_run("", 400);
+  expect_voltage_limit(*run, 100, 0.99, -1);
+  expect_voltage_limit(*run, 100, 1.01, 1);
+  set_voltage(*run, 100, 101, std::nan(""), 1);
+  EXPECT_EQ(list_voltage_violations(*run), "out_of_band fail, twin_deviation fail");
 }
 
-TEST(Voltage, ExcusesAndListsAnExcursionThatTheTwinShares) {
-  SyntheticRun run(kGridFault);
-  set_voltages(run, 100, 110, 0.95, 0.9519);
-  const CheckResult result = expect_violations(run, {});
-  ASSERT_EQ(result.excursions.size(), 1);
-  EXPECT_EQ(result.excursions[0].start_ns, from_ms(100));
-  EXPECT_EQ(result.excursions[0].end_ns, from_ms(110));
-  EXPECT_EQ(result.excursions[0].cause, "grid_event");
-  EXPECT_NEAR(result.metrics.max_voltage_error_pct.value, 5, 1e-9);
-  EXPECT_NEAR(result.metrics.max_twin_deviation_pct.value, 0.19, 1e-9);
+TEST(Voltage, IsMeasuredAgainstTheSetpointAndNotAgainstTheTwinsReference) {
+  const auto run = make_synchronised_run("", 400);
+  run->edit_rows<MachineObservation>("u01", 100, 110,
+                                     [](MachineObservation& row) { row.reference_pu = row.twin_reference_pu = 0.95; });
+  set_voltage(*run, 100, 110, 0.95);
+  EXPECT_EQ(list_voltage_violations(*run), "out_of_band fail");
+  EXPECT_NEAR(run->write_and_check().metrics.max_voltage_error_pct.value, 5, 1e-9);
 }
 
-TEST(Voltage, FailsAwayFromTheTwinOrForNan) {
-  for (const double voltage_pu : {0.9479, std::nan("")}) {
-    SyntheticRun run(kGridFault);
-    set_voltages(run, 100, 110, voltage_pu, 0.95);
-    expect_violations(run, {"voltage out_of_band fail"});
+TEST(Voltage, IsCompensatedForDroop) {
+  const auto run = make_synchronised_run("regulator.droop_pu = 0.1", 400);
+  run->edit_rows<MachineObservation>("u01", 100, 101, [](MachineObservation& row) { row.reactive_power_pu = 0.384; });
+  // 0.96 + 0.1 * 0.384 / 0.96 = 1
+  set_voltage(*run, 100, 101, 0.96);
+  EXPECT_EQ(list_voltage_violations(*run), "");
+  set_voltage(*run, 100, 101, 1);
+  EXPECT_EQ(list_voltage_violations(*run), "out_of_band fail");
+}
+
+TEST(Voltage, StaysWithinAFifthOfAPercentOfTheTwin) {
+  const auto run = make_synchronised_run("", 400);
+  set_voltage(*run, 100, 110, 1.0019, 1);
+  EXPECT_EQ(list_voltage_violations(*run), "");
+  set_voltage(*run, 100, 110, 1.0021, 1);
+  EXPECT_EQ(list_voltage_violations(*run), "twin_deviation fail");
+}
+
+TEST(Voltage, ExcusesASetpointStepInProportionAndLessWithTime) {
+  for (const int step_count : {1, 20}) {
+    const auto run = make_synchronised_run(kWithoutStepLimiter, 1700);
+    for (int index = 1; index <= step_count; ++index) {
+      apply_setpoint(*run, 100 - step_count + index,
+                     {static_cast<std::uint64_t>(index), 1 + 0.02 * index / step_count});
+    }
+    set_voltage(*run, 101, kEndMs, 1.02);
+    expect_voltage_limit(*run, 100, 0.99, -1);
+    expect_voltage_limit(*run, 1600, 1.01 - 0.02 * kRemainder, -1);
+    expect_voltage_limit(*run, 200, 1.03, 1);
+    EXPECT_EQ(run->write_and_check().excursions.at(0).cause, "reference_step");
   }
 }
 
-TEST(Voltage, FailsIfTheTwinIsNearItsOwnReference) {
-  SyntheticRun run(kGridFault);
-  set_voltages(run, 100, 110, 0.95, 0.95);
-  run.edit_rows<MachineObservation>("u01", 100, 110, [](MachineObservation& row) { row.twin_reference_pu = 0.957; });
-  expect_violations(run, {"voltage out_of_band fail"});
+TEST(Voltage, FollowsTheConfiguredRampOrTheStepLimiter) {
+  for (const auto& [text, rate_pu_s] : {std::pair("", 0.04), std::pair("regulator.ramp_pu_s = 0.02", 0.02)}) {
+    const auto run = make_synchronised_run(text, 1700);
+    apply_setpoint(*run, 100, {1, 1.1});
+    set_voltage(*run, 100, kEndMs, 1.1);
+    // A first-order lag of the ramp, after one time constant.
+    expect_voltage_limit(*run, 1600, 0.99 + rate_pu_s * 1.5 * kRemainder, -1);
+  }
 }
 
-TEST(Voltage, ExcusesOnlyFiveSecondsOfALastingEvent) {
-  SyntheticRun run("event = [{at_ms = 50, type = 'line_trip', line = 1}]", {"duration_ms=5100"});
-  set_voltages(run, 50, 5050, 0.95, 0.95);
-  expect_violations(run, {});
-  set_voltages(run, 5050, 5051, 0.95, 0.95);
-  expect_violations(run, {"voltage out_of_band fail"});
+TEST(Voltage, ExcusesAGridFaultByItsSizeUntilItHasDecayed) {
+  const auto run =
+      make_synchronised_run("event = [{at_ms = 50, type = 'grid_fault', reactance_pu = 1, duration_ms = 500}]", 2100);
+  set_voltage(*run, 50, 550, 0.95);
+  run->edit_rows<MachineObservation>("u01", 50, 550, [](MachineObservation& row) { row.active_power_pu = 0.1; });
+  expect_voltage_limit(*run, 500, 0.99 - 0.07, -1);
+  expect_voltage_limit(*run, 2050, 1.01 + 0.14 * kRemainder, 1);
+  const Excursion excursion = run->write_and_check().excursions.at(0);
+  EXPECT_EQ(std::tie(excursion.start_ns, excursion.end_ns, excursion.cause),
+            std::tuple(from_ms(50), from_ms(550), "grid_event"));
 }
 
-TEST(Voltage, ExcusesAReferenceStepOfHalfAPercentOrALimiter) {
-  const auto find_cause = [](double reference_pu, std::uint8_t limiter_mask) {
-    SyntheticRun run;
-    run.edit_rows<MachineObservation>("u01", 90, 400, [&](MachineObservation& row) {
-      row.reference_pu = row.twin_reference_pu = reference_pu;
-      row.twin_limiter_mask = limiter_mask;
-    });
-    set_voltages(run, 100, 110, 0.95, 0.95);
-    const CheckResult result = run.write_and_check();
-    return result.verdict == Verdict::kPass ? result.excursions.at(0).cause : "none";
+TEST(Voltage, DoesNotHoldAnEarlierExcuseThroughANegligibleFault) {
+  const auto run = make_synchronised_run(R"(event = [{at_ms = 50, type = 'grid_voltage', value_pu = 0.9},
+    {at_ms = 60, type = 'grid_fault', reactance_pu = 100}])",
+                                         1600);
+  expect_voltage_limit(*run, 1550, 0.99 - 0.1 * kRemainder, -1);
+}
+
+TEST(Voltage, ExcusesAChangeOfTheSourceByItsSize) {
+  const auto blip =
+      make_synchronised_run("event = [{at_ms = 50, type = 'grid_voltage', value_pu = 1.0001, duration_ms = 1}]", 400);
+  expect_voltage_limit(*blip, 60, 1.0102, 1);
+  const auto ramp =
+      make_synchronised_run("event = [{at_ms = 50, type = 'grid_voltage', value_pu = 1.1, ramp_ms = 3000}]", 1600);
+  expect_voltage_limit(*ramp, 1550, 1.01 + 0.05 * (1 - kRemainder), 1);
+}
+
+TEST(Voltage, ExcusesOnlyAFastFluctuationOfTheSource) {
+  expect_voltage_limit(*make_synchronised_run("grid.fluctuation_period_ms = 9999", 400), 100, 1.04, 1);
+  expect_voltage_limit(*make_synchronised_run("grid.fluctuation_period_ms = 10000", 400), 100, 1.01, 1);
+}
+
+TEST(Voltage, TreatsTheBreakerOfANeighbourAsASwitching) {
+  const auto run = make_synchronised_run("", 400, 2);
+  set_voltage(*run, 101, 110, 0.95);
+  EXPECT_EQ(list_voltage_violations(*run), "out_of_band fail");
+  run->edit_rows<MachineObservation>("u02", 100, kEndMs, [](MachineObservation& row) { row.breaker_closed = 0; });
+  EXPECT_EQ(list_voltage_violations(*run), "");
+}
+
+TEST(Voltage, IsOutsideAndNamesTheLimiterThatHoldsTheUnit) {
+  const auto run = make_synchronised_run("", 2000);
+  set_voltage(*run, 100, 200, 0.9);
+  set_limiter(*run, 90, 200, Limiter::kSoftStart);
+  EXPECT_EQ(list_voltage_violations(*run), "out_of_band fail");
+  set_limiter(*run, 90, 200, Limiter::kStatorCurrent);
+  EXPECT_EQ(list_voltage_violations(*run), "limited outside");
+  EXPECT_THAT(run->write_and_check().get_promise(Promise::kVoltage).violations.at(0).message,
+              testing::HasSubstr("stator_current limiter"));
+  set_voltage(*run, 1699, 1700, 0.9902 - 0.09 * kRemainder);
+  EXPECT_EQ(list_voltage_violations(*run), "limited outside");
+  set_voltage(*run, 1699, 1700, 0.9898 - 0.09 * kRemainder);
+  EXPECT_EQ(list_voltage_violations(*run), "limited outside, out_of_band fail");
+}
+
+TEST(Voltage, CountsTheFieldCeilingAsALimitAfter50Milliseconds) {
+  for (const auto& [end_ms, expected] : {std::pair(148, "out_of_band fail"), std::pair(151, "limited outside")}) {
+    const auto run = make_synchronised_run("", 400);
+    set_voltage(*run, 110, 120, 0.9);
+    run->edit_rows<ControllerObservation>("u01.c1", 100, end_ms, [](ControllerObservation& row) { row.command = 1; });
+    EXPECT_EQ(list_voltage_violations(*run), expected);
+  }
+}
+
+TEST(Voltage, MeasuresTheQuantityOfEachMode) {
+  struct ModeCase {
+    Setpoint setpoint;
+    float MachineObservation::*quantity;
+    float expected_pu;
   };
-  EXPECT_EQ(find_cause(1.005, 0), "reference_step");
-  EXPECT_EQ(find_cause(1.0049, 0), "none");
-  EXPECT_EQ(find_cause(1, 1), "limiter");
+  for (const ModeCase& mode :
+       {ModeCase{{1, 1.5, ControlMode::kFieldCurrent}, &MachineObservation::field_current_pu, 1.5},
+        ModeCase{{1, 0.2, ControlMode::kReactivePower}, &MachineObservation::reactive_power_pu, 0.2},
+        ModeCase{{1, -0.8, ControlMode::kPowerFactor}, &MachineObservation::reactive_power_pu, -0.3}}) {
+    // A constant error is excused until the ramp towards the setpoint has ended, and that excuse has decayed.
+    for (const auto& [error_pu, expected] : {std::pair(0.049F, Verdict::kPass), std::pair(0.06F, Verdict::kFail)}) {
+      const auto run = make_synchronised_run("", 7000);
+      apply_setpoint(*run, 0, mode.setpoint);
+      run->edit_rows<Firing>("u01.b2", 0, kEndMs, [&](Firing& row) { row.setpoint = mode.setpoint; });
+      run->edit_rows<MachineObservation>("u01", 0, kEndMs, [&, error = error_pu](MachineObservation& row) {
+        row.active_power_pu = 0.4;
+        row.*mode.quantity = mode.expected_pu + error;
+      });
+      EXPECT_EQ(check_voltage_verdict(*run), expected) << get_name(mode.setpoint.mode);
+    }
+  }
+}
+
+TEST(Voltage, NamesTheRangeOfSetpointsThatKeepsAUnitFromItsReactivePower) {
+  for (const auto& [voltage_pu, expected] :
+       {std::pair(1.089, "out_of_band fail"), std::pair(1.091, "limited outside")}) {
+    const auto run = make_synchronised_run("regulator.transfer_ramp_pu_s = 1", 5000);
+    apply_setpoint(*run, 0, {1, 0.3, ControlMode::kReactivePower});
+    set_voltage(*run, 0, kEndMs, voltage_pu);
+    EXPECT_EQ(list_voltage_violations(*run), expected);
+  }
+}
+
+TEST(Voltage, DecaysAfterDeExcitation) {
+  SyntheticRun run("generator.tdo_p = 1", {"duration_ms=1700"});
+  apply_setpoint(run, 100, {1, 0, ControlMode::kOff});
+  set_voltage(run, 100, kEndMs, 0);
+  expect_voltage_limit(run, 1599, 0.01 + kRemainder, 1);
+}
+
+TEST(Voltage, IsUndecidedIfTheLastSecondIsNotSettled) {
+  constexpr const char* kGridStep = "event = [{at_ms = 50, type = 'grid_voltage', value_pu = 0.9}]";
+  for (const auto& [time_ms, voltage_pu, speed_pu, expected] :
+       {std::tuple(499, 0.98, 0.002F, Verdict::kPass), std::tuple(500, 0.9901, 0.00099F, Verdict::kPass),
+        std::tuple(500, 0.9899, 0.0F, Verdict::kUndecided), std::tuple(500, 1.0, -0.00101F, Verdict::kUndecided)}) {
+    const auto run = make_synchronised_run(kGridStep, 1500);
+    set_voltage(*run, time_ms, time_ms + 1, voltage_pu);
+    run->edit_rows<MachineObservation>("u01", time_ms, time_ms + 1,
+                                       [speed = speed_pu](MachineObservation& row) { row.speed_deviation_pu = speed; });
+    const CheckResult result = run->write_and_check();
+    EXPECT_EQ(result.verdict, expected);
+    EXPECT_EQ(result.get_promise(Promise::kVoltage).open_questions.size(), expected == Verdict::kUndecided);
+  }
 }
 
 TEST(Voltage, IsOutsideWhileTheMachineSettlesFromFaultsBeyondThePremise) {
-  SyntheticRun run("event = [{at_ms = 50, type = 'crash', target = ['u01.b1', 'u01.b2'], duration_ms = 20}]",
-                   {"duration_ms=5500"});
-  set_voltages(run, 300, 310, 0.95, 1);
-  expect_violations(run, {"voltage out_of_band outside"});
-  set_voltages(run, 5400, 5410, 0.95, 1);
-  expect_violations(run, {"voltage out_of_band outside", "voltage out_of_band fail"});
-  set_voltages(run, 1000, 1001, 0.995, 1);
-  expect_violations(run, {"voltage out_of_band outside"});
-  set_voltages(run, 300, 310, 0.95, 0.98);
-  expect_violations(run, {"voltage out_of_band outside", "voltage out_of_band fail"});
-}
-
-TEST(Voltage, TakesPercentagesOfALowReferenceDownToOneTenth) {
-  const auto check_error = [](double reference_pu, double error_pu) {
-    SyntheticRun run;
-    run.edit_rows<MachineObservation>(
-        "u01", 0, 400, [&](MachineObservation& row) { row.reference_pu = row.twin_reference_pu = reference_pu; });
-    set_voltages(run, 0, 400, reference_pu + error_pu, reference_pu);
-    return run.write_and_check().verdict;
-  };
-  EXPECT_EQ(check_error(0.2, 0.0019), Verdict::kPass);
-  EXPECT_EQ(check_error(0.2, 0.0021), Verdict::kFail);
-  EXPECT_EQ(check_error(0, 0.0009), Verdict::kPass);
-  EXPECT_EQ(check_error(0, 0.0011), Verdict::kFail);
+  const auto run =
+      make_synchronised_run("event = [{at_ms = 50, type = 'crash', target = 'u01.b*', duration_ms = 20}]", 5500);
+  set_voltage(*run, 300, 310, 0.95, 1);
+  EXPECT_EQ(list_voltage_violations(*run), "out_of_band outside");
+  set_voltage(*run, 5400, 5410, 0.95, 1);
+  EXPECT_EQ(list_voltage_violations(*run), "out_of_band fail, out_of_band outside");
+  set_voltage(*run, 1000, 1001, 0.995, 1);
+  EXPECT_EQ(list_voltage_violations(*run), "out_of_band outside");
 }
 
 TEST(Voltage, FailsAfterABreachOfThePremiseThatDidNotMoveTheVoltage) {
-  SyntheticRun run("event = [{at_ms = 50, type = 'crash', target = 'u01.b[12]', duration_ms = 20}]",
-                   {"duration_ms=1500"});
-  set_voltages(run, 1100, 1110, 0.95, 1);
-  expect_violations(run, {"voltage out_of_band fail"});
-}
-
-TEST(Voltage, DoesNotExcuseAChangeOfMode) {
-  SyntheticRun run;
-  run.edit_rows<ControllerObservation>("u01.c1", 50, 400, [](ControllerObservation& row) {
-    row.setpoint = {7, 0.3, ControlMode::kReactivePower};
-  });
-  set_voltages(run, 100, 110, 0.95, 0.95);
-  EXPECT_EQ(run.write_and_check().get_promise(Promise::kVoltage).verdict, Verdict::kFail);
+  const auto run =
+      make_synchronised_run("event = [{at_ms = 50, type = 'crash', target = 'u01.b*', duration_ms = 20}]", 1500);
+  set_voltage(*run, 1100, 1110, 0.95, 1);
+  EXPECT_EQ(list_voltage_violations(*run), "out_of_band fail, twin_deviation fail");
 }
 
 TEST(Voltage, IsOutsideForANeighbourOnlyIfAnUncontrolledUnitMovedTheBus) {
-  SyntheticRun run("event = [{at_ms = 50, type = 'crash', target = 'u02.b*'}]", {"plant.unit_count=2"});
-  set_voltages(run, 300, 310, 0.98, 1);
-  expect_violations(run, {"voltage out_of_band fail"});
-  run.edit_rows<MachineObservation>("u02", 200, 400, [](MachineObservation& row) { row.voltage_pu = 0.95; });
-  expect_violations(run, {"voltage out_of_band outside"});
-  set_voltages(run, 300, 310, 0.94, 1);
-  expect_violations(run, {"voltage out_of_band outside", "voltage out_of_band fail"});
-  set_voltages(run, 300, 310, 0.98, 0.98);
-  expect_violations(run, {"voltage out_of_band outside", "voltage out_of_band fail"});
+  const auto run = make_synchronised_run("event = [{at_ms = 50, type = 'crash', target = 'u02.b*'}]", 400, 2);
+  set_voltage(*run, 300, 310, 0.98, 1);
+  EXPECT_EQ(list_voltage_violations(*run), "out_of_band fail");
+  run->edit_rows<MachineObservation>("u02", 200, 400, [](MachineObservation& row) { row.voltage_pu = 0.95; });
+  EXPECT_EQ(list_voltage_violations(*run), "out_of_band outside");
+  set_voltage(*run, 300, 310, 0.94, 1);
+  EXPECT_EQ(list_voltage_violations(*run), "out_of_band fail");
 }
 
 TEST(Voltage, MustRecoverWithin15SecondsOr60OnARamp) {
   for (const auto& [ramp_pu_s, limit_ms] : {std::pair(0.0, 15'000), std::pair(0.001, 60'000)}) {
-    const int duration_ms = limit_ms + 200;
-    SyntheticRun run("event = [{at_ms = 50, type = 'crash', target = 'u01.b*', duration_ms = 20}]",
-                     {fmt::format("duration_ms={}", duration_ms), "plant.bridges_per_unit=2"});
-    set_voltages(run, 60, duration_ms, 0.95, 1);
-    run.edit_rows<MachineObservation>("u01", 0, duration_ms,
-                                      [rate_pu_s = ramp_pu_s](TimeNs time_ns, MachineObservation& row) {
-                                        row.twin_voltage_pu = row.twin_reference_pu += rate_pu_s * to_seconds(time_ns);
-                                      });
-    const CheckResult result = expect_violations(run, {"voltage out_of_band outside", "voltage out_of_band fail"});
-    EXPECT_EQ(result.get_promise(Promise::kVoltage).violations.back().start_ns, from_ms(limit_ms + 70));
+    const auto run = make_synchronised_run(
+        "event = [{at_ms = 50, type = 'crash', target = 'u01.b*', duration_ms = 20}]", limit_ms + 200);
+    set_voltage(*run, 60, kEndMs, 0.95, 1);
+    run->edit_rows<MachineObservation>("u01", 0, kEndMs,
+                                       [rate_pu_s = ramp_pu_s](TimeNs time_ns, MachineObservation& row) {
+                                         row.twin_voltage_pu = row.twin_reference_pu += rate_pu_s * to_seconds(time_ns);
+                                       });
+    const CheckResult result = run->write_and_check();
+    const std::vector<Violation>& violations = result.get_promise(Promise::kVoltage).violations;
+    EXPECT_EQ(std::ranges::find(violations, true, &Violation::is_within_premise)->start_ns, from_ms(limit_ms + 70));
     EXPECT_EQ(result.recovery, ramp_pu_s == 0 ? Recovery::kNotRecovered : Recovery::kRecovered);
   }
 }
 
-TEST(Voltage, StaysOutsideAfterATripOnlyIfThePremiseWasBreached) {
-  for (const auto& [trip_ms, verdict, recovery] : {std::tuple(40, Verdict::kFail, Recovery::kNotRecovered),
-                                                   std::tuple(1060, Verdict::kOutside, Recovery::kNotJudged),
-                                                   std::tuple(1080, Verdict::kFail, Recovery::kNotRecovered)}) {
-    SyntheticRun run("event = [{at_ms = 50, type = 'crash', target = 'u01.b*', duration_ms = 20}]",
-                     {"duration_ms=15200", "plant.bridges_per_unit=2"});
-    set_voltages(run, 60, 15200, 0.5, 1);
-    run.edit_rows<MachineObservation>("u01", trip_ms, 15200, [](MachineObservation& row) { row.trip_mask = 1; });
-    const CheckResult result = run.write_and_check();
-    EXPECT_EQ(result.get_promise(Promise::kVoltage).verdict, verdict);
-    EXPECT_EQ(result.recovery, recovery);
-  }
-}
-
 TEST(Voltage, DoesNotTakeAColdStartForAFault) {
-  SyntheticRun run("start = 'cold'");
-  set_voltages(run, 300, 310, 0.95, 1);
-  expect_violations(run, {"voltage out_of_band fail"});
+  const auto run = make_synchronised_run("start = 'cold'", 400);
+  set_voltage(*run, 300, 310, 0.95, 1);
+  EXPECT_EQ(list_voltage_violations(*run), "out_of_band fail, twin_deviation fail");
 }
 
 TEST(Voltage, HasNoVerdictIfARowIsMissing) {

@@ -71,7 +71,8 @@ TEST_P(PeerLoss, DoesNotMoveTheVoltage) {
     { at_ms = 900, type = 'crash', target = 'u01.c2', duration_ms = 150, disk = 'empty' },
     { at_ms = 1200, type = 'crash', target = 'u01.c3', duration_ms = 150, disk = 'old' },
     { at_ms = 1500, type = 'crash', target = 'u01.c4', duration_ms = 150 }])");
-  EXPECT_TRUE(*condition.extra_event == 0 ? run.has_passed() : run.is_safe());
+  EXPECT_TRUE(run.is_safe());
+  EXPECT_EQ(run.get_result().verdict, baseline.get_result().verdict);
   const double bump_pct = 100 * measure_max_difference(read_voltages(run), read_voltages(baseline));
   fmt::print("bump_pct: {:.1e}\n", bump_pct);
   EXPECT_LE(bump_pct, 0.01);

@@ -43,9 +43,10 @@ TEST(Regulation, LineTripSettlesOnlyWithTheStabiliser) {
 
 TEST(Regulation, RampLimitsTheRateOfTheReference) {
   const Trajectory unit = run_unit(5000, "regulator.ramp_pu_s = 0.01", format_setpoint(0, 1.04));
-  EXPECT_NEAR(unit[2000].reference_pu, 1.02, 1e-4);
-  EXPECT_EQ(unit.back().reference_pu, 1.04);
-  EXPECT_LE(unit.get_maximum(get_voltage_error), 0.003);
+  EXPECT_NEAR(unit[2000].twin_reference_pu, 1.02, 1e-4);
+  EXPECT_EQ(unit[2000].reference_pu, 1.04);
+  EXPECT_EQ(unit.back().twin_reference_pu, 1.04);
+  EXPECT_LE(unit.get_maximum([](const auto& row) { return std::abs(row.voltage_pu - row.twin_reference_pu); }), 0.003);
 }
 
 TEST(Regulation, DroopLowersTheVoltageWithReactiveLoad) {

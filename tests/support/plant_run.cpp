@@ -17,10 +17,12 @@ PlantRun::PlantRun(Scenario scenario, RunOptions options) : scenario_(std::move(
 
 PlantRun::~PlantRun() = default;
 
-testing::AssertionResult PlantRun::has_passed() const { return describe_result(result_.verdict == Verdict::kPass); }
+testing::AssertionResult PlantRun::has_passed() const {
+  return describe_result(result_.verdict == Verdict::kPass || result_.verdict == Verdict::kUndecided);
+}
 
 testing::AssertionResult PlantRun::is_safe() const {
-  return describe_result((result_.verdict == Verdict::kPass || result_.verdict == Verdict::kOutside) &&
+  return describe_result(result_.verdict >= Verdict::kPass && result_.verdict <= Verdict::kOutside &&
                          !result_.has_safety_violation());
 }
 

@@ -24,13 +24,13 @@ SHARES = {"upper": "stations = [1]", "middle": "stations = [2]", "lower": "stati
 LONG_TIMEOUT = "failure_timeout_ms = 10000"
 INPROCESS = ("--runtime", "inprocess", "--jobs", 1)
 SCENARIO = """
-duration_ms = 1000
+duration_ms = 1300
 plant = { station_count = 3, unit_count = 1 }
 recorder = { pre_trigger_ms = 20, post_trigger_ms = 30 }
 event = [
   { at_ms = 5, type = "trigger_record", target = "u01" },
   { at_ms = 10, type = "setpoint", target = "s2.u01", value_pu = 1.003 },
-  { at_ms = 250, type = "grid_fault", target = "s2", duration_ms = 100, reactance_pu = 0.05 },
+  { at_ms = 250, type = "grid_fault", target = "s2", duration_ms = 10, reactance_pu = 0.05 },
   { at_ms = 300, type = "crash", target = "s*.u01.b8" },
 ]
 """
@@ -78,7 +78,7 @@ def test_one_report_covers_all_stations():
     stations = report["stations"].values()
     assert report["digest"] == compute_inprocess_digest("run/replay.toml")
     assert len({station["digest"] for station in stations}) == 3
-    assert (report["runtime"], report["plant_ms"], report["process_count"]) == ("lockstep", 1000, 66)
+    assert (report["runtime"], report["plant_ms"], report["process_count"]) == ("lockstep", 1300, 66)
     assert list(report["units"]) == ["s1.u01", "s2.u01", "s3.u01"]
     assert [station["metrics"]["setpoints_acknowledged"] for station in stations] == [0, 1, 0]
     assert report["metrics"]["records_complete"] == 24
@@ -86,6 +86,14 @@ def test_one_report_covers_all_stations():
     assert report["metrics"]["max_voltage_error_pct"] == report["units"]["s2.u01"]["metrics"]["max_voltage_error_pct"]
     assert {row["unit"] for row in report["excursions"] if row["cause"] == "grid_event"} == set(report["units"])
     assert "s3/report.html" in Path("run/report.html").read_text()
+
+
+def test_station_that_has_not_settled_leaves_the_cascade_undecided():
+    result = run_peerex("run", "scenario.toml", "--output", "run", *INPROCESS, "--set", "duration_ms=1000",
+                        expected_status=3)
+    assert "s1.u01: at 259 ms the voltage is" in result.stdout and "run longer" in result.stdout
+    assert get_verdicts("run") == ["undecided"] * 3
+    assert '<error type="undecided"' in Path("run/junit.xml").read_text()
 
 
 def test_check_reads_each_local_station_again():

@@ -128,7 +128,7 @@ def test_hosts_with_different_scenarios_refuse_to_run(proxy):
 
 
 def test_node_host_never_overwrites_another_run_without_force(proxy):
-    write_dump_scenario(20)
+    write_dump_scenario(600)
     run_peerex("run", "scenario.toml", "--output", "rack", "--runtime", "inprocess")
     with proxy.start_host("control") as control, proxy.start_host("rack") as rack:
         assert "--force" in wait_for_exit(rack, expected_status=2)

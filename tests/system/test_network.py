@@ -14,12 +14,17 @@ import pytest
 
 from program import MISSION, PROGRAM, SOURCE_DIRECTORY, run_peerex, write_scenario
 
+# The exit status of a run that ends during a record dump.
+UNDECIDED = 3
+
 
 def run_scenario(text, *arguments, expected_status=0):
     """Returns the process result and the report."""
     result = run_peerex("run", write_scenario(text), "--output", "run", "--runtime", "inprocess", "--jobs", 1,
                         *arguments, expected_status=expected_status)
-    return result, json.loads(Path("run/report.json").read_text())
+    report = json.loads(Path("run/report.json").read_text())
+    assert report["verdict"] != "no_verdict"
+    return result, report
 
 
 def export_rows(table, *arguments):
@@ -51,7 +56,7 @@ def get_duplicate_limit(scope, *arguments):
     return min(port["max_duplicate_ratio"][scope] for port in ports)
 
 
-def run_with_duplicates(target, ratio, *arguments, expected_status=0):
+def run_with_duplicates(target, ratio, *arguments, expected_status=UNDECIDED):
     """Returns the report of a run in which LAN A is down."""
     return run_scenario(f"""
         duration_ms = 250
@@ -123,7 +128,7 @@ def test_run_on_a_random_topology_stays_within_its_bounds(seed):
     scenario = write_scenario(make_random_network_scenario(random.Random(seed)))
     command = [PROGRAM, "run", scenario, "--output=run", "--runtime=inprocess", "--jobs=1"]
     result = subprocess.run(command, capture_output=True, text=True)
-    assert result.returncode in (0, 1), result.stderr
+    assert result.returncode in (1, UNDECIDED), result.stderr
     report = json.loads(Path("run/report.json").read_text())
     for lan in report["network"].values():
         assert lan["bound_check"]["scheduled_check_count"] > 0 and lan["bound_check"]["violations"] == []
@@ -147,7 +152,7 @@ def test_babble_at_line_rate_makes_no_other_control_frame_late(node, traffic_cla
         type = "babble"
         target = "{node}"
         traffic_class = "{traffic_class}"
-        rate_mbit_s = 1000""")
+        rate_mbit_s = 1000""", expected_status=UNDECIDED)
     assert report["promises"]["deadline"]["verdict"] == "pass"
     assert report["metrics"]["max_control_latency_us"] <= 100
     assert report["metrics"]["bound_violation_count"] == 0
@@ -160,7 +165,8 @@ def test_capture_matches_the_history_and_the_counters():
         duration_ms = 60
         plant.unit_count = 1
         event = [{ at_ms = 5, type = "setpoint", target = "u01", value_pu = 1.002 },
-                 { at_ms = 5, type = "trigger_record", target = "u01" }]""", "--capture", "a.hall/up")
+                 { at_ms = 5, type = "trigger_record", target = "u01" }]""", "--capture", "a.hall/up",
+                             expected_status=UNDECIDED)
     fields = ["frame.time_epoch", "peerex.topic", "peerex.source_name", "peerex.cycle", "peerex.command.value",
               "peerex.command.setpoint_pu", "peerex.sample.voltage_pu", "peerex.record_chunk.sample_rate_hz"]
     times, topics, sources, cycles, commands, setpoints, voltages, rates = zip(*read_capture("peerex", *fields))
@@ -256,7 +262,8 @@ def test_dead_trunk_carries_no_load(event):
     _, report = run_scenario(f"""
         duration_ms = 200
         plant.unit_count = 2
-        event = [{{ at_ms = 0, {event} }}, {{ at_ms = 5, type = "trigger_record", target = "u*" }}]""")
+        event = [{{ at_ms = 0, {event} }}, {{ at_ms = 5, type = "trigger_record", target = "u*" }}]""",
+                             expected_status=UNDECIDED)
     lan_a, lan_b = report["network"]["a"], report["network"]["b"]
     assert lan_a["peak_shared_record_mbit_s"] < lan_b["peak_shared_record_mbit_s"]
     assert lan_a["peak_shared_record_port"].endswith(">a.hall")

@@ -107,7 +107,7 @@ def test_replay_repeats_outside_requests_and_faults():
         plant.run_command("setpoint", "u01", 1.003, "--request-id", 'a "quoted" \\ id')
         plant.inject_fault("crash", "u01.c1", "u02.c2", "disk=empty", "duration_ms=30")
         lines = plant.run_command("echo", "command", "--node", "u01.c3", "--count", 20).stdout.splitlines()
-        plant.wait_for_time(plant.inject_fault("grid_fault", "reactance_pu=0.1", "duration_ms=50") + 100)
+        plant.wait_for_time(plant.inject_fault("grid_fault", "reactance_pu=0.1", "duration_ms=50") + 6000)
         assert "PASS" in plant.run_command("down").stdout.upper()
 
     frames = [json.loads(line) for line in lines]

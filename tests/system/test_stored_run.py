@@ -170,3 +170,14 @@ def test_run_with_history_format_version_1_is_checked_and_exported():
 
     (run / "report.json").write_text(report_text.replace(json.loads(report_text)["digest"], "0" * 32))
     run_peerex("check", run, expected_status=3)
+
+
+def test_run_with_history_format_version_2_is_judged_by_the_present_rules():
+    """The run ends 2% from its setpoint, which the program that wrote it passed."""
+    run = Path(shutil.copytree(Path(__file__).parent / "history_version_2", "run"))
+    report_text = (run / "report.json").read_text()
+    assert json.loads(report_text)["verdict"] == "pass"
+    for _ in range(2):
+        assert "Verdict: undecided" in run_peerex("check", run, expected_status=3).stdout
+        assert (run / "original.report.json").read_text() == report_text
+    assert [row["twin_failed"] for row in export_rows(run, "machines")] == ["0"] * 20

@@ -1,0 +1,50 @@
+#include <bit>
+
+#include "checker/promises.h"
+
+namespace peerex {
+namespace {
+
+/// A physical limit is no defect that the plant could repair.
+Breach make_breach(std::string_view clause_name, TimeInterval interval, bool is_explained) {
+  return {{.name = clause_name, .is_irreparable = is_explained}, kNoNode, interval, is_explained};
+}
+
+bool is_islanded(const StationEvidence& station, TimeNs time_ns) {
+  std::vector<bool> is_tripped(station.plant.grid.lines.size());
+  for (const auto& [event, interval] : station.faults.get_spans()) {
+    if (event->type == EventType::kLineTrip && interval.contains(time_ns)) is_tripped[event->target] = true;
+  }
+  return std::ranges::count(is_tripped, false) == 0;
+}
+
+}  // namespace
+
+bool check_machine_failures(const UnitEvidence& evidence, const StationDisturbances& disturbances, PromiseLog& log) {
+  const MachineTrace& trace = disturbances.traces[evidence.unit];
+  bool has_explained_failure = false;
+  const auto classify_failure = [&](std::string_view clause_name, TimeInterval interval) {
+    const bool is_explained = disturbances.is_failure_explained(evidence.unit, interval.start_ns);
+    has_explained_failure |= is_explained;
+    return make_breach(clause_name, interval, is_explained);
+  };
+  const auto describe_grid = [&](TimeInterval interval) {
+    return is_islanded(evidence.station, interval.start_ns) ? "; no line is in service" : "";
+  };
+  for (const auto& [interval, slip_count] : trace.pole_slips) {
+    log.add_breach(classify_failure(kLostSynchronismClause, interval), "lost synchronism, with {} pole slip{}{}",
+                   slip_count, slip_count == 1 ? "" : "s", describe_grid(interval));
+  }
+  for (const auto& [interval, speed_pu] : trace.overspeeds) {
+    log.add_breach(classify_failure(kOverspeedClause, interval),
+                   "overspeed with the breaker closed: up to {:.1f}% from the grid's frequency; the limit is {:g}%{}",
+                   100 * speed_pu, 100 * kOverspeedPu, describe_grid(interval));
+  }
+  if (trace.trip_mask != 0) {
+    log.add_breach(classify_failure(kTrippedClause, {trace.trip_ns, kNever}), "tripped by the {} protection",
+                   get_name(static_cast<Trip>(std::countr_zero(trace.trip_mask))));
+  }
+  return has_explained_failure;
+}
+
+}  // namespace peerex

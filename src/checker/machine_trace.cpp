@@ -1,0 +1,217 @@
+#include "checker/machine_trace.h"
+
+#include <numbers>
+
+#include "checker/limits.h"
+
+namespace peerex {
+namespace {
+
+/// Soft start and de-excitation take the voltage to 0, where a relative difference has no meaning. Below the lowest
+/// configurable setpoint, a difference is therefore relative to the twin's voltage, limited to this range.
+constexpr double kMinBasePu = 0.1;
+constexpr double kLowestSetpointPu = 0.5;
+/// A breach of the premise has displaced the voltage if that misses its design target, the distance from the twin, by
+/// kOnsetNs after the breach.
+constexpr double kTargetDeviationPct = 0.05;
+constexpr TimeNs kOnsetNs = kSecond;
+/// A unit that lost time on a rate-limited ramp, or the state of a thermal limiter, differs from its twin for this
+/// long.
+constexpr TimeNs kMaxDisplacementNs = 60 * kSecond;
+/// A reference that moves this fast in this many consecutive cycles is on a ramp.
+constexpr double kMinRampPuS = 0.0009;
+constexpr Cycle kMinRampCycleCount = 100;
+/// Without MachineObservation::twin_failed, a twin that is this close at the plant's failure counts as failing too.
+constexpr double kSharedFailureDeviationPct = 2;
+
+/// Returns when faults kept the unit beyond the premise.
+IntervalSet find_control_losses(const UnitEvidence& evidence) {
+  // Every node is unhealthy until it has booted, but a cold start is no fault.
+  const TimeInterval first = evidence.beyond_premise.find_next(-kNever);
+  const IntervalSet start_up = first.start_ns == -kNever
+                                   ? IntervalSet{first} - (evidence.unable_to_start & IntervalSet{{0, kNever}})
+                                   : IntervalSet{};
+  return evidence.beyond_premise - start_up;
+}
+
+/// Extends the last episode if it ended at most `max_gap_ns` before `interval`, and otherwise starts one.
+Episode& extend_episodes(std::vector<Episode>& episodes, TimeInterval interval, TimeNs max_gap_ns) {
+  if (episodes.empty() || episodes.back().interval.end_ns + max_gap_ns < interval.start_ns)
+    episodes.push_back({interval});
+  episodes.back().interval.end_ns = interval.end_ns;
+  return episodes.back();
+}
+
+/// Follows whether a breach of the premise still explains the unit's distance from its twin: a machine has inertia.
+class DisplacementTracker {
+ public:
+  DisplacementTracker(const UnitEvidence& evidence, MachineTrace& trace)
+      : cycle_ns_(evidence.cycle_ns),
+        control_losses_(find_control_losses(evidence)),
+        limits_(control_losses_.widen(0, kMaxDisplacementNs)),
+        trace_(trace) {
+    // The effect of a loss before the window is unknown.
+    IntervalSet stateless = control_losses_;
+    for (const ControllerTrace& controller : evidence.controllers) stateless = stateless - controller.commanding;
+    trace_.diverged = stateless.widen(0, kMaxDisplacementNs);
+    if (limits_.contains(evidence.station.window.start_ns))
+      settled_ns_ = evidence.station.window.start_ns + kSettlingNs;
+  }
+
+  /// Takes consecutive rows.
+  void add_row(TimeNs time_ns, const MachineObservation& row) {
+    const bool is_on_ramp = detect_ramp(row);
+    if (is_on_ramp) trace_.last_ramp_ns = time_ns;
+    if (!limits_.contains(time_ns)) return;
+    const auto follows_loss = [&](TimeNs delay_ns) {
+      return control_losses_.overlaps({time_ns - delay_ns, time_ns + 1});
+    };
+    const double deviation_pct = compute_twin_deviation_pct(row);
+    const bool is_onset = follows_loss(kOnsetNs) && deviation_pct > kTargetDeviationPct;
+    if (is_onset) trace_.diverged.add({time_ns, limits_.find_next(time_ns).end_ns});
+    // A swinging voltage passes through the twin's without having settled.
+    if (is_onset || (deviation_pct > kMaxTwinDeviationPct && time_ns < settled_ns_))
+      settled_ns_ = time_ns + kSettlingNs;
+    const bool is_in_time = follows_loss(kControlLossSettlingNs) || time_ns < last_ramp_ns_ + kSettlingNs;
+    if (is_on_ramp && is_in_time) last_ramp_ns_ = time_ns;
+    if (!follows_loss(0) && !(is_in_time && time_ns < settled_ns_)) return;
+
+    trace_.displaced.add({time_ns, time_ns + cycle_ns_});
+    if (deviation_pct <= kMaxTwinDeviationPct || row.trip_mask != 0) return;
+    Episode& episode = extend_episodes(trace_.bus_displacements, {time_ns, time_ns + kOnsetNs}, 0);
+    episode.max_value = std::max(episode.max_value, deviation_pct);
+  }
+
+ private:
+  bool detect_ramp(const MachineObservation& row) {
+    const double change_pu = std::abs(row.twin_reference_pu - std::exchange(reference_pu_, row.twin_reference_pu));
+    const bool is_moving = change_pu >= kMinRampPuS * to_seconds(cycle_ns_) ||
+                           (row.twin_limiter_mask & get_mask(Limiter::kSoftStart)) != 0;
+    ramp_cycle_count_ = is_moving ? ramp_cycle_count_ + 1 : 0;
+    return ramp_cycle_count_ >= kMinRampCycleCount;
+  }
+
+  TimeNs cycle_ns_;
+  IntervalSet control_losses_;
+  IntervalSet limits_;
+  MachineTrace& trace_;
+  double reference_pu_ = 0;
+  Cycle ramp_cycle_count_ = 0;
+  TimeNs settled_ns_ = -kNever;
+  TimeNs last_ramp_ns_ = -kNever;
+};
+
+/// Finds trips, pole slips and overspeed in the plant's own values. Returns whether `row` begins one of them.
+bool detect_failure(TimeInterval cycle, const MachineObservation& previous, const MachineObservation& row,
+                    MachineTrace& trace) {
+  bool has_begun = false;
+  if (row.trip_mask != 0 && trace.trip_mask == 0) {
+    trace.trip_ns = cycle.start_ns;
+    trace.trip_mask = row.trip_mask;
+    has_begun = true;
+  }
+  if (row.breaker_closed == 0) return has_begun;
+  // The angle against the grid's source wraps at half a turn.
+  if (previous.breaker_closed != 0 && std::abs(row.rotor_angle_rad - previous.rotor_angle_rad) > std::numbers::pi) {
+    has_begun |= ++extend_episodes(trace.pole_slips, cycle, kFailureWindowNs).max_value == 1;
+  }
+  if (const double speed_pu = std::abs(row.speed_deviation_pu); speed_pu > kOverspeedPu) {
+    Episode& episode = extend_episodes(trace.overspeeds, cycle, kFailureWindowNs);
+    has_begun |= episode.max_value == 0;
+    episode.max_value = std::max(episode.max_value, speed_pu);
+  }
+  return has_begun;
+}
+
+std::vector<Episode> measure_failures(const UnitEvidence& evidence, const MachineTrace& trace) {
+  IntervalSet failures;
+  for (const auto* const episodes : {&trace.pole_slips, &trace.overspeeds}) {
+    for (const Episode& episode : *episodes) failures.add(episode.interval);
+  }
+  if (trace.trip_mask != 0) failures.add({trace.trip_ns, trace.trip_ns + evidence.cycle_ns});
+  const TimeInterval untripped{evidence.station.window.start_ns,
+                               std::min(trace.trip_ns + evidence.cycle_ns, evidence.station.window.end_ns)};
+  std::vector<Episode> episodes;
+  for (const TimeInterval& interval : failures.widen(kFailureWindowNs, kFailureWindowNs) & IntervalSet{untripped}) {
+    constexpr double kInfinity = std::numeric_limits<double>::infinity();
+    double min_voltage_pu = kInfinity, max_voltage_pu = -kInfinity, min_power_pu = kInfinity, max_power_pu = -kInfinity;
+    visit_rows<MachineObservation>(evidence.station.history, evidence.unit, interval, [&](TimeNs, const auto& row) {
+      min_voltage_pu = std::min(min_voltage_pu, row.voltage_pu);
+      max_voltage_pu = std::max(max_voltage_pu, row.voltage_pu);
+      min_power_pu = std::min<double>(min_power_pu, row.active_power_pu);
+      max_power_pu = std::max<double>(max_power_pu, row.active_power_pu);
+    });
+    episodes.push_back({interval, max_voltage_pu - min_voltage_pu + kPowerWeight * (max_power_pu - min_power_pu)});
+  }
+  return episodes;
+}
+
+}  // namespace
+
+void SetpointCollector::add_setpoint(TimeNs time_ns, const Setpoint& setpoint) {
+  last_version_ = setpoint.version;
+  SetpointChange& first = first_firings_.try_emplace(setpoint.version, time_ns, setpoint).first->second;
+  first.time_ns = std::min(first.time_ns, time_ns);
+}
+
+std::vector<SetpointChange> SetpointCollector::list_changes(const UnitConfig& config) const {
+  if (first_firings_.empty()) return {{0, {.value_pu = config.generator.setpoint_pu}}};
+  std::vector<SetpointChange> changes;
+  for (const auto& [version, change] : first_firings_) {
+    while (!changes.empty() && changes.back().time_ns >= change.time_ns) changes.pop_back();
+    changes.push_back(change);
+  }
+  return changes;
+}
+
+double compute_twin_deviation_pct(const MachineObservation& row) {
+  const double base_pu = std::max(row.reference_pu, std::clamp(row.twin_voltage_pu, kMinBasePu, kLowestSetpointPu));
+  const double deviation_pct = 100 * std::abs(row.voltage_pu - row.twin_voltage_pu) / base_pu;
+  return std::isnan(deviation_pct) ? std::numeric_limits<double>::infinity() : deviation_pct;
+}
+
+SetpointEnvelope make_setpoint_envelope(const UnitEvidence& evidence, const MachineTrace& trace) {
+  const StationEvidence& station = evidence.station;
+  const bool starts_settled = station.run.get_scenario().start == StartMode::kSteady && station.window.start_ns == 0;
+  return {station.plant.units[evidence.unit], evidence.cycle_ns, trace.setpoints, starts_settled};
+}
+
+MachineTrace read_machine_trace(const UnitEvidence& evidence, std::vector<SetpointChange> setpoints,
+                                TimeNs in_service_ns) {
+  const StationEvidence& station = evidence.station;
+  MachineTrace trace{.setpoints = std::move(setpoints)};
+  trace.widths_pu.resize(ceil_div(station.window.get_duration_ns(), kWidthIntervalNs));
+  SetpointEnvelope envelope = make_setpoint_envelope(evidence, trace);
+  DisplacementTracker displacement(evidence, trace);
+  const bool has_twin_failures = station.run.has_twin_failures();
+  Cycle next_cycle = evidence.find_next_cycle(station.window.start_ns);
+  const auto throw_missing_row = [&] {
+    throw EvidenceError("the history has no machines row for {} in cycle {}", get_unit_name(evidence.unit), next_cycle);
+  };
+  std::optional<MachineObservation> previous;
+  visit_rows<MachineObservation>(station.history, evidence.unit, station.window, [&](TimeNs time_ns, const auto& row) {
+    if (time_ns != evidence.get_cycle_start_ns(next_cycle)) throw_missing_row();
+    ++next_cycle;
+    const TimeInterval cycle{time_ns, time_ns + evidence.cycle_ns};
+    if (!previous) previous = row;
+    if (row.breaker_closed != previous->breaker_closed) trace.breaker_changes_ns.push_back(time_ns);
+    const bool has_failed = detect_failure(cycle, *previous, row, trace);
+    if (has_twin_failures ? row.twin_failed > previous->twin_failed
+                          : has_failed && compute_twin_deviation_pct(row) <= kSharedFailureDeviationPct) {
+      trace.twin_failures_ns.push_back(time_ns);
+    }
+    previous = row;
+    displacement.add_row(time_ns, row);
+    if (time_ns < in_service_ns || row.trip_mask != 0) return;
+
+    const EnvelopeSample sample = envelope.add_row(time_ns, row);
+    if (sample.is_changing && sample.width_pu >= kMinCausePu) trace.large_setpoint_changes.add(cycle);
+    float& width_pu = trace.widths_pu[(time_ns - station.window.start_ns) / kWidthIntervalNs];
+    if (row.breaker_closed != 0) width_pu = std::max(width_pu, static_cast<float>(sample.width_pu));
+  });
+  if (next_cycle != evidence.find_next_cycle(station.window.end_ns)) throw_missing_row();
+  trace.failures = measure_failures(evidence, trace);
+  return trace;
+}
+
+}  // namespace peerex

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+#include <cmath>
+#include <optional>
+#include <utility>
+
+#include "core/time.h"
+
+namespace peerex {
+
+/// Finds an oscillation that does not decay in a series of samples.
+class OscillationDetector {
+ public:
+  static constexpr TimeNs kMaxSwingNs = 2 * kSecond;
+  static constexpr std::size_t kPeriodCount = 5;
+
+  /// Ignores swings up to `min_swing` from peak to peak. Returns the size of a swing that is confirmed by this sample
+  /// and is the last of an undamped series.
+  std::optional<double> add_sample(TimeNs time_ns, double value, double min_swing) {
+    if (!has_sample_) extreme_ = value;
+    has_sample_ = true;
+    const double advance = direction_ * (value - extreme_);
+    if (advance >= 0) extreme_ = value;
+    if (!(-advance > min_swing)) return std::nullopt;
+    if (time_ns - std::exchange(turn_ns_, time_ns) > kMaxSwingNs) {
+      swings_.clear();
+    } else {
+      swings_.push_back(std::abs(extreme_ - previous_extreme_));
+    }
+    previous_extreme_ = std::exchange(extreme_, value);
+    direction_ = -direction_;
+    if (!swings_.full() || swings_.back() < kMaxRemainingRatio * swings_.front()) return std::nullopt;
+    return swings_.back();
+  }
+
+ private:
+  /// Of a swing after kPeriodCount periods. It corresponds to a damping ratio of 0.3%.
+  static constexpr double kMaxRemainingRatio = 0.9;
+
+  bool has_sample_ = false;
+  double direction_ = 1;
+  double extreme_ = 0;
+  double previous_extreme_ = 0;
+  TimeNs turn_ns_ = -kNever;
+  boost::circular_buffer<double> swings_{2 * kPeriodCount + 1};
+};
+
+}  // namespace peerex

@@ -1,0 +1,224 @@
+#include "checker/setpoint_envelope.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <utility>
+
+#include "checker/limits.h"
+
+namespace peerex {
+namespace {
+
+constexpr double kVoltageBandPu = 0.01;
+constexpr double kReactivePowerBandPu = 0.05;
+constexpr double kFieldCurrentBandPu = 0.05;
+/// The change of field current that a disturbance of 1 pu of terminal voltage can induce.
+constexpr double kFieldCurrentPerVoltage = 5;
+/// In multiples of generator.tdo_p, with which the voltage decays if the field is short-circuited.
+constexpr double kDeExcitationTimeRatio = 1.5;
+/// A transfer starts from the recent operating point, and not from the value during a grid fault.
+constexpr double kVoltageTrackingPuS = 0.1;
+constexpr double kFieldTrackingTimeS = 1;
+/// A regulator's ramp starts from its own measurement, so it can end later than the envelope's.
+constexpr TimeNs kSequenceMarginNs = 3 * kSecond;
+/// An unloaded machine that starts this far below its setpoint has a soft start.
+constexpr double kSoftStartThresholdPu = 0.1;
+constexpr double kMinDivisorPu = 0.01;
+constexpr double kInfinity = std::numeric_limits<double>::infinity();
+
+double move_towards(double value, double target, double max_change) {
+  return std::clamp(target, value - max_change, value + max_change);
+}
+
+/// Returns |V + j droop_pu I|.
+double compensate_voltage(const MachineObservation& row, double droop_pu) {
+  if (droop_pu == 0) return row.voltage_pu;
+  const double factor = droop_pu / std::max(row.voltage_pu, kMinDivisorPu);
+  return std::hypot(row.voltage_pu + factor * row.reactive_power_pu, factor * row.active_power_pu);
+}
+
+double compute_error_pct(double voltage_pu, double target_pu) {
+  const double error_pct = 100 * std::abs(voltage_pu - target_pu) / std::max(target_pu, kMinDivisorPu);
+  return std::isnan(error_pct) ? kInfinity : error_pct;
+}
+
+}  // namespace
+
+double compute_decay_factor(TimeNs cycle_ns, double time_constant_s) {
+  return std::exp(-to_seconds(cycle_ns) / time_constant_s);
+}
+
+void SetpointEnvelope::Range::restart(double start_pu, double measured_pu) {
+  *this = {start_pu, std::min(start_pu, measured_pu), std::max(start_pu, measured_pu)};
+}
+
+void SetpointEnvelope::Range::advance(double target_pu, double max_change_pu, double decay_factor) {
+  ramp_pu = move_towards(ramp_pu, target_pu, max_change_pu);
+  const auto [min_pu, max_pu] = std::minmax(target_pu, ramp_pu);
+  low_pu = min_pu - std::max(min_pu - low_pu, 0.0) * decay_factor;
+  high_pu = max_pu + std::max(high_pu - max_pu, 0.0) * decay_factor;
+}
+
+double SetpointEnvelope::Range::compute_distance_pu(double value_pu) const {
+  return std::isnan(value_pu) ? kInfinity : std::max(low_pu - value_pu, value_pu - high_pu);
+}
+
+SetpointEnvelope::SetpointEnvelope(const UnitConfig& config, TimeNs cycle_ns, std::span<const SetpointChange> changes,
+                                   bool starts_settled)
+    : config_(config.regulator),
+      cycle_s_(to_seconds(cycle_ns)),
+      reactance_pu_(config.generator.transformer_x_pu + std::abs(config_.droop_pu)),
+      decay_factor_(compute_decay_factor(cycle_ns, kDecayTimeS)),
+      reactive_decay_factor_(
+          compute_decay_factor(cycle_ns, kDecayTimeS + reactance_pu_ / config_.reactive_power_gain_per_s)),
+      de_excitation_decay_factor_(compute_decay_factor(cycle_ns, kDeExcitationTimeRatio * config.generator.tdo_p)),
+      pending_changes_(changes.subspan(1)),
+      setpoint_(changes.front().setpoint),
+      starts_settled_(starts_settled) {}
+
+EnvelopeSample SetpointEnvelope::add_row(TimeNs time_ns, const MachineObservation& row) {
+  const double voltage_pu = compensate_voltage(row, config_.droop_pu);
+  const bool is_closed = row.breaker_closed != 0;
+  if (!has_started_) start(row, voltage_pu);
+  bool is_new = false;
+  for (; !pending_changes_.empty() && pending_changes_.front().time_ns <= time_ns; is_new = true) {
+    const ControlMode previous_mode = std::exchange(setpoint_, pending_changes_.front().setpoint).mode;
+    pending_changes_ = pending_changes_.subspan(1);
+    if (setpoint_.mode != previous_mode) change_mode(previous_mode, row, voltage_pu);
+  }
+  tracked_voltage_pu_ =
+      is_closed ? move_towards(tracked_voltage_pu_, voltage_pu, kVoltageTrackingPuS * cycle_s_) : voltage_pu;
+  tracked_field_current_pu_ += (row.field_current_pu - tracked_field_current_pu_) * cycle_s_ / kFieldTrackingTimeS;
+  change_width_pu_ *= decay_factor_;
+
+  if (setpoint_.mode == ControlMode::kOff && !is_closed) return follow_de_excitation(voltage_pu);
+  const bool is_flashing = sequence_ == Sequence::kSoftStart && voltage_pu < config_.flashing_end_pu;
+  if (is_flashing) voltage_.restart(voltage_pu, voltage_pu);
+  const auto limit_to_range = [&](double target_pu) {
+    return std::clamp(target_pu, config_.setpoint_min_pu, config_.setpoint_max_pu);
+  };
+  EnvelopeSample sample;
+  if (setpoint_.mode == ControlMode::kVoltage) {
+    sample = follow_voltage(time_ns, row, voltage_pu, setpoint_.value_pu);
+  } else if (setpoint_.mode == ControlMode::kFieldCurrent) {
+    sample = follow_field_current(row, is_flashing);
+  } else if (!is_closed) {
+    sample = follow_voltage(time_ns, row, voltage_pu, limit_to_range(1));
+  } else if (setpoint_.mode == ControlMode::kOff) {
+    // No value is requested, so any voltage that would be a valid setpoint is right.
+    sample = follow_voltage(time_ns, row, voltage_pu, limit_to_range(voltage_pu));
+    sample.width_pu = change_width_pu_;
+  } else {
+    sample = follow_reactive_power(time_ns, row, voltage_pu, is_new);
+  }
+  sample.is_changing |= is_new;
+  return sample;
+}
+
+void SetpointEnvelope::start(const MachineObservation& row, double voltage_pu) {
+  has_started_ = true;
+  const bool is_at_setpoint = setpoint_.mode == ControlMode::kVoltage &&
+                              (starts_settled_ || std::abs(voltage_pu - setpoint_.value_pu) <= kVoltageBandPu);
+  tracked_voltage_pu_ = is_at_setpoint ? setpoint_.value_pu : voltage_pu;
+  tracked_field_current_pu_ = row.field_current_pu;
+  voltage_.restart(tracked_voltage_pu_, tracked_voltage_pu_);
+  field_current_.restart(row.field_current_pu, row.field_current_pu);
+  if (is_at_setpoint) return;
+  const double target_pu = setpoint_.mode == ControlMode::kVoltage ? setpoint_.value_pu : 1;
+  const bool is_de_excited = row.breaker_closed == 0 && voltage_pu < target_pu - kSoftStartThresholdPu;
+  begin_sequence(is_de_excited ? Sequence::kSoftStart : Sequence::kTransfer);
+}
+
+void SetpointEnvelope::change_mode(ControlMode previous_mode, const MachineObservation& row, double voltage_pu) {
+  change_width_pu_ = std::max(change_width_pu_, voltage_.high_pu - voltage_.low_pu);
+  if (setpoint_.mode == ControlMode::kFieldCurrent) {
+    field_current_.restart(tracked_field_current_pu_, row.field_current_pu);
+  } else if (previous_mode != ControlMode::kVoltage) {
+    voltage_.restart(tracked_voltage_pu_, voltage_pu);
+  }
+  begin_sequence(std::max(sequence_, Sequence::kTransfer));
+}
+
+void SetpointEnvelope::begin_sequence(Sequence sequence) {
+  sequence_ = sequence;
+  sequence_end_ns_ = kNever;
+}
+
+double SetpointEnvelope::get_voltage_rate_pu_s(const MachineObservation& row) const {
+  double rate_pu_s = config_.ramp_pu_s;
+  if (rate_pu_s == 0) {
+    rate_pu_s = config_.limiters.enabled && row.breaker_closed != 0 ? config_.limiters.step_ramp_pu_s : kInfinity;
+  }
+  const bool has_arrived = sequence_end_ns_ != kNever;
+  if (sequence_ == Sequence::kSoftStart && !has_arrived) return config_.soft_start_ramp_pu_s;
+  if (setpoint_.mode != ControlMode::kVoltage) return config_.transfer_ramp_pu_s;
+  if (sequence_ == Sequence::kSoftStart) return std::min(rate_pu_s, config_.soft_start_ramp_pu_s);
+  return sequence_ == Sequence::kTransfer ? std::min(rate_pu_s, config_.transfer_ramp_pu_s) : rate_pu_s;
+}
+
+void SetpointEnvelope::advance_voltage(TimeNs time_ns, const MachineObservation& row, double target_pu,
+                                       double decay_factor) {
+  // A NaN voltage is a breach, and must not stay in the envelope.
+  if (std::isnan(target_pu)) return;
+  voltage_.advance(target_pu, get_voltage_rate_pu_s(row) * cycle_s_, decay_factor);
+  if (sequence_ == Sequence::kNone || voltage_.ramp_pu != target_pu) return;
+  sequence_end_ns_ = std::min(sequence_end_ns_, time_ns + kSequenceMarginNs);
+  if (time_ns >= sequence_end_ns_) sequence_ = Sequence::kNone;
+}
+
+EnvelopeSample SetpointEnvelope::follow_voltage(TimeNs time_ns, const MachineObservation& row, double voltage_pu,
+                                                double target_pu) {
+  advance_voltage(time_ns, row, target_pu, decay_factor_);
+  return {.quantity = {"voltage", voltage_pu, target_pu, kVoltageBandPu * target_pu},
+          .excess_pu = voltage_.compute_distance_pu(voltage_pu) - kVoltageBandPu,
+          .width_pu = voltage_.high_pu - voltage_.low_pu,
+          .decay_factor = decay_factor_,
+          .voltage_error_pct = compute_error_pct(voltage_pu, target_pu),
+          .is_changing = voltage_.ramp_pu != target_pu};
+}
+
+EnvelopeSample SetpointEnvelope::follow_reactive_power(TimeNs time_ns, const MachineObservation& row, double voltage_pu,
+                                                       bool is_new) {
+  double setpoint_pu = setpoint_.value_pu;
+  if (setpoint_.mode == ControlMode::kPowerFactor)
+    setpoint_pu = std::abs(row.active_power_pu) * std::sqrt(1 - setpoint_pu * setpoint_pu) / setpoint_pu;
+  // The voltage that gives the requested reactive power at the present bus voltage.
+  const double target_pu = voltage_pu + reactance_pu_ * (setpoint_pu - row.reactive_power_pu);
+  if (is_new) change_width_pu_ = std::max(change_width_pu_, std::abs(target_pu - voltage_pu));
+  advance_voltage(time_ns, row, target_pu, reactive_decay_factor_);
+  const bool is_beyond_range =
+      (target_pu > config_.setpoint_max_pu && voltage_pu > config_.setpoint_max_pu - kVoltageBandPu) ||
+      (target_pu < config_.setpoint_min_pu && voltage_pu < config_.setpoint_min_pu + kVoltageBandPu);
+  return {.quantity = {"reactive power", row.reactive_power_pu, setpoint_pu, kReactivePowerBandPu},
+          .excess_pu = voltage_.compute_distance_pu(voltage_pu) - reactance_pu_ * kReactivePowerBandPu,
+          .width_pu = change_width_pu_,
+          .decay_factor = reactive_decay_factor_,
+          .voltage_error_pct = compute_error_pct(voltage_pu, target_pu),
+          .is_changing = voltage_.ramp_pu != target_pu,
+          .is_beyond_setpoint_range = is_beyond_range};
+}
+
+EnvelopeSample SetpointEnvelope::follow_field_current(const MachineObservation& row, bool is_flashing) {
+  if (is_flashing) field_current_.restart(row.field_current_pu, row.field_current_pu);
+  field_current_.advance(setpoint_.value_pu, config_.field_ramp_pu_s * cycle_s_, decay_factor_);
+  const bool has_arrived = field_current_.ramp_pu == setpoint_.value_pu;
+  if (has_arrived && !is_flashing) begin_sequence(Sequence::kTransfer);
+  return {.quantity = {"field current", row.field_current_pu, setpoint_.value_pu, kFieldCurrentBandPu},
+          .excess_pu = (field_current_.compute_distance_pu(row.field_current_pu) - kFieldCurrentBandPu) /
+                       kFieldCurrentPerVoltage,
+          .width_pu = (field_current_.high_pu - field_current_.low_pu) / kFieldCurrentPerVoltage + change_width_pu_,
+          .decay_factor = decay_factor_,
+          .is_changing = !has_arrived,
+          .is_field_current_mode = true};
+}
+
+EnvelopeSample SetpointEnvelope::follow_de_excitation(double voltage_pu) {
+  begin_sequence(Sequence::kSoftStart);
+  voltage_.advance(0, kInfinity, de_excitation_decay_factor_);
+  const double excess_pu = voltage_.compute_distance_pu(voltage_pu) - kVoltageBandPu;
+  return {
+      .quantity = {"voltage", voltage_pu, 0, kVoltageBandPu}, .excess_pu = excess_pu, .decay_factor = decay_factor_};
+}
+
+}  // namespace peerex

@@ -1,0 +1,108 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "config/machine.h"
+#include "core/machine_observation.h"
+#include "core/time.h"
+
+namespace peerex {
+
+/// From `time_ns` on, `setpoint` is the highest version that a bridge of the unit has applied.
+struct SetpointChange {
+  TimeNs time_ns = 0;
+  Setpoint setpoint;
+};
+
+/// The quantity that the mode in force regulates, in its own unit.
+struct RegulatedQuantity {
+  std::string_view name;
+  double value_pu = 0;
+  double setpoint_pu = 0;
+  /// The largest error of a settled unit.
+  double band_pu = 0;
+};
+
+/// One row of a machine, compared with its setpoint. Members in pu are terminal voltages or their equivalent.
+struct EnvelopeSample {
+  RegulatedQuantity quantity;
+  /// The distance beyond the envelope and the band; not positive within them. NaN counts as infinite.
+  double excess_pu = 0;
+  /// What is left of the recent setpoint changes.
+  double width_pu = 0;
+  /// The factor by which an allowance decays in this cycle.
+  double decay_factor = 1;
+  /// Absent in field-current mode and during de-excitation.
+  std::optional<double> voltage_error_pct;
+  /// The setpoint changed in this cycle, or its ramp has not ended.
+  bool is_changing = false;
+  /// The reactive-power setpoint needs a voltage outside the range of valid voltage setpoints.
+  bool is_beyond_setpoint_range = false;
+  bool is_field_current_mode = false;
+};
+
+/// The values that a unit's regulated quantity may take in an undisturbed grid. It uses the plant file and true
+/// measurements, and nothing from a regulator. docs/guarantees.md, "The envelope", defines it.
+class SetpointEnvelope {
+ public:
+  /// `config` and `changes` outlive the envelope; `changes` is not empty. Unless `starts_settled`, the first row may
+  /// be on a ramp.
+  SetpointEnvelope(const UnitConfig& config, TimeNs cycle_ns, std::span<const SetpointChange> changes,
+                   bool starts_settled);
+
+  /// Takes consecutive rows.
+  EnvelopeSample add_row(TimeNs time_ns, const MachineObservation& row);
+
+ private:
+  /// `ramp_pu` follows a target. `low_pu` and `high_pu` contain both, and relax towards the nearer one.
+  struct Range {
+    double ramp_pu = 0;
+    double low_pu = 0;
+    double high_pu = 0;
+
+    void restart(double start_pu, double measured_pu);
+    void advance(double target_pu, double max_change_pu, double decay_factor);
+    [[nodiscard]] double compute_distance_pu(double value_pu) const;
+  };
+
+  /// The slower ramps that precede normal regulation.
+  enum class Sequence : std::uint8_t { kNone, kTransfer, kSoftStart };
+
+  void start(const MachineObservation& row, double voltage_pu);
+  void change_mode(ControlMode previous_mode, const MachineObservation& row, double voltage_pu);
+  void begin_sequence(Sequence sequence);
+  [[nodiscard]] double get_voltage_rate_pu_s(const MachineObservation& row) const;
+  void advance_voltage(TimeNs time_ns, const MachineObservation& row, double target_pu, double decay_factor);
+  EnvelopeSample follow_voltage(TimeNs time_ns, const MachineObservation& row, double voltage_pu, double target_pu);
+  EnvelopeSample follow_reactive_power(TimeNs time_ns, const MachineObservation& row, double voltage_pu, bool is_new);
+  EnvelopeSample follow_field_current(const MachineObservation& row, bool is_flashing);
+  EnvelopeSample follow_de_excitation(double voltage_pu);
+
+  const RegulatorConfig& config_;
+  double cycle_s_;
+  /// The change of the compensated voltage for 1 pu of reactive power, at a constant bus voltage.
+  double reactance_pu_;
+  double decay_factor_;
+  double reactive_decay_factor_;
+  double de_excitation_decay_factor_;
+  std::span<const SetpointChange> pending_changes_;
+  Setpoint setpoint_;
+  bool starts_settled_;
+  bool has_started_ = false;
+  Sequence sequence_ = Sequence::kNone;
+  TimeNs sequence_end_ns_ = kNever;
+  Range voltage_;
+  Range field_current_;
+  /// The values from which a transfer to the quantity starts.
+  double tracked_voltage_pu_ = 0;
+  double tracked_field_current_pu_ = 0;
+  /// The width in the modes whose target voltage follows the machine, so that an oscillation cannot excuse itself.
+  double change_width_pu_ = 0;
+};
+
+/// Returns the factor by which an allowance with `time_constant_s` decays in one cycle.
+[[nodiscard]] double compute_decay_factor(TimeNs cycle_ns, double time_constant_s);
+
+}  // namespace peerex

@@ -1,0 +1,175 @@
+#include "checker/station_disturbances.h"
+
+#include <set>
+
+#include "checker/limits.h"
+
+namespace peerex {
+namespace {
+
+/// A regulator rejects a fluctuation of the source that is slower than this.
+constexpr double kMinRejectedPeriodMs = 10'000;
+/// The disturbances before a window that starts in the middle of a run are unknown.
+constexpr double kUnknownAllowancePu = 1;
+
+/// Of the grid_voltage events that are active, the newest sets the source. It ramps from the value that it finds.
+std::vector<SourceSegment> list_source_segments(const StationEvidence& station) {
+  const std::vector<EventSpan>& spans = station.faults.get_spans();
+  // At one instant, endings come first.
+  std::set<std::tuple<TimeNs, bool, std::size_t>> changes;
+  for (std::size_t index = 0; index < spans.size(); ++index) {
+    const auto& [event, interval] = spans[index];
+    if (event->type != EventType::kGridVoltage || interval.end_ns <= interval.start_ns) continue;
+    changes.insert({{interval.start_ns, true, index}, {interval.end_ns, false, index}});
+  }
+  std::vector<SourceSegment> segments{{-kNever, {-kNever, -kNever}, 0, station.plant.grid.voltage_pu}};
+  std::map<std::size_t, SourceSegment> active;
+  for (const auto& [time_ns, is_start, index] : changes) {
+    const Event& event = *spans[index].event;
+    if (is_start) {
+      active[index] = {time_ns,
+                       {time_ns, time_ns + from_ms(event.ramp_ms)},
+                       segments.back().get_voltage_pu(time_ns),
+                       event.value_pu};
+    } else {
+      active.erase(index);
+    }
+    SourceSegment segment = active.empty() ? segments.front() : active.rbegin()->second;
+    segment.start_ns = time_ns;
+    segments.push_back(segment);
+  }
+  return segments;
+}
+
+}  // namespace
+
+double SourceSegment::get_voltage_pu(TimeNs time_ns) const {
+  if (time_ns >= ramp.end_ns) return value_pu;
+  return std::lerp(origin_pu, value_pu, to_ms(time_ns - ramp.start_ns) / to_ms(ramp.get_duration_ns()));
+}
+
+StationDisturbances::StationDisturbances(const StationEvidence& station, std::span<const MachineTrace> machine_traces)
+    : traces(machine_traces),
+      source_segments(list_source_segments(station)),
+      start_ns_(station.window.start_ns),
+      total_widths_pu_(traces.front().widths_pu.size()) {
+  IntervalSet causes;
+  for (const EventSpan& span : station.faults.get_spans()) add_event(span, station.cycle_ns, causes);
+  if (const std::optional<CascadeStation>& cascade = station.run.get_scenario().station) {
+    // Another station's machines respond in the next exchange.
+    const TimeNs duration_ns = from_ms(station.plant.grid.exchange_interval_ms) + 2 * station.cycle_ns;
+    for (const Event& event : cascade->remote_events)
+      add_event({&event, {event.start_ns, event.start_ns + event.duration_ns}}, duration_ns, causes);
+  }
+  for (std::size_t index = 1; index < source_segments.size(); ++index) {
+    const SourceSegment& segment = source_segments[index];
+    if (std::abs(segment.value_pu - source_segments[index - 1].get_voltage_pu(segment.start_ns)) >= kMinCausePu)
+      causes.add({segment.start_ns, std::max(segment.start_ns, segment.ramp.end_ns) + 1});
+  }
+  for (const MachineTrace& trace : traces) {
+    // Each unit samples at its own phase of the cycle.
+    for (const TimeNs time_ns : trace.breaker_changes_ns) {
+      switchings.add({time_ns - station.cycle_ns + 1, time_ns + station.cycle_ns});
+      if (time_ns < trace.trip_ns) causes.add({time_ns, time_ns + 1});
+    }
+    causes |= trace.large_setpoint_changes;
+    twin_diverged |= trace.diverged | trace.displaced;
+    if (!trace.failures.empty()) twin_diverged.add({trace.failures.front().interval.start_ns, kNever});
+    if (!trace.twin_failures_ns.empty()) twin_diverged.add({trace.twin_failures_ns.front() - kFailureWindowNs, kNever});
+    std::ranges::transform(total_widths_pu_, trace.widths_pu, total_widths_pu_.begin(), std::plus());
+  }
+  explain_failures(causes.widen(0, kFailureWindowNs));
+}
+
+void StationDisturbances::add_event(const EventSpan& span, TimeNs switching_duration_ns, IntervalSet& causes) {
+  const auto& [event, interval] = span;
+  if (!is_grid_event(event->type) || event->type == EventType::kGridVoltage) return;
+  for (const TimeNs time_ns : {interval.start_ns, interval.end_ns}) {
+    if (time_ns >= kNever) continue;
+    switchings.add({time_ns, time_ns + switching_duration_ns});
+    causes.add({time_ns, time_ns + 1});
+  }
+  if (event->type != EventType::kGridFault) return;
+  grid_faults.add(interval);
+  causes.add(interval);
+}
+
+void StationDisturbances::explain_failures(const IntervalSet& causes) {
+  // A trip in the first row of a window that starts in the middle of a run has been judged with its cause before.
+  IntervalSet station_times;
+  if (start_ns_ > 0) station_times.add({start_ns_, start_ns_ + kFailureWindowNs});
+  std::vector<std::pair<TimeNs, std::pair<UnitId, TimeNs>>> onsets;
+  for (std::size_t unit = 0; unit < traces.size(); ++unit) {
+    const MachineTrace& trace = traces[unit];
+    IntervalSet& times = explained_times_.emplace_back(trace.displaced);
+    for (const MachineTrace& other : traces) {
+      if (&other == &trace) continue;
+      for (const Episode& episode : other.bus_displacements) times.add(episode.interval);
+    }
+    for (const TimeNs time_ns : trace.twin_failures_ns) {
+      if (causes.contains(time_ns)) times.add({time_ns - kFailureWindowNs, time_ns + kFailureWindowNs});
+    }
+    for (const auto* const episodes : {&trace.pole_slips, &trace.overspeeds}) {
+      for (const Episode& episode : *episodes)
+        onsets.push_back({episode.interval.start_ns, {unit, episode.interval.end_ns}});
+    }
+    if (trace.trip_mask != 0) onsets.push_back({trace.trip_ns, {unit, trace.trip_ns}});
+  }
+  // An explained failure explains those that follow from it, in any unit.
+  std::ranges::sort(onsets);
+  for (const auto& [start_ns, failure] : onsets) {
+    const auto [unit, end_ns] = failure;
+    if (station_times.contains(start_ns) || explained_times_[unit].contains(start_ns))
+      station_times.add({start_ns, end_ns + kFailureWindowNs});
+  }
+  for (IntervalSet& times : explained_times_) times |= station_times;
+}
+
+bool StationDisturbances::is_failure_explained(UnitId unit, TimeNs time_ns) const {
+  return explained_times_[unit].contains(time_ns);
+}
+
+double StationDisturbances::get_neighbour_width_pu(UnitId unit, TimeNs time_ns) const {
+  const auto index = static_cast<std::size_t>((time_ns - start_ns_) / kWidthIntervalNs);
+  return (total_widths_pu_[index] - traces[unit].widths_pu[index]) / static_cast<double>(traces.size());
+}
+
+DisturbanceAllowance::DisturbanceAllowance(const StationEvidence& station, const StationDisturbances& disturbances)
+    : disturbances_(disturbances),
+      decay_factor_(compute_decay_factor(station.cycle_ns, kDecayTimeS)),
+      minimum_pu_(
+          station.plant.grid.fluctuation_period_ms < kMinRejectedPeriodMs ? 2 * station.plant.grid.fluctuation_pu : 0),
+      allowance_pu_(station.window.start_ns > 0 ? kUnknownAllowancePu : 0) {
+  for (const MachineTrace& trace : disturbances.traces)
+    failures_.insert(failures_.end(), trace.failures.begin(), trace.failures.end());
+}
+
+double DisturbanceAllowance::add_row(TimeNs time_ns, const MachineObservation& row) {
+  const std::vector<SourceSegment>& segments = disturbances_.source_segments;
+  while (segment_index_ + 1 < segments.size() && segments[segment_index_ + 1].start_ns <= time_ns) ++segment_index_;
+  const double source_pu = segments[segment_index_].get_voltage_pu(time_ns);
+  const bool is_switching = disturbances_.switchings.contains(time_ns);
+  double gain_pu = 0;
+  if (has_previous_row_) {
+    gain_pu = std::abs(source_pu - source_pu_);
+    if (is_switching)
+      gain_pu += std::abs(row.voltage_pu - voltage_pu_) + kPowerWeight * std::abs(row.active_power_pu - power_pu_);
+  } else {
+    // An event at time 0 precedes the first row, so its size cannot be measured.
+    gain_pu = std::abs(source_pu - segments.front().value_pu) + (is_switching ? kUnknownAllowancePu : 0);
+  }
+  has_previous_row_ = true;
+  voltage_pu_ = row.voltage_pu;
+  power_pu_ = row.active_power_pu;
+  source_pu_ = source_pu;
+  if (std::isnan(gain_pu)) gain_pu = 0;
+
+  fault_gain_pu_ = disturbances_.grid_faults.contains(time_ns) ? fault_gain_pu_ + (is_switching ? gain_pu : 0) : 0;
+  allowance_pu_ = std::max({allowance_pu_ * decay_factor_ + gain_pu, fault_gain_pu_, minimum_pu_});
+  for (const Episode& failure : failures_) {
+    if (failure.interval.contains(time_ns)) allowance_pu_ = std::max(allowance_pu_, failure.max_value);
+  }
+  return allowance_pu_;
+}
+
+}  // namespace peerex

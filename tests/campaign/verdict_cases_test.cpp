@@ -1,0 +1,87 @@
+#include <gmock/gmock.h>
+
+#include "campaign/machine_symptoms.h"
+#include "core/file.h"
+#include "report/report.h"
+#include "tests/support/plant_run.h"
+
+// Whole plants whose verdict an engineer can tell from the scenario.
+
+namespace peerex {
+namespace {
+
+using testing::HasSubstr;
+
+Scenario load_case(std::string_view name) {
+  return load_scenario(fmt::format("{}/tests/campaign/verdict_cases/{}.toml", PEEREX_SOURCE_DIRECTORY, name));
+}
+
+/// Returns the summary.
+std::string write_run_reports(const PlantRun& run) {
+  write_reports(run.get_directory(), run.get_result(), 0);
+  return format_summary(run.get_directory(), run.get_result(), 0, false);
+}
+
+struct VoltageCase {
+  const char* name;
+  Verdict verdict;
+  /// What the summary says before its lines for the promises.
+  const char* finding;
+  /// Of find_machine_symptom() for u01.
+  const char* symptom;
+};
+
+std::ostream& operator<<(std::ostream& stream, const VoltageCase& test_case) { return stream << test_case.name; }
+
+class VoltageVerdict : public testing::TestWithParam<VoltageCase> {};
+
+TEST_P(VoltageVerdict, MatchesTheStateOfTheMachine) {
+  const PlantRun run(load_case(GetParam().name));
+  const std::string summary = write_run_reports(run);
+  EXPECT_EQ(run.get_verdict(Promise::kVoltage), GetParam().verdict) << summary;
+  EXPECT_THAT(summary.substr(0, summary.find("  deadline")), HasSubstr(GetParam().finding));
+  EXPECT_THAT(read_file(run.get_directory() / "report.html"), HasSubstr(GetParam().finding));
+  EXPECT_EQ(find_machine_symptom(StoredRun(run.get_directory()), 0), GetParam().symptom);
+  for (std::size_t unit = 1; unit < run.get_result().units.size(); ++unit)
+    EXPECT_EQ(run.get_result().units[unit].get_promise(Promise::kVoltage).verdict, Verdict::kPass);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    , VoltageVerdict,
+    testing::Values(
+        VoltageCase{"pole_slip", Verdict::kOutside, "Lost synchronism: u01", "slipped"},
+        VoltageCase{"island", Verdict::kOutside, "Overspeed: u01", "slipped"},
+        VoltageCase{"unstable_with_blips", Verdict::kFail, "Undamped oscillation: u01", "off_setpoint"},
+        VoltageCase{"tripped_in_field_current_mode", Verdict::kOutside, "Tripped by protection: u01", "tripped"},
+        VoltageCase{"trip_beside_neighbours", Verdict::kOutside, "loss_of_field", "tripped"},
+        VoltageCase{"setpoint_held_off_by_limiter", Verdict::kOutside, "under_excitation limiter", "off_setpoint"},
+        VoltageCase{"start_beyond_limiter", Verdict::kOutside, "over_excitation limiter", "off_setpoint"},
+        VoltageCase{"small_growing_swing", Verdict::kFail, "Undamped oscillation: u01", ""},
+        VoltageCase{"five_small_steps", Verdict::kPass, "", ""}),
+    [](const auto& parameter) { return parameter.param.name; });
+
+TEST(UndecidedVerdict, ShowsTheErrorThatARampLeavesInEveryReport) {
+  const PlantRun run(load_case("ramp_hides_setpoint_error"));
+  EXPECT_EQ(run.get_result().verdict, Verdict::kUndecided);
+  EXPECT_EQ(get_exit_status(run.get_result().verdict), 3);
+  EXPECT_NEAR(run.get_metrics().max_voltage_error_pct.value, 10, 1);
+  EXPECT_THAT(write_run_reports(run), testing::EndsWith("run longer)\n"));
+  EXPECT_THAT(read_file(run.get_directory() / "report.json"), HasSubstr("the setpoint is 1.1000 pu"));
+  EXPECT_THAT(read_file(run.get_directory() / "report.html"), HasSubstr("voltage is undecided. u01"));
+  EXPECT_THAT(read_file(run.get_directory() / "junit.xml"),
+              testing::AllOf(HasSubstr("errors=\"1\""), HasSubstr("<error type=\"undecided\"")));
+}
+
+TEST(UndecidedVerdict, IsGivenToRecordsThatAreStillPending) {
+  const PlantRun run(load_case("records_pending"));
+  EXPECT_GT(run.get_metrics().records_pending, 0);
+  EXPECT_EQ(run.get_verdict(Promise::kRecords), Verdict::kUndecided);
+}
+
+TEST(DeadlineVerdict, FailsForUnitsThatNeverFire) {
+  const PlantRun run(load_case("thin_trunk"));
+  EXPECT_EQ(run.get_verdict(Promise::kDeadline), Verdict::kFail);
+}
+
+}  // namespace
+}  // namespace peerex
