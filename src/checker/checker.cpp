@@ -1,5 +1,6 @@
 #include "checker/checker.h"
 
+#include "checker/accumulation.h"
 #include "checker/bridge_checkers.h"
 #include "checker/metric_table.h"
 #include "core/parallel_tasks.h"
@@ -159,9 +160,9 @@ void merge_unit(const UnitAssessment& unit, const UnitFindings& findings, CheckR
   append_all(result.records, findings.records);
 }
 
+}  // namespace
+
 CheckResult check_stored_run(const StoredRun& run, int job_count) {
-  // The report quotes the details, so they are evidence too.
-  std::ignore = run.read_details();
   const StationEvidence station(run);
   const std::size_t unit_count = station.layout.unit_count;
   const std::size_t segment_count = station.history.get_segment_count();
@@ -187,7 +188,8 @@ CheckResult check_stored_run(const StoredRun& run, int job_count) {
     findings[unit] = check_unit(*units[unit], disturbances, assessment);
     result.units[unit] = std::move(assessment);
   });
-  for (std::size_t index = 0; index < segment_count; ++index) station.history.verify_segment(index, job_count);
+  for (std::size_t index = 0; index < segment_count && !run.has_later_rows(); ++index)
+    station.history.verify_segment(index, job_count);
 
   check_service_liveness(station, result);
   for (const NodeRole role : {NodeRole::kGateway, NodeRole::kArchive}) {
@@ -198,8 +200,6 @@ CheckResult check_stored_run(const StoredRun& run, int job_count) {
   finish_assessment(result);
   return result;
 }
-
-}  // namespace
 
 bool Assessment::has_safety_violation() const {
   return std::ranges::any_of(promises, [](const PromiseResult& result) { return result.safety_violation_count > 0; });
@@ -215,7 +215,11 @@ CheckResult make_no_verdict_result(std::string evidence_error) {
 
 CheckResult check_run(const std::filesystem::path& run_directory, int job_count) {
   try {
-    return check_stored_run(StoredRun(run_directory), job_count);
+    StoredRun run(run_directory);
+    // The report quotes the details, so they are evidence too.
+    std::ignore = run.read_details();
+    const std::string findings = run.read_findings();
+    return findings.empty() ? check_stored_run(run, job_count) : extend_stored_findings(run, findings, job_count);
   } catch (const EvidenceError& error) {
     return make_no_verdict_result(error.what());
   }

@@ -6,9 +6,14 @@
 
 namespace peerex {
 
+class StoredRun;
+
 /// Judges a finished run from its replay.toml, history and record files, on up to `job_count` threads. It writes
 /// nothing, and the result does not depend on `job_count`. Missing or damaged evidence gives Verdict::kNoVerdict.
 [[nodiscard]] CheckResult check_run(const std::filesystem::path& run_directory, int job_count);
+
+/// Judges the window of `run` alone. Throws EvidenceError.
+[[nodiscard]] CheckResult check_stored_run(const StoredRun& run, int job_count);
 
 [[nodiscard]] CheckResult make_no_verdict_result(std::string evidence_error);
 

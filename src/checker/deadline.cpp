@@ -48,6 +48,9 @@ class DeadlineChecker {
 
   void add_failure(TimeNs time_ns, const DeliveryFailure& failure) {
     --unexplained_count_;
+    // The fault that explains it can start after the window. The next window judges it.
+    if (station_.run.has_later_rows() && time_ns >= station_.window.end_ns - kUnsettledCycleCount * evidence_.cycle_ns)
+      return;
     if (time_ns < in_service_ns_) return;
     const Pair& pair = get_pair(failure.sender, failure.receiver);
     if (pair.exempt.contains(time_ns)) {

@@ -90,6 +90,9 @@ void check_trigger_causes(const UnitEvidence& evidence, const UnitTriggers& trig
     const TimeInterval interval{onset.start_ns - kArmingCycleCount * evidence.cycle_ns,
                                 onset.end_ns + kHoldOffCycleCount * evidence.cycle_ns};
     if (interval.end_ns > evidence.station.window.end_ns || !has_sensor_pair(evidence, interval)) continue;
+    // Retention has deleted the reports of the trigger.
+    const TimeNs window_start_ns = evidence.station.window.start_ns;
+    if (window_start_ns > 0 && onset.start_ns < window_start_ns + 2 * kHoldOffCycleCount * evidence.cycle_ns) continue;
     log.add_checks(1);
     const Cycle tolerance = kHoldOffCycleCount + kDetectionCycleCount;
     const auto trigger = triggers.lower_bound(evidence.find_next_cycle(onset.start_ns) - tolerance);

@@ -126,7 +126,9 @@ class RecordChecker {
       const auto has_file = [&](const char* extension) {
         return exists(station_.run.get_directory() / (path + extension));
       };
-      if (record.is_expired && !(has_file(".cfg") && has_file(".dat"))) continue;
+      // The newer records for which retention deleted the files can follow the window.
+      const bool may_have_expired = station_.run.has_later_rows() && station_.plant.recorder.retention_count > 0;
+      if ((record.is_expired || may_have_expired) && !(has_file(".cfg") && has_file(".dat"))) continue;
       if (const std::optional<std::string> defect = content.find_copy_defect(path)) {
         outcome.copy_defects.push_back(fmt::format("{} was reported complete, but {}", path, *defect));
         log_.add_breach(make_breach(kFalseComplete, record, {copy->time_ns, station_.window.end_ns}), "{}",

@@ -9,11 +9,11 @@ namespace {
 class DownCommand : public PlantCommand {
   int run_on_plant(const PlantDirectory& directory) override {
     if (directory.has_state() && !directory.is_running()) {
-      const int exit_status = directory.read_state().exit_status;
+      const PlantState state = directory.read_state();
       fmt::print("The plant in {} has already stopped.\n", directory.get_path().string());
-      if (exit_status == PlantState().exit_status)
+      if (!state.has_finished)
         fmt::print("It was killed or has failed, so it has no verdict; see {}.\n", directory.get_log_path().string());
-      return exit_status;
+      return state.exit_status;
     }
     directory.require_running();
     const auto read_log = [&] { return exists(directory.get_log_path()) ? read_file(directory.get_log_path()) : ""; };

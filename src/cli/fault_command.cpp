@@ -22,7 +22,9 @@ void print_faults(const json& reply) {
     const double start_ms = fault["start_ms"];
     const json& end_ms = fault["end_ms"];
     fmt::print("{} {} ", fault["type"].get<std::string>(), target.empty() ? "grid" : target);
-    if (end_ms == start_ms) {
+    if (fault["cancelled"]) {
+      fmt::print("at {:.3f} ms is cancelled\n", start_ms);
+    } else if (end_ms == start_ms) {
       fmt::print("at {:.3f} ms\n", start_ms);
     } else {
       fmt::print("from {:.3f} ms until {}\n", start_ms,
@@ -47,6 +49,8 @@ class FaultCommand : public PlantCommand {
     const json reply = receive_simulator_reply(
         send_simulator_request(directory, SimulatorCommand::kFault, {{"event", make_event()}}).get());
     print_faults(reply);
+    if (type_ != get_name(EventType::kTriggerRecord))
+      fmt::print("`peerex clear --id {}` ends or cancels this.\n", reply["id"].dump());
     return 0;
   }
 
@@ -75,23 +79,28 @@ class FaultCommand : public PlantCommand {
 class ClearCommand : public PlantCommand {
   void add_plant_options(std::vector<Option>& options) override {
     options = {{"TARGETS", &targets_, "Names or globs, such as u12.c1, 'u12.*' or grid (default: every target)"},
-               {"--type", &type_, "End only faults of this type", false, std::nullopt, list_choices<EventType>()}};
+               {"--type", &type_, "End only faults of this type", false, std::nullopt, list_choices<EventType>()},
+               {"--all", &selects_all_, "Also end the faults that have a duration, and cancel the scheduled ones"},
+               {"--id", &id_, "End or cancel the faults of the request with this id", false, Range{1, 2e9}}};
   }
 
   int run_on_plant(const PlantDirectory& directory) override {
     directory.require_running();
-    print_faults(receive_simulator_reply(
-        send_simulator_request(directory, SimulatorCommand::kClear, {{"targets", targets_}, {"type", type_}}).get()));
+    json request{{"targets", targets_}, {"type", type_}, {"all", selects_all_}};
+    if (id_) request["id"] = *id_;
+    print_faults(receive_simulator_reply(send_simulator_request(directory, SimulatorCommand::kClear, request).get()));
     return 0;
   }
 
   std::vector<std::string> targets_{"*"};
   std::string type_;
+  bool selects_all_ = false;
+  std::optional<int> id_;
 };
 
 const CommandRegistration<FaultCommand> kFaultRegistration("fault", "Inject a fault into the running plant");
 const CommandRegistration<ClearCommand> kClearRegistration(
-    "clear", "End the running plant's faults that have no duration, and restart its killed nodes");
+    "clear", "End or cancel the running plant's faults, and restart its killed nodes");
 
 }  // namespace
 }  // namespace peerex

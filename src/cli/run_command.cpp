@@ -77,6 +77,7 @@ void RunArguments::add_options(std::vector<Option>& options) {
 
 Scenario RunArguments::load_scenario() const {
   Scenario scenario = scenario_.load_scenario();
+  reject_input_in_run(scenario_.path, run_.output_directory);
   if (scenario.duration_ns == kNever)
     throw InputError("{}: duration_ms = inf: a run needs a finite duration", scenario_.path.string());
   if (scenario.plant.station_count > 1 && parse_enum<Runtime>(runtime_) == Runtime::kRealtime) {
@@ -93,7 +94,7 @@ RunOptions RunArguments::get_run_options() const {
   options.runtime = *parse_enum<Runtime>(runtime_);
   options.transport = *parse_enum<Transport>(transport_);
   options.simulation.speed = speed_.value_or(0);
-  options.on_warning = [](const std::string& text) { fmt::print(stderr, "peerex: warning: {}", text); };
+  options.on_warning = [](const std::string& text) { std::fputs(("peerex: warning: " + text).c_str(), stderr); };
   return options;
 }
 

@@ -13,12 +13,16 @@ namespace peerex {
 namespace {
 
 constexpr int kSegmentsPerRetention = 8;
+/// About a second of rows. A check opens each segment of its window.
+constexpr std::uint64_t kMinSegmentBytesPerUnit = 128 << 10;
+constexpr off_t kReservedLogBytes = 256 << 10;
 
 void print_addresses(const FrontEndOptions& options, pid_t process_id) {
   const GatewayEndpoints& endpoints = options.endpoints;
   fmt::print("The plant is running in {} as process {}; `peerex down` stops it.\n",
              options.directory.get_path().string(), process_id);
-  fmt::print("Console: {}#token={}\n", endpoints.format_url(0), options.token);
+  for (int index = 0; index < endpoints.gateway_count; ++index)
+    fmt::print("Console: {}#token={} (gateway{})\n", endpoints.format_url(index), options.token, index + 1);
   for (int index = 0; index < endpoints.gateway_count; ++index) {
     fmt::print("gateway{}: {}api/v1/status, Modbus TCP {}:{} ({})\n", index + 1, endpoints.format_url(index),
                endpoints.address, endpoints.modbus_port + index,
@@ -50,9 +54,10 @@ class UpCommand : public PlantCommand {
         {"--modbus-port", &plant_.modbus_port, "Likewise (default: 5020 or the next free)", false, port_range},
         {"--allow-modbus-writes", &plant_.allow_modbus_writes, "Accept setpoints over Modbus, without authentication"},
         {"--speed", &speed_, "Plant seconds per wall second, if the host allows", false, Range{0.01, 1000}},
-        {"--history-mib", &history_mib_, "The newest history to keep", false, Range{1, 1e6}},
-        {"--max-events", &plant_.max_event_count, "Requests and faults after which a new run starts", false,
-         Range{1, static_cast<double>(plant_.max_event_count)}},
+        {"--history-mib", &history_mib_, "The newest history to keep; older history is checked and deleted", false,
+         Range{1, 1e6}},
+        {"--max-events", &plant_.max_event_count, "Requests and faults in replay.toml and in each later event log",
+         false, Range{1, static_cast<double>(plant_.max_event_count)}},
         make_jobs_option(job_count_)};
   }
 
@@ -64,6 +69,8 @@ class UpCommand : public PlantCommand {
     if (is_foreground_) return run_plant(runner, [&] { print_addresses(runner.get_front_end_options(), getpid()); });
 
     const FileDescriptor log = open_file(directory.get_log_path(), O_WRONLY | O_CREAT | O_APPEND);
+    // The verdict must reach the log on a full disk too.
+    std::ignore = fallocate(log.get(), FALLOC_FL_KEEP_SIZE, 0, kReservedLogBytes);
     std::array<int, 2> descriptors{};
     check_system_call(pipe(descriptors.data()), "pipe");
     const FileDescriptor ready_reader(descriptors[0]);
@@ -100,7 +107,8 @@ class UpCommand : public PlantCommand {
     options.job_count = job_count_;
     options.simulation.speed = speed_;
     options.history.retention_bytes = static_cast<std::uint64_t>(history_mib_) << 20;
-    options.history.segment_bytes = options.history.retention_bytes / kSegmentsPerRetention;
+    options.history.segment_bytes = std::max(options.history.retention_bytes / kSegmentsPerRetention,
+                                             kMinSegmentBytesPerUnit * runner.get_layout().unit_count);
     const auto run = [](const auto&... arguments) { return run_and_report(arguments...); };
     return runner.run_until_stopped(options, run, on_ready);
   }

@@ -78,7 +78,7 @@ std::filesystem::path get_history_directory(const std::filesystem::path& run_dir
 }
 
 std::filesystem::path get_findings_path(const std::filesystem::path& run_directory) {
-  return get_history_directory(run_directory) / "findings.json";
+  return get_history_directory(run_directory) / "findings.cbor";
 }
 
 std::string write_history_json(const std::filesystem::path& run_directory, const std::string& name,

@@ -34,7 +34,6 @@ class StoredRun {
   [[nodiscard]] const Scenario& get_scenario() const { return scenario_; }
   /// Returns the event that an EventRow refers to, or nullptr. The scenario's events include those of the event logs.
   [[nodiscard]] const Event* find_event(std::uint32_t event_index) const;
-  [[nodiscard]] bool has_event_logs() const { return event_ranges_.size() > 1; }
   [[nodiscard]] const PlantConfig& get_plant() const { return scenario_.plant; }
   [[nodiscard]] const Layout& get_layout() const { return scenario_.plant.layout; }
   [[nodiscard]] const HistoryReader& get_history() const { return *history_; }

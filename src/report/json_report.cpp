@@ -82,6 +82,7 @@ void add_lists(const StoredRun& run, const CheckResult& result, Json& report) {
                                 {"target", get_target_name(*event, run.get_plant())},
                                 {"start_us", to_us(interval.start_ns)},
                                 {"end_us", convert_time(interval.end_ns)}});
+    if (!event->cause.empty()) report["events"].back()["cause"] = event->cause;
   }
 }
 

@@ -1,6 +1,7 @@
 #include "report/report.h"
 
 #include <fmt/color.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
@@ -45,7 +46,11 @@ std::filesystem::path find_first_report(const std::filesystem::path& run_directo
   return exists(original_path) ? original_path : run_directory / kFileNames.front();
 }
 
+/// On a read-only copy the verdict stands, and the reports stay as they are.
+bool is_writable(const std::filesystem::path& directory) { return access(directory.c_str(), W_OK) == 0; }
+
 void restore_original_reports(const std::filesystem::path& run_directory) {
+  if (!is_writable(run_directory)) return;
   for (const char* const name : kFileNames) {
     const std::filesystem::path original_path = get_original_path(run_directory, name);
     if (exists(original_path)) rename(original_path, run_directory / name);
@@ -53,6 +58,7 @@ void restore_original_reports(const std::filesystem::path& run_directory) {
 }
 
 void replace_reports(const std::filesystem::path& run_directory, const ReportTexts& texts) {
+  if (!is_writable(run_directory)) return;
   for (const char* const name : kFileNames) {
     const std::filesystem::path path = run_directory / name;
     const std::filesystem::path original_path = get_original_path(run_directory, name);
@@ -111,7 +117,7 @@ void refresh_report_texts(const std::filesystem::path& run_directory, const Repo
   }
   if (!is_confirmed) return replace_reports(run_directory, texts);
   restore_original_reports(run_directory);
-  write_report_texts(run_directory, texts);
+  if (is_writable(run_directory)) write_report_texts(run_directory, texts);
 }
 
 void write_reports(const std::filesystem::path& run_directory, const CheckResult& result, double wall_s,

@@ -46,6 +46,20 @@ void add_list_note(std::vector<std::string>& notes, std::string_view heading, co
   if (items.size() > listed_count) notes.back() += fmt::format(" and {} more", items.size() - listed_count);
 }
 
+/// Returns the first error of each node.
+std::vector<std::string> list_disk_errors(const StoredRun& run) {
+  std::vector<std::string> errors;
+  std::vector<bool> is_listed(run.get_layout().get_node_count());
+  for (const Event& event : run.get_scenario().events) {
+    if (event.failed_requests.empty() || is_listed[event.target]) continue;
+    is_listed[event.target] = true;
+    const TimeNs time_ns = event.failed_requests.front().completion_ns;
+    errors.push_back(fmt::format("{} {} ({})", get_target_name(event, run.get_plant()),
+                                 describe_interval(time_ns, time_ns), make_printable(event.cause)));
+  }
+  return errors;
+}
+
 std::string describe_promises(const CheckResult& result) {
   const auto list_promises = [&](Verdict verdict) {
     std::vector<std::string_view> names;
@@ -169,6 +183,15 @@ std::vector<std::string> list_notes(const StoredRun& run, const CheckResult& res
     notes.push_back("Not judged, because retention deleted its history: " +
                     describe_interval(0, result.judged_from_ns));
   }
+  if (result.judged_from_ns == 0 && run.get_window().start_ns > 0) {
+    notes.push_back("Judged while the plant ran, and then deleted: the history " +
+                    describe_interval(0, run.get_window().start_ns));
+  }
+  if (run.get_scenario().is_stopped_early && run.get_scenario().duration_ns < result.duration_ns) {
+    notes.push_back("Because of --max-events, replay.toml repeats only the time " +
+                    describe_interval(0, run.get_scenario().duration_ns));
+  }
+  add_list_note(notes, "Errors of the host's disk", list_disk_errors(run));
   std::vector<std::string> beyond_premise;
   std::vector<std::string> out_of_service;
   for (std::size_t index = 0; index < result.units.size(); ++index) {

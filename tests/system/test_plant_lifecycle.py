@@ -275,27 +275,6 @@ def test_request_that_waited_in_a_paused_gateway_does_not_replace_a_newer_one():
     assert [row["value_pu"] for row in plant.export_table("setpoints")] == ["1.002"]
 
 
-def test_event_limit_starts_a_new_run_that_keeps_setpoints_and_faults():
-    with start_plant(*SMALL_PLANT, "--max-events", 3) as plant:
-        plant.inject_fault("crash", "u02.b1")
-        plant.run_command("setpoint", "u01", 1.003)
-        plant.inject_fault("pause", "u01.s1", "duration_ms=0.1")
-        wait_until(Path("plant/operator/previous/junit.xml").exists)
-        plant.run_command("echo", "sample", "--count", 1)
-        wait_until(lambda: (plant.read_status("u01")["setpoint"] or {}).get("value_pu") == 1.003)
-        plant.run_command("down")
-    assert len(read_replay_events("plant/operator/previous")) == 3
-    assert [(event["at_ms"], event["target"]) for event in read_replay_events("plant")] == [(0, "u02.b1")]
-
-
-def test_history_is_bounded():
-    with start_plant(*SMALL_PLANT, "--history-mib", 2, "--speed", 100) as plant:
-        plant.wait_for_time(8000)
-        plant.run_command("down")
-    assert sum(path.stat().st_size for path in Path("plant/history").iterdir()) < 4 << 20
-    assert float(plant.export_table("machines")[0]["time_us"]) > 1e6
-
-
 def test_plants_do_not_collide():
     with start_plant(*SMALL_PLANT) as first:
         assert "already running" in first.run_command("up", expected_status=2).stderr

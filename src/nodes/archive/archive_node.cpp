@@ -34,6 +34,8 @@ class ArchiveNode final : public Node {
         repair_server_(context.plant, core_.get_participant(), catalog_, disk_) {
     for (const auto& [key, record] : catalog_.get_records()) {
       unreported_triggers_.insert({.unit = key.unit, .trigger_cycle = key.trigger_cycle});
+      if (record.entry.stage == RecordStage::kLost && key.trigger_cycle < context.plant.timing.first_cycle)
+        earlier_losses_.insert(key);
     }
   }
 
@@ -231,6 +233,7 @@ class ArchiveNode final : public Node {
                                                         .reason = entry.reason});
     if (retention_count_ > 0) retention_keys_.push_back(key);
     // The alarm lasts until the sensor's newest lost record, or a later one, is complete.
+    if (entry.stage == RecordStage::kLost && earlier_losses_.contains(key)) return;
     if (entry.stage == RecordStage::kLost) {
       Cycle& lost_cycle = newest_lost_cycles_.try_emplace(sensor, kNoCycle).first->second;
       lost_cycle = std::max(lost_cycle, key.trigger_cycle);
@@ -270,6 +273,8 @@ class ArchiveNode final : public Node {
   std::set<RecordKey> unreported_triggers_;
   /// Expired records whose loss is still to be reported.
   std::set<RecordKey> superseded_keys_;
+  /// The records that an earlier run of the plant reported lost. They raise no alarm again.
+  std::set<RecordKey> earlier_losses_;
   std::uint64_t reported_revision_ = 0;
   /// Records whose outcomes may have made older ones expire.
   std::vector<RecordKey> retention_keys_;

@@ -20,11 +20,24 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlantState, endpoints, cycle_limit, exit_stat
 namespace {
 
 constexpr int kStateFormatVersion = 1;
+/// One sector.
+constexpr std::size_t kStateFileBytes = 512;
 constexpr std::size_t kMinTokenBytes = 16;
 /// The node processes of a killed plant hold the lock until the last has exited.
 constexpr std::chrono::seconds kLockTimeout{3};
 
 }  // namespace
+
+void overwrite_file(const std::filesystem::path& path, ByteView content) {
+  if (!exists(path) || file_size(path) != content.size()) {
+    replace_file(path, {reinterpret_cast<const char*>(content.data()), content.size()});
+    return sync_directory(path.parent_path());
+  }
+  const FileDescriptor file = open_file(path, O_WRONLY);
+  check_system_call(flock(file.get(), LOCK_EX), "flock");
+  write_at(file, 0, content, "cannot write " + path.string());
+  check_system_call(fdatasync(file.get()), "cannot sync " + path.string());
+}
 
 FileDescriptor PlantDirectory::acquire_lock() const try {
   if (!has_state() && exists(path_ / "replay.toml"))
@@ -48,7 +61,7 @@ bool PlantDirectory::is_running() const {
 
 void PlantDirectory::require_running() const {
   if (is_running()) return;
-  if (has_state() && read_state().exit_status == PlantState().exit_status) {
+  if (has_state() && !read_state().has_finished) {
     throw InputError("the plant in {} was killed or has failed; see {}, and start it again with `peerex up`",
                      path_.string(), get_log_path().string());
   }
@@ -67,12 +80,16 @@ bool PlantDirectory::has_state() const { return exists(get_state_path()); }
 
 PlantState PlantDirectory::read_state() const try {
   if (!has_state()) throw InputError("directory {} holds no plant; pass --directory", path_.string());
+  const FileDescriptor lock = open_file(get_state_path(), O_RDONLY);
+  check_system_call(flock(lock.get(), LOCK_SH), "flock");
   const auto state = nlohmann::json::parse(read_file(get_state_path()));
   if (state.at("format_version") != kStateFormatVersion) {
     throw InputError("{}: expected format_version {}, got {}", get_state_path().string(), kStateFormatVersion,
                      state["format_version"].dump());
   }
-  return state;
+  PlantState result = state;
+  result.has_finished = state.value("has_finished", result.exit_status != PlantState().exit_status);
+  return result;
 } catch (const nlohmann::json::exception& error) {
   throw InputError("{}: {}", get_state_path().string(), error.what());
 }
@@ -80,8 +97,9 @@ PlantState PlantDirectory::read_state() const try {
 void PlantDirectory::write_state(const PlantState& state) const {
   nlohmann::json document = state;
   document["format_version"] = kStateFormatVersion;
-  replace_file(get_state_path(), document.dump(1) + '\n');
-  sync_directory(get_state_directory());
+  document["has_finished"] = state.has_finished;
+  const std::string text = fmt::format("{:<{}}\n", document.dump(1), kStateFileBytes - 1);
+  overwrite_file(get_state_path(), std::as_bytes(std::span(text)));
 }
 
 std::string PlantDirectory::load_token() const {

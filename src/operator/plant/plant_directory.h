@@ -16,7 +16,13 @@ struct PlantState {
   Cycle cycle_limit = 0;
   /// Of the latest run: 3, no verdict, until it has been checked.
   int exit_status = 3;
+  /// False while the latest run goes on, and if it was killed or has failed.
+  bool has_finished = false;
 };
+
+/// Makes `content` durable. A file of the same size is overwritten in place, which works on a full disk and which a
+/// power loss can tear only between sectors. Throws std::system_error.
+void overwrite_file(const std::filesystem::path& path, ByteView content);
 
 /// The run directory of a plant that keeps running, with the files that outlive one run.
 class PlantDirectory {
@@ -51,7 +57,7 @@ class PlantDirectory {
   [[nodiscard]] bool has_state() const;
   /// Throws InputError if the file is missing or invalid.
   [[nodiscard]] PlantState read_state() const;
-  /// The new state is durable on return.
+  /// The new state is durable on return. Only the first call needs free space.
   void write_state(const PlantState& state) const;
 
   /// Returns the token for HTTP writes, which it generates if the file is missing.

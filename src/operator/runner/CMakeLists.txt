@@ -1,2 +1,2 @@
-peerex_add_module(operator_runner MODULES core config history nodes_factory simulator_runner operator_plant operator_service
+peerex_add_module(operator_runner MODULES core config history checker report simulator_timeline nodes_factory simulator_runner operator_plant operator_service
                                           operator_gateway)

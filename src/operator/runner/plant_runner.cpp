@@ -1,17 +1,19 @@
 #include "operator/runner/plant_runner.h"
 
-#include <malloc.h>
-
 #include <atomic>
 #include <csignal>
 
 #include "config/schedule.h"
 #include "core/error.h"
-#include "history/run_info.h"
 #include "nodes/factory/factory.h"
+#include "operator/runner/earlier_runs.h"
+#include "operator/runner/history_checker.h"
 #include "operator/runner/initial_state.h"
 #include "operator/service/simulator_service.h"
 #include "operator/service/unarchived_index.h"
+#include "report/report.h"
+#include "report/wording.h"
+#include "simulator/timeline/replay_log.h"
 
 namespace peerex {
 namespace {
@@ -20,7 +22,6 @@ namespace {
 constexpr Cycle kCycleLease = 10'000;
 /// The reports of all units about one trigger then cost one or two writes.
 constexpr Cycle kUnarchivedIndexPeriodCycles = 250;
-constexpr int kKeptRunCount = 4;
 
 std::atomic<bool> has_stop_signal = false;
 
@@ -28,15 +29,14 @@ void install_stop_handlers() {
   for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { has_stop_signal = true; });
 }
 
-/// Frees the name `newest` by renaming it to NAME.2, NAME.2 to NAME.3, and so on. Deletes the oldest.
-void rotate_directories(const std::filesystem::path& newest) {
-  const auto get_path = [&](int age) {
-    return age == 1 ? newest.string() : fmt::format("{}.{}", newest.string(), age);
-  };
-  int age = 1;
-  while (age < kKeptRunCount && std::filesystem::exists(get_path(age))) ++age;
-  std::filesystem::remove_all(get_path(age));
-  for (; age > 1; --age) std::filesystem::rename(get_path(age - 1), get_path(age));
+/// Prints the verdict of a run whose history or reports could not be stored, and returns its exit status.
+int report_unstored_run(const CheckResult& result, const std::system_error& error) {
+  std::fputs(fmt::format("{}\nThe history or the reports could not be stored: {}\nVerdict: {} ({})\n",
+                         format_promise_lines(result, false), error.what(), get_name(result.verdict),
+                         make_printable(describe_verdict(result)))
+                 .c_str(),
+             stdout);
+  return get_exit_status(result.verdict);
 }
 
 }  // namespace
@@ -47,16 +47,16 @@ PlantRunner::PlantRunner(const PlantDirectory& directory, Scenario scenario, con
   reject_initial_state(scenario_);
   if (scenario_.plant.station_count != 1)
     throw InputError("plant.station_count = {}: a running plant has one station", scenario_.plant.station_count);
-  if (scenario_.events.size() >= max_event_count_)
-    throw InputError("the scenario has {} events; the limit is {}", scenario_.events.size(), max_event_count_ - 1);
   const StationPhysics validated_operating_point(scenario_, 0);
 
   lock_ = directory.acquire_lock();
+  reject_other_cycle_length();
   if (directory.has_state()) {
     state_ = directory.read_state();
-    if (state_.exit_status == PlantState().exit_status) directory.sync_files();
+    if (!state_.has_finished) directory.sync_files();
   }
   state_.exit_status = PlantState().exit_status;
+  state_.has_finished = false;
   GatewayEndpoints& endpoints = state_.endpoints;
   endpoints.address = options.address;
   endpoints.gateway_count = scenario_.plant.layout.gateway_count;
@@ -64,53 +64,76 @@ PlantRunner::PlantRunner(const PlantDirectory& directory, Scenario scenario, con
       ports_.reserve_ports(endpoints, options.http_port.value_or(endpoints.http_port), !options.http_port);
   endpoints.modbus_port =
       ports_.reserve_ports(endpoints, options.modbus_port.value_or(endpoints.modbus_port), !options.modbus_port);
+  release_start_space(directory);
   front_end_ = {directory, endpoints, directory.load_token(), options.allow_modbus_writes};
   control_listener_ = open_control_listener(directory);
 
   Scenario stored_scenario = scenario_;
   stored_scenario.events.clear();
-  replace_file(directory.get_scenario_path(), format_scenario(stored_scenario));
+  const std::string text = format_scenario(stored_scenario);
+  if (!exists(directory.get_scenario_path()) || read_file(directory.get_scenario_path()) != text)
+    replace_file(directory.get_scenario_path(), text);
   directory.write_state(state_);
+  keep_previous_run(directory);
 }
 
 int PlantRunner::run_until_stopped(RunOptions options, const RunFunction& run, std::function<void()> on_ready) {
   install_stop_handlers();
+  prepare_run(options);
   UnarchivedIndex unarchived_index(front_end_.directory, scenario_.plant.layout);
-  options.simulation.on_record_observation = std::bind_front(&UnarchivedIndex::add_observation, &unarchived_index);
-  options.simulation.on_finish = [&](SimulationControl&) { unarchived_index.write_changes(); };
-  int exit_status = 0;
-  for (bool is_stopping = false; !is_stopping && !has_stop_signal;) {
-    prepare_run(options);
-    SimulatorService service(scenario_, control_listener_);
-    // The events that a run inherits must not end it at once.
-    const std::size_t event_limit = std::max(max_event_count_, scenario_.events.size() + 1);
-    options.simulation.on_start = [&](SimulationControl& control) {
-      service.load_request_ids(front_end_.directory, control);
-    };
-    options.simulation.on_physics_step = std::bind_front(&PlantTrends::add_physics_step, &service.get_trends());
-    options.simulation.on_deliveries = std::bind_front(&PlantTrends::add_deliveries, &service.get_trends());
-    options.simulation.on_cycle = [&](SimulationControl& control) {
-      extend_cycle_limit(control.get_time_ns());
-      service.sync_request_ids();
-      if (get_cycle(control.get_time_ns()) % kUnarchivedIndexPeriodCycles == 0) unarchived_index.write_changes();
-      if (control.get_time_ns() < 0 || is_stopping || service.get_event_count() >= event_limit) return;
-      service.serve_requests(control);
-      if (on_ready) std::exchange(on_ready, nullptr)();
-      is_stopping = has_stop_signal || service.is_stop_requested();
-      if (is_stopping || service.get_event_count() >= event_limit) control.request_stop();
-    };
-    TimeNs end_ns = 0;
-    options.edit_run_info = [&](const RunInfo& info) { end_ns = info.duration_ns; };
-    exit_status = std::max(exit_status, run(scenario_, options));
-    state_.cycle_limit = get_cycle(end_ns) + 1;
-    scenario_.events = service.list_remaining_events(end_ns);
-    scenario_.start = StartMode::kSteady;
-    // Otherwise every node of the next run inherits the memory that the checker has freed.
-    malloc_trim(0);
+  TriggerJournal triggers(front_end_.directory, scenario_.plant);
+  for (const RecordObservation& report : triggers.list_unarchived_records()) unarchived_index.add_observation(report);
+  const auto write_record_files = [&] {
+    try_write(options, [&] { triggers.write_changes(); });
+    try_write(options, [&] { unarchived_index.write_changes(); });
+  };
+  write_record_files();
+  SimulatorService service(scenario_, control_listener_, triggers);
+  HistoryChecker checker(scenario_.plant, options);
+  std::optional<TimeNs> stop_ns;
+
+  SimulationOptions& simulation = options.simulation;
+  simulation.on_record_observation = [&](const RecordObservation& observation) {
+    unarchived_index.add_observation(observation);
+    triggers.add_observation(observation);
+  };
+  simulation.on_physics_step = std::bind_front(&PlantTrends::add_physics_step, &service.get_trends());
+  simulation.on_deliveries = std::bind_front(&PlantTrends::add_deliveries, &service.get_trends());
+  simulation.on_start = [&](SimulationControl& control) {
+    control.get_replay_log().enable_rotation(max_event_count_);
+    service.load_request_ids(front_end_.directory, control);
+  };
+  simulation.on_cycle = [&](SimulationControl& control) {
+    const TimeNs time_ns = control.get_time_ns();
+    try_write(options, [&] { extend_cycle_limit(time_ns); });
+    service.sync_request_ids();
+    if (get_cycle(time_ns) % kUnarchivedIndexPeriodCycles == 0) write_record_files();
+    if (time_ns < 0 || stop_ns) return;
+    checker.advance(control);
+    service.serve_requests(control);
+    if (on_ready) {
+      reserve_start_space(front_end_.directory);
+      std::exchange(on_ready, nullptr)();
+    }
+    if (!has_stop_signal && !service.is_stop_requested()) return;
+    stop_ns = time_ns;
+    control.request_stop();
+  };
+  simulation.on_finish = [&](SimulationControl& control) {
+    write_record_files();
+    state_.cycle_limit = get_cycle(control.get_time_ns()) + 1;
+    checker.finish(control, stop_ns.value_or(control.get_time_ns()));
+  };
+  try {
+    state_.exit_status = run(scenario_, options);
+  } catch (const std::system_error& error) {
+    const std::optional<CheckResult> result = checker.check_unstored_run();
+    if (!result) throw;
+    state_.exit_status = report_unstored_run(*result, error);
   }
-  state_.exit_status = exit_status;
+  state_.has_finished = true;
   front_end_.directory.write_state(state_);
-  return exit_status;
+  return state_.exit_status;
 }
 
 void PlantRunner::prepare_run(RunOptions& options) {
@@ -121,7 +144,6 @@ void PlantRunner::prepare_run(RunOptions& options) {
   timing.first_cycle = std::max(
       {timing.first_cycle, state_.cycle_limit + 2 * kWarmUpCycleCount, unix_time.count() / from_us(timing.cycle_us)});
   extend_cycle_limit(0);
-  keep_previous_run();
 
   options.output_directory = front_end_.directory.get_path();
   options.existing_run = ExistingRun::kKeepNodeData;
@@ -149,25 +171,22 @@ void PlantRunner::prepare_run(RunOptions& options) {
   };
 }
 
-void PlantRunner::keep_previous_run() const {
-  const std::filesystem::path& directory = front_end_.directory.get_path();
-  const std::filesystem::path destination = front_end_.directory.get_state_directory() / "previous";
-  if (!exists(directory / "history") || !exists(directory / "replay.toml")) return;
-  rotate_directories(destination);
-  create_directory(destination);
-  for (const char* name : {"replay.toml", "report.json", "report.html", "junit.xml"}) {
-    if (exists(directory / name)) copy_file(directory / name, destination / name);
-  }
-  // `check` and `export` find the record files through this link.
-  create_directory_symlink("../../nodes", destination / "nodes");
-  rename(directory / "history", destination / "history");
-  if (exists(directory / kInitialStateDirectory))
-    rename(directory / kInitialStateDirectory, destination / kInitialStateDirectory);
-  // The log is truncated and not renamed, because this process holds it open.
-  if (const std::filesystem::path log_path = front_end_.directory.get_log_path(); exists(log_path)) {
-    copy_file(log_path, destination / log_path.filename());
-    resize_file(log_path, 0);
-  }
+void PlantRunner::reject_other_cycle_length() const {
+  const PlantDirectory& directory = front_end_.directory;
+  if (!exists(directory.get_scenario_path()) || !exists(directory.get_path() / "nodes")) return;
+  const auto stored_cycle_us = load_scenario(directory.get_scenario_path()).plant.timing.cycle_us;
+  if (stored_cycle_us == scenario_.plant.timing.cycle_us) return;
+  throw InputError(
+      "timing.cycle_us = {}: the plant in {} has run with {}, and the names and dates of its records count those "
+      "cycles; keep that value, or choose another --directory",
+      scenario_.plant.timing.cycle_us, directory.get_path().string(), stored_cycle_us);
+}
+
+void PlantRunner::try_write(const RunOptions& options, const std::function<void()>& write) try {
+  write();
+} catch (const std::system_error& error) {
+  if (!std::exchange(has_reported_write_error_, true))
+    options.on_warning(fmt::format("the plant continues although a write failed: {}\n", error.what()));
 }
 
 void PlantRunner::extend_cycle_limit(TimeNs time_ns) {

@@ -1,7 +1,6 @@
 #include "operator/service/simulator_service.h"
 
 #include <fmt/format.h>
-#include <fnmatch.h>
 #include <sys/socket.h>
 
 #include "config/names.h"
@@ -19,43 +18,34 @@ constexpr std::chrono::seconds kRequestTimeout{5};
 constexpr std::chrono::milliseconds kTelemetryInterval{500};
 /// The period of status messages and heartbeats; a shorter sample would misstate their load.
 constexpr TimeNs kMinTelemetryIntervalNs = 50 * kMillisecond;
-constexpr std::size_t kMaxOpenEventCount = 16'384;
-constexpr std::size_t kMaxListedFaultCount = 100;
+/// An archive accepts the trigger of a lone sensor or controller well within this time.
+constexpr Cycle kTriggerTimeoutCycleCount = 300;
 
-TimeNs get_end_time_ns(const Event& event) {
-  if (!has_duration(event.type)) return event.start_ns;
-  return event.duration_ns == kNever ? kNever : event.start_ns + event.duration_ns;
-}
-
-/// The other attempts of an event that is added to a run, or carried into the next, are not in that run's scenario.
-void allow_unlisted_retries(Event& event) {
-  if (!event.request_id.empty() && event.retry_policy == RetryPolicy::kListed)
-    event.retry_policy = RetryPolicy::kPossible;
-}
-
-bool has_ended(const Event& event, TimeNs time_ns) {
-  return event.start_ns < time_ns && get_end_time_ns(event) <= time_ns;
+void send_error(int socket, std::string_view message) {
+  send_control_packet(socket, format_json({{"error", message}}));
 }
 
 }  // namespace
 
-SimulatorService::SimulatorService(const Scenario& scenario, const FileDescriptor& listener)
+SimulatorService::SimulatorService(const Scenario& scenario, const FileDescriptor& listener, TriggerJournal& triggers)
     : plant_(scenario.plant),
       listener_(listener),
-      open_events_(scenario.events),
-      event_count_(count_expanded_events(scenario.events)),
+      triggers_(triggers),
+      faults_(scenario),
       telemetry_time_ns_(scenario.start == StartMode::kCold ? 0
-                                                            : -kWarmUpCycleCount * from_us(plant_.timing.cycle_us)) {
-  std::erase_if(open_events_, [](const Event& event) { return !event.after_acknowledgement.empty(); });
-}
+                                                            : -kWarmUpCycleCount * from_us(plant_.timing.cycle_us)) {}
 
 void SimulatorService::serve_requests(SimulationControl& control) {
   if (telemetry_.empty() || (Clock::now() >= telemetry_wall_time_ + kTelemetryInterval &&
                              control.get_time_ns() >= telemetry_time_ns_ + kMinTelemetryIntervalNs)) {
     update_telemetry(control);
   }
+  faults_.advance(control);
+  for (TriggerRequest& request : std::exchange(trigger_requests_, {})) {
+    if (!confirm_triggers(request, control.get_time_ns())) trigger_requests_.push_back(std::move(request));
+  }
   echo_server_.send_frames(control);
-  while (connections_.size() < kMaxConnectionCount) {
+  while (connections_.size() + trigger_requests_.size() < kMaxConnectionCount) {
     FileDescriptor socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (socket.get() < 0) break;
     connections_.push_back({std::move(socket), Clock::now() + kRequestTimeout});
@@ -65,32 +55,36 @@ void SimulatorService::serve_requests(SimulationControl& control) {
   }
 }
 
-std::vector<Event> SimulatorService::list_remaining_events(TimeNs time_ns) const {
-  std::vector<Event> events;
-  for (Event event : open_events_) {
-    if (has_ended(event, time_ns)) continue;
-    const TimeNs elapsed_ns = std::max<TimeNs>(time_ns - event.start_ns, 0);
-    event.start_ns += elapsed_ns - time_ns;
-    if (event.duration_ns != kNever) event.duration_ns -= elapsed_ns;
-    allow_unlisted_retries(event);
-    events.push_back(std::move(event));
+bool SimulatorService::confirm_triggers(TriggerRequest& request, TimeNs time_ns) {
+  const TimingConfig& timing = plant_.timing;
+  const Cycle cycle = request.start_ns / from_us(timing.cycle_us);
+  std::erase_if(request.units, [&](UnitId unit) { return triggers_.add_trigger(unit, timing.first_cycle + cycle); });
+  if (!request.units.empty()) {
+    if (time_ns < (cycle + kTriggerTimeoutCycleCount) * from_us(timing.cycle_us)) return false;
+    send_error(request.socket.get(), fmt::format("no node of {} accepted the trigger within {} cycles",
+                                                 get_unit_name(request.units.front()), kTriggerTimeoutCycleCount));
+    return true;
   }
-  return events;
+  try {
+    triggers_.write_changes();
+    send_control_packet(request.socket.get(), request.reply);
+  } catch (const std::system_error& error) {
+    send_error(request.socket.get(), fmt::format("the trigger was accepted but is not durable: {}", error.what()));
+  }
+  return true;
 }
 
 bool SimulatorService::serve_connection(SimulationControl& control, Connection& connection) {
   const int socket = connection.socket.get();
   const std::optional<std::string> packet = receive_control_packet(socket);
   if (!packet) return Clock::now() > connection.deadline;
-  const auto refuse = [socket](const std::exception& error) {
-    send_control_packet(socket, format_json({{"error", error.what()}}));
-  };
   try {
-    send_control_packet(socket, handle_request(control, json::parse(*packet), connection.socket));
+    const std::string reply = handle_request(control, json::parse(*packet), connection.socket);
+    if (!reply.empty()) send_control_packet(socket, reply);
   } catch (const InputError& error) {
-    refuse(error);
+    send_error(socket, error.what());
   } catch (const json::exception& error) {
-    refuse(error);
+    send_error(socket, error.what());
   }
   return true;
 }
@@ -103,9 +97,9 @@ std::string SimulatorService::handle_request(SimulationControl& control, const j
     case SimulatorCommand::kSetpoint:
       return format_json(inject_setpoint(control, request));
     case SimulatorCommand::kFault:
-      return format_json(inject_fault(control, request));
+      return inject_fault(control, request, socket);
     case SimulatorCommand::kClear:
-      return format_json(clear_faults(control, request));
+      return format_json(faults_.clear_faults(control, request));
     case SimulatorCommand::kTelemetry:
       return telemetry_;
     case SimulatorCommand::kTrend:
@@ -136,46 +130,23 @@ json SimulatorService::inject_setpoint(SimulationControl& control, const json& r
                           .retry_policy = request.at("retry_policy"),
                           .gateway = request.at("gateway"),
                           .request_id = request.at("request_id")});
-    ++event_count_;
   }
   return {{"is_expired", is_expired}};
 }
 
-json SimulatorService::inject_fault(SimulationControl& control, const json& request) {
+std::string SimulatorService::inject_fault(SimulationControl& control, const json& request, FileDescriptor& socket) {
   std::vector<Event> events = parse_fault_request(request.at("event"), plant_);
-  if (open_events_.size() + events.size() > kMaxOpenEventCount)
-    throw InputError("more than {} events would be active or scheduled", kMaxOpenEventCount);
-  for (Event& event : events) {
-    allow_unlisted_retries(event);
-    event.start_ns += control.get_time_ns();
-    event.start_ns = control.inject_event(event);
-    open_events_.push_back(event);
+  TriggerRequest triggers;
+  for (const Event& event : events) {
+    if (event.type == EventType::kTriggerRecord && event.start_ns == 0) triggers.units.push_back(event.target);
   }
-  event_count_ += count_expanded_events(events);
-  return describe_faults(events);
-}
-
-json SimulatorService::clear_faults(SimulationControl& control, const json& request) {
-  const std::vector<std::string> patterns = request.at("targets");
-  const std::string type = request.at("type");
-  const auto is_selected = [&](const Event& event) {
-    const std::string target = get_target_name(event, plant_);
-    return (type.empty() || type == get_name(event.type)) &&
-           std::ranges::any_of(patterns, [&](const std::string& pattern) {
-             return fnmatch(pattern.c_str(), target.empty() ? "grid" : target.c_str(), 0) == 0;
-           });
-  };
-  const std::vector<Event> events =
-      control.end_events([&](const Event& event) { return event.duration_ns == kNever && is_selected(event); });
-  if (events.empty()) {
-    throw InputError("no active {} without a duration has a target that matches {}", type.empty() ? "fault" : type,
-                     fmt::join(patterns, " or "));
-  }
-  for (Event& event : open_events_) {
-    if (event.start_ns < control.get_time_ns() && event.duration_ns == kNever && is_selected(event))
-      event.duration_ns = get_end_time_ns(events.front()) - event.start_ns;
-  }
-  return describe_faults(events);
+  const json reply = faults_.add_faults(control, std::move(events));
+  if (triggers.units.empty()) return format_json(reply);
+  triggers.socket = std::move(socket);
+  triggers.reply = format_json(reply);
+  triggers.start_ns = from_ms(reply["faults"][0]["start_ms"].get<double>());
+  trigger_requests_.push_back(std::move(triggers));
+  return {};
 }
 
 EchoServer::Filter SimulatorService::parse_echo_filter(const json& request) const {
@@ -191,26 +162,11 @@ EchoServer::Filter SimulatorService::parse_echo_filter(const json& request) cons
   return filter;
 }
 
-json SimulatorService::describe_faults(std::span<const Event> events) const {
-  json faults = json::array();
-  std::size_t count = 0;
-  for (const Event& event : events) {
-    if (event.type == EventType::kSetpoint || ++count > kMaxListedFaultCount) continue;
-    const TimeNs end_ns = get_end_time_ns(event);
-    faults.push_back({{"type", get_name(event.type)},
-                      {"target", get_target_name(event, plant_)},
-                      {"start_ms", to_ms(event.start_ns)},
-                      {"end_ms", end_ns == kNever ? json() : json(to_ms(end_ns))}});
-  }
-  return {{"faults", std::move(faults)}, {"total_count", count}};
-}
-
 void SimulatorService::update_telemetry(SimulationControl& control) {
   const TimeNs time_ns = control.get_time_ns();
   const TimeNs interval_ns = std::max<TimeNs>(time_ns - std::exchange(telemetry_time_ns_, time_ns), 1);
   const Clock::time_point now = Clock::now();
   const std::chrono::duration<double> wall_interval = now - std::exchange(telemetry_wall_time_, now);
-  std::erase_if(open_events_, [&](const Event& event) { return has_ended(event, time_ns); });
 
   json network{
       {"plant_ms", to_ms(time_ns)}, {"interval_ms", to_ms(interval_ns)}, {"deadline_us", plant_.timing.deadline_us}};
@@ -223,7 +179,7 @@ void SimulatorService::update_telemetry(SimulationControl& control) {
   }
   telemetry_ = format_json({{"speed", to_seconds(interval_ns) / wall_interval.count()},
                             {"network", std::move(network)},
-                            {"faults", describe_faults(open_events_)}});
+                            {"faults", faults_.list_faults(time_ns)}});
 }
 
 }  // namespace peerex

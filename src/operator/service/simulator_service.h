@@ -4,17 +4,19 @@
 
 #include "operator/plant/control_socket.h"
 #include "operator/service/echo_server.h"
+#include "operator/service/fault_schedule.h"
 #include "operator/service/network_sampler.h"
 #include "operator/service/plant_trends.h"
 #include "operator/service/request_id_log.h"
+#include "operator/service/trigger_journal.h"
 
 namespace peerex {
 
 /// The simulator's end of the control socket during one run.
 class SimulatorService {
  public:
-  /// `scenario` and `listener` outlive the service.
-  SimulatorService(const Scenario& scenario, const FileDescriptor& listener);
+  /// The arguments outlive the service.
+  SimulatorService(const Scenario& scenario, const FileDescriptor& listener, TriggerJournal& triggers);
 
   /// Call it from SimulationOptions::on_start.
   void load_request_ids(const PlantDirectory& directory, SimulationControl& control) {
@@ -27,10 +29,6 @@ class SimulatorService {
 
   [[nodiscard]] PlantTrends& get_trends() { return trends_; }
   [[nodiscard]] bool is_stop_requested() const { return is_stop_requested_; }
-  /// The scenario's events and the injected ones.
-  [[nodiscard]] std::size_t get_event_count() const { return event_count_; }
-  /// Returns the events that are active or still to come at `time_ns`, with their times counted from it.
-  [[nodiscard]] std::vector<Event> list_remaining_events(TimeNs time_ns) const;
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -40,15 +38,24 @@ class SimulatorService {
     Clock::time_point deadline;
   };
 
+  /// A request for triggers now, which is answered once they are durable.
+  struct TriggerRequest {
+    FileDescriptor socket;
+    std::string reply;
+    /// Those that have not accepted the trigger yet.
+    std::vector<UnitId> units;
+    TimeNs start_ns = 0;
+  };
+
+  /// Returns whether it has answered the request.
+  bool confirm_triggers(TriggerRequest& request, TimeNs time_ns);
   /// Returns false while the connection's request is still to come.
   bool serve_connection(SimulationControl& control, Connection& connection);
-  /// Returns the reply. Takes `socket` if the connection stays open.
+  /// Returns the reply, or an empty string if that comes later. Takes `socket` if the connection stays open.
   std::string handle_request(SimulationControl& control, const nlohmann::json& request, FileDescriptor& socket);
   nlohmann::json inject_setpoint(SimulationControl& control, const nlohmann::json& request);
-  nlohmann::json inject_fault(SimulationControl& control, const nlohmann::json& request);
-  nlohmann::json clear_faults(SimulationControl& control, const nlohmann::json& request);
+  std::string inject_fault(SimulationControl& control, const nlohmann::json& request, FileDescriptor& socket);
   [[nodiscard]] EchoServer::Filter parse_echo_filter(const nlohmann::json& request) const;
-  [[nodiscard]] nlohmann::json describe_faults(std::span<const Event> events) const;
   void update_telemetry(SimulationControl& control);
 
   const PlantConfig& plant_;
@@ -56,9 +63,9 @@ class SimulatorService {
   std::vector<Connection> connections_;
   EchoServer echo_server_;
   std::optional<RequestIdLog> request_ids_;
-  /// Scripted events and injected faults that had not ended at the last telemetry update.
-  std::vector<Event> open_events_;
-  std::size_t event_count_;
+  TriggerJournal& triggers_;
+  std::vector<TriggerRequest> trigger_requests_;
+  FaultSchedule faults_;
   bool is_stop_requested_ = false;
   std::array<NetworkSampler, kLanCount> samplers_;
   PlantTrends trends_{plant_.layout.unit_count};

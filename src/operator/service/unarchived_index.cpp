@@ -28,7 +28,7 @@ void UnarchivedIndex::add_observation(const RecordObservation& observation) {
 
 void UnarchivedIndex::write_changes() {
   const std::scoped_lock lock(mutex_);
-  if (!std::exchange(has_changed_, false)) return;
+  if (!has_changed_) return;
   std::string content;
   for (const auto& [trigger_cycle, sensor] : unarchived_records_) {
     const RecordKey key{.unit = layout_.get_unit(sensor),
@@ -40,6 +40,7 @@ void UnarchivedIndex::write_changes() {
   }
   replace_file(path_, content);
   sync_directory(path_.parent_path());
+  has_changed_ = false;
 }
 
 }  // namespace peerex

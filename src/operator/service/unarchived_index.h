@@ -18,7 +18,7 @@ class UnarchivedIndex {
   UnarchivedIndex(const PlantDirectory& directory, const Layout& layout);
 
   void add_observation(const RecordObservation& observation);
-  /// Replaces the file if it is out of date.
+  /// Replaces the file if it is out of date. Throws std::system_error.
   void write_changes();
 
  private:

@@ -4,7 +4,10 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
+#include <map>
+#include <regex>
 
 #include "config/scenario.h"
 #include "core/error.h"
@@ -12,10 +15,56 @@
 namespace peerex {
 namespace {
 
+namespace fs = std::filesystem;
+
 /// replay.toml marks the directory as a run, so it is deleted last.
 constexpr auto kRunEntries = std::to_array<std::string_view>(
     {"report.json", "report.html", "junit.xml", "original.report.json", "original.report.html", "original.junit.xml",
      "processes.json", "history", "captures", "nodes", "stations", kInitialStateDirectory, "replay.toml"});
+
+/// Returns whether a run gives this name to an element of one of its directories.
+bool is_written_by_run(const fs::path& path) {
+  static const std::map<std::string, std::regex, std::less<>> kNamePatterns{
+      {"history", std::regex(R"((main-\d+\.segment(\.index)?|events-\d+\.toml|findings\.cbor)(\.tmp)?|)"
+                             R"(manifest\.json|manifest\.xxh128|details\.json|unfinished)")},
+      {"captures", std::regex(R"((u\d+\.[csb]\d+|gateway\d+|archive\d+)-[ab]\.pcap|[ab]\.[\w.-]+-up\.pcap)")},
+      {"nodes", std::regex(R"(run_id|u\d+\.[csb]\d+|gateway\d+|archive\d+)")},
+      {"stations", std::regex(R"(s\d+|summaries\.json)")},
+      {std::string(kInitialStateDirectory), std::regex("nodes|operator")}};
+  const auto pattern = kNamePatterns.find(path.parent_path().filename().string());
+  return pattern != kNamePatterns.end() && std::regex_match(path.filename().string(), pattern->second);
+}
+
+std::vector<fs::path> list_run_files(const fs::path& directory) {
+  std::vector<fs::path> paths;
+  if (!is_directory(directory)) return paths;
+  for (const fs::path& path : fs::directory_iterator(directory)) {
+    if (is_written_by_run(path)) paths.push_back(path);
+  }
+  return paths;
+}
+
+/// A user's scenario can be named replay.toml too. A run's is empty at first, and then has its history beside it.
+bool holds_run(const fs::path& directory) {
+  const fs::path path = directory / "replay.toml";
+  return is_regular_file(path) &&
+         (file_size(path) == 0 || exists(directory / "report.json") ||
+          std::ranges::any_of(std::array{"history", "nodes", "stations"},
+                              [&](const char* name) { return !list_run_files(directory / name).empty(); }));
+}
+
+/// Keeps the files in `path` that no run has written.
+void remove_run_entry(const fs::path& path) {
+  for (const fs::path& child : list_run_files(path)) {
+    if (path.filename() == "stations" && is_directory(child)) {
+      for (const std::string_view entry : kRunEntries) remove_run_entry(child / entry);
+      if (fs::is_empty(child)) fs::remove(child);
+    } else {
+      remove_all(child);
+    }
+  }
+  if (!is_directory(path) || (!is_symlink(path) && fs::is_empty(path))) fs::remove(path);
+}
 
 }  // namespace
 
@@ -32,14 +81,14 @@ FileDescriptor lock_output_directory(const std::filesystem::path& directory) try
 
 FileDescriptor lock_run_directory(const std::filesystem::path& directory, ExistingRun policy) {
   FileDescriptor lock = lock_output_directory(directory);
-  const bool holds_run = exists(directory / "replay.toml");
-  if (holds_run && policy == ExistingRun::kRefuse) {
+  const bool has_run = holds_run(directory);
+  if (has_run && policy == ExistingRun::kRefuse) {
     throw InputError("output directory {} already holds a run; choose another, or pass --force to replace it",
                      directory.string());
   }
   for (const std::string_view entry : kRunEntries) {
     if (policy == ExistingRun::kKeepNodeData && entry == "nodes") continue;
-    if (!holds_run && exists(directory / entry)) {
+    if (!has_run && exists(directory / entry)) {
       throw InputError("output directory {} holds no run, but a run would overwrite its entry {}", directory.string(),
                        entry);
     }
@@ -49,9 +98,18 @@ FileDescriptor lock_run_directory(const std::filesystem::path& directory, Existi
 
 void clear_run_directory(const std::filesystem::path& directory, ExistingRun policy) {
   for (const std::string_view entry : kRunEntries) {
-    if (policy != ExistingRun::kKeepNodeData || entry != "nodes") remove_all(directory / entry);
+    if (policy != ExistingRun::kKeepNodeData || entry != "nodes") remove_run_entry(directory / entry);
   }
   const FileDescriptor marker = open_file(directory / "replay.toml", O_WRONLY | O_CREAT);
+}
+
+void reject_input_in_run(const std::filesystem::path& input_path, const std::filesystem::path& directory) {
+  const fs::path relative_path =
+      weakly_canonical(absolute(input_path)).lexically_relative(weakly_canonical(absolute(directory)));
+  if (relative_path.empty() || std::ranges::find(kRunEntries, relative_path.begin()->string()) == kRunEntries.end())
+    return;
+  throw InputError("{} is inside what a run writes to output directory {}; choose another --output",
+                   input_path.string(), directory.string());
 }
 
 FileDescriptor claim_run_directory(const std::filesystem::path& directory, ExistingRun policy) {

@@ -21,6 +21,9 @@ enum class ExistingRun : std::uint8_t {
 /// the directory cannot be used. No other run can claim it until the returned descriptor is closed.
 [[nodiscard]] FileDescriptor claim_run_directory(const std::filesystem::path& directory, ExistingRun policy);
 
+/// Throws InputError if a run in `directory` would replace or delete `input_path`.
+void reject_input_in_run(const std::filesystem::path& input_path, const std::filesystem::path& directory);
+
 /// The two steps of claim_run_directory(). The first changes no file.
 [[nodiscard]] FileDescriptor lock_run_directory(const std::filesystem::path& directory, ExistingRun policy);
 void clear_run_directory(const std::filesystem::path& directory, ExistingRun policy);

@@ -1,0 +1,243 @@
+#include "checker/accumulation.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "checker/checker.h"
+#include "checker/findings_format.h"
+#include "checker/interval_set.h"
+#include "checker/metric_table.h"
+#include "checker/promise_log.h"
+
+// A window begins with a lead-in, which the earlier result has judged already. The checker judges the window twice, up
+// to the end of the lead-in and in full, and only the difference is new. That difference is also free of whatever the
+// checker concludes at the window's start for lack of earlier rows.
+
+namespace peerex {
+namespace {
+
+constexpr TimeNs kLeadInNs = 20 * kSecond;
+/// A pending record extends the lead-in to its first sample, until its trigger is this old.
+constexpr TimeNs kMaxLeadInNs = 120 * kSecond;
+/// Some node reports a trigger within this time.
+constexpr TimeNs kTriggerDelayNs = 5 * kSecond;
+/// Some checkers read a few cycles before their window.
+constexpr TimeNs kRowMarginNs = 500 * kMillisecond;
+/// Of each list of intervals and of the records. The counts and verdicts are not capped.
+constexpr std::size_t kMaxListSize = 10'000;
+/// Its evidence is a file, which can be damaged after an earlier check.
+constexpr std::string_view kRecordFileClause = "false_complete";
+
+template <typename Element>
+void keep_newest(std::vector<Element>& elements) {
+  if (elements.size() > kMaxListSize) elements.erase(elements.begin(), elements.end() - kMaxListSize);
+}
+
+class PromiseMerger {
+ public:
+  PromiseMerger(PromiseResult& total, const PromiseResult& lead_in) : total_(total), lead_in_(lead_in) {
+    for (std::size_t index = 0; index < total.violations.size(); ++index)
+      series_[get_series_key(total.violations[index])].push_back(index);
+    std::set<ClauseKey> outside_clauses;
+    std::set<ClauseKey> failed_clauses;
+    for (const Violation& violation : total.violations)
+      (violation.is_within_premise ? failed_clauses : outside_clauses).insert({violation.unit, violation.clause});
+    for (const Violation& violation : lead_in.violations) {
+      lead_in_counts_[{get_series_key(violation), violation.start_ns}] += violation.breach_count;
+      const ClauseKey key{violation.unit, violation.clause};
+      if (violation.is_within_premise && outside_clauses.contains(key) && !failed_clauses.contains(key))
+        clauses_with_earlier_cause_.insert(key);
+    }
+  }
+
+  void add_result(const PromiseResult& current) {
+    if (total_.verdict == Verdict::kUndecided) total_.verdict = Verdict::kPass;
+    total_.verdict = std::max(total_.verdict, std::min(current.verdict, Verdict::kPass));
+    total_.open_questions = current.open_questions;
+    if (!total_.open_questions.empty()) total_.verdict = std::max(total_.verdict, Verdict::kUndecided);
+
+    const std::int64_t violation_count = std::max<std::int64_t>(current.violation_count - lead_in_.violation_count, 0);
+    total_.check_count += std::max<std::int64_t>(current.check_count - lead_in_.check_count, 0);
+    total_.violation_count += violation_count;
+    total_.safety_violation_count +=
+        std::max<std::int64_t>(current.safety_violation_count - lead_in_.safety_violation_count, 0);
+    for (const Violation& violation : current.violations) add_violation(violation);
+    std::ranges::stable_sort(total_.violations, {}, &Violation::start_ns);
+    // The cap may have removed the new breaches from the list.
+    if (violation_count > 0 && total_.verdict < Verdict::kOutside) total_.verdict = current.verdict;
+    if (violation_count > 0) total_.last_violation_ns = std::max(total_.last_violation_ns, current.last_violation_ns);
+    total_.check_count = std::max(total_.check_count, total_.violation_count);
+  }
+
+ private:
+  using ClauseKey = std::pair<UnitId, std::string>;
+  using SeriesKey = std::tuple<std::string, std::string, bool>;
+
+  static SeriesKey get_series_key(const Violation& violation) {
+    return {violation.node, violation.clause, violation.is_within_premise};
+  }
+
+  void add_violation(Violation violation) {
+    const std::int64_t lead_in_count = lead_in_counts_[{get_series_key(violation), violation.start_ns}];
+    if (clauses_with_earlier_cause_.contains({violation.unit, violation.clause})) violation.is_within_premise = false;
+    std::vector<std::size_t>& series = series_[get_series_key(violation)];
+    const std::int64_t new_count = std::max<std::int64_t>(violation.breach_count - lead_in_count, 0);
+    for (const std::size_t index : series) {
+      Violation& known = total_.violations[index];
+      const bool is_same_file = violation.clause != kRecordFileClause || known.message == violation.message;
+      if (known.end_ns < violation.start_ns || known.start_ns > violation.end_ns || !is_same_file) continue;
+      known.end_ns = std::max(known.end_ns, violation.end_ns);
+      known.breach_count += new_count;
+      return;
+    }
+    if (new_count == 0 && violation.clause != kRecordFileClause) return;
+    total_.verdict = std::max(total_.verdict, violation.get_verdict());
+    if (series.size() == PromiseLog::kMaxViolationsPerClause) return;
+    if (new_count == 0) {
+      total_.violation_count += violation.breach_count;
+      total_.safety_violation_count += violation.breach_count;
+    }
+    series.push_back(total_.violations.size());
+    total_.violations.push_back(std::move(violation));
+  }
+
+  PromiseResult& total_;
+  const PromiseResult& lead_in_;
+  /// Indices into total_.violations.
+  std::map<SeriesKey, std::vector<std::size_t>> series_;
+  /// The breach counts of the lead-in's violations, by series and start.
+  std::map<std::pair<SeriesKey, TimeNs>, std::int64_t> lead_in_counts_;
+  /// The lead-in shows these as `fail` where a check with earlier rows found `outside`: their cause precedes the
+  /// window.
+  std::set<ClauseKey> clauses_with_earlier_cause_;
+};
+
+void merge_assessment(Assessment& total, const Assessment& lead_in, const Assessment& current) {
+  total.verdict = Verdict::kNotExercised;
+  for (const Promise promise : kPromises) {
+    PromiseMerger(total.get_promise(promise), lead_in.get_promise(promise)).add_result(current.get_promise(promise));
+    total.verdict = std::max(total.verdict, total.get_promise(promise).verdict);
+  }
+  for (const auto& [name, member] : kMaximumMetrics) {
+    const Maximum& maximum = current.metrics.*member;
+    const bool is_new = (lead_in.metrics.*member).node.empty() || maximum.value > (lead_in.metrics.*member).value;
+    if (!is_new || maximum.node.empty()) continue;
+    raise_maximum(total.metrics.*member, maximum.value, maximum.time_ns, [&] { return maximum.node; });
+  }
+  // A difference is negative for a request or a record that has moved to another count.
+  for (const auto& [name, member] : kCountMetrics)
+    total.metrics.*member += current.metrics.*member - lead_in.metrics.*member;
+}
+
+void merge_unit(UnitAssessment& total, const UnitAssessment& lead_in, const UnitAssessment& current,
+                TimeNs new_from_ns) {
+  merge_assessment(total, lead_in, current);
+  if (total.in_service_ns == kNever) total.in_service_ns = current.in_service_ns;
+  if (total.trip_ns == kNever) std::tie(total.trip_ns, total.trip_mask) = std::tie(current.trip_ns, current.trip_mask);
+  IntervalSet beyond_premise;
+  for (const TimeInterval& interval : total.beyond_premise) beyond_premise.add(interval);
+  for (const auto& [start_ns, end_ns] : current.beyond_premise) {
+    if (end_ns > new_from_ns) beyond_premise.add({std::max(start_ns, new_from_ns), end_ns});
+  }
+  total.beyond_premise.assign(beyond_premise.begin(), beyond_premise.end());
+  keep_newest(total.beyond_premise);
+  total.recovery = current.recovery;
+  total.recovery_message = current.recovery_message;
+}
+
+void merge_lists(CheckResult& total, const CheckResult& current) {
+  const TimeNs new_from_ns = total.duration_ns;
+  for (const Excursion& excursion : current.excursions) {
+    if (excursion.end_ns <= new_from_ns) continue;
+    const auto known = std::ranges::find_if(total.excursions, [&](const Excursion& other) {
+      return other.unit == excursion.unit && other.end_ns >= std::max(excursion.start_ns, new_from_ns);
+    });
+    if (known == total.excursions.end() || excursion.start_ns > known->end_ns) {
+      total.excursions.push_back(excursion);
+      continue;
+    }
+    known->end_ns = excursion.end_ns;
+    known->max_error_pct = std::max(known->max_error_pct, excursion.max_error_pct);
+    known->max_twin_deviation_pct = std::max(known->max_twin_deviation_pct, excursion.max_twin_deviation_pct);
+  }
+  std::ranges::copy_if(current.rejoins, std::back_inserter(total.rejoins),
+                       [&](const RejoinInterval& rejoin) { return rejoin.end_ns >= new_from_ns; });
+  std::map<std::pair<Cycle, NodeId>, RecordOutcome> records;
+  for (const std::vector<RecordOutcome>* const list : {&std::as_const(total.records), &current.records}) {
+    for (const RecordOutcome& record : *list) records[{record.trigger_cycle, record.sensor}] = record;
+  }
+  total.records.clear();
+  for (auto& [key, record] : records) total.records.push_back(std::move(record));
+  keep_newest(total.excursions);
+  keep_newest(total.rejoins);
+  keep_newest(total.records);
+}
+
+/// A record that was pending for longer than the longest lead-in can no longer be judged.
+void add_unjudged_records(CheckResult& total) {
+  for (std::size_t unit = 0; unit <= total.units.size(); ++unit) {
+    Assessment& assessment = unit < total.units.size() ? static_cast<Assessment&>(total.units[unit]) : total;
+    PromiseResult& result = assessment.get_promise(Promise::kRecords);
+    if (assessment.metrics.records_pending == 0 || !result.open_questions.empty()) continue;
+    result.open_questions.push_back({unit < total.units.size() ? get_unit_name(unit) : "plant",
+                                     "a record was still pending when its history was deleted"});
+    result.verdict = std::max(result.verdict, Verdict::kUndecided);
+    assessment.verdict = std::max(assessment.verdict, Verdict::kUndecided);
+  }
+}
+
+CheckResult check_window(StoredRun& run, TimeInterval window, int job_count) {
+  run.select_window(window);
+  return check_stored_run(run, job_count);
+}
+
+}  // namespace
+
+TimeNs get_next_window_start_ns(const CheckResult& earlier, const PlantConfig& plant) {
+  // The checker judges only the records whose first sample is in its window.
+  const TimeNs pre_trigger_ns = plant.recorder.pre_trigger_ms * kMillisecond;
+  TimeNs start_ns = earlier.duration_ns - std::max(kLeadInNs, pre_trigger_ns + kTriggerDelayNs);
+  for (const RecordOutcome& record : earlier.records) {
+    if (record.stage == RecordStage::kTriggered && record.trigger_ns >= earlier.duration_ns - kMaxLeadInNs)
+      start_ns = std::min(start_ns, record.trigger_ns - pre_trigger_ns);
+  }
+  return std::max<TimeNs>(start_ns, 0);
+}
+
+TimeNs get_first_row_time_ns(TimeNs window_start_ns) { return std::max<TimeNs>(window_start_ns - kRowMarginNs, 0); }
+
+CheckResult extend_result(const CheckResult& earlier, StoredRun& run, TimeInterval window, int job_count) try {
+  if (earlier.verdict == Verdict::kNoVerdict) return earlier;
+  const CheckResult current = check_window(run, window, job_count);
+  if (window.start_ns == 0) return current;
+  const CheckResult lead_in = check_window(run, {window.start_ns, earlier.duration_ns}, job_count);
+
+  CheckResult total = earlier;
+  merge_assessment(total, lead_in, current);
+  for (std::size_t unit = 0; unit < total.units.size(); ++unit)
+    merge_unit(total.units[unit], lead_in.units[unit], current.units[unit], earlier.duration_ns);
+  merge_lists(total, current);
+  add_unjudged_records(total);
+  total.digest = current.digest;
+  total.duration_ns = current.duration_ns;
+  total.recovery = current.recovery;
+  total.recovery_message = current.recovery_message;
+  return total;
+} catch (const EvidenceError& error) {
+  return make_no_verdict_result(error.what());
+}
+
+CheckResult extend_stored_findings(StoredRun& run, std::string_view findings, int job_count) {
+  const CheckResult earlier = decode_findings(findings);
+  if (earlier.verdict == Verdict::kNoVerdict) return earlier;
+  const TimeInterval window{run.get_window().start_ns + kRowMarginNs, run.get_window().end_ns};
+  if (std::ssize(earlier.units) != run.get_layout().unit_count || earlier.duration_ns <= window.start_ns ||
+      earlier.duration_ns > window.end_ns) {
+    throw EvidenceError("the stored findings, which end at {} ns, do not fit the retained history",
+                        earlier.duration_ns);
+  }
+  return extend_result(earlier, run, window, job_count);
+}
+
+}  // namespace peerex

@@ -1,0 +1,64 @@
+#include "checker/findings_format.h"
+
+#include <nlohmann/json.hpp>
+
+#include "checker/metric_table.h"
+#include "history/evidence_error.h"
+
+namespace peerex {
+
+namespace {
+
+constexpr int kFindingsFormatVersion = 1;
+
+}  // namespace
+
+// Enumerations are stored as their values.
+static_assert(static_cast<int>(Verdict::kNoVerdict) == 5, "kFindingsFormatVersion must change too");
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TimeInterval, start_ns, end_ns)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Violation, start_ns, end_ns, node, unit, clause, message, breach_count,
+                                   is_within_premise, is_safety_clause)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PromiseResult, verdict, check_count, violation_count, safety_violation_count,
+                                   last_violation_ns, violations)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Maximum, value, node, time_ns)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Excursion, unit, start_ns, end_ns, max_error_pct, max_twin_deviation_pct, cause)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RejoinInterval, controller, start_ns, end_ns, is_restart)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RecordOutcome, sensor, trigger_cycle, trigger_ns, end_ns, stage, reason,
+                                   sample_count, path, copy_count, copy_defects)
+
+void to_json(nlohmann::json& object, const CheckMetrics& metrics) {
+  for (const auto& [name, member] : kMaximumMetrics) object[name] = metrics.*member;
+  for (const auto& [name, member] : kCountMetrics) object[name] = metrics.*member;
+}
+
+void from_json(const nlohmann::json& object, CheckMetrics& metrics) {
+  for (const auto& [name, member] : kMaximumMetrics) metrics.*member = object.value(std::string(name), Maximum());
+  for (const auto& [name, member] : kCountMetrics) metrics.*member = object.value(std::string(name), std::int64_t{0});
+}
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UnitAssessment, verdict, promises, metrics, in_service_ns, beyond_premise, trip_ns,
+                                   trip_mask)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckResult, verdict, promises, metrics, evidence_error, duration_ns, units,
+                                   excursions, rejoins, records)
+
+std::string encode_findings(const CheckResult& result) {
+  nlohmann::json document = result;
+  document["format_version"] = kFindingsFormatVersion;
+  std::string bytes;
+  nlohmann::json::to_cbor(document, bytes);
+  return bytes;
+}
+
+CheckResult decode_findings(std::string_view bytes) try {
+  const auto document = nlohmann::json::from_cbor(bytes);
+  if (document.at("format_version") != kFindingsFormatVersion) {
+    throw EvidenceError("the stored findings have format_version {}; expected {}", document.at("format_version").dump(),
+                        kFindingsFormatVersion);
+  }
+  return document;
+} catch (const nlohmann::json::exception& error) {
+  throw EvidenceError("the stored findings are invalid: {}", error.what());
+}
+
+}  // namespace peerex

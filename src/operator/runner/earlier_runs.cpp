@@ -1,0 +1,55 @@
+#include "operator/runner/earlier_runs.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include "config/scenario.h"
+
+namespace peerex {
+namespace {
+
+constexpr int kKeptRunCount = 4;
+constexpr off_t kStartSpaceBytes = 1 << 20;
+
+std::filesystem::path get_reserve_path(const PlantDirectory& directory) {
+  return directory.get_state_directory() / "reserve";
+}
+
+/// Frees the name `newest` by renaming it to NAME.2, NAME.2 to NAME.3, and so on. Deletes the oldest.
+void rotate_directories(const std::filesystem::path& newest) {
+  const auto get_path = [&](int age) {
+    return age == 1 ? newest.string() : fmt::format("{}.{}", newest.string(), age);
+  };
+  int age = 1;
+  while (age < kKeptRunCount && std::filesystem::exists(get_path(age))) ++age;
+  std::filesystem::remove_all(get_path(age));
+  for (; age > 1; --age) std::filesystem::rename(get_path(age - 1), get_path(age));
+}
+
+}  // namespace
+
+void keep_previous_run(const PlantDirectory& directory) {
+  const std::filesystem::path& source = directory.get_path();
+  const std::filesystem::path destination = directory.get_state_directory() / "previous";
+  if (!exists(source / "history") || !exists(source / "replay.toml")) return;
+  rotate_directories(destination);
+  create_directory(destination);
+  // `check` and `export` find the record files through this link.
+  create_directory_symlink("../../nodes", destination / "nodes");
+  // The original marks the directory as a run until the next run replaces it.
+  create_hard_link(source / "replay.toml", destination / "replay.toml");
+  for (const std::filesystem::path& path :
+       {source / "report.json", source / "report.html", source / "junit.xml", source / kInitialStateDirectory,
+        directory.get_log_path(), source / "history"}) {
+    if (exists(path)) rename(path, destination / path.filename());
+  }
+}
+
+void reserve_start_space(const PlantDirectory& directory) {
+  const FileDescriptor file(open(get_reserve_path(directory).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666));
+  std::ignore = fallocate(file.get(), 0, 0, kStartSpaceBytes);
+}
+
+void release_start_space(const PlantDirectory& directory) { remove(get_reserve_path(directory)); }
+
+}  // namespace peerex

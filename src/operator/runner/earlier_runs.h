@@ -1,0 +1,16 @@
+#pragma once
+
+#include "operator/plant/plant_directory.h"
+
+// Makes room in a plant's directory for its next run.
+
+namespace peerex {
+
+/// Moves the history, reports and log of the directory's run to operator/previous, and deletes the oldest such run.
+void keep_previous_run(const PlantDirectory& directory);
+
+/// Holds, if the disk has it, the space that the next start needs for its directories and its log.
+void reserve_start_space(const PlantDirectory& directory);
+void release_start_space(const PlantDirectory& directory);
+
+}  // namespace peerex

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <future>
+#include <set>
+
+#include "checker/result.h"
+#include "history/stored_run.h"
+#include "simulator/runner/runner.h"
+
+namespace peerex {
+
+/// Checks a running plant's history on a background thread, and lets retention delete only what has been checked.
+class HistoryChecker {
+ public:
+  /// Call it before any thread is pinned. The arguments outlive the checker.
+  HistoryChecker(const PlantConfig& plant, const RunOptions& options);
+
+  /// Call it from SimulationOptions::on_cycle. It waits only if the checks fall far behind the plant.
+  void advance(SimulationControl& control);
+  /// Call it from SimulationOptions::on_finish. Stores the findings if retention has deleted rows, and otherwise leaves
+  /// the whole run to check_run(). Throws std::system_error.
+  void finish(SimulationControl& control, TimeNs end_ns);
+  /// Judges the run up to `end_ns` of finish() without its files, or returns nullopt if finish() was not called.
+  [[nodiscard]] std::optional<CheckResult> check_unstored_run();
+
+ private:
+  [[nodiscard]] std::packaged_task<CheckResult()> prepare_check(SimulationControl& control, TimeNs end_ns) const;
+  void accept_result(CheckResult result);
+  [[nodiscard]] bool has_unconfirmed_defect(const CheckResult& result);
+
+  const PlantConfig& plant_;
+  const RunOptions& options_;
+  std::vector<int> cpus_;
+  CheckResult findings_;
+  TimeNs next_poll_ns_ = 0;
+  /// The earliest start of the next check.
+  TimeNs next_check_ns_;
+  /// The defects of record files that the previous check found, and how many checks in a row they have repeated.
+  std::set<std::string> suspected_defects_;
+  int repetition_count_ = 0;
+  bool has_reported_write_error_ = false;
+  std::packaged_task<CheckResult()> final_check_;
+  std::future<CheckResult> running_check_;
+};
+
+}  // namespace peerex

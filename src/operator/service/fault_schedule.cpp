@@ -1,0 +1,167 @@
+#include "operator/service/fault_schedule.h"
+
+#include <fmt/format.h>
+#include <fnmatch.h>
+
+#include "config/table_reader.h"
+#include "core/error.h"
+
+namespace peerex {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::size_t kMaxOpenEventCount = 16'384;
+constexpr std::size_t kMaxListedFaultCount = 100;
+/// An event that is injected this long before its start is not postponed.
+constexpr Cycle kInjectionLeadCycleCount = 4;
+
+TimeNs get_end_time_ns(const Event& event) {
+  if (!has_duration(event.type)) return event.start_ns;
+  return event.duration_ns == kNever ? kNever : event.start_ns + event.duration_ns;
+}
+
+auto get_event_key(const Event& event) {
+  return std::tuple(event.type, event.target, event.lan, event.start_ns, event.duration_ns);
+}
+
+/// The faults that a kClear request selects.
+struct FaultFilter {
+  explicit FaultFilter(const json& request)
+      : id(request.contains("id") ? std::optional(request["id"].get<std::int64_t>()) : std::nullopt),
+        patterns(request.value("targets", std::vector<std::string>{"*"})),
+        type(request.value("type", "")),
+        selects_timed_faults(id || request.value("all", false)) {}
+
+  [[nodiscard]] bool matches(const Event& event, const PlantConfig& plant, TimeNs time_ns) const {
+    const std::string target = get_target_name(event, plant);
+    return (selects_timed_faults || (event.duration_ns == kNever && event.start_ns < time_ns)) &&
+           (type.empty() || type == get_name(event.type)) &&
+           std::ranges::any_of(patterns, [&](const std::string& pattern) {
+             return fnmatch(pattern.c_str(), target.empty() ? "grid" : target.c_str(), 0) == 0;
+           });
+  }
+
+  [[noreturn]] void throw_no_match() const {
+    if (id) throw InputError("no fault with id {} is active, or scheduled by a request", *id);
+    const std::string name = type.empty() ? "fault" : type;
+    if (selects_timed_faults)
+      throw InputError("no active or scheduled {} has a target that matches {}", name, fmt::join(patterns, " or "));
+    throw InputError("no active {} without a duration has a target that matches {}; --all also selects the others",
+                     name, fmt::join(patterns, " or "));
+  }
+
+  std::optional<std::int64_t> id;
+  std::vector<std::string> patterns;
+  std::string type;
+  bool selects_timed_faults;
+};
+
+}  // namespace
+
+FaultSchedule::FaultSchedule(const Scenario& scenario) : plant_(scenario.plant) {
+  for (const Event& event : scenario.events) {
+    if (event.after_acknowledgement.empty() && event.type != EventType::kSetpoint)
+      faults_.push_back({event, next_id_++, Stage::kScripted});
+  }
+}
+
+void FaultSchedule::advance(SimulationControl& control) {
+  const TimeNs time_ns = control.get_time_ns();
+  if (time_ns < next_change_ns_) return;
+  end_faults(control, [](const Event&) { return false; });
+  next_change_ns_ = kNever;
+  for (Fault& fault : faults_) {
+    if (fault.stage == Stage::kCancelled) next_change_ns_ = time_ns;
+    if (fault.stage != Stage::kScheduled) continue;
+    const TimeNs injection_ns = fault.event.start_ns - kInjectionLeadCycleCount * from_us(plant_.timing.cycle_us);
+    if (injection_ns > time_ns) {
+      next_change_ns_ = std::min(next_change_ns_, injection_ns);
+    } else {
+      fault.event.start_ns = control.inject_event(fault.event);
+      fault.stage = Stage::kInjected;
+    }
+  }
+}
+
+json FaultSchedule::add_faults(SimulationControl& control, std::vector<Event> events) {
+  const TimeNs time_ns = control.get_time_ns();
+  if (faults_.size() + events.size() > kMaxOpenEventCount)
+    throw InputError("more than {} events would be active or scheduled", kMaxOpenEventCount);
+  for (Event& event : events) {
+    event.start_ns += time_ns;
+    if (event.start_ns <= kMaxScenarioTimeNs) continue;
+    throw InputError("at_ms: the fault would start at {:.0f} ms; the limit is {:.0f} ms", to_ms(event.start_ns),
+                     to_ms(kMaxScenarioTimeNs));
+  }
+  for (Event& event : events) faults_.push_back({std::move(event), next_id_});
+  next_change_ns_ = time_ns;
+  advance(control);
+  json reply = describe_faults(std::span(faults_).last(events.size()), time_ns);
+  reply["id"] = next_id_++;
+  return reply;
+}
+
+json FaultSchedule::clear_faults(SimulationControl& control, const json& request) {
+  const FaultFilter filter(request);
+  const TimeNs time_ns = control.get_time_ns();
+  std::vector<Fault> unstarted_faults;
+  std::erase_if(faults_, [&](Fault& fault) {
+    if (filter.id.value_or(fault.id) != fault.id || !filter.matches(fault.event, plant_, time_ns)) return false;
+    const bool has_started = fault.event.start_ns < time_ns;
+    if (fault.stage != Stage::kScheduled && (!has_duration(fault.event.type) || fault.stage == Stage::kCancelled))
+      return false;
+    if (fault.stage == Stage::kScripted && !has_started) return false;
+    if (!has_started) unstarted_faults.push_back({fault.event, fault.id, Stage::kCancelled});
+    return std::exchange(fault.stage, Stage::kCancelled) == Stage::kScheduled;
+  });
+  next_change_ns_ = time_ns;
+  std::vector<Fault> faults =
+      end_faults(control, [&](const Event& event) { return !filter.id && filter.matches(event, plant_, time_ns); });
+  std::ranges::move(unstarted_faults, std::back_inserter(faults));
+  if (faults.empty()) filter.throw_no_match();
+  return describe_faults(faults, time_ns);
+}
+
+std::vector<FaultSchedule::Fault> FaultSchedule::end_faults(SimulationControl& control,
+                                                            const std::function<bool(const Event&)>& is_selected) {
+  std::multimap<decltype(get_event_key(Event())), std::int64_t> cancelled_ids;
+  std::erase_if(faults_, [&](const Fault& fault) {
+    if (fault.stage != Stage::kCancelled || fault.event.start_ns >= control.get_time_ns()) return false;
+    cancelled_ids.emplace(get_event_key(fault.event), fault.id);
+    return true;
+  });
+  std::vector<Fault> faults;
+  const std::vector<Event> events = control.end_events([&](const Event& event) {
+    const auto cancelled = cancelled_ids.extract(get_event_key(event));
+    if (!cancelled && !is_selected(event)) return false;
+    faults.push_back({.id = cancelled ? cancelled.mapped() : 0, .stage = Stage::kInjected});
+    return true;
+  });
+  for (std::size_t index = 0; index < faults.size(); ++index) faults[index].event = events[index];
+  return faults;
+}
+
+json FaultSchedule::list_faults(TimeNs time_ns) {
+  std::erase_if(faults_, [time_ns](const Fault& fault) {
+    return fault.event.start_ns < time_ns && get_end_time_ns(fault.event) <= time_ns;
+  });
+  return describe_faults(faults_, time_ns);
+}
+
+json FaultSchedule::describe_faults(std::span<const Fault> faults, TimeNs time_ns) const {
+  json descriptions = json::array();
+  for (const auto& [event, id, stage] : faults.first(std::min(faults.size(), kMaxListedFaultCount))) {
+    const TimeNs end_ns = get_end_time_ns(event);
+    const bool has_id = id != 0 && (stage != Stage::kScripted || event.start_ns < time_ns);
+    descriptions.push_back({{"id", has_id ? json(id) : json()},
+                            {"type", get_name(event.type)},
+                            {"target", get_target_name(event, plant_)},
+                            {"start_ms", to_ms(event.start_ns)},
+                            {"end_ms", end_ns == kNever ? json() : json(to_ms(end_ns))},
+                            {"cancelled", stage == Stage::kCancelled}});
+  }
+  return {{"faults", std::move(descriptions)}, {"total_count", faults.size()}};
+}
+
+}  // namespace peerex

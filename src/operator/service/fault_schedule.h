@@ -1,0 +1,52 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "simulator/engine/simulation.h"
+
+namespace peerex {
+
+/// The faults of a running plant that have not ended. It injects each just before its start, so a later one can still
+/// be cancelled, and leaves no trace in replay.toml. Functions throw InputError.
+class FaultSchedule {
+ public:
+  /// `scenario` outlives the schedule.
+  explicit FaultSchedule(const Scenario& scenario);
+
+  /// Call it in each cycle.
+  void advance(SimulationControl& control);
+
+  /// Adds events whose start counts from now, and returns their description.
+  nlohmann::json add_faults(SimulationControl& control, std::vector<Event> events);
+  /// Ends or cancels the faults that a kClear request selects, and returns their description.
+  nlohmann::json clear_faults(SimulationControl& control, const nlohmann::json& request);
+  [[nodiscard]] nlohmann::json list_faults(TimeNs time_ns);
+
+ private:
+  enum class Stage : std::uint8_t {
+    kScheduled,
+    kInjected,
+    /// An event of the scenario, which cannot be withdrawn before its start.
+    kScripted,
+    /// It is injected but has not started, and ends as soon as it has.
+    kCancelled,
+  };
+  struct Fault {
+    Event event;
+    /// The events of one request share it. 0 for a crash that no request has caused.
+    std::int64_t id = 0;
+    Stage stage = Stage::kScheduled;
+  };
+
+  /// Ends the active faults that are marked kCancelled, and the other active events that are selected.
+  std::vector<Fault> end_faults(SimulationControl& control, const std::function<bool(const Event&)>& is_selected);
+  [[nodiscard]] nlohmann::json describe_faults(std::span<const Fault> faults, TimeNs time_ns) const;
+
+  const PlantConfig& plant_;
+  std::vector<Fault> faults_;
+  std::int64_t next_id_ = 1;
+  /// advance() has nothing to do before this time.
+  TimeNs next_change_ns_ = kNever;
+};
+
+}  // namespace peerex

@@ -1,0 +1,86 @@
+#include "operator/service/trigger_journal.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "nodes/records/record.h"
+
+namespace peerex {
+namespace {
+
+constexpr std::size_t kSlotCount = 1024;
+constexpr std::uint16_t kJournalFormatVersion = 1;
+constexpr std::size_t kMaxAcceptedCycleCount = 64;
+/// The unit's nodes see an event within this many cycles.
+constexpr Cycle kDetectionCycleCount = 3;
+
+}  // namespace
+
+TriggerJournal::TriggerJournal(const PlantDirectory& directory, const PlantConfig& plant)
+    : path_(directory.get_state_directory() / "triggers.bin"),
+      plant_(plant),
+      accepted_cycles_(plant.layout.unit_count),
+      slots_(kSlotCount) {
+  const std::string content = exists(path_) ? read_file(path_) : "";
+  std::memcpy(static_cast<void*>(slots_.data()), content.data(), std::min(content.size(), kSlotCount * sizeof(Slot)));
+}
+
+TriggerJournal::Slot TriggerJournal::make_slot(const Trigger& trigger) {
+  Slot slot{trigger.second, trigger.first, kJournalFormatVersion};
+  slot.crc32c = compute_crc32c(get_bytes(slot).first(offsetof(Slot, crc32c)));
+  return slot;
+}
+
+bool TriggerJournal::is_used(const Slot& slot) const {
+  return slot.unit < plant_.layout.unit_count && slot == make_slot({slot.unit, slot.trigger_cycle});
+}
+
+std::vector<RecordObservation> TriggerJournal::list_unarchived_records() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<RecordObservation> reports;
+  for (const Slot& slot : slots_) {
+    for (std::uint16_t index = 0; is_used(slot) && index < plant_.layout.sensors_per_unit; ++index) {
+      reports.push_back(
+          make_loss_report(plant_.layout, {slot.unit, index, 0, slot.trigger_cycle}, RecordLossReason::kNotArchived));
+    }
+  }
+  return reports;
+}
+
+void TriggerJournal::add_observation(const RecordObservation& observation) {
+  const std::scoped_lock lock(mutex_);
+  if (observation.stage == RecordStage::kTriggered) {
+    std::set<Cycle>& cycles = accepted_cycles_.at(observation.unit);
+    cycles.insert(observation.trigger_cycle);
+    if (cycles.size() > kMaxAcceptedCycleCount) cycles.erase(cycles.begin());
+  } else if (observation.reason != RecordLossReason::kNotArchived) {
+    // From one outcome on its disk, an archive knows that the unit's other records are due.
+    const auto slot = std::ranges::find(slots_, make_slot({observation.unit, observation.trigger_cycle}));
+    if (slot == slots_.end()) return;
+    *slot = {};
+    has_changed_ = true;
+  }
+}
+
+bool TriggerJournal::add_trigger(UnitId unit, Cycle cycle) {
+  const std::scoped_lock lock(mutex_);
+  const Cycle holdoff_cycles = get_trigger_holdoff_cycles(plant_);
+  const auto accepted = accepted_cycles_[unit].lower_bound(cycle - holdoff_cycles);
+  if (accepted == accepted_cycles_[unit].end() || *accepted > cycle + holdoff_cycles + kDetectionCycleCount)
+    return false;
+  const Slot slot = make_slot({unit, *accepted});
+  if (std::ranges::find(slots_, slot) != slots_.end()) return true;
+  *std::ranges::min_element(
+      slots_, {}, [this](const Slot& other) { return is_used(other) ? other.trigger_cycle : kNoCycle; }) = slot;
+  has_changed_ = true;
+  return true;
+}
+
+void TriggerJournal::write_changes() {
+  const std::scoped_lock lock(mutex_);
+  if (!has_changed_) return;
+  overwrite_file(path_, std::as_bytes(std::span(slots_)));
+  has_changed_ = false;
+}
+
+}  // namespace peerex
