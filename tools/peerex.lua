@@ -16,6 +16,7 @@ end
 local TOPICS = enumerate({
   "sample", "command", "peer_state", "witness", "setpoint_request", "setpoint_reply", "request_table", "status",
   "heartbeat", "record_trigger", "record_credit", "announcement", "record_chunk", "archive_repair", "liveliness",
+  "alarm",
 })
 local MODES = enumerate({ "voltage", "field_current", "reactive_power", "power_factor", "off" })
 local TYPE_BYTES = { uint8 = 1, uint16 = 2, uint32 = 4, uint64 = 8, int64 = 8, float = 4, double = 8 }
@@ -55,8 +56,14 @@ local MESSAGES = {
   },
   request_table = { { 0, "uint64", "table_digest" }, { 8, "uint64", "provisional_mask" }, { 16, "bytes", "items" } },
   status = {
-    { 0, "int64", "uptime_cycles" }, { 8, "uint16", "active_alarm_count" }, { 10, "uint16", "listed_alarm_count" },
-    { 16, "bytes", "alarms_and_detail" },
+    { 0, "int64", "uptime_cycles" }, { 8, "uint16", "active_alarm_count" },
+    { 16, "bytes", "event_count_and_detail" },
+  },
+  alarm = {
+    { 0, "uint64", "first_index" }, { 8, "uint64", "end_index" },
+    { 16, "uint8", "kind", enumerate({ "new_events", "event_request", "event_reply", "active_alarm_request",
+      "active_alarm_reply", "log_request", "log_reply" }) },
+    { 17, "uint8", "is_last" }, { 24, "bytes", "items" },
   },
   record_trigger = { { 24, "bytes", "triggers" } },
   record_credit = {

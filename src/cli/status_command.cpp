@@ -8,7 +8,8 @@ namespace {
 
 using nlohmann::json;
 
-constexpr std::size_t kMaxPrintedAlarmCount = 20;
+/// Of each type.
+constexpr std::size_t kMaxPrintedAlarmCount = 10;
 
 /// Formats the value at the JSON pointer `path`, or "-" if there is none.
 std::string format_field(const json& document, const char* path) {
@@ -20,16 +21,19 @@ std::string format_field(const json& document, const char* path) {
 }
 
 void print_units(const json& units) {
-  constexpr std::string_view kRow = "{:<5} {:<14} {:>8} {:>8} {:>8} {:>8} {:>8} {:>8} {:>8} {:>7}{}\n";
-  fmt::print(kRow, "unit", "mode", "setpoint", "voltage", "P", "Q", "driving", "sensors", "bridges", "alarms", "");
+  constexpr std::string_view kRow = "{:<5} {:<14} {:>8} {:>8} {:>8} {:>8} {:>8} {:>8} {:>8} {:>8} {:>7}{}\n";
+  fmt::print(kRow, "unit", "mode", "setpoint", "measured", "voltage", "P", "Q", "driving", "sensors", "bridges",
+             "alarms", "");
   for (const json& unit : units) {
     const auto get_field = std::bind_front(format_field, std::cref(unit));
     std::string notes = unit["stale"] ? "  STALE" : "";
     for (const json& limiter : unit["limiters"]) notes += "  " + limiter.get<std::string>();
-    fmt::print(kRow, get_field("/name"), get_field("/setpoint/mode"), get_field("/setpoint/value_pu"),
-               get_field("/measurement/voltage_pu"), get_field("/measurement/active_power_pu"),
-               get_field("/measurement/reactive_power_pu"), get_field("/driving_controller_count"),
-               get_field("/valid_sensor_count"), get_field("/firing_bridge_count"), get_field("/alarm_count"), notes);
+    if (get_field("/regulation/note") != "-") notes += "  " + get_field("/regulation/note");
+    fmt::print(kRow, get_field("/name"), get_field("/regulation/mode"), get_field("/regulation/target"),
+               get_field("/regulation/measured"), get_field("/measurement/voltage_pu"),
+               get_field("/measurement/active_power_pu"), get_field("/measurement/reactive_power_pu"),
+               get_field("/driving_controller_count"), get_field("/valid_sensor_count"),
+               get_field("/firing_bridge_count"), get_field("/alarm_count"), notes);
   }
 }
 
@@ -46,15 +50,36 @@ void print_nodes(const json& unit) {
   }
 }
 
-void print_alarms(const json& alarms, const std::string& unit_name) {
-  std::size_t count = 0;
+/// Returns the alarms of the unit, or all for an empty `unit_name`, oldest first.
+std::vector<json> select_alarms(const json& alarms, const std::string& unit_name) {
+  std::vector<json> selection;
   for (const json& alarm : alarms) {
-    const std::string subject = alarm["subject"];
-    if (!subject.starts_with(unit_name) || ++count > kMaxPrintedAlarmCount) continue;
-    fmt::print("alarm: {} {}{}, since {:.3f} s\n", format_field(alarm, "/alarm"), subject,
-               alarm["lan"].is_null() ? "" : "/" + format_field(alarm, "/lan"), alarm["since_ms"].get<double>() / 1e3);
+    if (alarm["subject"].get<std::string>().starts_with(unit_name)) selection.push_back(alarm);
   }
-  fmt::print("Active alarms: {}\n", count);
+  std::ranges::stable_sort(selection, {}, [](const json& alarm) { return alarm["since_ms"].get<double>(); });
+  return selection;
+}
+
+void print_alarms(const json& document, const std::string& unit_name) {
+  const std::vector<json> alarms = select_alarms(document["active"], unit_name);
+  std::map<std::string, std::size_t> type_counts;
+  std::map<std::string, std::size_t> consequence_counts;
+  for (const json& alarm : alarms) {
+    const std::string type = alarm["alarm"];
+    if (!alarm["cause"].is_null()) {
+      ++consequence_counts[fmt::format("{} because {} is down", type, format_field(alarm, "/cause"))];
+    } else if (++type_counts[type] <= kMaxPrintedAlarmCount) {
+      fmt::print("alarm: {} {}{}{}, since {:.3f} s\n", type, format_field(alarm, "/subject"),
+                 type == "path_down" ? "/" + format_field(alarm, "/lan") : "",
+                 alarm["detail"].is_null() ? "" : " (" + format_field(alarm, "/detail") + ")",
+                 alarm["since_ms"].get<double>() / 1e3);
+    }
+  }
+  for (const auto& [type, count] : type_counts) {
+    if (count > kMaxPrintedAlarmCount) fmt::print("and {} more {}\n", count - kMaxPrintedAlarmCount, type);
+  }
+  for (const auto& [text, count] : consequence_counts) fmt::print("and {} {}\n", count, text);
+  fmt::print("Active alarms: {}{}\n", alarms.size(), document["stale"] ? "  STALE" : "");
 }
 
 class StatusCommand : public PlantCommand {
@@ -74,7 +99,7 @@ class StatusCommand : public PlantCommand {
                format_field(status, "/speed"), format_field(status, "/gateway"), client.get_console_url());
     print_units(unit.is_null() ? status["units"] : json::array({unit}));
     if (!unit.is_null()) print_nodes(unit);
-    print_alarms(client.fetch_json("alarms")["active"], unit_name_);
+    print_alarms(client.fetch_json("alarms"), unit_name_);
     return 0;
   }
 

@@ -305,6 +305,7 @@ double Regulator::run_pi_controller(double error_pu, RegulatorState& state) cons
 }
 
 bool is_valid_setpoint(const RegulatorConfig& config, ControlMode mode, double value_pu) {
+  if (mode != ControlMode::kOff && is_implausibly_small(value_pu)) return false;
   switch (mode) {
     case ControlMode::kVoltage:
       return value_pu >= config.setpoint_min_pu && value_pu <= config.setpoint_max_pu;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <cmath>
 #include <cstdint>
 #include <optional>
 
@@ -92,7 +93,14 @@ class Regulator {
   return setpoint.mode == ControlMode::kOff && !measurement.is_breaker_closed();
 }
 
-/// Returns whether `value_pu` is finite and within the unit's limits for `mode`.
+/// A smaller magnitude, other than 0, is no operator's value. It is what a float in the wrong word order decodes to.
+inline constexpr double kMinSetpointMagnitudePu = 1e-6;
+
+[[nodiscard]] inline bool is_implausibly_small(double value_pu) {
+  return value_pu != 0 && std::abs(value_pu) < kMinSetpointMagnitudePu;
+}
+
+/// Returns whether `value_pu` is finite, plausible and within the unit's limits for `mode`.
 [[nodiscard]] bool is_valid_setpoint(const RegulatorConfig& config, ControlMode mode, double value_pu);
 
 }  // namespace peerex

@@ -92,22 +92,26 @@ enum class Alarm : std::uint8_t {
   kStoreDamaged,
   kSetpointRequired,
   kLinkDown,
+  kDeadlineMissed,
 };
 constexpr auto get_enum_names(Alarm) {
   return make_names("node_dead", "path_down", "bridge_holding", "peer_outvoted", "sensor_rejected", "record_lost",
                     "disk_error", "observer_isolated", "voltage_measurement_lost", "incompatible_qos",
                     "capacity_exceeded", "voltage_out_of_band", "unit_tripped", "lost_synchronism", "breaker_open",
-                    "limiter_active", "store_damaged", "setpoint_required", "link_down");
+                    "limiter_active", "store_damaged", "setpoint_required", "link_down", "deadline_missed");
 }
 
 /// A change of one alarm of the reporting node.
 struct AlarmChange {
+  /// A node; for kLinkDown, the DeviceId that identifies the link. See config/alarm_names.h.
   NodeId subject = kNoNode;
   Alarm alarm = Alarm::kNodeDead;
   std::uint8_t active = 0;
-  /// For kPathDown.
+  /// For kPathDown and kLinkDown.
   LanId lan = 0;
-  std::array<std::uint8_t, 3> padding{};
+  /// The Limiter of kLimiterActive, or the Trip of kUnitTripped.
+  std::uint8_t detail = 0;
+  std::array<std::uint8_t, 2> padding{};
 };
 
 enum class RecordStage : std::uint8_t { kTriggered, kComplete, kLost };

@@ -40,7 +40,9 @@ struct WaveformBlock {
 struct SensorReading {
   Measurement measurement;
   /// The protection's trip contacts, as in MachineObservation::trip_mask. The breaker's contact is in `measurement`.
-  std::uint64_t trip_mask = 0;
+  std::uint32_t trip_mask = 0;
+  /// The out-of-step relay's contact: 1 while the rotor is in opposition to the grid with the breaker closed.
+  std::uint32_t is_out_of_step = 0;
   WaveformBlock waveform;
 };
 

@@ -17,6 +17,13 @@ double draw_noise(Random& random) {
   return (parts[0] + parts[1] + parts[2] + parts[3] + 2) * (std::numbers::sqrt3 / 65536);
 }
 
+bool is_out_of_step(const MachineObservation& machine) {
+  // No stable swing reaches this angle, and a slipping rotor is beyond it for several cycles of each turn.
+  constexpr double kPickupRad = std::numbers::pi * 170 / 180;
+  return std::abs(machine.rotor_angle_rad) > kPickupRad && machine.breaker_closed != 0 &&
+         std::abs(std::remainder(machine.rotor_angle_rad, 2 * std::numbers::pi)) > kPickupRad;
+}
+
 }  // namespace
 
 Transducer::Transducer(const PlantConfig& plant, NodeId sensor, std::uint64_t seed)
@@ -35,6 +42,7 @@ void Transducer::read(const UnitSnapshot& snapshot, WaveformSynthesiser& synthes
   Measurement& measurement = reading.measurement;
   measurement = snapshot.measurement;
   reading.trip_mask = snapshot.machine.trip_mask;
+  reading.is_out_of_step = is_out_of_step(snapshot.machine);
   for (double* value :
        {&measurement.voltage_pu, &measurement.active_power_pu, &measurement.reactive_power_pu,
         &measurement.field_current_pu, &measurement.field_voltage_pu, &measurement.speed_deviation_pu}) {

@@ -56,6 +56,8 @@ constexpr auto kRoutes = std::to_array<Route>({
     {Topic::kArchiveRepair, kArchives, kArchives, RouteScope::kStation},
     {Topic::kLiveliness, kControllers, kControllers | kBridges},
     {Topic::kLiveliness, kSensors | kBridges, kControllers},
+    {Topic::kAlarm, kUnitNodes | kArchives, kGateways, RouteScope::kStation},
+    {Topic::kAlarm, kGateways, kUnitNodes | kServices, RouteScope::kStation},
 });
 
 std::vector<NodeId> list_subscribers(const Layout& layout, RoleMask roles, UnitId key, NodeId source) {

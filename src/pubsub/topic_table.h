@@ -71,6 +71,7 @@ inline constexpr TopicTable kTopicTable{{
     /* record_chunk */ {make_reliable_qos(TrafficClass::kRecord), kFullFrameMessageBytes, 1, 3},
     /* archive_repair */ {make_reliable_qos(TrafficClass::kRecord), kFullFrameMessageBytes, 2, 52},
     /* liveliness */ {{.transport_priority = TrafficClass::kStatus, .latency_budget_pct = 99}, 0, 2, 0.5},
+    /* alarm */ {make_reliable_qos(TrafficClass::kRecord), 224, 4, 8},
 }};
 
 [[nodiscard]] constexpr const TopicSpec& get_topic_spec(Topic topic) {

@@ -22,11 +22,12 @@ enum class Topic : std::uint8_t {
   kRecordChunk,      ///< Sensor to the archives.
   kArchiveRepair,    ///< Archive to the other archive.
   kLiveliness,       ///< A unit's node to its control subscribers, while it publishes no control message.
+  kAlarm,            ///< Any node to the gateways, and their requests: alarm changes.
 };
 constexpr auto get_enum_names(Topic) {
   return make_names("sample", "command", "peer_state", "witness", "setpoint_request", "setpoint_reply", "request_table",
                     "status", "heartbeat", "record_trigger", "record_credit", "announcement", "record_chunk",
-                    "archive_repair", "liveliness");
+                    "archive_repair", "liveliness", "alarm");
 }
 inline constexpr std::size_t kTopicCount = get_enum_names(Topic{}).size();
 

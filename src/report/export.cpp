@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "checker/promises.h"
+#include "config/alarm_names.h"
 #include "core/parallel_tasks.h"
 #include "report/csv_writer.h"
 
@@ -134,20 +135,26 @@ class TableExporter {
   }
 
   void export_alarms() const {
-    sink_("time_us,observer,subject,alarm,active,lan\n");
+    sink_("time_us,observer,subject,alarm,active,lan,detail\n");
     const std::vector<TimeInterval> slices = divide_window();
     export_in_order(slices.size(), [&](std::size_t index, CsvWriter& csv) {
       std::vector<std::pair<Timed<AlarmChange>, NodeId>> changes;
       for (int observer = 0; observer < layout_.get_node_count(); ++observer) {
         for (const auto& change : read_rows<AlarmChange>(run_.get_history(), observer, slices[index])) {
-          if (matches_node(observer) || matches_node(change.row.subject)) changes.emplace_back(change, observer);
+          if (!is_valid_alarm(run_.get_plant(), change.row)) {
+            throw EvidenceError("the alarm of {} at {:.3f} ms has an invalid type or subject",
+                                layout_.get_node_name(observer), to_ms(change.time_ns));
+          }
+          const NodeId subject = change.row.subject;
+          if (matches_node(observer) || (subject < layout_.get_node_count() && matches_node(subject)))
+            changes.emplace_back(change, observer);
         }
       }
       std::ranges::stable_sort(changes, {}, [](const auto& entry) { return entry.first.time_ns; });
       for (const auto& [change, observer] : changes) {
         const AlarmChange& row = change.row;
-        csv.add_row(to_us(change.time_ns), get_node_cell(observer), get_node_cell(row.subject), row.alarm, row.active,
-                    make_cell(row.alarm == Alarm::kPathDown, row.lan == 0 ? "a" : "b"));
+        csv.add_row(to_us(change.time_ns), get_node_cell(observer), get_subject_name(run_.get_plant(), row), row.alarm,
+                    row.active, get_lan_name(row), get_detail_name(row));
       }
     });
   }

@@ -8,10 +8,11 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-TEST(Alarms, SevereGridFaultRaisesNone) {
+TEST(Alarms, SevereGridFaultBlamesNoNode) {
   for (const char* settings : {"", "sensor.noise_rms_pu = 0"}) {
     const UnitRun run(600, {"at_ms = 200, type = 'grid_fault', duration_ms = 100, reactance_pu = 0.1"}, settings);
-    EXPECT_THAT(run.read_rows<AlarmChange>("u01.c1"), IsEmpty());
+    for (const auto& change : run.read_rows<AlarmChange>("u01.c1"))
+      EXPECT_EQ(change.row.alarm, Alarm::kVoltageOutOfBand);
     EXPECT_THAT(run.read_rows<AlarmChange>("u01.b1"), IsEmpty());
   }
 }
@@ -55,7 +56,7 @@ TEST(GatewayView, ShowsValuesAlarmsAndStaleNodes) {
     return node;
   };
   options.simulation.on_cycle = [&](SimulationControl& /*control*/) {
-    if (gateway != nullptr) view = gateway->get_plant_view();
+    if (gateway != nullptr) view = gateway->get_monitor().get_plant_view();
   };
   const UnitRun run(
       400,
@@ -72,8 +73,9 @@ TEST(GatewayView, ShowsValuesAlarmsAndStaleNodes) {
   EXPECT_TRUE(view.nodes.at(unit.controllers.at(0).node).is_stale());
   EXPECT_EQ(std::ranges::count_if(view.nodes, &NodeView::is_stale), 1);
   EXPECT_LE(view.nodes.at(unit.summary.node).age_cycles, kStatusPeriodCycles);
-  EXPECT_THAT(view.nodes.at(unit.summary.node).alarms,
-              testing::Contains(ActiveAlarm{unit.sensors.at(1).node, Alarm::kSensorRejected}));
+  EXPECT_TRUE(std::ranges::any_of(view.nodes.at(unit.summary.node).alarms, [&](const AlarmEvent& event) {
+    return is_same_condition(event.change, {unit.sensors.at(1).node, Alarm::kSensorRejected});
+  }));
 }
 
 }  // namespace

@@ -61,7 +61,7 @@ def operate_from_console(plant, console):
     console.wait_for_text("tr", "a.hall → a.room")
     plant.inject_fault("link_down", "b.u40/up")
     console.wait_for_text("tr.warning", "b.u40 → b.hall", "rising")
-    console.wait_for_text("#banner", "nodes: Path down, LAN B")
+    console.wait_for_text("#banner", "b.u40/up: Link down, LAN B")
 
 
 def download_record(plant, console):

@@ -37,6 +37,7 @@ void BridgeNode::step(const StepInput& input, std::span<const StorageCompletion>
 
   if (get_witness_index(input.cycle, bridge_count_) == bridge_index_) publish_witness();
   update_alarms(firing, commands);
+  core_.check_deadline(Topic::kCommand, input);
   if (core_.is_status_due()) {
     core_.set_status_detail(get_bytes(BridgeStatus{static_cast<float>(firing.command), firing.trim,
                                                    static_cast<float>(input.bridge_reading.bridge_current_pu),

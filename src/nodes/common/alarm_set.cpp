@@ -7,7 +7,7 @@ namespace peerex {
 namespace {
 
 auto get_sort_key(const AlarmChange& change) {
-  return std::tuple(change.alarm == Alarm::kPathDown, change.alarm, change.subject, change.lan);
+  return std::tuple(change.alarm, change.subject, change.lan, change.detail);
 }
 
 }  // namespace
@@ -15,10 +15,18 @@ auto get_sort_key(const AlarmChange& change) {
 AlarmDelays get_alarm_delays(Alarm alarm) {
   switch (alarm) {
     case Alarm::kNodeDead:  // Its lease is the debounce.
+    case Alarm::kLinkDown:  // It follows from debounced alarms.
       return {.raise_cycles = 0, .clear_cycles = 0};
     case Alarm::kPeerOutvoted:
     case Alarm::kSensorRejected:
+    case Alarm::kVoltageOutOfBand:
       return {.raise_cycles = 20, .clear_cycles = 100};
+    case Alarm::kLimiterActive:
+      return {.raise_cycles = 20, .clear_cycles = 1000};
+    case Alarm::kDeadlineMissed:
+      return {.raise_cycles = 0, .clear_cycles = 1000};
+    case Alarm::kLostSynchronism:  // The contact closes once for each slipped pole pair.
+      return {.raise_cycles = 0, .clear_cycles = 5000};
     default:
       return {.raise_cycles = 0, .clear_cycles = 100};
   }
@@ -36,7 +44,8 @@ void AlarmSet::update_entry(const AlarmChange& condition) {
     if (condition.active == 0) return;
     const AlarmChange overflow{.subject = node_, .alarm = Alarm::kCapacityExceeded, .active = 1};
     if (entries_.size() >= capacity_ && key != get_sort_key(overflow)) return update_entry(overflow);
-    entry = entries_.insert(entry, {{.subject = condition.subject, .alarm = condition.alarm, .lan = condition.lan}});
+    entry = entries_.insert(entry, {condition});
+    entry->state.active = 0;
     entry_types_ |= get_type_bit(condition.alarm);
   }
 

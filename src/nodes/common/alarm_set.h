@@ -40,7 +40,7 @@ class AlarmSet final : public AlarmSink {
     return has_changed;
   }
 
-  /// The active and pending alarms. Path alarms, of which one failed switch raises many, come last.
+  /// The active and pending alarms.
   [[nodiscard]] std::span<const Entry> get_entries() const { return entries_; }
 
  private:

@@ -6,32 +6,20 @@
 
 namespace peerex {
 
-inline constexpr std::size_t kMaxStatusAlarms = 28;
 inline constexpr std::size_t kMaxStatusDetailBytes = 96;
 
-struct ActiveAlarm {
-  NodeId subject = kNoNode;
-  Alarm alarm = Alarm::kNodeDead;
-  /// For kPathDown.
-  LanId lan = 0;
-
-  bool operator==(const ActiveAlarm&) const = default;
-};
-
-/// Followed by listed_alarm_count ActiveAlarms, and then by the role-specific detail.
+/// Followed by the role-specific detail.
 struct StatusMessage {
   static constexpr Topic kTopic = Topic::kStatus;
 
   /// The steps that the node has run since it booted.
   std::int64_t uptime_cycles = 0;
   std::uint16_t active_alarm_count = 0;
-  /// The lesser of active_alarm_count and kMaxStatusAlarms.
-  std::uint16_t listed_alarm_count = 0;
-  std::uint32_t padding = 0;
+  std::array<std::uint8_t, 6> padding{};
+  /// The changes of the node's alarms since it booted.
+  std::uint64_t alarm_event_count = 0;
 };
-
-inline constexpr std::size_t kMaxStatusTailBytes = kMaxStatusAlarms * sizeof(ActiveAlarm) + kMaxStatusDetailBytes;
-static_assert(int{sizeof(StatusMessage) + kMaxStatusTailBytes} <= get_topic_spec(Topic::kStatus).max_message_bytes);
+static_assert(int{sizeof(StatusMessage) + kMaxStatusDetailBytes} <= get_topic_spec(Topic::kStatus).max_message_bytes);
 
 /// A node's newest status.
 struct NodeStatus {
@@ -39,9 +27,6 @@ struct NodeStatus {
   /// When the node published it, by its own clock.
   Cycle cycle = kNoCycle;
   std::int64_t uptime_cycles = 0;
-  /// Can exceed alarms.size().
-  int active_alarm_count = 0;
-  StaticVector<ActiveAlarm, kMaxStatusAlarms> alarms;
   StaticVector<std::byte, kMaxStatusDetailBytes> detail;
 };
 

@@ -36,6 +36,7 @@ ControllerNode::ControllerNode(const BootContext& context, const Layout& layout,
     : node_(context.node),
       controller_index_(layout.get_role_index(context.node)),
       max_step_interval_ns_(from_us(context.plant.timing.cycle_us) * 3 / 2),
+      alarms_(context),
       sensors_(context.plant, context.node),
       store_(context.disk, context.storage),
       replica_(Regulator(context.plant.units[unit], to_seconds(from_us(context.plant.timing.cycle_us))), layout,
@@ -97,6 +98,7 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
   if (result && peer_mask != (1U << kControllersPerUnit) - 1)
     output.notifications.emplace_back(make_snapshot(input.cycle, state.regulator));
   if (was_driving != state.is_driving()) core_.request_status();
+  core_.check_deadline(Topic::kSample, input);
   update_status(*output.controller, measurement);
   triggers_.step(input.cycle, input.manual_trigger, output);
   core_.end_step(output);
@@ -157,7 +159,10 @@ void ControllerNode::update_status(const ControllerObservation& observation, con
     has_disk_error_ = store_.has_disk_error();
     core_.set_alarm(Alarm::kDiskError, node_, has_disk_error_);
   }
+  alarms_.update_alarms(observation, measurement, core_);
+  if (observation.setpoint.version != reported_version_) core_.request_status();
   if (!core_.is_status_due()) return;
+  reported_version_ = observation.setpoint.version;
   core_.set_status_detail(get_bytes(
       ControllerStatus{observation.setpoint, make_sample(measurement), static_cast<float>(observation.command),
                        observation.state, observation.limiter_mask, observation.peer_mask, observation.sensor_mask}));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "nodes/controller/regulation_alarms.h"
 #include "nodes/controller/sensor_inputs.h"
 #include "nodes/controller/setpoint_server.h"
 #include "nodes/messages/peer_state_message.h"
@@ -39,6 +40,9 @@ class ControllerNode final : public Node {
   TimeNs max_step_interval_ns_;
   bool has_disk_error_ = false;
   bool has_early_state_ = false;
+  /// The version in the last status.
+  std::uint64_t reported_version_ = 0;
+  RegulationAlarms alarms_;
   SensorInputs sensors_;
   SetpointStore store_;
   Replica replica_;

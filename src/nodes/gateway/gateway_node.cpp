@@ -15,22 +15,17 @@ GatewayNode::GatewayNode(const BootContext& context)
       node_(context.node),
       incarnation_(context.incarnation),
       core_(context),
-      statuses_(core_.get_participant(), context.plant.layout),
-      status_arrival_times_(context.plant.layout.get_node_count()),
+      monitor_(context, core_),
       queues_(context.plant.layout.unit_count,
               RequestQueue(context.plant, context.plant.layout.get_role_index(node_))) {}
 
-void GatewayNode::step(const StepInput& input, std::span<const StorageCompletion> /*completions*/, StepOutput& output) {
+void GatewayNode::step(const StepInput& input, std::span<const StorageCompletion> completions, StepOutput& output) {
   const Cycle elapsed_cycles = previous_cycle_ == kNoCycle ? 1 : std::max<Cycle>(input.cycle - previous_cycle_, 1);
   previous_cycle_ = input.cycle;
   now_ += elapsed_cycles;
 
   core_.begin_step(input, output);
-  statuses_.update_cache();
-  Reader<StatusMessage>(core_.get_participant())
-      .for_each([this](const StatusMessage& /*status*/, const MessageInfo& info) {
-        status_arrival_times_[info.source] = now_;
-      });
+  monitor_.step(now_, completions);
   read_replies();
   for (const ClientRequest& request : input.client_requests) {
     accept_request(request, input.request_wait_cycles);
@@ -38,22 +33,6 @@ void GatewayNode::step(const StepInput& input, std::span<const StorageCompletion
   send_polls();
   report_results(output);
   core_.end_step(output);
-}
-
-PlantView GatewayNode::get_plant_view() const {
-  std::vector<ReceivedStatus> statuses;
-  for (std::size_t node = 0; node < status_arrival_times_.size(); ++node) {
-    statuses.push_back({statuses_.find_status(static_cast<NodeId>(node)), now_ - status_arrival_times_[node]});
-  }
-  PlantView view = build_plant_view(plant_->layout, statuses);
-
-  NodeView& own_view = view.nodes[node_];
-  own_view = {.age_cycles = 0, .uptime_cycles = core_.get_participant().get_step()};
-  for (const AlarmSet::Entry& entry : core_.get_alarms().get_entries()) {
-    if (entry.state.active != 0) own_view.alarms.push_back({entry.state.subject, entry.state.alarm, entry.state.lan});
-  }
-  own_view.active_alarm_count = static_cast<int>(own_view.alarms.size());
-  return view;
 }
 
 void GatewayNode::accept_request(const ClientRequest& request, std::int64_t max_age_cycles) {

@@ -1,21 +1,20 @@
 #pragma once
 
 #include "nodes/common/node_core.h"
-#include "nodes/gateway/plant_view.h"
+#include "nodes/gateway/plant_monitor.h"
 #include "nodes/gateway/request_queue.h"
 
 namespace peerex {
 
-/// Carries clients' setpoint requests to the controllers' quorum, and collects the status of every node.
-/// It answers each request exactly once, unless it loses power first. It stores nothing.
+/// Carries clients' setpoint requests to the controllers' quorum, and collects the status and alarms of every node.
+/// It answers each request exactly once, unless it loses power first.
 class GatewayNode final : public Node {
  public:
   explicit GatewayNode(const BootContext& context);
 
   void step(const StepInput& input, std::span<const StorageCompletion> completions, StepOutput& output) override;
 
-  /// Builds the view as of the latest step. Call it between steps.
-  [[nodiscard]] PlantView get_plant_view() const;
+  [[nodiscard]] const PlantMonitor& get_monitor() const { return monitor_; }
 
  private:
   void accept_request(const ClientRequest& request, std::int64_t max_age_cycles);
@@ -30,9 +29,7 @@ class GatewayNode final : public Node {
   /// Cycles since boot. A backward clock step counts as one cycle.
   std::int64_t now_ = 0;
   NodeCore core_;
-  StatusTable statuses_;
-  /// For each node, now_ when its latest status arrived.
-  std::vector<std::int64_t> status_arrival_times_;
+  PlantMonitor monitor_;
   /// Indexed by UnitId.
   std::vector<RequestQueue> queues_;
   /// Not yet reported. Bounded, because a step reports more results than it can accept requests.

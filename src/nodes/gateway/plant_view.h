@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "nodes/common/alarm_messages.h"
 #include "nodes/common/status.h"
 #include "nodes/messages/status_details.h"
 
@@ -17,11 +18,13 @@ struct NodeView {
   /// Cycles since the gateway received the node's latest status; nullopt if it never has.
   std::optional<std::int64_t> age_cycles;
   std::int64_t uptime_cycles = 0;
-  /// The alarms that this node raises. The count can exceed the length of the list.
-  int active_alarm_count = 0;
-  std::vector<ActiveAlarm> alarms;
+  /// The gateway has been paused or cut off since, and may have missed a newer status.
+  bool precedes_interruption = false;
+  /// The events that raised this node's active alarms.
+  std::vector<AlarmEvent> alarms;
 
-  [[nodiscard]] bool is_stale() const { return !age_cycles || *age_cycles > kStaleStatusCycles; }
+  [[nodiscard]] bool is_silent() const { return !age_cycles || *age_cycles > kStaleStatusCycles; }
+  [[nodiscard]] bool is_stale() const { return is_silent() || precedes_interruption; }
 };
 
 template <typename Status>
@@ -45,12 +48,15 @@ struct PlantView {
   std::vector<NodeView> nodes;
   /// Indexed by UnitId.
   std::vector<UnitView> units;
+  /// The gateway has booted, been paused or been cut off within the last status period, so it may lack alarms.
+  bool is_interrupted = true;
 };
 
 struct ReceivedStatus {
   /// nullptr if none has arrived.
   const NodeStatus* status = nullptr;
   std::int64_t age_cycles = 0;
+  bool precedes_interruption = false;
 };
 
 /// `statuses` is indexed by NodeId. O(node count).

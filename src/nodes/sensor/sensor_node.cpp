@@ -2,6 +2,7 @@
 
 #include "core/prefetch.h"
 #include "nodes/messages/sample.h"
+#include "nodes/sensor/contact_alarms.h"
 #include "nodes/sensor/contact_detector.h"
 #include "nodes/sensor/uploader.h"
 #include "nodes/sensor/voltage_detector.h"
@@ -17,6 +18,7 @@ class SensorNode final : public Node {
  public:
   explicit SensorNode(const BootContext& context)
       : detector_(context.plant.recorder),
+        contacts_(context),
         ring_(get_ring_capacity(context.plant)),
         announcer_(context, core_),
         core_(context),
@@ -52,6 +54,7 @@ class SensorNode final : public Node {
       transfer_records(completions);
     }
 
+    contacts_.update_alarms(reading, core_);
     if (core_.is_status_due()) core_.set_status_detail(get_bytes(sample));
     core_.end_step(output);
   }
@@ -73,6 +76,7 @@ class SensorNode final : public Node {
   bool is_disk_failing_ = false;
   ContactDetector contact_detector_;
   VoltageDetector detector_;
+  ContactAlarms contacts_;
   Cycle cycle_ = kNoCycle;
   SampleRing ring_;
   TriggerAnnouncer announcer_;

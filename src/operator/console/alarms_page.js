@@ -3,10 +3,25 @@ import { formatName, formatPlantTime } from "./format.js";
 
 /** @typedef {import("./types").Alarm} Alarm */
 /** @typedef {import("./types").ActiveAlarm} ActiveAlarm */
+/** @typedef {import("./types").AlarmChange} AlarmChange */
+/** @typedef {{members?: string[], consequences?: Record<string, number>}} GroupDetails */
 
-const HIGH_PRIORITY_ALARMS = ["node_dead", "bridge_holding", "voltage_measurement_lost", "disk_error"];
-const MAX_UNGROUPED_PATH_COUNT = 4;
-const MAX_LISTED_OBSERVER_COUNT = 3;
+/** Most important first. */
+const HIGH_PRIORITY_ALARMS = [
+  "unit_tripped",
+  "lost_synchronism",
+  "voltage_out_of_band",
+  "setpoint_required",
+  "deadline_missed",
+  "bridge_holding",
+  "voltage_measurement_lost",
+  "node_dead",
+  "store_damaged",
+  "disk_error",
+];
+const MAX_UNGROUPED_COUNT = 4;
+/** Changes of one kind that follow each other within this are one flood. */
+const MAX_FLOOD_GAP_MS = 10;
 
 /** Returns the class of the highest priority among `alarms`. @param {Alarm[]} alarms */
 export function getSeverity(alarms) {
@@ -20,72 +35,136 @@ export function createAlarmBadge(alarms, text) {
   return createSpan(`badge ${severity}`, `${severity === "high" ? "■" : "▲"} ${text}`);
 }
 
-/** Highest priority first, and then newest first. @param {ActiveAlarm[]} alarms */
+/** Most important first, and then newest first. @param {ActiveAlarm[]} alarms */
 export function sortAlarms(alarms) {
-  const getRank = (/** @type {Alarm} */ alarm) => Number(getSeverity([alarm]) === "high");
-  return [...alarms].sort((first, second) => getRank(second) - getRank(first) || second.since_ms - first.since_ms);
+  const getRank = (/** @type {Alarm} */ { alarm }) =>
+    HIGH_PRIORITY_ALARMS.includes(alarm) ? HIGH_PRIORITY_ALARMS.indexOf(alarm) : HIGH_PRIORITY_ALARMS.length;
+  return [...alarms].sort((first, second) => getRank(first) - getRank(second) || second.since_ms - first.since_ms);
+}
+
+/** @param {Alarm} alarm */
+export function formatCondition({ alarm, lan, detail }) {
+  const qualifier = lan ? `LAN ${lan.toUpperCase()}` : detail?.replaceAll("_", " ");
+  return formatName(alarm) + (qualifier ? `, ${qualifier}` : "");
+}
+
+/** Returns the unit that a node or link belongs to, or that `subject` is. @param {string} subject */
+const findUnitName = (subject) => subject.match(/\bu\d+\b/)?.[0];
+
+/** @template {Alarm} Entry @param {Entry[]} alarms @param {string} unitName */
+export const filterAlarms = (alarms, unitName) => alarms.filter(({ subject }) => findUnitName(subject) === unitName);
+
+/** @param {string} subject @param {number} count */
+function formatSubjectCount(subject, count) {
+  if (subject.includes("/")) return `${count} links`;
+  return `${count} ${findUnitName(subject) === subject ? "units" : "nodes"}`;
 }
 
 /**
- * One failed trunk or switch raises hundreds of path alarms. Replaces each such flood with its first entry.
+ * Replaces each flood by its last element, the oldest, with the subjects of all as `members`.
  * @template {Alarm} Entry
- * @param {Entry[]} entries
- * @param {(entry: Entry) => unknown} getGroupKey Separates the groups within a LAN.
+ * @param {Entry[]} entries Those of one kind are newest first.
+ * @param {(entry: Entry) => string} getKind
+ * @param {(newer: Entry, older: Entry) => boolean} isSameFlood
+ * @returns {(Entry & GroupDetails)[]}
  */
-export function groupPathAlarms(entries, getGroupKey = () => "") {
-  /** @type {Map<unknown, Entry[]>} */
-  const groups = new Map();
-  const getKey = (/** @type {Entry} */ entry) => (entry.lan ? `${entry.lan} ${getGroupKey(entry)}` : entry);
-  for (const entry of entries) groups.set(getKey(entry), [...(groups.get(getKey(entry)) ?? []), entry]);
-  return entries.flatMap((entry) => {
-    const group = groups.get(getKey(entry)) ?? [];
-    if (group.length <= MAX_UNGROUPED_PATH_COUNT) return [entry];
-    return entry === group[0] ? [{ ...entry, subject: `${group.length} nodes` }] : [];
+function groupFloods(entries, getKind, isSameFlood) {
+  /** @type {Map<string, Entry[]>} */
+  const openFloods = new Map();
+  const floods = entries.map((entry) => {
+    const openFlood = openFloods.get(getKind(entry));
+    const flood = openFlood && isSameFlood(openFlood[openFlood.length - 1], entry) ? openFlood : [];
+    flood.push(entry);
+    openFloods.set(getKind(entry), flood);
+    return flood;
+  });
+  return entries.flatMap((entry, index) => {
+    const flood = floods[index];
+    if (flood.length <= MAX_UNGROUPED_COUNT) return [entry];
+    if (entry !== flood[flood.length - 1]) return [];
+    const members = [...new Set(flood.map(({ subject }) => subject))].sort();
+    return [{ ...entry, subject: formatSubjectCount(entry.subject, members.length), members }];
   });
 }
 
-/** @param {Alarm} alarm */
-export const formatCondition = (alarm) =>
-  formatName(alarm.alarm) + (alarm.lan ? `, LAN ${alarm.lan.toUpperCase()}` : "");
-
-/** @template {Alarm} Entry @param {Entry[]} alarms @param {string} unitName */
-export const filterAlarms = (alarms, unitName) => alarms.filter(({ subject }) => subject.startsWith(`${unitName}.`));
-
-/** @param {Alarm} alarm */
-function createSubjectLink({ subject }) {
-  return subject.includes(".") ? createElement("a", { href: `#/unit/${subject.split(".")[0]}` }, subject) : subject;
+/** Sorts the alarms, and folds each flood into its cause or into one entry. @param {ActiveAlarm[]} alarms */
+export function groupActiveAlarms(alarms) {
+  /** @type {Map<string, Record<string, number>>} */
+  const consequences = new Map();
+  for (const { alarm, cause } of alarms) {
+    if (!cause) continue;
+    const counts = consequences.get(cause) ?? {};
+    consequences.set(cause, { ...counts, [alarm]: (counts[alarm] ?? 0) + 1 });
+  }
+  const causes = sortAlarms(alarms.filter(({ cause }) => !cause));
+  const entries = causes.map((alarm) => ({ ...alarm, consequences: consequences.get(alarm.subject) }));
+  return groupFloods(entries, formatCondition, () => true);
 }
 
-/** @param {ActiveAlarm} alarm */
+/** @param {string} subject */
+function createSubjectLink(subject) {
+  const unitName = findUnitName(subject);
+  return unitName ? createElement("a", { href: `#/unit/${unitName}` }, subject) : subject;
+}
+
+/** Returns the cells for the subject and the condition. @param {Alarm & GroupDetails} alarm */
+function createAlarmCells(alarm) {
+  const consequences = Object.entries(alarm.consequences ?? {}).map(([name, count]) =>
+    createBlock("muted", `Caused: ${formatName(name)} for ${count} node${count === 1 ? "" : "s"}`),
+  );
+  const members = alarm.members ? [createBlock("muted", alarm.members.join(" "))] : [];
+  const details = alarm.members ? members : consequences;
+  return [createSubjectLink(alarm.subject), createBlock("", formatCondition(alarm), ...details)];
+}
+
+/** @param {string} firstObserver @param {number} count */
+const formatObservers = (firstObserver, count) => firstObserver + (count > 1 ? ` and ${count - 1} more` : "");
+
+/** @param {ActiveAlarm & GroupDetails} alarm */
 function createActiveRow(alarm) {
-  const { observers } = alarm;
   return createRow([
     createAlarmBadge([alarm], formatName(getSeverity([alarm]))),
     formatPlantTime(alarm.since_ms),
-    createSubjectLink(alarm),
-    formatCondition(alarm),
-    observers.length > MAX_LISTED_OBSERVER_COUNT ? `${observers.length} nodes` : observers.join(", "),
+    ...createAlarmCells(alarm),
+    alarm.members ? "" : formatObservers(alarm.observers[0], alarm.observers.length),
   ]);
 }
 
-/** @param {import("./types").AlarmChange[]} log */
+/** The plant time of an earlier run would read as one of this run. @param {AlarmChange} change */
+function formatChangeTime(change) {
+  if (!change.earlier_run) return formatPlantTime(change.plant_ms);
+  return `Earlier run, ${new Date(change.unix_ms).toISOString().replace("T", " ").replace("Z", " UTC")}`;
+}
+
+/** @param {AlarmChange[]} log */
 export function createAlarmLog(log) {
-  const rows = groupPathAlarms(log, (entry) => [entry.active, Math.floor(entry.plant_ms / 1000)]).map((entry) => {
-    const change = entry.active ? "Raised" : "Cleared";
-    return createRow([formatPlantTime(entry.plant_ms), createSubjectLink(entry), formatCondition(entry), change]);
-  });
-  return createPanel("Alarm log", createTable(["Plant time", "Node", "Condition", "Change"], rows, "No changes."));
+  const changes = groupFloods(
+    log,
+    (change) => `${formatCondition(change)} ${change.active}`,
+    (newer, older) => newer.unix_ms - older.unix_ms <= MAX_FLOOD_GAP_MS,
+  );
+  const rows = changes.map((change) =>
+    createRow([
+      formatChangeTime(change),
+      ...createAlarmCells(change),
+      change.active ? "Raised" : "Cleared",
+      change.members ? "" : formatObservers(change.observer, change.observer_count),
+    ]),
+  );
+  const headings = ["Plant time", "Subject", "Condition", "Change", "Reported by"];
+  return createPanel("Alarm log", createTable(headings, rows, "No changes."));
 }
 
 /** @returns {import("./types").Page} */
 export function createAlarmsPage() {
   const root = createBlock("columns tall");
+  const download = createElement("a", { href: "/api/v1/alarms/events", download: "alarms.csv" }, "Download every report");
   return {
-    elements: [root],
+    elements: [root, createBlock("row", download)],
     update(_status, alarms) {
-      const headings = ["Priority", "Since", "Node", "Condition", "Reported by"];
-      const rows = groupPathAlarms(sortAlarms(alarms.active)).map(createActiveRow);
-      const table = createTable(headings, rows, "No active alarms.");
+      const headings = ["Priority", "Since", "Subject", "Condition", "Reported by"];
+      const rows = groupActiveAlarms(alarms.active).map(createActiveRow);
+      const table = createTable(headings, rows, alarms.stale ? "The alarms are not known." : "No active alarms.");
       patchChildren(root, createPanel(`Active alarms (${alarms.active.length})`, table), createAlarmLog(alarms.log));
     },
   };

@@ -1,6 +1,6 @@
 // Routes between the pages, polls the gateway and keeps the header current.
 
-import { createAlarmsPage, formatCondition, getSeverity, groupPathAlarms, sortAlarms } from "./alarms_page.js";
+import { createAlarmsPage, formatCondition, getSeverity, groupActiveAlarms } from "./alarms_page.js";
 import { fetchJson, fetchStatus, storeToken } from "./api.js";
 import { destroyCharts } from "./chart.js";
 import { createElement, createReading, patchChildren } from "./dom.js";
@@ -43,7 +43,7 @@ function showBanner(className, title, detail) {
 
 /** @param {import("./types").ActiveAlarm[]} alarms */
 function showAlarmBanner(alarms) {
-  const conditions = groupPathAlarms(sortAlarms(alarms))
+  const conditions = groupActiveAlarms(alarms)
     .slice(0, BANNER_ALARM_COUNT)
     .map((alarm) => `${alarm.subject}: ${formatCondition(alarm)}`);
   const title = `${alarms.length || "No"} active alarm${alarms.length === 1 ? "" : "s"}`;

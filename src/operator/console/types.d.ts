@@ -63,16 +63,24 @@ export interface Alarm {
   alarm: string;
   subject: string;
   lan: string | null;
+  detail: string | null;
 }
 export interface ActiveAlarm extends Alarm {
   since_ms: number;
   observers: string[];
+  cause: string | null;
 }
 export interface AlarmChange extends Alarm {
   plant_ms: number;
+  unix_ms: number;
+  earlier_run: boolean;
   active: boolean;
+  observer: string;
+  observer_count: number;
+  consequences: Record<string, number>;
 }
 export interface Alarms {
+  stale: boolean;
   active: ActiveAlarm[];
   log: AlarmChange[];
 }

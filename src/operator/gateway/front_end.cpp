@@ -43,9 +43,10 @@ FrontEnd::FrontEnd(const PlantConfig& plant, NodeId gateway, const FrontEndOptio
   spawn_task(poll_telemetry());
 }
 
-void FrontEnd::post_report(StepReport report) {
-  reports_.push(std::make_shared<StepReport>(std::move(report)));
+bool FrontEnd::post_report(StepReport report) {
+  const bool is_queued = reports_.push(std::make_shared<StepReport>(std::move(report)));
   eventfd_write(report_signal_.native_handle(), 1);
+  return is_queued;
 }
 
 void FrontEnd::run_event_loop(const std::stop_token& stop_token) {
@@ -140,6 +141,7 @@ Awaitable<void> FrontEnd::poll_telemetry() {
 }
 
 void FrontEnd::apply_report(StepReport& report) {
+  model_.add_alarm_entries(report.alarm_entries);
   if (report.view) model_.update_view(std::move(*report.view), report.time_ns, report.wall_time);
   const auto get_content = [](const ClientRequest& request) {
     return std::tuple(request.request_key, request.unit, request.mode, request.value_pu);

@@ -26,6 +26,8 @@ struct StepReport {
   std::vector<ClientRequest> requests;
   std::vector<ClientReply> replies;
   std::optional<PlantView> view;
+  /// What the alarm log has gained since the last report with a view.
+  std::vector<AlarmLogEntry> alarm_entries;
 };
 
 struct SetpointSubmission {
@@ -53,8 +55,8 @@ class FrontEnd {
   FrontEnd(const PlantConfig& plant, NodeId gateway, const FrontEndOptions& options);
 
   void set_step_time(TimeNs time_ns) { step_time_ns_ = time_ns; }
-  /// Discards the report if the queue is full; the requests that it concerns then end as unknown.
-  void post_report(StepReport report);
+  /// Discards the report and returns false if the queue is full; the requests that it concerns then end as unknown.
+  bool post_report(StepReport report);
 
   /// Runs the tasks up to their first wait, before the event loop starts.
   void run_ready_tasks() { context_.poll(); }

@@ -4,10 +4,12 @@
 
 #include <charconv>
 
+#include "control/regulator.h"
 #include "core/error.h"
 #include "operator/console/assets.h"
 #include "operator/plant/fault_request.h"
 #include "operator/plant/trend_window.h"
+#include "operator/view/alarm_documents.h"
 #include "operator/view/plant_json.h"
 #include "operator/view/record_index.h"
 
@@ -137,8 +139,11 @@ HttpResponse make_setpoint_response(const PlantConfig& plant, const SetpointSubm
     return make_json_response(body, HttpStatus::gateway_timeout);
   }
   if (reply.reason == ReplyReason::kInvalidValue) {
-    body["error"] = fmt::format("value_pu = {}: mode {} accepts {}", submission.value_pu, get_name(submission.mode),
-                                describe_setpoint_limits(plant.units[submission.unit].regulator, submission.mode));
+    body["error"] = fmt::format("value_pu = {}: mode {} accepts {}{}", submission.value_pu, get_name(submission.mode),
+                                describe_setpoint_limits(plant.units[submission.unit].regulator, submission.mode),
+                                is_implausibly_small(submission.value_pu)
+                                    ? fmt::format(", but no magnitude between 0 and {}", kMinSetpointMagnitudePu)
+                                    : "");
     return make_json_response(body, HttpStatus::unprocessable_entity);
   }
   if (reply.reason == ReplyReason::kRequestIdConflict) {
@@ -191,6 +196,10 @@ Awaitable<HttpResponse> get_metrics(const HttpCall& call) {
       "text/plain; version=0.0.4; charset=utf-8");
 }
 
+Awaitable<HttpResponse> get_alarm_events(const HttpCall& call) {
+  co_return make_response(format_alarm_events(call.front_end.get_model()), "text/csv; charset=utf-8");
+}
+
 Awaitable<HttpResponse> get_asset(const HttpCall& call) {
   const ConsoleAsset asset = find_console_asset("/" + call.argument).value();
   co_return make_response(std::string(asset.content), asset.content_type);
@@ -215,6 +224,7 @@ constexpr auto kRoutes = std::to_array<HttpRoute>({
     {http::verb::get, "/api/v1/units/*/trend", get_unit_trend},
     {http::verb::post, "/api/v1/units/*/setpoint", write_setpoint},
     {http::verb::get, "/api/v1/alarms", serve_json<get_alarms_document>},
+    {http::verb::get, "/api/v1/alarms/events", get_alarm_events},
     {http::verb::get, "/api/v1/network", serve_json<get_network_document>},
     {http::verb::get, "/api/v1/network/trend", get_network_trend},
     {http::verb::get, "/api/v1/records", serve_json<get_records_document>},

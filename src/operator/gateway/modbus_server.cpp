@@ -22,7 +22,6 @@ using Registers = std::vector<std::uint16_t>;
 /// The unit's table of registers for the request's function, or a Modbus exception code.
 using ModbusResult = tl::expected<Registers, int>;
 
-constexpr std::chrono::seconds kIdleTimeout{60};
 constexpr std::chrono::seconds kFrameTimeout{2};
 
 constexpr std::size_t kProtocolOffset = 2;
@@ -36,49 +35,67 @@ constexpr std::size_t kValueOffset = 13;
 constexpr std::uint8_t kExceptionFlag = 0x80;
 constexpr std::size_t kModeCount = get_enum_names(ControlMode{}).size();
 
-/// Appends the most significant register first.
-template <std::unsigned_integral Value>
-void append_integer(Registers& registers, Value value) {
-  for (int shift = 8 * sizeof value - 16; shift >= 0; shift -= 16) registers.push_back(value >> shift);
+/// Both tables are repeated from this address on, with the least significant register of each value first.
+constexpr int kSwappedTableAddress = 100;
+
+/// Returns the first address of the table that a well-formed request addresses.
+int get_table_address(Frame frame) {
+  return load_big_u16(&frame[kAddressOffset]) >= kSwappedTableAddress ? kSwappedTableAddress : 0;
 }
 
-void append_float(Registers& registers, double value) {
-  append_integer(registers, std::bit_cast<std::uint32_t>(static_cast<float>(value)));
-}
+struct RegisterTable {
+  bool is_swapped;
+  Registers registers;
 
-Registers make_input_registers(const UnitSummary& unit) {
+  template <std::unsigned_integral Value>
+  void append_integer(Value value) {
+    constexpr int kBitCount = 8 * sizeof value;
+    for (int shift = 0; shift < kBitCount; shift += 16)
+      registers.push_back(value >> (is_swapped ? shift : kBitCount - 16 - shift));
+  }
+
+  void append_float(double value) { append_integer(std::bit_cast<std::uint32_t>(static_cast<float>(value))); }
+};
+
+void append_input_registers(const UnitSummary& unit, std::uint32_t plant_alarm_mask, RegisterTable& table) {
   const ControllerStatus status = unit.status.value_or(ControllerStatus{});
   const Sample& sample = status.measurement;
-  Registers registers;
-  for (const double value : std::initializer_list<double>{
-           sample.voltage_pu, status.setpoint.value_pu, sample.active_power_pu, sample.reactive_power_pu,
-           sample.field_current_pu, sample.field_voltage_pu, sample.speed_deviation_pu, status.command}) {
-    append_float(registers, unit.is_stale ? NAN : value);
-  }
-  append_integer(registers, status.setpoint.version);
+  const Regulation& regulation = unit.regulation;
+  const auto append_values = [&](std::initializer_list<double> values) {
+    for (const double value : values) table.append_float(unit.is_stale ? NAN : value);
+  };
+  append_values({sample.voltage_pu, regulation.target, sample.active_power_pu, sample.reactive_power_pu,
+                 sample.field_current_pu, sample.field_voltage_pu, sample.speed_deviation_pu, status.command});
+  table.append_integer(status.setpoint.version);
   for (const int value : std::initializer_list<int>{
-           static_cast<int>(status.setpoint.mode), unit.is_stale, unit.driving_controller_count,
-           unit.valid_sensor_count, unit.firing_bridge_count, unit.alarm_count, status.limiter_mask,
-           Measurement{.breaker_closed = sample.breaker_closed}.is_breaker_closed()}) {
-    registers.push_back(value);
+           regulation.mode ? static_cast<int>(*regulation.mode) : int{kModeCount}, unit.is_stale,
+           unit.driving_controller_count, unit.valid_sensor_count, unit.firing_bridge_count, unit.alarm_count,
+           status.limiter_mask, Measurement{.breaker_closed = sample.breaker_closed}.is_breaker_closed()}) {
+    table.registers.push_back(value);
   }
-  return registers;
+  append_values({regulation.measured, compute_power_factor(sample)});
+  table.append_integer(unit.alarm_mask);
+  table.append_integer(plant_alarm_mask);
+  table.registers.push_back(static_cast<int>(status.setpoint.mode));
 }
 
-Registers make_holding_registers(const UnitSummary& unit) {
-  Registers registers;
+void append_holding_registers(const UnitSummary& unit, RegisterTable& table) {
   for (std::size_t mode = 0; mode < kModeCount; ++mode) {
-    const bool is_active = !unit.is_stale && unit.status->setpoint.mode == static_cast<ControlMode>(mode);
-    append_float(registers, is_active ? unit.status->setpoint.value_pu : NAN);
+    const bool is_requested = !unit.is_stale && unit.status->setpoint.mode == static_cast<ControlMode>(mode);
+    table.append_float(is_requested ? unit.status->setpoint.value_pu : NAN);
   }
-  return registers;
 }
 
-ModbusResult read_registers(const UnitSummary& unit, Frame frame) {
+ModbusResult read_registers(const PlantModel& model, UnitId unit, Frame frame) {
   const int count = frame.size() == kByteCountOffset ? load_big_u16(&frame[kCountOffset]) : 0;
   if (count < 1 || count > MODBUS_MAX_READ_REGISTERS) return tl::unexpected(MODBUS_EXCEPTION_ILLEGAL_DATA_VALUE);
-  return frame[kFunctionOffset] == MODBUS_FC_READ_INPUT_REGISTERS ? make_input_registers(unit)
-                                                                  : make_holding_registers(unit);
+  RegisterTable table{.is_swapped = get_table_address(frame) != 0};
+  if (frame[kFunctionOffset] == MODBUS_FC_READ_INPUT_REGISTERS) {
+    append_input_registers(model.summarize_unit(unit), model.get_alarm_mask(), table);
+  } else {
+    append_holding_registers(model.summarize_unit(unit), table);
+  }
+  return table.registers;
 }
 
 tl::expected<SetpointSubmission, int> parse_write(UnitId unit, Frame frame) {
@@ -88,10 +105,11 @@ tl::expected<SetpointSubmission, int> parse_write(UnitId unit, Frame frame) {
       frame[kByteCountOffset] != 2 * load_big_u16(&frame[kCountOffset])) {
     return tl::unexpected(MODBUS_EXCEPTION_ILLEGAL_DATA_VALUE);
   }
-  const std::size_t address = load_big_u16(&frame[kAddressOffset]);
+  const std::size_t address = load_big_u16(&frame[kAddressOffset]) - get_table_address(frame);
   if (address % 2 != 0 || address / 2 >= kModeCount || frame[kByteCountOffset] != sizeof(float))
     return tl::unexpected(MODBUS_EXCEPTION_ILLEGAL_DATA_ADDRESS);
-  const auto value_pu = std::bit_cast<float>(boost::endian::load_big_u32(&frame[kValueOffset]));
+  const std::uint32_t bits = boost::endian::load_big_u32(&frame[kValueOffset]);
+  const auto value_pu = std::bit_cast<float>(get_table_address(frame) == 0 ? bits : std::rotl(bits, 16));
   return SetpointSubmission{unit, static_cast<ControlMode>(address / 2), widen_float(value_pu)};
 }
 
@@ -108,7 +126,7 @@ Awaitable<ModbusResult> execute_request(FrontEnd& front_end, Frame frame, WallTi
   if (unit < 0 || unit >= model.get_plant().layout.unit_count) co_return tl::unexpected(MODBUS_EXCEPTION_GATEWAY_PATH);
   const int function = frame[kFunctionOffset];
   if (function == MODBUS_FC_READ_HOLDING_REGISTERS || function == MODBUS_FC_READ_INPUT_REGISTERS)
-    co_return read_registers(model.summarize_unit(unit), frame);
+    co_return read_registers(model, unit, frame);
   const bool is_write = function == MODBUS_FC_WRITE_SINGLE_REGISTER || function == MODBUS_FC_WRITE_MULTIPLE_REGISTERS;
   if (!is_write || !front_end.get_options().allow_modbus_writes)
     co_return tl::unexpected(MODBUS_EXCEPTION_ILLEGAL_FUNCTION);
@@ -127,7 +145,9 @@ bool send_reply(int socket, Frame request, ModbusResult result) {
   if (!result) return modbus_reply_exception(context.get(), request.data(), result.error()) > 0;
   const auto count = static_cast<int>(result->size());
   modbus_mapping_t mapping{.nb_input_registers = count,
+                           .start_input_registers = get_table_address(request),
                            .nb_registers = count,
+                           .start_registers = get_table_address(request),
                            .tab_input_registers = result->data(),
                            .tab_registers = result->data()};
   return modbus_reply(context.get(), request.data(), static_cast<int>(request.size()), &mapping) > 0;
@@ -137,7 +157,8 @@ Awaitable<bool> serve_modbus_request(FrontEnd& front_end, ClientConnection& conn
   receive_buffer.resize(MODBUS_TCP_MAX_ADU_LENGTH);
   auto* const bytes = reinterpret_cast<std::uint8_t*>(receive_buffer.data());
   boost::beast::tcp_stream& stream = connection.stream;
-  stream.expires_after(kIdleTimeout);
+  // A poller may be idle for any time. The connection limit closes the connections of clients that are gone.
+  stream.expires_never();
   co_await asio::async_read(stream, asio::buffer(bytes, 1), asio::use_awaitable);
   stream.expires_after(kFrameTimeout);
   co_await asio::async_read(stream, asio::buffer(bytes + 1, kUnitOffset - 1), asio::use_awaitable);

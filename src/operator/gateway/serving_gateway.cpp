@@ -6,6 +6,7 @@
 
 #include "nodes/gateway/gateway_node.h"
 #include "operator/gateway/servers.h"
+#include "operator/view/resume_clock.h"
 
 namespace peerex {
 namespace {
@@ -33,33 +34,49 @@ class ServingGateway final : public Node {
       reset_thread_scheduling();
       front_end_.run_event_loop(stop_token);
     });
+    install_resume_handler();
   }
 
   void step(const StepInput& input, std::span<const StorageCompletion> completions, StepOutput& output) override {
+    const WallTime start_time = std::chrono::steady_clock::now();
     front_end_.set_step_time(input.local_time_ns);
     gateway_.step(input, completions, output);
 
     StepReport report{input.local_time_ns,
-                      std::chrono::steady_clock::now(),
+                      start_time,
                       {input.client_requests.begin(), input.client_requests.end()},
                       std::exchange(unreleased_replies_, {})};
     for (const auto& notification : output.notifications) {
       if (const auto* reply = std::get_if<ClientReply>(&notification)) unreleased_replies_.push_back(*reply);
     }
     // The view must be current when the warm-up ends, because `up` then tells the user that the plant runs.
-    if (report.wall_time >= next_view_time_ || input.local_time_ns < 0) {
-      next_view_time_ = report.wall_time + kViewInterval;
-      report.view = gateway_.get_plant_view();
+    if (start_time >= view_time_ + kViewInterval || view_time_ < get_resume_time() || input.local_time_ns < 0 ||
+        view_revision_ != gateway_.get_monitor().get_view_revision()) {
+      post_view(std::move(report));
+    } else if (!report.requests.empty() || !report.replies.empty()) {
+      front_end_.post_report(std::move(report));
     }
-    if (report.view || !report.requests.empty() || !report.replies.empty()) front_end_.post_report(std::move(report));
   }
 
  private:
+  void post_view(StepReport report) {
+    const PlantMonitor& monitor = gateway_.get_monitor();
+    report.view = monitor.get_plant_view();
+    const std::uint64_t arrival_count =
+        monitor.get_alarm_log().read_arrivals(alarm_arrival_count_, SIZE_MAX, report.alarm_entries);
+    view_time_ = report.wall_time;
+    view_revision_ = monitor.get_view_revision();
+    if (front_end_.post_report(std::move(report))) alarm_arrival_count_ = arrival_count;
+  }
+
   GatewayNode gateway_;
   FrontEnd front_end_;
   /// A crash can still discard a step's outputs. Only the next step shows that they, and their history rows, exist.
   std::vector<ClientReply> unreleased_replies_;
-  std::chrono::steady_clock::time_point next_view_time_;
+  /// These describe the last view that the front end received.
+  WallTime view_time_;
+  std::uint64_t view_revision_ = 0;
+  std::uint64_t alarm_arrival_count_ = 0;
   std::jthread thread_;
 };
 

@@ -34,10 +34,14 @@ void add_unit_metrics(MetricList& metrics, const json& unit) {
   metrics.add_gauge("unit_driving_controllers", "Driving controllers", unit["driving_controller_count"], labels);
   metrics.add_gauge("unit_valid_sensors", "Sensors that are not rejected", unit["valid_sensor_count"], labels);
   metrics.add_gauge("unit_firing_bridges", "Bridges that are not holding", unit["firing_bridge_count"], labels);
-  metrics.add_gauge("unit_active_alarms", "Active alarms on the unit's nodes", unit["alarm_count"], labels);
+  metrics.add_gauge("unit_active_alarms", "Active alarms of the unit and its nodes", unit["alarm_count"], labels);
   if (unit["stale"]) return;
-  metrics.add_gauge("unit_setpoint_pu", "Setpoint of the active mode", unit["setpoint"]["value_pu"],
-                    {labels[0], {"mode", unit["setpoint"]["mode"]}});
+  const json& regulation = unit["regulation"];
+  const Labels mode_labels{labels[0], {"mode", regulation["mode"]}};
+  metrics.add_gauge("unit_mode", "1 for the mode in force", true,
+                    {labels[0], mode_labels[1], {"requested_mode", unit["setpoint"]["mode"]}});
+  metrics.add_gauge("unit_setpoint_pu", "Setpoint in force", regulation["target"], mode_labels);
+  metrics.add_gauge("unit_regulated_value", "Measurement of the mode in force", regulation["measured"], mode_labels);
   for (const auto& [name, value] : unit["measurement"].items())
     metrics.add_gauge("unit_" + name, "Median of the unit's sensors", value, labels);
 }
@@ -56,7 +60,7 @@ void add_lan_metrics(MetricList& metrics, const json& lan) {
     metrics.add_metric("port_dropped_frames_total", "Dropped frames", MetricType::Counter, {labels[0], port_label})
         .counter.value = port["drop_count"];
     for (const auto& [traffic_class, load_mbit_s] : port["load_mbit_s"].items()) {
-      metrics.add_gauge("port_load_bits_per_second", "Load in the last sample", load_mbit_s.get<double>() * 1e6,
+      metrics.add_gauge("port_load_bytes_per_second", "Load in the last sample", load_mbit_s.get<double>() * 1e6 / 8,
                         {labels[0], port_label, {"class", traffic_class}});
     }
   }
@@ -91,6 +95,8 @@ std::string format_prometheus_metrics(const json& status, const json& network, c
   metrics.add_gauge("plant_time_seconds", "Plant time of this run", status["plant_ms"].get<double>() / 1e3);
   metrics.add_gauge("speed_ratio", "Plant seconds per wall second", status["speed"]);
   metrics.add_gauge("active_alarms", "Active alarms in the plant", status["alarm_count"]);
+  for (const auto& [alarm, count] : status["alarm_counts"].items())
+    metrics.add_gauge("alarm_conditions", "Active alarms of one type", count, {{"alarm", alarm}});
   for (const json& node : status["station_nodes"])
     metrics.add_gauge("node_stale", "1 if a gateway or archive is silent", node["stale"], {{"node", node["name"]}});
   for (const json& unit : status["units"]) add_unit_metrics(metrics, unit);

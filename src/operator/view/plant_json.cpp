@@ -54,6 +54,15 @@ json describe_nodes(const PlantModel& model, const std::vector<RoleView<Status>>
   return rows;
 }
 
+json describe_regulation(const Regulation& regulation) {
+  return {{"mode", regulation.get_mode_name()},
+          {"quantity", regulation.quantity},
+          {"unit", regulation.quantity.ends_with("_pu") ? "pu" : ""},
+          {"measured", widen_float(regulation.measured)},
+          {"target", std::isnan(regulation.target) ? json() : json(regulation.target)},
+          {"note", regulation.note.empty() ? json() : json(regulation.note)}};
+}
+
 json describe_unit_summary(const PlantModel& model, UnitId unit) {
   const UnitSummary summary = model.summarize_unit(unit);
   const std::optional<ControllerStatus>& status = summary.status;
@@ -61,17 +70,12 @@ json describe_unit_summary(const PlantModel& model, UnitId unit) {
           {"stale", summary.is_stale},
           {"setpoint", status ? describe_setpoint(status->setpoint) : json()},
           {"measurement", status ? describe_sample(status->measurement) : json()},
+          {"regulation", status ? describe_regulation(summary.regulation) : json()},
           {"limiters", list_limiters(status ? status->limiter_mask : 0)},
           {"driving_controller_count", summary.driving_controller_count},
           {"valid_sensor_count", summary.valid_sensor_count},
           {"firing_bridge_count", summary.firing_bridge_count},
           {"alarm_count", summary.alarm_count}};
-}
-
-json describe_alarm_key(const Layout& layout, const AlarmKey& key) {
-  return {{"alarm", get_name(key.alarm)},
-          {"subject", layout.get_node_name(key.subject)},
-          {"lan", key.alarm == Alarm::kPathDown ? json(key.lan == 0 ? "a" : "b") : json()}};
 }
 
 }  // namespace
@@ -82,6 +86,7 @@ json describe_sample(const Sample& sample) {
   return {{"voltage_pu", widen_float(sample.voltage_pu)},
           {"active_power_pu", widen_float(sample.active_power_pu)},
           {"reactive_power_pu", widen_float(sample.reactive_power_pu)},
+          {"power_factor", widen_float(compute_power_factor(sample))},
           {"field_current_pu", widen_float(sample.field_current_pu)},
           {"field_voltage_pu", widen_float(sample.field_voltage_pu)},
           {"speed_deviation_pu", widen_float(sample.speed_deviation_pu)},
@@ -116,6 +121,9 @@ json describe_plant_status(const PlantModel& model) {
               {"sensors_per_unit", layout.sensors_per_unit},
               {"bridges_per_unit", layout.bridges_per_unit}};
   for (int unit = 0; unit < layout.unit_count; ++unit) status["units"].push_back(describe_unit_summary(model, unit));
+  for (const std::string_view name : get_enum_names(Alarm{})) status["alarm_counts"][name] = 0;
+  for (const auto& [key, group] : model.get_alarms())
+    ++status["alarm_counts"][get_name(key.alarm)].get_ref<json::number_integer_t&>();
   status["stale"] = std::all_of(status["units"].begin(), status["units"].end(),
                                 [](const json& unit) { return unit["stale"].get<bool>(); });
   for (int node = layout.get_node(NodeRole::kGateway, kNoUnit, 0); node < layout.get_node_count(); ++node)
@@ -134,22 +142,6 @@ json describe_unit_status(const PlantModel& model, UnitId unit) {
         describe_setpoint_limits(model.get_plant().units[unit].regulator, *parse_enum<ControlMode>(mode));
   }
   return status;
-}
-
-json describe_alarms(const PlantModel& model) {
-  const Layout& layout = model.get_plant().layout;
-  json alarms{{"stale", model.is_view_stale()}, {"active", json::array()}, {"log", json::array()}};
-  for (const auto& [key, group] : model.get_alarms()) {
-    json& row = alarms["active"].emplace_back(describe_alarm_key(layout, key));
-    row["since_ms"] = to_ms(group.since_ns);
-    row["observers"] = layout.get_node_names(group.observers);
-  }
-  for (const AlarmLogEntry& entry : model.get_alarm_log()) {
-    json& row = alarms["log"].emplace_back(describe_alarm_key(layout, entry.key));
-    row["plant_ms"] = to_ms(entry.time_ns);
-    row["active"] = entry.is_active;
-  }
-  return alarms;
 }
 
 }  // namespace peerex

@@ -18,6 +18,5 @@ namespace peerex {
 
 [[nodiscard]] nlohmann::json describe_plant_status(const PlantModel& model);
 [[nodiscard]] nlohmann::json describe_unit_status(const PlantModel& model, UnitId unit);
-[[nodiscard]] nlohmann::json describe_alarms(const PlantModel& model);
 
 }  // namespace peerex

@@ -1,19 +1,41 @@
 #include "operator/view/plant_model.h"
 
+#include "operator/view/resume_clock.h"
+
 namespace peerex {
+namespace {
+
+constexpr std::uint32_t get_alarm_bit(Alarm alarm) { return 1U << static_cast<unsigned>(alarm); }
+
+}  // namespace
 
 PlantModel::PlantModel(const PlantConfig& plant, NodeId gateway)
     : plant_(plant),
       gateway_(gateway),
       view_(build_plant_view(plant.layout, std::vector<ReceivedStatus>(plant.layout.get_node_count()))),
       acknowledged_setpoints_(plant.layout.unit_count),
-      unit_alarm_counts_(plant.layout.unit_count) {}
+      unit_alarms_(plant.layout.unit_count) {}
 
 void PlantModel::update_view(PlantView view, TimeNs time_ns, std::chrono::steady_clock::time_point wall_time) {
   view_ = std::move(view);
   time_ns_ = time_ns;
   wall_time_ = wall_time;
   update_alarms();
+}
+
+void PlantModel::add_alarm_entries(std::span<const AlarmLogEntry> entries) {
+  for (const AlarmLogEntry& entry : entries) {
+    if (alarm_log_.add_entry(entry)) alarm_rows_.reset();
+  }
+}
+
+const std::vector<AlarmRow>& PlantModel::get_alarm_rows() const {
+  if (!alarm_rows_) alarm_rows_ = build_alarm_rows(plant_, alarm_log_.list_entries());
+  return *alarm_rows_;
+}
+
+bool PlantModel::is_view_stale() const {
+  return wall_time_ < get_resume_time() || std::chrono::steady_clock::now() > wall_time_ + kMaxViewAge;
 }
 
 void PlantModel::add_acknowledgement(UnitId unit, const Setpoint& setpoint) {
@@ -41,39 +63,49 @@ UnitSummary PlantModel::summarize_unit(UnitId unit) const {
                       .driving_controller_count = count_nodes(view.controllers, is_driving),
                       .valid_sensor_count = count_nodes(view.sensors, is_valid),
                       .firing_bridge_count = count_nodes(view.bridges, is_firing),
-                      .alarm_count = unit_alarm_counts_[unit]};
+                      .alarm_count = unit_alarms_[unit].count,
+                      .alarm_mask = unit_alarms_[unit].mask};
   if (summary.status && summary.status->setpoint.version < acknowledged_setpoints_[unit].version)
     summary.status->setpoint = acknowledged_setpoints_[unit];
+  summary.regulation = find_regulation(summary.status.value_or(ControllerStatus{}),
+                                       (summary.alarm_mask & get_alarm_bit(Alarm::kUnitTripped)) != 0);
   return summary;
 }
 
 void PlantModel::update_alarms() {
-  const std::map<AlarmKey, AlarmGroup> previous_alarms = std::exchange(alarms_, {});
+  alarms_.clear();
   for (std::size_t node = 0; node < view_.nodes.size(); ++node) {
     // A silent node can no longer clear its alarms; its neighbours report it instead.
-    if (view_.nodes[node].is_stale()) continue;
-    for (const ActiveAlarm& alarm : view_.nodes[node].alarms) {
-      const NodeId subject = alarm.subject < view_.nodes.size() ? alarm.subject : node;
-      alarms_[{alarm.alarm, subject, alarm.lan}].observers.push_back(node);
+    if (view_.nodes[node].is_silent()) continue;
+    for (const AlarmEvent& event : view_.nodes[node].alarms) {
+      AlarmGroup& group = alarms_[make_alarm_key(plant_.layout, event.change)];
+      group.since_ns = std::min(group.since_ns, event.time_ns);
+      group.observers.push_back(node);
     }
   }
-  for (const auto& [key, group] : previous_alarms) {
-    if (!alarms_.contains(key)) alarm_log_.push_front({time_ns_, key, false});
+  find_causes();
+  alarm_mask_ = 0;
+  std::ranges::fill(unit_alarms_, UnitAlarms{});
+  for (const auto& [key, group] : alarms_) {
+    alarm_mask_ |= get_alarm_bit(key.alarm);
+    const UnitId unit = key.alarm == Alarm::kLinkDown ? kNoUnit : plant_.layout.get_unit(key.subject);
+    if (unit == kNoUnit) continue;
+    ++unit_alarms_[unit].count;
+    unit_alarms_[unit].mask |= get_alarm_bit(key.alarm);
   }
-  std::ranges::fill(unit_alarm_counts_, 0);
-  for (auto& [key, group] : alarms_) {
-    const auto previous = previous_alarms.find(key);
-    group.since_ns = previous == previous_alarms.end() ? time_ns_ : previous->second.since_ns;
-    if (previous == previous_alarms.end()) alarm_log_.push_front({time_ns_, key, true});
-    if (const UnitId unit = plant_.layout.get_unit(key.subject); unit != kNoUnit) ++unit_alarm_counts_[unit];
-  }
+}
 
-  // One failed switch changes hundreds of path alarms, which must not displace all other entries.
-  std::size_t path_entry_count = 0;
-  std::erase_if(alarm_log_, [&](const AlarmLogEntry& entry) {
-    return entry.key.alarm == Alarm::kPathDown && ++path_entry_count > kMaxAlarmLogSize * 3 / 4;
-  });
-  alarm_log_.resize(std::min(alarm_log_.size(), kMaxAlarmLogSize));
+void PlantModel::find_causes() {
+  std::vector<AlarmKey> down_links;
+  for (const auto& [key, group] : alarms_) {
+    if (key.alarm == Alarm::kLinkDown) down_links.push_back(key);
+  }
+  for (auto& [key, group] : alarms_) {
+    for (const NodeId observer : group.observers) {
+      group.cause = find_cause(plant_, down_links, key, observer);
+      if (!group.cause) break;
+    }
+  }
 }
 
 }  // namespace peerex

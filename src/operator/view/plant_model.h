@@ -1,56 +1,48 @@
 #pragma once
 
 #include <chrono>
-#include <deque>
 #include <map>
 
 #include "config/plant.h"
 #include "nodes/gateway/plant_view.h"
+#include "operator/view/alarm_rows.h"
+#include "operator/view/regulation.h"
 
 namespace peerex {
 
-/// One condition, however many nodes report it.
-struct AlarmKey {
-  Alarm alarm;
-  NodeId subject;
-  LanId lan;
-
-  auto operator<=>(const AlarmKey&) const = default;
-};
-
 struct AlarmGroup {
-  /// When this gateway first saw the condition.
-  TimeNs since_ns = 0;
+  /// When the first of `observers` detected the condition.
+  TimeNs since_ns = kNever;
   std::vector<NodeId> observers;
-};
-
-struct AlarmLogEntry {
-  TimeNs time_ns;
-  AlarmKey key;
-  bool is_active;
+  /// The link_down alarm that explains every observer's report.
+  std::optional<AlarmKey> cause;
 };
 
 struct UnitSummary {
   bool is_stale = true;
   /// The last known values; nullopt if no controller has ever reported.
   std::optional<ControllerStatus> status;
+  /// Meaningful if `status` has a value.
+  Regulation regulation;
   /// These count only nodes whose status is not stale.
   int driving_controller_count = 0;
   int valid_sensor_count = 0;
   int firing_bridge_count = 0;
+  /// Of the unit and its nodes. Bit n of the mask stands for the Alarm with value n.
   int alarm_count = 0;
+  std::uint32_t alarm_mask = 0;
 };
 
 /// What a gateway's front end shows of the plant. Times are by the gateway's clock.
 class PlantModel {
  public:
-  static constexpr std::size_t kMaxAlarmLogSize = 2000;
   /// Without a view for this long, plant time has stopped and everything is stale.
   static constexpr std::chrono::seconds kMaxViewAge{3};
 
   PlantModel(const PlantConfig& plant, NodeId gateway);
 
   void update_view(PlantView view, TimeNs time_ns, std::chrono::steady_clock::time_point wall_time);
+  void add_alarm_entries(std::span<const AlarmLogEntry> entries);
   /// Makes an acknowledged setpoint visible at once, ahead of the controllers' next status.
   void add_acknowledgement(UnitId unit, const Setpoint& setpoint);
 
@@ -58,15 +50,25 @@ class PlantModel {
   [[nodiscard]] NodeId get_gateway() const { return gateway_; }
   [[nodiscard]] const PlantView& get_view() const { return view_; }
   [[nodiscard]] const std::map<AlarmKey, AlarmGroup>& get_alarms() const { return alarms_; }
-  /// Newest first.
-  [[nodiscard]] const std::deque<AlarmLogEntry>& get_alarm_log() const { return alarm_log_; }
-  [[nodiscard]] bool is_view_stale() const { return std::chrono::steady_clock::now() > wall_time_ + kMaxViewAge; }
+  /// Bit n is set if any Alarm with value n is active.
+  [[nodiscard]] std::uint32_t get_alarm_mask() const { return alarm_mask_; }
+  [[nodiscard]] const AlarmLog& get_alarm_log() const { return alarm_log_; }
+  /// Oldest first. The first call after a change of the log is O(its size).
+  [[nodiscard]] const std::vector<AlarmRow>& get_alarm_rows() const;
+  /// Returns whether plant time has stopped, or this process has been stopped since the view was built.
+  [[nodiscard]] bool is_view_stale() const;
   /// A status is also stale if its node has been declared dead since.
   [[nodiscard]] bool is_node_stale(NodeId node) const;
   [[nodiscard]] UnitSummary summarize_unit(UnitId unit) const;
 
  private:
+  struct UnitAlarms {
+    int count = 0;
+    std::uint32_t mask = 0;
+  };
+
   void update_alarms();
+  void find_causes();
 
   const PlantConfig& plant_;
   NodeId gateway_;
@@ -75,8 +77,10 @@ class PlantModel {
   std::chrono::steady_clock::time_point wall_time_;
   std::vector<Setpoint> acknowledged_setpoints_;
   std::map<AlarmKey, AlarmGroup> alarms_;
-  std::vector<int> unit_alarm_counts_;
-  std::deque<AlarmLogEntry> alarm_log_;
+  std::uint32_t alarm_mask_ = 0;
+  std::vector<UnitAlarms> unit_alarms_;
+  AlarmLog alarm_log_;
+  mutable std::optional<std::vector<AlarmRow>> alarm_rows_;
 };
 
 }  // namespace peerex

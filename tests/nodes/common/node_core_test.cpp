@@ -66,16 +66,20 @@ TEST_F(NodeCoreTest, PeriodicStatusCarriesTheDetail) {
   EXPECT_EQ(table->find_status(kBridge1), nullptr);
 }
 
-TEST_F(NodeCoreTest, AlarmsReachTheGatewayAheadOfThePeriodAndPathAlarmsAreTruncatedFirst) {
-  for (NodeId subject = 0; subject < 40; ++subject) sensor.set_alarm(Alarm::kPathDown, subject, true);
-  run_cycles(11);
-  EXPECT_EQ(table->find_status(kSensor1)->active_alarm_count, 40);
+TEST_F(NodeCoreTest, EventThatRaisedAnActiveAlarmOutlastsTheRing) {
   sensor.set_alarm(Alarm::kDiskError, kSensor1, true);
-  run_cycles(11);
-  const NodeStatus* status = table->find_status(kSensor1);
-  EXPECT_EQ(status->active_alarm_count, 41);
-  ASSERT_EQ(status->alarms.size(), kMaxStatusAlarms);
-  EXPECT_EQ(status->alarms.front(), (ActiveAlarm{kSensor1, Alarm::kDiskError}));
+  for (int count = 0; count < 2000; ++count) {
+    sensor.set_alarm(Alarm::kNodeDead, kBridge1, count % 2 == 0);
+    run_cycles(1);
+  }
+  const AlarmPublisher& publisher = sensor.get_alarm_publisher();
+  AlarmItems<AlarmEvent> events;
+  const AlarmMessage message = publisher.list_events(AlarmMessageKind::kEventReply, 0, events);
+  ASSERT_EQ(events.size(), events.capacity());
+  EXPECT_TRUE(
+      std::ranges::any_of(events, [](const AlarmEvent& event) { return event.change.alarm == Alarm::kDiskError; }));
+  EXPECT_GT(message.end_index, 900);
+  EXPECT_EQ(message.end_index, events.back().sequence + 1);
 }
 
 TEST_F(NodeCoreTest, RestartedGatewayReceivesTheStatusPublishedBeforeItsBoot) {

@@ -1,0 +1,151 @@
+#include "nodes/gateway/link_monitor.h"
+
+namespace peerex {
+namespace {
+
+/// Lets the reports of one failure arrive. A link that is behind another also waits for a lost report to be repeated,
+/// which could show that the other has failed.
+constexpr StepIndex kRootLinkDelayCycles = 20;
+constexpr StepIndex kInnerLinkDelayCycles = kStatusPeriodCycles + 20;
+/// The path alarms with a long lease clear up to one period after those with a short one.
+constexpr StepIndex kMaskingCycles = StepIndex{2} * kHeartbeatPeriodCycles;
+
+/// Returns the nodes whose paths are no evidence: they report nothing, or nothing is reported about them.
+std::vector<bool> find_unreachable_nodes(const AlarmCollector& collector, const std::vector<bool>& is_silent) {
+  std::vector<bool> is_unreachable = is_silent;
+  for (std::size_t observer = 0; observer < is_silent.size(); ++observer) {
+    if (is_silent[observer]) continue;
+    const ObserverAlarms& alarms = collector.get_alarms(observer);
+    if (!alarms.is_complete) is_unreachable[observer] = true;
+    for (const AlarmEvent& event : alarms.active_events) {
+      if (event.change.alarm == Alarm::kNodeDead || event.change.alarm == Alarm::kObserverIsolated)
+        is_unreachable[event.change.subject] = true;
+    }
+  }
+  return is_unreachable;
+}
+
+}  // namespace
+
+bool is_behind(const LanTopology& lan, DeviceId device, DeviceId ancestor) {
+  while (device != ancestor && device != kNoDevice) device = lan.devices[device].parent;
+  return device == ancestor;
+}
+
+template <typename Visitor>
+void LinkMonitor::visit_ports(LanId lan, const Path& path, Visitor visit) {
+  std::vector<Link>& links = links_[lan];
+  for (std::array<DeviceId, 2> ends{path.subject, path.observer}; ends[0] != ends[1];) {
+    const std::size_t direction = links[ends[0]].depth >= links[ends[1]].depth ? 0 : 1;
+    visit(links[ends[direction]].ports[direction]);
+    ends[direction] = plant_.topology[lan].devices[ends[direction]].parent;
+  }
+}
+
+LinkMonitor::LinkMonitor(const BootContext& context) : plant_(context.plant), node_(context.node) {
+  for (const Flow& flow : context.flows) {
+    const std::uint16_t lease_cycles = get_topic_spec(flow.topic).qos.liveliness_lease_cycles;
+    if (lease_cycles == kInfiniteCycles) continue;
+    for (const NodeId subscriber : flow.subscribers) paths_.push_back({subscriber, flow.source, lease_cycles});
+  }
+  std::ranges::sort(paths_);
+  const auto duplicates =
+      std::ranges::unique(paths_, {}, [](const Path& path) { return std::pair(path.observer, path.subject); });
+  paths_.erase(duplicates.begin(), duplicates.end());
+
+  for (LanId lan = 0; lan < LanId{kLanCount}; ++lan) {
+    const std::vector<Device>& devices = plant_.topology[lan].devices;
+    links_[lan].resize(devices.size());
+    failed_links_[lan].resize(devices.size());
+    for (std::size_t device = 0; device < devices.size(); ++device) {
+      for (DeviceId parent = devices[device].parent; parent != kNoDevice; parent = devices[parent].parent) {
+        ++links_[lan][device].depth;
+        links_[lan][parent].has_switch_behind |= static_cast<int>(device) >= plant_.layout.get_node_count();
+      }
+    }
+    for (const Path& path : paths_) {
+      visit_ports(lan, path,
+                  [&](PortCount& port) { port.lease_cycles = std::min(port.lease_cycles, path.lease_cycles); });
+    }
+  }
+}
+
+void LinkMonitor::update_alarms(const AlarmCollector& collector, const std::vector<bool>& is_silent, NodeCore& core) {
+  if (std::exchange(counted_revision_, collector.get_revision()) != collector.get_revision() ||
+      counted_silence_ != is_silent) {
+    counted_silence_ = is_silent;
+    const std::vector<bool> is_unreachable = find_unreachable_nodes(collector, is_silent);
+    for (LanId lan = 0; lan < LanId{kLanCount}; ++lan) {
+      count_paths(lan, collector, is_unreachable);
+      failed_links_[lan] = find_failed_links(lan, is_silent);
+    }
+  }
+  for (LanId lan = 0; lan < LanId{kLanCount}; ++lan) report_links(lan, failed_links_[lan], core);
+}
+
+void LinkMonitor::count_paths(LanId lan, const AlarmCollector& collector, const std::vector<bool>& is_unreachable) {
+  for (Link& link : links_[lan]) {
+    for (PortCount& port : link.ports) port = {port.lease_cycles};
+  }
+  const auto count_path = [&](const Path& path, int PortCount::*count) {
+    if (is_unreachable[path.observer] || is_unreachable[path.subject]) return;
+    visit_ports(lan, path, [&](PortCount& port) { port.*count += port.lease_cycles == path.lease_cycles ? 1 : 0; });
+  };
+  bool has_down_path = false;
+  for (NodeId observer = 0; observer < static_cast<NodeId>(is_unreachable.size()); ++observer) {
+    for (const AlarmEvent& event : collector.get_alarms(observer).active_events) {
+      if (event.change.alarm != Alarm::kPathDown || event.change.lan != lan) continue;
+      const auto path = std::ranges::lower_bound(paths_, Path{observer, event.change.subject, 0});
+      if (path == paths_.end() || path->observer != observer || path->subject != event.change.subject) continue;
+      count_path(*path, &PortCount::down_count);
+      has_down_path = true;
+    }
+  }
+  if (!has_down_path) return;
+  for (const Path& path : paths_) count_path(path, &PortCount::path_count);
+}
+
+std::vector<bool> LinkMonitor::find_failed_links(LanId lan, const std::vector<bool>& is_silent) const {
+  const std::vector<Device>& devices = plant_.topology[lan].devices;
+  std::vector<bool> is_heard(devices.size());
+  bool hears_other_node = false;
+  for (NodeId node = 0; node < static_cast<NodeId>(is_silent.size()); ++node) {
+    if (is_silent[node]) continue;
+    hears_other_node |= node != node_;
+    for (DeviceId device = node; device != kNoDevice; device = devices[device].parent) is_heard[device] = true;
+  }
+  std::vector<bool> has_failed(devices.size());
+  for (std::size_t device = 0; device < devices.size(); ++device) {
+    const Link& link = links_[lan][device];
+    // Nearly all paths of an archive cross the trunk, so a node's own link gets no tolerance.
+    const int min_down_pct = device < is_silent.size() ? 100 : 90;
+    const auto has_port_failed = [&](const PortCount& port) {
+      return port.down_count > 0 && 100 * port.down_count >= min_down_pct * port.path_count;
+    };
+    has_failed[device] = std::ranges::any_of(link.ports, has_port_failed) ||
+                         (link.has_switch_behind && !is_heard[device] && hears_other_node);
+  }
+  return has_failed;
+}
+
+void LinkMonitor::report_links(LanId lan, const std::vector<bool>& has_failed, NodeCore& core) {
+  const StepIndex step = core.get_participant().get_step();
+  const std::vector<Device>& devices = plant_.topology[lan].devices;
+  std::vector<Link>& links = links_[lan];
+  for (DeviceId device = 0; device < static_cast<DeviceId>(devices.size()); ++device) {
+    Link& link = links[device];
+    if (!has_failed[device] && link.failure_step == kNoStep) continue;
+    if (has_failed[device]) link.masking_end_step = step + kMaskingCycles;
+    const StepIndex delay_cycles = link.depth == 1 ? kRootLinkDelayCycles : kInnerLinkDelayCycles;
+    bool is_masked = false;
+    for (DeviceId parent = devices[device].parent; parent != kNoDevice; parent = devices[parent].parent)
+      is_masked |= step < links[parent].masking_end_step;
+    // A link that was named before the one in front of it failed stays named.
+    const bool was_named = step - delay_cycles > link.failure_step;
+    link.failure_step = has_failed[device] && (was_named || !is_masked) ? std::min(link.failure_step, step) : kNoStep;
+    core.set_condition(
+        {.subject = device, .alarm = Alarm::kLinkDown, .active = step - delay_cycles >= link.failure_step, .lan = lan});
+  }
+}
+
+}  // namespace peerex

@@ -1,0 +1,66 @@
+#pragma once
+
+#include "nodes/gateway/alarm_collector.h"
+
+namespace peerex {
+
+/// Returns whether `device` is `ancestor`, or is behind it as seen from the root switch.
+[[nodiscard]] bool is_behind(const LanTopology& lan, DeviceId device, DeviceId ancestor);
+
+/// Raises link_down. No node has a carrier signal, so it infers the link from the path alarms of all nodes.
+///
+/// A direction of a link has failed if the paths across it that have the shortest lease are down: all of them or, on a
+/// switch's link, nine tenths. Those of unreachable nodes do not count. A node that is silent on both LANs has no path
+/// alarms, so a link to a switch with further switches behind it has also failed if all their nodes are silent.
+/// A link behind a failed one is not named.
+class LinkMonitor {
+ public:
+  explicit LinkMonitor(const BootContext& context);
+
+  /// `is_silent` is indexed by NodeId. O(paths), and O(nodes) while no path is down and no node is silent.
+  void update_alarms(const AlarmCollector& collector, const std::vector<bool>& is_silent, NodeCore& core);
+
+ private:
+  /// The supervision of one node by another.
+  struct Path {
+    NodeId observer;
+    NodeId subject;
+    std::uint16_t lease_cycles;
+
+    auto operator<=>(const Path&) const = default;
+  };
+  /// One direction of a link: the paths with its shortest lease.
+  struct PortCount {
+    std::uint16_t lease_cycles = kInfiniteCycles;
+    int path_count = 0;
+    int down_count = 0;
+  };
+  struct Link {
+    /// Towards the root, and from it.
+    std::array<PortCount, 2> ports;
+    int depth = 0;
+    bool has_switch_behind = false;
+    /// Since when the link has been failing and not masked by another; kNoStep if it is not.
+    StepIndex failure_step = kNoStep;
+    /// The links behind it are not named before this step.
+    StepIndex masking_end_step = 0;
+  };
+
+  template <typename Visitor>
+  void visit_ports(LanId lan, const Path& path, Visitor visit);
+  void count_paths(LanId lan, const AlarmCollector& collector, const std::vector<bool>& is_unreachable);
+  [[nodiscard]] std::vector<bool> find_failed_links(LanId lan, const std::vector<bool>& is_silent) const;
+  void report_links(LanId lan, const std::vector<bool>& has_failed, NodeCore& core);
+
+  const PlantConfig& plant_;
+  NodeId node_;
+  /// Sorted; one for each pair of nodes.
+  std::vector<Path> paths_;
+  /// Indexed by LanId and DeviceId.
+  std::array<std::vector<Link>, kLanCount> links_;
+  std::uint64_t counted_revision_ = 0;
+  std::vector<bool> counted_silence_;
+  std::array<std::vector<bool>, kLanCount> failed_links_;
+};
+
+}  // namespace peerex

@@ -1,0 +1,83 @@
+#include "operator/view/alarm_documents.h"
+
+#include <fmt/format.h>
+
+#include <ranges>
+
+#include "config/alarm_names.h"
+
+namespace peerex {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::size_t kMaxRowCount = 2000;
+/// Path alarms that no link explains must not displace all other rows.
+constexpr std::size_t kMaxPathRowCount = kMaxRowCount * 3 / 4;
+
+AlarmChange make_change(const AlarmKey& key) {
+  return {.subject = key.subject, .alarm = key.alarm, .lan = key.lan, .detail = key.detail};
+}
+
+json describe_key(const PlantConfig& plant, const AlarmKey& key) {
+  const auto describe_name = [](std::string_view name) { return name.empty() ? json() : json(name); };
+  const AlarmChange change = make_change(key);
+  return {{"alarm", get_name(key.alarm)},
+          {"subject", get_subject_name(plant, change)},
+          {"lan", describe_name(get_lan_name(change))},
+          {"detail", describe_name(get_detail_name(change))}};
+}
+
+double get_unix_ms(const PlantConfig& plant, Cycle first_cycle, TimeNs time_ns) {
+  return static_cast<double>(first_cycle) * plant.timing.cycle_us / 1000 + to_ms(time_ns);
+}
+
+json describe_row(const PlantConfig& plant, const AlarmRow& row) {
+  json document = describe_key(plant, row.key);
+  document["plant_ms"] = to_ms(row.time_ns);
+  document["unix_ms"] = get_unix_ms(plant, row.first_cycle, row.time_ns);
+  document["earlier_run"] = row.first_cycle != plant.timing.first_cycle;
+  document["active"] = row.is_active;
+  document["observer"] = plant.layout.get_node_name(row.observers.front());
+  document["observer_count"] = row.observers.size();
+  document["consequences"] = json::object();
+  for (const auto& [alarm, subjects] : row.consequences) document["consequences"][get_name(alarm)] = subjects.size();
+  return document;
+}
+
+}  // namespace
+
+json describe_alarms(const PlantModel& model) {
+  const PlantConfig& plant = model.get_plant();
+  json alarms{{"stale", model.is_view_stale() || model.get_view().is_interrupted},
+              {"active", json::array()},
+              {"log", json::array()}};
+  for (const auto& [key, group] : model.get_alarms()) {
+    json& row = alarms["active"].emplace_back(describe_key(plant, key));
+    row["since_ms"] = to_ms(group.since_ns);
+    row["observers"] = plant.layout.get_node_names(group.observers);
+    row["cause"] = group.cause ? json(get_subject_name(plant, make_change(*group.cause))) : json();
+  }
+  std::size_t path_row_count = 0;
+  for (const AlarmRow& row : std::views::reverse(model.get_alarm_rows())) {
+    if (row.key.alarm == Alarm::kPathDown && ++path_row_count > kMaxPathRowCount) continue;
+    alarms["log"].push_back(describe_row(plant, row));
+    if (alarms["log"].size() == kMaxRowCount) break;
+  }
+  return alarms;
+}
+
+std::string format_alarm_events(const PlantModel& model) {
+  const PlantConfig& plant = model.get_plant();
+  std::string text = "time_us,observer,subject,alarm,active,lan,detail,unix_ms,earlier_run\n";
+  for (const AlarmLogEntry& entry : model.get_alarm_log().list_entries()) {
+    const AlarmChange& change = entry.change;
+    fmt::format_to(std::back_inserter(text), "{:.3f},{},{},{},{},{},{},{:.3f},{:d}\n", to_us(entry.time_ns),
+                   plant.layout.get_node_name(entry.observer), get_subject_name(plant, change), get_name(change.alarm),
+                   change.active, get_lan_name(change), get_detail_name(change),
+                   get_unix_ms(plant, entry.first_cycle, entry.time_ns), entry.first_cycle != plant.timing.first_cycle);
+  }
+  return text;
+}
+
+}  // namespace peerex

@@ -1,0 +1,137 @@
+#include "operator/view/alarm_rows.h"
+
+#include "config/alarm_names.h"
+#include "nodes/gateway/link_monitor.h"
+
+namespace peerex {
+namespace {
+
+/// All reports of one change, and the link_down that follows from them, are within this: the longest lease, and the
+/// time to infer the link.
+constexpr Cycle kReportSpreadCycles = 300;
+
+/// Merges the reports of different observers about one change.
+class RowList {
+ public:
+  RowList(const Layout& layout, TimeNs spread_ns) : layout_(layout), spread_ns_(spread_ns) {}
+
+  void add_entry(const AlarmLogEntry& entry) {
+    const AlarmKey key = make_alarm_key(layout_, entry.change);
+    const auto [latest, is_new] = latest_indices_.try_emplace(key);
+    if (is_new || !is_same_change(rows[latest->second], entry)) {
+      latest->second = rows.size();
+      rows.push_back({entry.first_cycle, entry.time_ns, key, entry.change.active != 0});
+    }
+    rows[latest->second].observers.push_back(entry.observer);
+  }
+
+  std::vector<AlarmRow> rows;
+
+ private:
+  [[nodiscard]] bool is_same_change(const AlarmRow& row, const AlarmLogEntry& entry) const {
+    return row.is_active == (entry.change.active != 0) && entry.time_ns - row.time_ns <= spread_ns_ &&
+           std::ranges::count(row.observers, entry.observer) == 0;
+  }
+
+  const Layout& layout_;
+  TimeNs spread_ns_;
+  std::map<AlarmKey, std::size_t> latest_indices_;
+};
+
+/// The link_down rows that can explain the entries of one moment.
+class LinkWindow {
+ public:
+  LinkWindow(std::span<AlarmRow> link_rows, TimeNs spread_ns) : later_rows_(link_rows), spread_ns_(spread_ns) {}
+
+  /// Returns the row that explains `entry`, or nullptr. The entries come in the order of time.
+  AlarmRow* find_row(const PlantConfig& plant, const AlarmLogEntry& entry) {
+    for (; !later_rows_.empty() && later_rows_[0].time_ns <= entry.time_ns + spread_ns_;
+         later_rows_ = later_rows_.subspan(1)) {
+      links_[later_rows_[0].key].push_back(later_rows_.data());
+    }
+    candidate_keys_.clear();
+    candidate_rows_.clear();
+    for (const auto& [key, rows] : links_) {
+      if (AlarmRow* row = select_row(rows, entry)) {
+        candidate_keys_.push_back(key);
+        candidate_rows_.push_back(row);
+      }
+    }
+    const auto cause = find_cause(plant, candidate_keys_, make_alarm_key(plant.layout, entry.change), entry.observer);
+    return cause ? candidate_rows_[std::ranges::find(candidate_keys_, *cause) - candidate_keys_.begin()] : nullptr;
+  }
+
+ private:
+  /// Returns the nearest of one link's rows that changes as `entry` does, or the row since which the link is down.
+  [[nodiscard]] AlarmRow* select_row(const std::vector<AlarmRow*>& rows, const AlarmLogEntry& entry) const {
+    const auto get_distance_ns = [&](const AlarmRow* row) { return std::abs(row->time_ns - entry.time_ns); };
+    AlarmRow* nearest = nullptr;
+    for (auto row = rows.rbegin(); row != rows.rend(); ++row) {
+      if (get_distance_ns(*row) > spread_ns_) return nearest == nullptr && (*row)->is_active ? *row : nearest;
+      if ((*row)->is_active == (entry.change.active != 0) &&
+          (nearest == nullptr || get_distance_ns(*row) < get_distance_ns(nearest))) {
+        nearest = *row;
+      }
+    }
+    return nearest;
+  }
+
+  std::span<AlarmRow> later_rows_;
+  TimeNs spread_ns_;
+  std::map<AlarmKey, std::vector<AlarmRow*>> links_;
+  std::vector<AlarmKey> candidate_keys_;
+  std::vector<AlarmRow*> candidate_rows_;
+};
+
+void append_run_rows(const PlantConfig& plant, std::span<const AlarmLogEntry> entries, std::vector<AlarmRow>& rows) {
+  const TimeNs spread_ns = kReportSpreadCycles * from_us(plant.timing.cycle_us);
+  RowList links(plant.layout, spread_ns);
+  for (const AlarmLogEntry& entry : entries) {
+    if (entry.change.alarm == Alarm::kLinkDown) links.add_entry(entry);
+  }
+  LinkWindow window(links.rows, spread_ns);
+  RowList others(plant.layout, spread_ns);
+  for (const AlarmLogEntry& entry : entries) {
+    if (entry.change.alarm == Alarm::kLinkDown) continue;
+    if (AlarmRow* cause = window.find_row(plant, entry)) {
+      cause->consequences[entry.change.alarm].insert(entry.change.subject);
+    } else {
+      others.add_entry(entry);
+    }
+  }
+  std::ranges::merge(links.rows, others.rows, std::back_inserter(rows), {}, &AlarmRow::time_ns, &AlarmRow::time_ns);
+}
+
+}  // namespace
+
+AlarmKey make_alarm_key(const Layout& layout, const AlarmChange& change) {
+  const NodeId subject = is_unit_alarm(change.alarm)
+                             ? layout.get_node(NodeRole::kController, layout.get_unit(change.subject), 0)
+                             : change.subject;
+  return {change.alarm, subject, change.lan, change.detail};
+}
+
+std::optional<AlarmKey> find_cause(const PlantConfig& plant, std::span<const AlarmKey> down_links, const AlarmKey& key,
+                                   NodeId observer) {
+  const auto find_link = [&](LanId lan) -> std::optional<AlarmKey> {
+    const auto link = std::ranges::find_if(down_links, [&](const AlarmKey& candidate) {
+      return candidate.lan == lan && is_behind(plant.topology[lan], observer, candidate.subject) !=
+                                         is_behind(plant.topology[lan], key.subject, candidate.subject);
+    });
+    return link == down_links.end() ? std::nullopt : std::optional(*link);
+  };
+  if (key.alarm == Alarm::kPathDown) return find_link(key.lan);
+  return key.alarm == Alarm::kNodeDead && find_link(1) ? find_link(0) : std::nullopt;
+}
+
+std::vector<AlarmRow> build_alarm_rows(const PlantConfig& plant, std::span<const AlarmLogEntry> entries) {
+  std::vector<AlarmRow> rows;
+  while (!entries.empty()) {
+    const auto run_end = std::ranges::upper_bound(entries, entries[0].first_cycle, {}, &AlarmLogEntry::first_cycle);
+    append_run_rows(plant, {entries.begin(), run_end}, rows);
+    entries = {run_end, entries.end()};
+  }
+  return rows;
+}
+
+}  // namespace peerex

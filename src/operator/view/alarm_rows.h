@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "config/plant.h"
+#include "nodes/gateway/alarm_log.h"
+
+namespace peerex {
+
+/// One condition, however many nodes report it.
+struct AlarmKey {
+  Alarm alarm;
+  /// For an alarm about a unit, the unit's first node.
+  NodeId subject;
+  LanId lan = 0;
+  std::uint8_t detail = 0;
+
+  auto operator<=>(const AlarmKey&) const = default;
+};
+
+[[nodiscard]] AlarmKey make_alarm_key(const Layout& layout, const AlarmChange& change);
+
+/// Returns the element of `down_links` that cuts `observer` off from the subject of its path_down or node_dead alarm.
+/// A death needs such a link on both LANs.
+[[nodiscard]] std::optional<AlarmKey> find_cause(const PlantConfig& plant, std::span<const AlarmKey> down_links,
+                                                 const AlarmKey& key, NodeId observer);
+
+/// One change of a condition, with the time at which its first observer detected it.
+struct AlarmRow {
+  Cycle first_cycle = 0;
+  TimeNs time_ns = 0;
+  AlarmKey key;
+  bool is_active = false;
+  /// In the order of their reports.
+  std::vector<NodeId> observers;
+  /// Of a link_down row: the subjects of the alarms that the link caused, which have no rows of their own.
+  std::map<Alarm, std::set<NodeId>> consequences;
+};
+
+/// Returns the rows of `entries`; both are oldest first. Each entry is part of exactly one row.
+[[nodiscard]] std::vector<AlarmRow> build_alarm_rows(const PlantConfig& plant, std::span<const AlarmLogEntry> entries);
+
+}  // namespace peerex

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "nodes/messages/status_details.h"
+
+namespace peerex {
+
+/// What a unit's regulator really does, which can differ from its acknowledged setpoint.
+struct Regulation {
+  /// nullopt for a tripped unit.
+  std::optional<ControlMode> mode;
+  /// The regulated quantity's name in a measurement, and its value.
+  std::string_view quantity;
+  float measured = 0;
+  /// NaN unless the setpoint's value is in force.
+  double target = 0;
+  /// Why the setpoint is not in force; empty if it is.
+  std::string_view note;
+
+  [[nodiscard]] std::string_view get_mode_name() const { return mode ? get_name(*mode) : "tripped"; }
+};
+
+/// Returns the power factor, negative while the machine absorbs reactive power, or NaN without load.
+[[nodiscard]] float compute_power_factor(const Sample& sample);
+
+[[nodiscard]] Regulation find_regulation(const ControllerStatus& status, bool is_tripped);
+
+}  // namespace peerex

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <chrono>
+
+// A paused gateway's process is stopped. When it continues, its servers can run before its next step does.
+
+namespace peerex {
+
+/// Call it once, on the step thread, after the servers' thread has started. SIGCONT is then handled on that thread,
+/// and so before it serves another request.
+void install_resume_handler();
+
+/// Returns when this process last received SIGCONT, or the clock's epoch.
+[[nodiscard]] std::chrono::steady_clock::time_point get_resume_time();
+
+}  // namespace peerex

@@ -1,0 +1,75 @@
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include "tests/nodes/gateway/monitored_run.h"
+
+namespace peerex {
+namespace {
+
+/// Sends 20 rising setpoints through gateway1, and returns the longest time in cycles for which gateway2 then showed an
+/// older one as current. It counts only the views that a front end would receive at once.
+double measure_status_lag(std::string_view settings, std::string_view fault) {
+  std::string events(fault);
+  for (int index = 1; index <= 20; ++index) {
+    events += fmt::format(R"({{at_ms = {}, type = "setpoint", target = "u01", gateway = "gateway1", value_pu = {}}},)",
+                          50 + 13.1 * index, 1 + index * 1e-4);
+  }
+  std::map<TimeNs, std::uint64_t> current_versions;
+  std::uint64_t revision = 0;
+  PlantView view;
+  const MonitoredRun run(fmt::format("duration_ms = 400\n{}\nevent = [{}]", settings, events),
+                         [&](int index, TimeNs time_ns, const PlantMonitor& monitor) {
+                           if (index == 0) return;
+                           if (std::exchange(revision, monitor.get_view_revision()) != revision || time_ns < 0)
+                             view = monitor.get_plant_view();
+                           const auto& [node, status] = view.units[0].summary;
+                           if (status && !view.nodes[node].is_stale())
+                             current_versions[time_ns] = status->setpoint.version;
+                         });
+  TimeNs max_lag_ns = 0;
+  int acknowledgement_count = 0;
+  for (const auto& [reply_ns, reply] : run.get_run().read_rows<ClientReply>("gateway1")) {
+    if (reply.result != SetpointResult::kAcknowledged) continue;
+    ++acknowledgement_count;
+    for (const auto& [time_ns, version] : current_versions) {
+      if (version < reply.version) max_lag_ns = std::max(max_lag_ns, time_ns - reply_ns);
+    }
+  }
+  EXPECT_GE(acknowledgement_count, 10);
+  EXPECT_GT(current_versions.size(), 200);
+  return to_ms(max_lag_ns);
+}
+
+TEST(Status, OtherGatewayFollowsAnAcknowledgementWithinFiveCycles) {
+  for (const int poll_us : {350, 875, 1875, 2875})
+    EXPECT_LE(measure_status_lag(fmt::format("plant.unit_count = 1\ntiming.background_poll_us = {}", poll_us), ""), 4);
+}
+
+TEST(Status, ResumedGatewayDoesNotShowQueuedStatusesAsCurrent) {
+  EXPECT_LE(measure_status_lag("plant.unit_count = 10",
+                               R"({at_ms = 60, type = "pause", target = "gateway2", duration_ms = 150},)"),
+            4);
+}
+
+TEST(Status, GatewayOfTheReferencePlantNoticesThatItIsCutOff) {
+  EXPECT_LE(measure_status_lag("", R"({at_ms = 60, type = "isolate", target = "gateway2", duration_ms = 100},)"), 4);
+}
+
+TEST(Regulation, NamesTheModeInForceAndItsOwnMeasurement) {
+  const auto describe = [](ControlMode mode, float breaker_closed) {
+    const Sample sample{1.02F, 0.8F, -0.6F, 1.5F, 0, 0, breaker_closed};
+    const Regulation regulation = find_regulation({{.value_pu = 0.9, .mode = mode}, sample}, false);
+    return fmt::format("{} {} {:.2f} {}", regulation.get_mode_name(), regulation.quantity, regulation.measured,
+                       regulation.target);
+  };
+  EXPECT_EQ(describe(ControlMode::kVoltage, 1), "voltage voltage_pu 1.02 0.9");
+  EXPECT_EQ(describe(ControlMode::kFieldCurrent, 1), "field_current field_current_pu 1.50 0.9");
+  EXPECT_EQ(describe(ControlMode::kReactivePower, 1), "reactive_power reactive_power_pu -0.60 0.9");
+  EXPECT_EQ(describe(ControlMode::kPowerFactor, 1), "power_factor power_factor -0.80 0.9");
+  EXPECT_EQ(describe(ControlMode::kPowerFactor, 0), "voltage voltage_pu 1.02 nan");
+  EXPECT_EQ(describe(ControlMode::kOff, 1), "voltage voltage_pu 1.02 nan");
+  EXPECT_EQ(describe(ControlMode::kOff, 0), "off voltage_pu 1.02 nan");
+}
+
+}  // namespace
+}  // namespace peerex

@@ -1,0 +1,148 @@
+"""Alarms, modes and staleness, as a running plant shows them on every interface."""
+
+import csv
+import json
+import math
+import signal
+import socket
+import struct
+import subprocess
+import time
+
+import pytest
+
+from browser import open_console
+from program import wait_until
+from running_plant import SHORT_RECORDS, SMALL_PLANT, TIMEOUT_S, start_plant
+
+VOLTAGE_OUT_OF_BAND_BIT = 11
+
+
+def read_metrics(plant):
+    lines = [line for line in plant.run_curl("/metrics")[1].splitlines() if not line.startswith("#")]
+    return {name: float(value) for name, value in (line.rsplit(" ", 1) for line in lines)}
+
+
+def read_input_value(client, address, value_format):
+    count = struct.calcsize(value_format) // 2
+    registers = client.read_input_registers(address, count, slave=1).registers
+    return struct.unpack(f">{value_format}", struct.pack(f">{count}H", *registers))[0]
+
+
+def wait_for_row(plant, alarm, subject, is_active=True, gateway_index=0):
+    def find_row():
+        log = plant.fetch_json("alarms", gateway_index)["log"]
+        expected = (alarm, subject, is_active)
+        return next((row for row in log if (row["alarm"], row["subject"], row["active"]) == expected), None)
+
+    return wait_until(find_row, TIMEOUT_S)
+
+
+def test_short_circuit_is_alarmed_on_every_interface():
+    with start_plant("--set", "plant.unit_count=5", "--jobs", 1, *SHORT_RECORDS) as plant:
+        plant.inject_fault("grid_fault", "reactance_pu=0.02")
+        with open_console(plant.console_url) as console:
+            console.wait_for_text("#banner .high", "5 units: Voltage out of band")
+            console.open_page("alarms")
+            console.wait_for_text("tr", "5 units", "Voltage out of band", "u01 u02 u03 u04 u05", "Raised")
+        assert "alarm: voltage_out_of_band u01" in plant.run_command("status").stdout
+        assert read_metrics(plant)['peerex_alarm_conditions{alarm="voltage_out_of_band"}'] == 5
+        with plant.connect_modbus() as client:
+            assert read_input_value(client, 32, "I") >> VOLTAGE_OUT_OF_BAND_BIT & 1
+
+
+def test_flood_is_shown_under_its_link():
+    with start_plant(*SMALL_PLANT) as plant, open_console(plant.console_url) as console:
+        plant.inject_fault("link_down", "a.hall/up")
+        console.wait_for_text("#banner", "a.hall/up: Link down, LAN A")
+        console.open_page("alarms")
+        console.wait_for_text("tr", "a.hall/up", "Link down", "Path down for 38 nodes", "Raised")
+        assert len(console.read_texts("tbody tr")) == 2
+        assert "and 38 path_down because a.hall/up is down" in plant.run_command("status").stdout
+
+
+def test_log_survives_a_gateway_crash_and_a_restart_and_equals_the_history():
+    with start_plant(*SMALL_PLANT, *SHORT_RECORDS) as plant:
+        plant.inject_fault("crash", "u01.s4", "duration_ms=3000")
+        plant.inject_fault("trigger_record", "u01")
+        wait_for_row(plant, "record_lost", "u01.s4")
+        wait_for_row(plant, "node_dead", "u01.s4", is_active=False)
+        plant.wait_for_time(plant.inject_fault("crash", "gateway1", "duration_ms=300") + 1000)
+        wait_for_row(plant, "node_dead", "gateway1", is_active=False)
+        wait_until(lambda: plant.fetch_json("alarms", 0)["log"] == plant.fetch_json("alarms", 1)["log"])
+        log = plant.fetch_json("alarms")["log"]
+        events = list(csv.DictReader(plant.run_curl("alarms/events")[1].splitlines()))
+        plant.run_command("down")
+        columns = ["observer", "subject", "alarm", "active"]
+        assert sorted([row[column] for column in columns] for row in events) == sorted(
+            [row[column] for column in columns] for row in plant.export_table("alarms"))
+
+    with start_plant("--jobs", 1) as plant, open_console(plant.console_url) as console:
+        plant.wait_for_time(300)
+        assert plant.fetch_json("alarms")["log"] == [{**row, "earlier_run": True} for row in log]
+        console.open_page("alarms")
+        console.wait_for_text("tr", "Earlier run", "u01.s4", "Record lost")
+
+
+def test_resumed_gateway_serves_no_old_setpoint_as_current():
+    with start_plant(*SMALL_PLANT) as plant:
+        for value_pu in [1.001, 1.002, 1.003]:
+            wait_until(lambda: not plant.fetch_json("units/u01", 1)["stale"])
+            plant.signal_node("gateway2", signal.SIGSTOP)
+            status, reply = plant.send_request("units/u01/setpoint", {"value_pu": value_pu})
+            assert status == 200
+            wait_until(lambda: plant.fetch_json("status")["plant_ms"] > reply["plant_ms"] + 10)
+            with socket.create_connection(("127.0.0.1", plant.http_port + 1), timeout=TIMEOUT_S) as connection:
+                connection.sendall(b"GET /api/v1/units/u01 HTTP/1.0\r\nHost: localhost\r\n\r\n")
+                plant.signal_node("gateway2", signal.SIGCONT)
+                unit = json.loads(connection.makefile("rb").read().partition(b"\r\n\r\n")[2])
+            while unit["stale"]:
+                unit = plant.fetch_json("units/u01", 1)
+            assert unit["setpoint"]["value_pu"] == value_pu
+
+
+def test_every_interface_shows_the_mode_in_force():
+    with start_plant(*SMALL_PLANT) as plant, plant.connect_modbus() as client:
+        plant.run_command("setpoint", "u01", 0, "--mode", "off")
+        plant.run_command("setpoint", "u02", 0.99, "--mode", "power_factor")
+        first, second = [unit["regulation"] for unit in plant.read_status()["units"]]
+        assert (first["mode"], first["target"], first["measured"]) == ("voltage", None, pytest.approx(1, 0.01))
+        assert (second["quantity"], second["unit"], second["target"]) == ("power_factor", "", 0.99)
+        assert "Off waits for the breaker to open" in plant.run_command("status").stdout
+        assert [read_input_value(client, address, "H") for address in [20, 36]] == [0, 4]
+        assert math.isnan(read_input_value(client, 2, "f"))
+        assert read_metrics(plant)['peerex_unit_mode{unit="u01",mode="voltage",requested_mode="off"}'] == 1
+
+        plant.inject_fault("load_rejection", "u01")
+        wait_until(lambda: read_input_value(client, 20, "H") == 4, TIMEOUT_S)
+
+
+def test_float_in_the_wrong_word_order_is_refused_and_the_other_order_is_offered():
+    with start_plant(*SMALL_PLANT, "--allow-modbus-writes") as plant, plant.connect_modbus() as client:
+        def encode_low_word_first(value):
+            return list(struct.unpack("<2H", struct.pack("<f", value)))
+
+        for address, value in [(2, 1.5), (4, 1.005)]:
+            assert client.write_registers(address, encode_low_word_first(value), slave=1).exception_code == 3
+        status, reply = plant.send_request("units/u01/setpoint", {"value_pu": 2.3e-41, "mode": "field_current"})
+        assert status == 422 and "no magnitude between 0 and 1e-06" in reply["error"]
+        plant.run_command("setpoint", "u01", 2.3e-41, "--mode", "field_current", expected_status=2)
+
+        assert not client.write_registers(100, encode_low_word_first(1.005), slave=1).isError()
+        assert client.read_holding_registers(100, 2, slave=1).registers == encode_low_word_first(1.005)
+        assert client.read_input_registers(102, 2, slave=1).registers == encode_low_word_first(1.005)
+        assert read_input_value(client, 2, "f") == pytest.approx(1.005)
+
+
+def test_metrics_pass_promtool():
+    with start_plant(*SMALL_PLANT) as plant:
+        wait_until(lambda: any(name.startswith("peerex_port_load") for name in read_metrics(plant)))
+        subprocess.run(["promtool", "check", "metrics"], input=plant.run_curl("/metrics")[1], text=True, check=True)
+
+
+def test_modbus_connection_outlasts_a_minute_without_requests():
+    with start_plant(*SMALL_PLANT, "--speed", 0.05) as plant:
+        with socket.create_connection(("127.0.0.1", plant.modbus_port), timeout=TIMEOUT_S) as connection:
+            time.sleep(62)
+            connection.sendall(bytes.fromhex("0001 0000 0006 01 04 0014 0001"))
+            assert connection.recv(64) == bytes.fromhex("0001 0000 0005 01 04 02 0000")
