@@ -6,56 +6,51 @@ import multiprocessing
 import os
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import replace
 from pathlib import Path
 
 from . import control_promises
 from .evidence import Run, UnitHistory
+from .machine_trace import MachineTrace, build_machine_trace
 from .premise import Premise, Violation
 from .record_promise import check_records
 from .setpoint_promise import Attempt, check_setpoints
+from .voltage_promise import check_voltage
 
 PROMISES = ["deadline", "freshness", "voltage", "order", "setpoint", "rejoin", "records", "liveness"]
-# About one period of the rotor swing.
-COUPLING_TIME_US = 1.5e6
-CHECKS = [control_promises.check_deadline, control_promises.check_freshness, control_promises.check_voltage,
+CHECKS = [control_promises.check_deadline, control_promises.check_publication, control_promises.check_freshness,
           control_promises.check_order, control_promises.check_rejoin_safety, control_promises.check_rejoin_progress,
           control_promises.check_liveness, check_records]
 
 
-def check_unit(unit: UnitHistory, attempts: list[Attempt]) -> list[Violation]:
+def check_unit(unit: UnitHistory, attempts: list[Attempt]) -> tuple[list[Violation], MachineTrace]:
+    """Returns the violations of every promise but `voltage`, and the evidence for that one."""
     premise = Premise(unit)
     return [*(violation for check in CHECKS for violation in check(unit, premise)),
-            *check_setpoints(unit, premise, attempts)]
+            *check_setpoints(unit, premise, attempts)], build_machine_trace(unit, premise)
 
 
-def load_and_check_unit(run: Run, attempts: list[Attempt], name: str) -> list[Violation]:
+def load_and_check_unit(run: Run, attempts: list[Attempt], name: str) -> tuple[list[Violation], MachineTrace]:
     return check_unit(UnitHistory(run, name), attempts)
 
 
-def attribute_excursions(violations: list[Violation]) -> list[Violation]:
-    """Units share a bus, so one that loses control beyond its premise also moves the others away from their twins."""
-    causes = [item for item in violations if item.promise == "voltage" and not item.must_hold]
-    return [replace(item, clause="moved_by_other_unit", must_hold=False)
-            if item.promise == "voltage" and item.must_hold and any(
-                cause.node != item.node
-                and -COUPLING_TIME_US <= item.time_us - cause.time_us <= cause.duration_us + COUPLING_TIME_US
-                and item.max_twin_deviation_pu <= cause.max_twin_deviation_pu for cause in causes)
-            else item for item in violations]
+def collect_violations(run: Run, results: list[tuple[list[Violation], MachineTrace]]) -> list[Violation]:
+    violations = {violation for unit_violations, _ in results for violation in unit_violations}
+    violations.update(check_voltage(run, [trace for _, trace in results]))
+    return sorted(violations, key=lambda violation: violation.time_us)
 
 
 def check_run(directory: Path, attempts: list[Attempt]) -> list[Violation]:
     run = Run(directory)
     worker_count = min(len(run.units), len(os.sched_getaffinity(0)))
     with ProcessPoolExecutor(worker_count, multiprocessing.get_context("spawn")) as executor:
-        results = executor.map(functools.partial(load_and_check_unit, run, attempts), run.units)
-        violations = {violation for result in results for violation in result}
-    return attribute_excursions(sorted(violations, key=lambda violation: violation.time_us))
+        results = list(executor.map(functools.partial(load_and_check_unit, run, attempts), run.units))
+    return collect_violations(run, results)
 
 
 def get_verdict(violations: list[Violation], promise: str) -> str:
-    severities = {violation.must_hold for violation in violations if violation.promise == promise}
-    return "fail" if True in severities else "outside" if severities else "pass"
+    verdicts = {"undecided" if item.is_undecided else "fail" if item.must_hold else "outside"
+                for item in violations if item.promise == promise}
+    return next((verdict for verdict in ("fail", "outside", "undecided") if verdict in verdicts), "pass")
 
 
 def audit_run(directory: Path, attempts: list[Attempt]) -> dict[str, tuple[str, str]]:
@@ -76,6 +71,9 @@ def audit_run(directory: Path, attempts: list[Attempt]) -> dict[str, tuple[str, 
 
 
 def list_failures(verdicts: dict[str, tuple[str, str]]) -> list[str]:
-    """Returns a message for each promise that either checker failed, or that has no verdict."""
+    """Returns a message for each promise that either checker failed, that has no verdict, or whose `pass`
+    would hide an unhealthy machine or a pending record."""
     return [f"{promise}: the audit's verdict is {own}, the program's is {reported}"
-            for promise, (own, reported) in verdicts.items() if not {own, reported} <= {"pass", "outside"}]
+            for promise, (own, reported) in verdicts.items()
+            if not {own, reported} <= {"pass", "undecided", "outside"}
+            or (promise in ("voltage", "records") and reported == "pass" != own)]

@@ -1,4 +1,4 @@
-"""The promises about the control loop: deadline, freshness, voltage, order, rejoin and liveness."""
+"""The promises about the control loop: deadline, freshness, order, rejoin and liveness."""
 
 import itertools
 import math
@@ -10,8 +10,8 @@ from .premise import RESTART_LIMIT_CYCLES, RESUME_LIMIT_CYCLES, Conditions, Prem
 
 DEADLINE_US = 400
 MAX_SAMPLE_AGE_CYCLES = 2
-SETTLING_TIME_US = 5e6
 MATCH_TOLERANCE = 0.002
+START_LIMIT_CYCLES = 200
 DETECTION_LIMIT_US = 20 * CYCLE_US
 
 
@@ -63,6 +63,16 @@ def check_deadline(unit: UnitHistory, premise: Premise) -> Iterator[Violation]:
                                 str(failure), conditions.is_within_premise)
 
 
+def check_publication(unit: UnitHistory, premise: Premise) -> Iterator[Violation]:
+    """A unit that publishes no command has no late one, but does not meet the deadline."""
+    commanded = {cycle for rows in unit.index_commands().values() for cycle in rows}
+    for group in group_consecutive(cycle for cycle in range(unit.list_service_cycles().stop) if cycle not in commanded):
+        limit = START_LIMIT_CYCLES if group.start == 0 else MAX_SAMPLE_AGE_CYCLES
+        if len(group) > limit and premise.holds_during(unit.get_time_us(group.start - RESUME_LIMIT_CYCLES),
+                                                       unit.get_time_us(group[limit])):
+            yield Violation("deadline", "not_sent", unit.name, unit.get_time_us(group.start), f"{len(group)} cycles")
+
+
 def check_freshness(unit: UnitHistory, premise: Premise) -> Iterator[Violation]:
     """Every miss is a violation. Misses that begin beyond the premise must end within the time to resume."""
     service_cycles = unit.list_service_cycles()
@@ -78,37 +88,6 @@ def check_freshness(unit: UnitHistory, premise: Premise) -> Iterator[Violation]:
             must_hold = (premise.holds_during(unit.get_time_us(first_miss - MAX_SAMPLE_AGE_CYCLES), start_us)
                          or premise.holds_during(end_us - RESUME_LIMIT_CYCLES * CYCLE_US, end_us))
             yield Violation("freshness", "missed", bridge, start_us, f"{len(group)} consecutive misses", must_hold)
-
-
-def check_voltage(unit: UnitHistory, premise: Premise) -> Iterator[Violation]:
-    """An excursion is beyond the premise if it begins within the settling time of a breach of this unit's premise."""
-    events = unit.run.select_events("") + unit.run.select_events(unit.name, "load_rejection")
-    causes_us = [time_us for event in events for time_us in (event.start_us, event.end_us)]
-    causes_us += [float(row["time_us"]) for previous, row in itertools.pairwise(unit.machines)
-                  if abs(float(row["reference_pu"]) - float(previous["reference_pu"])) >= 0.005 - 1e-9]
-
-    def is_acceptable(row: Row, column: str = "voltage_pu") -> bool:
-        voltage, reference, twin = (float(row[name]) for name in (column, "reference_pu", "twin_voltage_pu"))
-        if abs(voltage - reference) <= 0.01 * reference:
-            return True
-        has_cause = row["twin_limiter_mask"] != "0" or any(
-            0 <= float(row["time_us"]) - cause_us <= SETTLING_TIME_US for cause_us in causes_us)
-        return has_cause and abs(twin - reference) > 0.008 * reference and abs(voltage - twin) <= 0.002 * reference
-
-    rows = {unit.get_cycle(row): row for row in unit.machines}
-    for group in group_consecutive(cycle for cycle in unit.list_service_cycles()
-                                   if cycle not in rows or not is_acceptable(rows[cycle])):
-        start_us = unit.get_time_us(group[0])
-        message = f"{len(group)} cycles from {rows.get(group[0])}"
-        # No fault explains a missing row, or a breach by the twin, which has no faults.
-        if not all(cycle in rows and is_acceptable(rows[cycle], "twin_voltage_pu") for cycle in group):
-            yield Violation("voltage", "excursion", unit.name, start_us, message, True, math.inf)
-            continue
-        deviation_pu = max(abs(float(rows[cycle]["voltage_pu"]) - float(rows[cycle]["twin_voltage_pu"]))
-                           for cycle in group)
-        yield Violation("voltage", "excursion", unit.name, start_us, message,
-                        premise.holds_during(start_us - SETTLING_TIME_US, start_us), deviation_pu,
-                        len(group) * CYCLE_US)
 
 
 def check_bridge_order(unit: UnitHistory, bridge: str, published: set[tuple[str, str]]) -> Iterator[Violation]:

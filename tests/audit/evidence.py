@@ -16,6 +16,10 @@ CYCLE_US = 1000
 GATEWAYS = ["gateway1", "gateway2"]
 ARCHIVES = ["archive1", "archive2"]
 NODE_COUNTS = {"c": 4, "s": 6, "b": 8}
+# The manual's defaults of the keys that the reference plant's file omits.
+UNIT_DEFAULTS = {"ramp_pu_s": 0, "step_ramp_pu_s": 0.04, "transfer_ramp_pu_s": 0.01, "soft_start_ramp_pu_s": 0.1,
+                 "field_ramp_pu_s": 0.1, "flashing_end_pu": 0.2, "limiters_enabled": True, "power_factor_min": 0.7,
+                 "reactive_power_gain_per_s": 0.15, "field_setpoint_max_pu": 4, "reactive_setpoint_max_pu": 1}
 
 Row = dict[str, str]
 
@@ -62,6 +66,7 @@ class Run:
         for section, key in [*fixed_keys, ("network", "topology"), ("timing", "cycle_us")]:
             if self.settings[section][key] != reference[section][key]:
                 raise ValueError(f"{section}.{key} = {self.settings[section][key]} is not supported")
+        self.unit_overrides = scenario.get("unit", {})
         self.directory = directory
         self.duration_us: float = scenario["duration_ms"] * 1000
         self.is_cold_start: bool = scenario.get("start") == "cold"
@@ -70,6 +75,12 @@ class Run:
         self.records = export_table(directory, "records")
         self.alarms = export_table(directory, "alarms")
         self.events = [event for table in scenario.get("event", []) for event in self.expand_event(table)]
+
+    def get_unit_settings(self, unit: str) -> dict[str, Any]:
+        """Returns the keys of the unit's generator and regulator."""
+        overrides = self.unit_overrides.get(unit, {})
+        return UNIT_DEFAULTS | {key: value for section in ("generator", "regulator")
+                                for key, value in (self.settings[section] | overrides.get(section, {})).items()}
 
     def list_targets(self, event_type: str) -> list[str]:
         nodes = [node for unit in self.units for node in list_nodes(unit)] + GATEWAYS + ARCHIVES

@@ -85,7 +85,7 @@ class Plant:
             os.kill(process_ids[node], signal_number)
 
     def shut_down(self) -> None:
-        run_program("down", "--directory", self.directory, allowed_statuses=(0, 1))
+        run_program("down", "--directory", self.directory, allowed_statuses=(0, 1, 3))
         self.is_running = False
 
     def kill_processes(self) -> None:

@@ -14,7 +14,7 @@ NETWORK_FAULTS = ("link_down", "link_noise", "switch_reboot", "isolate")
 
 @dataclass(frozen=True)
 class Violation:
-    """must_hold is false only for a clause that depends on the premise, breached while the premise was false."""
+    """must_hold is false for a breach beyond the premise or at a physical limit, and for an undecided promise."""
 
     promise: str
     clause: str
@@ -22,8 +22,7 @@ class Violation:
     time_us: float
     message: str
     must_hold: bool = True
-    max_twin_deviation_pu: float = 0
-    duration_us: float = 0
+    is_undecided: bool = False
 
 
 @dataclass(frozen=True)

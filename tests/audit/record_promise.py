@@ -1,5 +1,6 @@
 """The records promise: every trigger has an outcome for each sensor, and complete files show the true voltage."""
 
+import itertools
 import math
 from collections.abc import Iterator
 
@@ -62,6 +63,9 @@ def check_triggers(unit: UnitHistory, premise: Premise, rows: list[Row],
     dips = group_consecutive(cycle for cycle, voltage in voltages.items() if voltage < TRIGGERING_VOLTAGE_PU)
     causes_us = [unit.get_time_us(dip.start) for dip in dips if abs(voltages.get(dip.start - 2, 0) - 1) < 0.05]
     causes_us += [event.start_us for event in unit.run.select_events(unit.name, "trigger_record")]
+    causes_us += [float(row["time_us"]) for previous, row in itertools.pairwise(unit.machines)
+                  if row["breaker_closed"] < previous["breaker_closed"]
+                  or previous["trip_mask"] == "0" != row["trip_mask"]]
     for cause_us in causes_us:
         if (cause_us + HOLD_OFF_US < unit.run.duration_us
                 and not premise.get_conditions(cause_us, cause_us + HOLD_OFF_US).healthy_nodes.isdisjoint(sensors)
@@ -121,3 +125,5 @@ def check_records(unit: UnitHistory, premise: Premise) -> Iterator[Violation]:
                 yield Violation("records", "unexplained_loss", row["node"], trigger_us, str(row))
         elif trigger_us + TRANSFER_TIMEOUT_US < run.duration_us or requires_not_archived(unit, trigger_us):
             yield Violation("records", "no_outcome", row["node"], trigger_us, str(row))
+        else:
+            yield Violation("records", "pending", row["node"], trigger_us, str(row), False, is_undecided=True)

@@ -36,7 +36,7 @@ def run_scenario(directory: Path, events: list[dict[str, Any]], settings: list[s
     path = directory.with_suffix(".toml")
     path.write_text("\n".join([*settings, *tables]))
     run_program("run", path, "--output", directory, "--jobs", 1, *(options or ("--runtime", "inprocess")),
-                allowed_statuses=(0, 1))
+                allowed_statuses=(0, 1, 3))
     return json.loads((directory / "report.json").read_text())
 
 

@@ -30,6 +30,7 @@ class Attempt:
     version: int | None = None
     replied_us: float | None = None
     is_from_earlier_run: bool = False
+    mode: str = "voltage"
 
 
 def encode_value(value: float | str) -> bytes:
@@ -41,7 +42,7 @@ def parse_attempt(row: Row) -> Attempt:
     replied_us = float(row["replied_us"] or math.inf)
     return Attempt(row["request_id"], row["unit"], float(row["value_pu"] or math.nan), row["gateway"],
                    float(row["sent_us"]), replied_us, row["result"], row["reason"],
-                   int(row["version"]) if row["result"] == "acknowledged" else None, replied_us)
+                   int(row["version"]) if row["result"] == "acknowledged" else None, replied_us, mode=row["mode"])
 
 
 def create_violation(clause: str, attempt: Attempt, detail: object = "") -> Violation:
@@ -66,9 +67,12 @@ class RunningMaximum:
         return self.maxima[bisect.bisect_left(self.times, time) - 1]
 
 
-def is_valid_value(unit: UnitHistory, value_pu: float) -> bool:
-    regulator = unit.run.settings["regulator"]
-    return bool(regulator["setpoint_min_pu"] <= value_pu <= regulator["setpoint_max_pu"])
+def is_valid_value(unit: UnitHistory, attempt: Attempt) -> bool:
+    settings, value_pu = unit.run.get_unit_settings(unit.name), attempt.value_pu
+    return bool({"voltage": settings["setpoint_min_pu"] <= value_pu <= settings["setpoint_max_pu"],
+                 "field_current": 0 <= value_pu <= settings["field_setpoint_max_pu"],
+                 "reactive_power": abs(value_pu) <= settings["reactive_setpoint_max_pu"],
+                 "power_factor": settings["power_factor_min"] <= abs(value_pu) <= 1, "off": True}[attempt.mode])
 
 
 def check_replies(unit: UnitHistory, attempts: list[Attempt]) -> Iterator[Violation]:
@@ -83,7 +87,7 @@ def check_replies(unit: UnitHistory, attempts: list[Attempt]) -> Iterator[Violat
             yield create_violation("version_not_newer", first, versions)
         if {"refused", "acknowledged"} <= {attempt.result for attempt in request}:
             yield create_violation("refused_and_acknowledged", first)
-        if not is_valid_value(unit, first.value_pu):
+        if not is_valid_value(unit, first):
             if any(attempt.result == "acknowledged" for attempt in request):
                 yield create_violation("invalid_acknowledged", first)
         else:
@@ -97,7 +101,7 @@ def check_targets(unit: UnitHistory, attempts: list[Attempt]) -> Iterator[Violat
     required = RunningMaximum([(-math.inf if item.is_from_earlier_run else item.replied_us + APPLY_LIMIT_US,
                                 item.version) for item in attempts if item.version and item.replied_us is not None])
     allowed_values = {encode_value(request[0].value_pu) for request in group_requests(attempts)
-                      if is_valid_value(unit, request[0].value_pu)
+                      if is_valid_value(unit, request[0])
                       and all(attempt.result != "refused" for attempt in request)}
     values = {item.version: encode_value(item.value_pu) for item in attempts if item.version is not None}
     for node in list_nodes(unit.name, "c"):
@@ -120,7 +124,7 @@ def check_progress(unit: UnitHistory, premise: Premise, attempts: list[Attempt])
         values_by_id[attempt.request_id].add(encode_value(attempt.value_pu))
     for attempt in attempts:
         end_us = min(attempt.replied_time, attempt.sent_time + REPLY_TIMEOUT_US)
-        if (attempt.result == "acknowledged" or not is_valid_value(unit, attempt.value_pu)
+        if (attempt.result == "acknowledged" or not is_valid_value(unit, attempt)
                 or len(values_by_id[attempt.request_id]) > 1 or end_us >= unit.run.duration_us
                 or attempt.sent_time < unit.get_time_us(unit.list_service_cycles().start)):
             continue

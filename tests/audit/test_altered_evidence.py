@@ -6,9 +6,8 @@ from dataclasses import replace
 
 import pytest
 
-from .checker import attribute_excursions, check_unit
+from .checker import check_unit, collect_violations
 from .evidence import Event, Run, UnitHistory
-from .premise import Violation
 from .scenarios import SHORT_RECORDS, run_scenario
 from .setpoint_promise import parse_attempt
 
@@ -34,20 +33,23 @@ def unit(original_unit):
     return pickle.loads(pickle.dumps(original_unit))
 
 
+def list_violations(unit, attempts=()):
+    return collect_violations(unit.run, [check_unit(unit, list(attempts))])
+
+
 def list_failed_clauses(unit, attempts=()):
-    return {f"{item.promise}.{item.clause}" for item in check_unit(unit, list(attempts)) if item.must_hold}
+    return {f"{item.promise}.{item.clause}" for item in list_violations(unit, attempts) if item.must_hold}
 
 
 def test_unaltered_evidence_passes(unit):
-    assert check_unit(unit, []) == []
-    assert check_unit(unit, list(map(parse_attempt, unit.run.setpoints))) == []
+    assert list_violations(unit) == []
+    assert list_violations(unit, map(parse_attempt, unit.run.setpoints)) == []
 
 
 @pytest.mark.parametrize("clause, table, cycles, changes", [
     ("deadline.count", "deliveries", [100], {"max_latency_us": "400.1"}),
     ("deadline.count", "deliveries", [100], {"expected_count": "67", "delivered_count": "67"}),
     ("freshness.missed", "u01.b1", [160], {"held": "1"}),
-    ("voltage.excursion", "machines", [100], {"voltage_pu": "1.013", "twin_voltage_pu": "1.013"}),
     ("order.hold_without_alarm", "u01.b1", [100], {"held": "1"}),
     ("order.hold_changed_value", "u01.b1", [100], {"held": "1"}),
     ("order.out_of_order", "u01.b1", [100], {"command_cycle": "98"}),
@@ -104,12 +106,32 @@ def test_opposite_component_errors_do_not_cancel(unit, error, expected):
     assert list_failed_clauses(unit) == expected
 
 
-def test_no_fault_excuses_an_excursion_that_the_twin_shares(unit):
-    unit.run.events.append(Event("pause", "u01.c1", 160000, 161000, {}))
+@pytest.mark.parametrize("changes, expected", [
+    ({"voltage_pu": "1.0115", "twin_voltage_pu": "1.0115"}, set()),
+    ({"voltage_pu": "1.0125", "twin_voltage_pu": "1.0125"}, {"voltage.out_of_band"}),
+    ({"voltage_pu": "1.0019", "twin_voltage_pu": "1"}, set()),
+    ({"voltage_pu": "1.0021", "twin_voltage_pu": "1"}, {"voltage.twin_deviation"}),
+    ({"speed_deviation_pu": "0.0011"}, set()), ({"speed_deviation_pu": "0.0013"}, {"voltage.undamped_oscillation"}),
+    ({"speed_deviation_pu": "0.051"}, {"voltage.overspeed"}),
+    ({"rotor_angle_rad": "3.1"}, set()), ({"rotor_angle_rad": "3.2"}, {"voltage.lost_synchronism"}),
+    ({"trip_mask": "1"}, {"voltage.tripped"})])
+def test_altered_machine_row(unit, changes, expected):
+    unit.machines[100].update(changes)
+    assert list_failed_clauses(unit) == expected
+
+
+def test_faults_beyond_the_premise_excuse_a_displaced_unit(unit):
     unit.machines[170].update(voltage_pu="1.013")
-    assert "voltage.excursion" not in list_failed_clauses(unit)
-    unit.machines[170].update(twin_voltage_pu="1.013")
-    assert "voltage.excursion" in list_failed_clauses(unit)
+    assert "voltage.out_of_band" in list_failed_clauses(unit)
+    unit.run.events.append(Event("pause", "u01.c1", 160000, 161000, {}))
+    assert "voltage.out_of_band" not in list_failed_clauses(unit)
+
+
+@pytest.mark.parametrize("amplitude_pu, expected", [(0.002, set()), (0.004, {"voltage.undamped_oscillation"})])
+def test_voltage_that_keeps_swinging_fails(unit, amplitude_pu, expected):
+    for index, row in enumerate(unit.machines[100:]):
+        row["voltage_pu"] = row["twin_voltage_pu"] = str(1.002 + amplitude_pu * (-1) ** (index // 20))
+    assert list_failed_clauses(unit) == expected
 
 
 @pytest.mark.parametrize("has_new_setpoint, ages, expected", [
@@ -175,13 +197,6 @@ def test_pause_does_not_excuse_a_hold_without_alarm(unit):
     unit.run.events.append(Event("pause", "u01.b1", 300100, 300200, {}))
     next(row for row in unit.node_rows["u01.b1"] if unit.get_cycle(row) == 310).update(held="1", command="")
     assert "order.hold_without_alarm" in list_failed_clauses(unit)
-
-
-@pytest.mark.parametrize("time_us, deviation_pu, must_hold", [(2e6, 0.04, False), (1e6, 0.06, True), (3e6, 0.04, True)])
-def test_other_unit_explains_only_a_smaller_concurrent_excursion(time_us, deviation_pu, must_hold):
-    cause = Violation("voltage", "excursion", "u01", 0, "", False, 0.05, 1e6)
-    effect = Violation("voltage", "excursion", "u02", time_us, "", True, deviation_pu)
-    assert attribute_excursions([cause, effect])[1].must_hold == must_hold
 
 
 def test_unanswered_request_fails(unit):

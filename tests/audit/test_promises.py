@@ -28,6 +28,8 @@ def test_promises_hold_in_random_scenario(run_directory, seed):
     run_random_scenario(run_directory, seed)
     verdicts = audit_run(run_directory, [])
     assert list_failures(verdicts) == []
+    # The machines still swing when these short runs end.
+    assert seed % 2 or verdicts.pop("voltage") == ("undecided", "undecided")
     assert seed % 2 or set(verdicts.values()) == {("pass", "pass")}
 
 
@@ -38,7 +40,7 @@ def test_records_must_end_lost_while_no_archive_works(run_directory, outage):
     unit = UnitHistory(Run(run_directory), "u01")
     assert [(row["state"], row["reason"]) for row in unit.run.records] == 6 * [("lost", "not_archived")]
     unit.run.records[0]["state"] = "pending"
-    assert [(item.clause, item.node) for item in check_unit(unit, [])] == [("no_outcome", "u01.s1")]
+    assert [(item.clause, item.node) for item in check_unit(unit, [])[0]] == [("no_outcome", "u01.s1")]
 
 
 def test_both_checkers_fail_a_slow_path(run_directory):

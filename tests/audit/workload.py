@@ -119,7 +119,7 @@ class Workload:
         with tempfile.TemporaryDirectory(dir=self.directory.parent) as temporary_directory:
             output_directory = Path(temporary_directory, "replay")
             run_program("run", self.directory / "replay.toml", "--output", output_directory, "--runtime", "inprocess",
-                        "--jobs", 2, allowed_statuses=(0, 1))
+                        "--jobs", 2, allowed_statuses=(0, 1, 3))
             digests = {json.loads((path / "report.json").read_text())["digest"]
                        for path in (self.directory, output_directory)}
         if len(digests) > 1:
