@@ -147,6 +147,14 @@ struct HostMisses {
   std::int64_t max_unexplained_run = 0;
 };
 
+/// The terminal voltages between which `out_of_band` holds, from `time_ns` until the next element. NaN where the
+/// voltage itself is not judged.
+struct VoltageLimits {
+  TimeNs time_ns = 0;
+  double low_pu = 0;
+  double high_pu = 0;
+};
+
 struct UnitAssessment : Assessment {
   /// 0 in a steady start; kNever if the unit never entered service.
   TimeNs in_service_ns = 0;
@@ -156,6 +164,8 @@ struct UnitAssessment : Assessment {
   TimeNs trip_ns = kNever;
   std::uint8_t trip_mask = 0;
   HostMisses misses;
+  /// For charts, in time order. A change below their resolution has no element.
+  std::vector<VoltageLimits> voltage_limits;
   Recovery recovery = Recovery::kNotJudged;
   /// The reason for kNotRecovered.
   std::string recovery_message;

@@ -116,6 +116,15 @@ EnvelopeSample SetpointEnvelope::add_row(TimeNs time_ns, const MachineObservatio
   return sample;
 }
 
+std::pair<double, double> SetpointEnvelope::get_voltage_limits(const MachineObservation& row,
+                                                               const EnvelopeSample& sample) const {
+  if (sample.is_field_current_mode) return {std::nan(""), std::nan("")};
+  const double voltage_pu = compensate_voltage(row, config_.droop_pu);
+  const double band_pu = voltage_.compute_distance_pu(voltage_pu) - sample.excess_pu;
+  const double droop_pu = voltage_pu - row.voltage_pu;
+  return {voltage_.low_pu - band_pu - droop_pu, voltage_.high_pu + band_pu - droop_pu};
+}
+
 void SetpointEnvelope::start(const MachineObservation& row, double voltage_pu) {
   has_started_ = true;
   const bool is_at_setpoint = setpoint_.mode == ControlMode::kVoltage &&

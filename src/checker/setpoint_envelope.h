@@ -54,6 +54,10 @@ class SetpointEnvelope {
 
   /// Takes consecutive rows.
   EnvelopeSample add_row(TimeNs time_ns, const MachineObservation& row);
+  /// Returns the lowest and highest terminal voltage without an excess, or NaN in field-current mode. `sample` is the
+  /// result of the last add_row().
+  [[nodiscard]] std::pair<double, double> get_voltage_limits(const MachineObservation& row,
+                                                             const EnvelopeSample& sample) const;
 
  private:
   /// `ramp_pu` follows a target. `low_pu` and `high_pu` contain both, and relax towards the nearer one.

@@ -64,6 +64,7 @@ class VoltageChecker {
         allowance_(evidence.station, disturbances),
         limits_(find_limit_times(evidence)),
         metrics_(assessment.metrics),
+        voltage_limits_(assessment.voltage_limits),
         log_(log) {}
 
   void add_row(TimeNs time_ns, const MachineObservation& row) {
@@ -76,6 +77,7 @@ class VoltageChecker {
     if (sample.voltage_error_pct)
       raise_maximum(metrics_.max_voltage_error_pct, *sample.voltage_error_pct, time_ns, get_name);
     raise_maximum(metrics_.max_twin_deviation_pct, deviation_pct, time_ns, get_name);
+    add_voltage_limits(time_ns, row, sample, grid_pu);
     if (row.trip_mask != 0) return;
 
     const TimeInterval cycle{time_ns, time_ns + evidence_.cycle_ns};
@@ -121,6 +123,20 @@ class VoltageChecker {
       }
     }
     return std::nullopt;
+  }
+
+  void add_voltage_limits(TimeNs time_ns, const MachineObservation& row, const EnvelopeSample& sample, double grid_pu) {
+    constexpr double kResolutionPu = 1e-4;
+    const auto [low_pu, high_pu] = envelope_.get_voltage_limits(row, sample);
+    const double allowance_pu = row.trip_mask == 0 ? grid_pu : std::nan("");
+    const VoltageLimits limits{time_ns, low_pu - allowance_pu, high_pu + allowance_pu};
+    const auto is_near = [](double left_pu, double right_pu) {
+      return std::abs(left_pu - right_pu) < kResolutionPu || (std::isnan(left_pu) && std::isnan(right_pu));
+    };
+    if (voltage_limits_.empty() || !is_near(limits.low_pu, voltage_limits_.back().low_pu) ||
+        !is_near(limits.high_pu, voltage_limits_.back().high_pu)) {
+      voltage_limits_.push_back(limits);
+    }
   }
 
   void add_band_breach(TimeInterval cycle, const EnvelopeSample& sample, double excess_pu, double deviation_pct) {
@@ -208,6 +224,7 @@ class VoltageChecker {
   OscillationDetector speed_oscillation_;
   std::vector<LimitTimes> limits_;
   CheckMetrics& metrics_;
+  std::vector<VoltageLimits>& voltage_limits_;
   PromiseLog& log_;
   /// What is left of the largest excess that a limit caused, and the last limit that acted.
   double limited_pu_ = 0;

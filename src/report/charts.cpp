@@ -36,10 +36,15 @@ class Buckets {
 
 }  // namespace
 
-Chart make_voltage_chart(const StoredRun& run, UnitId unit, TimeInterval window) {
+Chart make_voltage_chart(const StoredRun& run, const CheckResult& result, UnitId unit, TimeInterval window) {
   Chart chart{.title = get_unit_name(unit) + ": terminal voltage",
               .y_label = "pu",
-              .series = {{"voltage"}, {"twin", {}, true}, {"reference", {}, true}}};
+              .series = {{"voltage"},
+                         {"twin", {}, true},
+                         {"reference", {}, true},
+                         {"lower limit", {}, true, true},
+                         {"upper limit", {}, true, true}}};
+  const std::vector<VoltageLimits>& limits = result.units[unit].voltage_limits;
   const Buckets buckets(run, window, kBucketCount);
   std::optional<std::size_t> bucket;
   // The rows of the bucket's lowest and highest voltage.
@@ -52,6 +57,9 @@ Chart make_voltage_chart(const StoredRun& run, UnitId unit, TimeInterval window)
       chart.series[0].values.push_back(row.voltage_pu);
       chart.series[1].values.push_back(row.twin_voltage_pu);
       chart.series[2].values.push_back(row.reference_pu);
+      const auto next = std::ranges::upper_bound(limits, time_ns, {}, &VoltageLimits::time_ns);
+      chart.series[3].values.push_back(next == limits.begin() ? kNoValue : std::prev(next)->low_pu);
+      chart.series[4].values.push_back(next == limits.begin() ? kNoValue : std::prev(next)->high_pu);
     }
   };
   visit_rows<MachineObservation>(run.get_history(), unit, window, [&](TimeNs time_ns, const MachineObservation& row) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "checker/result.h"
 #include "history/stored_run.h"
 #include "report/page.h"
 
@@ -7,8 +8,9 @@
 
 namespace peerex {
 
-/// Terminal voltage, the twin's voltage and the reference.
-[[nodiscard]] Chart make_voltage_chart(const StoredRun& run, UnitId unit, TimeInterval window);
+/// Terminal voltage, the twin's voltage, the reference and the limits of the voltage promise.
+[[nodiscard]] Chart make_voltage_chart(const StoredRun& run, const CheckResult& result, UnitId unit,
+                                       TimeInterval window);
 /// The worst control latency of `units`, to the first copy and on each LAN, and the deadline.
 [[nodiscard]] Chart make_latency_chart(const StoredRun& run, std::span<const UnitId> units, TimeInterval window,
                                        int job_count);

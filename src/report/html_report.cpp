@@ -23,7 +23,7 @@ constexpr std::size_t kMaxExcursionRowCount = 2000;
 void add_voltage_section(const StoredRun& run, const CheckResult& result, int job_count, HtmlPage& page) {
   std::vector<Chart> charts(result.units.size());
   run_parallel_tasks(charts.size(), job_count,
-                     [&](std::size_t unit) { charts[unit] = make_voltage_chart(run, unit, run.get_window()); });
+                     [&](std::size_t unit) { charts[unit] = make_voltage_chart(run, result, unit, run.get_window()); });
   for (const Excursion& excursion : result.excursions) {
     charts[excursion.unit].bands.push_back({to_ms(excursion.start_ns), to_ms(excursion.end_ns)});
   }
@@ -37,7 +37,9 @@ void add_voltage_section(const StoredRun& run, const CheckResult& result, int jo
 
   page.add_heading("Voltage against the twin");
   page.add_paragraph(
-      "The unit furthest from its twin comes first. Excused excursions are grey and violations coloured. Drag to zoom; "
+      "The unit furthest from its twin comes first. The red limits are 1% from the setpoint, plus an allowance that "
+      "decays after each grid event or setpoint change; there are none in field-current mode or after a trip. Excused "
+      "excursions are grey and violations coloured. Drag to zoom; "
       "double-click to reset.");
   page.add_chart(charts[worst_unit]);
   if (charts.size() == 1) return;

@@ -61,17 +61,19 @@ void add_bands(const IntervalSet& intervals, Severity severity, TimelineRow& row
     row.bands.push_back({to_ms(interval.start_ns), to_ms(interval.end_ns), severity});
 }
 
-Chart make_violation_chart(const StoredRun& run, Promise promise, const Violation& violation) {
+Chart make_violation_chart(const StoredRun& run, const CheckResult& result, Promise promise,
+                           const Violation& violation) {
   const TimeInterval window = get_view_window(run, violation.start_ns, violation.end_ns, kViewMarginCycleCount);
   if (promise == Promise::kDeadline) return make_latency_chart(run, std::span(&violation.unit, 1), window, 1);
   if (promise == Promise::kVoltage || promise == Promise::kSetpoint || promise == Promise::kRecords) {
-    return make_voltage_chart(run, violation.unit,
+    return make_voltage_chart(run, result, violation.unit,
                               get_view_window(run, violation.start_ns, violation.end_ns, 5 * kViewMarginCycleCount));
   }
   return make_command_chart(run, violation.unit, run.get_layout().find_node(violation.node).value_or(kNoNode), window);
 }
 
-void add_promise_violations(const StoredRun& run, Promise promise, const PromiseResult& result, HtmlPage& page) {
+void add_promise_violations(const StoredRun& run, const CheckResult& check, Promise promise, HtmlPage& page) {
+  const PromiseResult& result = check.get_promise(promise);
   std::vector<Violation> violations = result.violations;
   std::ranges::stable_partition(violations, &Violation::is_within_premise);
   violations.resize(std::min(violations.size(), kMaxViolationRowCount));
@@ -98,7 +100,7 @@ void add_promise_violations(const StoredRun& run, Promise promise, const Promise
   for (std::size_t index = 0; index < violations.size(); ++index) {
     const Violation& violation = violations[index];
     if (index == 1) page.begin_details(fmt::format("More close views ({})", violations.size() - 1));
-    Chart chart = make_violation_chart(run, promise, violation);
+    Chart chart = make_violation_chart(run, check, promise, violation);
     chart.bands = {make_violation_band(violation)};
     page.begin_details(
         fmt::format("Close view: {} {}", violation.node, describe_interval(violation.start_ns, violation.end_ns)),
@@ -151,8 +153,7 @@ void add_timeline_section(const StoredRun& run, const CheckResult& result, HtmlP
 
 void add_violation_section(const StoredRun& run, const CheckResult& result, HtmlPage& page) {
   for (const Promise promise : kPromises) {
-    if (result.get_promise(promise).violation_count > 0)
-      add_promise_violations(run, promise, result.get_promise(promise), page);
+    if (result.get_promise(promise).violation_count > 0) add_promise_violations(run, result, promise, page);
   }
 }
 

@@ -51,7 +51,7 @@ void HtmlPage::add_paragraph(std::string_view text) { body_ += fmt::format("<p>{
 
 void HtmlPage::add_code(std::string_view text) {
   std::vector<std::string> lines;
-  boost::split(lines, text, boost::is_any_of("\n"));
+  boost::split(lines, text, [](char character) { return character == '\n'; });
   std::ranges::transform(lines, lines.begin(), escape_markup);
   body_ += fmt::format("<pre>{}</pre>\n", fmt::join(lines, "\n"));
 }

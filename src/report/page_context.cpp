@@ -47,7 +47,7 @@ struct EventDescription {
 /// Uses the keys of a scenario file, so that a reader can repeat the event.
 EventDescription describe_event(const Event& event, const PlantConfig& plant) {
   std::vector<std::string> lines;
-  boost::split(lines, format_event(event, plant), boost::is_any_of("\n"));
+  boost::split(lines, format_event(event, plant), [](char character) { return character == '\n'; });
   EventDescription description{get_target_name(event, plant)};
   std::vector<std::string> parameters;
   for (const std::string& line : lines) {
@@ -55,7 +55,8 @@ EventDescription describe_event(const Event& event, const PlantConfig& plant) {
     const std::string key = line.substr(0, key_size);
     if (key == "target") {
       description.target = line.substr(key_size + 3);
-      std::erase_if(description.target, boost::is_any_of("\"[]"));
+      std::erase_if(description.target,
+                    [](char character) { return character == '"' || character == '[' || character == ']'; });
     } else if (key_size != std::string::npos && key != "at_ms" && key != "duration_ms" && key != "type") {
       parameters.push_back(line);
     }

@@ -1,11 +1,13 @@
 """The run, cascade, commissioning and campaign reports, in a browser and on paper."""
 
 import base64
+import json
 import re
 import subprocess
 from datetime import datetime, timedelta, timezone
 from pathlib import Path
 
+import pytest
 from browser import open_console
 from program import run_peerex, write_scenario
 
@@ -102,6 +104,27 @@ def test_run_report_explains_itself():
         assert_printed_whole(page)
     run_peerex("check", "run")
     assert Path("run/report.html").read_text() == html
+
+
+def test_voltage_crosses_the_drawn_limits_only_in_a_violation():
+    scenario = write_scenario("""
+        duration_ms = 4000
+        plant.unit_count = 1
+        regulator.droop_pu = 0.05
+        event = [{ at_ms = 300, type = "grid_voltage", value_pu = 0.97, duration_ms = 50 },
+                 { at_ms = 2000, type = "sensor_fault", target = "u01.s*", mode = "gain", gain = 0.95 }]""")
+    run_peerex("run", scenario, "--output", "run", *INPROCESS, expected_status=1)
+    violations = json.loads(Path("run/report.json").read_text())["promises"]["voltage"]["violations"]
+    start_ms = min(violation["start_us"] for violation in violations if violation["clause"] == "out_of_band") / 1000
+    with open_report("run/report.html") as page:
+        chart = json.loads(page.find_element("main > figure script").get_attribute("textContent"))
+    voltages, _, _, lows, highs = (series["values"] for series in chart["series"])
+    assert (lows[0], highs[0]) == pytest.approx((voltages[0] - 0.01, voltages[0] + 0.01), abs=1e-3)
+    assert max(high - low for low, high in zip(lows, highs)) > 0.04
+    crossing_ms = next(time_ms for time_ms, voltage, low, high in zip(chart["xValues"], voltages, lows, highs)
+                       if not low <= voltage <= high)
+    # The chart has two points in every 10 ms.
+    assert crossing_ms == pytest.approx(start_ms, abs=10)
 
 
 def test_cascade_report_explains_itself():
