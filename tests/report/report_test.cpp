@@ -124,7 +124,7 @@ TEST(Export, FiltersByNodeUnitAndTime) {
             "104550,u01.c2,104,driving,0,1,0.25,0.25,voltage,1,0,15,255,2\n");
   EXPECT_EQ(export_rows(run, HistoryTable::kEvents, {.unit = 1}), "50000,pause,u02.c2,1\n100000,pause,u02.c2,0\n");
   EXPECT_EQ(export_rows(run, HistoryTable::kAlarms, {.node = run.get_id("u02.c2")}),
-            "65000,u02.b8,u02.c2,node_dead,1,\n101000,u02.b8,u02.c2,node_dead,0,\n");
+            "65000,u02.b8,u02.c2,node_dead,1,,\n101000,u02.b8,u02.c2,node_dead,0,,\n");
   const std::string bridges = export_rows(run, HistoryTable::kBridges, {.unit = 1}, 3);
   EXPECT_EQ(std::ranges::count(bridges, '\n'), 8 * 400);
   EXPECT_EQ(bridges, export_rows(run, HistoryTable::kBridges, {.unit = 1}, 1));
