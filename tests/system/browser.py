@@ -32,6 +32,18 @@ class Console:
     def open_page(self, route: str) -> None:
         self.driver.execute_script("location.hash = arguments[0]", f"#/{route}")
 
+    def set_viewport(self, width: int, height: int) -> None:
+        metrics = {"width": width, "height": height, "deviceScaleFactor": 1, "mobile": False}
+        self.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)  # type: ignore[attr-defined]
+
+    def select_option(self, selector: str, value: str) -> None:
+        self.find_element(f'{selector} option[value="{value}"]').click()
+
+    def read_chart(self) -> list[list[float | None]]:
+        """Returns the rows that the page's first chart draws, or [] before it exists."""
+        script = "return import('./chart.js').then(({graphs}) => graphs[0]?.rawData_ ?? [])"
+        return list(self.driver.execute_script(script))
+
     def enter_setpoint(self, text: str) -> None:
         self.wait_for_text("form", "Allowed")
         self.find_element("#setpoint-value").clear()

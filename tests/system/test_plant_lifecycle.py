@@ -249,7 +249,7 @@ def test_console_fails_over_and_marks_stale_data():
         console.wait_for_text("#connection", "gateway2")
         console.enter_setpoint("7")
         console.confirm_write()
-        console.wait_for_text("#setpoint-result", "Refused", "invalid_value")
+        console.wait_for_text("#setpoint-result", "Refused", "must be 0.9 to 1.1")
 
         # The gateway still answers while the simulator is stopped, but with old values.
         os.kill(plant.process_id, signal.SIGSTOP)

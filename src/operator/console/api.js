@@ -1,5 +1,7 @@
 // The HTTP API, with failover between the gateways.
 
+import { formatSentence } from "./format.js";
+
 /** @typedef {import("./types").PlantStatus} PlantStatus */
 
 const STATUS_TIMEOUT_MS = 2000;
@@ -8,27 +10,59 @@ const SETPOINT_ATTEMPT_COUNT = 3;
 
 let origins = [location.origin];
 let selectedOrigin = location.origin;
+let nextProbeTimeMs = 0;
 
 /** @param {string} origin */
 const getNextOrigin = (origin) => origins[(origins.indexOf(origin) + 1) % origins.length];
 
-export const hasToken = () => sessionStorage.getItem("token") !== null;
+/** The address names a page, unit or record that does not exist. */
+export class NotFoundError extends Error {}
+
+/** @param {PlantStatus} status @param {string} unitName */
+export function requireUnit({ units }, unitName) {
+  if (units.some(({ name }) => name === unitName)) return;
+  throw new NotFoundError(`There is no unit "${unitName}". The units are ${units[0].name} to ${units.at(-1)?.name}.`);
+}
+
+/** Printable ASCII. With other characters the browser would fail to send the request at all. */
+export const isValidToken = (/** @type {string} */ token) => /^[!-~]+$/.test(token.trim());
+
+export const hasToken = () => isValidToken(sessionStorage.getItem("token") ?? "");
 
 /** @param {string} token */
 export const storeToken = (token) => sessionStorage.setItem("token", token.trim());
 
-/** Selects a gateway that answers, preferring one that hears the units. Returns null if none answers. */
+export const getSelectedOrigin = () => selectedOrigin;
+
+/** @param {string} origin @returns {Promise<PlantStatus | null>} */
+async function fetchGatewayStatus(origin) {
+  try {
+    const response = await fetch(`${origin}/api/v1/status`, { signal: AbortSignal.timeout(STATUS_TIMEOUT_MS) });
+    return response.ok ? await response.json() : null;
+  } catch {
+    return null;
+  }
+}
+
+/** Returns to the page's own gateway once it has current data. No poll waits for this, as a paused one never answers. */
+async function probeOwnGateway() {
+  if (performance.now() < nextProbeTimeMs) return;
+  nextProbeTimeMs = performance.now() + STATUS_TIMEOUT_MS;
+  if ((await fetchGatewayStatus(location.origin))?.stale === false) selectedOrigin = location.origin;
+}
+
+/**
+ * Selects a gateway that answers, preferring one that hears the units, and then the page's own. Returns null if none
+ * answers.
+ */
 export async function fetchStatus() {
+  if (selectedOrigin !== location.origin) probeOwnGateway();
   /** @type {PlantStatus | null} */
   let status = null;
   for (const origin of new Set([selectedOrigin, ...origins])) {
-    try {
-      const response = await fetch(`${origin}/api/v1/status`, { signal: AbortSignal.timeout(STATUS_TIMEOUT_MS) });
-      if (!response.ok) continue;
-      status = /** @type {PlantStatus} */ (await response.json());
-    } catch {
-      continue;
-    }
+    const reply = await fetchGatewayStatus(origin);
+    if (!reply) continue;
+    status = reply;
     selectedOrigin = origin;
     // Through a tunnel with another port number, the plant's ports mean nothing on this host.
     if (status.http_ports.includes(Number(location.port))) {
@@ -44,9 +78,12 @@ export const getApiUrl = (path) => `${selectedOrigin}/api/v1/${path}`;
 
 /** @param {string} path @param {number} timeoutMs */
 export async function fetchResource(path, timeoutMs = REQUEST_TIMEOUT_MS) {
-  const response = await fetch(getApiUrl(path), { signal: AbortSignal.timeout(timeoutMs) });
-  if (!response.ok) throw new Error((await response.json()).error);
-  return response;
+  const response = await fetch(getApiUrl(path), { signal: AbortSignal.timeout(timeoutMs) }).catch(() => {
+    throw new Error("The gateway did not answer");
+  });
+  if (response.ok) return response;
+  const message = formatSentence((await response.json()).error);
+  throw response.status === 404 ? new NotFoundError(`${message}.`) : new Error(message);
 }
 
 /** @param {string} path */
@@ -64,8 +101,9 @@ export async function postJson(path, body, origin = selectedOrigin) {
       body: JSON.stringify(body),
       signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
     });
-    if (response.status === 401) sessionStorage.removeItem("token");
-    return await response.json();
+    if (response.status !== 401) return await response.json();
+    sessionStorage.removeItem("token");
+    return { error: "The access token is wrong, so nothing was changed. Try again, and enter this plant's token." };
   } catch {
     return null;
   }
@@ -91,7 +129,7 @@ export async function writeSetpoint(unitName, mode, valuePu) {
   }
   // No other client has requestId, and an attempt with one of these reasons wrote nothing.
   if (reasons.every((reason) => reason === "no_quorum" || reason === "overloaded")) {
-    return { result: "refused", reason: reasons[0], error: "no gateway can write the setpoint now" };
+    return { result: "refused", reason: reasons[0] };
   }
-  return { result: "unknown", error: "the setpoint may or may not take effect; check the unit before you repeat it" };
+  return { result: "unknown", reason: reasons.find(Boolean) };
 }

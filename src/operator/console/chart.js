@@ -1,39 +1,31 @@
-import { createBlock, createPanel } from "./dom.js";
+import { createBlock, createElement } from "./dom.js";
 
 /** @typedef {(number | null)[]} ChartRow The x value, and then one value for each series. */
 
-const MAX_TREND_ROW_COUNT = 600;
-
-/** @type {Dygraph[]} */
-const graphs = [];
+/** @type {Dygraph[]} Those of the open page. */
+export const graphs = [];
 
 export function destroyCharts() {
   for (const graph of graphs.splice(0)) graph.destroy();
 }
 
-/** Appends to a bounded trend. @param {ChartRow[]} rows @param {number} timeMs @param {(number | null)[]} values */
-export function appendTrendRow(rows, timeMs, values) {
-  // Plant time restarts with each run.
-  while ((rows.at(-1)?.[0] ?? -Infinity) >= timeMs / 1000) rows.pop();
-  rows.push([timeMs / 1000, ...values]);
-  if (rows.length > MAX_TREND_ROW_COUNT) rows.shift();
-}
-
-/** @param {string} title @param {string[]} labels The x axis, and then each series. */
-export function createChart(title, labels) {
+/**
+ * @param {string} title @param {string[]} labels The x axis, and then each series.
+ * @param {HTMLElement[]} controls Shown beside the title.
+ */
+export function createChart(title, labels, ...controls) {
   const legend = createBlock("legend");
   const plot = createBlock("plot");
   /** @type {Dygraph | undefined} */
   let graph;
   return {
-    element: createPanel(title, legend, plot),
+    element: createBlock("panel chart", createBlock("row", createElement("h2", {}, title), ...controls), legend, plot),
 
-    /**
-     * Requires that `element` is in the document.
-     * @param {ChartRow[]} rows @param {import("dygraphs").dygraphs.Options} options
-     */
+    /** @param {ChartRow[]} rows @param {import("dygraphs").dygraphs.Options} options */
     drawRows(rows, options = {}) {
       const data = /** @type {number[][]} */ (rows);
+      // A response can arrive after its page has been left.
+      if (!plot.isConnected) return undefined;
       if (graph) {
         graph.updateOptions({ ...options, file: data });
         return graph;
@@ -49,6 +41,8 @@ export function createChart(title, labels) {
         strokeWidth: 1.5,
         digitsAfterDecimal: 4,
         ...options,
+        // The default spacing leaves a low chart with a single label.
+        axes: { ...options.axes, y: { pixelsPerLabel: 20, ...options.axes?.y } },
       });
       graphs.push(graph);
       return graph;

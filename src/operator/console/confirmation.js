@@ -1,4 +1,4 @@
-import { hasToken, storeToken } from "./api.js";
+import { hasToken, isValidToken, storeToken } from "./api.js";
 import { createBlock, createElement, createLabel } from "./dom.js";
 
 /**
@@ -8,7 +8,7 @@ import { createBlock, createElement, createLabel } from "./dom.js";
  */
 export function confirmWrite(title, description) {
   const token = createElement("input", { id: "token", type: "password", required: "", autocomplete: "off" });
-  const cancel = createElement("button", { type: "button", class: "end" }, "Cancel");
+  const cancel = createElement("button", { type: "button", class: "end" }, "Back");
   const form = createElement(
     "form",
     { method: "dialog", class: "stack" },
@@ -18,6 +18,10 @@ export function confirmWrite(title, description) {
     createBlock("row", cancel, createElement("button", { id: "confirm", class: "primary", value: "yes" }, "Confirm")),
   );
   const dialog = document.body.appendChild(createElement("dialog", {}, form));
+  token.addEventListener("input", () => {
+    const problem = "The token has only digits and the Latin letters a to f. Check the keyboard layout.";
+    token.setCustomValidity(isValidToken(token.value) ? "" : problem);
+  });
   cancel.addEventListener("click", () => dialog.close());
   dialog.showModal();
   return new Promise((resolve) => {

@@ -43,6 +43,9 @@ export function createRow(cells, className = "") {
 /** @param {string[]} headings @param {HTMLElement[]} rows @param {string} emptyText */
 export function createTable(headings, rows, emptyText = "") {
   if (rows.length === 0) return createElement("p", { class: "muted" }, emptyText);
+  // A narrow screen shows each cell's heading beside it.
+  for (const row of rows)
+    for (const [index, cell] of [...row.children].entries()) cell.setAttribute("data-heading", headings[index]);
   const head = createElement("tr", {}, ...headings.map((heading) => createElement("th", {}, heading)));
   const table = createElement("table", {}, createElement("thead", {}, head), createElement("tbody", {}, ...rows));
   return createBlock("scroll", table);

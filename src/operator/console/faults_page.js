@@ -1,7 +1,7 @@
-import { fetchJson, postJson } from "./api.js";
+import { fetchJson, postJson, requireUnit } from "./api.js";
 import { confirmWrite } from "./confirmation.js";
 import { createBlock, createElement, createLabel, createPanel, createRow, createTable, patchChildren } from "./dom.js";
-import { formatName, formatPlantTime } from "./format.js";
+import { formatCount, formatName, formatPlantTime, formatSentence } from "./format.js";
 
 /** @typedef {{type: string, target?: string, duration_ms?: number, [key: string]: unknown}} FaultEvent */
 
@@ -23,16 +23,64 @@ const FAULTS = {
   "Crash a gateway": { type: "crash", target: "gateway1", duration_ms: 2000 },
 };
 
-/** @param {string} title @param {FaultEvent} event @param {HTMLOutputElement} output */
-async function injectFault(title, event, output) {
-  const description = `${formatName(event.type)} ${event.target ?? ""}${event.duration_ms ? ` for ${event.duration_ms} ms` : ""}`;
-  if (!(await confirmWrite(`${title}?`, description))) return;
-  // A fault has no request id, so it is never repeated through the other gateway.
-  const reply = (await postJson("faults", event)) ?? {
-    error: "The gateway did not answer; the fault may have started.",
+/** @type {Record<string, string>} The event types whose names do not say what happens. */
+const FAULT_NAMES = {
+  grid_fault: "Short circuit",
+  trigger_record: "Record trigger",
+  isolate: "Isolation",
+  babble: "Flood of frames",
+  slow: "Slow outputs",
+};
+
+/** @param {string} type */
+const formatFaultType = (type) => FAULT_NAMES[type] ?? formatName(type);
+
+/** @param {{type: string, target?: string}} fault */
+const describeFault = ({ type, target }) => `${formatFaultType(type)} at ${target || "the grid"}`;
+
+/**
+ * A fault has no request id, so a request is never repeated through the other gateway.
+ * @param {string} path @param {object} body @param {HTMLOutputElement} output
+ * @param {(reply: import("./types").Faults) => string} describeReply
+ */
+async function sendFaultRequest(path, body, output, describeReply) {
+  const reply = (await postJson(path, body)) ?? {
+    error: "The gateway did not answer. Check the list of faults before you try again.",
   };
   output.className = reply.error ? "warning" : "";
-  output.value = reply.error ?? `Injected at ${formatPlantTime(reply.faults[0].start_ms)}: ${description}`;
+  output.value = reply.error ? formatSentence(reply.error) : describeReply(reply);
+  output.scrollIntoView({ block: "nearest" });
+}
+
+/** @param {string} title @param {FaultEvent} event @param {HTMLOutputElement} output */
+async function injectFault(title, event, output) {
+  const description = describeFault(event) + (event.duration_ms ? ` for ${formatCount(event.duration_ms)} ms` : "");
+  if (!(await confirmWrite(`${title}?`, description))) return;
+  await sendFaultRequest(
+    "faults",
+    event,
+    output,
+    ({ faults }) => `Injected at ${formatPlantTime(faults[0].start_ms)}: ${description}`,
+  );
+}
+
+/** @param {import("./types").Fault[]} faults Those of one request. @param {HTMLOutputElement} output */
+async function cancelFaults(faults, output) {
+  const description =
+    describeFault(faults[0]) + (faults.length > 1 ? ", and the others that were injected with it" : "");
+  if (!(await confirmWrite("Cancel this fault?", description))) return;
+  await sendFaultRequest(`faults/${faults[0].id}/cancel`, {}, output, () => `Cancelled: ${description}`);
+}
+
+/** @param {import("./types").Fault} fault */
+function createActiveFaultRow({ id, type, target, start_ms, end_ms }) {
+  return createRow([
+    formatFaultType(type),
+    target || "grid",
+    formatPlantTime(start_ms),
+    end_ms === null ? "Never" : formatPlantTime(end_ms),
+    id === null ? "" : createElement("button", { "data-fault": String(id) }, "Cancel…"),
+  ]);
 }
 
 /** @param {string} title @param {FaultEvent} template @param {string} unitName @param {HTMLOutputElement} output */
@@ -62,27 +110,29 @@ export function createFaultsPage(unitName) {
   const rows = Object.entries(FAULTS).map(([title, event]) => createFaultRow(title, event, unitName || "u01", output));
   const table = createTable(["Fault", "Target", "Duration (plant ms)", ""], rows);
   const controls = createBlock("stack", createBlock("row", createLabel("Unit", unit)), table, output);
+  /** @type {import("./types").Fault[]} */
+  let listedFaults = [];
+  active.addEventListener("click", ({ target }) => {
+    const id = /** @type {HTMLElement} */ (target).dataset.fault;
+    if (id)
+      cancelFaults(
+        listedFaults.filter((fault) => fault.id === Number(id)),
+        output,
+      );
+  });
   return {
     elements: [createBlock("columns", createPanel("Inject a fault into the simulation", controls), active)],
     async update(status) {
+      if (unitName) requireUnit(status, unitName);
       if (unit.length === 0)
         unit.append(...status.units.map(({ name }) => new Option(name, name, false, name === unitName)));
       /** @type {import("./types").Faults} */
       const { faults, total_count } = await fetchJson("faults");
-      const faultRows = faults.map(({ type, target, start_ms, end_ms }) =>
-        createRow([
-          formatName(type),
-          target || "grid",
-          formatPlantTime(start_ms),
-          end_ms === null ? "Never" : formatPlantTime(end_ms),
-        ]),
-      );
-      const faultTable = createTable(
-        ["Fault", "Target", "Start", "End"],
-        faultRows,
-        "No fault is active or scheduled.",
-      );
-      patchChildren(active, createPanel(`Active and scheduled faults (${total_count})`, faultTable));
+      listedFaults = faults;
+      const headings = ["Fault", "Target", "Start", "End", ""];
+      const faultTable = createTable(headings, faults.map(createActiveFaultRow), "No fault is active or scheduled.");
+      const count = total_count > faults.length ? `the first ${faults.length} of ${total_count}` : total_count;
+      patchChildren(active, createPanel(`Active and scheduled faults (${count})`, faultTable));
     },
   };
 }

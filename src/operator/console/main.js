@@ -1,15 +1,16 @@
 // Routes between the pages, polls the gateway and keeps the header current.
 
 import { createAlarmsPage, formatCondition, getSeverity, groupActiveAlarms } from "./alarms_page.js";
-import { fetchJson, fetchStatus, storeToken } from "./api.js";
+import { fetchJson, fetchStatus, getSelectedOrigin, NotFoundError, storeToken } from "./api.js";
 import { destroyCharts } from "./chart.js";
-import { createElement, createReading, patchChildren } from "./dom.js";
+import { createConnectionReadings, createFailoverNotices } from "./connection.js";
+import { createBlock, createElement, patchChildren } from "./dom.js";
 import { createFaultsPage } from "./faults_page.js";
-import { formatName, formatNumber, formatPlantTime } from "./format.js";
+import { formatName } from "./format.js";
 import { createNetworkPage } from "./network_page.js";
 import { createOverviewPage } from "./overview_page.js";
 import { createRecordsPage } from "./records_page.js";
-import { createUnitPage, recordUnitTrends } from "./unit_page.js";
+import { createUnitPage } from "./unit_page.js";
 import { createWaveformPage } from "./waveform_page.js";
 
 /** @typedef {import("./types").Page} Page */
@@ -50,31 +51,63 @@ function showAlarmBanner(alarms) {
   showBanner(getSeverity(alarms) || "muted", title, conditions.join(" · "));
 }
 
-/** @param {Page} page */
-async function refreshPage(page) {
-  const status = await fetchStatus();
-  if (!status) throw new Error("No gateway answers");
-  recordUnitTrends(status);
-  patchChildren(
-    getElement("connection"),
-    createReading("Plant time", formatPlantTime(status.plant_ms).slice(0, -2)),
-    createReading("Speed", `${formatNumber(status.speed, 2)} ×`),
-    createReading("Source", status.gateway),
+/** @param {string} message @returns {Page} */
+function createNotFoundPage(message) {
+  const link = createElement("a", { href: "#/overview" }, "Go to the overview");
+  const panel = createBlock(
+    "panel stack",
+    createElement("h1", {}, "Not found"),
+    createElement("div", {}, message),
+    link,
   );
-  /** @type {import("./types").Alarms} */
-  const alarms = await fetchJson("alarms");
-  await page.update(status, alarms);
-  if (status.stale) throw new Error("No gateway has a current status of any unit");
-  showAlarmBanner(alarms.active);
+  return { elements: [panel], update() {} };
+}
+
+/** Shows that the open page is out of date although the header is current. @param {string} message Empty if it is not. */
+function showPageError(message) {
+  const notices = message ? [createBlock("stale", `This page is not current. ${message}.`)] : [];
+  patchChildren(getElement("page-error"), ...notices);
+  getElement("page").classList.toggle("disconnected", message !== "");
+}
+
+/** Returns the status and the alarms, or null if no gateway gives them. */
+async function refreshHeader() {
+  const status = await fetchStatus();
+  /** @type {import("./types").Alarms | null} */
+  const alarms = status && (await fetchJson("alarms").catch(() => null));
+  if (status) patchChildren(getElement("connection"), ...createConnectionReadings(status));
+  const notices = status && !status.stale ? createFailoverNotices(status, getSelectedOrigin()) : [];
+  patchChildren(getElement("failover"), ...notices);
+  if (alarms && !status?.stale) {
+    showAlarmBanner(alarms.active);
+  } else {
+    const cause = alarms ? "No gateway has a current status of any unit" : "No gateway answers";
+    showBanner("stale", "STALE DATA", `${cause}. Any values shown are the last received.`);
+  }
+  return status && alarms && { status, alarms };
 }
 
 /** @param {Page} page */
-async function pollPage(page) {
+async function refreshPage(page) {
+  const documents = await refreshHeader();
+  try {
+    if (documents && page === currentPage) await page.update(documents.status, documents.alarms);
+    if (page === currentPage) showPageError("");
+  } catch (error) {
+    if (page !== currentPage) return;
+    if (error instanceof NotFoundError) showPage(createNotFoundPage(error.message));
+    else showPageError(/** @type {Error} */ (error).message);
+  }
+}
+
+/** @param {Page} page */
+async function showPage(page) {
+  destroyCharts();
+  showPageError("");
+  currentPage = page;
+  getElement("page").replaceChildren(...page.elements);
   while (page === currentPage) {
-    await refreshPage(page).catch((error) => {
-      if (page === currentPage)
-        showBanner("stale", "STALE DATA", `${error.message}. Any values shown are the last received.`);
-    });
+    await refreshPage(page);
     await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
   }
 }
@@ -84,16 +117,15 @@ function showRoute() {
     storeToken(location.hash.slice("#token=".length));
     history.replaceState(null, "", "#/overview");
   }
-  const [, name, argument = ""] = location.hash.split("/");
-  const route = ROUTES.get(name) ?? { tab: "overview", createPage: createOverviewPage };
+  // Unlike decodeURIComponent(), this accepts a malformed escape.
+  const path = new URLSearchParams(`path=${location.hash.replaceAll("&", "%26")}`).get("path") ?? "";
+  const [, name, argument = ""] = path.split("/");
+  const route = ROUTES.get(name || "overview");
   const links = [...new Set([...ROUTES.values()].map(({ tab }) => tab))].map((tab) =>
-    createElement("a", { href: `#/${tab}`, ...(tab === route.tab && { "aria-current": "page" }) }, formatName(tab)),
+    createElement("a", { href: `#/${tab}`, ...(tab === route?.tab && { "aria-current": "page" }) }, formatName(tab)),
   );
   patchChildren(getElement("navigation"), ...links);
-  destroyCharts();
-  currentPage = route.createPage(argument);
-  getElement("page").replaceChildren(...currentPage.elements);
-  pollPage(currentPage);
+  showPage(route?.createPage(argument) ?? createNotFoundPage(`There is no page "${name}".`));
 }
 
 addEventListener("hashchange", showRoute);

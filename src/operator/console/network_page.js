@@ -1,5 +1,4 @@
 import { fetchJson } from "./api.js";
-import { appendTrendRow, createChart } from "./chart.js";
 import {
   createBlock,
   createElement,
@@ -10,13 +9,12 @@ import {
   createTable,
   patchChildren,
 } from "./dom.js";
-import { formatName, formatNumber } from "./format.js";
+import { formatCount, formatMicroseconds, formatName, formatNumber } from "./format.js";
+import { createLatencyTrend } from "./latency_trend.js";
 
 const TRAFFIC_CLASSES = ["control", "setpoint", "status", "discovery", "record"];
 const HIGH_LOAD_RATIO = 0.9;
-
-/** @type {import("./chart.js").ChartRow[]} */
-const latencyTrend = [];
+const MAX_NAMED_LINK_COUNT = 12;
 
 /** @param {import("./types").Port} port */
 const getTotalLoad = (port) => Object.values(port.load_mbit_s).reduce((sum, load) => sum + load);
@@ -35,42 +33,69 @@ function createPortRow(port) {
   return createRow(
     [
       port.name.replace(">", " → "),
-      bar,
-      formatNumber(load, 1),
+      port.down ? createSpan("badge warning", "▲ Down") : bar,
+      formatNumber(port.down ? 0 : load, 1),
       port.recent_drop_count > 0
         ? createSpan("badge warning", `▲ ${port.drop_count}, rising`)
         : String(port.drop_count),
     ],
-    port.recent_drop_count > 0 || load > HIGH_LOAD_RATIO * port.rate_mbit_s ? "warning" : "",
+    port.down || port.recent_drop_count > 0 || load > HIGH_LOAD_RATIO * port.rate_mbit_s ? "warning" : "",
   );
 }
 
-/** @param {import("./types").Lan} lan @param {number} deadlineUs @param {import("./types").Alarm[]} alarms */
-function createLanSummary(lan, deadlineUs, alarms) {
-  const pathCount = alarms.filter((alarm) => alarm.lan === lan.name).length;
-  const latencyUs = lan.recent_control_latency_us;
+/** @param {import("./types").Deliveries} deliveries */
+function createDeliveryReadings(deliveries) {
+  const { recent_control_latency_us: latencyUs, recent_expected_count, recent_lost_count } = deliveries;
+  // Rounding up keeps a single loss from reading as 0.
+  const lostPct = Math.ceil((1000 * recent_lost_count) / recent_expected_count) / 10;
+  return [
+    latencyUs === null
+      ? createReading("Latency now", "No delivery")
+      : createReading("Latency now", formatMicroseconds(latencyUs), "µs"),
+    createReading("Lost now", formatNumber(lostPct, 1), "%"),
+    createReading("Worst of the run", formatMicroseconds(deliveries.max_control_latency_us), "µs"),
+  ];
+}
+
+/** @param {import("./types").Deliveries} deliveries @param {number} deadlineUs */
+const isFailing = (deliveries, deadlineUs) =>
+  deliveries.recent_lost_count > 0 || (deliveries.recent_control_latency_us ?? Infinity) > deadlineUs;
+
+/** @param {import("./types").Network} network */
+function createDeliverySummary({ first_copy, deadline_us, interval_ms }) {
   const readings = createElement(
     "dl",
     {},
-    createReading(
-      "Control latency now",
-      latencyUs === null ? "No traffic" : `≤ ${Math.ceil(latencyUs)}`,
-      latencyUs === null ? "" : "µs",
-    ),
-    createReading("Maximum of the run", formatNumber(Math.ceil(lan.max_control_latency_us), 0), "µs"),
-    createReading("Deadline", formatNumber(deadlineUs, 0), "µs"),
-    createReading("Paths down", String(pathCount)),
+    ...createDeliveryReadings(first_copy),
+    createReading("Deadline", formatMicroseconds(deadline_us), "µs"),
+    createReading("Late in the run", formatCount(first_copy.late_count)),
+    createReading("Lost in the run", formatCount(first_copy.lost_count)),
   );
+  const title = `Control messages, by the first copy on either LAN. "Now" is the last ${formatNumber(interval_ms, 0)} ms`;
+  const panel = createPanel(title, readings);
+  panel.classList.toggle("high", isFailing(first_copy, deadline_us));
+  return panel;
+}
+
+/** @param {import("./types").Lan} lan @param {number} deadlineUs */
+function createLanSummary(lan, deadlineUs) {
+  const linkCount = createReading("Links down", String(lan.down_link_count));
+  const readings = createElement("dl", {}, ...createDeliveryReadings(lan), linkCount);
   const panel = createPanel(`LAN ${lan.name.toUpperCase()}`, readings);
-  panel.classList.toggle("warning", pathCount > 0 || (latencyUs ?? Infinity) > deadlineUs);
+  const names = lan.down_links.slice(0, MAX_NAMED_LINK_COUNT);
+  const rest = lan.down_link_count > names.length ? ` and ${lan.down_link_count - names.length} more` : "";
+  if (names.length > 0) panel.append(createElement("p", {}, createElement("b", {}, "Down: "), names.join(", ") + rest));
+  panel.classList.toggle("warning", names.length > 0 || isFailing(lan, deadlineUs));
   return panel;
 }
 
 /** @param {import("./types").Lan} lan */
 function createPortPanel(lan) {
-  // Ports that drop frames come first. Coarse steps keep similar loads from changing their order at every sample.
+  // Ports that are down or drop frames come first. Coarse steps keep similar loads from changing their order at every sample.
   const getRank = (/** @type {import("./types").Port} */ port) =>
-    (port.recent_drop_count > 0 ? 100 : 0) + Math.round((20 * getTotalLoad(port)) / port.rate_mbit_s);
+    (port.down ? 200 : 0) +
+    (port.recent_drop_count > 0 ? 100 : 0) +
+    Math.round((20 * getTotalLoad(port)) / port.rate_mbit_s);
   const rows = [...lan.ports].sort((first, second) => getRank(second) - getRank(first)).map(createPortRow);
   const keys = TRAFFIC_CLASSES.map((name) =>
     createElement("span", { class: "key", "data-class": name }, formatName(name)),
@@ -84,22 +109,18 @@ function createPortPanel(lan) {
 
 /** @returns {import("./types").Page} */
 export function createNetworkPage() {
-  const [summaries, ports] = [createBlock("columns"), createBlock("columns")];
-  const chart = createChart("Worst control latency against the deadline (µs)", [
-    "Plant time (s)",
-    "LAN A",
-    "LAN B",
-    "Deadline",
-  ]);
+  const [total, summaries, ports] = [createBlock(""), createBlock("columns"), createBlock("columns")];
+  [total.id, summaries.id] = ["deliveries", "lans"];
+  const trend = createLatencyTrend();
   return {
-    elements: [summaries, chart.element, ports],
-    async update(_status, alarms) {
+    elements: [total, summaries, trend.element, ports],
+    async update() {
       /** @type {import("./types").Network} */
-      const { lans, deadline_us, plant_ms } = await fetchJson("network");
-      patchChildren(summaries, ...lans.map((lan) => createLanSummary(lan, deadline_us, alarms.active)));
-      patchChildren(ports, ...lans.map(createPortPanel));
-      appendTrendRow(latencyTrend, plant_ms, [...lans.map((lan) => lan.recent_control_latency_us), deadline_us]);
-      chart.drawRows(latencyTrend, { includeZero: true, series: { Deadline: { strokePattern: [6, 4] } } });
+      const network = await fetchJson("network");
+      patchChildren(total, createDeliverySummary(network));
+      patchChildren(summaries, ...network.lans.map((lan) => createLanSummary(lan, network.deadline_us)));
+      patchChildren(ports, ...network.lans.map(createPortPanel));
+      await trend.update(network.deadline_us);
     },
   };
 }

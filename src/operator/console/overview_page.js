@@ -1,29 +1,40 @@
-import { createAlarmBadge, filterAlarms, getSeverity } from "./alarms_page.js";
+import { createAlarmBadge, filterAlarms, formatCondition, getSeverity } from "./alarms_page.js";
 import { createBlock, createElement, createReading, createSpan, patchChildren } from "./dom.js";
 import { formatName, formatNumber } from "./format.js";
+import { formatQuantity, getRegulatedQuantity, isBreakerClosed, QUANTITIES } from "./quantities.js";
 
 /** @typedef {import("./types").PlantStatus} PlantStatus */
 /** @typedef {import("./types").UnitSummary} UnitSummary */
 
 const VOLTAGE_BAND_PCT = 1;
+/** The unit's status shows these conditions too. */
+const STATE_ALARMS = ["breaker_open", "limiter_active"];
 
 /** Returns null unless the unit regulates a known voltage. @param {UnitSummary} unit */
-function getDeviationPct({ setpoint, measurement }) {
-  if (setpoint?.mode !== "voltage" || typeof measurement?.voltage_pu !== "number") return null;
-  return 100 * (measurement.voltage_pu / setpoint.value_pu - 1);
+function getDeviationPct({ regulation }) {
+  if (regulation?.quantity !== "voltage_pu" || regulation.measured === null || regulation.target === null) return null;
+  return 100 * (regulation.measured / regulation.target - 1);
 }
 
-/** Returns the unit's abnormal states, most important first. @param {UnitSummary} unit @param {import("./types").Alarm[]} alarms */
+/** Returns the unit's abnormal states. @param {UnitSummary} unit @param {import("./types").Alarm[]} alarms */
 export function createUnitBadges(unit, alarms) {
   if (unit.stale) return [createSpan("badge stale", "STALE")];
   const states = [
+    ...(isBreakerClosed(unit) === null ? ["no_measurement"] : []),
+    ...(isBreakerClosed(unit) === false ? ["breaker_open"] : []),
     ...unit.limiters,
-    ...(unit.measurement?.breaker_closed ? [] : ["breaker_open"]),
-    ...(Math.abs(getDeviationPct(unit) ?? 0) > VOLTAGE_BAND_PCT ? ["deviation"] : []),
+    ...(unit.setpoint?.mode === "off" && isBreakerClosed(unit) ? ["off_pending"] : []),
   ];
-  const badges = states.map((state) => createSpan("badge warning", formatName(state)));
-  if (alarms.length > 0)
-    badges.unshift(createAlarmBadge(alarms, `${alarms.length} alarm${alarms.length > 1 ? "s" : ""}`));
+  const unitAlarms = alarms.filter(({ subject }) => subject === unit.name);
+  const nodeAlarms = alarms.filter(({ subject }) => subject !== unit.name);
+  const badges = [
+    ...unitAlarms
+      .filter(({ alarm }) => !STATE_ALARMS.includes(alarm))
+      .map((alarm) => createAlarmBadge([alarm], formatCondition(alarm))),
+    ...states.map((state) => createSpan("badge warning", formatName(state))),
+  ];
+  if (nodeAlarms.length > 0)
+    badges.push(createAlarmBadge(nodeAlarms, `${nodeAlarms.length} device alarm${nodeAlarms.length > 1 ? "s" : ""}`));
   return badges;
 }
 
@@ -38,44 +49,63 @@ function listNodeCounts(unit, status) {
 
 /** The band covers the middle half of the bar. @param {number | null} deviationPct */
 function createDeviationBar(deviationPct) {
-  if (deviationPct === null) return createBlock("deviation");
+  if (deviationPct === null) return createBlock("deviation empty");
   const positionPct = Math.min(100, Math.max(0, 50 + (25 * deviationPct) / VOLTAGE_BAND_PCT));
   return createBlock("deviation", createElement("span", { style: `left: ${positionPct.toFixed(0)}%` }));
 }
 
 /** @param {UnitSummary} unit @param {PlantStatus} status @param {import("./types").Alarm[]} alarms */
 function createUnitTile(unit, status, alarms) {
-  const { measurement, setpoint } = unit;
-  const state = createUnitBadges(unit, alarms)[0] ?? createSpan("muted", formatName(setpoint?.mode ?? ""));
+  const { measurement, regulation } = unit;
+  const quantity = getRegulatedQuantity(unit);
+  const [digits, unitText] = formatQuantity(quantity, measurement?.[QUANTITIES[quantity].key], 3);
+  const target = regulation?.target ?? null;
+  const [targetDigits, targetUnit] = formatQuantity(quantity, target, 3);
+  // The small readings omit the regulated quantity.
+  const readings = ["voltage", "reactive_power", "field_current"]
+    .filter((name) => name !== quantity)
+    .slice(0, 2)
+    .map((name) => `${QUANTITIES[name].symbol} ${formatNumber(measurement?.[QUANTITIES[name].key], 2)}`);
+  const badges = createUnitBadges(unit, alarms);
   const counts = listNodeCounts(unit, status).map(([role, count, total]) =>
     createElement(count < total ? "b" : "span", { class: count < total ? "" : "muted" }, `${role} ${count}/${total}`),
   );
   return createElement(
     "a",
-    { class: `panel unit ${unit.stale ? "stale" : getSeverity(alarms)}`, href: `#/unit/${unit.name}` },
-    createBlock("", createElement("strong", {}, unit.name), state),
+    {
+      class: `panel unit ${unit.stale ? "stale" : getSeverity(alarms)}`,
+      href: `#/unit/${unit.name}`,
+      title: regulation?.note ?? "",
+    },
+    createBlock("", createElement("strong", {}, unit.name), createSpan("mode", formatName(regulation?.mode ?? "–"))),
     createBlock(
       "",
-      createSpan("value", formatNumber(measurement?.voltage_pu)),
-      createSpan("setpoint", `SP ${formatNumber(setpoint?.value_pu)}`),
+      createSpan(
+        "reading",
+        regulation?.mode === quantity ? "" : `${QUANTITIES[quantity].symbol} `,
+        createSpan("value", digits),
+        ` ${unitText}`,
+      ),
+      createSpan("setpoint", `SP ${targetDigits}${targetUnit === unitText ? "" : ` ${targetUnit}`}`),
     ),
     createDeviationBar(getDeviationPct(unit)),
     createBlock(
       "muted",
-      createSpan("", `P ${formatNumber(measurement?.active_power_pu, 2)}`),
-      createSpan("", `Q ${formatNumber(measurement?.reactive_power_pu, 2)}`),
-      createSpan("", `Ifd ${formatNumber(measurement?.field_current_pu, 2)}`),
+      ...[`P ${formatNumber(measurement?.active_power_pu, 2)}`, ...readings].map((text) => createSpan("", text)),
     ),
     createBlock("", ...counts),
+    ...(badges.length > 0 ? [createBlock("badges", ...badges)] : []),
   );
 }
 
-/** @param {PlantStatus} status */
-function createPlantReadings(status) {
-  /** @param {string} label @param {(unit: UnitSummary) => boolean | undefined} isCounted */
+/** @param {PlantStatus} status @param {import("./types").Alarm[]} alarms */
+function createPlantReadings(status, alarms) {
+  /** @param {string} label @param {(unit: UnitSummary) => boolean | null} isCounted Returns null if it is unknown. */
   const countUnits = (label, isCounted) => {
-    const count = status.units.filter((unit) => !unit.stale && isCounted(unit)).length;
-    return createReading(label, String(count), `of ${status.units.length}`);
+    const results = status.units.map((unit) => (unit.stale ? null : isCounted(unit)));
+    const unknownCount = results.filter((result) => result === null).length;
+    const count = unknownCount === results.length ? "–" : String(results.filter(Boolean).length);
+    return createReading(label, count, `of ${results.length}${unknownCount > 0 ? `, ${unknownCount} unknown` : ""}`);
   };
   /** @param {string} label @param {number} roleIndex */
   const countNodes = (label, roleIndex) => {
@@ -88,9 +118,12 @@ function createPlantReadings(status) {
   };
   const currentCount = status.station_nodes.filter((node) => !node.stale).length;
   return [
-    countUnits("Units on line", (unit) => unit.measurement?.breaker_closed),
-    countUnits("Units with full redundancy", (unit) =>
-      listNodeCounts(unit, status).every(([, count, total]) => count === total),
+    countUnits("Units on line", isBreakerClosed),
+    countUnits(
+      "Units with full redundancy",
+      (unit) =>
+        listNodeCounts(unit, status).every(([, count, total]) => count === total) &&
+        !filterAlarms(alarms, unit.name).some(({ lan }) => lan),
     ),
     ...["Controllers driving (C)", "Sensors valid (S)", "Bridges firing (B)"].map(countNodes),
     createReading("Gateways and archives", String(currentCount), `of ${status.station_nodes.length}`),
@@ -101,11 +134,11 @@ function createPlantReadings(status) {
 export function createOverviewPage() {
   const readings = createElement("dl");
   const tiles = createBlock("units");
-  const caption = `Terminal voltage and setpoint (SP) in pu. The band of each bar is ±${VOLTAGE_BAND_PCT}% of the setpoint, before droop.`;
+  const caption = `Each unit shows the mode in force, the quantity that it regulates, and the setpoint (SP). In voltage mode, the band of the bar is ±${VOLTAGE_BAND_PCT}% of the setpoint, before droop.`;
   return {
     elements: [createBlock("panel", readings), tiles, createBlock("muted", caption)],
     update(status, alarms) {
-      patchChildren(readings, ...createPlantReadings(status));
+      patchChildren(readings, ...createPlantReadings(status, alarms.active));
       patchChildren(
         tiles,
         ...status.units.map((unit) => createUnitTile(unit, status, filterAlarms(alarms.active, unit.name))),

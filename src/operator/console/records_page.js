@@ -1,8 +1,20 @@
-import { fetchJson, getApiUrl } from "./api.js";
+import { fetchJson, getApiUrl, requireUnit } from "./api.js";
 import { createBlock, createElement, createLabel, createRow, createSpan, createTable, patchChildren } from "./dom.js";
 import { formatName } from "./format.js";
 
 const PAGE_SIZE = 240;
+
+/** @type {Record<string, string>} */
+const LOSS_REASONS = {
+  source_restarted: "the sensor restarted",
+  source_unreachable: "the sensor does not answer",
+  sample_gap: "the sensor skipped samples",
+  spool_full: "the sensor's storage was full",
+  disk_error: "no archive has an intact copy",
+  trigger_missed: "the sensor learned of the trigger too late",
+  not_archived: "no archive could store it",
+  superseded: "it expired before an archive fetched it",
+};
 
 /** @param {string} recordName @param {string} className */
 export function createDownloadLinks(recordName, className = "") {
@@ -24,7 +36,7 @@ function createRecordRow(record) {
   const cells = [
     new Date(record.trigger_unix_ms).toISOString().replace("T", " ").replace("Z", ""),
     record.node,
-    formatName(record.state) + (record.reason ? `: ${formatName(record.reason)}` : ""),
+    formatName(record.state) + (record.reason ? `: ${LOSS_REASONS[record.reason] ?? formatName(record.reason)}` : ""),
     String(record.sample_count),
     record.state === "complete" ? createSpan("", ...links) : "",
   ];
@@ -34,25 +46,36 @@ function createRecordRow(record) {
 /** @param {string} unitName Empty for all units. @returns {import("./types").Page} */
 export function createRecordsPage(unitName) {
   const unit = createElement("select", {}, new Option("All", ""));
-  const [newer, older] = [createElement("button", {}, "Newer"), createElement("button", {}, "Older")];
+  const [newer, older] = [createElement("button", {}, "Newer"), createElement("button", { id: "older" }, "Older")];
   const [range, table] = [createSpan("muted end"), createBlock("panel tall")];
-  let offset = 0;
+  // The buttons count from the page that is shown, so a second click before it changes cannot pass the last page.
+  let [shownOffset, offset] = [0, 0];
+  newer.disabled = older.disabled = true;
   unit.addEventListener("change", () => location.assign(`#/records/${unit.value}`));
-  newer.addEventListener("click", () => (offset = Math.max(0, offset - PAGE_SIZE)));
-  older.addEventListener("click", () => (offset += PAGE_SIZE));
+  newer.addEventListener("click", () => (offset = Math.max(0, shownOffset - PAGE_SIZE)));
+  older.addEventListener("click", () => (offset = shownOffset + PAGE_SIZE));
   const heading = createElement("h1", {}, "Disturbance records");
   return {
     elements: [createBlock("row", heading, createLabel("Unit", unit), range, newer, older), table],
     async update(status) {
+      if (unitName) requireUnit(status, unitName);
       if (unit.length === 1)
         unit.append(...status.units.map(({ name }) => new Option(name, name, false, name === unitName)));
+      const requestedOffset = offset;
       /** @type {{records: import("./types").RecordSummary[], total_count: number}} */
       const { records, total_count } = await fetchJson(
-        `records?offset=${offset}&limit=${PAGE_SIZE}${unitName && `&unit=${unitName}`}`,
+        `records?offset=${requestedOffset}&limit=${PAGE_SIZE}${unitName && `&unit=${unitName}`}`,
       );
-      range.textContent = records.length > 0 ? `${offset + 1} to ${offset + records.length} of ${total_count}` : "";
-      newer.disabled = offset === 0;
-      older.disabled = offset + PAGE_SIZE >= total_count;
+      if (records.length === 0 && requestedOffset > 0) {
+        // Retention has shortened the list.
+        offset = Math.max(0, requestedOffset - PAGE_SIZE);
+        return;
+      }
+      shownOffset = requestedOffset;
+      range.textContent =
+        records.length > 0 ? `${shownOffset + 1} to ${shownOffset + records.length} of ${total_count}` : "";
+      newer.disabled = shownOffset === 0;
+      older.disabled = shownOffset + PAGE_SIZE >= total_count;
       const headings = ["Trigger (UTC)", "Sensor", "State", "Samples", "COMTRADE"];
       const emptyText = "No records. A voltage excursion or a manual trigger, on the Faults page, creates them.";
       patchChildren(table, createTable(headings, records.map(createRecordRow), emptyText));

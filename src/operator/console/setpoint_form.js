@@ -1,7 +1,27 @@
 import { writeSetpoint } from "./api.js";
 import { confirmWrite } from "./confirmation.js";
 import { createElement, createLabel, createPanel, createSpan } from "./dom.js";
-import { formatName, formatNumber } from "./format.js";
+import { formatName } from "./format.js";
+import { formatSetpoint, isBreakerClosed } from "./quantities.js";
+
+const OFF_NOTE = "The unit stays excited and holds its voltage until its breaker opens.";
+
+/** @type {Record<string, string>} The cause of each reason of the API. */
+const CAUSES = {
+  no_quorum: "Fewer than three of the unit's four controllers answer.",
+  overloaded: "Too many setpoints are waiting for this unit.",
+  timeout: "The controllers did not answer in time.",
+};
+
+/** @param {{result?: string, reason?: string, error?: string}} reply @param {string} allowedText */
+function describeFailure({ result, reason = "", error }, allowedText) {
+  if (result === "unknown") {
+    return `Unknown: the setpoint may still take effect. ${CAUSES[reason] ?? ""} Check the unit's setpoint before you send it again.`;
+  }
+  if (!result) return `Refused: ${error}`;
+  const cause = reason === "invalid_value" ? `The value must be ${allowedText}.` : (CAUSES[reason] ?? "");
+  return `Refused: the setpoint is unchanged. ${cause}`;
+}
 
 /** @param {string} unitName */
 export function createSetpointForm(unitName) {
@@ -18,45 +38,57 @@ export function createSetpointForm(unitName) {
   const limits = createSpan("muted");
   const submit = createElement("button", { id: "setpoint-submit", class: "primary" }, "Send setpoint…");
   const output = createElement("output", { id: "setpoint-result" });
-  const form = createElement(
-    "form",
-    { class: "stack" },
-    createLabel("Mode", mode),
-    createLabel("New value (pu)", value),
-  );
-  form.append(limits, submit, output);
-  let currentText = "";
+  const valueTitle = createSpan("");
+  const valueLabel = createElement("label", {}, valueTitle, value);
+  const form = createElement("form", { class: "stack" }, createLabel("Mode", mode), valueLabel, limits, submit, output);
+  /** @type {import("./types").UnitStatus | undefined} */
+  let unit;
 
+  function showModeFields() {
+    const isPowerFactor = mode.value === "power_factor";
+    valueLabel.hidden = value.disabled = mode.value === "off";
+    valueTitle.textContent = isPowerFactor ? "New value (positive lags, negative leads)" : "New value (pu)";
+    limits.textContent = value.disabled
+      ? "Off removes the excitation once the breaker is open."
+      : `Allowed: ${unit?.setpoint_limits[mode.value]}`;
+  }
+
+  mode.addEventListener("change", () => {
+    // A number that was meant for one quantity must not be sent for another.
+    value.value = "";
+    showModeFields();
+  });
   form.addEventListener("submit", async (event) => {
     event.preventDefault();
-    const valuePu = Number(value.value.replace(",", "."));
-    const newText = `${formatName(mode.value)} ${valuePu} pu`;
+    const request = { mode: mode.value, value_pu: value.disabled ? 0 : Number(value.value.replace(",", ".")) };
+    const note = request.mode === "off" && unit && isBreakerClosed(unit) !== false ? ` ${OFF_NOTE}` : "";
+    const newText = `${formatSetpoint(request)}.${note}`;
+    const currentText = unit?.setpoint ? formatSetpoint(unit.setpoint) : "Unknown";
     if (!(await confirmWrite(`Change the setpoint of ${unitName}?`, `${currentText} → ${newText}`))) return;
     submit.disabled = true;
     output.className = "";
     output.value = "Waiting for the controllers…";
-    const reply = await writeSetpoint(unitName, mode.value, valuePu);
+    const reply = await writeSetpoint(unitName, request.mode, request.value_pu);
     submit.disabled = false;
     if (reply.result === "acknowledged") {
+      output.className = note ? "warning" : "";
       output.value = `Acknowledged: ${newText}`;
     } else {
       output.className = reply.result === "unknown" ? "high" : "warning";
-      output.value = `${formatName(reply.result ?? "refused")}${reply.reason ? ` (${reply.reason})` : ""}: ${reply.error}`;
+      output.value = describeFailure(reply, unit?.setpoint_limits[request.mode] ?? "");
     }
   });
 
   return {
     element: createPanel("Setpoint", form),
 
-    /** @param {import("./types").UnitStatus} unit */
-    update({ setpoint, setpoint_limits }) {
-      if (!setpoint) return;
-      if (mode.length === 0) {
-        mode.append(...Object.keys(setpoint_limits).map((name) => new Option(formatName(name), name)));
-        mode.value = setpoint.mode;
-      }
-      currentText = `${formatName(setpoint.mode)} ${formatNumber(setpoint.value_pu, 4)} pu`;
-      limits.textContent = `Allowed: ${setpoint_limits[mode.value]}`;
+    /** @param {import("./types").UnitStatus} unitStatus */
+    update(unitStatus) {
+      unit = unitStatus;
+      if (mode.length > 0) return;
+      mode.append(...Object.keys(unit.setpoint_limits).map((name) => new Option(formatName(name), name)));
+      mode.value = unit.setpoint?.mode ?? "voltage";
+      showModeFields();
     },
   };
 }

@@ -12,7 +12,27 @@ export interface Measurement {
   reactive_power_pu: number | null;
   field_current_pu: number | null;
   field_voltage_pu: number | null;
+  power_factor: number | null;
   breaker_closed: boolean;
+}
+
+export type Quantity = "voltage_pu" | "field_current_pu" | "reactive_power_pu" | "power_factor";
+
+/** What is in force, which can differ from the requested setpoint. */
+export interface Regulation {
+  mode: string;
+  quantity: Quantity | null;
+  measured: number | null;
+  target: number | null;
+  note: string | null;
+}
+
+/** The least and the greatest value of one interval, or null if it has none. */
+export type Extremes = [number, number] | null;
+export interface Trend {
+  start_ms: number;
+  interval_ms: number;
+  columns: Record<string, Extremes[]>;
 }
 
 export interface UnitSummary {
@@ -20,6 +40,7 @@ export interface UnitSummary {
   stale: boolean;
   setpoint: Setpoint | null;
   measurement: Measurement | null;
+  regulation: Regulation | null;
   limiters: string[];
   driving_controller_count: number;
   valid_sensor_count: number;
@@ -87,24 +108,37 @@ export interface Alarms {
 
 export interface Port {
   name: string;
+  down: boolean;
   rate_mbit_s: number;
   load_mbit_s: Record<string, number>;
   drop_count: number;
   recent_drop_count: number;
 }
-export interface Lan {
-  name: string;
-  ports: Port[];
+export interface Deliveries {
   recent_control_latency_us: number | null;
   max_control_latency_us: number;
+  recent_expected_count: number;
+  recent_lost_count: number;
+  late_count: number;
+  lost_count: number;
+}
+export interface Lan extends Deliveries {
+  name: string;
+  ports: Port[];
+  down_links: string[];
+  down_link_count: number;
 }
 export interface Network {
   plant_ms: number;
+  interval_ms: number;
   deadline_us: number;
+  first_copy: Deliveries;
   lans: Lan[];
 }
 
 export interface Fault {
+  /** Shared by the faults of one request; null if the fault cannot be cancelled. */
+  id: number | null;
   type: string;
   target: string;
   start_ms: number;

@@ -6,8 +6,7 @@ import {
   getSeverity,
   sortAlarms,
 } from "./alarms_page.js";
-import { fetchJson } from "./api.js";
-import { appendTrendRow, createChart } from "./chart.js";
+import { fetchJson, requireUnit } from "./api.js";
 import {
   createBlock,
   createElement,
@@ -20,19 +19,26 @@ import {
 } from "./dom.js";
 import { formatName, formatNumber } from "./format.js";
 import { createUnitBadges } from "./overview_page.js";
+import { formatQuantity, formatSetpoint, getRegulatedQuantity, QUANTITIES } from "./quantities.js";
 import { createSetpointForm } from "./setpoint_form.js";
+import { createUnitTrend } from "./unit_trend.js";
 
 /** @typedef {import("./types").ActiveAlarm} ActiveAlarm */
 /** @typedef {import("./types").NodeStatus} NodeStatus */
 /** @typedef {Record<string, (node: NodeStatus) => string>} Columns */
 
-/** Keeps sensor noise from filling the chart. */
-const TREND_MARGIN_PU = 0.005;
+/** @type {Record<string, string>} */
+const HOLD_REASONS = {
+  no_command: "no command arrives",
+  stale_sample: "the measurement is too old",
+  out_of_order: "commands are out of order",
+  invalid_value: "the command is invalid",
+};
 
 /** @type {Columns} */
 const CONTROLLER_COLUMNS = {
   "Command (cos α)": (node) => formatNumber(node.command, 4),
-  "Setpoint (pu)": (node) => formatNumber(node.setpoint?.value_pu, 4),
+  Setpoint: (node) => (node.setpoint ? formatSetpoint(node.setpoint, "symbol") : "–"),
   "Voting peers": (node) => formatNumber(node.peer_count, 0),
 };
 /** @type {Columns} */
@@ -48,21 +54,12 @@ const BRIDGE_COLUMNS = {
   "Controllers heard": (node) => formatNumber(node.controller_count, 0),
 };
 
-/** @type {Record<string, import("./chart.js").ChartRow[]>} */
-const trends = {};
-
-/** Extends every unit's trend, whichever page is open. @param {import("./types").PlantStatus} status */
-export function recordUnitTrends(status) {
-  for (const { name, stale, measurement, setpoint } of status.units) {
-    const values = [measurement?.voltage_pu ?? null, setpoint?.mode === "voltage" ? setpoint.value_pu : null];
-    appendTrendRow((trends[name] ??= []), status.plant_ms, stale ? [null, null] : values);
-  }
-}
-
 /** @param {NodeStatus} node @param {ActiveAlarm[]} alarms */
 function createStateCell(node, alarms) {
   const age = node.age_ms === null ? "" : ` ${formatNumber(node.age_ms / 1000, 1)} s`;
-  const state = formatName(node.state ?? "sampling") + (node.hold_reason ? `: ${formatName(node.hold_reason)}` : "");
+  const state =
+    formatName(node.state ?? "sampling") +
+    (node.hold_reason ? `: ${HOLD_REASONS[node.hold_reason] ?? formatName(node.hold_reason)}` : "");
   const badge = alarms.length > 0 ? createAlarmBadge(alarms, formatCondition(sortAlarms(alarms)[0])) : "";
   return createSpan("", node.stale ? createSpan("badge stale", `STALE${age}`) : state, " ", badge);
 }
@@ -79,28 +76,46 @@ function createNodePanel(title, nodes, columns, unitAlarms) {
 }
 
 /** @param {import("./types").UnitSummary} unit */
-function createUnitReadings({ measurement, setpoint }) {
-  return createElement(
+function createUnitReadings(unit) {
+  const { measurement, regulation, setpoint } = unit;
+  const regulatedQuantity = getRegulatedQuantity(unit);
+  /** @param {string} quantity @param {number} digitCount */
+  const createQuantityReading = (quantity, digitCount) =>
+    createReading(
+      QUANTITIES[quantity].title,
+      ...formatQuantity(quantity, measurement?.[QUANTITIES[quantity].key], digitCount),
+    );
+  const [targetDigits, targetUnit] = formatQuantity(regulatedQuantity, regulation?.target, 4);
+  const readings = createElement(
     "dl",
     {},
-    createReading("Terminal voltage", formatNumber(measurement?.voltage_pu, 4), "pu"),
-    createReading("Setpoint", createSpan("setpoint", formatNumber(setpoint?.value_pu, 4)), "pu"),
-    createReading("Mode", formatName(setpoint?.mode ?? "–")),
+    createReading("Mode in force", formatName(regulation?.mode ?? "–")),
+    createQuantityReading(regulatedQuantity, 4),
+    createReading(
+      "Setpoint",
+      createSpan("setpoint", targetDigits),
+      typeof regulation?.target === "number" ? targetUnit : "",
+    ),
     createReading("Active power", formatNumber(measurement?.active_power_pu), "pu"),
-    createReading("Reactive power", formatNumber(measurement?.reactive_power_pu), "pu"),
-    createReading("Field current", formatNumber(measurement?.field_current_pu), "pu"),
+    ...Object.keys(QUANTITIES)
+      .filter((name) => name !== regulatedQuantity)
+      .map((name) => createQuantityReading(name, 3)),
     createReading("Field voltage", formatNumber(measurement?.field_voltage_pu, 2), "pu"),
   );
+  const request = setpoint && regulation?.target === null ? `Requested: ${formatSetpoint(setpoint)}. ` : "";
+  const note = regulation?.note ? createElement("p", { class: "note warning" }, request, regulation.note) : "";
+  return createElement("div", { id: "readings", class: unit.stale ? "panel stale" : "panel" }, readings, note);
 }
 
 /** @param {string} unitName @returns {import("./types").Page} */
 export function createUnitPage(unitName) {
   const [heading, readings, tables] = [createBlock("row"), createBlock(""), createBlock("columns")];
-  const chart = createChart("Terminal voltage (pu)", ["Plant time (s)", "Voltage", "Setpoint"]);
+  const trend = createUnitTrend(unitName);
   const form = createSetpointForm(unitName);
   return {
-    elements: [heading, readings, createBlock("columns sidebar", chart.element, form.element), tables],
-    async update(_status, plantAlarms) {
+    elements: [heading, readings, createBlock("columns sidebar", trend.element, form.element), tables],
+    async update(status, plantAlarms) {
+      requireUnit(status, unitName);
       /** @type {import("./types").UnitStatus} */
       const unit = await fetchJson(`units/${unitName}`);
       const alarms = filterAlarms(plantAlarms.active, unitName);
@@ -111,7 +126,7 @@ export function createUnitPage(unitName) {
         createElement("a", { class: "button end", href: `#/records/${unitName}` }, "Unit records"),
         createElement("a", { class: "button", href: `#/faults/${unitName}` }, "Inject a fault"),
       );
-      patchChildren(readings, createBlock(unit.stale ? "panel stale" : "panel", createUnitReadings(unit)));
+      patchChildren(readings, createUnitReadings(unit));
       patchChildren(
         tables,
         createBlock(
@@ -126,12 +141,7 @@ export function createUnitPage(unitName) {
         ),
       );
       form.update(unit);
-      const values = trends[unit.name].flatMap((row) => row.slice(1)).filter((value) => value !== null);
-      chart.drawRows(trends[unit.name], {
-        valueRange:
-          values.length > 0 ? [Math.min(...values) - TREND_MARGIN_PU, Math.max(...values) + TREND_MARGIN_PU] : null,
-        series: { Setpoint: { stepPlot: true, strokePattern: [6, 4] } },
-      });
+      await trend.update(unit);
     },
   };
 }

@@ -62,11 +62,18 @@ export function createWaveformPage(recordName) {
     async update() {
       patchChildren(links, ...createDownloadLinks(recordName, "button"));
       if (graphs.length > 0) return;
-      const configuration = await (await fetchResource(`records/${recordName}.cfg`)).text();
-      const data = await (await fetchResource(`records/${recordName}.dat`)).arrayBuffer();
+      const path = `records/${encodeURIComponent(recordName)}`;
+      const configuration = await (await fetchResource(`${path}.cfg`)).text();
+      const data = await (await fetchResource(`${path}.dat`)).arrayBuffer();
       const getRows = parseRecord(configuration, new DataView(data));
-      const options = { dateWindow: INITIAL_WINDOW_MS, strokeWidth: 1, drawCallback: synchronizeWindows };
-      graphs = charts.map((chart, index) => chart.drawRows(getRows(groups[index][1]), options));
+      const options = { strokeWidth: 1, drawCallback: synchronizeWindows };
+      graphs = charts.flatMap((chart, index) => {
+        const rows = getRows(groups[index][1]);
+        const [startMs, endMs] = [rows[0][0], rows[rows.length - 1][0]].map(Number);
+        /** @type {[number, number]} */
+        const dateWindow = [Math.max(startMs, INITIAL_WINDOW_MS[0]), Math.min(endMs, INITIAL_WINDOW_MS[1])];
+        return chart.drawRows(rows, { ...options, dateWindow, ...(index < charts.length - 1 && { xlabel: "" }) }) ?? [];
+      });
     },
   };
 }

@@ -59,7 +59,7 @@ json require_telemetry(const FrontEnd& front_end, const char* key) {
 std::size_t parse_count(std::string_view key, std::string_view text) {
   std::size_t count = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), count);
-  if (error != std::errc() || end != text.end()) throw InputError("{}: expected a count, got \"{}\"", key, text);
+  if (error != std::errc() || end != text.end()) throw InputError("{}: expected a whole number, got \"{}\"", key, text);
   return count;
 }
 
@@ -173,6 +173,10 @@ Awaitable<HttpResponse> inject_fault(const HttpCall& call) {
   return forward_to_simulator(call.front_end, SimulatorCommand::kFault, {{"event", event}});
 }
 
+Awaitable<HttpResponse> cancel_fault(const HttpCall& call) {
+  return forward_to_simulator(call.front_end, SimulatorCommand::kClear, {{"id", parse_count("id", call.argument)}});
+}
+
 Awaitable<HttpResponse> get_trend(const HttpCall& call, json arguments) {
   auto query = call.target.parse_query({"window"});
   const std::string& name = query.emplace("window", get_name(TrendWindow::kRun)).first->second;
@@ -231,6 +235,7 @@ constexpr auto kRoutes = std::to_array<HttpRoute>({
     {http::verb::get, "/api/v1/records/*", download_record},
     {http::verb::get, "/api/v1/faults", serve_json<get_faults_document>},
     {http::verb::post, "/api/v1/faults", inject_fault},
+    {http::verb::post, "/api/v1/faults/*/cancel", cancel_fault},
     {http::verb::get, "/metrics", get_metrics},
 });
 constexpr HttpRoute kAssetRoute{http::verb::get, "/*", get_asset};

@@ -29,9 +29,9 @@ class PlantTrends {
   /// The physics and the unit's delivery tracker run on different threads.
   struct Unit {
     alignas(64) TrendBuffer machine_buffer;
+    Trend trend;
     alignas(64) TrendBuffer delivery_buffer;
     DeliveryTotals totals;
-    Trend trend;
   };
 
   std::vector<Unit> units_;
