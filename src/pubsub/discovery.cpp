@@ -1,6 +1,7 @@
 #include "pubsub/discovery.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "core/prefetch.h"
 
@@ -11,9 +12,8 @@ namespace {
 constexpr int kNeighbourAnnouncementsPerCycle = 256;
 /// Sets what a plant-wide round adds to one step of every node.
 constexpr int kPlantAnnouncementsPerCycle = 24;
-/// The longest normal time from a write to the step that receives it.
-constexpr int kTransitCycles = 2;
-constexpr int kRoundTripCycles = 2 * kTransitCycles;
+/// An announcement from further in the future shows a wrong clock.
+constexpr int kMaxClockLeadCycles = 2;
 /// Replies to other units wait this long, so that a plant-wide round is answered by one multicast.
 constexpr int kReplyBatchingCycles = 8;
 /// Every node can owe this many at once, and together they must not congest a trunk, which would delay probes.
@@ -31,7 +31,8 @@ Discovery::Discovery(const ParticipantConfig& config, NeighbourTable& neighbours
       alarms_(config.alarms),
       topics_(config.topics),
       incarnation_(config.incarnation),
-      node_(config.node) {
+      node_(config.node),
+      transit_cycles_(get_transit_cycles(config.plant.timing)) {
   const int node_count = config.plant.layout.get_node_count();
   const auto add_group = [&](UnitId flow_key, std::size_t end_index, int nodes_per_cycle, int batching_cycles) {
     const std::size_t begin_index = groups_.empty() ? 0 : groups_.back().end_index;
@@ -40,7 +41,7 @@ Discovery::Discovery(const ParticipantConfig& config, NeighbourTable& neighbours
          .begin_index = begin_index,
          .end_index = end_index,
          .slot_cycles = node_ / nodes_per_cycle,
-         .round_cycles = node_count / nodes_per_cycle + batching_cycles + 2 * kRoundTripCycles,
+         .round_cycles = node_count / nodes_per_cycle + batching_cycles + 2 * get_round_trip_cycles(),
          .reply_delay_cycles = node_ / nodes_per_cycle + batching_cycles,
          .query_interval_cycles = node_count / nodes_per_cycle + 1,
          .max_unicast_reply_count = std::max<std::size_t>(kMaxUnicastsPerStep, (end_index - begin_index) / 8),
@@ -51,7 +52,7 @@ Discovery::Discovery(const ParticipantConfig& config, NeighbourTable& neighbours
   if (config.plant.discovery.scope == DiscoveryScope::kPlant && std::ssize(neighbours.get_neighbours()) < node_count) {
     add_group(kNoUnit, node_count, kPlantAnnouncementsPerCycle, kReplyBatchingCycles);
     // The first slots of a round normally precede many nodes' listening, and a multicast from each would cost more.
-    if (Group& group = groups_.back(); group.slot_cycles >= kRoundTripCycles) {
+    if (Group& group = groups_.back(); group.slot_cycles >= get_round_trip_cycles()) {
       group.max_unicast_reply_count = std::min(group.max_unicast_reply_count, kMaxPlantUnicastReplies);
     }
   }
@@ -131,7 +132,7 @@ bool Discovery::is_newer_incarnation(const NodeRecord& record, const FrameHeader
   // An incarnation can name another only if it ran after it. That proof needs no clock, but costs a round trip.
   if (record.cycle == kNoCycle || announcement.superseded_incarnation == record.incarnation) return true;
   return header.incarnation != record.previous_incarnation && header.cycle > record.cycle &&
-         header.cycle <= publisher_.get_cycle() + kTransitCycles;
+         header.cycle <= publisher_.get_cycle() + kMaxClockLeadCycles;
 }
 
 void Discovery::match_endpoints(std::size_t index, const DecodedFrame& frame, const Announcement& announcement) {
@@ -158,7 +159,7 @@ void Discovery::queue_reply(std::size_t index, const Announcement& request, LanI
   Group& group = get_group(index);
   const StepIndex step = publisher_.get_step();
   if (request.kind == AnnouncementKind::kJoin) {
-    const bool was_listening = step - group.multicast_steps[lan] <= request.listening_cycles + kTransitCycles;
+    const bool was_listening = step - group.multicast_steps[lan] <= request.listening_cycles + transit_cycles_;
     if (was_listening || has_lan(group.join_lans, lan)) return;
   }
   // A query's LAN may work in one direction only.
@@ -189,7 +190,8 @@ void Discovery::answer_probes() {
 
 void Discovery::request_announcement(std::size_t index) {
   const std::uint32_t elapsed_cycles = static_cast<std::uint32_t>(publisher_.get_step()) - records_[index].query_step;
-  if (elapsed_cycles > kRoundTripCycles && has_spare_tokens(get_group(index))) send_query(index);
+  if (std::cmp_greater(elapsed_cycles, get_round_trip_cycles()) && has_spare_tokens(get_group(index)))
+    send_query(index);
 }
 
 bool Discovery::send_query(std::size_t index) {

@@ -109,6 +109,7 @@ class Discovery {
   [[nodiscard]] bool has_spare_tokens(const Group& group) const {
     return publisher_.has_spare_tokens(Topic::kAnnouncement, group.flow_key);
   }
+  [[nodiscard]] int get_round_trip_cycles() const { return 2 * transit_cycles_; }
   [[nodiscard]] Group& get_group(std::size_t index) { return groups_[index < groups_[0].end_index ? 0 : 1]; }
 
   NeighbourTable& neighbours_;
@@ -118,6 +119,7 @@ class Discovery {
   std::uint64_t incarnation_;
   std::uint64_t superseded_incarnation_ = 0;
   NodeId node_;
+  std::uint16_t transit_cycles_;
   TopicMask reader_topics_ = 0;
   LanMask down_lans_ = 0;
   std::array<std::uint16_t, kLanCount> missing_node_counts_{};

@@ -6,6 +6,8 @@ namespace peerex {
 namespace {
 
 constexpr int kMaxProbesPerRound = 12;
+/// The replies to at least this many probes are due before a death is declared.
+constexpr int kTimelyProbeCount = 4;
 /// A probe counts against a suspect only if the observer heard another node this recently.
 constexpr int kMaxReferenceAgeCycles = 4;
 constexpr int kPathPollCycles = 8;
@@ -20,7 +22,11 @@ void renew_lease(NeighbourActivity& activity, StepIndex step) {
 }  // namespace
 
 LivelinessMonitor::LivelinessMonitor(const ParticipantConfig& config, NeighbourTable& neighbours, Discovery& discovery)
-    : neighbours_(neighbours), discovery_(discovery), alarms_(config.alarms), node_(config.node) {
+    : neighbours_(neighbours),
+      probing_cycles_(std::min(2 * get_transit_cycles(config.plant.timing) + kTimelyProbeCount, kMaxProbingCycles)),
+      discovery_(discovery),
+      alarms_(config.alarms),
+      node_(config.node) {
   for (std::size_t index = 0; index < neighbours.get_neighbours().size(); ++index) {
     const NodeId node = neighbours.get_node(index);
     const bool is_service = config.plant.layout.get_unit(node) == kNoUnit;
@@ -84,7 +90,7 @@ StepIndex LivelinessMonitor::check_leases(StepIndex step) {
     NeighbourActivity& activity = activities[index];
     if (!neighbour.is_supervised() || activity.state == NeighbourState::kDead) continue;
     const StepIndex cycles_until_probe =
-        neighbour.lease_cycles - kProbingCycles - activity.assertion.get_age_cycles(step);
+        neighbour.lease_cycles - get_probing_cycles(neighbour) - activity.assertion.get_age_cycles(step);
     if (cycles_until_probe <= 0) activity.state = NeighbourState::kSuspected;
     wait_cycles = std::min(wait_cycles, cycles_until_probe);
 
@@ -141,14 +147,14 @@ void LivelinessMonitor::probe_suspects(StepIndex step, bool is_reference_heard) 
     // suspect has one more period, which is less than a third of its lease, to be heard without a probe.
     if (step - irregular_step_ <= neighbour.lease_cycles / 3) neighbour.probe_count = 0;
     // A node that sends rarely can have returned unnoticed, unless this node's probes get through.
-    const bool are_probes_blocked = !neighbour.has_control_lease() && unanswered_references_.size() == kProbingCycles;
+    const bool are_probes_blocked = !neighbour.has_control_lease() && unanswered_references_.size() == probing_cycles_;
     // While nodes or paths return, replies queue in the network. One that flaps defers a death by at most one lease.
     const bool is_overdue = activity.assertion.get_age_cycles(step) >= StepIndex{2} * neighbour.lease_cycles;
     const bool is_recovering =
         !neighbour.has_control_lease() && step - (is_overdue ? mass_restoration_step_ : restoration_step_) <= 1;
     if (!is_reference_heard || are_probes_blocked || is_recovering) {
       neighbour.probe_count = 0;
-    } else if (neighbour.probe_count == kProbingCycles) {
+    } else if (neighbour.probe_count == get_probing_cycles(neighbour)) {
       activity.state = NeighbourState::kDead;
       alarms_.set_condition({.subject = neighbours_.get_node(index), .alarm = Alarm::kNodeDead, .active = 1});
       set_down_paths(index, 0);
@@ -166,7 +172,8 @@ void LivelinessMonitor::probe_reference() {
     const std::size_t index = reference_indices_[reference_cursor_];
     if (neighbours_.get_activities()[index].state == NeighbourState::kAlive) {
       discovery_.send_query(index);
-      if (unanswered_references_.size() == kProbingCycles) unanswered_references_.erase(unanswered_references_.begin());
+      if (unanswered_references_.size() == probing_cycles_)
+        unanswered_references_.erase(unanswered_references_.begin());
       unanswered_references_.push_back(index);
       return;
     }

@@ -28,9 +28,16 @@ class LivelinessMonitor {
   [[nodiscard]] LanMask get_silent_lans() const { return silent_lans_; }
 
  private:
+  /// A node with a control lease sends in every cycle, so it does not depend on a probe's round trip.
+  static constexpr int kMinProbingCycles = 8;
+  /// The range of Neighbour::probe_count.
+  static constexpr int kMaxProbingCycles = 15;
+
   /// A suspect is probed in each of the last cycles of its lease. Otherwise a partition that healed between two
   /// heartbeats would let the lease of a reachable node expire.
-  static constexpr int kProbingCycles = 8;
+  [[nodiscard]] int get_probing_cycles(const Neighbour& neighbour) const {
+    return neighbour.has_control_lease() ? kMinProbingCycles : probing_cycles_;
+  }
 
   [[nodiscard]] StepIndex check_suspects(StepIndex step);
   void set_isolated(bool is_isolated, StepIndex step);
@@ -50,6 +57,8 @@ class LivelinessMonitor {
   std::uint16_t supervised_end_index_ = 0;
   LanMask silent_lans_ = 0;
   bool is_isolated_ = false;
+  /// For the other leases: a round trip, and kTimelyProbeCount more.
+  std::uint8_t probing_cycles_;
   Discovery& discovery_;
   AlarmSink& alarms_;
   StepIndex irregular_step_ = 0;
@@ -57,7 +66,7 @@ class LivelinessMonitor {
   std::vector<std::uint16_t> reference_indices_;
   std::size_t reference_cursor_ = 0;
   /// The newest of the references that were probed since one last replied.
-  StaticVector<std::uint16_t, kProbingCycles> unanswered_references_;
+  StaticVector<std::uint16_t, kMaxProbingCycles> unanswered_references_;
   NodeId node_;
 };
 

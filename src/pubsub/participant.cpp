@@ -3,12 +3,6 @@
 #include "core/prefetch.h"
 
 namespace peerex {
-namespace {
-
-/// One more than an announcement's longest normal transit time.
-constexpr Cycle kMaxAssertionAgeCycles = 3;
-
-}  // namespace
 
 Participant::Participant(const ParticipantConfig& config)
     : publisher_(config),
@@ -17,6 +11,7 @@ Participant::Participant(const ParticipantConfig& config)
       overflow_frames_(std::make_unique_for_overwrite<std::array<AcceptedFrame, kMaxFramesPerStep>>()),
       alarms_(config.alarms),
       node_(config.node),
+      max_assertion_age_cycles_(get_transit_cycles(config.plant.timing) + 1),
       discovery_(config, neighbours_, publisher_) {
   std::ranges::transform(config.topics, lifespans_cycles_.begin(),
                          [](const TopicSpec& spec) { return spec.qos.lifespan_cycles; });
@@ -141,7 +136,8 @@ void Participant::receive_announcement(const ReceivedFrame& received) {
 bool Participant::is_stale(std::size_t index, Cycle frame_cycle) const {
   // Only a control lease is short enough for a delayed frame to matter. A node with a late clock stays alive through
   // its control frames or its `liveliness` frames.
-  return frame_cycle < get_cycle() - kMaxAssertionAgeCycles && neighbours_.get_neighbours()[index].has_control_lease();
+  return frame_cycle < get_cycle() - max_assertion_age_cycles_ &&
+         neighbours_.get_neighbours()[index].has_control_lease();
 }
 
 bool Participant::update_liveliness_age(std::size_t index, Cycle frame_cycle) {

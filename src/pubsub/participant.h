@@ -121,6 +121,8 @@ class Participant {
   std::unique_ptr<std::array<AcceptedFrame, kMaxFramesPerStep>> overflow_frames_;
   AlarmSink& alarms_;
   NodeId node_;
+  /// One more than the longest normal transit time of an announcement.
+  int max_assertion_age_cycles_;
   Discovery discovery_;
 };
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "core/observations.h"
 #include "pubsub/flow_table.h"
 #include "pubsub/topic_table.h"
@@ -9,6 +11,14 @@ namespace peerex {
 /// Counts a participant's own steps from 0. Every timer uses it, so neither a pause nor a clock step expires one.
 using StepIndex = std::int64_t;
 inline constexpr StepIndex kNoStep = kNever;
+
+/// Returns the longest normal time from a write of a class other than control to the step that receives it: the writer
+/// executes, the frame waits for the reader's poll, and then for up to one cycle for its step.
+[[nodiscard]] inline int get_transit_cycles(const TimingConfig& timing) {
+  const double execution_us =
+      std::max({timing.sensor_execution_us, timing.controller_execution_us, timing.bridge_execution_us});
+  return 1 + static_cast<int>(ceil_div(from_us(execution_us + timing.background_poll_us), from_us(timing.cycle_us)));
+}
 
 /// Receives the alarm conditions that a participant detects.
 class AlarmSink {
