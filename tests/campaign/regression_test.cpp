@@ -1,6 +1,7 @@
+#include <fstream>
 #include <set>
 
-#include "tests/support/plant_run.h"
+#include "tests/campaign/history_expectation.h"
 
 namespace peerex {
 namespace {
@@ -13,13 +14,46 @@ std::set<std::string> list_scenario_names() {
   return names;
 }
 
+/// Returns the text of the file's "# expect: " comments.
+std::vector<std::string> read_expectations(const std::string& path) {
+  constexpr std::string_view kPrefix = "# expect: ";
+  std::vector<std::string> expectations;
+  std::ifstream file(path);
+  for (std::string line; std::getline(file, line);) {
+    if (line.starts_with(kPrefix)) expectations.push_back(line.substr(kPrefix.size()));
+  }
+  return expectations;
+}
+
 class RegressionScenario : public testing::TestWithParam<std::string> {};
 
-TEST_P(RegressionScenario, BreachesNothingThatMustHold) {
-  const PlantRun run(load_scenario(fmt::format("{}/{}.toml", kRegressionDirectory, GetParam())),
-                     {.on_warning = [](const std::string& line) { ADD_FAILURE() << line; }});
+TEST_P(RegressionScenario, ReachesItsSituationAndBreachesNothingThatMustHold) {
+  const std::string path = fmt::format("{}/{}.toml", kRegressionDirectory, GetParam());
+  const PlantRun run(load_scenario(path), {.on_warning = [](const std::string& line) { ADD_FAILURE() << line; }});
   EXPECT_TRUE(run.is_safe());
   EXPECT_NE(run.get_result().recovery, Recovery::kNotRecovered) << run.get_result().recovery_message;
+
+  const std::vector<std::string> expectations = read_expectations(path);
+  for (const std::string& expectation : expectations) EXPECT_TRUE(check_history_expectation(run, expectation));
+}
+
+TEST(HistoryExpectation, CountsTheMatchingRows) {
+  const PlantRun run(R"(
+    duration_ms = 60
+    plant.unit_count = 1
+    event = [{ at_ms = 20, type = "crash", target = "u01.c2" }])");
+  for (const char* expectation : {"10 controllers 10..30 node=u01.c2", "30+ controllers 10..30 node=u01.c[12]",
+                                  "30 controllers 10..20 node!=u01.c2", "4 controllers 0..60 cycle>4 cycle<6"}) {
+    EXPECT_TRUE(check_history_expectation(run, expectation));
+  }
+  for (const char* expectation :
+       {"9 controllers 10..30 node=u01.c2", "11+ controllers 10..30 node=u01.c2", "0 alarms 20..60 alarm=node_dead"}) {
+    EXPECT_FALSE(check_history_expectation(run, expectation));
+  }
+  for (const char* expectation :
+       {"0 controller 0..60", "0 controllers 0..60 name=u01.c2", "0 controllers node=u01.c2"}) {
+    EXPECT_THROW(std::ignore = check_history_expectation(run, expectation), std::invalid_argument);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(, RegressionScenario, testing::ValuesIn(list_scenario_names()),

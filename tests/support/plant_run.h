@@ -26,6 +26,7 @@ class PlantRun {
 
   [[nodiscard]] const Scenario& get_scenario() const { return scenario_; }
   [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_.get_path(); }
+  [[nodiscard]] const StoredRun& get_stored_run() const { return *stored_run_; }
   [[nodiscard]] const CheckResult& get_result() const { return result_; }
   [[nodiscard]] const CheckMetrics& get_metrics() const { return result_.metrics; }
   [[nodiscard]] Verdict get_verdict(Promise promise) const { return result_.get_promise(promise).verdict; }
