@@ -11,8 +11,10 @@
    - Otherwise it starts beside a driving peer only if a partial cut hid from it the peer's last reason to drive, if the
      peer started in the previous cycle and its start is still pending, or if it repeats its own failed start.
    - With samples, witnesses of no command and two joining controllers, it starts within a round, whatever old states
-     arrive and even if the first witness is missing.
-   - It repeats a failed start at once, but after two failures it leaves the others a whole standstill.
+     arrive and even if the first witness is missing. With old samples and no regulator state it starts in the second
+     round, and not before.
+   - It repeats a start that fails in the next cycle at once. After two failures, or one that took longer, it leaves
+     the others a whole standstill.
    - With PRIVATE_VERSIONS: the peer drives only for a bounded time with a version that nobody else has heard.
 
    In each cycle, any state, command, probe, sample or witness may be lost for any subset of its receivers, any
@@ -38,6 +40,14 @@
 #ifndef RETRY_LIMIT
 #define RETRY_LIMIT 1
 #endif
+/* 1 lets the joiner have old samples and no regulator state. */
+#ifndef OLD_SAMPLES
+#define OLD_SAMPLES 0
+#endif
+#define MAX_STANDSTILL_CYCLES ((1 + OLD_SAMPLES) * LISTENING_CYCLES)
+#ifndef OLD_SAMPLE_ROUNDS
+#define OLD_SAMPLE_ROUNDS 2
+#endif
 #ifndef DEFERRAL_CYCLES
 #define DEFERRAL_CYCLES 2
 #endif
@@ -46,10 +56,11 @@
 
 #define COUNT_DOWN(counter) counter = MAX(counter, 1) - 1
 
-/* The joiner. is_starting: it started in the previous cycle. late_state_cycles and old_state_cycles are the cycles for
-   which Standstill::last_driving_state_cycle and last_old_state_cycle still count. */
+/* The joiner. is_starting: it started in the previous cycle. pending_cycles: its start is unconfirmed, and fails after
+   this many more unheard cycles. late_state_cycles and old_state_cycles are the cycles for which
+   Standstill::last_driving_state_cycle and last_old_state_cycle still count. */
 bool is_driving, is_starting, must_complete, had_sample, has_resumed, was_bridge_silent;
-byte standstill_cycles, quorum_cycles, late_state_cycles, old_state_cycles, retry_count;
+byte pending_cycles, standstill_cycles, quorum_cycles, late_state_cycles, old_state_cycles, retry_count;
 
 /* The peer. */
 bool is_peer_driving, is_peer_starting;
@@ -58,7 +69,7 @@ byte unheard_cycles, unshared_cycles;
 /* Only the properties read these. is_overlap_allowed: an exception of the second property applies. */
 bool is_overlap_allowed, may_follow_other;
 byte state_evidence_cycles, witness_evidence_cycles;
-byte healthy_cycles, failed_start_count, joining_cycles;
+byte healthy_cycles, listened_cycles, failed_start_count, joining_cycles;
 byte private_version_cycles;
 
 /* What the peer receives in this cycle. */
@@ -82,11 +93,11 @@ byte private_version_cycles;
 #define OTHERS_JOINING 1
 #define OTHER_DRIVING 2
 
-/* This cycle's inputs; all zero between cycles. */
+/* This cycle's inputs; all zero between cycles. has_old_samples also means that nobody present has a regulator state. */
 byte peer_contact, peer_state, other_states;
-bool was_paused, has_sample, has_witness, shows_command, shows_probe;
+bool was_paused, has_sample, has_old_samples, has_witness, shows_command, shows_probe;
 
-hidden byte was_driving, was_peer_driving, has_started, has_start_failed, is_first_start;
+hidden byte was_driving, was_peer_driving, was_starting, has_started, is_unheard, has_start_failed, is_first_start;
 
 #define HAS_DRIVING_PEER (other_states == OTHER_DRIVING || peer_state == TIMELY_STATE && was_peer_driving)
 #define ARE_ALL_PRESENT \
@@ -106,6 +117,7 @@ inline choose_inputs() {
   select (peer_state : NO_STATE .. REPLACED_DRIVING_STATE);
   choose_flag(was_paused, true);
   choose_flag(has_sample, true);
+  choose_flag(has_old_samples, OLD_SAMPLES && has_sample && !is_driving);
   choose_flag(has_witness, true);
   choose_flag(shows_command, has_witness);
   choose_flag(shows_probe, has_witness);
@@ -124,6 +136,7 @@ inline clear_inputs() {
   other_states = OTHERS_INCOMPLETE;
   was_paused = false;
   has_sample = false;
+  has_old_samples = false;
   has_witness = false;
   shows_command = false;
   shows_probe = false
@@ -208,7 +221,7 @@ inline update_standstill() {
   :: IS_IN_OUTAGE -> standstill_cycles = 0
 #endif
   :: !shows_command && has_witness && standstill_cycles == 0 -> standstill_cycles = 1 + was_bridge_silent
-  :: else -> standstill_cycles = MIN(standstill_cycles + (standstill_cycles > 0), LISTENING_CYCLES)
+  :: else -> standstill_cycles = MIN(standstill_cycles + (standstill_cycles > 0), MAX_STANDSTILL_CYCLES)
   fi;
 #if defined(BREAK_SKIP_SILENT_BRIDGE_AFTER_PAUSE)
   was_bridge_silent = IS_BRIDGE_SILENT && standstill_cycles == 0 && had_sample
@@ -224,10 +237,11 @@ inline update_standstill() {
 #define CAN_ALL_START (!shows_command && (peer_state == TIMELY_STATE || peer_state == IGNORED_STATE))
 #endif
 #define IS_STANDSTILL_COMPLETE \
-  (standstill_cycles == LISTENING_CYCLES && late_state_cycles == 0 && \
+  (standstill_cycles >= (has_old_samples -> OLD_SAMPLE_ROUNDS : 1) * LISTENING_CYCLES && late_state_cycles == 0 && \
    (old_state_cycles == 0 || quorum_cycles == LISTENING_CYCLES))
 #define CAN_START \
-  (has_sample && shows_probe && (ARE_ALL_PRESENT && !must_complete && CAN_ALL_START || IS_STANDSTILL_COMPLETE))
+  (has_sample && shows_probe && \
+   (ARE_ALL_PRESENT && !has_old_samples && !must_complete && CAN_ALL_START || IS_STANDSTILL_COMPLETE))
 
 #if defined(BREAK_LISTEN_WHILE_STOPPING)
 #define IS_LISTENING true
@@ -240,10 +254,19 @@ inline update_standstill() {
 /* Replica::begin_cycle and stop_in_isolation. While driving, was_paused also stands for isolation. */
 inline run_joiner() {
   has_started = false;
-  has_start_failed = is_starting && !was_paused && has_sample && !HAS_DRIVING_PEER && !shows_command && !shows_probe;
+  /* Only the first witness can show a probe of a driving joiner, whose outputs are then one cycle late. */
+  is_unheard = pending_cycles > 0 && !HAS_DRIVING_PEER && !shows_command && !(shows_probe && is_starting);
+  has_start_failed = is_unheard && pending_cycles == 1 && !was_paused && has_sample;
+  pending_cycles = (was_paused || !has_sample || HAS_DRIVING_PEER || shows_command -> 0 : pending_cycles - is_unheard);
   if
   :: was_paused || is_driving && !has_sample -> is_driving = false; reset_standstill()
-  :: has_start_failed -> is_driving = false; retry_count++
+  :: has_start_failed && is_starting -> is_driving = false; retry_count++
+  :: has_start_failed && !is_starting ->
+     is_driving = false;
+     reset_standstill();
+#ifndef BREAK_SLOW_FAILURE_RETRIES_FOREVER
+     must_complete = true
+#endif
   :: else
   fi;
   if
@@ -262,7 +285,8 @@ inline run_joiner() {
      :: else
      fi;
      has_started = CAN_START;
-     is_driving = has_started
+     is_driving = has_started;
+     pending_cycles = has_started * CONFIRMATION_CYCLES
   :: else
   fi;
   is_starting = has_started
@@ -288,21 +312,24 @@ inline check_progress() {
   joining_cycles = (was_driving || failed_start_count == 0 -> 0 : joining_cycles + 1);
   if
   :: joining_cycles == LISTENING_CYCLES || was_paused || shows_command || HAS_DRIVING_PEER ||
-         was_driving && !has_start_failed ->
+         was_driving && !has_start_failed && pending_cycles == 0 ->
      failed_start_count = 0
-  :: else -> failed_start_count = failed_start_count + has_start_failed
+  :: else -> failed_start_count = MIN(failed_start_count + has_start_failed * (2 - was_starting), 2)
   fi;
   assert(!has_started || failed_start_count < 2);
   if
-  :: IS_HEALTHY -> healthy_cycles = MIN(healthy_cycles + 1, LISTENING_CYCLES)
-  :: has_start_failed && IS_UNDISTURBED && is_first_start
+  :: IS_HEALTHY -> healthy_cycles = MIN(healthy_cycles + 1, MAX_STANDSTILL_CYCLES)
+  :: has_start_failed && was_starting && IS_UNDISTURBED && is_first_start
   :: else -> healthy_cycles = IS_BRIDGE_SILENT && IS_UNDISTURBED
   fi;
-  assert(!IS_HEALTHY || healthy_cycles < LISTENING_CYCLES || has_started)
+  assert(!IS_HEALTHY || healthy_cycles < (1 + has_old_samples) * LISTENING_CYCLES || has_started);
+  listened_cycles = (shows_command || HAS_DRIVING_PEER -> 0 : MIN(listened_cycles + OLD_SAMPLES, MAX_STANDSTILL_CYCLES));
+  assert(!has_started || !has_old_samples || listened_cycles == MAX_STANDSTILL_CYCLES)
 }
 
 inline run_cycle() {
   was_driving = is_driving;
+  was_starting = is_starting;
   was_peer_driving = is_peer_driving;
   is_first_start = retry_count == 0;
   run_peer();

@@ -8,10 +8,11 @@ function(make_spin_command model definitions memory_limit_mb optimisation_level)
       PARENT_SCOPE)
 endfunction()
 
+# A third argument is appended to the name of the test.
 function(add_correct_model model definitions)
   make_spin_command(${model} ${definitions} 2048 1)
-  add_test(NAME spec.${model} COMMAND ${command})
-  set_tests_properties(spec.${model} PROPERTIES TIMEOUT 900)
+  add_test(NAME spec.${model}${ARGN} COMMAND ${command})
+  set_tests_properties(spec.${model}${ARGN} PROPERTIES TIMEOUT 900)
 endfunction()
 
 function(add_broken_models model definitions)
@@ -52,6 +53,9 @@ add_broken_models(
   BREAK_VOTED_ENTRY_TURNS_PROVISIONAL UNSETTLED_CYCLES=1)
 
 add_correct_model(start BRIDGE_COUNT=4)
+add_correct_model(start BRIDGE_COUNT=2,OLD_SAMPLES .two_bridges)
+add_broken_models(start BRIDGE_COUNT=2,OLD_SAMPLES BREAK_SLOW_FAILURE_RETRIES_FOREVER OLD_SAMPLE_ROUNDS=1
+                  OLD_SAMPLE_ROUNDS=3)
 add_broken_models(start BRIDGE_COUNT=3,PRIVATE_VERSIONS BREAK_NO_UNSHARED_LIMIT BREAK_UNSHARED_IGNORES_WITNESS)
 add_broken_models(
   start BRIDGE_COUNT=4
@@ -63,7 +67,7 @@ add_broken_models(
 
 # The larger searches take minutes, so they are a build target and not tests.
 set(full_commands "")
-foreach(search cycle:BRIDGE_COUNT=8 start:BRIDGE_COUNT=2 start:BRIDGE_COUNT=3,PRIVATE_VERSIONS start:BRIDGE_COUNT=8
+foreach(search cycle:BRIDGE_COUNT=8 start:BRIDGE_COUNT=4,OLD_SAMPLES start:BRIDGE_COUNT=3,PRIVATE_VERSIONS start:BRIDGE_COUNT=8
                register:FAULT_LIMIT=2)
   string(REPLACE ":" ";" arguments ${search})
   make_spin_command(${arguments} 16384 2)

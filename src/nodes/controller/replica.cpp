@@ -146,9 +146,12 @@ void Replica::stop_driving() {
 void Replica::stop_in_isolation() {
   const Standstill standstill = joining_->standstill;
   stop_driving();
-  if (standstill.last_start_cycle != cycle_ - 1) return;
+  // Outputs that are one cycle late get one cycle more. A confirmed start cannot end this soon.
+  if (standstill.last_start_cycle < cycle_ - confirmation_cycles_ - 1) return;
   // One faulty bridge can fail one start. More retries would keep the peers from ever completing a standstill.
-  joining_->standstill = standstill.start_count == 1 ? standstill : Standstill{.must_complete = true};
+  // A start that lasted longer than a cycle has missed the peers' states meanwhile, so its standstill is void.
+  const bool can_retry = standstill.start_count == 1 && standstill.last_start_cycle == cycle_ - 1;
+  joining_->standstill = can_retry ? standstill : Standstill{.must_complete = true};
 }
 
 bool Replica::detect_isolation(const ReplicaInput& input) {

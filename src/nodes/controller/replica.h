@@ -78,7 +78,7 @@ class Replica {
     Cycle first_witness_cycle = kNoCycle;
     /// The last cycle without a witness in which this controller was receiving samples.
     Cycle last_silent_bridge_cycle = kNoCycle;
-    /// Two starts have failed, so the presence of all four does not permit the next.
+    /// A start has failed and may not be retried, so the presence of all four does not permit the next.
     bool must_complete = false;
     int start_count = 0;
     Cycle last_start_cycle = kNoCycle;
