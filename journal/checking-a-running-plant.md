@@ -19,13 +19,15 @@ The price is that the 20 s lead-in is read twice more. The lead-in is longer tha
 grows to include a pending record. A check runs only when retention wants to delete, so a run that fits its limit gets
 exactly the report of `peerex run`.
 
-Three things did not follow from subtraction:
+Four things did not follow from subtraction:
 
 - **A cause that has left the window.** A unit that tripped beyond the premise stays tripped, and a later window sees no
   reason for it. If the lead-in says `fail` for a clause and unit where the earlier checks said only `outside`, the cause
   must be older than the window, and the clause stays `outside`.
 - **The window's end.** A fault also drops frames that were published just before it, so the last two cycles' lost
   messages are left to the next window.
+- **A trip explains the 5 s before it.** A window that ends in the sag before a trip would keep a `fail` that the whole
+  run does not have. Such a result is discarded, and the check is repeated 5 s later.
 - **Record files** are read later than the rows. An archive that is wiped in between looks like a false `complete`. The
   first idea, to repeat such a check with the plant stopped, does not work, because the window ends 200 ms before the
   present. A defect now counts when two successive checks find it.

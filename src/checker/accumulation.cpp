@@ -7,6 +7,7 @@
 #include "checker/checker.h"
 #include "checker/findings_format.h"
 #include "checker/interval_set.h"
+#include "checker/limits.h"
 #include "checker/metric_table.h"
 #include "checker/promise_log.h"
 
@@ -226,6 +227,14 @@ CheckResult extend_result(const CheckResult& earlier, StoredRun& run, TimeInterv
   return total;
 } catch (const EvidenceError& error) {
   return make_no_verdict_result(error.what());
+}
+
+bool has_provisional_failure(const CheckResult& result) {
+  return std::ranges::any_of(result.units, [&](const UnitAssessment& unit) {
+    const std::vector<Violation>& violations = unit.get_promise(Promise::kVoltage).violations;
+    const auto first = std::ranges::find(violations, true, &Violation::is_within_premise);
+    return first != violations.end() && first->start_ns > result.duration_ns - kFailureWindowNs;
+  });
 }
 
 CheckResult extend_stored_findings(StoredRun& run, std::string_view findings, int job_count) {

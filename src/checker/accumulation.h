@@ -18,6 +18,10 @@ namespace peerex {
 /// `window`, or a default one if `window` starts at 0. Missing or damaged evidence gives Verdict::kNoVerdict.
 [[nodiscard]] CheckResult extend_result(const CheckResult& earlier, StoredRun& run, TimeInterval window, int job_count);
 
+/// Returns whether `result` has a unit's first voltage failure so close to its end that a trip or a pole slip within
+/// the next kFailureWindowNs can still make it `outside`.
+[[nodiscard]] bool has_provisional_failure(const CheckResult& result);
+
 /// Judges a finished run whose retained rows continue its stored findings. Throws EvidenceError.
 [[nodiscard]] CheckResult extend_stored_findings(StoredRun& run, std::string_view findings, int job_count);
 

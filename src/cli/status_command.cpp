@@ -97,6 +97,9 @@ class StatusCommand : public PlantCommand {
     }
     fmt::print("Plant time {:.3f} s, speed {}, from {}. Console: {}\n", status["plant_ms"].get<double>() / 1e3,
                format_field(status, "/speed"), format_field(status, "/gateway"), client.get_console_url());
+    if (const json error = status.value("history_error", json());
+        error.is_string() && !error.get<std::string>().empty())
+      fmt::print("WARNING: a part of the history is only in memory: {}\n", error.get<std::string>());
     print_units(unit.is_null() ? status["units"] : json::array({unit}));
     if (!unit.is_null()) print_nodes(unit);
     print_alarms(client.fetch_json("alarms"), unit_name_);

@@ -126,6 +126,9 @@ void SegmentWriter::apply_retention() {
     closed_bytes_ -= oldest.size;
     closed_segments_.pop_front();
   }
+  const auto is_in_memory = [](const ClosedSegment& segment) { return segment.memory_file != nullptr; };
+  if (!write_error_.empty() && !is_in_memory_ && std::ranges::none_of(closed_segments_, is_in_memory))
+    write_error_.clear();
 }
 
 void SegmentWriter::remove_files(const std::string& file_name) const {

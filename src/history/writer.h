@@ -90,7 +90,7 @@ class HistoryWriter {
   [[nodiscard]] RecoveredHistory take_snapshot(TimeNs start_ns);
   /// Deletes the EventRows whose event_index is selected. The digest still covers them.
   void remove_event_rows(const std::function<bool(std::uint32_t)>& is_selected);
-  /// Returns the first failure of the disk, or an empty string.
+  /// Returns why a part of the history is only in memory, or an empty string.
   [[nodiscard]] const std::string& get_write_error() const;
 
   /// Flushes every stream, writes the manifest and returns the digest. run_directory/replay.toml must be final.

@@ -80,6 +80,7 @@ def test_plant_stops_with_a_verdict_and_starts_again_while_the_disk_stays_full()
                 fill_disk(mount)
             fill_disk(mount)
             plant.wait_for_time(plant.read_status()["plant_ms"] + 3000)
+            wait_until(lambda: "No space left on device" in plant.run_command("status").stdout)
             fill_disk(mount)
             output = plant.run_command("down").stdout
             assert "could not be stored" in output and "Verdict: pass" in output

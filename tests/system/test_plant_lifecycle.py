@@ -20,13 +20,18 @@ from running_plant import SHORT_RECORDS, SMALL_PLANT, start_plant
 @pytest.mark.parametrize("is_killed", [False, True])
 def test_setpoints_and_records_survive_a_restart(is_killed):
     # Plant time that runs ahead of the wall clock must not be used twice either.
-    with start_plant(*SMALL_PLANT, *SHORT_RECORDS, "--set", "timing.first_cycle=9000000000000") as plant:
+    with start_plant(*SMALL_PLANT, *SHORT_RECORDS, "--speed", 20, "--set", "timing.first_cycle=9000000000000") as plant:
         plant.inject_fault("trigger_record", "u01", "at_ms=100")
         records = plant.wait_for_records("u01", 6)
         plant.run_command("records", "--download", records[0]["name"])
         plant.run_command("setpoint", "u02", -0.05, "--mode", "reactive_power")
         version = plant.send_request("units/u01/setpoint", {"value_pu": 1.004})[1]["version"]
-        plant.kill_processes() if is_killed else plant.run_command("down")
+        if is_killed:
+            plant.kill_processes()
+        else:
+            # The verdict is undecided until the reactive power has settled.
+            plant.wait_for_time(plant.read_status()["plant_ms"] + 15_000)
+            plant.run_command("down")
 
     with start_plant("--jobs", 1) as plant:
         first, second = (unit["setpoint"] for unit in plant.read_status()["units"])

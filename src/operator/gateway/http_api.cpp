@@ -38,6 +38,7 @@ json get_status(const FrontEnd& front_end) {
   json status = describe_plant_status(front_end.get_model());
   status["plant_ms"] = to_ms(front_end.get_step_time_ns());
   status["speed"] = front_end.get_telemetry("speed");
+  status["history_error"] = front_end.get_telemetry("history_error");
   const GatewayEndpoints& endpoints = front_end.get_options().endpoints;
   for (int index = 0; index < endpoints.gateway_count; ++index)
     status["http_ports"].push_back(endpoints.http_port + index);

@@ -4,12 +4,16 @@
 #include "operator/plant/control_socket.h"
 
 namespace peerex {
+namespace {
 
+/// Counts as the scenario loader does: an isolation once for each node in `from`.
 std::size_t count_expanded_events(std::span<const Event> events) {
   std::size_t count = 0;
   for (const Event& event : events) count += std::max<std::size_t>(event.from.size(), 1);
   return count;
 }
+
+}  // namespace
 
 std::vector<Event> parse_fault_request(nlohmann::json request, const PlantConfig& plant) {
   if (!request.is_object()) throw InputError("expected a JSON object with the keys of an event");

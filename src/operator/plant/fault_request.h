@@ -8,9 +8,6 @@ namespace peerex {
 
 inline constexpr std::size_t kMaxEventsPerFaultRequest = 4096;
 
-/// Counts as the scenario loader does: an isolation once for each node in `from`.
-[[nodiscard]] std::size_t count_expanded_events(std::span<const Event> events);
-
 /// Expands a JSON object with the keys of an [[event]] table. `at_ms` is optional and counts from the injection.
 /// Throws InputError.
 [[nodiscard]] std::vector<Event> parse_fault_request(nlohmann::json request, const PlantConfig& plant);

@@ -6,6 +6,7 @@
 #include "checker/accumulation.h"
 #include "checker/checker.h"
 #include "checker/findings_format.h"
+#include "checker/limits.h"
 #include "core/cpus.h"
 #include "history/manifest.h"
 #include "report/wording.h"
@@ -90,10 +91,13 @@ std::packaged_task<CheckResult()> HistoryChecker::prepare_check(SimulationContro
 }
 
 void HistoryChecker::accept_result(CheckResult result) {
-  if (has_unconfirmed_defect(result)) {
-    next_check_ns_ = next_poll_ns_ + kRowDelayNs;
+  // Later rows decide these findings, so a check that includes those rows replaces this one.
+  if ((has_unconfirmed_defect(result) || has_provisional_failure(result)) &&
+      repetition_count_++ < kMaxRepetitionCount) {
+    next_check_ns_ = std::max(next_poll_ns_, result.duration_ns + kFailureWindowNs) + kRowDelayNs;
     return;
   }
+  repetition_count_ = 0;
   if (result.verdict >= Verdict::kOutside && result.verdict > findings_.verdict)
     options_.on_warning(fmt::format("the verdict is now {}: {}\n", get_name(result.verdict), describe_verdict(result)));
   findings_ = std::move(result);
@@ -107,8 +111,7 @@ bool HistoryChecker::has_unconfirmed_defect(const CheckResult& result) {
     defects.insert(record.copy_defects.begin(), record.copy_defects.end());
   const bool is_confirmed = std::ranges::includes(suspected_defects_, defects);
   suspected_defects_ = std::move(defects);
-  repetition_count_ = is_confirmed || repetition_count_ == kMaxRepetitionCount ? 0 : repetition_count_ + 1;
-  return repetition_count_ > 0;
+  return !is_confirmed;
 }
 
 }  // namespace peerex

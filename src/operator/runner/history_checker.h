@@ -35,8 +35,9 @@ class HistoryChecker {
   TimeNs next_poll_ns_ = 0;
   /// The earliest start of the next check.
   TimeNs next_check_ns_;
-  /// The defects of record files that the previous check found, and how many checks in a row they have repeated.
+  /// The defects of record files that the previous check found.
   std::set<std::string> suspected_defects_;
+  /// How many results in a row were discarded.
   int repetition_count_ = 0;
   bool has_reported_write_error_ = false;
   std::packaged_task<CheckResult()> final_check_;

@@ -178,6 +178,7 @@ void SimulatorService::update_telemetry(SimulationControl& control) {
     sample["name"] = lan == 0 ? "a" : "b";
   }
   telemetry_ = format_json({{"speed", to_seconds(interval_ns) / wall_interval.count()},
+                            {"history_error", control.get_history().get_write_error()},
                             {"network", std::move(network)},
                             {"faults", faults_.list_faults(time_ns)}});
 }

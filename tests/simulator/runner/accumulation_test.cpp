@@ -84,6 +84,17 @@ TEST(Accumulation, KeepsATripOutsideAfterItsCauseHasLeftTheWindow) {
   EXPECT_EQ(result.units[0].trip_ns, run.get_result().units[0].trip_ns);
 }
 
+TEST(Accumulation, HoldsBackOnlyAVoltageFailureThatALaterTripCanExplain) {
+  CheckResult result;
+  result.duration_ns = 30 * kSecond;
+  result.units.resize(1);
+  std::vector<Violation>& violations = result.units[0].get_promise(Promise::kVoltage).violations;
+  violations = {{.start_ns = kSecond, .is_within_premise = false}, {.start_ns = 25 * kSecond + 1}};
+  EXPECT_TRUE(has_provisional_failure(result));
+  violations[1].start_ns = 25 * kSecond;
+  EXPECT_FALSE(has_provisional_failure(result));
+}
+
 TEST(Accumulation, FailsForALateBreachWithinThePremise) {
   const PlantRun run(std::string(kPlant) + R"(
     event = [{ at_ms = 44000, type = "trigger_record", target = "u01" }])");
