@@ -99,6 +99,9 @@ def test_outside_tools_operate_the_reference_plant():
         with open_console(plant.get_url("/", 1)) as console:
             download_record(plant, console)
         plant.wait_for_time(acknowledgements[-1].plant_ms + 50)
+        # A record that is still pending at the end would make the verdict undecided.
+        for unit_number in range(1, 41):
+            plant.wait_for_records(f"u{unit_number:02}", 6)
         plant.run_command("down")
 
     assert read_report(plant.directory)["promises"]["setpoint"]["verdict"] == "pass"
