@@ -143,6 +143,8 @@ void merge_unit(UnitAssessment& total, const UnitAssessment& lead_in, const Unit
   }
   total.beyond_premise.assign(beyond_premise.begin(), beyond_premise.end());
   keep_newest(total.beyond_premise);
+  // The charts show only the history that is retained.
+  total.voltage_limits = current.voltage_limits;
   total.recovery = current.recovery;
   total.recovery_message = current.recovery_message;
 }

@@ -78,7 +78,7 @@ void add_origin_line(const nlohmann::json& origin, HtmlPage& page) {
   boost::replace_first(date, "T", " ");
   boost::replace_first(date, "Z", " UTC");
   page.add_paragraph(fmt::format("Scenario: {}. Started on {} with peerex {}.",
-                                 scenario.empty() ? "generated, with the settings below" : scenario, date,
+                                 scenario.empty() ? "no file; see Settings below" : scenario, date,
                                  origin.value("version", "")));
 }
 

@@ -157,7 +157,7 @@ def test_campaign_report_links_its_failures():
     run_peerex("campaign", "--runs", 2, "--jobs", 2, "--output", "out", "--set", "network.unit_uplink_delay_us=500",
                "--set", "duration_ms=400", expected_status=1)
     with open_report("out/campaign.html") as page:
-        assert_context(page, "generated", "network.unit_uplink_delay_us=500")
+        assert_context(page, "no file", "network.unit_uplink_delay_us=500")
         page.wait_for_text(".banner", "FAIL", "2 of 2 runs failed")
         links = page.read_texts("td a")
         assert len(links) == 2 and all(Path("out", link).exists() for link in links)
