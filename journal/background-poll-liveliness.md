@@ -14,7 +14,7 @@ lease (3), the probes before a death (8), and discovery's round trip (4). With `
 | Also date a renewal back by the poll | Not needed: a dead controller's last frame then delays its death by the poll, but the worst case stays below 20 cycles |
 | More probes for the lease of 14 cycles too | Its node sends in every cycle and needs no probe, and it would be suspected after 2 silent cycles |
 
-Rejoining needed no change. It uses only control frames; after a restart it waits for discovery, which adds 3 to 10 of its 100 cycles.
+Rejoining needed no change. It uses only control frames; after a restart it waits for discovery, which adds 2 to 10 of its 100 cycles.
 
 ## Results
 
