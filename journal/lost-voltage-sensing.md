@@ -26,8 +26,10 @@ Both can be wrong together for a moment: a bridge holds, and the decaying damper
 So the delay is inverse-time, 0.01 pu·s. A large error, which forces the field hardest, is caught first, and a small one
 must outlast a damper transient. Two agreeing sensors are a third piece of evidence, and shorten the delay to 10 ms.
 
-The verdicts are not replicated, because a peer state has no room. A restarted controller reaches the same verdict in
-the same 10 ms or more, and its shadow computation keeps it from driving until then.
+The verdicts on single sensors are not replicated, because a peer state has no room. A restarted controller reaches the same ones in
+the same 10 ms or more, and its shadow computation keeps it from driving until then. At first that also applied to the loss of all sensors.
+A campaign then found a controller that was paused during a loss, kept that verdict after its end, and took 25 cycles to rejoin. A joiner
+now adopts it from its peers' sensor count, which is 0 during a loss.
 
 ## Results
 

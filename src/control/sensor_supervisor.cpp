@@ -67,6 +67,11 @@ void SensorSupervisor::update(std::span<const SensorSample> samples, const Selec
   }
 }
 
+void SensorSupervisor::set_all_implausible(std::size_t sensor_count, bool is_implausible) {
+  implausible_mask_ = is_implausible ? (1U << sensor_count) - 1 : 0;
+  for (SensorState& state : states_) state.progress = 0;
+}
+
 bool SensorSupervisor::update_frozen_count(const SampleValues& values, SensorState& state) const {
   if (values[kVoltageIndex] != state.voltage_pu) {
     state.voltage_pu = values[kVoltageIndex];

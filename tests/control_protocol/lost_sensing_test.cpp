@@ -87,6 +87,16 @@ TEST(LostSensing, RestartedControllerDetectsItAndRejoins) {
   EXPECT_LT(get_max_voltage_error_pu(run), 0.01);
 }
 
+TEST(LostSensing, PausedControllerRejoinsInTimeWhateverItMissed) {
+  // The measurement is lost from 120 to 220 ms.
+  for (const auto& [from_ms, to_ms] : {std::pair{50, 150}, {50, 202}, {150, 202}, {150, 215}, {150, 300}}) {
+    const UnitRun run(400, {make_event(100, "sensor_fault", "u01.s*", 100, "mode = 'gain', gain = 0.5"),
+                            make_event(from_ms, "pause", "u01.c4", to_ms - from_ms)});
+    EXPECT_EQ(run.get_verdict(Promise::kRejoin), Verdict::kPass);
+    EXPECT_LT(get_max_voltage_error_pu(run), 0.02);
+  }
+}
+
 TEST(LostSensing, StopsAStartAtTheEndOfFlashing) {
   const UnitRun run(4000, {make_event(0, "sensor_fault", "u01.s*", 0, "mode = 'gain', gain = 0.667")}, kColdStart);
   EXPECT_THAT(run.get_alarm_changes("u01.c1", Alarm::kVoltageMeasurementLost), ElementsAre("+u01.c1"));

@@ -70,6 +70,10 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
   const PeerState& state = replica_.get_state();
   const bool was_driving = state.is_driving();
   sensors_.set_fired_command(find_fired_command(state, replica_input));
+  if (!was_driving && !replica_input.driving_peers.empty()) {
+    sensors_.adopt_voltage_loss(std::ranges::all_of(replica_input.driving_peers,
+                                                    [](const PeerState* peer) { return peer->sensor_count == 0; }));
+  }
   replica_.begin_cycle(replica_input);
   server_.serve_polls();
   const std::optional<RegulatorOutput> result = replica_.regulate(replica_input);
