@@ -212,7 +212,7 @@ TimeNs get_first_row_time_ns(TimeNs window_start_ns) { return std::max<TimeNs>(w
 
 CheckResult extend_result(const CheckResult& earlier, StoredRun& run, TimeInterval window, int job_count) try {
   if (earlier.verdict == Verdict::kNoVerdict) return earlier;
-  const CheckResult current = check_window(run, window, job_count);
+  CheckResult current = check_window(run, window, job_count);
   if (window.start_ns == 0) return current;
   const CheckResult lead_in = check_window(run, {window.start_ns, earlier.duration_ns}, job_count);
 
@@ -240,7 +240,7 @@ bool has_provisional_failure(const CheckResult& result) {
 }
 
 CheckResult extend_stored_findings(StoredRun& run, std::string_view findings, int job_count) {
-  const CheckResult earlier = decode_findings(findings);
+  CheckResult earlier = decode_findings(findings);
   if (earlier.verdict == Verdict::kNoVerdict) return earlier;
   const TimeInterval window{run.get_window().start_ns + kRowMarginNs, run.get_window().end_ns};
   if (std::ssize(earlier.units) != run.get_layout().unit_count || earlier.duration_ns <= window.start_ns ||

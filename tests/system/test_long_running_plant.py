@@ -111,3 +111,12 @@ def test_delays_of_ten_minutes_are_accepted():
     arguments = [*SMALL_PLANT, "--runtime", "inprocess", "--output", "run"]
     assert "delay_us" in run_peerex("run", write_scenario(text.format(601e6)), *arguments, expected_status=2).stderr
     run_peerex("run", write_scenario(text.format(600e6)), *arguments)
+
+
+def test_killed_plant_exports_its_event_logs_and_replays_up_to_the_first():
+    with start_plant(*SMALL_PLANT, "--max-events", 2) as plant:
+        for index in range(1, 6):
+            plant.wait_for_time(plant.inject_fault("pause", f"u01.s{index}", "duration_ms=1") + 100)
+    assert [row["target"] for row in plant.export_table("events")[::2]] == [f"u01.s{index}" for index in range(1, 6)]
+    run_peerex("run", "plant/replay.toml", "--runtime", "inprocess", "--output", "replay")
+    assert [event["target"] for event in read_report("replay")["events"]] == ["u01.s1", "u01.s2"]
