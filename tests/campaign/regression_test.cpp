@@ -34,6 +34,7 @@ TEST_P(RegressionScenario, ReachesItsSituationAndBreachesNothingThatMustHold) {
   EXPECT_NE(run.get_result().recovery, Recovery::kNotRecovered) << run.get_result().recovery_message;
 
   const std::vector<std::string> expectations = read_expectations(path);
+  EXPECT_FALSE(expectations.empty()) << path << " needs an \"# expect: \" comment; see history_expectation.h";
   for (const std::string& expectation : expectations) EXPECT_TRUE(check_history_expectation(run, expectation));
 }
 
