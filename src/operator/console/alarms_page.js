@@ -1,3 +1,4 @@
+import { getApiUrl } from "./api.js";
 import { createBlock, createElement, createPanel, createRow, createSpan, createTable, patchChildren } from "./dom.js";
 import { formatName, formatPlantTime } from "./format.js";
 
@@ -20,6 +21,7 @@ const HIGH_PRIORITY_ALARMS = [
   "disk_error",
 ];
 const MAX_UNGROUPED_COUNT = 4;
+const MAX_LISTED_MEMBER_COUNT = 9;
 /** Changes of one kind that follow each other within this are one flood. */
 const MAX_FLOOD_GAP_MS = 10;
 
@@ -107,13 +109,19 @@ function createSubjectLink(subject) {
   return unitName ? createElement("a", { href: `#/unit/${unitName}` }, subject) : subject;
 }
 
+/** The tooltip has all of a long list. @param {string[]} members */
+function createMemberList(members) {
+  const text = members.slice(0, MAX_LISTED_MEMBER_COUNT).join(" ");
+  const attributes = { class: "muted", title: members.join(" ") };
+  return createElement("div", attributes, members.length > MAX_LISTED_MEMBER_COUNT ? `${text} …` : text);
+}
+
 /** Returns the cells for the subject and the condition. @param {Alarm & GroupDetails} alarm */
 function createAlarmCells(alarm) {
   const consequences = Object.entries(alarm.consequences ?? {}).map(([name, count]) =>
     createBlock("muted", `Caused: ${formatName(name)} for ${count} node${count === 1 ? "" : "s"}`),
   );
-  const members = alarm.members ? [createBlock("muted", alarm.members.join(" "))] : [];
-  const details = alarm.members ? members : consequences;
+  const details = alarm.members ? [createMemberList(alarm.members)] : consequences;
   return [createSubjectLink(alarm.subject), createBlock("", formatCondition(alarm), ...details)];
 }
 
@@ -158,10 +166,11 @@ export function createAlarmLog(log) {
 /** @returns {import("./types").Page} */
 export function createAlarmsPage() {
   const root = createBlock("columns tall");
-  const download = createElement("a", { href: "/api/v1/alarms/events", download: "alarms.csv" }, "Download every report");
+  const download = createElement("a", { download: "alarms.csv" }, "Download every report");
   return {
     elements: [root, createBlock("row", download)],
     update(_status, alarms) {
+      download.href = getApiUrl("alarms/events");
       const headings = ["Priority", "Since", "Subject", "Condition", "Reported by"];
       const rows = groupActiveAlarms(alarms.active).map(createActiveRow);
       const table = createTable(headings, rows, alarms.stale ? "The alarms are not known." : "No active alarms.");

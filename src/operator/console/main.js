@@ -78,7 +78,7 @@ async function refreshHeader() {
   if (status) patchChildren(getElement("connection"), ...createConnectionReadings(status));
   const notices = status && !status.stale ? createFailoverNotices(status, getSelectedOrigin()) : [];
   patchChildren(getElement("failover"), ...notices);
-  if (alarms && !status?.stale) {
+  if (alarms && !alarms.stale && !status?.stale) {
     showAlarmBanner(alarms.active);
   } else {
     const cause = alarms ? "No gateway has a current status of any unit" : "No gateway answers";

@@ -13,7 +13,7 @@ export interface Measurement {
   field_current_pu: number | null;
   field_voltage_pu: number | null;
   power_factor: number | null;
-  breaker_closed: boolean;
+  breaker_closed: boolean | null;
 }
 
 export type Quantity = "voltage_pu" | "field_current_pu" | "reactive_power_pu" | "power_factor";

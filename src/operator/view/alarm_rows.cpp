@@ -1,5 +1,7 @@
 #include "operator/view/alarm_rows.h"
 
+#include <ranges>
+
 #include "config/alarm_names.h"
 #include "nodes/gateway/link_monitor.h"
 
@@ -66,11 +68,13 @@ class LinkWindow {
   [[nodiscard]] AlarmRow* select_row(const std::vector<AlarmRow*>& rows, const AlarmLogEntry& entry) const {
     const auto get_distance_ns = [&](const AlarmRow* row) { return std::abs(row->time_ns - entry.time_ns); };
     AlarmRow* nearest = nullptr;
-    for (auto row = rows.rbegin(); row != rows.rend(); ++row) {
-      if (get_distance_ns(*row) > spread_ns_) return nearest == nullptr && (*row)->is_active ? *row : nearest;
-      if ((*row)->is_active == (entry.change.active != 0) &&
-          (nearest == nullptr || get_distance_ns(*row) < get_distance_ns(nearest))) {
-        nearest = *row;
+    for (AlarmRow* row : std::views::reverse(rows)) {
+      // The link was up again when this alarm was raised.
+      if (!row->is_active && entry.change.active != 0 && row->time_ns <= entry.time_ns) break;
+      if (get_distance_ns(row) > spread_ns_) return nearest == nullptr && row->is_active ? row : nearest;
+      if (row->is_active == (entry.change.active != 0) &&
+          (nearest == nullptr || get_distance_ns(row) < get_distance_ns(nearest))) {
+        nearest = row;
       }
     }
     return nearest;

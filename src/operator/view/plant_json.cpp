@@ -90,7 +90,9 @@ json describe_sample(const Sample& sample) {
           {"field_current_pu", widen_float(sample.field_current_pu)},
           {"field_voltage_pu", widen_float(sample.field_voltage_pu)},
           {"speed_deviation_pu", widen_float(sample.speed_deviation_pu)},
-          {"breaker_closed", Measurement{.breaker_closed = sample.breaker_closed}.is_breaker_closed()}};
+          {"breaker_closed", std::isnan(sample.breaker_closed)
+                                 ? json()
+                                 : json(Measurement{.breaker_closed = sample.breaker_closed}.is_breaker_closed())}};
 }
 
 json describe_setpoint(const Setpoint& setpoint) {

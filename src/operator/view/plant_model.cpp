@@ -1,5 +1,6 @@
 #include "operator/view/plant_model.h"
 
+#include "config/alarm_names.h"
 #include "operator/view/resume_clock.h"
 
 namespace peerex {
@@ -72,12 +73,19 @@ UnitSummary PlantModel::summarize_unit(UnitId unit) const {
   return summary;
 }
 
+bool PlantModel::is_role_silent(NodeId node) const {
+  const Layout& layout = plant_.layout;
+  const std::span nodes(&view_.nodes[node - layout.get_role_index(node)], layout.get_role_count(layout.get_role(node)));
+  return std::ranges::all_of(nodes, &NodeView::is_silent);
+}
+
 void PlantModel::update_alarms() {
   alarms_.clear();
   for (std::size_t node = 0; node < view_.nodes.size(); ++node) {
-    // A silent node can no longer clear its alarms; its neighbours report it instead.
-    if (view_.nodes[node].is_silent()) continue;
     for (const AlarmEvent& event : view_.nodes[node].alarms) {
+      // A silent node can no longer clear its alarms; its neighbours report it instead. A unit's condition stays as it
+      // was last known until one of the nodes that observe it is heard.
+      if (view_.nodes[node].is_silent() && !(is_unit_alarm(event.change.alarm) && is_role_silent(node))) continue;
       AlarmGroup& group = alarms_[make_alarm_key(plant_.layout, event.change)];
       group.since_ns = std::min(group.since_ns, event.time_ns);
       group.observers.push_back(node);

@@ -67,6 +67,8 @@ class PlantModel {
     std::uint32_t mask = 0;
   };
 
+  /// Returns whether every node of the role and unit of `node` is silent.
+  [[nodiscard]] bool is_role_silent(NodeId node) const;
   void update_alarms();
   void find_causes();
 

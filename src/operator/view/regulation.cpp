@@ -35,6 +35,7 @@ Regulation find_regulation(const ControllerStatus& status, bool is_tripped) {
     return make_regulation(sample, actual_mode, NAN, note);
   };
   if (is_tripped) return make_substitute(std::nullopt, "The protection has opened the generator and field breakers");
+  if (status.state != ControllerState::kDriving) return make_substitute(mode, "No controller drives the bridges");
   if (mode == ControlMode::kOff && is_breaker_open) return make_substitute(mode, "");
   if (mode != ControlMode::kFieldCurrent && (status.limiter_mask & get_mask(Limiter::kFieldCurrentFallback)) != 0)
     return make_substitute(ControlMode::kFieldCurrent, "The voltage measurement is lost; the field current is held");

@@ -124,6 +124,8 @@ TEST(AlarmLog, MissionMatchesTheHistoryAndNamesEachOutage) {
   // The trunk of LAN A twice, and the nine links of b.room.
   EXPECT_THAT(links, SizeIs(2 * (2 + 9)));
   EXPECT_THAT(run.list_rows(Alarm::kPathDown), IsEmpty());
+  for (const AlarmRow& row : run.get_model().get_alarm_rows())
+    EXPECT_FALSE(row.consequences.contains(Alarm::kNodeDead));
   EXPECT_THAT(run.list_rows(Alarm::kDeadlineMissed), IsEmpty());
   EXPECT_THAT(run.list_active(), ElementsAre("record_lost u33.s4"));
 }

@@ -54,6 +54,15 @@ TEST(MachineAlarms, LoadRejectionRaisesBreakerOpen) {
   EXPECT_THAT(run.list_rows(Alarm::kLostSynchronism), IsEmpty());
 }
 
+TEST(MachineAlarms, UnitWithoutSensorsKeepsItsAlarmAndIsNotShownAsRegulating) {
+  const MonitoredRun run(R"(
+    duration_ms = 600
+    plant.unit_count = 1
+    event = [{at_ms = 10, type = "load_rejection", target = "u01"}, {at_ms = 100, type = "crash", target = "u01.s*"}])");
+  EXPECT_THAT(run.list_active(), Contains("breaker_open u01"));
+  EXPECT_EQ(run.get_model().summarize_unit(0).regulation.note, "No controller drives the bridges");
+}
+
 TEST(MachineAlarms, LimiterThatKeepsAUnitFromItsSetpointIsNamed) {
   const MonitoredRun run(R"(
     duration_ms = 12000

@@ -58,7 +58,8 @@ TEST(Status, GatewayOfTheReferencePlantNoticesThatItIsCutOff) {
 TEST(Regulation, NamesTheModeInForceAndItsOwnMeasurement) {
   const auto describe = [](ControlMode mode, float breaker_closed) {
     const Sample sample{1.02F, 0.8F, -0.6F, 1.5F, 0, 0, breaker_closed};
-    const Regulation regulation = find_regulation({{.value_pu = 0.9, .mode = mode}, sample}, false);
+    const Regulation regulation =
+        find_regulation({{.value_pu = 0.9, .mode = mode}, sample, 0, ControllerState::kDriving}, false);
     return fmt::format("{} {} {:.2f} {}", regulation.get_mode_name(), regulation.quantity, regulation.measured,
                        regulation.target);
   };
