@@ -43,3 +43,9 @@ handler runs on the servers' thread before that serves anything.
 
 A gateway that is cut off from one unit only cannot notice within 5 cycles without a frame from each unit in every 4.
 That traffic was not added; the quorum read gives the certain answer.
+
+## Cost
+
+The mission, `inprocess` with one job, user CPU seconds in three simultaneous pairs on a host with a load of about 60:
+14.3, 18.4 and 14.3 before; 13.8, 13.9 and 16.0 after. The difference is within the noise. Nodes no longer send a status
+after each alarm change, which offsets some of the new frames. `lockstep` was not measured.
