@@ -24,14 +24,38 @@ constexpr Cycle kMinRampCycleCount = 100;
 /// Without MachineObservation::twin_failed, a twin that is this close at the plant's failure counts as failing too.
 constexpr double kSharedFailureDeviationPct = 2;
 
-/// Returns when faults kept the unit beyond the premise.
-IntervalSet find_control_losses(const UnitEvidence& evidence) {
+/// Returns when no controller drove towards the setpoint in force, or a newer one.
+IntervalSet find_setpoint_absences(const UnitEvidence& evidence, std::span<const SetpointChange> setpoints) {
+  const auto get_version = [](const SetpointChange& change) { return change.setpoint.version; };
+  IntervalSet present;
+  for (const ControllerTrace& controller : evidence.controllers) {
+    IntervalSet times;
+    for (const DrivingSpan& span : controller.driving_spans) {
+      const auto newer = std::ranges::upper_bound(setpoints, span.setpoint.version, {}, get_version);
+      times.add({span.start_ns,
+                 std::min(span.end_ns + evidence.cycle_ns, newer == setpoints.end() ? kNever : newer->time_ns)});
+    }
+    present |= times;
+  }
+  return IntervalSet{evidence.station.window} - present;
+}
+
+/// Returns when faults kept the unit beyond the premise, or had erased the setpoint in force from its controllers.
+IntervalSet find_control_losses(const UnitEvidence& evidence, std::span<const SetpointChange> setpoints) {
   // Every node is unhealthy until it has booted, but a cold start is no fault.
   const TimeInterval first = evidence.beyond_premise.find_next(-kNever);
   const IntervalSet start_up = first.start_ns == -kNever
                                    ? IntervalSet{first} - (evidence.unable_to_start & IntervalSet{{0, kNever}})
                                    : IntervalSet{};
-  return evidence.beyond_premise - start_up;
+  IntervalSet losses = evidence.beyond_premise - start_up;
+  if (losses.empty()) return losses;
+  for (const TimeInterval& absence : find_setpoint_absences(evidence, setpoints)) {
+    const bool is_driven = std::ranges::any_of(evidence.controllers, [&](const ControllerTrace& controller) {
+      return controller.commanding.contains(absence.end_ns - 2 * evidence.cycle_ns);
+    });
+    if (is_driven && losses.contains(absence.start_ns)) losses.add(absence);
+  }
+  return losses;
 }
 
 /// Extends the last episode if it ended at most `max_gap_ns` before `interval`, and otherwise starts one.
@@ -47,7 +71,7 @@ class DisplacementTracker {
  public:
   DisplacementTracker(const UnitEvidence& evidence, MachineTrace& trace)
       : cycle_ns_(evidence.cycle_ns),
-        control_losses_(find_control_losses(evidence)),
+        control_losses_(find_control_losses(evidence, trace.setpoints)),
         limits_(control_losses_.widen(0, kMaxDisplacementNs)),
         trace_(trace) {
     // The effect of a loss before the window is unknown.

@@ -241,6 +241,7 @@ bool is_settling(const UnitEvidence& evidence, const StationDisturbances& distur
   return station.faults.get_equipment_faults().overlaps(recent) ||
          evidence.beyond_premise.overlaps({recent.end_ns - kControlLossSettlingNs, recent.end_ns}) ||
          disturbances.traces[evidence.unit].last_ramp_ns >= recent.start_ns ||
+         disturbances.traces[evidence.unit].displaced.contains(recent.end_ns - 1) ||
          std::ranges::any_of(disturbances.traces, [&](const MachineTrace& trace) {
            return &trace != &disturbances.traces[evidence.unit] && trace.displaced.overlaps(recent);
          });

@@ -243,6 +243,19 @@ TEST(Voltage, MustRecoverWithin15SecondsOr60OnARamp) {
   }
 }
 
+TEST(Voltage, StaysOutsideWhileFaultsHaveErasedTheSetpointInForce) {
+  for (const auto& [version, expected] :
+       {std::pair(0, "out_of_band outside"), std::pair(1, "out_of_band fail, out_of_band outside")}) {
+    const auto run =
+        make_synchronised_run("event = [{at_ms = 50, type = 'crash', target = 'u01.b*', duration_ms = 20}]", 15'500);
+    apply_setpoint(*run, 20, {1, 1.05});
+    run->set_target("", 19, 1, 1.05);
+    run->set_target("", 60, version, 1);
+    set_voltage(*run, 60, kEndMs, 1, 1.05);
+    EXPECT_EQ(list_voltage_violations(*run), expected);
+  }
+}
+
 TEST(Voltage, DoesNotTakeAColdStartForAFault) {
   const auto run = make_synchronised_run("start = 'cold'", 400);
   set_voltage(*run, 300, 310, 0.95, 1);
