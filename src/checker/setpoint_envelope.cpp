@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <limits>
 #include <utility>
 
 #include "checker/limits.h"
@@ -25,7 +24,6 @@ constexpr TimeNs kSequenceMarginNs = 3 * kSecond;
 /// An unloaded machine that starts this far below its setpoint has a soft start.
 constexpr double kSoftStartThresholdPu = 0.1;
 constexpr double kMinDivisorPu = 0.01;
-constexpr double kInfinity = std::numeric_limits<double>::infinity();
 
 double move_towards(double value, double target, double max_change) {
   return std::clamp(target, value - max_change, value + max_change);
@@ -40,7 +38,7 @@ double compensate_voltage(const MachineObservation& row, double droop_pu) {
 
 double compute_error_pct(double voltage_pu, double target_pu) {
   const double error_pct = 100 * std::abs(voltage_pu - target_pu) / std::max(target_pu, kMinDivisorPu);
-  return std::isnan(error_pct) ? kInfinity : error_pct;
+  return std::isnan(error_pct) ? HUGE_VAL : error_pct;
 }
 
 }  // namespace
@@ -61,7 +59,7 @@ void SetpointEnvelope::Range::advance(double target_pu, double max_change_pu, do
 }
 
 double SetpointEnvelope::Range::compute_distance_pu(double value_pu) const {
-  return std::isnan(value_pu) ? kInfinity : std::max(low_pu - value_pu, value_pu - high_pu);
+  return std::isnan(value_pu) ? HUGE_VAL : std::max(low_pu - value_pu, value_pu - high_pu);
 }
 
 SetpointEnvelope::SetpointEnvelope(const UnitConfig& config, TimeNs cycle_ns, std::span<const SetpointChange> changes,
@@ -157,7 +155,7 @@ void SetpointEnvelope::begin_sequence(Sequence sequence) {
 double SetpointEnvelope::get_voltage_rate_pu_s(const MachineObservation& row) const {
   double rate_pu_s = config_.ramp_pu_s;
   if (rate_pu_s == 0) {
-    rate_pu_s = config_.limiters.enabled && row.breaker_closed != 0 ? config_.limiters.step_ramp_pu_s : kInfinity;
+    rate_pu_s = config_.limiters.enabled && row.breaker_closed != 0 ? config_.limiters.step_ramp_pu_s : HUGE_VAL;
   }
   const bool has_arrived = sequence_end_ns_ != kNever;
   if (sequence_ == Sequence::kSoftStart && !has_arrived) return config_.soft_start_ramp_pu_s;
@@ -224,7 +222,7 @@ EnvelopeSample SetpointEnvelope::follow_field_current(const MachineObservation& 
 
 EnvelopeSample SetpointEnvelope::follow_de_excitation(double voltage_pu) {
   begin_sequence(Sequence::kSoftStart);
-  voltage_.advance(0, kInfinity, de_excitation_decay_factor_);
+  voltage_.advance(0, HUGE_VAL, de_excitation_decay_factor_);
   const double excess_pu = voltage_.compute_distance_pu(voltage_pu) - kVoltageBandPu;
   return {
       .quantity = {"voltage", voltage_pu, 0, kVoltageBandPu}, .excess_pu = excess_pu, .decay_factor = decay_factor_};

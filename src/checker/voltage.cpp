@@ -78,7 +78,14 @@ class VoltageChecker {
       raise_maximum(metrics_.max_voltage_error_pct, *sample.voltage_error_pct, time_ns, get_name);
     raise_maximum(metrics_.max_twin_deviation_pct, deviation_pct, time_ns, get_name);
     add_voltage_limits(time_ns, row, sample, grid_pu);
-    if (row.trip_mask != 0) return;
+    if (row.trip_mask != 0) {
+      // In a mode without a voltage setpoint, the worst error would otherwise hide that the voltage has collapsed.
+      const double setpoint_pu = evidence_.station.plant.units[evidence_.unit].generator.setpoint_pu;
+      if (!sample.voltage_error_pct)
+        raise_maximum(metrics_.max_voltage_error_pct, 100 * std::abs(row.voltage_pu / setpoint_pu - 1), time_ns,
+                      get_name);
+      return;
+    }
 
     const TimeInterval cycle{time_ns, time_ns + evidence_.cycle_ns};
     const double neighbours_pu = disturbances_.get_neighbour_width_pu(evidence_.unit, time_ns);

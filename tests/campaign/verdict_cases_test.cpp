@@ -60,6 +60,10 @@ INSTANTIATE_TEST_SUITE_P(
         VoltageCase{"five_small_steps", Verdict::kPass, "", ""}),
     [](const auto& parameter) { return parameter.param.name; });
 
+TEST(VoltageError, ShowsTheCollapseAfterATripInFieldCurrentMode) {
+  EXPECT_GT(PlantRun(load_case("tripped_in_field_current_mode")).get_metrics().max_voltage_error_pct.value, 99);
+}
+
 TEST(UndecidedVerdict, ShowsTheErrorThatARampLeavesInEveryReport) {
   const PlantRun run(load_case("ramp_hides_setpoint_error"));
   EXPECT_EQ(run.get_result().verdict, Verdict::kUndecided);
