@@ -50,11 +50,9 @@ has the same regulator and the same grid, so it shares every fault of the tuning
   cause was the warm-up: the controllers run before time 0 and count that heat, and the twin did not. The distance fell from 1.04% to 0.0001%.
 - **An erased setpoint became a `fail` once the time to recover had passed**, because the plant rightly regulates to the older one for ever. The
   unit now stays displaced.
-
-## What remains
-
-With `limiters_enabled = false`, nine of ten units that step by 10% overshoot by just over 1% and move the tenth by as much. That is a
-`fail`, because the envelope allows no overshoot. It is what the step limiter is for (`step-limiter.md`).
+- **An envelope without overshoot failed healthy plants**, in 2 of 260 runs of 20 s; the short runs had not shown it. A unit ended a ramp of 10%
+  just as its neighbour began one, and undershot by 1.0%. With `limiters_enabled = false`, nine units that step by 10% overshoot by just over 1% too.
+  The band now grows by a tenth of what is left of the unit's and its neighbours' setpoint changes.
 
 ## Cost
 

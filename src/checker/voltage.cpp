@@ -13,6 +13,8 @@ constexpr Clause kLimited{.name = kLimitedClause, .is_irreparable = true};
 /// The band, the damping and the twin.
 constexpr int kChecksPerRow = 3;
 constexpr double kMaxErrorPct = 1;
+/// The part of a setpoint change by which it may overshoot, or move the other units through the common bus.
+constexpr double kOvershootRatio = 0.1;
 constexpr double kSpeedBandPu = 0.001;
 /// The speed deviation that an allowance of 1 pu of voltage permits.
 constexpr double kSpeedPerVoltage = 0.1;
@@ -77,7 +79,11 @@ class VoltageChecker {
     if (sample.voltage_error_pct)
       raise_maximum(metrics_.max_voltage_error_pct, *sample.voltage_error_pct, time_ns, get_name);
     raise_maximum(metrics_.max_twin_deviation_pct, deviation_pct, time_ns, get_name);
-    add_voltage_limits(time_ns, row, sample, grid_pu);
+    const double neighbours_pu = disturbances_.get_neighbour_width_pu(evidence_.unit, time_ns);
+    // A field-current regulator does not oppose a change of the bus voltage.
+    const double allowance_pu =
+        grid_pu + (sample.is_field_current_mode ? neighbours_pu : kOvershootRatio * (sample.width_pu + neighbours_pu));
+    add_voltage_limits(time_ns, row, sample, allowance_pu);
     if (row.trip_mask != 0) {
       // In a mode without a voltage setpoint, the worst error would otherwise hide that the voltage has collapsed.
       const double setpoint_pu = evidence_.station.plant.units[evidence_.unit].generator.setpoint_pu;
@@ -88,10 +94,8 @@ class VoltageChecker {
     }
 
     const TimeInterval cycle{time_ns, time_ns + evidence_.cycle_ns};
-    const double neighbours_pu = disturbances_.get_neighbour_width_pu(evidence_.unit, time_ns);
     const bool is_beyond_band = sample.voltage_error_pct > kMaxErrorPct;
-    // A field-current regulator does not oppose a change of the bus voltage.
-    const double excess_pu = sample.excess_pu - grid_pu - (sample.is_field_current_mode ? neighbours_pu : 0);
+    const double excess_pu = sample.excess_pu - allowance_pu;
     limited_pu_ *= sample.decay_factor;
     if (excess_pu > 0) {
       add_band_breach(cycle, sample, excess_pu, deviation_pct);
@@ -132,10 +136,11 @@ class VoltageChecker {
     return std::nullopt;
   }
 
-  void add_voltage_limits(TimeNs time_ns, const MachineObservation& row, const EnvelopeSample& sample, double grid_pu) {
+  void add_voltage_limits(TimeNs time_ns, const MachineObservation& row, const EnvelopeSample& sample,
+                          double margin_pu) {
     constexpr double kResolutionPu = 1e-4;
     const auto [low_pu, high_pu] = envelope_.get_voltage_limits(row, sample);
-    const double allowance_pu = row.trip_mask == 0 ? grid_pu : std::nan("");
+    const double allowance_pu = row.trip_mask == 0 ? margin_pu : std::nan("");
     const VoltageLimits limits{time_ns, low_pu - allowance_pu, high_pu + allowance_pu};
     const auto is_near = [](double left_pu, double right_pu) {
       return std::abs(left_pu - right_pu) < kResolutionPu || (std::isnan(left_pu) && std::isnan(right_pu));

@@ -60,6 +60,10 @@ INSTANTIATE_TEST_SUITE_P(
         VoltageCase{"five_small_steps", Verdict::kPass, "", ""}),
     [](const auto& parameter) { return parameter.param.name; });
 
+TEST(VoltageBand, AllowsTheOvershootOfARampThatANeighbourAddsTo) {
+  EXPECT_TRUE(PlantRun(load_case("overshoot_beside_a_ramp")).has_passed());
+}
+
 TEST(VoltageError, ShowsTheCollapseAfterATripInFieldCurrentMode) {
   EXPECT_GT(PlantRun(load_case("tripped_in_field_current_mode")).get_metrics().max_voltage_error_pct.value, 99);
 }

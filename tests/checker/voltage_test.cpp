@@ -61,9 +61,9 @@ TEST(Voltage, ExcusesASetpointStepInProportionAndLessWithTime) {
                      {static_cast<std::uint64_t>(index), 1 + 0.02 * index / step_count});
     }
     set_voltage(*run, 101, kEndMs, 1.02);
-    expect_voltage_limit(*run, 100, 0.99, -1);
-    expect_voltage_limit(*run, 1600, 1.01 - 0.02 * kRemainder, -1);
-    expect_voltage_limit(*run, 200, 1.03, 1);
+    expect_voltage_limit(*run, 100, 0.988, -1);
+    expect_voltage_limit(*run, 1600, 1.01 - 0.022 * kRemainder, -1);
+    expect_voltage_limit(*run, 1599, 1.03 + 0.002 * kRemainder, 1);
     EXPECT_EQ(run->write_and_check().excursions.at(0).cause, "reference_step");
   }
 }
@@ -74,8 +74,15 @@ TEST(Voltage, FollowsTheConfiguredRampOrTheStepLimiter) {
     apply_setpoint(*run, 100, {1, 1.1});
     set_voltage(*run, 100, kEndMs, 1.1);
     // A first-order lag of the ramp, after one time constant.
-    expect_voltage_limit(*run, 1600, 0.99 + rate_pu_s * 1.5 * kRemainder, -1);
+    const double low_pu = 1 + rate_pu_s * 1.5 * kRemainder;
+    expect_voltage_limit(*run, 1600, low_pu - 0.01 - 0.1 * (1.1 - low_pu), -1);
   }
+}
+
+TEST(Voltage, ExcusesATenthOfTheMeanSetpointChangeOfTheNeighbours) {
+  const auto run = make_synchronised_run(kWithoutStepLimiter, 400, 2);
+  run->edit_rows<Firing>("u02.b1", 100, kEndMs, [](Firing& row) { row.setpoint = {1, 1.1}; });
+  expect_voltage_limit(*run, 150, 1.015, 1);
 }
 
 TEST(Voltage, ExcusesAGridFaultByItsSizeUntilItHasDecayed) {
