@@ -142,7 +142,7 @@ inline clear_inputs() {
   shows_probe = false
 }
 
-/* A joiner drops its private version, as register.pml shows. */
+/* A joiner drops its private version, as setpoint.pml shows. */
 inline stop_peer() {
   is_peer_driving = false;
   is_peer_starting = false;

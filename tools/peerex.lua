@@ -3,7 +3,7 @@
 
 local protocol = Proto("peerex", "peerex publish-subscribe")
 
-local WIRE_VERSION = 2
+local WIRE_VERSION = 3
 local HEADER_BYTES = 32
 local MIN_PAYLOAD_BYTES = 42
 
@@ -14,7 +14,7 @@ local function enumerate(names)
 end
 
 local TOPICS = enumerate({
-  "sample", "command", "peer_state", "witness", "setpoint_request", "setpoint_reply", "request_table", "status",
+  "sample", "command", "peer_state", "witness", "setpoint_request", "setpoint_reply", "binding_transfer", "status",
   "heartbeat", "record_trigger", "record_credit", "announcement", "record_chunk", "archive_repair", "liveliness",
   "alarm",
 })
@@ -35,26 +35,36 @@ local MESSAGES = {
   },
   command = {
     { 0, "int64", "sample_cycle" }, { 8, "double", "value" }, { 16, "uint64", "setpoint_version" },
-    { 24, "double", "setpoint_pu" }, { 32, "uint8", "mode", MODES }, { 40, "uint64", "request_key" },
+    { 24, "double", "setpoint_pu" }, { 32, "uint8", "mode", MODES },
   },
   peer_state = {
     { 0, "uint8", "state", enumerate({ "joining", "driving" }) },
     { 1, "uint8", "origin", enumerate({ "none", "store", "memory" }) },
     { 2, "uint8", "mode", MODES }, { 4, "float", "command" }, { 8, "uint64", "setpoint_version" },
-    { 16, "double", "setpoint_pu" }, { 24, "uint64", "request_key" }, { 32, "uint64", "table_digest" },
-    { 40, "int64", "regulator_cycle" }, { 48, "bytes", "regulator" }, { 3, "uint8", "sensor_count" },
+    { 16, "double", "setpoint_pu" }, { 24, "int64", "regulator_cycle" }, { 32, "bytes", "regulator" },
+    { 3, "uint8", "sensor_count" },
   },
   witness = {
     { 0, "uint64", "setpoint_version" }, { 8, "double", "setpoint_pu" }, { 16, "uint8", "mode", MODES },
-    { 24, "uint64", "request_key" }, { 32, "uint8", "validity", enumerate({ "none", "expired", "current" }) },
-    { 33, "uint8", "heard_mask" }, { 34, "uint8", "probe_mask" },
+    { 24, "uint8", "validity", enumerate({ "none", "expired", "current" }) },
+    { 25, "uint8", "heard_mask" }, { 26, "uint8", "probe_mask" },
   },
-  setpoint_request = { { 0, "int64", "poll_number" }, { 8, "uint64", "contended_mask" }, { 16, "bytes", "items" } },
+  setpoint_request = {
+    { 0, "int64", "poll_number" }, { 8, "uint64", "setpoint_version" }, { 16, "double", "setpoint_pu" },
+    { 24, "uint8", "mode", MODES }, { 32, "int64", "write_cycle" }, { 40, "bytes", "items" },
+  },
   setpoint_reply = {
     { 0, "uint64", "gateway_incarnation" }, { 8, "int64", "poll_number" }, { 16, "uint64", "version" },
-    { 24, "uint64", "fenced_version" }, { 32, "uint64", "eviction_version" }, { 40, "bytes", "items" },
+    { 24, "double", "setpoint_pu" }, { 32, "uint8", "mode", MODES }, { 40, "uint64", "synced_version" },
+    { 48, "uint64", "witnessed_version" }, { 56, "uint64", "bound_version" }, { 64, "uint8", "promised_mask" },
+    { 65, "uint8", "accepted_mask" }, { 66, "uint8", "is_caught_up" }, { 67, "uint8", "is_driving" },
+    { 72, "bytes", "items" },
   },
-  request_table = { { 0, "uint64", "table_digest" }, { 8, "uint64", "provisional_mask" }, { 16, "bytes", "items" } },
+  binding_transfer = {
+    { 0, "uint64", "incarnation" }, { 8, "uint64", "epoch" }, { 16, "uint64", "table_digest" },
+    { 56, "uint8", "kind", enumerate({ "query", "epoch", "page", "last_page", "equal_table" }) },
+    { 57, "uint8", "source_mask" }, { 58, "uint8", "is_caught_up" }, { 64, "bytes", "items" },
+  },
   status = {
     { 0, "int64", "uptime_cycles" }, { 8, "uint16", "active_alarm_count" },
     { 16, "bytes", "event_count_and_detail" },
@@ -99,20 +109,30 @@ end
 
 declare_fields(HEADER, "peerex.")
 for topic, layout in pairs(MESSAGES) do declare_fields(layout, "peerex." .. topic .. ".") end
-local CONFIRMED_MASK_V1 = { 8, "uint64", "confirmed_mask" }
-declare_fields({ CONFIRMED_MASK_V1 }, "peerex.request_table.")
 protocol.fields = fields
 
--- Stored captures can have wire format 1, whose peer state has the same fields at other offsets.
-local PEER_STATE_V1 = {}
-for index, offset in ipairs({ 0, 1, 24, 48, 8, 16, 32, 40, 56, 64 }) do
-  local entry = MESSAGES.peer_state[index]
-  PEER_STATE_V1[index] = { offset, entry[2] == "float" and "double" or entry[2], field = entry.field }
+-- Returns the first fields of a message at other offsets. An offset of false omits its field.
+local function move_fields(layout, offsets, has_doubles)
+  local moved = {}
+  for index, offset in ipairs(offsets) do
+    local entry = layout[index]
+    local type_name = has_doubles and entry[2] == "float" and "double" or entry[2]
+    if offset then table.insert(moved, { offset, type_name, field = entry.field }) end
+  end
+  return moved
 end
-local MESSAGES_V1 = {
-  peer_state = PEER_STATE_V1,
-  request_table = { MESSAGES.request_table[1], CONFIRMED_MASK_V1, MESSAGES.request_table[3] },
-}
+
+-- The layouts that differ in the wire formats of stored captures, by version.
+local OLD_MESSAGES = {}
+for version, peer_state in ipairs({ { 0, 1, 24, 48, 8, 16, 56, 64 }, { 0, 1, 2, 4, 8, 16, 40, 48, 3 } }) do
+  OLD_MESSAGES[version] = {
+    peer_state = move_fields(MESSAGES.peer_state, peer_state, version == 1),
+    witness = move_fields(MESSAGES.witness, { 0, 8, 16, 32, 33, 34 }),
+    setpoint_request = move_fields(MESSAGES.setpoint_request, { 0, false, false, false, false, 16 }),
+    setpoint_reply = move_fields(MESSAGES.setpoint_reply, { 0, 8, 16, false, false, false, 24 }),
+    binding_transfer = move_fields(MESSAGES.binding_transfer, { false, false, 0, false, false, false, 16 }),
+  }
+end
 
 local bad_checksum = ProtoExpert.new("peerex.bad_checksum", "Bad checksum", expert.group.CHECKSUM, expert.severity.ERROR)
 local undecodable = ProtoExpert.new("peerex.undecodable", "Truncated header or unknown version",
@@ -189,7 +209,7 @@ function protocol.dissector(padded_buffer, packet, root)
     local source_name = get_node_name(buffer(6, 2):le_uint())
     tree:add(source_name_field, buffer(6, 2), source_name):set_generated()
     packet.cols.info = string.format("%s from %s, cycle %s", topic, source_name, tostring(buffer(24, 8):le_int64()))
-    local layout = version == 1 and MESSAGES_V1[topic] or MESSAGES[topic]
+    local layout = (OLD_MESSAGES[version] or {})[topic] or MESSAGES[topic]
     add_fields(tree, buffer, HEADER_BYTES, layout or {})
   end
 end

@@ -5,50 +5,36 @@ namespace {
 
 /// Time for a discovery query, its reply and the first state.
 constexpr Cycle kContactCycleCount = 5;
-/// Enough to send a whole request table.
-constexpr Cycle kTransferCycleCount = 15;
+constexpr Cycle kCopyCycleCount = 30;
 
-/// Returns when the controller's table certainly has the request of `proof`.
-TimeInterval find_holding_interval(const UnitEvidence& evidence, const ControllerTrace& trace,
-                                   const RequestAttempt& proof) {
+/// Returns when the controller's bindings were lost: from each loss of its disk until it has certainly copied them from
+/// two peers. That takes two round trips, a turn of each key range for every 10 bindings in it, and the timeout for
+/// the third peer.
+IntervalSet find_lost_bindings(const UnitEvidence& evidence, NodeId node) {
   const FaultTimeline& faults = evidence.station.faults;
-  const NodeFaults& own_faults = faults.get_node(trace.node);
-  const TimeInterval request{proof.sent_ns, proof.replied_ns};
-  const IntervalSet receiving = trace.commanding - own_faults.faulted - faults.find_outages(proof.gateway, trace.node);
-  TimeNs start_ns = receiving.covers(request) ? request.end_ns : kNever;
-  for (const DrivingSpan& span : trace.driving_spans) {
-    if (proof.is_acknowledged() && span.setpoint.version == proof.reply.version)
-      start_ns = std::min(start_ns, span.start_ns);
+  const TimingConfig& timing = evidence.station.plant.timing;
+  const auto find_working_times = [&](NodeId controller) {
+    const NodeFaults& own = faults.get_node(controller);
+    return ~(own.faulted | own.throttled | own.get_intervals(EventType::kDiskFault));
+  };
+  std::vector<IntervalSet> contacts;
+  for (const NodeId peer : evidence.get_nodes(NodeRole::kController)) {
+    if (peer != node) contacts.push_back(find_working_times(peer) - faults.find_mutual_outages(node, peer));
   }
-  if (start_ns == kNever) return {kNever, kNever};
-
-  const TimeNs synced_ns = evidence.find_sync_time(trace, start_ns);
-  TimeNs end_ns = kNever;
-  for (const auto& [event, interval] : own_faults.spans) {
-    if (event->type == EventType::kCrash && interval.end_ns > start_ns &&
-        (event->disk != DiskState::kKept || interval.start_ns < synced_ns)) {
-      end_ns = std::min(end_ns, interval.start_ns);
+  const IntervalSet copying = find_overlaps(contacts, 2) & find_working_times(node);
+  const Cycle page_count = std::min<Cycle>(std::ssize(evidence.station.attempts[evidence.unit]), 16'384) / 8;
+  const TimeNs copy_ns = (kCopyCycleCount + page_count) * evidence.cycle_ns + 8 * from_us(timing.background_poll_us) +
+                         2 * from_us(timing.disk_sync_us);
+  IntervalSet lost;
+  for (const auto& [event, interval] : faults.get_node(node).spans) {
+    if (event->disk == DiskState::kKept) continue;
+    TimeNs end_ns = kNever;
+    for (const TimeInterval& contact : copying& IntervalSet{{interval.end_ns, kNever}}) {
+      if (contact.get_duration_ns() >= copy_ns) end_ns = std::min(end_ns, contact.start_ns + copy_ns);
     }
+    lost.add({interval.start_ns, end_ns});
   }
-  return {start_ns, end_ns};
-}
-
-/// Returns whether every peer has synced a table that was `offered` to it after its last loss of a disk before
-/// `time_ns`.
-bool has_reached_peers(const UnitEvidence& evidence, NodeId holder, const IntervalSet& offered, TimeNs time_ns) {
-  return std::ranges::all_of(evidence.controllers, [&](const ControllerTrace& peer) {
-    const NodeFaults& faults = evidence.station.faults.get_node(peer.node);
-    IntervalSet unable = faults.stopped;
-    for (const auto& [event, interval] : faults.spans) {
-      if (event->disk != DiskState::kKept && interval.start_ns < time_ns) unable.add({-kNever, interval.end_ns});
-    }
-    return peer.node == holder || std::ranges::any_of(offered - unable, [&](const TimeInterval& contact) {
-             const TimeNs received_ns = contact.start_ns + kTransferCycleCount * evidence.cycle_ns;
-             const TimeNs synced_ns = evidence.find_sync_time(peer, received_ns);
-             return received_ns <= contact.end_ns && synced_ns <= time_ns &&
-                    !faults.crashed.overlaps({received_ns, synced_ns});
-           });
-  });
+  return lost;
 }
 
 }  // namespace
@@ -104,14 +90,30 @@ bool is_kept_by_bridges(const UnitEvidence& evidence, const RequestAttempt& ackn
 }
 
 bool is_request_id_lost(const UnitEvidence& evidence, const RequestAttempt& proof, const RequestAttempt& attempt) {
-  if (!evidence.request_id_erasures.overlaps({proof.sent_ns, attempt.replied_ns})) return false;
-  return std::ranges::none_of(evidence.controllers, [&](const ControllerTrace& holder) {
-    const IntervalSet offered =
-        find_audible_times(evidence, holder.node) & IntervalSet{find_holding_interval(evidence, holder, proof)};
-    return offered.covers({attempt.sent_ns, attempt.replied_ns}) ||
-           (has_reached_peers(evidence, holder.node, offered, attempt.sent_ns) &&
-            has_reached_peers(evidence, holder.node, offered, attempt.replied_ns));
-  });
+  std::vector<IntervalSet> lost;
+  for (const NodeId node : evidence.get_nodes(NodeRole::kController))
+    lost.push_back(find_lost_bindings(evidence, node));
+  const TimeInterval interval{proof.sent_ns, attempt.replied_ns};
+  if (!find_overlaps(lost, 2).overlaps(interval)) return false;
+
+  // A controller that has booted waits for each peer that answers in time.
+  const FaultTimeline& faults = evidence.station.faults;
+  IntervalSet delayed;
+  for (const NodeId node : evidence.get_nodes(NodeRole::kController))
+    delayed |= faults.get_node(node).throttled | faults.get_node(node).get_intervals(EventType::kSlow);
+  const IntervalSet copying = find_overlaps(lost, 1) & IntervalSet{interval};
+  int source_count = 0;
+  for (const ControllerTrace& trace : evidence.controllers) {
+    const NodeFaults& own = faults.get_node(trace.node);
+    const IntervalSet answering =
+        find_audible_times(evidence, trace.node) - delayed - own.get_intervals(EventType::kDiskFault);
+    if (!(copying - answering).empty()) continue;
+    const IntervalSet receiving =
+        trace.commanding - own.faulted_or_rejoining - faults.find_outages(proof.gateway, trace.node);
+    // Of any two controllers, one was in the quorum of `proof`.
+    if (receiving.covers({proof.sent_ns, proof.replied_ns}) || ++source_count == 2) return false;
+  }
+  return true;
 }
 
 }  // namespace peerex

@@ -16,8 +16,9 @@ namespace peerex {
 /// `time_ns`. No loss of disks then excuses an older setpoint.
 [[nodiscard]] bool is_kept_by_bridges(const UnitEvidence& evidence, const RequestAttempt& acknowledged, TimeNs time_ns);
 
-/// Returns whether lost disks can have left the controllers that answer `attempt` without its request id, and without
-/// a peer from which to learn it. The reply to `proof` showed that a quorum had synced that id.
+/// Returns whether, between `proof` and `attempt`, a second disk was lost before the first one's bindings were copied,
+/// and no controller that has the binding could answer its peers meanwhile. The reply to `proof` showed that a quorum
+/// had synced the binding of the request id.
 [[nodiscard]] bool is_request_id_lost(const UnitEvidence& evidence, const RequestAttempt& proof,
                                       const RequestAttempt& attempt);
 

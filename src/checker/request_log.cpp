@@ -36,6 +36,7 @@ std::vector<RequestAttempt> read_request_attempts(const StoredRun& run) {
       attempts[found->second].reply = reply;
     });
   }
+  std::erase_if(attempts, [](const RequestAttempt& attempt) { return attempt.request.kind == AttemptKind::kRead; });
   return attempts;
 }
 

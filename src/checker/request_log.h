@@ -22,7 +22,8 @@ struct RequestAttempt {
   [[nodiscard]] bool is_refused() const { return reply.result == SetpointResult::kRefused; }
 };
 
-/// Returns all attempts in the order in which they were sent. Throws EvidenceError for a reply without a request.
+/// Returns all attempts to write, in the order in which they were sent. Throws EvidenceError for a reply without a
+/// request.
 [[nodiscard]] std::vector<RequestAttempt> read_request_attempts(const StoredRun& run);
 
 }  // namespace peerex

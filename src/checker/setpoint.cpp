@@ -1,6 +1,5 @@
 #include <bit>
 #include <map>
-#include <set>
 #include <unordered_map>
 
 #include "checker/disk_losses.h"
@@ -49,10 +48,12 @@ class TargetChecker {
 
   void check_all_spans() {
     std::vector<std::pair<const DrivingSpan*, NodeId>> spans;
+    const std::uint64_t inherited_version = find_inherited_version();
     for (const ControllerTrace& trace : evidence_.controllers) {
       const DrivingSpan* previous = nullptr;
       for (const DrivingSpan& span : trace.driving_spans) {
         check_currency(trace.node, span, std::exchange(previous, &span));
+        check_inherited_version(trace.node, span, inherited_version);
         spans.emplace_back(&span, trace.node);
       }
     }
@@ -63,6 +64,29 @@ class TargetChecker {
  private:
   [[nodiscard]] Breach make_breach(Clause clause, NodeId node, TimeInterval interval) const {
     return {clause, node, interval, evidence_.beyond_premise.contains(interval.start_ns)};
+  }
+
+  /// The acknowledgements before a retained window are not in it. Returns the lowest version of the controllers that
+  /// drove for a whole expiry time from its start, if they are a quorum, and otherwise 0.
+  [[nodiscard]] std::uint64_t find_inherited_version() const {
+    const TimeNs start_ns = station_.window.start_ns + cycle_ns_;
+    std::vector<std::uint64_t> versions;
+    for (const ControllerTrace& trace : evidence_.controllers) {
+      if (station_.window.start_ns > 0 && trace.commanding.covers({start_ns, start_ns + kExpiryCycleCount * cycle_ns_}))
+        versions.push_back(trace.driving_spans.front().setpoint.version);
+    }
+    return versions.size() + 1 >= kControllersPerUnit ? std::ranges::min(versions) : 0;
+  }
+
+  void check_inherited_version(NodeId node, const DrivingSpan& span, std::uint64_t inherited_version) {
+    const TimeNs start_ns = station_.window.start_ns;
+    if (span.setpoint.version >= inherited_version || span.start_ns <= start_ns + kExpiryCycleCount * cycle_ns_) return;
+    const TimeInterval interval{span.start_ns, span.end_ns};
+    log_.add_breach(evidence_.is_erased(inherited_version, {start_ns, span.start_ns})
+                        ? Breach{kSetpointErased, node, interval, true}
+                        : Breach{kOlderReturned, node, interval, evidence_.beyond_premise.covers(interval)},
+                    "drove with setpoint_version {} after a quorum had driven with version {}", span.setpoint.version,
+                    inherited_version);
   }
 
   void check_currency(NodeId node, const DrivingSpan& span, const DrivingSpan* previous) {
@@ -114,7 +138,7 @@ class TargetChecker {
                       "drove with setpoint_version {} as {} {}, but that version was {} {}", setpoint.version,
                       get_name(setpoint.mode), setpoint.value_pu, get_name(origin.mode), origin.value_pu);
     } else if (const TimeNs expiry_ns = find_expiry_time(span).value_or(kNever);
-               span.start_ns > expiry_ns && !has_concurrent_origin(span) && is_surfacing(node, span)) {
+               span.start_ns > expiry_ns && is_surfacing(node, span)) {
       log_.add_breach(
           make_breach(kSurfacedLate, node, interval),
           "applied the unacknowledged setpoint_version {}, which two driving peers lacked, {:.0f} ms after it expired",
@@ -148,54 +172,13 @@ class TargetChecker {
     const Setpoint& setpoint = span.setpoint;
     const RequestAttempt* refused = nullptr;
     for (const RequestAttempt* attempt : list_attempts(span)) {
-      if (refused_attempts_.contains(attempt)) {
-        refused = attempt;
-      } else if (may_have_assigned(*attempt, span) &&
-                 attempts_with_unreported_version_.insert(attempt->request.attempt_id).second) {
-        return;
-      }
+      if (refused_attempts_.contains(attempt)) refused = attempt;
     }
     log_.add_breach(
         make_breach(refused != nullptr ? kRefusedApplied : kUnrequestedSetpoint, node, {span.start_ns, span.end_ns}),
         "drove with setpoint_version {} and setpoint_pu {}, {}", setpoint.version, setpoint.value_pu,
         refused != nullptr ? "which was refused as request_id " + refused->request_id
                            : "which no client had requested");
-  }
-
-  /// Concurrent attempts of one request can each assign one version, and their replies report only the highest.
-  [[nodiscard]] bool may_have_assigned(const RequestAttempt& attempt, const DrivingSpan& span) const {
-    if (attempt.reply.version < span.setpoint.version && !may_have_forgotten(attempt, span.setpoint.version))
-      return false;
-    const auto is_concurrent = [&](const RequestAttempt* other) {
-      return other != &attempt && other->request.request_key == attempt.request.request_key &&
-             other->sent_ns < attempt.replied_ns && attempt.sent_ns < other->replied_ns;
-    };
-    return span.start_ns <= attempt.replied_ns + kApplyCycleCount * cycle_ns_ &&
-           std::ranges::any_of(attempts_by_value_.at(get_value_key(attempt.request.value_pu)), is_concurrent);
-  }
-
-  /// A disk that is lost during `attempt` can take the majority from its higher `version`. That version must not
-  /// replace a request that was acknowledged as newer.
-  [[nodiscard]] bool may_have_forgotten(const RequestAttempt& attempt, std::uint64_t version) const {
-    const auto newer = acknowledgements_.upper_bound(attempt.reply.version);
-    if (newer != acknowledgements_.end() && newer->first <= version) return false;
-    return std::ranges::any_of(evidence_.find_lost_stores({DiskState::kEmpty, DiskState::kOld}),
-                               [&](const IntervalSet& lost) {
-                                 return lost.overlaps({attempt.sent_ns, attempt.replied_ns});
-                               });
-  }
-
-  /// The version of a concurrent attempt can be in no reply, so an expired request with an equal value appears to be
-  /// its origin.
-  [[nodiscard]] bool has_concurrent_origin(const DrivingSpan& span) {
-    const std::vector<const RequestAttempt*> attempts = list_attempts(span);
-    const auto reports_version = [&](const RequestAttempt* attempt) {
-      return attempt->reply.version == span.setpoint.version;
-    };
-    return std::ranges::none_of(attempts, reports_version) &&
-           std::ranges::any_of(attempts, [&](const RequestAttempt* attempt) {
-             return !refused_attempts_.contains(attempt) && may_have_assigned(*attempt, span);
-           });
   }
 
   [[nodiscard]] TimeNs get_expiry_time(const RequestAttempt& attempt) const {
@@ -244,7 +227,6 @@ class TargetChecker {
   std::map<std::uint64_t, const RequestAttempt*> acknowledgements_;
   std::unordered_map<std::uint64_t, std::vector<const RequestAttempt*>> attempts_by_value_;
   std::unordered_map<std::uint64_t, Setpoint> origins_;
-  std::set<std::uint64_t> attempts_with_unreported_version_;
 };
 
 }  // namespace

@@ -16,9 +16,8 @@ constexpr Clause kNotAcknowledged{"not_acknowledged"};
 
 constexpr int kQuorumSize = 3;
 constexpr Cycle kReplyCycleCount = 100;
-/// The controllers' table of request ids is bounded. A retry is owed an acknowledgement while fewer other requests than
-/// this were sent to its unit since its first attempt.
-constexpr std::size_t kRememberedRequestCount = 128;
+/// A request id counts as new once this many others have been sent to its unit since its first attempt.
+constexpr std::size_t kRememberedRequestCount = 16'384;
 
 bool is_valid_request(const RegulatorConfig& regulator, const ClientRequest& request) {
   const double value_pu = request.value_pu;
@@ -37,16 +36,23 @@ bool is_valid_request(const RegulatorConfig& regulator, const ClientRequest& req
   return false;
 }
 
-bool may_have_earlier_attempt(const RequestAttempt& attempt) {
-  return attempt.request.kind == AttemptKind::kRetry || attempt.request.retry_age_ms > 0;
-}
-
 class ReplyChecker {
  public:
   ReplyChecker(const UnitEvidence& evidence, CheckMetrics& metrics, PromiseLog& log)
       : evidence_(evidence), faults_(evidence.station.faults), metrics_(metrics), log_(log) {
+    // For each key: its element of attempts_by_id_, and the count of ids before it.
+    std::unordered_map<std::uint64_t, std::pair<std::size_t, std::size_t>> known_keys;
+    std::size_t id_count = 0;
     for (const RequestAttempt& attempt : evidence.station.attempts[evidence.unit]) {
-      attempts_by_key_[attempt.request.request_key].push_back(&attempt);
+      const auto [known, is_new] = known_keys.try_emplace(attempt.request.request_key);
+      auto& [id_index, earlier_id_count] = known->second;
+      if (is_new || id_count - earlier_id_count > kRememberedRequestCount) {
+        known->second = {attempts_by_id_.size(), id_count};
+        attempts_by_id_.emplace_back();
+        id_count += has_request_id(attempt.request.kind);
+      }
+      id_indices_[&attempt] = id_index;
+      attempts_by_id_[id_index].push_back(&attempt);
       if (attempt.is_acknowledged()) acknowledgements_.push_back(&attempt);
     }
     std::ranges::stable_sort(acknowledgements_, {}, &RequestAttempt::replied_ns);
@@ -67,9 +73,10 @@ class ReplyChecker {
     log_.add_checks(1);
     count_result(attempt);
     const RequestAttempt* first = nullptr;
+    const RequestAttempt* refused = nullptr;
     bool has_conflict = false;
     bool was_acknowledged = false;
-    for (const RequestAttempt* other : attempts_by_key_[attempt.request.request_key]) {
+    for (const RequestAttempt* other : get_attempts_of_id(attempt)) {
       const bool is_same_request = other == &attempt || (other->request.value_pu == attempt.request.value_pu &&
                                                          other->request.mode == attempt.request.mode);
       if (!is_same_request) {
@@ -77,22 +84,29 @@ class ReplyChecker {
         continue;
       }
       if (first == nullptr) first = other;
+      if (refused == nullptr && other->is_refused() && other->sent_ns <= attempt.sent_ns &&
+          (other == first || other->reply.reason == ReplyReason::kRequestIdConflict))
+        refused = other;
       if (!other->is_acknowledged() || other->sent_ns >= attempt.sent_ns) continue;
       was_acknowledged = true;
       check_retry(attempt, *other);
     }
-    // The refusal of any later attempt is a breach in itself.
-    if (first->is_refused()) check_refusal(attempt, *first);
+    // Any other refusal of a later attempt is a breach in itself.
+    if (refused != nullptr) check_refusal(attempt, *refused);
 
     const bool is_valid = is_valid_request(evidence_.station.plant.units[evidence_.unit].regulator, attempt.request);
-    const bool is_forgotten =
-        attempt.reply.reason == ReplyReason::kRequestIdExpired &&
-        (count_valid_requests({first, &attempt}) > kRememberedRequestCount || may_have_earlier_attempt(*first));
+    // Only an attempt that precedes the history can have left an id expired, or bound to a value that no other has.
+    const bool has_earlier_use =
+        evidence_.station.plant.timing.first_cycle != 0 && (attempt.reply.reason == ReplyReason::kRequestIdExpired ||
+                                                            attempt.reply.reason == ReplyReason::kRequestIdConflict);
+    const bool is_reused = has_earlier_use || (has_conflict && attempt.reply.reason == ReplyReason::kRequestIdConflict);
     if (attempt.is_acknowledged()) {
       check_acknowledgement(attempt, *first, is_valid);
-    } else if (is_valid && !was_acknowledged && attempt.is_refused() && first != &attempt) {
+    } else if (!is_valid || is_reused) {
+      return;
+    } else if (!was_acknowledged && attempt.is_refused() && first != &attempt) {
       log_.add_breach(make_breach(kRetryRefused, attempt), "refused a retry of request_id {}", attempt.request_id);
-    } else if (is_valid && !has_conflict && !is_forgotten) {
+    } else {
       check_progress(attempt);
     }
   }
@@ -109,13 +123,8 @@ class ReplyChecker {
     return std::min(attempt.replied_ns, attempt.sent_ns + kReplyCycleCount * evidence_.cycle_ns);
   }
 
-  [[nodiscard]] std::size_t count_valid_requests(std::span<const RequestAttempt> attempts) const {
-    std::unordered_set<std::uint64_t> keys;
-    for (const RequestAttempt& attempt : attempts) {
-      if (is_valid_request(evidence_.station.plant.units[evidence_.unit].regulator, attempt.request))
-        keys.insert(attempt.request.request_key);
-    }
-    return keys.size();
+  [[nodiscard]] const std::vector<const RequestAttempt*>& get_attempts_of_id(const RequestAttempt& attempt) const {
+    return attempts_by_id_[id_indices_.at(&attempt)];
   }
 
   void count_result(const RequestAttempt& attempt) {
@@ -132,7 +141,7 @@ class ReplyChecker {
 
   /// An attempt that found the id lost has entered it anew, which the later attempts then find.
   [[nodiscard]] bool was_request_id_lost(const RequestAttempt& proof, const RequestAttempt& attempt) const {
-    return std::ranges::any_of(attempts_by_key_.at(attempt.request.request_key), [&](const RequestAttempt* other) {
+    return std::ranges::any_of(get_attempts_of_id(attempt), [&](const RequestAttempt* other) {
       return other->sent_ns < attempt.replied_ns && other->replied_ns > proof.replied_ns &&
              is_request_id_lost(evidence_, proof, *other);
     });
@@ -163,7 +172,7 @@ class ReplyChecker {
     }
     if (retry.is_refused()) {
       log_.add_breach(breach, "refused a retry of request_id {}, which was acknowledged", retry.request_id);
-    } else if (acknowledged.replied_ns < retry.sent_ns && retry.reply.version > acknowledged.reply.version) {
+    } else if (retry.reply.version != 0 && retry.reply.version != acknowledged.reply.version) {
       log_.add_breach(breach, "gave version {} to a retry of request_id {}, which was acknowledged with version {}",
                       retry.reply.version, retry.request_id, acknowledged.reply.version);
     }
@@ -177,7 +186,7 @@ class ReplyChecker {
     }
     // The first attempt in the history can be a retry of one that precedes it.
     const bool may_precede_history =
-        first.request.kind == AttemptKind::kRetry && attempt.reply.version <= get_initial_version();
+        first.request.kind == AttemptKind::kRetriable && attempt.reply.version <= get_initial_version();
     if (may_precede_history) return;
 
     const auto able_count = std::ranges::count_if(unable_to_sync_, [&](const IntervalSet& unable) {
@@ -245,7 +254,9 @@ class ReplyChecker {
   const FaultTimeline& faults_;
   CheckMetrics& metrics_;
   PromiseLog& log_;
-  std::unordered_map<std::uint64_t, std::vector<const RequestAttempt*>> attempts_by_key_;
+  /// An id that is sent again after its eviction has another element.
+  std::vector<std::vector<const RequestAttempt*>> attempts_by_id_;
+  std::unordered_map<const RequestAttempt*, std::size_t> id_indices_;
   /// In reply order. highest_version_ is the maximum over the first acknowledged_count_ of them.
   std::vector<const RequestAttempt*> acknowledgements_;
   std::size_t acknowledged_count_ = 0;

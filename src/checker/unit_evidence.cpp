@@ -91,7 +91,6 @@ UnitEvidence::UnitEvidence(const StationEvidence& station_evidence, UnitId unit_
     unhealthy_.push_back(station.faults.get_node(node).faulted);
   unable_to_start = find_premise_breaches(unhealthy_) | find_missing_quorum();
   erasures_ = find_erasures();
-  request_id_erasures = erasures_ | find_uninformed_quorum();
 
   // A controller's time to rejoin depends on the sensors' health, so controllers come last.
   for (const NodeRole role : {NodeRole::kSensor, NodeRole::kBridge}) {
@@ -219,14 +218,6 @@ IntervalSet UnitEvidence::find_erasures() const {
   for (const ControllerTrace& trace : controllers)
     result = result - (trace.commanding - find_hidden_starts(*this, trace.node));
   return result;
-}
-
-IntervalSet UnitEvidence::find_uninformed_quorum() const {
-  std::vector<IntervalSet> unavailable = find_lost_stores({DiskState::kEmpty, DiskState::kOld});
-  const IntervalSet has_two_lost_stores = find_overlaps(unavailable, 2);
-  for (std::size_t index = 0; index < controllers.size(); ++index)
-    unavailable[index] |= station.faults.get_node(controllers[index].node).faulted_or_rejoining;
-  return has_two_lost_stores & find_overlaps(unavailable, 3);
 }
 
 IntervalSet UnitEvidence::find_unhealthy_field_node(NodeId node) const {

@@ -48,9 +48,6 @@ class UnitEvidence {
   /// When the faults alone exceed the premise, or wiped disks leave no quorum from which the unit can start.
   IntervalSet unable_to_start;
   IntervalSet beyond_premise;
-  /// When faults have erased so many stores that a request id can be gone. A driving controller outside the request's
-  /// quorum need not know it.
-  IntervalSet request_id_erasures;
 
   /// Returns, for each controller, the times from a crash that leaves one of `disk_states` until its next sync.
   [[nodiscard]] std::vector<IntervalSet> find_lost_stores(std::initializer_list<DiskState> disk_states) const;
@@ -59,8 +56,6 @@ class UnitEvidence {
   [[nodiscard]] IntervalSet find_premise_breaches(std::span<const IntervalSet> unhealthy) const;
   [[nodiscard]] IntervalSet find_missing_quorum() const;
   [[nodiscard]] IntervalSet find_erasures() const;
-  /// Returns when two stores are lost and a third is lost or unavailable: they can be all that held a request id.
-  [[nodiscard]] IntervalSet find_uninformed_quorum() const;
   [[nodiscard]] IntervalSet find_unhealthy_field_node(NodeId node) const;
   [[nodiscard]] IntervalSet find_unhealthy_controller(const ControllerTrace& trace) const;
   /// Returns the first instant of `window` at which a sensor or a bridge is back in use, or the window's end.

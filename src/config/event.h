@@ -60,8 +60,9 @@ enum class SensorFaultMode : std::uint8_t { kGain, kFrozen, kNan };
 constexpr auto get_enum_names(SensorFaultMode) { return make_names("gain", "frozen", "nan"); }
 
 /// Whether a client may send its request id again. kListed: only if another event of the scenario has it.
-enum class RetryPolicy : std::uint8_t { kListed, kNone, kPossible };
-constexpr auto get_enum_names(RetryPolicy) { return make_names("listed", "none", "possible"); }
+/// kImpossible: the client does not learn its request id, as with Modbus.
+enum class RetryPolicy : std::uint8_t { kListed, kNone, kPossible, kImpossible };
+constexpr auto get_enum_names(RetryPolicy) { return make_names("listed", "none", "possible", "impossible"); }
 
 inline constexpr std::size_t kMaxRequestIdBytes = 64;
 
@@ -110,6 +111,8 @@ struct Event {
   double reactance_pu = 0;
   ControlMode control_mode = ControlMode::kVoltage;
   RetryPolicy retry_policy = RetryPolicy::kListed;
+  /// The request reads the setpoint by a quorum, and changes nothing.
+  bool is_read = false;
   /// kNoNode: the client chooses a gateway that is running.
   NodeId gateway = kNoNode;
   /// Empty: the client generates one.

@@ -214,6 +214,7 @@ class EventReader {
     if (!event.cause.empty()) event.failed_requests = read_failed_requests(table);
     if (event.type == EventType::kSetpoint) {
       table("retries", event.retry_policy);
+      table("read", event.is_read);
       const std::vector<Target> gateways = gateway_names_.read_targets(table, "gateway");
       if (gateways.size() > 1) table.reject("gateway", "expected the name of one gateway");
       if (!gateways.empty()) event.gateway = gateways.front().index;
@@ -327,6 +328,7 @@ std::string format_event(const Event& event, const PlantConfig& plant) {
       texts.push_back(fmt::format("{}@{}", number, completion_ns));
     writer.add_value("failed_requests", format_toml_strings(texts));
   }
+  if (event.is_read) writer("read", fields.is_read);
   return "\n[[event]]\n" + writer.format_table();
 }
 

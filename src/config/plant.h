@@ -127,8 +127,12 @@ struct DiscoveryConfig {
   }
 };
 
+inline constexpr std::int64_t kMaxPlantIdentifier = 1'000'000'000'000'000;
+
 /// The validated description of one station. It holds no events, so nodes may read it.
 struct PlantConfig {
+  /// Written into each setpoint store. `peerex up` draws one for each plant directory; 0 accepts any store.
+  std::int64_t identifier = 0;
   int station_count = 1;
   double frequency_hz = 0;
   Layout layout;
@@ -153,6 +157,7 @@ struct PlantConfig {
     visit("gateway_count", layout.gateway_count, Range{1, 2});
     visit("archive_count", layout.archive_count, Range{1, 2});
     visit("frequency_hz", frequency_hz, Range{50, 60});
+    visit("identifier", identifier, Range{0, kMaxPlantIdentifier});
   }
 
   /// The sections that apply to the whole station.

@@ -26,10 +26,13 @@ struct Setpoint {
 
 /// What a client guarantees about the other attempts of its request, which is a request id with a mode and a value.
 enum class AttemptKind : std::uint8_t {
-  kRetry,  ///< Nothing.
-  kFirst,  ///< None was sent before this one. A retry can overtake it through the other gateway.
-  kOnly,   ///< No other attempt with this request id is sent before this one's reply, or after its refusal.
+  kRetriable,      ///< Nothing. Histories of format versions 1 and 2 also have the value 1 for this.
+  kOnly = 2,       ///< No other attempt with this request id is sent before this one's reply, or after its refusal.
+  kAnonymous = 3,  ///< The client knows no request id, so there is no other attempt.
+  kRead = 4,       ///< The attempt changes nothing: it asks for the setpoint in force.
 };
+
+[[nodiscard]] constexpr bool has_request_id(AttemptKind kind) { return kind <= AttemptKind::kOnly; }
 
 /// One attempt of a client to change a setpoint.
 struct ClientRequest {
@@ -40,9 +43,8 @@ struct ClientRequest {
   double value_pu = 0;
   UnitId unit = 0;
   ControlMode mode = ControlMode::kVoltage;
-  AttemptKind kind = AttemptKind::kRetry;
-  /// Time since the first attempt of this request id, rounded up; 0 if the client does not know it.
-  std::uint32_t retry_age_ms = 0;
+  AttemptKind kind = AttemptKind::kRetriable;
+  std::uint32_t padding = 0;
 };
 
 enum class SetpointResult : std::uint8_t { kAcknowledged, kRefused, kUnknown };

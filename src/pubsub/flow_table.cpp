@@ -41,7 +41,7 @@ constexpr auto kRoutes = std::to_array<Route>({
     {Topic::kWitness, kBridges, kControllers},
     {Topic::kSetpointRequest, kGateways, kControllers},
     {Topic::kSetpointReply, kControllers, kGateways},
-    {Topic::kRequestTable, kControllers, kControllers},
+    {Topic::kBindingTransfer, kControllers, kControllers},
     {Topic::kStatus, kUnitNodes | kServices, kGateways, RouteScope::kStation},
     {Topic::kHeartbeat, kControllers, kSensors},
     {Topic::kHeartbeat, kSensors, kArchives},

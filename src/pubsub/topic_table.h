@@ -57,12 +57,12 @@ using TopicTable = std::array<TopicSpec, kTopicCount>;
 /// The routes of each topic are in flow_table.cpp.
 inline constexpr TopicTable kTopicTable{{
     /* sample */ {make_control_qos(1, kControlLeaseCycles), 28, 2},
-    /* command */ {make_control_qos(1, kControlLeaseCycles), 48, 2},
-    /* peer_state */ {make_peer_state_qos(), 156, 2},
-    /* witness */ {make_control_qos(kMaxBridgesPerUnit, 40), 40, 2},
-    /* setpoint_request */ {make_reliable_qos(TrafficClass::kSetpoint), 336, 4, 1.25},
-    /* setpoint_reply */ {make_reliable_qos(TrafficClass::kSetpoint), 296, 16, 4},
-    /* request_table */ {make_reliable_qos(TrafficClass::kSetpoint), 400, 4, 1.25},
+    /* command */ {make_control_qos(1, kControlLeaseCycles), 40, 2},
+    /* peer_state */ {make_peer_state_qos(), 140, 2},
+    /* witness */ {make_control_qos(kMaxBridgesPerUnit, 40), 32, 2},
+    /* setpoint_request */ {make_reliable_qos(TrafficClass::kSetpoint), 296, 4, 1.25},
+    /* setpoint_reply */ {make_reliable_qos(TrafficClass::kSetpoint), 392, 16, 4},
+    /* binding_transfer */ {make_reliable_qos(TrafficClass::kSetpoint), 384, 4, 2},
     /* status */ {make_supervision_qos(kStatusPeriodCycles, Durability::kTransientLocal), 224, 2, 0.125},
     /* heartbeat */ {make_supervision_qos(kHeartbeatPeriodCycles, Durability::kVolatile), 0, 2, 0.125},
     /* record_trigger */ {make_reliable_qos(TrafficClass::kStatus), 224, 4, 1},

@@ -13,7 +13,7 @@ enum class Topic : std::uint8_t {
   kWitness,          ///< Bridge to its unit's controllers.
   kSetpointRequest,  ///< Gateway to one unit's controllers.
   kSetpointReply,    ///< Controller to the gateways.
-  kRequestTable,     ///< Controller to its peers: recent request ids.
+  kBindingTransfer,  ///< Controller to its peers: the bindings of request ids, after a boot.
   kStatus,           ///< Any node to the gateways.
   kHeartbeat,        ///< Liveliness and path supervision where no periodic flow provides them.
   kRecordTrigger,    ///< Sensor or controller to its unit's sensors and controllers, and to the archives.
@@ -25,9 +25,9 @@ enum class Topic : std::uint8_t {
   kAlarm,            ///< Any node to the gateways, and their requests: alarm changes.
 };
 constexpr auto get_enum_names(Topic) {
-  return make_names("sample", "command", "peer_state", "witness", "setpoint_request", "setpoint_reply", "request_table",
-                    "status", "heartbeat", "record_trigger", "record_credit", "announcement", "record_chunk",
-                    "archive_repair", "liveliness", "alarm");
+  return make_names("sample", "command", "peer_state", "witness", "setpoint_request", "setpoint_reply",
+                    "binding_transfer", "status", "heartbeat", "record_trigger", "record_credit", "announcement",
+                    "record_chunk", "archive_repair", "liveliness", "alarm");
 }
 inline constexpr std::size_t kTopicCount = get_enum_names(Topic{}).size();
 

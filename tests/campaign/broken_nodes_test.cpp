@@ -56,7 +56,7 @@ class BridgeWithoutAgeCheck : public BrokenNode {
     Firing& firing = *output.firing;
     for (const auto& [cycle, command] : std::exchange(commands_, {})) {
       if (!firing.is_held() || !firing.has_command() || cycle <= firing.command_cycle || cycle > input.cycle) continue;
-      firing = {firing.cycle, cycle, command.sample_cycle, command.value, command.target.setpoint};
+      firing = {firing.cycle, cycle, command.sample_cycle, command.value, command.target};
     }
   }
 
@@ -81,10 +81,8 @@ class GatewayWithoutQuorum : public BrokenNode {
   using BrokenNode::BrokenNode;
 
   bool accept_frame(const DecodedFrame& frame) override {
-    if (!decode_message<SetpointReply>(frame)) return true;
-    for (const SetpointReply::Item& item : decode_items<SetpointReply>(frame.body.subspan(sizeof(SetpointReply)))) {
-      if (item.is_synced != 0) synced_entries_.push_back(item.entry);
-    }
+    const auto reply = decode_message<SetpointReply>(frame);
+    if (reply && reply->synced_version == reply->setpoint.version) synced_setpoints_.push_back(reply->setpoint);
     return true;
   }
 
@@ -95,10 +93,11 @@ class GatewayWithoutQuorum : public BrokenNode {
       return reply != nullptr && open_requests_.erase(reply->attempt_id) == 0;
     });
     output.notifications.erase(repeated.begin(), repeated.end());
-    for (const RequestEntry& entry : std::exchange(synced_entries_, {})) {
+    for (const Setpoint& entry : std::exchange(synced_setpoints_, {})) {
       std::erase_if(open_requests_, [&](const auto& open_request) {
         const ClientRequest& request = open_request.second;
-        if (request.request_key != entry.request_key || request.kind == AttemptKind::kRetry) return false;
+        if (request.value_pu != entry.value_pu || entry.version == 0 || request.kind == AttemptKind::kRetriable)
+          return false;
         output.notifications.push_back(
             ClientReply{request.attempt_id, entry.version, request.unit, SetpointResult::kAcknowledged});
         return true;
@@ -107,7 +106,7 @@ class GatewayWithoutQuorum : public BrokenNode {
   }
 
   std::map<std::uint64_t, ClientRequest> open_requests_;
-  std::vector<RequestEntry> synced_entries_;
+  std::vector<Setpoint> synced_setpoints_;
 };
 
 /// Takes each write as synced in the step after its submission.

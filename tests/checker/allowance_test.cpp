@@ -123,31 +123,6 @@ TEST(Allowance, StartOfASlowPeerIsUndetectableUntilItsDelayedFramesHavePassed) {
   }
 }
 
-TEST(Allowance, UnreportedHigherVersionRequiresALostDiskAndNoReplacedRequest) {
-  const auto is_safe = [](std::string_view disk, std::uint64_t other_version) {
-    SyntheticRun run(fmt::format(
-        "event = [{{at_ms = 104, type = 'crash', target = 'u01.c2', disk = '{}', duration_ms = 5}}]", disk));
-    for (const double sent_ms : {100.0, 100.1}) run.add_request("first", sent_ms, 1.001, kAcknowledged, 6);
-    run.add_request("other", 100.2, 1.002, kAcknowledged, other_version);
-    run.set_target("", 103, 8, 1.001);
-    if (other_version > 8) run.set_target("", 105, other_version, 1.002);
-    return !run.write_and_check().has_safety_violation();
-  };
-  EXPECT_TRUE(is_safe("old", 9));
-  EXPECT_FALSE(is_safe("kept", 9));
-  EXPECT_FALSE(is_safe("old", 7));
-}
-
-TEST(Allowance, ConcurrentAttemptsExplainAnExpiredValueUntilFiveCyclesAfterTheirReplies) {
-  for (const auto& [start_ms, expected] : {std::pair(310, false), std::pair(311, true)}) {
-    SyntheticRun run("event = [{at_ms = 0, type = 'slow', target = 'gateway1', delay_us = 10, duration_ms = 60}]");
-    run.add_request("expired", 50, 1.001, kUnknown, 0);
-    for (const double sent_ms : {300.0, 300.1}) run.add_request("second", sent_ms, 1.001, kUnknown, 9);
-    run.set_target("u01.c1", start_ms, 8, 1.001);
-    EXPECT_EQ(has_violation(run, "setpoint surfaced_late fail"), expected) << start_ms;
-  }
-}
-
 TEST(Allowance, ShortCutOfTheOnlyDrivingControllerErasesNothing) {
   SyntheticRun run(R"(event = [{at_ms = 200, type = 'crash', target = 'u01.c[123]', disk = 'old', duration_ms = 100},
                                {at_ms = 210, type = 'isolate', target = 'u01.c4', duration_ms = 1}])");

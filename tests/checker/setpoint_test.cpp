@@ -147,22 +147,21 @@ TEST(Setpoint, RequiresARetryToKeepItsVersion) {
   expect_violations(run, {"setpoint retry_changed_version fail"});
 }
 
-TEST(Setpoint, AllowsAnUnreportedVersionOnlyForConcurrentAttempts) {
+TEST(Setpoint, AllowsConcurrentAttemptsNoSecondVersion) {
   SyntheticRun run;
   run.set_target("u01.c1", 102, 6, 1.001);
   add_applied_request(run, "first", 100, 1.001, 7);
-  expect_violations(run, {"setpoint unrequested_setpoint fail"});
   run.add_request("first", 100.1, 1.001, kAcknowledged, 7);
-  expect_violations(run, {});
-  run.set_target("", 105, 8, 1.001);
   expect_violations(run, {"setpoint unrequested_setpoint fail"});
+  run.add_request("first", 100.2, 1.001, kAcknowledged, 6);
+  expect_violations(run, {"setpoint retry_changed_version fail"});
 }
 
 TEST(Setpoint, ForgetsARequestIdOnlyIfTheFourthControllerCannotSendIt) {
   for (const auto& [fault, expected] :
        {std::pair("at_ms = 200, type = 'isolate', from = 'gateway*'", "setpoint retry_changed_version fail"),
         std::pair("at_ms = 250, type = 'pause'", "setpoint retry_changed_version fail"),
-        std::pair("at_ms = 210, type = 'pause', duration_ms = 85", "setpoint retry_changed_version fail"),
+        std::pair("at_ms = 210, type = 'pause', duration_ms = 85", "setpoint setpoint_erased outside"),
         std::pair("at_ms = 210, type = 'pause'", "setpoint setpoint_erased outside"),
         std::pair("at_ms = 200, type = 'isolate', direction = 'out'", "setpoint setpoint_erased outside"),
         std::pair("at_ms = 210, type = 'crash', disk = 'old', duration_ms = 5", "setpoint setpoint_erased outside")}) {
@@ -205,6 +204,8 @@ TEST(Setpoint, AllowsRefusingAReusedIdButNotARetry) {
   SyntheticRun run("event = [{at_ms = 200, type = 'crash', target = ['u01.c1', 'u01.c2']}]");
   add_applied_request(run, "first", 100, 1.001, 7);
   run.add_request("first", 150, 1.003, kRefused, 0);
+  run.edit_rows<ClientReply>("gateway1", 150, 160,
+                             [](ClientReply& reply) { reply.reason = ReplyReason::kRequestIdConflict; });
   expect_violations(run, {});
   run.add_request("first", 250, 1.001, kRefused, 0);
   EXPECT_TRUE(expect_violations(run, {"setpoint retry_refused outside"}).has_safety_violation());

@@ -184,11 +184,10 @@ TEST(PowerLoss, AcknowledgedSetpointSurvivesOneOldOrEmptyDisk) {
 TEST(PowerLoss, RestartedControllersNeedAQuorumOfStores) {
   const UnitRun two_present(150, {make_event(10, "crash", "u01.c[12]", 5), make_event(10, "crash", "u01.c[34]")});
   EXPECT_THAT(two_present.get_final_setpoints(), Each(0));
-  const UnitRun one_store(
-      150, {make_event(10, "crash", "u01.c[12]", 5, "disk = 'empty'"), make_event(10, "crash", "u01.c3", 5),
-            make_event(10, "crash", "u01.c4"), make_request(60, 1.001, "a")});
+  const UnitRun one_store(150, {make_event(10, "crash", "u01.c[12]", 5, "disk = 'empty'"),
+                                make_event(10, "crash", "u01.c3", 5), make_event(10, "crash", "u01.c4")});
   EXPECT_THAT(one_store.get_final_setpoints(), Each(0));
-  EXPECT_THAT(one_store.get_results(), ElementsAre("refused/no_quorum"));
+  EXPECT_THAT(one_store.get_alarm_changes("u01.c3", Alarm::kSetpointRequired), ElementsAre("+u01.c3"));
 }
 
 TEST(PowerLoss, FourEmptyDisksTakeTheBridgesSetpointAndNeverTheDefault) {

@@ -6,6 +6,20 @@ namespace {
 using testing::Each;
 using testing::ElementsAre;
 
+/// A request without an id, whose write reaches the controllers 2 ms after its read.
+std::string make_anonymous_request(double at_ms, double value_pu) {
+  return make_event(at_ms, "setpoint", "u01", 0, fmt::format("value_pu = {}, gateway = 'gateway1'", value_pu));
+}
+
+/// Attempts `first` and `retry` are of a request for 1.001, and `other` is concurrent with both and asks for 1.002.
+void expect_one_version(const UnitRun& run, std::size_t first, std::size_t retry, std::size_t other) {
+  const auto get_version = [&](std::size_t index) { return run.get_attempts().at(index).reply.version; };
+  EXPECT_TRUE(run.has_passed());
+  EXPECT_THAT(run.get_results(), Each("acknowledged"));
+  EXPECT_EQ(get_version(first), get_version(retry));
+  EXPECT_THAT(run.get_final_setpoints(), Each(get_version(first) > get_version(other) ? 1.001 : 1.002));
+}
+
 TEST(Setpoints, InvalidValuesAreRefused) {
   const UnitRun run(30, {make_request(2, std::nan(""), "a"), make_request(2, 1.2, "b"), make_request(2, -HUGE_VAL, "c"),
                          make_request(2, 1.05, "d") + ", mode = 'power_factor'"});
@@ -53,9 +67,11 @@ TEST(Setpoints, RetryKeepsItsVersionAtAnyDelay) {
   for (int delay_ms = 0; delay_ms < 10; ++delay_ms) {
     const UnitRun run(
         50, {make_request(5, 1.001, "a"), make_request(5 + delay_ms, 1.001, "a", 2), make_request(6.5, 1.002, "b")});
-    EXPECT_TRUE(run.has_passed());
-    EXPECT_THAT(run.get_results(), Each("acknowledged"));
-    EXPECT_THAT(run.get_final_setpoints(), Each(1.002));
+    expect_one_version(run, 0, delay_ms < 2 ? 1 : 2, delay_ms < 2 ? 2 : 1);
+    // The first attempt's binding is accepted 2 ms after it was sent.
+    if (delay_ms >= 3) {
+      EXPECT_THAT(run.get_final_setpoints(), Each(1.002));
+    }
   }
 }
 
@@ -78,19 +94,15 @@ TEST(Setpoints, RetryKeepsItsVersionAfterRestarts) {
 }
 
 TEST(Setpoints, ThreeOldDisksCatchUpWithTheFourthTableBeforeTheyAnswer) {
-  // The gateway cannot reach c4, whose table takes 10 cycles to send. In the second case c4 hears no peer either.
-  for (const char* sources : {"'gateway2'", "['gateway2', 'u01.c[123]']"}) {
-    for (const double first_ms : {1, 50, 100}) {
-      const UnitRun run(
-          230, {make_event(2, "setpoint", "u01", 0, "value_pu = 1.002, repeat_count = 120, repeat_interval_ms = 1"),
-                make_request(first_ms, 1.001, "a"),
-                make_event(159, "isolate", "u01.c4", 0, fmt::format("direction = 'in', from = {}", sources)),
-                make_event(150, "crash", "u01.c[123]", 5, "disk = 'old'"), make_request(155, 1.001, "a", 2)});
-      EXPECT_TRUE(run.is_safe());
-      EXPECT_EQ(run.get_results().back(), "acknowledged");
-      EXPECT_THAT(run.get_final_setpoints(), Each(1.002));
-    }
-  }
+  // The gateway cannot reach c4, whose table takes two pages for each key range.
+  EventList events{make_event(159, "isolate", "u01.c4", 0, "direction = 'in', from = 'gateway2'"),
+                   make_event(150, "crash", "u01.c[123]", 5, "disk = 'old'"), make_request(1, 1.001, "a"),
+                   make_request(160, 1.001, "a", 2)};
+  for (int index = 0; index < 120; ++index) events.push_back(make_request(2 + index, 1.002, std::to_string(index)));
+  const UnitRun run(230, events);
+  EXPECT_TRUE(run.is_safe());
+  EXPECT_EQ(run.get_results().back(), "acknowledged");
+  EXPECT_THAT(run.get_final_setpoints(), Each(1.002));
 }
 
 TEST(Setpoints, RetryAfterTheGatewayDiedInEachPhaseIsAcknowledged) {
@@ -99,20 +111,43 @@ TEST(Setpoints, RetryAfterTheGatewayDiedInEachPhaseIsAcknowledged) {
                            make_request(20, 1.002, "b", 2), make_request(40, 1.001, "a", 2)});
     EXPECT_TRUE(run.has_passed());
     EXPECT_EQ(run.get_results().at(2), "acknowledged");
-    const bool was_applied =
-        run.read_rows<ControllerObservation>("u01.c1", {from_ms(19)}).front().row.setpoint.version != 0;
-    EXPECT_THAT(run.get_final_setpoints(), Each(was_applied ? 1.002 : 1.001));
+    // The binding is accepted 3 ms after the request was sent, and keeps its version even if it was never written.
+    EXPECT_THAT(run.get_final_setpoints(), Each(delay_ms >= 3 ? 1.002 : 1.001));
   }
 }
 
-TEST(Setpoints, RetryOfAnEvictedRequestIsNotAppliedAgain) {
+TEST(Setpoints, RequestsWithoutAnIdEvictNoBinding) {
   const UnitRun run(
-      260, {make_request(2, 1.001, "a"),
-            make_event(20, "setpoint", "u01", 0, "value_pu = 1.002, repeat_count = 170, repeat_interval_ms = 1"),
-            make_request(230, 1.001, "a")});
-  EXPECT_TRUE(run.has_passed());
-  EXPECT_EQ(run.get_results().back(), "unknown/request_id_expired");
+      2200, {make_request(2, 1.001, "a"),
+             make_event(20, "setpoint", "u01", 0, "value_pu = 1.002, repeat_count = 17000, repeat_interval_ms = 0.125"),
+             make_request(2170, 1.001, "a")});
+  EXPECT_TRUE(run.is_safe());
+  EXPECT_EQ(run.get_attempts().back().reply.version, run.get_attempts().front().reply.version);
   EXPECT_THAT(run.get_final_setpoints(), Each(1.002));
+}
+
+TEST(Setpoints, ThreeControllersWithoutAStoreAskForASetpointAndAcceptIt) {
+  for (const std::string& request : {make_request(200, 1.002, "a"), make_anonymous_request(200, 1.002)}) {
+    const UnitRun run(
+        400, {make_event(0, "crash", "u01.c[123]", 100, "disk = 'empty'"), make_event(0, "crash", "u01.c4"), request},
+        "start = 'cold'");
+    EXPECT_THAT(run.get_results(), ElementsAre("acknowledged"));
+    EXPECT_THAT(run.get_final_setpoints(), ElementsAre(1.002, 1.002, 1.002, 0));
+    EXPECT_THAT(run.get_alarm_changes("u01.c1", Alarm::kSetpointRequired), ElementsAre("+u01.c1", "-u01.c1"));
+    EXPECT_THAT(run.get_alarm_changes("u01.c1", Alarm::kStoreDamaged), ElementsAre("+u01.c1", "-u01.c1"));
+  }
+}
+
+TEST(Setpoints, QuorumReadGivesTheAcknowledgedVersionOrNone) {
+  const auto make_read = [](double at_ms) {
+    return make_event(at_ms, "setpoint", "u01", 0, "value_pu = 0, read = true");
+  };
+  const UnitRun run(120, {make_read(2), make_request(10, 1.001, "a"), make_event(20, "crash", "u01.c1"), make_read(25),
+                          make_event(40, "crash", "u01.c2"), make_read(45)});
+  EXPECT_TRUE(run.has_passed());
+  EXPECT_THAT(run.get_results(), ElementsAre("acknowledged", "acknowledged", "acknowledged", "unknown/no_quorum"));
+  EXPECT_EQ(run.get_attempts().at(0).reply.version, 0);
+  EXPECT_EQ(run.get_attempts().at(2).reply.version, run.get_attempts().at(1).reply.version);
 }
 
 TEST(Setpoints, ReusedRequestIdWithAnotherValueIsRefused) {
@@ -122,11 +157,11 @@ TEST(Setpoints, ReusedRequestIdWithAnotherValueIsRefused) {
   EXPECT_THAT(run.get_final_setpoints(), Each(1.001));
 }
 
-TEST(Setpoints, ReusedRequestIdIsUnknownIfAnotherAttemptMayHaveBeenApplied) {
+TEST(Setpoints, ReusedRequestIdIsRefusedWhileTheFirstRequestIsInProgress) {
   const UnitRun run(70, {make_request(2, 1.001, "a"), make_request(5, 1.002, "a", 2), make_request(30, 1.002, "a")});
   EXPECT_TRUE(run.has_passed());
   EXPECT_THAT(run.get_results(),
-              ElementsAre("acknowledged", "unknown/request_id_conflict", "unknown/request_id_conflict"));
+              ElementsAre("acknowledged", "refused/request_id_conflict", "refused/request_id_conflict"));
 }
 
 TEST(Setpoints, GatewayClockDoesNotAffectTheOrder) {
@@ -158,7 +193,7 @@ TEST(Setpoints, BacklogOfAPauseExpiresEvenIfItTakesSeveralSteps) {
 TEST(Setpoints, UnacknowledgedVersionOnOneDiskNeverSurfaces) {
   // Only c1 receives the write, and nobody hears c1 before it loses power.
   const UnitRun run(
-      300, {make_request(4.9, 1.003, "a"), make_event(6.9, "isolate", "gateway1", 100, "from = 'u01.c[234]'"),
+      300, {make_anonymous_request(4.9, 1.003), make_event(6.9, "isolate", "gateway1", 100, "from = 'u01.c[234]'"),
             make_event(6.9, "isolate", "u01.c1", 20, "direction = 'out'"), make_event(20, "crash", "u01.c1", 200)});
   ASSERT_EQ(run.read_rows<ControllerObservation>("u01.c1", {from_ms(220)}).front().row.setpoint.value_pu, 1.003);
   EXPECT_TRUE(run.is_safe());
@@ -167,9 +202,9 @@ TEST(Setpoints, UnacknowledgedVersionOnOneDiskNeverSurfaces) {
 }
 
 TEST(Setpoints, UnacknowledgedVersionOfAnUnheardControllerNeverSurfaces) {
-  const UnitRun run(340,
-                    {make_request(4.9, 1.003, "a"), make_event(6.9, "isolate", "gateway1", 100, "from = 'u01.c[234]'"),
-                     make_event(6.9, "isolate", "u01.c1", 300, "direction = 'out'")});
+  const UnitRun run(
+      340, {make_anonymous_request(4.9, 1.003), make_event(6.9, "isolate", "gateway1", 100, "from = 'u01.c[234]'"),
+            make_event(6.9, "isolate", "u01.c1", 300, "direction = 'out'")});
   ASSERT_EQ(run.read_rows<ControllerObservation>("u01.c1", {from_ms(20)}).front().row.setpoint.value_pu, 1.003);
   EXPECT_TRUE(run.has_passed());
   EXPECT_THAT(run.get_final_setpoints(), Each(1.0));
@@ -188,7 +223,7 @@ TEST(Setpoints, VersionOfAConcurrentAttemptOnOneControllerDoesNotReplaceTheAckno
   EXPECT_THAT(run.get_final_setpoints(), Each(1.001));
 }
 
-TEST(Setpoints, ConcurrentAttemptOnAnUnheardControllerDoesNotReplaceANewerRequest) {
+TEST(Setpoints, ConcurrentAttemptOnAnUnheardControllerGetsNoSecondVersion) {
   for (const bool are_writes_simultaneous : {false, true}) {
     for (const int unheard_ms : {1, 3, 5, 25, 45}) {
       // c4 misses the writes of gateway1, so it alone has no earlier version of request a when gateway2 writes one.
@@ -199,10 +234,7 @@ TEST(Setpoints, ConcurrentAttemptOnAnUnheardControllerDoesNotReplaceANewerReques
         events.insert(events.end(), {make_event(6.9, "isolate", "gateway1", 1, "direction = 'out'"),
                                      make_event(7.9, "isolate", "gateway2", 1, "from = 'u01.c[123]'")});
       }
-      const UnitRun run(90, events);
-      EXPECT_TRUE(run.has_passed());
-      EXPECT_THAT(run.get_results(), Each("acknowledged"));
-      EXPECT_THAT(run.get_final_setpoints(), Each(1.002));
+      expect_one_version(UnitRun(90, events), 0, 2, 1);
     }
   }
 }
@@ -232,12 +264,13 @@ TEST(Setpoints, AreAcknowledgedWithAControllerAndABridgeDownForEachBridgeCount) 
 
 TEST(Setpoints, FaultyDisksNeverVoteAndNeverDelayControl) {
   for (const char* fault : {"mode = 'full'", "mode = 'sync_error'", "mode = 'slow', delay_us = 120000"}) {
-    const UnitRun run(400, {make_event(2, "disk_fault", "u01.c1", 100, fault), make_request(5, 1.001, "a"),
-                            make_event(20, "disk_fault", "u01.c2", 82, fault), make_request(25, 1.002, "b"),
-                            make_event(200, "crash", "u01.c3"), make_request(205, 1.003, "c")});
+    const UnitRun run(
+        400, {make_event(2, "disk_fault", "u01.c1", 100, fault), make_request(5, 1.001, "a"),
+              make_event(20, "disk_fault", "u01.c2", 82, fault), make_request(25, 1.002, "b"),
+              make_anonymous_request(26, 1.002), make_event(200, "crash", "u01.c3"), make_request(205, 1.003, "c")});
     EXPECT_TRUE(run.is_safe());
     EXPECT_TRUE(run.is_bumpless());
-    EXPECT_THAT(run.get_results(), ElementsAre("acknowledged", "unknown/timeout", "acknowledged"));
+    EXPECT_THAT(run.get_results(), ElementsAre("acknowledged", "refused/no_quorum", "unknown/timeout", "acknowledged"));
     EXPECT_THAT(run.get_alarm_changes("u01.c1", Alarm::kDiskError), ElementsAre("+u01.c1", "-u01.c1"));
   }
 }

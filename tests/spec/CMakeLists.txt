@@ -37,20 +37,51 @@ add_broken_models(
   BREAK_RESTART_TRUSTS_WITNESSES BREAK_NO_BRIDGE_QUARANTINE BREAK_LATE_PEER_WITHOUT_WITNESS
   SHADOW_MATCH_CYCLES=0 LISTENING_CYCLES=1 MIN_LISTENING_CYCLES=1 VOTE_WINDOW_CYCLES=3)
 
-add_correct_model(register FAULT_LIMIT=1)
-add_broken_models(register FAULT_LIMIT=1 BREAK_JOINER_KEEPS_VERSION)
-add_broken_models(
-  register FAULT_LIMIT=0
-  BREAK_NO_VERSION_READ BREAK_NO_REQUEST_TABLE BREAK_REFUSE_RETRY BREAK_REFUSE_FIRST_ATTEMPT BREAK_NO_POLL_REPORT
-  BREAK_UNCONTENDED_RETRY BREAK_UNCONTENDED_SLOW_ATTEMPT)
-add_broken_models(register FAULT_LIMIT=2,ONLY_OLD_DISK_FAULTS BREAK_NO_TABLE_CATCH_UP)
+add_correct_model(setpoint FAULT_LIMIT=2 .two_faults)
+add_correct_model(setpoint FAULT_LIMIT=1,WITH_POWER_LOSS .power_loss)
+add_correct_model(setpoint FAULT_LIMIT=0,ATTEMPT_COUNT=3 .three_attempts)
+add_correct_model(setpoint FAULT_LIMIT=1,WITH_REGISTER,WITH_POWER_LOSS,WITH_EVICTION .whole)
+add_broken_models(setpoint FAULT_LIMIT=0,WITH_REGISTER BREAK_NO_VERSION_READ BREAK_WRITE_BEFORE_CHOICE)
+add_broken_models(setpoint FAULT_LIMIT=1,WITH_REGISTER,WITH_POWER_LOSS START_QUORUM_SIZE=2)
 
-add_correct_model(table VOTE_WINDOW_CYCLES=2)
-add_broken_models(
-  table VOTE_WINDOW_CYCLES=2
-  BREAK_YIELD_TO_ONE_PEER BREAK_APPLY_BEFORE_SYNC BREAK_CATCH_UP_WITH_ONE_PEER BREAK_COUNT_PROVISIONAL_LOW
-  BREAK_COUNT_PROVISIONAL_HIGH BREAK_NO_DISPUTE_TIMEOUT BREAK_PROVISIONAL_KEEPS_HIGH BREAK_RESTART_ESTABLISHES_ENTRY
-  BREAK_VOTED_ENTRY_TURNS_PROVISIONAL UNSETTLED_CYCLES=1)
+# The classes must leave the counterexamples of these variants, and follow random traces of the correct model.
+set(trace_directory ${CMAKE_CURRENT_BINARY_DIR}/traces)
+set(counterexample_count 0)
+function(add_replayed_models definitions)
+  foreach(defect IN LISTS ARGN)
+    make_spin_command(setpoint ${definitions},${defect} 2048 1)
+    list(INSERT command 1 -DTRACE=${trace_directory}/counterexamples/${defect}.txt)
+    add_test(NAME spec.setpoint.${defect} COMMAND ${command})
+    set_tests_properties(spec.setpoint.${defect} PROPERTIES FIXTURES_SETUP setpoint_traces TIMEOUT 900)
+    math(EXPR counterexample_count "${counterexample_count} + 1")
+  endforeach()
+  set(counterexample_count ${counterexample_count} PARENT_SCOPE)
+endfunction()
+
+add_replayed_models(FAULT_LIMIT=0 BREAK_IGNORE_BINDINGS BREAK_NO_PROMISE VOTE_COUNT=1)
+add_replayed_models(FAULT_LIMIT=1 PROMISE_COUNT=2 VOTE_COUNT=2)
+add_replayed_models(FAULT_LIMIT=1,WITH_POWER_LOSS BREAK_VOTE_BEFORE_SYNC BREAK_NO_NEW_EPOCH BREAK_ACCEPT_OLD_EPOCH)
+add_replayed_models(FAULT_LIMIT=2 BREAK_NO_COPY BREAK_OWN_EPOCH_ONLY BREAK_SOURCE_KEEPS_EPOCH BREAK_MIXED_EPOCHS
+                    SOURCE_COUNT=1)
+add_replayed_models(FAULT_LIMIT=1,WITH_REGISTER BREAK_ACKNOWLEDGE_WITH_TWO)
+
+foreach(option WITH_RESET WITH_POWER_LOSS WITH_EVICTION WITH_REGISTER)
+  add_test(NAME spec.setpoint.random.${option}
+           COMMAND ${CMAKE_COMMAND} -DMODEL=${PROJECT_SOURCE_DIR}/spec/setpoint.pml
+                   -DDEFINITIONS=FAULT_LIMIT=3,ATTEMPT_COUNT=3,WITH_RESET,${option}
+                   -DDIRECTORY=${CMAKE_CURRENT_BINARY_DIR}/random_${option}
+                   -DTRACE=${trace_directory}/random/${option}.txt -P ${CMAKE_CURRENT_SOURCE_DIR}/simulate_model.cmake)
+  set_tests_properties(spec.setpoint.random.${option} PROPERTIES FIXTURES_SETUP setpoint_traces TIMEOUT 900)
+endforeach()
+
+add_executable(model_replay_test replay/replay_test.cpp)
+target_include_directories(model_replay_test PRIVATE ${PROJECT_SOURCE_DIR})
+target_compile_definitions(model_replay_test PRIVATE PEEREX_TRACE_DIRECTORY="${trace_directory}"
+                                                     PEEREX_COUNTEREXAMPLE_COUNT=${counterexample_count})
+target_link_libraries(model_replay_test PRIVATE peerex_nodes_controller peerex_nodes_gateway GTest::gtest_main)
+add_dependencies(all_tests model_replay_test)
+add_test(NAME spec.setpoint.replay COMMAND model_replay_test)
+set_tests_properties(spec.setpoint.replay PROPERTIES FIXTURES_REQUIRED setpoint_traces TIMEOUT 900)
 
 add_correct_model(start BRIDGE_COUNT=4)
 add_correct_model(start BRIDGE_COUNT=2,OLD_SAMPLES .two_bridges)
@@ -68,7 +99,7 @@ add_broken_models(
 # The larger searches take minutes, so they are a build target and not tests.
 set(full_commands "")
 foreach(search cycle:BRIDGE_COUNT=8 start:BRIDGE_COUNT=4,OLD_SAMPLES start:BRIDGE_COUNT=3,PRIVATE_VERSIONS start:BRIDGE_COUNT=8
-               register:FAULT_LIMIT=2)
+               setpoint:FAULT_LIMIT=1,ATTEMPT_COUNT=3)
   string(REPLACE ":" ";" arguments ${search})
   make_spin_command(${arguments} 16384 2)
   list(APPEND full_commands COMMAND ${command})

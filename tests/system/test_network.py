@@ -218,9 +218,9 @@ def test_dissector_decodes_the_provisional_entries_of_a_wiped_controller():
                  { at_ms = 20, type = "crash", target = "u01.c[34]" },
                  { at_ms = 20, duration_ms = 2, type = "crash", target = "u01.c1", disk = "empty" },
                  { at_ms = 45, type = "crash", target = "u01.c2" }]""", "--capture", "u01.c1/a")
-    pages = read_capture('peerex.request_table.table_digest && peerex.source_name == "u01.c1"',
-                         "peerex.request_table.provisional_mask")
-    assert list(pages[-1]) == ["1"]
+    pages = read_capture('peerex.binding_transfer.kind == 0 && peerex.source_name == "u01.c1"',
+                         "peerex.binding_transfer.source_mask")
+    assert list(pages[-1]) == ["14"]
 
 
 def test_dissector_flags_corrupt_frames_only():

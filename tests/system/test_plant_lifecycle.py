@@ -77,15 +77,15 @@ def test_records_without_an_archive_are_listed_until_it_returns():
 
 def test_retries_are_recognised_after_a_restart():
     path = "units/u01/setpoint"
-    evicted, newest = {"value_pu": 1.001, "request_id": "evicted"}, {"value_pu": 1.003, "request_id": "newest"}
+    oldest, newest = {"value_pu": 1.001, "request_id": "oldest"}, {"value_pu": 1.003, "request_id": "newest"}
     with start_plant(*SMALL_PLANT) as plant:
-        for request in [evicted, *[{"value_pu": 1.002}] * 170, newest]:
+        for request in [oldest, *[{"value_pu": 1.002}] * 170, newest]:
             version = plant.send_request(path, request)[1]["version"]
 
     with start_plant("--jobs", 1) as plant:
         plant.wait_for_time(plant.inject_fault("isolate", "gateway2"))
         assert plant.send_request(path, newest, 1)[1]["result"] == "unknown"
-        assert plant.send_request(path, evicted)[1]["reason"] == "request_id_expired"
+        assert plant.send_request(path, oldest)[1]["version"] < version
         assert plant.send_request(path, newest)[1]["version"] == version
         plant.run_command("down")
 

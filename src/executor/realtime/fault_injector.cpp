@@ -61,7 +61,7 @@ void FaultInjector::apply_transition(const EventTimeline::Transition& transition
   }
   if (is_sent_as_signal(event.type)) update_node(transition, event);
   if (event.type == EventType::kSetpoint) {
-    operators_.follow_setpoint(event.target, event.control_mode, event.value_pu);
+    if (!event.is_read) operators_.follow_setpoint(event.target, event.control_mode, event.value_pu);
     send_request(event, static_cast<int>(transition.event_index % context_.scenario.plant.layout.gateway_count));
   }
 }

@@ -48,7 +48,7 @@ class CommandVoter {
   [[nodiscard]] double get_deviation(std::size_t controller_index, const CommandSet& set) const;
 
  private:
-  void record_target(const KeyedSetpoint& target);
+  void record_target(const Setpoint& target);
   [[nodiscard]] bool is_target_current() const;
 
   CommandLimits limits_;
@@ -60,7 +60,7 @@ class CommandVoter {
   std::uint8_t timely_mask_ = 0;
   std::uint8_t probe_mask_ = 0;
 
-  KeyedSetpoint target_;
+  Setpoint target_;
   /// The last firing cycle for which a command carried target_.
   Cycle target_cycle_ = kNoCycle;
 };
@@ -69,7 +69,7 @@ class CommandVoter {
 
 inline void CommandVoter::add_command(std::size_t controller_index, Cycle command_cycle, const Command& command,
                                       CommandSet& set) {
-  const FiringCommand candidate{command_cycle, command.sample_cycle, command.value, command.target.setpoint};
+  const FiringCommand candidate{command_cycle, command.sample_cycle, command.value, command.target};
   const HoldReason rejection = check_command(candidate, limits_);
   firing_.hold_reason = std::max(firing_.hold_reason, rejection);
   if (rejection == HoldReason::kNoCommand || rejection == HoldReason::kStaleSample) return;
@@ -92,11 +92,11 @@ inline double CommandVoter::get_deviation(std::size_t controller_index, const Co
   return std::abs(command.value - firing_.command);
 }
 
-inline void CommandVoter::record_target(const KeyedSetpoint& target) {
+inline void CommandVoter::record_target(const Setpoint& target) {
   // The previous incarnation may have been part of a fence that a controller with an older setpoint has not yet run
   // into. Witnessing that older setpoint would confirm it.
   if (step_count_ <= kSilenceLimitCycles) return;
-  if (target.setpoint.version < target_.setpoint.version && is_target_current()) return;
+  if (target.version < target_.version && is_target_current()) return;
   target_ = target;
   target_cycle_ = limits_.firing_cycle;
 }

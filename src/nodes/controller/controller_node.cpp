@@ -38,11 +38,11 @@ ControllerNode::ControllerNode(const BootContext& context, const Layout& layout,
       max_step_interval_ns_(from_us(context.plant.timing.cycle_us) * 3 / 2),
       alarms_(context),
       sensors_(context.plant, context.node),
-      store_(context.disk, context.storage),
+      store_(get_store_identity(context.plant, unit), context.disk, context.storage),
       replica_(Regulator(context.plant.units[unit], to_seconds(from_us(context.plant.timing.cycle_us))), layout,
-               store_.get_target()),
+               store_.get_setpoint()),
       core_(context),
-      server_(context.plant.units[unit].regulator, core_.get_participant(), replica_, store_),
+      server_(context, core_, replica_, store_),
       triggers_(context, core_),
       early_states_(core_.get_participant(), layout.get_node(NodeRole::kController, unit, 0)) {}
 
@@ -75,7 +75,7 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
                                                     [](const PeerState* peer) { return peer->sensor_count == 0; }));
   }
   replica_.begin_cycle(replica_input);
-  server_.serve_polls();
+  server_.serve_frames();
   const std::optional<RegulatorOutput> result = replica_.regulate(replica_input);
 
   if (state.is_driving()) {
@@ -84,7 +84,6 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
   } else {
     core_.get_participant().write(kProbeTopic, {}, {}, {});
   }
-  replica_.set_table_digest(store_.get_table().get_digest());
   Writer<PeerStateMessage>(core_.get_participant()).write(encode_peer_state(state));
 
   const Measurement& measurement = selected ? selected->measurement : kNoMeasurement;
@@ -139,7 +138,6 @@ std::uint8_t ControllerNode::classify_peers(const ReceivedStates& received, Repl
     const PeerState& peer = *received.states[index];
     if (received.cycles[index] == input.cycle - 2 && peer.is_driving()) input.late_peers.push_back(&peer);
     if (received.cycles[index] != input.cycle - 1) continue;
-    server_.compare_table_digest(index, peer.table_digest);
     if (peer.is_driving()) {
       input.driving_peers.push_back(&peer);
       driving_mask |= 1U << index;
@@ -159,10 +157,6 @@ std::optional<Witness> ControllerNode::read_witness(Cycle cycle) const {
 }
 
 void ControllerNode::update_status(const ControllerObservation& observation, const Measurement& measurement) {
-  if (has_disk_error_ != store_.has_disk_error()) {
-    has_disk_error_ = store_.has_disk_error();
-    core_.set_alarm(Alarm::kDiskError, node_, has_disk_error_);
-  }
   alarms_.update_alarms(observation, measurement, core_);
   if (observation.setpoint.version != reported_version_) core_.request_status();
   if (!core_.is_status_due()) return;

@@ -38,7 +38,6 @@ class ControllerNode final : public Node {
   NodeId node_;
   std::size_t controller_index_;
   TimeNs max_step_interval_ns_;
-  bool has_disk_error_ = false;
   bool has_early_state_ = false;
   /// The version in the last status.
   std::uint64_t reported_version_ = 0;

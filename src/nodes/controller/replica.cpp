@@ -48,9 +48,16 @@ double sum_absolute_differences(const RegulatorState& first, const RegulatorStat
                             [](double left, double right) { return std::abs(left - right); });
 }
 
-void keep_newest(std::optional<KeyedSetpoint>& newest, const KeyedSetpoint& candidate) {
+void keep_newest(std::optional<Setpoint>& newest, const Setpoint& candidate) {
   if (!newest) newest = candidate;
-  newest->adopt_if_newer(candidate);
+  adopt_if_newer(*newest, candidate);
+}
+
+/// Returns whether the `present` controllers, or with all four the witnesses, have every acknowledged setpoint.
+bool has_enough_copies(const StateList& present, const std::optional<Setpoint>& witnessed_target) {
+  const auto copy_count = std::ssize(present) - std::ranges::count(present, SetpointOrigin::kNone, &PeerState::origin);
+  if (present.size() == kControllersPerUnit) return copy_count >= 1 || witnessed_target;
+  return present.size() >= kQuorumSize && copy_count >= 2;
 }
 
 bool is_current(const Witness* witness) { return witness != nullptr && witness->validity == WitnessValidity::kCurrent; }
@@ -61,13 +68,13 @@ bool is_probe_witnessed(const ReplicaInput& input) {
 
 }  // namespace
 
-Replica::Replica(const Regulator& regulator, const Layout& layout, const std::optional<KeyedSetpoint>& stored_target)
+Replica::Replica(const Regulator& regulator, const Layout& layout, const std::optional<Setpoint>& stored_target)
     : versions_per_cycle_(kVersionTicksPerCycle * layout.gateway_count),
       fence_length_(get_fence_length(layout.bridges_per_unit)),
       listening_cycles_(std::max(layout.bridges_per_unit, kVoteWindowCycles + 1)),
       confirmation_cycles_(layout.bridges_per_unit == 2 ? 2 : 1),
       state_{.origin = stored_target ? SetpointOrigin::kStore : SetpointOrigin::kNone,
-             .target = stored_target.value_or(KeyedSetpoint{})},
+             .target = stored_target.value_or(Setpoint{})},
       regulator_(regulator) {}
 
 void Replica::begin_cycle(const ReplicaInput& input) {
@@ -77,7 +84,7 @@ void Replica::begin_cycle(const ReplicaInput& input) {
     joining_->resume_cycle = input.cycle;
   }
   cycle_ = input.cycle;
-  is_unit_blank_ = false;
+  is_setpoint_required_ = false;
 
   if (state_.is_driving() && input.measurement == nullptr) stop_driving();
   if (state_.is_driving() && detect_isolation(input)) stop_in_isolation();
@@ -95,10 +102,10 @@ void Replica::begin_cycle(const ReplicaInput& input) {
     // This controller's last state lets an unheard peer drive for one cycle more.
     if (!was_driving || joining_->standstill.start_count > 0) update_standstill(input);
     if (can_start(input)) start_driving(input);
-    is_unit_blank_ =
-        has_listened_since(joining_->standstill.first_witness_cycle) && !joining_->standstill.newest_target &&
-        std::ranges::count(list_states(input.joining_peers, &state_), SetpointOrigin::kNone, &PeerState::origin) ==
-            kControllersPerUnit;
+    const StateList present = list_states(input.joining_peers, &state_);
+    is_setpoint_required_ = !state_.is_driving() && has_listened_since(joining_->standstill.first_witness_cycle) &&
+                            present.size() >= kQuorumSize &&
+                            !has_enough_copies(present, joining_->standstill.newest_target);
   }
   if (!state_.is_driving()) {
     joining_->previous_measurement = input.measurement != nullptr ? std::optional(*input.measurement) : std::nullopt;
@@ -115,8 +122,8 @@ void Replica::preview_setpoint(const Setpoint& setpoint) {
   shadow->setpoint = setpoint;
 }
 
-void Replica::initialise_target(const KeyedSetpoint& target) {
-  state_.target.adopt_if_newer(target);
+void Replica::initialise_target(const Setpoint& target) {
+  adopt_if_newer(state_.target, target);
   state_.origin = SetpointOrigin::kStore;
 }
 
@@ -173,9 +180,9 @@ bool Replica::detect_isolation(const ReplicaInput& input) {
 
 void Replica::count_unshared_cycles(const ReplicaInput& input) {
   if (input.driving_peers.empty() && !is_current(input.witness)) return;
-  std::uint64_t version = is_current(input.witness) ? input.witness->target.setpoint.version : 0;
-  for (const PeerState* peer : input.driving_peers) version = std::max(version, peer->target.setpoint.version);
-  unshared_cycle_count_ = version < state_.target.setpoint.version ? unshared_cycle_count_ + 1 : 0;
+  std::uint64_t version = is_current(input.witness) ? input.witness->target.version : 0;
+  for (const PeerState* peer : input.driving_peers) version = std::max(version, peer->target.version);
+  unshared_cycle_count_ = version < state_.target.version ? unshared_cycle_count_ + 1 : 0;
 }
 
 void Replica::merge_peers(const ReplicaInput& input) {
@@ -187,7 +194,7 @@ void Replica::update_fence(const Witness* witness) {
   auto& versions = fence_.witnessed_versions;
   std::shift_right(versions.begin(), versions.end(), 1);
   // state_ is still what this controller published in the witness's cycle.
-  versions[0] = is_current(witness) ? std::min(witness->target.setpoint.version, state_.target.setpoint.version) : 0;
+  versions[0] = is_current(witness) ? std::min(witness->target.version, state_.target.version) : 0;
   fence_.version = std::max(fence_.version, *std::min_element(versions.begin(), versions.begin() + fence_length_));
 }
 
@@ -198,8 +205,7 @@ void Replica::follow_late_peers(const ReplicaInput& input) {
   for (const PeerState* late_peer : input.late_peers) {
     PeerState& peer = projected_states.emplace_back(*late_peer);
     peer.command =
-        step_and_round(regulator_, *joining_->previous_measurement, peer.target.setpoint, cycle_ - 1, peer.regulator)
-            .command;
+        step_and_round(regulator_, *joining_->previous_measurement, peer.target, cycle_ - 1, peer.regulator).command;
     ++peer.regulator_cycle;
     projected_input.driving_peers.push_back(&peer);
   }
@@ -214,17 +220,16 @@ void Replica::follow_peers(const ReplicaInput& input) {
     shadow.reset();
     return;
   }
-  std::optional<KeyedSetpoint> target;
+  std::optional<Setpoint> target;
   for (const PeerState* peer : input.driving_peers) keep_newest(target, peer->target);
 
-  const int match_count = shadow && matches_peer(*shadow, target->setpoint, input)
-                              ? std::min(shadow->match_count + 1, kShadowMatchCycles)
-                              : 0;
-  if (match_count < kShadowMatchCycles || shadow->setpoint != target->setpoint) {
+  const int match_count =
+      shadow && matches_peer(*shadow, *target, input) ? std::min(shadow->match_count + 1, kShadowMatchCycles) : 0;
+  if (match_count < kShadowMatchCycles || shadow->setpoint != *target) {
     // Two peers that do not hear each other keep different states, whose mean matches neither.
     const bool follows_one_peer = shadow && shadow->follows_one_peer != (match_count == 0);
     if (follows_one_peer) adopt_lowest_state(input.driving_peers, state_);
-    shadow = Shadow{match_count, target->setpoint, state_.regulator, follows_one_peer};
+    shadow = Shadow{match_count, *target, state_.regulator, follows_one_peer};
     return;
   }
   if (shadow->follows_one_peer) adopt_lowest_state(input.driving_peers, state_);
@@ -243,7 +248,7 @@ bool Replica::matches_peer(const Shadow& shadow, const Setpoint& setpoint, const
       step_and_round(regulator_, *joining_->previous_measurement, setpoint, cycle_ - 1, state).command;
   // The whole state counts: at the ceiling, command and integrator match whatever the measurement is.
   return std::ranges::any_of(input.driving_peers, [&](const PeerState* peer) {
-    return peer->target.setpoint == setpoint && std::abs(peer->command - command) <= kShadowTolerance &&
+    return peer->target == setpoint && std::abs(peer->command - command) <= kShadowTolerance &&
            sum_absolute_differences(peer->regulator, state) <= kShadowTolerance;
   });
 }
@@ -298,7 +303,6 @@ bool Replica::can_start(const ReplicaInput& input) const {
   const bool are_all_present = present.size() == kControllersPerUnit;
   const bool has_memory = state_.origin == SetpointOrigin::kMemory;
   const auto memory_count = std::ranges::count(present, SetpointOrigin::kMemory, &PeerState::origin);
-  const auto copy_count = memory_count + std::ranges::count(present, SetpointOrigin::kStore, &PeerState::origin);
   // Nobody else can be driving, and one of any two memories holds each acknowledged version.
   // A restarted controller always waits, until any vote of its previous incarnation has left the vote window.
   if (are_all_present && has_memory && memory_count >= 2 && !standstill.must_complete) {
@@ -319,13 +323,12 @@ bool Replica::can_start(const ReplicaInput& input) const {
 
   const bool is_confirmed_by_witnesses =
       has_memory && standstill.last_informed_cycle == cycle_ && has_listened_since(standstill.first_informed_cycle);
-  return is_confirmed_by_witnesses || (present.size() >= kQuorumSize && copy_count >= 2) ||
-         (are_all_present && (copy_count >= 1 || standstill.newest_target));
+  return is_confirmed_by_witnesses || has_enough_copies(present, standstill.newest_target);
 }
 
 void Replica::start_driving(const ReplicaInput& input) {
   const StateList present = list_states(input.joining_peers, &state_);
-  std::optional<KeyedSetpoint> target = joining_->standstill.newest_target;
+  std::optional<Setpoint> target = joining_->standstill.newest_target;
   for (const PeerState* state : present) {
     if (state->origin != SetpointOrigin::kNone) keep_newest(target, state->target);
   }
@@ -333,10 +336,10 @@ void Replica::start_driving(const ReplicaInput& input) {
   adopt_regulator_state(present, state_);
   if (state_.regulator_cycle == kNoCycle) {
     // A version that is ahead of the clock is from an earlier run.
-    const auto version_cycle = static_cast<Cycle>(target->setpoint.version / versions_per_cycle_);
-    const bool has_age = target->setpoint.version != 0 && version_cycle <= cycle_;
+    const auto version_cycle = static_cast<Cycle>(target->version / versions_per_cycle_);
+    const bool has_age = target->version != 0 && version_cycle <= cycle_;
     state_.regulator = regulator_.make_initial_state(
-        joining_->standstill.operating_point.smooth_measurement(*input.measurement), target->setpoint,
+        joining_->standstill.operating_point.smooth_measurement(*input.measurement), *target,
         {.setpoint_age_cycles = has_age ? std::optional(cycle_ - version_cycle) : std::nullopt,
          .is_restart = joining_->standstill.newest_target.has_value()});
   }

@@ -41,28 +41,27 @@ class Replica {
   static constexpr int kShadowMatchCycles = 3;
   static constexpr double kShadowTolerance = 0.002;
 
-  Replica(const Regulator& regulator, const Layout& layout, const std::optional<KeyedSetpoint>& stored_target);
+  Replica(const Regulator& regulator, const Layout& layout, const std::optional<Setpoint>& stored_target);
 
   void begin_cycle(const ReplicaInput& input);
   /// Takes `target` if its version is higher. Requires a driving replica.
-  void adopt_target(const KeyedSetpoint& target) { state_.target.adopt_if_newer(target); }
+  void adopt_target(const Setpoint& target) { adopt_if_newer(state_.target, target); }
   /// Uses a gateway's write in this cycle's shadow computation, as the driving peers presumably do.
   void preview_setpoint(const Setpoint& setpoint);
-  /// Returns whether all four controllers are present and neither they nor the witnesses have a setpoint.
-  [[nodiscard]] bool is_unit_blank() const { return is_unit_blank_; }
-  /// Gives a blank unit the setpoint to start with.
-  void initialise_target(const KeyedSetpoint& target);
+  /// Returns whether a quorum could start, but has too few copies of the setpoint.
+  [[nodiscard]] bool is_setpoint_required() const { return is_setpoint_required_; }
+  /// Takes the setpoint to start with. Requires is_setpoint_required().
+  void initialise_target(const Setpoint& target);
   /// Advances the regulator, in shadow while joining. Returns nullopt if it has no measurement or no peer to follow.
   std::optional<RegulatorOutput> regulate(const ReplicaInput& input);
 
-  void set_table_digest(std::uint64_t digest) { state_.table_digest = digest; }
   /// The state to publish.
   [[nodiscard]] const PeerState& get_state() const { return state_; }
   /// The setpoint that regulate() uses.
   [[nodiscard]] const Setpoint& get_setpoint() const {
-    return !state_.is_driving() && joining_->shadow ? joining_->shadow->setpoint : state_.target.setpoint;
+    return !state_.is_driving() && joining_->shadow ? joining_->shadow->setpoint : state_.target;
   }
-  /// See SetpointReply::fenced_version.
+  /// See SetpointReply::witnessed_version.
   [[nodiscard]] std::uint64_t get_fenced_version() const { return fence_.version; }
 
  private:
@@ -90,7 +89,7 @@ class Replica {
     /// The bounds of the latest run of witnesses with a setpoint that has no gap as long as a fence.
     Cycle first_informed_cycle = kNoCycle;
     Cycle last_informed_cycle = kNoCycle;
-    std::optional<KeyedSetpoint> newest_target;
+    std::optional<Setpoint> newest_target;
     OperatingPointFilter operating_point;
   };
 
@@ -141,7 +140,7 @@ class Replica {
   int unheard_cycle_count_ = 0;
   /// The cycles in which peers or witnesses showed only lower versions, since one last showed this version.
   int unshared_cycle_count_ = 0;
-  bool is_unit_blank_ = false;
+  bool is_setpoint_required_ = false;
   Cycle cycle_ = kNoCycle;
   Fence fence_;
   PeerState state_;

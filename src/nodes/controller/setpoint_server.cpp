@@ -1,75 +1,117 @@
 #include "nodes/controller/setpoint_server.h"
 
 namespace peerex {
+namespace {
 
-void SetpointServer::serve_polls() {
-  const bool is_driving = replica_->get_state().is_driving();
-  replicator_.exchange_pages();
-  if (is_driving) store_->set_target(replica_->get_state().target);
+using Phase = BindingCatchUp::Phase;
+
+/// Covers a peer's discovery, a turn of each key range, and a sync.
+int get_catch_up_timeout_cycles(const TimingConfig& timing) { return 16 + 2 * get_round_trip_cycles(timing); }
+
+}  // namespace
+
+SetpointServer::SetpointServer(const BootContext& context, NodeCore& core, Replica& replica, SetpointStore& store)
+    : core_(&core),
+      replica_(&replica),
+      store_(&store),
+      node_(context.node),
+      first_controller_(node_ - context.plant.layout.get_role_index(node_)),
+      config_(&context.plant.units[context.plant.layout.get_unit(node_)].regulator),
+      bindings_(std::make_unique<Bindings>(Bindings{{store, std::size_t{node_} - first_controller_, context.incarnation,
+                                                     get_catch_up_timeout_cycles(context.plant.timing)},
+                                                    BindingAcceptor(store)})) {}
+
+void SetpointServer::serve_frames() {
+  const Participant& participant = core_->get_participant();
+  Reader<BindingTransfer>(participant).for_each([this](const BindingTransfer& transfer, const MessageInfo& info) {
+    handle_transfer(transfer, info);
+  });
+  if (is_recovering_) [[unlikely]]
+    advance_recovery();
+
   // All writes precede all replies, so that a read sees the other gateway's write of the same cycle.
-  const Reader<SetpointPoll> polls(*participant_);
+  const Reader<SetpointPoll> polls(participant);
   polls.for_each([this](const SetpointPoll& poll, const MessageInfo& info) { apply_poll(poll, info); });
-  // Before the catch-up, a new row can stand in for another entry that was lost with the disk.
-  if (replicator_.is_caught_up()) store_->get_table().establish_rows();
-  if (is_driving) store_->sync_changes();
+  if (replica_->get_state().is_driving()) store_->set_setpoint(replica_->get_setpoint());
+  store_->submit_writes();
   polls.for_each([this](const SetpointPoll& poll, const MessageInfo& info) { send_reply(poll, info); });
+
+  update_alarm(Alarm::kDiskError, store_->has_disk_error(), has_disk_error_);
+  update_alarm(Alarm::kSetpointRequired, replica_->is_setpoint_required(), is_setpoint_required_);
+}
+
+void SetpointServer::handle_transfer(const BindingTransfer& transfer, const MessageInfo& info) {
+  const auto source_index = static_cast<std::size_t>(info.source - first_controller_);
+  if (source_index >= kControllersPerUnit) return;
+  if (transfer.kind != BindingTransfer::Kind::kQuery) {
+    bindings_->catch_up.handle_page(source_index, {transfer, decode_items<BindingTransfer>(info.tail)});
+  } else if (const auto page = bindings_->catch_up.answer_query(transfer)) {
+    Writer<BindingTransfer>(core_->get_participant())
+        .write_with_tail(page->header, encode_items(page->items), {.destination = info.source});
+  }
+}
+
+void SetpointServer::advance_recovery() {
+  BindingCatchUp& catch_up = bindings_->catch_up;
+  Participant& participant = core_->get_participant();
+  if (const std::optional<BindingTransfer> query = catch_up.advance_cycle())
+    Writer<BindingTransfer>(participant).write(*query);
+
+  const bool is_repaired = catch_up.get_phase() == Phase::kCaughtUp && store_->get_setpoint();
+  update_alarm(Alarm::kStoreDamaged, store_->was_damaged() && !is_repaired, is_store_damaged_);
+  is_recovering_ = !catch_up.is_finished() || is_store_damaged_;
 }
 
 void SetpointServer::apply_poll(const SetpointPoll& poll, const MessageInfo& info) {
-  RequestKeys& keys = polled_keys_[info.source % kMaxGatewayCount];
-  keys.clear();
-  for (const SetpointPoll::Item& item : decode_items<SetpointPoll>(info.tail)) {
-    apply_write(item, (poll.contended_mask >> keys.size() & 1U) != 0);
-    keys.push_back(item.target.request_key);
-  }
+  apply_write(poll);
+  if (bindings_->catch_up.get_phase() == Phase::kReadingEpochs) return;
+  for (const Binding& proposal : decode_items<SetpointPoll>(info.tail))
+    bindings_->acceptor.handle_proposal(proposal, info.incarnation);
 }
 
-void SetpointServer::apply_write(const SetpointPoll::Item& write, bool is_contended) {
-  const Setpoint& setpoint = write.target.setpoint;
-  const Cycle cycle = participant_->get_cycle();
-  const bool is_in_lifespan = write.read_cycle <= cycle && write.read_cycle >= cycle - kSetpointLifespanCycles;
+void SetpointServer::apply_write(const SetpointPoll& poll) {
+  const Setpoint& setpoint = poll.write;
+  const Cycle cycle = core_->get_participant().get_cycle();
+  const bool is_in_lifespan = poll.write_cycle <= cycle && poll.write_cycle >= cycle - kSetpointLifespanCycles;
   if (setpoint.version == 0 || !is_in_lifespan || !is_valid_setpoint(*config_, setpoint.mode, setpoint.value_pu))
     return;
-
-  if (replica_->is_unit_blank()) {
-    replica_->initialise_target(write.target);
-    return;
+  if (replica_->get_state().is_driving()) {
+    replica_->adopt_target(setpoint);
+  } else if (replica_->is_setpoint_required()) {
+    replica_->initialise_target(setpoint);
+  } else {
+    replica_->preview_setpoint(setpoint);
   }
-
-  // A request keeps the version under which it first arrived. The reply tells the gateway.
-  const RequestTable::Row* row = store_->get_table().find_row(write.target.request_key);
-  const RequestEntry entry = make_request_entry(write.target);
-  if (row != nullptr && row->entry != entry) return;
-  if (!replica_->get_state().is_driving()) {
-    if (!is_contended) replica_->preview_setpoint(setpoint);
-    return;
-  }
-  store_->get_table().insert_entry(entry);
-  // The peers may acknowledge the request with a lower version. This one would then replace the requests in between.
-  if (is_contended) return;
-  replica_->adopt_target(write.target);
-  store_->set_target(replica_->get_state().target);
 }
 
 void SetpointServer::send_reply(const SetpointPoll& poll, const MessageInfo& info) {
-  if (!(replicator_.is_caught_up() && replica_->get_state().is_driving()) && !replica_->is_unit_blank()) return;
+  const bool is_driving = replica_->get_state().is_driving();
+  if (!is_driving && !replica_->is_setpoint_required()) return;
 
-  const RequestTable& table = store_->get_table();
-  static_assert(kMaxGatewayCount == 2);
-  const RequestKeys& other_keys = polled_keys_[(info.source + 1) % kMaxGatewayCount];
+  const Phase phase = bindings_->catch_up.get_phase();
+  SetpointReply reply{.gateway_incarnation = info.incarnation,
+                      .poll_number = poll.poll_number,
+                      .setpoint = replica_->get_setpoint(),
+                      .synced_version = is_driving ? store_->get_synced_version() : 0,
+                      .witnessed_version = replica_->get_fenced_version(),
+                      .bound_version = store_->get_bindings().get_highest_version(),
+                      .is_caught_up = phase == Phase::kCaughtUp,
+                      .is_driving = is_driving};
   SetpointReply::Items items;
-  for (const SetpointPoll::Item& item : decode_items<SetpointPoll>(info.tail)) {
-    const RequestTable::Row* row = table.find_row(item.target.request_key);
-    if (row != nullptr) {
-      const bool is_settled = !replicator_.is_unsettled(*row);
-      items.push_back({row->entry, is_settled && store_->is_synced(*row), is_settled && store_->is_entry_synced(*row)});
-    } else if (std::ranges::count(other_keys, item.target.request_key) != 0) {
-      items.push_back({.entry = {.request_key = item.target.request_key}});
-    }
+  for (const Binding& proposal : decode_items<SetpointPoll>(info.tail)) {
+    const std::optional<BindingVote> vote = bindings_->acceptor.get_vote(proposal.request_key, info.incarnation);
+    if (!vote || phase == Phase::kReadingEpochs) break;
+    reply.promised_mask |= static_cast<unsigned>(vote->is_promised) << items.size();
+    reply.accepted_mask |= static_cast<unsigned>(vote->is_accepted) << items.size();
+    items.push_back({vote->binding, vote->promised_ballot});
   }
-  const SetpointReply reply{info.incarnation, poll.poll_number, replica_->get_setpoint().version,
-                            replica_->get_fenced_version(), table.get_eviction_version()};
-  Writer<SetpointReply>(*participant_).write_with_tail(reply, encode_items(items), {.destination = info.source});
+  Writer<SetpointReply>(core_->get_participant())
+      .write_with_tail(reply, encode_items(items), {.destination = info.source});
+}
+
+void SetpointServer::update_alarm(Alarm alarm, bool is_present, bool& was_present) {
+  if (std::exchange(was_present, is_present) != is_present) [[unlikely]]
+    core_->set_alarm(alarm, node_, is_present);
 }
 
 }  // namespace peerex

@@ -1,44 +1,46 @@
 #pragma once
 
+#include "nodes/common/node_core.h"
+#include "nodes/controller/binding_acceptor.h"
+#include "nodes/controller/binding_catch_up.h"
 #include "nodes/controller/replica.h"
-#include "nodes/controller/setpoint_store.h"
-#include "nodes/controller/table_replicator.h"
 
 namespace peerex {
 
-/// A controller's side of the setpoint register: it answers the gateways' polls, and keeps its request table equal to
-/// its peers'. The referenced objects outlive it.
+/// A controller's side of the setpoint protocol: it passes the frames of gateways and peers to the replica, the
+/// acceptor and the catch-up, sends their answers, and raises their alarms. The referenced objects outlive it.
 class SetpointServer {
  public:
-  SetpointServer(const RegulatorConfig& config, Participant& participant, Replica& replica, SetpointStore& store)
-      : config_(&config),
-        participant_(&participant),
-        replica_(&replica),
-        store_(&store),
-        replicator_(participant, store.get_table()) {}
+  SetpointServer(const BootContext& context, NodeCore& core, Replica& replica, SetpointStore& store);
 
-  /// Call it, before serve_polls(), with each peer's digest of the previous cycle, whether it drives or not.
-  void compare_table_digest(std::size_t peer_index, std::uint64_t digest) {
-    replicator_.compare_digest(peer_index, digest);
-  }
-  /// Call it in each step, between the replica's begin_cycle() and regulate(). A joining controller answers no poll,
-  /// unless its unit is blank and only an operator can restart it.
-  void serve_polls();
+  /// Call it in each step, between the replica's begin_cycle() and regulate().
+  void serve_frames();
 
  private:
-  using RequestKeys = StaticVector<std::uint64_t, kMaxRequestsPerPoll>;
+  /// What only a boot or a request touches.
+  struct Bindings {
+    BindingCatchUp catch_up;
+    BindingAcceptor acceptor;
+  };
 
+  void handle_transfer(const BindingTransfer& transfer, const MessageInfo& info);
+  void advance_recovery();
   void apply_poll(const SetpointPoll& poll, const MessageInfo& info);
-  void apply_write(const SetpointPoll::Item& write, bool is_contended);
+  void apply_write(const SetpointPoll& poll);
   void send_reply(const SetpointPoll& poll, const MessageInfo& info);
+  void update_alarm(Alarm alarm, bool is_present, bool& was_present);
 
-  const RegulatorConfig* config_;
-  Participant* participant_;
+  NodeCore* core_;
   Replica* replica_;
   SetpointStore* store_;
-  TableReplicator replicator_;
-  /// The requests in each gateway's latest poll, by NodeId modulo kMaxGatewayCount.
-  std::array<RequestKeys, kMaxGatewayCount> polled_keys_;
+  bool is_recovering_ = true;
+  bool has_disk_error_ = false;
+  bool is_store_damaged_ = false;
+  bool is_setpoint_required_ = false;
+  NodeId node_;
+  NodeId first_controller_;
+  const RegulatorConfig* config_;
+  std::unique_ptr<Bindings> bindings_;
 };
 
 }  // namespace peerex

@@ -1,58 +1,98 @@
 #pragma once
 
+#include <bitset>
+#include <memory>
+
 #include "nodes/controller/store_format.h"
 #include "nodes/interface/storage.h"
 
 namespace peerex {
 
-/// A controller's request table and the durable copy of it and of the setpoint.
-/// At most one write is in flight; the changes that arrive meanwhile share the next one.
+/// A controller's setpoint, epoch and bindings, and their durable copy. Changes of the header that arrive while it is
+/// being written share the next write. Records are written beside it, so that neither waits for the other's sync.
 class SetpointStore {
  public:
-  SetpointStore(const BootDisk& disk, StorageQueue& storage);
+  /// Where a file that is unreadable, or that belongs to another plant or unit, is kept.
+  static constexpr std::string_view kRejectedPath = "setpoint.store.rejected";
 
-  /// The setpoint read at boot, or the latest one given to set_target().
-  [[nodiscard]] const std::optional<KeyedSetpoint>& get_target() const { return target_; }
-  /// Also records the target's request in the table.
-  void set_target(const KeyedSetpoint& target);
-  [[nodiscard]] RequestTable& get_table() { return table_; }
+  SetpointStore(const StoreIdentity& identity, const BootDisk& disk, StorageQueue& storage);
+
+  /// The setpoint read at boot, or the latest one given to set_setpoint().
+  [[nodiscard]] const std::optional<Setpoint>& get_setpoint() const { return header_.setpoint; }
+  /// The version may be lower than the previous one.
+  void set_setpoint(const Setpoint& setpoint) {
+    if (!header_.setpoint || header_.setpoint->version != setpoint.version) [[unlikely]]
+      change_setpoint(setpoint);
+  }
+  /// A power loss would leave this version or a higher one.
+  [[nodiscard]] std::uint64_t get_synced_version() const { return synced_version_; }
+
+  [[nodiscard]] std::uint64_t get_epoch() const { return header_.epoch; }
+  [[nodiscard]] std::uint64_t get_synced_epoch() const { return synced_epoch_; }
+  /// Ignores a lower epoch.
+  void raise_epoch(std::uint64_t epoch);
+
+  [[nodiscard]] const BindingTable& get_bindings() const { return records_->table; }
+  /// See BindingTable::merge_binding().
+  void merge_binding(const Binding& binding);
+  /// Returns whether a power loss would keep the table's binding of `request_key`. Requires that it has one.
+  [[nodiscard]] bool is_binding_synced(std::uint64_t request_key) const;
+  [[nodiscard]] bool are_bindings_synced() const { return unsynced_record_count_ == 0; }
 
   /// Call it once at the start of each step.
-  void handle_completions(std::span<const StorageCompletion> completions);
-  /// Submits a write if anything is not synced. Requires a target.
-  void sync_changes();
+  void handle_completions(std::span<const StorageCompletion> completions) {
+    if (completed_count_ != submitted_count_) [[unlikely]]
+      update_requests(completions);
+  }
+  /// Call it once in each step, after the changes.
+  void submit_writes() {
+    if (is_header_changed_ || unsynced_record_count_ != 0) [[unlikely]]
+      submit_changes();
+  }
 
-  /// Returns whether a power loss would keep `row`, and not as a provisional one.
-  [[nodiscard]] bool is_entry_synced(const RequestTable::Row& row) const {
-    return row.revision <= synced_.established_revision;
-  }
-  /// Returns whether a power loss would keep `row` and a setpoint of at least its version.
-  [[nodiscard]] bool is_synced(const RequestTable::Row& row) const {
-    return is_entry_synced(row) && row.entry.version <= synced_.version;
-  }
-  /// True from a write that fails or outlasts a setpoint's lifespan, until one succeeds in time.
+  /// True from a write that fails or outlasts a setpoint's lifespan, until one of the header succeeds in time.
   [[nodiscard]] bool has_disk_error() const { return has_disk_error_; }
+  /// Returns whether the file was missing, damaged or another plant's or unit's at boot.
+  [[nodiscard]] bool was_damaged() const { return was_damaged_; }
 
  private:
-  struct Content {
-    std::uint64_t version = 0;
-    std::uint64_t table_revision = 0;
-    std::uint64_t established_revision = 0;
-
-    bool operator==(const Content&) const = default;
+  struct Records {
+    BindingTable table;
+    /// The slots whose present content is not submitted, as a set and as a stack.
+    std::bitset<BindingTable::kCapacity> is_changed;
+    std::vector<BindingTable::Slot> changed_slots;
+    /// In the order of submission.
+    StaticVector<BindingTable::Slot, 64> submitted_slots;
+    StoreHeader submitted_header;
   };
 
-  StorageQueue* storage_;
-  std::optional<KeyedSetpoint> target_;
-  /// What the store held at boot does not count as synced: it may have been read from the operating system's cache.
-  Content synced_;
-  std::optional<Content> in_flight_;
-  std::uint64_t next_generation_ = 0;
-  /// Since the latest submission.
-  std::int64_t step_count_ = 0;
-  bool is_write_required_ = false;
+  void change_setpoint(const Setpoint& setpoint);
+  void mark_changed(BindingTable::Slot slot);
+  void update_requests(std::span<const StorageCompletion> completions);
+  void complete_header(bool has_failed);
+  void submit_changes();
+  bool submit_request(StorageRequest request);
+
+  // What every step touches comes first.
+  std::uint32_t submitted_count_ = 0;
+  std::uint32_t completed_count_ = 0;
+  /// Changed or submitted; a slot that is both counts twice.
+  std::uint32_t unsynced_record_count_ = 0;
+  bool is_header_changed_ = false;
   bool has_disk_error_ = false;
-  RequestTable table_;
+  bool was_damaged_ = false;
+  StoreHeader header_;
+
+  bool is_header_submitted_ = false;
+  bool must_rename_file_ = false;
+  /// One request at a time is timed: the one that makes completed_count_ reach this value.
+  std::uint32_t timed_count_ = 0;
+  std::int64_t timed_step_count_ = 0;
+  /// What the file held at boot does not count as synced: it may have been read from the operating system's cache.
+  std::uint64_t synced_version_ = 0;
+  std::uint64_t synced_epoch_ = 0;
+  StorageQueue* storage_;
+  std::unique_ptr<Records> records_ = std::make_unique<Records>();
 };
 
 }  // namespace peerex

@@ -1,78 +1,107 @@
 #include "nodes/controller/store_format.h"
 
+#include <algorithm>
 #include <cmath>
 
 namespace peerex {
 namespace {
 
-constexpr std::array<char, 8> kMagic{'P', 'X', 'S', 'E', 'T', 'P', 'N', 'T'};
-constexpr std::uint16_t kFormatVersion = 2;
+constexpr std::uint16_t kFormatVersion = 3;
 
-struct SlotHeader {
-  /// CRC32C of the rest of the header and of the entries that follow it.
+// Each of these begins with the CRC32C of its other bytes.
+
+struct HeaderLayout {
   std::uint32_t checksum = 0;
-  std::array<char, 8> magic = kMagic;
+  std::array<char, 8> magic = kStoreMagic;
   std::uint16_t format_version = kFormatVersion;
-  std::uint8_t entry_count = 0;
-  /// This many entries, the last ones, are provisional. In format version 1 the byte is always 0.
-  std::uint8_t provisional_count = 0;
+  std::uint16_t has_setpoint = 0;
   std::uint64_t generation = 0;
-  KeyedSetpoint target;
+  Setpoint setpoint;
+  StoreIdentity identity;
+  std::uint64_t epoch = 0;
+  std::uint32_t record_count = 0;
+  std::uint32_t padding = 0;
 };
-static_assert(sizeof(SlotHeader) == 56);
-static_assert(RequestTable::kCapacity <= UINT8_MAX);
-static_assert(sizeof(SlotHeader) + RequestTable::kCapacity * sizeof(RequestEntry) <= kStoreSlotBytes);
 
-std::uint32_t compute_checksum(ByteView slot) { return compute_crc32c(slot.subspan(sizeof(SlotHeader::checksum))); }
+struct RecordLayout {
+  std::uint32_t checksum = 0;
+  std::uint32_t padding = 0;
+  Binding binding;
+  std::array<std::uint64_t, 3> reserved{};
+};
 
-std::optional<StoreSnapshot> decode_slot(ByteView file, std::size_t offset) {
-  if (file.size() < offset + sizeof(SlotHeader)) return std::nullopt;
-  const ByteView slot = file.subspan(offset);
-  const auto header = load_value<SlotHeader>(slot.data());
-  const std::size_t size = sizeof header + header.entry_count * sizeof(RequestEntry);
-  if (header.magic != kMagic || header.format_version < 1 || header.format_version > kFormatVersion ||
-      header.provisional_count > header.entry_count || header.entry_count > RequestTable::kCapacity ||
-      get_slot_offset(header.generation) != offset || slot.size() < size ||
-      header.checksum != compute_checksum(slot.first(size))) {
+std::uint32_t compute_checksum(const auto& layout) {
+  return compute_crc32c(get_bytes(layout).subspan(sizeof layout.checksum));
+}
+
+template <typename Bytes>
+Bytes encode_layout(auto layout) {
+  layout.checksum = compute_checksum(layout);
+  return std::bit_cast<Bytes>(layout);
+}
+
+template <typename Layout>
+std::optional<Layout> decode_layout(ByteView file, std::size_t offset) {
+  if (file.size() < offset + sizeof(Layout)) return std::nullopt;
+  const auto layout = load_value<Layout>(file.data() + offset);
+  return layout.checksum == compute_checksum(layout) ? std::optional(layout) : std::nullopt;
+}
+
+std::optional<StoreHeader> decode_header(ByteView file, std::size_t offset) {
+  const auto layout = decode_layout<HeaderLayout>(file, offset);
+  if (!layout || layout->magic != kStoreMagic || layout->format_version != kFormatVersion ||
+      !is_well_formed(layout->setpoint)) {
     return std::nullopt;
   }
-  const Setpoint& setpoint = header.target.setpoint;
-  if (!std::isfinite(setpoint.value_pu) || !parse_enum<ControlMode>(get_name(setpoint.mode))) return std::nullopt;
-
-  StoreSnapshot snapshot{header.generation, header.target, {}};
-  for (int index = 0; index < header.entry_count; ++index) {
-    snapshot.table.insert_entry(load_value<RequestEntry>(slot.data() + sizeof header + index * sizeof(RequestEntry)));
-    if (index < header.entry_count - header.provisional_count) snapshot.table.establish_rows();
-  }
-  return snapshot;
+  return StoreHeader{layout->identity, layout->generation, layout->epoch, layout->record_count,
+                     layout->has_setpoint != 0 ? std::optional(layout->setpoint) : std::nullopt};
 }
 
 }  // namespace
 
-StoreSlot encode_store_slot(std::uint64_t generation, const KeyedSetpoint& target, const RequestTable& table) {
-  StoreSlot slot;
-  const auto append_bytes = [&slot](ByteView bytes) { slot.insert(slot.end(), bytes.begin(), bytes.end()); };
-  const std::span<const RequestTable::Row> rows = table.get_rows();
-  const auto is_provisional = [&table](const RequestTable::Row& row) { return table.is_provisional(row); };
-  append_bytes(
-      get_bytes(SlotHeader{.entry_count = static_cast<std::uint8_t>(rows.size()),
-                           .provisional_count = static_cast<std::uint8_t>(std::ranges::count_if(rows, is_provisional)),
-                           .generation = generation,
-                           .target = target}));
-  for (const bool appends_provisional : {false, true}) {
-    for (const RequestTable::Row& row : rows) {
-      if (is_provisional(row) == appends_provisional) append_bytes(get_bytes(row.entry));
-    }
-  }
-  const std::uint32_t checksum = compute_checksum({slot.data(), slot.size()});
-  std::memcpy(slot.data(), &checksum, sizeof checksum);
-  return slot;
+EncodedHeader encode_header(const StoreHeader& header) {
+  return encode_layout<EncodedHeader>(HeaderLayout{.has_setpoint = header.setpoint.has_value(),
+                                                   .generation = header.generation,
+                                                   .setpoint = header.setpoint.value_or(Setpoint{}),
+                                                   .identity = header.identity,
+                                                   .epoch = header.epoch,
+                                                   .record_count = header.record_count});
 }
 
-std::optional<StoreSnapshot> decode_store(ByteView file) {
-  std::optional<StoreSnapshot> first = decode_slot(file, 0);
-  std::optional<StoreSnapshot> second = decode_slot(file, kStoreSlotBytes);
-  return !first || (second && second->generation > first->generation) ? std::move(second) : std::move(first);
+EncodedRecord encode_record(const Binding& binding) {
+  return encode_layout<EncodedRecord>(RecordLayout{.binding = binding});
+}
+
+std::vector<std::byte> encode_store(StoreHeader header, std::span<const Binding> bindings) {
+  header.record_count = bindings.size();
+  std::vector<std::byte> file(bindings.empty() ? get_header_offset(1) + sizeof(EncodedHeader)
+                                               : get_record_offset(bindings.size()));
+  for (const int copy : {0, 1}) std::ranges::copy(encode_header(header), &file[get_header_offset(copy)]);
+  for (std::size_t slot = 0; slot < bindings.size(); ++slot)
+    std::ranges::copy(encode_record(bindings[slot]), &file[get_record_offset(slot)]);
+  return file;
+}
+
+std::optional<StoreContent> decode_store(ByteView file) {
+  const std::optional<StoreHeader> first = decode_header(file, get_header_offset(0));
+  const std::optional<StoreHeader> second = decode_header(file, get_header_offset(1));
+  const std::optional<StoreHeader>& newest =
+      !first || (second && second->generation > first->generation) ? second : first;
+  if (!newest) return std::nullopt;
+
+  StoreContent content{.header = *newest, .is_damaged = !first || !second};
+  for (std::size_t slot = 0; slot < BindingTable::kCapacity && get_record_offset(slot) < file.size(); ++slot) {
+    const auto record = decode_layout<RecordLayout>(file, get_record_offset(slot));
+    content.bindings.push_back(record ? record->binding : Binding{});
+    // Beyond record_count, a power loss can leave a gap before a later record.
+    content.is_damaged |= !record && slot < newest->record_count;
+  }
+  content.is_damaged |= content.bindings.size() < newest->record_count;
+  return content;
+}
+
+bool is_well_formed(const Setpoint& setpoint) {
+  return std::isfinite(setpoint.value_pu) && parse_enum<ControlMode>(get_name(setpoint.mode));
 }
 
 }  // namespace peerex

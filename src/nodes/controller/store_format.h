@@ -3,33 +3,71 @@
 #include <optional>
 #include <string_view>
 
-#include "nodes/controller/request_table.h"
+#include "nodes/controller/binding_table.h"
 
-// The store is one file with two slots, written alternately, so that a torn write leaves the previous snapshot.
-// docs/control-protocol.md gives the layout.
+// The store is one file: two copies of the header, and then one record for each slot of the BindingTable.
+// docs/formats.md gives the layout.
 
 namespace peerex {
 
 inline constexpr std::string_view kSetpointStorePath = "setpoint.store";
-inline constexpr std::size_t kStoreSlotBytes = 4096;
+inline constexpr std::array<char, 8> kStoreMagic{'P', 'X', 'S', 'E', 'T', 'P', 'N', 'T'};
+inline constexpr std::size_t kStoreBlockBytes = 4096;
 
-using StoreSlot = StaticVector<std::byte, kStoreSlotBytes>;
+/// The plant and unit to which a store belongs.
+struct StoreIdentity {
+  /// PlantConfig::identifier.
+  std::uint64_t plant = 0;
+  std::uint64_t unit = 0;
 
-struct StoreSnapshot {
-  /// Counts the successful writes.
-  std::uint64_t generation = 0;
-  KeyedSetpoint target;
-  RequestTable table;
+  /// A plant without an identifier accepts the stores of any plant.
+  [[nodiscard]] bool accepts_store(const StoreIdentity& store) const {
+    return store.unit == unit && (plant == 0 || store.plant == plant);
+  }
 };
 
-[[nodiscard]] constexpr std::size_t get_slot_offset(std::uint64_t generation) {
-  return generation % 2 * kStoreSlotBytes;
+[[nodiscard]] inline StoreIdentity get_store_identity(const PlantConfig& plant, UnitId unit) {
+  return {static_cast<std::uint64_t>(plant.identifier), unit};
 }
 
-[[nodiscard]] StoreSlot encode_store_slot(std::uint64_t generation, const KeyedSetpoint& target,
-                                          const RequestTable& table);
+struct StoreHeader {
+  StoreIdentity identity;
+  /// Counts the header's successful writes.
+  std::uint64_t generation = 0;
+  std::uint64_t epoch = 0;
+  /// The file has at least this many records.
+  std::uint32_t record_count = 0;
+  std::optional<Setpoint> setpoint;
+};
 
-/// Returns the newest intact snapshot, or nullopt if there is none. Accepts any bytes.
-[[nodiscard]] std::optional<StoreSnapshot> decode_store(ByteView file);
+struct StoreContent {
+  StoreHeader header;
+  /// By slot. A damaged record gives version 0.
+  std::vector<Binding> bindings;
+  /// A copy of the header or a record is missing or has a wrong checksum.
+  bool is_damaged = false;
+};
+
+using EncodedHeader = std::array<std::byte, 80>;
+/// Divides the size of a sector, so that a disk writes a record atomically.
+using EncodedRecord = std::array<std::byte, 64>;
+
+[[nodiscard]] constexpr std::size_t get_header_offset(std::uint64_t generation) {
+  return generation % 2 * kStoreBlockBytes;
+}
+[[nodiscard]] constexpr std::size_t get_record_offset(std::size_t slot) {
+  return 2 * kStoreBlockBytes + slot * sizeof(EncodedRecord);
+}
+
+[[nodiscard]] EncodedHeader encode_header(const StoreHeader& header);
+[[nodiscard]] EncodedRecord encode_record(const Binding& binding);
+/// Returns a whole file. Sets the header's record_count.
+[[nodiscard]] std::vector<std::byte> encode_store(StoreHeader header, std::span<const Binding> bindings);
+
+/// Returns nullopt unless a copy of the header is intact and has the present format version. Accepts any bytes.
+[[nodiscard]] std::optional<StoreContent> decode_store(ByteView file);
+
+/// Returns whether the value is finite and the mode exists.
+[[nodiscard]] bool is_well_formed(const Setpoint& setpoint);
 
 }  // namespace peerex

@@ -26,14 +26,10 @@ std::unique_ptr<Node> create_node(const BootContext& context) {
 
 std::map<std::string, std::vector<std::byte>> get_initial_files(const PlantConfig& plant, NodeId node) {
   if (plant.layout.get_role(node) != NodeRole::kController) return {};
-  const Setpoint setpoint{.value_pu = plant.units[plant.layout.get_unit(node)].generator.setpoint_pu};
-  const StoreSlot slot = encode_store_slot(0, {setpoint}, RequestTable());
-  return {{std::string(kSetpointStorePath), {slot.begin(), slot.end()}}};
-}
-
-std::optional<Setpoint> decode_stored_setpoint(ByteView file) {
-  const std::optional<StoreSnapshot> snapshot = decode_store(file);
-  return snapshot ? std::optional(snapshot->target.setpoint) : std::nullopt;
+  const UnitId unit = plant.layout.get_unit(node);
+  const StoreHeader header{.identity = get_store_identity(plant, unit),
+                           .setpoint = Setpoint{.value_pu = plant.units[unit].generator.setpoint_pu}};
+  return {{std::string(kSetpointStorePath), encode_store(header, {})}};
 }
 
 void overwrite_command_value(std::span<std::byte> frame, double value) {

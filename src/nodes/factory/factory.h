@@ -14,9 +14,6 @@ namespace peerex {
 /// Returns the files, by path, that creating a plant writes to the node's data directory.
 [[nodiscard]] std::map<std::string, std::vector<std::byte>> get_initial_files(const PlantConfig& plant, NodeId node);
 
-/// `file` is the content of a controller's kSetpointStorePath. Returns nullopt if it holds no intact setpoint.
-[[nodiscard]] std::optional<Setpoint> decode_stored_setpoint(ByteView file);
-
 /// Replaces the value in an encoded command frame and updates its checksum. Leaves any other frame unchanged.
 void overwrite_command_value(std::span<std::byte> frame, double value);
 

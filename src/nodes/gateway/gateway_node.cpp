@@ -14,15 +14,15 @@ GatewayNode::GatewayNode(const BootContext& context)
     : plant_(&context.plant),
       node_(context.node),
       incarnation_(context.incarnation),
+      cycle_ns_(from_us(context.plant.timing.cycle_us)),
       core_(context),
       monitor_(context, core_),
       queues_(context.plant.layout.unit_count,
               RequestQueue(context.plant, context.plant.layout.get_role_index(node_))) {}
 
 void GatewayNode::step(const StepInput& input, std::span<const StorageCompletion> completions, StepOutput& output) {
-  const Cycle elapsed_cycles = previous_cycle_ == kNoCycle ? 1 : std::max<Cycle>(input.cycle - previous_cycle_, 1);
-  previous_cycle_ = input.cycle;
-  now_ += elapsed_cycles;
+  // The free-running counter measures a pause even if the clock is stepped during it.
+  now_ += now_ == 0 ? 1 : std::max<Cycle>((input.step_interval_ns + cycle_ns_ / 2) / cycle_ns_, 1);
 
   core_.begin_step(input, output);
   monitor_.step(now_, completions);
@@ -37,11 +37,12 @@ void GatewayNode::step(const StepInput& input, std::span<const StorageCompletion
 
 void GatewayNode::accept_request(const ClientRequest& request, std::int64_t max_age_cycles) {
   if (request.unit >= queues_.size() ||
-      !is_valid_setpoint(plant_->units[request.unit].regulator, request.mode, request.value_pu)) {
+      (request.kind != AttemptKind::kRead &&
+       !is_valid_setpoint(plant_->units[request.unit].regulator, request.mode, request.value_pu))) {
     results_.push_back({request.attempt_id, 0, request.unit, SetpointResult::kRefused, ReplyReason::kInvalidValue});
   } else if (max_age_cycles > kMaxQueuedRequestAgeCycles) {
     results_.push_back(make_unwritten_reply(request, ReplyReason::kTimeout));
-  } else if (!queues_[request.unit].add_request(request, now_ - max_age_cycles, now_)) {
+  } else if (!queues_[request.unit].add_request(request, now_)) {
     results_.push_back(make_unwritten_reply(request, ReplyReason::kOverloaded));
   }
 }
@@ -58,8 +59,8 @@ void GatewayNode::read_replies() {
 void GatewayNode::send_polls() {
   for (std::size_t unit = 0; unit < queues_.size(); ++unit) {
     if (queues_[unit].is_empty()) continue;
-    const auto [header, items] = queues_[unit].advance_requests(now_, results_);
-    if (items.empty()) continue;
+    const auto [header, items] = queues_[unit].advance_requests(now_, core_.get_participant().get_cycle(), results_);
+    if (queues_[unit].is_empty()) continue;
     Writer<SetpointPoll>(core_.get_participant())
         .write_with_tail(header, encode_items(items), {.unit = static_cast<UnitId>(unit)});
   }

@@ -15,6 +15,10 @@ class GatewayNode final : public Node {
   void step(const StepInput& input, std::span<const StorageCompletion> completions, StepOutput& output) override;
 
   [[nodiscard]] const PlantMonitor& get_monitor() const { return monitor_; }
+  /// See RequestQueue::get_committed_setpoint().
+  [[nodiscard]] const Setpoint& get_committed_setpoint(UnitId unit) const {
+    return queues_[unit].get_committed_setpoint();
+  }
 
  private:
   void accept_request(const ClientRequest& request, std::int64_t max_age_cycles);
@@ -25,8 +29,8 @@ class GatewayNode final : public Node {
   const PlantConfig* plant_;
   NodeId node_;
   std::uint64_t incarnation_;
-  Cycle previous_cycle_ = kNoCycle;
-  /// Cycles since boot. A backward clock step counts as one cycle.
+  TimeNs cycle_ns_;
+  /// Cycles since boot, by the free-running counter.
   std::int64_t now_ = 0;
   NodeCore core_;
   PlantMonitor monitor_;

@@ -1,1 +1,1 @@
-peerex_add_module(nodes_messages MODULES core control pubsub)
+peerex_add_module(nodes_messages MODULES core config control pubsub)

@@ -17,7 +17,7 @@ struct Command {
   Cycle sample_cycle = kNoCycle;
   /// cos(firing angle).
   double value = 0;
-  KeyedSetpoint target;
+  Setpoint target;
 };
 
 /// What a joining controller sends instead of a command: a frame with no body, from whose
@@ -38,9 +38,7 @@ struct PeerState {
   /// The number of sensors behind the last step of `regulator`.
   std::uint8_t sensor_count = 0;
   /// While joining: the setpoint that the controller last drove with or read from its store.
-  KeyedSetpoint target;
-  /// Equal on peers whose request tables are equal.
-  std::uint64_t table_digest = 0;
+  Setpoint target;
   double command = 0;
   /// The cycle at whose end `regulator` was valid; kNoCycle if the controller has no regulator state.
   Cycle regulator_cycle = kNoCycle;
@@ -60,7 +58,7 @@ struct Witness {
   static constexpr Topic kTopic = Topic::kWitness;
 
   /// The newest setpoint that recent commands carried.
-  KeyedSetpoint target;
+  Setpoint target;
   WitnessValidity validity = WitnessValidity::kNone;
   /// Bit k: a timely command of controller k arrived in this cycle.
   std::uint8_t heard_mask = 0;

@@ -19,8 +19,6 @@ struct PeerStateMessage {
   float command = 0;
   std::uint64_t setpoint_version = 0;
   double setpoint_pu = 0;
-  std::uint64_t request_key = 0;
-  std::uint64_t table_digest = 0;
   Cycle regulator_cycle = kNoCycle;
   std::array<float, kRegulatorStateSize> regulator{};
 
@@ -33,13 +31,11 @@ struct PeerStateMessage {
 [[nodiscard]] inline PeerStateMessage encode_peer_state(const PeerState& state) {
   PeerStateMessage message{.state = state.state,
                            .origin = state.origin,
-                           .mode = state.target.setpoint.mode,
+                           .mode = state.target.mode,
                            .sensor_count = state.sensor_count,
                            .command = static_cast<float>(state.command),
-                           .setpoint_version = state.target.setpoint.version,
-                           .setpoint_pu = state.target.setpoint.value_pu,
-                           .request_key = state.target.request_key,
-                           .table_digest = state.table_digest,
+                           .setpoint_version = state.target.version,
+                           .setpoint_pu = state.target.value_pu,
                            .regulator_cycle = state.regulator_cycle};
   std::ranges::transform(state.regulator, message.regulator.begin(),
                          [](double component) { return static_cast<float>(component); });
@@ -50,8 +46,7 @@ struct PeerStateMessage {
   PeerState state{.state = message.state,
                   .origin = message.origin,
                   .sensor_count = message.sensor_count,
-                  .target = {{message.setpoint_version, message.setpoint_pu, message.mode}, message.request_key},
-                  .table_digest = message.table_digest,
+                  .target = {message.setpoint_version, message.setpoint_pu, message.mode},
                   .command = message.command,
                   .regulator_cycle = message.regulator_cycle};
   std::ranges::copy(message.regulator, state.regulator.begin());

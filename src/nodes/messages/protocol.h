@@ -38,16 +38,8 @@ inline constexpr Cycle kSetpointLifespanCycles = 50;
   return static_cast<int>(floor_mod(cycle, bridge_count));
 }
 
-/// A setpoint travels with its request's key, so that every controller that applies it recognises a retry.
-struct KeyedSetpoint {
-  Setpoint setpoint;
-  std::uint64_t request_key = 0;
-
-  bool operator==(const KeyedSetpoint&) const = default;
-
-  void adopt_if_newer(const KeyedSetpoint& other) {
-    if (other.setpoint.version > setpoint.version) *this = other;
-  }
-};
+inline void adopt_if_newer(Setpoint& setpoint, const Setpoint& other) {
+  if (other.version > setpoint.version) setpoint = other;
+}
 
 }  // namespace peerex

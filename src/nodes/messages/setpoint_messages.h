@@ -2,101 +2,143 @@
 
 #include <bit>
 
+#include "config/plant.h"
 #include "core/bytes.h"
 #include "core/random.h"
 #include "core/static_vector.h"
 #include "nodes/messages/protocol.h"
 #include "pubsub/topics.h"
 
-// Each of these messages is followed, in its frame, by a list of items.
+// Each of these messages is followed, in its frame, by a list of items. See docs/control-protocol.md.
 
 namespace peerex {
 
-/// The requests for one unit that one gateway has in progress at a time.
-inline constexpr std::size_t kMaxRequestsPerPoll = 8;
-inline constexpr std::size_t kMaxEntriesPerPage = 16;
+/// The request ids of one unit that one gateway binds at a time.
+inline constexpr std::size_t kMaxProposalsPerPoll = 8;
+inline constexpr std::size_t kMaxBindingsPerPage = 10;
 
-/// What controllers remember of a request.
-struct RequestEntry {
-  std::uint64_t version = 0;
+/// Returns the cycles from a step that sends a setpoint frame to the step that receives the answer, on idle links.
+[[nodiscard]] inline int get_round_trip_cycles(const TimingConfig& timing) {
+  const TimeNs hop_ns = from_us(timing.background_poll_us + timing.controller_execution_us);
+  return static_cast<int>(2 * ceil_div(hop_ns, from_us(timing.cycle_us)));
+}
+
+/// Orders the proposals for one request id: by the controllers' epoch, and then by the gateway's round.
+using Ballot = std::uint64_t;
+inline constexpr int kRoundBitCount = 40;
+
+[[nodiscard]] constexpr std::uint64_t get_epoch(Ballot ballot) { return ballot >> kRoundBitCount; }
+[[nodiscard]] constexpr std::uint64_t get_round(Ballot ballot) { return ballot % (Ballot{1} << kRoundBitCount); }
+[[nodiscard]] constexpr Ballot make_ballot(std::uint64_t epoch, std::uint64_t round) {
+  return epoch << kRoundBitCount | get_round(round);
+}
+
+/// Gives a request id its version, mode and value.
+struct Binding {
   std::uint64_t request_key = 0;
+  Ballot ballot = 0;
+  /// 0: there is no binding.
+  std::uint64_t version = 0;
+  /// hash_content() of the mode and value, which each attempt brings with it; or kExpiredContentHash.
   std::uint64_t content_hash = 0;
 
-  auto operator<=>(const RequestEntry&) const = default;
+  bool operator==(const Binding&) const = default;
 };
 
-/// The entries that different controllers have for one request.
-using RequestEntries = StaticVector<RequestEntry, kControllersPerUnit>;
-
-/// Returns the most frequent entry, and of those the highest. Requires !entries.empty().
-[[nodiscard]] inline RequestEntry select_plurality(const RequestEntries& entries) {
-  return std::ranges::max(
-      entries, {}, [&](const RequestEntry& entry) { return std::pair(std::ranges::count(entries, entry), entry); });
-}
+/// Marks an id of which a store of format version 1 or 2 knew only that it had been used. No finite value has it.
+inline constexpr std::uint64_t kExpiredContentHash = mix_bits(~std::uint64_t{0});
 
 [[nodiscard]] inline std::uint64_t hash_content(ControlMode mode, double value_pu) {
   // Adding 0 turns -0 into 0.
   return mix_bits(std::bit_cast<std::uint64_t>(value_pu + 0.0)) + static_cast<std::uint64_t>(mode);
 }
 
-[[nodiscard]] inline RequestEntry make_request_entry(const KeyedSetpoint& target) {
-  return {target.setpoint.version, target.request_key, hash_content(target.setpoint.mode, target.setpoint.value_pu)};
-}
-
 /// A gateway sends a unit one poll in every cycle in which it has requests for that unit.
 struct SetpointPoll {
   static constexpr Topic kTopic = Topic::kSetpointRequest;
 
-  struct Item {
-    /// Version 0 only reads.
-    KeyedSetpoint target;
-    /// The cycle of the quorum read, by the controllers' clocks. The write's lifespan counts from it.
-    Cycle read_cycle = kNoCycle;
-  };
-  using Items = StaticVector<Item, kMaxRequestsPerPoll>;
+  /// With version 0, asks for a promise of the ballot's round in the controller's epoch. Otherwise asks to accept it.
+  using Item = Binding;
+  using Items = StaticVector<Item, kMaxProposalsPerPoll>;
 
   /// Increases with each step of the gateway's incarnation.
   std::int64_t poll_number = 0;
-  /// Bit n: another attempt may have given the request of item n another version, and no quorum has synced this one.
-  /// Such a write only enters the request table.
-  std::uint64_t contended_mask = 0;
+  /// The gateway's highest write in progress, which implies the lower ones. Version 0 writes nothing.
+  Setpoint write;
+  /// The write's lifespan counts from this cycle of the controllers' clocks.
+  Cycle write_cycle = kNoCycle;
 };
 
-/// A driving controller's answer to one poll. It lists those of the poll's requests that it knows.
+/// What one controller knows of one request id.
+struct BindingVote {
+  Binding binding;
+  /// The controller's epoch, and the round that it has promised in that epoch, or 0.
+  std::uint64_t promised_ballot = 0;
+  /// The promise was given to the receiver's incarnation.
+  bool is_promised = false;
+  /// `binding` was accepted from a gateway, not copied from a peer, and is synced.
+  bool is_accepted = false;
+  bool is_caught_up = false;
+};
+
+/// A controller's answer to one poll.
 struct SetpointReply {
   static constexpr Topic kTopic = Topic::kSetpointReply;
 
+  /// With bit n of the masks below, item n is a BindingVote.
   struct Item {
-    /// Version 0: the request is not in the table, but it was in the other gateway's latest poll.
-    RequestEntry entry;
-    /// 1 if the entry, and a setpoint of its version or a higher one, are applied and synced.
-    std::uint32_t is_synced = 0;
-    /// 1 if the entry is synced, whatever the setpoint is.
-    std::uint32_t is_entry_synced = 0;
+    Binding binding;
+    Ballot promised_ballot = 0;
   };
-  using Items = StaticVector<Item, kMaxRequestsPerPoll>;
+  using Items = StaticVector<Item, kMaxProposalsPerPoll>;
 
   std::uint64_t gateway_incarnation = 0;
   std::int64_t poll_number = 0;
-  /// The version that the controller drives with.
-  std::uint64_t version = 0;
-  /// The highest version that a whole fence of witnesses carried after the controller had published it.
-  std::uint64_t fenced_version = 0;
-  /// Requests below this version may have left the request table; 0 if none has.
-  std::uint64_t eviction_version = 0;
+  /// The setpoint that the controller drives with; while it waits for an operator's, the newest that it knows.
+  Setpoint setpoint;
+  /// A power loss would leave this version or a higher one. 0 unless the controller drives.
+  std::uint64_t synced_version = 0;
+  /// The highest version that consecutive witnesses confirmed after the controller had published it.
+  std::uint64_t witnessed_version = 0;
+  /// The highest version of any binding.
+  std::uint64_t bound_version = 0;
+  std::uint8_t promised_mask = 0;
+  std::uint8_t accepted_mask = 0;
+  std::uint8_t is_caught_up = 0;
+  std::uint8_t is_driving = 0;
+  std::uint32_t padding = 0;
 };
 
-/// A part of a controller's request table, sent while a peer's table differs.
-struct RequestTablePage {
-  static constexpr Topic kTopic = Topic::kRequestTable;
+/// What a controller that has booted and its peers exchange. The key space has kKeyRangeCount equal ranges.
+struct BindingTransfer {
+  static constexpr Topic kTopic = Topic::kBindingTransfer;
+  static constexpr int kKeyRangeCount = 8;
 
-  using Item = RequestEntry;
-  using Items = StaticVector<Item, kMaxEntriesPerPage>;
+  /// In the order of their keys. Only a page has items.
+  using Item = Binding;
+  using Items = StaticVector<Item, kMaxBindingsPerPage>;
 
-  /// A receiver whose table has this digest skips the page.
+  enum class Kind : std::uint8_t {
+    kQuery,
+    kEpoch,       ///< Answers a query that has no epoch.
+    kPage,        ///< More bindings follow in the range.
+    kLastPage,    ///< The range has no further binding.
+    kEqualTable,  ///< The sender's table has the query's digest.
+  };
+
+  /// Of the controller that has booted.
+  std::uint64_t incarnation = 0;
+  /// In a query, the epoch that the peers must take, or 0. Otherwise the sender's; synced, except in kEpoch.
+  std::uint64_t epoch = 0;
+  /// Queries only.
   std::uint64_t table_digest = 0;
-  /// Bit n: the sender has not been caught up since it got entry n.
-  std::uint64_t provisional_mask = 0;
+  /// By the index of the queried controller: the lowest key of its page.
+  std::array<std::uint64_t, kControllersPerUnit> first_keys{};
+  Kind kind = Kind::kQuery;
+  /// Queries only. Bit k: controller k must answer.
+  std::uint8_t source_mask = 0;
+  std::uint8_t is_caught_up = 0;
+  std::array<std::uint8_t, 5> padding{};
 };
 
 /// Decodes the whole items in `tail`, up to the capacity of Message::Items.

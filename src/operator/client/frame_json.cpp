@@ -16,26 +16,26 @@ nlohmann::json describe_message(const DecodedFrame& frame) {
   if (const auto command = decode_message<Command>(frame)) {
     return {{"command", command->value},
             {"sample_cycle", command->sample_cycle},
-            {"setpoint", describe_setpoint(command->target.setpoint)}};
+            {"setpoint", describe_setpoint(command->target)}};
   }
   if (const auto message = decode_message<PeerStateMessage>(frame)) {
     const PeerState peer = decode_peer_state(*message);
     return {{"state", get_name(peer.state)},
             {"command", peer.command},
             {"integrator", peer.regulator[kIntegratorIndex]},
-            {"setpoint", describe_setpoint(peer.target.setpoint)}};
+            {"setpoint", describe_setpoint(peer.target)}};
   }
   if (const auto witness = decode_message<Witness>(frame))
-    return {{"heard_mask", witness->heard_mask}, {"setpoint", describe_setpoint(witness->target.setpoint)}};
+    return {{"heard_mask", witness->heard_mask}, {"setpoint", describe_setpoint(witness->target)}};
   if (const auto poll = decode_message<SetpointPoll>(frame)) {
     nlohmann::json setpoints = nlohmann::json::array();
-    for (const auto& item : decode_items<SetpointPoll>(frame.body.subspan(sizeof *poll)))
-      setpoints.push_back(describe_setpoint(item.target.setpoint));
+    if (poll->write.version != 0) setpoints.push_back(describe_setpoint(poll->write));
     return {{"poll_number", poll->poll_number}, {"setpoints", setpoints}};
   }
   if (const auto reply = decode_message<SetpointReply>(frame))
-    return {
-        {"poll_number", reply->poll_number}, {"version", reply->version}, {"fenced_version", reply->fenced_version}};
+    return {{"poll_number", reply->poll_number},
+            {"version", reply->setpoint.version},
+            {"witnessed_version", reply->witnessed_version}};
   if (const auto status = decode_message<StatusMessage>(frame))
     return {{"uptime_cycles", status->uptime_cycles}, {"active_alarm_count", status->active_alarm_count}};
   return {{"hex", fmt::format("{:02x}", fmt::join(frame.body, ""))}};

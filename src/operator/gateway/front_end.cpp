@@ -28,6 +28,11 @@ constexpr std::chrono::seconds kSimulatorTimeout{5};
 constexpr std::chrono::seconds kReplyTimeout{20};
 constexpr std::chrono::milliseconds kTelemetryPollInterval{500};
 
+RetryPolicy get_retry_policy(AttemptKind kind) {
+  if (!has_request_id(kind)) return RetryPolicy::kImpossible;
+  return kind == AttemptKind::kOnly ? RetryPolicy::kNone : RetryPolicy::kPossible;
+}
+
 }  // namespace
 
 Awaitable<void> sleep_for(std::chrono::milliseconds duration) {
@@ -61,27 +66,19 @@ void FrontEnd::spawn_task(Awaitable<void> task) {
 }
 
 Awaitable<SetpointOutcome> FrontEnd::submit_setpoint(SetpointSubmission submission) {
-  const auto& [unit, mode, value_pu, request_id, arrival_time] = submission;
+  const auto& [unit, mode, value_pu, request_id, arrival_time, returns_request_id] = submission;
   const TimeNs start_ns = step_time_ns_;
   SetpointOutcome outcome{.reply = {.result = SetpointResult::kRefused, .reason = ReplyReason::kInvalidValue},
                           .request_id = request_id.empty() ? generate_token() : request_id,
                           .reply_time_ns = start_ns};
   if (is_valid_setpoint(model_.get_plant().units[unit].regulator, mode, value_pu)) {
-    const ClientRequest request{0,        derive_seed(0, outcome.request_id),
-                                value_pu, unit,
-                                mode,     request_id.empty() ? AttemptKind::kOnly : AttemptKind::kRetry};
-    const auto pending =
-        std::make_shared<PendingRequest>(PendingRequest{request, asio::steady_timer(context_, kReplyTimeout)});
-    const nlohmann::json arguments{{"unit", unit},
-                                   {"mode", mode},
-                                   {"value_pu", value_pu},
-                                   {"request_id", outcome.request_id},
-                                   {"retry_policy", request_id.empty() ? RetryPolicy::kNone : RetryPolicy::kPossible},
-                                   {"gateway", model_.get_gateway()},
-                                   {"expiry_time", (arrival_time + kMaxRequestAge).time_since_epoch().count()}};
-    pending_requests_.push_back(pending);
-    outcome.reply = co_await forward_request(pending, arguments);
-    std::erase(pending_requests_, pending);
+    const AttemptKind generated_kind = returns_request_id ? AttemptKind::kOnly : AttemptKind::kAnonymous;
+    const ClientRequest request{.value_pu = value_pu,
+                                .unit = unit,
+                                .mode = mode,
+                                .kind = request_id.empty() ? generated_kind : AttemptKind::kRetriable};
+    const auto pending = co_await execute_request(request, outcome.request_id, arrival_time);
+    outcome.reply = *pending->reply;
     outcome.reply_time_ns = pending->reply_time_ns.value_or(step_time_ns_);
     outcome.latency_ns = std::max<TimeNs>(outcome.reply_time_ns - start_ns, 0);
   }
@@ -91,6 +88,34 @@ Awaitable<SetpointOutcome> FrontEnd::submit_setpoint(SetpointSubmission submissi
   if (outcome.reply.result == SetpointResult::kRefused) outcome.request_id = request_id;
   statistics_.add_result(outcome.reply.result, outcome.latency_ns);
   co_return outcome;
+}
+
+Awaitable<std::optional<Setpoint>> FrontEnd::read_setpoint(UnitId unit, WallTime arrival_time) {
+  const ClientRequest request{.unit = unit, .kind = AttemptKind::kRead};
+  const auto pending = co_await execute_request(request, generate_token(), arrival_time);
+  if (pending->reply->result != SetpointResult::kAcknowledged) co_return std::nullopt;
+  co_return pending->committed_setpoint;
+}
+
+Awaitable<std::shared_ptr<FrontEnd::PendingRequest>> FrontEnd::execute_request(ClientRequest request,
+                                                                               std::string request_id,
+                                                                               WallTime arrival_time) {
+  request.request_key = derive_seed(0, request_id);
+  const auto pending =
+      std::make_shared<PendingRequest>(PendingRequest{request, asio::steady_timer(context_, kReplyTimeout)});
+  const nlohmann::json arguments{{"unit", request.unit},
+                                 {"mode", request.mode},
+                                 {"value_pu", request.value_pu},
+                                 {"request_id", request_id},
+                                 {"retry_policy", get_retry_policy(request.kind)},
+                                 {"is_read", request.kind == AttemptKind::kRead},
+                                 {"gateway", model_.get_gateway()},
+                                 {"expiry_time", (arrival_time + kMaxRequestAge).time_since_epoch().count()}};
+  pending_requests_.push_back(pending);
+  const ClientReply reply = co_await forward_request(pending, arguments);
+  pending->reply = reply;
+  std::erase(pending_requests_, pending);
+  co_return pending;
 }
 
 Awaitable<ClientReply> FrontEnd::forward_request(std::shared_ptr<PendingRequest> pending, nlohmann::json arguments) {
@@ -152,10 +177,12 @@ void FrontEnd::apply_report(StepReport& report) {
     });
     if (pending != pending_requests_.end()) (*pending)->request.attempt_id = request.attempt_id;
   }
-  for (const ClientReply& reply : report.replies) {
+  for (std::size_t index = 0; index < report.replies.size(); ++index) {
+    const ClientReply& reply = report.replies[index];
     for (const auto& pending : pending_requests_) {
       if (pending->request.attempt_id != reply.attempt_id) continue;
       pending->reply = reply;
+      pending->committed_setpoint = report.committed_setpoints[index];
       pending->reply_time_ns = report.time_ns;
       pending->timer.cancel();
     }

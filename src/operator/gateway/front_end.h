@@ -25,6 +25,8 @@ struct StepReport {
   WallTime wall_time;
   std::vector<ClientRequest> requests;
   std::vector<ClientReply> replies;
+  /// For each element of `replies`, GatewayNode::get_committed_setpoint() of its unit.
+  std::vector<Setpoint> committed_setpoints;
   std::optional<PlantView> view;
   /// What the alarm log has gained since the last report with a view.
   std::vector<AlarmLogEntry> alarm_entries;
@@ -38,6 +40,8 @@ struct SetpointSubmission {
   std::string request_id;
   /// When the request reached the gateway's socket.
   WallTime arrival_time;
+  /// The reply tells the client the id that is generated for it, which it may then send again.
+  bool returns_request_id = false;
 };
 
 struct SetpointOutcome {
@@ -73,6 +77,8 @@ class FrontEnd {
 
   /// Has the simulator deliver the request to this gateway's step as an event, and waits for the gateway's reply.
   [[nodiscard]] Awaitable<SetpointOutcome> submit_setpoint(SetpointSubmission submission);
+  /// Reads the setpoint in force from a quorum of controllers, by the same path. Returns nullopt if none answers.
+  [[nodiscard]] Awaitable<std::optional<Setpoint>> read_setpoint(UnitId unit, WallTime arrival_time);
   /// Throws as send_simulator_request() and receive_simulator_reply() do.
   [[nodiscard]] Awaitable<nlohmann::json> call_simulator(SimulatorCommand command, nlohmann::json arguments);
 
@@ -83,8 +89,13 @@ class FrontEnd {
     boost::asio::steady_timer timer;
     std::optional<ClientReply> reply;
     std::optional<TimeNs> reply_time_ns;
+    Setpoint committed_setpoint;
   };
 
+  /// Returns the finished request, which has a reply.
+  [[nodiscard]] Awaitable<std::shared_ptr<PendingRequest>> execute_request(ClientRequest request,
+                                                                           std::string request_id,
+                                                                           WallTime arrival_time);
   [[nodiscard]] Awaitable<ClientReply> forward_request(std::shared_ptr<PendingRequest> pending,
                                                        nlohmann::json arguments);
   [[nodiscard]] Awaitable<void> receive_reports();

@@ -102,7 +102,7 @@ std::string parse_request_id(const json& value) {
 }
 
 SetpointSubmission parse_submission(UnitId unit, const json& body, WallTime arrival_time) {
-  SetpointSubmission submission{.unit = unit, .arrival_time = arrival_time};
+  SetpointSubmission submission{.unit = unit, .arrival_time = arrival_time, .returns_request_id = true};
   for (const auto& [key, value] : body.items()) {
     if (key == "value_pu") {
       // JSON encoders write null for NaN and the infinities.
@@ -134,8 +134,8 @@ HttpResponse make_setpoint_response(const PlantConfig& plant, const SetpointSubm
 
   body["reason"] = get_name(reply.reason);
   if (reply.result == SetpointResult::kUnknown) {
-    body["error"] = reply.reason == ReplyReason::kRequestIdConflict
-                        ? "request_id was also used with another value_pu or mode; check the unit, and use a new id"
+    body["error"] = reply.reason == ReplyReason::kRequestIdExpired
+                        ? "request_id was used too long ago to tell its result; check the unit, and use a new id"
                         : "the setpoint may or may not take effect; repeat the request with the same request_id";
     return make_json_response(body, HttpStatus::gateway_timeout);
   }
@@ -160,6 +160,17 @@ Awaitable<HttpResponse> write_setpoint(const HttpCall& call) {
   const SetpointSubmission submission = parse_submission(unit, parse_body(call.request), call.arrival_time);
   const SetpointOutcome outcome = co_await call.front_end.submit_setpoint(submission);
   co_return make_setpoint_response(call.front_end.get_model().get_plant(), submission, outcome);
+}
+
+Awaitable<HttpResponse> read_setpoint(const HttpCall& call) {
+  const UnitId unit = find_unit(call.front_end, call.argument);
+  const std::optional<Setpoint> setpoint = co_await call.front_end.read_setpoint(unit, call.arrival_time);
+  if (!setpoint) throw HttpError(HttpStatus::service_unavailable, "no three driving controllers confirmed a setpoint");
+  co_return make_json_response({{"unit", get_unit_name(unit)},
+                                {"mode", get_name(setpoint->mode)},
+                                {"value_pu", setpoint->value_pu},
+                                {"version", setpoint->version},
+                                {"plant_ms", to_ms(call.front_end.get_step_time_ns())}});
 }
 
 Awaitable<HttpResponse> forward_to_simulator(FrontEnd& front_end, SimulatorCommand command, json arguments) {
@@ -227,6 +238,7 @@ constexpr auto kRoutes = std::to_array<HttpRoute>({
     {http::verb::get, "/api/v1/status", serve_json<get_plant_document>},
     {http::verb::get, "/api/v1/units/*", serve_json<get_unit_document>},
     {http::verb::get, "/api/v1/units/*/trend", get_unit_trend},
+    {http::verb::get, "/api/v1/units/*/setpoint", read_setpoint},
     {http::verb::post, "/api/v1/units/*/setpoint", write_setpoint},
     {http::verb::get, "/api/v1/alarms", serve_json<get_alarms_document>},
     {http::verb::get, "/api/v1/alarms/events", get_alarm_events},

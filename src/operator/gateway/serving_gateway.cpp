@@ -46,6 +46,8 @@ class ServingGateway final : public Node {
                       start_time,
                       {input.client_requests.begin(), input.client_requests.end()},
                       std::exchange(unreleased_replies_, {})};
+    for (const ClientReply& reply : report.replies)
+      report.committed_setpoints.push_back(gateway_.get_committed_setpoint(reply.unit));
     for (const auto& notification : output.notifications) {
       if (const auto* reply = std::get_if<ClientReply>(&notification)) unreleased_replies_.push_back(*reply);
     }

@@ -9,7 +9,6 @@
 #include <thread>
 
 #include "core/error.h"
-#include "nodes/factory/factory.h"
 #include "operator/plant/token.h"
 
 namespace peerex {
@@ -110,21 +109,6 @@ std::string PlantDirectory::load_token() const {
                      get_token_path().string(), kMinTokenBytes);
   }
   return token;
-}
-
-std::vector<Setpoint> PlantDirectory::read_stored_setpoints(const PlantConfig& plant) const {
-  std::vector<Setpoint> setpoints;
-  for (int unit = 0; unit < plant.layout.unit_count; ++unit) {
-    Setpoint& newest = setpoints.emplace_back(Setpoint{.value_pu = plant.units[unit].generator.setpoint_pu});
-    for (int index = 0; index < plant.layout.controllers_per_unit; ++index) {
-      const NodeId node = plant.layout.get_node(NodeRole::kController, unit, index);
-      const std::filesystem::path path = get_node_directory(plant.layout, node) / kSetpointStorePath;
-      const std::string content = exists(path) ? read_file(path) : "";
-      const std::optional<Setpoint> stored = decode_stored_setpoint(std::as_bytes(std::span(content)));
-      if (stored && stored->version >= newest.version) newest = *stored;
-    }
-  }
-  return setpoints;
 }
 
 }  // namespace peerex

@@ -34,6 +34,7 @@ class PlantDirectory {
   [[nodiscard]] std::filesystem::path get_scenario_path() const { return get_state_directory() / "scenario.toml"; }
   [[nodiscard]] std::filesystem::path get_log_path() const { return get_state_directory() / "log"; }
   [[nodiscard]] std::filesystem::path get_token_path() const { return get_state_directory() / "token"; }
+  /// Only earlier releases write this file.
   [[nodiscard]] std::filesystem::path get_request_ids_path() const { return get_state_directory() / "request-ids.v1"; }
   /// The records that are lost as not_archived, in the format of an archive's index.
   [[nodiscard]] std::filesystem::path get_unarchived_index_path() const {
@@ -62,9 +63,6 @@ class PlantDirectory {
 
   /// Returns the token for HTTP writes, which it generates if the file is missing.
   [[nodiscard]] std::string load_token() const;
-
-  /// Returns for each unit the highest version in its controllers' stores, or the plant file's setpoint.
-  [[nodiscard]] std::vector<Setpoint> read_stored_setpoints(const PlantConfig& plant) const;
 
  private:
   [[nodiscard]] std::filesystem::path get_state_path() const { return get_state_directory() / "plant.json"; }

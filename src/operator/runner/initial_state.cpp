@@ -1,7 +1,8 @@
 #include "operator/runner/initial_state.h"
 
 #include "core/error.h"
-#include "operator/service/request_id_log.h"
+#include "operator/runner/setpoint_stores.h"
+#include "operator/runner/store_migration.h"
 
 namespace peerex {
 namespace {
@@ -34,7 +35,7 @@ void save_initial_state(const PlantDirectory& directory) {
 
 void select_initial_setpoints(const PlantDirectory& directory, const Scenario& scenario, RunOptions& options) {
   std::vector<Setpoint>& setpoints = options.simulation.initial_setpoints;
-  setpoints = directory.read_stored_setpoints(scenario.plant);
+  setpoints = read_stored_setpoints(directory, scenario.plant);
   try {
     const StationPhysics validated_operating_point(scenario, 0, setpoints);
   } catch (const InputError& error) {
@@ -54,12 +55,10 @@ void restore_initial_state(const Scenario& scenario, RunOptions& options) {
     throw InputError("initial_state: {} is inside the output directory; choose another --output",
                      source.get_path().string());
   select_initial_setpoints(source, scenario, options);
-  options.prepare_directory = [source, output] {
+  options.prepare_directory = [source, output, &scenario] {
     copy_state(source, output, fs::copy_options::none);
+    migrate_stores(output, scenario.plant);
     save_initial_state(output);
-  };
-  options.simulation.on_start = [source, &scenario](SimulationControl& control) {
-    load_earlier_requests(source, scenario.plant.timing, control);
   };
 }
 

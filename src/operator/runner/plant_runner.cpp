@@ -9,6 +9,8 @@
 #include "operator/runner/earlier_runs.h"
 #include "operator/runner/history_checker.h"
 #include "operator/runner/initial_state.h"
+#include "operator/runner/setpoint_stores.h"
+#include "operator/runner/store_migration.h"
 #include "operator/service/simulator_service.h"
 #include "operator/service/unarchived_index.h"
 #include "report/report.h"
@@ -55,6 +57,10 @@ PlantRunner::PlantRunner(const PlantDirectory& directory, Scenario scenario, con
     state_ = directory.read_state();
     if (!state_.has_finished) directory.sync_files();
   }
+  scenario_.plant.identifier = find_plant_identifier(directory, scenario_.plant.layout);
+  // Limits that exclude a stored setpoint are refused before they replace the stored scenario.
+  std::ignore = read_stored_setpoints(directory, scenario_.plant);
+  migrate_stores(directory, scenario_.plant);
   state_.exit_status = PlantState().exit_status;
   state_.has_finished = false;
   GatewayEndpoints& endpoints = state_.endpoints;
@@ -101,12 +107,11 @@ int PlantRunner::run_until_stopped(RunOptions options, const RunFunction& run, s
   simulation.on_deliveries = std::bind_front(&PlantTrends::add_deliveries, &service.get_trends());
   simulation.on_start = [&](SimulationControl& control) {
     control.get_replay_log().enable_rotation(max_event_count_);
-    service.load_request_ids(front_end_.directory, control);
+    try_write(options, [&] { record_plant_identity(front_end_.directory, scenario_.plant); });
   };
   simulation.on_cycle = [&](SimulationControl& control) {
     const TimeNs time_ns = control.get_time_ns();
     try_write(options, [&] { extend_cycle_limit(time_ns); });
-    service.sync_request_ids();
     if (get_cycle(time_ns) % kUnarchivedIndexPeriodCycles == 0) write_record_files();
     if (time_ns < 0 || stop_ns) return;
     checker.advance(control);
@@ -158,6 +163,8 @@ void PlantRunner::prepare_run(RunOptions& options) {
   };
   const PlantDirectory& directory = front_end_.directory;
   select_initial_setpoints(directory, scenario_, options);
+  if (const std::string messages = add_lost_stores(directory, scenario_); !messages.empty())
+    options.on_warning(messages);
   if (!exists(directory.get_path() / "nodes")) return;
   scenario_.initial_state = directory.get_path() / kInitialStateDirectory;
   options.prepare_directory = [this, warn = options.on_warning] {

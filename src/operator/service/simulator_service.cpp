@@ -122,12 +122,12 @@ std::string SimulatorService::handle_request(SimulationControl& control, const j
 json SimulatorService::inject_setpoint(SimulationControl& control, const json& request) {
   const bool is_expired = Clock::now().time_since_epoch().count() > request.at("expiry_time").get<Clock::rep>();
   if (!is_expired) {
-    request_ids_->append_request(request.at("request_id").get<std::string>(), control.get_time_ns());
     control.inject_event({.type = EventType::kSetpoint,
                           .target = request.at("unit"),
                           .value_pu = request.at("value_pu"),
                           .control_mode = request.at("mode"),
                           .retry_policy = request.at("retry_policy"),
+                          .is_read = request.at("is_read"),
                           .gateway = request.at("gateway"),
                           .request_id = request.at("request_id")});
   }

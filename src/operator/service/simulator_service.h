@@ -7,8 +7,8 @@
 #include "operator/service/fault_schedule.h"
 #include "operator/service/network_sampler.h"
 #include "operator/service/plant_trends.h"
-#include "operator/service/request_id_log.h"
 #include "operator/service/trigger_journal.h"
+#include "simulator/engine/simulation.h"
 
 namespace peerex {
 
@@ -18,12 +18,6 @@ class SimulatorService {
   /// The arguments outlive the service.
   SimulatorService(const Scenario& scenario, const FileDescriptor& listener, TriggerJournal& triggers);
 
-  /// Call it from SimulationOptions::on_start.
-  void load_request_ids(const PlantDirectory& directory, SimulationControl& control) {
-    request_ids_.emplace(directory, plant_.timing, control);
-  }
-  /// Call it first in each cycle's callback. The requests of the previous callback are then still in their quorum read.
-  void sync_request_ids() { request_ids_->sync_requests(); }
   /// Answers the waiting requests; it waits for no client. Call it from SimulationOptions::on_cycle.
   void serve_requests(SimulationControl& control);
 
@@ -62,7 +56,6 @@ class SimulatorService {
   const FileDescriptor& listener_;
   std::vector<Connection> connections_;
   EchoServer echo_server_;
-  std::optional<RequestIdLog> request_ids_;
   TriggerJournal& triggers_;
   std::vector<TriggerRequest> trigger_requests_;
   FaultSchedule faults_;

@@ -72,7 +72,7 @@ void EventInjector::apply_transition(const EventTimeline::Transition& transition
     for (Lan& lan : plant_.lans) lan.set_active_events(timeline_.get_active_events());
   }
   if (event.type == EventType::kSetpoint) {
-    operators_.follow_setpoint(event.target, event.control_mode, event.value_pu);
+    if (!event.is_read) operators_.follow_setpoint(event.target, event.control_mode, event.value_pu);
     send_request(event, static_cast<int>(transition.event_index % plant_.scenario.plant.layout.gateway_count));
   }
   if (event.type == EventType::kTriggerRecord) {

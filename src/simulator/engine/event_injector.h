@@ -30,9 +30,6 @@ class EventInjector {
   [[nodiscard]] TimeNs find_injection_time_ns() const;
   TimeNs inject_event(Event event);
   std::vector<Event> end_events(const std::function<bool(const Event&)>& is_selected);
-  void add_earlier_request(std::uint64_t request_key, TimeNs time_ns) {
-    clients_.add_earlier_request(request_key, time_ns);
-  }
 
   /// Turns a step that failed because of an outside signal into a crash or pause event that has the same effect.
   void add_process_fault(NodeId node, ProcessChange change);

@@ -100,9 +100,6 @@ class Simulation : SimulationControl {
   [[nodiscard]] StationPhysics& get_physics() override { return plant_.physics.get_physics(); }
   [[nodiscard]] HistoryWriter& get_history() override { return plant_.history; }
   [[nodiscard]] ReplayLog& get_replay_log() override { return replay_log_; }
-  void add_earlier_request(std::uint64_t request_key, TimeNs time_ns) override {
-    injector_.add_earlier_request(request_key, time_ns);
-  }
   TimeNs inject_event(Event event) override { return injector_.inject_event(std::move(event)); }
   std::vector<Event> end_events(const std::function<bool(const Event&)>& is_selected) override {
     return injector_.end_events(is_selected);

@@ -34,8 +34,6 @@ class SimulationControl {
   /// Ends the selected events among the active ones, and returns them with their new durations.
   /// A kill from outside counts as a crash; a stop from outside ends only with SIGCONT.
   virtual std::vector<Event> end_events(const std::function<bool(const Event&)>& is_selected) = 0;
-  /// Declares an attempt of an earlier run on the same disks, so that a request with its key counts as a retry.
-  virtual void add_earlier_request(std::uint64_t request_key, TimeNs time_ns) = 0;
   /// Ends the run at the earliest reproducible instant, as if that had been its duration.
   virtual void request_stop() = 0;
 };

@@ -10,8 +10,7 @@ SetpointClients::SetpointClients(const Scenario& scenario, HistoryWriter& histor
     : scenario_(scenario), history_(history) {
   for (const Event& event : scenario.events) {
     awaited_request_ids_.insert(event.after_acknowledgement);
-    if (!event.request_id.empty() && event.retry_policy == RetryPolicy::kListed)
-      ++listed_attempt_counts_[{event.request_id, event.target}];
+    if (!event.request_id.empty()) ++listed_attempt_counts_[{event.request_id, event.target}];
   }
 }
 
@@ -26,9 +25,9 @@ RequestRow SetpointClients::send_request(const Event& event, int client_index,
       event.request_id.empty() ? fmt::format("auto-{}-{}", cycle, attempt_id) : event.request_id;
   if (awaited_request_ids_.contains(request_id)) awaited_attempts_.emplace(attempt_id, request_id);
 
-  RequestRow row{.request = {attempt_id, derive_seed(0, request_id), event.value_pu, event.target, event.control_mode},
+  RequestRow row{.request = {attempt_id, derive_seed(0, request_id), event.value_pu, event.target, event.control_mode,
+                             get_attempt_kind(event)},
                  .gateway = event.gateway};
-  describe_attempt(event, row.request);
   request_id.copy(row.request_id.data(), row.request_id.size());
   for (int offset = 0; event.gateway == kNoNode && offset < layout.gateway_count; ++offset) {
     row.gateway = layout.get_node(NodeRole::kGateway, kNoUnit, (client_index + offset) % layout.gateway_count);
@@ -38,36 +37,13 @@ RequestRow SetpointClients::send_request(const Event& event, int client_index,
   return row;
 }
 
-void SetpointClients::describe_attempt(const Event& event, ClientRequest& request) {
-  const Setpoint content{.value_pu = request.value_pu, .mode = request.mode};
-  auto found = first_attempts_.find({request.request_key, request.unit});
-  if (found == first_attempts_.end()) found = first_attempts_.find({request.request_key, kNoUnit});
-  if (found == first_attempts_.end()) {
-    request.kind = may_retry(event) ? AttemptKind::kFirst : AttemptKind::kOnly;
-    remember_request({request.request_key, request.unit}, {event.start_ns, content});
-    return;
-  }
-  FirstAttempt& first = found->second;
-  request.retry_age_ms = std::min<TimeNs>(ceil_div(event.start_ns - first.time_ns, kMillisecond), UINT32_MAX);
-  if (first.content && first.content != content) {
-    request.kind = AttemptKind::kFirst;
-    first.content.reset();
-  }
-}
-
-bool SetpointClients::may_retry(const Event& event) const {
-  if (event.retry_policy != RetryPolicy::kListed) return event.retry_policy == RetryPolicy::kPossible;
+AttemptKind SetpointClients::get_attempt_kind(const Event& event) const {
+  if (event.is_read) return AttemptKind::kRead;
+  if (event.retry_policy == RetryPolicy::kPossible) return AttemptKind::kRetriable;
+  if (event.request_id.empty() || event.retry_policy == RetryPolicy::kImpossible) return AttemptKind::kAnonymous;
+  if (event.retry_policy == RetryPolicy::kNone) return AttemptKind::kOnly;
   const auto found = listed_attempt_counts_.find({event.request_id, event.target});
-  return found != listed_attempt_counts_.end() && found->second > 1;
-}
-
-void SetpointClients::remember_request(UnitKey key, const FirstAttempt& attempt) {
-  constexpr std::size_t kMaxRequestKeyCount = 250'000;
-  if (first_attempts_.emplace(key, attempt).second) request_keys_.push_back(key);
-  if (request_keys_.size() > kMaxRequestKeyCount) {
-    first_attempts_.erase(request_keys_.front());
-    request_keys_.pop_front();
-  }
+  return found != listed_attempt_counts_.end() && found->second > 1 ? AttemptKind::kRetriable : AttemptKind::kOnly;
 }
 
 std::optional<std::string> SetpointClients::handle_reply(const ClientReply& reply) {

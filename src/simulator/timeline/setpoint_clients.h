@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <map>
 #include <optional>
@@ -25,24 +24,9 @@ class SetpointClients {
   /// Returns the request id if `reply` is an acknowledgement that an event of the scenario names.
   [[nodiscard]] std::optional<std::string> handle_reply(const ClientReply& reply);
 
-  /// Makes later requests with this key retries of an attempt at `time_ns`.
-  void add_earlier_request(std::uint64_t request_key, TimeNs time_ns) {
-    remember_request({request_key, kNoUnit}, {.time_ns = time_ns});
-  }
-
  private:
-  /// A request key and its unit; kNoUnit for a request of an earlier run.
-  using UnitKey = std::pair<std::uint64_t, UnitId>;
-  struct FirstAttempt {
-    TimeNs time_ns = 0;
-    /// The mode and value of all attempts so far; nullopt if they differ or are not known.
-    std::optional<Setpoint> content;
-  };
-
-  /// Sets `kind` and `retry_age_ms`, which a client knows about its own requests.
-  void describe_attempt(const Event& event, ClientRequest& request);
-  [[nodiscard]] bool may_retry(const Event& event) const;
-  void remember_request(UnitKey key, const FirstAttempt& attempt);
+  /// Returns what the client of `event` declares about its other attempts.
+  [[nodiscard]] AttemptKind get_attempt_kind(const Event& event) const;
 
   const Scenario& scenario_;
   HistoryWriter& history_;
@@ -51,9 +35,6 @@ class SetpointClients {
   std::map<std::uint64_t, std::string> awaited_attempts_;
   /// How many events of the scenario have each request id and unit.
   std::map<std::pair<std::string, UnitId>, int> listed_attempt_counts_;
-  /// The recent request keys, and those keys in order of age.
-  std::map<UnitKey, FirstAttempt> first_attempts_;
-  std::deque<UnitKey> request_keys_;
 };
 
 }  // namespace peerex

@@ -1,1 +1,1 @@
-peerex_add_fuzzer(setpoint_store LIBRARIES peerex_nodes_controller)
+peerex_add_fuzzer(setpoint_store LIBRARIES peerex_operator_runner)

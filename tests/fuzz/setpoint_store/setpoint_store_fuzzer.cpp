@@ -1,17 +1,19 @@
 #include <vector>
 
 #include "core/error.h"
-#include "nodes/controller/store_format.h"
+#include "operator/runner/store_migration.h"
 
 namespace peerex {
 namespace {
 
 void check_round_trip(ByteView file) {
-  const std::optional<StoreSnapshot> snapshot = decode_store(file);
-  if (!snapshot) return;
-  const StoreSlot slot = encode_store_slot(0, snapshot->target, snapshot->table);
-  const std::optional<StoreSnapshot> copy = decode_store({slot.data(), slot.size()});
-  check_invariant(copy && copy->target == snapshot->target && copy->table.get_digest() == snapshot->table.get_digest(),
+  std::ignore = decode_legacy_store(file);
+  const std::optional<StoreContent> content = decode_store(file);
+  if (!content) return;
+  BindingTable table;
+  for (const Binding& binding : content->bindings) table.append_slot(binding);
+  const std::optional<StoreContent> copy = decode_store(encode_store(content->header, content->bindings));
+  check_invariant(copy && copy->header.setpoint == content->header.setpoint && copy->bindings == content->bindings,
                   "a decoded store survives a round trip");
 }
 
@@ -24,7 +26,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   peerex::check_round_trip(input);
   if (size < sizeof(std::uint32_t)) return 0;
   std::vector<std::byte> sealed(input.begin(), input.end());
-  const std::uint32_t checksum = peerex::compute_crc32c(input.subspan(sizeof(std::uint32_t)));
+  const std::uint32_t checksum =
+      peerex::compute_crc32c(input.first(std::min(size, sizeof(peerex::EncodedHeader))).subspan(sizeof(std::uint32_t)));
   std::memcpy(sealed.data(), &checksum, sizeof checksum);
   peerex::check_round_trip(sealed);
   return 0;

@@ -15,7 +15,7 @@ class CommandVoterTest : public testing::Test {
       voter_.begin_cycle(cycle);
       CommandSet commands;
       for (std::size_t index = 0; index < controller_count_; ++index) {
-        voter_.add_command(index, cycle - delay_cycles, {cycle - delay_cycles, 0.3, {{version, 1.0}}}, commands);
+        voter_.add_command(index, cycle - delay_cycles, {cycle - delay_cycles, 0.3, {version, 1.0}}, commands);
       }
       firing = voter_.select_firing(commands);
     }
@@ -71,9 +71,9 @@ TEST_F(CommandVoterTest, WitnessesNoSetpointDuringItsQuarantine) {
 TEST_F(CommandVoterTest, WitnessesTheHighestVersionForOneLifespan) {
   run_cycles(1, 10, 7);
   run_cycles(11, 10 + kSetpointLifespanCycles, 5);
-  EXPECT_EQ(voter_.make_witness().target.setpoint.version, 7);
+  EXPECT_EQ(voter_.make_witness().target.version, 7);
   run_cycles(11 + kSetpointLifespanCycles, 11 + kSetpointLifespanCycles, 5);
-  EXPECT_EQ(voter_.make_witness().target.setpoint.version, 5);
+  EXPECT_EQ(voter_.make_witness().target.version, 5);
   voter_.begin_cycle(1000);
   EXPECT_EQ(voter_.make_witness().validity, WitnessValidity::kExpired);
 }

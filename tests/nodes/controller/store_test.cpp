@@ -1,172 +1,159 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
-#include "nodes/controller/setpoint_store.h"
+#include "nodes/controller/binding_acceptor.h"
+#include "nodes/controller/binding_catch_up.h"
+#include "tests/support/store_disk.h"
 
 namespace peerex {
 namespace {
 
-KeyedSetpoint make_target(std::uint64_t version) {
-  return {{version, 1 + 1e-4 * static_cast<double>(version)}, 1000 + version};
+constexpr StoreIdentity kIdentity{.plant = 7, .unit = 1};
+
+Setpoint make_setpoint(std::uint64_t version) { return {version, 1 + 1e-4 * static_cast<double>(version)}; }
+Binding make_binding(std::uint64_t version) { return {mix_bits(version), make_ballot(1, 1), version, 5}; }
+
+std::vector<std::byte> make_file(std::uint64_t binding_count, const StoreIdentity& identity = kIdentity) {
+  std::vector<Binding> bindings;
+  for (std::uint64_t version = 1; version <= binding_count; ++version) bindings.push_back(make_binding(version));
+  return encode_store({.identity = identity, .epoch = 1, .setpoint = make_setpoint(binding_count)}, bindings);
 }
 
-/// A disk on which the test decides how much of each write lands.
-class FakeDisk final : public BootDisk, public StorageQueue {
- public:
-  [[nodiscard]] std::vector<StoredFile> list_files() const override { return {}; }
-  [[nodiscard]] std::optional<std::vector<std::byte>> read_file(std::string_view /*path*/) const override {
-    return file;
-  }
-
-  bool submit(const StorageRequest& request) override {
-    EXPECT_TRUE(pending_data.empty());
-    pending_data.assign(request.data.begin(), request.data.end());
-    pending_offset_ = request.offset;
-    return true;
-  }
-
-  /// A write of more than `byte_limit` bytes is torn, and fails.
-  void complete_write(SetpointStore& store, std::size_t byte_limit = kStoreSlotBytes) {
-    const std::size_t size = std::min(byte_limit, pending_data.size());
-    file.resize(std::max(file.size(), pending_offset_ + size));
-    std::copy_n(pending_data.data(), size, file.data() + pending_offset_);
-    const StorageCompletion completion{.status =
-                                           size < pending_data.size() ? StorageStatus::kIoError : StorageStatus::kOk};
-    pending_data.clear();
-    store.handle_completions({&completion, 1});
-  }
-
-  std::vector<std::byte> file;
-  std::vector<std::byte> pending_data;
-
- private:
-  std::size_t pending_offset_ = 0;
-};
-
-bool is_synced(SetpointStore& store, std::uint64_t version) {
-  return store.is_synced(*store.get_table().find_row(make_target(version).request_key));
-}
-
-bool is_stored_as_provisional(ByteView file, std::uint64_t version) {
-  const StoreSnapshot snapshot = decode_store(file).value();
-  return snapshot.table.is_provisional(*snapshot.table.find_row(make_target(version).request_key));
-}
-
-void submit_target(SetpointStore& store, std::uint64_t version) {
-  store.handle_completions({});
-  store.set_target(make_target(version));
-  store.get_table().establish_rows();
-  store.sync_changes();
-}
-
-RC_GTEST_PROP(SetpointStore, TornWritesNeverLoseASyncedSetpoint, (const std::vector<bool>& torn_flags)) {
-  FakeDisk disk;
-  SetpointStore store(disk, disk);
+RC_GTEST_PROP(SetpointStore, KeepsWhatItReportedAsSyncedAfterAnyTornWrites, (const std::vector<std::uint8_t>& steps)) {
+  StoreDisk disk;
+  disk.file = make_file(0);
+  SetpointStore store(kIdentity, disk, disk);
   std::uint64_t version = 0;
-  std::uint64_t synced_version = 0;
-  for (const bool is_torn : torn_flags) {
-    submit_target(store, ++version);
-    RC_ASSERT(!is_synced(store, version));
-    disk.complete_write(store, is_torn ? *rc::gen::inRange<std::size_t>(0, disk.pending_data.size()) : kStoreSlotBytes);
-    RC_ASSERT(is_synced(store, version) != is_torn);
-    RC_ASSERT(store.has_disk_error() == is_torn);
-    if (!is_torn) synced_version = version;
-    RC_ASSERT(SetpointStore(disk, disk).get_target().value_or(KeyedSetpoint{}).setpoint.version >= synced_version);
-  }
-}
-
-TEST(SetpointStore, ChangesShareTheNextSync) {
-  FakeDisk disk;
-  SetpointStore store(disk, disk);
-  for (const std::uint64_t version : {1, 2, 3}) submit_target(store, version);
-  disk.complete_write(store);
-  EXPECT_TRUE(is_synced(store, 1));
-  EXPECT_FALSE(is_synced(store, 2));
-  store.sync_changes();
-  disk.complete_write(store);
-  EXPECT_TRUE(is_synced(store, 2) && is_synced(store, 3));
-  store.sync_changes();
-  EXPECT_TRUE(disk.pending_data.empty());
-}
-
-TEST(SetpointStore, DroppedVersionLeavesTheDisk) {
-  FakeDisk disk;
-  SetpointStore store(disk, disk);
-  for (const std::uint64_t version : {1, 2}) {
-    submit_target(store, version);
-    disk.complete_write(store);
-  }
-  submit_target(store, 1);
-  EXPECT_FALSE(is_synced(store, 2));
-  disk.complete_write(store);
-  EXPECT_EQ(SetpointStore(disk, disk).get_target(), make_target(1));
-}
-
-TEST(SetpointStore, ProvisionalRowStaysProvisionalAfterARestart) {
-  FakeDisk disk;
-  SetpointStore store(disk, disk);
-  for (const std::uint64_t version : {1, 2}) {
-    submit_target(store, version);
-    disk.complete_write(store);
-  }
-  store.get_table().replace_entry({3, make_target(1).request_key});
-  store.sync_changes();
-  disk.complete_write(store);
-  EXPECT_TRUE(is_stored_as_provisional(disk.file, 1));
-  EXPECT_FALSE(is_stored_as_provisional(disk.file, 2));
-  EXPECT_FALSE(store.is_entry_synced(store.get_table().get_rows().front()));
-
-  submit_target(store, 2);
-  disk.complete_write(store);
-  EXPECT_FALSE(is_stored_as_provisional(disk.file, 1));
-  EXPECT_TRUE(store.is_entry_synced(store.get_table().get_rows().front()));
-}
-
-TEST(StoreFormat, ReadsVersion1) {
-  // A slot that release 0.1.0 wrote.
-  constexpr std::array<std::uint64_t, 10> kSlot{
-      0x455358509ef27ed5, 0x10001544e5054,   0x1, 0xcc0, 0x3ff028f5c28f5c29, 0x0, 0xa279d1435a8672a1, 0xcc0,
-      0xa279d1435a8672a1, 0x98b29bbef036d081};
-  std::vector<std::byte> file(kStoreSlotBytes);
-  std::ranges::copy(get_bytes(kSlot), std::back_inserter(file));
-  const StoreSnapshot snapshot = decode_store(file).value();
-  EXPECT_EQ(snapshot.target.setpoint, (Setpoint{3264, 1.01}));
-  ASSERT_EQ(snapshot.table.get_rows().size(), 1);
-  EXPECT_EQ(snapshot.table.get_rows().front().entry, make_request_entry(snapshot.target));
-  EXPECT_FALSE(snapshot.table.is_provisional(snapshot.table.get_rows().front()));
-}
-
-TEST(StoreFormat, RejectsEveryBitFlipAndEveryTruncation) {
-  RequestTable table;
-  table.insert_entry(make_request_entry(make_target(5)));
-  StoreSlot slot = encode_store_slot(0, make_target(5), table);
-  const ByteView file(slot.data(), slot.size());
-  EXPECT_EQ(decode_store(file).value().table.get_digest(), table.get_digest());
-  for (std::size_t offset = 0; offset < slot.size(); ++offset) {
-    EXPECT_FALSE(decode_store(file.first(offset)));
-    for (int bit = 0; bit < 8; ++bit) {
-      slot[offset] ^= std::byte{1} << bit;
-      EXPECT_FALSE(decode_store(file));
-      slot[offset] ^= std::byte{1} << bit;
+  for (const std::uint8_t step : steps) {
+    if (step % 3 == 0) {
+      store.set_setpoint(make_setpoint(++version));
+      store.merge_binding(make_binding(version));
+    }
+    store.submit_writes();
+    if (!disk.requests.empty()) disk.complete_request(store, step);
+    const SetpointStore booted(kIdentity, disk, disk);
+    RC_ASSERT(booted.get_setpoint().value().version >= store.get_synced_version());
+    for (std::uint64_t bound = 1; bound <= version; ++bound) {
+      const Binding binding = make_binding(bound);
+      RC_ASSERT(!store.is_binding_synced(binding.request_key) ||
+                booted.get_bindings().find_binding(binding.request_key) == binding);
     }
   }
+  disk.sync_store(store);
+  RC_ASSERT(store.get_synced_version() == version && store.are_bindings_synced() && !store.has_disk_error());
 }
 
-RC_GTEST_PROP(RequestTable, ContentIsIndependentOfTheOrderOfInsertion, (std::uint64_t seed)) {
-  Random random(seed);
-  std::vector<RequestEntry> entries(3 * RequestTable::kCapacity);
-  for (RequestEntry& entry : entries)
-    entry = {1 + random.draw_bits() % 1000, random.draw_bits() % 400, random.draw_bits() % 2};
-  RequestTable forward;
-  RequestTable backward;
-  for (std::size_t index = 0; index < entries.size(); ++index) {
-    forward.insert_entry(entries[index]);
-    backward.insert_entry(entries[entries.size() - 1 - index]);
+TEST(SetpointStore, DoesNotReportADroppedVersionAsSynced) {
+  StoreDisk disk;
+  SetpointStore store(kIdentity, disk, disk);
+  store.set_setpoint(make_setpoint(9));
+  store.submit_writes();
+  store.set_setpoint(make_setpoint(4));
+  disk.complete_request(store);
+  EXPECT_EQ(store.get_synced_version(), 4);
+  disk.sync_store(store);
+  EXPECT_EQ(SetpointStore(kIdentity, disk, disk).get_setpoint(), make_setpoint(4));
+}
+
+TEST(SetpointStore, NoticesEachTruncationAndNeverYieldsAnOlderSetpoint) {
+  StoreDisk disk;
+  disk.file = make_file(0);
+  SetpointStore store(kIdentity, disk, disk);
+  for (const std::uint64_t version : {1, 2, 3}) {
+    store.merge_binding(make_binding(version));
+    disk.sync_store(store);
+    store.set_setpoint(make_setpoint(version));
+    disk.sync_store(store);
   }
-  RC_ASSERT(forward.get_digest() == backward.get_digest());
-  for (const RequestEntry& entry : entries) {
-    RC_ASSERT(entry.version <= forward.get_eviction_version() || forward.find_row(entry.request_key) != nullptr);
+  EXPECT_FALSE(SetpointStore(kIdentity, disk, disk).was_damaged());
+  while (!disk.file.empty()) {
+    disk.file.pop_back();
+    const SetpointStore booted(kIdentity, disk, disk);
+    ASSERT_TRUE(booted.was_damaged()) << disk.file.size();
+    ASSERT_EQ(booted.get_setpoint().value_or(make_setpoint(3)), make_setpoint(3)) << disk.file.size();
   }
+}
+
+TEST(SetpointStore, RepairsADamagedHeaderOrRecord) {
+  for (const std::size_t offset : {get_header_offset(0), get_header_offset(1), get_record_offset(1)}) {
+    StoreDisk disk;
+    disk.file = make_file(3);
+    disk.file[offset + 30] ^= std::byte{1};
+    SetpointStore store(kIdentity, disk, disk);
+    EXPECT_TRUE(store.was_damaged());
+    EXPECT_EQ(store.get_setpoint(), make_setpoint(3));
+    disk.sync_store(store);
+    EXPECT_FALSE(SetpointStore(kIdentity, disk, disk).was_damaged());
+  }
+}
+
+TEST(SetpointStore, SetsAsideTheFileOfAnotherPlantOrUnit) {
+  for (const StoreIdentity& other : {StoreIdentity{8, 1}, StoreIdentity{7, 2}}) {
+    StoreDisk disk;
+    disk.file = make_file(3, other);
+    SetpointStore store(kIdentity, disk, disk);
+    EXPECT_TRUE(store.was_damaged());
+    EXPECT_EQ(store.get_setpoint(), std::nullopt);
+    disk.sync_store(store);
+    EXPECT_EQ(disk.rejected_file, make_file(3, other));
+    EXPECT_TRUE(SetpointStore(kIdentity, disk, disk).get_bindings().get_slots().empty());
+  }
+}
+
+TEST(SetpointStore, ReportsAWriteThatOutlastsALifespan) {
+  StoreDisk disk;
+  SetpointStore store(kIdentity, disk, disk);
+  store.submit_writes();
+  for (int step = 0; step <= kSetpointLifespanCycles; ++step) {
+    EXPECT_FALSE(store.has_disk_error());
+    store.handle_completions({});
+  }
+  disk.complete_request(store);
+  EXPECT_TRUE(store.has_disk_error());
+  disk.sync_store(store);
+  EXPECT_FALSE(store.has_disk_error());
+}
+
+TEST(BindingTable, KeepsTheHighestVersions) {
+  BindingTable table;
+  for (std::uint64_t version = 1; version <= BindingTable::kCapacity + 100; ++version)
+    table.merge_binding(make_binding(version));
+  for (std::uint64_t version = 1; version <= BindingTable::kCapacity + 100; ++version)
+    ASSERT_EQ(table.find_binding(mix_bits(version)).version, version > 100 ? version : 0);
+  EXPECT_TRUE(table.is_evicted(100));
+  EXPECT_FALSE(table.is_evicted(102));
+}
+
+TEST(BindingAcceptor, KeepsAPromiseThatItHasEvicted) {
+  StoreDisk disk;
+  disk.file = make_file(0);
+  SetpointStore store(kIdentity, disk, disk);
+  BindingAcceptor acceptor(store);
+  for (std::uint64_t key = 1; key < 200; ++key) acceptor.handle_proposal({key, make_ballot(1, 10 + key)}, 1);
+  acceptor.handle_proposal({1, make_ballot(1, 10), 4}, 2);
+  EXPECT_EQ(store.get_bindings().find_binding(1).version, 0);
+  acceptor.handle_proposal({1, make_ballot(1, 300), 4}, 2);
+  EXPECT_EQ(store.get_bindings().find_binding(1).version, 4);
+}
+
+TEST(BindingCatchUp, CopiesAFullTableInTwoSecondsAndWaitsForThePeerThatHasIt) {
+  std::array<StoreDisk, kControllersPerUnit> disks;
+  disks[3].file = make_file(BindingTable::kCapacity);
+  std::deque<SetpointStore> stores;
+  std::deque<BindingCatchUp> catch_ups;
+  for (StoreDisk& disk : disks)
+    catch_ups.emplace_back(stores.emplace_back(kIdentity, disk, disk), catch_ups.size(), 1, 20);
+  for (int cycle = 0; cycle < 2000 && catch_ups[0].get_phase() != BindingCatchUp::Phase::kCaughtUp; ++cycle) {
+    const std::optional<BindingTransfer> query = catch_ups[0].advance_cycle();
+    for (std::size_t index = 0; index < kControllersPerUnit; ++index) {
+      const auto page = query ? catch_ups[index].answer_query(*query) : std::nullopt;
+      if (page) catch_ups[0].handle_page(index, *page);
+      disks[index].sync_store(stores[index]);
+    }
+  }
+  EXPECT_EQ(catch_ups[0].get_phase(), BindingCatchUp::Phase::kCaughtUp);
+  EXPECT_EQ(SetpointStore(kIdentity, disks[0], disks[0]).get_bindings().get_digest(),
+            stores[3].get_bindings().get_digest());
 }
 
 }  // namespace

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <optional>
+
+#include "nodes/messages/setpoint_messages.h"
+
+namespace peerex {
+
+/// One round of Paxos for one request id: it collects promises, proposes a binding, and learns which one is chosen.
+/// It reads no clock, and votes may arrive late, repeatedly or in any order. spec/setpoint.pml checks these rules.
+class BindingProposer {
+ public:
+  /// The gateway's incarnation uses `round` only once for the key.
+  BindingProposer(std::uint64_t request_key, std::uint64_t round) : proposal_{request_key, make_ballot(0, round)} {}
+
+  /// The item for the next poll.
+  [[nodiscard]] const Binding& get_proposal() const { return proposal_; }
+  void add_vote(std::size_t controller_index, const BindingVote& vote);
+
+  /// Returns whether a quorum has promised, and propose_binding() has not been called.
+  [[nodiscard]] bool can_propose() const;
+  /// Proposes the binding with the highest ballot in the votes; if there was none, the given one.
+  void propose_binding(std::uint64_t version, std::uint64_t content_hash);
+  /// The binding that a quorum has accepted in one ballot, which can be another attempt's.
+  [[nodiscard]] const std::optional<Binding>& get_chosen_binding() const { return chosen_; }
+
+  /// Returns whether a controller has promised another round, so that this one may never succeed.
+  [[nodiscard]] bool is_preempted() const { return is_preempted_; }
+  /// Returns whether a controller's epoch has risen since the proposal.
+  [[nodiscard]] bool is_epoch_outdated() const { return is_epoch_outdated_; }
+
+ private:
+  /// Its ballot has the highest epoch in the votes until propose_binding().
+  Binding proposal_;
+  Binding highest_binding_;
+  std::optional<Binding> chosen_;
+  /// By controller: the highest ballot that it has accepted.
+  std::array<Ballot, kControllersPerUnit> accepted_ballots_{};
+  /// By controller: it has promised proposal_.ballot, and it was also caught up.
+  unsigned promised_mask_ = 0;
+  unsigned caught_up_mask_ = 0;
+  bool is_preempted_ = false;
+  bool is_epoch_outdated_ = false;
+};
+
+}  // namespace peerex

@@ -1,0 +1,124 @@
+#include "operator/runner/setpoint_stores.h"
+
+#include <map>
+#include <nlohmann/json.hpp>
+#include <random>
+#include <ranges>
+#include <tl/expected.hpp>
+
+#include "control/regulator.h"
+#include "core/error.h"
+#include "operator/runner/store_migration.h"
+#include "operator/view/plant_json.h"
+
+namespace peerex {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct PlantIdentity {
+  int format_version = 1;
+  std::int64_t identifier = 0;
+  /// The most that the plant has had.
+  int unit_count = 0;
+
+  NLOHMANN_DEFINE_TYPE_INTRUSIVE(PlantIdentity, format_version, identifier, unit_count)
+};
+
+fs::path get_identity_path(const PlantDirectory& directory) {
+  return directory.get_state_directory() / "identity.json";
+}
+
+PlantIdentity read_plant_identity(const PlantDirectory& directory) try {
+  const fs::path path = get_identity_path(directory);
+  return exists(path) ? nlohmann::json::parse(read_file(path)).get<PlantIdentity>() : PlantIdentity{};
+} catch (const nlohmann::json::exception& error) {
+  throw InputError("{}: {}; delete the file to take the plant's identifier from its stores",
+                   get_identity_path(directory).string(), error.what());
+}
+
+/// Returns the header of a store that the controller can use, in any format version, or the reason why it has none.
+tl::expected<StoreHeader, std::string> read_store_header(const fs::path& path, const StoreIdentity& identity) {
+  const std::vector<std::byte> file = read_optional_file(path);
+  if (const std::optional<LegacyStore> legacy = decode_legacy_store(file))
+    return StoreHeader{.setpoint = legacy->setpoint};
+  const std::optional<StoreContent> content = decode_store(file);
+  if (!content) return tl::unexpected<std::string>(exists(path) ? "is damaged" : "is missing");
+  const StoreIdentity& stored = content->header.identity;
+  if (identity.accepts_store(stored)) return content->header;
+  return tl::unexpected("belongs to " + (stored.unit == identity.unit ? "another plant" : get_unit_name(stored.unit)));
+}
+
+bool has_node_directory(const PlantDirectory& directory, const Layout& layout, UnitId unit) {
+  const NodeId first = layout.get_node(NodeRole::kController, unit, 0);
+  return std::ranges::any_of(std::views::iota(0, layout.get_nodes_per_unit()),
+                             [&](int index) { return exists(directory.get_node_directory(layout, first + index)); });
+}
+
+}  // namespace
+
+std::vector<Setpoint> read_stored_setpoints(const PlantDirectory& directory, const PlantConfig& plant) {
+  std::vector<Setpoint> setpoints;
+  for (int unit = 0; unit < plant.layout.unit_count; ++unit) {
+    const UnitConfig& config = plant.units[unit];
+    Setpoint& newest = setpoints.emplace_back(Setpoint{.value_pu = config.generator.setpoint_pu});
+    for (int index = 0; index < int{kControllersPerUnit}; ++index) {
+      const auto header =
+          read_store_header(get_store_path(directory, plant.layout, unit, index), get_store_identity(plant, unit));
+      if (header && header->setpoint && header->setpoint->version >= newest.version) newest = *header->setpoint;
+    }
+    if (is_valid_setpoint(config.regulator, newest.mode, newest.value_pu)) continue;
+    throw InputError(
+        "{} has the stored setpoint {} in mode {}, but the plant file's limits accept only {}; start with the previous "
+        "limits, change the setpoint, and then narrow them",
+        get_unit_name(unit), newest.value_pu, get_name(newest.mode),
+        describe_setpoint_limits(config.regulator, newest.mode));
+  }
+  return setpoints;
+}
+
+std::int64_t find_plant_identifier(const PlantDirectory& directory, const Layout& layout) {
+  if (const std::int64_t identifier = read_plant_identity(directory).identifier) return identifier;
+  std::map<std::int64_t, int> counts;
+  for (int unit = 0; unit < layout.unit_count; ++unit) {
+    for (int index = 0; index < int{kControllersPerUnit}; ++index) {
+      if (const auto content = decode_store(read_optional_file(get_store_path(directory, layout, unit, index))))
+        ++counts[static_cast<std::int64_t>(content->header.identity.plant)];
+    }
+  }
+  if (!counts.empty())
+    return std::ranges::max_element(counts, {}, [](const auto& entry) { return entry.second; })->first;
+  std::random_device device;
+  return std::uniform_int_distribution<std::int64_t>(1, kMaxPlantIdentifier)(device);
+}
+
+void record_plant_identity(const PlantDirectory& directory, const PlantConfig& plant) {
+  const PlantIdentity previous = read_plant_identity(directory);
+  if (previous.unit_count >= plant.layout.unit_count) return;
+  const PlantIdentity identity{.identifier = plant.identifier, .unit_count = plant.layout.unit_count};
+  replace_file(get_identity_path(directory), nlohmann::json(identity).dump(1) + '\n');
+  sync_directory(directory.get_state_directory());
+}
+
+std::string add_lost_stores(const PlantDirectory& directory, Scenario& scenario) {
+  const PlantConfig& plant = scenario.plant;
+  const int previous_unit_count = read_plant_identity(directory).unit_count;
+  std::string messages;
+  for (int unit = 0; unit < plant.layout.unit_count; ++unit) {
+    if (unit >= previous_unit_count && !has_node_directory(directory, plant.layout, unit)) continue;
+    for (int index = 0; index < int{kControllersPerUnit}; ++index) {
+      const fs::path path = get_store_path(directory, plant.layout, unit, index);
+      const auto header = read_store_header(path, get_store_identity(plant, unit));
+      if (header) continue;
+      create_durable_directories(path.parent_path());
+      scenario.events.push_back({.type = EventType::kCrash,
+                                 .duration_ns = from_us(plant.timing.cycle_us),
+                                 .target = plant.layout.get_node(NodeRole::kController, unit, index),
+                                 .disk = DiskState::kEmpty});
+      messages += fmt::format("{} {}, and counts as a lost disk\n", path.string(), header.error());
+    }
+  }
+  return messages;
+}
+
+}  // namespace peerex
