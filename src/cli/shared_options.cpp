@@ -26,7 +26,7 @@ Option make_set_option(std::vector<std::string>& overrides) {
 }
 
 Option make_jobs_option(int& job_count) {
-  job_count = static_cast<int>(get_allowed_cpus().size());
+  job_count = get_usable_cpu_count();
   return {.name = "--jobs", .destination = &job_count, .description = "Cores to use", .range = Range{1, CPU_SETSIZE}};
 }
 

@@ -2,9 +2,27 @@
 
 #include <sched.h>
 
+#include <algorithm>
+#include <fstream>
+#include <sstream>
+
 #include "core/error.h"
 
 namespace peerex {
+namespace {
+
+/// An unlimited cgroup has the quota "max" in version 2 and -1 in version 1. A missing file also means no limit.
+std::optional<double> read_cpu_quota(const std::filesystem::path& directory) {
+  double quota_us = 0;
+  double period_us = 0;
+  std::ifstream(directory / "cpu.max") >> quota_us >> period_us;
+  std::ifstream(directory / "cpu.cfs_quota_us") >> quota_us;
+  std::ifstream(directory / "cpu.cfs_period_us") >> period_us;
+  if (quota_us <= 0 || period_us <= 0) return std::nullopt;
+  return quota_us / period_us;
+}
+
+}  // namespace
 
 std::vector<int> get_allowed_cpus() {
   cpu_set_t mask;
@@ -14,6 +32,31 @@ std::vector<int> get_allowed_cpus() {
     if (CPU_ISSET(cpu, &mask)) cpus.push_back(cpu);
   }
   return cpus;
+}
+
+std::optional<double> find_cpu_quota(const std::string& membership, const std::filesystem::path& cgroup_root) {
+  std::optional<double> lowest_quota;
+  std::istringstream lines(membership);
+  for (std::string id, controllers, path;
+       getline(lines, id, ':') && getline(lines, controllers, ':') && getline(lines, path);) {
+    if (!controllers.empty() && ("," + controllers + ",").find(",cpu,") == std::string::npos) continue;
+    // In a container the mount point itself can be the process's cgroup, so that the longer paths do not exist.
+    std::filesystem::path directory = cgroup_root / controllers;
+    for (const std::filesystem::path& name : std::filesystem::path(path)) {
+      const std::optional<double> quota = read_cpu_quota(directory /= name.relative_path());
+      if (quota && (!lowest_quota || *quota < *lowest_quota)) lowest_quota = quota;
+    }
+  }
+  return lowest_quota;
+}
+
+int get_usable_cpu_count() {
+  std::string membership;
+  getline(std::ifstream("/proc/self/cgroup"), membership, '\0');
+  const auto allowed_count = static_cast<double>(get_allowed_cpus().size());
+  // Rounded down: once the quota is used up, the kernel stops every thread for the rest of the period.
+  return static_cast<int>(
+      std::clamp(find_cpu_quota(membership, "/sys/fs/cgroup").value_or(allowed_count), 1.0, allowed_count));
 }
 
 void set_allowed_cpus(std::span<const int> cpus) {

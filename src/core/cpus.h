@@ -1,12 +1,23 @@
 #pragma once
 
+#include <filesystem>
+#include <optional>
 #include <span>
+#include <string>
 #include <vector>
 
 namespace peerex {
 
 /// Returns the CPUs on which the calling thread may run.
 [[nodiscard]] std::vector<int> get_allowed_cpus();
+
+/// Returns the number of allowed CPUs, limited to the whole CPUs of the process's cgroup quota; at least 1.
+[[nodiscard]] int get_usable_cpu_count();
+
+/// Returns the lowest quota, in CPUs, of a process's cgroups (version 1 or 2) and their ancestors.
+/// `membership` is the text of /proc/PID/cgroup, and `cgroup_root` is where the hierarchies are mounted.
+[[nodiscard]] std::optional<double> find_cpu_quota(const std::string& membership,
+                                                   const std::filesystem::path& cgroup_root);
 
 /// Restricts the calling thread to `cpus`. Affinity only affects speed, so a refusal is ignored.
 void set_allowed_cpus(std::span<const int> cpus);
