@@ -6,52 +6,112 @@ import socket
 import subprocess
 import threading
 from collections.abc import Iterator
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import contextmanager, suppress
 
 from background import start_peerex
 from program import run_peerex, write_scenario
 
 
-def bind_socket() -> socket.socket:
-    udp_socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-    udp_socket.bind(("127.0.0.1", 0))
-    return udp_socket
+def bind_port() -> tuple[socket.socket, socket.socket]:
+    """Returns a TCP listener and a UDP socket with the same port."""
+    while True:
+        listener = socket.create_server(("127.0.0.1", 0), backlog=256)
+        udp_socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+        try:
+            udp_socket.bind(listener.getsockname())
+            return listener, udp_socket
+        except OSError:
+            listener.close()
+            udp_socket.close()
 
 
 class Proxy(threading.Thread):
-    """Forwards datagrams from 127.0.0.1:PORT to the host at 127.0.0.2:PORT."""
+    """Forwards datagrams and connections from 127.0.0.1:PORT to the host at 127.0.0.2:PORT."""
 
     def __init__(self, shares: dict[str, str]) -> None:
         super().__init__()
         self.shares = shares
-        self.sockets = {name: bind_socket() for name in shares}
+        self.listeners, self.sockets = {}, {}
+        for name in shares:
+            self.listeners[name], self.sockets[name] = bind_port()
+        # Of the datagrams that are dropped, delayed or repeated, and of the TCP segments that are split and delayed.
         self.fault_ratio = 0.0
         self.is_cut = False
-        # This host can send but receives nothing.
+        # This host can send datagrams but receives none. Its connections stall, as they do without acknowledgements.
         self.unreachable_host = ""
-        self.is_stopping = False
+        self.stop_event = threading.Event()
         self.max_datagram_size = 0
+        self.process_ids: dict[str, int] = {}
+        self.generator = random.Random(1)
+        self.delayed_datagrams: list[tuple[bytes, tuple[str, int]]] = []
 
     def run(self) -> None:
-        generator = random.Random(1)
-        delayed = []
-        while not self.is_stopping:
-            for udp_socket in select.select(self.sockets.values(), [], [], 0.05)[0]:
-                datagram = (udp_socket.recv(65536), ("127.0.0.2", udp_socket.getsockname()[1]))
-                self.max_datagram_size = max(self.max_datagram_size, len(datagram[0]))
-                if self.is_cut or udp_socket is self.sockets.get(self.unreachable_host):
-                    continue
-                fault = generator.choice(["drop", "delay", "repeat"]) if generator.random() < self.fault_ratio else ""
-                if fault == "delay":
-                    delayed.append(datagram)
-                elif fault != "drop":
-                    for payload, address in [datagram] * (2 if fault == "repeat" else 1) + delayed:
-                        udp_socket.sendto(payload, address)
-                    delayed.clear()
+        names = {listener: name for name, listener in self.listeners.items()}
+        while not self.stop_event.is_set():
+            for ready_socket in select.select([*self.sockets.values(), *names], [], [], 0.05)[0]:
+                if ready_socket in names:
+                    arguments = (ready_socket.accept()[0], names[ready_socket])
+                    threading.Thread(target=self.forward_connection, args=arguments, daemon=True).start()
+                else:
+                    self.forward_datagram(ready_socket)
 
+    def forward_datagram(self, udp_socket: socket.socket) -> None:
+        datagram = (udp_socket.recv(65536), ("127.0.0.2", udp_socket.getsockname()[1]))
+        self.max_datagram_size = max(self.max_datagram_size, len(datagram[0]))
+        if self.is_cut or udp_socket is self.sockets.get(self.unreachable_host):
+            return
+        fault = self.generator.choice(["drop", "delay", "repeat"]) if self.generator.random() < self.fault_ratio else ""
+        if fault == "delay":
+            self.delayed_datagrams.append(datagram)
+        elif fault != "drop":
+            for payload, address in [datagram] * (2 if fault == "repeat" else 1) + self.delayed_datagrams:
+                udp_socket.sendto(payload, address)
+            self.delayed_datagrams.clear()
+
+    def find_client_host(self, client: socket.socket) -> str:
+        """Returns the name of the host that has the other end of `client`, or an empty string."""
+        with suppress(OSError):
+            command = ["ss", "-Htnp", "src", ":%d" % client.getpeername()[1], "dst", ":%d" % client.getsockname()[1]]
+            owners = subprocess.run(command, capture_output=True, text=True).stdout
+            return next((name for name, pid in self.process_ids.items() if f"pid={pid}," in owners), "")
+        return ""
+
+    def forward_connection(self, client: socket.socket, server_host: str) -> None:
+        client_host = None
+
+        def is_stalled() -> bool:
+            nonlocal client_host
+            if self.unreachable_host and client_host is None:
+                client_host = self.find_client_host(client)
+            return self.is_cut or (self.unreachable_host != "" and self.unreachable_host in (client_host, server_host))
+
+        def copy_bytes(source: socket.socket, destination: socket.socket) -> None:
+            destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            with suppress(OSError):
+                while True:
+                    data = source.recv(65536)
+                    while is_stalled() and not self.stop_event.wait(0.01):
+                        pass
+                    if not data:
+                        break
+                    split_index = len(data) // 2 if self.generator.random() < self.fault_ratio else 0
+                    if split_index > 0:
+                        destination.sendall(data[:split_index])
+                        self.stop_event.wait(0.001)
+                    destination.sendall(data[split_index:])
+            with suppress(OSError):
+                destination.shutdown(socket.SHUT_WR)
+
+        with client, suppress(OSError), socket.create_connection(("127.0.0.2", client.getsockname()[1])) as server:
+            reverse_thread = threading.Thread(target=copy_bytes, args=(server, client), daemon=True)
+            reverse_thread.start()
+            copy_bytes(client, server)
+            reverse_thread.join()
+
+    @contextmanager
     def start_host(
         self, name: str, *arguments: object, settings: str = "failure_timeout_ms = 1000", **shares: str
-    ) -> AbstractContextManager[subprocess.Popen[str]]:
+    ) -> Iterator[subprocess.Popen[str]]:
         """Runs scenario.toml in the directory `name`. The keyword HOST_share replaces that host's share."""
         text = settings + "\n"
         for host, share in self.shares.items():
@@ -60,9 +120,11 @@ class Proxy(threading.Thread):
             text += f'[[host]]\nname = "{host}"\naddress = "{address}"\nport = {port}\n'
             text += shares.get(f"{host}_share", share) + "\n"
         placement = write_scenario(text, f"{name}.toml")
-        return start_peerex(
+        with start_peerex(
             "host", "scenario.toml", "--placement", placement, "--name", name, "--output", name, "--jobs", 1, *arguments
-        )
+        ) as process:
+            self.process_ids[name] = process.pid
+            yield process
 
 
 @contextmanager
@@ -74,7 +136,7 @@ def start_proxy(shares: dict[str, str]) -> Iterator[Proxy]:
     try:
         yield proxy
     finally:
-        proxy.is_stopping = True
+        proxy.stop_event.set()
         proxy.join()
-        for udp_socket in proxy.sockets.values():
-            udp_socket.close()
+        for bound_socket in [*proxy.sockets.values(), *proxy.listeners.values()]:
+            bound_socket.close()

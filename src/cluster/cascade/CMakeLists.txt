@@ -1,2 +1,2 @@
-peerex_add_module(cluster_cascade MODULES core config physics history report cluster_link executor_process
+peerex_add_module(cluster_cascade MODULES core config physics history report cluster_link cluster_membership executor_process
                   cluster_remote simulator_runner)

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cluster/membership/failure_detector.h"
 #include "core/error.h"
 
 namespace peerex {
@@ -73,17 +74,9 @@ std::optional<std::pair<HostId, LogMessage>> StationHosts::receive_message(TimeN
 }
 
 std::set<HostId> StationHosts::find_failed_hosts(const std::set<HostId>& members) const {
-  const auto find_silent_hosts = [&](TimeNs timeout_ns) {
-    std::set<HostId> hosts;
-    for (const HostId host : members) {
-      const HostStatus status = network_.get_status(host);
-      if (status.session != sessions_.at(host) || status.silence_ns > timeout_ns) hosts.insert(host);
-    }
-    return hosts;
-  };
-  // A host that stops receiving must exclude all others at once. If it excluded one first, the rest would follow it.
-  const TimeNs timeout_ns = network_.get_placement().failure_timeout_ns;
-  return find_silent_hosts(timeout_ns).empty() ? std::set<HostId>() : find_silent_hosts(timeout_ns / 2);
+  std::map<HostId, HostSessionId> sessions;
+  for (const HostId host : members) sessions[host] = sessions_.at(host);
+  return FailureDetector(network_).find_failed_hosts(sessions);
 }
 
 void StationHosts::send_to_new_sessions(StartMessage message) {

@@ -6,7 +6,7 @@
 
 namespace peerex {
 
-/// Carried by every packet. Each host uses its own monotonic clock.
+/// Carried by every datagram. Each host uses its own monotonic clock.
 struct PacketTimestamps {
   TimeNs send_ns = 0;
   /// The send_ns of the newest packet from the other end, or 0, and when it arrived.
@@ -35,7 +35,6 @@ class ClockEstimator {
     const TimeNs outward_ns = timestamps.echoed_arrival_ns - timestamps.echoed_send_ns;
     const TimeNs return_ns = now_ns - timestamps.send_ns;
     const ClockSample sample{outward_ns + return_ns, (outward_ns - return_ns) / 2};
-    mean_round_trip_ns_ += (sample.round_trip_ns - mean_round_trip_ns_) / (mean_round_trip_ns_ == 0 ? 1 : 8);
     if (now_ns >= interval_end_ns_) {
       interval_end_ns_ = now_ns + kSecond;
       best_samples_ = {sample, best_samples_[0]};
@@ -46,12 +45,10 @@ class ClockEstimator {
   [[nodiscard]] ClockSample get_best_sample() const {
     return best_samples_[best_samples_[0].round_trip_ns <= best_samples_[1].round_trip_ns ? 0 : 1];
   }
-  [[nodiscard]] TimeNs get_mean_round_trip_ns() const { return mean_round_trip_ns_; }
 
  private:
   TimeNs peer_send_ns_ = 0;
   TimeNs arrival_ns_ = 0;
-  TimeNs mean_round_trip_ns_ = 0;
   TimeNs interval_end_ns_ = 0;
   /// Of this interval and of the previous one.
   std::array<ClockSample, 2> best_samples_;

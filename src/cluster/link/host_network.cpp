@@ -1,237 +1,351 @@
 #include "cluster/link/host_network.h"
 
-#include <netdb.h>
-#include <poll.h>
+#include <fmt/ranges.h>
+#include <sodium.h>
+#include <sys/eventfd.h>
 
 #include <algorithm>
+#include <condition_variable>
+#include <list>
+#include <mutex>
+#include <thread>
 
+#include "cluster/link/peer_link.h"
 #include "core/error.h"
 
 namespace peerex {
 namespace {
 
-constexpr std::chrono::milliseconds kUpdateInterval{2};
-constexpr TimeNs kMaxHeartbeatIntervalNs = 50 * kMillisecond;
+using Lock = std::unique_lock<std::mutex>;
+using Role = TlsConnection::Role;
+
+constexpr std::chrono::nanoseconds kPollInterval{2 * kMillisecond};
+/// The time for which a host stays after a mismatch, so that every other host learns of it too.
+constexpr std::chrono::milliseconds kMismatchDelay{200};
 constexpr TimeNs kWaitReportIntervalNs = 5 * kSecond;
 constexpr std::size_t kMaxStreamMessageCount = 16'384;
+constexpr std::size_t kMaxIncomingHandshakeCount = 256;
 constexpr int kMaxDatagramsPerUpdate = 64;
-/// The kernel reduces it to net.core.rmem_max.
-constexpr int kReceiveBufferSize = 4 << 20;
+constexpr int kMaxAcceptsPerUpdate = 8;
 
-TimeNs read_clock_ns() { return std::chrono::nanoseconds(std::chrono::steady_clock::now().time_since_epoch()).count(); }
+/// A hash of what the hosts of a run must agree on.
+using RunFingerprint = std::array<unsigned char, 16>;
 
-sockaddr_in resolve_address(const HostAddress& host) {
-  const addrinfo hints{.ai_family = AF_INET, .ai_socktype = SOCK_DGRAM};
-  addrinfo* results = nullptr;
-  if (const int code = getaddrinfo(host.address.c_str(), std::to_string(host.port).c_str(), &hints, &results)) {
-    throw InputError("host {}: cannot resolve address \"{}\": {}", host.name, host.address, gai_strerror(code));
-  }
-  const sockaddr_in address = *reinterpret_cast<const sockaddr_in*>(results->ai_addr);
-  freeaddrinfo(results);
-  const in_addr_t number = ntohl(address.sin_addr.s_addr);
-  if (number == INADDR_ANY || number >= INADDR_UNSPEC_GROUP) {
-    throw InputError("host {}: address \"{}\" is not a unicast address", host.name, host.address);
-  }
-  return address;
+/// Covers `run_description` and the placement's assignments, but not its addresses, which can differ between hosts.
+RunFingerprint compute_run_fingerprint(const Placement& placement, std::string_view run_description) {
+  const std::string text = fmt::format("{}{}{}", placement.station_hosts, placement.node_hosts, run_description);
+  RunFingerprint fingerprint{};
+  crypto_generichash(fingerprint.data(), fingerprint.size(), reinterpret_cast<const unsigned char*>(text.data()),
+                     text.size(), nullptr, 0);
+  return fingerprint;
 }
+
+/// The first message of a connection in each direction. The server answers only if it accepts, or on a mismatch.
+struct Hello {
+  RunFingerprint fingerprint{};
+  HostId sender = 0;
+  HostId receiver = 0;
+  /// The stream of a dedicated connection.
+  HostStreamId stream = 0;
+  std::uint64_t is_dedicated = 0;
+  /// From the client, that of its session or 0. From the server, that of the session that the connection now serves.
+  std::uint64_t session_token = 0;
+};
+
+/// A connection whose hellos have not both been sent.
+struct Handshake {
+  std::unique_ptr<TlsConnection> connection;
+  /// Only if this host is the client.
+  std::optional<HostId> server;
+  TimeNs age_ns = 0;
+};
+
+struct Stream {
+  std::deque<HostMessage> messages;
+  std::size_t byte_count = 0;
+  std::deque<AcceptedConnection> connections;
+  std::condition_variable arrival;
+};
 
 }  // namespace
 
-struct HostNetwork::Peer {
-  HostId id;
-  SecureSession session;
-  /// Exists while the session is connected.
-  std::optional<ReliableLink> link;
-  HostStatus status;
-  HostSessionId session_count = 0;
-  TimeNs next_hello_ns = 0;
-  bool has_mismatch = false;
+/// The thread and the state that it shares with the callers. Of two hosts, that with the lower id connects.
+class HostNetwork::Endpoint {
+  friend HostNetwork;
 
-  void disconnect() {
-    session.disconnect();
-    link.reset();
-    status.session = kNoHostSession;
+ public:
+  Endpoint(const Placement& placement, HostId self, std::string_view run_description)
+      : self_(self),
+        heartbeat_interval_ns_(PeerLink::get_heartbeat_interval_ns(placement.failure_timeout_ns)),
+        tls_(placement.key),
+        fingerprint_(compute_run_fingerprint(placement, run_description)),
+        sockets_(placement, self),
+        has_mismatch_(placement.hosts.size()) {
+    for (std::size_t peer = 0; peer < placement.hosts.size(); ++peer) {
+      links_.emplace_back(sockets_, self, peer, placement.failure_timeout_ns,
+                          std::bind_front(&Endpoint::enqueue_message, this));
+    }
+    thread_ = std::jthread(std::bind_front(&Endpoint::run_thread, this));
   }
+
+ private:
+  void wake_thread() const { eventfd_write(wake_event_.get(), 1); }
+
+  void run_thread(const std::stop_token& stop) {
+    pthread_setname_np(pthread_self(), "peerex-hosts");
+    const std::stop_callback wake_on_stop(stop, [this] { wake_thread(); });
+    std::vector<pollfd> requests;
+    for (TimeNs update_ns = read_monotonic_clock_ns() - heartbeat_interval_ns_; !stop.stop_requested();) {
+      Lock lock(mutex_);
+      const TimeNs now_ns = read_monotonic_clock_ns();
+      // However long this process was stalled, one interval counts.
+      if (now_ns >= update_ns + heartbeat_interval_ns_) {
+        update_ns = now_ns;
+        update_timers();
+      }
+      receive_datagrams();
+      advance_handshakes();
+      bool has_work = false;
+      for (PeerLink& link : links_) has_work |= link.exchange_chunks();
+
+      requests.assign({{wake_event_.get(), POLLIN}});
+      std::ranges::copy(sockets_.get_poll_requests(), std::back_inserter(requests));
+      for (const Handshake& handshake : handshakes_) requests.push_back(handshake.connection->get_poll_request());
+      for (const PeerLink& link : links_) requests.push_back(link.get_poll_request());
+      lock.unlock();
+      wait_for_events(requests, has_work ? 0 : update_ns + heartbeat_interval_ns_ - now_ns);
+      if (eventfd_t count = 0; requests.front().revents != 0) eventfd_read(wake_event_.get(), &count);
+    }
+  }
+
+  // The remaining functions require mutex_.
+
+  void update_timers() {
+    const TimeNs timeout_ns = links_[self_].get_connection_timeout_ns();
+    for (Handshake& handshake : handshakes_) handshake.age_ns += heartbeat_interval_ns_;
+    // The kernel repeats an unanswered SYN only after a second, and then ever more slowly.
+    handshakes_.remove_if([&](const Handshake& handshake) {
+      const bool is_unanswered = handshake.server && !handshake.connection->has_received_bytes();
+      return handshake.age_ns > (is_unanswered ? timeout_ns / 2 : 3 * timeout_ns);
+    });
+    for (std::size_t peer = 0; peer < links_.size(); ++peer) {
+      if (peer == self_) continue;
+      links_[peer].update_timers(heartbeat_interval_ns_);
+      const auto is_with_peer = [&](const Handshake& handshake) { return handshake.server == peer; };
+      if (peer < self_ || links_[peer].is_connected() || std::ranges::any_of(handshakes_, is_with_peer)) continue;
+      handshakes_.push_back({connect_to_peer(make_hello(peer)), peer});
+    }
+  }
+
+  [[nodiscard]] Hello make_hello(HostId peer) const {
+    return {fingerprint_, self_, peer, 0, 0, links_[peer].get_session_token()};
+  }
+
+  /// Does not require mutex_.
+  [[nodiscard]] std::unique_ptr<TlsConnection> connect_to_peer(const Hello& hello) const {
+    auto connection = std::make_unique<TlsConnection>(tls_, sockets_.connect_to_host(hello.receiver), Role::kClient);
+    connection->send_message(get_bytes(hello));
+    return connection;
+  }
+
+  void receive_datagrams() {
+    for (int count = 0; count < kMaxDatagramsPerUpdate; ++count) {
+      std::array<std::byte, DatagramCipher::kMaxDatagramSize + 1> buffer;
+      const std::optional<ByteView> datagram = sockets_.receive_datagram(buffer);
+      if (!datagram) return;
+      // This host's own link never has keys, so it rejects the datagram.
+      const HostId sender = DatagramCipher::read_claimed_sender(*datagram).value_or(self_);
+      const auto rejection = links_[sender < links_.size() ? sender : self_].receive_datagram(*datagram);
+      if (!rejection) continue;
+      ++(rejection == DatagramCipher::Rejection::kReplayed ? rejected_.replayed_count
+                                                           : rejected_.unauthenticated_count);
+    }
+  }
+
+  void advance_handshakes() {
+    for (int count = 0; count < kMaxAcceptsPerUpdate; ++count) {
+      std::optional<FileDescriptor> socket = sockets_.accept_connection();
+      if (!socket) break;
+      const auto is_incoming = [](const Handshake& handshake) { return !handshake.server; };
+      if (std::cmp_equal(std::ranges::count_if(handshakes_, is_incoming), kMaxIncomingHandshakeCount)) {
+        handshakes_.erase(std::ranges::find_if(handshakes_, is_incoming));
+      }
+      handshakes_.push_back({std::make_unique<TlsConnection>(tls_, std::move(*socket), Role::kServer)});
+    }
+    for (Handshake& handshake : handshakes_) {
+      if (const std::optional<ByteView> message = handshake.connection->receive_message(0)) {
+        if (message->size() == sizeof(Hello)) handle_hello(load_value<Hello>(message->data()), handshake);
+        handshake.connection.reset();
+      } else if (handshake.connection->has_protocol_error()) {
+        ++rejected_.unauthenticated_count;
+        has_failed_handshake_ = true;
+      }
+    }
+    handshakes_.remove_if([](const Handshake& entry) { return !entry.connection || !entry.connection->is_open(); });
+  }
+
+  void handle_hello(const Hello& hello, Handshake& handshake) {
+    if (hello.receiver != self_ || hello.sender == self_ || hello.sender >= links_.size()) return;
+    PeerLink& link = links_[hello.sender];
+    Hello reply = make_hello(hello.sender);
+    if (hello.fingerprint != fingerprint_) {
+      has_mismatch_[hello.sender] = true;
+      if (!handshake.server) handshake.connection->send_message(get_bytes(reply));
+      return;
+    }
+    has_mismatch_[hello.sender] = false;
+    if (handshake.server) {
+      return link.adopt_connection(std::move(handshake.connection), Role::kClient, hello.session_token);
+    }
+
+    const bool is_same_session = hello.session_token != 0 && hello.session_token == link.get_session_token();
+    // A second process with the peer's name must not displace a live one.
+    if (!is_same_session && (hello.is_dedicated != 0 || link.is_connected())) return;
+    if (!is_same_session) reply.session_token = std::uint64_t{randombytes_random()} << 32 | randombytes_random() | 1;
+    handshake.connection->send_message(get_bytes(reply));
+    if (hello.is_dedicated == 0) {
+      return link.adopt_connection(std::move(handshake.connection), Role::kServer, reply.session_token);
+    }
+    Stream& stream = streams_[hello.stream];
+    std::erase_if(stream.connections,
+                  [&](const auto& entry) { return !links_[entry.sender].has_session(entry.session); });
+    stream.connections.push_back({hello.sender, link.get_status().session, std::move(handshake.connection)});
+    stream.arrival.notify_all();
+  }
+
+  bool enqueue_message(HostStreamId stream_id, HostMessage& message) {
+    Stream& stream = streams_[stream_id];
+    if (stream.messages.size() == kMaxStreamMessageCount || stream.byte_count > kMaxMessageSize) return false;
+    stream.byte_count += message.content.size();
+    stream.messages.push_back(std::move(message));
+    stream.arrival.notify_all();
+    return true;
+  }
+
+  /// Removes the first element of one of a stream's queues.
+  template <typename Element>
+  std::optional<Element> wait_for_element(Lock& lock, Stream& stream, std::deque<Element>& queue, TimeNs timeout_ns) {
+    if (timeout_ns > 0)
+      stream.arrival.wait_for(lock, std::chrono::nanoseconds(timeout_ns), [&] { return !queue.empty(); });
+    if (queue.empty()) return std::nullopt;
+    Element element = std::move(queue.front());
+    queue.pop_front();
+    return element;
+  }
+
+  HostId self_;
+  TimeNs heartbeat_interval_ns_;
+  TlsContext tls_;
+  RunFingerprint fingerprint_;
+  HostSockets sockets_;
+  FileDescriptor wake_event_{check_system_call(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")};
+
+  std::mutex mutex_;
+  std::deque<PeerLink> links_;
+  std::vector<bool> has_mismatch_;
+  bool has_failed_handshake_ = false;
+  std::list<Handshake> handshakes_;
+  std::map<HostStreamId, Stream> streams_;
+  RejectedDatagramCounts rejected_;
+  std::jthread thread_;
 };
 
 HostNetwork::HostNetwork(Placement placement, HostId self, std::string_view run_description)
     : placement_(std::move(placement)),
       self_(self),
-      heartbeat_interval_ns_(std::min(placement_.failure_timeout_ns / 10, kMaxHeartbeatIntervalNs)),
-      socket_(check_system_call(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket")) {
-  const RunFingerprint fingerprint = compute_run_fingerprint(placement_, run_description);
-  const HostAddress& own_host = placement_.hosts[self];
-  sockaddr_in own_address = resolve_address(own_host);
-  for (const HostAddress& host : placement_.hosts) {
-    const auto id = static_cast<HostId>(peers_.size());
-    const sockaddr_in address = resolve_address(host);
-    if (ntohl(address.sin_addr.s_addr) >> IN_CLASSA_NSHIFT != IN_LOOPBACKNET) own_address.sin_addr.s_addr = INADDR_ANY;
-    // A failure to send is handled as a lost datagram.
-    const auto transmit = [this, address](ByteView datagram) {
-      sendto(socket_.get(), datagram.data(), datagram.size(), 0, reinterpret_cast<const sockaddr*>(&address),
-             sizeof address);
-    };
-    peers_.push_back(std::make_unique<Peer>(Peer{id, {placement_.key, fingerprint, self, id, transmit}}));
-  }
-  setsockopt(socket_.get(), SOL_SOCKET, SO_RCVBUF, &kReceiveBufferSize, sizeof kReceiveBufferSize);
-  if (bind(socket_.get(), reinterpret_cast<const sockaddr*>(&own_address), sizeof own_address) != 0) {
-    throw InputError("host {}: cannot bind UDP port {}: {}", own_host.name, own_host.port, std::strerror(errno));
-  }
-  thread_ = std::jthread(std::bind_front(&HostNetwork::run_thread, this));
-}
+      endpoint_(std::make_unique<Endpoint>(placement_, self, run_description)) {}
 
 HostNetwork::~HostNetwork() = default;
 
 HostStatus HostNetwork::get_status(HostId peer) const {
-  const Lock lock(mutex_);
-  return peers_[peer]->status;
+  const Lock lock(endpoint_->mutex_);
+  return endpoint_->links_[peer].get_status();
 }
 
 RejectedDatagramCounts HostNetwork::get_rejected_counts() const {
-  const Lock lock(mutex_);
-  return rejected_;
+  const Lock lock(endpoint_->mutex_);
+  return endpoint_->rejected_;
 }
 
 HostSessionId HostNetwork::wait_for_session(HostId peer) {
   const HostAddress& host = placement_.hosts[peer];
-  for (TimeNs report_ns = read_clock_ns() + kSecond;; std::this_thread::sleep_for(kUpdateInterval)) {
-    Lock lock(mutex_);
-    if (peers_[peer]->link) return peers_[peer]->status.session;
-    if (peers_[peer]->has_mismatch) {
-      lock.unlock();
-      // The peer learns of the mismatch from the reply to its next hello.
-      std::this_thread::sleep_for(std::chrono::nanoseconds(4 * kMaxHeartbeatIntervalNs));
+  for (TimeNs report_ns = read_monotonic_clock_ns() + kSecond;; std::this_thread::sleep_for(kPollInterval)) {
+    Lock lock(endpoint_->mutex_);
+    if (const HostSessionId session = endpoint_->links_[peer].get_status().session) return session;
+    const bool has_mismatch = endpoint_->has_mismatch_[peer];
+    const bool has_failed_handshake = endpoint_->has_failed_handshake_;
+    lock.unlock();
+    if (has_mismatch) {
+      std::this_thread::sleep_for(kMismatchDelay);
       throw InputError("host {} has a different scenario, runtime, placement or executable", host.name);
     }
-    if (read_clock_ns() < report_ns) continue;
+    if (read_monotonic_clock_ns() < report_ns) continue;
     report_ns += kWaitReportIntervalNs;
-    fmt::print(stderr, "peerex: waiting for host {} at {}:{}{}\n", host.name, host.address, host.port,
-               rejected_.unauthenticated_count > 0 ? " (datagrams fail authentication: are the keys equal?)" : "");
+    fmt::print(stderr, "peerex: waiting for host {} at {}:{} (TCP and UDP){}\n", host.name, host.address, host.port,
+               has_failed_handshake ? "; connections fail authentication: are the keys equal?" : "");
   }
 }
 
 void HostNetwork::end_session(HostId peer, HostSessionId session) {
-  const Lock lock(mutex_);
-  if (peers_[peer]->link && peers_[peer]->status.session == session) peers_[peer]->disconnect();
+  const Lock lock(endpoint_->mutex_);
+  if (!endpoint_->links_[peer].has_session(session)) return;
+  endpoint_->links_[peer].end_session();
+  // Its hello asks to continue the session.
+  endpoint_->handshakes_.remove_if([&](const Handshake& handshake) { return handshake.server == peer; });
+  endpoint_->wake_thread();
 }
 
 bool HostNetwork::send_message(HostId peer, HostSessionId session, HostStreamId stream, ByteView content) {
-  const Lock lock(mutex_);
-  std::optional<ReliableLink>& link = peers_[peer]->link;
-  return link && peers_[peer]->status.session == session && link->send_message(stream, content, read_clock_ns());
+  const Lock lock(endpoint_->mutex_);
+  PeerLink& link = endpoint_->links_[peer];
+  if (!link.has_session(session) || !link.send_message(stream, content)) return false;
+  if ((link.get_poll_request().events & POLLOUT) != 0) endpoint_->wake_thread();
+  return true;
 }
 
 void HostNetwork::send_datagram(HostId peer, HostStreamId stream, ByteView content) {
-  const Lock lock(mutex_);
-  if (peers_[peer]->link) peers_[peer]->link->send_datagram(stream, content, read_clock_ns());
+  const Lock lock(endpoint_->mutex_);
+  PeerLink& link = endpoint_->links_[peer];
+  if (link.get_status().session != kNoHostSession) link.send_datagram(stream, content);
 }
 
 std::optional<HostMessage> HostNetwork::receive_message(HostStreamId stream, TimeNs timeout_ns) {
-  Lock lock(mutex_);
-  Stream& queue = streams_[stream];
-  const auto has_message = [&] { return !queue.messages.empty(); };
-  if (timeout_ns > 0) queue.arrival.wait_for(lock, std::chrono::nanoseconds(timeout_ns), has_message);
-  if (!has_message()) return std::nullopt;
-  HostMessage message = std::move(queue.messages.front());
-  queue.messages.pop_front();
-  queue.byte_count -= message.content.size();
+  Lock lock(endpoint_->mutex_);
+  Stream& queues = endpoint_->streams_[stream];
+  std::optional<HostMessage> message = endpoint_->wait_for_element(lock, queues, queues.messages, timeout_ns);
+  if (message) queues.byte_count -= message->content.size();
   return message;
 }
 
 void HostNetwork::flush_messages() {
-  const auto is_finished = [&](const std::unique_ptr<Peer>& peer) {
-    const Lock lock(mutex_);
-    return !peer->link || peer->link->is_flushed() || peer->status.silence_ns > placement_.failure_timeout_ns;
+  const auto is_finished = [&](const PeerLink& link) {
+    const Lock lock(endpoint_->mutex_);
+    return link.is_flushed() || link.get_status().silence_ns > placement_.failure_timeout_ns;
   };
-  while (!std::ranges::all_of(peers_, is_finished)) std::this_thread::sleep_for(kUpdateInterval);
+  while (!std::ranges::all_of(endpoint_->links_, is_finished)) std::this_thread::sleep_for(kPollInterval);
 }
 
-void HostNetwork::run_thread(const std::stop_token& stop) {
-  pthread_setname_np(pthread_self(), "peerex-hosts");
-  for (TimeNs previous_ns = read_clock_ns(); !stop.stop_requested();) {
-    pollfd event{socket_.get(), POLLIN};
-    poll(&event, 1, kUpdateInterval.count());
-    const Lock lock(mutex_);
-    for (int count = 0; count < kMaxDatagramsPerUpdate; ++count) {
-      std::array<std::byte, kMaxHostDatagramSize + 1> buffer;
-      const ssize_t size = recv(socket_.get(), buffer.data(), buffer.size(), 0);
-      if (size < 0) break;
-      handle_datagram(ByteView(buffer).first(size));
-    }
-
-    const TimeNs now_ns = read_clock_ns();
-    const TimeNs observed_ns = std::min(now_ns - std::exchange(previous_ns, now_ns), heartbeat_interval_ns_);
-    for (const std::unique_ptr<Peer>& peer : peers_) {
-      if (peer->id == self_) continue;
-      peer->status.silence_ns += observed_ns;
-      if (peer->link) {
-        peer->link->update(now_ns);
-      } else if (now_ns >= peer->next_hello_ns) {
-        peer->next_hello_ns = now_ns + heartbeat_interval_ns_;
-        peer->session.send_hello();
-      }
-    }
+std::unique_ptr<TlsConnection> HostNetwork::open_connection(HostId peer, HostSessionId session, HostStreamId stream) {
+  for (std::unique_ptr<TlsConnection> connection;;) {
+    Lock lock(endpoint_->mutex_);
+    const PeerLink& link = endpoint_->links_[peer];
+    if (!link.has_session(session) || link.get_status().silence_ns > placement_.failure_timeout_ns) return nullptr;
+    Hello hello = endpoint_->make_hello(peer);
+    lock.unlock();
+    hello.stream = stream;
+    hello.is_dedicated = 1;
+    if (!connection) connection = endpoint_->connect_to_peer(hello);
+    if (connection->receive_message(endpoint_->heartbeat_interval_ns_)) return connection;
+    if (connection->is_open()) continue;
+    connection.reset();
+    std::this_thread::sleep_for(std::chrono::nanoseconds(endpoint_->heartbeat_interval_ns_));
   }
 }
 
-void HostNetwork::handle_datagram(ByteView datagram) {
-  using enum SecureSession::Outcome;
-  const HostId sender = read_claimed_sender(datagram).value_or(self_);
-  if (sender == self_ || sender >= peers_.size()) {
-    ++rejected_.unauthenticated_count;
-    return;
-  }
-  Peer& peer = *peers_[sender];
-  switch (peer.session.receive_datagram(datagram)) {
-    case kPayload:
-      peer.link->receive_packet(peer.session.get_payload(), read_clock_ns());
-      peer.status.silence_ns = 0;
-      peer.status.clock = peer.link->get_clock_sample();
-      break;
-    case kConnected:
-      start_session(peer);
-      break;
-    case kHandshake:
-      break;
-    case kOtherSession:
-      // A live session keeps sending heartbeats, so a replayed hello cannot end it.
-      if (peer.status.silence_ns > placement_.failure_timeout_ns) peer.disconnect();
-      break;
-    case kMismatch:
-      peer.has_mismatch = true;
-      break;
-    case kReplayed:
-      ++rejected_.replayed_count;
-      break;
-    case kUnauthenticated:
-      ++rejected_.unauthenticated_count;
-      break;
-  }
-}
-
-void HostNetwork::start_session(Peer& peer) {
-  peer.status.session = ++peer.session_count;
-  peer.status.silence_ns = 0;
-  peer.status.clock = {};
-  peer.has_mismatch = false;
-  const auto transmit = [&peer](ByteView packet, bool is_retransmission) {
-    peer.status.sent_byte_count += packet.size();
-    peer.status.retransmission_count += is_retransmission ? 1 : 0;
-    peer.session.send_payload(packet);
-  };
-  peer.link.emplace(
-      ReliableLink::Callbacks{transmit, std::bind_front(&HostNetwork::enqueue_message, this, std::cref(peer))},
-      heartbeat_interval_ns_);
-}
-
-bool HostNetwork::enqueue_message(const Peer& peer, HostStreamId stream_id, std::vector<std::byte>& content) {
-  Stream& stream = streams_[stream_id];
-  if (stream.messages.size() == kMaxStreamMessageCount || stream.byte_count > ReliableLink::kMaxQueuedBytes)
-    return false;
-  stream.byte_count += content.size();
-  stream.messages.push_back({peer.id, peer.status.session, std::move(content)});
-  stream.arrival.notify_one();
-  return true;
+std::optional<AcceptedConnection> HostNetwork::accept_connection(HostStreamId stream, TimeNs timeout_ns) {
+  Lock lock(endpoint_->mutex_);
+  Stream& queues = endpoint_->streams_[stream];
+  return endpoint_->wait_for_element(lock, queues, queues.connections, timeout_ns);
 }
 
 }  // namespace peerex

@@ -1,12 +1,11 @@
 #pragma once
 
-#include <condition_variable>
 #include <memory>
-#include <mutex>
-#include <thread>
 
-#include "cluster/link/reliable_link.h"
-#include "core/file.h"
+#include "cluster/link/clock_estimator.h"
+#include "cluster/link/placement.h"
+#include "cluster/link/stream_multiplexer.h"
+#include "cluster/link/tls_connection.h"
 
 namespace peerex {
 
@@ -17,7 +16,7 @@ enum class HostProtocol : std::uint16_t { kNodeCommands, kNodeReplies, kCascade,
   return static_cast<HostStreamId>(protocol) << 16 | index;
 }
 
-/// Counts a host's sessions with one peer from 1. Messages are reliable and ordered within a session.
+/// Counts a host's sessions with one peer from 1. Within a session, each stream is reliable and ordered.
 using HostSessionId = std::uint32_t;
 inline constexpr HostSessionId kNoHostSession = 0;
 
@@ -27,8 +26,8 @@ struct HostStatus {
   TimeNs silence_ns = 0;
   /// Between the hosts' std::chrono::steady_clock, which is CLOCK_MONOTONIC.
   ClockSample clock;
-  std::uint64_t sent_byte_count = 0;
-  std::uint64_t retransmission_count = 0;
+  /// Without dedicated connections.
+  TrafficCounts traffic;
 };
 
 struct HostMessage {
@@ -37,23 +36,30 @@ struct HostMessage {
   std::vector<std::byte> content;
 };
 
+/// A dedicated connection that a peer has opened.
+struct AcceptedConnection {
+  HostId sender = 0;
+  HostSessionId session = kNoHostSession;
+  std::unique_ptr<TlsConnection> connection;
+};
+
 struct RejectedDatagramCounts {
-  /// Without the key, or from an ended session.
+  /// Datagrams and connections without the key, and datagrams with the keys of an earlier connection.
   std::uint64_t unauthenticated_count = 0;
   std::uint64_t replayed_count = 0;
 
   [[nodiscard]] std::uint64_t get_total() const { return unauthenticated_count + replayed_count; }
 };
 
-/// One host's UDP port: it keeps an authenticated session with every other host of the placement, which may start in
-/// any order. Thread-safe. It starts a thread for receiving, retransmission and heartbeats; a forked child cannot use
-/// it.
+/// One host's port: it keeps a session over TLS with every other host of the placement, which may start in any order.
+/// Thread-safe. It starts a thread for connecting, receiving and heartbeats; a forked child cannot use it.
 ///
-/// Silence alone never ends a session, so no message is lost in a partition. A session ends by end_session(), or when
-/// the peer has been silent for the failure timeout and asks for a new one (it restarted, or called end_session()).
+/// Neither silence nor a broken connection ends a session, so no message is lost in a partition. A session ends by
+/// end_session(), or when the peer connects without it (it restarted, or called end_session()).
 class HostNetwork {
  public:
-  static constexpr std::size_t kMaxDatagramSize = ReliableLink::kMaxFragmentSize;
+  static constexpr std::size_t kMaxDatagramSize = 1412;
+  static constexpr std::size_t kMaxMessageSize = StreamMultiplexer::kMaxQueuedBytes;
 
   /// Hosts connect only if their `run_description` and their placements' assignments are equal. Binds to loopback if
   /// every host's address is a loopback address. Throws InputError if an address or the port is unusable.
@@ -71,7 +77,7 @@ class HostNetwork {
   /// Discards the session's unacknowledged messages and starts a new handshake, unless the session has already ended.
   void end_session(HostId peer, HostSessionId session);
 
-  /// Does not block. Returns false if `session` has ended, or if 64 MiB would then be unacknowledged.
+  /// Does not block. Returns false if `session` has ended, or if kMaxMessageSize would then be unacknowledged.
   bool send_message(HostId peer, HostSessionId session, HostStreamId stream, ByteView content);
   /// Sends at most kMaxDatagramSize bytes once, if there is a session. They arrive at most once, in any order.
   void send_datagram(HostId peer, HostStreamId stream, ByteView content);
@@ -81,30 +87,18 @@ class HostNetwork {
   /// Waits until each peer has acknowledged all messages or has been silent for the failure timeout.
   void flush_messages();
 
- private:
-  struct Peer;
-  struct Stream {
-    std::deque<HostMessage> messages;
-    std::size_t byte_count = 0;
-    std::condition_variable arrival;
-  };
-  using Lock = std::unique_lock<std::mutex>;
+  /// Opens a dedicated connection, for round trips without a hand-over to another thread. Returns null if the session
+  /// has ended, or the peer is silent for the failure timeout. Unlike a session, the connection can break.
+  [[nodiscard]] std::unique_ptr<TlsConnection> open_connection(HostId peer, HostSessionId session, HostStreamId stream);
+  /// Returns the oldest connection that a peer has opened for `stream`, or nullopt after `timeout_ns`.
+  [[nodiscard]] std::optional<AcceptedConnection> accept_connection(HostStreamId stream, TimeNs timeout_ns);
 
-  void run_thread(const std::stop_token& stop);
-  // These functions require mutex_.
-  void handle_datagram(ByteView datagram);
-  void start_session(Peer& peer);
-  [[nodiscard]] bool enqueue_message(const Peer& peer, HostStreamId stream_id, std::vector<std::byte>& content);
+ private:
+  class Endpoint;
 
   Placement placement_;
   HostId self_;
-  TimeNs heartbeat_interval_ns_;
-  FileDescriptor socket_;
-  mutable std::mutex mutex_;
-  std::vector<std::unique_ptr<Peer>> peers_;
-  std::map<HostStreamId, Stream> streams_;
-  RejectedDatagramCounts rejected_;
-  std::jthread thread_;
+  std::unique_ptr<Endpoint> endpoint_;
 };
 
 }  // namespace peerex

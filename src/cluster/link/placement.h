@@ -15,7 +15,7 @@ struct HostAddress {
   std::string name;
   /// An IPv4 address or a name that resolves to one.
   std::string address;
-  /// The host's only UDP port.
+  /// The host's only port number, for TCP and UDP.
   int port = 7450;
 };
 

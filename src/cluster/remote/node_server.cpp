@@ -1,5 +1,6 @@
 #include "cluster/remote/node_server.h"
 
+#include "cluster/membership/failure_detector.h"
 #include "cluster/remote/remote_protocol.h"
 #include "executor/interface/step_codec.h"
 #include "nodes/factory/factory.h"
@@ -27,9 +28,8 @@ class NodeServer final : StepSink {
     while (!has_exited_) {
       if (const std::optional<HostMessage> message = channel_.receive_message()) {
         handle_message(*message);
-      } else if (channel_.get_peer_status().silence_ns > network_.get_placement().shutdown_timeout_ns) {
-        throw std::runtime_error(
-            fmt::format("host {} has been silent for shutdown_timeout_ms", channel_.get_peer_name()));
+      } else {
+        FailureDetector(network_).check_shutdown_timeout(channel_.get_peer());
       }
     }
     if (executor_) throw std::runtime_error(fmt::format("the run failed on host {}", channel_.get_peer_name()));

@@ -5,6 +5,7 @@
 
 #include <sstream>
 
+#include "cluster/membership/failure_detector.h"
 #include "executor/interface/step_codec.h"
 
 namespace peerex {
@@ -164,8 +165,7 @@ bool RemoteHost::wait_for_reply() {
       reply_ = std::move(message->content);
       return true;
     }
-    const HostStatus status = channel_.get_peer_status();
-    if (status.session != session_ || status.silence_ns > network_.get_placement().failure_timeout_ns) return false;
+    if (FailureDetector(network_).has_failed(channel_.get_peer(), session_)) return false;
   }
 }
 
@@ -191,8 +191,8 @@ nlohmann::json RemoteHost::describe_host() const {
           {"max_wait_ms", max_wait_ms_},
           {"round_trip_us", to_us(status.clock.round_trip_ns)},
           {"clock_offset_us", to_us(status.clock.offset_ns)},
-          {"sent_byte_count", status.sent_byte_count},
-          {"retransmission_count", status.retransmission_count}};
+          {"sent_byte_count", status.traffic.sent_byte_count},
+          {"retransmission_count", status.traffic.retransmission_count}};
 }
 
 }  // namespace peerex

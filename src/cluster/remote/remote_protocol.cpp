@@ -40,7 +40,7 @@ std::optional<HostMessage> RemoteChannel::receive_message() const {
   thread_local const std::shared_ptr<ZSTD_DCtx> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
   const std::vector<std::byte>& compressed = message->content;
   const std::size_t size = check_zstd(ZSTD_getFrameContentSize(compressed.data(), compressed.size()));
-  std::vector<std::byte> content(std::min(size, ReliableLink::kMaxQueuedBytes));
+  std::vector<std::byte> content(std::min(size, HostNetwork::kMaxMessageSize));
   check_zstd(ZSTD_decompressDCtx(context.get(), content.data(), content.size(), compressed.data(), compressed.size()));
   message->content = std::move(content);
   return message;

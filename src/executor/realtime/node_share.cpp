@@ -1,3 +1,4 @@
+#include "cluster/membership/failure_detector.h"
 #include "cluster/remote/node_server.h"
 #include "executor/realtime/datagram_relay.h"
 #include "executor/realtime/realtime.h"
@@ -69,8 +70,7 @@ class NodeShare {
 
   void follow_station_clock() {
     const HostStatus status = network_.get_status(station_host_);
-    if (status.silence_ns > network_.get_placement().shutdown_timeout_ns)
-      throw_station_error("has been silent for shutdown_timeout_ms");
+    FailureDetector(network_).check_shutdown_timeout(station_host_);
     if (!station_clock_ || status.clock.round_trip_ns == kNever) return;
     const TimeNs epoch_ns = station_clock_->epoch_ns - status.clock.offset_ns;
     const PlantClock& clock = context_.clock;

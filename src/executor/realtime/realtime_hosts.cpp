@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cluster/membership/failure_detector.h"
+
 namespace peerex {
 
 RealtimeHosts::RealtimeHosts(RealtimeContext& context, HostNetwork* network)
@@ -55,16 +57,16 @@ void RealtimeHosts::poll_hosts(HostObserver& observer) {
 
 void RealtimeHosts::update_host(HostId id, RemoteHost& host, HostObserver& observer) {
   const Placement& placement = network_->get_placement();
-  const HostStatus status = network_->get_status(id);
-  const bool has_restarted = status.session != host.session && status.session != kNoHostSession;
-  const bool is_silent = status.session == kNoHostSession || status.silence_ns > placement.failure_timeout_ns;
+  const HostSessionId live_session = FailureDetector(*network_).find_live_session(id);
+  const bool is_silent = live_session == kNoHostSession;
+  const bool has_restarted = !is_silent && live_session != host.session;
   if ((is_silent || has_restarted) && !std::exchange(host.is_lost, true) && clock_command_) {
-    const TimeNs silence_ns = std::max(status.silence_ns, placement.failure_timeout_ns);
+    const TimeNs silence_ns = std::max(network_->get_status(id).silence_ns, placement.failure_timeout_ns);
     for (const NodeId node : placement.list_nodes(0, id)) observer.handle_host_loss(node, silence_ns);
   }
   if (is_silent || !std::exchange(host.is_lost, false)) return;
   if (has_restarted) {
-    host.session = status.session;
+    host.session = live_session;
     send_command(id, JoinCommand{run_id_, !clock_command_});
     if (clock_command_) send_command(id, *clock_command_);
     for (const ReleasedEvent& event : context_.released_events.get_events()) send_command(id, event);

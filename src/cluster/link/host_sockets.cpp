@@ -1,0 +1,104 @@
+#include "cluster/link/host_sockets.h"
+
+#include <netdb.h>
+#include <netinet/tcp.h>
+
+#include <chrono>
+
+#include "core/error.h"
+
+namespace peerex {
+namespace {
+
+constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
+/// The kernel reduces it to net.core.rmem_max.
+constexpr int kDatagramBufferSize = 4 << 20;
+/// A small message waits in the kernel behind at most this much of a large one, besides what is in flight.
+constexpr int kMaxUnsentSize = 64 << 10;
+
+sockaddr_in resolve_address(const HostAddress& host) {
+  const addrinfo hints{.ai_family = AF_INET, .ai_socktype = SOCK_DGRAM};
+  addrinfo* results = nullptr;
+  if (const int code = getaddrinfo(host.address.c_str(), std::to_string(host.port).c_str(), &hints, &results)) {
+    throw InputError("host {}: cannot resolve address \"{}\": {}", host.name, host.address, gai_strerror(code));
+  }
+  const sockaddr_in address = *reinterpret_cast<const sockaddr_in*>(results->ai_addr);
+  freeaddrinfo(results);
+  const in_addr_t number = ntohl(address.sin_addr.s_addr);
+  if (number == INADDR_ANY || number >= INADDR_UNSPEC_GROUP) {
+    throw InputError("host {}: address \"{}\" is not a unicast address", host.name, host.address);
+  }
+  return address;
+}
+
+const sockaddr* to_generic(const sockaddr_in& address) { return reinterpret_cast<const sockaddr*>(&address); }
+
+void set_option(const FileDescriptor& socket, int level, int name, int value) {
+  setsockopt(socket.get(), level, name, &value, sizeof value);
+}
+
+/// An accepted socket inherits the options of the listener.
+FileDescriptor create_tcp_socket() {
+  FileDescriptor result(socket(AF_INET, SOCK_STREAM | kSocketFlags, 0));
+  set_option(result, SOL_SOCKET, SO_REUSEADDR, 1);
+  set_option(result, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(result, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentSize);
+  set_option(result, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
+  return result;
+}
+
+}  // namespace
+
+TimeNs read_monotonic_clock_ns() {
+  return std::chrono::nanoseconds(std::chrono::steady_clock::now().time_since_epoch()).count();
+}
+
+void wait_for_events(std::span<pollfd> requests, TimeNs timeout_ns) {
+  const timespec timeout{timeout_ns / kSecond, timeout_ns % kSecond};
+  ppoll(requests.data(), requests.size(), &timeout, nullptr);
+}
+
+HostSockets::HostSockets(const Placement& placement, HostId self)
+    : listener_(create_tcp_socket()),
+      datagram_socket_(check_system_call(socket(AF_INET, SOCK_DGRAM | kSocketFlags, 0), "socket")) {
+  for (const HostAddress& host : placement.hosts) addresses_.push_back(resolve_address(host));
+  sockaddr_in own_address = addresses_[self];
+  for (const sockaddr_in& address : addresses_) {
+    if (ntohl(address.sin_addr.s_addr) >> IN_CLASSA_NSHIFT != IN_LOOPBACKNET) own_address.sin_addr.s_addr = INADDR_ANY;
+  }
+  set_option(datagram_socket_, SOL_SOCKET, SO_RCVBUF, kDatagramBufferSize);
+  const auto check_binding = [&](int result, std::string_view protocol) {
+    if (result == 0) return;
+    const HostAddress& host = placement.hosts[self];
+    throw InputError("host {}: cannot bind {} port {}: {}", host.name, protocol, host.port, std::strerror(errno));
+  };
+  check_binding(bind(datagram_socket_.get(), to_generic(own_address), sizeof own_address), "UDP");
+  check_binding(bind(listener_.get(), to_generic(own_address), sizeof own_address), "TCP");
+  check_binding(listen(listener_.get(), SOMAXCONN), "TCP");
+}
+
+// A forked child may still have the listener.
+HostSockets::~HostSockets() { shutdown(listener_.get(), SHUT_RDWR); }
+
+FileDescriptor HostSockets::connect_to_host(HostId host) const {
+  FileDescriptor result = create_tcp_socket();
+  std::ignore = connect(result.get(), to_generic(addresses_[host]), sizeof(sockaddr_in));
+  return result;
+}
+
+std::optional<FileDescriptor> HostSockets::accept_connection() const {
+  const int descriptor = accept4(listener_.get(), nullptr, nullptr, kSocketFlags);
+  return descriptor < 0 ? std::nullopt : std::optional(FileDescriptor(descriptor));
+}
+
+void HostSockets::send_datagram(HostId host, ByteView datagram) const {
+  sendto(datagram_socket_.get(), datagram.data(), datagram.size(), 0, to_generic(addresses_[host]),
+         sizeof(sockaddr_in));
+}
+
+std::optional<ByteView> HostSockets::receive_datagram(std::span<std::byte> buffer) const {
+  const ssize_t size = recv(datagram_socket_.get(), buffer.data(), buffer.size(), 0);
+  return size < 0 ? std::nullopt : std::optional<ByteView>(buffer.first(size));
+}
+
+}  // namespace peerex

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <netinet/in.h>
+#include <poll.h>
+
+#include <optional>
+
+#include "cluster/link/placement.h"
+#include "core/file.h"
+
+namespace peerex {
+
+[[nodiscard]] TimeNs read_monotonic_clock_ns();
+/// Calls ppoll(2). A signal may end the wait early.
+void wait_for_events(std::span<pollfd> requests, TimeNs timeout_ns);
+
+/// A host's TCP and UDP port, and the addresses of all hosts. Every socket is non-blocking. Thread-safe.
+class HostSockets {
+ public:
+  /// Binds to loopback if every host's address is a loopback address.
+  /// Throws InputError if an address or the port is unusable.
+  HostSockets(const Placement& placement, HostId self);
+  HostSockets(HostSockets&&) = delete;
+  ~HostSockets();
+
+  /// Starts to connect. A failure shows in the first read.
+  [[nodiscard]] FileDescriptor connect_to_host(HostId host) const;
+  [[nodiscard]] std::optional<FileDescriptor> accept_connection() const;
+  /// A failure is a lost datagram.
+  void send_datagram(HostId host, ByteView datagram) const;
+  /// Returns a part of `buffer`, or nullopt if no datagram is waiting.
+  [[nodiscard]] std::optional<ByteView> receive_datagram(std::span<std::byte> buffer) const;
+
+  [[nodiscard]] std::array<pollfd, 2> get_poll_requests() const {
+    return {{{listener_.get(), POLLIN}, {datagram_socket_.get(), POLLIN}}};
+  }
+
+ private:
+  std::vector<sockaddr_in> addresses_;
+  FileDescriptor listener_;
+  FileDescriptor datagram_socket_;
+};
+
+}  // namespace peerex

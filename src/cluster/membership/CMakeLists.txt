@@ -1,0 +1,1 @@
+peerex_add_module(cluster_membership MODULES core cluster_link)

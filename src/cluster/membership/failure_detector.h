@@ -1,0 +1,42 @@
+#pragma once
+
+#include <set>
+
+#include "cluster/link/host_network.h"
+
+namespace peerex {
+
+enum class HostHealth : std::uint8_t {
+  kAlive,
+  kSilent,        ///< For longer than the failure timeout. The session continues if the host returns.
+  kSessionEnded,  ///< The host has restarted, or one end has ended the session.
+};
+
+/// Decides from the heartbeats whether another host has failed. It keeps no state, and is thread-safe.
+class FailureDetector {
+ public:
+  /// `network` outlives the object.
+  explicit FailureDetector(const HostNetwork& network)
+      : FailureDetector(network.get_placement(), [&network](HostId host) { return network.get_status(host); }) {}
+  /// `placement` outlives the object.
+  FailureDetector(const Placement& placement, std::function<HostStatus(HostId)> get_status)
+      : placement_(placement), get_status_(std::move(get_status)) {}
+
+  [[nodiscard]] HostHealth get_health(HostId host, HostSessionId session) const;
+  [[nodiscard]] bool has_failed(HostId host, HostSessionId session) const {
+    return get_health(host, session) != HostHealth::kAlive;
+  }
+  /// Returns the host's present session, or kNoHostSession if it has none or is silent.
+  [[nodiscard]] HostSessionId find_live_session(HostId host) const;
+  /// Returns the hosts that have failed and, if there is one, those that have been silent for half the timeout. So a
+  /// host that is cut off finds all others at once. If it reported one of them first, the rest would exclude that one.
+  [[nodiscard]] std::set<HostId> find_failed_hosts(const std::map<HostId, HostSessionId>& sessions) const;
+  /// Throws if `host` has been silent for the shutdown timeout.
+  void check_shutdown_timeout(HostId host) const;
+
+ private:
+  const Placement& placement_;
+  std::function<HostStatus(HostId)> get_status_;
+};
+
+}  // namespace peerex

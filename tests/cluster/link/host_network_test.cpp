@@ -1,0 +1,133 @@
+#include "cluster/link/host_network.h"
+
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <random>
+#include <thread>
+
+#include "core/error.h"
+
+namespace peerex {
+namespace {
+
+constexpr TimeNs kTimeoutNs = 60 * kSecond;
+
+template <typename Condition>
+[[nodiscard]] bool wait_until(Condition is_met) {
+  for (TimeNs waited_ns = 0; waited_ns < kTimeoutNs && !is_met(); waited_ns += kMillisecond) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+  return is_met();
+}
+
+std::vector<std::byte> make_content(std::size_t size) {
+  std::vector<std::byte> content(size);
+  std::ranges::generate(content, [random = std::minstd_rand(size)]() mutable { return std::byte(random() >> 8); });
+  return content;
+}
+
+class HostNetworkTest : public testing::Test {
+ protected:
+  HostNetworkTest() {
+    // A loopback address that only this process uses.
+    const int id = getpid();
+    const std::string address = fmt::format("127.{}.{}.{}", 64 + (id >> 16), id >> 8 & 255, id & 255);
+    placement_.hosts = {{"first", address, 17450}, {"second", address, 17451}};
+    placement_.failure_timeout_ns = kTimeoutNs;
+  }
+
+  void start_host(HostId host, std::string_view run_description = "run") {
+    hosts_[host].reset();
+    hosts_[host].emplace(placement_, host, run_description);
+  }
+
+  void connect_hosts() {
+    for (const HostId host : {0, 1}) start_host(host);
+    for (const HostId host : {0, 1}) ASSERT_EQ(hosts_[host]->wait_for_session(1 - host), 1);
+  }
+
+  Placement placement_;
+  std::array<std::optional<HostNetwork>, 2> hosts_;
+};
+
+TEST_F(HostNetworkTest, CarriesMessagesAndDatagramsInBothDirections) {
+  connect_hosts();
+  for (const HostId sender : {0, 1}) {
+    HostNetwork& receiver = *hosts_[1 - sender];
+    for (const std::size_t size : {0, 1, 16'000, 16'001, 5'000'000}) {
+      ASSERT_TRUE(hosts_[sender]->send_message(1 - sender, 1, 5, make_content(size)));
+      const HostMessage message = receiver.receive_message(5, kTimeoutNs).value();
+      EXPECT_EQ(message.sender, sender);
+      EXPECT_TRUE(message.content == make_content(size));
+    }
+    hosts_[sender]->send_datagram(1 - sender, 6, make_content(HostNetwork::kMaxDatagramSize));
+    EXPECT_EQ(receiver.receive_message(6, kTimeoutNs).value().content, make_content(HostNetwork::kMaxDatagramSize));
+    ASSERT_TRUE(wait_until([&] { return receiver.get_status(sender).clock.round_trip_ns != kNever; }));
+    const ClockSample clock = receiver.get_status(sender).clock;
+    EXPECT_LE(std::abs(clock.offset_ns), clock.round_trip_ns / 2 + 1);
+  }
+}
+
+TEST_F(HostNetworkTest, StreamThatIsReadLateLosesNothing) {
+  connect_hosts();
+  constexpr int kMessageCount = 20'000;
+  for (int index = 0; index < kMessageCount; ++index) ASSERT_TRUE(hosts_[0]->send_message(1, 1, 5, get_bytes(index)));
+  std::this_thread::sleep_for(std::chrono::milliseconds(300));
+  for (int index = 0; index < kMessageCount; ++index) {
+    ASSERT_EQ(load_value<int>(hosts_[1]->receive_message(5, kTimeoutNs).value().content.data()), index);
+  }
+}
+
+TEST_F(HostNetworkTest, RestartOrEndOfSessionAtEitherEndGivesANewSession) {
+  connect_hosts();
+  for (const HostId host : {0, 1}) {
+    const HostId other = 1 - host;
+    for (const bool is_restart : {false, true}) {
+      const HostSessionId old_session = hosts_[other]->get_status(host).session;
+      is_restart ? start_host(host) : hosts_[host]->end_session(other, hosts_[host]->get_status(other).session);
+      ASSERT_TRUE(hosts_[host]->send_message(other, hosts_[host]->wait_for_session(other), 5, {}));
+      EXPECT_EQ(hosts_[other]->receive_message(5, kTimeoutNs).value().session, old_session + 1);
+      EXPECT_FALSE(hosts_[other]->send_message(host, old_session, 5, {}));
+      EXPECT_EQ(hosts_[other]->open_connection(host, old_session, 5), nullptr);
+    }
+  }
+}
+
+TEST_F(HostNetworkTest, DedicatedConnectionCarriesRoundTripsAndReportsItsEnd) {
+  connect_hosts();
+  std::unique_ptr<TlsConnection> client = hosts_[1]->open_connection(0, 1, 9);
+  const AcceptedConnection server = hosts_[0]->accept_connection(9, kTimeoutNs).value();
+  EXPECT_EQ(server.sender, 1);
+  std::jthread echo_thread([&] {
+    while (const auto message = server.connection->receive_message(kTimeoutNs))
+      server.connection->send_message(*message);
+  });
+  for (const std::size_t size : {0, 100, 20'000'000, 1}) {
+    client->send_message(make_content(size));
+    EXPECT_TRUE(std::ranges::equal(client->receive_message(kTimeoutNs).value(), make_content(size)));
+  }
+  client.reset();
+  echo_thread.join();
+  EXPECT_FALSE(server.connection->is_open());
+}
+
+TEST_F(HostNetworkTest, HostWithAnotherKeyGetsNoSession) {
+  start_host(0);
+  placement_.key[31] = 1;
+  start_host(1);
+  for (const HostId host : {0, 1}) {
+    EXPECT_TRUE(wait_until([&] { return hosts_[host]->get_rejected_counts().unauthenticated_count > 1; }));
+    EXPECT_EQ(hosts_[host]->get_status(1 - host).session, kNoHostSession);
+  }
+}
+
+TEST_F(HostNetworkTest, HostsOfDifferentRunsRefuseEachOther) {
+  start_host(0);
+  start_host(1, "another run");
+  for (const HostId host : {0, 1}) EXPECT_THROW(hosts_[host]->wait_for_session(1 - host), InputError);
+}
+
+}  // namespace
+}  // namespace peerex

@@ -1,0 +1,1 @@
+peerex_add_tests(cluster_membership peerex_cluster_membership)
