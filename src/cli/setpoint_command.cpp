@@ -22,9 +22,9 @@ class SetpointCommand : public PlantCommand {
       return 0;
     }
     const std::string reason = outcome["reason"];
-    if (outcome["result"] == "unknown" && reason == get_name(ReplyReason::kRequestIdConflict)) {
+    if (outcome["result"] == "unknown" && reason == get_name(ReplyReason::kRequestIdExpired)) {
       throw std::runtime_error(fmt::format(
-          "unknown ({}): the id was also used with another value or mode; check the unit's setpoint, and use a new id",
+          "unknown ({}): the id was used too long ago to tell its result; check the unit's setpoint, and use a new id",
           reason));
     }
     if (outcome["result"] == "unknown") {

@@ -173,6 +173,19 @@ TEST(Setpoints, GatewayClockDoesNotAffectTheOrder) {
   EXPECT_THAT(run.get_final_setpoints(), Each(1.002));
 }
 
+TEST(Setpoints, RestartedGatewayRepeatsNoVersionWhileVersionsAreAheadOfTheClocks) {
+  // Only c4 accepts the binding of b, and the read for c does not reach c4.
+  const UnitRun run(
+      300, {make_event(1, "clock_error", "u01.*", 60, "offset_us = 1e7"), make_request(30, 1.001, "a"),
+            make_request(199.9, 1.002, "b"), make_event(201.9, "isolate", "gateway1", 2, "from = 'u01.c[123]'"),
+            make_event(202.9, "crash", "gateway1", 5), make_event(210, "isolate", "gateway1", 50, "from = 'u01.c4'"),
+            make_request(240, 1.003, "c"), make_event(265, "isolate", "gateway2", 0, "from = 'u01.c1'"),
+            make_request(270, 1.002, "b", 2)});
+  ASSERT_THAT(run.get_results(), ElementsAre("acknowledged", "unknown", "acknowledged", "acknowledged"));
+  EXPECT_LT(run.get_attempts().at(3).reply.version, run.get_attempts().at(2).reply.version);
+  EXPECT_THAT(run.get_final_setpoints(), Each(1.003));
+}
+
 TEST(Setpoints, PausedGatewayWritesNothingLate) {
   const UnitRun run(260, {make_request(5, 1.001, "a"), make_event(6.5, "pause", "gateway1", 200),
                           make_request(10, 1.003, "b"), make_request(50, 1.002, "c", 2)});

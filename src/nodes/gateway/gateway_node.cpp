@@ -18,7 +18,7 @@ GatewayNode::GatewayNode(const BootContext& context)
       core_(context),
       monitor_(context, core_),
       queues_(context.plant.layout.unit_count,
-              RequestQueue(context.plant, context.plant.layout.get_role_index(node_))) {}
+              RequestQueue(context.plant, context.plant.layout.get_role_index(node_), incarnation_)) {}
 
 void GatewayNode::step(const StepInput& input, std::span<const StorageCompletion> completions, StepOutput& output) {
   // The free-running counter measures a pause even if the clock is stepped during it.

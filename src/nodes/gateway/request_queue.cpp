@@ -10,6 +10,7 @@ namespace {
 /// These leave half of their ranges for counting, whatever the clocks say. Versions stay below 2^53.
 constexpr std::uint64_t kMaxTimeVersion = std::uint64_t{1} << 52;
 constexpr std::uint64_t kMaxTimeRound = std::uint64_t{1} << (kRoundBitCount - 1);
+constexpr std::uint64_t kMaxVersionSkip = std::uint64_t{1} << 24;
 /// So many requests begin in one cycle that their versions do not run ahead of plant time.
 constexpr int kMaxStartsPerCycle = kVersionTicksPerCycle / 2;
 
@@ -31,9 +32,10 @@ ClientReply make_unwritten_reply(const ClientRequest& request, ReplyReason reaso
   return make_reply(request, 0, is_only ? SetpointResult::kRefused : SetpointResult::kUnknown, reason);
 }
 
-RequestQueue::RequestQueue(const PlantConfig& plant, int gateway_index)
+RequestQueue::RequestQueue(const PlantConfig& plant, int gateway_index, std::uint64_t incarnation)
     : gateway_count_(plant.layout.gateway_count),
       gateway_index_(gateway_index),
+      incarnation_(incarnation),
       first_cycle_(plant.timing.first_cycle - kWarmUpCycleCount),
       timeout_cycles_(32 + 4 * get_round_trip_cycles(plant.timing)),
       backoff_cycles_(2 * get_round_trip_cycles(plant.timing) + 2 +
@@ -145,8 +147,14 @@ std::optional<ClientReply> RequestQueue::advance_binding(Attempt& attempt) {
 }
 
 std::uint64_t RequestQueue::assign_version(const ReplyHistory::Reading& reading) {
-  last_version_ = gateway_index_ + get_next_number(std::max(last_version_, reading.highest_version), reading.cycle,
-                                                   kVersionTicksPerCycle, gateway_count_, kMaxTimeVersion);
+  const auto get_next_version = [&](std::uint64_t last_version, Cycle cycle) {
+    return gateway_index_ +
+           get_next_number(last_version, cycle, kVersionTicksPerCycle, gateway_count_, kMaxTimeVersion);
+  };
+  // Time keeps a restarted gateway from repeating a version that no quorum shows, unless the versions are ahead of it.
+  if (last_version_ == 0 && reading.highest_version > get_next_version(0, reading.cycle + kVoteWindowCycles))
+    last_version_ = reading.highest_version + incarnation_ % kMaxVersionSkip;
+  last_version_ = get_next_version(std::max(last_version_, reading.highest_version), reading.cycle);
   return last_version_;
 }
 

@@ -20,7 +20,7 @@ class RequestQueue {
     SetpointPoll::Items items;
   };
 
-  RequestQueue(const PlantConfig& plant, int gateway_index);
+  RequestQueue(const PlantConfig& plant, int gateway_index, std::uint64_t incarnation);
 
   [[nodiscard]] bool is_empty() const { return attempts_.empty(); }
   /// Returns false if the queue is full.
@@ -61,6 +61,7 @@ class RequestQueue {
 
   std::uint64_t gateway_count_;
   std::uint64_t gateway_index_;
+  std::uint64_t incarnation_;
   Cycle first_cycle_;
   /// An attempt fails if it has been reading, or binding, for this long.
   std::int64_t timeout_cycles_;
