@@ -66,7 +66,10 @@ count below 2^24, which makes a repetition improbable and not impossible.
 | Register, power loss and eviction at any time, with a phase's requests as one action | Stopped above 20 million |
 | And eviction only below an acknowledged version (kept) | 7.0 million |
 
-The correct model showed no violation in any of these.
+The correct model showed no violation in any of these. Its first version of the register was too weak, though: a start by
+two controllers passed, because with one fault nobody could lag at an acknowledgement. Now the fourth controller stops
+driving there. The replay found one difference in the code: a controller that rejoined with its stored version did not
+sync it again before it had an epoch, and so could not confirm it.
 
 ## Stores
 

@@ -46,6 +46,7 @@
 #define BALLOT(a) (attempts[a].epoch * 4 + (a) + 1)
 /* The request without an id is in this element of `attempts`. */
 #define OTHER ATTEMPT_COUNT
+#define NEW_VERSION(a) (attempts[a].read_version + 4 + ((a) + 1) % (OTHER + 1))
 
 #define READING_EPOCHS 1
 #define COPYING 2
@@ -164,7 +165,7 @@ inline read_register(i) {
 inline assign_version(a) {
   if
   :: A(a).version == 0 ->
-     A(a).version = (A(a).read_version / 4 + 1) * 4 + a;
+     A(a).version = NEW_VERSION(a);
      assert(A(a).version > A(a).earlier_acknowledged)
   :: else
   fi;
@@ -175,7 +176,7 @@ inline assign_version(a) {
 }
 
 inline propose(a) {
-  printf("propose %d %d\n", a, (A(a).read_version / 4 + 1) * 4 + a);
+  printf("propose %d %d\n", a, NEW_VERSION(a));
   assign_version(a);
   A(a).phase = ACCEPTING;
   printf("expect_proposal %d %d %d\n", a, BALLOT(a), A(a).version)
@@ -289,6 +290,18 @@ inline set_register(i, new_version) {
   C(i).is_joining = 0;
   sync_store(i);
   assert(C(i).setpoint >= acknowledged_version)
+}
+
+/* A controller that lacks the version has missed the witnesses, and so has stopped driving. */
+inline acknowledge(a) {
+  acknowledged_version = A(a).version;
+  for (temporary : 0 .. 3) {
+    if
+    :: C(temporary).setpoint < acknowledged_version -> printf("stop %d\n", temporary); C(temporary).is_joining = 1
+    :: else
+    fi
+  }
+  printf("acknowledge %d\n", acknowledged_version)
 }
 
 /* Stores the states that differ only in the order of the controllers once. */
@@ -419,13 +432,13 @@ inline reset_state() {
 #ifdef BREAK_ACKNOWLEDGE_WITH_TWO
 #define REQUIRED_HOLDER_COUNT 2
 #else
-#define REQUIRED_HOLDER_COUNT MAX(DRIVING_COUNT, QUORUM_SIZE)
+#define REQUIRED_HOLDER_COUNT QUORUM_SIZE
 #endif
 #define REGISTER_OPTIONS(a) \
   FOR_EACH_CONTROLLER(WRITE_OPTION, a) \
   :: d_step { A(a).phase == WRITING && A(a).version > acknowledged_version && \
               HOLDER_COUNT(A(a).version) >= REQUIRED_HOLDER_COUNT -> \
-              printf("acknowledge %d\n", A(a).version); acknowledged_version = A(a).version }
+              acknowledge(a) }
 #define READ_OPTION(unused, j) \
   :: d_step { A(OTHER).phase == IDLE && DRIVING_COUNT - !C(j).is_joining == 3 -> read_register(GET_MEMBER(j, 1)); \
               read_register(GET_MEMBER(j, 2)); read_register(GET_MEMBER(j, 3)); assign_version(OTHER); \

@@ -188,7 +188,9 @@ def test_refused_and_unknown_are_distinct_and_counted():
         assert plant.send_request(SETPOINT, {**request, "value_pu": 1.002})[0] == 409
 
         plant.inject_fault("crash", "u01.c[12]")
-        plant.wait_for_time(plant.inject_fault("disk_fault", "u02.c*", "mode=sync_error"))
+        # Three controllers of u02 apply a write, but without witnesses it cannot be acknowledged.
+        plant.inject_fault("crash", "u02.c1")
+        plant.wait_for_time(plant.inject_fault("isolate", "u02.b*", "direction=out"))
         for unit, expected_result, http_status, exception_code, exit_status in [(1, "refused", 503, 6, 1),
                                                                                 (2, "unknown", 504, 11, 3)]:
             status, reply = plant.send_request(f"units/u0{unit}/setpoint", {"value_pu": 1.002})

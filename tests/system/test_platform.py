@@ -35,7 +35,7 @@ def test_udp_transport_reports_a_missing_loopback_interface():
     assert result.returncode == 3 and "127.0.0.1" in result.stderr
 
 
-def test_request_id_is_durable_before_a_controller_stores_the_setpoint():
+def test_plant_directory_is_durable_before_a_controller_stores_the_setpoint():
     tracing = ["-f", "--seccomp-bpf", "-y", "-o", "trace", "-e", "trace=fsync,fdatasync,syncfs"]
 
     def trace_plant():
@@ -51,10 +51,9 @@ def test_request_id_is_durable_before_a_controller_stores_the_setpoint():
         return [(call, os.path.relpath(path)) for call, path in calls]
 
     calls = trace_plant()
-    index = calls.index(("fdatasync", "runs/plant/operator/request-ids.v1"))
-    rename_index = calls.index(("fdatasync", "runs/plant/operator/request-ids.v1.tmp"))
+    index = calls.index(("fdatasync", "runs/plant/operator/identity.json.tmp"))
     assert {("fsync", "."), ("fsync", "runs"), ("fsync", "runs/plant")} <= set(calls[:index])
-    assert ("fsync", "runs/plant/operator") in calls[rename_index:index]
+    assert ("fsync", "runs/plant/operator") in calls[index:]
     assert len({path for _, path in calls[index:] if "nodes/u01.c" in path}) >= 3
 
     with start_plant("--jobs", 1, directory="runs/plant") as plant:

@@ -21,7 +21,8 @@ class SetpointStore {
   [[nodiscard]] const std::optional<Setpoint>& get_setpoint() const { return header_.setpoint; }
   /// The version may be lower than the previous one.
   void set_setpoint(const Setpoint& setpoint) {
-    if (!header_.setpoint || header_.setpoint->version != setpoint.version) [[unlikely]]
+    const bool is_new = !header_.setpoint || header_.setpoint->version != setpoint.version;
+    if (is_new || (synced_version_ != setpoint.version && !is_header_submitted_)) [[unlikely]]
       change_setpoint(setpoint);
   }
   /// A power loss would leave this version or a higher one.

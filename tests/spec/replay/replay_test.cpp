@@ -77,7 +77,7 @@ class Unit {
   /// The model sorts its controllers after each action.
   void translate_indices(const std::string& action, std::vector<std::uint64_t>& arguments) {
     if (action == "swap") std::swap(indices_[arguments[0]], indices_[arguments[1]]);
-    if (std::set<std::string>{"expect", "query", "restart", "evict", "write"}.contains(action))
+    if (std::set<std::string>{"expect", "query", "restart", "evict", "write", "stop"}.contains(action))
       arguments[0] = indices_[arguments[0]];
     if (std::set<std::string>{"query", "prepare", "accept", "vote", "poll"}.contains(action))
       arguments[1] = indices_[arguments[1]];
@@ -98,6 +98,8 @@ class Unit {
       restart_controller(arguments[0], arguments[1] != 0);
     } else if (action == "evict") {
       evict_binding(arguments[0]);
+    } else if (action == "stop") {
+      controllers_[arguments[0]]->is_driving = false;
     } else if (action == "write") {
       controllers_[arguments[0]]->store.set_setpoint({.version = arguments[1]});
       controllers_[arguments[0]]->is_driving = true;
