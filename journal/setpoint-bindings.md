@@ -14,7 +14,7 @@ Paxos for each id. `request-table-disputes.md`, `concurrent-attempts.md` and `re
 | Checker's allowances for a second version | 3 | 0 |
 | Ids kept for each unit | 160, and 250,000 in the simulator | 16,384 |
 | Lines in controller, gateway and messages | 1,078, and 85 for the id log | 1,626, of which Paxos and catch-up are 363 |
-| Lines of model | 766 in two files, not tied to the code | 475, replayed on the classes |
+| Lines of model | 766 in two files, not tied to the code | 490, replayed on the classes |
 | Command, witness and peer state | 48, 40 and 156 bytes | 40, 32 and 140 |
 | Syncs for a request, on each controller | 1 | 1 without an id, 2 with one |
 
@@ -60,16 +60,17 @@ count below 2^24, which makes a repetition improbable and not impossible.
 |---|---|
 | Two attempts, one restart, every message an action | 1.06 million |
 | And the controllers sorted, and dead variables cleared | 85,000 |
-| Two restarts | 4.0 million; unfinished after 100 s without the sorting |
-| A power loss of all four, with both queries of a phase as one action | 1.6 million |
+| Two restarts | 4.0 million, later 4.5; unfinished after 100 s without the sorting |
+| A power loss of all four, with both queries of a phase as one action | 1.6 million, later 5.5 |
 | With the register, every message an action | Unfinished after 150 s |
 | Register, power loss and eviction at any time, with a phase's requests as one action | Stopped above 20 million |
-| And eviction only below an acknowledged version (kept) | 7.0 million |
+| And eviction only below an acknowledged version (kept) | 7.1 million |
 
 The correct model showed no violation in any of these. Its first version of the register was too weak, though: a start by
 two controllers passed, because with one fault nobody could lag at an acknowledgement. Now the fourth controller stops
 driving there. The replay found one difference in the code: a controller that rejoined with its stored version did not
-sync it again before it had an epoch, and so could not confirm it.
+sync it again before it had an epoch, and so could not confirm it. It found one in the model too, which raised a source to
+the querying controller's present epoch instead of the one that it had chosen.
 
 ## Stores
 

@@ -61,13 +61,15 @@ typedef Controller {
   unsigned phase : 2;
   /* The peers that have answered in this phase. */
   unsigned source_mask : 4;
-  unsigned epoch : 3;
-  unsigned promise : 5;
+  unsigned epoch : 4;
+  /* While it copies: the epoch that it chose. */
+  unsigned query_epoch : 4;
+  unsigned promise : 6;
   /* The ballot that it has accepted from a gateway since it booted. */
-  unsigned accepted : 5;
-  unsigned ballot : 5;
+  unsigned accepted : 6;
+  unsigned ballot : 6;
   unsigned version : 5;
-  unsigned synced_ballot : 5;
+  unsigned synced_ballot : 6;
   unsigned synced_version : 5;
   /* The register, applied and synced. */
   unsigned setpoint : 5;
@@ -77,10 +79,10 @@ typedef Controller {
 
 typedef Attempt {
   unsigned phase : 2;
-  unsigned epoch : 3;
+  unsigned epoch : 4;
   unsigned reply_mask : 4;
   /* The binding with the highest ballot in the replies; from ACCEPTING on, the proposed version. */
-  unsigned ballot : 5;
+  unsigned ballot : 6;
   unsigned version : 5;
   unsigned read_version : 5;
   unsigned earlier_acknowledged : 5
@@ -224,7 +226,7 @@ inline query(i, j) {
   if
   :: C(i).phase == COPYING ->
 #ifndef BREAK_SOURCE_KEEPS_EPOCH
-     raise_epoch(j, C(i).epoch);
+     raise_epoch(j, C(i).query_epoch);
 #endif
 #ifndef BREAK_NO_COPY
      merge_binding(C(i), C(j).ballot, C(j).version)
@@ -241,6 +243,7 @@ inline query(i, j) {
      C(i).epoch = C(i).epoch + (C(i).phase == READING_EPOCHS);
 #endif
      C(i).phase = (C(i).phase == READING_EPOCHS -> COPYING : CAUGHT_UP);
+     C(i).query_epoch = (C(i).phase == COPYING -> C(i).epoch : 0);
      C(i).source_mask = 0;
      sync_store(i)
   :: else
@@ -256,6 +259,7 @@ inline restart(i, loses_disk) {
   :: else
   fi;
   C(i).phase = READING_EPOCHS;
+  C(i).query_epoch = 0;
   C(i).source_mask = 0;
   C(i).promise = 0;
   C(i).accepted = 0;
@@ -319,7 +323,7 @@ inline order_pair(i, j) {
      SWAP_FIELD(i, j, phase); SWAP_FIELD(i, j, source_mask); SWAP_FIELD(i, j, epoch); SWAP_FIELD(i, j, promise);
      SWAP_FIELD(i, j, accepted); SWAP_FIELD(i, j, ballot); SWAP_FIELD(i, j, version); SWAP_FIELD(i, j, synced_ballot);
      SWAP_FIELD(i, j, synced_version); SWAP_FIELD(i, j, setpoint); SWAP_FIELD(i, j, is_joining);
-     SWAP_FIELD(i, j, has_lost_disk);
+     SWAP_FIELD(i, j, has_lost_disk); SWAP_FIELD(i, j, query_epoch);
      SWAP_BITS(C(0).source_mask, i, j); SWAP_BITS(C(1).source_mask, i, j);
      SWAP_BITS(C(2).source_mask, i, j); SWAP_BITS(C(3).source_mask, i, j);
      SWAP_BITS(A(0).reply_mask, i, j); SWAP_BITS(A(1).reply_mask, i, j); SWAP_BITS(A(2).reply_mask, i, j)
@@ -349,7 +353,7 @@ inline reset_state() {
   for (temporary : 0 .. 3) {
     C(temporary).phase = 0; C(temporary).source_mask = 0; C(temporary).epoch = 0; C(temporary).promise = 0;
     C(temporary).accepted = 0; C(temporary).ballot = 0; C(temporary).version = 0; C(temporary).setpoint = 0;
-    C(temporary).is_joining = 0; C(temporary).has_lost_disk = 0;
+    C(temporary).is_joining = 0; C(temporary).has_lost_disk = 0; C(temporary).query_epoch = 0;
     sync_store(temporary)
   }
   for (temporary : 0 .. OTHER) {
@@ -385,8 +389,10 @@ inline reset_state() {
   :: d_step { A(a).phase == ACCEPTING && IS_VOTER(i) && MAY_ACCEPT(a, i) && LACKS_REPLY(a, i) && \
               C(i).ballot <= BALLOT(a) -> accept(a, i); vote(a, i) }
 #else
+/* A repeated rejection changes nothing, and would keep a random trace from ending. */
+#define HAS_EFFECT(a, i) (C(i).epoch != A(a).epoch || C(i).promise <= BALLOT(a) || C(i).ballot > A(a).ballot)
 #define POLL_OPTIONS(a, i) \
-  :: d_step { A(a).phase <= PREPARING && IS_VOTER(i) && LACKS_REPLY(a, i) -> prepare(a, i) } \
+  :: d_step { A(a).phase <= PREPARING && IS_VOTER(i) && LACKS_REPLY(a, i) && HAS_EFFECT(a, i) -> prepare(a, i) } \
   :: d_step { A(a).phase == ACCEPTING && IS_VOTER(i) && MAY_ACCEPT(a, i) && C(i).accepted != BALLOT(a) -> \
               accept(a, i) } \
   :: d_step { A(a).phase == ACCEPTING && C(i).accepted == BALLOT(a) && C(i).ballot == BALLOT(a) && \

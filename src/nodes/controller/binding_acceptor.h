@@ -33,7 +33,7 @@ class BindingAcceptor {
   SetpointStore* store_;
   /// Promised for every key, to nobody. It covers the evicted promises.
   Ballot minimum_ballot_ = 0;
-  StaticVector<Promise, 4 * kMaxGatewayCount * kMaxProposalsPerPoll> promises_;
+  StaticVector<Promise, kMaxProposalsPerPoll * kMaxGatewayCount * 4> promises_;
 };
 
 }  // namespace peerex

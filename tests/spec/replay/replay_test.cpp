@@ -261,6 +261,7 @@ TEST(ModelReplay, ClassesLeaveEachCounterexampleAndKeepOneVersion) {
     std::ifstream trace(path);
     unit.apply_trace(trace);
     EXPECT_NE(unit.first_difference, "");
+    RecordProperty(path.stem(), unit.first_difference);
   }
 }
 
