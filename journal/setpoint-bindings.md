@@ -14,7 +14,7 @@ Paxos for each id. `request-table-disputes.md`, `concurrent-attempts.md` and `re
 | Checker's allowances for a second version | 3 | 0 |
 | Ids kept for each unit | 160, and 250,000 in the simulator | 16,384 |
 | Lines in controller, gateway and messages | 1,078, and 85 for the id log | 1,626, of which Paxos and catch-up are 363 |
-| Lines of model | 766 in two files, not tied to the code | 490, replayed on the classes |
+| Lines of model | 766 in two files, not tied to the code | 494, replayed on the classes |
 | Command, witness and peer state | 48, 40 and 156 bytes | 40, 32 and 140 |
 | Syncs for a request, on each controller | 1 | 1 without an id, 2 with one |
 

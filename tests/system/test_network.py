@@ -210,7 +210,7 @@ def test_dissector_decodes_a_peer_state_of_wire_version_1():
     assert list(map(float, values)) == pytest.approx([1, 0.2421837, 1, 5], abs=1e-6)
 
 
-def test_dissector_decodes_the_provisional_entries_of_a_wiped_controller():
+def test_dissector_decodes_the_queries_of_a_wiped_controller():
     run_scenario("""
         duration_ms = 70
         plant.unit_count = 1
