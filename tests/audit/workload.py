@@ -57,7 +57,7 @@ class Workload:
         duration_ms = duration_ms or round(self.generator.choice([2, 10, 60, 150]) * self.generator.uniform(1, 2), 2)
         output = self.plant.run_command("fault", *fault.split(), *targets, f"duration_ms={duration_ms}",
                                         f"at_ms={self.generator.random():.2f}")
-        return float(output.split()[-2])
+        return float(output.rpartition(" ms")[0].split()[-1])
 
     def pause_processes(self, nodes: list[str], duration_ms: float) -> None:
         self.plant.signal_nodes(nodes, signal.SIGSTOP)
