@@ -10,7 +10,7 @@
 namespace peerex {
 
 /// The protocols that share a host's port.
-enum class HostProtocol : std::uint16_t { kNodeCommands, kNodeReplies, kCascade, kRealtime };
+enum class HostProtocol : std::uint16_t { kNodeCommands, kNodeReplies, kCascade, kRealtime, kAgreement };
 
 [[nodiscard]] constexpr HostStreamId make_stream_id(HostProtocol protocol, std::uint16_t index = 0) {
   return static_cast<HostStreamId>(protocol) << 16 | index;

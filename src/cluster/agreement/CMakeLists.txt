@@ -1,0 +1,1 @@
+peerex_add_module(cluster_agreement MODULES core history cluster_link cluster_membership)

@@ -1,0 +1,163 @@
+#include "cluster/agreement/agreement.h"
+
+namespace peerex {
+
+Agreement::Agreement(AgreementOptions options, std::optional<AcceptorState> stored_state, TimeNs now_ns)
+    : options_(std::move(options)),
+      has_stored_state_(stored_state.has_value()),
+      state_(std::move(stored_state).value_or(AcceptorState())),
+      boot_ns_(now_ns),
+      random_(options_.incarnation),
+      retry_ns_(now_ns),
+      poll_number_(1),
+      first_poll_number_(1) {
+  responders_.set(options_.self);
+}
+
+void Agreement::propose_value(std::uint64_t base_version, std::string value, TimeNs now_ns) {
+  if (base_version != state_.decision.version) return;
+  proposal_ = std::move(value);
+  advance_phase(now_ns);
+}
+
+void Agreement::withdraw_proposal() {
+  proposal_.reset();
+  if (has_caught_up()) phase_ = Phase::kIdle;
+}
+
+void Agreement::receive_message(HostId sender, const AgreementMessage& message, TimeNs now_ns) {
+  peer_versions_[sender] = message.state.decision.version;
+  // A host with an empty disk stores nothing before it has caught up, or its next boot would trust a partial state.
+  if (merge_state(message.state) && has_stored_state_) options_.store_state(state_);
+  if (has_caught_up() && phase_ != Phase::kIdle && state_.promised_ballot != ballot_) {
+    phase_ = Phase::kIdle;
+    backoff_end_ns_ = now_ns + random_.draw_integer(kRetryIntervalNs / 2, 4 * kRetryIntervalNs);
+  }
+  if (!message.is_reply) {
+    options_.send_message(sender, make_message(message.requester, message.poll_number, true));
+  } else if (phase_ != Phase::kIdle && message.requester == options_.incarnation &&
+             message.poll_number >= first_poll_number_) {
+    count_reply(sender, message);
+  }
+  advance_phase(now_ns);
+}
+
+void Agreement::handle_timers(TimeNs now_ns) {
+  advance_phase(now_ns);
+  if (now_ns >= retry_ns_) send_requests(now_ns);
+}
+
+HostSet Agreement::find_current_hosts() const {
+  HostSet hosts = HostSet().set(options_.self);
+  for (const auto& [host, version] : peer_versions_) hosts[host] = version == state_.decision.version;
+  return hosts;
+}
+
+bool Agreement::merge_state(const AcceptorState& other) {
+  if (other.decision.version < state_.decision.version) return false;
+  if (other.decision.version > state_.decision.version) {
+    state_ = other;
+    withdraw_proposal();
+    backoff_end_ns_ = 0;
+    return true;
+  }
+  // Holding a value from below the promised ballot is safe: it was proposed, and the reply is no vote for it.
+  const bool has_higher_value = other.accepted_ballot > state_.accepted_ballot;
+  const bool has_higher_promise = other.promised_ballot > state_.promised_ballot;
+  if (has_higher_promise) state_.promised_ballot = other.promised_ballot;
+  if (has_higher_value) {
+    state_.accepted_ballot = other.accepted_ballot;
+    state_.accepted_value = other.accepted_value;
+  }
+  return has_higher_value || has_higher_promise;
+}
+
+void Agreement::count_reply(HostId sender, const AgreementMessage& reply) {
+  if (phase_ == Phase::kCatchingUp) {
+    responders_.set(sender);
+    if (reply.has_stored_state) confirmed_hosts_.set(sender);
+    return;
+  }
+  // The sender has merged the request. Any higher ballot or version in its reply has already ended the phase.
+  if (!reply.has_caught_up) return;
+  votes_[sender] = reply.sender;
+  if (reply.poll_number != poll_number_) return;
+  responders_.set(sender);
+  const auto earlier_vote = earlier_votes_.find(sender);
+  if (earlier_vote != earlier_votes_.end() && earlier_vote->second == reply.sender) confirmed_hosts_.set(sender);
+}
+
+void Agreement::advance_phase(TimeNs now_ns) {
+  while (true) {
+    if (phase_ == Phase::kCatchingUp) {
+      if (!is_catch_up_complete(now_ns)) return;
+      options_.store_state(state_);
+      has_stored_state_ = true;
+      phase_ = Phase::kIdle;
+    } else if (phase_ == Phase::kIdle) {
+      if (!proposal_ || now_ns < backoff_end_ns_) return;
+      state_.promised_ballot = ballot_ = {state_.promised_ballot.round + 1, options_.incarnation};
+      start_phase(Phase::kPreparing, now_ns);
+    } else if (options_.quorum.is_quorum(confirmed_hosts_)) {
+      complete_phase(now_ns);
+    } else if (options_.quorum.is_quorum(responders_)) {
+      start_poll(now_ns);
+    } else {
+      return;
+    }
+  }
+}
+
+bool Agreement::is_catch_up_complete(TimeNs now_ns) const {
+  const QuorumRule& quorum = options_.quorum;
+  if (responders_ == quorum.get_all_hosts() || !quorum.is_quorum(quorum.get_all_hosts() & ~confirmed_hosts_))
+    return true;
+  return has_stored_state_ && now_ns - boot_ns_ >= options_.catch_up_timeout_ns &&
+         quorum.is_quorum(HostSet(confirmed_hosts_).set(options_.self));
+}
+
+void Agreement::complete_phase(TimeNs now_ns) {
+  if (phase_ == Phase::kPreparing) {
+    if (state_.accepted_ballot == Ballot()) state_.accepted_value = proposal_.value();
+    state_.accepted_ballot = ballot_;
+    return start_phase(Phase::kAccepting, now_ns);
+  }
+  state_ = {{state_.decision.version + 1, std::move(state_.accepted_value)}};
+  options_.store_state(state_);
+  withdraw_proposal();
+  send_requests(now_ns);
+}
+
+void Agreement::start_phase(Phase phase, TimeNs now_ns) {
+  options_.store_state(state_);
+  phase_ = phase;
+  votes_.clear();
+  first_poll_number_ = poll_number_ + 1;
+  start_poll(now_ns);
+}
+
+void Agreement::start_poll(TimeNs now_ns) {
+  ++poll_number_;
+  earlier_votes_ = votes_;
+  responders_ = confirmed_hosts_ = HostSet().set(options_.self);
+  send_requests(now_ns);
+}
+
+void Agreement::send_requests(TimeNs now_ns) {
+  retry_ns_ = now_ns + kRetryIntervalNs;
+  // An idle host only spreads its decision. Its request's number belongs to no later phase.
+  HostSet skipped_hosts = phase_ == Phase::kIdle ? find_current_hosts() : responders_;
+  // A host that has answered without a stored state may have one by now.
+  if (phase_ == Phase::kCatchingUp) skipped_hosts = HostSet(confirmed_hosts_).set(options_.self);
+  if (skipped_hosts == options_.quorum.get_all_hosts()) return;
+  const AgreementMessage request = make_message(options_.incarnation, poll_number_, false);
+  for (std::size_t host = 0; host < options_.quorum.host_count; ++host) {
+    if (!skipped_hosts[host]) options_.send_message(static_cast<HostId>(host), request);
+  }
+}
+
+AgreementMessage Agreement::make_message(HostIncarnation requester, std::uint64_t poll_number, bool is_reply) const {
+  return {state_, options_.incarnation, requester, poll_number, is_reply, has_stored_state_, has_caught_up()};
+}
+
+}  // namespace peerex

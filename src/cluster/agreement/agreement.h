@@ -1,0 +1,133 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "cluster/agreement/quorum.h"
+#include "core/random.h"
+
+namespace peerex {
+
+/// A random number that identifies one boot of a host. Never 0.
+using HostIncarnation = std::uint64_t;
+
+/// A value that a quorum has stored. Version 0 is the empty value before the first proposal.
+struct Decision {
+  std::uint64_t version = 0;
+  std::string value;
+
+  bool operator==(const Decision&) const = default;
+};
+
+struct Ballot {
+  /// 0 for no ballot.
+  std::uint64_t round = 0;
+  HostIncarnation proposer = 0;
+
+  auto operator<=>(const Ballot&) const = default;
+};
+
+/// What a host keeps on disk: the newest decision that it knows, and its Paxos state for the next version.
+struct AcceptorState {
+  Decision decision;
+  Ballot promised_ballot;
+  Ballot accepted_ballot;
+  std::string accepted_value;
+};
+
+struct AgreementMessage {
+  AcceptorState state;
+  HostIncarnation sender = 0;
+  /// The requester's incarnation, and its number for the request. A reply repeats both.
+  HostIncarnation requester = 0;
+  std::uint64_t poll_number = 0;
+  bool is_reply = false;
+  /// The sender has caught up, or had a stored state at its boot.
+  bool has_stored_state = false;
+  bool has_caught_up = false;
+};
+
+struct AgreementOptions {
+  QuorumRule quorum;
+  HostId self = 0;
+  HostIncarnation incarnation = 0;
+  /// After this long since its boot, a host with a stored state stops waiting for hosts beyond a quorum.
+  TimeNs catch_up_timeout_ns = kSecond;
+  /// Must be durable when it returns.
+  std::function<void(const AcceptorState&)> store_state;
+  /// Messages may be lost, late or repeated.
+  std::function<void(HostId receiver, const AgreementMessage&)> send_message;
+};
+
+/// One host's replica of a compare-and-swap register: each version's value is chosen by single-decree Paxos, and only
+/// the newest is kept. It does no I/O. See docs/recovery.md and journal/host-agreement.md.
+///
+/// Every message holds the sender's whole state, which the receiver merges into its own. Two rules make it safe for a
+/// host to return with an empty or old disk:
+/// - A booted host votes only once it has merged the states of enough others to meet every quorum without itself, or of
+///   all others. A new register therefore needs every host once.
+/// - Votes form a quorum only if they held at one instant: each voter repeats its vote in the same incarnation.
+class Agreement {
+ public:
+  static constexpr TimeNs kRetryIntervalNs = 100 * kMillisecond;
+
+  Agreement(AgreementOptions options, std::optional<AcceptorState> stored_state, TimeNs now_ns);
+
+  /// Proposes `value` for the version after `base_version`, in place of any earlier proposal, and retries until that
+  /// version is decided. Does nothing unless `base_version` is that of get_decision().
+  void propose_value(std::uint64_t base_version, std::string value, TimeNs now_ns);
+  /// Stops retrying. Another proposer may still complete the proposal.
+  void withdraw_proposal();
+  void receive_message(HostId sender, const AgreementMessage& message, TimeNs now_ns);
+  /// Must be called several times in each kRetryIntervalNs.
+  void handle_timers(TimeNs now_ns);
+
+  /// A later decision may exist. Until has_caught_up(), this one can be arbitrarily old.
+  [[nodiscard]] const Decision& get_decision() const { return state_.decision; }
+  [[nodiscard]] bool has_caught_up() const { return phase_ != Phase::kCatchingUp; }
+  /// Returns the hosts whose last message showed get_decision(), and this one.
+  [[nodiscard]] HostSet find_current_hosts() const;
+
+ private:
+  enum class Phase : std::uint8_t { kCatchingUp, kIdle, kPreparing, kAccepting };
+
+  /// Returns whether state_ has changed.
+  bool merge_state(const AcceptorState& other);
+  void count_reply(HostId sender, const AgreementMessage& reply);
+  /// Takes every step that the replies so far allow.
+  void advance_phase(TimeNs now_ns);
+  [[nodiscard]] bool is_catch_up_complete(TimeNs now_ns) const;
+  void complete_phase(TimeNs now_ns);
+  void start_phase(Phase phase, TimeNs now_ns);
+  void start_poll(TimeNs now_ns);
+  void send_requests(TimeNs now_ns);
+  [[nodiscard]] AgreementMessage make_message(HostIncarnation requester, std::uint64_t poll_number,
+                                              bool is_reply) const;
+
+  AgreementOptions options_;
+  bool has_stored_state_;
+  AcceptorState state_;
+  TimeNs boot_ns_;
+  Random random_;
+  std::map<HostId, std::uint64_t> peer_versions_;
+
+  std::optional<std::string> proposal_;
+  Ballot ballot_;
+  Phase phase_ = Phase::kCatchingUp;
+  TimeNs retry_ns_ = 0;
+  /// No ballot starts earlier, so that competing proposers let each other finish.
+  TimeNs backoff_end_ns_ = 0;
+
+  std::uint64_t poll_number_ = 0;
+  std::uint64_t first_poll_number_ = 0;
+  /// The voters of this phase, and those that had voted when the present poll began.
+  std::map<HostId, HostIncarnation> votes_;
+  std::map<HostId, HostIncarnation> earlier_votes_;
+  /// The hosts that have answered the present poll, and those among them whose answer counts.
+  HostSet responders_;
+  HostSet confirmed_hosts_;
+};
+
+}  // namespace peerex

@@ -1,0 +1,1 @@
+peerex_add_tests(cluster_agreement peerex_cluster_agreement)
