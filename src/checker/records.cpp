@@ -4,6 +4,7 @@
 #include "checker/record_content.h"
 #include "checker/record_triggers.h"
 #include "config/record_time_limit.h"
+#include "history/unavailable_files.h"
 
 namespace peerex {
 namespace {
@@ -81,6 +82,9 @@ class RecordChecker {
     return outcome;
   }
 
+  /// Counts the complete records whose only copies are on hosts that have failed.
+  [[nodiscard]] int get_unchecked_count() const { return unchecked_count_; }
+
  private:
   static bool is_complete(const ArchiveReport& report) { return report.row.stage == RecordStage::kComplete; }
 
@@ -112,6 +116,7 @@ class RecordChecker {
 
   void check_copies(const RecordEvidence& record, const ArchiveReport& first_copy, RecordOutcome& outcome) {
     const RecordContent content(evidence_, first_copy.row, record.capture);
+    bool has_unavailable_copy = false;
     for (const NodeId archive : get_role_nodes(station_.layout, NodeRole::kArchive)) {
       const ArchiveReport* const copy = find_report(
           record, [&](const ArchiveReport& report) { return report.archive == archive && is_kept_copy(report); });
@@ -120,9 +125,14 @@ class RecordChecker {
       }
       if (copy == nullptr) continue;
 
+      const std::string directory = fmt::format("nodes/{}", evidence_.get_node_name(archive));
+      if (exists(get_unavailable_notice_path(station_.run.get_directory() / directory))) {
+        has_unavailable_copy = true;
+        continue;
+      }
       log_.add_checks(1);
-      const std::string path = fmt::format("nodes/{}/{}", evidence_.get_node_name(archive),
-                                           get_record_path(station_.layout, record.sensor, record.trigger_cycle));
+      const std::string path =
+          fmt::format("{}/{}", directory, get_record_path(station_.layout, record.sensor, record.trigger_cycle));
       const auto has_file = [&](const char* extension) {
         return exists(station_.run.get_directory() / (path + extension));
       };
@@ -137,6 +147,7 @@ class RecordChecker {
         outcome.path = path + ".cfg";
       }
     }
+    if (has_unavailable_copy && outcome.copy_count == 0 && !record.is_expired) ++unchecked_count_;
   }
 
   /// Returns the number of archives that, from the start of the record until `end_ns`, were healthy and could exchange
@@ -313,6 +324,7 @@ class RecordChecker {
   const StationEvidence& station_;
   const FaultTimeline& faults_;
   PromiseLog& log_;
+  int unchecked_count_ = 0;
 };
 
 TimeNs compute_time_limit_ns(const StationEvidence& station, const UnitTriggers& triggers, Cycle trigger_cycle) {
@@ -376,6 +388,11 @@ std::vector<RecordOutcome> check_records(const UnitEvidence& evidence, UnitAsses
   assessment.metrics.records_pending = std::ranges::count(outcomes, RecordStage::kTriggered, &RecordOutcome::stage);
   if (const std::int64_t count = assessment.metrics.records_pending; count > 0)
     log.add_open_question(fmt::format("{} record{} still pending", count, count == 1 ? " is" : "s are"));
+  if (const int count = checker.get_unchecked_count(); count > 0) {
+    log.add_open_question(
+        fmt::format("the files of {} record{} are only on a host that has failed, and are not checked", count,
+                    count == 1 ? "" : "s"));
+  }
   return outcomes;
 }
 

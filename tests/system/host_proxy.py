@@ -1,5 +1,6 @@
 """Joins hosts on loopback through a proxy that can damage their traffic."""
 
+import itertools
 import random
 import select
 import socket
@@ -43,6 +44,7 @@ class Proxy(threading.Thread):
         self.max_datagram_size = 0
         self.process_ids: dict[str, int] = {}
         self.generator = random.Random(1)
+        self.datagram_counter = itertools.count()
         self.delayed_datagrams: list[tuple[bytes, tuple[str, int]]] = []
 
     def run(self) -> None:
@@ -61,6 +63,9 @@ class Proxy(threading.Thread):
         if self.is_cut or udp_socket is self.sockets.get(self.unreachable_host):
             return
         fault = self.generator.choice(["drop", "delay", "repeat"]) if self.generator.random() < self.fault_ratio else ""
+        # A short lockstep run has only a few datagrams, its heartbeats.
+        if self.fault_ratio > 0 and next(self.datagram_counter) < 4:
+            fault = "repeat"
         if fault == "delay":
             self.delayed_datagrams.append(datagram)
         elif fault != "drop":

@@ -93,6 +93,24 @@ def test_failed_host_breaks_no_promise_and_rejoins(proxy, fault):
         assert report["digest"] == compute_inprocess_digest("control/replay.toml")
 
 
+@pytest.mark.parametrize(("archives", "expected_status"), [("archive2", 0), ("archive*", 3)])
+def test_archive_whose_host_is_down_at_the_end_costs_the_verdict_only_without_another_copy(
+    proxy, archives, expected_status
+):
+    write_dump_scenario(1500, '[[event]]\nat_ms = 1000\ntype = "crash"\ntarget = "u01.b8"\n')
+    share = {"rack_share": f'nodes = ["{archives}"]'}
+    with proxy.start_host("control", "--speed", 0.25, **share) as control, proxy.start_host("rack", **share) as rack:
+        wait_for_marker("control")
+        wait_until(lambda: "u01.b8" not in read_process_table("control"))
+        rack.kill()
+        output = wait_for_exit(control, expected_status)
+    assert "the records of archive2 are only on host rack" in output
+    report = read_report("control")
+    assert report["metrics"]["records_complete"] == 12
+    assert report["promises"]["records"]["verdict"] == ("undecided" if expected_status else "pass")
+    run_peerex("check", "control", expected_status=expected_status)
+
+
 def test_host_whose_processes_are_terminated_in_turn_rejoins(proxy):
     write_dump_scenario(2000)
     with proxy.start_host("control", "--speed", 0.25) as control, proxy.start_host("rack") as rack:

@@ -15,6 +15,12 @@ constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 constexpr int kDatagramBufferSize = 4 << 20;
 /// A small message waits in the kernel behind at most this much of a large one, besides what is in flight.
 constexpr int kMaxUnsentSize = 64 << 10;
+/// Options of Linux 6.15, which older kernels refuse. They shorten the wait for the last segment of a message, whose
+/// loss no later segment reveals, from at least 200 ms to a few round trips.
+constexpr int kTcpRtoMinUs = 45;
+constexpr int kTcpDelayedAckMaxUs = 46;
+constexpr int kMinRetransmissionTimeoutUs = 20'000;
+constexpr int kMaxAcknowledgementDelayUs = 8'000;
 
 sockaddr_in resolve_address(const HostAddress& host) {
   const addrinfo hints{.ai_family = AF_INET, .ai_socktype = SOCK_DGRAM};
@@ -44,6 +50,8 @@ FileDescriptor create_tcp_socket() {
   set_option(result, IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(result, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentSize);
   set_option(result, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
+  set_option(result, IPPROTO_TCP, kTcpRtoMinUs, kMinRetransmissionTimeoutUs);
+  set_option(result, IPPROTO_TCP, kTcpDelayedAckMaxUs, kMaxAcknowledgementDelayUs);
   return result;
 }
 

@@ -1,17 +1,14 @@
 #include "cluster/remote/node_server.h"
 
 #include "cluster/membership/failure_detector.h"
-#include "cluster/remote/remote_protocol.h"
-#include "executor/interface/step_codec.h"
+#include "cluster/remote/step_service.h"
 #include "nodes/factory/factory.h"
 #include "storage/data_directory.h"
 
 namespace peerex {
 namespace {
 
-constexpr std::size_t kFileChunkSize = 4 << 20;
-
-class NodeServer final : StepSink {
+class NodeServer {
  public:
   NodeServer(HostNetwork& network, int station, const PlantConfig& plant, const RunOptions& options)
       : network_(network),
@@ -19,9 +16,7 @@ class NodeServer final : StepSink {
         channel_(network, station, network.get_own_id()),
         nodes_(network.get_placement().list_nodes(station, network.get_own_id())),
         flows_(build_flow_table(plant)),
-        environment_{plant, flows_, options.output_directory, create_node, get_initial_files},
-        buffer_(get_max_step_message_size(plant)),
-        frames_(nodes_.size()) {}
+        environment_{plant, flows_, options.output_directory, create_node, get_initial_files} {}
 
   void serve_commands() {
     network_.wait_for_session(channel_.get_peer());
@@ -31,73 +26,70 @@ class NodeServer final : StepSink {
       } else {
         FailureDetector(network_).check_shutdown_timeout(channel_.get_peer());
       }
+      accept_connections();
     }
     if (executor_) throw std::runtime_error(fmt::format("the run failed on host {}", channel_.get_peer_name()));
   }
 
  private:
-  /// An error always ends this host. Only a node's defect or a failed start also ends the run; after any other error
-  /// the simulator finds the host silent and carries on.
-  void handle_message(const HostMessage& message) {
-    ByteStreamReader reader(message.content);
-    const auto command = reader.read_value<RemoteCommand>();
-    try {
-      begin_reply(RemoteStatus::kOk);
-      execute_command(command, reader);
-      if (command.action >= RemoteAction::kCreateRun) channel_.send_message(message.session, reply_);
-    } catch (const NodeProcessError& error) {
-      send_error(message.session, error.what());
-      throw;
-    } catch (const std::exception& error) {
-      if (command.action == RemoteAction::kCreateRun) send_error(message.session, error.what());
-      throw;
+  void accept_connections() {
+    if (!steps_) return;
+    steps_->check_threads();
+    while (auto accepted = network_.accept_connection(channel_.get_command_stream(), 0)) {
+      if (accepted->sender != channel_.get_peer() || accepted->session != step_session_) continue;
+      steps_->add_connection(std::move(accepted->connection));
     }
   }
 
-  void send_error(HostSessionId session, std::string_view text) {
-    begin_reply(RemoteStatus::kError);
-    append_bytes(reply_, std::as_bytes(std::span(text)));
-    channel_.send_message(session, reply_);
-    network_.flush_messages();
-  }
-
-  void begin_reply(RemoteStatus status) {
-    const ByteView bytes = get_bytes(status);
-    reply_.assign(bytes.begin(), bytes.end());
+  /// An error always ends this host. Only a failed start also ends the run; after any other error the simulator finds
+  /// the host failed and carries on.
+  void handle_message(const HostMessage& message) {
+    ByteStreamReader reader(message.content);
+    const auto command = reader.read_value<RemoteCommand>();
+    // Steps of an earlier session must end before its crashes are repeated.
+    if (message.session != step_session_ || command.action == RemoteAction::kFinish) steps_.reset();
+    step_session_ = message.session;
+    try {
+      begin_reply(reply_, RemoteStatus::kOk);
+      const std::lock_guard lock(executor_mutex_);
+      execute_command(command, reader);
+      if (command.action >= RemoteAction::kCreateRun) channel_.send_message(message.session, reply_);
+    } catch (const std::exception& error) {
+      if (command.action != RemoteAction::kCreateRun) throw;
+      channel_.send_message(message.session, make_error_reply(error.what()));
+      network_.flush_messages();
+      throw;
+    }
   }
 
   void execute_command(const RemoteCommand& command, ByteStreamReader& reader) {
     switch (command.action) {
       case RemoteAction::kStart:
-        return get_executor().start_node(check_node(command.node), command.argument);
+        return get_executor().start_node(check_node(nodes_, command.node), command.argument);
       case RemoteAction::kCrash:
-        return get_executor().crash_node(check_node(command.node), static_cast<TimeNs>(command.argument), command.disk);
+        return get_executor().crash_node(check_node(nodes_, command.node), static_cast<TimeNs>(command.argument),
+                                         command.disk);
       case RemoteAction::kSetPaused:
-        return get_executor().set_paused(check_node(command.node), command.argument != 0);
+        return get_executor().set_paused(check_node(nodes_, command.node), command.argument != 0);
       case RemoteAction::kExit:
         has_exited_ = true;
         return;
       case RemoteAction::kCreateRun:
       case RemoteAction::kRejoinRun:
-        return join_run(command);
-      case RemoteAction::kRunSteps:
-        return run_steps(reader);
+        return join_run(command, reader);
+      case RemoteAction::kConfirm:
+        return;
       case RemoteAction::kPoll:
-        return append_bytes(reply_, get_bytes(get_executor().poll_failed_node(check_node(command.node))));
+        return append_bytes(reply_, get_bytes(get_executor().poll_failed_node(check_node(nodes_, command.node))));
       case RemoteAction::kFinish:
         executor_.reset();
         statistics_.foreign_datagram_count += network_.get_rejected_counts().get_total();
         return append_bytes(reply_, get_bytes(statistics_));
       case RemoteAction::kListFiles:
-        return list_files(check_node(command.node));
+        return list_files(check_node(nodes_, command.node));
       case RemoteAction::kReadFile:
         return read_file_chunk(command.argument, reader.read_value<std::uint64_t>());
     }
-  }
-
-  [[nodiscard]] NodeId check_node(NodeId node) const {
-    if (std::ranges::binary_search(nodes_, node)) return node;
-    throw std::runtime_error(fmt::format("node {} is not placed on this host", node));
   }
 
   [[nodiscard]] NodeExecutor& get_executor() const {
@@ -105,43 +97,28 @@ class NodeServer final : StepSink {
     throw std::runtime_error("a command for a node arrived outside a run");
   }
 
-  void join_run(const RemoteCommand& command) {
-    if (run_id_ != command.argument) open_run(command.argument, command.action == RemoteAction::kCreateRun);
+  void join_run(const RemoteCommand& command, ByteStreamReader& reader) {
+    if (steps_) throw std::runtime_error("the simulator has joined a run twice in one session");
+    std::vector<int> node_workers(nodes_.size());
+    for (int& worker : node_workers) worker = reader.read_value<int>();
+    if (run_id_ != command.argument) {
+      executor_.reset();
+      assignment_ = StepService::assign_workers(environment_.plant.layout, nodes_, node_workers, options_.job_count);
+      open_run(command.argument, command.action == RemoteAction::kCreateRun);
+    }
+    steps_.emplace(environment_.plant, nodes_, assignment_, get_executor(), executor_mutex_);
     for (const NodeId node : nodes_) {
       if (!exists(DataDirectory(environment_, node).get_path())) append_bytes(reply_, get_bytes(node));
     }
   }
 
   void open_run(std::uint64_t run_id, bool is_new_run) {
-    executor_.reset();
     directory_lock_ = {};
     directory_lock_ = claim_node_directories(environment_, nodes_, options_.existing_run, run_id, is_new_run);
-
-    const WorkerAssignment assignment{{-1}, std::vector<int>(environment_.plant.layout.get_node_count())};
     statistics_ = {};
-    executor_ = make_process_executor(options_.transport, &statistics_)(environment_, assignment);
+    executor_ = make_process_executor(options_.transport, &statistics_)(environment_, assignment_);
     run_id_ = run_id;
   }
-
-  void run_steps(ByteStreamReader& reader) {
-    requests_.clear();
-    while (!reader.get_remaining_bytes().empty()) {
-      const ByteView request = reader.read_bytes(reader.read_value<StepEntry>().size);
-      requests_.push_back(decode_request(request, frames_.at(requests_.size())));
-      std::ignore = check_node(requests_.back().node);
-    }
-    get_executor().run_steps(0, requests_, *this);
-  }
-
-  void handle_output(const StepRequest& request, const StepOutput& output, TimeNs cpu_time_ns) override {
-    append_step_entry(reply_, {.request_index = get_index(request)}, encode_output(output, cpu_time_ns, buffer_).bytes);
-  }
-
-  void handle_failure(const StepRequest& request, ProcessChange change) override {
-    append_step_entry(reply_, {.request_index = get_index(request), .failure = change}, {});
-  }
-
-  [[nodiscard]] std::uint16_t get_index(const StepRequest& request) const { return &request - requests_.data(); }
 
   void list_files(NodeId node) {
     const DataDirectory directory(environment_, node);
@@ -167,13 +144,14 @@ class NodeServer final : StepSink {
   std::optional<std::uint64_t> run_id_;
   FileDescriptor directory_lock_;
   ProcessStatistics statistics_;
+  WorkerAssignment assignment_;
   std::unique_ptr<NodeExecutor> executor_;
+  std::shared_mutex executor_mutex_;
+  HostSessionId step_session_ = kNoHostSession;
+  std::optional<StepService> steps_;
   bool has_exited_ = false;
 
   std::vector<std::byte> reply_;
-  std::vector<std::byte> buffer_;
-  std::vector<StepRequest> requests_;
-  std::vector<std::vector<ReceivedFrame>> frames_;
   std::vector<std::filesystem::path> listed_paths_;
 };
 

@@ -10,13 +10,20 @@
 
 namespace peerex {
 
-RemoteHost::RemoteHost(HostNetwork& network, int station, HostId host, const PlantConfig& plant)
-    : network_(network), channel_(network, station, host), buffer_(get_max_step_message_size(plant)) {
+RemoteHost::RemoteHost(HostNetwork& network, int station, HostId host, const PlantConfig& plant,
+                       const WorkerAssignment& assignment)
+    : network_(network), channel_(network, station, host), workers_(assignment.worker_cpus.size()) {
+  const std::vector<NodeId> nodes = network.get_placement().list_nodes(station, host);
+  for (const NodeId node : nodes) {
+    node_workers_.push_back(assignment.node_workers[node]);
+    workers_[node_workers_.back()].buffer.resize(get_max_step_message_size(plant));
+  }
   check_system_call(getrandom(&run_id_, sizeof run_id_, 0), "getrandom");
   do {
     session_ = network.wait_for_session(host);
-  } while (!call_host({.action = RemoteAction::kCreateRun, .argument = run_id_}));
-  for (const NodeId node : network.get_placement().list_nodes(station, host)) nodes_.try_emplace(node);
+  } while (
+      !call_host({.action = RemoteAction::kCreateRun, .argument = run_id_}, std::as_bytes(std::span(node_workers_))));
+  for (const NodeId node : nodes) nodes_.try_emplace(node);
 }
 
 RemoteHost::~RemoteHost() {
@@ -42,35 +49,75 @@ void RemoteHost::set_paused(NodeId node, bool is_paused) {
   send_command({.action = RemoteAction::kSetPaused, .node = node, .argument = is_paused});
 }
 
-void RemoteHost::run_steps(int /*worker_index*/, std::span<const StepRequest> requests, StepSink& sink) {
-  std::vector<const StepRequest*> sent_requests;
-  std::vector<std::byte> entries;
-  for (const StepRequest& request : requests) {
-    if (nodes_.at(request.node).state != NodeState::kOnHost) {
-      sink.handle_failure(request, ProcessChange::kKilled);
+HostSessionId RemoteHost::prepare_batch(Worker& worker, std::vector<const StepRequest*>& failed_requests) {
+  const std::lock_guard lock(mutex_);
+  time_ns_ = worker.requests.front()->true_time_ns;
+  if (has_unconfirmed_command_) std::ignore = call_host({RemoteAction::kConfirm});
+  std::erase_if(worker.requests, [&](const StepRequest* request) {
+    const bool has_failed = nodes_.at(request->node).state != NodeState::kOnHost;
+    if (has_failed) failed_requests.push_back(request);
+    return has_failed;
+  });
+  return session_;
+}
+
+void RemoteHost::send_steps(int worker_index, StepSink& sink) {
+  Worker& worker = workers_[worker_index];
+  if (worker.requests.empty()) return;
+  std::vector<const StepRequest*> failed_requests;
+  const HostSessionId session = prepare_batch(worker, failed_requests);
+  for (const StepRequest* request : failed_requests) sink.handle_failure(*request, ProcessChange::kKilled);
+  if (worker.requests.empty()) return;
+
+  worker.send_time = Clock::now();
+  if (std::exchange(worker.session, session) != session) {
+    if (worker.connection) worker.earlier_traffic += worker.connection->get_traffic();
+    worker.connection.reset();
+    auto connection = network_.open_connection(channel_.get_peer(), session, channel_.get_command_stream());
+    if (connection) worker.connection.emplace(std::move(connection));
+  }
+  if (!worker.connection) return;
+  worker.batch.clear();
+  for (const StepRequest* request : worker.requests) {
+    append_step_entry(worker.batch, {}, encode_request(*request, worker.buffer).bytes);
+  }
+  worker.connection->send_message(worker.batch);
+  ++worker.round_trip_count;
+}
+
+void RemoteHost::collect_steps(int worker_index, StepSink& sink) {
+  Worker& worker = workers_[worker_index];
+  if (worker.requests.empty()) return;
+  std::optional<ByteView> reply;
+  while (worker.connection && worker.connection->is_open() && !(reply = worker.connection->receive_message())) {
+    if (FailureDetector(network_).has_failed(channel_.get_peer(), worker.session)) break;
+  }
+  {
+    const std::lock_guard lock(mutex_);
+    finish_wait(worker.session, worker.send_time, reply.has_value());
+  }
+  if (reply) {
+    deliver_outputs(worker, open_reply(*reply), sink);
+  } else {
+    for (const StepRequest* request : worker.requests) sink.handle_failure(*request, ProcessChange::kKilled);
+  }
+  worker.requests.clear();
+}
+
+void RemoteHost::deliver_outputs(Worker& worker, ByteStreamReader reply, StepSink& sink) {
+  for (std::size_t count = 0; count < worker.requests.size(); ++count) {
+    const auto entry = reply.read_value<StepEntry>();
+    const StepRequest& request = *worker.requests.at(entry.request_index);
+    if (entry.size > 0) {
+      const TimeNs cpu_time_ns = decode_output(reply.read_bytes(entry.size), worker.output);
+      sink.handle_output(request, worker.output, cpu_time_ns);
       continue;
     }
-    time_ns_ = request.true_time_ns;
-    sent_requests.push_back(&request);
-    append_step_entry(entries, {}, encode_request(request, buffer_).bytes);
-  }
-  if (sent_requests.empty()) return;
-
-  std::optional<ByteStreamReader> reply = call_host({RemoteAction::kRunSteps}, entries);
-  if (!reply) {
-    for (const StepRequest* request : sent_requests) sink.handle_failure(*request, ProcessChange::kKilled);
-    return;
-  }
-  for (std::size_t count = 0; count < sent_requests.size(); ++count) {
-    const auto entry = reply->read_value<StepEntry>();
-    const StepRequest& request = *sent_requests.at(entry.request_index);
-    if (entry.size > 0) {
-      const TimeNs cpu_time_ns = decode_output(reply->read_bytes(entry.size), output_);
-      sink.handle_output(request, output_, cpu_time_ns);
-    } else {
-      if (entry.failure == ProcessChange::kKilled) nodes_.at(request.node).state = NodeState::kKilled;
-      sink.handle_failure(request, entry.failure);
+    if (entry.failure == ProcessChange::kKilled) {
+      const std::lock_guard lock(mutex_);
+      if (session_ == worker.session) nodes_.at(request.node).state = NodeState::kKilled;
     }
+    sink.handle_failure(request, entry.failure);
   }
 }
 
@@ -85,8 +132,9 @@ ProcessChange RemoteHost::poll_failed_node(NodeId node) {
 std::vector<NodeId> RemoteHost::try_rejoin(TimeNs time_ns) {
   if (session_ != kNoHostSession) return {};
   time_ns_ = time_ns;
-  session_ = channel_.get_peer_status().session;
-  std::optional<ByteStreamReader> reply = call_host({.action = RemoteAction::kRejoinRun, .argument = run_id_});
+  session_ = FailureDetector(network_).find_live_session(channel_.get_peer());
+  std::optional<ByteStreamReader> reply =
+      call_host({.action = RemoteAction::kRejoinRun, .argument = run_id_}, std::as_bytes(std::span(node_workers_)));
   if (!reply) return {};
 
   std::vector<NodeId> emptied_nodes;
@@ -105,30 +153,30 @@ std::optional<ProcessStatistics> RemoteHost::finish_run() {
   return reply ? std::optional(reply->read_value<ProcessStatistics>()) : std::nullopt;
 }
 
-void RemoteHost::copy_files(NodeId node, const std::filesystem::path& destination) {
+bool RemoteHost::copy_files(NodeId node, const std::filesystem::path& destination) {
   const auto fetch_bytes = [&](RemoteAction action, std::uint64_t file_index, std::uint64_t offset) {
     const auto reply = call_host({.action = action, .node = node, .argument = file_index}, get_bytes(offset));
-    if (reply) return reply->get_remaining_bytes();
-    throw std::runtime_error(fmt::format("cannot check the files of {}: host {} has failed",
-                                         destination.filename().string(), channel_.get_peer_name()));
+    return reply ? reply->get_remaining_bytes() : ByteView();
   };
   const ByteView list = fetch_bytes(RemoteAction::kListFiles, 0, 0);
   std::istringstream lines(std::string(reinterpret_cast<const char*>(list.data()), list.size()));
   std::uint64_t file_index = 0;
-  for (std::string path; std::getline(lines, path); ++file_index) {
+  for (std::string path; session_ != kNoHostSession && std::getline(lines, path); ++file_index) {
     if (path.starts_with('/') || path.find("..") != std::string::npos) continue;
     create_directories((destination / path).parent_path());
     const FileDescriptor file = open_file(destination / path, O_WRONLY | O_CREAT | O_TRUNC);
     for (std::uint64_t offset = 0;;) {
       const ByteView chunk = fetch_bytes(RemoteAction::kReadFile, file_index, offset);
-      if (chunk.empty()) break;
       write_all(file, chunk);
+      if (chunk.size() < kFileChunkSize) break;
       offset += chunk.size();
     }
   }
+  return session_ != kNoHostSession;
 }
 
-void RemoteHost::send_command(const RemoteCommand& command) const {
+void RemoteHost::send_command(const RemoteCommand& command) {
+  has_unconfirmed_command_ = true;
   if (session_ != kNoHostSession) channel_.send_message(session_, get_bytes(command));
 }
 
@@ -138,21 +186,20 @@ std::optional<ByteStreamReader> RemoteHost::call_host(const RemoteCommand& comma
   ByteStreamWriter writer(message);
   writer.write_value(command);
   writer.write_bytes(content);
-  const auto start_time = std::chrono::steady_clock::now();
+  const Clock::time_point start_time = Clock::now();
   channel_.send_message(session_, message);
-  const bool has_reply = wait_for_reply();
-  const double wait_ms =
-      std::chrono::duration<double, std::milli>(std::chrono::steady_clock::now() - start_time).count();
-  max_wait_ms_ = std::max(max_wait_ms_, wait_ms);
-  if (!has_reply) {
-    handle_host_failure(wait_ms);
-    return std::nullopt;
-  }
+  finish_wait(session_, start_time, wait_for_reply());
+  if (session_ == kNoHostSession) return std::nullopt;
 
+  has_unconfirmed_command_ = false;
   if (command.action != RemoteAction::kRejoinRun) {
     for (auto& [node, remote] : nodes_) remote.unconfirmed_crash.reset();
   }
-  ByteStreamReader reader(reply_);
+  return open_reply(reply_);
+}
+
+ByteStreamReader RemoteHost::open_reply(ByteView reply) const {
+  ByteStreamReader reader(reply);
   if (reader.read_value<RemoteStatus>() == RemoteStatus::kOk) return reader;
   const ByteView text = reader.get_remaining_bytes();
   throw std::runtime_error(fmt::format("host {}: {}", channel_.get_peer_name(),
@@ -169,7 +216,11 @@ bool RemoteHost::wait_for_reply() {
   }
 }
 
-void RemoteHost::handle_host_failure(double wait_ms) {
+void RemoteHost::finish_wait(HostSessionId session, Clock::time_point start_time, bool has_reply) {
+  const double wait_ms = std::chrono::duration<double, std::milli>(Clock::now() - start_time).count();
+  max_wait_ms_ = std::max(max_wait_ms_, wait_ms);
+  // Another worker may have found the failure first.
+  if (has_reply || session != session_) return;
   network_.end_session(channel_.get_peer(), std::exchange(session_, kNoHostSession));
   for (auto& [node, remote] : nodes_) {
     if (remote.state == NodeState::kOnHost) remote.state = NodeState::kLost;
@@ -184,15 +235,23 @@ void RemoteHost::handle_host_failure(double wait_ms) {
 
 nlohmann::json RemoteHost::describe_host() const {
   const HostStatus status = channel_.get_peer_status();
+  TrafficCounts traffic = status.traffic;
+  std::uint64_t round_trip_count = 0;
+  for (const Worker& worker : workers_) {
+    traffic += worker.earlier_traffic;
+    if (worker.connection) traffic += worker.connection->get_traffic();
+    round_trip_count = std::max(round_trip_count, worker.round_trip_count);
+  }
   return {{"name", channel_.get_peer_name()},
           {"node_count", nodes_.size()},
           {"failure_count", failure_count_},
           {"rejoin_count", rejoin_count_},
           {"max_wait_ms", max_wait_ms_},
+          {"round_trip_count", round_trip_count},
           {"round_trip_us", to_us(status.clock.round_trip_ns)},
           {"clock_offset_us", to_us(status.clock.offset_ns)},
-          {"sent_byte_count", status.traffic.sent_byte_count},
-          {"retransmission_count", status.traffic.retransmission_count}};
+          {"sent_byte_count", traffic.sent_byte_count},
+          {"retransmission_count", traffic.retransmission_count}};
 }
 
 }  // namespace peerex

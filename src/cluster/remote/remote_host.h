@@ -1,36 +1,44 @@
 #pragma once
 
+#include <mutex>
 #include <nlohmann/json.hpp>
 
 #include "cluster/remote/remote_protocol.h"
+#include "cluster/remote/step_connection.h"
 #include "executor/process/process_executor.h"
 
 namespace peerex {
 
-/// The simulator's executor for the nodes on one other host. Each call of run_steps() is one round trip.
+/// The simulator's side of the nodes on one other host. Its functions follow the rules of NodeExecutor, whose
+/// run_steps() is divided into add_step(), send_steps() and collect_steps(). Together they are one round trip.
 ///
-/// If the host is silent for the failure timeout, each of its nodes fails as killed at its next step. The crashes are
+/// If the host fails or a connection to it breaks, each of its nodes fails as killed at its next step. The crashes are
 /// sent when the host is back, so a host that was only paused or cut off rolls its disks back to the same instants.
-class RemoteHost final : public NodeExecutor {
+class RemoteHost {
  public:
   /// Waits without limit until the host has created its part of the run.
-  RemoteHost(HostNetwork& network, int station, HostId host, const PlantConfig& plant);
+  RemoteHost(HostNetwork& network, int station, HostId host, const PlantConfig& plant,
+             const WorkerAssignment& assignment);
   /// Tells the host to exit; without finish_run() it reports that the run failed.
-  ~RemoteHost() override;
+  ~RemoteHost();
 
-  void start_node(NodeId node, std::uint64_t incarnation) override;
-  void crash_node(NodeId node, TimeNs time_ns, DiskState disk) override;
-  void set_paused(NodeId node, bool is_paused) override;
-  /// Only one worker may call it.
-  void run_steps(int worker_index, std::span<const StepRequest> requests, StepSink& sink) override;
-  [[nodiscard]] ProcessChange poll_failed_node(NodeId node) override;
+  void start_node(NodeId node, std::uint64_t incarnation);
+  void crash_node(NodeId node, TimeNs time_ns, DiskState disk);
+  void set_paused(NodeId node, bool is_paused);
+  [[nodiscard]] ProcessChange poll_failed_node(NodeId node);
+
+  /// `request` stays valid until collect_steps() returns.
+  void add_step(int worker_index, const StepRequest& request) { workers_[worker_index].requests.push_back(&request); }
+  /// Sends the worker's added steps, if there are any, without waiting for their outputs.
+  void send_steps(int worker_index, StepSink& sink);
+  void collect_steps(int worker_index, StepSink& sink);
 
   /// Lets a failed host rejoin if it is back, and then returns the nodes whose data it has lost.
   [[nodiscard]] std::vector<NodeId> try_rejoin(TimeNs time_ns);
   /// Ends the host's nodes. Returns nullopt if the host has failed.
   [[nodiscard]] std::optional<ProcessStatistics> finish_run();
-  /// Requires finish_run(). Throws if the host has failed.
-  void copy_files(NodeId node, const std::filesystem::path& destination);
+  /// Requires finish_run(). Returns false if the host has failed.
+  [[nodiscard]] bool copy_files(NodeId node, const std::filesystem::path& destination);
   /// Returns the host's entry for the report.
   [[nodiscard]] nlohmann::json describe_host() const;
 
@@ -48,26 +56,53 @@ class RemoteHost final : public NodeExecutor {
     std::optional<RemoteCommand> unconfirmed_crash;
   };
 
-  void send_command(const RemoteCommand& command) const;
+  using Clock = std::chrono::steady_clock;
+
+  /// Only its worker's thread uses it while steps run.
+  struct alignas(64) Worker {
+    std::vector<const StepRequest*> requests;
+    /// The session of the latest batch, to which the connection belongs.
+    HostSessionId session = kNoHostSession;
+    std::optional<StepConnection> connection;
+    Clock::time_point send_time;
+    std::uint64_t round_trip_count = 0;
+    TrafficCounts earlier_traffic;
+    std::vector<std::byte> buffer;
+    std::vector<std::byte> batch;
+    StepOutput output;
+  };
+
+  /// Moves the requests of nodes that are not on the host to `failed_requests`, and returns the session of the others.
+  [[nodiscard]] HostSessionId prepare_batch(Worker& worker, std::vector<const StepRequest*>& failed_requests);
+  void deliver_outputs(Worker& worker, ByteStreamReader reply, StepSink& sink);
+  void send_command(const RemoteCommand& command);
   /// Returns nullopt if the host has failed. The result is valid until the next call.
   [[nodiscard]] std::optional<ByteStreamReader> call_host(const RemoteCommand& command, ByteView content = {});
   [[nodiscard]] bool wait_for_reply();
-  void handle_host_failure(double wait_ms);
+  /// Returns the content of a reply, or throws the error that it holds.
+  [[nodiscard]] ByteStreamReader open_reply(ByteView reply) const;
+  /// Records a wait for the host in `session`, and the host's failure if it ended without a reply.
+  void finish_wait(HostSessionId session, Clock::time_point start_time, bool has_reply);
 
   HostNetwork& network_;
   RemoteChannel channel_;
   std::uint64_t run_id_ = 0;
+  /// For each of the host's nodes.
+  std::vector<int> node_workers_;
+  std::vector<Worker> workers_;
+
+  /// Guards the members below while steps run.
+  std::mutex mutex_;
   /// kNoHostSession while the host has failed.
   HostSessionId session_ = kNoHostSession;
   std::map<NodeId, RemoteNode> nodes_;
+  /// A command has been sent since the last reply. Steps take other connections, so they could overtake it.
+  bool has_unconfirmed_command_ = false;
   TimeNs time_ns_ = 0;
   double max_wait_ms_ = 0;
   int failure_count_ = 0;
   int rejoin_count_ = 0;
-
-  std::vector<std::byte> buffer_;
   std::vector<std::byte> reply_;
-  StepOutput output_;
 };
 
 }  // namespace peerex

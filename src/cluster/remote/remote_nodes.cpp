@@ -1,38 +1,82 @@
 #include "cluster/remote/remote_nodes.h"
 
 #include "history/run_info.h"
+#include "history/unavailable_files.h"
 #include "storage/data_directory.h"
 
 namespace peerex {
 namespace {
 
-/// Passes each call to the executor of the node's worker. The remote executors belong to the last workers.
+/// Passes each call to the local executor or to the node's host.
 class RoutingExecutor final : public NodeExecutor {
  public:
-  RoutingExecutor(std::unique_ptr<NodeExecutor> local, std::span<NodeExecutor* const> remotes,
-                  const WorkerAssignment& assignment)
+  /// `node_hosts` is null for each local node.
+  RoutingExecutor(std::unique_ptr<NodeExecutor> local, std::vector<RemoteHost*> hosts,
+                  std::vector<RemoteHost*> node_hosts, std::size_t worker_count)
       : local_(std::move(local)),
-        node_workers_(assignment.node_workers),
-        executors_(assignment.worker_cpus.size() - remotes.size(), local_.get()) {
-    executors_.insert(executors_.end(), remotes.begin(), remotes.end());
+        hosts_(std::move(hosts)),
+        node_hosts_(std::move(node_hosts)),
+        local_batches_(worker_count) {}
+
+  void start_node(NodeId node, std::uint64_t incarnation) override {
+    visit_owner(node, [&](auto& owner) { owner.start_node(node, incarnation); });
+  }
+  void crash_node(NodeId node, TimeNs time_ns, DiskState disk) override {
+    visit_owner(node, [&](auto& owner) { owner.crash_node(node, time_ns, disk); });
+  }
+  void set_paused(NodeId node, bool is_paused) override {
+    visit_owner(node, [&](auto& owner) { owner.set_paused(node, is_paused); });
+  }
+  ProcessChange poll_failed_node(NodeId node) override {
+    return node_hosts_[node] != nullptr ? node_hosts_[node]->poll_failed_node(node) : local_->poll_failed_node(node);
   }
 
-  void start_node(NodeId node, std::uint64_t incarnation) override { get_executor(node).start_node(node, incarnation); }
-  void crash_node(NodeId node, TimeNs time_ns, DiskState disk) override {
-    get_executor(node).crash_node(node, time_ns, disk);
-  }
-  void set_paused(NodeId node, bool is_paused) override { get_executor(node).set_paused(node, is_paused); }
+  /// The round trips to all hosts overlap each other and the local steps.
   void run_steps(int worker_index, std::span<const StepRequest> requests, StepSink& sink) override {
-    executors_[worker_index]->run_steps(worker_index, requests, sink);
+    LocalBatch& local_batch = local_batches_[worker_index];
+    local_batch.begin_batch(sink);
+    for (const StepRequest& request : requests) {
+      RemoteHost* const host = node_hosts_[request.node];
+      host != nullptr ? host->add_step(worker_index, request) : local_batch.add_request(request);
+    }
+    for (RemoteHost* host : hosts_) host->send_steps(worker_index, sink);
+    if (!local_batch.copies.empty()) local_->run_steps(worker_index, local_batch.copies, local_batch);
+    for (RemoteHost* host : hosts_) host->collect_steps(worker_index, sink);
   }
-  ProcessChange poll_failed_node(NodeId node) override { return get_executor(node).poll_failed_node(node); }
 
  private:
-  NodeExecutor& get_executor(NodeId node) { return *executors_[node_workers_[node]]; }
+  /// Contiguous copies of a batch's local requests. The caller's sink gets the originals.
+  struct alignas(64) LocalBatch final : StepSink {
+    std::vector<StepRequest> copies;
+    std::vector<const StepRequest*> originals;
+    StepSink* sink = nullptr;
+
+    void begin_batch(StepSink& caller_sink) {
+      sink = &caller_sink;
+      copies.clear();
+      originals.clear();
+    }
+    void add_request(const StepRequest& request) {
+      copies.push_back(request);
+      originals.push_back(&request);
+    }
+    void handle_output(const StepRequest& request, const StepOutput& output, TimeNs cpu_time_ns) override {
+      sink->handle_output(*originals[&request - copies.data()], output, cpu_time_ns);
+    }
+    void handle_failure(const StepRequest& request, ProcessChange change) override {
+      sink->handle_failure(*originals[&request - copies.data()], change);
+    }
+  };
+
+  template <typename Function>
+  void visit_owner(NodeId node, Function function) {
+    node_hosts_[node] != nullptr ? function(*node_hosts_[node]) : function(*local_);
+  }
 
   std::unique_ptr<NodeExecutor> local_;
-  std::vector<int> node_workers_;
-  std::vector<NodeExecutor*> executors_;
+  std::vector<RemoteHost*> hosts_;
+  std::vector<RemoteHost*> node_hosts_;
+  std::vector<LocalBatch> local_batches_;
 };
 
 template <typename Argument, typename Function>
@@ -55,36 +99,28 @@ RemoteNodes::RemoteNodes(HostNetwork& network, int station, RunOptions& options)
     throw InputError("--runtime {} cannot run nodes on other hosts", get_name(options.runtime));
   }
   options.policy = SchedulingPolicy{.max_batch_size = network.get_placement().node_hosts[station].size()};
-  options.edit_assignment = std::bind_front(&RemoteNodes::add_workers, this);
   options.simulation.create_executor = std::bind_front(&RemoteNodes::create_executor, this);
   prepend_callback(options.simulation.on_cycle, std::bind_front(&RemoteNodes::rejoin_hosts, this));
   prepend_callback(options.edit_run_info, std::bind_front(&RemoteNodes::finish_run, this));
 }
 
-void RemoteNodes::add_workers(WorkerAssignment& assignment) const {
-  for (const auto& [host, remote] : hosts_) {
-    for (const NodeId node : network_.get_placement().list_nodes(station_, host)) {
-      assignment.node_workers[node] = static_cast<int>(assignment.worker_cpus.size());
-    }
-    assignment.worker_cpus.push_back(-1);
-  }
-}
-
 std::unique_ptr<NodeExecutor> RemoteNodes::create_executor(const HostEnvironment& environment,
                                                            const WorkerAssignment& assignment) {
   std::unique_ptr<NodeExecutor> local = make_process_executor(transport_, &statistics_)(environment, assignment);
-  std::vector<NodeExecutor*> remotes;
+  std::vector<RemoteHost*> remotes;
+  std::vector<RemoteHost*> node_hosts(assignment.node_workers.size());
   for (auto& [host, remote] : hosts_) {
-    remote = std::make_unique<RemoteHost>(network_, station_, host, environment.plant);
+    remote = std::make_unique<RemoteHost>(network_, station_, host, environment.plant, assignment);
     remotes.push_back(remote.get());
     for (const NodeId node : network_.get_placement().list_nodes(station_, host)) {
       const std::filesystem::path path = DataDirectory(environment, node).get_path();
       remove_all(path);
+      node_hosts[node] = remote.get();
       if (environment.plant.layout.get_role(node) == NodeRole::kArchive) remote_archive_paths_[node] = path;
       ++statistics_.process_count;
     }
   }
-  return std::make_unique<RoutingExecutor>(std::move(local), remotes, assignment);
+  return std::make_unique<RoutingExecutor>(std::move(local), remotes, node_hosts, assignment.worker_cpus.size());
 }
 
 void RemoteNodes::rejoin_hosts(SimulationControl& control) {
@@ -105,7 +141,15 @@ void RemoteNodes::finish_run(RunInfo& info) {
     info.details["hosts"].push_back(remote->describe_host());
   }
   for (const auto& [node, path] : remote_archive_paths_) {
-    hosts_.at(network_.get_placement().node_hosts[station_][node])->copy_files(node, path);
+    const HostId host = network_.get_placement().node_hosts[station_][node];
+    if (hosts_.at(host)->copy_files(node, path)) continue;
+    // The last file may be incomplete.
+    remove_all(path);
+    create_directories(path);
+    const std::string notice = fmt::format("the records of {} are only on host {}, which has failed\n",
+                                           path.filename().string(), network_.get_placement().hosts[host].name);
+    replace_file(get_unavailable_notice_path(path), notice);
+    fmt::print(stderr, "peerex: {}", notice);
   }
   info.process_count = statistics_.process_count;
   nlohmann::json& transport = info.details["transport"];

@@ -8,15 +8,13 @@ namespace peerex {
 /// Makes one lockstep run of `station` use the other hosts to which the placement assigns some of its nodes.
 class RemoteNodes {
  public:
-  /// Sets the executor and the assignment hook of `options`, and extends its on_cycle and edit_run_info callbacks.
+  /// Sets the executor of `options`, and extends its on_cycle and edit_run_info callbacks.
   /// Changes nothing if every node is on this host. The object must outlive the run.
   RemoteNodes(HostNetwork& network, int station, RunOptions& options);
   RemoteNodes(RemoteNodes&&) = delete;
   ~RemoteNodes() { release_hosts(); }
 
  private:
-  /// Gives each other host a worker of its own, so that the round trips of a window overlap.
-  void add_workers(WorkerAssignment& assignment) const;
   [[nodiscard]] std::unique_ptr<NodeExecutor> create_executor(const HostEnvironment& environment,
                                                               const WorkerAssignment& assignment);
   void rejoin_hosts(SimulationControl& control);

@@ -3,10 +3,11 @@
 #include <zstd.h>
 
 namespace peerex {
-namespace {
 
-constexpr TimeNs kReceiveTimeoutNs = 10 * kMillisecond;
-constexpr int kCompressionLevel = 1;
+NodeId check_node(std::span<const NodeId> nodes, NodeId node) {
+  if (std::ranges::binary_search(nodes, node)) return node;
+  throw std::runtime_error(fmt::format("node {} is not placed on this host", node));
+}
 
 std::size_t check_zstd(std::size_t result) {
   if (ZSTD_isError(result))
@@ -14,12 +15,23 @@ std::size_t check_zstd(std::size_t result) {
   return result;
 }
 
-}  // namespace
+void begin_reply(std::vector<std::byte>& reply, RemoteStatus status) {
+  reply.assign(get_bytes(status).begin(), get_bytes(status).end());
+}
+
+std::vector<std::byte> make_error_reply(std::string_view text) {
+  std::vector<std::byte> reply(sizeof(RemoteStatus) + text.size());
+  ByteStreamWriter writer(reply);
+  writer.write_value(RemoteStatus::kError);
+  writer.write_bytes(std::as_bytes(std::span(text)));
+  return reply;
+}
 
 RemoteChannel::RemoteChannel(HostNetwork& network, int station, HostId node_host)
     : network_(network),
       peer_(node_host),
-      send_stream_(make_stream_id(HostProtocol::kNodeCommands, station << 8 | node_host)),
+      command_stream_(make_stream_id(HostProtocol::kNodeCommands, station << 8 | node_host)),
+      send_stream_(command_stream_),
       receive_stream_(make_stream_id(HostProtocol::kNodeReplies, station << 8 | node_host)) {
   if (node_host != network.get_own_id()) return;
   peer_ = network.get_placement().station_hosts[station];

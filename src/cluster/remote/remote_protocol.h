@@ -9,6 +9,13 @@
 
 namespace peerex {
 
+inline constexpr int kCompressionLevel = 1;
+/// A shorter reply to kReadFile is the end of the file.
+inline constexpr std::size_t kFileChunkSize = 4 << 20;
+/// How long a receiver waits before it looks for a failure.
+inline constexpr TimeNs kReceiveTimeoutNs = 10 * kMillisecond;
+
+/// Steps are not among these: each worker sends its batches, which are step entries, on a StepConnection.
 enum class RemoteAction : std::uint32_t {
   // No reply.
   kStart,      ///< `argument` is the incarnation.
@@ -16,9 +23,10 @@ enum class RemoteAction : std::uint32_t {
   kSetPaused,  ///< `argument` is 0 or 1.
   kExit,
   // One reply each.
-  kCreateRun,  ///< `argument` identifies the run. Creates the nodes' data directories. Reply: empty.
-  kRejoinRun,  ///< `argument` identifies the run. Reply: the NodeId of each node whose data directory is gone.
-  kRunSteps,   ///< Followed by step entries. Reply: step entries.
+  // In the first two, `argument` identifies the run, and the worker of each of the host's nodes follows as an int.
+  kCreateRun,  ///< Creates the nodes' data directories. Reply: empty.
+  kRejoinRun,  ///< Reply: the NodeId of each node whose data directory is gone.
+  kConfirm,    ///< Reply: empty.
   kPoll,       ///< Reply: a ProcessChange.
   kFinish,     ///< Ends the nodes. Reply: ProcessStatistics.
   kListFiles,  ///< Reply: the node's paths, each followed by a newline.
@@ -54,8 +62,15 @@ inline void append_step_entry(std::vector<std::byte>& message, StepEntry entry, 
   append_bytes(message, content);
 }
 
-/// One end of the two streams between a station's simulator and one node host.
-/// Messages are compressed, because most frames are in a batch twice, once from each LAN.
+/// Returns `node`, or throws if the sorted `nodes` lack it.
+NodeId check_node(std::span<const NodeId> nodes, NodeId node);
+/// Returns the result of a zstd function, or throws if it is an error.
+std::size_t check_zstd(std::size_t result);
+/// Replaces the content of `reply`.
+void begin_reply(std::vector<std::byte>& reply, RemoteStatus status);
+[[nodiscard]] std::vector<std::byte> make_error_reply(std::string_view text);
+
+/// One end of the two streams of compressed commands and replies between a station's simulator and one node host.
 class RemoteChannel {
  public:
   RemoteChannel(HostNetwork& network, int station, HostId node_host);
@@ -63,6 +78,8 @@ class RemoteChannel {
   [[nodiscard]] HostId get_peer() const { return peer_; }
   [[nodiscard]] const std::string& get_peer_name() const { return network_.get_placement().hosts[peer_].name; }
   [[nodiscard]] HostStatus get_peer_status() const { return network_.get_status(peer_); }
+  /// The stream of the step connections.
+  [[nodiscard]] HostStreamId get_command_stream() const { return command_stream_; }
   /// A message that cannot be queued ends the session, so that none is ever missing from the middle of one.
   void send_message(HostSessionId session, ByteView content) const;
   /// Returns nullopt after a few milliseconds.
@@ -71,6 +88,7 @@ class RemoteChannel {
  private:
   HostNetwork& network_;
   HostId peer_;
+  HostStreamId command_stream_;
   HostStreamId send_stream_;
   HostStreamId receive_stream_;
 };

@@ -69,7 +69,6 @@ void record_run(const Scenario& scenario, const RunOptions& options) {
   const int job_count = std::min(options.job_count, static_cast<int>(get_allowed_cpus().size()));
   simulation.assignment = (is_lockstep ? assign_processes : assign_units)(plant.layout, job_count);
   simulation.policy = options.policy.value_or(choose_policy(options.runtime, simulation.assignment.worker_cpus.size()));
-  if (options.edit_assignment) options.edit_assignment(simulation.assignment);
   if (!simulation.create_executor) {
     simulation.create_executor =
         is_lockstep ? make_process_executor(options.transport, &processes) : make_inprocess_executor;

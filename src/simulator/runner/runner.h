@@ -31,8 +31,6 @@ struct RunOptions {
   NodeFactory create_node;
   /// Optional; called once the output directory is claimed, before any node boots.
   std::function<void()> prepare_directory;
-  /// Optional; for an executor that runs nodes on other machines.
-  std::function<void(WorkerAssignment&)> edit_assignment;
   /// Optional; called before the history is finished.
   std::function<void(RunInfo&)> edit_run_info;
   /// Replaces the policy that suits the runtime and the number of workers.
