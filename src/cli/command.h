@@ -16,6 +16,9 @@ namespace peerex {
 inline constexpr int kBadInputStatus = 2;
 inline constexpr int kNoVerdictStatus = 3;
 
+/// Prints the error that ended a command, and returns its exit status.
+[[nodiscard]] int report_error(const std::exception& error);
+
 /// Describes an option to main.cpp, the only file that includes CLI11, whose headers are slow to compile.
 struct Option {
   /// "--name", or "NAME" for a positional argument.

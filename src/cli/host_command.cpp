@@ -1,7 +1,13 @@
+#include <set>
+
 #include "cli/cascade_command.h"
 #include "cli/run_command.h"
+#include "cluster/launch/default_placement.h"
+#include "cluster/launch/local_hosts.h"
+#include "cluster/launch/slurm_allocation.h"
 #include "cluster/remote/node_server.h"
 #include "cluster/remote/remote_nodes.h"
+#include "core/cpus.h"
 #include "executor/realtime/realtime.h"
 #include "operator/runner/initial_state.h"
 
@@ -33,27 +39,87 @@ int run_share(HostNetwork& network, const Scenario& scenario, RunOptions options
   return 0;
 }
 
+int run_host(const Placement& placement, HostId host, const Scenario& scenario, const RunOptions& options) {
+  HostNetwork network(placement, host, describe_run(scenario, options.runtime));
+  return run_share(network, scenario, options);
+}
+
 class HostCommand : public Subcommand {
  public:
   void add_options(std::vector<Option>& options) override {
     arguments_.add_options(options);
-    options.push_back({"--placement", &placement_path_, "The file that assigns stations and nodes to hosts", true});
-    options.push_back({"--name", &name_, "This host's name in the placement file", true});
+    options.push_back({"--placement", &placement_path_, "The file that assigns stations and nodes to hosts"});
+    options.push_back({"--name", &name_, "This host's name in the placement file; omit it under srun"});
+    options.push_back({.name = "--local",
+                       .destination = &local_host_count_,
+                       .description = "Start this many hosts on this machine, for a trial",
+                       .range = Range{1, kMaxHostCount}});
+    options.push_back({"--key-file", &key_path_, "The key under srun without --placement (default: plant.key)"});
   }
 
   int run_command() override {
     const Scenario scenario = arguments_.load_scenario();
     reject_initial_state(scenario);
     const RunOptions options = arguments_.get_run_options();
+    if (!key_path_.empty() && (!placement_path_.empty() || local_host_count_)) {
+      throw InputError("--key-file excludes --placement, whose file names the key, and --local, which needs none");
+    }
+    if (local_host_count_ && !name_.empty()) throw InputError("--local starts every host, so it excludes --name");
+    if (local_host_count_) return run_all_hosts(scenario, options);
+    if (name_.empty() && is_slurm_task()) return run_slurm_task(scenario, options);
+    if (name_.empty() || placement_path_.empty()) {
+      throw InputError("give --placement and --name, or --local, or start the hosts with srun");
+    }
     const Placement placement = load_placement(placement_path_, scenario.plant);
-    HostNetwork network(placement, placement.find_host(name_), describe_run(scenario, options.runtime));
-    return run_share(network, scenario, options);
+    return run_host(placement, placement.find_host(name_), scenario, options);
   }
 
  private:
+  [[nodiscard]] Placement place_hosts(const PlantConfig& plant, std::span<const HostAddress> addresses,
+                                      LauncherSettings supplied) const {
+    Placement placement = placement_path_.empty() ? make_default_placement(plant, static_cast<int>(addresses.size()))
+                                                  : load_placement(placement_path_, plant, supplied);
+    assign_addresses(placement, addresses);
+    return placement;
+  }
+
+  [[nodiscard]] int run_slurm_task(const Scenario& scenario, RunOptions options) const {
+    const SlurmAllocation allocation = read_slurm_allocation();
+    Placement placement = place_hosts(scenario.plant, allocation.addresses, LauncherSettings::kAddresses);
+    if (placement_path_.empty()) placement.key = load_key_file(key_path_.empty() ? "plant.key" : key_path_);
+    // The tasks usually share a file system.
+    options.output_directory /= placement.hosts[allocation.own_task].name;
+    return run_host(placement, allocation.own_task, scenario, options);
+  }
+
+  [[nodiscard]] int run_all_hosts(const Scenario& scenario, const RunOptions& options) const {
+    Placement placement =
+        place_hosts(scenario.plant, make_loopback_addresses(*local_host_count_), LauncherSettings::kAddressesAndKey);
+    placement.key = generate_key();
+    const std::set<HostId> simulator_hosts(placement.station_hosts.begin(), placement.station_hosts.end());
+    const FileDescriptor lock = lock_output_directory(options.output_directory);
+    return run_local_hosts(placement, options.output_directory, kBadInputStatus, [&](HostId host) {
+      RunOptions share = options;
+      share.output_directory /= placement.hosts[host].name;
+      // The simulators divide the CPUs. The other hosts pin nothing, and so use those that are idle.
+      share.job_count = 1;
+      if (const auto entry = simulator_hosts.find(host); entry != simulator_hosts.end()) {
+        restrict_cpus(std::distance(simulator_hosts.begin(), entry), simulator_hosts.size());
+        share.job_count = std::max(options.job_count / static_cast<int>(simulator_hosts.size()), 1);
+      }
+      try {
+        return run_host(placement, host, scenario, share);
+      } catch (const std::exception& error) {
+        return report_error(error);
+      }
+    });
+  }
+
   RunArguments arguments_;
   std::filesystem::path placement_path_;
   std::string name_;
+  std::optional<int> local_host_count_;
+  std::filesystem::path key_path_;
 };
 
 const CommandRegistration<HostCommand> kRegistration("host", "Run this machine's share of a plant that spans several");

@@ -88,13 +88,18 @@ int run_program(int argument_count, char** arguments) {
 }
 
 }  // namespace
+
+int report_error(const std::exception& error) {
+  std::fprintf(stderr, "peerex: %s\n", error.what());
+  return dynamic_cast<const InputError*>(&error) ? kBadInputStatus : kNoVerdictStatus;
+}
+
 }  // namespace peerex
 
 int main(int argument_count, char** arguments) {
   try {
     return peerex::run_program(argument_count, arguments);
   } catch (const std::exception& error) {
-    std::fprintf(stderr, "peerex: %s\n", error.what());
-    return dynamic_cast<const peerex::InputError*>(&error) ? peerex::kBadInputStatus : peerex::kNoVerdictStatus;
+    return peerex::report_error(error);
   }
 }

@@ -22,6 +22,9 @@ namespace peerex {
 /// Restricts the calling thread to `cpus`. Affinity only affects speed, so a refusal is ignored.
 void set_allowed_cpus(std::span<const int> cpus);
 
+/// Restricts the calling thread to one of `share_count` equal shares of its CPUs, or to one CPU if they are fewer.
+void restrict_cpus(std::size_t share_index, std::size_t share_count);
+
 /// Restricts the calling thread to `cpu`, unless that is -1.
 void pin_thread(int cpu);
 

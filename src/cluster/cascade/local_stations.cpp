@@ -99,14 +99,6 @@ class StationRun {
   double max_wait_s_ = 0;
 };
 
-/// Restricts the calling thread to one of `share_count` equal shares of its CPUs, or to one CPU if they are fewer.
-void restrict_cpus(std::size_t share_index, std::size_t share_count) {
-  const std::vector<int> cpus = get_allowed_cpus();
-  const std::size_t first_index = share_index * cpus.size() / share_count;
-  const std::size_t end_index = std::max((share_index + 1) * cpus.size() / share_count, first_index + 1);
-  set_allowed_cpus(std::span(cpus).subspan(first_index, end_index - first_index));
-}
-
 }  // namespace
 
 LocalStations::LocalStations(const Scenario& cascade, const std::vector<int>& stations, const RunOptions& options,

@@ -11,7 +11,6 @@
 namespace peerex {
 namespace {
 
-constexpr std::size_t kMaxHostCount = 256;
 constexpr std::size_t kMaxNameLength = 63;
 constexpr HostId kNoHost = 0xffff;
 
@@ -34,13 +33,13 @@ std::vector<int> read_indices(TableReader& reader, const toml::table& table, std
   return indices;
 }
 
-void read_address(TableReader& reader, const std::string& name, Placement& placement) {
+void read_address(TableReader& reader, const std::string& name, bool is_used, Placement& placement) {
   HostAddress host{name};
-  reader.require_key("address");
+  if (is_used) reader.require_key("address");
   reader("address", host.address);
   reader("port", host.port, {1, 65535});
   for (const HostAddress& other : placement.hosts) {
-    if (other.address != host.address || other.port != host.port) continue;
+    if (!is_used || other.address != host.address || other.port != host.port) continue;
     reader.reject("address", fmt::format("host {} has the same address and port {}", other.name, host.port));
   }
   placement.hosts.push_back(host);
@@ -111,7 +110,7 @@ std::vector<int> Placement::list_stations(HostId host) const {
   return stations;
 }
 
-Placement load_placement(const std::filesystem::path& path, const PlantConfig& plant) {
+Placement load_placement(const std::filesystem::path& path, const PlantConfig& plant, LauncherSettings supplied) {
   const toml::table document = parse_document(read_input_file(path), path);
   TableReader reader({&document, 1});
   Placement placement;
@@ -134,7 +133,7 @@ Placement load_placement(const std::filesystem::path& path, const PlantConfig& p
       host_reader.reject("name", "another host has this name");
   }
   for (const auto& [name, index] : table_indices) {
-    read_address(host_readers[index], name, placement);
+    read_address(host_readers[index], name, supplied == LauncherSettings::kNone, placement);
     read_share(host_readers[index], *document["host"][index].as_table(), plant, placement);
   }
   for (int station = 0; station < plant.station_count; ++station) {
@@ -152,7 +151,7 @@ Placement load_placement(const std::filesystem::path& path, const PlantConfig& p
           path.string(), station + 1, placement.hosts[host].name);
     }
   }
-  placement.key = load_key_file(path.parent_path() / key_file);
+  if (supplied != LauncherSettings::kAddressesAndKey) placement.key = load_key_file(path.parent_path() / key_file);
   return placement;
 }
 

@@ -10,6 +10,7 @@ namespace peerex {
 
 /// Index into Placement::hosts.
 using HostId = std::uint16_t;
+inline constexpr std::size_t kMaxHostCount = 256;
 
 struct HostAddress {
   std::string name;
@@ -42,7 +43,11 @@ struct Placement {
   [[nodiscard]] std::vector<int> list_stations(HostId host) const;
 };
 
+/// What a launcher supplies, so that a placement file need not have it.
+enum class LauncherSettings : std::uint8_t { kNone, kAddresses, kAddressesAndKey };
+
 /// Reads the placement file and its key file. Invalid input throws InputError with the file, line and cause.
-[[nodiscard]] Placement load_placement(const std::filesystem::path& path, const PlantConfig& plant);
+[[nodiscard]] Placement load_placement(const std::filesystem::path& path, const PlantConfig& plant,
+                                       LauncherSettings supplied = LauncherSettings::kNone);
 
 }  // namespace peerex

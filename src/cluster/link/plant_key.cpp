@@ -15,10 +15,15 @@ constexpr std::string_view kPrefix = "peerex-key-1:";
 
 }  // namespace
 
-void generate_key_file(const std::filesystem::path& path) {
+PlantKey generate_key() {
   check_system_call(sodium_init(), "sodium_init");
   PlantKey key{};
   randombytes_buf(key.data(), key.size());
+  return key;
+}
+
+void generate_key_file(const std::filesystem::path& path) {
+  const PlantKey key = generate_key();
   std::array<char, 2 * sizeof key + 1> digits{};
   const std::string text =
       fmt::format("{}{}\n", kPrefix, sodium_bin2hex(digits.data(), digits.size(), key.data(), key.size()));

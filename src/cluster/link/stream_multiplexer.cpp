@@ -18,12 +18,22 @@ bool StreamMultiplexer::queue_message(HostStreamId stream, ByteView content) {
   return true;
 }
 
+std::optional<HostStreamId> StreamMultiplexer::find_next_stream() const {
+  std::optional<HostStreamId> first_stream;
+  for (const auto& [stream, chunks] : unsent_) {
+    if (chunks.front().header.type == ChunkType::kPart && unacknowledged_byte_count_ >= kTransferWindowSize) continue;
+    if (stream > previous_stream_) return stream;
+    if (!first_stream) first_stream = stream;
+  }
+  return first_stream;
+}
+
 const StreamMultiplexer::Chunk* StreamMultiplexer::take_chunk() {
   if (!has_chunk()) return nullptr;
-  if (sent_count_ == unacknowledged_.size() && !unsent_.empty()) {
-    auto next = unsent_.upper_bound(previous_stream_);
-    if (next == unsent_.end()) next = unsent_.begin();
-    previous_stream_ = next->first;
+  if (const std::optional<HostStreamId> stream = find_next_stream(); stream && sent_count_ == unacknowledged_.size()) {
+    const auto next = unsent_.find(*stream);
+    previous_stream_ = *stream;
+    unacknowledged_byte_count_ += next->second.front().content.size();
     unacknowledged_.push_back(std::move(next->second.front()));
     unacknowledged_.back().header.sequence = acknowledged_count_ + sent_count_;
     next->second.pop_front();
@@ -49,6 +59,7 @@ void StreamMultiplexer::receive_chunk(ByteView bytes) {
   const auto header = load_value<ChunkHeader>(bytes.data());
   for (; acknowledged_count_ < header.received_count && !unacknowledged_.empty(); ++acknowledged_count_) {
     queued_byte_count_ -= unacknowledged_.front().content.size();
+    unacknowledged_byte_count_ -= unacknowledged_.front().content.size();
     unacknowledged_.pop_front();
     if (sent_count_ > 0) --sent_count_;
   }

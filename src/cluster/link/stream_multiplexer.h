@@ -24,6 +24,10 @@ class StreamMultiplexer {
   /// With its headers, a chunk fits one TLS record.
   static constexpr std::size_t kMaxChunkSize = 16'000;
 
+  /// A message of several chunks waits while this much is in flight. That bounds the queue before a small message, in
+  /// the kernels and the network, and a transfer to this much for each round trip.
+  static constexpr std::size_t kTransferWindowSize = 256 << 10;
+
   enum class ChunkType : std::uint32_t { kAcknowledgement, kPart, kLastPart };
   struct ChunkHeader {
     std::uint64_t received_count = 0;
@@ -45,7 +49,7 @@ class StreamMultiplexer {
   /// Returns the next chunk to send, which is valid until the next call of any function, or null.
   [[nodiscard]] const Chunk* take_chunk();
   [[nodiscard]] bool has_chunk() const {
-    return sent_count_ < unacknowledged_.size() || !unsent_.empty() || is_acknowledgement_due_;
+    return sent_count_ < unacknowledged_.size() || find_next_stream() || is_acknowledgement_due_;
   }
   /// Makes take_chunk() return a chunk even if there is nothing to send.
   void request_acknowledgement() { is_acknowledgement_due_ = true; }
@@ -59,6 +63,9 @@ class StreamMultiplexer {
   void receive_chunk(ByteView bytes);
 
  private:
+  /// Returns the stream whose turn it is to send a new chunk.
+  [[nodiscard]] std::optional<HostStreamId> find_next_stream() const;
+
   Deliver deliver_;
 
   /// No queue is empty.
@@ -69,6 +76,8 @@ class StreamMultiplexer {
   std::deque<Chunk> unacknowledged_;
   std::uint64_t acknowledged_count_ = 0;
   std::size_t sent_count_ = 0;
+  std::size_t unacknowledged_byte_count_ = 0;
+  /// Unsent or unacknowledged.
   std::size_t queued_byte_count_ = 0;
 
   std::uint64_t received_count_ = 0;

@@ -69,11 +69,11 @@ TEST(StreamMultiplexer, SmallMessageOvertakesALargeOneOfAnotherStream) {
   SessionEnd sender;
   SessionEnd receiver;
   ASSERT_TRUE(sender.multiplexer.queue_message(1, Message(1 << 20)));
+  while (sender.multiplexer.has_chunk()) sender.send_chunk(receiver);
   ASSERT_TRUE(sender.multiplexer.queue_message(2, Message(1)));
-  for (int count = 0; count < 2; ++count) {
-    sender.send_chunk(receiver);
-    receiver.receive_chunk();
-  }
+  sender.send_chunk(receiver);
+  EXPECT_LE(receiver.input.size(), StreamMultiplexer::kTransferWindowSize / StreamMultiplexer::kMaxChunkSize + 2);
+  while (!receiver.input.empty()) receiver.receive_chunk();
   EXPECT_EQ(receiver.received[2].size(), 1);
   EXPECT_TRUE(receiver.received[1].empty());
 }

@@ -1,0 +1,2 @@
+add_executable(link_benchmark link_benchmark.cpp)
+target_link_libraries(link_benchmark PRIVATE peerex_cluster_link)

@@ -1,0 +1,1 @@
+peerex_add_module(cluster_launch MODULES core config cluster_link)

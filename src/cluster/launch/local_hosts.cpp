@@ -1,0 +1,79 @@
+#include "cluster/launch/local_hosts.h"
+
+#include <fcntl.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <map>
+
+#include "core/error.h"
+#include "core/file.h"
+
+namespace peerex {
+namespace {
+
+/// Below Linux's ephemeral ports, and apart from the default port of a real host on this machine.
+constexpr int kFirstPort = 27'450;
+
+/// Returns the process id. The child writes to `log` unless that is closed.
+pid_t start_host(const FileDescriptor& log, const std::function<int()>& run_host) {
+  const pid_t parent_id = getpid();
+  std::fflush(nullptr);
+  if (const pid_t process_id = check_system_call(fork(), "cannot start a host")) return process_id;
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (getppid() != parent_id) std::raise(SIGKILL);
+  for (const int descriptor : {STDOUT_FILENO, STDERR_FILENO}) {
+    if (log.get() >= 0) dup2(log.get(), descriptor);
+  }
+  const int status = run_host();
+  std::fflush(nullptr);
+  _exit(status);
+}
+
+}  // namespace
+
+std::vector<HostAddress> make_loopback_addresses(std::size_t count) {
+  // A process id has at most 22 bits.
+  const pid_t id = getpid();
+  const std::string address = fmt::format("127.{}.{}.{}", 64 + (id >> 16), id >> 8 & 255, id & 255);
+  std::vector<HostAddress> addresses;
+  for (int port = kFirstPort; addresses.size() < count; ++port) addresses.push_back({"", address, port});
+  return addresses;
+}
+
+int run_local_hosts(const Placement& placement, const std::filesystem::path& log_directory, int bad_input_status,
+                    const std::function<int(HostId)>& run_host) {
+  const HostId first_host = placement.station_hosts.front();
+  const auto get_log_path = [&](HostId host) { return log_directory / (placement.hosts[host].name + ".log"); };
+  std::map<pid_t, HostId> running_hosts;
+  std::vector<HostId> preferred_hosts = placement.station_hosts;
+  for (std::size_t host = 0; host < placement.hosts.size(); ++host) {
+    const FileDescriptor log =
+        host == first_host ? FileDescriptor() : open_file(get_log_path(host), O_WRONLY | O_CREAT | O_TRUNC);
+    const pid_t process_id = start_host(log, [&] { return run_host(host); });
+    fmt::print(stderr, "peerex: host {} is process {}\n", placement.hosts[host].name, process_id);
+    running_hosts[process_id] = host;
+    preferred_hosts.push_back(host);
+  }
+
+  std::map<HostId, int> statuses;
+  while (!running_hosts.empty()) {
+    int status = 0;
+    const auto ended = running_hosts.extract(check_system_call<pid_t>(TEMP_FAILURE_RETRY(wait(&status)), "wait"));
+    if (ended.empty() || !WIFEXITED(status)) continue;
+    statuses[ended.mapped()] = WEXITSTATUS(status);
+    if (WEXITSTATUS(status) != bad_input_status) continue;
+    preferred_hosts.insert(preferred_hosts.begin(), ended.mapped());
+    for (const auto& [process_id, host] : running_hosts) kill(process_id, SIGKILL);
+  }
+  for (const HostId host : preferred_hosts) {
+    if (!statuses.contains(host)) continue;
+    if (host != first_host) fmt::print("Host {}:\n{}", placement.hosts[host].name, read_file(get_log_path(host)));
+    return statuses[host];
+  }
+  throw std::runtime_error("every host was killed");
+}
+
+}  // namespace peerex
