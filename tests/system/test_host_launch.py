@@ -71,12 +71,13 @@ def test_invalid_launch_is_refused(arguments, expected_message):
 def start_slurm_task(task, node):
     """Starts one of three tasks on two nodes, with the variables and the `scontrol` output of Slurm 22.05."""
     process_id = os.getpid()
-    addresses = [f"127.{prefix + (process_id >> 16)}.{process_id >> 8 & 255}.{process_id & 255}" for prefix in (128, 192)]
+    suffix = f"{process_id >> 8 & 255}.{process_id & 255}"
+    addresses = {"n9": f"127.{128 + (process_id >> 16)}.{suffix}", "n10": f"127.{192 + (process_id >> 16)}.{suffix}"}
     if not (scontrol := Path("scontrol")).exists():
-        lines = "".join(f"NodeName=n{9 + index} CPUTot=8 NodeAddr={text} Port=6818\n" for index, text in enumerate(addresses))
+        lines = "".join(f"NodeName={name} CPUTot=8 NodeAddr={text} Port=6818\n" for name, text in addresses.items())
         scontrol.write_text(f"#!/bin/sh\n[ \"$*\" = '--oneliner show node n[9-10]' ] && printf '{lines}'\n")
         scontrol.chmod(0o755)
-    variables = {"STEP_NODELIST": "n[9-10]", "STEP_TASKS_PER_NODE": "2,1(x1)", "JOB_ID": 7, "PROCID": task, "NODEID": node}
+    variables = dict(STEP_NODELIST="n[9-10]", STEP_TASKS_PER_NODE="2,1(x1)", JOB_ID=7, PROCID=task, NODEID=node)
     environment = {f"SLURM_{name}": str(value) for name, value in variables.items()}
     return start_peerex(*COMMAND, env={**os.environ, **environment, "PATH": f"{Path.cwd()}:{os.environ['PATH']}"})
 
