@@ -2,7 +2,7 @@
 
 ## Problem
 
-In one process each LAN's thread was 75% busy, and the unit workers about 50%. [Tuning](lan-regular-path.md) removed only a
+In one process each LAN's thread was 75% busy, and the unit workers about 50%. [Tuning](lan-fast-path.md) removed only a
 fifth of a LAN's instructions.
 
 ## Options

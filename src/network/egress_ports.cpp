@@ -23,7 +23,7 @@ EgressPorts::EgressPorts(const PlantConfig& plant, const FlowTable& flows, LanId
       detail_slots_(get_port_count(topology_)),
       background_classes_(ports.size()),
       offer_times_ns_(topology_.devices.size()),
-      regular_path_(topology_, ports, offer_times_ns_, ingress, counters) {
+      fast_path_(topology_, ports, offer_times_ns_, ingress, counters) {
   for (PortId port = 0; port < detail_slots_.size(); ++port) {
     const PortEnds ends = get_port_ends(topology_, port);
     if (!ends.is_connected()) continue;
@@ -250,7 +250,7 @@ void EgressPorts::intercept_transmission(PortId port, Arrival offer) {
   if (detail.tap) detail.tap(frame.make_delivery(state.receiver, state.busy_until_ns + propagation_ns));
   // The frame's other branches stay intact.
   if (frame.is_corrupt) {
-    frame.is_regular = false;
+    frame.uses_fast_path = false;
     offer.frame_index = ingress_.get_frames().add_frame(frame);
   }
   propagate_frame(port, frame, offer);
@@ -299,7 +299,7 @@ void EgressPorts::inject_frame(PortId port, TransitFrame frame) {
     if (has_backlog(port, frame)) return;
     frame.hop_index = ingress_.route_frame(frame, ingress_.get_stream_id(frame.packet->envelope.flow));
   }
-  frame.is_regular = false;
+  frame.uses_fast_path = false;
   admit_frame(port, frame, {frame.time_ns, ingress_.get_frames().add_frame(frame), frame.hop_index, kNoDevice});
 }
 

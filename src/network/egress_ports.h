@@ -4,8 +4,8 @@
 #include <memory>
 #include <vector>
 
+#include "network/fast_path.h"
 #include "network/port_faults.h"
-#include "network/regular_path.h"
 
 namespace peerex {
 
@@ -209,7 +209,7 @@ class EgressPorts {
   std::vector<TimeNs> offer_times_ns_;
   std::vector<Arrival> sort_scratch_;
   std::vector<Delivery>* deliveries_ = nullptr;
-  RegularPath regular_path_;
+  FastPath fast_path_;
 };
 
 }  // namespace peerex

@@ -42,7 +42,7 @@ void EgressPorts::forward_up(PortGroup& group, TimeNs limit_ns) {
   const std::span<const Arrival> arrivals = group.sort_arrivals(limit_ns, sort_scratch_);
   const Arrival* const end = std::to_address(arrivals.end());
   for (const Arrival* arrival = arrivals.data(); arrival != end; ++arrival) {
-    if (get_frame(*arrival).is_regular) arrival = regular_path_.forward_up<Kind>(group.switch_device, arrival, end);
+    if (get_frame(*arrival).uses_fast_path) arrival = fast_path_.forward_up<Kind>(group.switch_device, arrival, end);
     if (arrival == end) break;
     const PortId port = get_up_port(Kind == GroupKind::kUp ? group.switch_device : arrival->ingress_link);
     const FrameProperties& frame = get_frame(*arrival);
@@ -54,8 +54,8 @@ void EgressPorts::forward_up(PortGroup& group, TimeNs limit_ns) {
 void EgressPorts::forward_down(PortGroup& group, TimeNs limit_ns) {
   const std::span<const Arrival> arrivals = group.sort_arrivals(limit_ns, sort_scratch_);
   const Arrival* const end = std::to_address(arrivals.end());
-  for (RegularPath::Cursor cursor{arrivals.data(), nullptr}; cursor.arrival != end;) {
-    auto [arrival, hop] = regular_path_.forward_down(cursor, end, sweep_limit_ns_, *deliveries_);
+  for (FastPath::Cursor cursor{arrivals.data(), nullptr}; cursor.arrival != end;) {
+    auto [arrival, hop] = fast_path_.forward_down(cursor, end, sweep_limit_ns_, *deliveries_);
     if (arrival == end) break;
     cursor = {arrival + 1, nullptr};
     const FrameProperties& frame = get_frame(*arrival);
@@ -66,7 +66,7 @@ void EgressPorts::forward_down(PortGroup& group, TimeNs limit_ns) {
     const RouteHop* const end_hop = frame.hops + frame.hops[arrival->hop_index].end_hop_index;
     do {
       hop = offer_to_hop(*hop, *arrival, frame) ? hop + 1 : frame.hops + hop->end_hop_index;
-    } while (hop != end_hop && !frame.is_regular);
+    } while (hop != end_hop && !frame.uses_fast_path);
     if (hop != end_hop) cursor = {arrival, hop};
   }
   group.remove_first_arrivals(arrivals.size());

@@ -45,7 +45,7 @@ SwitchIngress::SwitchIngress(const PlantConfig& plant, const FlowTable& flows, L
                           .traffic_class = flow.traffic_class,
                           .route_includes_source = route.includes_source};
     if (flow.traffic_class == TrafficClass::kControl && plant.network.priority_queues) {
-      profile.max_regular_bytes = std::min(flow.max_frame_bytes, flow.burst_bytes);
+      profile.max_fast_path_bytes = std::min(flow.max_frame_bytes, flow.burst_bytes);
     }
     if (plant.network.has_asynchronous_shaping()) {
       profile.shaper_rate = WireRate(flow.rate_mbit_s);

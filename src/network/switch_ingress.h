@@ -44,7 +44,7 @@ class SwitchIngress {
          .is_retransmission = envelope.is_retransmission}};
     const std::uint16_t hop_index = route_frame(frame, stream_ids_[envelope.flow]);
     frame.traffic_class = frame.profile->traffic_class;
-    frame.is_regular = frame.wire_bytes <= frame.profile->max_regular_bytes && frame.destination == kNoNode;
+    frame.uses_fast_path = frame.wire_bytes <= frame.profile->max_fast_path_bytes && frame.destination == kNoNode;
     prefetch_for_read(frame.shaper_buckets);
     prefetch_for_read(frame.hops);
     prefetch_for_read(frame.hops + hop_index);

@@ -23,8 +23,8 @@ struct StreamProfile {
   WireRate policer_rate;
   TimeNs policer_capacity_ns = 0;
   int max_frame_bytes = 0;
-  /// See FrameAttributes::is_regular; -1 if the stream is not express.
-  int max_regular_bytes = -1;
+  /// See FrameAttributes::uses_fast_path; -1 if the stream is not express.
+  int max_fast_path_bytes = -1;
   TrafficClass traffic_class = TrafficClass::kControl;
   /// As in Route.
   bool route_includes_source = false;
@@ -49,7 +49,7 @@ struct FrameAttributes {
   bool is_retransmission = false;
   bool is_duplicate_of_babble = false;
   /// The frame is express, multicast, intact and not a copy, and its size conforms whenever a bucket is full.
-  bool is_regular = false;
+  bool uses_fast_path = false;
 };
 
 /// What the copies of a packet inside the LAN have in common, looked up once for all their hops.

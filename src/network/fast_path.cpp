@@ -1,4 +1,4 @@
-#include "network/regular_path.h"
+#include "network/fast_path.h"
 
 namespace peerex {
 namespace {
@@ -35,7 +35,7 @@ bool is_at_capacity(const auto& items) { return items.data() + items.size() == i
 }  // namespace
 
 template <GroupKind Kind>
-const Arrival* RegularPath::forward_up(DeviceId switch_device, const Arrival* arrival, const Arrival* end) {
+const Arrival* FastPath::forward_up(DeviceId switch_device, const Arrival* arrival, const Arrival* end) {
   constexpr bool kIsSource = Kind == GroupKind::kSources;
   Port* const ports = up_ports_;
   const FrameProperties* const frames = &ingress_.get_frames().get_frame(0);
@@ -51,7 +51,7 @@ const Arrival* RegularPath::forward_up(DeviceId switch_device, const Arrival* ar
     const TimeNs time_ns = departure.get_arrival_time();
     const RouteHop& hop = frame.hops[arrival->hop_index];
     MeterBucket& bucket = frame.shaper_buckets[hop.switch_index];
-    if (!frame.is_regular || !departure.is_ordinary() || !bucket.is_full(time_ns) || time_ns < hold_end_ns ||
+    if (!frame.uses_fast_path || !departure.is_ordinary() || !bucket.is_full(time_ns) || time_ns < hold_end_ns ||
         (kIsSource && !frame.get_policer_bucket().is_full(time_ns))) [[unlikely]] {
       break;
     }
@@ -67,11 +67,11 @@ const Arrival* RegularPath::forward_up(DeviceId switch_device, const Arrival* ar
   return arrival;
 }
 
-template const Arrival* RegularPath::forward_up<GroupKind::kSources>(DeviceId, const Arrival*, const Arrival*);
-template const Arrival* RegularPath::forward_up<GroupKind::kUp>(DeviceId, const Arrival*, const Arrival*);
+template const Arrival* FastPath::forward_up<GroupKind::kSources>(DeviceId, const Arrival*, const Arrival*);
+template const Arrival* FastPath::forward_up<GroupKind::kUp>(DeviceId, const Arrival*, const Arrival*);
 
-RegularPath::Cursor RegularPath::forward_down(Cursor cursor, const Arrival* end, TimeNs limit_ns,
-                                              std::vector<Delivery>& deliveries) {
+FastPath::Cursor FastPath::forward_down(Cursor cursor, const Arrival* end, TimeNs limit_ns,
+                                        std::vector<Delivery>& deliveries) {
   Port* const ports = down_ports_;
   TimeNs* const offer_times_ns = offer_times_ns_;
   const FrameProperties* const frames = &ingress_.get_frames().get_frame(0);
@@ -86,7 +86,7 @@ RegularPath::Cursor RegularPath::forward_down(Cursor cursor, const Arrival* end,
       hop = hops + arrival->hop_index;
       offer_times_ns[hop++->device] = arrival->time_ns;
     }
-    if (!frame.is_regular || arrival->time_ns < hold_end_ns) [[unlikely]] {
+    if (!frame.uses_fast_path || arrival->time_ns < hold_end_ns) [[unlikely]] {
       return {arrival, hop};
     }
     const std::size_t ingress_link = arrival->ingress_link;

@@ -14,11 +14,11 @@ Counts are Cachegrind's, per unit and cycle of the steady mission on one core. E
 |---|---|---|---|
 | Before, with a 32-byte `Delivery` | 157,544 | 42,466 | 1,207 |
 | One cache line per port; queues of frame indices; a bit set of active port groups; merged deliveries | 151,287 | 37,652 | 1,149 |
-| `RegularPath`: loops without calls, which stop at the first unusual hop | 148,168 | 34,500, by difference | 1,151 |
+| `FastPath`: loops without calls, which stop at the first unusual hop | 148,168 | 34,500, by difference | 1,151 |
 
 - **Merged deliveries.** A frame's arrivals at a unit's controllers are one item with 16-bit offsets: 19 items per unit and
   cycle instead of 44. Receiving them fell from 9,254 to 7,698 instructions.
-- **`RegularPath`.** The first attempt compiled the general code a second time with a template flag. Its cold calls made
+- **`FastPath`.** The first attempt compiled the general code a second time with a template flag. Its cold calls made
   GCC reload everything: 70 instructions per switch hop and 110 per node hop. Without calls it is about 45 and 80, and the
   general code needs no flag.
 

@@ -4,12 +4,12 @@
 
 namespace peerex {
 
-/// Takes regular frames (see FrameAttributes::is_regular) across ordinary hops.
+/// Takes the frames with FrameAttributes::uses_fast_path across ordinary hops.
 ///
 /// On an ordinary hop the port is plain, the frame finds its buckets full and no control frame in a shaper, and it sets
 /// no new maximum. Each function stops before the first hop that is not, which it leaves unchanged for EgressPorts. So
-/// the loops call nothing, and keep their state in registers; see journal/lan-regular-path.md.
-class RegularPath {
+/// the loops call nothing, and keep their state in registers; see journal/lan-fast-path.md.
+class FastPath {
  public:
   /// A hop of an arrival's route. nullptr stands for the first one below the arrival's switch.
   struct Cursor {
@@ -18,8 +18,8 @@ class RegularPath {
   };
 
   /// The arguments outlive the path. `offer_times_ns` is shared with EgressPorts, which describes it.
-  RegularPath(const LanTopology& topology, std::span<Port> ports, std::span<TimeNs> offer_times_ns,
-              SwitchIngress& ingress, LanCounters& counters)
+  FastPath(const LanTopology& topology, std::span<Port> ports, std::span<TimeNs> offer_times_ns, SwitchIngress& ingress,
+           LanCounters& counters)
       : up_ports_(ports.data()),
         down_ports_(&ports[get_down_port(topology, 0)]),
         offer_times_ns_(offer_times_ns.data()),
