@@ -1,3 +1,5 @@
+#include <map>
+
 #include "checker/promises.h"
 #include "config/schedule.h"
 
@@ -90,6 +92,38 @@ IntervalSet find_deaths(const NodeFaults& faults) {
   return deaths;
 }
 
+/// The delayed outputs of a slow node keep arriving after its death.
+class SlowOutputs {
+ public:
+  explicit SlowOutputs(const NodeFaults& faults) {
+    for (const auto& [event, interval] : faults.spans) {
+      if (event->type == EventType::kSlow) future_faults_.emplace(interval.start_ns, Fault{interval, event->delay_us});
+    }
+  }
+
+  /// Returns when the last output from before `death_ns` arrives. `death_ns` must not decrease between calls.
+  [[nodiscard]] TimeNs find_silence_start(TimeNs death_ns) {
+    while (!future_faults_.empty() && future_faults_.begin()->first <= death_ns)
+      started_faults_.push_back(future_faults_.extract(future_faults_.begin()).mapped());
+    const auto get_arrival_ns = [&](const Fault& fault) {
+      return std::min(death_ns, fault.interval.end_ns) + from_us(fault.delay_us);
+    };
+    std::erase_if(started_faults_, [&](const Fault& fault) { return get_arrival_ns(fault) <= death_ns; });
+    TimeNs silent_from_ns = death_ns;
+    for (const Fault& fault : started_faults_) silent_from_ns = std::max(silent_from_ns, get_arrival_ns(fault));
+    return silent_from_ns;
+  }
+
+ private:
+  struct Fault {
+    TimeInterval interval;
+    double delay_us;
+  };
+
+  std::multimap<TimeNs, Fault> future_faults_;
+  std::vector<Fault> started_faults_;
+};
+
 /// When one peer of a controller is able to declare its death.
 struct PeerObserver {
   const IntervalSet& unhealthy;
@@ -123,14 +157,10 @@ void check_detection(const UnitEvidence& evidence, NodeId controller, CheckMetri
   const std::vector<PeerObserver> peers = list_peer_observers(evidence, controller);
   IntervalSet declared;
   for (const AlarmSpan& alarm : station.death_alarms[controller]) declared.add(alarm.interval);
+  SlowOutputs slow_outputs(faults);
 
   for (const TimeInterval& death : find_deaths(faults)) {
-    // The delayed outputs of a slow node keep arriving after its death.
-    TimeNs silent_from_ns = death.start_ns;
-    for (const auto& [event, interval] : faults.spans) {
-      if (event->type != EventType::kSlow || interval.start_ns > death.start_ns) continue;
-      silent_from_ns = std::max(silent_from_ns, std::min(death.start_ns, interval.end_ns) + from_us(event->delay_us));
-    }
+    const TimeNs silent_from_ns = slow_outputs.find_silence_start(death.start_ns);
     const TimeNs limit_ns = silent_from_ns + kDetectionCycleCount * evidence.cycle_ns;
     const TimeNs end_ns = std::min(death.end_ns, station.window.end_ns);
     if (death.start_ns < station.window.start_ns || limit_ns >= end_ns) continue;
