@@ -7,9 +7,6 @@
 #include <span>
 #include <type_traits>
 
-// ISA-L's SSE4.2 kernel. Its dispatcher, crc32_iscsi(), prefers one that is slower on frames: journal/frame-cost.md.
-extern "C" unsigned int crc32_iscsi_00(const void* buffer, int size, unsigned int initial_crc);
-
 namespace peerex {
 
 static_assert(std::endian::native == std::endian::little, "wire and file formats are little-endian");
@@ -37,8 +34,6 @@ template <typename Value>
 }
 
 /// `previous_crc` is the checksum of the bytes that precede `bytes`.
-[[nodiscard]] inline std::uint32_t compute_crc32c(ByteView bytes, std::uint32_t previous_crc = 0) {
-  return ~crc32_iscsi_00(bytes.data(), static_cast<int>(bytes.size()), ~previous_crc);
-}
+[[nodiscard]] std::uint32_t compute_crc32c(ByteView bytes, std::uint32_t previous_crc = 0);
 
 }  // namespace peerex

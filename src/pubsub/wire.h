@@ -71,8 +71,8 @@ constexpr auto get_enum_names(DecodeError) {
 
 /// Returns the CRC32C of the bytes after the checksum field. Requires payload.size() >= sizeof(FrameHeader).
 [[nodiscard]] inline std::uint32_t compute_frame_checksum(ByteView payload) {
-  // ISA-L reads single bytes up to an 8-byte boundary, so it is faster from the start of the payload. A CRC adds the
-  // first four bytes to its initial value: this value cancels the field, and then becomes that of an empty message.
+  // Reading from the start of the payload keeps the words aligned as they were stored. A CRC adds the first four bytes
+  // to its initial value: this value cancels the field, and then becomes that of an empty message.
   constexpr std::uint32_t kCrcBeforeFourZeroBytes = 0x9be09bab;
   return compute_crc32c(payload, HeaderView(payload).get_checksum() ^ kCrcBeforeFourZeroBytes);
 }
