@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <unordered_map>
+#include <utility>
 
 #include "network/transit_frame.h"
 
@@ -35,61 +36,68 @@ class RouteBuilder {
   /// `members` are ascending nodes, followed by the switch that must be included, or by kNoDevice.
   RouteBuilder(const LanTopology& topology, const PortBundles& bundles, std::span<const DeviceId> members,
                std::vector<RouteHop>& hops)
-      : bundles_(bundles), required_switch_(members.back()), hops_(hops) {
-    std::vector<bool> is_included(topology.devices.size());
+      : bundles_(bundles),
+        required_switch_(members.back()),
+        hops_(hops),
+        first_children_(topology.devices.size(), kNoDevice),
+        next_siblings_(topology.devices.size(), kNoDevice) {
+    std::vector<std::uint8_t> is_included(topology.devices.size());
     for (DeviceId device : members) {
-      for (; device != kNoDevice && !is_included[device]; device = topology.devices[device].parent) {
-        is_included[device] = true;
-        edges_.emplace_back(topology.devices[device].parent, device);
+      for (; device != kNoDevice && is_included[device] == 0; device = topology.devices[device].parent)
+        is_included[device] = 1;
+    }
+    for (auto device = static_cast<DeviceId>(is_included.size()); device-- > 0;) {
+      if (is_included[device] == 0) continue;
+      const DeviceId parent = topology.devices[device].parent;
+      if (parent == kNoDevice) {
+        root_switch_ = device;
+      } else {
+        next_siblings_[device] = std::exchange(first_children_[parent], device);
       }
     }
-    std::ranges::sort(edges_);
   }
 
   Route add_route() {
-    DeviceId top_switch = edges_.back().second;
-    while (get_child_edges(top_switch).size() == 1 && top_switch != required_switch_) {
-      top_switch = get_child_edges(top_switch).front().second;
-    }
+    DeviceId top_switch = root_switch_;
+    while (top_switch != required_switch_ && has_one_child(top_switch)) top_switch = first_children_[top_switch];
     add_subtree(top_switch, kNoHop);
     return route_;
   }
 
  private:
-  /// A parent and its child.
-  using Edge = std::pair<DeviceId, DeviceId>;
-
-  [[nodiscard]] std::span<const Edge> get_child_edges(DeviceId parent) const {
-    return std::ranges::equal_range(edges_, parent, {}, &Edge::first);
+  [[nodiscard]] bool has_one_child(DeviceId device) const {
+    return first_children_[device] != kNoDevice && next_siblings_[first_children_[device]] == kNoDevice;
   }
   [[nodiscard]] std::uint16_t get_hop_count() const { return hops_.size() - route_.first_hop; }
 
   void add_subtree(DeviceId device, std::uint16_t parent_hop_index) {
     const std::uint16_t hop_index = get_hop_count();
-    std::span<const Edge> edges = get_child_edges(device);
-    const bool is_switch = !edges.empty() || device == required_switch_;
+    const bool is_switch = first_children_[device] != kNoDevice || device == required_switch_;
     hops_.push_back({device, parent_hop_index, 0, is_switch ? route_.switch_count++ : kNoHop});
-    for (; !edges.empty(); edges = edges.subspan(1)) {
-      add_leading_bundle(edges, hop_index);
-      add_subtree(edges.front().second, hop_index);
+    for (DeviceId child = first_children_[device]; child != kNoDevice; child = next_siblings_[child]) {
+      add_leading_bundle(child, hop_index);
+      add_subtree(child, hop_index);
     }
     hops_[route_.first_hop + hop_index].end_hop_index = get_hop_count();
   }
 
-  /// Adds the hop of a bundle if the first of `edges` lead to all its members.
-  void add_leading_bundle(std::span<const Edge> edges, std::uint16_t parent_hop_index) {
-    const DeviceId bundle = bundles_.find_bundle(edges.front().second);
+  /// Adds the hop of a bundle if `child` and the siblings that follow it are all its members.
+  void add_leading_bundle(DeviceId child, std::uint16_t parent_hop_index) {
+    const DeviceId bundle = bundles_.find_bundle(child);
     if (bundle == kNoDevice) return;
     const std::size_t node_count = bundles_.get_bundle(bundle).node_count;
-    if (edges.size() < node_count || bundles_.find_bundle(edges[node_count - 1].second) != bundle) return;
+    for (std::size_t count = 1; count < node_count && child != kNoDevice; ++count) child = next_siblings_[child];
+    if (child == kNoDevice || bundles_.find_bundle(child) != bundle) return;
     hops_.push_back({bundle, parent_hop_index, static_cast<std::uint16_t>(get_hop_count() + 1 + node_count)});
   }
 
   const PortBundles& bundles_;
   DeviceId required_switch_;
   std::vector<RouteHop>& hops_;
-  /// Those on the paths from the members to the root, ascending.
-  std::vector<Edge> edges_;
+  DeviceId root_switch_ = kNoDevice;
+  /// By device: ascending lists of the children that lie on the paths from the members to the root.
+  std::vector<DeviceId> first_children_;
+  std::vector<DeviceId> next_siblings_;
   Route route_{static_cast<std::uint32_t>(hops_.size())};
 };
 

@@ -18,14 +18,14 @@ NeighbourTable::NeighbourTable(const ParticipantConfig& config)
   neighbours_.resize(local_count_ + node_count_ - first_service_node_);
   activities_.resize(neighbours_.size());
 
-  for (const Flow& flow : config.flows) {
-    const std::size_t index = get_index(flow.source);
-    if (index >= neighbours_.size() || flow.topic == Topic::kAnnouncement) continue;
-    if (!std::ranges::binary_search(flow.subscribers, config.node)) continue;
-    if (flow.traffic_class == TrafficClass::kControl) control_writer_count_ = index + 1;
-    const Qos& qos = config.topics[static_cast<std::size_t>(flow.topic)].qos;
-    neighbours_[index].provisioned_topics |= get_topic_bit(flow.topic);
-    neighbours_[index].lease_cycles = std::min(neighbours_[index].lease_cycles, qos.liveliness_lease_cycles);
+  for (std::size_t index = 0; index < neighbours_.size(); ++index) {
+    for (const Flow& flow : std::ranges::equal_range(config.flows, get_node(index), {}, &Flow::source)) {
+      if (flow.topic == Topic::kAnnouncement || !std::ranges::binary_search(flow.subscribers, config.node)) continue;
+      if (flow.traffic_class == TrafficClass::kControl) control_writer_count_ = index + 1;
+      const Qos& qos = config.topics[static_cast<std::size_t>(flow.topic)].qos;
+      neighbours_[index].provisioned_topics |= get_topic_bit(flow.topic);
+      neighbours_[index].lease_cycles = std::min(neighbours_[index].lease_cycles, qos.liveliness_lease_cycles);
+    }
   }
 
   int window_count = 0;
