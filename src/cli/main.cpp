@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <malloc.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
@@ -64,7 +65,11 @@ void reset_inherited_state() {
   }
 }
 
+/// Each arena reserves 64 MiB of address space, and by default each of a run's 100 threads gets one.
+constexpr int kMaxMallocArenaCount = 24;
+
 int run_program(int argument_count, char** arguments) {
+  mallopt(M_ARENA_MAX, kMaxMallocArenaCount);
   reset_inherited_state();
   CLI::App parser("Simulates the distributed excitation control of a hydro plant and checks its promises.", "peerex");
   parser.set_version_flag("--version", "peerex " PEEREX_VERSION);
