@@ -35,43 +35,58 @@ std::optional<std::vector<std::byte>> DataDirectory::read_file(std::string_view 
 
 void DataDirectory::replace_content(const InitialFiles& files) const {
   fs::remove_all(path_);
+  write_files(files);
+  sync_files(files);
+}
+
+void DataDirectory::write_files(const InitialFiles& files) const {
   fs::create_directories(path_);
   for (const auto& [relative_path, content] : files) {
-    fs::path path = path_ / relative_path;
+    const fs::path path = path_ / relative_path;
     fs::create_directories(path.parent_path());
-    const FileDescriptor file = open_file(path, O_WRONLY | O_CREAT);
-    write_all(file, content);
-    check_system_call(fdatasync(file.get()), "fdatasync");
+    write_all(open_file(path, O_WRONLY | O_CREAT), content);
+  }
+}
+
+void DataDirectory::sync_files(const InitialFiles& files) const {
+  for (const auto& [relative_path, content] : files) {
+    fs::path path = path_ / relative_path;
+    check_system_call(fdatasync(open_file(path, O_WRONLY).get()), "fdatasync");
     while (path != path_) sync_directory(path = path.parent_path());
   }
 }
 
-void create_node_directories(const HostEnvironment& environment) {
-  // Concurrent syncs share the device's cache flushes.
-  constexpr int kStoresPerThread = 4;
+NewNodeDirectories::NewNodeDirectories(const HostEnvironment& environment) : run_directory_(environment.run_directory) {
   const Layout& layout = environment.plant.layout;
-  const bool is_new_plant = fs::create_directories(environment.run_directory / "nodes");
-  std::vector<fs::path> empty_directories;
-  std::vector<std::pair<DataDirectory, InitialFiles>> stores;
+  const bool is_new_plant = fs::create_directories(run_directory_ / "nodes");
   for (int node = 0; node < layout.get_node_count(); ++node) {
     const DataDirectory directory(environment, node);
     if (!is_new_plant && fs::exists(directory.get_path())) continue;
     if (InitialFiles files = environment.get_initial_files(environment.plant, node); !files.empty()) {
-      stores.emplace_back(directory, std::move(files));
+      directory.write_files(files);
+      stores_.emplace_back(directory, std::move(files));
     } else if (layout.get_role(node) != NodeRole::kBridge) {
-      empty_directories.push_back(directory.get_path());
+      empty_directories_.push_back(directory.get_path());
     }
   }
+}
+
+void NewNodeDirectories::finish() const {
+  // Concurrent syncs share the device's cache flushes.
+  constexpr int kStoresPerThread = 10;
+  const int thread_count = static_cast<int>(stores_.size() / kStoresPerThread) + 1;
   // Each mkdir() locks the parent directory, so one task creates all directories that need no sync of their own.
-  run_parallel_tasks(stores.size() + 1, static_cast<int>(stores.size() / kStoresPerThread) + 1, [&](std::size_t index) {
+  run_parallel_tasks(stores_.size() + 1, thread_count, [&](std::size_t index) {
     if (index > 0) {
-      stores[index - 1].first.replace_content(stores[index - 1].second);
+      stores_[index - 1].first.sync_files(stores_[index - 1].second);
       return;
     }
-    for (const fs::path& path : empty_directories) fs::create_directory(path);
+    for (const fs::path& path : empty_directories_) fs::create_directory(path);
   });
-  sync_directory(environment.run_directory / "nodes");
-  sync_directory(environment.run_directory);
+  sync_directory(run_directory_ / "nodes");
+  sync_directory(run_directory_);
 }
+
+void create_node_directories(const HostEnvironment& environment) { NewNodeDirectories(environment).finish(); }
 
 }  // namespace peerex

@@ -35,8 +35,7 @@ void validate_captures(const Scenario& scenario, const RunOptions& options) {
 }
 
 NetworkMonitor::NetworkMonitor(const PlantConfig& plant, const FlowTable& flows, const RunOptions& options)
-    : options_(options), analysis_(analyze_network(plant, flows)) {
-  if (!analysis_.is_accepted()) options.on_warning(format_analysis_warning(analysis_));
+    : options_(options), plant_(plant), flows_(flows) {
   const std::filesystem::path directory = options.output_directory / "captures";
   for (const std::string& link_name : std::set(options.captured_links.begin(), options.captured_links.end())) {
     std::string file_name = link_name + ".pcap";
@@ -46,8 +45,14 @@ NetworkMonitor::NetworkMonitor(const PlantConfig& plant, const FlowTable& flows,
   }
 }
 
+void NetworkMonitor::start_analysis() {
+  analysis_ = std::async(options_.job_count > 1 ? std::launch::async : std::launch::deferred,
+                         [this] { return analyze_network(plant_, flows_); });
+}
+
 void NetworkMonitor::attach_lans(SimulationControl& control) {
-  tracer_.emplace(analysis_.plant, analysis_.flows, std::array{&control.get_lan(0), &control.get_lan(1)});
+  if (!analysis_.get().is_accepted()) options_.on_warning(format_analysis_warning(analysis_.get()));
+  tracer_.emplace(plant_, flows_, std::array{&control.get_lan(0), &control.get_lan(1)});
   for (LinkCapture& capture : captures_) capture.attach(control.get_lan(capture.get_lan()));
 }
 
@@ -62,7 +67,7 @@ void NetworkMonitor::finish(SimulationControl& control, nlohmann::json& details)
   int violation_count = 0;
   for (std::size_t id = 0; id < kLanCount; ++id) {
     const Lan& lan = control.get_lan(id);
-    const BoundCheck check = check_bounds(analysis_, id, lan);
+    const BoundCheck check = check_bounds(analysis_.get(), id, lan);
     for (const std::string& violation : check.violations) options_.on_warning("bound exceeded: " + violation + "\n");
     violation_count += check.violation_count;
 
@@ -70,7 +75,7 @@ void NetworkMonitor::finish(SimulationControl& control, nlohmann::json& details)
     statistics["bound_check"] = check;
     add_lan_statistics(id, std::move(statistics), details);
   }
-  details["metrics"]["latency_bound_us"] = analysis_.get_latency_bound_us();
+  details["metrics"]["latency_bound_us"] = analysis_.get().get_latency_bound_us();
   details["metrics"]["bound_violation_count"] = violation_count;
 }
 

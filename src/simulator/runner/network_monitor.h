@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <future>
 
 #include "network/analysis/bound_check.h"
 #include "network/capture/link_capture.h"
@@ -15,10 +16,13 @@ void validate_captures(const Scenario& scenario, const RunOptions& options);
 /// Observes the LANs of a run: captures links, collects statistics, and compares measurements with their bounds.
 class NetworkMonitor {
  public:
-  /// Warns if the analysis does not accept the plant. The arguments outlive the monitor.
+  /// The arguments outlive the monitor.
   NetworkMonitor(const PlantConfig& plant, const FlowTable& flows, const RunOptions& options);
 
-  /// Starts the captures and the tracing of control messages.
+  /// Starts the delay analysis, on a thread of its own if the run has several jobs.
+  void start_analysis();
+  /// Awaits the analysis and warns if it does not accept the plant. Starts the captures and the tracing of control
+  /// messages.
   void attach_lans(SimulationControl& control);
   /// Must be called regularly while no LAN advances, which bounds the memory of the tracing.
   void collect_events();
@@ -27,7 +31,9 @@ class NetworkMonitor {
 
  private:
   const RunOptions& options_;
-  NetworkAnalysis analysis_;
+  const PlantConfig& plant_;
+  const FlowTable& flows_;
+  std::shared_future<NetworkAnalysis> analysis_;
   std::deque<LinkCapture> captures_;
   std::optional<ControlTracer> tracer_;
 };

@@ -11,16 +11,25 @@
 
 #include "config/scenario.h"
 #include "core/error.h"
+#include "core/parallel_tasks.h"
 
 namespace peerex {
 namespace {
 
 namespace fs = std::filesystem;
 
+/// Holds the files of the previous run until they are deleted.
+constexpr std::string_view kReplacedRunDirectory = ".replaced-run";
+/// With less free space, the new run could fill the disk before the previous one is deleted.
+constexpr std::uintmax_t kMinDeferredDeletionFreeBytes = std::uintmax_t{4} << 30;
+/// Deleting a file waits for the device if the file system discards freed blocks.
+constexpr int kDeletionThreadCount = 4;
+
 /// replay.toml marks the directory as a run, so it is deleted last.
 constexpr auto kRunEntries = std::to_array<std::string_view>(
     {"report.json", "report.html", "junit.xml", "original.report.json", "original.report.html", "original.junit.xml",
-     "processes.json", "history", "captures", "nodes", "stations", kInitialStateDirectory, "replay.toml"});
+     "processes.json", "history", "captures", "nodes", "stations", kInitialStateDirectory, kReplacedRunDirectory,
+     "replay.toml"});
 
 /// Returns whether a run gives this name to an element of one of its directories.
 bool is_written_by_run(const fs::path& path) {
@@ -53,14 +62,15 @@ bool holds_run(const fs::path& directory) {
                               [&](const char* name) { return !list_run_files(directory / name).empty(); }));
 }
 
-/// Keeps the files in `path` that no run has written.
-void remove_run_entry(const fs::path& path) {
+/// Calls `remove_file` for the elements of the run's directories. Keeps the files that no run has written.
+void remove_run_entry(const fs::path& path, const std::function<void(const fs::path&)>& remove_file) {
   for (const fs::path& child : list_run_files(path)) {
     if (path.filename() == "stations" && is_directory(child)) {
-      for (const std::string_view entry : kRunEntries) remove_run_entry(child / entry);
+      remove_all(child / kReplacedRunDirectory);
+      for (const std::string_view entry : kRunEntries) remove_run_entry(child / entry, remove_file);
       if (fs::is_empty(child)) fs::remove(child);
     } else {
-      remove_all(child);
+      remove_file(child);
     }
   }
   if (!is_directory(path) || (!is_symlink(path) && fs::is_empty(path))) fs::remove(path);
@@ -96,11 +106,35 @@ FileDescriptor lock_run_directory(const std::filesystem::path& directory, Existi
   return lock;
 }
 
-void clear_run_directory(const std::filesystem::path& directory, ExistingRun policy) {
+void move_run_aside(const std::filesystem::path& directory, ExistingRun policy) {
+  delete_replaced_run(directory);
+  const fs::path replaced_run = directory / kReplacedRunDirectory;
+  const bool has_free_space = space(directory).available >= kMinDeferredDeletionFreeBytes;
+  int moved_count = 0;
+  const auto remove_file = [&](const fs::path& path) {
+    // The rename fails if a symbolic link leads to another file system.
+    std::error_code error;
+    if (has_free_space && moved_count == 0) create_directory(replaced_run, error);
+    if (has_free_space) rename(path, replaced_run / std::to_string(moved_count++), error);
+    if (!has_free_space || error) remove_all(path);
+  };
   for (const std::string_view entry : kRunEntries) {
-    if (policy != ExistingRun::kKeepNodeData || entry != "nodes") remove_run_entry(directory / entry);
+    if (policy != ExistingRun::kKeepNodeData || entry != "nodes") remove_run_entry(directory / entry, remove_file);
   }
   const FileDescriptor marker = open_file(directory / "replay.toml", O_WRONLY | O_CREAT);
+}
+
+void delete_replaced_run(const std::filesystem::path& directory) {
+  const fs::path replaced_run = directory / kReplacedRunDirectory;
+  if (!is_directory(symlink_status(replaced_run))) return;
+  const std::vector<fs::path> paths{fs::directory_iterator(replaced_run), fs::directory_iterator()};
+  run_parallel_tasks(paths.size(), kDeletionThreadCount, [&](std::size_t index) { remove_all(paths[index]); });
+  fs::remove(replaced_run);
+}
+
+void clear_run_directory(const std::filesystem::path& directory, ExistingRun policy) {
+  move_run_aside(directory, policy);
+  delete_replaced_run(directory);
 }
 
 void reject_input_in_run(const std::filesystem::path& input_path, const std::filesystem::path& directory) {

@@ -28,4 +28,8 @@ void reject_input_in_run(const std::filesystem::path& input_path, const std::fil
 [[nodiscard]] FileDescriptor lock_run_directory(const std::filesystem::path& directory, ExistingRun policy);
 void clear_run_directory(const std::filesystem::path& directory, ExistingRun policy);
 
+/// The two steps of clear_run_directory(). The first is quick, and a new run may use the directory during the second.
+void move_run_aside(const std::filesystem::path& directory, ExistingRun policy);
+void delete_replaced_run(const std::filesystem::path& directory);
+
 }  // namespace peerex

@@ -1,5 +1,6 @@
 #include "simulator/runner/runner.h"
 
+#include <future>
 #include <set>
 
 #include "checker/checker.h"
@@ -49,7 +50,8 @@ std::vector<Event> take_disk_faults(DiskErrorLog& errors, const Scenario& scenar
   return events;
 }
 
-void record_run(const Scenario& scenario, const RunOptions& options) {
+/// Returns the deletion of the replaced run, which may still be in progress.
+std::future<void> record_run(const Scenario& scenario, const RunOptions& options) {
   const PlantConfig& plant = scenario.plant;
   const bool is_lockstep = options.runtime == Runtime::kLockstep;
   const FlowTable flows = build_flow_table(plant);
@@ -60,7 +62,9 @@ void record_run(const Scenario& scenario, const RunOptions& options) {
                                     options.create_node ? options.create_node : create_node,
                                     get_initial_files,
                                     &disk_errors};
-  create_node_directories(environment);
+  const NewNodeDirectories node_directories(environment);
+  std::future<void> deletion;
+  std::future<void> directories_finished;
 
   RunInfo info{std::string(get_name(options.runtime)), "plant"};
   info.details["origin"] = make_run_origin(scenario.source_path);
@@ -77,6 +81,7 @@ void record_run(const Scenario& scenario, const RunOptions& options) {
   NetworkMonitor network_monitor(plant, flows, options);
   simulation.on_start = [&](SimulationControl& control) {
     network_monitor.attach_lans(control);
+    directories_finished.get();
     options.simulation.on_start(control);
   };
   simulation.on_cycle = [&](SimulationControl& control) {
@@ -100,8 +105,14 @@ void record_run(const Scenario& scenario, const RunOptions& options) {
 
   HistoryWriter history(options.output_directory, plant.layout, options.history);
   simulation.create_executor = [&, create_executor = simulation.create_executor](const auto&... arguments) {
-    // The executor may fork, so it precedes the thread. Without that thread, all workers would wait for one's block.
+    // The executor may fork, so it precedes every thread. They work while the simulation is constructed.
     std::unique_ptr<NodeExecutor> executor = create_executor(arguments...);
+    directories_finished = std::async(std::launch::async, [&] {
+      node_directories.finish();
+      deletion = std::async(std::launch::async, delete_replaced_run, options.output_directory);
+    });
+    network_monitor.start_analysis();
+    // Without the flush thread, all workers would wait for one's block.
     if (simulation.assignment.worker_cpus.size() >= kMinPipelinedWorkerCount) history.start_flush_thread();
     return executor;
   };
@@ -118,6 +129,7 @@ void record_run(const Scenario& scenario, const RunOptions& options) {
   }
   if (options.edit_run_info) options.edit_run_info(info);
   history.finish(std::move(info), options.job_count);
+  return deletion;
 }
 
 }  // namespace
@@ -146,10 +158,13 @@ void validate_run(const Scenario& scenario, const RunOptions& options) {
 
 CheckResult run_scenario(const Scenario& scenario, const RunOptions& options) {
   validate_run(scenario, options);
-  const FileDescriptor lock = claim_run_directory(options.output_directory, options.existing_run);
+  const FileDescriptor lock = lock_run_directory(options.output_directory, options.existing_run);
+  move_run_aside(options.output_directory, options.existing_run);
   if (options.prepare_directory) options.prepare_directory();
-  record_run(scenario, options);
-  return check_run(options.output_directory, options.job_count);
+  std::future<void> deletion = record_run(scenario, options);
+  CheckResult result = check_run(options.output_directory, options.job_count);
+  deletion.get();
+  return result;
 }
 
 }  // namespace peerex
