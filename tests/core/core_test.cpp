@@ -14,6 +14,14 @@ TEST(Crc32c, MatchesTheCheckValue) {
   EXPECT_EQ(compute_crc32c(std::as_bytes(std::span(text))), 0xe3069283);
 }
 
+TEST(Crc32c, IsIndependentOfHowTheInputIsSplit) {
+  std::array<std::byte, 700> storage{};
+  for (std::size_t index = 0; index < storage.size(); ++index) storage[index] = static_cast<std::byte>(index * index);
+  const ByteView bytes(storage);
+  for (std::size_t size = 0; size <= bytes.size(); ++size)
+    EXPECT_EQ(compute_crc32c(bytes.subspan(size), compute_crc32c(bytes.first(size))), compute_crc32c(bytes)) << size;
+}
+
 TEST(IntegerDivision, RoundsNegativeDividends) {
   EXPECT_EQ(floor_div(-1, 8), -1);
   EXPECT_EQ(floor_div(-8, 8), -1);

@@ -157,3 +157,14 @@ def test_force_keeps_the_input_and_the_files_that_no_run_wrote():
     assert [path.read_text() for path in own_paths] == ["mine"] * 4
     assert list(Path("captures").iterdir()) == [Path("captures/trunk.pcap")]
     run_peerex("check", ".")
+
+
+def test_force_deletes_the_replaced_run_and_one_that_a_killed_run_left():
+    arguments = ["run", write_scenario("duration_ms = 5"), *INPROCESS, "--output", "run", "--force"]
+    run_peerex(*arguments)
+    expected_paths = set(Path("run").rglob("*"))
+    Path("run/nodes/archive1/old.dat").touch()
+    Path("run/.replaced-run/0").mkdir(parents=True)
+    Path("run/.replaced-run/0/older.dat").touch()
+    run_peerex(*arguments)
+    assert set(Path("run").rglob("*")) == expected_paths
