@@ -23,7 +23,9 @@ DiskService::DiskService(HostEnvironment environment, const DiskQueues& queues)
   add_thread_if_none_is_idle();
 }
 
-DiskService::~DiskService() {
+DiskService::~DiskService() { shut_down(); }
+
+void DiskService::shut_down() {
   for (std::size_t node = 0; node < disks_.size(); ++node) {
     DiskCounters& counters = *queues_.get_queue(node).counters;
     if (counters.synced_count == counters.submitted_count) continue;
@@ -35,6 +37,7 @@ DiskService::~DiskService() {
   lock.unlock();
   queues_.wake_service(kMaxThreadCount);
   for (std::thread& thread : threads_) thread.join();
+  threads_.clear();
 }
 
 void DiskService::cut_power(NodeId node, TimeNs time_ns, DiskState disk) {

@@ -21,8 +21,11 @@ class DiskService {
  public:
   /// `queues` outlives the service.
   DiskService(HostEnvironment environment, const DiskQueues& queues);
-  /// An orderly shutdown: executes and syncs every submitted request. No node may still run.
+  /// Calls shut_down().
   ~DiskService();
+
+  /// Executes and syncs every submitted request, and ends the threads. No node may run a step during or after it.
+  void shut_down();
 
   /// Leaves exactly the requests that complete by `time_ns`, applies `disk`, and resets the node's queue for the next
   /// boot. The node must no longer run.

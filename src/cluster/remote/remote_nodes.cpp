@@ -99,6 +99,9 @@ RemoteNodes::RemoteNodes(HostNetwork& network, int station, RunOptions& options)
     throw InputError("--runtime {} cannot run nodes on other hosts", get_name(options.runtime));
   }
   options.policy = SchedulingPolicy{.max_batch_size = network.get_placement().node_hosts[station].size()};
+  options.is_remote_node = [&network, station](NodeId node) {
+    return network.get_placement().node_hosts[station][node] != network.get_own_id();
+  };
   options.simulation.create_executor = std::bind_front(&RemoteNodes::create_executor, this);
   prepend_callback(options.simulation.on_cycle, std::bind_front(&RemoteNodes::rejoin_hosts, this));
   prepend_callback(options.edit_run_info, std::bind_front(&RemoteNodes::finish_run, this));
@@ -114,7 +117,6 @@ std::unique_ptr<NodeExecutor> RemoteNodes::create_executor(const HostEnvironment
     remotes.push_back(remote.get());
     for (const NodeId node : network_.get_placement().list_nodes(station_, host)) {
       const std::filesystem::path path = DataDirectory(environment, node).get_path();
-      remove_all(path);
       node_hosts[node] = remote.get();
       if (environment.plant.layout.get_role(node) == NodeRole::kArchive) remote_archive_paths_[node] = path;
       ++statistics_.process_count;

@@ -62,7 +62,7 @@ std::future<void> record_run(const Scenario& scenario, const RunOptions& options
                                     options.create_node ? options.create_node : create_node,
                                     get_initial_files,
                                     &disk_errors};
-  const NewNodeDirectories node_directories(environment);
+  const NewNodeDirectories node_directories(environment, options.is_remote_node);
   std::future<void> deletion;
   std::future<void> directories_finished;
 

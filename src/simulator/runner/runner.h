@@ -31,6 +31,8 @@ struct RunOptions {
   NodeFactory create_node;
   /// Optional; called once the output directory is claimed, before any node boots.
   std::function<void()> prepare_directory;
+  /// Optional; selects the nodes that get no directory here, because they run on other machines.
+  std::function<bool(NodeId)> is_remote_node;
   /// Optional; called before the history is finished.
   std::function<void(RunInfo&)> edit_run_info;
   /// Replaces the policy that suits the runtime and the number of workers.
