@@ -27,6 +27,7 @@ enum class AlarmMessageKind : std::uint8_t {
   kActiveAlarmReply,    ///< Only the events that raised the node's active alarms.
   kLogRequest,          ///< From a gateway to the other.
   kLogReply,            ///< Followed by AlarmLogEntries instead of AlarmEvents.
+  kWriteNotices,        ///< From a gateway to the other. Followed by WriteNotices; the indices are 0.
 };
 
 /// A request asks for the items from first_index on. Any other message is followed by the sender's items in
@@ -41,6 +42,11 @@ struct AlarmMessage {
   std::uint8_t is_last = 0;
   std::array<std::uint8_t, 6> padding{};
 };
+
+/// Returns the other gateway, or `gateway` itself if the plant has only one.
+[[nodiscard]] inline NodeId get_peer_gateway(const Layout& layout, NodeId gateway) {
+  return layout.get_node(NodeRole::kGateway, kNoUnit, layout.gateway_count - 1 - layout.get_role_index(gateway));
+}
 
 /// The items of one message.
 template <typename Item>

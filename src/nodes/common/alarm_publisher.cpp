@@ -21,9 +21,7 @@ AlarmPublisher::AlarmPublisher(const BootContext& context, Participant& particip
       execution_ns_(get_node_schedule(context.plant, node_).execution_ns),
       recent_events_(is_service_ ? kServiceEventCapacity : kUnitNodeEventCapacity) {
   const Layout& layout = context.plant.layout;
-  if (layout.get_role(node_) == NodeRole::kGateway)
-    destination_ =
-        layout.get_node(NodeRole::kGateway, kNoUnit, layout.gateway_count - 1 - layout.get_role_index(node_));
+  if (layout.get_role(node_) == NodeRole::kGateway) destination_ = get_peer_gateway(layout, node_);
   active_events_.reserve(active_capacity);
 }
 

@@ -91,7 +91,7 @@ void AlarmCollector::receive_message(const AlarmMessage& message, const MessageI
       peer_log_index_ = message.end_index;
       log_request_peer_ = message.is_last != 0 ? std::nullopt : std::optional(info.source);
       return;
-    default:  // The publisher answers the other requests.
+    default:  // The publisher and the VersionTracker read the other kinds.
       return;
   }
 }

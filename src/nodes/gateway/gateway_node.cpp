@@ -63,7 +63,9 @@ void GatewayNode::send_polls() {
     if (queues_[unit].is_empty()) continue;
     Writer<SetpointPoll>(core_.get_participant())
         .write_with_tail(header, encode_items(items), {.unit = static_cast<UnitId>(unit)});
+    monitor_.get_version_tracker().add_poll(unit, header);
   }
+  monitor_.get_version_tracker().send_notices();
 }
 
 void GatewayNode::report_results(StepOutput& output) {

@@ -19,7 +19,7 @@ PlantMonitor::PlantMonitor(const BootContext& context, NodeCore& core)
           std::max(kMaxUnnoticedCycles, kMinMissedStatusCount * kStatusPeriodCycles / layout_.get_node_count())),
       statuses_(core.get_participant(), layout_),
       arrival_times_(layout_.get_node_count()),
-      setpoint_versions_(layout_.unit_count),
+      versions_(context, core.get_participant()),
       alarms_(context, core),
       links_(context),
       is_silent_(layout_.get_node_count()) {}
@@ -33,6 +33,7 @@ void PlantMonitor::step(std::int64_t now, std::span<const StorageCompletion> com
   Reader<StatusMessage>(core_.get_participant()).for_each([this](const StatusMessage&, const MessageInfo& info) {
     receive_status(info);
   });
+  if (versions_.receive_notices(now)) ++view_revision_;
   alarms_.step(completions);
   if (core_.get_participant().get_step() % kLinkCheckPeriodCycles == 0) check_links();
 }
@@ -41,10 +42,7 @@ void PlantMonitor::receive_status(const MessageInfo& info) {
   arrival_times_[info.source] = last_arrival_time_ = now_;
   if (info.tail.size() != sizeof(ControllerStatus) || layout_.get_role(info.source) != NodeRole::kController) return;
   const std::uint64_t version = load_value<ControllerStatus>(info.tail.data()).setpoint.version;
-  std::uint64_t& highest_version = setpoint_versions_[layout_.get_unit(info.source)];
-  if (version <= highest_version) return;
-  highest_version = version;
-  ++view_revision_;
+  if (versions_.add_status(layout_.get_unit(info.source), version)) ++view_revision_;
 }
 
 void PlantMonitor::check_links() {
@@ -58,8 +56,11 @@ void PlantMonitor::check_links() {
 PlantView PlantMonitor::get_plant_view() const {
   std::vector<ReceivedStatus> statuses;
   for (std::size_t node = 0; node < arrival_times_.size(); ++node) {
-    statuses.push_back({statuses_.find_status(static_cast<NodeId>(node)), now_ - arrival_times_[node],
-                        arrival_times_[node] <= interruption_time_});
+    const NodeStatus* const status = statuses_.find_status(static_cast<NodeId>(node));
+    const bool is_superseded = status != nullptr && layout_.get_role(node) == NodeRole::kController &&
+                               versions_.is_superseded(layout_.get_unit(node), *status);
+    statuses.push_back(
+        {status, now_ - arrival_times_[node], arrival_times_[node] <= interruption_time_ || is_superseded});
   }
   PlantView view = build_plant_view(layout_, statuses);
   view.nodes[node_] = {.age_cycles = 0, .uptime_cycles = core_.get_participant().get_step()};

@@ -2,6 +2,7 @@
 
 #include "nodes/gateway/link_monitor.h"
 #include "nodes/gateway/plant_view.h"
+#include "nodes/gateway/version_tracker.h"
 
 namespace peerex {
 
@@ -13,6 +14,8 @@ class PlantMonitor {
 
   /// Call it once in each step. `now` counts the cycles since boot, those of pauses included.
   void step(std::int64_t now, std::span<const StorageCompletion> completions);
+
+  [[nodiscard]] VersionTracker& get_version_tracker() { return versions_; }
 
   /// Builds the view as of the latest step. Call it between steps.
   [[nodiscard]] PlantView get_plant_view() const;
@@ -37,8 +40,7 @@ class PlantMonitor {
   StatusTable statuses_;
   /// For each node, now_ when its latest status arrived.
   std::vector<std::int64_t> arrival_times_;
-  /// For each unit, the highest version in any status.
-  std::vector<std::uint64_t> setpoint_versions_;
+  VersionTracker versions_;
   AlarmCollector alarms_;
   LinkMonitor links_;
   std::vector<bool> is_silent_;

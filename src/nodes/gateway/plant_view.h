@@ -18,13 +18,13 @@ struct NodeView {
   /// Cycles since the gateway received the node's latest status; nullopt if it never has.
   std::optional<std::int64_t> age_cycles;
   std::int64_t uptime_cycles = 0;
-  /// The gateway has been paused or cut off since, and may have missed a newer status.
-  bool precedes_interruption = false;
+  /// The gateway has been paused or cut off since, or the other gateway has written a setpoint that no status shows.
+  bool may_be_superseded = false;
   /// The events that raised this node's active alarms.
   std::vector<AlarmEvent> alarms;
 
   [[nodiscard]] bool is_silent() const { return !age_cycles || *age_cycles > kStaleStatusCycles; }
-  [[nodiscard]] bool is_stale() const { return is_silent() || precedes_interruption; }
+  [[nodiscard]] bool is_stale() const { return is_silent() || may_be_superseded; }
 };
 
 template <typename Status>
@@ -56,7 +56,7 @@ struct ReceivedStatus {
   /// nullptr if none has arrived.
   const NodeStatus* status = nullptr;
   std::int64_t age_cycles = 0;
-  bool precedes_interruption = false;
+  bool may_be_superseded = false;
 };
 
 /// `statuses` is indexed by NodeId. O(node count).

@@ -36,12 +36,15 @@ json describe_detail(const BridgeStatus& status) {
           {"controller_count", std::popcount(status.heard_mask)}};
 }
 
-json describe_node(const PlantModel& model, NodeId node) {
-  const PlantConfig& plant = model.get_plant();
+json describe_age(const PlantModel& model, NodeId node) {
   const std::optional<std::int64_t> age_cycles = model.get_view().nodes[node].age_cycles;
-  return {{"name", plant.layout.get_node_name(node)},
+  return age_cycles ? json(to_ms(*age_cycles * from_us(model.get_plant().timing.cycle_us))) : json();
+}
+
+json describe_node(const PlantModel& model, NodeId node) {
+  return {{"name", model.get_plant().layout.get_node_name(node)},
           {"stale", model.is_node_stale(node)},
-          {"age_ms", age_cycles ? json(to_ms(*age_cycles * from_us(plant.timing.cycle_us))) : json()}};
+          {"age_ms", describe_age(model, node)}};
 }
 
 template <typename Status>
@@ -68,6 +71,7 @@ json describe_unit_summary(const PlantModel& model, UnitId unit) {
   const std::optional<ControllerStatus>& status = summary.status;
   return {{"name", get_unit_name(unit)},
           {"stale", summary.is_stale},
+          {"age_ms", describe_age(model, model.get_view().units[unit].summary.node)},
           {"setpoint", status ? describe_setpoint(status->setpoint) : json()},
           {"measurement", status ? describe_sample(status->measurement) : json()},
           {"regulation", status ? describe_regulation(summary.regulation) : json()},

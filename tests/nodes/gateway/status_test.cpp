@@ -55,6 +55,30 @@ TEST(Status, GatewayOfTheReferencePlantNoticesThatItIsCutOff) {
   EXPECT_LE(measure_status_lag("", R"({at_ms = 60, type = "isolate", target = "gateway2", duration_ms = 100},)"), 4);
 }
 
+TEST(Status, GatewayThatLosesOneUnitLearnsOfItsSetpointsFromTheOther) {
+  for (const int poll_us : {350, 875, 1875, 2875}) {
+    EXPECT_LE(measure_status_lag(
+                  fmt::format("plant.unit_count = 4\ntiming.background_poll_us = {}", poll_us),
+                  R"({at_ms = 60, type = "isolate", target = "gateway2", from = "u01.*", duration_ms = 100},)"),
+              4);
+  }
+}
+
+TEST(Status, SetpointsOfTheOtherGatewayDoNotMakeAReachableUnitStale) {
+  int stale_count = 0;
+  const MonitoredRun run(R"(
+    duration_ms = 1500
+    plant.unit_count = 1
+    event = [{at_ms = 100, type = "setpoint", target = "u01", gateway = "gateway1", value_pu = 1.001, repeat_count = 50, repeat_interval_ms = 25.3}])",
+                         [&](int index, TimeNs time_ns, const PlantMonitor& monitor) {
+                           const PlantView view = monitor.get_plant_view();
+                           stale_count +=
+                               index == 1 && time_ns > 0 && view.nodes[view.units[0].summary.node].is_stale();
+                         });
+  EXPECT_EQ(run.get_run().get_result().metrics.setpoints_acknowledged, 50);
+  EXPECT_EQ(stale_count, 0);
+}
+
 TEST(Regulation, NamesTheModeInForceAndItsOwnMeasurement) {
   const auto describe = [](ControlMode mode, float breaker_closed) {
     const Sample sample{1.02F, 0.8F, -0.6F, 1.5F, 0, 0, breaker_closed};
