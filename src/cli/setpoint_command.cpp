@@ -18,7 +18,10 @@ class SetpointCommand : public PlantCommand {
     if (!request_id_.empty()) request["request_id"] = request_id_;
     const nlohmann::json outcome = GatewayClient(directory).write_setpoint(unit_name_, std::move(request));
     if (outcome["result"] == "acknowledged") {
-      fmt::print("acknowledged: {} {} {} pu, version {}\n", unit_name_, mode_, value_pu_, outcome["version"].dump());
+      const std::string value = mode_ == get_name(ControlMode::kOff)           ? "(in force while the breaker is open)"
+                                : mode_ == get_name(ControlMode::kPowerFactor) ? fmt::format("{}", value_pu_)
+                                                                               : fmt::format("{} pu", value_pu_);
+      fmt::print("acknowledged: {} {} {}, version {}\n", unit_name_, mode_, value, outcome["version"].dump());
       return 0;
     }
     const std::string reason = outcome["reason"];

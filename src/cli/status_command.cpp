@@ -64,10 +64,16 @@ void print_alarms(const json& document, const std::string& unit_name) {
   const std::vector<json> alarms = select_alarms(document["active"], unit_name);
   std::map<std::string, std::size_t> type_counts;
   std::map<std::string, std::size_t> consequence_counts;
+  std::map<std::string, std::string> link_switches;
+  for (const json& alarm : document["active"]) {
+    if (alarm["switch"].is_string()) link_switches[alarm["subject"]] = "the switch " + format_field(alarm, "/switch");
+  }
   for (const json& alarm : alarms) {
     const std::string type = alarm["alarm"];
-    if (!alarm["cause"].is_null()) {
-      ++consequence_counts[fmt::format("{} because {} is down", type, format_field(alarm, "/cause"))];
+    if (!alarm["cause"].is_null() || !alarm["switch"].is_null()) {
+      const std::string link = format_field(alarm, alarm["cause"].is_null() ? "/subject" : "/cause");
+      const std::string& cause = link_switches.contains(link) ? link_switches[link] : link;
+      ++consequence_counts[fmt::format("{} because {} is down", type, cause)];
     } else if (++type_counts[type] <= kMaxPrintedAlarmCount) {
       fmt::print("alarm: {} {}{}{}, since {:.3f} s\n", type, format_field(alarm, "/subject"),
                  type == "path_down" ? "/" + format_field(alarm, "/lan") : "",
@@ -78,7 +84,8 @@ void print_alarms(const json& document, const std::string& unit_name) {
   for (const auto& [type, count] : type_counts) {
     if (count > kMaxPrintedAlarmCount) fmt::print("and {} more {}\n", count - kMaxPrintedAlarmCount, type);
   }
-  for (const auto& [text, count] : consequence_counts) fmt::print("and {} {}\n", count, text);
+  for (const auto& [text, count] : consequence_counts)
+    fmt::print("{} {} {}\n", type_counts.empty() ? "alarm:" : "and", count, text);
   fmt::print("Active alarms: {}{}\n", alarms.size(), document["stale"] ? "  STALE" : "");
 }
 

@@ -7,7 +7,7 @@ import signal
 import socket
 import struct
 import subprocess
-import time
+from pathlib import Path
 
 import pytest
 
@@ -55,10 +55,29 @@ def test_flood_is_shown_under_its_link():
     with start_plant(*SMALL_PLANT) as plant, open_console(plant.console_url) as console:
         plant.inject_fault("link_down", "a.hall/up")
         console.wait_for_text("#banner", "a.hall/up: Link down, LAN A")
+        console.wait_for_text(".unit", "u01", "a.hall/up down")
         console.open_page("alarms")
         console.wait_for_text("tr", "a.hall/up", "Link down", "Path down for 38 nodes", "Raised")
         assert len(console.read_texts("tbody tr")) == 2
         assert "and 38 path_down because a.hall/up is down" in plant.run_command("status").stdout
+
+
+def test_failed_root_switch_is_named():
+    with start_plant(*SMALL_PLANT) as plant, open_console(plant.console_url) as console:
+        plant.inject_fault("switch_reboot", "b.room")
+        console.wait_for_text("#banner", "All links of the switch b.room: Link down, LAN B")
+        assert "9 link_down because the switch b.room is down" in plant.run_command("status").stdout
+
+
+def test_both_cut_trunks_are_a_high_priority_cause_and_leave_no_mode_in_force():
+    with start_plant(*SMALL_PLANT) as plant, open_console(plant.console_url) as console:
+        assert "off (in force while the breaker is open)" in plant.run_command("setpoint", "u01", 0, "--mode", "off").stdout
+        plant.inject_fault("link_down", "?.hall/up")
+        console.wait_for_text(".unit", "u01", "Not regulated")
+        console.open_page("alarms")
+        console.wait_for_text("tr", "High", "a.hall/up", "Node dead for 28 nodes")
+        with plant.connect_modbus() as client:
+            assert read_input_value(client, 20, "H") == 6
 
 
 def test_log_survives_a_gateway_crash_and_a_restart_and_equals_the_history():
@@ -140,9 +159,21 @@ def test_metrics_pass_promtool():
         subprocess.run(["promtool", "check", "metrics"], input=plant.run_curl("/metrics")[1], text=True, check=True)
 
 
-def test_modbus_connection_outlasts_a_minute_without_requests():
-    with start_plant(*SMALL_PLANT, "--speed", 0.05) as plant:
-        with socket.create_connection(("127.0.0.1", plant.modbus_port), timeout=TIMEOUT_S) as connection:
-            time.sleep(62)
+def test_modbus_connection_outlasts_an_hour_without_requests(monkeypatch):
+    subprocess.run(["cc", "-shared", "-fPIC", Path(__file__).with_name("clock_jump.c"), "-o", "jump.so"], check=True)
+    monkeypatch.setenv("LD_PRELOAD", str(Path("jump.so").resolve()))
+    monkeypatch.setenv("CLOCK_JUMP_DIRECTORY", str(Path.cwd()))
+    with (start_plant(*SMALL_PLANT, "--speed", 0.05) as plant,
+          socket.create_connection(("127.0.0.1", plant.modbus_port), timeout=TIMEOUT_S) as idle,
+          socket.create_connection(("127.0.0.1", plant.modbus_port), timeout=TIMEOUT_S) as incomplete):
+        def read_mode(connection):
             connection.sendall(bytes.fromhex("0001 0000 0006 01 04 0014 0001"))
-            assert connection.recv(64) == bytes.fromhex("0001 0000 0005 01 04 02 0000")
+            return connection.recv(64)
+
+        reply = read_mode(idle)
+        assert reply == read_mode(incomplete) == bytes.fromhex("0001 0000 0005 01 04 02 0000")
+        Path(f"jump-{json.loads((plant.directory / 'processes.json').read_text())['gateway1']}").touch()
+        # The timeout of this frame follows any that the jump has made due.
+        incomplete.sendall(b"\0")
+        assert incomplete.recv(64) == b""
+        assert read_mode(idle) == reply

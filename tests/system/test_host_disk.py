@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from background import read_replay_events, read_report
+from browser import open_console
 from program import PROGRAM, run_peerex, wait_until, write_scenario
 from running_plant import SHORT_RECORDS, SMALL_PLANT, TIMEOUT_S, RunningPlant
 
@@ -62,6 +63,9 @@ def test_plant_keeps_regulating_on_a_full_disk_and_stores_its_history_afterwards
             plant.run_command("fault", "crash", "u02.c1", "duration_ms=20")
             plant.wait_for_time(plant.read_status()["plant_ms"] + 6000)
             assert not plant.read_status()["stale"]
+            wait_until(lambda: has_disk_alarms() and plant.read_status()["history_error"], TIMEOUT_S)
+            with open_console(plant.console_url) as console:
+                console.wait_for_text(".warning", "only in memory", "No space left on device")
             (mount / "filler").unlink()
             plant.run_command("setpoint", "u02", 1.001)
             output = subprocess.run([PROGRAM, "down", "--directory", plant.directory], capture_output=True, text=True)

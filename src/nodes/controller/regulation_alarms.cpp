@@ -1,7 +1,5 @@
 #include "nodes/controller/regulation_alarms.h"
 
-#include <cmath>
-
 #include "core/machine_observation.h"
 
 namespace peerex {
@@ -28,23 +26,26 @@ RegulationAlarms::RegulationAlarms(const BootContext& context) : node_(context.n
 
 void RegulationAlarms::update_alarms(const ControllerObservation& observation, const Measurement& measurement,
                                      NodeCore& core) {
-  const bool is_out = observation.state == ControllerState::kDriving && is_out_of_band(observation, measurement);
+  if (observation.state == ControllerState::kDriving) {
+    const Setpoint& setpoint = observation.setpoint;
+    setpoint_pu_ = setpoint.mode == ControlMode::kVoltage ? static_cast<float>(setpoint.value_pu) : NAN;
+    is_in_sequence_ = (observation.limiter_mask & kSequenceMask) != 0;
+    const auto limiter_mask = static_cast<std::uint8_t>(observation.limiter_mask & ~kSequenceMask);
+    if (std::exchange(limiter_mask_, limiter_mask) != limiter_mask)
+      core.set_alarm_mask(Alarm::kLimiterActive, node_, limiter_mask, get_enum_names(Limiter{}).size());
+  }
+  if (std::isnan(measurement.voltage_pu)) return;
+  const bool is_out = is_out_of_band(measurement);
   if (std::exchange(is_out_of_band_, is_out) != is_out) core.set_alarm(Alarm::kVoltageOutOfBand, node_, is_out);
-  const auto limiter_mask = static_cast<std::uint8_t>(observation.limiter_mask & ~kSequenceMask);
-  if (std::exchange(limiter_mask_, limiter_mask) != limiter_mask)
-    core.set_alarm_mask(Alarm::kLimiterActive, node_, limiter_mask, get_enum_names(Limiter{}).size());
 }
 
-bool RegulationAlarms::is_out_of_band(const ControllerObservation& observation, const Measurement& measurement) {
+bool RegulationAlarms::is_out_of_band(const Measurement& measurement) {
   const double voltage_pu = measurement.voltage_pu;
-  const bool is_in_sequence = (observation.limiter_mask & kSequenceMask) != 0;
   // The error of the droop-compensated voltage, to first order and multiplied by the voltage.
-  const double scaled_error =
-      (voltage_pu - observation.setpoint.value_pu) * voltage_pu + droop_pu_ * measurement.reactive_power_pu;
-  const bool deviates = observation.setpoint.mode == ControlMode::kVoltage && !is_in_sequence &&
-                        std::abs(scaled_error) > kMaxDeviationPu * voltage_pu;
+  const double scaled_error = (voltage_pu - setpoint_pu_) * voltage_pu + droop_pu_ * measurement.reactive_power_pu;
+  const bool deviates = !is_in_sequence_ && std::abs(scaled_error) > kMaxDeviationPu * voltage_pu;
   deviation_cycles_ = deviates ? std::min(deviation_cycles_ + 1, max_deviation_cycles_) : 0;
-  return voltage_pu > max_voltage_pu_ || (voltage_pu < min_voltage_pu_ && !is_in_sequence) ||
+  return voltage_pu > max_voltage_pu_ || (voltage_pu < min_voltage_pu_ && !is_in_sequence_) ||
          deviation_cycles_ == max_deviation_cycles_;
 }
 

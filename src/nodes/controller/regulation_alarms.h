@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cmath>
+
 #include "nodes/common/node_core.h"
 
 namespace peerex {
@@ -9,12 +11,15 @@ class RegulationAlarms {
  public:
   explicit RegulationAlarms(const BootContext& context);
 
-  /// Call it once in each step. A controller that does not drive has no alarms of this kind.
+  /// Call it once in each step. A controller that stops driving judges the voltage by what it last drove with, and
+  /// keeps its limiter alarms. Without a voltage it keeps that alarm too.
   void update_alarms(const ControllerObservation& observation, const Measurement& measurement, NodeCore& core);
 
  private:
-  [[nodiscard]] bool is_out_of_band(const ControllerObservation& observation, const Measurement& measurement);
+  [[nodiscard]] bool is_out_of_band(const Measurement& measurement);
 
+  /// The voltage setpoint of the last driving cycle; NaN in another mode.
+  float setpoint_pu_ = NAN;
   float min_voltage_pu_;
   float max_voltage_pu_;
   float droop_pu_;
@@ -23,6 +28,8 @@ class RegulationAlarms {
   int deviation_cycles_ = 0;
   NodeId node_;
   std::uint8_t limiter_mask_ = 0;
+  /// The last driving cycle was part of an ordered start or stop, or there has been none.
+  bool is_in_sequence_ = true;
   bool is_out_of_band_ = false;
 };
 

@@ -86,6 +86,12 @@ void LinkMonitor::update_alarms(const AlarmCollector& collector, const std::vect
 void LinkMonitor::count_paths(LanId lan, const AlarmCollector& collector, const std::vector<bool>& is_unreachable) {
   for (Link& link : links_[lan]) {
     for (PortCount& port : link.ports) port = {port.lease_cycles};
+    link.has_reachable_node = false;
+  }
+  for (NodeId node = 0; node < static_cast<NodeId>(is_unreachable.size()); ++node) {
+    if (is_unreachable[node]) continue;
+    for (DeviceId device = node; device != kNoDevice; device = plant_.topology[lan].devices[device].parent)
+      links_[lan][device].has_reachable_node = true;
   }
   const auto count_path = [&](const Path& path, int PortCount::*count) {
     if (is_unreachable[path.observer] || is_unreachable[path.subject]) return;
@@ -135,14 +141,16 @@ void LinkMonitor::report_links(LanId lan, const std::vector<bool>& has_failed, N
   for (DeviceId device = 0; device < static_cast<DeviceId>(devices.size()); ++device) {
     Link& link = links[device];
     if (!has_failed[device] && link.failure_step == kNoStep) continue;
-    if (has_failed[device]) link.masking_end_step = step + kMaskingCycles;
     const StepIndex delay_cycles = link.depth == 1 ? kRootLinkDelayCycles : kInnerLinkDelayCycles;
+    const bool was_named = step - delay_cycles > link.failure_step;
+    if (!link.has_reachable_node) link.evidence_step = step + kInnerLinkDelayCycles;
+    const bool is_failing = has_failed[device] || (was_named && step < link.evidence_step);
+    if (is_failing) link.masking_end_step = step + kMaskingCycles;
     bool is_masked = false;
     for (DeviceId parent = devices[device].parent; parent != kNoDevice; parent = devices[parent].parent)
       is_masked |= step < links[parent].masking_end_step;
     // A link that was named before the one in front of it failed stays named.
-    const bool was_named = step - delay_cycles > link.failure_step;
-    link.failure_step = has_failed[device] && (was_named || !is_masked) ? std::min(link.failure_step, step) : kNoStep;
+    link.failure_step = is_failing && (was_named || !is_masked) ? std::min(link.failure_step, step) : kNoStep;
     core.set_condition(
         {.subject = device, .alarm = Alarm::kLinkDown, .active = step - delay_cycles >= link.failure_step, .lan = lan});
   }

@@ -12,7 +12,7 @@ namespace peerex {
 /// A direction of a link has failed if the paths across it that have the shortest lease are down: all of them or, on a
 /// switch's link, nine tenths. Those of unreachable nodes do not count. A node that is silent on both LANs has no path
 /// alarms, so a link to a switch with further switches behind it has also failed if all their nodes are silent.
-/// A link behind a failed one is not named.
+/// A link behind a failed one is not named. A named link stays so while no node behind it is reachable.
 class LinkMonitor {
  public:
   explicit LinkMonitor(const BootContext& context);
@@ -44,6 +44,9 @@ class LinkMonitor {
     StepIndex failure_step = kNoStep;
     /// The links behind it are not named before this step.
     StepIndex masking_end_step = 0;
+    bool has_reachable_node = true;
+    /// Before this step, the absence of path alarms does not show that the link works.
+    StepIndex evidence_step = 0;
   };
 
   template <typename Visitor>

@@ -25,9 +25,15 @@ const MAX_LISTED_MEMBER_COUNT = 9;
 /** Changes of one kind that follow each other within this are one flood. */
 const MAX_FLOOD_GAP_MS = 10;
 
+/** Returns 0 for the most important. A cause ranks as high as its consequences. @param {Alarm & GroupDetails} entry */
+function getRank({ alarm, consequences = {} }) {
+  const rank = HIGH_PRIORITY_ALARMS.findIndex((name) => name === alarm || name in consequences);
+  return rank < 0 ? HIGH_PRIORITY_ALARMS.length : rank;
+}
+
 /** Returns the class of the highest priority among `alarms`. @param {Alarm[]} alarms */
 export function getSeverity(alarms) {
-  if (alarms.some(({ alarm }) => HIGH_PRIORITY_ALARMS.includes(alarm))) return "high";
+  if (alarms.some((alarm) => getRank(alarm) < HIGH_PRIORITY_ALARMS.length)) return "high";
   return alarms.length > 0 ? "warning" : "";
 }
 
@@ -37,10 +43,8 @@ export function createAlarmBadge(alarms, text) {
   return createSpan(`badge ${severity}`, `${severity === "high" ? "■" : "▲"} ${text}`);
 }
 
-/** Most important first, and then newest first. @param {ActiveAlarm[]} alarms */
+/** Most important first, and then newest first. @template {ActiveAlarm} Entry @param {Entry[]} alarms */
 export function sortAlarms(alarms) {
-  const getRank = (/** @type {Alarm} */ { alarm }) =>
-    HIGH_PRIORITY_ALARMS.includes(alarm) ? HIGH_PRIORITY_ALARMS.indexOf(alarm) : HIGH_PRIORITY_ALARMS.length;
   return [...alarms].sort((first, second) => getRank(first) - getRank(second) || second.since_ms - first.since_ms);
 }
 
@@ -98,9 +102,11 @@ export function groupActiveAlarms(alarms) {
     const counts = consequences.get(cause) ?? {};
     consequences.set(cause, { ...counts, [alarm]: (counts[alarm] ?? 0) + 1 });
   }
-  const causes = sortAlarms(alarms.filter(({ cause }) => !cause));
-  const entries = causes.map((alarm) => ({ ...alarm, consequences: consequences.get(alarm.subject) }));
-  return groupFloods(entries, formatCondition, () => true);
+  const causes = alarms.filter(({ cause }) => !cause);
+  const entries = sortAlarms(causes.map((alarm) => ({ ...alarm, consequences: consequences.get(alarm.subject) })));
+  return groupFloods(entries, formatCondition, () => true).map((entry) =>
+    entry.members && entry.switch ? { ...entry, subject: `All links of the switch ${entry.switch}` } : entry,
+  );
 }
 
 /** @param {string} subject */

@@ -77,6 +77,10 @@ async function refreshHeader() {
   const alarms = status && (await fetchJson("alarms").catch(() => null));
   if (status) patchChildren(getElement("connection"), ...createConnectionReadings(status));
   const notices = status && !status.stale ? createFailoverNotices(status, getSelectedOrigin()) : [];
+  if (status?.history_error) {
+    const text = `The host's disk is full or failing, so a part of the history is only in memory: ${status.history_error}`;
+    notices.push(createBlock("warning", text));
+  }
   patchChildren(getElement("failover"), ...notices);
   if (alarms && !alarms.stale && !status?.stale) {
     showAlarmBanner(alarms.active);

@@ -1,7 +1,7 @@
 import { createAlarmBadge, filterAlarms, formatCondition, getSeverity } from "./alarms_page.js";
 import { createBlock, createElement, createReading, createSpan, patchChildren } from "./dom.js";
 import { formatName, formatNumber } from "./format.js";
-import { formatQuantity, getRegulatedQuantity, isBreakerClosed, QUANTITIES } from "./quantities.js";
+import { formatMode, formatQuantity, getRegulatedQuantity, isBreakerClosed, QUANTITIES } from "./quantities.js";
 
 /** @typedef {import("./types").PlantStatus} PlantStatus */
 /** @typedef {import("./types").UnitSummary} UnitSummary */
@@ -16,7 +16,14 @@ function getDeviationPct({ regulation }) {
   return 100 * (regulation.measured / regulation.target - 1);
 }
 
-/** Returns the unit's abnormal states. @param {UnitSummary} unit @param {import("./types").Alarm[]} alarms */
+/** Names the link if one explains all of them. @param {import("./types").ActiveAlarm[]} alarms */
+function formatDeviceAlarms(alarms) {
+  const [{ cause }] = alarms;
+  if (cause && alarms.every((alarm) => alarm.cause === cause)) return `${cause} down`;
+  return `${alarms.length} device alarm${alarms.length > 1 ? "s" : ""}`;
+}
+
+/** Returns the unit's abnormal states. @param {UnitSummary} unit @param {import("./types").ActiveAlarm[]} alarms */
 export function createUnitBadges(unit, alarms) {
   if (unit.stale) return [createSpan("badge stale", "STALE")];
   const states = [
@@ -33,8 +40,7 @@ export function createUnitBadges(unit, alarms) {
       .map((alarm) => createAlarmBadge([alarm], formatCondition(alarm))),
     ...states.map((state) => createSpan("badge warning", formatName(state))),
   ];
-  if (nodeAlarms.length > 0)
-    badges.push(createAlarmBadge(nodeAlarms, `${nodeAlarms.length} device alarm${nodeAlarms.length > 1 ? "s" : ""}`));
+  if (nodeAlarms.length > 0) badges.push(createAlarmBadge(nodeAlarms, formatDeviceAlarms(nodeAlarms)));
   return badges;
 }
 
@@ -54,7 +60,7 @@ function createDeviationBar(deviationPct) {
   return createBlock("deviation", createElement("span", { style: `left: ${positionPct.toFixed(0)}%` }));
 }
 
-/** @param {UnitSummary} unit @param {PlantStatus} status @param {import("./types").Alarm[]} alarms */
+/** @param {UnitSummary} unit @param {PlantStatus} status @param {import("./types").ActiveAlarm[]} alarms */
 function createUnitTile(unit, status, alarms) {
   const { measurement, regulation } = unit;
   const quantity = getRegulatedQuantity(unit);
@@ -77,7 +83,7 @@ function createUnitTile(unit, status, alarms) {
       href: `#/unit/${unit.name}`,
       title: regulation?.note ?? "",
     },
-    createBlock("", createElement("strong", {}, unit.name), createSpan("mode", formatName(regulation?.mode ?? "–"))),
+    createBlock("", createElement("strong", {}, unit.name), createSpan("mode", formatMode(regulation))),
     createBlock(
       "",
       createSpan(

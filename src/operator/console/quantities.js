@@ -38,6 +38,10 @@ export function getRegulatedQuantity({ regulation }) {
   return Object.keys(QUANTITIES).find((mode) => QUANTITIES[mode].key === regulation?.quantity) ?? "voltage";
 }
 
+/** @param {import("./types").Regulation | null} regulation */
+export const formatMode = (regulation) =>
+  regulation?.mode === "none" ? "Not regulated" : formatName(regulation?.mode ?? "–");
+
 /** Returns null while no sensor reports the breaker's position. @param {import("./types").UnitSummary} unit */
 export const isBreakerClosed = ({ stale, measurement }) =>
   stale || typeof measurement?.field_current_pu !== "number" ? null : measurement.breaker_closed;

@@ -73,6 +73,7 @@ export interface PlantStatus {
   plant_ms: number;
   speed: number | null;
   http_ports: number[];
+  history_error?: string | null;
   controllers_per_unit: number;
   sensors_per_unit: number;
   bridges_per_unit: number;
@@ -90,6 +91,7 @@ export interface ActiveAlarm extends Alarm {
   since_ms: number;
   observers: string[];
   cause: string | null;
+  switch: string | null;
 }
 export interface AlarmChange extends Alarm {
   plant_ms: number;

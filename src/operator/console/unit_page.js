@@ -19,7 +19,7 @@ import {
 } from "./dom.js";
 import { formatName, formatNumber } from "./format.js";
 import { createUnitBadges } from "./overview_page.js";
-import { formatQuantity, formatSetpoint, getRegulatedQuantity, QUANTITIES } from "./quantities.js";
+import { formatMode, formatQuantity, formatSetpoint, getRegulatedQuantity, QUANTITIES } from "./quantities.js";
 import { createSetpointForm } from "./setpoint_form.js";
 import { createUnitTrend } from "./unit_trend.js";
 
@@ -89,7 +89,7 @@ function createUnitReadings(unit) {
   const readings = createElement(
     "dl",
     {},
-    createReading("Mode in force", formatName(regulation?.mode ?? "–")),
+    createReading("Mode in force", formatMode(regulation)),
     createQuantityReading(regulatedQuantity, 4),
     createReading(
       "Setpoint",

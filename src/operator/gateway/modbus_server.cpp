@@ -68,9 +68,10 @@ void append_input_registers(const UnitSummary& unit, std::uint32_t plant_alarm_m
                  sample.field_current_pu, sample.field_voltage_pu, sample.speed_deviation_pu, status.command});
   table.append_integer(status.setpoint.version);
   for (const int value : std::initializer_list<int>{
-           regulation.mode ? static_cast<int>(*regulation.mode) : int{kModeCount}, unit.is_stale,
-           unit.driving_controller_count, unit.valid_sensor_count, unit.firing_bridge_count, unit.alarm_count,
-           status.limiter_mask, Measurement{.breaker_closed = sample.breaker_closed}.is_breaker_closed()}) {
+           regulation.mode ? static_cast<int>(*regulation.mode) : int{kModeCount} + (regulation.is_tripped ? 0 : 1),
+           unit.is_stale, unit.driving_controller_count, unit.valid_sensor_count, unit.firing_bridge_count,
+           unit.alarm_count, status.limiter_mask,
+           Measurement{.breaker_closed = sample.breaker_closed}.is_breaker_closed()}) {
     table.registers.push_back(value);
   }
   append_values({regulation.measured, compute_power_factor(sample)});

@@ -45,6 +45,19 @@ json describe_row(const PlantConfig& plant, const AlarmRow& row) {
   return document;
 }
 
+/// Returns the name of the root switch if `key` is one of its links and all of them are down, and otherwise null.
+json find_failed_switch(const PlantModel& model, const AlarmKey& key) {
+  if (key.alarm != Alarm::kLinkDown) return nullptr;
+  const std::vector<Device>& devices = model.get_plant().topology[key.lan].devices;
+  const DeviceId parent = devices[key.subject].parent;
+  if (parent == kNoDevice || devices[parent].parent != kNoDevice) return nullptr;
+  for (DeviceId device = 0; device < static_cast<DeviceId>(devices.size()); ++device) {
+    if (devices[device].parent == parent && !model.get_alarms().contains({Alarm::kLinkDown, device, key.lan}))
+      return nullptr;
+  }
+  return devices[parent].name;
+}
+
 }  // namespace
 
 json describe_alarms(const PlantModel& model) {
@@ -56,6 +69,7 @@ json describe_alarms(const PlantModel& model) {
     json& row = alarms["active"].emplace_back(describe_key(plant, key));
     row["since_ms"] = to_ms(group.since_ns);
     row["observers"] = plant.layout.get_node_names(group.observers);
+    row["switch"] = find_failed_switch(model, key);
     row["cause"] = group.cause ? json(get_subject_name(plant, make_change(*group.cause))) : json();
   }
   std::size_t path_row_count = 0;

@@ -44,7 +44,11 @@ void PlantModel::add_acknowledgement(UnitId unit, const Setpoint& setpoint) {
 }
 
 bool PlantModel::is_node_stale(NodeId node) const {
-  if (view_.nodes[node].is_stale() || is_view_stale()) return true;
+  return view_.nodes[node].is_stale() || is_view_stale() || is_declared_dead(node);
+}
+
+bool PlantModel::is_declared_dead(NodeId node) const {
+  if (!view_.nodes[node].age_cycles) return false;
   const auto death = alarms_.find({Alarm::kNodeDead, node, 0});
   const TimeNs status_time_ns = time_ns_ - *view_.nodes[node].age_cycles * from_us(plant_.timing.cycle_us);
   return death != alarms_.end() && death->second.since_ns > status_time_ns;
@@ -79,6 +83,18 @@ bool PlantModel::is_role_silent(NodeId node) const {
   return std::ranges::all_of(nodes, &NodeView::is_silent);
 }
 
+bool PlantModel::is_overruled(NodeId observer, Alarm alarm) const {
+  if (alarm != Alarm::kVoltageOutOfBand && alarm != Alarm::kLimiterActive) return false;
+  const UnitView& unit = view_.units[plant_.layout.get_unit(observer)];
+  const auto is_driving = [this](const RoleView<ControllerStatus>& controller) {
+    return controller.status && controller.status->state == ControllerState::kDriving &&
+           !view_.nodes[controller.node].is_silent();
+  };
+  return std::ranges::any_of(unit.controllers, is_driving) &&
+         std::ranges::none_of(unit.controllers,
+                              [&](const auto& peer) { return peer.node == observer && is_driving(peer); });
+}
+
 void PlantModel::update_alarms() {
   alarms_.clear();
   for (std::size_t node = 0; node < view_.nodes.size(); ++node) {
@@ -86,11 +102,13 @@ void PlantModel::update_alarms() {
       // A silent node can no longer clear its alarms; its neighbours report it instead. A unit's condition stays as it
       // was last known until one of the nodes that observe it is heard.
       if (view_.nodes[node].is_silent() && !(is_unit_alarm(event.change.alarm) && is_role_silent(node))) continue;
+      if (is_overruled(node, event.change.alarm)) continue;
       AlarmGroup& group = alarms_[make_alarm_key(plant_.layout, event.change)];
       group.since_ns = std::min(group.since_ns, event.time_ns);
       group.observers.push_back(node);
     }
   }
+  remove_reports_of_dead_nodes();
   find_causes();
   alarm_mask_ = 0;
   std::ranges::fill(unit_alarms_, UnitAlarms{});
@@ -101,6 +119,14 @@ void PlantModel::update_alarms() {
     ++unit_alarms_[unit].count;
     unit_alarms_[unit].mask |= get_alarm_bit(key.alarm);
   }
+}
+
+void PlantModel::remove_reports_of_dead_nodes() {
+  for (auto& [key, group] : alarms_) {
+    if (key.alarm == Alarm::kPathDown)
+      std::erase_if(group.observers, std::bind_front(&PlantModel::is_declared_dead, this));
+  }
+  std::erase_if(alarms_, [](const auto& entry) { return entry.second.observers.empty(); });
 }
 
 void PlantModel::find_causes() {

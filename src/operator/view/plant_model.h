@@ -67,9 +67,15 @@ class PlantModel {
     std::uint32_t mask = 0;
   };
 
+  /// Returns whether the node has been declared dead since its latest status.
+  [[nodiscard]] bool is_declared_dead(NodeId node) const;
   /// Returns whether every node of the role and unit of `node` is silent.
   [[nodiscard]] bool is_role_silent(NodeId node) const;
+  /// A controller that does not drive keeps its alarms about the machine. They count only while no peer drives.
+  [[nodiscard]] bool is_overruled(NodeId observer, Alarm alarm) const;
   void update_alarms();
+  /// A node that dies during an outage never clears its path alarms, which would then have no cause.
+  void remove_reports_of_dead_nodes();
   void find_causes();
 
   const PlantConfig& plant_;

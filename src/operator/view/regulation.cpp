@@ -34,8 +34,13 @@ Regulation find_regulation(const ControllerStatus& status, bool is_tripped) {
   const auto make_substitute = [&](std::optional<ControlMode> actual_mode, std::string_view note) {
     return make_regulation(sample, actual_mode, NAN, note);
   };
-  if (is_tripped) return make_substitute(std::nullopt, "The protection has opened the generator and field breakers");
-  if (status.state != ControllerState::kDriving) return make_substitute(mode, "No controller drives the bridges");
+  if (is_tripped || status.state != ControllerState::kDriving) {
+    Regulation regulation =
+        make_substitute(std::nullopt, is_tripped ? "The protection has opened the generator and field breakers"
+                                                 : "No controller drives the bridges");
+    regulation.is_tripped = is_tripped;
+    return regulation;
+  }
   if (mode == ControlMode::kOff && is_breaker_open) return make_substitute(mode, "");
   if (mode != ControlMode::kFieldCurrent && (status.limiter_mask & get_mask(Limiter::kFieldCurrentFallback)) != 0)
     return make_substitute(ControlMode::kFieldCurrent, "The voltage measurement is lost; the field current is held");

@@ -9,7 +9,7 @@ namespace peerex {
 
 /// What a unit's regulator really does, which can differ from its acknowledged setpoint.
 struct Regulation {
-  /// nullopt for a tripped unit.
+  /// nullopt for a unit that has tripped, or that no controller drives.
   std::optional<ControlMode> mode;
   /// The regulated quantity's name in a measurement, and its value.
   std::string_view quantity;
@@ -18,8 +18,12 @@ struct Regulation {
   double target = 0;
   /// Why the setpoint is not in force; empty if it is.
   std::string_view note;
+  bool is_tripped = false;
 
-  [[nodiscard]] std::string_view get_mode_name() const { return mode ? get_name(*mode) : "tripped"; }
+  [[nodiscard]] std::string_view get_mode_name() const {
+    if (mode) return get_name(*mode);
+    return is_tripped ? "tripped" : "none";
+  }
 };
 
 /// Returns the power factor, negative while the machine absorbs reactive power, or NaN without load.

@@ -107,6 +107,20 @@ TEST_P(AlarmLogTest, BothTrunksAreNamed) {
   EXPECT_THAT(run.list_active(), ElementsAre("link_down a.hall/up", "link_down b.hall/up"));
 }
 
+TEST_P(AlarmLogTest, CutTrunkStaysNamedThroughAnOutageOfTheOther) {
+  const MonitoredRun run =
+      run_events(1800, R"({at_ms = 10, type = "link_down", target = "a.hall/up", duration_ms = 1400},
+                                               {at_ms = 400, type = "link_down", target = "b.hall/up", duration_ms = 500})");
+  EXPECT_THAT(run.list_rows(Alarm::kLinkDown), ElementsAre("+link_down a.hall/up", "+link_down b.hall/up",
+                                                           "-link_down b.hall/up", "-link_down a.hall/up"));
+}
+
+TEST_P(AlarmLogTest, NodeThatDiesAfterAnOutageLeavesNoPathAlarm) {
+  const MonitoredRun run = run_events(580, R"({at_ms = 10, type = "link_down", target = "a.hall/up", duration_ms = 400},
+                                              {at_ms = 500, type = "crash", target = "u01.s4"})");
+  EXPECT_THAT(run.list_active(), ElementsAre("node_dead u01.s4"));
+}
+
 TEST_P(AlarmLogTest, DeadNodesAreNotBlamedOnTheirLinks) {
   const MonitoredRun run =
       run_events(600, R"({at_ms = 10, type = "crash", target = ["u*.c4", "u01.b1"], duration_ms = 400})");

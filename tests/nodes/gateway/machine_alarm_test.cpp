@@ -61,6 +61,7 @@ TEST(MachineAlarms, UnitWithoutSensorsKeepsItsAlarmAndIsNotShownAsRegulating) {
     event = [{at_ms = 10, type = "load_rejection", target = "u01"}, {at_ms = 100, type = "crash", target = "u01.s*"}])");
   EXPECT_THAT(run.list_active(), Contains("breaker_open u01"));
   EXPECT_EQ(run.get_model().summarize_unit(0).regulation.note, "No controller drives the bridges");
+  EXPECT_EQ(run.get_model().summarize_unit(0).regulation.get_mode_name(), "none");
 }
 
 TEST(MachineAlarms, LimiterThatKeepsAUnitFromItsSetpointIsNamed) {
@@ -69,6 +70,27 @@ TEST(MachineAlarms, LimiterThatKeepsAUnitFromItsSetpointIsNamed) {
     plant.unit_count = 4
     event = [{at_ms = 100, type = "setpoint", target = "u01", value_pu = 0.9}])");
   EXPECT_THAT(run.list_active(), ElementsAre("voltage_out_of_band u01", testing::StartsWith("limiter_active u01 ")));
+}
+
+TEST(MachineAlarms, ControllersThatStopDrivingClearNoAlarm) {
+  const MonitoredRun run(R"(
+    duration_ms = 13500
+    plant.unit_count = 4
+    event = [{at_ms = 100, type = "setpoint", target = "u01", value_pu = 0.9},
+             {at_ms = 12000, type = "crash", target = "u01.s*"}])");
+  EXPECT_THAT(run.list_active(), Contains("voltage_out_of_band u01"));
+  EXPECT_THAT(run.list_active(), Contains(testing::StartsWith("limiter_active u01 ")));
+  EXPECT_THAT(run.list_rows(Alarm::kVoltageOutOfBand), ElementsAre("+voltage_out_of_band u01"));
+}
+
+TEST(MachineAlarms, DrivingPeersOverruleTheAlarmThatAStoppedControllerKeeps) {
+  const MonitoredRun run(R"(
+    duration_ms = 1500
+    plant.unit_count = 1
+    event = [{at_ms = 100, type = "grid_fault", reactance_pu = 0.1, duration_ms = 100},
+             {at_ms = 150, type = "isolate", target = "u01.c1", from = "u01.s*"}])");
+  EXPECT_THAT(run.list_rows(Alarm::kVoltageOutOfBand), Contains("+voltage_out_of_band u01"));
+  EXPECT_THAT(run.list_active(), testing::Not(Contains("voltage_out_of_band u01")));
 }
 
 TEST(MachineAlarms, LateControlMessagesRaiseDeadlineMissed) {
