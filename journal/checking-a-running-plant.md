@@ -32,6 +32,20 @@ Four things did not follow from subtraction:
   first idea, to repeat such a check with the plant stopped, does not work, because the window ends 200 ms before the
   present. A defect now counts when two successive checks find it.
 
+## Evidence older than the lead-in
+
+The first version missed every breach that needs an older row: a second version for a request id of a minute ago, a
+revert after all four controllers had been down for longer than the lead-in, a death alarm that never clears, a hold that
+changes its value across a long pause, and a record that a returned archive never copies. A rule that took "the version
+that a quorum drove at the window's start" for acknowledged covered one of the five, and only while a quorum drove.
+
+A longer lead-in only moves the limit. Each check now selects the few rows that stay relevant (`CarriedEvidence`), and the
+next one reads them as if they were in its window, so the clauses themselves stay as they are. Request ids dominate the size:
+80 bytes each, at most 52 MB for 40 units. What lost disks may have erased is dropped at once, because the later check no
+longer has the fault that excuses it.
+
+## Format
+
 The findings are CBOR, because JSON turns an infinite maximum into null.
 
 ## Event logs

@@ -190,11 +190,6 @@ void add_unjudged_records(CheckResult& total) {
   }
 }
 
-CheckResult check_window(StoredRun& run, TimeInterval window, int job_count) {
-  run.select_window(window);
-  return check_stored_run(run, job_count);
-}
-
 }  // namespace
 
 TimeNs get_next_window_start_ns(const CheckResult& earlier, const PlantConfig& plant) {
@@ -212,9 +207,13 @@ TimeNs get_first_row_time_ns(TimeNs window_start_ns) { return std::max<TimeNs>(w
 
 CheckResult extend_result(const CheckResult& earlier, StoredRun& run, TimeInterval window, int job_count) try {
   if (earlier.verdict == Verdict::kNoVerdict) return earlier;
-  CheckResult current = check_window(run, window, job_count);
+  const auto check_until = [&](TimeNs end_ns) {
+    run.select_window({window.start_ns, end_ns});
+    return check_stored_run(run, job_count, earlier.carried.get());
+  };
+  CheckResult current = check_until(window.end_ns);
   if (window.start_ns == 0) return current;
-  const CheckResult lead_in = check_window(run, {window.start_ns, earlier.duration_ns}, job_count);
+  const CheckResult lead_in = check_until(earlier.duration_ns);
 
   CheckResult total = earlier;
   merge_assessment(total, lead_in, current);
@@ -222,6 +221,7 @@ CheckResult extend_result(const CheckResult& earlier, StoredRun& run, TimeInterv
     merge_unit(total.units[unit], lead_in.units[unit], current.units[unit], earlier.duration_ns);
   merge_lists(total, current);
   add_unjudged_records(total);
+  total.carried = current.carried;
   total.digest = current.digest;
   total.duration_ns = current.duration_ns;
   total.recovery = current.recovery;

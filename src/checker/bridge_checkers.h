@@ -51,6 +51,8 @@ class OrderChecker {
                PromiseLog& log);
 
   void add_firing(TimeNs time_ns, Cycle cycle, const Firing& firing);
+  /// Its `bridge` is kNoNode if there has been none.
+  [[nodiscard]] const CarriedEvidence::LastFiring& get_last_firing() const { return last_firing_; }
 
  private:
   [[nodiscard]] Breach make_breach(Clause clause, TimeNs time_ns) const;
@@ -69,7 +71,7 @@ class OrderChecker {
   CheckMetrics& metrics_;
   PromiseLog& log_;
   Cycle last_cycle_ = kNoCycle;
-  double last_command_ = 0;
+  CarriedEvidence::LastFiring last_firing_;
   Cycle newest_command_cycle_ = kNoCycle;
 };
 

@@ -26,7 +26,8 @@ void append_all(std::vector<Element>& destination, const std::vector<Element>& s
 }
 
 /// Returns the setpoints in force.
-std::vector<SetpointChange> check_bridges(const UnitEvidence& evidence, UnitAssessment& assessment) {
+std::vector<SetpointChange> check_bridges(const UnitEvidence& evidence, UnitAssessment& assessment,
+                                          CarriedEvidence& carried) {
   const StationEvidence& station = evidence.station;
   PromiseLog freshness_log(station, evidence.unit, assessment.get_promise(Promise::kFreshness));
   PromiseLog order_log(station, evidence.unit, assessment.get_promise(Promise::kOrder));
@@ -56,7 +57,10 @@ std::vector<SetpointChange> check_bridges(const UnitEvidence& evidence, UnitAsse
       });
     }
   }
-  for (BridgeCheckers& checkers : bridges) checkers.freshness.finish();
+  for (BridgeCheckers& checkers : bridges) {
+    checkers.freshness.finish();
+    carried.firings.push_back(checkers.order.get_last_firing());
+  }
   return setpoints.list_changes(station.plant.units[evidence.unit]);
 }
 
@@ -100,11 +104,11 @@ void finish_assessment(Assessment& assessment) {
 }
 
 /// Judges the promises that do not depend on the other units, and returns what those units need to know of this one.
-MachineTrace check_control_path(const UnitEvidence& evidence, UnitAssessment& assessment) {
+MachineTrace check_control_path(const UnitEvidence& evidence, UnitAssessment& assessment, CarriedEvidence& carried) {
   assessment.in_service_ns = find_in_service_time(evidence);
   // The deliveries come first: they show that the history covers the whole window before the rest relies on it.
   check_deadline(evidence, assessment);
-  return read_machine_trace(evidence, check_bridges(evidence, assessment), assessment.in_service_ns);
+  return read_machine_trace(evidence, check_bridges(evidence, assessment, carried), assessment.in_service_ns);
 }
 
 /// Continues check_control_path().
@@ -160,10 +164,20 @@ void merge_unit(const UnitAssessment& unit, const UnitFindings& findings, CheckR
   append_all(result.records, findings.records);
 }
 
+std::shared_ptr<CarriedEvidence> merge_carried(const StationEvidence& station, std::span<const CarriedEvidence> units) {
+  auto total = std::make_shared<CarriedEvidence>(CarriedEvidence{.alarms = station.active_alarms});
+  for (const CarriedEvidence& unit : units) {
+    append_all(total->attempts, unit.attempts);
+    append_all(total->firings, unit.firings);
+    append_all(total->record_copies, unit.record_copies);
+  }
+  return total;
+}
+
 }  // namespace
 
-CheckResult check_stored_run(const StoredRun& run, int job_count) {
-  const StationEvidence station(run);
+CheckResult check_stored_run(const StoredRun& run, int job_count, const CarriedEvidence* carried) {
+  const StationEvidence station(run, carried);
   const std::size_t unit_count = station.layout.unit_count;
   const std::size_t segment_count = station.history.get_segment_count();
   CheckResult result;
@@ -174,10 +188,12 @@ CheckResult check_stored_run(const StoredRun& run, int job_count) {
   result.units.resize(unit_count);
   std::vector<std::optional<UnitEvidence>> units(unit_count);
   std::vector<MachineTrace> machines(unit_count);
+  std::vector<CarriedEvidence> next_carried(unit_count);
   run_parallel_tasks(unit_count, job_count, [&](std::size_t unit) {
     // A local object, because threads would share the cache lines at the edges of the vector's elements.
     UnitAssessment assessment;
-    machines[unit] = check_control_path(units[unit].emplace(station, unit), assessment);
+    machines[unit] = check_control_path(units[unit].emplace(station, unit), assessment, next_carried[unit]);
+    if (run.has_later_rows()) carry_unit_evidence(*units[unit], next_carried[unit]);
     result.units[unit] = std::move(assessment);
   });
 
@@ -198,6 +214,7 @@ CheckResult check_stored_run(const StoredRun& run, int job_count) {
   }
   for (std::size_t unit = 0; unit < unit_count; ++unit) merge_unit(result.units[unit], findings[unit], result);
   finish_assessment(result);
+  if (run.has_later_rows()) result.carried = merge_carried(station, next_carried);
   return result;
 }
 

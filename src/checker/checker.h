@@ -12,8 +12,9 @@ class StoredRun;
 /// nothing, and the result does not depend on `job_count`. Missing or damaged evidence gives Verdict::kNoVerdict.
 [[nodiscard]] CheckResult check_run(const std::filesystem::path& run_directory, int job_count);
 
-/// Judges the window of `run` alone. Throws EvidenceError.
-[[nodiscard]] CheckResult check_stored_run(const StoredRun& run, int job_count);
+/// Judges the window of `run`. `carried` is from a check that ended within that window. Throws EvidenceError.
+[[nodiscard]] CheckResult check_stored_run(const StoredRun& run, int job_count,
+                                           const CarriedEvidence* carried = nullptr);
 
 [[nodiscard]] CheckResult make_no_verdict_result(std::string evidence_error);
 

@@ -1,5 +1,7 @@
 #include "checker/disk_losses.h"
 
+#include "checker/limits.h"
+
 namespace peerex {
 namespace {
 
@@ -22,7 +24,8 @@ IntervalSet find_lost_bindings(const UnitEvidence& evidence, NodeId node) {
     if (peer != node) contacts.push_back(find_working_times(peer) - faults.find_mutual_outages(node, peer));
   }
   const IntervalSet copying = find_overlaps(contacts, 2) & find_working_times(node);
-  const Cycle page_count = std::min<Cycle>(std::ssize(evidence.station.attempts[evidence.unit]), 16'384) / 8;
+  const Cycle page_count =
+      std::min<Cycle>(std::ssize(evidence.station.attempts[evidence.unit]), kRememberedRequestCount) / 8;
   const TimeNs copy_ns = (kCopyCycleCount + page_count) * evidence.cycle_ns + 8 * from_us(timing.background_poll_us) +
                          2 * from_us(timing.disk_sync_us);
   IntervalSet lost;
@@ -37,7 +40,25 @@ IntervalSet find_lost_bindings(const UnitEvidence& evidence, NodeId node) {
   return lost;
 }
 
+std::vector<IntervalSet> list_lost_bindings(const UnitEvidence& evidence) {
+  std::vector<IntervalSet> lost;
+  for (const NodeId node : evidence.get_nodes(NodeRole::kController))
+    lost.push_back(find_lost_bindings(evidence, node));
+  return lost;
+}
+
 }  // namespace
+
+IntervalSet find_double_losses(const UnitEvidence& evidence) { return find_overlaps(list_lost_bindings(evidence), 2); }
+
+TimeNs find_wipe_time(const FaultTimeline& faults, const ArchiveReport& report) {
+  TimeNs wipe_ns = kNever;
+  for (const auto& [event, interval] : faults.get_node(report.archive).spans) {
+    if (event->type == EventType::kCrash && event->disk != DiskState::kKept && interval.end_ns > report.time_ns)
+      wipe_ns = std::min(wipe_ns, interval.start_ns);
+  }
+  return wipe_ns;
+}
 
 IntervalSet find_audible_times(const UnitEvidence& evidence, NodeId controller) {
   const FaultTimeline& faults = evidence.station.faults;
@@ -90,9 +111,7 @@ bool is_kept_by_bridges(const UnitEvidence& evidence, const RequestAttempt& ackn
 }
 
 bool is_request_id_lost(const UnitEvidence& evidence, const RequestAttempt& proof, const RequestAttempt& attempt) {
-  std::vector<IntervalSet> lost;
-  for (const NodeId node : evidence.get_nodes(NodeRole::kController))
-    lost.push_back(find_lost_bindings(evidence, node));
+  const std::vector<IntervalSet> lost = list_lost_bindings(evidence);
   const TimeInterval interval{proof.sent_ns, attempt.replied_ns};
   if (!find_overlaps(lost, 2).overlaps(interval)) return false;
 

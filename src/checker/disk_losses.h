@@ -4,6 +4,12 @@
 
 namespace peerex {
 
+/// Returns when two controllers lack their bindings because their disks were lost.
+[[nodiscard]] IntervalSet find_double_losses(const UnitEvidence& evidence);
+
+/// Returns when the archive loses the disk on which it made the report, or kNever.
+[[nodiscard]] TimeNs find_wipe_time(const FaultTimeline& faults, const ArchiveReport& report);
+
 /// Returns when the frames of `controller` reach every running peer in time. A restarted peer accepts them only
 /// after discovery, which needs both directions.
 [[nodiscard]] IntervalSet find_audible_times(const UnitEvidence& evidence, NodeId controller);

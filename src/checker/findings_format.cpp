@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "checker/carried_evidence.h"
 #include "checker/metric_table.h"
 #include "history/evidence_error.h"
 
@@ -10,6 +11,18 @@ namespace peerex {
 namespace {
 
 constexpr int kFindingsFormatVersion = 1;
+
+static_assert(sizeof(CarriedEvidence::ActiveAlarm) == 24 && sizeof(CarriedEvidence::Attempt) == 80 &&
+                  sizeof(CarriedEvidence::LastFiring) == 80 && sizeof(ArchiveReport) == 48,
+              "kFindingsFormatVersion must change too");
+
+/// Calls visit(name, elements) for each list.
+void visit_lists(auto& carried, auto visit) {
+  visit("alarms", carried.alarms);
+  visit("attempts", carried.attempts);
+  visit("firings", carried.firings);
+  visit("record_copies", carried.record_copies);
+}
 
 }  // namespace
 
@@ -45,6 +58,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckResult, verdict, promises, metrics, evid
 std::string encode_findings(const CheckResult& result) {
   nlohmann::json document = result;
   document["format_version"] = kFindingsFormatVersion;
+  if (result.carried) {
+    visit_lists(*result.carried, [&](const char* name, const auto& elements) {
+      std::vector<std::uint8_t> bytes(elements.size() * sizeof(elements[0]));
+      if (!bytes.empty()) std::memcpy(bytes.data(), elements.data(), bytes.size());
+      document["carried"][name] = nlohmann::json::binary(std::move(bytes));
+    });
+  }
   std::string bytes;
   nlohmann::json::to_cbor(document, bytes);
   return bytes;
@@ -56,7 +76,16 @@ CheckResult decode_findings(std::string_view bytes) try {
     throw EvidenceError("the stored findings have format_version {}; expected {}", document.at("format_version").dump(),
                         kFindingsFormatVersion);
   }
-  return document;
+  CheckResult result = document;
+  if (!document.contains("carried")) return result;
+  CarriedEvidence carried;
+  visit_lists(carried, [&]<typename Element>(const char* name, std::vector<Element>& elements) {
+    const auto& list = document.at("carried").at(name).get_binary();
+    elements.resize(list.size() / sizeof(Element));
+    if (!elements.empty()) std::memcpy(elements.data(), list.data(), std::span(elements).size_bytes());
+  });
+  result.carried = std::make_shared<CarriedEvidence>(std::move(carried));
+  return result;
 } catch (const nlohmann::json::exception& error) {
   throw EvidenceError("the stored findings are invalid: {}", error.what());
 }

@@ -12,6 +12,9 @@ inline constexpr Cycle kRestartCycleCount = 100;
 /// A cold unit's time to enter service: the sensors' time to rejoin, and then the controllers'.
 inline constexpr Cycle kStartUpCycleCount = 2 * kRestartCycleCount;
 
+/// A request id counts as new once this many others have been sent to its unit since its first attempt.
+inline constexpr std::size_t kRememberedRequestCount = 16'384;
+
 /// The time constant with which the allowance for a grid event or a setpoint change decays.
 inline constexpr double kDecayTimeS = 1.5;
 /// The voltage allowance for a sudden change of 1 pu of active power.

@@ -61,9 +61,10 @@ void check_declarations(const StationEvidence& station, NodeId subject, const In
   // Each observer's alarms are consecutive.
   std::optional<Observability> view;
   for (const AlarmSpan& alarm : station.death_alarms[subject]) {
-    const TimeNs time_ns = alarm.interval.start_ns;
+    // An earlier check has judged the declaration of a carried alarm.
+    const TimeNs time_ns = std::max(alarm.interval.start_ns, station.window.start_ns);
     if (!view || view->observer != alarm.observer) view.emplace(station.faults, alarm.observer, subject, unhealthy);
-    if (!is_declaration_justified(station, *view, time_ns)) {
+    if (time_ns == alarm.interval.start_ns && !is_declaration_justified(station, *view, time_ns)) {
       ++metrics.false_death_count;
       log.add_breach({kFalseDeath, subject, alarm.interval, beyond_premise.contains(time_ns)},
                      "{} declared it dead while it was healthy and reachable",

@@ -25,11 +25,18 @@ OrderChecker::OrderChecker(const UnitEvidence& evidence, NodeId bridge, const Pu
       clock_tolerance_ns_(from_us(evidence.station.plant.timing.clock_error_us)),
       first_command_cycle_(evidence.find_next_cycle(evidence.station.window.start_ns)),
       metrics_(metrics),
-      log_(log) {}
+      log_(log) {
+  if (evidence.station.carried == nullptr) return;
+  for (const CarriedEvidence::LastFiring& last : evidence.station.carried->firings) {
+    if (last.bridge != bridge || last.time_ns >= evidence.station.window.start_ns) continue;
+    last_firing_ = last;
+    last_cycle_ = evidence.find_nearest_cycle(last.time_ns);
+  }
+}
 
 void OrderChecker::add_firing(TimeNs time_ns, Cycle cycle, const Firing& firing) {
   if (wrong_clock_.contains(time_ns)) {
-    last_command_ = firing.command;
+    last_firing_ = {time_ns, bridge_, firing};
     return;
   }
   log_.add_checks(1);
@@ -40,7 +47,7 @@ void OrderChecker::add_firing(TimeNs time_ns, Cycle cycle, const Firing& firing)
     check_command(time_ns, cycle, firing);
   }
   last_cycle_ = cycle;
-  last_command_ = firing.command;
+  last_firing_ = {time_ns, bridge_, firing};
 }
 
 Breach OrderChecker::make_breach(Clause clause, TimeNs time_ns) const {
@@ -85,11 +92,12 @@ void OrderChecker::check_command(TimeNs time_ns, Cycle cycle, const Firing& firi
 void OrderChecker::check_hold(TimeNs time_ns, Cycle cycle, const Firing& firing) {
   // A bridge without a command does not conduct, so it has no value to hold.
   if (!firing.has_command()) return;
-  if (last_cycle_ != kNoCycle && firing.command != last_command_) {
+  if (last_cycle_ != kNoCycle && firing.command != last_firing_.firing.command) {
     log_.add_breach(make_breach(kHoldChangedValue, time_ns), "held with command {} after command {}", firing.command,
-                    last_command_);
+                    last_firing_.firing.command);
   }
-  const bool alarm_may_precede_window = evidence_.station.window.start_ns > 0 && newest_command_cycle_ == kNoCycle;
+  const bool alarm_may_precede_window = evidence_.station.window.start_ns > 0 && evidence_.station.carried == nullptr &&
+                                        newest_command_cycle_ == kNoCycle;
   if (!alarm_may_precede_window && !evidence_.station.holding_alarms[bridge_].overlaps({time_ns - 1, time_ns + 1})) {
     log_.add_breach(make_breach(kHoldWithoutAlarm, time_ns), "held in cycle {} without the alarm bridge_holding",
                     cycle);

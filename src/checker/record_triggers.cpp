@@ -32,14 +32,15 @@ std::vector<TriggerCause> find_trigger_causes(const UnitEvidence& evidence) {
   Cycle inside_count = 0;
   Cycle outside_count = 0;
   TimeNs armed_ns = kNever;
+  const bool has_switching_triggers = station.run.has_switching_triggers();
   // A state that the window starts with is no operation.
   bool was_breaker_closed = false;
   bool was_tripped = true;
   visit_rows<MachineObservation>(station.history, evidence.unit, station.window, [&](TimeNs time_ns, const auto& row) {
     const TimeInterval last_cycle{time_ns - evidence.cycle_ns, time_ns};
-    if (std::exchange(was_breaker_closed, row.breaker_closed != 0) && row.breaker_closed == 0)
+    if (std::exchange(was_breaker_closed, row.breaker_closed != 0) && row.breaker_closed == 0 && has_switching_triggers)
       causes.push_back({last_cycle, "the opening of the generator breaker"});
-    if (!std::exchange(was_tripped, row.trip_mask != 0) && row.trip_mask != 0)
+    if (!std::exchange(was_tripped, row.trip_mask != 0) && row.trip_mask != 0 && has_switching_triggers)
       causes.push_back({last_cycle, "a trip of the protection"});
     const double margin_pu =
         std::min(row.voltage_pu - recorder.trigger_below_pu, recorder.trigger_above_pu - row.voltage_pu);

@@ -1,5 +1,6 @@
 #include <set>
 
+#include "checker/disk_losses.h"
 #include "checker/promises.h"
 #include "checker/record_content.h"
 #include "checker/record_triggers.h"
@@ -85,6 +86,17 @@ class RecordChecker {
   /// Counts the complete records whose only copies are on hosts that have failed.
   [[nodiscard]] int get_unchecked_count() const { return unchecked_count_; }
 
+  /// Judges a record whose samples precede the window, and which an archive may still have to copy.
+  void check_earlier_record(const RecordEvidence& record) {
+    const ArchiveReport* const source =
+        find_report(record, [&](const ArchiveReport& report) { return is_kept_copy(report); });
+    if (source == nullptr || record.is_expired) return;
+    for (const NodeId archive : get_role_nodes(station_.layout, NodeRole::kArchive)) {
+      const ArchiveReport* const copy = find_kept_copy(record, archive);
+      if (copy == nullptr || copy->time_ns > station_.window.start_ns) check_replication(record, *source, archive);
+    }
+  }
+
  private:
   static bool is_complete(const ArchiveReport& report) { return report.row.stage == RecordStage::kComplete; }
 
@@ -95,19 +107,14 @@ class RecordChecker {
     return found == record.reports.end() ? nullptr : *found;
   }
 
-  /// Returns when the archive loses the disk on which it made the report, or kNever.
-  [[nodiscard]] TimeNs find_wipe_time(const ArchiveReport& report) const {
-    TimeNs wipe_ns = kNever;
-    for (const auto& [event, interval] : faults_.get_node(report.archive).spans) {
-      if (event->type == EventType::kCrash && event->disk != DiskState::kKept && interval.end_ns > report.time_ns)
-        wipe_ns = std::min(wipe_ns, interval.start_ns);
-    }
-    return wipe_ns;
-  }
-
   /// Returns whether the report is of a complete copy on a disk that no later fault wiped.
   [[nodiscard]] bool is_kept_copy(const ArchiveReport& report) const {
-    return is_complete(report) && find_wipe_time(report) == kNever;
+    return is_complete(report) && find_wipe_time(faults_, report) == kNever;
+  }
+
+  [[nodiscard]] const ArchiveReport* find_kept_copy(const RecordEvidence& record, NodeId archive) const {
+    return find_report(record,
+                       [&](const ArchiveReport& report) { return report.archive == archive && is_kept_copy(report); });
   }
 
   [[nodiscard]] Breach make_breach(Clause clause, const RecordEvidence& record, TimeInterval interval) const {
@@ -118,11 +125,8 @@ class RecordChecker {
     const RecordContent content(evidence_, first_copy.row, record.capture);
     bool has_unavailable_copy = false;
     for (const NodeId archive : get_role_nodes(station_.layout, NodeRole::kArchive)) {
-      const ArchiveReport* const copy = find_report(
-          record, [&](const ArchiveReport& report) { return report.archive == archive && is_kept_copy(report); });
-      if (copy != &first_copy && !record.is_expired) {
-        check_replication(record, first_copy, archive, copy != nullptr ? copy->time_ns : station_.window.end_ns);
-      }
+      const ArchiveReport* const copy = find_kept_copy(record, archive);
+      if (copy != &first_copy && !record.is_expired) check_replication(record, first_copy, archive);
       if (copy == nullptr) continue;
 
       const std::string directory = fmt::format("nodes/{}", evidence_.get_node_name(archive));
@@ -303,12 +307,16 @@ class RecordChecker {
     }
   }
 
-  void check_replication(const RecordEvidence& record, const ArchiveReport& source, NodeId archive, TimeNs copied_ns) {
+  void check_replication(const RecordEvidence& record, const ArchiveReport& source, NodeId archive) {
+    const ArchiveReport* const copy = find_kept_copy(record, archive);
+    const TimeInterval uncopied{std::max(source.time_ns, station_.window.start_ns),
+                                copy != nullptr ? copy->time_ns : station_.window.end_ns};
     IntervalSet has_copy;
     for (const ArchiveReport* report : record.reports) {
-      if (report->archive == archive && is_complete(*report)) has_copy.add({report->time_ns, find_wipe_time(*report)});
+      if (report->archive == archive && is_complete(*report))
+        has_copy.add({report->time_ns, find_wipe_time(faults_, *report)});
     }
-    const IntervalSet able = IntervalSet{{source.time_ns, copied_ns}} - has_copy - evidence_.get_unhealthy(archive) -
+    const IntervalSet able = IntervalSet{uncopied} - has_copy - evidence_.get_unhealthy(archive) -
                              evidence_.get_unhealthy(source.archive) -
                              faults_.find_mutual_outages(source.archive, archive);
     if (const auto overrun = find_overrun(able, record.time_limit_ns)) {
@@ -356,7 +364,7 @@ std::vector<RecordOutcome> check_records(const UnitEvidence& evidence, UnitAsses
   RecordChecker checker(evidence, log);
   std::vector<RecordOutcome> outcomes;
   for (const auto& [trigger_cycle, knowledge] : triggers) {
-    // The history has no checksums for the records of an earlier run, or for those that begin before the window.
+    // The history has no checksums for the records of an earlier run.
     if (trigger_cycle < station.plant.timing.first_cycle) continue;
     const TimeNs trigger_ns = evidence.get_cycle_start_ns(trigger_cycle);
     const auto round_to_cycles = [&](int duration_ms) {
@@ -364,7 +372,6 @@ std::vector<RecordOutcome> check_records(const UnitEvidence& evidence, UnitAsses
     };
     const TimeInterval capture{std::max<TimeNs>(trigger_ns - round_to_cycles(station.plant.recorder.pre_trigger_ms), 0),
                                trigger_ns + round_to_cycles(station.plant.recorder.post_trigger_ms)};
-    if (capture.start_ns < station.window.start_ns) continue;
     const TimeNs time_limit_ns = compute_time_limit_ns(station, triggers, trigger_cycle);
     for (const NodeId sensor : evidence.get_nodes(NodeRole::kSensor)) {
       RecordEvidence record{sensor,        trigger_cycle, capture,
@@ -380,7 +387,11 @@ std::vector<RecordOutcome> check_records(const UnitEvidence& evidence, UnitAsses
       };
       if (retention_count > 0 && !std::ranges::all_of(record.reports, is_superseded))
         std::erase_if(record.reports, is_superseded);
-      outcomes.push_back(checker.check_record(record));
+      if (capture.start_ns < station.window.start_ns) {
+        checker.check_earlier_record(record);
+      } else {
+        outcomes.push_back(checker.check_record(record));
+      }
     }
   }
   assessment.metrics.records_complete = std::ranges::count(outcomes, RecordStage::kComplete, &RecordOutcome::stage);

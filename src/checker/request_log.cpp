@@ -5,11 +5,13 @@
 
 namespace peerex {
 
-std::vector<RequestAttempt> read_request_attempts(const StoredRun& run) {
+std::vector<RequestAttempt> read_request_attempts(const StoredRun& run, std::vector<RequestAttempt> attempts) {
   const Layout& layout = run.get_layout();
   const TimeInterval window = run.get_window();
-  std::vector<RequestAttempt> attempts;
   std::unordered_map<std::uint64_t, std::size_t> attempt_indices;
+  for (std::size_t index = 0; index < attempts.size(); ++index) {
+    if (!attempts[index].has_reply()) attempt_indices.emplace(attempts[index].request.attempt_id, index);
+  }
   visit_rows<RequestRow>(run.get_history(), 0, window, [&](TimeNs time_ns, const RequestRow& row) {
     if (row.request.unit >= layout.unit_count || row.gateway >= layout.get_node_count() ||
         !attempt_indices.emplace(row.request.attempt_id, attempts.size()).second) {

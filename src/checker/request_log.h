@@ -22,8 +22,9 @@ struct RequestAttempt {
   [[nodiscard]] bool is_refused() const { return reply.result == SetpointResult::kRefused; }
 };
 
-/// Returns all attempts to write, in the order in which they were sent. Throws EvidenceError for a reply without a
-/// request.
-[[nodiscard]] std::vector<RequestAttempt> read_request_attempts(const StoredRun& run);
+/// Returns `attempts`, which precede the window, and all later attempts to write, in the order in which they were sent.
+/// Throws EvidenceError for a reply without a request.
+[[nodiscard]] std::vector<RequestAttempt> read_request_attempts(const StoredRun& run,
+                                                                std::vector<RequestAttempt> attempts = {});
 
 }  // namespace peerex

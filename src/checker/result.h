@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -211,6 +212,8 @@ struct RecordOutcome {
   std::vector<std::string> copy_defects;
 };
 
+struct CarriedEvidence;
+
 struct CheckResult : Assessment {
   /// Why the verdict is kNoVerdict. The other members are then empty.
   std::string evidence_error;
@@ -225,6 +228,8 @@ struct CheckResult : Assessment {
   std::vector<Excursion> excursions;
   std::vector<RejoinInterval> rejoins;
   std::vector<RecordOutcome> records;
+  /// nullptr unless the plant ran beyond the judged window.
+  std::shared_ptr<const CarriedEvidence> carried;
 };
 
 }  // namespace peerex

@@ -48,12 +48,10 @@ class TargetChecker {
 
   void check_all_spans() {
     std::vector<std::pair<const DrivingSpan*, NodeId>> spans;
-    const std::uint64_t inherited_version = find_inherited_version();
     for (const ControllerTrace& trace : evidence_.controllers) {
       const DrivingSpan* previous = nullptr;
       for (const DrivingSpan& span : trace.driving_spans) {
         check_currency(trace.node, span, std::exchange(previous, &span));
-        check_inherited_version(trace.node, span, inherited_version);
         spans.emplace_back(&span, trace.node);
       }
     }
@@ -64,29 +62,6 @@ class TargetChecker {
  private:
   [[nodiscard]] Breach make_breach(Clause clause, NodeId node, TimeInterval interval) const {
     return {clause, node, interval, evidence_.beyond_premise.contains(interval.start_ns)};
-  }
-
-  /// The acknowledgements before a retained window are not in it. Returns the lowest version of the controllers that
-  /// drove for a whole expiry time from its start, if they are a quorum, and otherwise 0.
-  [[nodiscard]] std::uint64_t find_inherited_version() const {
-    const TimeNs start_ns = station_.window.start_ns + cycle_ns_;
-    std::vector<std::uint64_t> versions;
-    for (const ControllerTrace& trace : evidence_.controllers) {
-      if (station_.window.start_ns > 0 && trace.commanding.covers({start_ns, start_ns + kExpiryCycleCount * cycle_ns_}))
-        versions.push_back(trace.driving_spans.front().setpoint.version);
-    }
-    return versions.size() + 1 >= kControllersPerUnit ? std::ranges::min(versions) : 0;
-  }
-
-  void check_inherited_version(NodeId node, const DrivingSpan& span, std::uint64_t inherited_version) {
-    const TimeNs start_ns = station_.window.start_ns;
-    if (span.setpoint.version >= inherited_version || span.start_ns <= start_ns + kExpiryCycleCount * cycle_ns_) return;
-    const TimeInterval interval{span.start_ns, span.end_ns};
-    log_.add_breach(evidence_.is_erased(inherited_version, {start_ns, span.start_ns})
-                        ? Breach{kSetpointErased, node, interval, true}
-                        : Breach{kOlderReturned, node, interval, evidence_.beyond_premise.covers(interval)},
-                    "drove with setpoint_version {} after a quorum had driven with version {}", span.setpoint.version,
-                    inherited_version);
   }
 
   void check_currency(NodeId node, const DrivingSpan& span, const DrivingSpan* previous) {

@@ -3,6 +3,7 @@
 #include <unordered_map>
 
 #include "checker/disk_losses.h"
+#include "checker/limits.h"
 
 namespace peerex {
 namespace {
@@ -16,8 +17,6 @@ constexpr Clause kNotAcknowledged{"not_acknowledged"};
 
 constexpr int kQuorumSize = 3;
 constexpr Cycle kReplyCycleCount = 100;
-/// A request id counts as new once this many others have been sent to its unit since its first attempt.
-constexpr std::size_t kRememberedRequestCount = 16'384;
 
 bool is_valid_request(const RegulatorConfig& regulator, const ClientRequest& request) {
   const double value_pu = request.value_pu;
@@ -70,6 +69,11 @@ class ReplyChecker {
 
   /// Requires the attempts in the order in which they were sent.
   void check_attempt(const RequestAttempt& attempt) {
+    // An earlier check has judged a carried attempt.
+    if ((attempt.has_reply() ? attempt.replied_ns : attempt.sent_ns) < evidence_.station.window.start_ns) {
+      if (attempt.is_refused()) refused_attempts_.insert(&attempt);
+      return;
+    }
     log_.add_checks(1);
     count_result(attempt);
     const RequestAttempt* first = nullptr;

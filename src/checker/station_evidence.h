@@ -3,9 +3,9 @@
 #include <ranges>
 #include <vector>
 
+#include "checker/carried_evidence.h"
 #include "checker/fault_timeline.h"
 #include "checker/host_stalls.h"
-#include "checker/request_log.h"
 
 namespace peerex {
 
@@ -26,19 +26,13 @@ struct AlarmSpan {
   TimeInterval interval;
 };
 
-/// An archive's report of a trigger or of a record's outcome.
-struct ArchiveReport {
-  NodeId archive = kNoNode;
-  TimeNs time_ns = 0;
-  RecordObservation row;
-};
-
 /// The sparse streams, which concern several units. They are read once and shared by the threads that check the units.
 struct StationEvidence {
-  /// `stored_run` outlives this object.
-  explicit StationEvidence(const StoredRun& stored_run);
+  /// The arguments outlive this object. `earlier_evidence` is nullptr unless a check has ended within the window.
+  explicit StationEvidence(const StoredRun& stored_run, const CarriedEvidence* earlier_evidence = nullptr);
 
   const StoredRun& run;
+  const CarriedEvidence* carried;
   const PlantConfig& plant;
   const Layout& layout;
   const HistoryReader& history;
@@ -49,6 +43,8 @@ struct StationEvidence {
   /// node_dead and bridge_holding alarms, indexed by subject.
   std::vector<std::vector<AlarmSpan>> death_alarms;
   std::vector<IntervalSet> holding_alarms;
+  /// Those of both that are active at the window's end.
+  std::vector<CarriedEvidence::ActiveAlarm> active_alarms;
   /// Indexed by UnitId.
   std::vector<std::vector<RequestAttempt>> attempts;
   std::vector<std::vector<ArchiveReport>> archive_reports;

@@ -53,6 +53,8 @@ class StoredRun {
   [[nodiscard]] bool has_regulator_snapshots() const { return history_->get_format_version() > 1; }
   /// False for a history before format version 3.
   [[nodiscard]] bool has_twin_failures() const { return history_->get_format_version() > 2; }
+  /// Returns whether a breaker opening or a trip triggers a record, which it does from history format version 3 on.
+  [[nodiscard]] bool has_switching_triggers() const { return history_->get_format_version() > 2; }
 
  private:
   /// Consecutive elements of the scenario's events.

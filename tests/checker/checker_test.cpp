@@ -84,17 +84,5 @@ TEST(Checker, JudgesTheRetainedWindowAndKnowsOfOlderFaults) {
               testing::ElementsAre("freshness missed_cycle fail", "order hold_without_alarm fail"));
 }
 
-TEST(Checker, NoticesTheReturnOfASetpointThatWasReplacedBeforeTheRetainedWindow) {
-  SyntheticRun run("event = [{at_ms = 3800, type = 'crash', target = 'u01.c1', duration_ms = 10}]",
-                   {"duration_ms=4000"});
-  run.add_request("old", 100, 1.001, SetpointResult::kAcknowledged, 7);
-  run.set_target("", 103, 7, 1.001);
-  run.set_target("u01.c1", 3800, 0, 1);
-  run.write_run({.segment_bytes = 10'000, .retention_bytes = 30'000});
-  const CheckResult result = check_run(run.get_directory(), 1);
-  EXPECT_GT(result.judged_from_ns, from_ms(1000));
-  EXPECT_THAT(list_violations(result), testing::Contains("setpoint older_returned fail"));
-}
-
 }  // namespace
 }  // namespace peerex

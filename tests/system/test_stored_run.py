@@ -181,3 +181,9 @@ def test_run_with_history_format_version_2_is_judged_by_the_present_rules():
         assert "Verdict: undecided" in run_peerex("check", run, expected_status=3).stdout
         assert (run / "original.report.json").read_text() == report_text
     assert [row["twin_failed"] for row in export_rows(run, "machines")] == ["0"] * 20
+
+
+def test_breaker_opening_owes_no_record_in_history_format_version_2():
+    shutil.unpack_archive(Path(__file__).parent / "breaker_opening_version_2.tar.xz")
+    output = run_peerex("check", "breaker_opening_version_2", expected_status=3).stdout
+    assert "records    not_exercised" in output

@@ -1,0 +1,85 @@
+#include "checker/carried_evidence.h"
+
+#include <set>
+#include <unordered_map>
+
+#include "checker/disk_losses.h"
+#include "checker/limits.h"
+
+namespace peerex {
+namespace {
+
+/// Of each unit. Requests without an id that got no acknowledgement and no refusal.
+constexpr int kMaxUnknownRequestCount = 1024;
+constexpr std::size_t kMaxTriggerCount = 256;
+
+const RequestAttempt* find_highest_acknowledgement(std::span<const RequestAttempt> attempts) {
+  const RequestAttempt* highest = nullptr;
+  for (const RequestAttempt& attempt : attempts) {
+    if (attempt.is_acknowledged() && (highest == nullptr || attempt.reply.version > highest->reply.version))
+      highest = &attempt;
+  }
+  return highest;
+}
+
+/// Returns the first attempt with each value and result of the newest request ids that were sent after `start_ns`.
+std::set<const RequestAttempt*> select_identified_attempts(std::span<const RequestAttempt> attempts, TimeNs start_ns) {
+  std::unordered_map<std::uint64_t, std::size_t> id_indices;
+  for (const RequestAttempt& attempt : attempts) {
+    if (has_request_id(attempt.request.kind)) id_indices.try_emplace(attempt.request.request_key, id_indices.size());
+  }
+  std::set<std::tuple<std::uint64_t, ControlMode, std::uint64_t, SetpointResult, std::uint64_t>> results;
+  std::set<const RequestAttempt*> selection;
+  for (const RequestAttempt& attempt : attempts) {
+    const ClientRequest& request = attempt.request;
+    if (has_request_id(request.kind) && attempt.sent_ns >= start_ns &&
+        id_indices.size() - id_indices[request.request_key] <= kRememberedRequestCount &&
+        results
+            .emplace(request.request_key, request.mode, std::bit_cast<std::uint64_t>(request.value_pu),
+                     attempt.reply.result, attempt.reply.version)
+            .second) {
+      selection.insert(&attempt);
+    }
+  }
+  return selection;
+}
+
+void carry_attempts(const UnitEvidence& evidence, CarriedEvidence& carried) {
+  const std::vector<RequestAttempt>& attempts = evidence.station.attempts[evidence.unit];
+  const TimeNs end_ns = evidence.station.window.end_ns;
+  // A later check does not know the lost disks that excuse what they have erased.
+  TimeNs start_ns = -kNever;
+  for (const TimeInterval& loss : find_double_losses(evidence)) start_ns = std::min(loss.end_ns, end_ns);
+  std::set<const RequestAttempt*> selection = select_identified_attempts(attempts, start_ns);
+  const RequestAttempt* const highest = find_highest_acknowledgement(attempts);
+  if (highest != nullptr && !evidence.is_erased(highest->reply.version, {highest->sent_ns, end_ns}))
+    selection.insert(highest);
+  int unknown_count = 0;
+  for (const RequestAttempt& attempt : std::views::reverse(attempts)) {
+    if (&attempt == highest || unknown_count == kMaxUnknownRequestCount) break;
+    if (attempt.reply.result == SetpointResult::kUnknown) unknown_count += selection.insert(&attempt).second ? 1 : 0;
+  }
+  for (const RequestAttempt* attempt : selection)
+    carried.attempts.push_back(
+        {attempt->request, attempt->reply, attempt->sent_ns, attempt->replied_ns, attempt->gateway});
+}
+
+void carry_record_copies(const UnitEvidence& evidence, CarriedEvidence& carried) {
+  const std::vector<ArchiveReport>& reports = evidence.station.archive_reports[evidence.unit];
+  std::set<Cycle> trigger_cycles;
+  for (const ArchiveReport& report : reports) trigger_cycles.insert(report.row.trigger_cycle);
+  while (trigger_cycles.size() > kMaxTriggerCount) trigger_cycles.erase(trigger_cycles.begin());
+  std::ranges::copy_if(reports, std::back_inserter(carried.record_copies), [&](const ArchiveReport& report) {
+    return report.row.stage == RecordStage::kComplete && trigger_cycles.contains(report.row.trigger_cycle) &&
+           find_wipe_time(evidence.station.faults, report) == kNever;
+  });
+}
+
+}  // namespace
+
+void carry_unit_evidence(const UnitEvidence& evidence, CarriedEvidence& carried) {
+  carry_attempts(evidence, carried);
+  carry_record_copies(evidence, carried);
+}
+
+}  // namespace peerex

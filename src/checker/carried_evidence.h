@@ -1,0 +1,53 @@
+#pragma once
+
+#include <vector>
+
+#include "checker/request_log.h"
+
+namespace peerex {
+
+struct UnitEvidence;
+
+/// An archive's report of a trigger or of a record's outcome.
+struct ArchiveReport {
+  NodeId archive = kNoNode;
+  TimeNs time_ns = 0;
+  RecordObservation row;
+};
+
+/// The rows up to the end of one check that can make a later row a breach, however much later it comes. The next check
+/// of a running plant reads those that precede its window as if they were in it. The elements are stored as bytes.
+struct CarriedEvidence {
+  struct ActiveAlarm {
+    TimeNs start_ns = 0;
+    NodeId observer = kNoNode;
+    AlarmChange change;
+  };
+  /// A RequestAttempt without the text of its id.
+  struct Attempt {
+    ClientRequest request;
+    ClientReply reply;
+    TimeNs sent_ns = 0;
+    TimeNs replied_ns = kNever;
+    NodeId gateway = kNoNode;
+  };
+  struct LastFiring {
+    TimeNs time_ns = 0;
+    NodeId bridge = kNoNode;
+    Firing firing;
+  };
+
+  /// node_dead and bridge_holding.
+  std::vector<ActiveAlarm> alarms;
+  /// Of each unit, in the order in which they were sent: its highest acknowledgement, the unanswered and unknown
+  /// requests after that, and each different result of the request ids that its controllers must still know.
+  std::vector<Attempt> attempts;
+  std::vector<LastFiring> firings;
+  /// The complete copies of each unit's newest records, on disks that have not been lost since.
+  std::vector<ArchiveReport> record_copies;
+};
+
+/// Appends the unit's attempts and record copies to `carried`. O(n log n) in the unit's attempts.
+void carry_unit_evidence(const UnitEvidence& evidence, CarriedEvidence& carried);
+
+}  // namespace peerex

@@ -1,0 +1,108 @@
+#include "checker/accumulation.h"
+#include "checker/findings_format.h"
+#include "tests/checker/expectations.h"
+
+// In each test the breach is at 45 s or later, and its other evidence is in the first second, which is two windows
+// back.
+
+namespace peerex {
+namespace {
+
+using enum SetpointResult;
+
+constexpr int kDurationMs = 50'000;
+
+struct LongRun : SyntheticRun {
+  explicit LongRun(std::string_view scenario = "")
+      : SyntheticRun(scenario, {fmt::format("duration_ms={}", kDurationMs), "plant.sensors_per_unit=3",
+                                "recorder.pre_trigger_ms=20", "recorder.post_trigger_ms=30"}) {}
+
+  void add_applied_request(std::string_view request_id, double sent_ms, double value_pu, std::uint64_t version) {
+    add_request(request_id, sent_ms, value_pu, kAcknowledged, version);
+    set_target("", sent_ms + 3, version, value_pu);
+  }
+
+  /// Checks the run as a running plant does, and stores the findings between the checks.
+  std::set<std::string> list_violations_of_windows() {
+    write_run();
+    StoredRun run(get_directory());
+    CheckResult result;
+    for (const int end_ms : {22'000, 42'000, kDurationMs}) {
+      const CheckResult earlier = decode_findings(encode_findings(result));
+      result = extend_result(earlier, run, {get_next_window_start_ns(earlier, run.get_plant()), from_ms(end_ms)}, 1);
+    }
+    return list_violations(result);
+  }
+};
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+TEST(CarriedEvidence, FindsTheRevertOfAnOldSetpointAfterALongOutage) {
+  LongRun run("event = [{at_ms = 900, type = 'crash', target = 'u01.c*', duration_ms = 44100}]");
+  run.add_applied_request("old", 100, 1.001, 7);
+  const auto is_about_setpoint = testing::StartsWith("setpoint");
+  EXPECT_THAT(run.list_violations_of_windows(), testing::Not(testing::Contains(is_about_setpoint)));
+  run.set_target("", 45'000, 0, 1);
+  EXPECT_THAT(run.list_violations_of_windows(), testing::Contains("setpoint applied_late fail"));
+}
+
+TEST(CarriedEvidence, FindsOneControllerThatReturnsWithAReplacedSetpoint) {
+  LongRun run("event = [{at_ms = 50, type = 'crash', target = 'u01.c1', duration_ms = 44950}]");
+  run.add_applied_request("old", 100, 1.001, 7);
+  EXPECT_THAT(run.list_violations_of_windows(), IsEmpty());
+  run.set_target("u01.c1", 45'000, 0, 1);
+  EXPECT_THAT(run.list_violations_of_windows(), testing::Contains("setpoint applied_late fail"));
+}
+
+TEST(CarriedEvidence, FindsASecondVersionOfAnOldRequestId) {
+  LongRun run;
+  run.add_applied_request("old", 100, 1.001, 7);
+  run.add_applied_request("newer", 200, 1.002, 8);
+  run.add_request("old", 44'000, 1.001, kAcknowledged, 7);
+  EXPECT_THAT(run.list_violations_of_windows(), IsEmpty());
+  run.add_applied_request("old", 45'000, 1.001, 9);
+  EXPECT_THAT(run.list_violations_of_windows(), ElementsAre("setpoint retry_changed_version fail"));
+}
+
+TEST(CarriedEvidence, FindsAnOldDeathAlarmThatNeverClears) {
+  LongRun run("event = [{at_ms = 100, type = 'crash', target = 'u01.c2', duration_ms = 44900}]");
+  EXPECT_THAT(run.list_violations_of_windows(), IsEmpty());
+  run.erase_rows<AlarmChange>("u01.b8", 1000, kDurationMs);
+  EXPECT_THAT(run.list_violations_of_windows(), ElementsAre("liveness death_not_cleared fail"));
+}
+
+TEST(CarriedEvidence, FindsAChangedHoldAfterALongPause) {
+  LongRun run("event = [{at_ms = 99.97, type = 'pause', target = 'u01.b1', duration_ms = 44900}]");
+  run.set_holding("u01.b1", 45'000, 45'001);
+  run.add_alarm("u01.b1", Alarm::kBridgeHolding, "u01.b1", 45'000, 45'001);
+  EXPECT_THAT(run.list_violations_of_windows(), IsEmpty());
+  run.edit_rows<Firing>("u01.b1", 45'000, 45'001, [](Firing& row) { row.command = 0.26; });
+  EXPECT_THAT(run.list_violations_of_windows(), ElementsAre("order hold_changed_value fail"));
+}
+
+TEST(CarriedEvidence, FindsALongHoldWhoseAlarmClears) {
+  for (const int cleared_ms : {46'000, 45'000}) {
+    LongRun run("event = [{at_ms = 99, type = 'isolate', target = 'u01.b1', duration_ms = 45901}]");
+    run.set_holding("u01.b1", 100, 46'000);
+    run.add_alarm("u01.b1", Alarm::kBridgeHolding, "u01.b1", 100, cleared_ms);
+    EXPECT_EQ(run.list_violations_of_windows(),
+              cleared_ms == 46'000 ? std::set<std::string>() : std::set<std::string>{"order hold_without_alarm fail"});
+  }
+}
+
+TEST(CarriedEvidence, FindsAnOldRecordThatAReturnedArchiveNeverCopies) {
+  LongRun run("event = [{at_ms = 10, type = 'crash', target = 'archive2', duration_ms = 44990}]");
+  run.add_row("u01.c1", 101, RecordObservation{100});
+  const auto add_copies = [&](std::string_view archive, double time_ms) {
+    for (const char* const sensor : {"u01.s1", "u01.s2", "u01.s3"})
+      run.add_complete_record(archive, sensor, 100, time_ms);
+  };
+  add_copies("archive1", 150);
+  EXPECT_THAT(run.list_violations_of_windows(), ElementsAre("records not_replicated fail"));
+  add_copies("archive2", 45'500);
+  EXPECT_THAT(run.list_violations_of_windows(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace peerex
