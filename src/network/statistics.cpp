@@ -68,7 +68,10 @@ json make_class_summary(const LanCounters& counters, TrafficClass traffic_class)
 }
 
 json make_port_load(const LanCounters& counters, const LoadSeries& series, std::size_t port_index) {
-  json load{{"port", get_port_name(counters.get_topology(), series.ports[port_index])}};
+  const LanTopology& topology = counters.get_topology();
+  const PortId port = series.ports[port_index];
+  json load{{"port", get_port_name(topology, port)},
+            {"rate_mbit_s", topology.devices[get_port_ends(topology, port).link].rate_mbit_s}};
   for (std::size_t class_index = 0; class_index < kTrafficClassCount; ++class_index) {
     std::vector<double> rates_mbit_s;
     for (std::size_t sample = 1; sample < series.samples.size(); ++sample) {

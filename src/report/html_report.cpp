@@ -4,7 +4,10 @@
 #include <numeric>
 
 #include "checker/metric_table.h"
+#include "core/error.h"
+#include "core/file.h"
 #include "core/parallel_tasks.h"
+#include "history/manifest.h"
 #include "history/run_info.h"
 #include "report/charts.h"
 #include "report/control_traces.h"
@@ -90,7 +93,7 @@ void add_record_section(const StoredRun& run, const CheckResult& result, HtmlPag
 void add_unit_section(const CheckResult& result, HtmlPage& page) {
   PageTable table{{"Unit"}};
   for (const Promise promise : kPromises) table.headings.emplace_back(get_name(promise));
-  table.headings.insert(table.headings.end(), {"Latency (us)", "Missed", "From twin (%)"});
+  table.headings.insert(table.headings.end(), {"Latency (µs)", "Missed", "From twin (%)"});
   for (std::size_t index = 0; index < result.units.size(); ++index) {
     const UnitAssessment& unit = result.units[index];
     std::vector<TableCell>& row = table.rows.emplace_back(1, get_unit_name(index));
@@ -106,7 +109,7 @@ void add_unit_section(const CheckResult& result, HtmlPage& page) {
 void add_metric_section(const nlohmann::json& details, const CheckResult& result, HtmlPage& page) {
   PageTable table{{"Metric", "Value", "Node", "Time (ms)"}};
   const auto add_row = [&](std::string_view name, const Maximum& metric) {
-    table.rows.push_back({std::string(name), fmt::to_string(std::round(metric.value * 1e4) / 1e4), metric.node,
+    table.rows.push_back({format_identifier(name), fmt::to_string(std::round(metric.value * 1e4) / 1e4), metric.node,
                           metric.node.empty() ? "" : fmt::format("{:.3f}", to_ms(metric.time_ns))});
   };
   for (const auto& [name, member] : kMaximumMetrics) add_row(name, result.metrics.*member);
@@ -168,6 +171,31 @@ void add_repeat_section(const StoredRun& run, const CheckResult& result, HtmlPag
   page.add_paragraph("History digest: " + result.digest);
 }
 
+/// Shows whatever is left of the origin and the settings of a run whose evidence is damaged.
+void add_unverified_context(const std::filesystem::path& run_directory, HtmlPage& page) {
+  const auto read_if_present = [](const std::filesystem::path& path) {
+    return is_regular_file(path) ? read_file(path) : "";
+  };
+  nlohmann::json origin;
+  for (const std::filesystem::path& path : {get_history_directory(run_directory) / "details.json",
+                                            run_directory / "original.report.json", run_directory / "report.json"}) {
+    const auto document = nlohmann::json::parse(read_if_present(path), nullptr, false);
+    if (origin.empty() && document.contains("origin") && document["origin"].is_object() &&
+        std::ranges::all_of(document["origin"], &nlohmann::json::is_string)) {
+      origin = document["origin"];
+    }
+  }
+  add_origin_line(origin, page);
+  page.add_paragraph(fmt::format("Run directory: {}. Nothing on this page has been verified against its checksums.",
+                                 absolute(run_directory).lexically_normal().string()));
+  try {
+    const std::string text = read_if_present(get_event_file_path(run_directory, 0));
+    if (!text.empty()) add_settings_section(parse_scenario(text), page);
+  } catch (const InputError& error) {
+    page.add_paragraph(fmt::format("replay.toml is invalid: {}", error.what()));
+  }
+}
+
 }  // namespace
 
 TableCell make_verdict_cell(Verdict verdict) { return {std::string(get_name(verdict)), get_severity(verdict)}; }
@@ -189,10 +217,12 @@ void add_promise_table(const CheckResult& result, HtmlPage& page) {
   page.add_paragraph("The end of this report explains each promise and verdict, the premise and the twin.");
 }
 
-std::string format_html_report(const StoredRun* run, const CheckResult& result, double wall_s, int job_count) {
+std::string format_html_report(const std::filesystem::path& run_directory, const StoredRun* run,
+                               const CheckResult& result, double wall_s, int job_count) {
   HtmlPage page("peerex run report");
   page.add_banner(get_name(result.verdict), describe_verdict(result), get_severity(result.verdict));
   if (run == nullptr) {
+    add_unverified_context(run_directory, page);
     add_terms_section(page);
     return page.render_html();
   }

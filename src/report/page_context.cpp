@@ -39,6 +39,22 @@ constexpr auto kTermMeanings = std::to_array<std::pair<std::string_view, std::st
     {"no_verdict", "Evidence is missing or damaged."},
 });
 
+/// The metrics whose identifiers do not read as words.
+constexpr auto kMetricLabels = std::to_array<std::pair<std::string_view, std::string_view>>({
+    {"max_control_latency_a_us", "Largest control latency on LAN A (µs)"},
+    {"max_control_latency_b_us", "Largest control latency on LAN B (µs)"},
+    {"max_miss_run", "Most cycles missed in a row"},
+    {"max_twin_deviation_pct", "Largest deviation from the twin (%)"},
+    {"max_setpoint_apply_cycles", "Longest time from an acknowledgement to its application (cycles)"},
+    {"max_setpoint_reply_us", "Longest time to acknowledge a setpoint (µs)"},
+    {"max_rejoin_cycles", "Longest rejoin (cycles)"},
+    {"max_death_detection_cycles", "Longest time to declare a death (cycles)"},
+    {"missed_cycle_count", "Missed cycles"},
+    {"false_death_count", "Healthy nodes declared dead"},
+    {"discovery_delivery_count", "Discovery announcements processed"},
+    {"peak_shared_record_mbit_s", "Peak record traffic on a port with control frames (Mbit/s)"},
+});
+
 struct EventDescription {
   std::string target;
   std::string parameters;
@@ -126,6 +142,8 @@ void add_terms_section(HtmlPage& page) {
 }
 
 std::string format_identifier(std::string_view identifier) {
+  const auto label = std::ranges::find(kMetricLabels, identifier, [](const auto& entry) { return entry.first; });
+  if (label != kMetricLabels.end()) return std::string(label->second);
   std::string unit_text;
   for (const auto& [suffix, unit] : {std::pair<std::string_view, const char*>{"_mbit_s", "Mbit/s"},
                                      {"_pct", "%"},

@@ -29,7 +29,7 @@ ReportTexts format_reports(const std::filesystem::path& run_directory, const Che
   const auto run = open_checked_run(run_directory, result);
   const std::array<std::function<std::string()>, kFileNames.size()> formatters{
       [&] { return format_json_report(run.get(), result, wall_s); },
-      [&] { return format_html_report(run.get(), result, wall_s, job_count); },
+      [&] { return format_html_report(run_directory, run.get(), result, wall_s, job_count); },
       [&] { return format_junit_report(result, wall_s); }};
   ReportTexts texts;
   run_parallel_tasks(formatters.size(), job_count, [&](std::size_t index) { texts[index] = formatters[index](); });

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "report/html_sections.h"
+#include "report/page_context.h"
 
 namespace peerex {
 namespace {
@@ -31,6 +32,7 @@ PageTable make_table(const json& objects) {
     std::vector<TableCell>& row = table.rows.emplace_back();
     for (const std::string& key : table.headings) row.emplace_back(format_value(object.value(key, json(""))));
   }
+  for (std::string& heading : table.headings) heading = format_identifier(heading);
   return table;
 }
 
@@ -40,7 +42,14 @@ Chart make_load_chart(const json& port, double interval_ms) {
     chart.series.push_back({std::string(class_name), port.at("mbit_s").value(class_name, std::vector<double>{})});
     chart.x_values.resize(std::max(chart.x_values.size(), chart.series.back().values.size()));
   }
-  for (ChartSeries& series : chart.series) series.values.resize(chart.x_values.size());
+  std::vector<double> totals(chart.x_values.size());
+  for (ChartSeries& series : chart.series) {
+    series.values.resize(totals.size());
+    std::ranges::transform(totals, series.values, totals.begin(), std::plus());
+  }
+  chart.series.push_back({"total", std::move(totals)});
+  // Runs of history format versions 1 and 2 have no rate.
+  if (port.contains("rate_mbit_s")) chart.add_limit("link rate", port["rate_mbit_s"]);
   for (std::size_t index = 0; index < chart.x_values.size(); ++index) {
     chart.x_values[index] = (static_cast<double>(index) + 0.5) * interval_ms;
   }
@@ -58,6 +67,7 @@ PageTable make_port_table(const json& ports) {
     std::vector<TableCell>& row = table.rows.emplace_back();
     for (const std::string& key : table.headings) row.emplace_back(format_value(entry.second->value(key, json(""))));
   }
+  for (std::string& heading : table.headings) heading = format_identifier(heading);
   return table;
 }
 
@@ -95,7 +105,7 @@ void add_runtime_sections(const json& details, HtmlPage& page) {
   if (const json* const step_cpu = find_detail("/step_cpu")) {
     page.add_heading("CPU time per step");
     page.add_paragraph(
-        "Measured on this host. budget_us is the execution time that the plant file charges for a step.");
+        "Measured on this host. The budget is the execution time that the plant file charges for a step.");
     page.add_table(make_table(*step_cpu));
   }
   if (const json* const pacing = find_detail("/pacing")) {

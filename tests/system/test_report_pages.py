@@ -101,9 +101,23 @@ def test_run_report_explains_itself():
         assert events["crash"] == ["300", "end of run", "crash", "u02.c3", 'disk = "empty"']
         limits = read_limits(page)
         assert set(limits["Worst control latency (deadline 400 us)"]["deadline"]) == {400}
+        assert set(limits["Load of port a.hall>a.room"]["link rate"]) == {1000}
+        assert ["Missed cycles", "0", "", ""] in read_rows(page)
+        assert not re.findall(r"\w+_(?:us|pct|count|cycles)\b", " ".join(page.read_texts("th, td:first-child")))
         assert_printed_whole(page)
     run_peerex("check", "run")
     assert Path("run/report.html").read_text() == html
+
+
+@pytest.mark.parametrize("deleted_file", ["manifest.json", "details.json"])
+def test_report_without_a_verdict_names_its_scenario_and_date(deleted_file):
+    scenario = write_scenario(SCENARIO)
+    run_peerex("run", scenario, "--output", "run", *INPROCESS)
+    Path("run/history", deleted_file).unlink()
+    run_peerex("check", "run", expected_status=3)
+    with open_report("run/report.html") as page:
+        assert "NO_VERDICT" in page.read_texts(".banner")[0]
+        assert_context(page, scenario, "droop_pu = 0.013")
 
 
 def test_voltage_crosses_the_drawn_limits_only_in_a_violation():
