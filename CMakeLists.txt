@@ -8,8 +8,10 @@ set(CMAKE_CXX_EXTENSIONS OFF)
 # GCC 12 reports false -Wrestrict positives in std::string concatenation.
 add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers -ffp-contract=off -fno-math-errno
                     $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
-# Without -mprfchw, a prefetch for writing fetches a shared copy, and the store still waits for the other core.
-add_compile_options(-march=x86-64-v2 -mprfchw)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
+  # Without -mprfchw, a prefetch for writing fetches a shared copy, and the store still waits for the other core.
+  add_compile_options(-march=x86-64-v2 -mprfchw)
+endif()
 
 include(CTest)
 include(cmake/dependencies.cmake)

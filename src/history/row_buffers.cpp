@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <boost/align/align_up.hpp>
 
 #include "core/error.h"
 #include "history/block_codec.h"
@@ -16,11 +17,23 @@ namespace {
 
 /// A small plant stays within this prefix, and does not pay for clearing a huge page.
 constexpr std::size_t kSmallPageBytes = 4 << 20;
+/// Further threads share the buffers of earlier ones, which bounds the number of partly used buffers.
+constexpr std::size_t kMaxThreadCount = 64;
+
+/// Returns the size of all buffers if every stream has a lane.
+std::size_t compute_max_buffer_bytes(std::size_t stream_count) {
+  const std::size_t source_count = stream_count / kRowTypeCount + 1;
+  const std::size_t buffer_count = std::min(source_count, source_count / kBufferLaneCount + kMaxThreadCount);
+  std::size_t size = 0;
+  for (StreamId row_type = 0; row_type < kRowTypeCount; ++row_type)
+    size += buffer_count * RowBufferHeader::get_buffer_size(get_row_size(row_type));
+  return boost::alignment::align_up(size, kSmallPageBytes);
+}
 
 }  // namespace
 
 RowBuffers::RowBuffers(std::size_t stream_count, const std::filesystem::path& path)
-    : size_(kSmallPageBytes + 2 * stream_count * RowBufferHeader::get_buffer_size(kMaxRowBytes)) {
+    : spare_offset_(compute_max_buffer_bytes(stream_count)), size_(2 * spare_offset_) {
   if (!path.empty()) {
     create_directories(path.parent_path());
     file_ = open_file(path, O_RDWR | O_CREAT | O_TRUNC);
@@ -32,7 +45,9 @@ RowBuffers::RowBuffers(std::size_t stream_count, const std::filesystem::path& pa
   memory_ = static_cast<std::byte*>(memory);
   // Each cycle appends to some 200 buffers, and huge pages shorten the page walks
   // (journal/history-encoding.md).
-  if (!has_file()) madvise(memory_ + kSmallPageBytes, size_ - kSmallPageBytes, MADV_HUGEPAGE);
+  if (has_file()) return;
+  for (const std::size_t offset : {std::size_t{0}, spare_offset_})
+    madvise(memory_ + offset + kSmallPageBytes, spare_offset_ - kSmallPageBytes, MADV_HUGEPAGE);
 }
 
 RowBuffers::~RowBuffers() { munmap(memory_, size_); }
@@ -50,13 +65,15 @@ RowBufferHeader* RowBuffers::allocate_buffer(std::size_t row_size) {
       return new (heap_buffers_.emplace_back(size).data()) RowBufferHeader{kRecoveryFormatVersion};
     }
   }
-  const std::size_t offset = std::exchange(used_bytes_, used_bytes_ + (has_file() ? size : 2 * size));
+  const std::size_t offset = std::exchange(used_bytes_, used_bytes_ + size);
   return new (memory_ + offset) RowBufferHeader{kRecoveryFormatVersion};
 }
 
 RowBuffers::Lane RowBuffers::allocate_lane(StreamId stream) {
   const std::scoped_lock lock(mutex_);
-  RowBufferHeader*& header = open_buffers_[{std::this_thread::get_id(), stream % kRowTypeCount}];
+  const std::size_t thread_index =
+      thread_indices_.try_emplace(std::this_thread::get_id(), thread_indices_.size() % kMaxThreadCount).first->second;
+  RowBufferHeader*& header = open_buffers_[{thread_index, stream % kRowTypeCount}];
   if (header == nullptr || header->stream_count == kBufferLaneCount) header = allocate_buffer(get_row_size(stream));
   header->streams[header->stream_count] = stream;
   header->inverted_streams[header->stream_count] = ~stream;
@@ -64,8 +81,7 @@ RowBuffers::Lane RowBuffers::allocate_lane(StreamId stream) {
   std::byte* const rows = reinterpret_cast<std::byte*>(header + 1) + header->stream_count++ * get_row_size(stream);
   std::atomic_signal_fence(std::memory_order_release);
   if (used_bytes_ > 0) reinterpret_cast<RowBufferHeader*>(memory_)->initialised_size = used_bytes_;
-  return {rows, has_file() ? nullptr : rows + RowBufferHeader::get_buffer_size(get_row_size(stream)),
-          header->streams[0]};
+  return {rows, has_file() ? nullptr : rows + spare_offset_, header->streams[0]};
 }
 
 void RowBuffers::mark_unused(std::span<std::byte> lane, std::size_t row_size) const {

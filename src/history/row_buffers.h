@@ -27,7 +27,7 @@ class RowBuffers {
     StreamId first_stream;
   };
 
-  /// Thread-safe; at most one call for each stream. Streams of different threads get different buffers.
+  /// Thread-safe; at most one call for each stream. Up to 64 threads get buffers of their own.
   [[nodiscard]] Lane allocate_lane(StreamId stream);
   /// Hides the rows that begin a lane from recovery.
   void mark_unused(std::span<std::byte> lane, std::size_t row_size) const;
@@ -37,14 +37,17 @@ class RowBuffers {
   [[nodiscard]] RowBufferHeader* allocate_buffer(std::size_t row_size);
 
   FileDescriptor file_;
+  /// The spare rows lie apart, so that their huge pages stay untouched in a run without a flush thread.
+  std::size_t spare_offset_;
   std::size_t size_;
   std::byte* memory_ = nullptr;
   std::mutex mutex_;
   std::size_t used_bytes_ = 0;
   /// The buffers for which the disk had no space. A kill loses their rows.
   std::vector<std::vector<std::byte>> heap_buffers_;
-  /// The newest buffer of each thread and row type.
-  std::map<std::pair<std::thread::id, std::size_t>, RowBufferHeader*> open_buffers_;
+  std::map<std::thread::id, std::size_t> thread_indices_;
+  /// The newest buffer of each thread index and row type.
+  std::map<std::pair<std::size_t, std::size_t>, RowBufferHeader*> open_buffers_;
 };
 
 /// Returns the rows in `lane` back to back. The result is valid until the thread's next call.
