@@ -2,6 +2,7 @@
 
 #include <zstd.h>
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <memory>
@@ -13,6 +14,8 @@ namespace {
 
 using Word = std::uint64_t;
 using Residuals = std::array<Word, kMaxBlockRowCount>;
+using Plane = std::array<std::byte, kMaxBlockRowCount>;
+using Planes = std::array<Plane, sizeof(Word)>;
 
 /// The planes are either noise or long runs, so slower levels gain little.
 constexpr int kZstdLevel = -50;
@@ -37,6 +40,23 @@ Workspace& get_workspace() {
 Word encode_zigzag(Word value) { return (value << 1) ^ (0 - (value >> 63)); }
 Word decode_zigzag(Word value) { return (value >> 1) ^ (0 - (value & 1)); }
 
+// The compiler turns these two loops into vector shuffles, which handle all eight planes in one pass.
+
+void split_planes(const Residuals& words, std::size_t row_count, Planes& __restrict planes) {
+  const auto* const bytes = reinterpret_cast<const std::byte*>(words.data());
+  for (std::size_t row = 0; row < row_count; ++row) {
+    for (std::size_t plane = 0; plane < sizeof(Word); ++plane) planes[plane][row] = bytes[row * sizeof(Word) + plane];
+  }
+}
+
+void join_planes(std::array<const std::byte*, sizeof(Word)> planes, std::size_t row_count,
+                 Residuals& __restrict words) {
+  auto* const bytes = reinterpret_cast<std::byte*>(words.data());
+  for (std::size_t row = 0; row < row_count; ++row) {
+    for (std::size_t plane = 0; plane < sizeof(Word); ++plane) bytes[row * sizeof(Word) + plane] = planes[plane][row];
+  }
+}
+
 /// Returns the end of the encoded column.
 std::byte* encode_column(const std::byte* column, std::size_t row_size, std::size_t row_count, std::byte* output) {
   const auto first = load_value<Word>(column);
@@ -55,11 +75,13 @@ std::byte* encode_column(const std::byte* column, std::size_t row_size, std::siz
   std::memcpy(output + sizeof first, &stride, sizeof stride);
   std::byte& plane_mask = output[kColumnHeaderBytes - 1] = std::byte{0};
   output += kColumnHeaderBytes;
+  if (used_bits == 0) return output;
+  Planes planes;
+  split_planes(residuals, row_count, planes);
   for (unsigned plane = 0; plane < sizeof(Word); ++plane) {
     if ((used_bits >> 8 * plane & 0xff) == 0) continue;
     plane_mask |= std::byte{1} << plane;
-    for (std::size_t row = 0; row < row_count; ++row) output[row] = static_cast<std::byte>(residuals[row] >> 8 * plane);
-    output += row_count;
+    output = std::copy_n(planes[plane].data(), row_count, output);
   }
   return output;
 }
@@ -80,13 +102,15 @@ bool decode_column(ByteView& input, std::size_t row_size, std::size_t row_count,
     }
     return true;
   }
-  Residuals residuals{};
+  static constexpr Plane kZeroPlane{};
+  std::array<const std::byte*, sizeof(Word)> planes{};
   for (unsigned plane = 0; plane < sizeof(Word); ++plane) {
-    if ((plane_mask >> plane & 1) == 0) continue;
-    const std::byte* const bytes = input.data();
-    for (std::size_t row = 0; row < row_count; ++row) residuals[row] |= std::to_integer<Word>(bytes[row]) << 8 * plane;
-    input = input.subspan(row_count);
+    const bool is_stored = (plane_mask >> plane & 1) != 0;
+    planes[plane] = is_stored ? input.data() : kZeroPlane.data();
+    if (is_stored) input = input.subspan(row_count);
   }
+  Residuals residuals;
+  join_planes(planes, row_count, residuals);
   for (std::size_t row = 0; row < row_count; ++row) {
     value += stride + decode_zigzag(residuals[row]);
     std::memcpy(column + row * row_size, &value, sizeof value);
