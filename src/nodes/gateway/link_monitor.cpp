@@ -85,7 +85,7 @@ void LinkMonitor::update_alarms(const AlarmCollector& collector, const std::vect
 
 void LinkMonitor::count_paths(LanId lan, const AlarmCollector& collector, const std::vector<bool>& is_unreachable) {
   for (Link& link : links_[lan]) {
-    for (PortCount& port : link.ports) port = {port.lease_cycles};
+    for (PortCount& port : link.ports) port.down_count = 0;
     link.has_reachable_node = false;
   }
   for (NodeId node = 0; node < static_cast<NodeId>(is_unreachable.size()); ++node) {
@@ -107,7 +107,11 @@ void LinkMonitor::count_paths(LanId lan, const AlarmCollector& collector, const 
       has_down_path = true;
     }
   }
-  if (!has_down_path) return;
+  if (!has_down_path || counted_unreachable_[lan] == is_unreachable) return;
+  counted_unreachable_[lan] = is_unreachable;
+  for (Link& link : links_[lan]) {
+    for (PortCount& port : link.ports) port.path_count = 0;
+  }
   for (const Path& path : paths_) count_path(path, &PortCount::path_count);
 }
 

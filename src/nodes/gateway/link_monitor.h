@@ -63,6 +63,8 @@ class LinkMonitor {
   std::array<std::vector<Link>, kLanCount> links_;
   std::uint64_t counted_revision_ = 0;
   std::vector<bool> counted_silence_;
+  /// For each LAN, the nodes that its PortCount::path_count leave out.
+  std::array<std::vector<bool>, kLanCount> counted_unreachable_;
   std::array<std::vector<bool>, kLanCount> failed_links_;
 };
 
