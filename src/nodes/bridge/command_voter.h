@@ -80,7 +80,8 @@ inline void CommandVoter::add_command(std::size_t controller_index, Cycle comman
   if (rejection == HoldReason::kInvalidValue) set.invalid_value_mask |= controller_bit;
   if (rejection != HoldReason::kNone) return;
   if ((firing_.heard_mask & controller_bit) != 0 && set.commands[controller_index].cycle > command_cycle) return;
-  set.commands[controller_index] = candidate;
+  // A copy of `candidate` would use wide loads, which stall after its narrow stores.
+  set.commands[controller_index] = {command_cycle, command.sample_cycle, command.value, command.target};
   firing_.heard_mask |= controller_bit;
 }
 
