@@ -26,7 +26,8 @@ constexpr int kOrderedRunsPerJob = 64;
 /// Overrides can conflict with a generated setting, so one schedule is not enough to validate them.
 void validate_overrides(const CampaignOptions& options) {
   for (int index = 0; !options.overrides.empty() && index < std::min(options.run_count, kValidatedRunCount); ++index) {
-    const FaultSchedule schedule = generate_schedule(options.seed, options.first_run_index + index, options.overrides);
+    const CampaignSchedule schedule =
+        generate_schedule(options.seed, options.first_run_index + index, options.overrides);
     const StationPhysics validated_operating_point(schedule.scenario, 0);
   }
 }
@@ -124,7 +125,7 @@ void run_schedules(const CampaignOptions& options, const WorkDirectory& work_dir
 
 FailingScenario shrink_failure(const CampaignOptions& options, const WorkDirectory& work_directory,
                                const CampaignFailure& failure, const Heartbeat& send_heartbeat) {
-  const FaultSchedule schedule = generate_schedule(options.seed, failure.run_index, options.overrides);
+  const CampaignSchedule schedule = generate_schedule(options.seed, failure.run_index, options.overrides);
   const auto find_defect = [&](const Scenario& candidate) {
     std::optional<RunDefect> found;
     IsolatedTasks tasks{.timeout_s = options.timeout_s, .on_poll = [&](int) { send_heartbeat(); }};

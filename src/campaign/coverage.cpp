@@ -61,7 +61,7 @@ bool has_exceeded_premise(const UnitAssessment& unit) {
 
 }  // namespace
 
-std::map<std::string, CountTable> measure_coverage(const FaultSchedule& schedule,
+std::map<std::string, CountTable> measure_coverage(const CampaignSchedule& schedule,
                                                    const std::filesystem::path& run_directory,
                                                    const CheckResult& result) {
   std::map<std::string, CountTable> tables;

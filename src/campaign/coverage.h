@@ -7,7 +7,7 @@ namespace peerex {
 
 /// Returns one run's part of the tables "totals", "events", "variants", "circumstances" and "features", which
 /// docs/campaigns.md defines. It counts the events that the history shows to have started.
-[[nodiscard]] std::map<std::string, CountTable> measure_coverage(const FaultSchedule& schedule,
+[[nodiscard]] std::map<std::string, CountTable> measure_coverage(const CampaignSchedule& schedule,
                                                                  const std::filesystem::path& run_directory,
                                                                  const CheckResult& result);
 

@@ -17,14 +17,14 @@ namespace {
 
 constexpr int kHeartbeatCycleCount = 256;
 
-bool is_defect(Promise promise, const Violation& violation, const FaultSchedule& schedule) {
+bool is_defect(Promise promise, const Violation& violation, const CampaignSchedule& schedule) {
   if (promise == Promise::kVoltage && !schedule.is_plant_healthy) return false;
   if (violation.is_within_premise || violation.is_safety_clause) return true;
   // A limiter acts without any fault.
   return schedule.is_within_premise && violation.clause != kLimitedClause;
 }
 
-std::vector<RunDefect> find_defects(const CheckResult& result, const FaultSchedule& schedule) {
+std::vector<RunDefect> find_defects(const CheckResult& result, const CampaignSchedule& schedule) {
   if (result.verdict == Verdict::kNoVerdict) return {{"no_verdict", result.evidence_error}};
   std::vector<RunDefect> defects;
   for (const Promise promise : kPromises) {
@@ -72,7 +72,7 @@ std::map<std::string, double> get_maxima(const CheckMetrics& metrics) {
 
 }  // namespace
 
-std::string run_schedule(const FaultSchedule& schedule, const std::filesystem::path& run_directory,
+std::string run_schedule(const CampaignSchedule& schedule, const std::filesystem::path& run_directory,
                          const NodeFactory& create_node, const Heartbeat& send_heartbeat) {
   RunOptions options{.output_directory = run_directory, .existing_run = ExistingRun::kReplace};
   options.create_node = create_node;

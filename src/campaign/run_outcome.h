@@ -30,7 +30,7 @@ struct RunOutcome {
 };
 
 /// Runs and checks `schedule` in `run_directory`, which it then deletes. Returns the serialised RunOutcome.
-[[nodiscard]] std::string run_schedule(const FaultSchedule& schedule, const std::filesystem::path& run_directory,
+[[nodiscard]] std::string run_schedule(const CampaignSchedule& schedule, const std::filesystem::path& run_directory,
                                        const NodeFactory& create_node, const Heartbeat& send_heartbeat);
 
 /// Returns the outcome of a task that called run_schedule(). A crash or a timeout is its only defect.

@@ -142,7 +142,7 @@ TimeNs estimate_run_cost_ns(std::uint64_t seed, int run_index, std::span<const s
   return scenario.duration_ns * scenario.plant.layout.unit_count;
 }
 
-FaultSchedule generate_schedule(std::uint64_t seed, int run_index, std::span<const std::string> overrides) {
+CampaignSchedule generate_schedule(std::uint64_t seed, int run_index, std::span<const std::string> overrides) {
   ScheduleBuilder builder = start_schedule(seed, run_index, overrides);
   Scenario& scenario = builder.scenario;
   add_workload(builder);

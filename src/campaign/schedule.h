@@ -7,7 +7,7 @@
 namespace peerex {
 
 /// The input of one run of a campaign.
-struct FaultSchedule {
+struct CampaignSchedule {
   Scenario scenario;
   /// The faults never exceed the premise, so all eight promises must hold.
   bool is_within_premise = true;
@@ -19,8 +19,8 @@ struct FaultSchedule {
 
 /// Returns a schedule that depends only on the arguments. Even run indices are within the premise. `overrides` take
 /// precedence over the generated settings; invalid ones throw InputError.
-[[nodiscard]] FaultSchedule generate_schedule(std::uint64_t seed, int run_index,
-                                              std::span<const std::string> overrides = {});
+[[nodiscard]] CampaignSchedule generate_schedule(std::uint64_t seed, int run_index,
+                                                 std::span<const std::string> overrides = {});
 
 /// Returns that schedule's plant time, summed over its units, without generating its events.
 [[nodiscard]] TimeNs estimate_run_cost_ns(std::uint64_t seed, int run_index, std::span<const std::string> overrides);

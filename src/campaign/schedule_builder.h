@@ -48,7 +48,7 @@ class ScheduleRandom : public Random {
 };
 
 /// A schedule under construction.
-struct ScheduleBuilder : FaultSchedule {
+struct ScheduleBuilder : CampaignSchedule {
   ScheduleRandom random;
   /// Events start before this time and faults end by it, except those that wait for an acknowledgement.
   TimeNs fault_end_ns = 0;
