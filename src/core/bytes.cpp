@@ -14,8 +14,14 @@ namespace {
 constexpr std::size_t kMaxScalarCrcBytes = 320;
 
 std::uint32_t update_scalar_crc(std::uint64_t crc, ByteView bytes) {
-  for (; bytes.size() >= sizeof(std::uint64_t); bytes = bytes.subspan(sizeof(std::uint64_t)))
-    crc = _mm_crc32_u64(crc, load_value<std::uint64_t>(bytes.data()));
+  const auto add_words = [&](std::size_t word_count) {
+    for (std::size_t index = 0; index < word_count; ++index)
+      crc = _mm_crc32_u64(crc, load_value<std::uint64_t>(&bytes[index * sizeof(std::uint64_t)]));
+    bytes = bytes.subspan(word_count * sizeof(std::uint64_t));
+  };
+  while (bytes.size() >= 4 * sizeof(std::uint64_t)) add_words(4);
+  if (bytes.size() >= 2 * sizeof(std::uint64_t)) add_words(2);
+  if (bytes.size() >= sizeof(std::uint64_t)) add_words(1);
   if (bytes.size() >= sizeof(std::uint32_t)) {
     crc = _mm_crc32_u32(crc, load_value<std::uint32_t>(bytes.data()));
     bytes = bytes.subspan(sizeof(std::uint32_t));
