@@ -4,6 +4,7 @@
 
 #include "checker/disk_losses.h"
 #include "checker/limits.h"
+#include "config/schedule.h"
 
 namespace peerex {
 namespace {
@@ -17,6 +18,8 @@ constexpr Clause kNotAcknowledged{"not_acknowledged"};
 
 constexpr int kQuorumSize = 3;
 constexpr Cycle kReplyCycleCount = 100;
+/// For each gateway.
+constexpr std::uint64_t kVersionsPerCycle = 16;
 
 bool is_valid_request(const RegulatorConfig& regulator, const ClientRequest& request) {
   const double value_pu = request.value_pu;
@@ -190,7 +193,8 @@ class ReplyChecker {
     }
     // The first attempt in the history can be a retry of one that precedes it.
     const bool may_precede_history =
-        first.request.kind == AttemptKind::kRetriable && attempt.reply.version <= get_initial_version();
+        first.request.kind == AttemptKind::kRetriable &&
+        (attempt.reply.version <= get_initial_version() || is_of_earlier_run(attempt.reply.version));
     if (may_precede_history) return;
 
     const auto able_count = std::ranges::count_if(unable_to_sync_, [&](const IntervalSet& unable) {
@@ -211,6 +215,12 @@ class ReplyChecker {
                       "acknowledged request_id {} with version {}, but it was sent after version {} was acknowledged",
                       attempt.request_id, attempt.reply.version, highest_version_);
     }
+  }
+
+  /// An earlier run can have bound a request id to a version that it never wrote.
+  [[nodiscard]] bool is_of_earlier_run(std::uint64_t version) const {
+    const Cycle cycle = static_cast<Cycle>(version / kVersionsPerCycle / evidence_.station.layout.gateway_count);
+    return cycle < evidence_.station.plant.timing.first_cycle - kWarmUpCycleCount;
   }
 
   [[nodiscard]] std::uint64_t get_initial_version() const {

@@ -137,6 +137,21 @@ TEST(Setpoint, FailsIfALaterRequestGetsAnOlderVersion) {
   expect_violations(run, {"setpoint version_not_newer fail"});
 }
 
+TEST(Setpoint, AcceptsAnOlderVersionOnlyIfAnEarlierRunCanHaveBoundIt) {
+  // The warm-up starts in cycle 872, and a cycle has 32 versions.
+  constexpr std::uint64_t kLowestVersion = 27'904;
+  for (const std::uint64_t version : {kLowestVersion - 1, kLowestVersion}) {
+    SyntheticRun run("", {"timing.first_cycle=1000"});
+    add_applied_request(run, "first", 100, 1.001, 40'000);
+    run.add_request("second", 110, 1.002, kAcknowledged, version);
+    if (version < kLowestVersion) {
+      expect_violations(run, {});
+    } else {
+      expect_violations(run, {"setpoint version_not_newer fail"});
+    }
+  }
+}
+
 TEST(Setpoint, RequiresARetryToKeepItsVersion) {
   SyntheticRun run;
   add_applied_request(run, "first", 100, 1.001, 7);
