@@ -259,7 +259,9 @@ HostNetwork::~HostNetwork() = default;
 
 HostStatus HostNetwork::get_status(HostId peer) const {
   const Lock lock(endpoint_->mutex_);
-  return endpoint_->links_[peer].get_status();
+  HostStatus status = endpoint_->links_[peer].get_status();
+  status.has_mismatch = endpoint_->has_mismatch_[peer];
+  return status;
 }
 
 RejectedDatagramCounts HostNetwork::get_rejected_counts() const {

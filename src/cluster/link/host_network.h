@@ -10,7 +10,15 @@
 namespace peerex {
 
 /// The protocols that share a host's port.
-enum class HostProtocol : std::uint16_t { kNodeCommands, kNodeReplies, kCascade, kRealtime, kAgreement };
+enum class HostProtocol : std::uint16_t {
+  kNodeCommands,
+  kNodeReplies,
+  kCascade,
+  kRealtime,
+  kAgreement,
+  kTakeover,
+  kHostCalls
+};
 
 [[nodiscard]] constexpr HostStreamId make_stream_id(HostProtocol protocol, std::uint16_t index = 0) {
   return static_cast<HostStreamId>(protocol) << 16 | index;
@@ -24,6 +32,8 @@ struct HostStatus {
   HostSessionId session = kNoHostSession;
   /// Time since the peer's last valid packet, not counting time in which this process was stalled itself.
   TimeNs silence_ns = 0;
+  /// The peer's last attempt to connect had another run description or placement.
+  bool has_mismatch = false;
   /// Between the hosts' std::chrono::steady_clock, which is CLOCK_MONOTONIC.
   ClockSample clock;
   /// Without dedicated connections.

@@ -1,5 +1,6 @@
 #include "cluster/link/host_sockets.h"
 
+#include <arpa/inet.h>
 #include <netdb.h>
 #include <netinet/tcp.h>
 
@@ -56,6 +57,12 @@ FileDescriptor create_tcp_socket() {
 }
 
 }  // namespace
+
+std::string resolve_host(const HostAddress& host) {
+  const sockaddr_in address = resolve_address(host);
+  std::array<char, INET_ADDRSTRLEN> text{};
+  return inet_ntop(AF_INET, &address.sin_addr, text.data(), text.size());
+}
 
 TimeNs read_monotonic_clock_ns() {
   return std::chrono::nanoseconds(std::chrono::steady_clock::now().time_since_epoch()).count();

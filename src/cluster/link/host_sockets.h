@@ -14,6 +14,9 @@ namespace peerex {
 /// Calls ppoll(2). A signal may end the wait early.
 void wait_for_events(std::span<pollfd> requests, TimeNs timeout_ns);
 
+/// Returns the host's IPv4 address in dotted form. Throws InputError if it has no unicast address.
+[[nodiscard]] std::string resolve_host(const HostAddress& host);
+
 /// A host's TCP and UDP port, and the addresses of all hosts. Every socket is non-blocking. Thread-safe.
 class HostSockets {
  public:

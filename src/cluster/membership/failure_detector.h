@@ -26,6 +26,10 @@ class FailureDetector {
   [[nodiscard]] bool has_failed(HostId host, HostSessionId session) const {
     return get_health(host, session) != HostHealth::kAlive;
   }
+  /// Ignores sessions: true unless the host, or a host that has never connected, is silent for the failure timeout.
+  [[nodiscard]] bool is_heard(HostId host) const {
+    return get_status_(host).silence_ns <= placement_.failure_timeout_ns;
+  }
   /// Returns the host's present session, or kNoHostSession if it has none or is silent.
   [[nodiscard]] HostSessionId find_live_session(HostId host) const;
   /// Returns the hosts that have failed and, if there is one, those that have been silent for half the timeout. So a

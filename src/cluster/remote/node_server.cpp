@@ -10,13 +10,16 @@ namespace {
 
 class NodeServer {
  public:
-  NodeServer(HostNetwork& network, int station, const PlantConfig& plant, const RunOptions& options)
+  NodeServer(HostNetwork& network, int station, const PlantConfig& plant, const RunOptions& options,
+             const ContinuedRun* run)
       : network_(network),
+        run_(run),
         options_(options),
-        channel_(network, station, network.get_own_id()),
-        nodes_(network.get_placement().list_nodes(station, network.get_own_id())),
+        channel_(network, station, network.get_own_id(), run),
+        nodes_(get_run_placement(network, run).list_nodes(station, network.get_own_id())),
         flows_(build_flow_table(plant)),
-        environment_{plant, flows_, options.output_directory, create_node, get_initial_files} {}
+        environment_{plant, flows_, options.output_directory, options.create_node ? options.create_node : create_node,
+                     get_initial_files} {}
 
   void serve_commands() {
     network_.wait_for_session(channel_.get_peer());
@@ -31,7 +34,23 @@ class NodeServer {
     if (executor_) throw std::runtime_error(fmt::format("the run failed on host {}", channel_.get_peer_name()));
   }
 
+  void serve_continued_run() {
+    while (run_->is_served_by(network_.get_own_id())) {
+      const std::optional<HostMessage> message = channel_.receive_message();
+      if (message && is_of_continued_run(*message)) handle_message(*message);
+      accept_connections();
+    }
+    if (executor_) network_.end_session(channel_.get_peer(), step_session_);
+  }
+
  private:
+  /// The stream can still hold commands for other runs, or for an earlier server of this one.
+  [[nodiscard]] bool is_of_continued_run(const HostMessage& message) const {
+    const auto command = ByteStreamReader(message.content).read_value<RemoteCommand>();
+    if (command.action == RemoteAction::kRejoinRun) return command.argument == run_->number;
+    return executor_ && message.session == step_session_;
+  }
+
   void accept_connections() {
     if (!steps_) return;
     steps_->check_threads();
@@ -108,13 +127,15 @@ class NodeServer {
     }
     steps_.emplace(environment_.plant, nodes_, assignment_, get_executor(), executor_mutex_);
     for (const NodeId node : nodes_) {
-      if (!exists(DataDirectory(environment_, node).get_path())) append_bytes(reply_, get_bytes(node));
+      const bool has_disk = run_ == nullptr || environment_.plant.layout.get_role(node) != NodeRole::kBridge;
+      if (has_disk && !exists(DataDirectory(environment_, node).get_path())) append_bytes(reply_, get_bytes(node));
     }
   }
 
   void open_run(std::uint64_t run_id, bool is_new_run) {
     directory_lock_ = {};
-    directory_lock_ = claim_node_directories(environment_, nodes_, options_.existing_run, run_id, is_new_run);
+    if (run_ == nullptr)
+      directory_lock_ = claim_node_directories(environment_, nodes_, options_.existing_run, run_id, is_new_run);
     statistics_ = {};
     executor_ = make_process_executor(options_.transport, &statistics_)(environment_, assignment_);
     run_id_ = run_id;
@@ -136,6 +157,7 @@ class NodeServer {
   }
 
   HostNetwork& network_;
+  const ContinuedRun* run_;
   const RunOptions& options_;
   RemoteChannel channel_;
   std::vector<NodeId> nodes_;
@@ -174,8 +196,10 @@ FileDescriptor claim_node_directories(const HostEnvironment& environment, std::s
   return lock;
 }
 
-void serve_remote_nodes(HostNetwork& network, int station, const PlantConfig& plant, const RunOptions& options) {
-  NodeServer(network, station, plant, options).serve_commands();
+void serve_remote_nodes(HostNetwork& network, int station, const PlantConfig& plant, const RunOptions& options,
+                        const ContinuedRun* run) {
+  NodeServer server(network, station, plant, options, run);
+  run != nullptr ? server.serve_continued_run() : server.serve_commands();
 }
 
 }  // namespace peerex

@@ -11,19 +11,24 @@
 namespace peerex {
 
 RemoteHost::RemoteHost(HostNetwork& network, int station, HostId host, const PlantConfig& plant,
-                       const WorkerAssignment& assignment)
-    : network_(network), channel_(network, station, host), workers_(assignment.worker_cpus.size()) {
-  const std::vector<NodeId> nodes = network.get_placement().list_nodes(station, host);
+                       const WorkerAssignment& assignment, const ContinuedRun* run)
+    : network_(network), run_(run), channel_(network, station, host, run), workers_(assignment.worker_cpus.size()) {
+  const std::vector<NodeId> nodes = get_run_placement(network, run).list_nodes(station, host);
   for (const NodeId node : nodes) {
     node_workers_.push_back(assignment.node_workers[node]);
     workers_[node_workers_.back()].buffer.resize(get_max_step_message_size(plant));
+  }
+  for (const NodeId node : nodes) nodes_.try_emplace(node);
+  if (run != nullptr) {
+    run_id_ = run->number;
+    join_run();
+    return;
   }
   check_system_call(getrandom(&run_id_, sizeof run_id_, 0), "getrandom");
   do {
     session_ = network.wait_for_session(host);
   } while (
       !call_host({.action = RemoteAction::kCreateRun, .argument = run_id_}, std::as_bytes(std::span(node_workers_))));
-  for (const NodeId node : nodes) nodes_.try_emplace(node);
 }
 
 RemoteHost::~RemoteHost() {
@@ -90,7 +95,7 @@ void RemoteHost::collect_steps(int worker_index, StepSink& sink) {
   if (worker.requests.empty()) return;
   std::optional<ByteView> reply;
   while (worker.connection && worker.connection->is_open() && !(reply = worker.connection->receive_message())) {
-    if (FailureDetector(network_).has_failed(channel_.get_peer(), worker.session)) break;
+    if (FailureDetector(network_).has_failed(channel_.get_peer(), worker.session) || !is_served()) break;
   }
   {
     const std::lock_guard lock(mutex_);
@@ -129,23 +134,26 @@ ProcessChange RemoteHost::poll_failed_node(NodeId node) {
   return reply ? reply->read_value<ProcessChange>() : ProcessChange::kKilled;
 }
 
-std::vector<NodeId> RemoteHost::try_rejoin(TimeNs time_ns) {
-  if (session_ != kNoHostSession) return {};
-  time_ns_ = time_ns;
+bool RemoteHost::join_run() {
+  if (!is_served()) return false;
   session_ = FailureDetector(network_).find_live_session(channel_.get_peer());
   std::optional<ByteStreamReader> reply =
       call_host({.action = RemoteAction::kRejoinRun, .argument = run_id_}, std::as_bytes(std::span(node_workers_)));
-  if (!reply) return {};
+  while (reply && !reply->get_remaining_bytes().empty()) emptied_nodes_.push_back(reply->read_value<NodeId>());
+  return reply.has_value();
+}
 
-  std::vector<NodeId> emptied_nodes;
-  while (!reply->get_remaining_bytes().empty()) emptied_nodes.push_back(reply->read_value<NodeId>());
-  for (const auto& [node, remote] : nodes_) {
-    if (remote.unconfirmed_crash) send_command(*remote.unconfirmed_crash);
+std::vector<NodeId> RemoteHost::try_rejoin(TimeNs time_ns) {
+  time_ns_ = time_ns;
+  if (session_ == kNoHostSession && join_run()) {
+    for (const auto& [node, remote] : nodes_) {
+      if (remote.unconfirmed_crash) send_command(*remote.unconfirmed_crash);
+    }
+    ++rejoin_count_;
+    fmt::print(stderr, "peerex: host {} rejoined at plant time {:.0f} ms{}\n", channel_.get_peer_name(), to_ms(time_ns),
+               emptied_nodes_.empty() ? "" : " with an empty disk");
   }
-  ++rejoin_count_;
-  fmt::print(stderr, "peerex: host {} rejoined at plant time {:.0f} ms{}\n", channel_.get_peer_name(), to_ms(time_ns),
-             emptied_nodes.empty() ? "" : " with an empty disk");
-  return emptied_nodes;
+  return std::exchange(emptied_nodes_, {});
 }
 
 std::optional<ProcessStatistics> RemoteHost::finish_run() {
@@ -212,7 +220,7 @@ bool RemoteHost::wait_for_reply() {
       reply_ = std::move(message->content);
       return true;
     }
-    if (FailureDetector(network_).has_failed(channel_.get_peer(), session_)) return false;
+    if (FailureDetector(network_).has_failed(channel_.get_peer(), session_) || !is_served()) return false;
   }
 }
 

@@ -16,9 +16,9 @@ namespace peerex {
 /// sent when the host is back, so a host that was only paused or cut off rolls its disks back to the same instants.
 class RemoteHost {
  public:
-  /// Waits without limit until the host has created its part of the run.
+  /// Waits without limit until the host has created its part of the run, unless `run` is given.
   RemoteHost(HostNetwork& network, int station, HostId host, const PlantConfig& plant,
-             const WorkerAssignment& assignment);
+             const WorkerAssignment& assignment, const ContinuedRun* run);
   /// Tells the host to exit; without finish_run() it reports that the run failed.
   ~RemoteHost();
 
@@ -72,6 +72,9 @@ class RemoteHost {
     StepOutput output;
   };
 
+  /// Returns false if the host is absent. Adds the nodes whose data it has lost to emptied_nodes_.
+  bool join_run();
+  [[nodiscard]] bool is_served() const { return run_ == nullptr || run_->is_served_by(channel_.get_peer()); }
   /// Moves the requests of nodes that are not on the host to `failed_requests`, and returns the session of the others.
   [[nodiscard]] HostSessionId prepare_batch(Worker& worker, std::vector<const StepRequest*>& failed_requests);
   void deliver_outputs(Worker& worker, ByteStreamReader reply, StepSink& sink);
@@ -85,11 +88,13 @@ class RemoteHost {
   void finish_wait(HostSessionId session, Clock::time_point start_time, bool has_reply);
 
   HostNetwork& network_;
+  const ContinuedRun* run_;
   RemoteChannel channel_;
   std::uint64_t run_id_ = 0;
   /// For each of the host's nodes.
   std::vector<int> node_workers_;
   std::vector<Worker> workers_;
+  std::vector<NodeId> emptied_nodes_;
 
   /// Guards the members below while steps run.
   std::mutex mutex_;

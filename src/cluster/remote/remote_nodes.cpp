@@ -89,9 +89,9 @@ void prepend_callback(std::function<void(Argument)>& callback, Function first) {
 
 }  // namespace
 
-RemoteNodes::RemoteNodes(HostNetwork& network, int station, RunOptions& options)
-    : network_(network), station_(station), transport_(options.transport) {
-  for (const HostId host : network.get_placement().node_hosts[station]) {
+RemoteNodes::RemoteNodes(HostNetwork& network, int station, RunOptions& options, const ContinuedRun* run)
+    : network_(network), run_(run), station_(station), transport_(options.transport) {
+  for (const HostId host : get_run_placement(network, run).node_hosts[station]) {
     if (host != network.get_own_id()) hosts_.try_emplace(host);
   }
   if (hosts_.empty()) return;
@@ -99,8 +99,9 @@ RemoteNodes::RemoteNodes(HostNetwork& network, int station, RunOptions& options)
     throw InputError("--runtime {} cannot run nodes on other hosts", get_name(options.runtime));
   }
   options.policy = SchedulingPolicy{.max_batch_size = network.get_placement().node_hosts[station].size()};
-  options.is_remote_node = [&network, station](NodeId node) {
-    return network.get_placement().node_hosts[station][node] != network.get_own_id();
+  // In a continued run, a local node without a directory has lost its disk, and must not get a new plant's files.
+  options.is_remote_node = [&network, station, run](NodeId node) {
+    return run != nullptr || network.get_placement().node_hosts[station][node] != network.get_own_id();
   };
   options.simulation.create_executor = std::bind_front(&RemoteNodes::create_executor, this);
   prepend_callback(options.simulation.on_cycle, std::bind_front(&RemoteNodes::rejoin_hosts, this));
@@ -113,13 +114,14 @@ std::unique_ptr<NodeExecutor> RemoteNodes::create_executor(const HostEnvironment
   std::vector<RemoteHost*> remotes;
   std::vector<RemoteHost*> node_hosts(assignment.node_workers.size());
   for (auto& [host, remote] : hosts_) {
-    remote = std::make_unique<RemoteHost>(network_, station_, host, environment.plant, assignment);
+    remote = std::make_unique<RemoteHost>(network_, station_, host, environment.plant, assignment, run_);
     remotes.push_back(remote.get());
-    for (const NodeId node : network_.get_placement().list_nodes(station_, host)) {
-      const std::filesystem::path path = DataDirectory(environment, node).get_path();
+    for (const NodeId node : get_run_placement(network_, run_).list_nodes(station_, host)) {
       node_hosts[node] = remote.get();
-      if (environment.plant.layout.get_role(node) == NodeRole::kArchive) remote_archive_paths_[node] = path;
       ++statistics_.process_count;
+      if (run_ != nullptr) continue;
+      const std::filesystem::path path = DataDirectory(environment, node).get_path();
+      if (environment.plant.layout.get_role(node) == NodeRole::kArchive) remote_archive_paths_[node] = path;
     }
   }
   return std::make_unique<RoutingExecutor>(std::move(local), remotes, node_hosts, assignment.worker_cpus.size());

@@ -10,7 +10,7 @@ class RemoteNodes {
  public:
   /// Sets the executor of `options`, and extends its on_cycle and edit_run_info callbacks.
   /// Changes nothing if every node is on this host. The object must outlive the run.
-  RemoteNodes(HostNetwork& network, int station, RunOptions& options);
+  RemoteNodes(HostNetwork& network, int station, RunOptions& options, const ContinuedRun* run = nullptr);
   RemoteNodes(RemoteNodes&&) = delete;
   ~RemoteNodes() { release_hosts(); }
 
@@ -23,6 +23,7 @@ class RemoteNodes {
   void release_hosts();
 
   HostNetwork& network_;
+  const ContinuedRun* run_;
   int station_;
   Transport transport_;
   ProcessStatistics statistics_;

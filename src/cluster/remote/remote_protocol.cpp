@@ -27,14 +27,14 @@ std::vector<std::byte> make_error_reply(std::string_view text) {
   return reply;
 }
 
-RemoteChannel::RemoteChannel(HostNetwork& network, int station, HostId node_host)
+RemoteChannel::RemoteChannel(HostNetwork& network, int station, HostId node_host, const ContinuedRun* run)
     : network_(network),
       peer_(node_host),
       command_stream_(make_stream_id(HostProtocol::kNodeCommands, station << 8 | node_host)),
       send_stream_(command_stream_),
       receive_stream_(make_stream_id(HostProtocol::kNodeReplies, station << 8 | node_host)) {
   if (node_host != network.get_own_id()) return;
-  peer_ = network.get_placement().station_hosts[station];
+  peer_ = get_run_placement(network, run).station_hosts[station];
   std::swap(send_stream_, receive_stream_);
 }
 

@@ -15,6 +15,20 @@ inline constexpr std::size_t kFileChunkSize = 4 << 20;
 /// How long a receiver waits before it looks for a failure.
 inline constexpr TimeNs kReceiveTimeoutNs = 10 * kMillisecond;
 
+/// One run of a plant that keeps running. It continues on the hosts' disks, which nobody creates, clears or copies, and
+/// it starts without the hosts that are absent.
+struct ContinuedRun {
+  /// Replaces the assignments of the network's placement.
+  Placement placement;
+  std::uint64_t number = 0;
+  /// Returns whether a host, which may be this one, is ready to run its nodes in this run. Thread-safe.
+  std::function<bool(HostId)> is_served_by;
+};
+
+[[nodiscard]] inline const Placement& get_run_placement(const HostNetwork& network, const ContinuedRun* run) {
+  return run != nullptr ? run->placement : network.get_placement();
+}
+
 /// Steps are not among these: each worker sends its batches, which are step entries, on a StepConnection.
 enum class RemoteAction : std::uint32_t {
   // No reply.
@@ -73,7 +87,7 @@ void begin_reply(std::vector<std::byte>& reply, RemoteStatus status);
 /// One end of the two streams of compressed commands and replies between a station's simulator and one node host.
 class RemoteChannel {
  public:
-  RemoteChannel(HostNetwork& network, int station, HostId node_host);
+  RemoteChannel(HostNetwork& network, int station, HostId node_host, const ContinuedRun* run);
 
   [[nodiscard]] HostId get_peer() const { return peer_; }
   [[nodiscard]] const std::string& get_peer_name() const { return network_.get_placement().hosts[peer_].name; }
