@@ -1,0 +1,1 @@
+peerex_add_module(cluster_takeover MODULES core config checker cluster_link cluster_membership cluster_agreement)

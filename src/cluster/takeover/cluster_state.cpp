@@ -1,0 +1,44 @@
+#include "cluster/takeover/cluster_state.h"
+
+#include "cluster/agreement/message_codec.h"
+#include "core/error.h"
+
+namespace peerex {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunEntry, number, owner, owner_boot_id, stop_count, first_cycle, cycle_limit,
+                                   checked_cycle_count, verdict, has_finished, earlier_verdict)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostEntry, boot_id, stop_count, has_initial_files)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterState, identifier, hosts, runs, triggers, stop_count, is_stop_requested)
+
+namespace {
+
+constexpr int kFormatVersion = 1;
+
+}  // namespace
+
+Verdict RunEntry::get_total_verdict() const {
+  return combine_verdicts(combine_verdicts(earlier_verdict, verdict), has_finished ? verdict : Verdict::kNoVerdict);
+}
+
+Verdict combine_verdicts(Verdict first, Verdict second) {
+  const auto get_precedence = [](Verdict verdict) {
+    return std::pair(verdict == Verdict::kOutside || verdict == Verdict::kFail, verdict);
+  };
+  return std::ranges::max(first, second, {}, get_precedence);
+}
+
+std::string encode_cluster_state(const ClusterState& state) {
+  nlohmann::json document = state;
+  document["format_version"] = kFormatVersion;
+  return encode_msgpack(document);
+}
+
+ClusterState decode_cluster_state(std::string_view bytes) {
+  if (bytes.empty()) return {};
+  const auto document = decode_msgpack<nlohmann::json>(bytes);
+  if (const int version = document.at("format_version"); version != kFormatVersion)
+    throw InputError("the hosts' agreed state: expected format_version {}, got {}", kFormatVersion, version);
+  return document;
+}
+
+}  // namespace peerex

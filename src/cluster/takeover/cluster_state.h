@@ -1,0 +1,71 @@
+#pragma once
+
+#include "checker/result.h"
+#include "cluster/link/placement.h"
+
+namespace peerex {
+
+/// What the hosts know of one run of a running plant.
+struct RunEntry {
+  /// Counts the plant's runs from 1.
+  std::uint64_t number = 0;
+  /// The host of its simulator, and the process on it.
+  HostId owner = 0;
+  std::uint64_t owner_boot_id = 0;
+  /// ClusterState::stop_count when it started.
+  std::uint64_t stop_count = 0;
+  Cycle first_cycle = 0;
+  /// The run never reaches this cycle.
+  Cycle cycle_limit = 0;
+  /// `verdict` covers this many cycles, or the whole run once it has finished.
+  Cycle checked_cycle_count = 0;
+  Verdict verdict = Verdict::kNotExercised;
+  bool has_finished = false;
+  /// Of the runs with the same stop_count that ClusterState::runs no longer lists; see combine_verdicts().
+  Verdict earlier_verdict = Verdict::kNotExercised;
+
+  bool operator==(const RunEntry&) const = default;
+  /// Includes earlier_verdict, and kNoVerdict for the rest of a run that has not finished.
+  [[nodiscard]] Verdict get_total_verdict() const;
+};
+
+struct HostEntry {
+  /// Identifies the host's newest process; 0 before its first.
+  std::uint64_t boot_id = 0;
+  /// ClusterState::stop_count when that process registered.
+  std::uint64_t stop_count = 0;
+  /// Matters only before the first run.
+  bool has_initial_files = false;
+
+  bool operator==(const HostEntry&) const = default;
+};
+
+/// The value on which a majority of a running plant's hosts agrees.
+struct ClusterState {
+  static constexpr std::size_t kMaxRunCount = 64;
+
+  /// PlantConfig::identifier.
+  std::int64_t identifier = 0;
+  /// Indexed by HostId; empty in a new plant.
+  std::vector<HostEntry> hosts;
+  /// The newest runs, oldest first. Only the last may be served.
+  std::vector<RunEntry> runs;
+  /// Each confirmed trigger, as its unit and cycle, of which no archive has an outcome yet.
+  std::vector<std::pair<UnitId, Cycle>> triggers;
+  /// How often `peerex down` has stopped the plant.
+  std::uint64_t stop_count = 0;
+  bool is_stop_requested = false;
+
+  bool operator==(const ClusterState&) const = default;
+  /// Returns 0 before the first run.
+  [[nodiscard]] std::uint64_t get_run_number() const { return runs.empty() ? 0 : runs.back().number; }
+};
+
+/// Returns the verdict of two intervals. Missing evidence in one does not hide a breach in the other.
+[[nodiscard]] Verdict combine_verdicts(Verdict first, Verdict second);
+
+[[nodiscard]] std::string encode_cluster_state(const ClusterState& state);
+/// No bytes are a new plant. Throws InputError if they have another format.
+[[nodiscard]] ClusterState decode_cluster_state(std::string_view bytes);
+
+}  // namespace peerex

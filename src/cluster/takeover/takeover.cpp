@@ -1,0 +1,162 @@
+#include "cluster/takeover/takeover.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace peerex {
+
+void Takeover::advance(TimeNs now_ns, HostSet live_hosts) {
+  now_ns_ = now_ns;
+  live_hosts_ = live_hosts;
+  std::erase_if(reports_, [&](const auto& entry) { return !live_hosts_.test(entry.first); });
+  // The majority takes over, and clients of the minority must not read from a second plant.
+  if (owns_newest_run() && !options_.quorum.is_quorum(live_hosts_)) abandoned_run_ = state_.get_run_number();
+
+  if (is_registered() && !needs_new_run() && !state_.runs.empty())
+    has_seen_run_ |= owns_newest_run() || reports_.contains(state_.runs.back().owner);
+  const std::uint64_t majority_run =
+      needs_new_run() && options_.quorum.is_quorum(find_requesters()) ? state_.get_run_number() + 1 : 0;
+  if (std::exchange(majority_run_, majority_run) != majority_run) majority_since_ns_ = now_ns;
+}
+
+HostReport Takeover::make_report() const {
+  return {.boot_id = options_.boot_id,
+          .requested_run = needs_new_run() ? state_.get_run_number() + 1 : 0,
+          .abandoned_run = abandoned_run_,
+          .served_run = served_run_,
+          .can_simulate = can_simulate(),
+          .has_stopped = has_stopped()};
+}
+
+std::optional<ClusterState> Takeover::make_proposal(Cycle clock_cycle) const {
+  ClusterState next = state_;
+  if (!is_registered()) {
+    if (next.hosts.empty()) next.identifier = options_.identifier;
+    next.hosts.resize(options_.quorum.host_count);
+    next.hosts[options_.self] = {options_.boot_id, next.stop_count};
+    return next;
+  }
+  merge_progress(next);
+  if (!has_stopped()) {
+    next.hosts[options_.self].has_initial_files = has_initial_files_;
+    next.is_stop_requested |= is_stop_requested_;
+    const bool has_run_ended =
+        next.runs.empty() || next.runs.back().has_finished || majority_run_ == next.get_run_number() + 1;
+    if (next.is_stop_requested && has_run_ended) {
+      next.is_stop_requested = false;
+      ++next.stop_count;
+    } else if (should_start_run()) {
+      append_run(next, clock_cycle);
+    }
+  }
+  return next == state_ ? std::nullopt : std::optional(std::move(next));
+}
+
+HostTask Takeover::get_task() const {
+  if (!is_registered()) return HostTask::kWait;
+  if (has_stopped()) return HostTask::kExit;
+  // The first run waits for this process's confirmation, so no later disk can look like that of a new plant.
+  if (state_.runs.empty()) return has_initial_files_ ? HostTask::kWait : HostTask::kCreateFiles;
+  if (needs_new_run()) return HostTask::kWait;
+  if (!owns_newest_run()) return HostTask::kServe;
+  return state_.is_stop_requested ? HostTask::kWait : HostTask::kSimulate;
+}
+
+bool Takeover::has_cycle_lease() const {
+  return owns_newest_run() && progress_.cycle + kCycleMargin < state_.runs.back().cycle_limit;
+}
+
+std::uint64_t Takeover::get_served_run(HostId host) const {
+  if (host == options_.self) return served_run_;
+  const auto report = reports_.find(host);
+  return report == reports_.end() ? 0 : report->second.served_run;
+}
+
+bool Takeover::have_peers_stopped() const {
+  return std::ranges::all_of(reports_, [](const auto& entry) { return entry.second.has_stopped != 0; });
+}
+
+RunProgress& Takeover::begin_run() {
+  const RunEntry& run = state_.runs.back();
+  return progress_ = {.number = run.number, .cycle = run.first_cycle, .triggers = state_.triggers};
+}
+
+bool Takeover::is_registered() const {
+  return !state_.hosts.empty() && state_.hosts[options_.self].boot_id == options_.boot_id;
+}
+
+bool Takeover::has_stopped() const {
+  return is_registered() && state_.stop_count > state_.hosts[options_.self].stop_count;
+}
+
+bool Takeover::owns_newest_run() const {
+  return !state_.runs.empty() && state_.runs.back().owner_boot_id == options_.boot_id;
+}
+
+bool Takeover::needs_new_run() const {
+  if (!is_registered() || has_stopped()) return false;
+  if (state_.runs.empty()) return std::ranges::all_of(state_.hosts, &HostEntry::has_initial_files);
+  const RunEntry& run = state_.runs.back();
+  if (run.has_finished || run.stop_count != state_.stop_count) return true;
+  // A stop waits for the check of an owner that is still there.
+  const auto is_ended = [&](std::uint64_t boot_id, std::uint64_t abandoned_run, bool is_checking) {
+    return boot_id != run.owner_boot_id || (state_.is_stop_requested ? !is_checking : abandoned_run >= run.number);
+  };
+  if (run.owner == options_.self) return is_ended(options_.boot_id, abandoned_run_, progress_.number == run.number);
+  if (!live_hosts_.test(run.owner)) return true;
+  const auto report = reports_.find(run.owner);
+  return report != reports_.end() &&
+         is_ended(report->second.boot_id, report->second.abandoned_run, report->second.requested_run <= run.number);
+}
+
+bool Takeover::can_simulate() const {
+  const bool is_idle = progress_.number == 0 || progress_.has_finished;
+  return is_idle && !is_withdrawn_ && std::ranges::count(options_.candidates, options_.self) > 0;
+}
+
+HostSet Takeover::find_requesters() const {
+  HostSet hosts = HostSet().set(options_.self);
+  for (const auto& [peer, report] : reports_) hosts[peer] = report.requested_run == state_.get_run_number() + 1;
+  return hosts;
+}
+
+bool Takeover::should_start_run() const {
+  if (majority_run_ != state_.get_run_number() + 1 || !needs_new_run() || !can_simulate()) return false;
+  if (!has_seen_run_ && find_requesters().count() < options_.quorum.host_count && now_ns_ < boot_ns_ + kStartTimeoutNs)
+    return false;
+  // Each preferred candidate gets its turn first.
+  const auto rank =
+      std::count_if(options_.candidates.begin(), std::ranges::find(options_.candidates, options_.self),
+                    [&](HostId peer) { return reports_.contains(peer) && reports_.at(peer).can_simulate; });
+  return now_ns_ >= majority_since_ns_ + rank * options_.failure_timeout_ns / 2;
+}
+
+void Takeover::merge_progress(ClusterState& state) const {
+  const auto run = std::ranges::find(state.runs, progress_.number, &RunEntry::number);
+  if (run == state.runs.end()) return;
+  run->checked_cycle_count = progress_.checked_cycle_count;
+  run->verdict = progress_.verdict;
+  run->has_finished = progress_.has_finished;
+  if (progress_.has_finished) run->cycle_limit = progress_.cycle;
+  if (run->number != state.get_run_number()) return;
+  state.triggers = progress_.triggers;
+  if (!progress_.has_finished && progress_.cycle + kCycleLease / 2 >= run->cycle_limit)
+    run->cycle_limit = progress_.cycle + kCycleLease;
+}
+
+void Takeover::append_run(ClusterState& state, Cycle clock_cycle) const {
+  const Cycle first_cycle =
+      std::max(clock_cycle, (state.runs.empty() ? 0 : state.runs.back().cycle_limit) + kCycleMargin);
+  state.runs.push_back({.number = state.get_run_number() + 1,
+                        .owner = options_.self,
+                        .owner_boot_id = options_.boot_id,
+                        .stop_count = state.stop_count,
+                        .first_cycle = first_cycle,
+                        .cycle_limit = first_cycle + kCycleLease});
+  if (state.runs.size() <= ClusterState::kMaxRunCount) return;
+  if (state.runs[0].stop_count == state.runs[1].stop_count)
+    state.runs[1].earlier_verdict = state.runs[0].get_total_verdict();
+  state.runs.erase(state.runs.begin());
+}
+
+}  // namespace peerex

@@ -1,0 +1,140 @@
+#pragma once
+
+#include <map>
+
+#include "cluster/agreement/quorum.h"
+#include "cluster/takeover/cluster_state.h"
+
+namespace peerex {
+
+/// What a host repeats to all others. A lost, late or repeated report can cost a run, but never safety.
+struct HostReport {
+  std::uint64_t boot_id = 0;
+  /// The number of the run that this host wants started, because the one before has ended or lost its owner; or 0.
+  std::uint64_t requested_run = 0;
+  /// This process will not simulate a run up to this number.
+  std::uint64_t abandoned_run = 0;
+  /// The run for whose owner this process is ready to run its nodes, or 0.
+  std::uint64_t served_run = 0;
+  std::uint32_t can_simulate = 0;
+  std::uint32_t has_stopped = 0;
+
+  bool operator==(const HostReport&) const = default;
+};
+
+enum class HostTask : std::uint8_t {
+  kWait,
+  /// Give this host's nodes the files of a new plant, and call confirm_initial_files().
+  kCreateFiles,
+  /// Run this host's nodes for the owner of the newest run.
+  kServe,
+  /// Simulate the newest run, which this host owns.
+  kSimulate,
+  kExit,
+};
+
+/// The owner's account of its run.
+struct RunProgress {
+  std::uint64_t number = 0;
+  /// The next cycle.
+  Cycle cycle = 0;
+  Cycle checked_cycle_count = 0;
+  Verdict verdict = Verdict::kNotExercised;
+  bool has_finished = false;
+  std::vector<std::pair<UnitId, Cycle>> triggers;
+};
+
+/// One process's part in deciding who simulates a running plant; see docs/distributed-plant.md. It does no I/O.
+///
+/// Its caller passes it agreed states in their order, possibly with gaps, and has a proposal agreed only as the direct
+/// successor of the state from which it was made. So each run number has one owner and cycles of its own. The caller
+/// ends the task for one run before it begins that for another.
+class Takeover {
+ public:
+  /// The agreed cycle limit stays between half of this and all of it ahead of the plant.
+  static constexpr Cycle kCycleLease = 10'000;
+  /// More than a run needs for its warm-up, and for ending after it was told to.
+  static constexpr Cycle kCycleMargin = 256;
+  /// A process that has seen no run in progress waits this long for every host, so that none starts as failed.
+  static constexpr TimeNs kStartTimeoutNs = 30 * kSecond;
+
+  struct Options {
+    HostId self = 0;
+    QuorumRule quorum;
+    /// The hosts that may simulate, in order of preference.
+    std::vector<HostId> candidates;
+    TimeNs failure_timeout_ns = kSecond;
+    /// Random, and not 0.
+    std::uint64_t boot_id = 0;
+    /// Random; used if the plant is new.
+    std::int64_t identifier = 0;
+  };
+
+  Takeover(Options options, TimeNs now_ns) : options_(std::move(options)), boot_ns_(now_ns) {}
+
+  void set_agreed_state(ClusterState state) { state_ = std::move(state); }
+  void add_report(HostId sender, const HostReport& report) { reports_[sender] = report; }
+  /// Call it often. `live_hosts` are this host and those that the failure detector hears.
+  void advance(TimeNs now_ns, HostSet live_hosts);
+
+  [[nodiscard]] HostReport make_report() const;
+  /// Returns the successor of the agreed state that this host needs, if any. A new run starts no lower than
+  /// `clock_cycle`.
+  [[nodiscard]] std::optional<ClusterState> make_proposal(Cycle clock_cycle) const;
+
+  [[nodiscard]] const ClusterState& get_state() const { return state_; }
+  [[nodiscard]] HostTask get_task() const;
+  /// Returns whether the owner's next cycle is far enough below the agreed limit.
+  [[nodiscard]] bool has_cycle_lease() const;
+  /// Returns the run that a live host, or this one, last said that it serves; or 0.
+  [[nodiscard]] std::uint64_t get_served_run(HostId host) const;
+  [[nodiscard]] const HostSet& get_live_hosts() const { return live_hosts_; }
+  /// Returns whether each live peer has learned of the stop.
+  [[nodiscard]] bool have_peers_stopped() const;
+
+  void confirm_initial_files() { has_initial_files_ = true; }
+  /// Call it when kServe begins, and with 0 when it has ended.
+  void set_served_run(std::uint64_t number) { served_run_ = number; }
+  /// Call it when kSimulate begins. Keep the result current until its has_finished is set.
+  RunProgress& begin_run();
+  [[nodiscard]] RunProgress& get_progress() { return progress_; }
+  /// Lets another host take over, although this one still checks its run.
+  void abandon_run() { abandoned_run_ = std::max(abandoned_run_, progress_.number); }
+  /// Makes this process start no more runs.
+  void withdraw_candidacy() { is_withdrawn_ = true; }
+  void request_stop() { is_stop_requested_ = true; }
+
+ private:
+  /// A state with this process's boot id was agreed after its boot, whatever its disk and its peers remember.
+  [[nodiscard]] bool is_registered() const;
+  [[nodiscard]] bool has_stopped() const;
+  [[nodiscard]] bool owns_newest_run() const;
+  [[nodiscard]] bool needs_new_run() const;
+  [[nodiscard]] bool can_simulate() const;
+  /// Returns this host, and the peers that request the next run.
+  [[nodiscard]] HostSet find_requesters() const;
+  [[nodiscard]] bool should_start_run() const;
+  void merge_progress(ClusterState& state) const;
+  void append_run(ClusterState& state, Cycle clock_cycle) const;
+
+  Options options_;
+  TimeNs boot_ns_;
+  TimeNs now_ns_ = 0;
+  ClusterState state_;
+  HostSet live_hosts_;
+  /// The newest of each live peer.
+  std::map<HostId, HostReport> reports_;
+  /// The run that a majority requests, or 0, and since when.
+  std::uint64_t majority_run_ = 0;
+  TimeNs majority_since_ns_ = 0;
+  bool has_seen_run_ = false;
+
+  RunProgress progress_;
+  std::uint64_t abandoned_run_ = 0;
+  std::uint64_t served_run_ = 0;
+  bool has_initial_files_ = false;
+  bool is_withdrawn_ = false;
+  bool is_stop_requested_ = false;
+};
+
+}  // namespace peerex

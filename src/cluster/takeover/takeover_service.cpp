@@ -1,0 +1,88 @@
+#include "cluster/takeover/takeover_service.h"
+
+#include "cluster/link/host_sockets.h"
+#include "cluster/membership/failure_detector.h"
+
+namespace peerex {
+namespace {
+
+constexpr HostStreamId kReportStream = make_stream_id(HostProtocol::kTakeover);
+constexpr TimeNs kUpdateIntervalNs = 5 * kMillisecond;
+constexpr int kReportsPerTimeout = 10;
+
+}  // namespace
+
+TakeoverService::TakeoverService(HostNetwork& network, Options options)
+    : network_(network),
+      options_(std::move(options)),
+      file_{options_.state_path, "running plant"},
+      agreement_(network, make_stream_id(HostProtocol::kAgreement), file_, file_.load_state()),
+      takeover_({network.get_own_id(), get_quorum_rule(network.get_placement()), options_.candidates,
+                 network.get_placement().failure_timeout_ns, agreement_.get_incarnation(), options_.identifier},
+                read_monotonic_clock_ns()),
+      thread_(std::bind_front(&TakeoverService::run_thread, this)) {}
+
+bool TakeoverService::wait_until(const std::function<bool(Takeover&)>& is_satisfied, TimeNs timeout_ns) {
+  std::unique_lock lock(mutex_);
+  const bool result =
+      change_.wait_for(lock, std::chrono::nanoseconds(timeout_ns), [&] { return error_ || is_satisfied(takeover_); });
+  if (error_) std::rethrow_exception(error_);
+  return result;
+}
+
+void TakeoverService::run_thread(const std::stop_token& stop) try {
+  while (!stop.stop_requested()) {
+    const Decision decision = agreement_.wait_for_decision(version_, kUpdateIntervalNs).decision;
+    update_takeover(decision, read_monotonic_clock_ns());
+  }
+} catch (...) {
+  const std::scoped_lock lock(mutex_);
+  error_ = std::current_exception();
+  change_.notify_all();
+}
+
+void TakeoverService::update_takeover(const Decision& decision, TimeNs now_ns) {
+  std::optional<ClusterState> state;
+  if (std::exchange(version_, decision.version) != decision.version) {
+    state = decode_cluster_state(decision.value);
+    proposal_ns_.reset();
+  }
+  HostSet live_hosts;
+  for (std::size_t host = 0; host < network_.get_placement().hosts.size(); ++host)
+    live_hosts[host] = host == network_.get_own_id() || FailureDetector(network_).is_heard(host);
+
+  std::unique_lock lock(mutex_);
+  if (state) takeover_.set_agreed_state(*state);
+  while (const std::optional<HostMessage> message = network_.receive_message(kReportStream, 0))
+    takeover_.add_report(message->sender, load_value<HostReport>(message->content.data()));
+  takeover_.advance(now_ns, live_hosts);
+  const HostReport report = takeover_.make_report();
+  const std::optional<ClusterState> proposal = takeover_.make_proposal(options_.get_clock_cycle());
+  lock.unlock();
+  change_.notify_all();
+
+  send_report(report, now_ns);
+  update_proposal(proposal, now_ns);
+  if (state) options_.on_state(*state);
+}
+
+void TakeoverService::send_report(const HostReport& report, TimeNs now_ns) {
+  if (std::exchange(sent_report_, report) == report && now_ns < next_report_ns_) return;
+  const Placement& placement = network_.get_placement();
+  next_report_ns_ = now_ns + placement.failure_timeout_ns / kReportsPerTimeout;
+  for (std::size_t host = 0; host < placement.hosts.size(); ++host)
+    network_.send_datagram(host, kReportStream, get_bytes(report));
+}
+
+void TakeoverService::update_proposal(const std::optional<ClusterState>& proposal, TimeNs now_ns) {
+  if (!proposal) {
+    if (std::exchange(proposal_ns_, std::nullopt)) agreement_.withdraw_proposal();
+    return;
+  }
+  // The cycles in a proposal change with every call, and each new proposal starts a new ballot.
+  if (proposal_ns_ && now_ns < *proposal_ns_ + 2 * network_.get_placement().failure_timeout_ns) return;
+  proposal_ns_ = now_ns;
+  agreement_.propose_value(version_, encode_cluster_state(*proposal));
+}
+
+}  // namespace peerex

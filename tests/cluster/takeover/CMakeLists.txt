@@ -1,0 +1,1 @@
+peerex_add_tests(cluster_takeover peerex_cluster_takeover)

@@ -1,0 +1,153 @@
+#include <gtest/gtest.h>
+
+#include "tests/cluster/takeover/simulated_hosts.h"
+
+namespace peerex {
+namespace {
+
+constexpr TimeNs kTakeoverLimitNs = 10 * kSecond;
+
+void cut_off_hosts(SimulatedHosts& hosts, HostSet side, HostId host_count, bool is_one_way) {
+  for (HostId sender = 0; sender < host_count; ++sender) {
+    for (HostId receiver = 0; receiver < host_count; ++receiver) {
+      if (side[sender] != side[receiver] && (side[sender] || !is_one_way)) hosts.cut_links.emplace(sender, receiver);
+    }
+  }
+}
+
+/// Returns the number of runs. At most one host at a time has lost its disk and not yet caught up.
+std::size_t run_random_faults(std::uint64_t seed) {
+  Random random(mix_bits(seed));
+  const auto host_count = static_cast<HostId>(random.draw_integer(4, 6));
+  SimulatedHosts hosts(host_count, seed);
+  hosts.run_for(random.draw_integer(100, 1000) * kMillisecond);
+  hosts.network.set_faults(random.draw_real(0, 0.25), random.draw_integer(20, 3000) * kMillisecond);
+  HostId emptied_host = 0;
+  for (int step = 0; step < 60; ++step) {
+    const bool selects_owner = hosts.get_run_count() > 0 && random.draw_integer(0, 1) == 0;
+    const HostId host = selects_owner ? hosts.get_newest_run().owner : random.draw_integer(0, host_count - 1);
+    const std::int64_t action = random.draw_integer(0, 19);
+    if (action < 2) {
+      hosts.kill_host(host);
+    } else if (action < 4) {
+      hosts.boot_host(host, false);
+    } else if (action < 7) {
+      if (hosts.has_caught_up(emptied_host)) hosts.boot_host(emptied_host = host, true);
+    } else if (action < 9) {
+      hosts.frozen_hosts.set(host);
+    } else if (action < 12) {
+      cut_off_hosts(hosts, action == 9 ? HostSet(random.draw_bits()) : HostSet().set(host), host_count, action == 11);
+    } else if (action < 13) {
+      if (hosts.is_running(host)) hosts.get_takeover(host).request_stop();
+    } else {
+      hosts.cut_links.clear();
+      hosts.frozen_hosts.reset();
+      for (HostId other = 0; other < host_count; ++other) {
+        if (!hosts.is_running(other) || hosts.get_takeover(other).get_task() == HostTask::kExit)
+          hosts.boot_host(other, false);
+      }
+    }
+    hosts.run_for(random.draw_integer(0, 2000) * kMillisecond);
+  }
+
+  hosts.cut_links.clear();
+  hosts.frozen_hosts.reset();
+  hosts.network.set_faults(0, 0);
+  // A stop that was requested earlier can still take effect.
+  for (int round = 0; round < 2; ++round) {
+    for (HostId host = 0; host < host_count; ++host) {
+      if (!hosts.is_running(host) || hosts.get_takeover(host).get_task() == HostTask::kExit)
+        hosts.boot_host(host, false);
+    }
+    hosts.run_for(5 * kSecond);
+  }
+  EXPECT_TRUE(hosts.wait_for_acknowledgement(kTakeoverLimitNs));
+  return hosts.get_run_count();
+}
+
+TEST(Takeover, KeepsRunsApartUnderRandomFaults) {
+  constexpr std::size_t kSeedCount = 200;
+  std::size_t run_count = 0;
+  for (std::uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+    SCOPED_TRACE(seed);
+    ASSERT_NO_THROW(run_count += run_random_faults(seed));
+  }
+  EXPECT_GT(run_count, 5 * kSeedCount);
+}
+
+TEST(Takeover, ReplacesALostOwnerOnALossyNetwork) {
+  for (std::uint64_t seed = 1; seed <= 60; ++seed) {
+    SCOPED_TRACE(seed);
+    SimulatedHosts hosts(5, seed);
+    hosts.network.set_faults(0.1, 200 * kMillisecond);
+    ASSERT_TRUE(hosts.wait_for_acknowledgement(kTakeoverLimitNs));
+    const HostId owner = hosts.get_newest_run().owner;
+    if (seed % 3 == 0) hosts.kill_host(owner);
+    hosts.frozen_hosts[owner] = seed % 3 == 1;
+    if (seed % 3 == 2) cut_off_hosts(hosts, HostSet().set(owner), 5, seed % 2 == 0);
+    EXPECT_TRUE(hosts.wait_for_acknowledgement(kTakeoverLimitNs));
+    EXPECT_NE(hosts.get_newest_run().owner, owner);
+  }
+}
+
+TEST(Takeover, KeepsTheOwnerThatOnlyAMinorityCannotHear) {
+  SimulatedHosts hosts(5, 1);
+  hosts.run_for(5 * kSecond);
+  hosts.cut_links = {{0, 1}, {1, 0}, {0, 2}, {2, 0}};
+  hosts.run_for(20 * kSecond);
+  EXPECT_EQ(hosts.get_run_count(), 1);
+  EXPECT_EQ(hosts.get_takeover(0).get_task(), HostTask::kSimulate);
+}
+
+TEST(Takeover, EndsTheRunOfAnOwnerWithoutAMajority) {
+  SimulatedHosts hosts(5, 1);
+  hosts.run_for(5 * kSecond);
+  cut_off_hosts(hosts, 0b00011, 5, false);
+  hosts.run_for(5 * kSecond);
+  EXPECT_EQ(hosts.get_takeover(0).get_task(), HostTask::kWait);
+  EXPECT_EQ(hosts.get_takeover(1).get_task(), HostTask::kWait);
+  EXPECT_EQ(hosts.get_newest_run().owner, 2);
+}
+
+TEST(Takeover, StartsNoNewPlantOnAMajorityOfEmptyDisks) {
+  SimulatedHosts hosts(5, 1);
+  hosts.run_for(5 * kSecond);
+  hosts.kill_host(0);
+  hosts.kill_host(1);
+  for (const HostId host : {2, 3, 4}) hosts.boot_host(host, true);
+  EXPECT_FALSE(hosts.wait_for_acknowledgement(2 * Takeover::kStartTimeoutNs));
+  hosts.boot_host(0, false);
+  hosts.boot_host(1, false);
+  EXPECT_TRUE(hosts.wait_for_acknowledgement(kTakeoverLimitNs));
+}
+
+TEST(Takeover, StopsEveryHostWithOrWithoutTheOwner) {
+  for (const bool is_owner_lost : {false, true}) {
+    SimulatedHosts hosts(5, 1);
+    hosts.run_for(5 * kSecond);
+    hosts.get_takeover(3).request_stop();
+    if (is_owner_lost) hosts.kill_host(0);
+    hosts.run_for(5 * kSecond);
+    for (const HostId host : {1, 2, 3, 4}) EXPECT_EQ(hosts.get_takeover(host).get_task(), HostTask::kExit);
+    ASSERT_EQ(hosts.get_takeover(1).get_state().runs.size(), 1);
+    EXPECT_EQ(hosts.get_takeover(1).get_state().runs[0].has_finished, !is_owner_lost);
+  }
+}
+
+TEST(Takeover, RemembersABreachBeyondTheListedRuns) {
+  SimulatedHosts hosts(4, 1);
+  hosts.run_for(5 * kSecond);
+  hosts.get_takeover(0).get_progress().verdict = Verdict::kFail;
+  hosts.run_for(kSecond);
+  while (hosts.get_run_count() < ClusterState::kMaxRunCount + 3) {
+    hosts.boot_host(hosts.get_newest_run().owner, false);
+    hosts.run_for(3 * kSecond);
+  }
+  const ClusterState& state = hosts.get_takeover(1).get_state();
+  EXPECT_EQ(state.runs.size(), ClusterState::kMaxRunCount);
+  EXPECT_EQ(state.runs.front().get_total_verdict(), Verdict::kFail);
+  EXPECT_EQ(state.runs.back().get_total_verdict(), Verdict::kNoVerdict);
+}
+
+}  // namespace
+}  // namespace peerex
