@@ -22,7 +22,8 @@ class DownCommand : public PlantCommand {
     directory.wait_until_stopped();
     std::string log = read_log();
     if (log.starts_with(earlier_log)) log.erase(0, earlier_log.size());
-    fmt::print("{}The plant in {} has stopped.\n", log, directory.get_path().string());
+    fmt::print("{}The {} in {} has stopped.\n", log, exists(directory.get_host_path()) ? "host" : "plant",
+               directory.get_path().string());
     return directory.read_state().exit_status;
   }
 };

@@ -99,12 +99,16 @@ RunOptions RunArguments::get_run_options() const {
 }
 
 int run_and_report(const Scenario& scenario, const RunOptions& options, HostNetwork* network) {
+  return get_exit_status(run_and_report_result(scenario, options, network).verdict);
+}
+
+CheckResult run_and_report_result(const Scenario& scenario, const RunOptions& options, HostNetwork* network) {
   const auto start_time = std::chrono::steady_clock::now();
-  const CheckResult result = run_with_progress(scenario, options, network);
+  CheckResult result = run_with_progress(scenario, options, network);
   const double wall_s = std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
   write_reports(options.output_directory, result, wall_s, options.job_count);
   fmt::print("{}", format_summary(options.output_directory, result, wall_s, isatty(STDOUT_FILENO)));
-  return get_exit_status(result.verdict);
+  return result;
 }
 
 }  // namespace peerex

@@ -26,5 +26,8 @@ class RunArguments {
 /// Runs the scenario with a progress bar, writes the reports, prints the summary and returns the exit status.
 /// `network` connects the hosts of a realtime run.
 [[nodiscard]] int run_and_report(const Scenario& scenario, const RunOptions& options, HostNetwork* network = nullptr);
+/// Likewise, but returns the result of the check.
+[[nodiscard]] CheckResult run_and_report_result(const Scenario& scenario, const RunOptions& options,
+                                                HostNetwork* network = nullptr);
 
 }  // namespace peerex

@@ -6,8 +6,9 @@
 
 #include "cli/plant_command.h"
 #include "cli/run_command.h"
+#include "cluster/takeover/run_placement.h"
 #include "core/error.h"
-#include "operator/runner/plant_runner.h"
+#include "operator/distributed/plant_host.h"
 
 namespace peerex {
 namespace {
@@ -17,15 +18,15 @@ constexpr int kSegmentsPerRetention = 8;
 constexpr std::uint64_t kMinSegmentBytesPerUnit = 128 << 10;
 constexpr off_t kReservedLogBytes = 256 << 10;
 
-void print_addresses(const FrontEndOptions& options, pid_t process_id) {
+void print_addresses(const FrontEndOptions& options, std::string_view subject, pid_t process_id) {
   const GatewayEndpoints& endpoints = options.endpoints;
-  fmt::print("The plant is running in {} as process {}; `peerex down` stops it.\n",
+  fmt::print("{} is running in {} as process {}; `peerex down` stops it.\n", subject,
              options.directory.get_path().string(), process_id);
   for (int index = 0; index < endpoints.gateway_count; ++index)
     fmt::print("Console: {}#token={} (gateway{})\n", endpoints.format_url(index), options.token, index + 1);
   for (int index = 0; index < endpoints.gateway_count; ++index) {
     fmt::print("gateway{}: {}api/v1/status, Modbus TCP {}:{} ({})\n", index + 1, endpoints.format_url(index),
-               endpoints.address, endpoints.modbus_port + index,
+               endpoints.get_address(index), endpoints.modbus_port + index,
                options.allow_modbus_writes ? "writable" : "read-only");
   }
   std::fflush(stdout);
@@ -48,7 +49,11 @@ class UpCommand : public PlantCommand {
         {"SCENARIO", &scenario_path_, "Scenario file (default: the directory's plant, or the reference plant)"},
         make_set_option(overrides_),
         {"--foreground", &is_foreground_, "Stay attached until `peerex down`, Ctrl-C or SIGTERM"},
-        {"--address", &plant_.address, "IPv4 address of the gateways; reads need no token, and nothing is encrypted"},
+        {"--placement", &placement_path_, "Run one host's share of a plant on the hosts of this file"},
+        {"--name", &host_name_, "This host's name in the placement file"},
+        {"--address", &address_,
+         "IPv4 address of the gateways (default: 127.0.0.1, or the host's in the placement); reads need no token, and "
+         "nothing is encrypted"},
         {"--http-port", &plant_.http_port, "Of gateway1; gateway2 uses the next (default: 8470 or the next free)",
          false, port_range},
         {"--modbus-port", &plant_.modbus_port, "Likewise (default: 5020 or the next free)", false, port_range},
@@ -65,8 +70,32 @@ class UpCommand : public PlantCommand {
     Scenario scenario = load_plant_scenario(directory);
     // A detached plant would hold its caller's pipes and locks until `down`.
     if (!is_foreground_) closefrom(STDERR_FILENO + 1);
-    PlantRunner runner(directory, std::move(scenario), plant_);
-    if (is_foreground_) return run_plant(runner, [&] { print_addresses(runner.get_front_end_options(), getpid()); });
+    if (!address_.empty()) plant_.address = address_;
+    if (placement_path_.empty() != host_name_.empty()) throw InputError("--placement and --name require each other");
+    const RunOptions options = get_run_options(scenario.plant.layout);
+    const RunFunction run = [](const auto&... arguments) { return run_and_report_result(arguments...); };
+    if (placement_path_.empty()) {
+      PlantRunner runner(directory, std::move(scenario), plant_);
+      return start_process(runner.get_front_end_options(), "The plant",
+                           [&](const auto& on_ready) { return runner.run_until_stopped(options, run, on_ready); });
+    }
+    const Placement placement = load_placement(placement_path_, scenario.plant);
+    HostDirectory host(directory, scenario, placement, placement.find_host(host_name_), plant_);
+    if (const std::optional<std::string> obstacle = find_takeover_obstacle(placement, scenario.plant.layout)) {
+      options.on_warning(
+          fmt::format("this placement has no takeover, because {}: the plant stops while host {} is down\n", *obstacle,
+                      placement.hosts[placement.station_hosts[0]].name));
+    }
+    return start_process(
+        host.get_front_end_options(), fmt::format("Host {} of the plant", host_name_),
+        [&](const auto& on_ready) { return run_plant_host(host, options, plant_.max_event_count, run, on_ready); });
+  }
+
+  /// Calls run_plant(on_ready), in a detached process unless --foreground is set.
+  [[nodiscard]] int start_process(const FrontEndOptions& front_end, std::string_view subject,
+                                  const std::function<int(const std::function<void()>&)>& run_plant) const {
+    if (is_foreground_) return run_plant([&] { print_addresses(front_end, subject, getpid()); });
+    const PlantDirectory& directory = front_end.directory;
 
     const FileDescriptor log = open_file(directory.get_log_path(), O_WRONLY | O_CREAT | O_APPEND);
     // The verdict must reach the log on a full disk too.
@@ -79,11 +108,11 @@ class UpCommand : public PlantCommand {
     char ready_byte = 0;
     if (process_id == 0) {
       detach_from_terminal(log);
-      return run_plant(runner, [&] { std::ignore = write(ready_writer.get(), &ready_byte, 1); });
+      return run_plant([&] { std::ignore = write(ready_writer.get(), &ready_byte, 1); });
     }
     ready_writer = {};
     if (TEMP_FAILURE_RETRY(read(ready_reader.get(), &ready_byte, 1)) == 1) {
-      print_addresses(runner.get_front_end_options(), process_id);
+      print_addresses(front_end, subject, process_id);
       return 0;
     }
     int status = 0;
@@ -101,20 +130,22 @@ class UpCommand : public PlantCommand {
                                  : parse_scenario("", overrides);
   }
 
-  [[nodiscard]] int run_plant(PlantRunner& runner, const std::function<void()>& on_ready) const {
+  [[nodiscard]] RunOptions get_run_options(const Layout& layout) const {
     RunOptions options = RunArguments().get_run_options();
     options.transport = Transport::kSharedMemory;
     options.job_count = job_count_;
     options.simulation.speed = speed_;
     options.history.retention_bytes = static_cast<std::uint64_t>(history_mib_) << 20;
-    options.history.segment_bytes = std::max(options.history.retention_bytes / kSegmentsPerRetention,
-                                             kMinSegmentBytesPerUnit * runner.get_layout().unit_count);
-    const auto run = [](const auto&... arguments) { return run_and_report(arguments...); };
-    return runner.run_until_stopped(options, run, on_ready);
+    options.history.segment_bytes =
+        std::max(options.history.retention_bytes / kSegmentsPerRetention, kMinSegmentBytesPerUnit * layout.unit_count);
+    return options;
   }
 
   std::filesystem::path scenario_path_;
   std::vector<std::string> overrides_;
+  std::filesystem::path placement_path_;
+  std::string host_name_;
+  std::string address_;
   PlantRunnerOptions plant_;
   bool is_foreground_ = false;
   double speed_ = 1;

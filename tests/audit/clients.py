@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
 from .evidence import GATEWAYS
-from .plant import TRANSPORT_ERRORS, Plant
+from .plant import TRANSPORT_ERRORS, Gateways
 from .setpoint_promise import Attempt
 
 CLIENT_COUNT = 20
@@ -30,7 +30,7 @@ HTTP_RESULTS = {200: "acknowledged", 400: "refused", 409: "refused", 422: "refus
 MODBUS_RESULTS = {3: "refused", 6: "refused", 11: "unknown"}
 
 
-def send_http(plant: Plant, attempt: Attempt) -> Attempt:
+def send_http(plant: Gateways, attempt: Attempt) -> Attempt:
     body: dict[str, object] = {"value_pu": attempt.value_pu}
     if attempt.request_id:
         body["request_id"] = attempt.request_id
@@ -45,9 +45,10 @@ def send_http(plant: Plant, attempt: Attempt) -> Attempt:
     return replace(attempt, result=HTTP_RESULTS[status], reason=reply.get("reason", ""))
 
 
-def send_modbus(plant: Plant, attempt: Attempt) -> Attempt:
+def send_modbus(plant: Gateways, attempt: Attempt) -> Attempt:
     """Writes holding registers 0 and 1 with function 16."""
-    address = ("127.0.0.1", plant.modbus_ports[GATEWAYS.index(attempt.gateway)])
+    gateway_index = GATEWAYS.index(attempt.gateway)
+    address = (plant.addresses[gateway_index], plant.modbus_ports[gateway_index])
     request = struct.pack(">HHHBBHHBf", 1, 0, 11, int(attempt.unit[1:]), 16, 0, 2, 4, attempt.value_pu)
     with socket.create_connection(address, REPLY_TIMEOUT_S) as connection, connection.makefile("rb") as stream:
         connection.sendall(request)
@@ -82,7 +83,7 @@ class Clients:
         unit = generator.choices(self.units, self.weights)[0]
         return Attempt(f"audit-{number}", unit, value_pu, generator.choice(GATEWAYS), 0, 0, "unknown")
 
-    def send_attempt(self, plant: Plant, request: Attempt, uses_modbus: bool) -> str:
+    def send_attempt(self, plant: Gateways, request: Attempt, uses_modbus: bool) -> str:
         attempt = replace(request, sent_time=time.monotonic())
         try:
             attempt = (send_modbus if uses_modbus else send_http)(plant, attempt)
@@ -91,14 +92,14 @@ class Clients:
         self.attempts.append(replace(attempt, replied_time=time.monotonic()))
         return attempt.result
 
-    def send_to_both_gateways(self, plant: Plant, request: Attempt) -> None:
+    def send_to_both_gateways(self, plant: Gateways, request: Attempt) -> None:
         with ThreadPoolExecutor(len(GATEWAYS)) as executor:
             futures = [executor.submit(self.send_attempt, plant, replace(request, gateway=gateway), False)
                        for gateway in GATEWAYS]
         for future in futures:
             future.result()
 
-    def send_with_retries(self, plant: Plant, request: Attempt, generator: random.Random) -> None:
+    def send_with_retries(self, plant: Gateways, request: Attempt, generator: random.Random) -> None:
         """Retries through the other gateway after `unknown` or no reply, and sometimes after an acknowledgement."""
         for _ in range(MAX_ATTEMPT_COUNT):
             result = self.send_attempt(plant, request, uses_modbus=False)
@@ -110,23 +111,27 @@ class Clients:
             self.send_attempt(plant, conflict, uses_modbus=False)
             self.send_to_both_gateways(plant, conflict)
 
-    def run_client(self, plant: Plant, client_index: int, stop_event: threading.Event) -> None:
+    def send_next_request(self, plant: Gateways, client_index: int, stop_event: threading.Event) -> None:
+        generator = self.generators[client_index]
+        if client_index < MODBUS_CLIENT_COUNT:
+            self.send_attempt(plant, self.create_request(generator), uses_modbus=True)
+        elif client_index < SINGLE_ATTEMPT_CLIENT_COUNT:
+            self.send_attempt(plant, replace(self.create_request(generator), request_id=""), uses_modbus=False)
+        elif generator.random() < 0.15:
+            self.send_to_both_gateways(plant, self.create_request(generator))
+        else:
+            self.send_with_retries(plant, self.create_request(generator), generator)
+
+    def run_client(self, plant: Gateways, client_index: int, stop_event: threading.Event) -> None:
         generator = self.generators[client_index]
         due_ms = plant.time_ms
         while not stop_event.wait(0.005):
             if plant.time_ms >= due_ms:
                 due_ms += 1000 * generator.expovariate(RATE_PER_S / CLIENT_COUNT)
-                if client_index < MODBUS_CLIENT_COUNT:
-                    self.send_attempt(plant, self.create_request(generator), uses_modbus=True)
-                elif client_index < SINGLE_ATTEMPT_CLIENT_COUNT:
-                    self.send_attempt(plant, replace(self.create_request(generator), request_id=""), uses_modbus=False)
-                elif generator.random() < 0.15:
-                    self.send_to_both_gateways(plant, self.create_request(generator))
-                else:
-                    self.send_with_retries(plant, self.create_request(generator), generator)
+                self.send_next_request(plant, client_index, stop_event)
 
     @contextlib.contextmanager
-    def generate_load(self, plant: Plant) -> Iterator[None]:
+    def generate_load(self, plant: Gateways) -> Iterator[None]:
         """Runs the clients against one run of the plant, paced by plant time."""
         self.attempts = [replace(attempt, is_from_earlier_run=True) for attempt in self.attempts]
         stop_event = threading.Event()

@@ -7,6 +7,7 @@ import os
 import re
 import signal
 import time
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
@@ -26,26 +27,37 @@ def read_parent_id(process_id: int) -> int:
     return 0 if state == "Z" else int(parent_id)
 
 
-class Plant:
-    def __init__(self, directory: Path, options: list[object]) -> None:
-        output = run_program("up", "--directory", directory, "--allow-modbus-writes", "--history-mib", 16384, *options)
-        self.directory = directory
-        self.launcher_id = int(re.findall(r"as process (\d+)", output)[0])
-        self.http_ports = [int(port) for port in re.findall(r":(\d+)/api/", output)]
-        self.modbus_ports = [int(port) for port in re.findall(r"Modbus TCP [\d.]+:(\d+)", output)]
-        self.token = (directory / "operator/token").read_text().strip()
-        self.time_ms = 0.0
-        self.polled_gateway_index = 0
-        self.is_running = True
+@dataclass
+class Gateways:
+    """What a client knows of a plant. Each list has an element for each gateway."""
+
+    addresses: list[str]
+    http_ports: list[int]
+    modbus_ports: list[int]
+    token: str
+    time_ms: float = 0.0
 
     def send_request(self, gateway_index: int, path: str, body: object, timeout_s: float) -> tuple[int, bytes]:
         """Returns the HTTP status and body. A body other than None makes the request a POST."""
-        with contextlib.closing(http.client.HTTPConnection("127.0.0.1", self.http_ports[gateway_index],
-                                                           timeout_s)) as connection:
+        with contextlib.closing(http.client.HTTPConnection(self.addresses[gateway_index],
+                                                           self.http_ports[gateway_index], timeout_s)) as connection:
             method, text = ("GET", None) if body is None else ("POST", json.dumps(body))
             connection.request(method, f"/api/v1/{path}", text, {"Authorization": f"Bearer {self.token}"})
             response = connection.getresponse()
             return response.status, response.read()
+
+
+class Plant(Gateways):
+    def __init__(self, directory: Path, options: list[object]) -> None:
+        output = run_program("up", "--directory", directory, "--allow-modbus-writes", "--history-mib", 16384, *options)
+        self.directory = directory
+        self.launcher_id = int(re.findall(r"as process (\d+)", output)[0])
+        http_ports = [int(port) for port in re.findall(r":(\d+)/api/", output)]
+        modbus_ports = [int(port) for port in re.findall(r"Modbus TCP [\d.]+:(\d+)", output)]
+        super().__init__(["127.0.0.1"] * len(http_ports), http_ports, modbus_ports,
+                         (directory / "operator/token").read_text().strip())
+        self.polled_gateway_index = 0
+        self.is_running = True
 
     def wait_until(self, plant_ms: float) -> None:
         """Polls the gateways, keeping time_ms current, until plant time reaches plant_ms."""

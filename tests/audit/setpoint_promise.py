@@ -5,7 +5,7 @@ import itertools
 import math
 import struct
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
 
 from .evidence import CYCLE_US, Row, UnitHistory, list_nodes
@@ -76,6 +76,10 @@ def is_valid_value(unit: UnitHistory, attempt: Attempt) -> bool:
 
 
 def check_replies(unit: UnitHistory, attempts: list[Attempt]) -> Iterator[Violation]:
+    return check_register_replies(attempts, lambda attempt: is_valid_value(unit, attempt))
+
+
+def check_register_replies(attempts: list[Attempt], is_valid: Callable[[Attempt], bool]) -> Iterator[Violation]:
     """Checks that the replies are those of one register whose versions follow real-time order."""
     acknowledged = RunningMaximum([(item.replied_time, item.version) for item in attempts if item.version is not None])
     for request in group_requests(attempts):
@@ -87,7 +91,7 @@ def check_replies(unit: UnitHistory, attempts: list[Attempt]) -> Iterator[Violat
             yield create_violation("version_not_newer", first, versions)
         if {"refused", "acknowledged"} <= {attempt.result for attempt in request}:
             yield create_violation("refused_and_acknowledged", first)
-        if not is_valid_value(unit, first):
+        if not is_valid(first):
             if any(attempt.result == "acknowledged" for attempt in request):
                 yield create_violation("invalid_acknowledged", first)
         else:

@@ -8,6 +8,7 @@ import subprocess
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from pathlib import Path
 
 from background import start_peerex
 from program import run_peerex, write_scenario
@@ -113,18 +114,22 @@ class Proxy(threading.Thread):
             copy_bytes(client, server)
             reverse_thread.join()
 
-    @contextmanager
-    def start_host(
-        self, name: str, *arguments: object, settings: str = "failure_timeout_ms = 1000", **shares: str
-    ) -> Iterator[subprocess.Popen[str]]:
-        """Runs scenario.toml in the directory `name`. The keyword HOST_share replaces that host's share."""
+    def write_placement(self, name: str, settings: str, shares: dict[str, str]) -> Path:
+        """Writes the placement file of host `name`. The key HOST_share replaces that host's share."""
         text = settings + "\n"
         for host, share in self.shares.items():
             address = "127.0.0.2" if host == name else "127.0.0.1"
             port = self.sockets[host].getsockname()[1]
             text += f'[[host]]\nname = "{host}"\naddress = "{address}"\nport = {port}\n'
             text += shares.get(f"{host}_share", share) + "\n"
-        placement = write_scenario(text, f"{name}.toml")
+        return write_scenario(text, f"{name}.toml")
+
+    @contextmanager
+    def start_host(
+        self, name: str, *arguments: object, settings: str = "failure_timeout_ms = 1000", **shares: str
+    ) -> Iterator[subprocess.Popen[str]]:
+        """Runs scenario.toml in the directory `name`. The keyword HOST_share replaces that host's share."""
+        placement = self.write_placement(name, settings, shares)
         with start_peerex(
             "host", "scenario.toml", "--placement", placement, "--name", name, "--output", name, "--jobs", 1, *arguments
         ) as process:

@@ -88,11 +88,11 @@ json GatewayClient::write_setpoint(const std::string& unit_name, json request) {
 std::optional<GatewayClient::Response> GatewayClient::send_request(const std::string& path,
                                                                    std::chrono::seconds timeout,
                                                                    const std::string& body) const {
-  const asio::ip::tcp::endpoint endpoint(asio::ip::make_address(endpoints_.address),
+  const asio::ip::tcp::endpoint endpoint(asio::ip::make_address(endpoints_.get_address(gateway_index_)),
                                          endpoints_.http_port + gateway_index_);
   http::request<http::string_body> request(body.empty() ? http::verb::get : http::verb::post, "/api/v1/" + path, 11,
                                            body);
-  request.set(http::field::host, fmt::format("{}:{}", endpoints_.address, endpoint.port()));
+  request.set(http::field::host, fmt::format("{}:{}", endpoints_.get_address(gateway_index_), endpoint.port()));
   if (!body.empty()) request.set(http::field::authorization, "Bearer " + directory_.load_token());
   request.prepare_payload();
 

@@ -32,6 +32,10 @@ export const hasToken = () => isValidToken(sessionStorage.getItem("token") ?? ""
 /** @param {string} token */
 export const storeToken = (token) => sessionStorage.setItem("token", token.trim());
 
+/** Returns HOST:PORT of each gateway. @param {PlantStatus} status */
+export const listGatewayAddresses = (status) =>
+  status.http_ports.map((port, index) => `${status.http_addresses?.[index] ?? location.hostname}:${port}`);
+
 export const getSelectedOrigin = () => selectedOrigin;
 
 /** @param {string} origin @returns {Promise<PlantStatus | null>} */
@@ -66,7 +70,7 @@ export async function fetchStatus() {
     selectedOrigin = origin;
     // Through a tunnel with another port number, the plant's ports mean nothing on this host.
     if (status.http_ports.includes(Number(location.port))) {
-      origins = status.http_ports.map((port) => `http://${location.hostname}:${port}`);
+      origins = listGatewayAddresses(status).map((address) => `http://${address}`);
     }
     if (!status.stale) break;
   }

@@ -1,23 +1,21 @@
 // The header's account of the gateways.
 
+import { listGatewayAddresses } from "./api.js";
 import { createElement, createReading, createSpan } from "./dom.js";
 import { formatNumber, formatPlantTime } from "./format.js";
 
 /** @typedef {import("./types").PlantStatus} PlantStatus */
 
-/** Links to the open page on the console of one gateway. @param {number} port @param {string} text */
-const createConsoleLink = (port, text) =>
-  createElement("a", { href: `http://${location.hostname}:${port}/${location.hash}` }, text);
-
-/** @param {number} port */
-const formatAddress = (port) => `${location.hostname}:${port}`;
+/** Links to the open page on the console of one gateway. @param {string} address @param {string} text */
+const createConsoleLink = (address, text) => createElement("a", { href: `http://${address}/${location.hash}` }, text);
 
 /** @param {PlantStatus} status */
 export function createConnectionReadings(status) {
-  const links = status.http_ports.map((port) => createConsoleLink(port, formatAddress(port)));
+  const links = listGatewayAddresses(status).map((address) => createConsoleLink(address, address));
   return [
     createReading("Plant time", formatPlantTime(status.plant_ms).slice(0, -2)),
     createReading("Speed", `${formatNumber(status.speed, 2)} ×`),
+    ...(status.run ? [createReading("Run", `${status.run.number} on ${status.run.simulator_host}`)] : []),
     createReading("Source", status.gateway),
     createReading("Consoles", createSpan("addresses", ...links)),
   ];
@@ -29,7 +27,7 @@ export function createConnectionReadings(status) {
  */
 export function createFailoverNotices(status, origin) {
   if (origin === location.origin) return [];
-  const port = Number(new URL(origin).port);
+  const address = new URL(origin).host;
   const text = `The gateway at ${location.host} gives no current data, so this page uses ${status.gateway}. Instead of reloading, open `;
-  return [createElement("div", { class: "warning" }, text, createConsoleLink(port, `http://${formatAddress(port)}/`))];
+  return [createElement("div", { class: "warning" }, text, createConsoleLink(address, `http://${address}/`))];
 }

@@ -39,7 +39,14 @@ json get_status(const FrontEnd& front_end) {
   status["plant_ms"] = to_ms(front_end.get_step_time_ns());
   status["speed"] = front_end.get_telemetry("speed");
   status["history_error"] = front_end.get_telemetry("history_error");
-  const GatewayEndpoints& endpoints = front_end.get_options().endpoints;
+  const FrontEndOptions& options = front_end.get_options();
+  const GatewayEndpoints& endpoints = options.endpoints;
+  if (options.run_number != 0) {
+    status["run"] = {{"number", options.run_number},
+                     {"simulator_host", options.simulator_host},
+                     {"first_cycle", options.first_cycle}};
+    status["http_addresses"] = endpoints.gateway_addresses;
+  }
   for (int index = 0; index < endpoints.gateway_count; ++index)
     status["http_ports"].push_back(endpoints.http_port + index);
   return status;
@@ -64,20 +71,36 @@ std::size_t parse_count(std::string_view key, std::string_view text) {
   return count;
 }
 
-json list_records(const FrontEnd& front_end, const HttpTarget& target) {
-  const auto query = target.parse_query({"unit", "offset", "limit"});
+/// In a plant on several hosts, copies the archives' indices here, and the record `name` unless that is empty.
+/// Returns false if an archive's host did not answer.
+Awaitable<bool> fetch_records(FrontEnd& front_end, std::string name) {
+  if (front_end.get_options().run_number == 0) co_return true;
+  json arguments{{"name", name}};
+  const json reply = co_await front_end.call_simulator(SimulatorCommand::kFetchRecords, std::move(arguments));
+  co_return reply.at("is_complete").get<bool>();
+}
+
+Awaitable<HttpResponse> list_records(const HttpCall& call) {
+  FrontEnd& front_end = call.front_end;
+  const auto query = call.target.parse_query({"unit", "offset", "limit"});
   const auto unit = query.contains("unit") ? std::optional(find_unit(front_end, query.at("unit"))) : std::nullopt;
   const std::size_t offset = query.contains("offset") ? parse_count("offset", query.at("offset")) : 0;
   const std::size_t limit = query.contains("limit") ? parse_count("limit", query.at("limit")) : kMaxRecordPageSize;
   if (limit > kMaxRecordPageSize) throw InputError("limit: expected at most {}, got {}", kMaxRecordPageSize, limit);
+  std::ignore = co_await fetch_records(front_end, std::string());
   const RecordIndex index(front_end.get_options().directory, front_end.get_model().get_plant());
-  return index.list_records(unit, offset, limit);
+  co_return make_json_response(index.list_records(unit, offset, limit));
 }
 
 Awaitable<HttpResponse> download_record(const HttpCall& call) {
   const std::string& file_name = call.argument;
+  const bool has_all_archives = co_await fetch_records(call.front_end, std::filesystem::path(file_name).stem());
   const RecordIndex index(call.front_end.get_options().directory, call.front_end.get_model().get_plant());
   std::optional<std::string> content = index.read_record_file(file_name);
+  if (!content && !has_all_archives) {
+    throw HttpError(HttpStatus::service_unavailable,
+                    fmt::format("an archive's host does not answer, and no other has \"{}\"", file_name));
+  }
   if (!content)
     throw HttpError(HttpStatus::not_found, fmt::format("no archive has a complete, intact copy of \"{}\"", file_name));
   HttpResponse response = make_response(std::move(*content), "application/octet-stream");
@@ -232,7 +255,6 @@ json get_unit_document(const HttpCall& call) { return get_unit_status(call.front
 json get_alarms_document(const HttpCall& call) { return describe_alarms(call.front_end.get_model()); }
 json get_network_document(const HttpCall& call) { return require_telemetry(call.front_end, "network"); }
 json get_faults_document(const HttpCall& call) { return require_telemetry(call.front_end, "faults"); }
-json get_records_document(const HttpCall& call) { return list_records(call.front_end, call.target); }
 
 constexpr auto kRoutes = std::to_array<HttpRoute>({
     {http::verb::get, "/api/v1/status", serve_json<get_plant_document>},
@@ -244,7 +266,7 @@ constexpr auto kRoutes = std::to_array<HttpRoute>({
     {http::verb::get, "/api/v1/alarms/events", get_alarm_events},
     {http::verb::get, "/api/v1/network", serve_json<get_network_document>},
     {http::verb::get, "/api/v1/network/trend", get_network_trend},
-    {http::verb::get, "/api/v1/records", serve_json<get_records_document>},
+    {http::verb::get, "/api/v1/records", list_records},
     {http::verb::get, "/api/v1/records/*", download_record},
     {http::verb::get, "/api/v1/faults", serve_json<get_faults_document>},
     {http::verb::post, "/api/v1/faults", inject_fault},

@@ -37,8 +37,10 @@ std::vector<std::string> list_console_origins(const GatewayEndpoints& endpoints,
                     fmt::format("Host \"{}\" is neither localhost nor this gateway's IP address", host));
   }
   std::vector origins{fmt::format("http://{}", host)};
-  for (int index = 0; index < endpoints.gateway_count; ++index)
-    origins.push_back(fmt::format("http://{}:{}", name, endpoints.http_port + index));
+  for (int index = 0; index < endpoints.gateway_count; ++index) {
+    const std::string& gateway_host = endpoints.gateway_addresses.empty() ? name : endpoints.get_address(index);
+    origins.push_back(fmt::format("http://{}:{}", gateway_host, endpoints.http_port + index));
+  }
   return origins;
 }
 

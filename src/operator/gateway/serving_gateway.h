@@ -10,6 +10,10 @@ struct FrontEndOptions {
   GatewayEndpoints endpoints;
   std::string token;
   bool allow_modbus_writes = false;
+  /// In a plant on several hosts, these describe the run; otherwise run_number is 0.
+  std::uint64_t run_number = 0;
+  std::string simulator_host;
+  Cycle first_cycle = 0;
 };
 
 /// Returns a gateway that also serves HTTP and Modbus TCP, on a thread of its process. Its steps produce exactly what

@@ -39,6 +39,10 @@ FileDescriptor open_control_listener(const PlantDirectory& directory) {
   return listener;
 }
 
+FileDescriptor accept_control_connection(const FileDescriptor& listener) {
+  return FileDescriptor(accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+}
+
 FileDescriptor send_simulator_request(const PlantDirectory& directory, SimulatorCommand command,
                                       nlohmann::json arguments, int flags) {
   arguments["version"] = kControlProtocolVersion;
@@ -66,12 +70,12 @@ bool send_control_packet(int connection, std::string_view packet) {
   return send(connection, packet.data(), packet.size(), MSG_DONTWAIT | MSG_NOSIGNAL) >= 0;
 }
 
-std::optional<std::string> receive_control_packet(int connection) {
+std::optional<std::string> receive_control_packet(int connection, int flags) {
   std::array<char, kMaxControlPacketBytes> buffer;
   ssize_t size = 0;
   // If the peer sends and closes during the call, the end of the connection can be reported ahead of that packet.
   for (int attempt = 0; attempt < 2 && size == 0; ++attempt)
-    size = TEMP_FAILURE_RETRY(recv(connection, buffer.data(), buffer.size(), 0));
+    size = TEMP_FAILURE_RETRY(recv(connection, buffer.data(), buffer.size(), flags));
   if (size < 0 && errno == EAGAIN) return std::nullopt;
   return std::string(buffer.data(), std::max<ssize_t>(size, 0));
 }

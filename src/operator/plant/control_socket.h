@@ -10,9 +10,18 @@
 
 namespace peerex {
 
-enum class SimulatorCommand : std::uint8_t { kSetpoint, kFault, kTelemetry, kEcho, kStop, kClear, kTrend };
+enum class SimulatorCommand : std::uint8_t {
+  kSetpoint,
+  kFault,
+  kTelemetry,
+  kEcho,
+  kStop,
+  kClear,
+  kTrend,
+  kFetchRecords
+};
 constexpr auto get_enum_names(SimulatorCommand) {
-  return make_names("setpoint", "fault", "telemetry", "echo", "stop", "clear", "trend");
+  return make_names("setpoint", "fault", "telemetry", "echo", "stop", "clear", "trend", "fetch_records");
 }
 
 inline constexpr int kControlProtocolVersion = 1;
@@ -28,6 +37,8 @@ struct EchoFrameHeader {
 
 /// Returns a non-blocking listener. Requires the directory's lock.
 [[nodiscard]] FileDescriptor open_control_listener(const PlantDirectory& directory);
+/// Returns a non-blocking connection, or an invalid descriptor if none is waiting.
+[[nodiscard]] FileDescriptor accept_control_connection(const FileDescriptor& listener);
 
 /// Connects with the socket type flags `flags`, and sends a request. Throws std::system_error.
 [[nodiscard]] FileDescriptor send_simulator_request(const PlantDirectory& directory, SimulatorCommand command,
@@ -40,7 +51,7 @@ nlohmann::json receive_simulator_reply(int connection);
 /// Never blocks. Returns false, with errno set, on failure.
 bool send_control_packet(int connection, std::string_view packet);
 /// Returns nullopt if a non-blocking connection has no packet, and an empty string if the connection has ended.
-[[nodiscard]] std::optional<std::string> receive_control_packet(int connection);
+[[nodiscard]] std::optional<std::string> receive_control_packet(int connection, int flags = 0);
 
 /// Serialises `value`, replacing invalid UTF-8, which an error message can quote from its input.
 [[nodiscard]] inline std::string format_json(const nlohmann::json& value) {

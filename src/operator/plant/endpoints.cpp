@@ -41,7 +41,7 @@ FileDescriptor reserve_port(in_addr address, int port) {
 }  // namespace
 
 std::string GatewayEndpoints::format_url(int gateway_index) const {
-  return fmt::format("http://{}:{}/", address, http_port + gateway_index);
+  return fmt::format("http://{}:{}/", get_address(gateway_index), http_port + gateway_index);
 }
 
 int PortReservations::reserve_ports(const GatewayEndpoints& endpoints, int first_port, bool may_search) {

@@ -9,12 +9,17 @@ namespace peerex {
 
 /// Where a plant's gateways listen. Gateway n, counted from 0, uses http_port + n and modbus_port + n.
 struct GatewayEndpoints {
-  /// An IPv4 address.
+  /// The IPv4 address on which this host listens.
   std::string address = "127.0.0.1";
   int http_port = 8470;
   int modbus_port = 5020;
   int gateway_count = 0;
+  /// In a plant on several hosts, the IPv4 address of each gateway's host; otherwise empty.
+  std::vector<std::string> gateway_addresses;
 
+  [[nodiscard]] const std::string& get_address(int gateway_index) const {
+    return gateway_addresses.empty() ? address : gateway_addresses[gateway_index];
+  }
   [[nodiscard]] std::string format_url(int gateway_index) const;
 };
 

@@ -87,6 +87,10 @@ PlantState PlantDirectory::read_state() const try {
                      state["format_version"].dump());
   }
   PlantState result = state;
+  if (exists(get_host_path()))
+    nlohmann::json::parse(read_file(get_host_path()))
+        .at("gateway_addresses")
+        .get_to(result.endpoints.gateway_addresses);
   result.has_finished = state.value("has_finished", result.exit_status != PlantState().exit_status);
   return result;
 } catch (const nlohmann::json::exception& error) {

@@ -34,6 +34,8 @@ class PlantDirectory {
   [[nodiscard]] std::filesystem::path get_scenario_path() const { return get_state_directory() / "scenario.toml"; }
   [[nodiscard]] std::filesystem::path get_log_path() const { return get_state_directory() / "log"; }
   [[nodiscard]] std::filesystem::path get_token_path() const { return get_state_directory() / "token"; }
+  /// Exists only if the directory holds one host's share of a plant on several.
+  [[nodiscard]] std::filesystem::path get_host_path() const { return get_state_directory() / "host.json"; }
   /// Only earlier releases write this file.
   [[nodiscard]] std::filesystem::path get_request_ids_path() const { return get_state_directory() / "request-ids.v1"; }
   /// The records that are lost as not_archived, in the format of an archive's index.

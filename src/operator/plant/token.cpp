@@ -16,6 +16,13 @@ std::string generate_token() {
   return fmt::format("{:02x}", fmt::join(bytes, ""));
 }
 
+std::string derive_token(std::span<const unsigned char, 32> secret) {
+  check_system_call(sodium_init(), "sodium_init");
+  std::array<std::uint8_t, 16> bytes{};
+  crypto_kdf_derive_from_key(bytes.data(), bytes.size(), 1, "operator", secret.data());
+  return fmt::format("{:02x}", fmt::join(bytes, ""));
+}
+
 bool is_same_token(std::string_view first, std::string_view second) {
   return first.size() == second.size() && sodium_memcmp(first.data(), second.data(), first.size()) == 0;
 }

@@ -28,7 +28,7 @@ void rotate_directories(const std::filesystem::path& newest) {
 
 }  // namespace
 
-void keep_previous_run(const PlantDirectory& directory) {
+void keep_previous_run(const PlantDirectory& directory, bool moves_log) {
   const std::filesystem::path& source = directory.get_path();
   const std::filesystem::path destination = directory.get_state_directory() / "previous";
   if (!exists(source / "history") || !exists(source / "replay.toml")) return;
@@ -41,7 +41,7 @@ void keep_previous_run(const PlantDirectory& directory) {
   for (const std::filesystem::path& path :
        {source / "report.json", source / "report.html", source / "junit.xml", source / kInitialStateDirectory,
         directory.get_log_path(), source / "history"}) {
-    if (exists(path)) rename(path, destination / path.filename());
+    if (exists(path) && (moves_log || path != directory.get_log_path())) rename(path, destination / path.filename());
   }
 }
 

@@ -6,8 +6,8 @@
 
 namespace peerex {
 
-/// Moves the history, reports and log of the directory's run to operator/previous, and deletes the oldest such run.
-void keep_previous_run(const PlantDirectory& directory);
+/// Moves the history and reports of the directory's run to operator/previous, and deletes the oldest such run.
+void keep_previous_run(const PlantDirectory& directory, bool moves_log);
 
 /// Holds, if the disk has it, the space that the next start needs for its directories and its log.
 void reserve_start_space(const PlantDirectory& directory);

@@ -26,8 +26,8 @@ constexpr int kCheckNiceValue = 5;
 
 }  // namespace
 
-HistoryChecker::HistoryChecker(const PlantConfig& plant, const RunOptions& options)
-    : plant_(plant), options_(options), cpus_(get_allowed_cpus()), next_check_ns_(kMinCheckIntervalNs) {}
+HistoryChecker::HistoryChecker(const PlantConfig& plant, const RunOptions& options, const CheckHooks& hooks)
+    : plant_(plant), options_(options), hooks_(hooks), cpus_(get_allowed_cpus()), next_check_ns_(kMinCheckIntervalNs) {}
 
 void HistoryChecker::advance(SimulationControl& control) {
   const TimeNs time_ns = control.get_time_ns();
@@ -47,13 +47,14 @@ void HistoryChecker::advance(SimulationControl& control) {
   history.limit_deletion(has_verdict ? get_first_row_time_ns(get_next_window_start_ns(findings_, plant_)) : kNever);
   const RetentionState retention = history.get_retention_state();
   control.get_replay_log().remove_ended_logs(retention.retained_from_ns, history);
-  if (!retention.is_blocked || time_ns < next_check_ns_) return;
+  if (!(retention.is_blocked || hooks_.on_findings) || time_ns < next_check_ns_) return;
 
   next_check_ns_ = time_ns + kMinCheckIntervalNs;
   running_check_ =
       std::async(std::launch::async, [this, check = prepare_check(control, time_ns - kRowDelayNs)]() mutable {
         set_allowed_cpus(cpus_);
         setpriority(PRIO_PROCESS, gettid(), kCheckNiceValue);
+        if (hooks_.fetch_records) hooks_.fetch_records();
         check();
         return check.get_future().get();
       });
@@ -61,6 +62,7 @@ void HistoryChecker::advance(SimulationControl& control) {
 
 void HistoryChecker::finish(SimulationControl& control, TimeNs end_ns) {
   running_check_ = {};
+  if (hooks_.fetch_records) hooks_.fetch_records();
   final_check_ = prepare_check(control, end_ns);
   HistoryWriter& history = control.get_history();
   history.limit_deletion(0);
@@ -101,6 +103,7 @@ void HistoryChecker::accept_result(CheckResult result) {
   if (result.verdict >= Verdict::kOutside && result.verdict > findings_.verdict)
     options_.on_warning(fmt::format("the verdict is now {}: {}\n", get_name(result.verdict), describe_verdict(result)));
   findings_ = std::move(result);
+  if (hooks_.on_findings) hooks_.on_findings(findings_);
 }
 
 /// A check reads the record files later than its rows, so it can miss the fault that has erased them. The next check

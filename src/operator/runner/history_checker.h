@@ -9,11 +9,19 @@
 
 namespace peerex {
 
+/// For a run whose history is lost with its host. Both are optional.
+struct CheckHooks {
+  /// Brings the record files up to date. Called before each check, on any thread.
+  std::function<void()> fetch_records;
+  /// Receives the findings of each check. If it is set, the checks do not wait until retention needs them.
+  std::function<void(const CheckResult&)> on_findings;
+};
+
 /// Checks a running plant's history on a background thread, and lets retention delete only what has been checked.
 class HistoryChecker {
  public:
   /// Call it before any thread is pinned. The arguments outlive the checker.
-  HistoryChecker(const PlantConfig& plant, const RunOptions& options);
+  HistoryChecker(const PlantConfig& plant, const RunOptions& options, const CheckHooks& hooks);
 
   /// Call it from SimulationOptions::on_cycle. It waits only if the checks fall far behind the plant.
   void advance(SimulationControl& control);
@@ -30,6 +38,7 @@ class HistoryChecker {
 
   const PlantConfig& plant_;
   const RunOptions& options_;
+  const CheckHooks& hooks_;
   std::vector<int> cpus_;
   CheckResult findings_;
   TimeNs next_poll_ns_ = 0;

@@ -33,9 +33,9 @@ void save_initial_state(const PlantDirectory& directory) {
              fs::copy_options::create_hard_links);
 }
 
-void select_initial_setpoints(const PlantDirectory& directory, const Scenario& scenario, RunOptions& options) {
+void select_initial_setpoints(std::vector<Setpoint> stored_setpoints, const Scenario& scenario, RunOptions& options) {
   std::vector<Setpoint>& setpoints = options.simulation.initial_setpoints;
-  setpoints = read_stored_setpoints(directory, scenario.plant);
+  setpoints = std::move(stored_setpoints);
   try {
     const StationPhysics validated_operating_point(scenario, 0, setpoints);
   } catch (const InputError& error) {
@@ -54,7 +54,7 @@ void restore_initial_state(const Scenario& scenario, RunOptions& options) {
   if (*relative(source.get_path(), absolute(output.get_path())).begin() != "..")
     throw InputError("initial_state: {} is inside the output directory; choose another --output",
                      source.get_path().string());
-  select_initial_setpoints(source, scenario, options);
+  select_initial_setpoints(read_stored_setpoints(source, scenario.plant), scenario, options);
   options.prepare_directory = [source, output, &scenario] {
     copy_state(source, output, fs::copy_options::none);
     migrate_stores(output, scenario.plant);

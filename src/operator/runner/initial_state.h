@@ -10,8 +10,8 @@ namespace peerex {
 /// Copies the nodes' disks and the request ids. Requires that no node runs.
 void save_initial_state(const PlantDirectory& directory);
 
-/// Makes the machines start in equilibrium with the setpoints that `directory` stores, if there is one.
-void select_initial_setpoints(const PlantDirectory& directory, const Scenario& scenario, RunOptions& options);
+/// Makes the machines start in equilibrium with the units' `stored_setpoints`, if there is one.
+void select_initial_setpoints(std::vector<Setpoint> stored_setpoints, const Scenario& scenario, RunOptions& options);
 
 /// Makes the run start from scenario.initial_state. `scenario` outlives the run. Throws InputError if it cannot.
 void restore_initial_state(const Scenario& scenario, RunOptions& options);

@@ -1,12 +1,12 @@
 #pragma once
 
-#include "operator/gateway/serving_gateway.h"
-#include "simulator/runner/runner.h"
+#include "operator/runner/plant_run.h"
 
 namespace peerex {
 
 struct PlantRunnerOptions {
-  std::string address = GatewayEndpoints().address;
+  /// Unset: 127.0.0.1, or the host's address in its placement.
+  std::optional<std::string> address;
   /// Unset: the directory's previous port or the default, or else the next free one.
   std::optional<int> http_port;
   std::optional<int> modbus_port;
@@ -18,14 +18,10 @@ struct PlantRunnerOptions {
 /// Keeps a plant running in one directory. Each PlantRunner makes one run on the same node data.
 class PlantRunner {
  public:
-  /// Runs and reports one scenario, and returns its exit status.
-  using RunFunction = std::function<int(const Scenario&, const RunOptions&)>;
-
   /// Claims the directory and the ports. Throws InputError. It starts no thread, so the caller may fork afterwards.
   PlantRunner(const PlantDirectory& directory, Scenario scenario, const PlantRunnerOptions& options);
 
   [[nodiscard]] const FrontEndOptions& get_front_end_options() const { return front_end_; }
-  [[nodiscard]] const Layout& get_layout() const { return scenario_.plant.layout; }
 
   /// Returns the run's exit status, after `peerex down`, SIGINT or SIGTERM. `on_ready` is called once,
   /// when the warm-up has ended.
@@ -33,11 +29,7 @@ class PlantRunner {
 
  private:
   void prepare_run(RunOptions& options);
-  void reject_other_cycle_length() const;
-  /// Calls `write`, and warns of the first failure. A full or failing disk must not stop the plant.
-  void try_write(const RunOptions& options, const std::function<void()>& write);
-  void extend_cycle_limit(TimeNs time_ns);
-  [[nodiscard]] Cycle get_cycle(TimeNs time_ns) const;
+  void extend_cycle_limit(Cycle cycle);
 
   Scenario scenario_;
   std::size_t max_event_count_;
@@ -46,7 +38,6 @@ class PlantRunner {
   PlantState state_;
   PortReservations ports_;
   FileDescriptor control_listener_;
-  bool has_reported_write_error_ = false;
 };
 
 }  // namespace peerex

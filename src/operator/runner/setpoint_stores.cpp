@@ -100,6 +100,20 @@ void record_plant_identity(const PlantDirectory& directory, const PlantConfig& p
   sync_directory(directory.get_state_directory());
 }
 
+std::optional<std::string> find_store_defect(const PlantDirectory& directory, const PlantConfig& plant, UnitId unit,
+                                             int controller_index) {
+  const fs::path path = get_store_path(directory, plant.layout, unit, controller_index);
+  const auto header = read_store_header(path, get_store_identity(plant, unit));
+  return header ? std::nullopt : std::optional(fmt::format("{} {}", path.string(), header.error()));
+}
+
+Event make_lost_disk_event(const PlantConfig& plant, NodeId node) {
+  return {.type = EventType::kCrash,
+          .duration_ns = from_us(plant.timing.cycle_us),
+          .target = node,
+          .disk = DiskState::kEmpty};
+}
+
 std::string add_lost_stores(const PlantDirectory& directory, Scenario& scenario) {
   const PlantConfig& plant = scenario.plant;
   const int previous_unit_count = read_plant_identity(directory).unit_count;
@@ -107,15 +121,12 @@ std::string add_lost_stores(const PlantDirectory& directory, Scenario& scenario)
   for (int unit = 0; unit < plant.layout.unit_count; ++unit) {
     if (unit >= previous_unit_count && !has_node_directory(directory, plant.layout, unit)) continue;
     for (int index = 0; index < int{kControllersPerUnit}; ++index) {
-      const fs::path path = get_store_path(directory, plant.layout, unit, index);
-      const auto header = read_store_header(path, get_store_identity(plant, unit));
-      if (header) continue;
-      create_durable_directories(path.parent_path());
-      scenario.events.push_back({.type = EventType::kCrash,
-                                 .duration_ns = from_us(plant.timing.cycle_us),
-                                 .target = plant.layout.get_node(NodeRole::kController, unit, index),
-                                 .disk = DiskState::kEmpty});
-      messages += fmt::format("{} {}, and counts as a lost disk\n", path.string(), header.error());
+      const std::optional<std::string> defect = find_store_defect(directory, plant, unit, index);
+      if (!defect) continue;
+      const NodeId node = plant.layout.get_node(NodeRole::kController, unit, index);
+      create_durable_directories(directory.get_node_directory(plant.layout, node));
+      scenario.events.push_back(make_lost_disk_event(plant, node));
+      messages += fmt::format("{}, and counts as a lost disk\n", *defect);
     }
   }
   return messages;

@@ -17,6 +17,12 @@ namespace peerex {
 /// Records the plant's identifier, and that its units have had stores. Call it once their files exist.
 void record_plant_identity(const PlantDirectory& directory, const PlantConfig& plant);
 
+/// Returns why a controller cannot use its store, or nullopt if it can.
+[[nodiscard]] std::optional<std::string> find_store_defect(const PlantDirectory& directory, const PlantConfig& plant,
+                                                           UnitId unit, int controller_index);
+/// Returns the event by which a run starts with the loss of a node's disk.
+[[nodiscard]] Event make_lost_disk_event(const PlantConfig& plant, NodeId node);
+
 /// Finds each controller that has had a store and now has none that it can use. Gives it a directory, so that it does
 /// not get the store of a new plant, and adds the loss of its disk to the scenario. Returns a line about each.
 [[nodiscard]] std::string add_lost_stores(const PlantDirectory& directory, Scenario& scenario);

@@ -1,7 +1,6 @@
 #include "operator/service/simulator_service.h"
 
 #include <fmt/format.h>
-#include <sys/socket.h>
 
 #include "config/names.h"
 #include "config/schedule.h"
@@ -27,9 +26,10 @@ void send_error(int socket, std::string_view message) {
 
 }  // namespace
 
-SimulatorService::SimulatorService(const Scenario& scenario, const FileDescriptor& listener, TriggerJournal& triggers)
+SimulatorService::SimulatorService(const Scenario& scenario, const ConnectionSource& accept_connection,
+                                   TriggerJournal& triggers)
     : plant_(scenario.plant),
-      listener_(listener),
+      accept_connection_(accept_connection),
       triggers_(triggers),
       faults_(scenario),
       telemetry_time_ns_(scenario.start == StartMode::kCold ? 0
@@ -46,7 +46,7 @@ void SimulatorService::serve_requests(SimulationControl& control) {
   }
   echo_server_.send_frames(control);
   while (connections_.size() + trigger_requests_.size() < kMaxConnectionCount) {
-    FileDescriptor socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    FileDescriptor socket = accept_connection_();
     if (socket.get() < 0) break;
     connections_.push_back({std::move(socket), Clock::now() + kRequestTimeout});
   }
@@ -114,6 +114,8 @@ std::string SimulatorService::handle_request(SimulationControl& control, const j
     }
     case SimulatorCommand::kStop:
       is_stop_requested_ = true;
+      break;
+    case SimulatorCommand::kFetchRecords:
       break;
   }
   return "{}";

@@ -12,11 +12,14 @@
 
 namespace peerex {
 
+/// Returns a non-blocking connection of the control socket, or an invalid descriptor if none is waiting.
+using ConnectionSource = std::function<FileDescriptor()>;
+
 /// The simulator's end of the control socket during one run.
 class SimulatorService {
  public:
   /// The arguments outlive the service.
-  SimulatorService(const Scenario& scenario, const FileDescriptor& listener, TriggerJournal& triggers);
+  SimulatorService(const Scenario& scenario, const ConnectionSource& accept_connection, TriggerJournal& triggers);
 
   /// Answers the waiting requests; it waits for no client. Call it from SimulationOptions::on_cycle.
   void serve_requests(SimulationControl& control);
@@ -53,7 +56,7 @@ class SimulatorService {
   void update_telemetry(SimulationControl& control);
 
   const PlantConfig& plant_;
-  const FileDescriptor& listener_;
+  const ConnectionSource& accept_connection_;
   std::vector<Connection> connections_;
   EchoServer echo_server_;
   TriggerJournal& triggers_;

@@ -16,13 +16,16 @@ constexpr Cycle kDetectionCycleCount = 3;
 
 }  // namespace
 
-TriggerJournal::TriggerJournal(const PlantDirectory& directory, const PlantConfig& plant)
+TriggerJournal::TriggerJournal(const PlantDirectory& directory, const PlantConfig& plant,
+                               const TriggerReplication& replication)
     : path_(directory.get_state_directory() / "triggers.bin"),
       plant_(plant),
+      replication_(replication),
       accepted_cycles_(plant.layout.unit_count),
       slots_(kSlotCount) {
   const std::string content = exists(path_) ? read_file(path_) : "";
   std::memcpy(static_cast<void*>(slots_.data()), content.data(), std::min(content.size(), kSlotCount * sizeof(Slot)));
+  std::ranges::transform(replication.initial_triggers, slots_.begin(), make_slot);
 }
 
 TriggerJournal::Slot TriggerJournal::make_slot(const Trigger& trigger) {
@@ -79,7 +82,15 @@ bool TriggerJournal::add_trigger(UnitId unit, Cycle cycle) {
 void TriggerJournal::write_changes() {
   const std::scoped_lock lock(mutex_);
   if (!has_changed_) return;
-  overwrite_file(path_, std::as_bytes(std::span(slots_)));
+  if (replication_.store_triggers) {
+    std::vector<Trigger> triggers;
+    for (const Slot& slot : slots_) {
+      if (is_used(slot)) triggers.emplace_back(slot.unit, slot.trigger_cycle);
+    }
+    replication_.store_triggers(triggers);
+  } else {
+    overwrite_file(path_, std::as_bytes(std::span(slots_)));
+  }
   has_changed_ = false;
 }
 

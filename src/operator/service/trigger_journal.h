@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <mutex>
 #include <set>
 
@@ -8,12 +9,22 @@
 
 namespace peerex {
 
+/// A unit and its trigger's cycle.
+using Trigger = std::pair<UnitId, Cycle>;
+
+/// Keeps a journal's triggers on several hosts.
+struct TriggerReplication {
+  std::vector<Trigger> initial_triggers;
+  /// Makes all of the journal's triggers durable, or throws std::system_error. If unset, the journal uses its file.
+  std::function<void(const std::vector<Trigger>&)> store_triggers;
+};
+
 /// Stores each trigger that a client was told of, until an archive has an outcome of it. The nodes take tens of
 /// milliseconds to store a trigger, and forget it if the plant is killed before. Thread-safe.
 class TriggerJournal {
  public:
-  /// Loads the triggers of earlier runs. `plant` outlives the journal.
-  TriggerJournal(const PlantDirectory& directory, const PlantConfig& plant);
+  /// Loads the triggers of earlier runs. `plant` and `replication` outlive the journal.
+  TriggerJournal(const PlantDirectory& directory, const PlantConfig& plant, const TriggerReplication& replication);
 
   /// Returns a not_archived report for each record of each stored trigger.
   [[nodiscard]] std::vector<RecordObservation> list_unarchived_records() const;
@@ -25,8 +36,6 @@ class TriggerJournal {
   void write_changes();
 
  private:
-  using Trigger = std::pair<UnitId, Cycle>;
-
   /// Stored as bytes. One whose checksum does not match is free.
   struct Slot {
     Cycle trigger_cycle = 0;
@@ -42,6 +51,7 @@ class TriggerJournal {
 
   std::filesystem::path path_;
   const PlantConfig& plant_;
+  const TriggerReplication& replication_;
   mutable std::mutex mutex_;
   /// For each unit, the cycles of its newest accepted triggers.
   std::vector<std::set<Cycle>> accepted_cycles_;

@@ -1,0 +1,2 @@
+peerex_add_module(operator_distributed MODULES core config checker history report nodes_archive nodes_factory storage
+                  simulator_runner cluster_link cluster_remote cluster_takeover operator_plant operator_runner)

@@ -1,0 +1,146 @@
+#include "operator/distributed/host_directory.h"
+
+#include "cluster/link/host_sockets.h"
+#include "core/error.h"
+#include "history/checksum.h"
+#include "nodes/factory/factory.h"
+#include "operator/plant/token.h"
+#include "operator/runner/earlier_runs.h"
+#include "operator/runner/setpoint_stores.h"
+#include "storage/data_directory.h"
+
+namespace peerex {
+
+using nlohmann::json;
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Setpoint, version, value_pu, mode)
+
+HostDirectory::HostDirectory(const PlantDirectory& directory, Scenario scenario, Placement placement, HostId self,
+                             const PlantRunnerOptions& options)
+    : scenario_(std::move(scenario)), placement_(std::move(placement)), self_(self), front_end_{directory} {
+  scenario_.duration_ns = kNever;
+  validate_running_plant(scenario_);
+  lock_ = directory.acquire_lock();
+  if (!exists(directory.get_host_path()) && (directory.has_state() || exists(directory.get_path() / "nodes"))) {
+    throw InputError("directory {} holds a plant that ran without --placement; choose another --directory",
+                     directory.get_path().string());
+  }
+  reject_other_cycle_length(directory, scenario_);
+  if (directory.has_state()) {
+    state_ = directory.read_state();
+    if (!state_.has_finished) directory.sync_files();
+  }
+  // Limits that exclude a stored setpoint are refused before they replace the stored scenario.
+  scenario_.plant.identifier = find_plant_identifier(directory, scenario_.plant.layout);
+  std::ignore = read_stored_setpoints(directory, scenario_.plant);
+  // The hosts agree on the identifier later.
+  scenario_.plant.identifier = 0;
+  reserve_ports(options);
+  release_start_space(directory);
+  record_host();
+
+  const std::string token = derive_token(placement_.key);
+  replace_file(directory.get_token_path(), token + '\n', 0600);
+  front_end_ = {directory, state_.endpoints, token, options.allow_modbus_writes};
+  control_listener_ = open_control_listener(directory);
+  store_scenario(directory, scenario_);
+  state_ = {.endpoints = state_.endpoints};
+  directory.write_state(state_);
+}
+
+void HostDirectory::reserve_ports(const PlantRunnerOptions& options) {
+  const Layout& layout = scenario_.plant.layout;
+  GatewayEndpoints& endpoints = state_.endpoints;
+  endpoints = {.address = options.address.value_or(resolve_host(placement_.hosts[self_])),
+               .http_port = options.http_port.value_or(endpoints.http_port),
+               .modbus_port = options.modbus_port.value_or(endpoints.modbus_port),
+               .gateway_count = layout.gateway_count};
+  for (int index = 0; index < layout.gateway_count; ++index) {
+    const HostId host = placement_.node_hosts[0][layout.get_node(NodeRole::kGateway, kNoUnit, index)];
+    endpoints.gateway_addresses.push_back(resolve_host(placement_.hosts[host]));
+    if (host != self_) continue;
+    for (const int port : {endpoints.http_port, endpoints.modbus_port})
+      std::ignore = ports_.reserve_ports({.address = endpoints.address, .gateway_count = 1}, port + index, false);
+  }
+}
+
+void HostDirectory::record_host() const {
+  json assignment{placement_.station_hosts, placement_.node_hosts};
+  for (const HostAddress& host : placement_.hosts) assignment.push_back(host.name);
+  const json host{{"format_version", 1},
+                  {"name", placement_.hosts[self_].name},
+                  {"assignment_checksum", compute_checksum_text(assignment.dump())},
+                  {"gateway_addresses", state_.endpoints.gateway_addresses}};
+  const std::filesystem::path path = get_directory().get_host_path();
+  const json stored = exists(path) ? json::parse(read_file(path)) : host;
+  if (stored.at("name") != host["name"]) {
+    throw InputError("directory {} belongs to host {}; give each host its own --directory",
+                     get_directory().get_path().string(), stored["name"].get<std::string>());
+  }
+  if (stored.at("assignment_checksum") != host["assignment_checksum"]) {
+    throw InputError(
+        "the plant in {} has run with other hosts, nodes or assignments, and its disks are where those put them; only "
+        "addresses, ports and timeouts can change",
+        get_directory().get_path().string());
+  }
+  replace_file(path, host.dump(1) + '\n');
+  sync_directory(path.parent_path());
+}
+
+std::string HostDirectory::describe_plant() const {
+  // Messages between hosts hold the program's own structures, so the hosts must run the same executable.
+  return fmt::format("up {} {}\n{}\n{}", state_.endpoints.http_port, state_.endpoints.modbus_port,
+                     read_file(get_directory().get_scenario_path()), read_file("/proc/self/exe"));
+}
+
+void HostDirectory::create_initial_files(const PlantConfig& plant) const {
+  const FlowTable no_flows;
+  const HostEnvironment environment{plant, no_flows, get_directory().get_path()};
+  const std::filesystem::path nodes_path = get_directory().get_path() / "nodes";
+  create_durable_directories(nodes_path);
+  for (const NodeId node : placement_.list_nodes(0, self_)) {
+    if (plant.layout.get_role(node) == NodeRole::kBridge) continue;
+    // Data that a node has stored is never replaced, even if every host has lost the agreed state.
+    const DataDirectory directory(environment, node);
+    if (directory.list_files().empty()) directory.replace_content(get_initial_files(plant, node));
+  }
+  sync_directory(nodes_path);
+}
+
+json HostDirectory::read_stores(const PlantConfig& plant) const {
+  json defects = json::array();
+  for (const NodeId node : placement_.list_nodes(0, self_)) {
+    const Layout& layout = plant.layout;
+    if (layout.get_role(node) != NodeRole::kController) continue;
+    const auto defect = find_store_defect(get_directory(), plant, layout.get_unit(node), layout.get_role_index(node));
+    if (!defect) continue;
+    create_durable_directories(get_directory().get_node_directory(layout, node));
+    defects.push_back({{"node", node}, {"message", fmt::format("host {}: {}", placement_.hosts[self_].name, *defect)}});
+  }
+  return {{"setpoints", read_stored_setpoints(get_directory(), plant)}, {"defects", std::move(defects)}};
+}
+
+void HostDirectory::record_exit(int exit_status) {
+  state_.exit_status = exit_status;
+  state_.has_finished = true;
+  get_directory().write_state(state_);
+}
+
+std::string merge_stores(const json& stores, std::vector<Setpoint>& setpoints, Scenario& scenario) {
+  const std::vector<Setpoint> stored_setpoints = stores.at("setpoints");
+  if (setpoints.empty()) setpoints = stored_setpoints;
+  for (std::size_t unit = 0; unit < setpoints.size(); ++unit) {
+    // A host without a store of the unit returns the plant file's setpoint.
+    const Setpoint initial{.value_pu = scenario.plant.units[unit].generator.setpoint_pu};
+    if (setpoints[unit] == initial || stored_setpoints[unit].version > setpoints[unit].version)
+      setpoints[unit] = stored_setpoints[unit];
+  }
+  std::string messages;
+  for (const json& defect : stores.at("defects")) {
+    scenario.events.push_back(make_lost_disk_event(scenario.plant, defect.at("node")));
+    messages += fmt::format("{}, and counts as a lost disk\n", defect.at("message").get<std::string>());
+  }
+  return messages;
+}
+
+}  // namespace peerex

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "cluster/link/placement.h"
+#include "operator/runner/plant_runner.h"
+
+namespace peerex {
+
+/// One host's directory and ports in a running plant on several hosts.
+class HostDirectory {
+ public:
+  /// Claims them. Throws InputError. It starts no thread, so the caller may fork afterwards.
+  HostDirectory(const PlantDirectory& directory, Scenario scenario, Placement placement, HostId self,
+                const PlantRunnerOptions& options);
+
+  [[nodiscard]] const PlantDirectory& get_directory() const { return front_end_.directory; }
+  [[nodiscard]] const Scenario& get_scenario() const { return scenario_; }
+  [[nodiscard]] const Placement& get_placement() const { return placement_; }
+  [[nodiscard]] HostId get_own_id() const { return self_; }
+  [[nodiscard]] const FrontEndOptions& get_front_end_options() const { return front_end_; }
+  [[nodiscard]] const FileDescriptor& get_control_listener() const { return control_listener_; }
+  /// Returns what all hosts must have in common.
+  [[nodiscard]] std::string describe_plant() const;
+
+  /// Gives this host's nodes the disks of a new plant.
+  void create_initial_files(const PlantConfig& plant) const;
+  /// Returns the stored "setpoints" of this host's controllers, and the "defects" of their stores.
+  [[nodiscard]] nlohmann::json read_stores(const PlantConfig& plant) const;
+  void record_exit(int exit_status);
+
+ private:
+  /// Throws InputError if the directory belongs to another host, placement or kind of plant.
+  void record_host() const;
+  void reserve_ports(const PlantRunnerOptions& options);
+
+  Scenario scenario_;
+  Placement placement_;
+  HostId self_;
+  FrontEndOptions front_end_;
+  FileDescriptor lock_;
+  PlantState state_;
+  PortReservations ports_;
+  FileDescriptor control_listener_;
+};
+
+/// Takes the newer setpoints of a result of read_stores(), and adds each lost store to `scenario`. Returns a line about
+/// each of those.
+[[nodiscard]] std::string merge_stores(const nlohmann::json& stores, std::vector<Setpoint>& setpoints,
+                                       Scenario& scenario);
+
+}  // namespace peerex

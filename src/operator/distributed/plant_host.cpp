@@ -1,0 +1,317 @@
+#include "operator/distributed/plant_host.h"
+
+#include <fmt/chrono.h>
+#include <fmt/ranges.h>
+
+#include "cluster/remote/node_server.h"
+#include "cluster/remote/remote_nodes.h"
+#include "cluster/takeover/run_placement.h"
+#include "cluster/takeover/takeover_service.h"
+#include "core/cpus.h"
+#include "operator/distributed/control_relay.h"
+#include "operator/distributed/record_cache.h"
+#include "operator/distributed/run_summary.h"
+#include "operator/runner/earlier_runs.h"
+#include "operator/runner/initial_state.h"
+#include "operator/runner/setpoint_stores.h"
+#include "report/report.h"
+
+namespace peerex {
+namespace {
+
+using nlohmann::json;
+
+constexpr TimeNs kSignalPollIntervalNs = 50 * kMillisecond;
+constexpr int kPollsPerWaitReport = 100;
+/// How many failure timeouts a host waits for an agreement or for a live peer, before it continues without.
+constexpr int kTimeoutCount = 3;
+
+bool has_task(const Takeover& takeover, HostTask task, std::uint64_t run_number) {
+  return takeover.get_task() == task && takeover.get_state().get_run_number() == run_number;
+}
+
+void log_message(std::string_view text) {
+  fmt::print(stderr, "peerex: {:%F %T} UTC: {}\n", fmt::gmtime(std::time(nullptr)), text);
+}
+
+class PlantHost {
+ public:
+  PlantHost(HostDirectory& host, const RunOptions& options, std::size_t max_event_count, const RunFunction& run)
+      : host_(host),
+        directory_(host.get_directory()),
+        placement_(host.get_placement()),
+        self_(host.get_own_id()),
+        timeout_ns_(kTimeoutCount * placement_.failure_timeout_ns),
+        scenario_(host.get_scenario()),
+        front_end_(host.get_front_end_options()),
+        options_(options),
+        max_event_count_(max_event_count),
+        run_(run),
+        network_(placement_, self_, host.describe_plant()),
+        takeover_(network_, {.state_path = directory_.get_state_directory() / "agreement.bin",
+                             .candidates = list_candidates(placement_, scenario_.plant.layout),
+                             .identifier = find_plant_identifier(directory_, scenario_.plant.layout),
+                             .get_clock_cycle = [&] { return get_clock_cycle(host_.get_scenario().plant.timing); },
+                             .on_state = std::bind_front(&PlantHost::store_runs, this)}),
+        records_(directory_, scenario_.plant.layout, placement_, self_, calls_),
+        calls_(network_, std::bind_front(&PlantHost::handle_call, this)),
+        relay_(host.get_control_listener(), network_, calls_, queue_,
+               {.find_simulator = std::bind_front(&PlantHost::find_simulator, this),
+                .stop_plant = std::bind_front(&PlantHost::stop_plant, this),
+                .fetch_records = std::bind_front(&RecordCache::fetch_for_gateway, &records_)}) {
+    set_running_plant_options(front_end_, scenario_.plant.timing, options_);
+  }
+
+  Verdict run_tasks() {
+    for (int poll_count = 1; !is_leaving(); ++poll_count) {
+      const auto is_assigned = [](const Takeover& takeover) { return takeover.get_task() != HostTask::kWait; };
+      if (takeover_.wait_until(is_assigned, kSignalPollIntervalNs)) {
+        if (!run_task()) break;
+        poll_count = 0;
+      } else if (poll_count % kPollsPerWaitReport == 0) {
+        report_wait();
+      }
+    }
+    takeover_.access_takeover(&Takeover::withdraw_candidacy);
+    // The others need this host's vote until they have the last verdict, or know of the stop.
+    takeover_.wait_until(
+        [](const Takeover& takeover) {
+          return takeover.get_task() == HostTask::kExit ? takeover.have_peers_stopped() : !takeover.make_proposal(0);
+        },
+        timeout_ns_);
+    const json runs = describe_own_runs(takeover_.access_takeover(&Takeover::get_state));
+    fmt::print("{}", format_runs(runs));
+    if (takeover_.access_takeover(&Takeover::get_task) != HostTask::kExit)
+      fmt::print("Only host {} has stopped; other hosts may still run the plant.\n", placement_.hosts[self_].name);
+    return parse_enum<Verdict>(runs["verdict"].get<std::string>()).value();
+  }
+
+ private:
+  [[nodiscard]] bool is_leaving() const { return has_stop_signal() || is_stopped_alone_; }
+
+  /// Returns false once the plant has stopped.
+  bool run_task() {
+    const auto [task, state] = takeover_.access_takeover([](Takeover& takeover) {
+      if (takeover.get_task() == HostTask::kSimulate) takeover.begin_run();
+      return std::pair(takeover.get_task(), takeover.get_state());
+    });
+    if (task == HostTask::kWait || task == HostTask::kExit) return task == HostTask::kWait;
+    if (scenario_.plant.identifier == 0) scenario_.plant.identifier = state.identifier;
+    if (task == HostTask::kCreateFiles) {
+      host_.create_initial_files(scenario_.plant);
+      takeover_.access_takeover(&Takeover::confirm_initial_files);
+      return true;
+    }
+
+    const RunEntry& entry = state.runs.back();
+    front_end_.run_number = entry.number;
+    front_end_.simulator_host = placement_.hosts[entry.owner].name;
+    front_end_.first_cycle = entry.first_cycle;
+    log_message(fmt::format("run {} has its simulator on host {}", entry.number, front_end_.simulator_host));
+    Scenario scenario = scenario_;
+    scenario.plant.timing.first_cycle = entry.first_cycle;
+    // A takeover does not repeat the scenario's events.
+    if (state.runs.size() > 1 && state.runs.end()[-2].stop_count == entry.stop_count) scenario.events.clear();
+    const ContinuedRun run{
+        .placement = make_run_placement(placement_, scenario.plant.layout, entry.owner),
+        .number = entry.number,
+        .is_served_by = [this, number = entry.number](HostId host) { return is_served_by(host, number); }};
+    create_durable_directories(directory_.get_path() / "nodes");
+    const std::vector<int> cpus = get_allowed_cpus();
+    task == HostTask::kServe ? serve_run(scenario, run) : simulate_run(scenario, run, state);
+    set_allowed_cpus(cpus);
+    return true;
+  }
+
+  bool is_served_by(HostId host, std::uint64_t number) {
+    return takeover_.access_takeover([&](const Takeover& takeover) {
+      return takeover.get_served_run(host) == number &&
+             (host != self_ || (has_task(takeover, HostTask::kServe, number) && !is_leaving()));
+    });
+  }
+
+  void serve_run(const Scenario& scenario, const ContinuedRun& run) {
+    takeover_.access_takeover([&](Takeover& takeover) { takeover.set_served_run(run.number); });
+    serve_remote_nodes(network_, 0, scenario.plant, options_, &run);
+    takeover_.access_takeover([](Takeover& takeover) { takeover.set_served_run(0); });
+  }
+
+  void simulate_run(Scenario& scenario, const ContinuedRun& run, const ClusterState& state) {
+    RunOptions options = options_;
+    release_start_space(directory_);
+    keep_previous_run(directory_, false);
+    clear_run_directory(directory_.get_path(), ExistingRun::kKeepNodeData);
+    // No host has all disks of a later run, so a replay must not start from new ones unnoticed.
+    if (run.number > 1) scenario.initial_state = directory_.get_path() / kInitialStateDirectory;
+    select_initial_setpoints(collect_stores(scenario, run), scenario, options);
+
+    const auto run_on_hosts = [&](const Scenario& run_scenario, RunOptions run_options) {
+      RemoteNodes remote_nodes(network_, 0, run_options, &run);
+      return run_(run_scenario, run_options);
+    };
+    queue_.set_run(run.number);
+    const CheckResult result = execute_plant_run(scenario, options, max_event_count_, run_on_hosts, make_hooks(state));
+    std::fflush(stdout);
+    record_findings(result, true);
+  }
+
+  /// Returns each unit's newest setpoint on the hosts that answer, and adds their lost stores to `scenario`.
+  std::vector<Setpoint> collect_stores(Scenario& scenario, const ContinuedRun& run) {
+    takeover_.wait_until(
+        [&](const Takeover& takeover) {
+          HostSet missing_hosts = takeover.get_live_hosts();
+          for (std::size_t host = 0; host < placement_.hosts.size(); ++host) {
+            if (host == self_ || takeover.get_served_run(host) == run.number) missing_hosts.reset(host);
+          }
+          return missing_hosts.none();
+        },
+        timeout_ns_);
+    std::vector<Setpoint> setpoints;
+    std::string messages = merge_stores(host_.read_stores(scenario.plant), setpoints, scenario);
+    for (std::size_t host = 0; host < placement_.hosts.size(); ++host) {
+      if (!run.is_served_by(host)) continue;
+      if (const auto stores = calls_.call_host(host, {{"call", "read_stores"}, {"run", run.number}}, timeout_ns_))
+        messages += merge_stores(*stores, setpoints, scenario);
+    }
+    if (!messages.empty()) options_.on_warning(messages);
+    return setpoints;
+  }
+
+  PlantRunHooks make_hooks(const ClusterState& state) {
+    const RunEntry& run = state.runs.back();
+    return {.accept_connection = [this] { return queue_.accept_connection(); },
+            .on_cycle = [this, number = run.number](Cycle cycle) { return reserve_cycle(number, cycle); },
+            .on_finish =
+                [this](Cycle cycle) {
+                  queue_.set_run(0);
+                  takeover_.access_takeover([&](Takeover& takeover) {
+                    takeover.get_progress().cycle = cycle;
+                    if (is_leaving()) takeover.withdraw_candidacy();
+                    takeover.abandon_run();
+                  });
+                },
+            .triggers = {state.triggers, std::bind_front(&PlantHost::store_triggers, this, run.number)},
+            .checks = {.fetch_records =
+                           [this, cycle = run.first_cycle] {
+                             try_write(options_, [&] { records_.fetch_for_checker(cycle); });
+                           },
+                       .on_findings = [this](const CheckResult& result) { record_findings(result, false); }}};
+  }
+
+  /// Waits until a majority has a limit above `cycle`. Returns false if the run must end instead.
+  bool reserve_cycle(std::uint64_t run_number, Cycle cycle) {
+    bool is_owner = false;
+    const bool has_lease = takeover_.wait_until([&](Takeover& takeover) {
+      takeover.get_progress().cycle = cycle;
+      is_owner = has_task(takeover, HostTask::kSimulate, run_number) && !is_leaving();
+      return !is_owner || takeover.has_cycle_lease();
+    });
+    return is_owner && has_lease;
+  }
+
+  void store_triggers(std::uint64_t run_number, const std::vector<Trigger>& triggers) {
+    bool is_stored = false;
+    takeover_.wait_until(
+        [&](Takeover& takeover) {
+          takeover.get_progress().triggers = triggers;
+          is_stored = std::ranges::all_of(triggers, [&](const Trigger& trigger) {
+            return std::ranges::count(takeover.get_state().triggers, trigger) > 0;
+          });
+          return is_stored || !has_task(takeover, HostTask::kSimulate, run_number);
+        },
+        timeout_ns_);
+    if (!is_stored)
+      throw std::system_error(ETIMEDOUT, std::generic_category(), "no majority of the hosts has stored the trigger");
+  }
+
+  void record_findings(const CheckResult& result, bool has_finished) {
+    takeover_.access_takeover([&](Takeover& takeover) {
+      RunProgress& progress = takeover.get_progress();
+      // A check without evidence judges nothing, and must not replace an earlier breach.
+      const bool has_evidence = result.verdict != Verdict::kNoVerdict;
+      if (has_evidence) progress.checked_cycle_count = result.duration_ns / from_us(scenario_.plant.timing.cycle_us);
+      progress.verdict = has_evidence ? result.verdict : combine_verdicts(progress.verdict, result.verdict);
+      progress.has_finished = has_finished;
+    });
+  }
+
+  json handle_call(const json& call) {
+    if (call.at("call") == "call_simulator") return queue_.serve_call(call);
+    if (call.at("call") == "read_file") return records_.serve_file(call);
+    if (!is_served_by(self_, call.at("run"))) throw std::runtime_error("this host does not serve that run");
+    return host_.read_stores(scenario_.plant);
+  }
+
+  std::optional<ControlRelay::Simulator> find_simulator() {
+    return takeover_.access_takeover([](const Takeover& takeover) -> std::optional<ControlRelay::Simulator> {
+      if (takeover.get_task() != HostTask::kServe && takeover.get_task() != HostTask::kSimulate) return std::nullopt;
+      const RunEntry& run = takeover.get_state().runs.back();
+      return {{run.number, run.owner}};
+    });
+  }
+
+  void stop_plant() {
+    takeover_.access_takeover(&Takeover::request_stop);
+    const auto is_agreed = [](const Takeover& takeover) {
+      return takeover.get_state().is_stop_requested || takeover.get_task() == HostTask::kExit;
+    };
+    if (!takeover_.wait_until(is_agreed, timeout_ns_)) is_stopped_alone_ = true;
+  }
+
+  [[nodiscard]] json describe_own_runs(const ClusterState& state) const {
+    return describe_runs(state, state.hosts.empty() ? 0 : state.hosts[self_].stop_count, placement_,
+                         host_.get_scenario().plant.timing);
+  }
+
+  void store_runs(const ClusterState& state) const {
+    try_write(options_,
+              [&] { replace_file(directory_.get_path() / "runs.json", describe_own_runs(state).dump(1) + '\n'); });
+  }
+
+  void report_wait() {
+    const HostSet live_hosts = takeover_.access_takeover(&Takeover::get_live_hosts);
+    std::vector<std::string> names;
+    for (std::size_t host = 0; host < placement_.hosts.size(); ++host) {
+      if (live_hosts.test(host)) continue;
+      const bool has_mismatch = network_.get_status(host).has_mismatch;
+      names.push_back(placement_.hosts[host].name +
+                      (has_mismatch ? " (it has another scenario, placement, gateway port or executable)" : ""));
+    }
+    const std::string message = fmt::format("no run is in progress; waiting for host {}", fmt::join(names, ", "));
+    if (!names.empty() && std::exchange(wait_message_, message) != message) log_message(message);
+  }
+
+  HostDirectory& host_;
+  const PlantDirectory& directory_;
+  const Placement& placement_;
+  HostId self_;
+  TimeNs timeout_ns_;
+  Scenario scenario_;
+  FrontEndOptions front_end_;
+  RunOptions options_;
+  std::size_t max_event_count_;
+  const RunFunction& run_;
+  std::atomic<bool> is_stopped_alone_ = false;
+  std::string wait_message_;
+
+  HostNetwork network_;
+  TakeoverService takeover_;
+  SimulatorQueue queue_;
+  RecordCache records_;
+  HostCalls calls_;
+  ControlRelay relay_;
+};
+
+}  // namespace
+
+int run_plant_host(HostDirectory& host, const RunOptions& options, std::size_t max_event_count, const RunFunction& run,
+                   const std::function<void()>& on_ready) {
+  install_stop_handlers();
+  PlantHost plant_host(host, options, max_event_count, run);
+  on_ready();
+  const int exit_status = get_exit_status(plant_host.run_tasks());
+  host.record_exit(exit_status);
+  return exit_status;
+}
+
+}  // namespace peerex

@@ -1,0 +1,155 @@
+#include "operator/runner/plant_run.h"
+
+#include <atomic>
+#include <csignal>
+
+#include "config/schedule.h"
+#include "core/error.h"
+#include "nodes/factory/factory.h"
+#include "operator/runner/earlier_runs.h"
+#include "operator/runner/initial_state.h"
+#include "operator/runner/setpoint_stores.h"
+#include "operator/service/unarchived_index.h"
+#include "report/report.h"
+#include "report/wording.h"
+#include "simulator/timeline/replay_log.h"
+
+namespace peerex {
+namespace {
+
+/// The reports of all units about one trigger then cost one or two writes.
+constexpr Cycle kUnarchivedIndexPeriodCycles = 250;
+
+std::atomic<bool> is_signalled = false;
+
+/// Prints the verdict of a run whose history or reports could not be stored.
+void report_unstored_run(const CheckResult& result, const std::system_error& error) {
+  std::fputs(fmt::format("{}\nThe history or the reports could not be stored: {}\nVerdict: {} ({})\n",
+                         format_promise_lines(result, false), error.what(), get_name(result.verdict),
+                         make_printable(describe_verdict(result)))
+                 .c_str(),
+             stdout);
+}
+
+}  // namespace
+
+void validate_running_plant(const Scenario& scenario) {
+  reject_initial_state(scenario);
+  if (scenario.plant.station_count != 1)
+    throw InputError("plant.station_count = {}: a running plant has one station", scenario.plant.station_count);
+  const StationPhysics validated_operating_point(scenario, 0);
+}
+
+void reject_other_cycle_length(const PlantDirectory& directory, const Scenario& scenario) {
+  if (!exists(directory.get_scenario_path()) || !exists(directory.get_path() / "nodes")) return;
+  const auto stored_cycle_us = load_scenario(directory.get_scenario_path()).plant.timing.cycle_us;
+  if (stored_cycle_us == scenario.plant.timing.cycle_us) return;
+  throw InputError(
+      "timing.cycle_us = {}: the plant in {} has run with {}, and the names and dates of its records count those "
+      "cycles; keep that value, or choose another --directory",
+      scenario.plant.timing.cycle_us, directory.get_path().string(), stored_cycle_us);
+}
+
+void store_scenario(const PlantDirectory& directory, Scenario scenario) {
+  scenario.events.clear();
+  const std::string text = format_scenario(scenario);
+  if (!exists(directory.get_scenario_path()) || read_file(directory.get_scenario_path()) != text)
+    replace_file(directory.get_scenario_path(), text);
+}
+
+Cycle get_clock_cycle(const TimingConfig& timing) {
+  // Counting from the Unix epoch gives the records their calendar time.
+  const std::chrono::nanoseconds unix_time = std::chrono::system_clock::now().time_since_epoch();
+  return std::max(timing.first_cycle, unix_time.count() / from_us(timing.cycle_us));
+}
+
+void set_running_plant_options(const FrontEndOptions& front_end, const TimingConfig& timing, RunOptions& options) {
+  options.output_directory = front_end.directory.get_path();
+  options.existing_run = ExistingRun::kKeepNodeData;
+  options.history.is_recoverable = true;
+  options.runtime = Runtime::kLockstep;
+  // An outside request waits for the next callback, and then for its gateway's step at the start of a cycle.
+  options.simulation.callback_lead_ns = from_us(timing.clock_error_us);
+  options.simulation.callback_interval_cycles = 1;
+  options.create_node = [&front_end](const BootContext& context) {
+    const bool is_gateway = context.plant.layout.get_role(context.node) == NodeRole::kGateway;
+    return is_gateway ? create_serving_gateway(context, front_end) : create_node(context);
+  };
+}
+
+void install_stop_handlers() {
+  for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { is_signalled = true; });
+}
+
+bool has_stop_signal() { return is_signalled; }
+
+void try_write(const RunOptions& options, const std::function<void()>& write) try {
+  write();
+} catch (const std::system_error& error) {
+  static std::atomic<bool> has_warned = false;
+  if (!has_warned.exchange(true))
+    options.on_warning(fmt::format("the plant continues although a write failed: {}\n", error.what()));
+}
+
+CheckResult execute_plant_run(const Scenario& scenario, RunOptions options, std::size_t max_event_count,
+                              const RunFunction& run, PlantRunHooks hooks) {
+  const PlantDirectory directory(options.output_directory);
+  const PlantConfig& plant = scenario.plant;
+  const auto get_cycle = [&](TimeNs time_ns) {
+    return plant.timing.first_cycle + ceil_div(time_ns, from_us(plant.timing.cycle_us));
+  };
+  UnarchivedIndex unarchived_index(directory, plant.layout);
+  TriggerJournal triggers(directory, plant, hooks.triggers);
+  for (const RecordObservation& report : triggers.list_unarchived_records()) unarchived_index.add_observation(report);
+  const auto write_record_files = [&] {
+    try_write(options, [&] { triggers.write_changes(); });
+    try_write(options, [&] { unarchived_index.write_changes(); });
+  };
+  write_record_files();
+  SimulatorService service(scenario, hooks.accept_connection, triggers);
+  HistoryChecker checker(plant, options, hooks.checks);
+  std::optional<TimeNs> stop_ns;
+  bool is_ready = false;
+
+  SimulationOptions& simulation = options.simulation;
+  simulation.on_record_observation = [&](const RecordObservation& observation) {
+    unarchived_index.add_observation(observation);
+    triggers.add_observation(observation);
+  };
+  simulation.on_physics_step = std::bind_front(&PlantTrends::add_physics_step, &service.get_trends());
+  simulation.on_deliveries = std::bind_front(&PlantTrends::add_deliveries, &service.get_trends());
+  simulation.on_start = [&](SimulationControl& control) {
+    control.get_replay_log().enable_rotation(max_event_count);
+    try_write(options, [&] { record_plant_identity(directory, plant); });
+  };
+  simulation.on_cycle = [&](SimulationControl& control) {
+    const TimeNs time_ns = control.get_time_ns();
+    const bool may_continue = hooks.on_cycle(get_cycle(time_ns));
+    if (get_cycle(time_ns) % kUnarchivedIndexPeriodCycles == 0) write_record_files();
+    if (time_ns < 0 || stop_ns) return;
+    checker.advance(control);
+    service.serve_requests(control);
+    if (!std::exchange(is_ready, true)) {
+      reserve_start_space(directory);
+      if (hooks.on_ready) hooks.on_ready();
+    }
+    if (may_continue && !has_stop_signal() && !service.is_stop_requested()) return;
+    stop_ns = time_ns;
+    control.request_stop();
+  };
+  simulation.on_finish = [&](SimulationControl& control) {
+    write_record_files();
+    if (hooks.on_finish) hooks.on_finish(get_cycle(control.get_time_ns()) + 1);
+    checker.finish(control, stop_ns.value_or(control.get_time_ns()));
+  };
+  try {
+    return run(scenario, options);
+  } catch (const std::system_error& error) {
+    std::optional<CheckResult> result = checker.check_unstored_run();
+    if (!result) throw;
+    report_unstored_run(*result, error);
+    return std::move(*result);
+  }
+}
+
+}  // namespace peerex

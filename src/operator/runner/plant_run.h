@@ -1,0 +1,51 @@
+#pragma once
+
+#include "operator/gateway/serving_gateway.h"
+#include "operator/plant/plant_directory.h"
+#include "operator/runner/history_checker.h"
+#include "operator/service/simulator_service.h"
+
+// One run of a plant that keeps running, on one host or on several.
+
+namespace peerex {
+
+/// Runs and reports one scenario, and returns the result of its check.
+using RunFunction = std::function<CheckResult(const Scenario&, const RunOptions&)>;
+
+/// Connects a run to the state that outlives it.
+struct PlantRunHooks {
+  ConnectionSource accept_connection;
+  /// Called in every cycle, with its number. Returns false to end the run.
+  std::function<bool(Cycle)> on_cycle;
+  /// Optional; called once, when the warm-up has ended.
+  std::function<void()> on_ready;
+  /// Optional; called with a cycle that the run has not reached.
+  std::function<void(Cycle)> on_finish;
+  TriggerReplication triggers;
+  CheckHooks checks;
+};
+
+/// Throws InputError unless `scenario` can keep running.
+void validate_running_plant(const Scenario& scenario);
+/// Throws InputError if the directory's nodes have run with another timing.cycle_us.
+void reject_other_cycle_length(const PlantDirectory& directory, const Scenario& scenario);
+/// Stores the scenario without its events, for the next `up`.
+void store_scenario(const PlantDirectory& directory, Scenario scenario);
+
+/// Returns the lowest first cycle that suits the calendar and the plant file.
+[[nodiscard]] Cycle get_clock_cycle(const TimingConfig& timing);
+/// Sets the options that every running plant has. `front_end` outlives the run.
+void set_running_plant_options(const FrontEndOptions& front_end, const TimingConfig& timing, RunOptions& options);
+
+/// Makes SIGINT and SIGTERM end every run, and has_stop_signal() return true.
+void install_stop_handlers();
+[[nodiscard]] bool has_stop_signal();
+
+/// Calls `write`, and warns of the first failure in this process. A full or failing disk must not stop the plant.
+void try_write(const RunOptions& options, const std::function<void()>& write);
+
+/// Returns the run's result after `peerex down`, a stop signal, or once `hooks` has ended it.
+[[nodiscard]] CheckResult execute_plant_run(const Scenario& scenario, RunOptions options, std::size_t max_event_count,
+                                            const RunFunction& run, PlantRunHooks hooks);
+
+}  // namespace peerex

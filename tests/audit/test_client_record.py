@@ -1,0 +1,35 @@
+"""The clients' record finds each kind of loss."""
+
+from .client_record import ClientRecord, Read, Trigger
+from .setpoint_promise import Attempt
+
+FIRST = Attempt("a", "u01", 1.001, "gateway1", 0, 1, "acknowledged", version=10)
+MODBUS = Attempt("b", "u01", 1.002, "gateway2", 2, 3, "acknowledged")
+
+
+def find_violations(*attempts, **members):
+    return " ".join(ClientRecord(list(attempts), **members).find_violations())
+
+
+def test_consistent_record_has_no_violation():
+    assert not find_violations(FIRST, MODBUS, reads=[Read("u01", 1.5, 2.5, 10, 1.001), Read("u01", 4, 5, 11, 1.002)])
+
+
+def test_stale_reads_are_found():
+    assert "reverted" in find_violations(FIRST, reads=[Read("u01", 2, 3, 0, 1.0)])
+    assert "lost acknowledgement" in find_violations(FIRST, MODBUS, reads=[Read("u01", 4, 5, 10, 1.001)])
+    assert "unrequested" in find_violations(FIRST, reads=[Read("u01", 4, 5, 11, 1.003)])
+
+
+def test_acknowledgement_of_an_earlier_run_is_found():
+    late = Attempt("c", "u01", 1.003, "gateway2", 2, 3, "acknowledged", version=9)
+    assert "version_not_newer" in find_violations(FIRST, late)
+
+
+def test_missing_records_are_found():
+    records = {index: {"node": f"u01.s{index}", "state": "lost", "trigger_unix_ms": 1050} for index in range(1, 7)}
+    members = {"triggers": [Trigger("u01", 50)], "first_cycles": {1000}, "final_records": records}
+    assert not find_violations(**members)
+    assert "no longer complete" in find_violations(complete_names={1}, **members)
+    records[6]["state"] = "triggered"
+    assert "outcomes only for" in find_violations(**members)

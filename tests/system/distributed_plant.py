@@ -1,0 +1,96 @@
+"""Runs the hosts of one running plant on loopback."""
+
+import json
+import os
+import random
+import shutil
+import signal
+import socket
+import subprocess
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+from typing import Any
+
+from host_proxy import Proxy, start_proxy
+from program import PROGRAM, wait_until
+from running_plant import SHORT_RECORDS, SMALL_PLANT, TIMEOUT_S
+
+# The simulator's first host also has a rack, a gateway and an archive, so that its loss takes some of everything.
+SHARES = {
+    "a": 'stations = [1]\nracks = [1]\nnodes = ["gateway1", "archive1"]',
+    "b": 'racks = [2]\nnodes = ["gateway2"]',
+    "c": 'racks = [3]\nnodes = ["archive2"]',
+    "d": "racks = [4]",
+}
+
+
+def find_free_ports(count: int) -> int:
+    """Returns the first of `count` consecutive ports, below the kernel's ephemeral range."""
+    while True:
+        first_port = random.randrange(12000, 30000)
+        with suppress(OSError), ExitStack() as sockets:
+            for port in range(first_port, first_port + count):
+                sockets.enter_context(socket.socket()).bind(("127.0.0.2", port))
+            return first_port
+
+
+class Hosts:
+    """Each host has the directory of its name, and writes NAME.log. Its gateway listens on 127.0.0.2."""
+
+    def __init__(self, proxy: Proxy) -> None:
+        self.proxy = proxy
+        self.http_port = find_free_ports(4)
+        self.modbus_port = self.http_port + 2
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+
+    def list_arguments(self, name: str) -> list[object]:
+        placement = self.proxy.write_placement(name, "failure_timeout_ms = 1000", {})
+        return ["up", "--placement", placement, "--name", name, "--directory", name, "--allow-modbus-writes",
+                "--http-port", self.http_port, "--modbus-port", self.modbus_port, *SMALL_PLANT, *SHORT_RECORDS]
+
+    def start_hosts(self, *names: str) -> None:
+        for name in names:
+            with open(f"{name}.log", "a") as log:
+                command = map(str, [PROGRAM, *self.list_arguments(name), "--foreground"])
+                self.processes[name] = subprocess.Popen(list(command), stdout=log, stderr=log, start_new_session=True)
+            self.proxy.process_ids[name] = self.processes[name].pid
+
+    def signal_host(self, name: str, signal_number: int) -> None:
+        with suppress(ProcessLookupError):
+            os.killpg(self.processes[name].pid, signal_number)
+
+    def kill_host(self, name: str, loses_disk: bool = False) -> None:
+        self.signal_host(name, signal.SIGKILL)
+        self.processes.pop(name).wait()
+        if loses_disk:
+            wait_until(lambda: remove_directory(name))
+
+    def read_token(self, name: str) -> str:
+        path = Path(name, "operator/token")
+        wait_until(path.exists, TIMEOUT_S)
+        return path.read_text().strip()
+
+
+def remove_directory(name: str) -> bool:
+    """A process that has been sent SIGKILL can still finish one write."""
+    shutil.rmtree(name, ignore_errors=True)
+    return not Path(name).exists()
+
+
+def read_runs(name: str) -> Any:
+    path = Path(name, "runs.json")
+    return json.loads(path.read_text())["runs"] if path.exists() else []
+
+
+@contextmanager
+def prepare_hosts(shares: dict[str, str]) -> Iterator[Hosts]:
+    with start_proxy(shares) as proxy:
+        hosts = Hosts(proxy)
+        try:
+            yield hosts
+        finally:
+            for name in list(hosts.processes):
+                hosts.kill_host(name)
+            for path in sorted(Path().glob("*.log")):
+                print(f"== {path}\n{path.read_text()}")
