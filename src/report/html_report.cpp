@@ -21,6 +21,7 @@ namespace peerex {
 namespace {
 
 constexpr std::size_t kMaxRecordRowCount = 2000;
+constexpr std::size_t kMinVisibleRecordCount = 12;
 constexpr std::size_t kMaxExcursionRowCount = 2000;
 
 void add_voltage_section(const StoredRun& run, const CheckResult& result, int job_count, HtmlPage& page) {
@@ -87,7 +88,9 @@ void add_record_section(const StoredRun& run, const CheckResult& result, HtmlPag
   page.add_heading("Records");
   page.add_paragraph(fmt::format("{}. The table has {} of {}.", describe_figures(Promise::kRecords, result),
                                  records.size(), result.records.size()));
-  page.add_table(table);
+  const auto incomplete_count =
+      records.size() - std::ranges::count(records, RecordStage::kComplete, &RecordOutcome::stage);
+  page.add_long_table(std::move(table), std::max(incomplete_count, kMinVisibleRecordCount), "complete records");
 }
 
 void add_unit_section(const CheckResult& result, HtmlPage& page) {

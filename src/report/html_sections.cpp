@@ -17,6 +17,7 @@ namespace {
 constexpr std::size_t kMaxTimelineEventCount = 5000;
 constexpr std::size_t kMaxNamedTargetCount = 2;
 constexpr std::size_t kMaxViolationRowCount = 500;
+constexpr std::size_t kVisibleViolationCount = 20;
 constexpr std::size_t kMaxViolationViewCount = 25;
 constexpr std::size_t kMaxRejoinViewCount = 200;
 constexpr Cycle kViewMarginCycleCount = 20;
@@ -94,7 +95,7 @@ void add_promise_violations(const StoredRun& run, const CheckResult& check, Prom
                           std::to_string(violation.breach_count),
                           violation.message});
   }
-  page.add_table(table);
+  page.add_long_table(std::move(table), kVisibleViolationCount, "violations");
   std::erase_if(violations, [](const Violation& violation) { return violation.unit == kNoUnit; });
   violations.resize(std::min(violations.size(), kMaxViolationViewCount));
   for (std::size_t index = 0; index < violations.size(); ++index) {

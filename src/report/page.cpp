@@ -81,6 +81,18 @@ void HtmlPage::add_table(const PageTable& table) {
   body_ += "</tbody></table></div>\n";
 }
 
+void HtmlPage::add_long_table(PageTable table, std::size_t visible_row_count, std::string_view noun) {
+  const auto first_hidden =
+      std::ranges::next(table.rows.begin(), static_cast<int>(visible_row_count), table.rows.end());
+  const PageTable rest{table.headings, {first_hidden, table.rows.end()}};
+  table.rows.erase(first_hidden, table.rows.end());
+  add_table(table);
+  if (rest.rows.empty()) return;
+  begin_details(fmt::format("{} more {}", rest.rows.size(), noun));
+  add_table(rest);
+  end_details();
+}
+
 void HtmlPage::add_chart(const Chart& chart) {
   if (chart.x_values.empty()) return;
   std::vector<std::string> series;

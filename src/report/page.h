@@ -77,6 +77,8 @@ class HtmlPage {
   /// Each pair is a term and its meaning.
   void add_definitions(std::span<const std::pair<std::string_view, std::string_view>> definitions);
   void add_table(const PageTable& table);
+  /// Collapses the rows from `visible_row_count` on, which are then not printed, under "N more `noun`".
+  void add_long_table(PageTable table, std::size_t visible_row_count, std::string_view noun);
   void add_chart(const Chart& chart);
   /// The bands are in milliseconds.
   void add_timeline(const std::vector<TimelineRow>& rows, double start_ms, double end_ms);

@@ -120,6 +120,20 @@ def test_report_without_a_verdict_names_its_scenario_and_date(deleted_file):
         assert_context(page, scenario, "droop_pu = 0.013")
 
 
+def test_report_of_many_breaches_prints_on_few_sheets_with_whole_numbers():
+    scenario = write_scenario("""
+        duration_ms = 1200
+        plant.unit_count = 8
+        network = { link_rate_mbit_s = 60, priority_queues = false, shaping = false }""")
+    run_peerex("run", scenario, "--output", "run", *INPROCESS, expected_status=1)
+    with open_report("run/report.html") as page:
+        assert any(re.fullmatch(r"\d+ more violations", text) for text in page.read_texts("summary"))
+        pdf = base64.b64decode(page.driver.execute_cdp_cmd("Page.printToPDF", {"paperWidth": PAPER_WIDTH_IN})["data"])
+    text = convert_pdf(pdf, "pdftotext", "-raw", "-", "-").decode()
+    assert text.count("\f") <= 12
+    assert "Waited behind" in text and not re.search(r"\d\.\n\d\n", text)
+
+
 def test_voltage_crosses_the_drawn_limits_only_in_a_violation():
     scenario = write_scenario("""
         duration_ms = 4000

@@ -34,7 +34,8 @@ void RegulationAlarms::update_alarms(const ControllerObservation& observation, c
     if (std::exchange(limiter_mask_, limiter_mask) != limiter_mask)
       core.set_alarm_mask(Alarm::kLimiterActive, node_, limiter_mask, get_enum_names(Limiter{}).size());
   }
-  if (std::isnan(measurement.voltage_pu)) return;
+  // Without samples nothing is known. If only the voltage is lost, its last values were wrong, and the alarm clears.
+  if (std::isnan(measurement.field_current_pu) && std::isnan(measurement.voltage_pu)) return;
   const bool is_out = is_out_of_band(measurement);
   if (std::exchange(is_out_of_band_, is_out) != is_out) core.set_alarm(Alarm::kVoltageOutOfBand, node_, is_out);
 }

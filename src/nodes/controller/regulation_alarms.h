@@ -12,7 +12,7 @@ class RegulationAlarms {
   explicit RegulationAlarms(const BootContext& context);
 
   /// Call it once in each step. A controller that stops driving judges the voltage by what it last drove with, and
-  /// keeps its limiter alarms. Without a voltage it keeps that alarm too.
+  /// keeps its limiter alarms. Without samples it keeps that alarm too.
   void update_alarms(const ControllerObservation& observation, const Measurement& measurement, NodeCore& core);
 
  private:

@@ -83,6 +83,15 @@ TEST(MachineAlarms, ControllersThatStopDrivingClearNoAlarm) {
   EXPECT_THAT(run.list_rows(Alarm::kVoltageOutOfBand), ElementsAre("+voltage_out_of_band u01"));
 }
 
+TEST(MachineAlarms, LostVoltageSensingIsNoVoltageAlarm) {
+  const MonitoredRun run(R"(
+    duration_ms = 600
+    plant.unit_count = 1
+    event = [{at_ms = 100, type = "sensor_fault", target = "u01.s*", mode = "gain", gain = 0}])");
+  EXPECT_THAT(run.list_active(), Contains("voltage_measurement_lost u01.c1"));
+  EXPECT_THAT(run.list_rows(Alarm::kVoltageOutOfBand), IsEmpty());
+}
+
 TEST(MachineAlarms, DrivingPeersOverruleTheAlarmThatAStoppedControllerKeeps) {
   const MonitoredRun run(R"(
     duration_ms = 1500
