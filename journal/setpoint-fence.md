@@ -4,7 +4,7 @@ The starting design acknowledged a setpoint once 3 of 4 controllers had applied 
 keep driving. Those two rules contradict the promise that every driving controller has an acknowledged setpoint. Cut c4
 from its peers and the gateways, and cut c1 to c3 from the bridges: c4 cannot tell this from being the sole survivor, so
 it drives the machine with the old setpoint while the other three acknowledge the new one. This was found by reasoning.
-`BREAK_NO_FENCE` in `spec/cycle.pml` is the starting design, and Spin refutes it in 0.01 s.
+`BREAK_NO_WITNESS_RUN` in `spec/cycle.pml` is the starting design, and Spin refutes it in 0.01 s.
 
 | Option | Why it lost or won |
 |---|---|

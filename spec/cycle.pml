@@ -18,7 +18,7 @@
 #ifndef BRIDGE_COUNT
 #define BRIDGE_COUNT 8
 #endif
-/* kSilenceLimitCycles, which is also the length of a fence and of a restarted bridge's quarantine. */
+/* kSilenceLimitCycles, which is also the length of a witness run and of a restarted bridge's quarantine. */
 #define SILENCE_LIMIT 3
 #ifndef SHADOW_MATCH_CYCLES
 #define SHADOW_MATCH_CYCLES 3
@@ -29,7 +29,7 @@
 #ifndef MIN_LISTENING_CYCLES
 #define MIN_LISTENING_CYCLES 3
 #endif
-/* The shortest run of witnesses that overlaps every fence. The code listens for a whole round, which is no shorter. */
+/* The shortest interval that overlaps every witness run. The code listens for a whole round, which is no shorter. */
 #ifndef LISTENING_CYCLES
 #define LISTENING_CYCLES MAX(BRIDGE_COUNT - SILENCE_LIMIT + 1, MIN_LISTENING_CYCLES)
 #endif
@@ -39,7 +39,7 @@
 #define OLD 0
 #define NEW 1
 /* The witness of a bridge that has restarted. */
-#define UNINFORMED 2
+#define NO_SETPOINT 2
 
 /* What was published in the previous cycle. */
 byte old_driver_count, old_joiner_count, witness;
@@ -50,7 +50,7 @@ bool had_old_driver;
 #define ALL_BRIDGES_MASK ((1 << BRIDGE_COUNT) - 1)
 byte old_bridge_mask = ALL_BRIDGES_MASK;
 
-/* Replica::Standstill of a controller that receives exactly the witnesses which carry OLD. */
+/* Replica::SilentRound of a controller that receives exactly the witnesses which carry OLD. */
 byte old_run_cycles, old_gap_cycles;
 
 bool has_lost_disk;
@@ -62,31 +62,31 @@ byte turn = CONTROLLER_COUNT;
 
 /* The running controller, unpacked; all zero between steps. */
 bit setpoint, disk;
-bool is_driving, has_memory, has_synced_vote, has_fenced_vote;
-byte silent_cycles, fence_cycles, joining_cycles;
+bool is_driving, has_memory, has_synced_vote, has_witnessed_vote;
+byte silent_cycles, witness_run_cycles, joining_cycles;
 
-hidden byte loop_index, synced_vote_count, fenced_vote_count;
+hidden byte loop_index, synced_vote_count, witnessed_vote_count;
 
 inline unpack_controller(word) {
   silent_cycles = GET_FIELD(word, 0, 2);
-  fence_cycles = GET_FIELD(word, 2, 2);
+  witness_run_cycles = GET_FIELD(word, 2, 2);
   joining_cycles = GET_FIELD(word, 4, 2);
   has_memory = GET_FIELD(word, 6, 1);
   is_driving = GET_FIELD(word, 7, 1);
   setpoint = GET_FIELD(word, 8, 1);
   disk = GET_FIELD(word, 9, 1);
   has_synced_vote = GET_FIELD(word, 10, 1);
-  has_fenced_vote = GET_FIELD(word, 11, 1)
+  has_witnessed_vote = GET_FIELD(word, 11, 1)
 }
 
 #define PACKED_CONTROLLER \
-  (silent_cycles | fence_cycles << 2 | joining_cycles << 4 | has_memory << 6 | \
-   is_driving << 7 | setpoint << 8 | disk << 9 | has_synced_vote << 10 | has_fenced_vote << 11)
+  (silent_cycles | witness_run_cycles << 2 | joining_cycles << 4 | has_memory << 6 | \
+   is_driving << 7 | setpoint << 8 | disk << 9 | has_synced_vote << 10 | has_witnessed_vote << 11)
 
 inline stop_driving() {
   is_driving = false;
   silent_cycles = 0;
-  fence_cycles = 0
+  witness_run_cycles = 0
 }
 
 /* Only a memory of OLD matters. A driving controller overwrites its store. */
@@ -158,7 +158,7 @@ inline send_vote() {
   disk = NEW;
 #endif
   has_synced_vote = true;
-  has_fenced_vote = has_fenced_vote || fence_cycles == SILENCE_LIMIT
+  has_witnessed_vote = has_witnessed_vote || witness_run_cycles == SILENCE_LIMIT
 }
 
 /* The previous cycle's messages without the running controller's own; all zero between steps. */
@@ -173,9 +173,10 @@ inline run_controller() {
   inject_fault();
   if
   :: d_step { is_driving && setpoint == OLD -> continue_with_old() }
-  :: d_step { /* Replica::update_fence. */
+  :: d_step { /* Replica::update_witness_run. */
        is_driving && setpoint == NEW ->
-       fence_cycles = (witness == NEW || fence_cycles == SILENCE_LIMIT -> MIN(fence_cycles + 1, SILENCE_LIMIT) : 0)
+       witness_run_cycles =
+         (witness == NEW || witness_run_cycles == SILENCE_LIMIT -> MIN(witness_run_cycles + 1, SILENCE_LIMIT) : 0)
      }
   :: !is_driving
   fi;
@@ -191,12 +192,12 @@ inline run_controller() {
   :: skip
   fi;
   d_step {
-    printf("controller: driving %d, setpoint %d, disk %d, silent %d, fence %d, joining %d, votes %d %d\n",
-           is_driving, setpoint, disk, silent_cycles, fence_cycles, joining_cycles, has_synced_vote,
-           has_fenced_vote);
+    printf("controller: driving %d, setpoint %d, disk %d, silent %d, witness run %d, joining %d, votes %d %d\n",
+           is_driving, setpoint, disk, silent_cycles, witness_run_cycles, joining_cycles, has_synced_vote,
+           has_witnessed_vote);
     assert(!(is_acknowledged && is_driving && setpoint == OLD));
     if
-    :: is_acknowledged -> fence_cycles = 0; has_synced_vote = false; has_fenced_vote = false
+    :: is_acknowledged -> witness_run_cycles = 0; has_synced_vote = false; has_witnessed_vote = false
     :: else
     fi;
     /* Only a voter is made to wait in full, or to distrust the witnesses. */
@@ -211,12 +212,12 @@ inline run_controller() {
   }
 }
 
-#if defined(BREAK_NO_FENCE)
+#if defined(BREAK_NO_WITNESS_RUN)
 #define IS_COMMITTED (synced_vote_count >= QUORUM_SIZE)
 #elif defined(BREAK_QUORUM_OF_TWO)
-#define IS_COMMITTED (fenced_vote_count >= 2)
+#define IS_COMMITTED (witnessed_vote_count >= 2)
 #else
-#define IS_COMMITTED (synced_vote_count == CONTROLLER_COUNT || fenced_vote_count >= QUORUM_SIZE)
+#define IS_COMMITTED (synced_vote_count == CONTROLLER_COUNT || witnessed_vote_count >= QUORUM_SIZE)
 #endif
 
 /* Publishes the controllers' states and commands, and applies RequestQueue::is_committed. */
@@ -225,13 +226,13 @@ inline end_cycle() {
   old_driver_count = 0;
   old_joiner_count = 0;
   synced_vote_count = 0;
-  fenced_vote_count = 0;
+  witnessed_vote_count = 0;
   for (loop_index : 0 .. CONTROLLER_COUNT - 1) {
     unpack_controller(controllers[loop_index]);
     old_driver_count = MIN(old_driver_count + (is_driving && setpoint == OLD), 2);
     old_joiner_count = MIN(old_joiner_count + (!is_driving && setpoint == OLD), QUORUM_SIZE);
     synced_vote_count = synced_vote_count + has_synced_vote;
-    fenced_vote_count = fenced_vote_count + has_fenced_vote
+    witnessed_vote_count = witnessed_vote_count + has_witnessed_vote
   }
   unpack_controller(0);
   witness = OLD;
@@ -250,7 +251,7 @@ inline publish_witness() {
   old_bridge_mask = old_bridge_mask | (old_driver_count > 0 -> ALL_BRIDGES_MASK - QUARANTINE_MASK : 0);
   if
   :: old_bridge_mask >> (BRIDGE_COUNT - 1) -> witness = OLD
-  :: else -> witness = UNINFORMED
+  :: else -> witness = NO_SETPOINT
   fi;
   if
   :: skip

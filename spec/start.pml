@@ -14,7 +14,7 @@
      arrive and even if the first witness is missing. With old samples and no regulator state it starts in the second
      round, and not before.
    - It repeats a start that fails in the next cycle at once. After two failures, or one that took longer, it leaves
-     the others a whole standstill.
+     the others a whole silent round.
    - With PRIVATE_VERSIONS: the peer drives only for a bounded time with a version that nobody else has heard.
 
    In each cycle, any state, command, probe, sample or witness may be lost for any subset of its receivers, any
@@ -44,7 +44,7 @@
 #ifndef OLD_SAMPLES
 #define OLD_SAMPLES 0
 #endif
-#define MAX_STANDSTILL_CYCLES ((1 + OLD_SAMPLES) * LISTENING_CYCLES)
+#define MAX_SILENT_ROUND_CYCLES ((1 + OLD_SAMPLES) * LISTENING_CYCLES)
 #ifndef OLD_SAMPLE_ROUNDS
 #define OLD_SAMPLE_ROUNDS 2
 #endif
@@ -58,9 +58,9 @@
 
 /* The joiner. is_starting: it started in the previous cycle. pending_cycles: its start is unconfirmed, and fails after
    this many more unheard cycles. late_state_cycles and old_state_cycles are the cycles for which
-   Standstill::last_driving_state_cycle and last_old_state_cycle still count. */
+   SilentRound::last_driving_state_cycle and last_old_state_cycle still count. */
 bool is_driving, is_starting, must_complete, had_sample, has_resumed, was_bridge_silent;
-byte pending_cycles, standstill_cycles, quorum_cycles, late_state_cycles, old_state_cycles, retry_count;
+byte pending_cycles, silent_round_cycles, quorum_cycles, late_state_cycles, old_state_cycles, retry_count;
 
 /* The peer. */
 bool is_peer_driving, is_peer_starting;
@@ -79,7 +79,7 @@ byte private_version_cycles;
 #define COMMAND_WITNESS 3
 #define PROBE_WITNESS 4
 
-/* The peer's state that reaches the joiner. A late one was published in the latest round of the standstill, an old one
+/* The peer's state that reaches the joiner. A late one was published in the latest silent round, an old one
    before that. A replaced one arrives with a joining state of the same cycle, after the peer's clock stepped back. */
 #define NO_STATE 0
 #define TIMELY_STATE 1
@@ -183,8 +183,8 @@ inline run_peer() {
   assert(private_version_cycles <= (LIFESPAN_CYCLES + 1) * LISTENING_CYCLES)
 }
 
-inline reset_standstill() {
-  standstill_cycles = 0;
+inline reset_silent_round() {
+  silent_round_cycles = 0;
   quorum_cycles = 0;
   late_state_cycles = 0;
   old_state_cycles = 0;
@@ -205,8 +205,8 @@ inline reset_standstill() {
 #define IGNORED_STATE NO_STATE
 #endif
 
-/* Replica::update_standstill. */
-inline update_standstill() {
+/* Replica::update_silent_round. */
+inline update_silent_round() {
   if
   :: peer_state != IGNORED_STATE && peer_state > OLD_DRIVING_STATE -> late_state_cycles = DEFERRAL_CYCLES
   :: peer_state != IGNORED_STATE && peer_state == OLD_DRIVING_STATE -> old_state_cycles = DEFERRAL_CYCLES
@@ -216,17 +216,17 @@ inline update_standstill() {
   quorum_cycles = (other_states == OTHERS_JOINING -> MIN(quorum_cycles + 1, LISTENING_CYCLES) : 0);
 #endif
   if
-  :: shows_command -> reset_standstill()
+  :: shows_command -> reset_silent_round()
 #ifndef BREAK_DEAF_KEEPS_LISTENING
-  :: IS_IN_OUTAGE -> standstill_cycles = 0
+  :: IS_IN_OUTAGE -> silent_round_cycles = 0
 #endif
-  :: !shows_command && has_witness && standstill_cycles == 0 -> standstill_cycles = 1 + was_bridge_silent
-  :: else -> standstill_cycles = MIN(standstill_cycles + (standstill_cycles > 0), MAX_STANDSTILL_CYCLES)
+  :: !shows_command && has_witness && silent_round_cycles == 0 -> silent_round_cycles = 1 + was_bridge_silent
+  :: else -> silent_round_cycles = MIN(silent_round_cycles + (silent_round_cycles > 0), MAX_SILENT_ROUND_CYCLES)
   fi;
 #if defined(BREAK_SKIP_SILENT_BRIDGE_AFTER_PAUSE)
-  was_bridge_silent = IS_BRIDGE_SILENT && standstill_cycles == 0 && had_sample
+  was_bridge_silent = IS_BRIDGE_SILENT && silent_round_cycles == 0 && had_sample
 #elif !defined(BREAK_SKIP_SILENT_BRIDGE)
-  was_bridge_silent = IS_BRIDGE_SILENT && standstill_cycles == 0
+  was_bridge_silent = IS_BRIDGE_SILENT && silent_round_cycles == 0
 #endif
 }
 
@@ -236,12 +236,12 @@ inline update_standstill() {
 #else
 #define CAN_ALL_START (!shows_command && (peer_state == TIMELY_STATE || peer_state == IGNORED_STATE))
 #endif
-#define IS_STANDSTILL_COMPLETE \
-  (standstill_cycles >= (has_old_samples -> OLD_SAMPLE_ROUNDS : 1) * LISTENING_CYCLES && late_state_cycles == 0 && \
+#define IS_SILENT_ROUND_COMPLETE \
+  (silent_round_cycles >= (has_old_samples -> OLD_SAMPLE_ROUNDS : 1) * LISTENING_CYCLES && late_state_cycles == 0 && \
    (old_state_cycles == 0 || quorum_cycles == LISTENING_CYCLES))
 #define CAN_START \
   (has_sample && shows_probe && \
-   (ARE_ALL_PRESENT && !has_old_samples && !must_complete && CAN_ALL_START || IS_STANDSTILL_COMPLETE))
+   (ARE_ALL_PRESENT && !has_old_samples && !must_complete && CAN_ALL_START || IS_SILENT_ROUND_COMPLETE))
 
 #if defined(BREAK_LISTEN_WHILE_STOPPING)
 #define IS_LISTENING true
@@ -259,29 +259,29 @@ inline run_joiner() {
   has_start_failed = is_unheard && pending_cycles == 1 && !was_paused && has_sample;
   pending_cycles = (was_paused || !has_sample || HAS_DRIVING_PEER || shows_command -> 0 : pending_cycles - is_unheard);
   if
-  :: was_paused || is_driving && !has_sample -> is_driving = false; reset_standstill()
+  :: was_paused || is_driving && !has_sample -> is_driving = false; reset_silent_round()
   :: has_start_failed && is_starting -> is_driving = false; retry_count++
   :: has_start_failed && !is_starting ->
      is_driving = false;
-     reset_standstill();
+     reset_silent_round();
 #ifndef BREAK_SLOW_FAILURE_RETRIES_FOREVER
      must_complete = true
 #endif
   :: else
   fi;
   if
-  :: is_driving || HAS_DRIVING_PEER -> reset_standstill()
+  :: is_driving || HAS_DRIVING_PEER -> reset_silent_round()
 #ifdef BREAK_ALL_PRESENT_RETRY_FOREVER
-  :: retry_count > RETRY_LIMIT -> reset_standstill()
+  :: retry_count > RETRY_LIMIT -> reset_silent_round()
 #else
-  :: retry_count > RETRY_LIMIT -> reset_standstill(); must_complete = true
+  :: retry_count > RETRY_LIMIT -> reset_silent_round(); must_complete = true
 #endif
   :: else
   fi;
   if
   :: !is_driving && !HAS_DRIVING_PEER ->
      if
-     :: IS_LISTENING -> update_standstill()
+     :: IS_LISTENING -> update_silent_round()
      :: else
      fi;
      has_started = CAN_START;
@@ -318,13 +318,14 @@ inline check_progress() {
   fi;
   assert(!has_started || failed_start_count < 2);
   if
-  :: IS_HEALTHY -> healthy_cycles = MIN(healthy_cycles + 1, MAX_STANDSTILL_CYCLES)
+  :: IS_HEALTHY -> healthy_cycles = MIN(healthy_cycles + 1, MAX_SILENT_ROUND_CYCLES)
   :: has_start_failed && was_starting && IS_UNDISTURBED && is_first_start
   :: else -> healthy_cycles = IS_BRIDGE_SILENT && IS_UNDISTURBED
   fi;
   assert(!IS_HEALTHY || healthy_cycles < (1 + has_old_samples) * LISTENING_CYCLES || has_started);
-  listened_cycles = (shows_command || HAS_DRIVING_PEER -> 0 : MIN(listened_cycles + OLD_SAMPLES, MAX_STANDSTILL_CYCLES));
-  assert(!has_started || !has_old_samples || listened_cycles == MAX_STANDSTILL_CYCLES)
+  listened_cycles =
+    (shows_command || HAS_DRIVING_PEER -> 0 : MIN(listened_cycles + OLD_SAMPLES, MAX_SILENT_ROUND_CYCLES));
+  assert(!has_started || !has_old_samples || listened_cycles == MAX_SILENT_ROUND_CYCLES)
 }
 
 inline run_cycle() {
@@ -336,11 +337,11 @@ inline run_cycle() {
   run_joiner();
   printf("cycle: contact %d, state %d, others %d, paused %d, sample %d, witness %d, command %d; ", peer_contact,
          peer_state, other_states, was_paused, has_sample, has_witness, shows_command);
-  printf("standstill %d, driving %d, peer driving %d\n", standstill_cycles, is_driving, is_peer_driving);
+  printf("silent_round %d, driving %d, peer driving %d\n", silent_round_cycles, is_driving, is_peer_driving);
   check_start();
   check_progress();
-  had_sample = has_sample && !is_driving && standstill_cycles == 0;
-  has_resumed = was_paused && !has_sample && standstill_cycles == 0;
+  had_sample = has_sample && !is_driving && silent_round_cycles == 0;
+  has_resumed = was_paused && !has_sample && silent_round_cycles == 0;
   COUNT_DOWN(late_state_cycles);
   COUNT_DOWN(old_state_cycles);
   COUNT_DOWN(state_evidence_cycles);
@@ -353,7 +354,7 @@ inline join_driver() {
   had_sample = false;
   has_resumed = false;
   healthy_cycles = 0;
-  reset_standstill()
+  reset_silent_round()
 }
 
 active proctype run_unit() {

@@ -60,14 +60,14 @@ TimeNs find_wipe_time(const FaultTimeline& faults, const ArchiveReport& report) 
   return wipe_ns;
 }
 
-IntervalSet find_audible_times(const UnitEvidence& evidence, NodeId controller) {
+IntervalSet find_reachable_times(const UnitEvidence& evidence, NodeId controller) {
   const FaultTimeline& faults = evidence.station.faults;
-  IntervalSet inaudible = faults.get_node(controller).stopped | faults.get_node(controller).throttled;
+  IntervalSet unreachable = faults.get_node(controller).stopped | faults.get_node(controller).throttled;
   for (const NodeId peer : evidence.get_nodes(NodeRole::kController)) {
-    inaudible |= faults.get_node(peer).get_intervals(EventType::kClockError);
-    if (peer != controller) inaudible |= faults.find_mutual_outages(controller, peer);
+    unreachable |= faults.get_node(peer).get_intervals(EventType::kClockError);
+    if (peer != controller) unreachable |= faults.find_mutual_outages(controller, peer);
   }
-  return ~inaudible.widen(0, kContactCycleCount * evidence.cycle_ns);
+  return ~unreachable.widen(0, kContactCycleCount * evidence.cycle_ns);
 }
 
 IntervalSet find_hidden_starts(const UnitEvidence& evidence, NodeId controller) {
@@ -125,7 +125,7 @@ bool is_request_id_lost(const UnitEvidence& evidence, const RequestAttempt& proo
   for (const ControllerTrace& trace : evidence.controllers) {
     const NodeFaults& own = faults.get_node(trace.node);
     const IntervalSet answering =
-        find_audible_times(evidence, trace.node) - delayed - own.get_intervals(EventType::kDiskFault);
+        find_reachable_times(evidence, trace.node) - delayed - own.get_intervals(EventType::kDiskFault);
     if (!(copying - answering).empty()) continue;
     const IntervalSet receiving =
         trace.commanding - own.faulted_or_rejoining - faults.find_outages(proof.gateway, trace.node);

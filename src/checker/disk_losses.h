@@ -12,7 +12,7 @@ namespace peerex {
 
 /// Returns when the frames of `controller` reach every running peer in time. A restarted peer accepts them only
 /// after discovery, which needs both directions.
-[[nodiscard]] IntervalSet find_audible_times(const UnitEvidence& evidence, NodeId controller);
+[[nodiscard]] IntervalSet find_reachable_times(const UnitEvidence& evidence, NodeId controller);
 
 /// Returns the cycle before each start of a peer while `controller` has a path to no peer, neither directly nor through
 /// a bridge's witness.

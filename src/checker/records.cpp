@@ -245,11 +245,12 @@ class RecordChecker {
       fault_free = fault_free - find_transfer_faults(archive);
 
     for (const NodeId archive : get_role_nodes(station_.layout, NodeRole::kArchive)) {
-      IntervalSet informed;
+      IntervalSet knows_trigger;
       for (const auto& [node, interval, report] : record.knowledge) {
-        informed |= IntervalSet{interval} - evidence_.get_unhealthy(node) - faults_.find_mutual_outages(node, archive);
+        knows_trigger |=
+            IntervalSet{interval} - evidence_.get_unhealthy(node) - faults_.find_mutual_outages(node, archive);
       }
-      const IntervalSet able = (fault_free & informed) - evidence_.get_unhealthy(archive) -
+      const IntervalSet able = (fault_free & knows_trigger) - evidence_.get_unhealthy(archive) -
                                faults_.find_mutual_outages(record.sensor, archive);
       if (const auto overrun = find_overrun(able, record.time_limit_ns)) {
         log_.add_breach(make_breach(kStalled, record, *overrun),

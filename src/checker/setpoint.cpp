@@ -177,7 +177,7 @@ class TargetChecker {
            (window_start_ns > 0 && span.start_ns < window_start_ns + kExpiryCycleCount * cycle_ns_);
   }
 
-  /// Returns whether no controller had the span's version just before, and two audible ones had an older version.
+  /// Returns whether no controller had the span's version just before, and two reachable ones had an older version.
   [[nodiscard]] bool is_surfacing(NodeId node, const DrivingSpan& span) const {
     const TimeInterval recent{span.start_ns - kApplyCycleCount * cycle_ns_, span.start_ns - cycle_ns_ / 2};
     int older_count = 0;
@@ -185,9 +185,9 @@ class TargetChecker {
       const auto current = std::ranges::lower_bound(peer.driving_spans, recent.end_ns, {}, &DrivingSpan::end_ns);
       if (current == peer.driving_spans.end() || current->start_ns > recent.end_ns) continue;
       if (current->setpoint.version >= span.setpoint.version) return false;
-      const IntervalSet inaudible =
+      const IntervalSet unreachable =
           station_.faults.get_node(peer.node).faulted | station_.faults.find_outages(peer.node, node);
-      if (peer.commanding.covers(recent) && !inaudible.overlaps(recent)) ++older_count;
+      if (peer.commanding.covers(recent) && !unreachable.overlaps(recent)) ++older_count;
     }
     return older_count >= 2;
   }

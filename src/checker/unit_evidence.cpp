@@ -159,12 +159,12 @@ bool UnitEvidence::is_erased(std::uint64_t version, TimeInterval interval) const
       return loss != nullptr && loss->event->disk == DiskState::kEmpty &&
              !trace.commanding.overlaps({loss->interval.end_ns, erasure.end_ns});
     });
-    const bool has_audible_copy = std::ranges::any_of(controllers, [&](const ControllerTrace& trace) {
+    const bool has_reachable_copy = std::ranges::any_of(controllers, [&](const ControllerTrace& trace) {
       return has_stored_copy(*this, trace, version, erasure.end_ns) &&
-             find_audible_times(*this, trace.node).contains(erasure.end_ns);
+             find_reachable_times(*this, trace.node).contains(erasure.end_ns);
     });
     // Three controllers that do not hear the only copy can start if two of them have stores.
-    return copy_count == 0 || (copy_count == 1 && empty_count < 2 && !has_audible_copy);
+    return copy_count == 0 || (copy_count == 1 && empty_count < 2 && !has_reachable_copy);
   });
 }
 

@@ -95,12 +95,12 @@ def is_trigger_delayed(unit: UnitHistory, premise: Premise, sensor: str, trigger
     """Returns whether only sensors that were unhealthy or cut off for the whole ring reserve knew the trigger."""
     times_us = (trigger_us + cycle * CYCLE_US for cycle in range(1, RING_RESERVE_CYCLES))
     conditions = {premise.get_conditions(time_us, time_us) for time_us in times_us}
-    are_audible = {other: [other in item.healthy_nodes and item.has_path(other, sensor) for item in conditions]
+    are_reachable = {other: [other in item.healthy_nodes and item.has_path(other, sensor) for item in conditions]
                    for other in list_nodes(unit.name, "s") if other != sensor}
-    informed = {row["node"] for row in unit.run.records
+    reporters = {row["node"] for row in unit.run.records
                 if row["state"] == "complete" and float(row["trigger_us"]) == trigger_us}
-    return (not all(map(any, are_audible.values()))
-            and not any(all(flags) for other, flags in are_audible.items() if other in informed))
+    return (not all(map(any, are_reachable.values()))
+            and not any(all(flags) for other, flags in are_reachable.items() if other in reporters))
 
 
 def check_records(unit: UnitHistory, premise: Premise) -> Iterator[Violation]:

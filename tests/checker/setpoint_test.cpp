@@ -70,7 +70,7 @@ TEST(Setpoint, IsErasedOnlyIfTheRemainingDisksCannotShowIt) {
   check_loss({"old", "old", "old", "old"}, "setpoint setpoint_erased outside");
 }
 
-TEST(Setpoint, IsNotErasedWhileTheBridgesOrAnAudibleControllerHaveIt) {
+TEST(Setpoint, IsNotErasedWhileTheBridgesOrAReachableControllerHaveIt) {
   for (const auto& [bridges, c4_down_ms, expected] : {std::tuple("u01.b1", 50, "setpoint older_returned fail"),
                                                       std::tuple("u01.b*", 2, "setpoint older_returned fail"),
                                                       std::tuple("u01.b*", 50, "setpoint setpoint_erased outside")}) {

@@ -108,7 +108,7 @@ double get_max_state_difference(const UnitRun& run) {
   return difference;
 }
 
-TEST(Standstill, NoControllerStartsBesidePeersWhoseOutputsAreLate) {
+TEST(SilentRound, NoControllerStartsBesidePeersWhoseOutputsAreLate) {
   for (const char* delay : {"delay_us = 2000", "delay_us = 4000", "delay_us = 50000"}) {
     for (const double pause_ms : {7, 10, 13, 16, 30}) {
       const UnitRun run(150, {make_transient(), make_event(10, "slow", "u01.c*", 60, delay),
@@ -119,7 +119,7 @@ TEST(Standstill, NoControllerStartsBesidePeersWhoseOutputsAreLate) {
   }
 }
 
-TEST(Standstill, TimelyControllerReplacesUnheardPeers) {
+TEST(SilentRound, TimelyControllerReplacesUnheardPeers) {
   for (const std::string& fault : {make_event(10, "slow", "u01.c[234]", 60, "delay_us = 4000"),
                                    make_event(10, "isolate", "u01.c[234]", 60, "direction = 'out'")}) {
     const UnitRun run(100, {make_transient(), fault, make_event(8, "pause", "u01.c1", 5)});
@@ -130,7 +130,7 @@ TEST(Standstill, TimelyControllerReplacesUnheardPeers) {
   }
 }
 
-TEST(Standstill, UnitResumesFromMemoryAfterAnOutage) {
+TEST(SilentRound, UnitResumesFromMemoryAfterAnOutage) {
   const std::vector<EventList> outages{
       {make_event(30, "switch_reboot", "*.room", 20)},
       {make_event(30, "switch_reboot", "*.u01", 20)},

@@ -94,8 +94,8 @@ inline double CommandVoter::get_deviation(std::size_t controller_index, const Co
 }
 
 inline void CommandVoter::record_target(const Setpoint& target) {
-  // The previous incarnation may have been part of a fence that a controller with an older setpoint has not yet run
-  // into. Witnessing that older setpoint would confirm it.
+  // The previous incarnation may have been part of a witness run that a controller with an older setpoint has not yet
+  // run into. Witnessing that older setpoint would confirm it.
   if (step_count_ <= kSilenceLimitCycles) return;
   if (target.version < target_.version && is_target_current()) return;
   target_ = target;

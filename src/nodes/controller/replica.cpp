@@ -70,7 +70,7 @@ bool is_probe_witnessed(const ReplicaInput& input) {
 
 Replica::Replica(const Regulator& regulator, const Layout& layout, const std::optional<Setpoint>& stored_target)
     : versions_per_cycle_(kVersionTicksPerCycle * layout.gateway_count),
-      fence_length_(get_fence_length(layout.bridges_per_unit)),
+      witness_run_length_(get_witness_run_length(layout.bridges_per_unit)),
       listening_cycles_(std::max(layout.bridges_per_unit, kVoteWindowCycles + 1)),
       confirmation_cycles_(layout.bridges_per_unit == 2 ? 2 : 1),
       state_{.origin = stored_target ? SetpointOrigin::kStore : SetpointOrigin::kNone,
@@ -90,22 +90,22 @@ void Replica::begin_cycle(const ReplicaInput& input) {
   if (state_.is_driving() && detect_isolation(input)) stop_in_isolation();
 
   if (state_.is_driving()) {
-    update_fence(input.witness);
+    update_witness_run(input.witness);
     merge_peers(input);
   } else if (!input.driving_peers.empty()) {
     follow_peers(input);
   } else if (!input.late_peers.empty() && joining_->previous_measurement && input.witness != nullptr) {
-    // The timely witness shows that the peer is late, and not this clock early, and that no fence began since.
+    // The timely witness shows that the peer is late, and not this clock early, and that no witness run began since.
     follow_late_peers(input);
   } else {
     joining_->shadow.reset();
     // This controller's last state lets an unheard peer drive for one cycle more.
-    if (!was_driving || joining_->standstill.start_count > 0) update_standstill(input);
+    if (!was_driving || joining_->silent_round.start_count > 0) update_silent_round(input);
     if (can_start(input)) start_driving(input);
     const StateList present = list_states(input.joining_peers, &state_);
-    is_setpoint_required_ = !state_.is_driving() && has_listened_since(joining_->standstill.first_witness_cycle) &&
+    is_setpoint_required_ = !state_.is_driving() && has_listened_since(joining_->silent_round.first_witness_cycle) &&
                             present.size() >= kQuorumSize &&
-                            !has_enough_copies(present, joining_->standstill.newest_target);
+                            !has_enough_copies(present, joining_->silent_round.newest_target);
   }
   if (!state_.is_driving()) {
     joining_->previous_measurement = input.measurement != nullptr ? std::optional(*input.measurement) : std::nullopt;
@@ -144,21 +144,21 @@ std::optional<RegulatorOutput> Replica::regulate(const ReplicaInput& input) {
 void Replica::stop_driving() {
   state_.state = ControllerState::kJoining;
   silent_cycle_count_ = unheard_cycle_count_ = unshared_cycle_count_ = 0;
-  fence_ = {};
+  witness_run_ = {};
   joining_->previous_measurement.reset();
-  joining_->standstill = {};
+  joining_->silent_round = {};
   joining_->shadow.reset();
 }
 
 void Replica::stop_in_isolation() {
-  const Standstill standstill = joining_->standstill;
+  const SilentRound silent_round = joining_->silent_round;
   stop_driving();
   // Outputs that are one cycle late get one cycle more. A confirmed start cannot end this soon.
-  if (standstill.last_start_cycle < cycle_ - confirmation_cycles_ - 1) return;
-  // One faulty bridge can fail one start. More retries would keep the peers from ever completing a standstill.
-  // A start that lasted longer than a cycle has missed the peers' states meanwhile, so its standstill is void.
-  const bool can_retry = standstill.start_count == 1 && standstill.last_start_cycle == cycle_ - 1;
-  joining_->standstill = can_retry ? standstill : Standstill{.must_complete = true};
+  if (silent_round.last_start_cycle < cycle_ - confirmation_cycles_ - 1) return;
+  // One faulty bridge can fail one start. More retries would keep the peers from ever completing a silent round.
+  // A start that lasted longer than a cycle has missed the peers' states meanwhile, so its silent round is void.
+  const bool can_retry = silent_round.start_count == 1 && silent_round.last_start_cycle == cycle_ - 1;
+  joining_->silent_round = can_retry ? silent_round : SilentRound{.must_complete = true};
 }
 
 bool Replica::detect_isolation(const ReplicaInput& input) {
@@ -190,12 +190,13 @@ void Replica::merge_peers(const ReplicaInput& input) {
   adopt_regulator_state(list_states(input.driving_peers, &state_), state_);
 }
 
-void Replica::update_fence(const Witness* witness) {
-  auto& versions = fence_.witnessed_versions;
+void Replica::update_witness_run(const Witness* witness) {
+  auto& versions = witness_run_.witnessed_versions;
   std::shift_right(versions.begin(), versions.end(), 1);
   // state_ is still what this controller published in the witness's cycle.
   versions[0] = is_current(witness) ? std::min(witness->target.version, state_.target.version) : 0;
-  fence_.version = std::max(fence_.version, *std::min_element(versions.begin(), versions.begin() + fence_length_));
+  witness_run_.version =
+      std::max(witness_run_.version, *std::min_element(versions.begin(), versions.begin() + witness_run_length_));
 }
 
 void Replica::follow_late_peers(const ReplicaInput& input) {
@@ -214,7 +215,7 @@ void Replica::follow_late_peers(const ReplicaInput& input) {
 
 void Replica::follow_peers(const ReplicaInput& input) {
   std::optional<Shadow>& shadow = joining_->shadow;
-  joining_->standstill = {};
+  joining_->silent_round = {};
   adopt_regulator_state(list_states(input.driving_peers), state_);
   if (input.measurement == nullptr) {
     shadow.reset();
@@ -253,41 +254,42 @@ bool Replica::matches_peer(const Shadow& shadow, const Setpoint& setpoint, const
   });
 }
 
-void Replica::update_standstill(const ReplicaInput& input) {
-  Standstill& standstill = joining_->standstill;
-  if (input.measurement != nullptr) standstill.operating_point.add_measurement(*input.measurement);
-  const Cycle first_cycle = standstill.first_witness_cycle;
+void Replica::update_silent_round(const ReplicaInput& input) {
+  SilentRound& silent_round = joining_->silent_round;
+  if (input.measurement != nullptr) silent_round.operating_point.add_measurement(*input.measurement);
+  const Cycle first_cycle = silent_round.first_witness_cycle;
   if (input.driving_state_cycle >=
       (first_cycle != kNoCycle ? std::max(first_cycle, cycle_ - listening_cycles_ + 1) : cycle_)) {
-    standstill.last_driving_state_cycle = cycle_;
+    silent_round.last_driving_state_cycle = cycle_;
   } else if (input.driving_state_cycle != kNoCycle) {
-    standstill.last_old_state_cycle = cycle_;
+    silent_round.last_old_state_cycle = cycle_;
   }
   if (input.joining_peers.size() + 1 < kQuorumSize) {
-    standstill.first_quorum_cycle = kNoCycle;
-  } else if (standstill.first_quorum_cycle == kNoCycle) {
-    standstill.first_quorum_cycle = cycle_;
+    silent_round.first_quorum_cycle = kNoCycle;
+  } else if (silent_round.first_quorum_cycle == kNoCycle) {
+    silent_round.first_quorum_cycle = cycle_;
   }
   if (input.witness == nullptr) {
     // A controller that receives nothing may miss a peer's start.
-    if (input.measurement == nullptr) standstill.first_witness_cycle = kNoCycle;
+    if (input.measurement == nullptr) silent_round.first_witness_cycle = kNoCycle;
     // A pause fills the receive queue, so the first step after it can lack samples.
     const bool was_receiving = joining_->previous_measurement || joining_->resume_cycle == cycle_ - 1;
-    if (input.measurement != nullptr && was_receiving) standstill.last_silent_bridge_cycle = cycle_;
+    if (input.measurement != nullptr && was_receiving) silent_round.last_silent_bridge_cycle = cycle_;
     return;
   }
   if (input.witness->heard_mask != 0) {
-    standstill = {};
+    silent_round = {};
     return;
   }
-  if (standstill.first_witness_cycle == kNoCycle) {
+  if (silent_round.first_witness_cycle == kNoCycle) {
     // A silent bridge's turn counts. Otherwise it would delay both the beginning of the round and its end.
-    standstill.first_witness_cycle = standstill.last_silent_bridge_cycle == cycle_ - 1 ? cycle_ - 1 : cycle_;
+    silent_round.first_witness_cycle = silent_round.last_silent_bridge_cycle == cycle_ - 1 ? cycle_ - 1 : cycle_;
   }
   if (input.witness->validity == WitnessValidity::kNone) return;
-  if (cycle_ - standstill.last_informed_cycle > fence_length_) standstill.first_informed_cycle = cycle_;
-  standstill.last_informed_cycle = cycle_;
-  keep_newest(standstill.newest_target, input.witness->target);
+  if (cycle_ - silent_round.last_setpoint_witness_cycle > witness_run_length_)
+    silent_round.first_setpoint_witness_cycle = cycle_;
+  silent_round.last_setpoint_witness_cycle = cycle_;
+  keep_newest(silent_round.newest_target, input.witness->target);
 }
 
 bool Replica::has_listened_since(Cycle first_cycle) const {
@@ -295,7 +297,7 @@ bool Replica::has_listened_since(Cycle first_cycle) const {
 }
 
 bool Replica::can_start(const ReplicaInput& input) const {
-  const Standstill& standstill = joining_->standstill;
+  const SilentRound& silent_round = joining_->silent_round;
   if (input.measurement == nullptr) return false;
   // A controller whose commands arrive late or never would drive without preventing another start.
   if (!is_probe_witnessed(input)) return false;
@@ -305,30 +307,31 @@ bool Replica::can_start(const ReplicaInput& input) const {
   const auto memory_count = std::ranges::count(present, SetpointOrigin::kMemory, &PeerState::origin);
   // Nobody else can be driving, and one of any two memories holds each acknowledged version.
   // A restarted controller always waits, until any vote of its previous incarnation has left the vote window.
-  if (are_all_present && has_memory && memory_count >= 2 && !standstill.must_complete) {
+  if (are_all_present && has_memory && memory_count >= 2 && !silent_round.must_complete) {
     // A clock that steps back replaces a peer's driving state with a joining one of the same cycle.
     return input.witness->heard_mask == 0 && input.driving_state_cycle < cycle_ - 1;
   }
 
   // Otherwise only the bridges can tell that no unreachable controller drives.
-  if (!has_listened_since(standstill.first_witness_cycle)) return false;
+  if (!has_listened_since(silent_round.first_witness_cycle)) return false;
   // The first sample determines a new regulator state, so a peer with current samples gets a round to start first.
   if (memory_count == 0 && input.has_old_samples &&
-      !has_listened_since(standstill.first_witness_cycle + listening_cycles_))
+      !has_listened_since(silent_round.first_witness_cycle + listening_cycles_))
     return false;
   // The late states of a peer that still drives can miss one step.
-  if (standstill.last_driving_state_cycle >= cycle_ - 1) return false;
+  if (silent_round.last_driving_state_cycle >= cycle_ - 1) return false;
   // The sender of older states has stopped by now, unless the states of another absent peer keep it driving.
-  if (standstill.last_old_state_cycle >= cycle_ - 1 && !has_listened_since(standstill.first_quorum_cycle)) return false;
+  if (silent_round.last_old_state_cycle >= cycle_ - 1 && !has_listened_since(silent_round.first_quorum_cycle))
+    return false;
 
-  const bool is_confirmed_by_witnesses =
-      has_memory && standstill.last_informed_cycle == cycle_ && has_listened_since(standstill.first_informed_cycle);
-  return is_confirmed_by_witnesses || has_enough_copies(present, standstill.newest_target);
+  const bool is_confirmed_by_witnesses = has_memory && silent_round.last_setpoint_witness_cycle == cycle_ &&
+                                         has_listened_since(silent_round.first_setpoint_witness_cycle);
+  return is_confirmed_by_witnesses || has_enough_copies(present, silent_round.newest_target);
 }
 
 void Replica::start_driving(const ReplicaInput& input) {
   const StateList present = list_states(input.joining_peers, &state_);
-  std::optional<Setpoint> target = joining_->standstill.newest_target;
+  std::optional<Setpoint> target = joining_->silent_round.newest_target;
   for (const PeerState* state : present) {
     if (state->origin != SetpointOrigin::kNone) keep_newest(target, state->target);
   }
@@ -339,15 +342,15 @@ void Replica::start_driving(const ReplicaInput& input) {
     const auto version_cycle = static_cast<Cycle>(target->version / versions_per_cycle_);
     const bool has_age = target->version != 0 && version_cycle <= cycle_;
     state_.regulator = regulator_.make_initial_state(
-        joining_->standstill.operating_point.smooth_measurement(*input.measurement), *target,
+        joining_->silent_round.operating_point.smooth_measurement(*input.measurement), *target,
         {.setpoint_age_cycles = has_age ? std::optional(cycle_ - version_cycle) : std::nullopt,
-         .is_restart = joining_->standstill.newest_target.has_value()});
+         .is_restart = joining_->silent_round.newest_target.has_value()});
   }
   state_.origin = SetpointOrigin::kMemory;
   state_.state = ControllerState::kDriving;
-  joining_->standstill.last_start_cycle = cycle_;
-  ++joining_->standstill.start_count;
-  // The standstill continues until the first command is heard. If it is not, a peer may start in the next cycle.
+  joining_->silent_round.last_start_cycle = cycle_;
+  ++joining_->silent_round.start_count;
+  // The silent round continues until the first command is heard. If it is not, a peer may start in the next cycle.
   unheard_cycle_count_ = listening_cycles_ - confirmation_cycles_;
 }
 

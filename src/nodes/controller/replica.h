@@ -62,18 +62,18 @@ class Replica {
     return !state_.is_driving() && joining_->shadow ? joining_->shadow->setpoint : state_.target;
   }
   /// See SetpointReply::witnessed_version.
-  [[nodiscard]] std::uint64_t get_fenced_version() const { return fence_.version; }
+  [[nodiscard]] std::uint64_t get_witnessed_version() const { return witness_run_.version; }
 
  private:
-  /// What the witnesses have shown since this controller began to drive.
-  struct Fence {
+  /// The consecutive witnesses since this controller began to drive.
+  struct WitnessRun {
     /// Newest first; 0 for a missed witness.
     std::array<std::uint64_t, kSilenceLimitCycles> witnessed_versions{};
     std::uint64_t version = 0;
   };
 
   /// What the witnesses have shown since the last sign of a driving controller.
-  struct Standstill {
+  struct SilentRound {
     Cycle first_witness_cycle = kNoCycle;
     /// The last cycle without a witness in which this controller was receiving samples.
     Cycle last_silent_bridge_cycle = kNoCycle;
@@ -86,9 +86,9 @@ class Replica {
     Cycle last_old_state_cycle = kNoCycle;
     /// Since this cycle, three controllers have been present in every cycle.
     Cycle first_quorum_cycle = kNoCycle;
-    /// The bounds of the latest run of witnesses with a setpoint that has no gap as long as a fence.
-    Cycle first_informed_cycle = kNoCycle;
-    Cycle last_informed_cycle = kNoCycle;
+    /// The bounds of the latest series of witnesses with a setpoint that has no gap as long as a witness run.
+    Cycle first_setpoint_witness_cycle = kNoCycle;
+    Cycle last_setpoint_witness_cycle = kNoCycle;
     std::optional<Setpoint> newest_target;
     OperatingPointFilter operating_point;
   };
@@ -104,7 +104,7 @@ class Replica {
 
   /// What a driving controller does not touch.
   struct JoiningState {
-    Standstill standstill;
+    SilentRound silent_round;
     std::optional<Shadow> shadow;
     std::uint64_t previewed_version = 0;
     /// The first cycle after the latest boot, pause or clock step.
@@ -113,23 +113,23 @@ class Replica {
   };
 
   void stop_driving();
-  /// Also decides what remains of the standstill if a start has just failed.
+  /// Also decides what remains of the silent round if a start has just failed.
   void stop_in_isolation();
   /// Updates the counters of a driving replica, and returns whether one has reached its limit.
   [[nodiscard]] bool detect_isolation(const ReplicaInput& input);
   void count_unshared_cycles(const ReplicaInput& input);
   void merge_peers(const ReplicaInput& input);
-  void update_fence(const Witness* witness);
+  void update_witness_run(const Witness* witness);
   void follow_peers(const ReplicaInput& input);
   void follow_late_peers(const ReplicaInput& input);
   [[nodiscard]] bool matches_peer(const Shadow& shadow, const Setpoint& setpoint, const ReplicaInput& input) const;
-  void update_standstill(const ReplicaInput& input);
+  void update_silent_round(const ReplicaInput& input);
   [[nodiscard]] bool has_listened_since(Cycle first_cycle) const;
   [[nodiscard]] bool can_start(const ReplicaInput& input) const;
   void start_driving(const ReplicaInput& input);
 
   int versions_per_cycle_;
-  int fence_length_;
+  int witness_run_length_;
   /// Any run of witnesses of this length includes every bridge, and outlasts a vote window.
   int listening_cycles_;
   /// A start must be heard within this many cycles. Of only two bridges, the next to witness is always the other one.
@@ -142,7 +142,7 @@ class Replica {
   int unshared_cycle_count_ = 0;
   bool is_setpoint_required_ = false;
   Cycle cycle_ = kNoCycle;
-  Fence fence_;
+  WitnessRun witness_run_;
   PeerState state_;
   Regulator regulator_;
   std::unique_ptr<JoiningState> joining_ = std::make_unique<JoiningState>();

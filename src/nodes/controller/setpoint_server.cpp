@@ -93,7 +93,7 @@ void SetpointServer::send_reply(const SetpointPoll& poll, const MessageInfo& inf
                       .poll_number = poll.poll_number,
                       .setpoint = replica_->get_setpoint(),
                       .synced_version = is_driving ? store_->get_synced_version() : 0,
-                      .witnessed_version = replica_->get_fenced_version(),
+                      .witnessed_version = replica_->get_witnessed_version(),
                       .bound_version = store_->get_bindings().get_highest_version(),
                       .is_caught_up = phase == Phase::kCaughtUp,
                       .is_driving = is_driving};

@@ -26,10 +26,10 @@ inline constexpr int kSilenceLimitCycles = 3;
 /// A write is accepted and acknowledged only this long after its quorum read.
 inline constexpr Cycle kSetpointLifespanCycles = 50;
 
-/// Returns how many consecutive witnesses must carry a version before three controllers may acknowledge it. A fourth
-/// that misses them all has stopped driving. A unit with fewer than four bridges gets a shorter fence, so that it
-/// accepts setpoints with one bridge out.
-[[nodiscard]] constexpr int get_fence_length(int bridge_count) {
+/// Returns the length of a witness run: the consecutive witnesses that must carry a version before three controllers
+/// may acknowledge it. A fourth that misses them all has stopped driving. A unit with fewer than four bridges gets a
+/// shorter witness run, so that it accepts setpoints with one bridge out.
+[[nodiscard]] constexpr int get_witness_run_length(int bridge_count) {
   return std::clamp(bridge_count - 1, 1, kSilenceLimitCycles);
 }
 
