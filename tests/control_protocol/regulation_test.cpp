@@ -9,9 +9,9 @@ TEST(StepLimiter, LargestValidStepKeepsTheNeighbourWithinItsBand) {
   EXPECT_EQ(run.read_rows<MachineObservation>("u01", {from_ms(30)}).front().row.reference_pu, 1.1);
 }
 
-TEST(StepLimiter, PlainStepOfTenPercentBreachesTheNeighboursBand) {
+TEST(StepLimiter, PlainStepOfTenPercentMovesTheNeighbourByOverOnePercent) {
   const UnitRun run(1000, {make_request(10, 1.1, "a")}, "plant.unit_count = 2\nregulator.step_limit_pu = 1");
-  EXPECT_EQ(run.get_verdict(Promise::kVoltage), Verdict::kFail);
+  EXPECT_GT(run.get_result().units[1].metrics.max_voltage_error_pct.value, 1);
 }
 
 TEST(StepLimiter, LeavesASmallStepUnchanged) {
