@@ -41,8 +41,8 @@ A stopped gateway's servers can answer a queued request before its next step. A 
 from a slow host, on which the values are current in plant time. SIGCONT can: the step thread blocks it, so its
 handler runs on the servers' thread before that serves anything.
 
-A gateway that is cut off from one unit only cannot notice within 5 cycles without a frame from each unit in every 4.
-That traffic was not added; the quorum read gives the certain answer.
+A gateway that is cut off from one unit only learns of a newer setpoint from the other gateway; see
+[the trial](operator-trial.md#staleness).
 
 ## Cost
 

@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <cmath>
+
 #include "cli/plant_command.h"
 #include "operator/client/gateway_client.h"
 
@@ -78,7 +80,8 @@ void print_alarms(const json& document, const std::string& unit_name) {
       fmt::print("alarm: {} {}{}{}, since {:.3f} s\n", type, format_field(alarm, "/subject"),
                  type == "path_down" ? "/" + format_field(alarm, "/lan") : "",
                  alarm["detail"].is_null() ? "" : " (" + format_field(alarm, "/detail") + ")",
-                 alarm["since_ms"].get<double>() / 1e3);
+                 // As in the console. An alarm of the warm-up is active from time 0.
+                 std::floor(std::max(alarm["since_ms"].get<double>(), 0.0)) / 1e3);
     }
   }
   for (const auto& [type, count] : type_counts) {

@@ -96,9 +96,9 @@ def is_trigger_delayed(unit: UnitHistory, premise: Premise, sensor: str, trigger
     times_us = (trigger_us + cycle * CYCLE_US for cycle in range(1, RING_RESERVE_CYCLES))
     conditions = {premise.get_conditions(time_us, time_us) for time_us in times_us}
     are_reachable = {other: [other in item.healthy_nodes and item.has_path(other, sensor) for item in conditions]
-                   for other in list_nodes(unit.name, "s") if other != sensor}
+                     for other in list_nodes(unit.name, "s") if other != sensor}
     reporters = {row["node"] for row in unit.run.records
-                if row["state"] == "complete" and float(row["trigger_us"]) == trigger_us}
+                 if row["state"] == "complete" and float(row["trigger_us"]) == trigger_us}
     return (not all(map(any, are_reachable.values()))
             and not any(all(flags) for other, flags in are_reachable.items() if other in reporters))
 

@@ -71,7 +71,8 @@ def test_failed_root_switch_is_named():
 
 def test_both_cut_trunks_are_a_high_priority_cause_and_leave_no_mode_in_force():
     with start_plant(*SMALL_PLANT) as plant, open_console(plant.console_url) as console:
-        assert "off (in force while the breaker is open)" in plant.run_command("setpoint", "u01", 0, "--mode", "off").stdout
+        output = plant.run_command("setpoint", "u01", 0, "--mode", "off").stdout
+        assert "off (in force while the breaker is open)" in output
         plant.inject_fault("link_down", "?.hall/up")
         console.wait_for_text(".unit", "u01", "Not regulated")
         console.open_page("alarms")

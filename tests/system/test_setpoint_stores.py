@@ -72,6 +72,7 @@ def test_unit_without_a_store_waits_for_a_setpoint(damage):
     with start_plant("--jobs", 1) as plant:
         wait_until(lambda: list_alarms(plant, "setpoint_required") and len(list_alarms(plant, "store_damaged")) == 4)
         assert plant.send_request(SETPOINT_PATH)[0] == 503
+        assert "bridge_holding u01.b1, since 0.000 s" in plant.run_command("status").stdout
         plant.run_command("setpoint", "u01", 1.001)
         assert plant.fetch_json(SETPOINT_PATH)["value_pu"] == 1.001
 
