@@ -1,8 +1,8 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
-#include "cli/cascade_command.h"
 #include "cli/stored_run_options.h"
+#include "report/cascade_report.h"
 #include "report/report.h"
 
 namespace peerex {
@@ -19,7 +19,8 @@ class CheckCommand : public Subcommand {
     if (is_cascade_directory(run_directory_)) {
       const CascadeReport report = check_cascade(run_directory_, job_count_);
       refresh_report_texts(run_directory_, report.format_reports(), report.get_verdict());
-      return print_cascade_summary(report);
+      fmt::print("{}", report.format_summary(isatty(STDOUT_FILENO) != 0));
+      return get_exit_status(report.get_verdict());
     }
     require_run_directory(run_directory_);
     const auto [result, wall_s, is_report_partly_compared] = check_run_again(run_directory_, job_count_);

@@ -1,13 +1,11 @@
 #include <set>
 
-#include "cli/cascade_command.h"
 #include "cli/run_command.h"
 #include "cluster/launch/default_placement.h"
 #include "cluster/launch/local_hosts.h"
 #include "cluster/launch/slurm_allocation.h"
-#include "cluster/remote/node_server.h"
-#include "cluster/remote/remote_nodes.h"
 #include "core/cpus.h"
+#include "core/error.h"
 #include "executor/realtime/realtime.h"
 #include "operator/runner/initial_state.h"
 
@@ -19,29 +17,16 @@ std::string describe_run(const Scenario& scenario, Runtime runtime) {
   return fmt::format("{}\n{}\n{}", get_name(runtime), format_scenario(scenario), read_file("/proc/self/exe"));
 }
 
-int run_share(HostNetwork& network, const Scenario& scenario, RunOptions options) {
-  const Placement& placement = network.get_placement();
-  const int station = placement.list_stations(network.get_own_id()).front();
-  const bool is_realtime = options.runtime == Runtime::kRealtime;
-  if (is_realtime) validate_realtime_placement(placement, scenario.plant.layout);
-  if (placement.station_hosts[station] == network.get_own_id()) {
-    if (scenario.plant.station_count > 1) return run_cascade_share(scenario, options, &network);
-    if (is_realtime) return run_and_report(scenario, options, &network);
-    RemoteNodes remote_nodes(network, 0, options);
-    return run_and_report(scenario, options);
-  }
-  if (is_realtime) {
-    serve_realtime_nodes(scenario, options, network);
-  } else {
-    serve_remote_nodes(network, station, scenario.plant, options);
-  }
-  fmt::print("The run has ended. Its verdict is on host {}.\n", placement.hosts[placement.station_hosts[station]].name);
-  return 0;
-}
-
 int run_host(const Placement& placement, HostId host, const Scenario& scenario, const RunOptions& options) {
-  HostNetwork network(placement, host, describe_run(scenario, options.runtime));
-  return run_share(network, scenario, options);
+  const std::string description = describe_run(scenario, options.runtime);
+  HostNetwork network(placement, host, description);
+  if (options.runtime != Runtime::kRealtime) return run_stations(scenario, options, &network, description);
+  validate_realtime_placement(placement, scenario.plant.layout);
+  const HostId station_host = placement.station_hosts.front();
+  if (host == station_host) return run_and_report(scenario, options, &network);
+  serve_realtime_nodes(scenario, options, network);
+  fmt::print("The run has ended. Its verdict is on host {}.\n", placement.hosts[station_host].name);
+  return 0;
 }
 
 class HostCommand : public Subcommand {

@@ -4,8 +4,8 @@
 
 #include <chrono>
 
-#include "cli/cascade_command.h"
 #include "cli/progress_bar.h"
+#include "cluster/recovery/host_run.h"
 #include "core/error.h"
 #include "executor/realtime/realtime.h"
 #include "operator/runner/initial_state.h"
@@ -34,7 +34,7 @@ class RunCommand : public Subcommand {
     const Scenario scenario = arguments_.load_scenario();
     RunOptions options = arguments_.get_run_options();
     if (!scenario.initial_state.empty()) restore_initial_state(scenario, options);
-    if (scenario.plant.station_count > 1) return run_cascade_share(scenario, options, nullptr);
+    if (scenario.plant.station_count > 1) return run_stations(scenario, options);
     return run_and_report(scenario, options);
   }
 
@@ -96,6 +96,17 @@ RunOptions RunArguments::get_run_options() const {
   options.simulation.speed = speed_.value_or(0);
   options.on_warning = [](const std::string& text) { std::fputs(("peerex: warning: " + text).c_str(), stderr); };
   return options;
+}
+
+int run_stations(const Scenario& scenario, const RunOptions& options, HostNetwork* network,
+                 const std::string& run_description) {
+  std::optional<ProgressBar> progress(std::in_place, to_ms(scenario.duration_ns), "plant ms");
+  const HostOutcome outcome = run_host_share(scenario, options,
+                                             {network, run_description, isatty(STDOUT_FILENO) != 0,
+                                              [&](TimeNs time_ns) { progress->set_progress(to_ms(time_ns)); }});
+  progress.reset();
+  fmt::print("{}", outcome.summary);
+  return outcome.exit_status;
 }
 
 int run_and_report(const Scenario& scenario, const RunOptions& options, HostNetwork* network) {

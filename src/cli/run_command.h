@@ -29,5 +29,9 @@ class RunArguments {
 /// Likewise, but returns the result of the check.
 [[nodiscard]] CheckResult run_and_report_result(const Scenario& scenario, const RunOptions& options,
                                                 HostNetwork* network = nullptr);
+/// Like run_and_report(), for one host's share of a run in plant time, or without `network` for a whole cascade. See
+/// run_host_share().
+[[nodiscard]] int run_stations(const Scenario& scenario, const RunOptions& options, HostNetwork* network = nullptr,
+                               const std::string& run_description = {});
 
 }  // namespace peerex

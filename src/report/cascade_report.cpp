@@ -108,8 +108,10 @@ CheckResult read_result(const Json& report) {
 
 std::string describe_station(const Json& station) {
   const CheckResult result = read_result(station);
-  if (result.verdict == Verdict::kNoVerdict || station.value("local", false)) return describe_verdict(result);
-  return fmt::format("{} (as checked on host {})", describe_verdict(result), station.value("host", ""));
+  const std::string text =
+      describe_verdict(result) + (station.contains("recomputation") ? "; recomputed in one process" : "");
+  if (result.verdict == Verdict::kNoVerdict || station.value("local", false)) return text;
+  return fmt::format("{} (as checked on host {})", text, station.value("host", ""));
 }
 
 /// A lost station has no history, so the events are those of the scenario.

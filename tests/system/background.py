@@ -53,6 +53,12 @@ def is_process_alive(process_id: int) -> bool:
         return False
 
 
+def kill_host(process: subprocess.Popen[str]) -> None:
+    """Returns once its children have ended too, which closes their end of the output."""
+    process.kill()
+    process.communicate(timeout=600)
+
+
 def read_report(run_directory: str | Path) -> Any:
     return json.loads(Path(run_directory, "report.json").read_text())
 

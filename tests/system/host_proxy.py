@@ -6,8 +6,8 @@ import select
 import socket
 import subprocess
 import threading
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Iterable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from background import start_peerex
@@ -135,6 +135,15 @@ class Proxy(threading.Thread):
         ) as process:
             self.process_ids[name] = process.pid
             yield process
+
+    @contextmanager
+    def start_hosts(
+        self, *arguments: object, names: Iterable[str] = (), **options: str
+    ) -> Iterator[dict[str, subprocess.Popen[str]]]:
+        """Starts the hosts `names`, or all."""
+        with ExitStack() as stack:
+            names = names or self.shares
+            yield {name: stack.enter_context(self.start_host(name, *arguments, **options)) for name in names}
 
 
 @contextmanager

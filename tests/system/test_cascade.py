@@ -3,19 +3,18 @@
 import os
 import shutil
 import signal
-import struct
-from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import pytest
 from background import (
     compute_inprocess_digest,
     is_process_alive,
+    kill_host,
     read_process_table,
+    read_replay_events,
     read_report,
     start_peerex,
     wait_for_exit,
-    wait_for_fault,
 )
 from host_proxy import start_proxy
 from program import run_peerex, wait_until, write_scenario
@@ -23,6 +22,7 @@ from program import run_peerex, wait_until, write_scenario
 SHARES = {"upper": "stations = [1]", "middle": "stations = [2]", "lower": "stations = [3]"}
 LONG_TIMEOUT = "failure_timeout_ms = 10000"
 INPROCESS = ("--runtime", "inprocess", "--jobs", 1)
+PACED = ("--speed", 0.25)
 SCENARIO = """
 duration_ms = 1300
 plant = { station_count = 3, unit_count = 1 }
@@ -32,6 +32,7 @@ event = [
   { at_ms = 10, type = "setpoint", target = "s2.u01", value_pu = 1.003 },
   { at_ms = 250, type = "grid_fault", target = "s2", duration_ms = 10, reactance_pu = 0.05 },
   { at_ms = 300, type = "crash", target = "s*.u01.b8" },
+  { at_ms = 700, type = "crash", target = "s2.u01.b7" },
 ]
 """
 
@@ -49,27 +50,28 @@ def get_verdicts(run_directory):
     return [station["verdict"] for station in read_report(run_directory)["stations"].values()]
 
 
-def assert_loss_replays(run_directory):
-    run_peerex("run", f"{run_directory}/replay.toml", "--output", "replay", "--force", *INPROCESS, expected_status=3)
+def assert_replay_has_the_same_digest(run_directory, expected_status=0):
+    run_peerex("run", f"{run_directory}/replay.toml", "--output", "replay", "--force", *INPROCESS,
+               expected_status=expected_status)
     assert read_report("replay")["digest"] == read_report(run_directory)["digest"]
 
 
-def assert_confirmed_data_is_stored(station_directory):
-    values_pu = []
-    for path in Path(station_directory).glob("nodes/u01.c*/setpoint.store"):
-        values_pu.append(max(struct.unpack_from("<QQd", path.read_bytes(), offset) for offset in (16, 4112))[2])
-    assert values_pu == [1.003] * 4
-    compute_inprocess_digest("scenario.toml")
-    rows = run_peerex("export", "inprocess/stations/s2", "records", "--to-ms", 100).stdout.splitlines()[1:]
-    assert len(rows) == 6
-    for path in [Path(row.split(",")[4]).with_suffix(suffix) for row in rows for suffix in (".cfg", ".dat")]:
-        assert (station_directory / path).read_bytes() == ("inprocess/stations/s2" / path).read_bytes()
+def get_recomputing_hosts(run_directory):
+    return [station.get("recomputation", {}).get("host") for station in read_report(run_directory)["stations"].values()]
 
 
-@contextmanager
-def start_hosts(proxy, *arguments, **options):
-    with ExitStack() as stack:
-        yield {name: stack.enter_context(proxy.start_host(name, *arguments, **options)) for name in proxy.shares}
+def assert_run_is_undisturbed(*host_names):
+    """The hosts report the digest of a run on one machine, and together they have its record files."""
+    expected_digest = compute_inprocess_digest("scenario.toml")
+    assert {read_report(name)["digest"] for name in host_names} == {expected_digest}
+    stations = read_report(host_names[0])["stations"]
+    assert {station["host"] for station in stations.values()} <= set(host_names)
+    paths = list(Path("inprocess").glob("stations/*/nodes/archive*/**/*.dat"))
+    assert len(paths) == 48
+    for path in paths:
+        assert Path(stations[path.parts[2]]["host"], *path.parts[1:]).read_bytes() == path.read_bytes()
+    for name in host_names:
+        run_peerex("check", name)
 
 
 def test_one_report_covers_all_stations():
@@ -114,6 +116,7 @@ def test_breach_takes_precedence_over_a_lost_station():
     write_scenario(SCENARIO.replace("s*.u01.b8", "s3.u01.c*") + "station_loss_ms.s1 = 0\n")
     assert "s3.u01.b1" in run_peerex("run", "scenario.toml", "--output", "run", *INPROCESS, expected_status=1).stdout
     assert get_verdicts("run") == ["no_verdict", "pass", "outside"]
+    assert_replay_has_the_same_digest("run", expected_status=1)
 
 
 def test_unsupported_uses_are_refused():
@@ -130,24 +133,26 @@ def test_unsupported_uses_are_refused():
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
-def test_other_stations_outlive_a_simulator(signal_number):
+def test_lost_simulator_is_recomputed_with_its_unscripted_faults(signal_number):
     with start_peerex("run", "scenario.toml", "--output", "run", "--jobs", 1, "--speed", 0.25) as process:
         table = wait_for_bridge_crash("run/stations/s2")
         os.kill(table["u01.c1"], signal.SIGKILL)
-        wait_for_fault("run/stations/s2", "u01.c1")
+        # Only an exchange after the fault shows that it is logged.
+        wait_until(lambda: "u01.b7" not in read_process_table("run/stations/s2"))
         os.kill(read_process_table("run")["s2"], signal_number)
         os.kill(read_process_table("run/stations/s3")["u01.c2"], signal.SIGKILL)
-        wait_for_exit(process, expected_status=3)
-    assert get_verdicts("run") == ["pass", "no_verdict", "pass"]
+        assert "recomputed in one process" in wait_for_exit(process)
+    assert get_recomputing_hosts("run") == [None, "", None]
+    assert [event["target"] for event in read_replay_events("run")[-2:]] == ["s2.u01.c1", "s3.u01.c2"]
     wait_until(lambda: not any(map(is_process_alive, table.values())))
-    assert_loss_replays("run")
+    assert_replay_has_the_same_digest("run")
 
 
 def test_hosts_loss_and_reordering_leave_the_digest_unchanged():
     shares = {"upper": "stations = [1, 3]", "middle": "stations = [2]", "rack": "of_station = 2\nracks = [1]"}
     with start_proxy(shares) as proxy:
         proxy.fault_ratio = 0.1
-        with start_hosts(proxy, settings=LONG_TIMEOUT) as hosts:
+        with proxy.start_hosts(settings=LONG_TIMEOUT) as hosts:
             for host in hosts.values():
                 wait_for_exit(host)
     expected_digest = compute_inprocess_digest("scenario.toml")
@@ -165,30 +170,90 @@ def test_host_may_restart_until_the_last_one_has_started():
                 wait_for_exit(host)
 
 
-def test_other_stations_outlive_a_host():
-    with start_proxy(SHARES) as proxy, start_hosts(proxy, "--speed", 0.15) as hosts:
+@pytest.mark.parametrize("fault", ["permanent_loss", "freeze", "partition"])
+def test_survivor_recomputes_the_station_of_a_lost_host(fault):
+    with start_proxy(SHARES) as proxy, proxy.start_hosts(*PACED) as hosts:
         proxy.fault_ratio = 0.1
         wait_for_bridge_crash("middle/stations/s2")
-        hosts["middle"].kill()
-        hosts["middle"].communicate()
-        with proxy.start_host("middle", "--force") as restarted:
-            assert "cannot rejoin" in wait_for_exit(restarted, expected_status=2)
+        if fault == "partition":
+            proxy.unreachable_host = "middle"
+        else:
+            hosts["middle"].send_signal(signal.SIGKILL if fault == "permanent_loss" else signal.SIGSTOP)
         for name in ("upper", "lower"):
-            assert "host middle stopped responding" in wait_for_exit(hosts[name], expected_status=3)
-            assert get_verdicts(name) == ["pass", "no_verdict", "pass"]
-    assert read_report("upper")["digest"] == read_report("lower")["digest"]
-    assert_loss_replays("upper")
-    assert_confirmed_data_is_stored("middle/stations/s2")
-    run_peerex("check", "middle", expected_status=3)
+            assert "recomputes station s2" in wait_for_exit(hosts[name])
+    assert not Path("middle/report.json").exists()
+    assert get_recomputing_hosts("upper") == [None, "lower", None]
+    assert_run_is_undisturbed("upper", "lower")
 
 
-def test_both_sides_of_a_one_way_partition_carry_on():
-    with start_proxy(SHARES) as proxy, start_hosts(proxy, "--speed", 0.25) as hosts:
+@pytest.mark.parametrize("disk", ["kept", "empty", "forced"])
+def test_restarted_host_recomputes_its_own_station(disk):
+    with start_proxy(SHARES) as proxy, proxy.start_hosts(*PACED, settings=LONG_TIMEOUT) as hosts:
         wait_for_bridge_crash("middle/stations/s2")
-        proxy.unreachable_host = "middle"
+        kill_host(hosts["middle"])
+        if disk == "empty":
+            shutil.rmtree("middle")
+        with proxy.start_host("middle", *PACED, *["--force"][: disk == "forced"], settings=LONG_TIMEOUT) as restarted:
+            for host in (restarted, hosts["upper"], hosts["lower"]):
+                wait_for_exit(host)
+    assert get_recomputing_hosts("upper") == [None, "middle", None]
+    assert Path("middle/recovery/interrupted-s2-1/nodes/u01.c1/setpoint.store").exists() == (disk != "empty")
+    assert_run_is_undisturbed(*SHARES)
+
+
+def test_host_that_was_frozen_gives_up_its_station():
+    with start_proxy(SHARES) as proxy, proxy.start_hosts("--speed", 0.1) as hosts:
+        wait_for_bridge_crash("middle/stations/s2")
+        hosts["middle"].send_signal(signal.SIGSTOP)
+        wait_until(Path("lower/stations/s2").exists)
+        hosts["middle"].send_signal(signal.SIGCONT)
         for host in hosts.values():
-            wait_for_exit(host, expected_status=3)
-    assert get_verdicts("upper") == get_verdicts("lower") == ["pass", "no_verdict", "pass"]
-    assert get_verdicts("middle") == ["no_verdict", "pass", "no_verdict"]
-    for name in SHARES:
-        assert_loss_replays(name)
+            wait_for_exit(host)
+    assert not Path("middle/stations/s2").exists()
+    assert_run_is_undisturbed(*SHARES)
+
+
+def test_second_loss_during_the_recovery_leaves_a_majority():
+    shares = SHARES | {"rack1": "of_station = 1\nracks = [1]", "rack2": "of_station = 1\nracks = [2]"}
+    with start_proxy(shares) as proxy, proxy.start_hosts(*PACED) as hosts:
+        wait_for_bridge_crash("middle/stations/s2")
+        kill_host(hosts["middle"])
+        wait_until(Path("rack1/stations/s2").exists)
+        kill_host(hosts["upper"])
+        for name in ("lower", "rack1", "rack2"):
+            wait_for_exit(hosts[name])
+    assert get_recomputing_hosts("lower") == ["rack2", "rack1", None]
+    assert_run_is_undisturbed("lower", "rack1", "rack2")
+
+
+@pytest.mark.parametrize("returning_hosts", [list(SHARES), ["middle", "lower"]])
+def test_same_commands_finish_the_run_after_all_hosts_are_killed(returning_hosts):
+    with start_proxy(SHARES) as proxy:
+        with proxy.start_hosts(*PACED) as hosts:
+            wait_for_bridge_crash("middle/stations/s2")
+            for host in hosts.values():
+                kill_host(host)
+        with proxy.start_hosts(*PACED, names=returning_hosts) as hosts:
+            for host in hosts.values():
+                wait_for_exit(host)
+        with proxy.start_host("middle", *PACED) as host:
+            assert "already holds a run" in wait_for_exit(host, expected_status=2)
+    assert Path("middle/recovery/interrupted-s2-1/nodes").exists()
+    assert_run_is_undisturbed(*returning_hosts)
+
+
+def test_minority_ends_without_a_verdict_and_can_resume():
+    settings = "shutdown_timeout_ms = 3000"
+    with start_proxy(SHARES) as proxy:
+        with proxy.start_hosts(*PACED, settings=settings) as hosts:
+            wait_for_bridge_crash("middle/stations/s2")
+            kill_host(hosts["upper"])
+            kill_host(hosts["lower"])
+            assert "no majority of the hosts" in wait_for_exit(hosts["middle"], expected_status=3)
+        run_peerex("check", "middle", expected_status=3)
+        with proxy.start_host("middle", "--seed", 2) as host:
+            assert "already holds a run" in wait_for_exit(host, expected_status=2)
+        with proxy.start_hosts(*PACED) as hosts:
+            for host in hosts.values():
+                wait_for_exit(host)
+    assert_run_is_undisturbed(*SHARES)

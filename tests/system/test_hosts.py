@@ -10,6 +10,7 @@ from background import (
     MARKER_EVENT,
     compute_inprocess_digest,
     is_process_alive,
+    kill_host,
     read_process_table,
     read_replay_events,
     read_report,
@@ -21,6 +22,8 @@ from host_proxy import start_proxy
 from program import run_peerex, wait_until, write_scenario
 
 HOST_NAMES = ("control", "rack")
+THREE_HOSTS = {"control": "stations = [1]", "rack1": "racks = [1]", "rack2": "racks = [2]"}
+LATE_EVENT = '[[event]]\nat_ms = 700\ntype = "crash"\ntarget = "u01.b8"\n'
 
 
 @pytest.fixture
@@ -93,36 +96,73 @@ def test_failed_host_breaks_no_promise_and_rejoins(proxy, fault):
         assert report["digest"] == compute_inprocess_digest("control/replay.toml")
 
 
-@pytest.mark.parametrize(("archives", "expected_status"), [("archive2", 0), ("archive*", 3)])
-def test_archive_whose_host_is_down_at_the_end_costs_the_verdict_only_without_another_copy(
-    proxy, archives, expected_status
-):
-    write_dump_scenario(1500, '[[event]]\nat_ms = 1000\ntype = "crash"\ntarget = "u01.b8"\n')
-    share = {"rack_share": f'nodes = ["{archives}"]'}
-    with proxy.start_host("control", "--speed", 0.25, **share) as control, proxy.start_host("rack", **share) as rack:
-        wait_for_marker("control")
-        wait_until(lambda: "u01.b8" not in read_process_table("control"))
-        rack.kill()
-        output = wait_for_exit(control, expected_status)
-    assert "the records of archive2 are only on host rack" in output
-    report = read_report("control")
-    assert report["metrics"]["records_complete"] == 12
-    assert report["promises"]["records"]["verdict"] == ("undecided" if expected_status else "pass")
-    run_peerex("check", "control", expected_status=expected_status)
-
-
 def test_host_whose_processes_are_terminated_in_turn_rejoins(proxy):
     write_dump_scenario(2000)
     with proxy.start_host("control", "--speed", 0.25) as control, proxy.start_host("rack") as rack:
         wait_for_marker("control")
         os.kill(wait_until(lambda: read_process_table("rack").get("u01.c2")), signal.SIGTERM)
         wait_for_fault("control", "u01.c2")
-        fork_server_id = int(Path(f"/proc/{rack.pid}/task/{rack.pid}/children").read_text())
+        node_status = Path(f"/proc/{read_process_table('rack')['u02.c2']}/stat").read_text()
+        fork_server_id = int(node_status.rpartition(") ")[2].split()[1])
         os.kill(fork_server_id, signal.SIGTERM)
         assert "fork server has died" in wait_for_exit(rack, expected_status=3)
         with proxy.start_host("rack"):
             wait_for_exit(control)
     assert ",driving," in run_peerex("export", "control", "controllers", "--node", "u01.c2", "--from-ms", 1998).stdout
+
+
+def wait_for_late_event():
+    wait_until(lambda: "u01.b8" not in read_process_table("control"))
+
+
+def assert_run_is_recomputed(host_name, scenario_path):
+    report = read_report(host_name)
+    assert report["recomputation"]["host"] == host_name
+    assert report["metrics"]["records_complete"] == 12
+    assert report["digest"] == compute_inprocess_digest(scenario_path)
+    run_peerex("check", host_name)
+
+
+@pytest.mark.parametrize("fault", ["permanent_loss", "freeze", "partition"])
+def test_rack_host_recomputes_the_run_of_a_lost_simulator_host(fault):
+    write_dump_scenario(1500)
+    with start_proxy(THREE_HOSTS) as proxy, proxy.start_hosts("--speed", 0.25) as hosts:
+        wait_for_marker("control")
+        if fault == "partition":
+            proxy.unreachable_host = "control"
+        else:
+            hosts["control"].send_signal(signal.SIGKILL if fault == "permanent_loss" else signal.SIGSTOP)
+        assert "Verdict: pass" in wait_for_exit(hosts["rack1"])
+        assert "Its verdict is on host rack1" in wait_for_exit(hosts["rack2"])
+    assert_run_is_recomputed("rack1", "scenario.toml")
+    assert Path("rack1/recovery/interrupted-s1-1/nodes/u01.c1/setpoint.store").exists()
+
+
+@pytest.mark.parametrize("killed_hosts", [["control"], list(THREE_HOSTS)])
+def test_restarted_simulator_host_repeats_the_logged_faults(killed_hosts):
+    write_dump_scenario(1500, LATE_EVENT)
+    options = {"settings": "failure_timeout_ms = 10000"}
+    with start_proxy(THREE_HOSTS) as proxy, proxy.start_hosts("--speed", 0.25, **options) as hosts:
+        wait_for_marker("control")
+        os.kill(wait_until(lambda: read_process_table("rack2").get("u01.c2")), signal.SIGKILL)
+        wait_for_late_event()
+        for name in killed_hosts:
+            kill_host(hosts[name])
+        with proxy.start_hosts(names=killed_hosts, **options) as restarted_hosts:
+            for host in (hosts | restarted_hosts).values():
+                wait_for_exit(host)
+    assert read_replay_events("control")[-1]["target"] == "u01.c2"
+    assert_run_is_recomputed("control", "control/recovery/interrupted-s1-1/replay.toml")
+
+
+def test_loss_of_the_archives_host_costs_no_record(proxy):
+    write_dump_scenario(1500, LATE_EVENT)
+    with proxy.start_hosts("--speed", 0.25, rack_share='nodes = ["archive*"]') as hosts:
+        wait_for_marker("control")
+        wait_for_late_event()
+        hosts["rack"].kill()
+        assert "it has an archive" in wait_for_exit(hosts["control"])
+    assert_run_is_recomputed("control", "scenario.toml")
 
 
 def test_node_host_ends_without_the_simulator(proxy):
@@ -132,7 +172,7 @@ def test_node_host_ends_without_the_simulator(proxy):
         wait_for_marker("control")
         table = wait_until(lambda: len(table := read_process_table("rack")) == 2 and table)
         control.kill()
-        assert "host control has been silent" in wait_for_exit(rack, expected_status=3)
+        assert "no majority of the hosts" in wait_for_exit(rack, expected_status=3)
     assert not is_process_alive(table["u02.c2"])
 
 
@@ -141,7 +181,7 @@ def test_hosts_with_different_scenarios_refuse_to_run(proxy):
     with proxy.start_host("control") as control, proxy.start_host("rack", "--seed", 2) as rack:
         assert "host rack has a different scenario" in wait_for_exit(control, expected_status=2)
         assert "host control has a different scenario" in wait_for_exit(rack, expected_status=2)
-    assert not Path("rack").exists()
+    assert not any(Path("rack").iterdir())
 
 
 def test_node_host_never_overwrites_another_run_without_force(proxy):
@@ -149,5 +189,5 @@ def test_node_host_never_overwrites_another_run_without_force(proxy):
     run_peerex("run", "scenario.toml", "--output", "rack", "--runtime", "inprocess")
     with proxy.start_host("control") as control, proxy.start_host("rack") as rack:
         assert "--force" in wait_for_exit(rack, expected_status=2)
-        assert "host rack: output directory" in wait_for_exit(control, expected_status=3)
+        assert "waiting for host rack" in control.stdout.readline()
     run_peerex("check", "rack")

@@ -1,6 +1,11 @@
 #include "cluster/agreement/agreement.h"
 
 namespace peerex {
+namespace {
+
+constexpr int kMaxBackoffExponent = 6;
+
+}  // namespace
 
 Agreement::Agreement(AgreementOptions options, std::optional<AcceptorState> stored_state, TimeNs now_ns)
     : options_(std::move(options)),
@@ -31,7 +36,8 @@ void Agreement::receive_message(HostId sender, const AgreementMessage& message, 
   if (merge_state(message.state) && has_stored_state_) options_.store_state(state_);
   if (has_caught_up() && phase_ != Phase::kIdle && state_.promised_ballot != ballot_) {
     phase_ = Phase::kIdle;
-    backoff_end_ns_ = now_ns + random_.draw_integer(kRetryIntervalNs / 2, 4 * kRetryIntervalNs);
+    conflict_count_ = std::min(conflict_count_ + 1, kMaxBackoffExponent);
+    backoff_end_ns_ = now_ns + random_.draw_integer(kRetryIntervalNs / 2, kRetryIntervalNs << conflict_count_);
   }
   if (!message.is_reply) {
     options_.send_message(sender, make_message(message.requester, message.poll_number, true));
@@ -59,6 +65,7 @@ bool Agreement::merge_state(const AcceptorState& other) {
     state_ = other;
     withdraw_proposal();
     backoff_end_ns_ = 0;
+    conflict_count_ = 0;
     return true;
   }
   // Holding a value from below the promised ballot is safe: it was proposed, and the reply is no vote for it.
@@ -125,6 +132,7 @@ void Agreement::complete_phase(TimeNs now_ns) {
   state_ = {{state_.decision.version + 1, std::move(state_.accepted_value)}};
   options_.store_state(state_);
   withdraw_proposal();
+  conflict_count_ = 0;
   send_requests(now_ns);
 }
 

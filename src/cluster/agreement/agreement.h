@@ -119,6 +119,8 @@ class Agreement {
   TimeNs retry_ns_ = 0;
   /// No ballot starts earlier, so that competing proposers let each other finish.
   TimeNs backoff_end_ns_ = 0;
+  /// The ballots that this host has lost for the next version. Each doubles the longest backoff.
+  int conflict_count_ = 0;
 
   std::uint64_t poll_number_ = 0;
   std::uint64_t first_poll_number_ = 0;

@@ -3,190 +3,180 @@
 #include <poll.h>
 #include <sys/socket.h>
 
-#include "cluster/remote/remote_nodes.h"
 #include "core/cpus.h"
-#include "history/run_info.h"
-#include "report/cascade_report.h"
-#include "report/report.h"
+#include "core/error.h"
 
 namespace peerex {
 namespace {
 
 constexpr int kPollTimeoutMs = 10;
 constexpr int kMinCpuCountForIdleCpu = 8;
-/// A packet from a simulator is StationOutput::is_final in one byte, and the payload. A longer one is truncated.
-constexpr std::size_t kMaxOutputSize = 2048;
 
-/// A packet to a simulator, indexed by station.
-using Round = std::array<std::optional<StationInjection>, kMaxStationCount>;
-
-double get_elapsed_s(std::chrono::steady_clock::time_point start_time) {
-  return std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
+void discard_packets(const FileDescriptor& socket) {
+  for (char byte = 0; recv(socket.get(), &byte, 1, MSG_DONTWAIT) > 0;) continue;
 }
-
-/// The simulator's side of a station's socket.
-class StationRun {
- public:
-  StationRun(const Scenario& cascade, int station, int socket)
-      : scenario_(select_station(cascade, station)),
-        station_(station),
-        socket_(socket),
-        loss_ns_(cascade.station_losses_ns.contains(station) ? cascade.station_losses_ns.at(station) : kNever) {}
-
-  /// `network` is null unless the station has nodes on other hosts.
-  void run_station(RunOptions options, HostNetwork* network) try {
-    const auto start_time = std::chrono::steady_clock::now();
-    add_hooks(options);
-    std::optional<RemoteNodes> remote_nodes;
-    if (network != nullptr) remote_nodes.emplace(*network, station_, options);
-    const CheckResult result = run_scenario(scenario_, options);
-    write_reports(options.output_directory, result, get_elapsed_s(start_time), options.job_count);
-    send_output(true, "");
-  } catch (const std::exception& error) {
-    send_output(true, error.what());
-  }
-
- private:
-  void add_hooks(RunOptions& options) {
-    options.output_directory = get_station_directory(options.output_directory, station_);
-    options.on_warning = [this, warn = options.on_warning](const std::string& text) {
-      warn(get_station_name(station_) + ": " + text);
-    };
-    options.simulation.on_start = [this](SimulationControl& control) {
-      control.get_physics().set_exchange(std::bind_front(&StationRun::exchange_injections, this));
-    };
-    options.simulation.on_finish = [this](SimulationControl&) { check_scripted_loss(scenario_.duration_ns); };
-    options.edit_run_info = [this](RunInfo& info) {
-      info.details["exchange"] = {{"interval_ms", to_ms(get_exchange_interval_ns(scenario_.plant))},
-                                  {"wait_s", wait_s_},
-                                  {"max_wait_s", max_wait_s_}};
-    };
-  }
-
-  void exchange_injections(const StationInjection& own, std::span<StationInjection> injections) {
-    check_scripted_loss(own.time_ns);
-    send_output(false, {reinterpret_cast<const char*>(&own), sizeof own});
-    if (own.time_ns == 0) return;
-
-    const auto start_time = std::chrono::steady_clock::now();
-    Round round;
-    if (TEMP_FAILURE_RETRY(recv(socket_, &round, sizeof round, 0)) != sizeof round) {
-      throw std::runtime_error("the exchange between the stations has ended");
-    }
-    const double elapsed_s = get_elapsed_s(start_time);
-    wait_s_ += elapsed_s;
-    max_wait_s_ = std::max(max_wait_s_, elapsed_s);
-    for (std::size_t station = 0; station < injections.size(); ++station) {
-      injections[station] = round[station].value_or(injections[station]);
-    }
-  }
-
-  void check_scripted_loss(TimeNs time_ns) const {
-    if (time_ns >= loss_ns_) throw std::runtime_error("[station_loss_ms] ended its simulator");
-  }
-
-  /// A failure shows in the next recv().
-  void send_output(bool is_final, const std::string& payload) const {
-    const std::string packet = static_cast<char>(is_final) + payload;
-    TEMP_FAILURE_RETRY(send(socket_, packet.data(), packet.size(), MSG_NOSIGNAL));
-  }
-
-  Scenario scenario_;
-  int station_;
-  int socket_;
-  TimeNs loss_ns_;
-  double wait_s_ = 0;
-  double max_wait_s_ = 0;
-};
 
 }  // namespace
 
-LocalStations::LocalStations(const Scenario& cascade, const std::vector<int>& stations, const RunOptions& options,
-                             HostNetwork* network)
-    : failure_timeout_((network != nullptr ? network->get_placement() : Placement()).failure_timeout_ns) {
-  SupervisorOptions supervision{.process_table_path = options.output_directory / "processes.json"};
-  for (const int station : stations) {
-    std::array<int, 2> sockets{};
-    check_system_call(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets.data()), "socketpair");
-    stations_.push_back({station, FileDescriptor(sockets[0]), FileDescriptor(sockets[1])});
-    supervision.children.push_back({get_station_name(station)});
+void validate_stations(const Scenario& scenario, const RunOptions& options, const Placement& placement) {
+  validate_run(get_station_scenario(scenario, 0), options);
+  for (int station = 0; station < scenario.plant.station_count; ++station) {
+    if (placement.has_remote_nodes(station) && options.runtime != Runtime::kLockstep)
+      throw InputError("--runtime {} cannot run nodes on other hosts", get_name(options.runtime));
   }
-  const auto create_run = [this, &cascade](std::size_t index) {
-    return StationRun(cascade, stations_[index].index, stations_[index].simulator_socket.get());
-  };
-  if (network != nullptr && network->get_placement().has_remote_nodes(stations.front())) {
-    thread_ = std::jthread([create_run, &options, network] { create_run(0).run_station(options, network); });
-    return;
-  }
+}
 
+LocalStations::SocketPair::SocketPair() {
+  std::array<int, 2> sockets{};
+  check_system_call(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets.data()), "socketpair");
+  host_end = FileDescriptor(sockets[0]);
+  simulator_end = FileDescriptor(sockets[1]);
+}
+
+LocalStations::LocalStations(const Scenario& scenario, const RunOptions& options, const Placement& placement,
+                             HostId self, HostNetwork* network, bool use_color)
+    : scenario_(scenario),
+      options_(options),
+      placement_(placement),
+      self_(self),
+      network_(network),
+      use_color_(use_color),
+      stations_(scenario.plant.station_count) {
+  // The directory's own table lists nodes, if it has any.
+  const bool has_node_table = stations_.size() == 1 || std::ranges::count(placement.station_hosts, self) == 0;
+  SupervisorOptions supervision{
+      .process_table_path = options.output_directory / (has_node_table ? kRecoveryDirectory : "") / "processes.json",
+      .run_child = [this](std::size_t index, std::uint64_t argument) {
+        run_child(static_cast<int>(index), argument != 0);
+      }};
+  for (int station = 0; station < std::ssize(stations_); ++station)
+    supervision.children.push_back({get_station_name(station)});
+  supervisor_.emplace(supervision);
+}
+
+LocalStations::~LocalStations() { shutdown(thread_sockets_.host_end.get(), SHUT_RDWR); }
+
+void LocalStations::run_child(int station, bool is_recomputation) const {
   // Traffic between hosts that finds no idle core preempts a worker, and so stalls the station
   // (journal/cascade-speed.md).
   const auto cpu_count = static_cast<int>(get_allowed_cpus().size());
-  const int idle_cpu_count = network != nullptr && cpu_count >= kMinCpuCountForIdleCpu ? 1 : 0;
-  const int job_count = std::min(options.job_count, cpu_count - idle_cpu_count);
-  supervision.run_child = [&](std::size_t index, std::uint64_t /*argument*/) {
-    restrict_cpus(index, stations.size());
-    RunOptions share = options;
-    share.job_count = std::max(job_count / static_cast<int>(stations.size()), 1);
-    create_run(index).run_station(share, nullptr);
-    // The supervisor counts an exit as a failure.
-    while (true) pause();
-  };
-  supervisor_.emplace(supervision);
-  for (std::size_t index = 0; index < stations.size(); ++index) supervisor_->start_child(index, 0);
-  supervisor_->publish_process_table();
+  const int idle_cpu_count = placement_.hosts.size() > 1 && cpu_count >= kMinCpuCountForIdleCpu ? 1 : 0;
+  RunOptions options = options_;
+  options.job_count = std::min(options.job_count, cpu_count - idle_cpu_count);
+  if (!is_recomputation) {
+    const std::vector<HostId>& hosts = placement_.station_hosts;
+    const auto share_count = static_cast<int>(std::ranges::count(hosts, self_));
+    restrict_cpus(std::count(hosts.begin(), hosts.begin() + station, self_), share_count);
+    options.job_count = std::max(options.job_count / share_count, 1);
+  }
+  execute_station(make_context(station, stations_[station].process_sockets), std::move(options));
+  // The supervisor counts an exit as a failure.
+  while (true) pause();
 }
 
-LocalStations::~LocalStations() {
-  for (const Station& station : stations_) shutdown(station.socket.get(), SHUT_RDWR);
+StationContext LocalStations::make_context(int station, const SocketPair& sockets) const {
+  return {scenario_, station, sockets.simulator_end.get(), placement_.hosts[self_].name, use_color_};
+}
+
+void LocalStations::start_station(int station, const ExecutionStart& start, const std::string& logged_events) {
+  const bool is_recomputation = start.execution > 0;
+  const bool needs_network = !is_recomputation && placement_.has_remote_nodes(station);
+  if (is_recomputation) replace_file(get_logged_events_path(options_.output_directory, station), logged_events);
+  Station& state = stations_[station];
+  const SocketPair& sockets = needs_network ? thread_sockets_ : state.process_sockets;
+  discard_packets(sockets.host_end);
+  discard_packets(sockets.simulator_end);
+  state.sockets = &sockets;
+  state.running_time = Clock::now();
+  check_system_call(send(sockets.host_end.get(), &start, sizeof start, MSG_NOSIGNAL), "send");
+  if (!needs_network) return supervisor_->start_child(station, is_recomputation ? 1 : 0);
+  thread_ = std::jthread([this, station](const std::stop_token& stop) {
+    StationContext context = make_context(station, thread_sockets_);
+    context.network = network_;
+    RunOptions options = options_;
+    options.stop = stop;
+    execute_station(context, std::move(options));
+  });
+}
+
+void LocalStations::stop_station(int station) {
+  const SocketPair* const sockets = stations_[station].sockets.exchange(nullptr);
+  if (sockets == &thread_sockets_) {
+    shutdown(sockets->host_end.get(), SHUT_RDWR);
+    thread_ = {};
+  } else if (sockets != nullptr) {
+    supervisor_->kill_child(station);
+  }
 }
 
 std::vector<StationOutput> LocalStations::poll_outputs() {
   std::vector<pollfd> events;
-  events.reserve(stations_.size());
-  for (const Station& station : stations_) events.push_back({station.has_ended ? -1 : station.socket.get(), POLLIN});
+  for (const Station& station : stations_) {
+    const SocketPair* const sockets = station.sockets;
+    if (sockets != nullptr) events.push_back({sockets->host_end.get(), POLLIN});
+    // The first table follows the start of all of this host's stations.
+    if (sockets == &station.process_sockets) supervisor_->publish_process_table();
+  }
   poll(events.data(), events.size(), kPollTimeoutMs);
 
   std::vector<StationOutput> outputs;
-  for (std::size_t index = 0; index < stations_.size(); ++index) {
-    Station& station = stations_[index];
-    if (station.has_ended) continue;
-    // The state is read first, so that whatever a process sent before it failed is received.
-    const std::string failure = supervisor_ ? find_process_failure(index) : "";
-    std::array<char, kMaxOutputSize> packet;
-    if (const ssize_t size = recv(station.socket.get(), packet.data(), packet.size(), MSG_DONTWAIT); size > 0) {
-      outputs.push_back({station.index, packet[0] != 0, std::string(packet.data() + 1, size - 1)});
-    } else if (!failure.empty()) {
-      outputs.push_back({station.index, true, failure});
-    } else {
-      continue;
-    }
-    station.has_ended = outputs.back().is_final;
-    if (station.has_ended && supervisor_) supervisor_->kill_child(index);
+  for (int station = 0; station < std::ssize(stations_); ++station) {
+    std::optional<StationOutput> output = receive_output(station);
+    if (!output) continue;
+    if (output->type >= OutputType::kFinished) stop_station(station);
+    outputs.push_back(std::move(*output));
   }
   return outputs;
 }
 
-std::string LocalStations::find_process_failure(std::size_t child_index) {
-  supervisor_->check_server(child_index);
-  const ChildState state = supervisor_->get_state(child_index);
-  if (state == ChildState::kKilled) return "its simulator was killed";
-  if (state == ChildState::kFailed) return "its simulator failed";
-  Clock::time_point& running_time = stations_[child_index].running_time;
-  const Clock::time_point now = Clock::now();
-  if (state == ChildState::kRunning) running_time = now;
-  return now - running_time > failure_timeout_ ? "its simulator was stopped for longer than the failure timeout" : "";
+std::optional<StationOutput> LocalStations::receive_output(int station) {
+  const SocketPair* const sockets = stations_[station].sockets;
+  if (sockets == nullptr) return std::nullopt;
+  // The state is read first, so that whatever a process sent before it failed is received.
+  std::string failure = sockets == &thread_sockets_ ? "" : find_process_failure(station);
+  std::array<char, kMaxOutputSize> packet;
+  if (const ssize_t size = recv(sockets->host_end.get(), packet.data(), packet.size(), MSG_DONTWAIT); size > 0)
+    return StationOutput{station, static_cast<OutputType>(packet[0]), std::string(packet.data() + 1, size - 1)};
+  if (failure.empty()) return std::nullopt;
+  return StationOutput{station, OutputType::kInterrupted, std::move(failure)};
 }
 
-void LocalStations::send_round(const std::vector<LogEntry>& entries) const {
-  Round round;
-  for (const LogEntry& entry : entries) {
-    round[entry.station] = load_value<StationInjection>(std::as_bytes(std::span(entry.payload)).data());
+std::string LocalStations::find_process_failure(int station) {
+  supervisor_->check_server(station);
+  const ChildState state = supervisor_->get_state(station);
+  if (state == ChildState::kKilled) return "its simulator was killed";
+  if (state == ChildState::kFailed) return "its simulator failed";
+  Clock::time_point& running_time = stations_[station].running_time;
+  const Clock::time_point now = Clock::now();
+  if (state == ChildState::kRunning) running_time = now;
+  if (now - running_time <= std::chrono::nanoseconds(placement_.failure_timeout_ns)) return "";
+  return "its simulator was stopped for longer than the failure timeout";
+}
+
+void LocalStations::send_round(int station, std::span<const std::string> exchanges) const {
+  SimulatorInput input;
+  for (std::size_t source = 0; source < exchanges.size(); ++source) {
+    if (!exchanges[source].empty()) input.injections.at(source) = decode_exchange(exchanges[source]);
   }
-  for (const Station& station : stations_) {
-    // A station that contributed to the round has at most three unread ones.
-    if (round[station.index]) send(station.socket.get(), &round, sizeof round, MSG_NOSIGNAL);
+  send_input(station, input);
+}
+
+void LocalStations::send_input(int station, const SimulatorInput& input) const {
+  // A station has at most two unread rounds and a confirmation.
+  if (const SocketPair* const sockets = stations_[station].sockets)
+    send(sockets->host_end.get(), &input, sizeof input, MSG_NOSIGNAL);
+}
+
+std::string LocalStations::read_added_events(int station) const {
+  Scenario replay =
+      parse_scenario(read_file(get_execution_directory(scenario_, options_.output_directory, station) / "replay.toml"));
+  std::string text;
+  for (std::size_t index = get_station_scenario(scenario_, station).events.size(); index < replay.events.size();
+       ++index) {
+    if (stations_.size() > 1) replay.events[index].stations = StationSet().set(station);
+    text += format_event(replay.events[index], replay.plant);
   }
+  return text;
 }
 
 }  // namespace peerex

@@ -70,7 +70,9 @@ int run_local_hosts(const Placement& placement, const std::filesystem::path& log
   }
   for (const HostId host : preferred_hosts) {
     if (!statuses.contains(host)) continue;
-    if (host != first_host) fmt::print("Host {}:\n{}", placement.hosts[host].name, read_file(get_log_path(host)));
+    std::FILE* const stream = statuses[host] == bad_input_status ? stderr : stdout;
+    if (host != first_host)
+      fmt::print(stream, "Host {}:\n{}", placement.hosts[host].name, read_file(get_log_path(host)));
     return statuses[host];
   }
   throw std::runtime_error("every host was killed");

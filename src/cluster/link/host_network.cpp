@@ -22,7 +22,6 @@ using Role = TlsConnection::Role;
 constexpr std::chrono::nanoseconds kPollInterval{2 * kMillisecond};
 /// The time for which a host stays after a mismatch, so that every other host learns of it too.
 constexpr std::chrono::milliseconds kMismatchDelay{200};
-constexpr TimeNs kWaitReportIntervalNs = 5 * kSecond;
 constexpr std::size_t kMaxStreamMessageCount = 16'384;
 constexpr std::size_t kMaxIncomingHandshakeCount = 256;
 constexpr int kMaxDatagramsPerUpdate = 64;
@@ -270,22 +269,28 @@ RejectedDatagramCounts HostNetwork::get_rejected_counts() const {
 }
 
 HostSessionId HostNetwork::wait_for_session(HostId peer) {
-  const HostAddress& host = placement_.hosts[peer];
   for (TimeNs report_ns = read_monotonic_clock_ns() + kSecond;; std::this_thread::sleep_for(kPollInterval)) {
-    Lock lock(endpoint_->mutex_);
-    if (const HostSessionId session = endpoint_->links_[peer].get_status().session) return session;
-    const bool has_mismatch = endpoint_->has_mismatch_[peer];
-    const bool has_failed_handshake = endpoint_->has_failed_handshake_;
-    lock.unlock();
-    if (has_mismatch) {
-      std::this_thread::sleep_for(kMismatchDelay);
-      throw InputError("host {} has a different scenario, runtime, placement or executable", host.name);
-    }
+    if (const HostSessionId session = get_status(peer).session) return session;
+    check_run_description(peer);
     if (read_monotonic_clock_ns() < report_ns) continue;
     report_ns += kWaitReportIntervalNs;
-    fmt::print(stderr, "peerex: waiting for host {} at {}:{} (TCP and UDP){}\n", host.name, host.address, host.port,
-               has_failed_handshake ? "; connections fail authentication: are the keys equal?" : "");
+    report_missing_host(peer);
   }
+}
+
+void HostNetwork::check_run_description(HostId peer) const {
+  if (const Lock lock(endpoint_->mutex_); !endpoint_->has_mismatch_[peer]) return;
+  std::this_thread::sleep_for(kMismatchDelay);
+  throw InputError("host {} has a different scenario, runtime, placement or executable", placement_.hosts[peer].name);
+}
+
+void HostNetwork::report_missing_host(HostId peer) const {
+  const HostAddress& host = placement_.hosts[peer];
+  Lock lock(endpoint_->mutex_);
+  const bool has_failed_handshake = endpoint_->has_failed_handshake_;
+  lock.unlock();
+  fmt::print(stderr, "peerex: waiting for host {} at {}:{} (TCP and UDP){}\n", host.name, host.address, host.port,
+             has_failed_handshake ? "; connections fail authentication: are the keys equal?" : "");
 }
 
 void HostNetwork::end_session(HostId peer, HostSessionId session) {

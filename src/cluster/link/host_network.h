@@ -70,6 +70,7 @@ class HostNetwork {
  public:
   static constexpr std::size_t kMaxDatagramSize = 1412;
   static constexpr std::size_t kMaxMessageSize = StreamMultiplexer::kMaxQueuedBytes;
+  static constexpr TimeNs kWaitReportIntervalNs = 5 * kSecond;
 
   /// Hosts connect only if their `run_description` and their placements' assignments are equal. Binds to loopback if
   /// every host's address is a loopback address. Throws InputError if an address or the port is unusable.
@@ -84,6 +85,9 @@ class HostNetwork {
   /// Waits without limit, and names the peer on standard error every few seconds.
   /// Throws InputError if the peer runs something else.
   HostSessionId wait_for_session(HostId peer);
+  /// The two parts of wait_for_session(), for a caller that waits for several peers.
+  void check_run_description(HostId peer) const;
+  void report_missing_host(HostId peer) const;
   /// Discards the session's unacknowledged messages and starts a new handshake, unless the session has already ended.
   void end_session(HostId peer, HostSessionId session);
 

@@ -1,6 +1,5 @@
 #include "cluster/remote/node_server.h"
 
-#include "cluster/membership/failure_detector.h"
 #include "cluster/remote/step_service.h"
 #include "nodes/factory/factory.h"
 #include "storage/data_directory.h"
@@ -22,16 +21,10 @@ class NodeServer {
                      get_initial_files} {}
 
   void serve_commands() {
-    network_.wait_for_session(channel_.get_peer());
-    while (!has_exited_) {
-      if (const std::optional<HostMessage> message = channel_.receive_message()) {
-        handle_message(*message);
-      } else {
-        FailureDetector(network_).check_shutdown_timeout(channel_.get_peer());
-      }
+    while (!has_exited_ && !options_.stop.stop_requested()) {
+      if (const std::optional<HostMessage> message = channel_.receive_message()) handle_message(*message);
       accept_connections();
     }
-    if (executor_) throw std::runtime_error(fmt::format("the run failed on host {}", channel_.get_peer_name()));
   }
 
   void serve_continued_run() {
@@ -183,9 +176,9 @@ FileDescriptor claim_node_directories(const HostEnvironment& environment, std::s
                                       ExistingRun existing_run, std::uint64_t run_id, bool is_new_run) {
   const std::filesystem::path id_path = environment.run_directory / "nodes" / "run_id";
   const std::string id_text = fmt::format("{:016x}\n", run_id);
-  const bool holds_this_run = exists(id_path) && read_file(id_path) == id_text;
-  FileDescriptor lock =
-      claim_run_directory(environment.run_directory, holds_this_run ? ExistingRun::kKeepNodeData : existing_run);
+  if (existing_run != ExistingRun::kClaimed && exists(id_path) && read_file(id_path) == id_text)
+    existing_run = ExistingRun::kKeepNodeData;
+  FileDescriptor lock = claim_run_directory(environment.run_directory, existing_run);
   create_directories(id_path.parent_path());
   for (const NodeId node : nodes) {
     if (is_new_run) DataDirectory(environment, node).replace_content(get_initial_files(environment.plant, node));

@@ -12,7 +12,8 @@ namespace peerex {
 
 /// Runs this host's nodes of `station`, one process each, for the simulator on another host, until the run ends.
 /// Uses the output directory, existing_run and transport of `options`; a directory that holds the same run is kept.
-/// Throws if the run does not finish. With `run`, it instead returns once this host no longer serves that run.
+/// Also returns once `options.stop` is requested. With `run`, it instead returns once this host no longer serves that
+/// run.
 void serve_remote_nodes(HostNetwork& network, int station, const PlantConfig& plant, const RunOptions& options,
                         const ContinuedRun* run = nullptr);
 

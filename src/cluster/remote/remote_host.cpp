@@ -11,8 +11,12 @@
 namespace peerex {
 
 RemoteHost::RemoteHost(HostNetwork& network, int station, HostId host, const PlantConfig& plant,
-                       const WorkerAssignment& assignment, const ContinuedRun* run)
-    : network_(network), run_(run), channel_(network, station, host, run), workers_(assignment.worker_cpus.size()) {
+                       const WorkerAssignment& assignment, const ContinuedRun* run, std::stop_token stop)
+    : network_(network),
+      run_(run),
+      channel_(network, station, host, run),
+      stop_(std::move(stop)),
+      workers_(assignment.worker_cpus.size()) {
   const std::vector<NodeId> nodes = get_run_placement(network, run).list_nodes(station, host);
   for (const NodeId node : nodes) {
     node_workers_.push_back(assignment.node_workers[node]);
@@ -25,10 +29,9 @@ RemoteHost::RemoteHost(HostNetwork& network, int station, HostId host, const Pla
     return;
   }
   check_system_call(getrandom(&run_id_, sizeof run_id_, 0), "getrandom");
-  do {
-    session_ = network.wait_for_session(host);
-  } while (
-      !call_host({.action = RemoteAction::kCreateRun, .argument = run_id_}, std::as_bytes(std::span(node_workers_))));
+  session_ = FailureDetector(network).find_live_session(host);
+  if (!call_host({.action = RemoteAction::kCreateRun, .argument = run_id_}, std::as_bytes(std::span(node_workers_))))
+    throw std::runtime_error(fmt::format("host {} has failed during the start", channel_.get_peer_name()));
 }
 
 RemoteHost::~RemoteHost() {
@@ -221,6 +224,7 @@ bool RemoteHost::wait_for_reply() {
       return true;
     }
     if (FailureDetector(network_).has_failed(channel_.get_peer(), session_) || !is_served()) return false;
+    if (stop_.stop_requested()) throw std::runtime_error("the run was stopped");
   }
 }
 
@@ -229,7 +233,7 @@ void RemoteHost::finish_wait(HostSessionId session, Clock::time_point start_time
   max_wait_ms_ = std::max(max_wait_ms_, wait_ms);
   // Another worker may have found the failure first.
   if (has_reply || session != session_) return;
-  network_.end_session(channel_.get_peer(), std::exchange(session_, kNoHostSession));
+  network_.end_session(channel_.get_peer(), session_.exchange(kNoHostSession));
   for (auto& [node, remote] : nodes_) {
     if (remote.state == NodeState::kOnHost) remote.state = NodeState::kLost;
     // A machine that shuts down may kill its nodes first.

@@ -2,6 +2,7 @@
 
 #include <mutex>
 #include <nlohmann/json.hpp>
+#include <stop_token>
 
 #include "cluster/remote/remote_protocol.h"
 #include "cluster/remote/step_connection.h"
@@ -16,10 +17,11 @@ namespace peerex {
 /// sent when the host is back, so a host that was only paused or cut off rolls its disks back to the same instants.
 class RemoteHost {
  public:
-  /// Waits without limit until the host has created its part of the run, unless `run` is given.
+  /// Without `run`, throws if the host fails before it has created its part of the run. After `stop`, each wait for a
+  /// reply throws.
   RemoteHost(HostNetwork& network, int station, HostId host, const PlantConfig& plant,
-             const WorkerAssignment& assignment, const ContinuedRun* run);
-  /// Tells the host to exit; without finish_run() it reports that the run failed.
+             const WorkerAssignment& assignment, const ContinuedRun* run, std::stop_token stop);
+  /// Tells the host to end its nodes.
   ~RemoteHost();
 
   void start_node(NodeId node, std::uint64_t incarnation);
@@ -35,6 +37,7 @@ class RemoteHost {
 
   /// Lets a failed host rejoin if it is back, and then returns the nodes whose data it has lost.
   [[nodiscard]] std::vector<NodeId> try_rejoin(TimeNs time_ns);
+  [[nodiscard]] bool has_failed() const { return session_ == kNoHostSession; }
   /// Ends the host's nodes. Returns nullopt if the host has failed.
   [[nodiscard]] std::optional<ProcessStatistics> finish_run();
   /// Requires finish_run(). Returns false if the host has failed.
@@ -90,6 +93,7 @@ class RemoteHost {
   HostNetwork& network_;
   const ContinuedRun* run_;
   RemoteChannel channel_;
+  std::stop_token stop_;
   std::uint64_t run_id_ = 0;
   /// For each of the host's nodes.
   std::vector<int> node_workers_;
@@ -99,7 +103,7 @@ class RemoteHost {
   /// Guards the members below while steps run.
   std::mutex mutex_;
   /// kNoHostSession while the host has failed.
-  HostSessionId session_ = kNoHostSession;
+  std::atomic<HostSessionId> session_ = kNoHostSession;
   std::map<NodeId, RemoteNode> nodes_;
   /// A command has been sent since the last reply. Steps take other connections, so they could overtake it.
   bool has_unconfirmed_command_ = false;

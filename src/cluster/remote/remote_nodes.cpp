@@ -1,7 +1,6 @@
 #include "cluster/remote/remote_nodes.h"
 
 #include "history/run_info.h"
-#include "history/unavailable_files.h"
 #include "storage/data_directory.h"
 
 namespace peerex {
@@ -90,14 +89,11 @@ void prepend_callback(std::function<void(Argument)>& callback, Function first) {
 }  // namespace
 
 RemoteNodes::RemoteNodes(HostNetwork& network, int station, RunOptions& options, const ContinuedRun* run)
-    : network_(network), run_(run), station_(station), transport_(options.transport) {
+    : network_(network), run_(run), station_(station), transport_(options.transport), stop_(options.stop) {
   for (const HostId host : get_run_placement(network, run).node_hosts[station]) {
     if (host != network.get_own_id()) hosts_.try_emplace(host);
   }
   if (hosts_.empty()) return;
-  if (options.runtime != Runtime::kLockstep) {
-    throw InputError("--runtime {} cannot run nodes on other hosts", get_name(options.runtime));
-  }
   options.policy = SchedulingPolicy{.max_batch_size = network.get_placement().node_hosts[station].size()};
   // In a continued run, a local node without a directory has lost its disk, and must not get a new plant's files.
   options.is_remote_node = [&network, station, run](NodeId node) {
@@ -114,7 +110,7 @@ std::unique_ptr<NodeExecutor> RemoteNodes::create_executor(const HostEnvironment
   std::vector<RemoteHost*> remotes;
   std::vector<RemoteHost*> node_hosts(assignment.node_workers.size());
   for (auto& [host, remote] : hosts_) {
-    remote = std::make_unique<RemoteHost>(network_, station_, host, environment.plant, assignment, run_);
+    remote = std::make_unique<RemoteHost>(network_, station_, host, environment.plant, assignment, run_, stop_);
     remotes.push_back(remote.get());
     for (const NodeId node : get_run_placement(network_, run_).list_nodes(station_, host)) {
       node_hosts[node] = remote.get();
@@ -125,6 +121,14 @@ std::unique_ptr<NodeExecutor> RemoteNodes::create_executor(const HostEnvironment
     }
   }
   return std::make_unique<RoutingExecutor>(std::move(local), remotes, node_hosts, assignment.worker_cpus.size());
+}
+
+std::vector<HostId> RemoteNodes::find_failed_hosts() const {
+  std::vector<HostId> hosts;
+  for (const auto& [host, remote] : hosts_) {
+    if (remote->has_failed()) hosts.push_back(host);
+  }
+  return hosts;
 }
 
 void RemoteNodes::rejoin_hosts(SimulationControl& control) {
@@ -147,13 +151,8 @@ void RemoteNodes::finish_run(RunInfo& info) {
   for (const auto& [node, path] : remote_archive_paths_) {
     const HostId host = network_.get_placement().node_hosts[station_][node];
     if (hosts_.at(host)->copy_files(node, path)) continue;
-    // The last file may be incomplete.
-    remove_all(path);
-    create_directories(path);
-    const std::string notice = fmt::format("the records of {} are only on host {}, which has failed\n",
-                                           path.filename().string(), network_.get_placement().hosts[host].name);
-    replace_file(get_unavailable_notice_path(path), notice);
-    fmt::print(stderr, "peerex: {}", notice);
+    throw std::runtime_error(fmt::format("host {} has failed with the files of {}",
+                                         network_.get_placement().hosts[host].name, path.filename().string()));
   }
   info.process_count = statistics_.process_count;
   nlohmann::json& transport = info.details["transport"];

@@ -14,11 +14,14 @@ class RemoteNodes {
   RemoteNodes(RemoteNodes&&) = delete;
   ~RemoteNodes() { release_hosts(); }
 
+  /// Returns the hosts that have failed and not rejoined. Valid while the simulation runs; thread-safe.
+  [[nodiscard]] std::vector<HostId> find_failed_hosts() const;
+
  private:
   [[nodiscard]] std::unique_ptr<NodeExecutor> create_executor(const HostEnvironment& environment,
                                                               const WorkerAssignment& assignment);
   void rejoin_hosts(SimulationControl& control);
-  /// Also copies the files of remote archives here, where the checker reads them.
+  /// Also copies the files of remote archives here, where the checker reads them, and throws if that fails.
   void finish_run(RunInfo& info);
   void release_hosts();
 
@@ -26,6 +29,7 @@ class RemoteNodes {
   const ContinuedRun* run_;
   int station_;
   Transport transport_;
+  std::stop_token stop_;
   ProcessStatistics statistics_;
   /// The values are null until the run starts.
   std::map<HostId, std::unique_ptr<RemoteHost>> hosts_;

@@ -8,6 +8,7 @@
 #include <array>
 #include <map>
 #include <regex>
+#include <thread>
 
 #include "config/scenario.h"
 #include "core/error.h"
@@ -24,12 +25,13 @@ constexpr std::string_view kReplacedRunDirectory = ".replaced-run";
 constexpr std::uintmax_t kMinDeferredDeletionFreeBytes = std::uintmax_t{4} << 30;
 /// Deleting a file waits for the device if the file system discards freed blocks.
 constexpr int kDeletionThreadCount = 4;
+constexpr std::chrono::milliseconds kLockRetryInterval{10};
 
 /// replay.toml marks the directory as a run, so it is deleted last.
 constexpr auto kRunEntries = std::to_array<std::string_view>(
     {"report.json", "report.html", "junit.xml", "original.report.json", "original.report.html", "original.junit.xml",
      "processes.json", "history", "captures", "nodes", "stations", kInitialStateDirectory, kReplacedRunDirectory,
-     "replay.toml"});
+     kRecoveryDirectory, "replay.toml"});
 
 /// Returns whether a run gives this name to an element of one of its directories.
 bool is_written_by_run(const fs::path& path) {
@@ -39,6 +41,8 @@ bool is_written_by_run(const fs::path& path) {
       {"captures", std::regex(R"((u\d+\.[csb]\d+|gateway\d+|archive\d+)-[ab]\.pcap|[ab]\.[\w.-]+-up\.pcap)")},
       {"nodes", std::regex(R"(run_id|u\d+\.[csb]\d+|gateway\d+|archive\d+)")},
       {"stations", std::regex(R"(s\d+|summaries\.json)")},
+      {std::string(kRecoveryDirectory),
+       std::regex(R"((agreement|run_id|finished|events-s\d+\.toml)(\.tmp)?|processes\.json|interrupted-s\d+-\d+)")},
       {std::string(kInitialStateDirectory), std::regex("nodes|operator")}};
   const auto pattern = kNamePatterns.find(path.parent_path().filename().string());
   return pattern != kNamePatterns.end() && std::regex_match(path.filename().string(), pattern->second);
@@ -58,7 +62,7 @@ bool holds_run(const fs::path& directory) {
   const fs::path path = directory / "replay.toml";
   return is_regular_file(path) &&
          (file_size(path) == 0 || exists(directory / "report.json") ||
-          std::ranges::any_of(std::array{"history", "nodes", "stations"},
+          std::ranges::any_of(std::array{"history", "nodes", "stations", kRecoveryDirectory.data()},
                               [&](const char* name) { return !list_run_files(directory / name).empty(); }));
 }
 
@@ -78,40 +82,52 @@ void remove_run_entry(const fs::path& path, const std::function<void(const fs::p
 
 }  // namespace
 
-FileDescriptor lock_output_directory(const std::filesystem::path& directory) try {
+FileDescriptor lock_output_directory(const std::filesystem::path& directory, std::chrono::milliseconds timeout) try {
   std::filesystem::create_directories(directory);
   FileDescriptor lock = open_file(directory, O_RDONLY | O_DIRECTORY);
   check_system_call(access(directory.c_str(), W_OK), "access");
-  if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0)
-    throw InputError("output directory {} is in use by a running plant", directory.string());
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  while (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (std::chrono::steady_clock::now() >= deadline)
+      throw InputError("output directory {} is in use by a running plant", directory.string());
+    std::this_thread::sleep_for(kLockRetryInterval);
+  }
   return lock;
 } catch (const std::system_error& error) {
   throw InputError("cannot use output directory {}: {}", directory.string(), error.code().message());
 }
 
 FileDescriptor lock_run_directory(const std::filesystem::path& directory, ExistingRun policy) {
+  if (policy == ExistingRun::kClaimed) return {};
   FileDescriptor lock = lock_output_directory(directory);
+  check_run_directory(directory, policy);
+  return lock;
+}
+
+void check_run_directory(const std::filesystem::path& directory, ExistingRun policy) {
   const bool has_run = holds_run(directory);
   if (has_run && policy == ExistingRun::kRefuse) {
     throw InputError("output directory {} already holds a run; choose another, or pass --force to replace it",
                      directory.string());
   }
   for (const std::string_view entry : kRunEntries) {
-    if (policy == ExistingRun::kKeepNodeData && entry == "nodes") continue;
+    if (entry == kRecoveryDirectory || (policy == ExistingRun::kKeepNodeData && entry == "nodes")) continue;
     if (!has_run && exists(directory / entry)) {
       throw InputError("output directory {} holds no run, but a run would overwrite its entry {}", directory.string(),
                        entry);
     }
   }
-  return lock;
 }
 
-void move_run_aside(const std::filesystem::path& directory, ExistingRun policy) {
+void move_run_aside(const std::filesystem::path& directory, ExistingRun policy,
+                    const std::filesystem::path& kept_path) {
+  if (policy == ExistingRun::kClaimed) return;
   delete_replaced_run(directory);
   const fs::path replaced_run = directory / kReplacedRunDirectory;
   const bool has_free_space = space(directory).available >= kMinDeferredDeletionFreeBytes;
   int moved_count = 0;
   const auto remove_file = [&](const fs::path& path) {
+    if (path == kept_path) return;
     // The rename fails if a symbolic link leads to another file system.
     std::error_code error;
     if (has_free_space && moved_count == 0) create_directory(replaced_run, error);
@@ -135,6 +151,15 @@ void delete_replaced_run(const std::filesystem::path& directory) {
 void clear_run_directory(const std::filesystem::path& directory, ExistingRun policy) {
   move_run_aside(directory, policy);
   delete_replaced_run(directory);
+}
+
+void move_run_entries(const std::filesystem::path& directory, const std::filesystem::path& destination) {
+  create_directories(destination);
+  for (const std::string_view entry : kRunEntries) {
+    if (entry == kRecoveryDirectory || entry == kReplacedRunDirectory || !exists(directory / entry)) continue;
+    rename(directory / entry, destination / entry);
+  }
+  const FileDescriptor marker = open_file(directory / "replay.toml", O_WRONLY | O_CREAT);
 }
 
 void reject_input_in_run(const std::filesystem::path& input_path, const std::filesystem::path& directory) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 
 #include "core/file.h"
@@ -12,10 +13,17 @@ enum class ExistingRun : std::uint8_t {
   kReplace,
   /// Keeps the nodes' data and deletes the rest of the run.
   kKeepNodeData,
+  /// The caller has locked and prepared the directory, so claiming it does nothing.
+  kClaimed,
 };
 
-/// Creates the directory and locks it until the returned descriptor is closed. Throws InputError if it cannot be used.
-[[nodiscard]] FileDescriptor lock_output_directory(const std::filesystem::path& directory);
+/// The subdirectory with what a host needs to resume a run, and with its interrupted executions.
+inline constexpr std::string_view kRecoveryDirectory = "recovery";
+
+/// Creates the directory and locks it until the returned descriptor is closed. Throws InputError if it cannot be used,
+/// or is still locked after `timeout`.
+[[nodiscard]] FileDescriptor lock_output_directory(const std::filesystem::path& directory,
+                                                   std::chrono::milliseconds timeout = {});
 
 /// Creates the directory and prepares it for a run. Files that no run writes are never touched. Throws InputError if
 /// the directory cannot be used. No other run can claim it until the returned descriptor is closed.
@@ -27,9 +35,15 @@ void reject_input_in_run(const std::filesystem::path& input_path, const std::fil
 /// The two steps of claim_run_directory(). The first changes no file.
 [[nodiscard]] FileDescriptor lock_run_directory(const std::filesystem::path& directory, ExistingRun policy);
 void clear_run_directory(const std::filesystem::path& directory, ExistingRun policy);
+/// What lock_run_directory() checks once it has the lock.
+void check_run_directory(const std::filesystem::path& directory, ExistingRun policy);
 
 /// The two steps of clear_run_directory(). The first is quick, and a new run may use the directory during the second.
-void move_run_aside(const std::filesystem::path& directory, ExistingRun policy);
+void move_run_aside(const std::filesystem::path& directory, ExistingRun policy,
+                    const std::filesystem::path& kept_path = {});
 void delete_replaced_run(const std::filesystem::path& directory);
+
+/// Moves the run's files, except kRecoveryDirectory, to the new directory `destination`.
+void move_run_entries(const std::filesystem::path& directory, const std::filesystem::path& destination);
 
 }  // namespace peerex

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>
+#include <stop_token>
 
 #include "checker/result.h"
 #include "executor/process/process_executor.h"
@@ -35,6 +36,8 @@ struct RunOptions {
   std::function<bool(NodeId)> is_remote_node;
   /// Optional; called before the history is finished.
   std::function<void(RunInfo&)> edit_run_info;
+  /// Ends a run that waits for other hosts.
+  std::stop_token stop;
   /// Replaces the policy that suits the runtime and the number of workers.
   std::optional<SchedulingPolicy> policy;
   /// The runner sets `assignment`, `policy` and, unless it is given, `create_executor`.

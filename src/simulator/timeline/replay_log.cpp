@@ -55,6 +55,7 @@ void ReplayLog::append_event(const Event& event) {
                          has_duration(event.type) ? event.duration_ns : 0});
   if (has_duration(event.type)) file.writer.append_text(format_duration_line(event.duration_ns) + '\n');
   ++event_count_;
+  ++change_count_;
   write_changes();
 }
 
@@ -71,6 +72,7 @@ void ReplayLog::set_durations(const std::map<std::uint32_t, TimeNs>& durations_n
                              format_duration_line(duration_ns));
   }
   if (!durations_ns.empty() && durations_ns.begin()->first < scenario_.events.size()) update_scenario_text();
+  ++change_count_;
   write_changes();
 }
 

@@ -30,6 +30,8 @@ class ReplayLog {
   /// Deletes each closed event log, and its rows in `history`, whose events have no effect from `time_ns` on.
   void remove_ended_logs(TimeNs time_ns, HistoryWriter& history);
   [[nodiscard]] EventFileTexts copy_texts() const;
+  /// Counts the calls of append_event() and set_durations().
+  [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
 
   /// Records the run's actual duration. No call may follow.
   void finish(TimeNs duration_ns);
@@ -60,6 +62,7 @@ class ReplayLog {
   bool is_recoverable_;
   std::size_t max_event_count_ = std::numeric_limits<std::size_t>::max();
   std::uint32_t event_count_;
+  std::uint64_t change_count_ = 0;
   bool has_rotated_ = false;
   /// By the index of their first event.
   std::map<std::uint32_t, EventFile> files_;

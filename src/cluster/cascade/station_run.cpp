@@ -1,0 +1,194 @@
+#include "cluster/cascade/station_run.h"
+
+#include <sys/socket.h>
+
+#include <deque>
+
+#include "cluster/agreement/quorum.h"
+#include "cluster/link/host_sockets.h"
+#include "cluster/remote/remote_nodes.h"
+#include "core/error.h"
+#include "history/run_info.h"
+#include "report/cascade_report.h"
+#include "simulator/timeline/replay_log.h"
+
+namespace peerex {
+namespace {
+
+double get_elapsed_s(TimeNs start_ns) { return static_cast<double>(read_monotonic_clock_ns() - start_ns) / kSecond; }
+
+struct ScriptedLoss : std::runtime_error {
+  ScriptedLoss() : std::runtime_error("[station_loss_ms] ended its simulator") {}
+};
+
+class StationRun {
+ public:
+  explicit StationRun(const StationContext& context)
+      : context_(context), is_cascade_(context.scenario.plant.station_count > 1) {}
+
+  void run_station(RunOptions options) try {
+    start_ = receive_packet<ExecutionStart>();
+    Scenario scenario = context_.scenario;
+    if (start_.execution > 0) {
+      const std::string text = read_file(get_logged_events_path(options.output_directory, context_.station));
+      std::ranges::copy(parse_events(text, scenario.plant), std::back_inserter(scenario.events));
+      options.runtime = Runtime::kInprocess;
+      options.simulation.speed = 0;
+    }
+    add_hooks(options);
+    std::optional<RemoteNodes> remote_nodes;
+    if (context_.network != nullptr)
+      remote_nodes_ = &remote_nodes.emplace(*context_.network, context_.station, options);
+    const CheckResult result = run_scenario(get_station_scenario(scenario, context_.station), options);
+    const double wall_s = get_elapsed_s(start_.run_start_ns);
+    write_reports(options.output_directory, result, wall_s, options.job_count);
+    sync_directory(options.output_directory);
+    send_output(OutputType::kFinished, format_summary(options.output_directory, result, wall_s, context_.use_color));
+  } catch (const InputError& error) {
+    send_output(OutputType::kInvalidInput, error.what());
+  } catch (const ScriptedLoss& error) {
+    send_output(OutputType::kFailed, error.what());
+  } catch (const NodeProcessError& error) {
+    send_output(OutputType::kFailed, error.what());
+  } catch (const std::exception& error) {
+    send_output(OutputType::kInterrupted, error.what());
+  }
+
+ private:
+  void add_hooks(RunOptions& options) {
+    options.output_directory = get_execution_directory(context_.scenario, options.output_directory, context_.station);
+    if (is_cascade_) {
+      options.existing_run = ExistingRun::kReplace;
+      options.on_warning = [this, warn = options.on_warning](const std::string& text) {
+        warn(get_station_name(context_.station) + ": " + text);
+      };
+    }
+    options.simulation.on_start = [this](SimulationControl& control) {
+      replay_log_ = &control.get_replay_log();
+      if (is_cascade_) control.get_physics().set_exchange(std::bind_front(&StationRun::exchange_injections, this));
+    };
+    options.simulation.on_cycle = [this, stop = options.stop](SimulationControl& control) {
+      if (stop.stop_requested()) throw std::runtime_error("the execution was stopped");
+      log_events();
+      const TimeNs time_ns = control.get_time_ns();
+      if (!is_cascade_) send_output(OutputType::kProgress, {reinterpret_cast<const char*>(&time_ns), sizeof time_ns});
+    };
+    options.simulation.on_finish = [this](SimulationControl&) {
+      log_events();
+      check_scripted_loss(context_.scenario.duration_ns);
+    };
+    options.edit_run_info = [this](RunInfo& info) {
+      if (start_.execution > 0)
+        info.details["recomputation"] = {{"execution", start_.execution}, {"host", context_.host_name}};
+      if (!is_cascade_) return;
+      info.details["exchange"] = {{"interval_ms", to_ms(get_exchange_interval_ns(context_.scenario.plant))},
+                                  {"wait_s", wait_s_},
+                                  {"max_wait_s", max_wait_s_}};
+    };
+  }
+
+  void exchange_injections(const StationInjection& own, std::span<StationInjection> injections) {
+    log_events();
+    check_scripted_loss(own.time_ns);
+    send_output(OutputType::kExchange, {reinterpret_cast<const char*>(&own), sizeof own});
+    if (own.time_ns == 0) return;
+
+    const TimeNs start_ns = read_monotonic_clock_ns();
+    if (rounds_.empty()) rounds_.push_back(receive_packet<SimulatorInput>());
+    const double elapsed_s = get_elapsed_s(start_ns);
+    wait_s_ += elapsed_s;
+    max_wait_s_ = std::max(max_wait_s_, elapsed_s);
+    for (std::size_t station = 0; station < injections.size(); ++station) {
+      injections[station] = rounds_.front().injections[station].value_or(injections[station]);
+    }
+    rounds_.pop_front();
+  }
+
+  /// Returns once a quorum has stored every unscripted event so far.
+  void log_events() {
+    if (std::exchange(logged_change_count_, replay_log_->get_change_count()) == replay_log_->get_change_count()) return;
+    check_node_hosts();
+    send_output(OutputType::kEvents, "");
+    for (auto input = receive_packet<SimulatorInput>(); !input.confirms_events;
+         input = receive_packet<SimulatorInput>())
+      rounds_.push_back(input);
+  }
+
+  /// The failure of a node host is an event of the plant, unless it takes records with it or this host may be the one
+  /// that is cut off. Then the station is recomputed without that event.
+  void check_node_hosts() const {
+    if (remote_nodes_ == nullptr) return;
+    const Placement& placement = context_.network->get_placement();
+    const QuorumRule quorum = get_quorum_rule(placement);
+    HostSet remaining_hosts = quorum.get_all_hosts();
+    for (const HostId host : remote_nodes_->find_failed_hosts()) {
+      remaining_hosts.reset(host);
+      for (const NodeId node : placement.list_nodes(context_.station, host)) {
+        if (context_.scenario.plant.layout.get_role(node) == NodeRole::kArchive)
+          throw std::runtime_error(
+              fmt::format("host {} has failed, and it has an archive", placement.hosts[host].name));
+      }
+    }
+    if (!quorum.is_quorum(remaining_hosts)) throw std::runtime_error("this host has lost the majority of the hosts");
+  }
+
+  void check_scripted_loss(TimeNs time_ns) const {
+    const auto& losses_ns = context_.scenario.station_losses_ns;
+    if (const auto loss = losses_ns.find(context_.station); loss != losses_ns.end() && time_ns >= loss->second)
+      throw ScriptedLoss();
+  }
+
+  /// A failure shows in the next receive_packet().
+  void send_output(OutputType type, const std::string& payload) const {
+    const std::string packet = static_cast<char>(type) + payload.substr(0, kMaxOutputSize - 1);
+    TEMP_FAILURE_RETRY(send(context_.socket, packet.data(), packet.size(), MSG_NOSIGNAL));
+  }
+
+  template <typename Packet>
+  [[nodiscard]] Packet receive_packet() const {
+    Packet packet;
+    if (TEMP_FAILURE_RETRY(recv(context_.socket, &packet, sizeof packet, 0)) != sizeof packet)
+      throw std::runtime_error("the execution was stopped");
+    return packet;
+  }
+
+  const StationContext& context_;
+  bool is_cascade_;
+  ExecutionStart start_;
+  RemoteNodes* remote_nodes_ = nullptr;
+  const ReplayLog* replay_log_ = nullptr;
+  std::uint64_t logged_change_count_ = 0;
+  /// Those that arrived before a confirmation.
+  std::deque<SimulatorInput> rounds_;
+  double wait_s_ = 0;
+  double max_wait_s_ = 0;
+};
+
+}  // namespace
+
+void execute_station(const StationContext& context, RunOptions options) {
+  StationRun(context).run_station(std::move(options));
+}
+
+Scenario get_station_scenario(const Scenario& scenario, int station) {
+  return scenario.plant.station_count > 1 ? select_station(scenario, station) : scenario;
+}
+
+std::filesystem::path get_execution_directory(const Scenario& scenario, const std::filesystem::path& run_directory,
+                                              int station) {
+  return scenario.plant.station_count > 1 ? get_station_directory(run_directory, station) : run_directory;
+}
+
+std::filesystem::path get_logged_events_path(const std::filesystem::path& run_directory, int station) {
+  return run_directory / kRecoveryDirectory / fmt::format("events-{}.toml", get_station_name(station));
+}
+
+StationInjection decode_exchange(std::string_view exchange) {
+  return load_value<StationInjection>(std::as_bytes(std::span(exchange)).data());
+}
+
+TimeNs get_loss_time_ns(const Scenario& scenario, std::int64_t exchange_count) {
+  return std::min(exchange_count * get_exchange_interval_ns(scenario.plant), scenario.duration_ns);
+}
+
+}  // namespace peerex

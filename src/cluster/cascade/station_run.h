@@ -1,0 +1,66 @@
+#pragma once
+
+#include "cluster/link/host_network.h"
+#include "simulator/runner/runner.h"
+
+// One execution of a station, and the packets on the socket between it and its host's process.
+
+namespace peerex {
+
+/// The first byte of a packet from a simulator. The last four end the execution.
+enum class OutputType : std::uint8_t {
+  kProgress,      ///< A plant time.
+  kExchange,      ///< A StationInjection.
+  kEvents,        ///< The station's replay.toml has changed. The simulator waits for the confirmation.
+  kFinished,      ///< The terminal summary. The reports are written.
+  kInterrupted,   ///< The cause, which another execution need not meet.
+  kFailed,        ///< The cause, which every execution would meet.
+  kInvalidInput,  ///< As kFailed, for an InputError.
+};
+
+/// A longer packet from a simulator is truncated.
+inline constexpr std::size_t kMaxOutputSize = 32 << 10;
+
+/// The first packet to a simulator.
+struct ExecutionStart {
+  /// 0 for the first execution; a later one is a recomputation.
+  int execution = 0;
+  /// When the host joined the run, on the monotonic clock.
+  TimeNs run_start_ns = 0;
+};
+
+/// Each later packet to a simulator.
+struct SimulatorInput {
+  /// Otherwise the packet is a round.
+  bool confirms_events = false;
+  /// Indexed by station.
+  std::array<std::optional<StationInjection>, kMaxStationCount> injections;
+};
+
+struct StationContext {
+  /// Of the whole run.
+  const Scenario& scenario;
+  int station = 0;
+  int socket = -1;
+  std::string host_name;
+  bool use_color = false;
+  /// Null unless the execution has nodes on other hosts.
+  HostNetwork* network = nullptr;
+};
+
+/// Runs the execution that the socket's first packet describes, until it ends or the socket is shut down.
+/// `options` are those of the whole run.
+void execute_station(const StationContext& context, RunOptions options);
+
+/// Returns the scenario of one station, which is `scenario` itself unless that is a cascade.
+[[nodiscard]] Scenario get_station_scenario(const Scenario& scenario, int station);
+[[nodiscard]] std::filesystem::path get_execution_directory(const Scenario& scenario,
+                                                            const std::filesystem::path& run_directory, int station);
+/// The file from which a recomputation reads the logged events.
+[[nodiscard]] std::filesystem::path get_logged_events_path(const std::filesystem::path& run_directory, int station);
+/// `exchange` is the payload of OutputType::kExchange.
+[[nodiscard]] StationInjection decode_exchange(std::string_view exchange);
+/// Returns the time of the first exchange that a station with `exchange_count` of them has missed.
+[[nodiscard]] TimeNs get_loss_time_ns(const Scenario& scenario, std::int64_t exchange_count);
+
+}  // namespace peerex

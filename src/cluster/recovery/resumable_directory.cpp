@@ -1,0 +1,65 @@
+#include "cluster/recovery/resumable_directory.h"
+
+#include <fmt/core.h>
+
+#include "cluster/cascade/station_run.h"
+
+namespace peerex {
+namespace {
+
+constexpr std::string_view kRunIdName = "run_id";
+constexpr std::string_view kFinishedName = "finished";
+/// The children of a killed host hold its lock until they have ended too.
+constexpr std::chrono::seconds kLockTimeout{3};
+
+}  // namespace
+
+ResumableDirectory::ResumableDirectory(std::filesystem::path path, const Scenario& scenario, ExistingRun policy,
+                                       std::string subject)
+    : path_(std::move(path)),
+      scenario_(scenario),
+      agreement_file_{path_ / kRecoveryDirectory / "agreement", std::move(subject)},
+      lock_(lock_output_directory(path_, kLockTimeout)) {
+  const bool is_finished = exists(path_ / kRecoveryDirectory / kFinishedName);
+  if (!is_finished && policy != ExistingRun::kReplace) stored_state_ = agreement_file_.load_state();
+  if (stored_state_) return;
+  check_run_directory(path_, policy);
+  if (!is_finished) return;
+  remove(agreement_file_.path);
+  remove(path_ / kRecoveryDirectory / kFinishedName);
+}
+
+void ResumableDirectory::prepare_run(std::uint64_t run_id) {
+  const std::filesystem::path id_path = path_ / kRecoveryDirectory / kRunIdName;
+  const std::string id_text = fmt::format("{:016x}\n", run_id);
+  if (exists(id_path) && read_file(id_path) == id_text) return;
+  move_run_aside(path_, ExistingRun::kReplace, agreement_file_.path);
+  // A single station runs in this directory, and deletes them itself.
+  if (scenario_.plant.station_count > 1) deletion_ = std::async(std::launch::async, delete_replaced_run, path_);
+  create_durable_directories(id_path.parent_path());
+  sync_directory(path_);
+  replace_file(id_path, id_text);
+  sync_directory(id_path.parent_path());
+}
+
+void ResumableDirectory::keep_interrupted_execution(int station) const {
+  const std::filesystem::path source = get_execution_directory(scenario_, path_, station);
+  if (!exists(source / "nodes") && !exists(source / "history")) return;
+  std::filesystem::path destination;
+  for (int number = 1; destination.empty() || exists(destination); ++number)
+    destination = path_ / kRecoveryDirectory / fmt::format("interrupted-{}-{}", get_station_name(station), number);
+  if (source == path_) {
+    move_run_entries(source, destination);
+  } else {
+    rename(source, destination);
+  }
+}
+
+void ResumableDirectory::mark_finished() {
+  if (deletion_.valid()) deletion_.get();
+  delete_replaced_run(path_);
+  sync_directory(path_);
+  replace_file(path_ / kRecoveryDirectory / kFinishedName, "");
+}
+
+}  // namespace peerex

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <future>
+
+#include "cluster/agreement/agreement_service.h"
+#include "config/scenario.h"
+#include "simulator/runner/run_directory.h"
+
+namespace peerex {
+
+/// Locks one host's output directory for a run that may be interrupted and resumed; see docs/recovery.md.
+class ResumableDirectory {
+ public:
+  /// An unfinished run with the same `subject` is resumed, unless `policy` is kReplace. Any other run follows `policy`,
+  /// but is deleted only by prepare_run(). Throws InputError if the directory cannot be used.
+  ResumableDirectory(std::filesystem::path path, const Scenario& scenario, ExistingRun policy, std::string subject);
+
+  [[nodiscard]] const AgreementFile& get_agreement_file() const { return agreement_file_; }
+  /// Returns nullopt unless a run is resumed.
+  [[nodiscard]] const std::optional<AcceptorState>& get_stored_state() const { return stored_state_; }
+
+  /// Clears the directory unless it holds the run `run_id`.
+  void prepare_run(std::uint64_t run_id);
+  /// Moves whatever an earlier execution of the station has left here to recovery/interrupted-N.
+  void keep_interrupted_execution(int station) const;
+  /// From now on the directory is refused like that of any other run.
+  void mark_finished();
+
+ private:
+  std::filesystem::path path_;
+  const Scenario& scenario_;
+  AgreementFile agreement_file_;
+  std::optional<AcceptorState> stored_state_;
+  FileDescriptor lock_;
+  std::future<void> deletion_;
+};
+
+}  // namespace peerex

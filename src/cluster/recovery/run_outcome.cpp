@@ -1,0 +1,87 @@
+#include "cluster/recovery/run_outcome.h"
+
+#include <fmt/core.h>
+
+#include "cluster/cascade/station_run.h"
+#include "report/cascade_report.h"
+
+namespace peerex {
+namespace {
+
+StationSummary summarize_station(const OutcomeContext& context, const RunState& state, int station) {
+  const StationResult& result = state.results[station];
+  const HostId host = state.assignments[station].host;
+  StationSummary summary;
+  if (result.failure.empty()) {
+    summary = StationSummary::from_msgpack(result.summary);
+  } else {
+    const double time_ms = to_ms(get_loss_time_ns(context.scenario, result.exchange_count));
+    summary =
+        summarize_unjudged_station(context.scenario.plant, fmt::format("lost at {} ms: {}", time_ms, result.failure));
+    summary["lost_at_ms"] = time_ms;
+  }
+  if (const std::string& name = context.placement.hosts[host].name; !name.empty()) summary["host"] = name;
+  summary["local"] = host == context.self;
+  return summary;
+}
+
+HostOutcome write_cascade_reports(const OutcomeContext& context, const RunState& state) {
+  std::vector<StationSummary> summaries;
+  Scenario replay = context.scenario;
+  std::string added_events;
+  for (int station = 0; station < std::ssize(state.results); ++station) {
+    summaries.push_back(summarize_station(context, state, station));
+    added_events += state.assignments[station].events;
+    if (const StationResult& result = state.results[station]; !result.failure.empty())
+      replay.station_losses_ns[station] = get_loss_time_ns(context.scenario, result.exchange_count);
+  }
+  create_directories(get_station_directory(context.run_directory, 0).parent_path());
+  replace_file(context.run_directory / "replay.toml", format_scenario(replay) + added_events);
+  write_station_summaries(context.run_directory, summaries, context.wall_s);
+  const CascadeReport report(context.run_directory, std::move(summaries), context.wall_s);
+  report.write_files();
+  return {get_exit_status(report.get_verdict()), report.format_summary(context.use_color)};
+}
+
+}  // namespace
+
+std::string encode_summary(const Scenario& scenario, const std::filesystem::path& run_directory, int station,
+                           const std::string& text) {
+  const StationSummary summary = read_station_summary(get_execution_directory(scenario, run_directory, station));
+  std::string bytes;
+  StationSummary::to_msgpack(
+      scenario.plant.station_count > 1 ? summary : StationSummary{{"verdict", summary.at("verdict")}, {"text", text}},
+      bytes);
+  return bytes;
+}
+
+void prepare_cascade_directory(const Scenario& scenario, const std::filesystem::path& run_directory,
+                               std::span<const HostId> station_hosts, HostId self) {
+  if (scenario.plant.station_count == 1 || std::ranges::count(station_hosts, self) == 0) return;
+  replace_file(run_directory / "replay.toml", format_scenario(scenario));
+  create_directories(get_station_directory(run_directory, 0).parent_path());
+}
+
+HostOutcome report_outcome(const OutcomeContext& context, const RunState& state) {
+  const bool has_station = std::ranges::count(context.placement.station_hosts, context.self) > 0 ||
+                           std::ranges::count(state.assignments, context.self, &StationAssignment::host) > 0;
+  const bool is_cascade = context.scenario.plant.station_count > 1;
+  if (is_cascade && has_station) return write_cascade_reports(context, state);
+
+  const int station = context.placement.list_stations(context.self).front();
+  const StationResult& result = state.results[station];
+  const HostId host = state.assignments[station].host;
+  const std::string& host_name = context.placement.hosts[host].name;
+  if (!result.failure.empty()) {
+    throw std::runtime_error(host == context.self
+                                 ? result.failure
+                                 : fmt::format("the run failed on host {}: {}", host_name, result.failure));
+  }
+  const std::string location = fmt::format("The run has ended. Its verdict is on host {}.\n", host_name);
+  if (!has_station) return {0, location};
+  const auto summary = StationSummary::from_msgpack(result.summary);
+  return {get_exit_status(parse_enum<Verdict>(summary.at("verdict").get<std::string>()).value()),
+          summary.at("text").get<std::string>() + (host == context.self ? "" : location)};
+}
+
+}  // namespace peerex

@@ -1,1 +1,0 @@
-peerex_add_tests(cluster_cascade peerex_cluster_cascade)
