@@ -127,7 +127,8 @@ void measure_check(benchmark::State& state) {
 void measure_html(benchmark::State& state) {
   const auto job_count = static_cast<int>(state.range(0));
   while (state.KeepRunning()) {
-    benchmark::DoNotOptimize(format_html_report(&benchmark_input->run, benchmark_input->result, 0, job_count));
+    benchmark::DoNotOptimize(format_html_report(benchmark_input->run.get_directory(), &benchmark_input->run,
+                                                benchmark_input->result, 0, job_count));
   }
 }
 

@@ -19,7 +19,7 @@ class RunArguments {
   RunOptions run_;
   bool force_ = false;
   std::string runtime_ = "lockstep";
-  std::string transport_ = "udp";
+  std::string transport_ = "unix";
   std::optional<double> speed_;
 };
 

@@ -11,6 +11,8 @@
 namespace peerex {
 namespace {
 
+thread_local int pinned_cpu = -1;
+
 /// An unlimited cgroup has the quota "max" in version 2 and -1 in version 1. A missing file also means no limit.
 std::optional<double> read_cpu_quota(const std::filesystem::path& directory) {
   double quota_us = 0;
@@ -72,7 +74,10 @@ void restrict_cpus(std::size_t share_index, std::size_t share_count) {
   set_allowed_cpus(std::span(cpus).subspan(first_index, end_index - first_index));
 }
 
+int get_pinned_cpu() { return pinned_cpu; }
+
 void pin_thread(int cpu) {
+  pinned_cpu = cpu;
   if (cpu >= 0) set_allowed_cpus({&cpu, 1});
 }
 

@@ -27,5 +27,7 @@ void restrict_cpus(std::size_t share_index, std::size_t share_count);
 
 /// Restricts the calling thread to `cpu`, unless that is -1.
 void pin_thread(int cpu);
+/// Returns the argument of the calling thread's last pin_thread(), or -1.
+[[nodiscard]] int get_pinned_cpu();
 
 }  // namespace peerex

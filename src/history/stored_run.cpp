@@ -41,6 +41,8 @@ StoredRun::StoredRun(const std::filesystem::path& run_directory, UnfinishedRun p
   for (const auto& [first_index, checksum] : manifest_->event_log_checksums)
     texts[first_index] = read_verified_file(get_event_file_path(directory_, first_index), checksum);
   parse_event_files(texts);
+  // The key is newer than those formats, whose runs all had this value.
+  if (manifest_->format_version < 3) scenario_.plant.timing.background_poll_us = 350;
   history_ = std::make_unique<HistoryReader>(get_history_directory(run_directory), manifest_->content.segments,
                                              manifest_->format_version);
   window_ = {manifest_->content.retained_from_ns, manifest_->run.duration_ns};

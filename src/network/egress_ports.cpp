@@ -13,7 +13,8 @@ EgressPorts::EgressPorts(const PlantConfig& plant, const FlowTable& flows, LanId
       bundles_(bundles),
       ingress_(ingress),
       counters_(counters),
-      seed_(derive_seed(seed, "lan", lan)),
+      seed_(seed),
+      lan_(lan),
       node_count_(plant.layout.get_node_count()),
       first_down_port_(get_down_port(topology_, 0)),
       max_queue_time_ns_(from_ms(network_.max_queue_time_ms)),
@@ -75,7 +76,7 @@ void EgressPorts::release_unused_detail(PortId port) {
 void EgressPorts::set_condition(PortId port, const PortCondition& condition, TimeNs now_ns) {
   PortDetail& detail = acquire_detail(port);
   if (!detail.faults)
-    detail.faults = std::make_unique<PortFaults>(network_, flows_, copies_, derive_seed(seed_, "port", port));
+    detail.faults = std::make_unique<PortFaults>(network_, flows_, copies_, derive_port_seed(seed_, lan_, port));
   detail.faults->set_condition(condition, now_ns);
   update_port_flags(port);
 }

@@ -190,6 +190,7 @@ class EgressPorts {
   SwitchIngress& ingress_;
   LanCounters& counters_;
   std::uint64_t seed_;
+  LanId lan_;
   int node_count_;
   PortId first_down_port_;
   TimeNs max_queue_time_ns_;

@@ -17,8 +17,10 @@ struct Packet {
   /// The publish call. The frame reaches the source's port after the shaper delay and the stack delay.
   TimeNs publish_time_ns = 0;
   FrameEnvelope envelope;
-  /// The network never reads it, so another thread may write it while the packet is in transit.
+  /// The network never reads these, so another thread may write them while the packet is in transit.
   std::uint32_t tag = 0;
+  std::uint32_t unconfirmed_sum = 0;
+  bool is_predicted = false;
 
   [[nodiscard]] ByteView get_payload() const { return {reinterpret_cast<const std::byte*>(this + 1), envelope.size}; }
 };

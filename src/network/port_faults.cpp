@@ -67,9 +67,25 @@ std::vector<bool> find_down_ports(const LanTopology& topology, const LanConditio
   return down_ports;
 }
 
+std::uint64_t derive_port_seed(std::uint64_t run_seed, LanId lan, PortId port) {
+  return derive_seed(derive_seed(run_seed, "lan", lan), "port", port);
+}
+
+std::uint64_t get_control_frame_key(const Packet& packet) {
+  return mix_bits(packet.publish_time_ns) + packet.envelope.flow;
+}
+
+NoiseEffect draw_noise_effect(const Event& noise, std::uint64_t port_seed, std::uint64_t frame_key, int payload_size) {
+  Random random(mix_bits(port_seed + frame_key));
+  if (random.draw_real() < noise.loss_ratio) return {.is_lost = true};
+  NoiseEffect effect{.is_duplicated = random.draw_real() < noise.duplicate_ratio};
+  if (random.draw_real() < noise.corrupt_ratio && payload_size > 0)
+    effect.corrupt_bit_index = static_cast<std::uint16_t>(random.draw_integer(0, 8 * payload_size - 1));
+  return effect;
+}
+
 void PortFaults::set_condition(const PortCondition& condition, TimeNs now_ns) {
   condition_ = condition;
-  std::ranges::sort(condition_.blocked_sources);
   for (std::size_t class_index = 0; class_index < kTrafficClassCount; ++class_index) {
     Babble& babble = babbles_[class_index];
     const Event* event = condition.babbles[class_index];
@@ -83,21 +99,18 @@ void PortFaults::set_condition(const PortCondition& condition, TimeNs now_ns) {
 }
 
 bool PortFaults::is_frame_cut(const FrameProperties& frame) const {
-  return condition_.is_cut ||
-         std::ranges::binary_search(condition_.blocked_sources, flows_[frame.packet->envelope.flow].source);
+  return condition_.blocks_source(flows_[frame.packet->envelope.flow].source);
 }
 
 bool PortFaults::apply_noise(TransitFrame& frame, TimeNs end_ns) {
   const Event* noise = condition_.noise;
   if (noise == nullptr) return true;
-  // Each frame has a random stream of its own: no two frames of a port end at the same instant, and a control flow
-  // publishes once in a step. The fate of a control frame thus does not depend on the traffic around it.
+  // No two frames of a port end at the same instant.
   const bool is_published_control = frame.traffic_class == TrafficClass::kControl && !frame.is_copy;
-  const std::uint64_t frame_key =
-      is_published_control ? mix_bits(frame.packet->publish_time_ns) + frame.packet->envelope.flow : end_ns;
-  Random random(mix_bits(seed_ + frame_key));
-  if (random.draw_real() < noise->loss_ratio) return false;
-  if (random.draw_real() < noise->duplicate_ratio && !frame.is_duplicate) {
+  const NoiseEffect effect = draw_noise_effect(
+      *noise, seed_, is_published_control ? get_control_frame_key(*frame.packet) : end_ns, frame.packet->envelope.size);
+  if (effect.is_lost) return false;
+  if (effect.is_duplicated && !frame.is_duplicate) {
     TransitFrame duplicate = frame;
     duplicate.time_ns = end_ns + from_us(noise->duplicate_delay_us);
     duplicate.packet = copies_.copy_packet(*frame.packet);
@@ -105,10 +118,9 @@ bool PortFaults::apply_noise(TransitFrame& frame, TimeNs end_ns) {
     duplicate.is_duplicate_of_babble = frame.is_copy;
     duplicates_.emplace(duplicate.time_ns, duplicate);
   }
-  const int bit_count = 8 * frame.packet->envelope.size;
-  if (random.draw_real() < noise->corrupt_ratio && bit_count > 0) {
+  if (effect.corrupt_bit_index) {
     frame.is_corrupt = true;
-    frame.corrupt_bit_index = static_cast<std::uint16_t>(random.draw_integer(0, bit_count - 1));
+    frame.corrupt_bit_index = *effect.corrupt_bit_index;
   }
   return true;
 }

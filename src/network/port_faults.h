@@ -2,6 +2,7 @@
 
 #include <array>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "network/packet_copies.h"
@@ -19,6 +20,10 @@ struct PortCondition {
   const Event* noise = nullptr;
   /// Indexed by traffic class.
   std::array<const Event*, kTrafficClassCount> babbles{};
+
+  [[nodiscard]] bool blocks_source(NodeId source) const {
+    return is_cut || std::ranges::find(blocked_sources, source) != blocked_sources.end();
+  }
 };
 
 struct LanCondition {
@@ -34,6 +39,20 @@ struct LanCondition {
 
 /// Returns for each PortId whether the port is cut or its transmitter has no power.
 [[nodiscard]] std::vector<bool> find_down_ports(const LanTopology& topology, const LanCondition& condition);
+
+/// What link_noise does to one frame on one port.
+struct NoiseEffect {
+  bool is_lost = false;
+  bool is_duplicated = false;
+  std::optional<std::uint16_t> corrupt_bit_index;
+};
+
+[[nodiscard]] std::uint64_t derive_port_seed(std::uint64_t run_seed, LanId lan, PortId port);
+/// A control flow publishes once in a step, so the fate of its frames need not depend on the traffic around them.
+[[nodiscard]] std::uint64_t get_control_frame_key(const Packet& packet);
+/// Each frame_key has a random stream of its own.
+[[nodiscard]] NoiseEffect draw_noise_effect(const Event& noise, std::uint64_t port_seed, std::uint64_t frame_key,
+                                            int payload_size);
 
 /// Loses and corrupts the frames of one port, and generates its duplicates and babble.
 class PortFaults {

@@ -28,6 +28,8 @@ class ScheduleMonitor {
 
   /// The disturbance lasts while the LAN holds a control frame published before the result.
   [[nodiscard]] TimeNs get_disturbance_end() const { return is_fault_active_ ? kNever : disturbance_end_ns_; }
+  /// How long a disturbance lasts after its last frame.
+  [[nodiscard]] TimeNs get_refill_time_ns() const { return refill_time_ns_; }
   /// The nodes that may have exceeded their token buckets.
   [[nodiscard]] const std::set<NodeId>& get_irregular_sources() const { return irregular_sources_; }
   /// True if traffic beyond the token buckets may have passed a flow's first switch.

@@ -87,7 +87,7 @@ void RemoteHost::send_steps(int worker_index, StepSink& sink) {
   if (!worker.connection) return;
   worker.batch.clear();
   for (const StepRequest* request : worker.requests) {
-    append_step_entry(worker.batch, {}, encode_request(*request, worker.buffer).bytes);
+    append_step_entry(worker.batch, {}, encode_requests({request, 1}, worker.buffer).bytes);
   }
   worker.connection->send_message(worker.batch);
   ++worker.round_trip_count;
@@ -117,7 +117,7 @@ void RemoteHost::deliver_outputs(Worker& worker, ByteStreamReader reply, StepSin
     const auto entry = reply.read_value<StepEntry>();
     const StepRequest& request = *worker.requests.at(entry.request_index);
     if (entry.size > 0) {
-      const TimeNs cpu_time_ns = decode_output(reply.read_bytes(entry.size), worker.output);
+      const TimeNs cpu_time_ns = StepDecoder(reply.read_bytes(entry.size)).decode_output(worker.output);
       sink.handle_output(request, worker.output, cpu_time_ns);
       continue;
     }

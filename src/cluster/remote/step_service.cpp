@@ -28,7 +28,7 @@ class StepService::BatchRunner final : StepSink {
     for (ByteStreamReader reader(batch); !reader.get_remaining_bytes().empty();) {
       if (frames_.size() == requests_.size()) frames_.emplace_back();
       const ByteView request = reader.read_bytes(reader.read_value<StepEntry>().size);
-      requests_.push_back(decode_request(request, frames_[requests_.size()]));
+      requests_.push_back(StepDecoder(request).decode_request(frames_[requests_.size()]));
       check_worker(check_node(service_.nodes_, requests_.back().node));
     }
     begin_reply(reply_, RemoteStatus::kOk);
@@ -50,7 +50,8 @@ class StepService::BatchRunner final : StepSink {
   }
 
   void handle_output(const StepRequest& request, const StepOutput& output, TimeNs cpu_time_ns) override {
-    append_step_entry(reply_, {.request_index = get_index(request)}, encode_output(output, cpu_time_ns, buffer_).bytes);
+    append_step_entry(reply_, {.request_index = get_index(request)},
+                      encode_outputs({&output, 1}, {&cpu_time_ns, 1}, buffer_).bytes);
   }
 
   void handle_failure(const StepRequest& request, ProcessChange change) override {

@@ -43,6 +43,9 @@ struct StepRequest {
   StepInput input;
 };
 
+/// A node gets at most this many steps at once.
+inline constexpr std::size_t kMaxStepsPerActivation = 2;
+
 /// An unscripted change of a node's process.
 enum class ProcessChange : std::uint8_t { kKilled, kStopped, kContinued };
 
@@ -58,8 +61,8 @@ class StepSink {
 
 /// Runs nodes for the simulator: in its own process, in one process each, or on other machines.
 ///
-/// Different workers call run_steps() concurrently, and each node always runs on the same worker. The simulator calls
-/// the other functions only while no run_steps() call is in progress. Destruction ends every node.
+/// Different workers call run_steps() concurrently. The simulator calls the other functions, and moves a node to
+/// another worker, only while no run_steps() call is in progress. Destruction ends every node.
 class NodeExecutor {
  public:
   virtual ~NodeExecutor() = default;
@@ -71,7 +74,8 @@ class NodeExecutor {
   virtual void crash_node(NodeId node, TimeNs time_ns, DiskState disk) = 0;
   virtual void set_paused(NodeId node, bool is_paused) = 0;
 
-  /// Runs one step of each requested node. A node appears at most once.
+  /// Runs the requested steps. A node has one request, or two adjacent ones that together have no more frames than one
+  /// step can; `sink` gets those in order, and the second fails if the first does.
   virtual void run_steps(int worker_index, std::span<const StepRequest> requests, StepSink& sink) = 0;
 
   /// Returns the present state of a node whose step failed: kContinued once a stopped process runs again, or once a
@@ -83,7 +87,7 @@ class NodeExecutor {
 struct WorkerAssignment {
   /// For each worker, the CPU to which its thread is pinned, or -1.
   std::vector<int> worker_cpus;
-  /// For each node, its worker's index.
+  /// For each node, the index of its first worker.
   std::vector<int> node_workers;
 };
 

@@ -12,35 +12,42 @@ namespace {
 /// More than a default receive buffer holds.
 constexpr int kMaxForeignDatagramsPerCall = 1024;
 
+constexpr std::size_t kMaxUdpFragmentBytes = 32'768;
+
 sockaddr_in make_address(in_port_t port) { return {AF_INET, port, {htonl(INADDR_LOOPBACK)}}; }
 
 }  // namespace
 
+FrameSocket::FrameSocket(FrameSocketContext& context, FileDescriptor socket)
+    : socket_(std::move(socket)), context_(context), run_token_(context.run_token) {
+  const timeval receive_timeout{0, std::chrono::microseconds(kReplyPollInterval).count()};
+  setsockopt(socket_.get(), SOL_SOCKET, SO_RCVTIMEO, &receive_timeout, sizeof receive_timeout);
+}
+
 FrameSocket::FrameSocket(FrameSocketContext& context)
-    : socket_(check_system_call(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot create a UDP socket")),
-      context_(context),
-      run_token_(context.run_token) {
+    : FrameSocket(context, FileDescriptor(check_system_call(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0),
+                                                            "cannot create a UDP socket"))) {
   sockaddr_in address = make_address(0);
   socklen_t size = sizeof address;
   check_system_call(bind(socket_.get(), reinterpret_cast<sockaddr*>(&address), size), "cannot bind to 127.0.0.1");
   check_system_call(getsockname(socket_.get(), reinterpret_cast<sockaddr*>(&address), &size), "getsockname");
   port_ = address.sin_port;
-  const timeval receive_timeout{0, std::chrono::microseconds(kReplyPollInterval).count()};
-  setsockopt(socket_.get(), SOL_SOCKET, SO_RCVTIMEO, &receive_timeout, sizeof receive_timeout);
   // A datagram that may be fragmented needs an IP id, and all cores would contend for the one counter of 127.0.0.1.
   set_mtu_discovery(IP_PMTUDISC_DO);
 }
 
 void FrameSocket::send_fragment(in_port_t port, std::uint64_t sequence, std::span<std::byte> message,
                                 std::uint32_t offset) const {
-  const auto size = static_cast<std::uint32_t>(std::min(kMaxFragmentBytes, message.size() - offset));
+  const auto size = static_cast<std::uint32_t>(
+      std::min(port == 0 ? kMaxFragmentBytes : kMaxUdpFragmentBytes, message.size() - offset));
   std::byte* const fragment = message.data() + offset;
   const auto saved_bytes = load_value<Trailer>(fragment + size);
   const Trailer trailer{{sequence, offset, size}, run_token_};
   std::memcpy(fragment + size, &trailer, sizeof trailer);
   const sockaddr_in address = make_address(port);
   const auto send_datagram = [&] {
-    return invoke_system_call(SYS_sendto, socket_.get(), fragment, size + sizeof trailer, 0, &address, sizeof address);
+    return invoke_system_call(SYS_sendto, socket_.get(), fragment, size + sizeof trailer, MSG_NOSIGNAL,
+                              port == 0 ? nullptr : &address, port == 0 ? 0 : sizeof address);
   };
   long result = send_datagram();
   if (result == -EMSGSIZE) {
@@ -49,9 +56,12 @@ void FrameSocket::send_fragment(in_port_t port, std::uint64_t sequence, std::spa
     result = send_datagram();
   }
   std::memcpy(fragment + size, &saved_bytes, sizeof saved_bytes);
-  // EPERM reports a drop by the packet filter, as when its connection table is full.
-  if (result < 0 && result != -ENOBUFS && result != -ENOMEM && result != -EPERM && result != -EINTR) {
-    throw std::system_error(static_cast<int>(-result), std::generic_category(), "cannot send to 127.0.0.1");
+  // EPERM reports a drop by the packet filter, as when its connection table is full. The last two report that the node
+  // has died, which its worker learns from the supervisor.
+  constexpr std::array<long, 6> kLossErrors{ENOBUFS, ENOMEM, EPERM, EINTR, ECONNREFUSED, ENOTCONN};
+  if (result < 0 && std::ranges::count(kLossErrors, -result) == 0) {
+    throw std::system_error(static_cast<int>(-result), std::generic_category(),
+                            port == 0 ? "cannot send to a node's socket" : "cannot send to 127.0.0.1");
   }
 }
 

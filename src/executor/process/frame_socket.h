@@ -25,7 +25,7 @@ struct FragmentLabel {
   std::uint32_t size;
 };
 
-/// A UDP socket on an ephemeral loopback port. It is not connected, so that foreign datagrams can be counted.
+/// A datagram socket between a node and a worker.
 /// A datagram is a fragment followed by a trailer, so that the fragment is sent from and received into its message.
 class FrameSocket {
   struct Trailer {
@@ -34,11 +34,16 @@ class FrameSocket {
   };
 
  public:
-  static constexpr std::size_t kMaxFragmentBytes = 32'768;
+  /// A larger datagram would not fit the default socket buffer of 208 KiB with its overhead.
+  static constexpr std::size_t kMaxFragmentBytes = 131'072;
   static constexpr std::size_t kMaxDatagramBytes = kMaxFragmentBytes + sizeof(Trailer);
 
+  /// Opens a UDP socket on an ephemeral loopback port. It is not connected, so that foreign datagrams can be counted.
   explicit FrameSocket(FrameSocketContext& context);
+  /// Takes one end of an AF_UNIX socket pair.
+  FrameSocket(FrameSocketContext& context, FileDescriptor socket);
 
+  /// 0 for one end of a pair, which is also the port to send to.
   [[nodiscard]] in_port_t get_port() const { return port_; }
 
   /// Sends the fragment of `message` at `offset`. The bytes after the fragment change during the call, so a trailer
@@ -54,7 +59,7 @@ class FrameSocket {
   FileDescriptor socket_;
   FrameSocketContext& context_;
   std::uint64_t run_token_;
-  in_port_t port_;
+  in_port_t port_ = 0;
 };
 
 }  // namespace peerex

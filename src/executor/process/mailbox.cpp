@@ -10,40 +10,38 @@ std::size_t round_to_pages(std::size_t size) { return (size + kPageBytes - 1) / 
 }  // namespace
 
 // A shared futex call takes a reference to its page, so cores would contend for a page with several groups.
-Mailboxes::Mailboxes(std::size_t mailbox_size, const WorkerAssignment& assignment)
-    : groups_(assignment.node_workers.size() * kPageBytes),
-      memory_(assignment.node_workers.size() * round_to_pages(mailbox_size)) {
-  std::vector<WakeGroup*> open_groups(assignment.worker_cpus.size());
-  std::vector<int> node_counts(assignment.worker_cpus.size());
-  for (const int worker_index : assignment.node_workers) {
-    const std::size_t node = mailboxes_.size();
-    const int bit_index = node_counts[worker_index]++ % WakeGroup::kMaxNodeCount;
-    if (bit_index == 0) open_groups[worker_index] = groups_.get_pointer<WakeGroup>(node * kPageBytes);
-    mailboxes_.push_back({open_groups[worker_index],
+Mailboxes::Mailboxes(std::size_t mailbox_size, const Layout& layout)
+    : groups_(layout.get_node_count() * kPageBytes), memory_(layout.get_node_count() * round_to_pages(mailbox_size)) {
+  static_assert(kControllersPerUnit + kMaxSensorsPerUnit + kMaxBridgesPerUnit <= WakeGroup::kMaxNodeCount);
+  for (int node = 0; node < layout.get_node_count(); ++node) {
+    const int bit_index = layout.get_unit(node) == kNoUnit ? 0 : node % layout.get_nodes_per_unit();
+    mailboxes_.push_back({groups_.get_pointer<WakeGroup>((node - bit_index) * kPageBytes),
                           1U << bit_index,
                           {memory_.get_pointer<std::byte>(node * round_to_pages(mailbox_size)), mailbox_size}});
   }
 }
 
-void Mailboxes::activate_nodes(std::span<const StepRequest* const> requests) const {
+void Mailboxes::activate_nodes(std::span<const Activation> activations) const {
   std::uint32_t mask = 0;
-  for (std::size_t index = 0; index < requests.size(); ++index) {
-    const Mailbox& mailbox = mailboxes_[requests[index]->node];
+  for (std::size_t index = 0; index < activations.size(); ++index) {
+    const Mailbox& mailbox = mailboxes_[activations[index].front().node];
     mask |= mailbox.bit;
-    if (index + 1 < requests.size() && mailboxes_[requests[index + 1]->node].group == mailbox.group) continue;
+    if (index + 1 < activations.size() && mailboxes_[activations[index + 1].front().node].group == mailbox.group)
+      continue;
+    mailbox.group->cpu = get_pinned_cpu();
     mailbox.group->due_mask |= mask;
     mailbox.group->wake_waiters(std::exchange(mask, 0));
   }
 }
 
-bool Mailboxes::wait_for_node(const StepRequest& request, ReplyHandler& handler) const {
-  const Mailbox& mailbox = mailboxes_[request.node];
+bool Mailboxes::wait_for_node(Activation activation, ReplyHandler& handler) const {
+  const Mailbox& mailbox = mailboxes_[activation.front().node];
   FutexWord& due_mask = mailbox.group->due_mask;
   while ((due_mask & mailbox.bit) != 0) {
     const std::uint32_t mask = due_mask |= WakeGroup::kWorkerBit;
     if ((mask & mailbox.bit) != 0) wait_on_futex(due_mask, mask, kReplyPollInterval);
     const bool is_delayed = due_mask.fetch_and(~WakeGroup::kWorkerBit) == mask && (mask & mailbox.bit) != 0;
-    if (is_delayed && !handler.handle_delay(request)) {
+    if (is_delayed && !handler.handle_delay(activation)) {
       due_mask &= ~mailbox.bit;
       return false;
     }

@@ -4,6 +4,7 @@
 
 #include <bit>
 
+#include "core/cpus.h"
 #include "core/prefetch.h"
 #include "core/shared_memory.h"
 #include "executor/process/step_transport.h"
@@ -11,13 +12,16 @@
 
 namespace peerex {
 
-/// Nodes of one worker that sleep on one futex, each with its own bit, so that one system call wakes any subset.
+/// A unit's nodes, or one other node. They sleep on one futex, each with its own bit, so that one system call wakes any
+/// subset.
 struct alignas(kCacheLineBytes) WakeGroup {
   static constexpr int kMaxNodeCount = 31;
   /// Set while the worker sleeps. The last node to finish then wakes it.
   static constexpr std::uint32_t kWorkerBit = 1U << kMaxNodeCount;
 
   FutexWord due_mask;
+  /// The CPU of the nodes' worker, or -1.
+  int cpu;
 
   void wake_waiters(std::uint32_t mask) const {
     invoke_system_call(SYS_futex, &due_mask, FUTEX_WAKE_BITSET, std::popcount(mask), 0, 0, mask);
@@ -30,6 +34,8 @@ struct Mailbox {
   WakeGroup* group;
   std::uint32_t bit;
   std::span<std::byte> memory;
+  /// The CPU to which the node's process last moved.
+  int cpu = -1;
 
   /// Returns the Header at the start of the memory, and the bytes after it.
   template <typename Header>
@@ -37,9 +43,13 @@ struct Mailbox {
     return {*reinterpret_cast<Header*>(memory.data()), memory.subspan(sizeof(Header))};
   }
 
-  void wait_until_due() const {
+  /// The node follows its worker, because a hand-over to another core costs an interrupt.
+  void wait_until_due() {
     for (std::uint32_t mask = group->due_mask; (mask & bit) == 0; mask = group->due_mask) {
       invoke_system_call(SYS_futex, &group->due_mask, FUTEX_WAIT_BITSET, mask, 0, 0, bit);
+    }
+    if (group->cpu != cpu) [[unlikely]] {
+      pin_thread(cpu = group->cpu);
     }
   }
 
@@ -52,13 +62,13 @@ struct Mailbox {
 /// The mailboxes of all nodes, and the workers' operations on them.
 class Mailboxes {
  public:
-  Mailboxes(std::size_t mailbox_size, const WorkerAssignment& assignment);
+  Mailboxes(std::size_t mailbox_size, const Layout& layout);
 
   [[nodiscard]] const Mailbox& get_mailbox(NodeId node) const { return mailboxes_[node]; }
   /// Passes their mailboxes to the nodes of one worker.
-  void activate_nodes(std::span<const StepRequest* const> requests) const;
-  /// Takes a mailbox back. Returns false if ReplyHandler::handle_delay() has ended the request.
-  [[nodiscard]] bool wait_for_node(const StepRequest& request, ReplyHandler& handler) const;
+  void activate_nodes(std::span<const Activation> activations) const;
+  /// Takes a mailbox back. Returns false if ReplyHandler::handle_delay() has ended the activation.
+  [[nodiscard]] bool wait_for_node(Activation activation, ReplyHandler& handler) const;
 
  private:
   SharedMemory groups_;

@@ -42,25 +42,32 @@ class WorkerDriver final : public ReplyHandler {
   void run_steps(StepTransport& transport, int worker_index, std::span<const StepRequest> requests, StepSink& sink) {
     sink_ = &sink;
     stall_report_time_.reset();
-    live_requests_.clear();
-    for (const StepRequest& request : requests) {
-      const ChildState state = supervisor_.get_state(request.node);
+    live_activations_.clear();
+    while (!requests.empty()) {
+      const NodeId node = requests.front().node;
+      const Activation activation = requests.first(requests.size() > 1 && requests[1].node == node ? 2 : 1);
+      requests = requests.subspan(activation.size());
+      const ChildState state = supervisor_.get_state(node);
       if (state == ChildState::kRunning) {
-        live_requests_.push_back(&request);
+        live_activations_.push_back(activation);
       } else {
-        report_failure(request, state);
+        report_failure(activation, state);
       }
     }
-    transport.exchange_steps(worker_index, live_requests_, *this);
+    transport.exchange_steps(worker_index, live_activations_, *this);
     for (const NodeId node : std::exchange(stopped_nodes_, {})) supervisor_.restore_stop(node);
   }
 
-  void handle_reply(const StepRequest& request, ByteView encoded_output) override {
-    const TimeNs cpu_time_ns = decode_output(encoded_output, output_);
-    sink_->handle_output(request, output_, cpu_time_ns);
+  void handle_reply(Activation activation, ByteView encoded_outputs) override {
+    StepDecoder decoder(encoded_outputs);
+    for (const StepRequest& request : activation) {
+      const TimeNs cpu_time_ns = decoder.decode_output(output_);
+      sink_->handle_output(request, output_, cpu_time_ns);
+    }
   }
 
-  bool handle_delay(const StepRequest& request) override {
+  bool handle_delay(Activation activation) override {
+    const StepRequest& request = activation.front();
     supervisor_.check_server(request.node);
     const ChildState state = supervisor_.get_state(request.node);
     if (state == ChildState::kRunning) {
@@ -71,19 +78,21 @@ class WorkerDriver final : public ReplyHandler {
       supervisor_.suspend_stop(request.node);
       stopped_nodes_.push_back(request.node);
     } else {
-      report_failure(request, state);
+      report_failure(activation, state);
       return false;
     }
     return true;
   }
 
  private:
-  void report_failure(const StepRequest& request, ChildState state) {
+  void report_failure(Activation activation, ChildState state) {
     if (state == ChildState::kFailed) {
       throw NodeProcessError(fmt::format("the process of node {} failed at plant time {:.3f} ms",
-                                         layout_.get_node_name(request.node), to_ms(request.true_time_ns)));
+                                         layout_.get_node_name(activation.front().node),
+                                         to_ms(activation.front().true_time_ns)));
     }
-    sink_->handle_failure(request, state == ChildState::kStopped ? ProcessChange::kStopped : ProcessChange::kKilled);
+    for (const StepRequest& request : activation)
+      sink_->handle_failure(request, state == ChildState::kStopped ? ProcessChange::kStopped : ProcessChange::kKilled);
   }
 
   void report_stall(const StepRequest& request) {
@@ -99,7 +108,7 @@ class WorkerDriver final : public ReplyHandler {
   ProcessSupervisor& supervisor_;
   StepSink* sink_ = nullptr;
   std::optional<std::chrono::steady_clock::time_point> stall_report_time_;
-  std::vector<const StepRequest*> live_requests_;
+  std::vector<Activation> live_activations_;
   /// Nodes whose stop is suspended until the end of this call of run_steps().
   std::vector<NodeId> stopped_nodes_;
   StepOutput output_;
@@ -111,8 +120,9 @@ class ProcessExecutor final : public NodeExecutor {
                   ProcessStatistics* statistics)
       : environment_(environment),
         statistics_(statistics),
-        transport_(transport == Transport::kUdp ? make_udp_transport(environment.plant, assignment)
-                                                : make_shared_memory_transport(environment.plant, assignment)),
+        transport_(transport == Transport::kSharedMemory
+                       ? make_shared_memory_transport(environment.plant)
+                       : make_socket_transport(environment.plant, assignment.worker_cpus.size(), transport)),
         queues_(environment.plant.layout),
         supervisor_(get_supervisor_options(assignment)),
         drivers_(assignment.worker_cpus.size()),

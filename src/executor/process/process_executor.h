@@ -6,8 +6,8 @@
 
 namespace peerex {
 
-enum class Transport : std::uint8_t { kUdp, kSharedMemory };
-constexpr auto get_enum_names(Transport) { return make_names("udp", "shm"); }
+enum class Transport : std::uint8_t { kUnix, kUdp, kSharedMemory };
+constexpr auto get_enum_names(Transport) { return make_names("unix", "udp", "shm"); }
 
 struct ProcessStatistics {
   /// Nodes that ran as a process; a restart does not count again.

@@ -9,21 +9,22 @@ namespace peerex {
 class StepServer {
  public:
   StepServer(const HostEnvironment& environment, const DiskQueues& queues, NodeId node, std::uint64_t incarnation)
-      : host_(environment, queues, node, incarnation) {
-    frames_.reserve(kMaxControlFramesPerStep + kMaxBackgroundFramesPerStep);
-  }
+      : instance_(environment, queues, node, incarnation) {}
 
-  /// Replaces the request at the start of `buffer` with the step's output.
-  StepMessage run_step(std::span<std::byte> buffer, std::size_t request_size) {
-    host_.prefetch_node();
-    const TimeNs cpu_time_ns = host_.run_step(decode_request(buffer.first(request_size), frames_), output_);
-    return encode_output(output_, cpu_time_ns, buffer);
+  /// Replaces the requests at the start of `buffer` with the steps' outputs.
+  StepMessage run_steps(std::span<std::byte> buffer, std::size_t message_size) {
+    instance_.prefetch_node();
+    std::array<TimeNs, kMaxStepsPerActivation> cpu_times_ns{};
+    std::size_t step_count = 0;
+    for (StepDecoder decoder(buffer.first(message_size)); decoder.has_step(); ++step_count)
+      cpu_times_ns.at(step_count) = instance_.run_step(decoder.decode_request(frames_), outputs_[step_count]);
+    return encode_outputs(std::span(outputs_).first(step_count), cpu_times_ns, buffer);
   }
 
  private:
   std::vector<ReceivedFrame> frames_;
-  NodeInstance host_;
-  StepOutput output_;
+  NodeInstance instance_;
+  std::array<StepOutput, kMaxStepsPerActivation> outputs_;
 };
 
 }  // namespace peerex

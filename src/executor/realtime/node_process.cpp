@@ -43,7 +43,6 @@ class NodeProcess {
         events_(context.scenario, context.released_events, std::bind_front(&NodeProcess::is_relevant, this)),
         socket_(context.ports),
         host_(context.environment, context.disk_queues, node, incarnation, CompletionMode::kNonBlocking) {
-    inbox_.attach_due_frames(due_frames_, 0, from_us(context.scenario.plant.timing.background_poll_us));
     for (const Flow& flow : context.flows) flow_topics_.push_back(flow.topic);
     if (role_ == NodeRole::kSensor) transducer_ = std::make_unique<Transducer>(plant_, node, context.scenario.seed);
     // A trigger makes all sensors spool at once, and their page faults would contend for one lock in the kernel.
@@ -60,8 +59,13 @@ class NodeProcess {
     apply_events(boot_ns - 1);
     request_.input.manual_trigger = false;
     timer_.start(boot_ns);
-    for (; wait_for_step(); timer_.advance()) {
-      if (read_analogue_inputs()) run_step();
+    while (wait_for_step()) {
+      if (read_analogue_inputs()) {
+        run_step();
+        timer_.finish_step();
+      } else {
+        timer_.advance();
+      }
     }
     finish_process(ring_);
   }
@@ -172,7 +176,7 @@ class NodeProcess {
     StepInput& input = request_.input;
     input.local_time_ns = timer_.get_local_latch_ns();
     input.cycle = timer_.get_cycle();
-    input.step_interval_ns = timer_.measure_step_interval_ns();
+    input.step_interval_ns = timer_.get_step_interval_ns();
     input.frames = inbox_.collect_frames(latch_ns, frames_.data());
     input.client_requests = {requests.data(), requests.size()};
     const TimeNs cpu_time_ns = host_.run_step(request_, output_);
@@ -226,7 +230,6 @@ class NodeProcess {
   }
 
   // Aligned to cache lines.
-  DueFrames due_frames_;
   WaveformSynthesiser synthesiser_;
 
   RealtimeContext& context_;
@@ -245,7 +248,7 @@ class NodeProcess {
   NodeCondition condition_;
   PlantSocket socket_;
   PacketArena arena_;
-  Inbox inbox_;
+  Inbox inbox_{from_us(plant_.timing.background_poll_us)};
   boost::circular_buffer<Timed<ClientRequest>> queued_requests_{kMaxQueuedRequestCount};
   std::unique_ptr<Transducer> transducer_;
   NodeInstance host_;
@@ -256,7 +259,7 @@ class NodeProcess {
   /// Bit n: the source with role index n has delivered wake_policy_.topic.
   unsigned source_mask_ = 0;
   int arrival_count_ = 0;
-  std::array<ReceivedFrame, Inbox::kMaxFrameCount> frames_;
+  std::array<ReceivedFrame, Inbox::kMaxFrameCount + 1> frames_;
   SensorReading reading_;
   StepRequest request_;
   StepEvidence evidence_;

@@ -9,6 +9,8 @@ namespace peerex {
 struct DeferredFrames {
   NodeId node = kNoNode;
   TimeNs publish_ns = 0;
+  /// publish_ns is a release instant of the node, and one at which it may publish control frames.
+  bool is_scheduled = true;
   std::vector<FrameEnvelope> envelopes;
   std::vector<std::byte> payloads;
 };

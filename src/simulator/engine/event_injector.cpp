@@ -8,8 +8,11 @@ namespace {
 /// The backlog of a paused gateway's sockets. Further requests get no reply.
 constexpr std::size_t kMaxQueuedClientRequests = 4096;
 
-bool is_off_schedule(const NodeCondition& condition) {
-  return condition.clock_error || condition.output_delay_ns > 0 || condition.is_babbling;
+/// Returns whether the event voids the premises of the scheduled delay bound.
+bool disturbs_schedule(const Event& event, NodeId first_service_node) {
+  const bool is_mistiming = event.type == EventType::kClockError || event.type == EventType::kSlow;
+  return (is_mistiming && event.target < first_service_node) || event.type == EventType::kBabble ||
+         (event.type == EventType::kLinkNoise && event.duplicate_ratio > 0);
 }
 
 bool affects_lans(EventType type) {
@@ -29,7 +32,6 @@ EventInjector::EventInjector(SimulatedPlant& plant, NodeExecutor& executor, Defe
       replay_log_(replay_log),
       operators_(plant.scenario),
       clients_(plant.scenario, plant.history),
-      ended_irregular_until_ns_(plant.irregular_until_ns),
       boot_counts_(plant.nodes.size(), 1) {
   for (const Event& event : plant.scenario.events) {
     timeline_.add_event(event);
@@ -39,7 +41,7 @@ EventInjector::EventInjector(SimulatedPlant& plant, NodeExecutor& executor, Defe
 }
 
 TimeNs EventInjector::get_event_limit_ns() const {
-  return std::min(get_next_event_time_ns(), get_acknowledgement_limit_ns());
+  return std::min({timeline_.get_next_time_ns(), plant_.end_ns, get_acknowledgement_limit_ns()});
 }
 
 TimeNs EventInjector::get_next_event_time_ns() const {
@@ -56,6 +58,14 @@ TimeNs EventInjector::get_acknowledgement_limit_ns() const {
   return limit_ns;
 }
 
+TimeNs EventInjector::send_operator_requests(TimeNs time_ns) {
+  while (operators_.get_next_time_ns() <= time_ns) {
+    const OperatorTraffic::Request request = operators_.generate_request();
+    send_request(request.event, request.client_index);
+  }
+  return operators_.get_next_time_ns();
+}
+
 void EventInjector::apply_events(TimeNs time_ns) {
   while (get_next_event_time_ns() <= std::min(time_ns, plant_.end_ns - 1)) {
     apply_next_event(timeline_, operators_, std::bind_front(&EventInjector::apply_transition, this),
@@ -70,7 +80,9 @@ void EventInjector::apply_transition(const EventTimeline::Transition& transition
   if (affects_node_condition(event.type)) update_node(transition, event);
   if (affects_lans(event.type)) {
     for (Lan& lan : plant_.lans) lan.set_active_events(timeline_.get_active_events());
+    for (ControlForecast& forecast : plant_.forecasts) forecast.set_active_events(timeline_.get_active_events());
   }
+  if (disturbs_schedule(event, plant_.first_service_node)) update_irregular_time(event, transition);
   if (event.type == EventType::kSetpoint) {
     if (!event.is_read) operators_.follow_setpoint(event.target, event.control_mode, event.value_pu);
     send_request(event, static_cast<int>(transition.event_index % plant_.scenario.plant.layout.gateway_count));
@@ -107,10 +119,7 @@ void EventInjector::update_node(const EventTimeline::Transition& transition, con
   if (event.type == EventType::kClockError) node.timer.set_clock_fault(condition.clock_error, now_ns);
   if (event.type == EventType::kSensorFault) node.transducer.set_fault(condition.sensor_fault, now_ns);
 
-  if (node.unit != kNoUnit) {
-    plant_.trackers[node.unit].set_babbling(id, condition.is_babbling);
-    update_irregular_time(id, previous, now_ns);
-  }
+  if (node.unit != kNoUnit) plant_.trackers[node.unit].set_babbling(id, condition.is_babbling);
 
   node.has_fault = condition.has_fault;
   node.inbox.copy_payloads();
@@ -133,24 +142,25 @@ void EventInjector::resume_node(NodeId node, TimeNs now_ns) {
   for (DeferredFrames& frames : deferred_.frames) {
     if (frames.node != node || frames.publish_ns >= now_ns) continue;
     frames.publish_ns = timer.get_release_ns();
+    // One step's frames are on the schedule again, unless they have a slot that is not in every cycle.
+    frames.is_scheduled = !has_overrun && plant_.nodes[node].is_control_slot();
+    if (!frames.is_scheduled) ended_irregular_until_ns_ = std::max(ended_irregular_until_ns_, frames.publish_ns);
     has_overrun = true;
   }
+  irregular_until_ns_ = std::max(irregular_until_ns_, ended_irregular_until_ns_);
   if (has_overrun) timer.advance();
 }
 
-void EventInjector::update_irregular_time(NodeId node, const NodeCondition& previous, TimeNs now_ns) {
-  const Layout& layout = plant_.scenario.plant.layout;
-  const UnitId unit = layout.get_unit(node);
-  // Delayed frames leave within their delay, and a timer returns to its schedule within two cycles.
-  TimeNs& ended_ns = ended_irregular_until_ns_[unit];
-  if (is_off_schedule(previous)) {
-    ended_ns = std::max(ended_ns, now_ns + previous.output_delay_ns + 2 * plant_.cycle_ns);
+void EventInjector::update_irregular_time(const Event& event, const EventTimeline::Transition& transition) {
+  // Delayed frames leave within their delay, and a timer returns to its schedule within two cycles. From then on the
+  // LANs know of the disturbance.
+  const TimeNs end_ns = transition.time_ns + from_us(event.delay_us) + 2 * plant_.cycle_ns;
+  irregular_until_ns_ = ended_irregular_until_ns_ = std::max(ended_irregular_until_ns_, end_ns);
+  has_control_babble_ = false;
+  for (const Event* active : timeline_.get_active_events()) {
+    if (disturbs_schedule(*active, plant_.first_service_node)) irregular_until_ns_ = kNever;
+    has_control_babble_ |= active->type == EventType::kBabble && active->traffic_class == TrafficClass::kControl;
   }
-  const std::span unit_nodes(&plant_.nodes[layout.get_node(NodeRole::kController, unit, 0)],
-                             layout.get_nodes_per_unit());
-  const bool is_irregular =
-      std::ranges::any_of(unit_nodes, [](const SimulatedNode& member) { return is_off_schedule(member.condition); });
-  plant_.irregular_until_ns[unit] = is_irregular ? kNever : ended_ns;
 }
 
 void EventInjector::boot_node(NodeId node) {
@@ -230,6 +240,7 @@ void EventInjector::add_process_fault(NodeId node, ProcessChange change) {
   NodeTimer& timer = plant_.nodes[node].timer;
   const TimeNs start_ns = change == ProcessChange::kKilled ? timer.get_release_ns() : timer.get_latch_ns();
   timer.stop();
+  plant_.nodes[node].inbox.copy_payloads();
   process_faults_.insert_or_assign(node, open_process_fault(node, change, start_ns));
 }
 

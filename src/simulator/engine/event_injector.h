@@ -11,7 +11,7 @@
 
 namespace peerex {
 
-/// Applies scripted, generated and unscripted events to the simulated plant. It runs only between segments.
+/// Applies scripted, generated and unscripted events to the simulated plant. It runs between segments.
 class EventInjector {
  public:
   /// Requires that `executor` has started every node once. The references outlive the injector.
@@ -19,6 +19,14 @@ class EventInjector {
 
   /// No event starts or ends before the result, which is at most the end of the run.
   [[nodiscard]] TimeNs get_event_limit_ns() const;
+
+  /// Returns whether a fault can make a node publish control frames off its schedule, from now_ns until the next event.
+  [[nodiscard]] bool is_schedule_disturbed(TimeNs now_ns) const { return now_ns <= irregular_until_ns_; }
+  [[nodiscard]] bool has_control_babble() const { return has_control_babble_; }
+
+  /// Passes the operators' requests up to time_ns to the gateways, and returns the time of the next one. The gateways'
+  /// worker calls it during a segment, so that a request need not stop the plant.
+  TimeNs send_operator_requests(TimeNs time_ns);
 
   /// Applies each event up to time_ns. Requires that the network and every earlier step have reached that time.
   void apply_events(TimeNs time_ns);
@@ -45,7 +53,7 @@ class EventInjector {
   void apply_transition(const EventTimeline::Transition& transition, const Event& event);
   void update_node(const EventTimeline::Transition& transition, const Event& event);
   void resume_node(NodeId node, TimeNs now_ns);
-  void update_irregular_time(NodeId node, const NodeCondition& previous, TimeNs now_ns);
+  void update_irregular_time(const Event& event, const EventTimeline::Transition& transition);
   void boot_node(NodeId node);
   void send_request(const Event& event, int client_index);
   [[nodiscard]] ProcessFault open_process_fault(NodeId node, ProcessChange change, TimeNs start_ns);
@@ -60,8 +68,10 @@ class EventInjector {
   EventTimeline timeline_;
   OperatorTraffic operators_;
   SetpointClients clients_;
-  /// For each unit, SimulatedPlant::irregular_until_ns for the faults that have ended.
-  std::vector<TimeNs> ended_irregular_until_ns_;
+  /// For the faults that have ended, and for all.
+  TimeNs ended_irregular_until_ns_ = -kNever;
+  TimeNs irregular_until_ns_ = -kNever;
+  bool has_control_babble_ = false;
   std::vector<std::uint64_t> boot_counts_;
   std::map<NodeId, ProcessFault> process_faults_;
   /// The pause events that mirror an outside SIGSTOP; the executor must not signal their processes.

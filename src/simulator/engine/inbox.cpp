@@ -2,24 +2,25 @@
 
 #include <algorithm>
 
+#include "core/prefetch.h"
+#include "pubsub/wire.h"
+
 namespace peerex {
 namespace {
 
-constexpr std::ptrdiff_t get_capacity(std::size_t queue_index) {
-  return static_cast<std::ptrdiff_t>(
-      (queue_index < kLanCount ? kMaxControlFramesPerStep : kMaxBackgroundFramesPerStep) / kLanCount);
+constexpr std::ptrdiff_t kControlCapacity = kMaxControlFramesPerStep / kLanCount;
+constexpr std::ptrdiff_t kBackgroundCapacity = kMaxBackgroundFramesPerStep / kLanCount;
+
+auto find_first_after(auto& background_queue, TimeNs time_ns) {
+  return std::ranges::partition_point(background_queue,
+                                      [&](const auto& entry) { return entry.arrival_time_ns <= time_ns; });
 }
 
-auto find_first_after(auto& queue, TimeNs time_ns) {
-  auto entry = queue.end();
-  while (entry != queue.begin() && entry[-1].arrival_time_ns > time_ns) --entry;
-  return entry;
-}
-
-/// Returns how many of `entries` of each class fit in `capacity`. Higher classes displace lower ones.
-auto compute_quotas(const auto& entries, std::ptrdiff_t capacity) {
+/// Returns how many of `entries` of each class fit in a background queue. Higher classes displace lower ones.
+auto compute_quotas(const auto& entries) {
   std::array<std::ptrdiff_t, kTrafficClassCount> quotas{};
   for (const auto& entry : entries) ++quotas[static_cast<std::size_t>(entry.traffic_class)];
+  std::ptrdiff_t capacity = kBackgroundCapacity;
   for (std::ptrdiff_t& quota : quotas) {
     quota = std::min(quota, capacity);
     capacity -= quota;
@@ -27,7 +28,21 @@ auto compute_quotas(const auto& entries, std::ptrdiff_t capacity) {
   return quotas;
 }
 
+/// Moves the last entry of `queue` to its position.
+void sort_last_entry(auto& queue, auto is_before) {
+  for (auto entry = queue.end() - 1; entry != queue.begin() && is_before(*entry, entry[-1]); --entry)
+    std::swap(*entry, entry[-1]);
+}
+
 }  // namespace
+
+Inbox::Entry::Entry(const Packet& packet, TimeNs arrival_ns, TrafficClass frame_class)
+    : arrival_time_ns(arrival_ns),
+      publish_time_ns(packet.publish_time_ns),
+      data(packet.get_payload().data()),
+      size(packet.envelope.size),
+      flow(packet.envelope.flow),
+      traffic_class(frame_class) {}
 
 void Inbox::Entry::copy_payload() {
   if (copy) return;
@@ -35,74 +50,104 @@ void Inbox::Entry::copy_payload() {
   data = static_cast<std::byte*>(std::memcpy(copy.get(), data, size));
 }
 
+bool Inbox::Entry::is_published_before(const Entry& other) const {
+  if (publish_time_ns != other.publish_time_ns) return publish_time_ns < other.publish_time_ns;
+  if (flow != other.flow || std::min(size, other.size) < sizeof(FrameHeader)) return flow < other.flow;
+  // A node that resumes publishes the frames of several steps at once.
+  return HeaderView({data, size}).get_sequence() < HeaderView({other.data, other.size}).get_sequence();
+}
+
 void Inbox::add_delivery(const Delivery& delivery, LanId lan, bool copy_payload) {
-  const std::size_t index = (delivery.traffic_class == TrafficClass::kControl ? 0 : kLanCount) + lan;
-  occupied_queues_ |= 1U << index;
-  if (index < kLanCount) set_due_time(-kNever);
-  Queue& queue = queues_[index];
-  const ByteView payload = delivery.packet->get_payload();
-  Entry& added = queue.emplace_back();
-  added.arrival_time_ns = delivery.arrival_time_ns;
-  added.data = payload.data();
-  added.size = payload.size();
-  added.traffic_class = delivery.traffic_class;
+  const bool is_control = delivery.traffic_class == TrafficClass::kControl;
+  Queue& queue = (is_control ? control_queues_ : background_queues_)[lan];
+  Entry& added = queue.emplace_back(*delivery.packet, delivery.arrival_time_ns, delivery.traffic_class);
   if (copy_payload || delivery.is_corrupt) [[unlikely]] {
     added.copy_payload();
     if (delivery.is_corrupt)
       added.copy[delivery.corrupt_bit_index / 8] ^= std::byte{1} << delivery.corrupt_bit_index % 8;
   }
-  const auto get_key = [](const Entry& entry) { return std::pair(entry.arrival_time_ns, entry.traffic_class); };
-  for (Entry* entry = &added; entry != queue.data() && get_key(*entry) < get_key(entry[-1]); --entry) {
-    std::swap(*entry, entry[-1]);
-  }
+  due_time_ns_ = std::min(due_time_ns_, delivery.arrival_time_ns + (is_control ? 0 : background_poll_ns_));
+  if (is_control) return sort_last_entry(queue, std::mem_fn(&Entry::is_published_before));
+  sort_last_entry(queue, [](const Entry& left, const Entry& right) {
+    return std::pair(left.arrival_time_ns, left.traffic_class) < std::pair(right.arrival_time_ns, right.traffic_class);
+  });
 }
 
-std::span<const ReceivedFrame> Inbox::collect_frames(TimeNs latch_ns, ReceivedFrame* buffer) const {
+std::span<const ReceivedFrame> Inbox::collect_frames(TimeNs latch_ns, ReceivedFrame* buffer,
+                                                     TimeNs previous_latch_ns) const {
   ReceivedFrame* next = buffer;
-  for (std::size_t index = 0; index < queues_.size(); ++index) {
-    const ReceivedFrame* const first = next;
-    if (index < kLanCount) next = due_frames_->collect_frames(role_index_, index, next);
-    if (occupied_queues_ >> index & 1) next = collect_queued_frames(index, latch_ns, next - first, next);
+  if (latch_ns < due_time_ns_) [[likely]] {
+    const std::span entries = select_predicted_frames(previous_latch_ns, latch_ns);
+    for (LanId lan = 0; lan < LanId{kLanCount}; ++lan) {
+      for (const PredictedFrames::Entry& entry : entries) {
+        *next = {entry.packet->get_payload().data(), entry.packet->envelope.size, lan};
+        next += (entry.receiver_masks[lan] & receiver_bit_) != 0;
+      }
+    }
+    return {buffer, next};
   }
+  for (LanId lan = 0; lan < LanId{kLanCount}; ++lan)
+    next = collect_control_frames(lan, previous_latch_ns, latch_ns, next);
+  for (LanId lan = 0; lan < LanId{kLanCount}; ++lan)
+    next =
+        collect_background_frames(lan, previous_latch_ns - background_poll_ns_, latch_ns - background_poll_ns_, next);
   return {buffer, next};
 }
 
-ReceivedFrame* Inbox::collect_queued_frames(std::size_t index, TimeNs latch_ns, std::ptrdiff_t due_count,
-                                            ReceivedFrame* next) const {
-  const Queue& queue = queues_[index];
-  const std::span arrived(queue.begin(), find_first_after(queue, get_poll_time_ns(index, latch_ns)));
-  auto quotas = compute_quotas(arrived, get_capacity(index) - due_count);
+ReceivedFrame* Inbox::collect_control_frames(LanId lan, TimeNs start_ns, TimeNs end_ns, ReceivedFrame* next) const {
+  const ReceivedFrame* const limit = next + kControlCapacity;
+  const auto add_frame = [&](const Entry& entry) {
+    if (entry.arrival_time_ns > start_ns && entry.arrival_time_ns <= end_ns && next != limit)
+      *next++ = {entry.data, entry.size, lan};
+  };
+  const Queue& queue = control_queues_[lan];
+  auto queued = queue.begin();
+  for (const PredictedFrames::Entry& predicted : select_predicted_frames(start_ns, end_ns)) {
+    if ((predicted.receiver_masks[lan] & receiver_bit_) == 0) continue;
+    const Entry entry(*predicted.packet, predicted.arrival_time_ns, TrafficClass::kControl);
+    while (queued != queue.end() && queued->is_published_before(entry)) add_frame(*queued++);
+    add_frame(entry);
+  }
+  std::for_each(queued, queue.end(), add_frame);
+  return next;
+}
+
+ReceivedFrame* Inbox::collect_background_frames(LanId lan, TimeNs start_ns, TimeNs end_ns, ReceivedFrame* next) const {
+  const Queue& queue = background_queues_[lan];
+  const std::span arrived(find_first_after(queue, start_ns), find_first_after(queue, end_ns));
+  auto quotas = compute_quotas(arrived);
   for (const Entry& entry : arrived) {
     if (quotas[static_cast<std::size_t>(entry.traffic_class)]-- <= 0) continue;
     prefetch_bytes({entry.data, std::min<std::size_t>(entry.size, 4 * kCacheLineBytes)});
-    *next++ = {entry.data, entry.size, static_cast<LanId>(index % kLanCount)};
+    *next++ = {entry.data, entry.size, lan};
   }
   return next;
 }
 
 void Inbox::copy_payloads() {
-  std::array<ReceivedFrame, DueFrames::kMaxFrameCount> frames;
-  for (std::size_t lan = 0; lan < kLanCount; ++lan) {
-    auto position = queues_[lan].begin();
-    for (const ReceivedFrame& frame :
-         std::span(frames.data(), due_frames_->collect_frames(role_index_, lan, frames.data()))) {
-      position = queues_[lan].insert(position, {-kNever, frame.data, frame.size, TrafficClass::kControl}) + 1;
-      occupied_queues_ |= 1U << lan;
+  for (PredictedFrames::Entry& entry : select_predicted_frames(-kNever, kNever)) {
+    for (LanId lan = 0; lan < LanId{kLanCount}; ++lan) {
+      if ((entry.receiver_masks[lan] & receiver_bit_) != 0)
+        add_delivery({entry.packet, entry.arrival_time_ns}, lan, true);
+      entry.receiver_masks[lan] &= ~receiver_bit_;
     }
   }
-  due_frames_->consume_frames(role_index_);
-  set_due_time(-kNever);
-  for (Queue& queue : queues_) std::ranges::for_each(queue, &Entry::copy_payload);
+  for (Queue& queue : control_queues_) std::ranges::for_each(queue, &Entry::copy_payload);
+  for (Queue& queue : background_queues_) std::ranges::for_each(queue, &Entry::copy_payload);
 }
 
 void Inbox::discard_overflow(TimeNs now_ns) {
-  for (std::size_t index = 0; index < queues_.size(); ++index) {
-    Queue& queue = queues_[index];
-    if (std::ssize(queue) < 2 * get_capacity(index)) continue;
-    const TimeNs poll_time_ns = get_poll_time_ns(index, now_ns);
-    if (queue[2 * get_capacity(index) - 1].arrival_time_ns > poll_time_ns) continue;
+  for (Queue& queue : control_queues_) {
+    if (std::ssize(queue) < 2 * kControlCapacity) continue;
+    std::ptrdiff_t quota = kControlCapacity;
+    std::erase_if(queue, [&](const Entry& entry) { return entry.arrival_time_ns <= now_ns && quota-- <= 0; });
+  }
+  const TimeNs poll_time_ns = now_ns - background_poll_ns_;
+  for (Queue& queue : background_queues_) {
+    if (std::ssize(queue) < 2 * kBackgroundCapacity) continue;
+    if (queue[2 * kBackgroundCapacity - 1].arrival_time_ns > poll_time_ns) continue;
     const auto arrived_end = find_first_after(queue, poll_time_ns);
-    auto quotas = compute_quotas(std::span(queue.begin(), arrived_end), get_capacity(index));
+    auto quotas = compute_quotas(std::span(queue.begin(), arrived_end));
     const auto is_lost = [&](const Entry& entry) {
       return quotas[static_cast<std::size_t>(entry.traffic_class)]-- <= 0;
     };
@@ -111,10 +156,14 @@ void Inbox::discard_overflow(TimeNs now_ns) {
 }
 
 void Inbox::discard_arrived(TimeNs control_time_ns, TimeNs background_time_ns) {
-  for (std::size_t index = 0; index < queues_.size(); ++index) {
-    Queue& queue = queues_[index];
-    queue.erase(queue.begin(), find_first_after(queue, index < kLanCount ? control_time_ns : background_time_ns));
-    if (queue.empty()) occupied_queues_ &= ~(1U << index);
+  due_time_ns_ = kNever;
+  for (Queue& queue : control_queues_) {
+    std::erase_if(queue, [&](const Entry& entry) { return entry.arrival_time_ns <= control_time_ns; });
+    for (const Entry& entry : queue) due_time_ns_ = std::min(due_time_ns_, entry.arrival_time_ns);
+  }
+  for (Queue& queue : background_queues_) {
+    queue.erase(queue.begin(), find_first_after(queue, background_time_ns));
+    if (!queue.empty()) due_time_ns_ = std::min(due_time_ns_, queue.front().arrival_time_ns + background_poll_ns_);
   }
 }
 

@@ -5,93 +5,42 @@
 namespace peerex {
 namespace {
 
-constexpr std::size_t kRoleCount = get_enum_names(NodeRole{}).size();
-
-TimeNs compute_quiet_time_ns(const PlantConfig& plant, NodeRole role) {
-  if (role != NodeRole::kController && role != NodeRole::kBridge) return kNever;
-  const auto get_schedule = [&](NodeRole any_role) {
-    return get_node_schedule(plant, plant.layout.get_node(any_role, 0, 0));
-  };
-  const TimeNs skew_ns = 2 * from_us(plant.timing.clock_error_us);
-  const TimeNs last_latch_ns = get_schedule(role).latch_offset_ns + skew_ns;
-  TimeNs quiet_time_ns = kNever;
-  for (const NodeRole source_role : {NodeRole::kController, NodeRole::kSensor, NodeRole::kBridge}) {
-    const NodeSchedule source = get_schedule(source_role);
-    const TimeNs distance_ns = floor_mod(last_latch_ns - source.latch_offset_ns - source.execution_ns, source.cycle_ns);
-    quiet_time_ns = std::min(quiet_time_ns, distance_ns - 2 * skew_ns);
-  }
-  return quiet_time_ns;
-}
-
-DeliveryChannel::Reader make_delivery_channel(const SimulatedPlant& plant, const TaskPlacement& placement,
-                                              int worker_index) {
-  return DeliveryChannel::Reader(
-      {static_cast<std::size_t>(256 + 16 * std::ranges::count(placement.node_workers, worker_index) +
-                                48 * std::ranges::count(placement.tracker_workers, worker_index)),
-       plant.start_ns});
+/// Two cycles of ordinary traffic fit, for twice a worker's even share of the nodes.
+DeliveryChannel::Reader make_delivery_channel(const SimulatedPlant& plant, int worker_count) {
+  const std::size_t capacity = worker_count == 1 ? 1 : 1024 + 16 * plant.nodes.size() / worker_count;
+  return DeliveryChannel::Reader({capacity, plant.start_ns});
 }
 
 }  // namespace
 
-NodeTask::NodeTask(SimulatedPlant& plant, NodeExecutor& executor, WorkerPool& pool, const TaskPlacement& placement,
-                   int worker_index, const SchedulingPolicy& policy)
+NodeTask::NodeTask(SimulatedPlant& plant, NodeExecutor& executor, WorkerPool& pool, int worker_index, int worker_count,
+                   const SchedulingPolicy& policy)
     : plant_(plant),
       pool_(pool),
       policy_(policy),
+      is_only_worker_(worker_count == 1),
       progress_{plant.start_ns},
-      delivery_channels_{make_delivery_channel(plant, placement, worker_index),
-                         make_delivery_channel(plant, placement, worker_index)},
-      runner_(plant, executor, placement, worker_index) {
-  const PlantConfig& config = plant.scenario.plant;
-  for (int unit = 0; unit < config.layout.unit_count; ++unit) {
-    if (placement.tracker_workers[unit] == worker_index) tracked_units_.push_back(unit);
-  }
-  for (std::size_t id = 0; id < plant.nodes.size(); ++id) {
-    const SimulatedNode& node = plant.nodes[id];
-    if (placement.node_workers[id] != worker_index) continue;
-    auto queue = std::ranges::find(queues_, node.role, &RoleQueue::role);
-    if (queue == queues_.end()) {
-      queue = queues_.insert(
-          queue, {node.role, get_node_schedule(config, id).execution_ns, compute_quiet_time_ns(config, node.role)});
-    }
-    queue->steps.set_capacity(queue->steps.size() + 1);
-    queue->steps.push_back({kNever, static_cast<NodeId>(id), node.unit});
-  }
-  for (const Flow& flow : plant.flows) flow_units_.push_back(flow.unit);
-  if (!queues_.empty() || !tracked_units_.empty()) create_receivers(placement, worker_index);
-}
-
-void NodeTask::create_receivers(const TaskPlacement& placement, int worker_index) {
-  due_frames_.reserve(std::ranges::count(plant_.nodes, 0, &SimulatedNode::role_index));
-  for (std::size_t id = 0; id < plant_.nodes.size(); ++id) {
-    SimulatedNode& node = plant_.nodes[id];
-    if (node.role_index == 0) due_frames_.emplace_back();
-    const bool has_tracker = node.unit != kNoUnit && placement.tracker_workers[node.unit] == worker_index;
-    const bool has_inbox = placement.node_workers[id] == worker_index;
-    if (has_inbox) node.inbox.attach_due_frames(due_frames_.back(), node.role_index, plant_.background_poll_ns);
-    receivers_.push_back(
-        {static_cast<std::uint16_t>(due_frames_.size() - 1), node.role_index, 0, has_tracker ? node.unit : kNoUnit});
-    const std::span group = std::span(receivers_).last(node.role_index + 1);
-    const unsigned inbox_mask = group.front().inbox_mask | unsigned{has_inbox} << node.role_index;
-    for (Receiver& receiver : group) receiver.inbox_mask = inbox_mask;
-  }
-}
+      delivery_channels_{make_delivery_channel(plant, worker_count), make_delivery_channel(plant, worker_count)},
+      runner_(plant, executor, worker_index, worker_count) {}
 
 bool NodeTask::poll() {
+  const bool is_pairing = plant_.pairing_start_ns.load(std::memory_order_relaxed) != kNever;
+  if (std::exchange(is_pairing_, is_pairing) != is_pairing) is_blocked_ = false;
   if (!std::exchange(has_begun_, true)) {
-    for (RoleQueue& queue : queues_) update_queue(queue, queue.steps.size());
+    for (NodeGroup* group : groups_) group->read_timers();
     is_blocked_ = false;
   }
   if (!read_channels() && is_blocked_) return false;
-  for (bool is_batch_full = true; is_batch_full;) {
-    is_batch_full = run_ready_steps();
-    if (!runner_.get_failures().empty()) {
-      pool_.interrupt();
-      return true;
-    }
-    is_blocked_ = publish_watermarks();
+  bool has_run = run_ready_steps();
+  // No other thread waits for the results, and the LANs are cheapest in long windows.
+  while (is_only_worker_ && has_run && runner_.get_failures().empty()) has_run = run_ready_steps();
+  if (!runner_.get_failures().empty()) {
+    pool_.interrupt();
+    return true;
   }
-  if (!is_blocked_) std::this_thread::yield();
+  const bool is_published = publish_watermarks();
+  is_blocked_ = is_published && !has_run;
+  if (!is_published && !has_run) std::this_thread::yield();
   return true;
 }
 
@@ -112,173 +61,85 @@ bool NodeTask::read_channels() {
   }
   if (progress == progress_) return has_received;
   progress_ = progress;
-  runner_.reclaim_packets(progress.network_ns, progress.control_resolved_ns, progress.background_resolved_ns);
   const TimeNs resolved_ns = std::min(progress.control_resolved_ns, plant_.end_ns + plant_.cycle_ns - 1);
-  for (const UnitId unit : tracked_units_) plant_.trackers[unit].write_rows(resolved_ns);
+  for (NodeGroup* group : groups_) {
+    ControlPredictor* const predictor = group->get_predictor();
+    if (predictor == nullptr) continue;
+    predictor->check_predictions(progress.control_resolved_ns);
+    plant_.trackers[group->get_nodes().front().unit].write_rows(resolved_ns);
+  }
+  runner_.reclaim_packets(progress.network_ns, progress.control_resolved_ns, progress.background_resolved_ns);
   return true;
 }
 
-inline unsigned NodeTask::get_inbox_mask(const Delivery& delivery) const {
-  const Receiver& receiver = receivers_[delivery.receiver];
-  return ((1U << delivery.receiver_count) - 1) << receiver.role_index & receiver.inbox_mask;
-}
-
-inline void NodeTask::visit_inboxes(const Delivery& delivery, unsigned inbox_mask, auto visit) const {
-  for (; inbox_mask != 0; inbox_mask &= inbox_mask - 1) {
-    const std::size_t receiver_index = std::countr_zero(inbox_mask) - receivers_[delivery.receiver].role_index;
-    visit(plant_.nodes[delivery.receiver + receiver_index], receiver_index);
-  }
-}
-
-inline void NodeTask::prefetch_receivers(const Delivery& delivery) const {
-  prefetch_for_read(delivery.packet);
-  if (delivery.receiver == kNoNode) return;
-  const Receiver& receiver = receivers_[delivery.receiver];
-  if (delivery.traffic_class != TrafficClass::kControl) {
-    return visit_inboxes(delivery, get_inbox_mask(delivery),
-                         [](const SimulatedNode& node, std::size_t) { node.prefetch_state(); });
-  }
-  due_frames_[receiver.group_index].prefetch_counts();
-  if (receiver.tracked_unit != kNoUnit) plant_.trackers[receiver.tracked_unit].prefetch_state();
-}
-
-inline void NodeTask::prefetch_entries(const Delivery& delivery, LanId lan) const {
-  if (delivery.receiver == kNoNode) return;
-  const Receiver& receiver = receivers_[delivery.receiver];
-  if (delivery.traffic_class != TrafficClass::kControl) {
-    visit_inboxes(delivery, get_inbox_mask(delivery),
-                  [lan](const SimulatedNode& node, std::size_t) { node.inbox.prefetch_background_end(lan); });
-  } else if (receiver.tracked_unit != kNoUnit && delivery.packet->tag != 0) {
-    plant_.trackers[receiver.tracked_unit].prefetch_message(*delivery.packet);
-  }
-}
-
 inline void NodeTask::receive_delivery(const Delivery& delivery, LanId lan) {
-  if (delivery.receiver == kNoNode) return track_packet(*delivery.packet);
-  const Receiver& receiver = receivers_[delivery.receiver];
-  unsigned inbox_mask = get_inbox_mask(delivery);
-  if (delivery.traffic_class == TrafficClass::kControl && !delivery.is_corrupt && !delivery.is_transient) {
-    if (receiver.tracked_unit != kNoUnit && delivery.packet->tag != 0)
-      plant_.trackers[receiver.tracked_unit].add_arrival(delivery, lan);
-    if (inbox_mask == 0) return;
-    inbox_mask = due_frames_[receiver.group_index].add_delivery(delivery, lan, receiver.role_index, inbox_mask);
+  SimulatedNode* const receivers = &plant_.nodes[delivery.receiver];
+  if (delivery.traffic_class == TrafficClass::kControl && !delivery.is_transient) {
+    if (!delivery.is_corrupt && delivery.packet->tag != 0) plant_.trackers[receivers->unit].add_arrival(delivery, lan);
+    if (delivery.packet->is_predicted) return receivers->group->get_predictor()->confirm_delivery(delivery, lan);
   }
-  visit_inboxes(delivery, inbox_mask, [&](SimulatedNode& node, std::size_t receiver_index) {
-    queue_delivery(node, delivery.select_receiver(receiver_index), lan);
-  });
+  for (std::size_t index = 0; index < delivery.receiver_count; ++index)
+    plant_.queue_delivery(receivers[index], delivery.select_receiver(index), lan, progress_.network_ns);
 }
 
 void NodeTask::receive_deliveries(std::span<const Delivery> deliveries, LanId lan) {
-  if (receivers_.empty()) return;
   // Each stage of prefetches reads what the preceding one has loaded.
   constexpr std::size_t kStageDistance = 8;
   for (std::size_t position = 0; position < deliveries.size() + 2 * kStageDistance; ++position) {
-    if (position < deliveries.size()) prefetch_receivers(deliveries[position]);
-    if (const std::size_t index = position - kStageDistance; index < deliveries.size())
-      prefetch_entries(deliveries[index], lan);
+    if (position < deliveries.size()) {
+      prefetch_for_read(deliveries[position].packet);
+      prefetch_for_read(&plant_.nodes[deliveries[position].receiver]);
+    }
+    if (const std::size_t index = position - kStageDistance; index < deliveries.size()) {
+      const Delivery& delivery = deliveries[index];
+      if (delivery.traffic_class == TrafficClass::kControl && delivery.packet->tag != 0)
+        plant_.trackers[plant_.nodes[delivery.receiver].unit].prefetch_message(*delivery.packet);
+    }
     if (const std::size_t index = position - 2 * kStageDistance; index < deliveries.size())
       receive_delivery(deliveries[index], lan);
   }
 }
 
-void NodeTask::track_packet(const Packet& packet) {
-  // Both LANs announce the packet. The simulator owns it, and only the tracker's thread uses its tag.
-  if (packet.tag == 0) plant_.trackers[flow_units_[packet.envelope.flow]].add_message(const_cast<Packet&>(packet));
-}
-
-void NodeTask::queue_delivery(SimulatedNode& node, const Delivery& delivery, LanId lan) const {
-  const bool is_running = !node.has_fault || node.condition.is_running();
-  if (!is_running && node.condition.is_crashed && delivery.arrival_time_ns < plant_.segment_end_ns) return;
-  const bool outlives_packet =
-      delivery.is_transient || !is_running || delivery.arrival_time_ns > progress_.network_ns + plant_.cycle_ns;
-  node.inbox.add_delivery(delivery, lan, outlives_packet);
-  if (!is_running && !node.condition.is_crashed) node.inbox.discard_overflow(progress_.network_ns);
-}
-
-bool NodeTask::is_ready(const RoleQueue& queue, const PendingStep& step) const {
-  if (step.latch_ns >= plant_.segment_end_ns) return false;
-  if (step.latch_ns > progress_.network_ns) {
-    if (!policy_.runs_steps_early ||
-        step.latch_ns > progress_.network_ns + std::min(plant_.background_poll_ns, PhysicsCoupling::kLookaheadNs))
-      return false;
-    if (queue.quiet_time_ns != kNever &&
-        std::max(step.latch_ns - queue.quiet_time_ns, plant_.irregular_until_ns[step.unit]) >=
-            progress_.copies_resolved_ns) {
-      return false;
-    }
-  }
-  const bool needs_reading = queue.role == NodeRole::kSensor || queue.role == NodeRole::kBridge;
-  return !needs_reading ||
-         plant_.physics.get_reading_time_ns(queue.role, step.unit, step.latch_ns) < progress_.physics_ns;
-}
-
 bool NodeTask::run_ready_steps() {
-  // Merges the queues by release instant, because the LANs wait for the earliest one.
-  std::array<std::size_t, kRoleCount> visited_counts{};
-  const TimeNs last_latch_ns =
-      progress_.network_ns + std::min(plant_.background_poll_ns, PhysicsCoupling::kLookaheadNs);
   batch_.clear();
-  while (batch_.size() < policy_.max_batch_size) {
-    std::size_t earliest_index = kRoleCount;
-    TimeNs earliest_ns = kNever;
-    for (std::size_t index = 0; index < queues_.size(); ++index) {
-      const RoleQueue& queue = queues_[index];
-      if (visited_counts[index] == queue.steps.size()) continue;
-      const TimeNs latch_ns = queue.steps[visited_counts[index]].latch_ns;
-      if (latch_ns > last_latch_ns || latch_ns + queue.execution_ns >= earliest_ns) continue;
-      earliest_index = index;
-      earliest_ns = latch_ns + queue.execution_ns;
+  const auto select_steps = [&](NodeGroup* group) {
+    return group->select_steps(progress_, policy_.runs_steps_early, batch_);
+  };
+  if (policy_.batches_groups) {
+    std::ranges::for_each(groups_, select_steps);
+  } else if (current_group_ == nullptr || !select_steps(current_group_)) {
+    // The LANs wait for the earliest release. The order changes only by the group that has just run.
+    for (auto group = groups_.begin(); group != groups_.end(); ++group) {
+      const TimeNs release_ns = (*group)->get_next_release_ns();
+      auto position = group;
+      while (position != groups_.begin() && position[-1]->get_next_release_ns() > release_ns) --position;
+      std::rotate(position, group, group + 1);
     }
-    if (earliest_index == kRoleCount) break;
-    // A unit's nodes of one role share their inputs, so they stay together.
-    const RoleQueue& queue = queues_[earliest_index];
-    std::size_t& position = visited_counts[earliest_index];
-    for (const UnitId unit = queue.steps[position].unit;
-         position < queue.steps.size() && queue.steps[position].unit == unit; ++position) {
-      if (is_ready(queue, queue.steps[position])) batch_.push_back(queue.steps[position].node);
-    }
+    const auto group = std::ranges::find_if(groups_, select_steps);
+    current_group_ = group == groups_.end() ? nullptr : *group;
   }
   if (batch_.empty()) return false;
-  runner_.run_steps(batch_);
-  for (std::size_t index = 0; index < queues_.size(); ++index) update_queue(queues_[index], visited_counts[index]);
-  return batch_.size() >= policy_.max_batch_size;
-}
 
-void NodeTask::update_queue(RoleQueue& queue, std::size_t step_count) {
-  moved_steps_.assign(queue.steps.begin(), queue.steps.begin() + static_cast<std::ptrdiff_t>(step_count));
-  queue.steps.erase_begin(step_count);
-  std::size_t kept_count = 0;
-  for (PendingStep step : moved_steps_) {
-    SimulatedNode& node = plant_.nodes[step.node];
-    const TimeNs latch_ns = node.timer.get_latch_ns();
-    node.inbox.set_due_time(latch_ns == kNever ? -kNever : std::min(latch_ns, plant_.segment_end_ns - 1));
-    if (std::exchange(step.latch_ns, latch_ns) == latch_ns) {
-      moved_steps_[kept_count++] = step;
-      continue;
-    }
-    queue.steps.push_back(step);
-    for (auto moved = queue.steps.end() - 1; moved != queue.steps.begin() && moved[-1].latch_ns > latch_ns; --moved) {
-      std::iter_swap(moved, moved - 1);
-    }
+  using Clock = std::chrono::steady_clock;
+  const Clock::time_point start_time = is_only_worker_ ? Clock::time_point() : Clock::now();
+  runner_.run_steps(batch_);
+  if (current_group_ == nullptr) {
+    std::ranges::for_each(groups_, &NodeGroup::read_timers);
+  } else {
+    current_group_->read_timers();
+    if (!is_only_worker_) current_group_->busy_time += Clock::now() - start_time;
   }
-  while (kept_count > 0) {
-    queue.steps.push_front(moved_steps_[--kept_count]);
-    for (auto kept = queue.steps.begin(); kept + 1 != queue.steps.end() && kept[1].latch_ns < kept->latch_ns; ++kept) {
-      std::iter_swap(kept, kept + 1);
-    }
-  }
+  return true;
 }
 
 bool NodeTask::publish_watermarks() {
-  // The LANs stay within a cycle of this task, which bounds its channels and the lifetime of packets.
-  TimeNs published_ns = std::min(plant_.segment_end_ns, progress_.network_ns + plant_.cycle_ns);
+  TimeNs published_ns = std::min(plant_.segment_end_ns, progress_.network_ns + plant_.get_max_network_lead_ns());
   TimeNs fired_ns = plant_.segment_end_ns;
   TimeNs completed_ns = progress_.network_ns;
-  for (const RoleQueue& queue : queues_) {
-    const TimeNs latch_ns = queue.steps.front().latch_ns;
-    completed_ns = std::min(completed_ns, latch_ns);
-    published_ns = std::min(published_ns, latch_ns + queue.execution_ns);
-    if (queue.role == NodeRole::kBridge) fired_ns = std::min(fired_ns, latch_ns + queue.execution_ns);
+  for (const NodeGroup* group : groups_) {
+    completed_ns = std::min(completed_ns, group->get_next_latch_ns());
+    published_ns = std::min(published_ns, group->get_next_release_ns());
+    fired_ns = std::min(fired_ns, group->get_next_firing_ns());
   }
   is_finished_ = completed_ns >= plant_.segment_end_ns;
   bool is_published = true;

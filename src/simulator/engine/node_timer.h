@@ -1,7 +1,5 @@
 #pragma once
 
-#include <utility>
-
 #include "config/schedule.h"
 #include "simulator/timeline/node_clock.h"
 
@@ -15,14 +13,26 @@ class NodeTimer {
   /// kNever while the timer is stopped.
   [[nodiscard]] TimeNs get_latch_ns() const { return latch_ns_; }
   [[nodiscard]] TimeNs get_release_ns() const { return latch_ns_ + execution_ns_; }
+  /// The step after the next releases no sooner.
+  [[nodiscard]] TimeNs get_following_release_ns() const { return get_release_ns() + (is_periodic_ ? cycle_ns_ : 0); }
+  [[nodiscard]] TimeNs get_execution_ns() const { return execution_ns_; }
+  [[nodiscard]] bool is_stopped() const { return latch_ns_ == kNever; }
+  /// The following step is exactly one cycle after the next.
+  [[nodiscard]] bool is_periodic() const { return is_periodic_; }
   [[nodiscard]] TimeNs get_local_latch_ns() const { return local_latch_ns_; }
   [[nodiscard]] Cycle get_cycle() const { return cycle_; }
-  /// Returns the time since the latch at which this was last called. Call it once in each step that runs.
-  [[nodiscard]] TimeNs measure_step_interval_ns() { return latch_ns_ - std::exchange(last_latch_ns_, latch_ns_); }
+  /// Returns the time since the latch of the last step that ran.
+  [[nodiscard]] TimeNs get_step_interval_ns() const { return latch_ns_ - last_latch_ns_; }
 
   void start(TimeNs now_ns);
   void stop() { latch_ns_ = kNever; }
   void set_clock_fault(const Event* fault, TimeNs now_ns);
+
+  /// Moves on from a step that has run.
+  void finish_step() {
+    last_latch_ns_ = latch_ns_;
+    advance();
+  }
 
   /// Moves to the following step.
   void advance() {
@@ -44,7 +54,6 @@ class NodeTimer {
   TimeNs last_release_ns_ = -kNever;
   TimeNs cycle_ns_ = 0;
   TimeNs execution_ns_ = 0;
-  /// The following step is exactly one cycle after the next.
   bool is_periodic_ = false;
   bool has_clock_fault_ = false;
 

@@ -1,7 +1,5 @@
 #include "simulator/engine/physics_coupling.h"
 
-#include <bit>
-
 #include "config/schedule.h"
 #include "core/prefetch.h"
 
@@ -17,8 +15,7 @@ PhysicsCoupling::PhysicsCoupling(const Scenario& scenario, TimeNs start_ns, std:
     : history_(history),
       cycle_ns_(from_us(scenario.plant.timing.cycle_us)),
       tolerance_ns_(std::min(cycle_ns_ / scenario.plant.layout.unit_count / 2, kMaxToleranceNs)),
-      ring_size_(std::bit_ceil<std::size_t>(3 + ceil_div(kLookaheadNs + tolerance_ns_, cycle_ns_))),
-      snapshots_(ring_size_ * scenario.plant.units.size()),
+      snapshots_(kRingSize * scenario.plant.units.size()),
       firings_(snapshots_.size()),
       unit_firings_(scenario.plant.units.size()),
       // A bridge that latches before its unit's first sampling instant reads the preceding step.
@@ -30,7 +27,7 @@ PhysicsCoupling::PhysicsCoupling(const Scenario& scenario, TimeNs start_ns, std:
 }
 
 TimeNs PhysicsCoupling::get_earliest_event_time_ns(TimeNs now_ns) const {
-  return (floor_div(now_ns + kLookaheadNs + tolerance_ns_, cycle_ns_) + 1) * cycle_ns_;
+  return (floor_div(now_ns + tolerance_ns_, cycle_ns_) + 1) * cycle_ns_;
 }
 
 void PhysicsCoupling::step(TimeNs end_ns) {

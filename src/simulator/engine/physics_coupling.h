@@ -17,11 +17,8 @@ using PhysicsObserver = std::function<void(UnitId, const UnitSnapshot&, const Un
 /// A firing takes effect at the unit's first nominal instant that is not more than a tolerance before it, and a sensor
 /// reads the last nominal instant that is not more than that tolerance after it. The tolerance is at most half the
 /// distance between two units' phases, so every firing that a step needs precedes every reading of its result.
-class PhysicsCoupling {
+class PhysicsCoupling {  // NOLINT(clang-analyzer-optin.performance.Padding): it prevents false sharing.
  public:
-  /// How far the physics, and so a step, may run ahead of the LANs.
-  static constexpr TimeNs kLookaheadNs = 350 * kMicrosecond;
-
   /// `history` outlives the coupling.
   PhysicsCoupling(const Scenario& scenario, TimeNs start_ns, std::span<const Setpoint> initial_setpoints,
                   HistoryWriter& history);
@@ -55,11 +52,12 @@ class PhysicsCoupling {
 
   [[nodiscard]] TimeNs get_next_step_time_ns() const { return next_step_ * cycle_ns_; }
 
-  /// Returns whether the next step is due, once every step that releases before now_ns, and every bridge step that
-  /// releases before fired_ns, has run.
-  [[nodiscard]] bool can_step(TimeNs now_ns, TimeNs fired_ns) const {
-    return get_next_step_time_ns() < get_earliest_event_time_ns(now_ns) &&
-           fired_ns >= get_next_step_time_ns() - tolerance_ns_;
+  /// Returns whether the next step is due in a segment that ends at end_ns, once every step that releases before
+  /// released_ns, and every bridge step that releases before fired_ns, has run.
+  [[nodiscard]] bool can_step(TimeNs end_ns, TimeNs released_ns, TimeNs fired_ns) const {
+    const TimeNs time_ns = get_next_step_time_ns();
+    return time_ns < get_earliest_event_time_ns(end_ns) && time_ns <= released_ns + kMaxLeadCycleCount * cycle_ns_ &&
+           fired_ns >= time_ns - tolerance_ns_;
   }
 
   /// Returns a start time that the physics can accept for a new event, on any schedule, if the segment ends at now_ns.
@@ -69,6 +67,10 @@ class PhysicsCoupling {
   void step(TimeNs end_ns);
 
  private:
+  /// The rings hold the steps from the oldest one that a node can still read to the newest one of a firing.
+  static constexpr std::size_t kRingSize = 8;
+  static constexpr int kMaxLeadCycleCount = 3;
+
   struct alignas(64) FiringSlot {
     std::int64_t step = kNoCycle;
     Cycle command_cycle = kNoCycle;
@@ -84,13 +86,12 @@ class PhysicsCoupling {
   }
 
   [[nodiscard]] std::size_t get_ring_index(std::int64_t step) const {
-    return (static_cast<std::size_t>(step) & (ring_size_ - 1)) * phases_ns_.size();
+    return (static_cast<std::size_t>(step) & (kRingSize - 1)) * phases_ns_.size();
   }
 
   HistoryWriter& history_;
   TimeNs cycle_ns_;
   TimeNs tolerance_ns_;
-  std::size_t ring_size_;
   std::vector<TimeNs> phases_ns_;
   std::vector<UnitSnapshot> snapshots_;
   std::vector<std::array<FiringSlot, kMaxBridgesPerUnit>> firings_;

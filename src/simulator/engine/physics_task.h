@@ -21,14 +21,14 @@ class alignas(64) PhysicsTask : public Task {
       const auto [task_released_ns, task_fired_ns] = input.get_watermarks();
       released_ns = std::min(released_ns, task_released_ns);
       fired_ns = std::min(fired_ns, task_fired_ns);
-      if (!plant_.physics.can_step(released_ns, fired_ns)) return false;
+      if (!plant_.physics.can_step(plant_.segment_end_ns, released_ns, fired_ns)) return false;
     }
     plant_.physics.step(plant_.end_ns);
     return true;
   }
 
   [[nodiscard]] bool is_finished() const override {
-    return !plant_.physics.can_step(plant_.segment_end_ns, plant_.segment_end_ns);
+    return !plant_.physics.can_step(plant_.segment_end_ns, plant_.segment_end_ns, plant_.segment_end_ns);
   }
 
  private:

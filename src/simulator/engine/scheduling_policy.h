@@ -1,19 +1,22 @@
 #pragma once
 
-#include <cstddef>
-
 #include "core/time.h"
 
 namespace peerex {
 
 /// How the simulator divides its work. It affects only speed, never a run's result.
 struct SchedulingPolicy {
-  /// The most steps in one call of the executor. Small batches let the LANs start on the first results earlier.
-  std::size_t max_batch_size = 32;
   /// The most that a LAN advances at once. Short windows let the workers start on the first deliveries earlier.
   TimeNs max_window_ns = kSecond;
   /// Without it a step waits until the LANs reach its latch instant, which is slow but evidently causal.
   bool runs_steps_early = true;
+  /// Control frames reach their subscribers ahead of the LANs, where the delay bound proves their fate.
+  bool predicts_control = true;
+  /// Sensors and bridges take two steps at once while control frames are predicted, if the background poll allows it.
+  bool pairs_steps = true;
+  /// A worker passes the ready steps of all its units to the executor at once. It is off because a unit's nodes then
+  /// leave the cache between their steps. Turn it on if a call costs a round trip (journal/unit-scheduling.md).
+  bool batches_groups = false;
 };
 
 }  // namespace peerex

@@ -1,5 +1,7 @@
 #include "simulator/engine/simulated_plant.h"
 
+#include "simulator/engine/control_predictor.h"
+
 namespace peerex {
 
 SimulatedNode::SimulatedNode(const Scenario& scenario, NodeId node)
@@ -8,6 +10,7 @@ SimulatedNode::SimulatedNode(const Scenario& scenario, NodeId node)
       unit(scenario.plant.layout.get_unit(node)),
       clock_offset_ns(NodeClock(scenario.plant, node, scenario.seed).to_local(0)),
       timer(scenario.plant, node, scenario.seed),
+      inbox(from_us(scenario.plant.timing.background_poll_us)),
       transducer(scenario.plant, node, scenario.seed) {}
 
 SimulatedPlant::SimulatedPlant(const Scenario& plant_scenario, const FlowTable& flow_table,
@@ -20,15 +23,28 @@ SimulatedPlant::SimulatedPlant(const Scenario& plant_scenario, const FlowTable& 
       start_ns(scenario.start == StartMode::kSteady ? -kWarmUpCycleCount * cycle_ns : 0),
       end_ns(scenario.duration_ns),
       segment_end_ns(start_ns),
+      control_window_ns(compute_control_window_ns(scenario.plant)),
+      first_service_node(scenario.plant.layout.get_node(NodeRole::kGateway, kNoUnit, 0)),
       lans{Lan(scenario.plant, flows, 0, scenario.seed), Lan(scenario.plant, flows, 1, scenario.seed)},
-      irregular_until_ns(scenario.plant.units.size(), -kNever),
+      forecasts{ControlForecast(scenario.plant, flows, 0, scenario.seed),
+                ControlForecast(scenario.plant, flows, 1, scenario.seed)},
       physics(scenario, start_ns, initial_setpoints, history) {
   const Layout& layout = scenario.plant.layout;
   for (int node = 0; node < layout.get_node_count(); ++node) nodes.emplace_back(scenario, node);
   for (int unit = 0; unit < layout.unit_count; ++unit) trackers.emplace_back(scenario.plant, flows, unit, history);
-  for (const Flow& flow : flows) flow_topics.push_back(flow.topic);
+  for (const Flow& flow : flows) {
+    flow_topics.push_back(flow.topic);
+    if (flow.traffic_class != TrafficClass::kControl) continue;
+    nodes[flow.source].control_period_cycles = flow.period_cycles;
+    nodes[flow.source].control_phase_cycles = flow.phase_cycles;
+  }
   std::vector<Delivery> no_deliveries;
   for (Lan& lan : lans) lan.advance(start_ns, no_deliveries);
+}
+
+std::span<SimulatedNode> SimulatedPlant::get_nodes(NodeRole role, UnitId unit) {
+  const Layout& layout = scenario.plant.layout;
+  return std::span(nodes).subspan(layout.get_node(role, unit, 0), layout.get_role_count(role));
 }
 
 void SimulatedPlant::apply_evidence(const StepEvidence& evidence) {

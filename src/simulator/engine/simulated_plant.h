@@ -1,7 +1,9 @@
 #pragma once
 
+#include <atomic>
 #include <vector>
 
+#include "network/control_forecast.h"
 #include "physics/transducer.h"
 #include "simulator/engine/inbox.h"
 #include "simulator/engine/node_timer.h"
@@ -11,6 +13,8 @@
 #include "simulator/timeline/step_evidence.h"
 
 namespace peerex {
+
+class NodeGroup;
 
 /// The hardware around one node's program. What every step needs comes first.
 struct alignas(64) SimulatedNode {
@@ -23,9 +27,13 @@ struct alignas(64) SimulatedNode {
   bool has_fault = false;
   bool manual_trigger = false;
   bool is_firing_cancelled = false;
+  /// The node publishes control frames only in the cycles with this remainder by that period.
+  std::uint8_t control_phase_cycles = 0;
+  std::uint8_t control_period_cycles = 1;
+  NodeGroup* group = nullptr;
   TimeNs clock_offset_ns;
-  Inbox inbox;
   NodeTimer timer;
+  Inbox inbox;
   /// Only a sensor uses it.
   Transducer transducer;
   NodeCondition condition;
@@ -33,8 +41,9 @@ struct alignas(64) SimulatedNode {
   /// When client_requests was last empty.
   TimeNs first_request_ns = 0;
 
-  void prefetch_state() const {
-    prefetch_bytes({reinterpret_cast<const std::byte*>(&role), reinterpret_cast<const std::byte*>(&inbox + 1)});
+  /// Returns whether the next step may publish a control frame.
+  [[nodiscard]] bool is_control_slot() const {
+    return control_period_cycles == 1 || floor_mod(timer.get_cycle(), control_period_cycles) == control_phase_cycles;
   }
 };
 
@@ -45,6 +54,20 @@ struct SimulatedPlant {
   SimulatedPlant(const Scenario& plant_scenario, const FlowTable& flow_table, HistoryWriter& history_writer,
                  std::span<const Setpoint> initial_setpoints);
 
+  /// `unit` is ignored for gateways and archives.
+  [[nodiscard]] std::span<SimulatedNode> get_nodes(NodeRole role, UnitId unit);
+  /// The LANs stay this close to what each worker has seen of them, which bounds the lifetime of packets.
+  [[nodiscard]] TimeNs get_max_network_lead_ns() const { return 2 * cycle_ns; }
+
+  /// Adds a delivery with one receiver to the node's inbox. The node latches no step before now_ns.
+  void queue_delivery(SimulatedNode& node, const Delivery& delivery, LanId lan, TimeNs now_ns) const {
+    const bool is_stopped = node.timer.is_stopped();
+    if (is_stopped && node.condition.is_crashed && delivery.arrival_time_ns < segment_end_ns) return;
+    const bool outlives_packet =
+        delivery.is_transient || is_stopped || delivery.arrival_time_ns > now_ns + get_max_network_lead_ns();
+    node.inbox.add_delivery(delivery, lan, outlives_packet);
+    if (is_stopped && !node.condition.is_crashed) node.inbox.discard_overflow(now_ns);
+  }
   /// Writes the rows of a step and passes its firing to the physics.
   void apply_evidence(const StepEvidence& evidence);
 
@@ -57,11 +80,19 @@ struct SimulatedPlant {
   TimeNs end_ns;
   /// The current segment runs the steps that latch before this time, and the LANs up to it.
   TimeNs segment_end_ns;
+  /// See compute_control_window_ns().
+  TimeNs control_window_ns;
+  /// The delay bound holds, and no event begins or ends, from the start of the segment until this time.
+  TimeNs prediction_end_ns = -kNever;
+  /// Steps that latch from this time on may wait for their successors. Any worker may set it to kNever.
+  std::atomic<TimeNs> pairing_start_ns = kNever;
+  /// The start of the last segment in which a node babbled control frames.
+  TimeNs last_babble_ns = -kNever;
+  NodeId first_service_node;
   std::array<Lan, kLanCount> lans;
+  std::array<ControlForecast, kLanCount> forecasts;
   std::vector<SimulatedNode> nodes;
   std::vector<DeliveryTracker> trackers;
-  /// For each unit, the last time at which a fault can make it publish control frames off its schedule.
-  std::vector<TimeNs> irregular_until_ns;
   std::vector<Topic> flow_topics;
   PhysicsCoupling physics;
   /// As in SimulationOptions.

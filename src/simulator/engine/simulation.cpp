@@ -5,6 +5,7 @@
 
 #include "simulator/engine/event_injector.h"
 #include "simulator/engine/lan_task.h"
+#include "simulator/engine/load_balancer.h"
 #include "simulator/engine/pacer.h"
 #include "simulator/engine/physics_task.h"
 #include "simulator/timeline/incarnation.h"
@@ -28,7 +29,7 @@ std::future<void> start_nodes(NodeExecutor& executor, const Scenario& scenario, 
 }
 
 /// Divides plant time into segments that end at events. Within a segment the nodes, the LANs and the physics advance
-/// concurrently, each as far as the others' watermarks allow; see journal/simulator-scheduling.md.
+/// concurrently, each as far as the others' watermarks allow; see journal/unit-scheduling.md.
 class Simulation : SimulationControl {
  public:
   Simulation(const Scenario& scenario, const HostEnvironment& environment, const SimulationOptions& options,
@@ -40,35 +41,29 @@ class Simulation : SimulationControl {
         plant_(scenario, environment.flows, history, options.initial_setpoints),
         injector_(plant_, *executor_, deferred_, replay_log_),
         pacer_(options.speed, plant_.cycle_ns),
+        groups_(make_node_groups(plant_, std::bind_front(&EventInjector::send_operator_requests, &injector_))),
         physics_task_(plant_),
         pool_(options.assignment.worker_cpus) {
     plant_.on_record_observation = options.on_record_observation;
     plant_.physics.set_observer(options.on_physics_step);
     for (DeliveryTracker& tracker : plant_.trackers) tracker.set_observer(options.on_deliveries);
     nodes_started_.get();
-    const TaskPlacement placement(scenario.plant.layout, options.assignment);
-    pool_.add_task(placement.physics_worker, physics_task_, true);
-    for (int index = 0; index < std::ssize(options.assignment.worker_cpus); ++index) {
-      NodeTask& task = node_tasks_.emplace_back(plant_, *executor_, pool_, placement, index, options.policy);
-      if (task.is_empty()) continue;
+    const auto worker_count = static_cast<int>(options.assignment.worker_cpus.size());
+    pool_.add_task(get_physics_worker(worker_count), physics_task_, true);
+    for (int index = 0; index < worker_count; ++index) {
+      NodeTask& task = node_tasks_.emplace_back(plant_, *executor_, pool_, index, worker_count, options.policy);
       pool_.add_task(index, task, false);
       physics_task_.add_input(task.get_packet_channel(0));
     }
-    for (std::size_t lan = 0; lan < kLanCount; ++lan) {
-      LanTask* up_task = nullptr;
-      if (placement.up_stage_workers[lan] != placement.lan_workers[lan]) {
-        plant_.lans[lan].split_stages();
-        up_task = &lan_tasks_.emplace_back(plant_, lan, node_tasks_, options.policy.max_window_ns);
-        pool_.add_task(placement.up_stage_workers[lan], *up_task, true);
-      }
-      // No node can advance without LAN A, so pacing it paces the plant.
-      lan_tasks_.emplace_back(
-          plant_, lan, node_tasks_, placement, options.policy.max_window_ns,
-          [this, lan](TimeNs time_ns) {
-            if (lan == 0) pacer_.wait_until(time_ns);
-          },
-          up_task);
-      pool_.add_task(placement.lan_workers[lan], lan_tasks_.back(), true);
+    balancer_ = std::make_unique<LoadBalancer>(plant_, groups_, node_tasks_, pool_, options.assignment);
+    for (const LanId lan : {0, 1}) {
+      // No node can get far without LAN A, so pacing it paces the plant.
+      const auto pace_window = [this, lan](TimeNs time_ns) {
+        if (lan == 0) pacer_.wait_until(time_ns);
+      };
+      lan_tasks_.emplace_back(plant_, lan, node_tasks_, balancer_->get_node_workers(), options.policy.max_window_ns,
+                              pace_window);
+      pool_.add_task(get_lan_worker(lan, worker_count), lan_tasks_.back(), true);
     }
   }
 
@@ -87,7 +82,9 @@ class Simulation : SimulationControl {
       do {
         injector_.release_evidence();
       } while (!run_segment(std::min(injector_.get_event_limit_ns(), callback_time_ns)));
+      balancer_->update_placement();
     }
+    injector_.apply_events(plant_.end_ns);
     drain_network();
     options_.on_finish(*this);
     replay_log_.finish(plant_.end_ns);
@@ -100,6 +97,7 @@ class Simulation : SimulationControl {
   [[nodiscard]] StationPhysics& get_physics() override { return plant_.physics.get_physics(); }
   [[nodiscard]] HistoryWriter& get_history() override { return plant_.history; }
   [[nodiscard]] ReplayLog& get_replay_log() override { return replay_log_; }
+  void set_control_latency_bound(TimeNs bound_ns) override { control_latency_bound_ns_ = bound_ns; }
   TimeNs inject_event(Event event) override { return injector_.inject_event(std::move(event)); }
   std::vector<Event> end_events(const std::function<bool(const Event&)>& is_selected) override {
     return injector_.end_events(is_selected);
@@ -110,13 +108,35 @@ class Simulation : SimulationControl {
         std::min(plant_.end_ns, (ceil_div(injector_.find_injection_time_ns(), plant_.cycle_ns) + 1) * plant_.cycle_ns);
   }
 
+  /// Decides which shortcuts the segment from segment_start_ns_ to end_ns may take.
+  void choose_shortcuts(TimeNs end_ns) {
+    const SchedulingPolicy& policy = options_.policy;
+    const bool is_bound_proven = control_latency_bound_ns_ <= plant_.control_window_ns &&
+                                 !injector_.is_schedule_disturbed(segment_start_ns_) &&
+                                 std::ranges::all_of(lan_tasks_, &LanTask::is_undisturbed);
+    const bool predicts_control = policy.runs_steps_early && policy.predicts_control && is_bound_proven;
+    const bool has_emulated_packets =
+        plant_.prediction_end_ns <= segment_start_ns_ + plant_.control_window_ns || plant_.pairing_start_ns == kNever;
+    // An unscripted event starts at least a cycle after the end of a segment.
+    plant_.prediction_end_ns =
+        predicts_control ? std::min(injector_.get_event_limit_ns(), end_ns + plant_.cycle_ns) : -kNever;
+    if (injector_.has_control_babble()) plant_.last_babble_ns = segment_start_ns_;
+    // A step that waits holds the LANs back, so its successor must not need them, and no unit may still need them to
+    // deliver a control frame.
+    const bool pairs_steps = predicts_control && policy.pairs_steps && plant_.background_poll_ns >= plant_.cycle_ns;
+    plant_.pairing_start_ns =
+        pairs_steps ? std::max(unpaired_until_ns_, segment_start_ns_ + (has_emulated_packets ? plant_.cycle_ns : 0))
+                    : kNever;
+  }
+
   /// Returns false if a failed step interrupted the segment, whose end its event may then precede.
   bool run_segment(TimeNs end_ns) {
+    choose_shortcuts(end_ns);
     plant_.segment_end_ns = end_ns;
     std::erase_if(deferred_.frames, [&](const DeferredFrames& frames) {
       if (frames.publish_ns >= end_ns || plant_.nodes[frames.node].condition.is_paused) return false;
-      StepRunner& runner = node_tasks_[options_.assignment.node_workers[frames.node]].get_runner();
-      runner.publish_frames(frames.node, frames.publish_ns, frames.envelopes, frames.payloads);
+      StepRunner& runner = node_tasks_[balancer_->get_node_workers()[frames.node]].get_runner();
+      runner.publish_frames(frames.node, frames.publish_ns, frames.is_scheduled, frames.envelopes, frames.payloads);
       return true;
     });
     for (NodeTask& task : node_tasks_) task.begin_segment();
@@ -132,6 +152,9 @@ class Simulation : SimulationControl {
         is_complete = false;
       }
     }
+    if (is_complete) segment_start_ns_ = end_ns;
+    // Other units may be past the failed step, and the LANs must catch up with them.
+    if (!is_complete) unpaired_until_ns_ = std::max(unpaired_until_ns_, end_ns);
     return is_complete;
   }
 
@@ -149,6 +172,12 @@ class Simulation : SimulationControl {
     SimulationResult result{
         .duration_ns = plant_.end_ns, .window_count = lan_tasks_.front().get_window_count(), .lags = pacer_.get_lags()};
     result.step_times.resize(get_enum_names(NodeRole{}).size());
+    for (NodeGroup& group : groups_) {
+      if (const ControlPredictor* predictor = group.get_predictor()) {
+        result.predicted_packet_count += predictor->get_predicted_count();
+        result.emulated_packet_count += predictor->get_emulated_count();
+      }
+    }
     const std::chrono::nanoseconds wall_time = std::chrono::steady_clock::now() - start_time_;
     for (int index = 0; index < std::ssize(node_tasks_); ++index) {
       result.worker_busy_pct.push_back(static_cast<int>(100 - 100 * pool_.get_idle_time(index) / wall_time));
@@ -167,7 +196,12 @@ class Simulation : SimulationControl {
   DeferredOutputs deferred_;
   EventInjector injector_;
   Pacer pacer_;
+  TimeNs control_latency_bound_ns_ = kNever;
+  TimeNs segment_start_ns_ = plant_.start_ns;
+  TimeNs unpaired_until_ns_ = -kNever;
+  std::deque<NodeGroup> groups_;
   std::deque<NodeTask> node_tasks_;
+  std::unique_ptr<LoadBalancer> balancer_;
   std::deque<LanTask> lan_tasks_;
   PhysicsTask physics_task_;
   std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();

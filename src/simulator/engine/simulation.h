@@ -28,6 +28,8 @@ class SimulationControl {
   [[nodiscard]] virtual StationPhysics& get_physics() = 0;
   [[nodiscard]] virtual HistoryWriter& get_history() = 0;
   [[nodiscard]] virtual ReplayLog& get_replay_log() = 0;
+  /// Declares the scheduled bound of the delay analysis on both LANs. Without one, steps wait for the LANs.
+  virtual void set_control_latency_bound(TimeNs bound_ns) = 0;
   /// Adds an event at the earliest instant that keeps the run reproducible, or at its start_ns if that is later.
   /// Writes it to replay.toml and returns its start time.
   virtual TimeNs inject_event(Event event) = 0;
@@ -47,7 +49,7 @@ struct SimulationOptions {
   /// See StationPhysics.
   std::vector<Setpoint> initial_setpoints;
   /// All threads stop this often, so that on_cycle can run and stopped processes can be polled.
-  int callback_interval_cycles = 16;
+  int callback_interval_cycles = 64;
   /// The callbacks come this long before the start of a cycle.
   TimeNs callback_lead_ns = 0;
   /// Called before the first step, at each callback interval, and after the last delivery.
@@ -65,6 +67,9 @@ struct SimulationOptions {
 struct SimulationResult {
   TimeNs duration_ns = 0;
   std::int64_t window_count = 0;
+  /// The control packets that their subscribers got ahead of the LANs, and the others.
+  std::int64_t predicted_packet_count = 0;
+  std::int64_t emulated_packet_count = 0;
   /// For each worker, the percentage of the run in which it had work.
   std::vector<int> worker_busy_pct;
   /// Measured durations of Node::step(), indexed by NodeRole.

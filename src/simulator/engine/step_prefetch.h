@@ -1,15 +1,10 @@
 #pragma once
 
-#include <bitset>
-
-#include "simulator/engine/simulated_plant.h"
+#include "simulator/engine/node_group.h"
 
 namespace peerex {
 
-using UnitSet = std::bitset<kMaxUnitsPerStation>;
-
-/// Starts loading what the simulator reads and writes for the next steps of `nodes`. The calling thread runs those
-/// nodes and the trackers of tracked_units. See journal/step-memory.md.
-void prefetch_steps(SimulatedPlant& plant, std::span<const NodeId> nodes, const UnitSet& tracked_units);
+/// Starts loading the history rows, readings and firing slots that the steps use, so that their cache misses overlap.
+void prefetch_steps(SimulatedPlant& plant, std::span<const ReadyStep> steps);
 
 }  // namespace peerex

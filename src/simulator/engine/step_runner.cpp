@@ -2,56 +2,60 @@
 
 #include "nodes/factory/factory.h"
 #include "pubsub/topic_table.h"
+#include "simulator/engine/step_prefetch.h"
 
 namespace peerex {
 namespace {
 
-PacketChannel::Writer make_packet_channel(const SimulatedPlant& plant, const TaskPlacement& placement,
-                                          int worker_index) {
-  return PacketChannel::Writer(
-      {static_cast<std::size_t>(128 + std::ranges::count(placement.node_workers, worker_index)), plant.start_ns});
+PacketChannel::Writer make_packet_channel(const SimulatedPlant& plant, int worker_count) {
+  return PacketChannel::Writer({256 + 4 * plant.nodes.size() / worker_count, plant.start_ns});
 }
 
 }  // namespace
 
-StepRunner::StepRunner(SimulatedPlant& plant, NodeExecutor& executor, const TaskPlacement& placement, int worker_index)
+StepRunner::StepRunner(SimulatedPlant& plant, NodeExecutor& executor, int worker_index, int worker_count)
     : plant_(plant),
       executor_(executor),
       worker_index_(worker_index),
-      packet_channels_{make_packet_channel(plant, placement, worker_index),
-                       make_packet_channel(plant, placement, worker_index)} {
-  for (std::size_t unit = 0; unit < placement.tracker_workers.size(); ++unit)
-    tracked_units_[unit] = placement.tracker_workers[unit] == worker_index;
+      packet_channels_{make_packet_channel(plant, worker_count), make_packet_channel(plant, worker_count)} {}
+
+void StepRunner::run_steps(std::span<const ReadyStep> steps) {
+  if (requests_.size() < 2 * steps.size()) {
+    requests_.resize(2 * steps.size());
+    readings_.resize(requests_.size());
+    frames_.resize((steps.size() + 1) * Inbox::kMaxFrameCount + 1);
+  }
+  prefetch_steps(plant_, steps);
+  request_count_ = frame_count_ = 0;
+  for (const ReadyStep& step : steps) {
+    const std::size_t first_frame_index = frame_count_;
+    add_request(step.node, false);
+    if (!step.is_pair) continue;
+    add_request(step.node, true);
+    if (frame_count_ - first_frame_index > Inbox::kMaxFrameCount)
+      frame_count_ -= requests_[--request_count_].input.frames.size();
+  }
+  executor_.run_steps(worker_index_, std::span(requests_).first(request_count_), *this);
 }
 
-void StepRunner::run_steps(std::span<const NodeId> nodes) {
-  if (requests_.size() < nodes.size()) {
-    requests_.resize(nodes.size());
-    readings_.resize(nodes.size());
-    frames_.resize(nodes.size() * Inbox::kMaxFrameCount);
-  }
-  prefetch_steps(plant_, nodes, tracked_units_);
-  ReceivedFrame* next_frame = frames_.data();
-  for (std::size_t index = 0; index < nodes.size(); ++index) {
-    StepRequest& request = requests_[index];
-    prepare_request(nodes[index], request, readings_[index]);
-    request.input.frames = plant_.nodes[request.node].inbox.collect_frames(request.true_time_ns, next_frame);
-    next_frame += request.input.frames.size();
-  }
-  executor_.run_steps(worker_index_, std::span(requests_).first(nodes.size()), *this);
-}
-
-void StepRunner::prepare_request(NodeId id, StepRequest& request, SensorReading& reading) {
+void StepRunner::add_request(NodeId id, bool is_second) {
   SimulatedNode& node = plant_.nodes[id];
+  SensorReading& reading = readings_[request_count_];
+  StepRequest& request = requests_[request_count_++];
+  const TimeNs latch_ns = node.timer.get_latch_ns();
+  const TimeNs offset_ns = is_second ? plant_.cycle_ns : 0;
   request.node = id;
-  request.true_time_ns = node.timer.get_latch_ns();
+  request.true_time_ns = latch_ns + offset_ns;
   request.disk_condition = node.has_fault ? node.condition.disk : DiskCondition{};
   StepInput& input = request.input;
-  input.local_time_ns = node.timer.get_local_latch_ns();
-  input.cycle = node.timer.get_cycle();
-  input.step_interval_ns = node.timer.measure_step_interval_ns();
-  input.manual_trigger = node.manual_trigger;
-  input.is_firing_cancelled = node.is_firing_cancelled;
+  input.local_time_ns = node.timer.get_local_latch_ns() + offset_ns;
+  input.cycle = node.timer.get_cycle() + Cycle{is_second};
+  input.step_interval_ns = is_second ? offset_ns : node.timer.get_step_interval_ns();
+  input.manual_trigger = node.manual_trigger && !is_second;
+  input.is_firing_cancelled = node.is_firing_cancelled && !is_second;
+  input.frames =
+      node.inbox.collect_frames(request.true_time_ns, &frames_[frame_count_], is_second ? latch_ns : -kNever);
+  frame_count_ += input.frames.size();
   input.sensor_reading = nullptr;
   input.bridge_reading = {};
   input.client_requests = {};
@@ -59,8 +63,8 @@ void StepRunner::prepare_request(NodeId id, StepRequest& request, SensorReading&
     input.bridge_reading =
         plant_.physics.get_snapshot(node.role, node.unit, request.true_time_ns).bridges[node.role_index];
   } else if (node.role == NodeRole::kSensor) {
-    node.transducer.read(plant_.physics.get_snapshot(node.role, node.unit, request.true_time_ns), synthesiser_,
-                         reading);
+    node.transducer.read(plant_.physics.get_snapshot(node.role, node.unit, request.true_time_ns),
+                         synthesisers_[std::size_t{is_second}], reading);
     input.sensor_reading = &reading;
   } else if (node.role == NodeRole::kGateway) {
     input.client_requests = {node.client_requests.data(),
@@ -72,7 +76,8 @@ void StepRunner::prepare_request(NodeId id, StepRequest& request, SensorReading&
 void StepRunner::handle_output(const StepRequest& request, const StepOutput& output, TimeNs cpu_time_ns) {
   SimulatedNode& node = plant_.nodes[request.node];
   const TimeNs release_ns = node.timer.get_release_ns();
-  node.timer.advance();
+  const bool is_control_slot = node.is_control_slot();
+  node.timer.finish_step();
   node.inbox.consume_frames(request.true_time_ns);
   node.manual_trigger = false;
   node.is_firing_cancelled = false;
@@ -95,22 +100,29 @@ void StepRunner::handle_output(const StepRequest& request, const StepOutput& out
   if (envelopes.empty()) return;
   const ByteView payloads = output.frames.get_payloads();
   const TimeNs publish_ns = release_ns + (node.has_fault ? node.condition.output_delay_ns : 0);
+  const bool is_scheduled = is_control_slot && publish_ns == release_ns;
   if (publish_ns < plant_.segment_end_ns) {
-    publish_frames(request.node, publish_ns, envelopes, payloads);
+    publish_frames(request.node, publish_ns, is_scheduled, envelopes, payloads);
   } else {
-    deferred_.frames.push_back(
-        {request.node, publish_ns, {envelopes.begin(), envelopes.end()}, {payloads.begin(), payloads.end()}});
+    deferred_.frames.push_back({request.node,
+                                publish_ns,
+                                is_scheduled,
+                                {envelopes.begin(), envelopes.end()},
+                                {payloads.begin(), payloads.end()}});
   }
 }
 
 void StepRunner::handle_failure(const StepRequest& request, ProcessChange change) {
-  failures_.emplace_back(request.node, change);
+  // The second step of a pair fails with the first.
+  if (std::ranges::count(failures_, request.node, &std::pair<NodeId, ProcessChange>::first) == 0)
+    failures_.emplace_back(request.node, change);
 }
 
-void StepRunner::publish_frames(NodeId node, TimeNs publish_ns, std::span<const FrameEnvelope> envelopes,
-                                ByteView payloads) {
+void StepRunner::publish_frames(NodeId node, TimeNs publish_ns, bool is_scheduled,
+                                std::span<const FrameEnvelope> envelopes, ByteView payloads) {
   const SimulatedNode& sender = plant_.nodes[node];
   const std::byte* payload = payloads.data();
+  TopicMask published_topics = 0;
   for (const FrameEnvelope& envelope : envelopes) {
     const Topic topic = plant_.flow_topics[envelope.flow];
     const bool is_control = get_topic_spec(topic).qos.transport_priority == TrafficClass::kControl;
@@ -120,9 +132,11 @@ void StepRunner::publish_frames(NodeId node, TimeNs publish_ns, std::span<const 
       overwrite_command_value({reinterpret_cast<std::byte*>(&packet + 1), envelope.size},
                               *sender.condition.wrong_command);
     }
-    // The LANs announce the packet to a tracker on another worker.
-    if (DeliveryTracker::is_tracked(topic) && tracked_units_[sender.unit]) {
-      plant_.trackers[sender.unit].add_message(packet);
+    if (is_control) {
+      const bool is_first =
+          (std::exchange(published_topics, published_topics | get_topic_bit(topic)) & get_topic_bit(topic)) == 0;
+      sender.group->get_predictor()->add_packet(packet, is_scheduled && is_first);
+      if (DeliveryTracker::is_tracked(topic)) plant_.trackers[sender.unit].add_message(packet);
     }
     for (std::size_t lan = 0; lan < kLanCount; ++lan) {
       if (envelope.lans >> lan & 1) packet_channels_[lan].push({&packet, publish_ns, envelope});
@@ -131,10 +145,10 @@ void StepRunner::publish_frames(NodeId node, TimeNs publish_ns, std::span<const 
 }
 
 void StepRunner::reclaim_packets(TimeNs network_ns, TimeNs control_resolved_ns, TimeNs background_resolved_ns) {
-  // An inbox refers to a packet that arrives at most a cycle from now, until the first step that polls it has run.
-  const TimeNs retention_ns = 4 * plant_.cycle_ns + plant_.background_poll_ns;
+  // An inbox refers to a packet that arrives within the LANs' lead, until the first step that polls it has run.
+  const TimeNs retention_ns = plant_.get_max_network_lead_ns() + 2 * plant_.cycle_ns;
   control_arena_.reclaim_blocks(control_resolved_ns, network_ns, retention_ns);
-  background_arena_.reclaim_blocks(background_resolved_ns, network_ns, retention_ns);
+  background_arena_.reclaim_blocks(background_resolved_ns, network_ns, retention_ns + plant_.background_poll_ns);
 }
 
 }  // namespace peerex

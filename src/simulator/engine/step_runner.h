@@ -6,9 +6,8 @@
 #include "core/histogram.h"
 #include "simulator/engine/channel.h"
 #include "simulator/engine/deferred_outputs.h"
+#include "simulator/engine/node_group.h"
 #include "simulator/engine/packet_arena.h"
-#include "simulator/engine/step_prefetch.h"
-#include "simulator/engine/task_placement.h"
 
 namespace peerex {
 
@@ -20,11 +19,13 @@ inline constexpr std::size_t kPublishedWatermark = 0;
 class StepRunner : StepSink {
  public:
   /// `plant` and `executor` outlive the runner.
-  StepRunner(SimulatedPlant& plant, NodeExecutor& executor, const TaskPlacement& placement, int worker_index);
+  StepRunner(SimulatedPlant& plant, NodeExecutor& executor, int worker_index, int worker_count);
 
-  /// Runs the next step of each node and advances its timer, unless the step fails.
-  void run_steps(std::span<const NodeId> nodes);
-  void publish_frames(NodeId node, TimeNs publish_ns, std::span<const FrameEnvelope> envelopes, ByteView payloads);
+  /// Runs the steps and advances the nodes' timers, except for the steps that fail.
+  void run_steps(std::span<const ReadyStep> steps);
+  /// The arguments are those of DeferredFrames.
+  void publish_frames(NodeId node, TimeNs publish_ns, bool is_scheduled, std::span<const FrameEnvelope> envelopes,
+                      ByteView payloads);
   /// The LANs have reached network_ns, and hold no packet published before the other two times.
   void reclaim_packets(TimeNs network_ns, TimeNs control_resolved_ns, TimeNs background_resolved_ns);
 
@@ -37,20 +38,24 @@ class StepRunner : StepSink {
   }
 
  private:
-  void prepare_request(NodeId id, StepRequest& request, SensorReading& reading);
+  /// Adds the request for the node's next step, or with is_second for the one after it.
+  void add_request(NodeId id, bool is_second);
   void handle_output(const StepRequest& request, const StepOutput& output, TimeNs cpu_time_ns) override;
   void handle_failure(const StepRequest& request, ProcessChange change) override;
 
   SimulatedPlant& plant_;
   NodeExecutor& executor_;
   int worker_index_;
-  UnitSet tracked_units_;
   PacketArena control_arena_;
   PacketArena background_arena_;
   std::vector<StepRequest> requests_;
   std::vector<SensorReading> readings_;
-  WaveformSynthesiser synthesiser_{plant_.scenario.plant};
+  /// One for each step of a pair, so that a unit's sensors share the work of both.
+  std::array<WaveformSynthesiser, 2> synthesisers_{WaveformSynthesiser(plant_.scenario.plant),
+                                                   WaveformSynthesiser(plant_.scenario.plant)};
   std::vector<ReceivedFrame> frames_;
+  std::size_t request_count_ = 0;
+  std::size_t frame_count_ = 0;
   StepEvidence evidence_;
   DeferredOutputs deferred_;
   std::vector<std::pair<NodeId, ProcessChange>> failures_;

@@ -3,136 +3,118 @@
 #include <sched.h>
 
 #include <algorithm>
-#include <cmath>
+#include <numeric>
 
 #include "core/cpus.h"
 
 namespace peerex {
 namespace {
 
-/// One for each LAN and one for the physics.
-constexpr int kCentralWorkerCount = 3;
-/// With a second one for each LAN.
-constexpr int kSplitCentralWorkerCount = kCentralWorkerCount + kLanCount;
+/// A plant of 40 units has a further worker for each LAN, the physics and each archive.
+constexpr int kUnitsPerExtraWorker = 8;
 
-/// Every node waits for the slowest step, and during a dump that is an archive's. With enough workers, each archive
-/// therefore shares a worker only with a gateway. The other nodes go round the remaining workers in groups.
-std::vector<int> distribute_nodes(const Layout& layout, int worker_count, int central_count, int group_size) {
-  constexpr int kMinWorkersForOwnArchives = 12;
-  const int archive_count = worker_count >= kMinWorkersForOwnArchives ? layout.archive_count : 0;
-  const int first_unit_worker = central_count + archive_count;
-  std::vector<int> node_workers;
+/// Returns the worker that would finish first with `cost` added to its load.
+int find_best_worker(const Workload& workload, std::span<const double> loads, double cost) {
+  const auto get_time = [&](std::size_t worker) { return (loads[worker] + cost) / workload.speeds[worker]; };
+  std::size_t best_worker = 0;
+  for (std::size_t worker = 1; worker < loads.size(); ++worker) {
+    if (get_time(worker) < get_time(best_worker)) best_worker = worker;
+  }
+  return static_cast<int>(best_worker);
+}
+
+/// Returns how many units each worker gets on top of `loads`.
+std::vector<int> count_units(const Workload& workload, const std::vector<double>& loads, int unit_count) {
+  std::vector<double> full_loads = loads;
+  double makespan = 0;
+  for (int unit = 0; unit < unit_count; ++unit) {
+    const int worker = find_best_worker(workload, full_loads, workload.unit_cost);
+    makespan = (full_loads[worker] += workload.unit_cost) / workload.speeds[worker];
+  }
+  std::vector<int> workers(loads.size());
+  std::iota(workers.begin(), workers.end(), 0);
+  std::ranges::stable_sort(workers, {}, [&](int worker) { return std::pair(-workload.speeds[worker], loads[worker]); });
+  std::vector<int> counts(loads.size());
+  for (const int worker : workers) {
+    const double capacity = (makespan * workload.speeds[worker] - loads[worker]) / workload.unit_cost;
+    counts[worker] = std::clamp(static_cast<int>(capacity + 1e-6), 0, unit_count);
+    unit_count -= counts[worker];
+  }
+  return counts;
+}
+
+WorkerAssignment assign_workers(const Layout& layout, std::vector<int> cpus, double lan_cost) {
+  const auto worker_count = static_cast<int>(cpus.size());
+  Workload workload{.service_costs = std::vector(1 + layout.archive_count, lan_cost / 2),
+                    .fixed_costs = std::vector(worker_count, 0.0),
+                    .speeds = std::vector(worker_count, 1.0)};
+  workload.service_costs.front() = lan_cost / 8;
+  for (const LanId lan : {0, 1}) workload.fixed_costs[get_lan_worker(lan, worker_count)] += lan_cost;
+  workload.fixed_costs[get_physics_worker(worker_count)] += lan_cost / 4;
+  const std::vector<int> group_workers =
+      balance_groups(workload, std::vector(layout.unit_count + 1 + layout.archive_count, -1));
+
+  WorkerAssignment assignment{std::move(cpus)};
   for (int node = 0; node < layout.get_node_count(); ++node) {
-    const bool is_service = layout.get_unit(node) == kNoUnit;
-    const int group_index = is_service ? node : node / group_size;
-    node_workers.push_back(is_service && archive_count > 0
-                               ? central_count + layout.get_role_index(node) % archive_count
-                               : first_unit_worker + group_index % (worker_count - first_unit_worker));
+    const int service_index = layout.get_role(node) == NodeRole::kArchive ? 1 + layout.get_role_index(node) : 0;
+    const UnitId unit = layout.get_unit(node);
+    assignment.node_workers.push_back(group_workers[unit == kNoUnit ? layout.unit_count + service_index : unit]);
   }
-  return node_workers;
-}
-
-/// The nodes of one unit and role. They run on one worker, which then reads their common inputs once.
-struct NodeGroup {
-  /// When their steps can run, as a fraction of the cycle.
-  double phase;
-  NodeId first_node;
-  int node_count;
-  /// Of one step, with its context switch and datagrams.
-  int step_cost;
-};
-
-/// Returns the groups by ascending phase, for the reference timing. Another timing only spreads the load less evenly.
-std::vector<NodeGroup> make_node_groups(const Layout& layout) {
-  struct RoleLoad {
-    NodeRole role;
-    int node_count;
-    double phase;
-    int step_cost;
-  };
-  const std::array loads{RoleLoad{NodeRole::kSensor, layout.sensors_per_unit, 0.0, 10},
-                         RoleLoad{NodeRole::kController, layout.controllers_per_unit, 0.5, 14},
-                         RoleLoad{NodeRole::kBridge, layout.bridges_per_unit, 0.95, 10}};
-  std::vector<NodeGroup> groups;
-  for (int unit = 0; unit < layout.unit_count; ++unit) {
-    for (const RoleLoad& load : loads) {
-      groups.push_back({std::fmod(load.phase + static_cast<double>(unit) / layout.unit_count, 1),
-                        layout.get_node(load.role, unit, 0), load.node_count, load.step_cost});
-    }
-  }
-  std::ranges::stable_sort(groups, {}, &NodeGroup::phase);
-  return groups;
-}
-
-/// Gives each group in turn to the least loaded worker from first_worker on, so that every worker's load is spread over
-/// the whole cycle. A group is split where a worker reaches its share.
-void balance_unit_nodes(const Layout& layout, int first_worker, WorkerAssignment& assignment) {
-  const std::vector<NodeGroup> groups = make_node_groups(layout);
-  std::vector<int> costs(assignment.worker_cpus.size() - first_worker);
-  double mean_cost = 0;
-  for (const NodeGroup& group : groups)
-    mean_cost += 1.0 * group.node_count * group.step_cost / static_cast<double>(costs.size());
-  for (const NodeGroup& group : groups) {
-    auto cost = costs.begin();
-    for (int index = 0; index < group.node_count; ++index) {
-      if (index == 0 || *cost + group.step_cost > mean_cost) cost = std::ranges::min_element(costs);
-      *cost += group.step_cost;
-      assignment.node_workers[group.first_node + index] = first_worker + static_cast<int>(cost - costs.begin());
-    }
-  }
+  return assignment;
 }
 
 }  // namespace
 
-WorkerAssignment assign_units(const Layout& layout, int job_count) {
-  // The LANs are the bottleneck from about five units per worker.
-  constexpr int kMinUnitsPerWorker = 5;
-  constexpr int kMinUnitsForSplitLans = 30;
-  const int node_worker_count = layout.unit_count / kMinUnitsPerWorker + layout.archive_count;
-  int worker_count =
-      layout.unit_count < kMinUnitsPerWorker ? 1 : std::min(job_count, node_worker_count + kCentralWorkerCount);
-  int central_count = worker_count >= 8 ? kCentralWorkerCount : worker_count >= 5 ? int{kLanCount} : 0;
-  if (layout.unit_count >= kMinUnitsForSplitLans && job_count >= node_worker_count + kSplitCentralWorkerCount) {
-    central_count = kSplitCentralWorkerCount;
-    worker_count = node_worker_count + central_count;
-  }
-  return {std::vector(worker_count, -1),
-          distribute_nodes(layout, worker_count, central_count, layout.get_nodes_per_unit())};
+WorkerAssignment assign_threads(const Layout& layout, int job_count) {
+  constexpr int kMinUnitsPerWorker = 4;
+  const int worker_count = layout.unit_count / kMinUnitsPerWorker + layout.unit_count / kUnitsPerExtraWorker;
+  return assign_workers(layout, std::vector(std::clamp(worker_count, 1, job_count), -1), layout.unit_count / 6.0);
 }
 
 WorkerAssignment assign_processes(const Layout& layout, int job_count) {
-  constexpr int kMinNodesPerWorker = 12;
-  // A disk thread that finds no idle core preempts a pinned worker, and so stalls the whole plant.
-  constexpr int kCoresPerIdleCore = 16;
-  const int worker_count =
-      std::clamp(layout.get_node_count() / kMinNodesPerWorker, 1, job_count - job_count / kCoresPerIdleCore);
+  const auto units_per_worker = ceil_div(layout.unit_count, job_count);
+  const auto worker_count =
+      ceil_div(layout.unit_count, units_per_worker) + ceil_div(layout.unit_count, kUnitsPerExtraWorker);
   std::vector<int> cpus = get_allowed_cpus();
   // Small plants that run side by side then tend to use different cores.
   std::ranges::rotate(cpus, std::ranges::find(cpus, sched_getcpu()));
-  cpus.resize(worker_count, -1);
-  WorkerAssignment assignment{cpus,
-                              distribute_nodes(layout, worker_count, worker_count >= 12 ? kCentralWorkerCount : 0, 1)};
-  balance_unit_nodes(layout, assignment.node_workers.front(), assignment);
-  return assignment;
+  cpus.resize(std::min<std::size_t>(worker_count, job_count), -1);
+  return assign_workers(layout, std::move(cpus), layout.unit_count / 60.0);
 }
 
-TaskPlacement::TaskPlacement(const Layout& layout, const WorkerAssignment& assignment)
-    : node_workers(assignment.node_workers) {
-  const auto worker_count = static_cast<int>(assignment.worker_cpus.size());
-  lan_workers = {0, 1 % worker_count};
-  physics_worker = 2 % worker_count;
-  const bool has_free_workers = std::ranges::min(node_workers) >= kSplitCentralWorkerCount;
-  up_stage_workers = has_free_workers ? std::array{kCentralWorkerCount, kCentralWorkerCount + 1} : lan_workers;
-  for (int unit = 0; unit < layout.unit_count; ++unit) {
-    const std::span workers =
-        std::span(node_workers).subspan(layout.get_node(NodeRole::kController, unit, 0), layout.get_nodes_per_unit());
-    const bool is_spread = std::ranges::count(workers, workers.front()) < std::ssize(workers);
-    if (is_spread) up_stage_workers = lan_workers;
-    const bool is_physics_worker_free = std::ranges::count(node_workers, physics_worker) == 0;
-    tracker_workers.push_back(!is_spread               ? workers.front()
-                              : is_physics_worker_free ? physics_worker
-                                                       : unit % worker_count);
+double compute_makespan(const Workload& workload, std::span<const int> group_workers) {
+  std::vector<double> loads = workload.fixed_costs;
+  const std::size_t unit_count = group_workers.size() - workload.service_costs.size();
+  for (std::size_t group = 0; group < group_workers.size(); ++group)
+    loads[group_workers[group]] += group < unit_count ? workload.unit_cost : workload.service_costs[group - unit_count];
+  std::ranges::transform(loads, workload.speeds, loads.begin(), std::divides());
+  return std::ranges::max(loads);
+}
+
+std::vector<int> balance_groups(const Workload& workload, std::span<const int> current) {
+  std::vector<int> group_workers(current.begin(), current.end());
+  const std::span unit_workers = std::span(group_workers).first(current.size() - workload.service_costs.size());
+  std::vector<double> loads = workload.fixed_costs;
+  for (std::size_t index = workload.service_costs.size(); index-- > 0;) {
+    // The gateways are cheap, and share the worker of the physics.
+    const int worker = index == 0 ? get_physics_worker(static_cast<int>(loads.size()))
+                                  : find_best_worker(workload, loads, workload.service_costs[index]);
+    loads[worker] += workload.service_costs[index];
+    group_workers[unit_workers.size() + index] = worker;
   }
+
+  std::vector<int> free_counts = count_units(workload, loads, static_cast<int>(unit_workers.size()));
+  for (int& worker : unit_workers) {
+    if (worker >= 0 && --free_counts[worker] < 0) worker = -1;
+  }
+  // Dealing the units in turn gives each worker early and late phases, so that the LANs always have work.
+  std::size_t next_worker = 0;
+  for (int& worker : unit_workers) {
+    for (; worker < 0; next_worker = (next_worker + 1) % loads.size()) {
+      if (free_counts[next_worker] > 0 && --free_counts[next_worker] >= 0) worker = static_cast<int>(next_worker);
+    }
+  }
+  return group_workers;
 }
 
 }  // namespace peerex

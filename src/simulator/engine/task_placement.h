@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <span>
 #include <vector>
 
 #include "config/layout.h"
@@ -8,28 +9,34 @@
 
 namespace peerex {
 
-/// For nodes in the simulator's process. A step is cheaper than moving its frames to another core, so each worker gets
-/// whole units.
-[[nodiscard]] WorkerAssignment assign_units(const Layout& layout, int job_count);
+/// For nodes in the simulator's process. The LANs are the bottleneck from about five units for each worker.
+[[nodiscard]] WorkerAssignment assign_threads(const Layout& layout, int job_count);
 
-/// For a process per node. Context switches dominate, so the nodes that are due together are spread over all workers,
-/// and each worker is pinned.
+/// For a process per node. Each worker is pinned, and its nodes' processes with it.
 [[nodiscard]] WorkerAssignment assign_processes(const Layout& layout, int job_count);
 
-/// The index of the worker that runs each part of the simulation.
-struct TaskPlacement {
-  /// The LANs and the physics run on the first three workers, which the two assignments keep free if cores are
-  /// plentiful.
-  TaskPlacement(const Layout& layout, const WorkerAssignment& assignment);
+/// The LANs and the physics run on the first three workers.
+[[nodiscard]] inline int get_lan_worker(LanId lan, int worker_count) { return lan % worker_count; }
+[[nodiscard]] inline int get_physics_worker(int worker_count) { return int{kLanCount} % worker_count; }
 
-  std::vector<int> node_workers;
-  std::array<int, kLanCount> lan_workers{};
-  /// A LAN is split if its entry differs from that of lan_workers, which needs the first five workers to have no
-  /// nodes, and each unit to have one worker.
-  std::array<int, kLanCount> up_stage_workers{};
-  int physics_worker = 0;
-  /// Indexed by UnitId.
-  std::vector<int> tracker_workers;
+/// What the parts of a simulation cost, in any one unit of time.
+struct Workload {
+  /// Of one unit.
+  double unit_cost = 1;
+  /// Of the gateways, and then of each archive.
+  std::vector<double> service_costs;
+  /// For each worker, that of its LAN or physics.
+  std::vector<double> fixed_costs;
+  /// For each worker, the share of its core that it gets.
+  std::vector<double> speeds;
 };
+
+/// Returns the time that the slowest worker needs. `group_workers` has the worker of each unit and then of each
+/// service.
+[[nodiscard]] double compute_makespan(const Workload& workload, std::span<const int> group_workers);
+
+/// Returns the group_workers with the least makespan that differ least from `current`, in which -1 is no worker yet.
+/// A worker that has other work gets a unit only if that shortens the makespan, because every unit waits for that work.
+[[nodiscard]] std::vector<int> balance_groups(const Workload& workload, std::span<const int> current);
 
 }  // namespace peerex

@@ -31,11 +31,12 @@ WorkerPool::WorkerPool(std::span<const int> worker_cpus) : workers_(worker_cpus.
 WorkerPool::~WorkerPool() {
   is_closing_ = true;
   wake_workers(false);
+  pin_thread(-1);
   sched_setaffinity(0, sizeof original_affinity_, &original_affinity_);
 }
 
 void WorkerPool::add_task(int worker_index, Task& task, bool is_central) {
-  workers_[worker_index].tasks.push_back(&task);
+  (is_central ? workers_[worker_index].central_tasks : workers_[worker_index].tasks).push_back(&task);
   workers_[worker_index].is_central |= is_central;
 }
 
@@ -57,14 +58,25 @@ void WorkerPool::interrupt() {
 void WorkerPool::run_tasks(Worker& worker) try {
   const std::function<bool()> poll_tasks = [&] {
     bool has_advanced = false;
+    for (Task* task : worker.central_tasks) {
+      const auto start_time = std::chrono::steady_clock::now();
+      if (!task->poll()) continue;
+      has_advanced = true;
+      wake_workers(false);
+      worker.central_time += std::chrono::steady_clock::now() - start_time;
+    }
     for (Task* task : worker.tasks) {
       if (!task->poll()) continue;
       has_advanced = true;
-      wake_workers(!worker.is_central);
+      wake_workers(true);
     }
     return has_advanced || is_interrupted_;
   };
-  while (!is_interrupted_ && !std::ranges::all_of(worker.tasks, &Task::is_finished)) wait_until(worker, poll_tasks);
+  const auto is_finished = [&] {
+    return std::ranges::all_of(worker.tasks, &Task::is_finished) &&
+           std::ranges::all_of(worker.central_tasks, &Task::is_finished);
+  };
+  while (!is_interrupted_ && !is_finished()) wait_until(worker, poll_tasks);
 } catch (...) {
   const std::scoped_lock lock(error_mutex_);
   if (!error_) error_ = std::current_exception();

@@ -10,6 +10,7 @@
 #include <mutex>
 #include <span>
 #include <thread>
+#include <utility>
 #include <vector>
 
 namespace peerex {
@@ -44,12 +45,19 @@ class WorkerPool {
     return workers_[worker_index].idle_time;
   }
 
+  /// Returns the time that the worker has spent on central tasks since the last call. Only between segments.
+  [[nodiscard]] std::chrono::nanoseconds take_central_time(int worker_index) {
+    return std::exchange(workers_[worker_index].central_time, {});
+  }
+
  private:
   struct Worker {
     alignas(64) std::atomic<int> is_sleeping = 0;
     bool is_central = false;
     std::vector<Task*> tasks;
+    std::vector<Task*> central_tasks;
     alignas(64) std::chrono::nanoseconds spin_time{};
+    std::chrono::nanoseconds central_time{};
     std::atomic<std::chrono::nanoseconds> idle_time{};
   };
 

@@ -52,6 +52,9 @@ void NetworkMonitor::start_analysis() {
 
 void NetworkMonitor::attach_lans(SimulationControl& control) {
   if (!analysis_.get().is_accepted()) options_.on_warning(format_analysis_warning(analysis_.get()));
+  // The emulator keeps time in whole nanoseconds, and the analysis does not.
+  if (const double bound_us = analysis_.get().get_latency_bound_us(); bound_us != kUnbounded)
+    control.set_control_latency_bound(from_us(bound_us) + kMicrosecond);
   tracer_.emplace(plant_, flows_, std::array{&control.get_lan(0), &control.get_lan(1)});
   for (LinkCapture& capture : captures_) capture.attach(control.get_lan(capture.get_lan()));
 }

@@ -21,8 +21,8 @@ class NetworkMonitor {
 
   /// Starts the delay analysis, on a thread of its own if the run has several jobs.
   void start_analysis();
-  /// Awaits the analysis and warns if it does not accept the plant. Starts the captures and the tracing of control
-  /// messages.
+  /// Awaits the analysis, warns if it does not accept the plant, and gives its bound to the simulation. Starts the
+  /// captures and the tracing of control messages.
   void attach_lans(SimulationControl& control);
   /// Must be called regularly while no LAN advances, which bounds the memory of the tracing.
   void collect_events();

@@ -23,11 +23,9 @@ namespace {
 constexpr std::size_t kMinPipelinedWorkerCount = 5;
 constexpr Cycle kMaxInjectionDelayCycleCount = 4;
 
-/// With few workers every core is busy anyway, and long windows and batches cost the least.
-SchedulingPolicy choose_policy(Runtime runtime, std::size_t worker_count) {
-  if (worker_count < kMinPipelinedWorkerCount) return {};
-  if (runtime == Runtime::kInprocess) return {.max_batch_size = 16, .max_window_ns = 120 * kMicrosecond};
-  return {.max_batch_size = 1, .max_window_ns = 100 * kMicrosecond};
+/// With few workers every core is busy anyway, and long windows cost the least.
+SchedulingPolicy choose_policy(std::size_t worker_count) {
+  return {.max_window_ns = worker_count < kMinPipelinedWorkerCount ? kSecond : 250 * kMicrosecond};
 }
 
 nlohmann::json describe_pacing(double speed, const DurationHistogram& lags) {
@@ -71,8 +69,9 @@ std::future<void> record_run(const Scenario& scenario, const RunOptions& options
   ProcessStatistics processes;
   SimulationOptions simulation = options.simulation;
   const int job_count = std::min(options.job_count, static_cast<int>(get_allowed_cpus().size()));
-  simulation.assignment = (is_lockstep ? assign_processes : assign_units)(plant.layout, job_count);
-  simulation.policy = options.policy.value_or(choose_policy(options.runtime, simulation.assignment.worker_cpus.size()));
+  simulation.assignment = (is_lockstep ? assign_processes : assign_threads)(plant.layout, job_count);
+  simulation.policy = options.policy.value_or(choose_policy(simulation.assignment.worker_cpus.size()));
+  if (options.edit_assignment) options.edit_assignment(simulation.assignment);
   if (!simulation.create_executor) {
     simulation.create_executor =
         is_lockstep ? make_process_executor(options.transport, &processes) : make_inprocess_executor;
@@ -120,7 +119,10 @@ std::future<void> record_run(const Scenario& scenario, const RunOptions& options
   info.duration_ns = result.duration_ns;
   info.process_count = is_lockstep ? processes.process_count : 1;
   info.details["step_cpu"] = describe_step_times(plant, result.step_times);
-  info.details["simulator"] = {{"worker_busy_pct", result.worker_busy_pct}, {"window_count", result.window_count}};
+  info.details["simulator"] = {{"worker_busy_pct", result.worker_busy_pct},
+                               {"window_count", result.window_count},
+                               {"predicted_packet_count", result.predicted_packet_count},
+                               {"emulated_packet_count", result.emulated_packet_count}};
   if (simulation.speed > 0) info.details["pacing"] = describe_pacing(simulation.speed, result.lags);
   if (is_lockstep) {
     info.details["transport"] = {{"name", get_name(options.transport)},

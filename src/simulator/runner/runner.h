@@ -17,7 +17,7 @@ struct RunOptions {
   std::filesystem::path output_directory;
   ExistingRun existing_run = ExistingRun::kRefuse;
   Runtime runtime = Runtime::kInprocess;
-  Transport transport = Transport::kUdp;
+  Transport transport = Transport::kUnix;
   /// The most threads to use. With 1, the simulation stays on the calling thread, and several can run in parallel.
   int job_count = 1;
   HistoryOptions history;
@@ -38,6 +38,9 @@ struct RunOptions {
   std::function<void(RunInfo&)> edit_run_info;
   /// Ends a run that waits for other hosts.
   std::stop_token stop;
+
+  /// Optional; changes the number of workers or their first nodes.
+  std::function<void(WorkerAssignment&)> edit_assignment;
   /// Replaces the policy that suits the runtime and the number of workers.
   std::optional<SchedulingPolicy> policy;
   /// The runner sets `assignment`, `policy` and, unless it is given, `create_executor`.

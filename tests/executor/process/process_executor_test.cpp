@@ -98,7 +98,8 @@ class ProcessExecutor : public testing::TestWithParam<Transport> {
   pid_t process_id_ = 0;
 };
 
-INSTANTIATE_TEST_SUITE_P(, ProcessExecutor, testing::Values(Transport::kUdp, Transport::kSharedMemory),
+INSTANTIATE_TEST_SUITE_P(, ProcessExecutor,
+                         testing::Values(Transport::kUnix, Transport::kUdp, Transport::kSharedMemory),
                          [](const auto& parameter) { return std::string(get_name(parameter.param)); });
 
 // The large replies overflow the worker's receive buffer, so UDP also loses datagrams here.
@@ -108,6 +109,23 @@ TEST_P(ProcessExecutor, CarriesStepsUpToTheLargestSize) {
     expect_echoes(*executor_, kNodeCount, ++step_number, frame_count);
   }
   EXPECT_EQ(read_file(fmt::format("/proc/{}/comm", process_id_)), "peerex:u01.c2\n");
+}
+
+TEST_P(ProcessExecutor, RunsTwoStepsOfANodeInOrderAndFailsBothTogether) {
+  const std::vector<std::byte> payload(301, std::byte{7});
+  const std::array<ReceivedFrame, 2> frames{{{payload.data(), 301, 0}, {payload.data(), 11, 1}}};
+  std::array<StepRequest, 2> requests{
+      {{.node = kNode, .input = {.frames = {&frames[0], 1}}}, {.node = kNode, .input = {.frames = {&frames[1], 1}}}}};
+  RecordingSink sink;
+  executor_->run_steps(0, requests, sink);
+  EXPECT_EQ(sink.outputs.at(kNode).firing->cycle, 2);
+  EXPECT_EQ(sink.outputs.at(kNode).frames.get_payloads().size(), 11);
+
+  requests.back().input.cycle = kWriteAndKill;
+  sink = {};
+  executor_->run_steps(0, requests, sink);
+  EXPECT_THAT(sink.outputs, testing::IsEmpty());
+  EXPECT_THAT(sink.failures, ElementsAre(Pair(kNode, ProcessChange::kKilled)));
 }
 
 TEST_P(ProcessExecutor, StalledStepIsNamedButIsNoFailureAndRunsOnce) {

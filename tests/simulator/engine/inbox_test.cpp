@@ -15,20 +15,22 @@ constexpr TimeNs kBackgroundPollNs = 350 * kMicrosecond;
 class InboxTest : public testing::Test {
  protected:
   InboxTest() {
-    inbox_.attach_due_frames(due_frames_, 0, kBackgroundPollNs);
-    sibling_.attach_due_frames(due_frames_, 1, kBackgroundPollNs);
+    inbox_.attach_predicted_frames(predicted_frames_, 0);
+    sibling_.attach_predicted_frames(predicted_frames_, 1);
   }
 
-  Delivery make_delivery(std::uint8_t value, TimeNs arrival_time_ns, TrafficClass traffic_class) {
+  Delivery make_delivery(std::uint8_t value, TimeNs arrival_time_ns, TrafficClass traffic_class,
+                         TimeNs publish_time_ns = 0, FlowId flow = 0) {
     const std::byte payload{value};
-    return {&arena_.create_packet(0, {.size = 1}, &payload), arrival_time_ns, 0, traffic_class};
+    return {&arena_.create_packet(publish_time_ns, {.flow = flow, .size = 1}, &payload), arrival_time_ns, 0,
+            traffic_class};
   }
 
   std::vector<int> run_step(TimeNs latch_ns) { return run_step(inbox_, latch_ns); }
 
   static std::vector<int> run_step(Inbox& inbox, TimeNs latch_ns) {
     std::vector<int> values;
-    std::vector<ReceivedFrame> buffer(Inbox::kMaxFrameCount);
+    std::vector<ReceivedFrame> buffer(Inbox::kMaxFrameCount + 1);
     for (const ReceivedFrame& frame : inbox.collect_frames(latch_ns, buffer.data()))
       values.push_back(std::to_integer<int>(*frame.data));
     inbox.consume_frames(latch_ns);
@@ -36,9 +38,9 @@ class InboxTest : public testing::Test {
   }
 
   PacketArena arena_;
-  DueFrames due_frames_;
-  Inbox inbox_;
-  Inbox sibling_;
+  PredictedFrames predicted_frames_;
+  Inbox inbox_{kBackgroundPollNs};
+  Inbox sibling_{kBackgroundPollNs};
 };
 
 TEST_F(InboxTest, PollsBackgroundFramesBeforeTheLatch) {
@@ -51,24 +53,31 @@ TEST_F(InboxTest, PollsBackgroundFramesBeforeTheLatch) {
   EXPECT_THAT(run_step(2 * kMillisecond), ElementsAre(4, 2));
 }
 
-TEST_F(InboxTest, EachNodeGetsASharedFrameOnceAndOnlyIfItIsDue) {
-  const auto offer_frame = [&](std::uint8_t value, TimeNs arrival_time_ns) {
-    Delivery delivery = make_delivery(value, arrival_time_ns, TrafficClass::kControl);
-    delivery.receiver_count = 2;
-    return due_frames_.add_delivery(delivery, 0, 0, 0b11);
+TEST_F(InboxTest, OrdersControlFramesByLanPublishTimeAndSourceWhetherPredictedOrNot) {
+  const auto predict_frame = [&](std::uint8_t value, TimeNs publish_ns, FlowId flow, std::uint8_t mask_a,
+                                 std::uint8_t mask_b) {
+    const Delivery delivery = make_delivery(value, 0, TrafficClass::kControl, publish_ns, flow);
+    predicted_frames_.add_entry({delivery.packet, publish_ns + 10, {mask_a, mask_b}});
   };
-  inbox_.set_due_time(10);
-  sibling_.set_due_time(30);
-  EXPECT_EQ(offer_frame(1, 10), 0);
-  EXPECT_EQ(offer_frame(2, 11), 0b01);
-  EXPECT_THAT(run_step(10), ElementsAre(1));
-  inbox_.set_due_time(40);
-  EXPECT_EQ(offer_frame(3, 20), 0);
-  inbox_.add_delivery(make_delivery(4, 21, TrafficClass::kControl), 0, false);
-  EXPECT_EQ(offer_frame(5, 22), 0b01);
+  predict_frame(4, 2, 7, 0b11, 0b00);
+  predict_frame(1, 1, 5, 0b11, 0b01);
+  predict_frame(5, 30, 5, 0b11, 0b00);
+  inbox_.add_delivery(make_delivery(3, 5, TrafficClass::kControl, 2, 6), 0, false);
+  inbox_.add_delivery(make_delivery(2, 9, TrafficClass::kControl, 1, 6), 0, false);
+  EXPECT_THAT(run_step(20), ElementsAre(1, 2, 3, 4, 1));
   inbox_.copy_payloads();
-  EXPECT_THAT(run_step(sibling_, 30), ElementsAre(1, 2, 3, 5));
-  EXPECT_THAT(run_step(40), ElementsAre(3, 4));
+  EXPECT_THAT(run_step(sibling_, 40), ElementsAre(1, 4, 5));
+  predicted_frames_.discard_arrived(40);
+  EXPECT_THAT(run_step(40), ElementsAre(5));
+}
+
+TEST_F(InboxTest, SecondStepOfAPairGetsOnlyLaterFrames) {
+  inbox_.add_delivery(make_delivery(1, 0, TrafficClass::kStatus), 0, false);
+  inbox_.add_delivery(make_delivery(2, kMillisecond, TrafficClass::kStatus), 0, false);
+  std::vector<ReceivedFrame> buffer(Inbox::kMaxFrameCount + 1);
+  const std::span frames = inbox_.collect_frames(2 * kMillisecond, buffer.data(), kMillisecond);
+  ASSERT_EQ(frames.size(), 1);
+  EXPECT_EQ(*frames.front().data, std::byte{2});
 }
 
 TEST_F(InboxTest, CorruptsOnlyItsOwnCopy) {

@@ -1,5 +1,8 @@
 // The history must not depend on how the simulator divides its work.
+#include <gmock/gmock.h>
+
 #include "campaign/schedule.h"
+#include "history/run_info.h"
 #include "tests/support/plant_run.h"
 
 namespace peerex {
@@ -9,6 +12,7 @@ namespace {
 constexpr std::string_view kEveryFault = R"(
   duration_ms = 400
   plant.unit_count = 5
+  timing.background_poll_us = 1875
   discovery.scope = "plant"
   operators = { client_count = 4, rate_per_s = 200 }
   recorder = { pre_trigger_ms = 50, post_trigger_ms = 100 }
@@ -37,33 +41,77 @@ void use_five_workers(WorkerAssignment& assignment) {
   for (int node = 0; node < std::ssize(assignment.node_workers); ++node) assignment.node_workers[node] = node % 5;
 }
 
-/// Five workers without nodes give each LAN two threads.
-void use_split_lans(WorkerAssignment& assignment) {
-  assignment.worker_cpus.insert(assignment.worker_cpus.end(), 5, -1);
-  for (int& worker : assignment.node_workers) worker += 5;
-}
+/// Without control frames off their schedule, the delay bound holds and the simulator predicts their fate.
+constexpr std::string_view kPredictableFaults = R"(
+  duration_ms = 300
+  plant.unit_count = 5
+  timing.background_poll_us = 1875
+  operators = { client_count = 4, rate_per_s = 500 }
+  event = [
+    { at_ms = 5, type = "pause", target = ["u01.c1", "u01.s1"], duration_ms = 4.37, repeat_count = 25, repeat_interval_ms = 11.041 },
+    { at_ms = 6, type = "crash", target = ["u02.c2", "u02.b2", "u02.s2"], duration_ms = 5.3, repeat_count = 20, repeat_interval_ms = 14.051 },
+    { at_ms = 7, type = "link_down", target = "a.hall/up", direction = "in", duration_ms = 7.1, repeat_count = 14, repeat_interval_ms = 19.071 },
+    { at_ms = 9.2, type = "isolate", target = "u03.c1", from = ["u03.b[1-3]", "u03.s2"], duration_ms = 100 },
+    { at_ms = 20, type = "link_noise", target = ["?.*/up", "u04.*/b"], loss_ratio = 0.05, corrupt_ratio = 0.1, duration_ms = 200 },
+    { at_ms = 30.5, type = "pause", target = ["u05.c1", "u05.b3", "gateway1"], duration_ms = 150 },
+    { at_ms = 120.6, type = "switch_reboot", target = "b.rack2", duration_ms = 50 },
+    { at_ms = 200, type = "crash", target = "u04.b*", duration_ms = 30 },
+    { at_ms = 240, type = "pause", target = "u04.c*", duration_ms = 30 },
+  ])";
 
 class ScheduleIndependence : public testing::TestWithParam<std::vector<std::string>> {};
 
-TEST_P(ScheduleIndependence, EveryScheduleGivesTheDigestOfTheCausalOne) {
-  const Scenario scenario = parse_scenario(kEveryFault, GetParam());
+constexpr SchedulingPolicy kCausalPolicy{.max_window_ns = 10 * kMicrosecond, .runs_steps_early = false};
+
+void expect_digest_of_causal_schedule(const Scenario& scenario) {
   const auto get_digest = [&](const RunOptions& options) { return PlantRun(scenario, options).get_result().digest; };
-  const std::string expected =
-      get_digest({.policy = {{1, 10 * kMicrosecond, false}}, .simulation = {.callback_interval_cycles = 1}});
+  const std::string expected = get_digest({.policy = kCausalPolicy, .simulation = {.callback_interval_cycles = 1}});
   ASSERT_FALSE(expected.empty());
 
   EXPECT_EQ(get_digest({}), expected);
-  EXPECT_EQ(get_digest({.job_count = 2}), expected);
-  EXPECT_EQ(get_digest({.edit_assignment = use_split_lans, .policy = {{16, 120 * kMicrosecond}}}), expected);
-  EXPECT_EQ(get_digest({.edit_assignment = use_five_workers, .policy = {{3, 70 * kMicrosecond}}}), expected);
+  EXPECT_EQ(get_digest({.policy = {{.predicts_control = false}}}), expected);
+  EXPECT_EQ(get_digest({.policy = {{.pairs_steps = false}}, .simulation = {.callback_interval_cycles = 3}}), expected);
+  EXPECT_EQ(get_digest({.edit_assignment = use_five_workers, .policy = {{70 * kMicrosecond}}}), expected);
   EXPECT_EQ(get_digest({.runtime = Runtime::kLockstep, .job_count = 2}), expected);
+  EXPECT_EQ(
+      get_digest({.runtime = Runtime::kLockstep, .transport = Transport::kUdp, .policy = {{.batches_groups = true}}}),
+      expected);
   EXPECT_EQ(get_digest({.runtime = Runtime::kLockstep, .transport = Transport::kSharedMemory}), expected);
+}
+
+TEST_P(ScheduleIndependence, HoldsUnderEveryFault) {
+  expect_digest_of_causal_schedule(parse_scenario(kEveryFault, GetParam()));
+}
+
+TEST_P(ScheduleIndependence, HoldsUnderPredictableFaults) {
+  expect_digest_of_causal_schedule(parse_scenario(kPredictableFaults, GetParam()));
+}
+
+TEST(Prediction, CoversNearlyAllControlPacketsUnderPredictableFaults) {
+  nlohmann::json simulator;
+  const PlantRun run(parse_scenario(kPredictableFaults),
+                     {.edit_run_info = [&](RunInfo& info) { simulator = info.details["simulator"]; }});
+  EXPECT_GT(simulator["predicted_packet_count"].get<int>(), 5 * simulator["emulated_packet_count"].get<int>());
+  EXPECT_GT(simulator["emulated_packet_count"], 0);
+}
+
+TEST(Prediction, ThatTheLansContradictEndsTheRun) {
+  const Scenario scenario = parse_scenario("duration_ms = 20\nplant.unit_count = 1");
+  const Event cut =
+      parse_events(R"(event = [{ at_ms = 0, type = "link_down", target = "u01.c1/a" }])", scenario.plant).front();
+  RunOptions options;
+  options.simulation.on_cycle = [&](SimulationControl& control) {
+    control.get_lan(0).set_active_events(std::array{&cut});
+  };
+  EXPECT_THAT([&] { PlantRun(scenario, options); },
+              testing::ThrowsMessage<std::logic_error>(testing::HasSubstr("as predicted")));
 }
 
 INSTANTIATE_TEST_SUITE_P(Plants, ScheduleIndependence,
                          testing::ValuesIn(std::vector<std::vector<std::string>>{
                              {},
-                             {"start=cold", "timing.clock_error_us=0"},
+                             {"start=cold", "timing.clock_error_us=0", "timing.background_poll_us=1000"},
+                             {"timing.background_poll_us=350", "timing.stagger=false"},
                              {"network.link_rate_mbit_s=100", "network.priority_queues=false",
                               "network.shaping=false"}}));
 
@@ -71,11 +119,14 @@ class RandomSchedule : public testing::TestWithParam<int> {};
 
 // Campaigns run each plant on one thread, so only this test shows their faults to several.
 // GTEST_RANDOM_SEED selects other schedules.
-TEST_P(RandomSchedule, GivesTheSameDigestOnOneThreadAndOnFive) {
+TEST_P(RandomSchedule, GivesTheCausalDigestOnOneThreadAndOnFive) {
   const Scenario scenario = generate_schedule(GTEST_FLAG_GET(random_seed), GetParam()).scenario;
-  EXPECT_EQ(
-      PlantRun(scenario, {.edit_assignment = use_five_workers, .policy = {{3, 90 * kMicrosecond}}}).get_result().digest,
-      PlantRun(scenario).get_result().digest);
+  const std::string expected = PlantRun(scenario, {.policy = {{.runs_steps_early = false}}}).get_result().digest;
+  EXPECT_EQ(PlantRun(scenario).get_result().digest, expected);
+  const RunOptions five_workers{.runtime = GetParam() % 2 == 0 ? Runtime::kInprocess : Runtime::kLockstep,
+                                .transport = static_cast<Transport>(GetParam() % 3),
+                                .edit_assignment = use_five_workers};
+  EXPECT_EQ(PlantRun(scenario, five_workers).get_result().digest, expected);
 }
 
 INSTANTIATE_TEST_SUITE_P(Runs, RandomSchedule, testing::Range(0, 8));
@@ -86,16 +137,17 @@ TEST(Duplicates, OutliveTheWindowInWhichAnotherThreadReceivesThem) {
     plant.unit_count = 8
     event = [{ at_ms = 0, type = "link_noise", target = "?.*/up", duplicate_ratio = 0.5, duplicate_delay_us = 20 }])");
   const RunOptions slow_receivers{
-      .runtime = Runtime::kLockstep, .edit_assignment = use_five_workers, .policy = {{1, 10 * kMicrosecond}}};
+      .runtime = Runtime::kLockstep, .edit_assignment = use_five_workers, .policy = {{10 * kMicrosecond}}};
   EXPECT_EQ(PlantRun(scenario, slow_receivers).get_result().digest, PlantRun(scenario).get_result().digest);
 }
 
 // Short enough for the test preset `sanitize-threads`, which selects it by name.
-TEST(ConcurrentWorkers, GiveTheDigestOfOneThreadUnderEveryFault) {
-  const Scenario scenario = parse_scenario(kEveryFault, std::vector<std::string>{"duration_ms=200"});
-  const std::string expected = PlantRun(scenario).get_result().digest;
-  EXPECT_EQ(PlantRun(scenario, {.job_count = 2, .edit_assignment = use_split_lans}).get_result().digest, expected);
-  EXPECT_EQ(PlantRun(scenario, {.edit_assignment = use_five_workers}).get_result().digest, expected);
+TEST(ConcurrentWorkers, GiveTheDigestOfOneThread) {
+  for (const std::string_view text : {kEveryFault, kPredictableFaults}) {
+    const Scenario scenario = parse_scenario(text, std::vector<std::string>{"duration_ms=250"});
+    EXPECT_EQ(PlantRun(scenario, {.edit_assignment = use_five_workers}).get_result().digest,
+              PlantRun(scenario).get_result().digest);
+  }
 }
 
 TEST(Digest, DependsOnTheSeed) {

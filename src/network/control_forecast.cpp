@@ -1,0 +1,87 @@
+#include "network/control_forecast.h"
+
+#include <bit>
+
+namespace peerex {
+namespace {
+
+/// Returns the device and the switches between it and the root, the root included.
+std::vector<DeviceId> list_ancestors(const LanTopology& topology, DeviceId device) {
+  std::vector<DeviceId> ancestors;
+  for (; device != kNoDevice; device = topology.devices[device].parent) ancestors.push_back(device);
+  return ancestors;
+}
+
+}  // namespace
+
+ControlForecast::ControlForecast(const PlantConfig& plant, const FlowTable& flows, LanId lan, std::uint64_t seed)
+    : topology_(plant.topology[lan]),
+      flows_(flows),
+      lan_(lan),
+      seed_(seed),
+      routes_(flows.size()),
+      noisy_hops_(flows.size()),
+      port_hops_(get_port_count(topology_)) {
+  for (std::size_t flow = 0; flow < flows.size(); ++flow) {
+    if (flows[flow].traffic_class != TrafficClass::kControl) continue;
+    for (const NodeId subscriber : flows[flow].subscribers) {
+      const std::uint8_t bit = 1U << plant.layout.get_role_index(subscriber);
+      routes_[flow].uncut_mask = routes_[flow].subscriber_mask |= bit;
+      add_path(flow, subscriber, bit);
+    }
+  }
+}
+
+void ControlForecast::add_path(FlowId flow, NodeId subscriber, std::uint8_t subscriber_bit) {
+  std::vector<DeviceId> up_links = list_ancestors(topology_, flows_[flow].source);
+  std::vector<DeviceId> down_links = list_ancestors(topology_, subscriber);
+  while (up_links.back() == down_links.back()) {
+    up_links.pop_back();
+    down_links.pop_back();
+  }
+  std::uint8_t depth = 0;
+  const auto add_hop = [&](PortId port) {
+    std::vector<Hop>& hops = port_hops_[port];
+    if (hops.empty() || hops.back().flow != flow) hops.push_back({flow, 0, depth});
+    hops.back().subscriber_mask |= subscriber_bit;
+    ++depth;
+  };
+  for (const DeviceId link : up_links) add_hop(get_up_port(link));
+  for (; !down_links.empty(); down_links.pop_back()) add_hop(get_down_port(topology_, down_links.back()));
+}
+
+void ControlForecast::set_active_events(std::span<const Event* const> events) {
+  for (const FlowId flow : std::exchange(impaired_flows_, {})) {
+    routes_[flow] = {routes_[flow].subscriber_mask, routes_[flow].subscriber_mask};
+    noisy_hops_[flow].clear();
+  }
+  for (const auto& [port, condition] : resolve_lan_condition(topology_, lan_, events).ports) {
+    for (const Hop& hop : port_hops_[port]) {
+      Route& route = routes_[hop.flow];
+      impaired_flows_.push_back(hop.flow);
+      if (condition.blocks_source(flows_[hop.flow].source)) {
+        route.uncut_mask &= ~hop.subscriber_mask;
+      } else if (condition.noise != nullptr) {
+        route.is_noisy = true;
+        std::vector<NoisyHop>& hops = noisy_hops_[hop.flow];
+        hops.insert(std::ranges::upper_bound(hops, hop.depth, {}, &Hop::depth),
+                    {hop, condition.noise, derive_port_seed(seed_, lan_, port)});
+      }
+    }
+  }
+}
+
+void ControlForecast::apply_noise(const Packet& packet, PacketFate& fate) const {
+  for (const NoisyHop& hop : noisy_hops_[packet.envelope.flow]) {
+    const NoiseEffect effect =
+        draw_noise_effect(*hop.noise, hop.port_seed, get_control_frame_key(packet), packet.envelope.size);
+    if (effect.is_lost) fate.receiver_mask &= ~hop.subscriber_mask;
+    if (!effect.corrupt_bit_index) continue;
+    fate.corrupt_mask |= hop.subscriber_mask;
+    for (unsigned mask = hop.subscriber_mask; mask != 0; mask &= mask - 1)
+      fate.corrupt_bit_indices[std::countr_zero(mask)] = *effect.corrupt_bit_index;
+  }
+  fate.corrupt_mask &= fate.receiver_mask;
+}
+
+}  // namespace peerex

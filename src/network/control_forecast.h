@@ -1,0 +1,74 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "network/port_faults.h"
+
+namespace peerex {
+
+/// What one LAN does with a control packet. Bit n and index n stand for the subscriber with role index n.
+struct PacketFate {
+  /// The subscribers that get a copy, intact or not.
+  std::uint8_t receiver_mask = 0;
+  std::uint8_t corrupt_mask = 0;
+  std::array<std::uint16_t, 8> corrupt_bit_indices;
+};
+
+/// Tells, without emulating any port, which subscribers a control packet reaches on one LAN. That is right if the
+/// premises of the scheduled delay bound hold and no event begins or ends while the packet is in transit: no queue or
+/// meter then drops it, and cuts and noise depend only on the packet.
+class ControlForecast {
+ public:
+  ControlForecast(const PlantConfig& plant, const FlowTable& flows, LanId lan, std::uint64_t seed);
+
+  /// As Lan::set_active_events().
+  void set_active_events(std::span<const Event* const> events);
+
+  /// Requires a packet of a control flow, for all its subscribers. Any thread may call it.
+  [[nodiscard]] PacketFate predict_fate(const Packet& packet) const {
+    const Route& route = routes_[packet.envelope.flow];
+    PacketFate fate;
+    fate.receiver_mask = (packet.envelope.lans >> lan_ & 1) != 0 ? route.uncut_mask : 0;
+    fate.corrupt_mask = 0;
+    if (route.is_noisy) apply_noise(packet, fate);
+    return fate;
+  }
+
+ private:
+  struct Route {
+    std::uint8_t subscriber_mask = 0;
+    std::uint8_t uncut_mask = 0;
+    bool is_noisy = false;
+  };
+
+  /// A port of a flow's route, with the subscribers behind it.
+  struct Hop {
+    FlowId flow;
+    std::uint8_t subscriber_mask;
+    /// The number of ports before it.
+    std::uint8_t depth;
+  };
+
+  struct NoisyHop : Hop {
+    const Event* noise;
+    std::uint64_t port_seed;
+  };
+
+  void add_path(FlowId flow, NodeId subscriber, std::uint8_t subscriber_bit);
+  void apply_noise(const Packet& packet, PacketFate& fate) const;
+
+  const LanTopology& topology_;
+  const FlowTable& flows_;
+  LanId lan_;
+  std::uint64_t seed_;
+  /// Indexed by FlowId.
+  std::vector<Route> routes_;
+  /// Indexed by FlowId, and sorted by depth.
+  std::vector<std::vector<NoisyHop>> noisy_hops_;
+  /// Indexed by PortId.
+  std::vector<std::vector<Hop>> port_hops_;
+  std::vector<FlowId> impaired_flows_;
+};
+
+}  // namespace peerex

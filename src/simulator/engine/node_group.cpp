@@ -1,0 +1,100 @@
+#include "simulator/engine/node_group.h"
+
+namespace peerex {
+
+NodeGroup::NodeGroup(SimulatedPlant& plant, std::span<SimulatedNode> nodes, RequestSource request_source)
+    : plant_(plant), nodes_(nodes), request_source_(std::move(request_source)) {
+  for (SimulatedNode& node : nodes) {
+    if (roles_.empty() || roles_.back().role != node.role) roles_.push_back({node.role, {&node, 0}});
+    roles_.back().nodes = {roles_.back().nodes.data(), &node + 1};
+    node.group = this;
+  }
+  if (nodes.front().unit != kNoUnit) predictor_.emplace(plant, nodes.front().unit);
+}
+
+void NodeGroup::read_timers() {
+  next_latch_ns_ = next_release_ns_ = next_firing_ns_ = kNever;
+  for (RoleNodes& role : roles_) {
+    const TimeNs previous_latch_ns = std::exchange(role.next_latch_ns, kNever);
+    role.next_control_ns = kNever;
+    for (const SimulatedNode& node : role.nodes) {
+      if (node.timer.is_stopped()) continue;
+      role.next_latch_ns = std::min(role.next_latch_ns, node.timer.get_latch_ns());
+      role.next_control_ns =
+          std::min(role.next_control_ns,
+                   node.is_control_slot() ? node.timer.get_release_ns() : node.timer.get_following_release_ns());
+    }
+    if (predictor_ && role.role != NodeRole::kSensor &&
+        (role.next_latch_ns != previous_latch_ns || previous_latch_ns == kNever))
+      predictor_->discard_consumed_frames(role.role);
+    const TimeNs release_ns = std::min(kNever, role.next_latch_ns + role.nodes.front().timer.get_execution_ns());
+    next_latch_ns_ = std::min(next_latch_ns_, role.next_latch_ns);
+    next_release_ns_ = std::min(next_release_ns_, release_ns);
+    if (role.role == NodeRole::kBridge) next_firing_ns_ = release_ns;
+  }
+}
+
+TimeNs NodeGroup::find_control_limit_ns(NodeRole role, const Progress& progress) const {
+  // Babble can reach any node, and the LANs make it up themselves.
+  if (progress.copies_resolved_ns <= plant_.last_babble_ns) return -kNever;
+  if (!predictor_) return kNever;
+  const RoleNodes& controllers = get_role(NodeRole::kController);
+  if (role == NodeRole::kSensor) {
+    // Samples of a later cycle would keep the controllers from running ahead of the LANs.
+    return plant_.prediction_end_ns > plant_.segment_end_ns - plant_.cycle_ns ? kNever : controllers.next_latch_ns;
+  }
+  if (progress.copies_resolved_ns <= predictor_->get_last_emulated_ns(role)) return -kNever;
+  if (role == NodeRole::kBridge) return controllers.next_control_ns;
+  return std::ranges::min_element(roles_, {}, &RoleNodes::next_control_ns)->next_control_ns;
+}
+
+TimeNs NodeGroup::find_latch_limit_ns(const RoleNodes& role, const Progress& progress, bool runs_steps_early) const {
+  TimeNs limit_ns = progress.network_ns;
+  if (runs_steps_early)
+    limit_ns = std::clamp(find_control_limit_ns(role.role, progress), limit_ns, limit_ns + plant_.background_poll_ns);
+  if (role.role == NodeRole::kSensor || role.role == NodeRole::kBridge) {
+    limit_ns = std::min(
+        limit_ns, progress.physics_ns - 1 - plant_.physics.get_reading_time_ns(role.role, nodes_.front().unit, 0));
+  }
+  return std::min(limit_ns, plant_.segment_end_ns - 1);
+}
+
+bool NodeGroup::is_first_of_pair(const SimulatedNode& node) const {
+  const TimeNs latch_ns = node.timer.get_latch_ns();
+  // The controllers' next step needs a bridge's witness, and the bridge's next step needs their commands.
+  const bool is_independent =
+      node.role == NodeRole::kSensor || (node.role == NodeRole::kBridge && !node.is_control_slot());
+  return is_independent && node.timer.get_cycle() % 2 == 0 && !node.has_fault && node.timer.is_periodic() &&
+         latch_ns >= plant_.pairing_start_ns.load(std::memory_order_relaxed) &&
+         latch_ns + plant_.cycle_ns < plant_.segment_end_ns;
+}
+
+bool NodeGroup::select_steps(const Progress& progress, bool runs_steps_early, std::vector<ReadyStep>& steps) {
+  const std::size_t step_count = steps.size();
+  for (const RoleNodes& role : roles_) {
+    if (role.next_latch_ns > progress.network_ns + plant_.background_poll_ns) continue;
+    TimeNs limit_ns = find_latch_limit_ns(role, progress, runs_steps_early);
+    if (role.next_latch_ns > limit_ns) continue;
+    if (request_source_) limit_ns = std::min(limit_ns, request_source_(role.next_latch_ns) - 1);
+    for (const SimulatedNode& node : role.nodes) {
+      const bool is_pair = is_first_of_pair(node);
+      if (node.timer.get_latch_ns() + (is_pair ? plant_.cycle_ns : 0) <= limit_ns)
+        steps.push_back({static_cast<NodeId>(&node - plant_.nodes.data()), is_pair});
+    }
+  }
+  return steps.size() != step_count;
+}
+
+std::deque<NodeGroup> make_node_groups(SimulatedPlant& plant, NodeGroup::RequestSource request_source) {
+  const Layout& layout = plant.scenario.plant.layout;
+  const std::size_t unit_size = layout.get_nodes_per_unit();
+  std::deque<NodeGroup> groups;
+  for (int unit = 0; unit < layout.unit_count; ++unit)
+    groups.emplace_back(plant, std::span(plant.nodes).subspan(unit * unit_size, unit_size));
+  groups.emplace_back(plant, plant.get_nodes(NodeRole::kGateway, kNoUnit), std::move(request_source));
+  for (SimulatedNode& archive : plant.get_nodes(NodeRole::kArchive, kNoUnit))
+    groups.emplace_back(plant, std::span(&archive, 1));
+  return groups;
+}
+
+}  // namespace peerex
