@@ -69,8 +69,11 @@ std::string format_topology(const PlantConfig& plant) {
   for (LanId lan = 0; lan < kLanCount; ++lan) {
     const std::vector<Device>& devices = plant.topology[lan].devices;
     for (std::size_t index = 0; index < devices.size(); ++index) {
-      text += format_difference(write_link(devices[index]), write_link(default_topology[lan].devices.at(index)),
-                                "link." + format_toml_string(devices[index].link_name));
+      const Device& device = devices[index];
+      const Device& default_device = default_topology[lan].devices.at(index);
+      if (device.delay_ns == default_device.delay_ns && device.rate_mbit_s == default_device.rate_mbit_s) continue;
+      text += format_difference(write_link(device), write_link(default_device),
+                                "link." + format_toml_string(device.link_name));
     }
   }
   return text;
