@@ -28,14 +28,10 @@ IntervalSet find_lost_bindings(const UnitEvidence& evidence, NodeId node) {
       std::min<Cycle>(std::ssize(evidence.station.attempts[evidence.unit]), kRememberedRequestCount) / 8;
   const TimeNs copy_ns = (kCopyCycleCount + page_count) * evidence.cycle_ns + 8 * from_us(timing.background_poll_us) +
                          2 * from_us(timing.disk_sync_us);
+  const DurationIndex copies(copying, copy_ns);
   IntervalSet lost;
   for (const auto& [event, interval] : faults.get_node(node).spans) {
-    if (event->disk == DiskState::kKept) continue;
-    TimeNs end_ns = kNever;
-    for (const TimeInterval& contact : copying& IntervalSet{{interval.end_ns, kNever}}) {
-      if (contact.get_duration_ns() >= copy_ns) end_ns = std::min(end_ns, contact.start_ns + copy_ns);
-    }
-    lost.add({interval.start_ns, end_ns});
+    if (event->disk != DiskState::kKept) lost.add({interval.start_ns, copies.find_end(interval.end_ns)});
   }
   return lost;
 }

@@ -90,6 +90,8 @@ void FaultTimeline::add_node_fault(const EventSpan& span) {
   NodeFaults& node = nodes_[span.event->target];
   const EventType type = span.event->type;
   node.spans.push_back(span);
+  if (type == EventType::kSlow || type == EventType::kBabble || type == EventType::kClockError)
+    node.timing_spans.push_back(span);
   // The outputs that a slow node delayed, and the writes that a slow disk did, are outstanding for delay_us longer.
   const TimeInterval effect{span.interval.start_ns, span.interval.end_ns + from_us(span.event->delay_us)};
   node.faulted.add(effect);
@@ -141,12 +143,18 @@ IntervalSet FaultTimeline::find_isolations(NodeId node, Direction direction, Nod
   return isolations;
 }
 
-IntervalSet FaultTimeline::find_outages(NodeId sender, NodeId receiver) const {
+const IntervalSet& FaultTimeline::find_outages(NodeId sender, NodeId receiver) const {
+  static const IntervalSet kNoOutages;
+  if (!has_faults_on_both_lans_ && nodes_[sender].spans.empty() && nodes_[receiver].spans.empty()) return kNoOutages;
+  std::unique_lock lock(outage_mutex_);
+  if (const auto entry = outages_.find({sender, receiver}); entry != outages_.end()) return entry->second;
+  lock.unlock();
   IntervalSet outages = find_isolations(sender, Direction::kOut, receiver);
   outages |= find_isolations(receiver, Direction::kIn, sender);
   if (has_faults_on_both_lans_)
     outages |= find_lan_outages(0, sender, receiver) & find_lan_outages(1, sender, receiver);
-  return outages;
+  lock.lock();
+  return outages_.try_emplace({sender, receiver}, std::move(outages)).first->second;
 }
 
 IntervalSet FaultTimeline::find_mutual_outages(NodeId first, NodeId second) const {

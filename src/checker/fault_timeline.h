@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+#include <mutex>
 #include <vector>
 
 #include "checker/interval_set.h"
@@ -24,6 +26,8 @@ struct EventSpan {
 /// The faults that target one node.
 struct NodeFaults {
   std::vector<EventSpan> spans;
+  /// Those of `spans` that are slow, babble or clock_error.
+  std::vector<EventSpan> timing_spans;
   /// A fault of any type. Here and in `crashed`, a cold start counts as a crash that ends at time 0.
   IntervalSet faulted;
   IntervalSet crashed;
@@ -50,7 +54,8 @@ class FaultTimeline {
   [[nodiscard]] const IntervalSet& get_equipment_faults() const { return equipment_faults_; }
 
   /// Returns the publish times at which no path from `sender` to `receiver` works for the whole deadline.
-  [[nodiscard]] IntervalSet find_outages(NodeId sender, NodeId receiver) const;
+  /// Thread-safe; each pair's result is computed once.
+  [[nodiscard]] const IntervalSet& find_outages(NodeId sender, NodeId receiver) const;
   /// Returns the outages in either direction.
   [[nodiscard]] IntervalSet find_mutual_outages(NodeId first, NodeId second) const;
 
@@ -75,6 +80,9 @@ class FaultTimeline {
   std::array<IntervalSet, kLanCount> lan_faults_;
   bool has_faults_on_both_lans_ = false;
   IntervalSet equipment_faults_;
+  mutable std::mutex outage_mutex_;
+  /// By sender and receiver.
+  mutable std::map<std::pair<NodeId, NodeId>, IntervalSet> outages_;
 };
 
 }  // namespace peerex

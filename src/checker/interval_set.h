@@ -52,6 +52,24 @@ class IntervalSet {
   std::vector<TimeInterval> intervals_;
 };
 
+/// Finds when a condition has first held without interruption for a given duration.
+class DurationIndex {
+ public:
+  /// Requires duration_ns > 0.
+  DurationIndex(const IntervalSet& condition, TimeNs duration_ns)
+      : starts_(condition.widen(0, 1 - duration_ns)), duration_ns_(duration_ns) {}
+
+  /// Counts only the time from `from_ns` on. Returns kNever if there is no such instant. O(log(intervals)).
+  [[nodiscard]] TimeNs find_end(TimeNs from_ns) const {
+    const TimeNs start_ns = std::max(starts_.find_next(from_ns).start_ns, from_ns);
+    return start_ns >= kNever ? kNever : start_ns + duration_ns_;
+  }
+
+ private:
+  IntervalSet starts_;
+  TimeNs duration_ns_;
+};
+
 /// Returns the instants that are in at least `min_count` of `sets`.
 [[nodiscard]] IntervalSet find_overlaps(std::span<const IntervalSet> sets, std::size_t min_count);
 

@@ -33,10 +33,10 @@ void PublishedCommands::load_interval(TimeInterval interval) {
 
 bool PublishedCommands::contains(Cycle cycle, double command) const {
   if (cycle < first_cycle_ || cycle >= first_cycle_ + std::ssize(commands_)) return false;
+  const auto& published = commands_[cycle - first_cycle_];
+  if (std::ranges::find(published, command) != published.end()) return true;
   for (std::size_t index = 0; index < evidence_.controllers.size(); ++index) {
-    const double published = commands_[cycle - first_cycle_][index];
-    if (published == command) return true;
-    if (!std::isnan(published) && is_injected(evidence_.controllers[index].node, cycle, command)) return true;
+    if (!std::isnan(published[index]) && is_injected(evidence_.controllers[index].node, cycle, command)) return true;
   }
   return !std::isnan(command) && superseded_commands_.contains({cycle, command});
 }

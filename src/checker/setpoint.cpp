@@ -34,7 +34,12 @@ class TargetChecker {
         log_(log),
         refused_attempts_(std::move(refused_attempts)) {
     for (const RequestAttempt& attempt : station_.attempts[evidence.unit]) {
-      attempts_by_value_[get_value_key(attempt.request.value_pu)].push_back(&attempt);
+      const std::uint64_t value_key = get_value_key(attempt.request.value_pu);
+      if (refused_attempts_.contains(&attempt)) {
+        refused_by_value_[value_key].push_back(&attempt);
+      } else {
+        unrefused_by_value_and_version_[{value_key, attempt.reply.version}].push_back(&attempt);
+      }
       if (!attempt.is_acknowledged()) continue;
       const RequestAttempt*& first = acknowledgements_[attempt.reply.version];
       if (first == nullptr || attempt.replied_ns < first->replied_ns) first = &attempt;
@@ -121,23 +126,21 @@ class TargetChecker {
     }
   }
 
-  /// Returns the attempts that had asked for the span's mode and value when it began.
-  [[nodiscard]] auto list_attempts(const DrivingSpan& span) {
-    std::vector<const RequestAttempt*> attempts = attempts_by_value_[get_value_key(span.setpoint.value_pu)];
-    std::erase_if(attempts, [&](const RequestAttempt* attempt) {
-      return attempt->request.mode != span.setpoint.mode || attempt->sent_ns > span.start_ns;
-    });
-    return attempts;
+  /// Returns whether an attempt with the span's value had asked for its mode when it began.
+  [[nodiscard]] static bool can_cause(const RequestAttempt& attempt, const DrivingSpan& span) {
+    return attempt.request.mode == span.setpoint.mode && attempt.sent_ns <= span.start_ns;
   }
 
   /// Returns when the span's version expires, which each retry defers, or nullopt if no attempt accounts for it.
   [[nodiscard]] std::optional<TimeNs> find_expiry_time(const DrivingSpan& span) {
     std::optional<TimeNs> expiry_ns;
     if (span.setpoint.version == 0) return expiry_ns;
-    for (const RequestAttempt* attempt : list_attempts(span)) {
-      if (!refused_attempts_.contains(attempt) &&
-          (attempt->reply.version == span.setpoint.version || attempt->reply.version == 0))
-        expiry_ns = std::max(expiry_ns.value_or(0), get_expiry_time(*attempt));
+    for (const std::uint64_t version : {span.setpoint.version, std::uint64_t{0}}) {
+      for (const RequestAttempt* attempt :
+           unrefused_by_value_and_version_[{get_value_key(span.setpoint.value_pu), version}]) {
+        if (can_cause(*attempt, span)) expiry_ns = std::max(expiry_ns.value_or(0), get_expiry_time(*attempt));
+      }
+      if (expiry_ns == kNever) break;
     }
     return expiry_ns;
   }
@@ -146,8 +149,8 @@ class TargetChecker {
     if (find_expiry_time(span) || is_initial(span)) return;
     const Setpoint& setpoint = span.setpoint;
     const RequestAttempt* refused = nullptr;
-    for (const RequestAttempt* attempt : list_attempts(span)) {
-      if (refused_attempts_.contains(attempt)) refused = attempt;
+    for (const RequestAttempt* attempt : refused_by_value_[get_value_key(setpoint.value_pu)]) {
+      if (can_cause(*attempt, span)) refused = attempt;
     }
     log_.add_breach(
         make_breach(refused != nullptr ? kRefusedApplied : kUnrequestedSetpoint, node, {span.start_ns, span.end_ns}),
@@ -185,9 +188,9 @@ class TargetChecker {
       const auto current = std::ranges::lower_bound(peer.driving_spans, recent.end_ns, {}, &DrivingSpan::end_ns);
       if (current == peer.driving_spans.end() || current->start_ns > recent.end_ns) continue;
       if (current->setpoint.version >= span.setpoint.version) return false;
-      const IntervalSet unreachable =
-          station_.faults.get_node(peer.node).faulted | station_.faults.find_outages(peer.node, node);
-      if (peer.commanding.covers(recent) && !unreachable.overlaps(recent)) ++older_count;
+      const bool is_unreachable = station_.faults.get_node(peer.node).faulted.overlaps(recent) ||
+                                  station_.faults.find_outages(peer.node, node).overlaps(recent);
+      if (peer.commanding.covers(recent) && !is_unreachable) ++older_count;
     }
     return older_count >= 2;
   }
@@ -200,7 +203,9 @@ class TargetChecker {
   AttemptSet refused_attempts_;
   /// For each acknowledged version, the earliest acknowledgement of that version or of a newer one.
   std::map<std::uint64_t, const RequestAttempt*> acknowledgements_;
-  std::unordered_map<std::uint64_t, std::vector<const RequestAttempt*>> attempts_by_value_;
+  std::unordered_map<std::uint64_t, std::vector<const RequestAttempt*>> refused_by_value_;
+  /// The version is that of the reply, or 0.
+  std::map<std::pair<std::uint64_t, std::uint64_t>, std::vector<const RequestAttempt*>> unrefused_by_value_and_version_;
   std::unordered_map<std::uint64_t, Setpoint> origins_;
 };
 

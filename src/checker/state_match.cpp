@@ -13,8 +13,8 @@ std::optional<TimeInterval> find_delivered_frames(const UnitEvidence& evidence, 
                                                   TimeNs due_ns) {
   const FaultTimeline& faults = evidence.station.faults;
   TimeInterval published{due_ns - evidence.cycle_ns, due_ns};
-  IntervalSet withheld = faults.get_node(sender).stopped | faults.find_outages(sender, receiver);
-  for (const auto& [event, interval] : faults.get_node(sender).spans) {
+  IntervalSet withheld;
+  for (const auto& [event, interval] : faults.get_node(sender).timing_spans) {
     if (is_control_babble(*event)) withheld.add({interval.start_ns, interval.end_ns + evidence.cycle_ns});
     if (event->type != EventType::kSlow) continue;
     // After the fault, delayed frames and new ones together exceed the flow's rate.
@@ -24,7 +24,9 @@ std::optional<TimeInterval> find_delivered_frames(const UnitEvidence& evidence, 
     published.start_ns -= from_us(event->delay_us);
     withheld.add({-kNever, interval.start_ns});
   }
-  return withheld.overlaps(published) ? std::nullopt : std::optional(published);
+  const bool is_withheld = withheld.overlaps(published) || faults.get_node(sender).stopped.overlaps(published) ||
+                           faults.find_outages(sender, receiver).overlaps(published);
+  return is_withheld ? std::nullopt : std::optional(published);
 }
 
 /// Returns whether the last frame of `peer` that is due at `receiver` by `due_ns` arrives and shows that it drives.
@@ -46,7 +48,7 @@ bool can_witness(const UnitEvidence& evidence, NodeId bridge, const ControllerTr
 
 /// Returns whether a fault delays the node's frames in `interval`.
 bool is_late(const NodeFaults& faults, TimeInterval interval) {
-  return faults.throttled.overlaps(interval) || std::ranges::any_of(faults.spans, [&](const EventSpan& span) {
+  return faults.throttled.overlaps(interval) || std::ranges::any_of(faults.timing_spans, [&](const EventSpan& span) {
            const double drift_us = span.event->drift_ppm * to_seconds(interval.end_ns - span.interval.start_ns);
            return span.event->type == EventType::kClockError && IntervalSet{span.interval}.overlaps(interval) &&
                   span.event->offset_us + drift_us < 0;

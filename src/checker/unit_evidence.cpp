@@ -24,19 +24,15 @@ std::optional<TimeNs> find_first_time(const HistoryReader& history, NodeId node,
   return std::nullopt;
 }
 
-/// Returns when a controller that restarted at `restart_ns` has driven, with a working disk, for long enough to sync
-/// its store; kNever if it has not.
-TimeNs find_store_time(const StationEvidence& station, const ControllerTrace& trace, TimeNs restart_ns) {
-  IntervalSet unable = IntervalSet{{-kNever, restart_ns}} | station.faults.get_node(trace.node).crashed;
+/// Returns the index of when a controller has driven, with a working disk, for long enough to sync its store.
+DurationIndex index_store_times(const StationEvidence& station, const ControllerTrace& trace) {
+  IntervalSet unable = station.faults.get_node(trace.node).crashed;
   for (const auto& [event, interval] : station.faults.get_node(trace.node).spans) {
     if (event->type == EventType::kDiskFault)
       unable.add({interval.start_ns, interval.end_ns + from_us(event->delay_us)});
   }
   const TimeNs sync_ns = from_us(station.plant.timing.disk_sync_us) + kStoreStepCount * station.cycle_ns;
-  for (const TimeInterval& interval : trace.commanding - unable) {
-    if (interval.get_duration_ns() >= sync_ns) return interval.start_ns + sync_ns;
-  }
-  return kNever;
+  return {trace.commanding - unable, sync_ns};
 }
 
 /// Returns the last crash before `time_ns` that left `node` an old or empty disk, or nullptr.
@@ -144,8 +140,8 @@ IntervalSet UnitEvidence::find_command_gaps(const ControllerTrace& trace) const 
 
 TimeNs UnitEvidence::find_sync_time(const ControllerTrace& trace, TimeNs change_ns) const {
   // The write can wait for the sync of an earlier one.
-  const TimeNs write_ns = find_store_time(station, trace, change_ns);
-  return write_ns == kNever ? kNever : find_store_time(station, trace, write_ns);
+  const DurationIndex store_times = index_store_times(station, trace);
+  return store_times.find_end(store_times.find_end(change_ns));
 }
 
 bool UnitEvidence::is_erased(std::uint64_t version, TimeInterval interval) const {
@@ -190,9 +186,10 @@ std::vector<IntervalSet> UnitEvidence::find_lost_stores(std::initializer_list<Di
   std::vector<IntervalSet> lost_stores;
   for (const ControllerTrace& trace : controllers) {
     IntervalSet& lost = lost_stores.emplace_back();
+    const DurationIndex store_times = index_store_times(station, trace);
     for (const auto& [event, interval] : station.faults.get_node(trace.node).spans) {
       if (std::ranges::find(disk_states, event->disk) == disk_states.end()) continue;
-      lost.add({interval.start_ns, find_store_time(station, trace, interval.end_ns)});
+      lost.add({interval.start_ns, store_times.find_end(interval.end_ns)});
     }
   }
   return lost_stores;

@@ -47,5 +47,15 @@ TEST(IntervalSet, AgreesWithABitSet) {
   }));
 }
 
+TEST(DurationIndex, FindsTheFirstUninterruptedDuration) {
+  const DurationIndex index(IntervalSet{{0, 9}, {20, 30}, {40, 60}}, 10);
+  EXPECT_EQ(index.find_end(0), 30);
+  EXPECT_EQ(index.find_end(20), 30);
+  EXPECT_EQ(index.find_end(21), 50);
+  EXPECT_EQ(index.find_end(50), 60);
+  EXPECT_EQ(index.find_end(51), kNever);
+  EXPECT_EQ(index.find_end(kNever), kNever);
+}
+
 }  // namespace
 }  // namespace peerex
