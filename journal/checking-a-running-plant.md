@@ -44,6 +44,9 @@ next one reads them as if they were in its window, so the clauses themselves sta
 80 bytes each, at most 52 MB for 40 units. What lost disks may have erased is dropped at once, because the later check no
 longer has the fault that excuses it.
 
+Against false failures: a running plant of one unit passed 154 s with 23,272 setpoints, a retry after 65 s, a wiped archive,
+and an archive, a controller, a bridge and a gateway each out for over 40 s. Its first 128 s had been deleted.
+
 ## Format
 
 The findings are CBOR, because JSON turns an infinite maximum into null.

@@ -61,7 +61,7 @@ A gateway that hears neither the unit nor the other gateway still cannot know, a
 | Both addresses, from `up` and after a failover | Trial | `test_both_addresses…` |
 | Non-Latin token, refusals in words, cancelling, "Older", unknown address | Test | `test_console.py` |
 | Waveform scales at 1280x800; the phone layout | Trial | `test_waveform_axes…`, `test_phone_layout…` |
-| Idle Modbus connections | Test. It now moves the gateway's clock by an hour, instead of sleeping 62 s | `test_modbus_connection_outlasts…` |
+| Idle Modbus connections | Test. It now moves the gateway's clock by an hour, instead of sleeping 62 s, and fails if the 60 s timeout is put back | `test_modbus_connection_outlasts…` |
 | promtool; `Date`, 405, percent-decoding; the wrong and the other word order | Trial | `test_metrics_pass_promtool`, `test_gateway_protocols.py`†, `test_float_in_the_wrong…` |
 | Pole slip, trips, limiter, start beyond a limiter: `outside`. Growing oscillation, thin trunk: `fail`. Ramp, pending records: `undecided`. Five small steps: `pass` | Trial | `tests/campaign/verdict_cases`† |
 | `analyze` names the thin trunk and the dump that does not fit | Trial | `test_network_capacity.py`† |

@@ -6,7 +6,7 @@
 
 namespace peerex {
 
-struct UnitEvidence;
+class UnitEvidence;
 
 /// An archive's report of a trigger or of a record's outcome.
 struct ArchiveReport {
