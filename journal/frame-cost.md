@@ -62,3 +62,10 @@ The lease check got worse, because it now reads two arrays. Together with `crc32
 have, reception and checksums fell from 7.1, 7.4 and 6.6% of the samples to 5.4, 5.2 and 4.6% (first 500 ms, same
 digest). The peer states' misses are the 12 copies of 280 bytes themselves, so the controller now caches a peer's
 state only if it arrives early.
+
+## Without `crc32_iscsi_00`
+
+ISA-L never declared that kernel, and version 2.32 has removed it. Input of up to 320 bytes, which covers every control frame,
+now goes through the compiler's `crc32` intrinsic, and longer input through ISA-L's dispatcher. Other architectures use only
+the dispatcher. With both builds on one core at the same time, the user time of 1.5 s of the plant was 0.96 to 1.01 times
+that before (four rounds). Unrolling the loop four times then took a controller's step from 9,130 to 8,378 instructions.

@@ -1,4 +1,4 @@
-# A separate path for regular control frames
+# A fast path for ordinary control frames
 
 ## Problem
 

@@ -50,3 +50,19 @@ Whole mission on a quiet machine, six runs each, all with the same digest:
 
 Neither was adopted. A profile doubles the build and tunes it to one scenario, and a second compiler is a large dependency,
 each for about 5%.
+
+## A second search
+
+The same method, on 1.5 s of the mission's plant without events, in four to six rounds. The profile is flat: outside the
+simulator's engine no function has more than 4%.
+
+| Change | Result | Kept |
+|---|---|---|
+| The history's byte planes are split and joined in one vectorised pass | A block of 512 rows encodes in 8.7 instead of 9.7 µs, and decodes in 4.6 instead of 6.6 µs | Yes |
+| A bridge stores a command from its fields, instead of copying a temporary | That stall was 30% of `BridgeNode::step`, and is gone | Yes |
+| These two and the unrolled checksum | User time 0.97 to 0.99 | |
+| A gateway counts each link's paths only when a node's reachability changes | 0.58% of the mission's samples before, and 0.33% after (one run each) | Yes |
+| Link-time optimisation | User time 0.98 to 1.01. It found two classes named `FaultSchedule`, which broke the one-definition rule | No |
+| Vector loops instead of `rep stos` and `rep movs` in the controller and the bridge (`-mmemset-strategy`, `-mmemcpy-strategy`) | CPU time 0.97 to 0.99, but clang-tidy rejects the flags | No |
+| Decoding peer states in place, to avoid those instructions | 0.99 to 1.00 | No |
+| `[[gnu::hot]]` on the 43 functions of an ordinary step | A controller's step touches 11 code pages instead of 20, a bridge's 7 instead of 11, and a sensor's 5 instead of 9. With 76 processes on one core, CPU time was 0.975 to 1.002 | No |

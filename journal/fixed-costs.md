@@ -1,0 +1,72 @@
+# The fixed costs of a run
+
+## Problem
+
+Around the simulation itself the mission spent 0.5 s, and 1 s more with `--force`. The goal for the whole command in one
+process is 1.5 s.
+
+## Method
+
+Temporary timers marked each phase. The machine was a 32-core AMD EPYC virtual machine with a load average of 10 to 60,
+and ext4 without a journal, mounted with `discard`. Old and new ran alternately on the same eight cores, three times, on the
+mission's plant for 1 ms. Instruction counts are from Callgrind. No change altered a digest.
+
+## Changes
+
+| Change | Measured | Before | After |
+|---|---|---|---|
+| `--force` renames the old run, and four threads delete it during the new one | Validation and claim over a stored mission, ms | 450, 533, 381, and 10 for the validation | 35, 33, 36 |
+| The initial stores are synced, and the sensors' directories created, while the plant is constructed | Directories, ms | 62, 94, 132 | 15, 18, 15 |
+| The delay analysis runs meanwhile too | Analysis, ms | 36, 35, 33 | 0 |
+| The fork servers start before any thread | Killing and reaping 724 processes, ms | 210, 202, 204 | 142, 131, 138 |
+| The same | The warm-up, which waits for the forks, ms | 1,011, 1,026, 1,022 | 812, 706, 664 |
+| A neighbour table reads only its neighbours' flows | Booting 724 nodes, million instructions | 164 | 60 |
+| A route is built from child lists, without a sort | Three forwarding tables, million instructions | 253 | 144 |
+| `replay.toml` formats only the links that differ from the generated ones | Not measured; all of `format_plant` took 83 million instructions | | |
+
+The two rows on forks also include the limit on malloc's arenas, below. A fork took 1.9 ms, and half of that went to copying the
+mappings' reverse maps. The 41 threads that created the directories had each left an arena and a stack, which every node
+inherited. The construction of the plant did not get shorter, because it now shares its cores and the memory map's lock.
+
+Deleting the old run costs the same CPU time as before, 0.15 to 0.3 s. It is deferred only with 4 GiB of free space, so
+that the two runs together cannot fill the disk. Without a journal, ext4 skips recently deleted inodes one by one, so
+creating the directories took up to 340 ms soon after other deletions.
+
+## Address space
+
+The mission in one process reserved 10.3 GB with two jobs, and so could not run under `ulimit -v 8000000`. The history
+reserved 4.9 GB: two buffers of the widest row for every possible stream. It now reserves what the streams' real rows can
+fill. Each thread also got a malloc arena of 64 MiB, which are now limited to 24. With three jobs the peak is 6.1 GB, and each
+further worker adds its stack.
+
+The history's spare rows moved to a range of their own, so a run without a flush thread no longer clears their huge pages. On
+1.5 s of the plant, system time fell from 0.54 to 0.60 s to 0.34 to 0.45 s (four rounds).
+
+## Time that was quadratic in the events
+
+All of it was in the checker. After the first row, 14 other kinds of repeated event were profiled with 4,000 occurrences.
+
+| Repeated event | Cause | Before | After |
+|---|---|---|---|
+| 25,000 and 100,000 short pauses | Each death scanned all faults of its node for slow ones | 2.0 to 3.3 s and 26 to 33 s | 1.0 to 1.7 s and 3.4 to 6.2 s |
+| Crash with an empty disk | Each loss subtracted all faults from the driving times | 64% of the check | Not among the top two functions |
+| Isolation | Each rejoin rebuilt the outages of its paths | 21% | The same |
+| Crash of a bridge | The same | 17% | The same |
+| Setpoints with one value | Each driving span copied all attempts with that value | 28% | The same |
+
+A campaign of 200 runs gave the same results before and after the last four. Some scans remain, for combinations such as
+many `slow` faults of one node with many rejoins of its peer.
+
+## Waiting for the disk
+
+A setpoint costs each controller one `fdatasync`, and the four run concurrently. In a test program that sync took 0.55 to
+0.75 ms at the median, whether it appended or overwrote, so preallocating the store would gain nothing here. In one process on one
+core the mission waited 75 ms, and 185 ms at 200 requests a second, all for setpoints. The alarm log, the spools and the
+archives caused no wait.
+
+A time slice of 100 µs for the disk threads, so that they preempt a spinning worker, gave waits of 139 to 312 ms against 219
+to 644 ms (four alternations, 10 units at 200 requests a second). The runs' durations varied twofold with the machine's load,
+so that shows no gain, and it was not adopted.
+
+The disk threads take a fifth of the one-core mission's CPU time: 22% of it to create files after a deletion, 17% to write, 16% to
+sync, and 9% for the write-back.
