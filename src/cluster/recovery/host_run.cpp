@@ -96,7 +96,7 @@ class HostRun final : RunActions {
 
   [[nodiscard]] HostSet find_live_hosts() const {
     HostSet hosts;
-    for (HostId host = 0; host < placement_.hosts.size(); ++host)
+    for (std::size_t host = 0; host < placement_.hosts.size(); ++host)
       hosts[host] = host == self_ || FailureDetector(*network_).find_live_session(host) != kNoHostSession;
     return hosts;
   }
@@ -150,7 +150,7 @@ class HostRun final : RunActions {
     }
     const bool is_report_due = now_ns >= next_report_ns_;
     if (is_report_due) next_report_ns_ = now_ns + HostNetwork::kWaitReportIntervalNs;
-    for (HostId host = 0; host < placement_.hosts.size(); ++host) {
+    for (std::size_t host = 0; host < placement_.hosts.size(); ++host) {
       if (live_hosts[host]) continue;
       if (!has_started) network_->check_run_description(host);
       if (is_report_due) network_->report_missing_host(host);
@@ -216,7 +216,7 @@ class HostRun final : RunActions {
   void send_message(const HostSet& receivers, const RunMessage& message) override {
     if (receivers.none() || network_ == nullptr) return;
     const std::string bytes = encode_run_message(message);
-    for (HostId host = 0; host < placement_.hosts.size(); ++host) {
+    for (std::size_t host = 0; host < placement_.hosts.size(); ++host) {
       if (receivers[host]) send_to_live_host(*network_, host, kRunStream, bytes);
     }
   }
@@ -285,7 +285,7 @@ HostOutcome run_host_share(const Scenario& scenario, const RunOptions& options, 
     const bool has_only_node_data = scenario.plant.station_count == 1 && !exists(options.output_directory / "history");
     if (state.assignments[station].host != self && !has_only_node_data) directory.keep_interrupted_execution(station);
   }
-  const HostOutcome outcome =
+  HostOutcome outcome =
       report_outcome({scenario, options.output_directory, placement, self, wall_s, host_options.use_color}, state);
   directory.mark_finished();
   if (network != nullptr) network->flush_messages();

@@ -117,7 +117,7 @@ void RunCoordinator::send_status(TimeNs now_ns) {
   PeerStatus& status = message.status = {options_.incarnation};
   logs_.describe_content(status);
   // A host that has just booted has not had the time to hear the others.
-  for (HostId host = 0; host < options_.quorum.host_count; ++host) {
+  for (std::size_t host = 0; host < options_.quorum.host_count; ++host) {
     if (!live_hosts_[host] && now_ns - boot_ns_ >= options_.failure_timeout_ns) status.failed_hosts.push_back(host);
   }
   const PeerStatus previous = std::exchange(statuses_[options_.self], status);
@@ -203,7 +203,7 @@ TimeNs RunCoordinator::get_rank_delay_ns() const {
     return std::pair(state_ ? std::ranges::count(state_->assignments, host, &StationAssignment::host) : 0, host);
   };
   TimeNs delay_ns = 0;
-  for (HostId host = 0; host < options_.quorum.host_count; ++host) {
+  for (std::size_t host = 0; host < options_.quorum.host_count; ++host) {
     if (live_hosts_[host] && get_key(host) < get_key(options_.self)) delay_ns += kRankDelayNs;
   }
   return delay_ns;

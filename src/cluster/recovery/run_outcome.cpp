@@ -3,17 +3,23 @@
 #include <fmt/core.h>
 
 #include "cluster/cascade/station_run.h"
+#include "cluster/remote/remote_protocol.h"
 #include "report/cascade_report.h"
 
 namespace peerex {
 namespace {
+
+StationSummary decode_summary(const StationResult& result) {
+  const std::vector<std::byte> bytes = decompress_bytes(std::as_bytes(std::span(result.summary)));
+  return StationSummary::from_msgpack(std::string_view(reinterpret_cast<const char*>(bytes.data()), bytes.size()));
+}
 
 StationSummary summarize_station(const OutcomeContext& context, const RunState& state, int station) {
   const StationResult& result = state.results[station];
   const HostId host = state.assignments[station].host;
   StationSummary summary;
   if (result.failure.empty()) {
-    summary = StationSummary::from_msgpack(result.summary);
+    summary = decode_summary(result);
   } else {
     const double time_ms = to_ms(get_loss_time_ns(context.scenario, result.exchange_count));
     summary =
@@ -47,12 +53,12 @@ HostOutcome write_cascade_reports(const OutcomeContext& context, const RunState&
 
 std::string encode_summary(const Scenario& scenario, const std::filesystem::path& run_directory, int station,
                            const std::string& text) {
-  const StationSummary summary = read_station_summary(get_execution_directory(scenario, run_directory, station));
-  std::string bytes;
-  StationSummary::to_msgpack(
-      scenario.plant.station_count > 1 ? summary : StationSummary{{"verdict", summary.at("verdict")}, {"text", text}},
-      bytes);
-  return bytes;
+  StationSummary summary = read_station_summary(get_execution_directory(scenario, run_directory, station));
+  if (scenario.plant.station_count == 1) summary = {{"verdict", summary.at("verdict")}, {"text", text}};
+  // Each message of the last decision holds all summaries. The mission's shrinks to a tenth.
+  const std::vector<std::uint8_t> bytes = StationSummary::to_msgpack(summary);
+  const std::vector<std::byte> compressed = compress_bytes(std::as_bytes(std::span(bytes)));
+  return {reinterpret_cast<const char*>(compressed.data()), compressed.size()};
 }
 
 void prepare_cascade_directory(const Scenario& scenario, const std::filesystem::path& run_directory,
@@ -79,7 +85,7 @@ HostOutcome report_outcome(const OutcomeContext& context, const RunState& state)
   }
   const std::string location = fmt::format("The run has ended. Its verdict is on host {}.\n", host_name);
   if (!has_station) return {0, location};
-  const auto summary = StationSummary::from_msgpack(result.summary);
+  const StationSummary summary = decode_summary(result);
   return {get_exit_status(parse_enum<Verdict>(summary.at("verdict").get<std::string>()).value()),
           summary.at("text").get<std::string>() + (host == context.self ? "" : location)};
 }

@@ -39,23 +39,31 @@ RemoteChannel::RemoteChannel(HostNetwork& network, int station, HostId node_host
 }
 
 void RemoteChannel::send_message(HostSessionId session, ByteView content) const {
-  thread_local const std::shared_ptr<ZSTD_CCtx> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
-  std::vector<std::byte> compressed(ZSTD_compressBound(content.size()));
-  compressed.resize(check_zstd(ZSTD_compressCCtx(context.get(), compressed.data(), compressed.size(), content.data(),
-                                                 content.size(), kCompressionLevel)));
-  if (!network_.send_message(peer_, session, send_stream_, compressed)) network_.end_session(peer_, session);
+  if (!network_.send_message(peer_, session, send_stream_, compress_bytes(content)))
+    network_.end_session(peer_, session);
 }
 
 std::optional<HostMessage> RemoteChannel::receive_message() const {
   std::optional<HostMessage> message = network_.receive_message(receive_stream_, kReceiveTimeoutNs);
   if (!message || message->sender != peer_) return std::nullopt;
+  message->content = decompress_bytes(message->content);
+  return message;
+}
+
+std::vector<std::byte> compress_bytes(ByteView content) {
+  thread_local const std::shared_ptr<ZSTD_CCtx> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  std::vector<std::byte> compressed(ZSTD_compressBound(content.size()));
+  compressed.resize(check_zstd(ZSTD_compressCCtx(context.get(), compressed.data(), compressed.size(), content.data(),
+                                                 content.size(), kCompressionLevel)));
+  return compressed;
+}
+
+std::vector<std::byte> decompress_bytes(ByteView compressed) {
   thread_local const std::shared_ptr<ZSTD_DCtx> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
-  const std::vector<std::byte>& compressed = message->content;
   const std::size_t size = check_zstd(ZSTD_getFrameContentSize(compressed.data(), compressed.size()));
   std::vector<std::byte> content(std::min(size, HostNetwork::kMaxMessageSize));
   check_zstd(ZSTD_decompressDCtx(context.get(), content.data(), content.size(), compressed.data(), compressed.size()));
-  message->content = std::move(content);
-  return message;
+  return content;
 }
 
 }  // namespace peerex

@@ -84,6 +84,10 @@ std::size_t check_zstd(std::size_t result);
 void begin_reply(std::vector<std::byte>& reply, RemoteStatus status);
 [[nodiscard]] std::vector<std::byte> make_error_reply(std::string_view text);
 
+[[nodiscard]] std::vector<std::byte> compress_bytes(ByteView content);
+/// Throws if the content is damaged or exceeds HostNetwork::kMaxMessageSize.
+[[nodiscard]] std::vector<std::byte> decompress_bytes(ByteView compressed);
+
 /// One end of the two streams of compressed commands and replies between a station's simulator and one node host.
 class RemoteChannel {
  public:

@@ -40,6 +40,7 @@ struct ModelStation {
 /// Returns each station's final state in an undisturbed run with the events and hosts of `state`.
 std::vector<std::string> compute_reference(const RunState& state, std::optional<HostId> faulty_host) {
   std::vector<ModelStation> stations;
+  stations.reserve(state.assignments.size());
   for (const StationAssignment& assignment : state.assignments)
     stations.push_back({stations.size(), assignment.events});
   std::deque<ExchangeRound> rounds;
@@ -140,7 +141,7 @@ class ModelHost final : RunActions {
   }
 
   void send_message(const HostSet& receivers, const RunMessage& message) override {
-    for (HostId host = 0; host < environment_.host_count; ++host) {
+    for (std::size_t host = 0; host < environment_.host_count; ++host) {
       if (receivers[host]) environment_.network.send_message(self_, host, message, environment_.now_ns);
     }
   }
@@ -173,7 +174,7 @@ class ModelCluster {
         disks_(host_count),
         hosts_(host_count),
         heard_ns_(host_count, std::vector<TimeNs>(host_count)) {
-    for (HostId host = 0; host < host_count; ++host) boot_host(host);
+    for (std::size_t host = 0; host < host_count; ++host) boot_host(host);
     while (!hosts_[0]->get_state()) run_for(kTickNs);
   }
 
@@ -192,7 +193,7 @@ class ModelCluster {
       environment.network.deliver_messages(now_ns, [&](HostId sender, HostId receiver, const Message& message) {
         if (can_reach(sender, receiver)) hosts_[receiver]->receive_message(sender, message);
       });
-      for (HostId host = 0; host < hosts_.size(); ++host) {
+      for (std::size_t host = 0; host < hosts_.size(); ++host) {
         if (hosts_[host] && !frozen_hosts[host]) hosts_[host]->run_tick(detect_live_hosts(host));
       }
     }
@@ -224,7 +225,7 @@ class ModelCluster {
 
   HostSet detect_live_hosts(HostId observer) {
     HostSet live_hosts;
-    for (HostId host = 0; host < hosts_.size(); ++host) {
+    for (std::size_t host = 0; host < hosts_.size(); ++host) {
       if (host == observer || can_reach(observer, host)) heard_ns_[observer][host] = environment.now_ns;
       live_hosts[host] = environment.now_ns - heard_ns_[observer][host] <= kFailureTimeoutNs;
     }
