@@ -27,7 +27,7 @@ struct TimingConfig {
   bool stagger = true;
   /// A step receives the control frames that arrived by its latch instant, and the frames of other classes that arrived
   /// at least this long before it: a node polls its low-priority queues ahead of its control task.
-  double background_poll_us = 350;
+  double background_poll_us = 1875;
 
   template <typename Visitor>
   void visit_fields(Visitor& visit) {

@@ -210,19 +210,22 @@ TEST(Liveness, ExcusesOnlyTheDirectionThatIsCut) {
 }
 
 TEST(Liveness, AllowsOneRoundTripAfterAnOutageUnlessTheObserverCannotProbe) {
-  const auto check_declaration = [](std::string_view observer_fault, double time_ms) {
+  const auto check_declaration = [](std::string_view observer_fault, int poll_us, double time_ms) {
     SyntheticRun run(fmt::format(R"(event = [{{at_ms = 50, type = 'link_down', target = 'u01.s1/*', duration_ms = 50}},
                                              {{at_ms = 100, target = 'gateway1', {}}}])",
                                  observer_fault),
-                     {"duration_ms=600"});
+                     {"duration_ms=600", fmt::format("timing.background_poll_us={}", poll_us)});
     run.add_alarm("gateway1", Alarm::kNodeDead, "u01.s1", time_ms, time_ms + 1);
     return run.write_and_check().verdict;
   };
-  for (const auto& [observer_fault, limit_ms] :
-       {std::pair("type = 'clock_error', offset_us = 100", 102), std::pair("type = 'pause', duration_ms = 50", 152),
-        std::pair("type = 'isolate', direction = 'out'", 152)}) {
-    EXPECT_EQ(check_declaration(observer_fault, limit_ms - 0.1), Verdict::kPass) << observer_fault;
-    EXPECT_EQ(check_declaration(observer_fault, limit_ms + 0.1), Verdict::kFail) << observer_fault;
+  for (const auto& [poll_us, round_trip_ms] : {std::pair(350, 2), std::pair(1875, 5)}) {
+    for (const auto& [observer_fault, limit_ms] :
+         {std::pair("type = 'clock_error', offset_us = 100", 100 + round_trip_ms),
+          std::pair("type = 'pause', duration_ms = 50", 150 + round_trip_ms),
+          std::pair("type = 'isolate', direction = 'out'", 152)}) {
+      EXPECT_EQ(check_declaration(observer_fault, poll_us, limit_ms - 0.1), Verdict::kPass) << observer_fault;
+      EXPECT_EQ(check_declaration(observer_fault, poll_us, limit_ms + 0.1), Verdict::kFail) << observer_fault;
+    }
   }
 }
 

@@ -175,7 +175,9 @@ TEST(Setpoint, AllowsConcurrentAttemptsNoSecondVersion) {
 TEST(Setpoint, ForgetsARequestIdOnlyIfTheFourthControllerCannotSendIt) {
   for (const auto& [fault, expected] :
        {std::pair("at_ms = 200, type = 'isolate', from = 'gateway*'", "setpoint retry_changed_version fail"),
-        std::pair("at_ms = 250, type = 'pause'", "setpoint retry_changed_version fail"),
+        // The copy takes 30 cycles, eight polls and two syncs from 205 ms.
+        std::pair("at_ms = 254, type = 'pause'", "setpoint retry_changed_version fail"),
+        std::pair("at_ms = 252, type = 'pause'", "setpoint setpoint_erased outside"),
         std::pair("at_ms = 210, type = 'pause', duration_ms = 85", "setpoint setpoint_erased outside"),
         std::pair("at_ms = 210, type = 'pause'", "setpoint setpoint_erased outside"),
         std::pair("at_ms = 200, type = 'isolate', direction = 'out'", "setpoint setpoint_erased outside"),

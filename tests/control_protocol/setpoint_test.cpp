@@ -6,7 +6,7 @@ namespace {
 using testing::Each;
 using testing::ElementsAre;
 
-/// A request without an id, whose write reaches the controllers 2 ms after its read.
+/// A request without an id, whose write is sent one round trip after its read.
 std::string make_anonymous_request(double at_ms, double value_pu) {
   return make_event(at_ms, "setpoint", "u01", 0, fmt::format("value_pu = {}, gateway = 'gateway1'", value_pu));
 }
@@ -19,6 +19,18 @@ void expect_one_version(const UnitRun& run, std::size_t first, std::size_t retry
   EXPECT_EQ(get_version(first), get_version(retry));
   EXPECT_THAT(run.get_final_setpoints(), Each(get_version(first) > get_version(other) ? 1.001 : 1.002));
 }
+
+/// Tests whose events fall into one phase of a request. The parameter is timing.background_poll_us.
+class SetpointPhases : public testing::TestWithParam<int> {
+ protected:
+  const std::string settings = fmt::format("timing.background_poll_us = {}", GetParam());
+  /// Between a gateway and the controllers of u01: each end polls, and the request waits for the controllers' step.
+  const int round_trip_ms = 1 + static_cast<int>(ceil_div(2 * GetParam(), 1000));
+  /// Just before the gateway's step that ends the read of a request that was sent at 4.9 ms.
+  const double read_end_ms = 4.9 + round_trip_ms;
+};
+
+INSTANTIATE_TEST_SUITE_P(Polls, SetpointPhases, testing::Values(350, 1875));
 
 TEST(Setpoints, InvalidValuesAreRefused) {
   const UnitRun run(30, {make_request(2, std::nan(""), "a"), make_request(2, 1.2, "b"), make_request(2, -HUGE_VAL, "c"),
@@ -38,7 +50,7 @@ TEST(Setpoints, WithoutQuorumAnOnlyAttemptIsRefusedAndARetryIsNot) {
 
 TEST(Setpoints, IsolatedGatewayDoesNotRefuseARequestThatTheOtherMayApply) {
   for (const double retry_ms : {10, 15, 49, 80}) {
-    const UnitRun run(100, {make_event(5, "isolate", "gateway1"), make_request(10, 1.001, "a"),
+    const UnitRun run(120, {make_event(5, "isolate", "gateway1"), make_request(10, 1.001, "a"),
                             make_request(10, 1.002, "b") + ", retries = 'possible'", make_request(10, 1.003, "c"),
                             make_request(retry_ms, 1.001, "a", 2)});
     EXPECT_TRUE(run.has_passed());
@@ -63,13 +75,14 @@ TEST(Setpoints, EightyConflictingRequestsAtOnceAreAllAcknowledged) {
   EXPECT_THAT(run.get_final_setpoints(), Each(1 + 79 * 1e-5));
 }
 
-TEST(Setpoints, RetryKeepsItsVersionAtAnyDelay) {
-  for (int delay_ms = 0; delay_ms < 10; ++delay_ms) {
+TEST_P(SetpointPhases, RetryKeepsItsVersionAtAnyDelay) {
+  for (int delay_ms = 0; delay_ms < 4 + 3 * round_trip_ms; ++delay_ms) {
     const UnitRun run(
-        50, {make_request(5, 1.001, "a"), make_request(5 + delay_ms, 1.001, "a", 2), make_request(6.5, 1.002, "b")});
+        80, {make_request(5, 1.001, "a"), make_request(5 + delay_ms, 1.001, "a", 2), make_request(6.5, 1.002, "b")},
+        settings);
     expect_one_version(run, 0, delay_ms < 2 ? 1 : 2, delay_ms < 2 ? 2 : 1);
-    // The first attempt's binding is accepted 2 ms after it was sent.
-    if (delay_ms >= 3) {
+    // The first attempt's binding is accepted one round trip after it was sent.
+    if (delay_ms > round_trip_ms) {
       EXPECT_THAT(run.get_final_setpoints(), Each(1.002));
     }
   }
@@ -105,14 +118,16 @@ TEST(Setpoints, ThreeOldDisksCatchUpWithTheFourthTableBeforeTheyAnswer) {
   EXPECT_THAT(run.get_final_setpoints(), Each(1.002));
 }
 
-TEST(Setpoints, RetryAfterTheGatewayDiedInEachPhaseIsAcknowledged) {
-  for (int delay_ms = 0; delay_ms < 8; ++delay_ms) {
-    const UnitRun run(80, {make_request(5, 1.001, "a"), make_event(5.5 + delay_ms, "crash", "gateway1"),
-                           make_request(20, 1.002, "b", 2), make_request(40, 1.001, "a", 2)});
+TEST_P(SetpointPhases, RetryAfterTheGatewayDiedInEachPhaseIsAcknowledged) {
+  for (int delay_ms = 0; delay_ms < 2 + 3 * round_trip_ms; ++delay_ms) {
+    const UnitRun run(100,
+                      {make_request(5, 1.001, "a"), make_event(5.5 + delay_ms, "crash", "gateway1"),
+                       make_request(30, 1.002, "b", 2), make_request(55, 1.001, "a", 2)},
+                      settings);
     EXPECT_TRUE(run.has_passed());
     EXPECT_EQ(run.get_results().at(2), "acknowledged");
-    // The binding is accepted 3 ms after the request was sent, and keeps its version even if it was never written.
-    EXPECT_THAT(run.get_final_setpoints(), Each(delay_ms >= 3 ? 1.002 : 1.001));
+    // The binding is proposed after the read, and keeps its version even if it was never written.
+    EXPECT_THAT(run.get_final_setpoints(), Each(delay_ms > round_trip_ms ? 1.002 : 1.001));
   }
 }
 
@@ -157,8 +172,10 @@ TEST(Setpoints, ReusedRequestIdWithAnotherValueIsRefused) {
   EXPECT_THAT(run.get_final_setpoints(), Each(1.001));
 }
 
-TEST(Setpoints, ReusedRequestIdIsRefusedWhileTheFirstRequestIsInProgress) {
-  const UnitRun run(70, {make_request(2, 1.001, "a"), make_request(5, 1.002, "a", 2), make_request(30, 1.002, "a")});
+TEST_P(SetpointPhases, ReusedRequestIdIsRefusedWhileTheFirstRequestIsInProgress) {
+  const UnitRun run(
+      70, {make_request(2, 1.001, "a"), make_request(3 + round_trip_ms, 1.002, "a", 2), make_request(30, 1.002, "a")},
+      settings);
   EXPECT_TRUE(run.has_passed());
   EXPECT_THAT(run.get_results(),
               ElementsAre("acknowledged", "refused/request_id_conflict", "refused/request_id_conflict"));
@@ -173,14 +190,16 @@ TEST(Setpoints, GatewayClockDoesNotAffectTheOrder) {
   EXPECT_THAT(run.get_final_setpoints(), Each(1.002));
 }
 
-TEST(Setpoints, RestartedGatewayRepeatsNoVersionWhileVersionsAreAheadOfTheClocks) {
+TEST_P(SetpointPhases, RestartedGatewayRepeatsNoVersionWhileVersionsAreAheadOfTheClocks) {
   // Only c4 accepts the binding of b, and the read for c does not reach c4.
-  const UnitRun run(
-      300, {make_event(1, "clock_error", "u01.*", 60, "offset_us = 1e7"), make_request(30, 1.001, "a"),
-            make_request(199.9, 1.002, "b"), make_event(201.9, "isolate", "gateway1", 2, "from = 'u01.c[123]'"),
-            make_event(202.9, "crash", "gateway1", 5), make_event(210, "isolate", "gateway1", 50, "from = 'u01.c4'"),
-            make_request(240, 1.003, "c"), make_event(265, "isolate", "gateway2", 0, "from = 'u01.c1'"),
-            make_request(270, 1.002, "b", 2)});
+  const UnitRun run(300,
+                    {make_event(1, "clock_error", "u01.*", 60, "offset_us = 1e7"), make_request(30, 1.001, "a"),
+                     make_request(199.9, 1.002, "b"),
+                     make_event(199.9 + round_trip_ms, "isolate", "gateway1", 2, "from = 'u01.c[123]'"),
+                     make_event(200.9 + round_trip_ms, "crash", "gateway1", 5),
+                     make_event(210, "isolate", "gateway1", 50, "from = 'u01.c4'"), make_request(240, 1.003, "c"),
+                     make_event(265, "isolate", "gateway2", 0, "from = 'u01.c1'"), make_request(270, 1.002, "b", 2)},
+                    settings);
   ASSERT_THAT(run.get_results(), ElementsAre("acknowledged", "unknown", "acknowledged", "acknowledged"));
   EXPECT_LT(run.get_attempts().at(3).reply.version, run.get_attempts().at(2).reply.version);
   EXPECT_THAT(run.get_final_setpoints(), Each(1.003));
@@ -203,51 +222,57 @@ TEST(Setpoints, BacklogOfAPauseExpiresEvenIfItTakesSeveralSteps) {
   EXPECT_THAT(run.get_final_setpoints(), Each(1.002));
 }
 
-TEST(Setpoints, UnacknowledgedVersionOnOneDiskNeverSurfaces) {
+TEST_P(SetpointPhases, UnacknowledgedVersionOnOneDiskNeverSurfaces) {
   // Only c1 receives the write, and nobody hears c1 before it loses power.
   const UnitRun run(
-      300, {make_anonymous_request(4.9, 1.003), make_event(6.9, "isolate", "gateway1", 100, "from = 'u01.c[234]'"),
-            make_event(6.9, "isolate", "u01.c1", 20, "direction = 'out'"), make_event(20, "crash", "u01.c1", 200)});
+      300,
+      {make_anonymous_request(4.9, 1.003), make_event(read_end_ms, "isolate", "gateway1", 100, "from = 'u01.c[234]'"),
+       make_event(read_end_ms, "isolate", "u01.c1", 20, "direction = 'out'"), make_event(20, "crash", "u01.c1", 200)},
+      settings);
   ASSERT_EQ(run.read_rows<ControllerObservation>("u01.c1", {from_ms(220)}).front().row.setpoint.value_pu, 1.003);
   EXPECT_TRUE(run.is_safe());
   EXPECT_THAT(run.get_results(), ElementsAre("unknown/timeout"));
   EXPECT_THAT(run.get_final_setpoints(), Each(1.0));
 }
 
-TEST(Setpoints, UnacknowledgedVersionOfAnUnheardControllerNeverSurfaces) {
+TEST_P(SetpointPhases, UnacknowledgedVersionOfAnUnheardControllerNeverSurfaces) {
   const UnitRun run(
-      340, {make_anonymous_request(4.9, 1.003), make_event(6.9, "isolate", "gateway1", 100, "from = 'u01.c[234]'"),
-            make_event(6.9, "isolate", "u01.c1", 300, "direction = 'out'")});
+      340,
+      {make_anonymous_request(4.9, 1.003), make_event(read_end_ms, "isolate", "gateway1", 100, "from = 'u01.c[234]'"),
+       make_event(read_end_ms, "isolate", "u01.c1", 300, "direction = 'out'")},
+      settings);
   ASSERT_EQ(run.read_rows<ControllerObservation>("u01.c1", {from_ms(20)}).front().row.setpoint.value_pu, 1.003);
   EXPECT_TRUE(run.has_passed());
   EXPECT_THAT(run.get_final_setpoints(), Each(1.0));
 }
 
-TEST(Setpoints, VersionOfAConcurrentAttemptOnOneControllerDoesNotReplaceTheAcknowledgedOne) {
+TEST_P(SetpointPhases, VersionOfAConcurrentAttemptOnOneControllerDoesNotReplaceTheAcknowledgedOne) {
   // Only c4 receives the write of gateway2, and nobody hears c4 until 200 ms.
-  const UnitRun run(260,
-                    {make_request(4.9, 1.001, "a"), make_request(4.9, 1.001, "a", 2),
-                     make_event(6.9, "isolate", "gateway1", 5, "from = 'u01.c4'"),
-                     make_event(6.9, "isolate", "gateway2", 5, "from = 'u01.c[123]'"),
-                     make_event(6.9, "isolate", "u01.c4", 193, "direction = 'out'"), make_request(230, 1.001, "a", 2)});
+  const UnitRun run(
+      260,
+      {make_request(4.9, 1.001, "a"), make_request(4.9, 1.001, "a", 2),
+       make_event(read_end_ms, "isolate", "gateway1", 5, "from = 'u01.c4'"),
+       make_event(read_end_ms, "isolate", "gateway2", 5, "from = 'u01.c[123]'"),
+       make_event(read_end_ms, "isolate", "u01.c4", 193, "direction = 'out'"), make_request(230, 1.001, "a", 2)},
+      settings);
   EXPECT_TRUE(run.is_safe());
   EXPECT_THAT(run.get_results(), Each("acknowledged"));
   EXPECT_EQ(run.get_attempts().at(2).reply.version, run.get_attempts().at(0).reply.version);
   EXPECT_THAT(run.get_final_setpoints(), Each(1.001));
 }
 
-TEST(Setpoints, ConcurrentAttemptOnAnUnheardControllerGetsNoSecondVersion) {
+TEST_P(SetpointPhases, ConcurrentAttemptOnAnUnheardControllerGetsNoSecondVersion) {
   for (const bool are_writes_simultaneous : {false, true}) {
     for (const int unheard_ms : {1, 3, 5, 25, 45}) {
       // c4 misses the writes of gateway1, so it alone has no earlier version of request a when gateway2 writes one.
       EventList events{make_request(4.9, 1.001, "a"), make_request(4.9, 1.002, "b"), make_request(5.9, 1.001, "a", 2),
-                       make_event(6.9, "isolate", "u01.c4", 25, "from = 'gateway1'"),
-                       make_event(7.9, "isolate", "u01.c4", unheard_ms, "direction = 'out'")};
+                       make_event(read_end_ms, "isolate", "u01.c4", 25, "from = 'gateway1'"),
+                       make_event(read_end_ms + 1, "isolate", "u01.c4", unheard_ms, "direction = 'out'")};
       if (are_writes_simultaneous) {
-        events.insert(events.end(), {make_event(6.9, "isolate", "gateway1", 1, "direction = 'out'"),
-                                     make_event(7.9, "isolate", "gateway2", 1, "from = 'u01.c[123]'")});
+        events.insert(events.end(), {make_event(read_end_ms, "isolate", "gateway1", 1, "direction = 'out'"),
+                                     make_event(read_end_ms + 1, "isolate", "gateway2", 1, "from = 'u01.c[123]'")});
       }
-      expect_one_version(UnitRun(90, events), 0, 2, 1);
+      expect_one_version(UnitRun(80 + 5 * round_trip_ms, events, settings), 0, 2, 1);
     }
   }
 }
@@ -278,9 +303,9 @@ TEST(Setpoints, AreAcknowledgedWithAControllerAndABridgeDownForEachBridgeCount) 
 TEST(Setpoints, FaultyDisksNeverVoteAndNeverDelayControl) {
   for (const char* fault : {"mode = 'full'", "mode = 'sync_error'", "mode = 'slow', delay_us = 120000"}) {
     const UnitRun run(
-        400, {make_event(2, "disk_fault", "u01.c1", 100, fault), make_request(5, 1.001, "a"),
-              make_event(20, "disk_fault", "u01.c2", 82, fault), make_request(25, 1.002, "b"),
-              make_anonymous_request(26, 1.002), make_event(200, "crash", "u01.c3"), make_request(205, 1.003, "c")});
+        400, {make_event(2, "disk_fault", "u01.c1", 110, fault), make_request(5, 1.001, "a"),
+              make_event(30, "disk_fault", "u01.c2", 82, fault), make_request(35, 1.002, "b"),
+              make_anonymous_request(36, 1.002), make_event(200, "crash", "u01.c3"), make_request(205, 1.003, "c")});
     EXPECT_TRUE(run.is_safe());
     EXPECT_TRUE(run.is_bumpless());
     EXPECT_THAT(run.get_results(), ElementsAre("acknowledged", "refused/no_quorum", "unknown/timeout", "acknowledged"));
@@ -288,12 +313,14 @@ TEST(Setpoints, FaultyDisksNeverVoteAndNeverDelayControl) {
   }
 }
 
-TEST(Setpoints, P99IsWithin10MsUnderStressWithAGatewayAndAControllerDown) {
+/// Returns the p99 of the acknowledgement times under stress, with a gateway and a controller of each unit down.
+double measure_p99_ms(std::string_view settings) {
   // Every phase of the cycle is present only with 40 units.
   const UnitRun run(1000,
                     {make_event(1, "trigger_record", "u*"), make_event(1, "crash", "gateway1"),
                      make_event(1, "crash", "u*.c2"), make_event(500.01, "setpoint", "u*", 0, "value_pu = 1.001")},
-                    "plant.unit_count = 40\noperators = {client_count = 20, rate_per_s = 200, zipf_exponent = 1.1}");
+                    "plant.unit_count = 40\noperators = {client_count = 20, rate_per_s = 200, zipf_exponent = 1.1}\n" +
+                        std::string(settings));
   EXPECT_TRUE(run.has_passed());
   std::vector<TimeNs> latencies_ns;
   for (const Attempt& attempt : run.get_attempts()) {
@@ -301,12 +328,16 @@ TEST(Setpoints, P99IsWithin10MsUnderStressWithAGatewayAndAControllerDown) {
     EXPECT_EQ(attempt.reply.result, SetpointResult::kAcknowledged);
     latencies_ns.push_back(attempt.replied_ns - attempt.sent_ns);
   }
-  ASSERT_GE(latencies_ns.size(), 200);
+  EXPECT_GE(latencies_ns.size(), 200);
   std::ranges::sort(latencies_ns);
-  const double p99_ms = to_ms(latencies_ns[latencies_ns.size() * 99 / 100]);
-  EXPECT_LE(p99_ms, 10);
-  RecordProperty("p99_ms", std::to_string(p99_ms));
+  return to_ms(latencies_ns.at(latencies_ns.size() * 99 / 100));
 }
+
+TEST(Setpoints, P99IsWithin10MsUnderStressWithAShortPoll) {
+  EXPECT_LE(measure_p99_ms("timing.background_poll_us = 350"), 10);
+}
+
+TEST(Setpoints, P99IsWithin25MsUnderStress) { EXPECT_LE(measure_p99_ms(""), 25); }
 
 }  // namespace
 }  // namespace peerex

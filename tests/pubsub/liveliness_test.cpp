@@ -177,7 +177,8 @@ TEST_F(LivelinessTest, ObserverThatCannotSendDefersDeclarationsOfLongLeases) {
   station.run_cycles(400);
   EXPECT_FALSE(is_declared_dead(kGateway1, kBridge1));
   station.is_dropped = nullptr;
-  station.run_cycles(11);
+  // The probing takes a round trip and four cycles, and starts once a reply has confirmed a probe.
+  station.run_cycles(4 + 2 * get_transit_cycles(station.plant.timing) + 3);
   EXPECT_TRUE(is_declared_dead(kGateway1, kBridge1));
 }
 

@@ -17,7 +17,8 @@ namespace peerex {
 inline constexpr std::size_t kMaxProposalsPerPoll = 8;
 inline constexpr std::size_t kMaxBindingsPerPage = 10;
 
-/// Returns the cycles from a step that sends a setpoint frame to the step that receives the answer, on idle links.
+/// Returns the cycles from a step that sends a setpoint frame to the step that receives the answer, on idle links,
+/// if both nodes step in the same phase. Otherwise it can be one cycle more.
 [[nodiscard]] inline int get_round_trip_cycles(const TimingConfig& timing) {
   const TimeNs hop_ns = from_us(timing.background_poll_us + timing.controller_execution_us);
   return static_cast<int>(2 * ceil_div(hop_ns, from_us(timing.cycle_us)));

@@ -127,7 +127,8 @@ TEST(PlantRecords, StalledArchivesAndFaultyDisksDelayNeitherControlNorSetpoints)
     EXPECT_EQ(metrics.missed_cycle_count, 0);
     EXPECT_LE(metrics.max_control_latency_us.value, 100);
     EXPECT_GE(metrics.setpoints_acknowledged, 200);
-    EXPECT_LE(metrics.max_setpoint_reply_us.value, 12'000);
+    // A request takes two round trips, each of up to two polls and a cycle, then a sync and the witnesses.
+    EXPECT_LE(metrics.max_setpoint_reply_us.value, 4 * run.get_scenario().plant.timing.background_poll_us + 8'000);
   }
 }
 
