@@ -56,7 +56,7 @@ def test_unaltered_evidence_passes(unit):
     ("order.stale_sample", "u01.b1", [100], {"sample_cycle": "97"}),
     ("order.unpublished_value", "u01.b1", [100], {"command": "0.5"}),
     ("order.fired_late", "u01.b1", [100], {"time_us": "100005"}),
-    ("setpoint.older_than_acknowledged", "u01.c1", range(40), {"setpoint_version": "0", "setpoint_pu": "1"}),
+    ("setpoint.older_than_acknowledged", "u01.c1", range(55), {"setpoint_version": "0", "setpoint_pu": "1"}),
     ("setpoint.version_decreased", "u01.c1", [100], {"setpoint_version": "0", "setpoint_pu": "1"}),
     ("setpoint.wrong_value", "u01.c1", [100], {"setpoint_pu": "1.001"}),
     ("rejoin.command_while_joining", "u01.c1", [100], {"state": "joining"}),
