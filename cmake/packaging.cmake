@@ -3,7 +3,12 @@ install(TARGETS peerex)
 install(DIRECTORY "${PROJECT_SOURCE_DIR}/scenarios" DESTINATION "${CMAKE_INSTALL_DATADIR}/peerex")
 install(FILES "${PROJECT_SOURCE_DIR}/tools/peerex.lua" DESTINATION "${CMAKE_INSTALL_DATADIR}/peerex")
 install(DIRECTORY "${PROJECT_SOURCE_DIR}/docs" TYPE DOC)
-install(FILES "${PROJECT_SOURCE_DIR}/CHANGELOG.md" TYPE DOC)
+install(FILES "${PROJECT_SOURCE_DIR}/CHANGELOG.md" "${PROJECT_SOURCE_DIR}/NOTICES.md" TYPE DOC)
+# The Debian packages whose code is inside the program, as NOTICES.md lists them.
+foreach(package libjs-dygraphs libcli11-dev nlohmann-json3-dev libfmt-dev libtomlplusplus-dev)
+  install(FILES "/usr/share/doc/${package}/copyright" DESTINATION "${CMAKE_INSTALL_DOCDIR}/licenses"
+          RENAME "${package}.txt")
+endforeach()
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)

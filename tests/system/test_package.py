@@ -20,6 +20,8 @@ def test_packaged_program_runs_its_examples(monkeypatch):
     scenarios = Path("root/usr/share/peerex/scenarios")
     assert (scenarios / "mission.toml").read_bytes() == MISSION.read_bytes()
     assert Path("root/usr/share/doc/peerex/docs/scenarios.md").is_file()
+    assert "dygraphs" in Path("root/usr/share/doc/peerex/NOTICES.md").read_text()
+    assert "Permission is hereby granted" in Path("root/usr/share/doc/peerex/licenses/libjs-dygraphs.txt").read_text()
     assert Path("root/usr/share/peerex/peerex.lua").is_file()
 
     subprocess.run([program, "init"], check=True)
