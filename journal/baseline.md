@@ -1,6 +1,6 @@
 # Baseline
 
-The tag `baseline` is commit b27f1cb480436c4634a9f28fbaa98cea792c123e, the first on which the main job was run end to
+The baseline is commit b27f1cb480436c4634a9f28fbaa98cea792c123e, the first on which the main job was run end to
 end and found complete.
 
 | Check | Result |
@@ -19,14 +19,14 @@ virtual machine:
 
 | Commit | Runs |
 |---|---|
-| `baseline` | 27.0, 26.2 and 20.0 s |
+| b27f1cb | 27.0, 26.2 and 20.0 s |
 | acb931f, with every feature | 10.2, 9.8 and 9.6 s |
 
 The same comparison on another quiet machine, after the later speed work:
 
 | Commit | Runs |
 |---|---|
-| `baseline` | 20.4, 18.0 and 16.7 s |
+| b27f1cb | 20.4, 18.0 and 16.7 s |
 | b0fec5a | 7.5, 7.8 and 7.4 s |
 
 A third machine's host was taking cores away, more so during the later commit's turns. There shared memory showed no gain:

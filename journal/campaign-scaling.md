@@ -36,7 +36,7 @@ The changes help one core more than 32, so throughput rose and its share of line
 within a quarter of an hour, so the share is uncertain by more than its distance from the target.
 
 On a fresh machine with generated plants, in one run of the benchmark, one core did 29.0 unit-seconds a second and 32 did 538, or
-58% of linear. The independent copies did 587, or 63%. The target is missed, and the campaign has 92% of what this machine gives. I
+58% of linear. The independent copies did 587, or 63%. The target is missed, and the campaign has 92% of what the machine gives. I
 did not separate shared physical cores, memory bandwidth and the kernel as causes of that limit.
 
 A reused worker can carry one run's memory damage into the next. Shrinking still uses a new process for each trial.

@@ -5,7 +5,7 @@ in headless Chromium at 1280x800 and 390x844, with `status`, curl, mbpoll and pr
 other, crashed a unit's sensors and a gateway, and changed three units' modes. It printed the run, cascade, commissioning
 and campaign reports to A4 and read them.
 
-*Trial* means that the result was seen in that session. *Test* means that only the named test was run or, marked †, only
+*Trial* means that the result was seen in that trial. *Test* means that only the named test was run or, marked †, only
 found. Python tests are in `tests/system/`.
 
 ## What was wrong

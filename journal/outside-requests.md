@@ -1,6 +1,6 @@
 # How outside requests enter a deterministic plant
 
-**Problem.** HTTP and Modbus servers must live and die with a gateway process, yet a session must replay with the same
+**Problem.** HTTP and Modbus servers must live and die with a gateway process, yet a run must replay with the same
 digest. A request that went straight from the socket into the gateway's step would be in no replay file.
 
 **Design.** The server thread sends the request to the simulator over a Unix socket. The simulator injects it as an

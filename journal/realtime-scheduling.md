@@ -73,6 +73,10 @@ All 32,000 bridge cycles were fresh, and no safety clause was breached. Wall lat
 1.3/3.7/4.9/77.8 ms, so `deadline` (10 ms) failed. No host stall was measured. The probes do not see the tunnels, which
 are the likely cause; that was not confirmed.
 
+Recorded at commit 07d736e. In one run on three virtual machines (2 units, 2 plant seconds, speed 0.04, shortest round trips of 1.2 and 2.1 ms), one
+of two remote racks lost power and restarted. No cycle was missed, and its controllers rejoined within 7 cycles. Seven
+promises held; `deadline`, which is 10 ms of wall time at that speed, failed 215 of 264,877 checks.
+
 ## Bursts of misses in the mission
 
 The mission at speed 0.12 (loaded) breached no safety clause and had 99.61% fresh cycles. Nearly all of its 7,047

@@ -41,6 +41,6 @@ A second build with the unchanged sensor gave 224 ns (146 to 330), which shows t
 
 ## What remained
 
-During the dump an archive's step exceeds its 100 µs budget on this machine: 442 µs at the 99th percentile of the whole
+During the dump an archive's step exceeds its 100 µs budget on the test machine: 442 µs at the 99th percentile of the whole
 mission, against a median of 3.8 µs. Its largest parts are row encoding into cold memory, CRC32C and copies.
 `dump-cost.md` continues from there.

@@ -23,7 +23,7 @@ through single-producer rings with plain stores, so that misses overlap, and eac
 | `lockstep`, shared memory | 3.94 to 4.83 s | 1.38 s |
 
 The LAN and the nodes became cheaper between the two measurements, and the first row shows by how much. The barrier
-design is the `baseline` commit.
+design is at commit b27f1cb.
 
 What made the distributed scheduler simple: a unit that keeps its schedule publishes nothing in the 400 µs before a
 latch, so "no control frame can still arrive" is one comparison with the oldest publish time that a LAN still holds.
