@@ -45,3 +45,7 @@ SHA-256 of a run without the loss, and no acknowledged setpoint was missing from
 
 The lost station's only history segment was empty afterwards. What it had acknowledged therefore had to be read from
 the deterministic run without the loss, and `peerex check` on its disk gives `no_verdict`.
+
+## Replaced
+
+This design kept the other stations running, but the lost one had no verdict. `recomputation.md` describes its successor.
