@@ -56,7 +56,7 @@ void RunArguments::add_options(std::vector<Option>& options) {
                      .choices = list_choices<Runtime>()});
   options.push_back({.name = "--transport",
                      .destination = &transport_,
-                     .description = "Between the simulator and the node processes of lockstep",
+                     .description = "To the node processes (default: udp in realtime, otherwise unix)",
                      .choices = list_choices<Transport>()});
   options.push_back({.name = "--speed",
                      .destination = &speed_,
@@ -92,7 +92,8 @@ RunOptions RunArguments::get_run_options() const {
   RunOptions options = run_;
   options.existing_run = force_ ? ExistingRun::kReplace : ExistingRun::kRefuse;
   options.runtime = *parse_enum<Runtime>(runtime_);
-  options.transport = *parse_enum<Transport>(transport_);
+  options.transport = parse_enum<Transport>(transport_)
+                          .value_or(options.runtime == Runtime::kRealtime ? Transport::kUdp : Transport::kUnix);
   options.simulation.speed = speed_.value_or(0);
   options.on_warning = [](const std::string& text) { std::fputs(("peerex: warning: " + text).c_str(), stderr); };
   return options;

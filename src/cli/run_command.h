@@ -19,7 +19,8 @@ class RunArguments {
   RunOptions run_;
   bool force_ = false;
   std::string runtime_ = "lockstep";
-  std::string transport_ = "unix";
+  /// Empty for the default of the runtime.
+  std::string transport_;
   std::optional<double> speed_;
 };
 

@@ -214,7 +214,7 @@ def test_loss_of_the_physics_gives_no_verdict():
     assert not any(map(is_process_alive, read_process_table("run").values()))
 
 
-@pytest.mark.parametrize("arguments", [("--transport", "shm"), ("--capture", "a.hall/up")])
+@pytest.mark.parametrize("arguments", [("--transport", "shm"), ("--transport", "unix"), ("--capture", "a.hall/up")])
 def test_unsupported_option_is_refused(arguments):
     scenario = write_scenario("duration_ms = 10\n")
     result = run_peerex("run", scenario, "--output", "run", "--runtime", "realtime", *arguments, expected_status=2)
