@@ -79,3 +79,10 @@ leaves a machine without excitation. `up` refuses, and says how to proceed.
 
 Cutting the old store short left its first slot, which held the plant file's value. The header is now copied to the
 other slot after each sync, without a sync of its own, so either copy alone gives the newest setpoint.
+
+## Unanswered queries starved discovery
+
+A controller that had booted queried its peers in every cycle until they answered. On a rack uplink of 33 Mbit/s, which
+`analyze` just accepts, control leaves 7.4 Mbit/s, and the queries of three units took 10. They outrank discovery, and an
+undiscovered peer does not answer, so two units never started. Silent peers are now queried in one cycle of 5. The period
+of 25 that applies after catching up would use most of the time that the checker allows for a copy.

@@ -81,12 +81,12 @@ std::optional<BindingTransfer> BindingCatchUp::advance_cycle() {
   BindingTransfer query{
       .incarnation = incarnation_, .epoch = epoch_, .table_digest = store_->get_bindings().get_digest()};
   is_finished_ = phase_ == Phase::kCaughtUp;
+  const int period_cycles = phase_ == Phase::kCaughtUp ? kSilentQueryPeriodCycles : kUnansweredQueryPeriodCycles;
   for (std::size_t index = 0; index < sources_.size(); ++index) {
     const Source& source = sources_[index];
     if (index == controller_index_ || source.copied_ranges.all()) continue;
     is_finished_ = false;
-    const bool is_skipped =
-        phase_ == Phase::kCaughtUp && is_silent(source) && cycle_count_ % kSilentQueryPeriodCycles != 0;
+    const bool is_skipped = is_silent(source) && cycle_count_ % period_cycles != 0;
     if (is_skipped || source.copied_ranges[range]) continue;
     query.source_mask |= 1U << index;
     query.first_keys[index] = source.next_keys[range];

@@ -10,6 +10,10 @@ class BindingCatchUp {
  public:
   enum class Phase : std::uint8_t { kCaughtUp, kReadingEpochs, kCopying };
 
+  /// Until it has caught up, a controller queries a silent peer in one cycle of this many. Queries outrank discovery,
+  /// without which no peer answers, so in a cold start one query in each cycle could fill a slow link forever.
+  static constexpr int kUnansweredQueryPeriodCycles = 5;
+
   struct Page {
     BindingTransfer header;
     BindingTransfer::Items items;

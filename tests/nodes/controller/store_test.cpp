@@ -136,6 +136,15 @@ TEST(BindingAcceptor, KeepsAPromiseThatItHasEvicted) {
   EXPECT_EQ(store.get_bindings().find_binding(1).version, 4);
 }
 
+TEST(BindingCatchUp, QueriesSilentPeersInOneCycleOfFive) {
+  StoreDisk disk;
+  SetpointStore store(kIdentity, disk, disk);
+  BindingCatchUp catch_up(store, 0, 1, 20);
+  int query_count = 0;
+  for (int cycle = 0; cycle < 120; ++cycle) query_count += catch_up.advance_cycle().has_value();
+  EXPECT_EQ(query_count, 20 + 100 / 5);
+}
+
 TEST(BindingCatchUp, CopiesAFullTableInTwoSecondsAndWaitsForThePeerThatHasIt) {
   std::array<StoreDisk, kControllersPerUnit> disks;
   disks[3].file = make_file(BindingTable::kCapacity);

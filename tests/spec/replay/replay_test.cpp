@@ -172,7 +172,9 @@ class Unit {
   void query_peer(std::size_t index, std::size_t peer) {
     BindingCatchUp& catch_up = controllers_[index]->catch_up;
     const Phase phase = catch_up.get_phase();
-    for (int range = 0; range < BindingTransfer::kKeyRangeCount && catch_up.get_phase() == phase; ++range) {
+    // Every peer counts as silent, and each key range needs one query.
+    constexpr int kCycleCount = BindingTransfer::kKeyRangeCount * BindingCatchUp::kUnansweredQueryPeriodCycles;
+    for (int cycle = 0; cycle < kCycleCount && catch_up.get_phase() == phase; ++cycle) {
       const std::optional<BindingTransfer> query = catch_up.advance_cycle();
       if (!query) continue;
       // The first answer can precede the sync of the peer's epoch.
