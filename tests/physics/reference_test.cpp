@@ -101,19 +101,14 @@ INSTANTIATE_TEST_SUITE_P(, AndesReference,
                                          "noload_vref_step", "two_unit_droop", "vref_step"),
                          [](const auto& parameter) { return parameter.param; });
 
-class PsseReference : public testing::Test {
- protected:
-  void SetUp() override {
-    if (directory_.empty()) GTEST_SKIP() << "the CMake variable PEEREX_PSSE_DIRECTORY is not set";
-  }
-
-  std::filesystem::path directory_ = PEEREX_PSSE_DIRECTORY;
-};
+ReferenceColumns read_psse_columns(std::string_view name) {
+  return read_reference_columns(fmt::format(PEEREX_SOURCE_DIRECTORY "/tests/physics/reference/psse_{}.csv", name));
+}
 
 constexpr double kRadiansPerDegree = kRadiansPerTurn / 360;
 
-TEST_F(PsseReference, GensalLineTripMatchesWithinTolerance) {
-  const ReferenceColumns columns = read_reference_columns(directory_ / "psse_gensal_line_trip.csv");
+TEST(PsseReference, GensalLineTripMatchesWithinTolerance) {
+  const ReferenceColumns columns = read_psse_columns("gensal_line_trip");
   UnitConfig unit = parse_scenario("plant.unit_count = 1").plant.units[0];
   unit.generator = {.tdo_p = 5,
                     .tdo_pp = 0.05,
@@ -145,8 +140,8 @@ TEST_F(PsseReference, GensalLineTripMatchesWithinTolerance) {
   EXPECT_LE(errors.at("delta_deg").maximum, 0.02);
 }
 
-TEST_F(PsseReference, Pss2bReferenceStepMatchesWithinTolerance) {
-  const ReferenceColumns columns = read_reference_columns(directory_ / "psse_pss2b_vref_step.csv");
+TEST(PsseReference, Pss2bReferenceStepMatchesWithinTolerance) {
+  const ReferenceColumns columns = read_psse_columns("pss2b_vref_step");
   UnitConfig unit = parse_scenario("plant.unit_count = 1").plant.units[0];
   unit.generator = {.tdo_p = 7,
                     .tdo_pp = 999,
