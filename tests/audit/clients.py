@@ -9,9 +9,10 @@ import socket
 import struct
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from functools import partial
 
 from .evidence import GATEWAYS
 from .plant import TRANSPORT_ERRORS, Gateways
@@ -28,6 +29,20 @@ MAX_ATTEMPT_COUNT = 4
 VALUE_COUNT = 65536
 HTTP_RESULTS = {200: "acknowledged", 400: "refused", 409: "refused", 422: "refused", 503: "refused", 504: "unknown"}
 MODBUS_RESULTS = {3: "refused", 6: "refused", 11: "unknown"}
+
+
+@contextlib.contextmanager
+def run_threads(functions: Sequence[Callable[[threading.Event], None]]) -> Iterator[None]:
+    """Calls each function on a thread of its own, with an event that is set on exit."""
+    stop_event = threading.Event()
+    with ThreadPoolExecutor(len(functions)) as executor:
+        futures = [executor.submit(function, stop_event) for function in functions]
+        try:
+            yield
+        finally:
+            stop_event.set()
+    for future in futures:
+        future.result()
 
 
 def send_http(plant: Gateways, attempt: Attempt) -> Attempt:
@@ -134,12 +149,5 @@ class Clients:
     def generate_load(self, plant: Gateways) -> Iterator[None]:
         """Runs the clients against one run of the plant, paced by plant time."""
         self.attempts = [replace(attempt, is_from_earlier_run=True) for attempt in self.attempts]
-        stop_event = threading.Event()
-        with ThreadPoolExecutor(CLIENT_COUNT) as executor:
-            futures = [executor.submit(self.run_client, plant, index, stop_event) for index in range(CLIENT_COUNT)]
-            try:
-                yield
-            finally:
-                stop_event.set()
-        for future in futures:
-            future.result()
+        with run_threads([partial(self.run_client, plant, index) for index in range(CLIENT_COUNT)]):
+            yield

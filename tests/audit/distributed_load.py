@@ -13,13 +13,13 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 from .client_record import ClientRecord, Read, Trigger, is_valid_voltage
-from .clients import MODBUS_CLIENT_COUNT, REPLY_TIMEOUT_S, SINGLE_ATTEMPT_CLIENT_COUNT, Clients
+from .clients import MODBUS_CLIENT_COUNT, REPLY_TIMEOUT_S, SINGLE_ATTEMPT_CLIENT_COUNT, Clients, run_threads
 from .evidence import GATEWAYS
 from .plant import STALL_TIMEOUT_S, TRANSPORT_ERRORS, Gateways
 
@@ -28,6 +28,15 @@ POLL_INTERVAL_S = 0.02
 RECORD_POLL_INTERVAL_S = 1
 TRIGGER_INTERVAL_MS = 500
 RECORD_PAGE_SIZE = 1000
+
+
+def run_tasks(tasks: list[tuple[Callable[[], object], float]]) -> contextlib.AbstractContextManager[None]:
+    """Calls each function repeatedly on a thread of its own, with its interval."""
+    def repeat_task(task: Callable[[], object], interval_s: float, stop_event: threading.Event) -> None:
+        while not stop_event.wait(interval_s):
+            task()
+
+    return run_threads([partial(repeat_task, *task) for task in tasks])
 
 
 class PersistentClients(Clients):
@@ -136,31 +145,13 @@ class DistributedLoad:
                 self.download_record(gateway_index, name)
 
     @contextlib.contextmanager
-    def run_tasks(self, tasks: list[tuple[Callable[[], object], float]]) -> Iterator[None]:
-        """Calls each function repeatedly on a thread of its own, with its interval."""
-        def repeat_task(task: Callable[[], object], interval_s: float) -> None:
-            while not stop_event.wait(interval_s):
-                task()
-
-        stop_event = threading.Event()
-        with ThreadPoolExecutor(len(tasks)) as executor:
-            futures = [executor.submit(repeat_task, *task) for task in tasks]
-            try:
-                yield
-            finally:
-                stop_event.set()
-        for future in futures:
-            future.result()
-
-    @contextlib.contextmanager
     def generate_load(self) -> Iterator[None]:
         """On exit, which needs every host running, it reads every setpoint and record through both gateways."""
         def read_random_unit(gateway_index: int) -> None:
             self.read_setpoint(gateway_index, self.generator.choices(self.units, self.clients.weights)[0])
 
-        with self.run_tasks([(lambda: self.poll_status(0), POLL_INTERVAL_S),
-                             (lambda: self.poll_status(1), POLL_INTERVAL_S)]):
-            with self.clients.generate_load(self.plant), self.run_tasks([
+        with run_tasks([(partial(self.poll_status, index), POLL_INTERVAL_S) for index in range(len(GATEWAYS))]):
+            with self.clients.generate_load(self.plant), run_tasks([
                     (lambda: read_random_unit(0), POLL_INTERVAL_S), (lambda: read_random_unit(1), POLL_INTERVAL_S),
                     (self.trigger_record, RETRY_INTERVAL_S), (self.download_new_records, RECORD_POLL_INTERVAL_S)]):
                 yield
@@ -208,8 +199,11 @@ def main() -> int:
     parser.add_argument("--token-file", type=Path, required=True)
     parser.add_argument("--duration-s", type=float, default=60)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--http-port", type=int, default=8470)
+    parser.add_argument("--modbus-port", type=int, default=5020)
     arguments = parser.parse_args()
-    gateways = Gateways(arguments.addresses, [8470, 8471], [5020, 5021], arguments.token_file.read_text().strip())
+    gateways = Gateways(arguments.addresses, [arguments.http_port, arguments.http_port + 1],
+                        [arguments.modbus_port, arguments.modbus_port + 1], arguments.token_file.read_text().strip())
     load = DistributedLoad(gateways, arguments.seed)
     with load.generate_load():
         time.sleep(arguments.duration_s)

@@ -59,7 +59,7 @@ def open_console(url: str) -> Iterator[Console]:
     """Downloads go to the current directory. No name resolves, so the console must need no other host."""
     options = webdriver.ChromeOptions()
     for argument in ["--headless=new", "--no-sandbox", "--no-proxy-server", "--window-size=1500,1100",
-                     "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"]:
+                     "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.*"]:
         options.add_argument(argument)
     options.add_experimental_option("prefs", {"download.default_directory": str(Path.cwd())})
     with webdriver.Chrome(service=Service("/usr/bin/chromedriver"), options=options) as driver:

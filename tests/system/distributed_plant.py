@@ -1,8 +1,10 @@
 """Runs the hosts of one running plant on loopback."""
 
+import itertools
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import socket
@@ -16,12 +18,12 @@ from host_proxy import Proxy, start_proxy
 from program import PROGRAM, wait_until
 from running_plant import SHORT_RECORDS, SMALL_PLANT, TIMEOUT_S
 
-# The simulator's first host also has a rack, a gateway and an archive, so that its loss takes some of everything.
+# The simulator's first host also has a rack and a gateway, so that they are lost together with it.
 SHARES = {
-    "a": 'stations = [1]\nracks = [1]\nnodes = ["gateway1", "archive1"]',
+    "a": 'stations = [1]\nracks = [1]\nnodes = ["gateway1"]',
     "b": 'racks = [2]\nnodes = ["gateway2"]',
     "c": 'racks = [3]\nnodes = ["archive2"]',
-    "d": "racks = [4]",
+    "d": 'racks = [4]\nnodes = ["archive1"]',
 }
 
 
@@ -36,16 +38,21 @@ def find_free_ports(count: int) -> int:
 
 
 class Hosts:
-    """Each host has the directory of its name, and writes NAME.log. Its gateway listens on 127.0.0.2."""
+    """Each host has the directory of its name, and writes NAME.log. Behind the proxy, every host's own address is
+    127.0.0.2. Without it, the addresses count up from there."""
 
-    def __init__(self, proxy: Proxy) -> None:
+    def __init__(self, proxy: Proxy, uses_proxy: bool) -> None:
         self.proxy = proxy
+        self.uses_proxy = uses_proxy
         self.http_port = find_free_ports(4)
         self.modbus_port = self.http_port + 2
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
 
     def list_arguments(self, name: str) -> list[object]:
         placement = self.proxy.write_placement(name, "failure_timeout_ms = 1000", {})
+        if not self.uses_proxy:
+            numbers = itertools.count(2)
+            placement.write_text(re.sub(r"127\.0\.0\.\d", lambda _: f"127.0.0.{next(numbers)}", placement.read_text()))
         return ["up", "--placement", placement, "--name", name, "--directory", name, "--allow-modbus-writes",
                 "--http-port", self.http_port, "--modbus-port", self.modbus_port, *SMALL_PLANT, *SHORT_RECORDS]
 
@@ -84,9 +91,9 @@ def read_runs(name: str) -> Any:
 
 
 @contextmanager
-def prepare_hosts(shares: dict[str, str]) -> Iterator[Hosts]:
+def prepare_hosts(shares: dict[str, str], uses_proxy: bool = True) -> Iterator[Hosts]:
     with start_proxy(shares) as proxy:
-        hosts = Hosts(proxy)
+        hosts = Hosts(proxy, uses_proxy)
         try:
             yield hosts
         finally:

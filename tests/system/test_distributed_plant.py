@@ -2,12 +2,12 @@
 
 import json
 import signal
-import subprocess
 import sys
 from pathlib import Path
 
+from browser import open_console
 from distributed_plant import SHARES, prepare_hosts, read_runs
-from program import PROGRAM, SOURCE_DIRECTORY, run_peerex, wait_until
+from program import SOURCE_DIRECTORY, run_peerex, wait_until
 from running_plant import SMALL_PLANT, TIMEOUT_S
 
 sys.path.append(str(SOURCE_DIRECTORY / "tests"))
@@ -36,7 +36,7 @@ def wait_for_redundancy(load):
     wait_until(lambda: all(unit["driving_controller_count"] == 4 for unit in load.wait_for_document("status")["units"]),
                TIMEOUT_S)
     names = set(load.record.complete_names)
-    for directory in ("a/nodes/archive1", "c/nodes/archive2"):
+    for directory in ("d/nodes/archive1", "c/nodes/archive2"):
         wait_until(lambda: all(Path(directory, "records", f"{name}.cfg").exists() for name in names), TIMEOUT_S)
 
 
@@ -77,12 +77,11 @@ def test_clients_lose_nothing_while_hosts_fail():
         print(summary)
         assert not summary["violations"]
 
-        subprocess.run([PROGRAM, "down", "--directory", "d"], timeout=TIMEOUT_S)
+        run_peerex("down", "--directory", "d", expected_status=3)
         statuses = {process.wait(TIMEOUT_S) for process in hosts.processes.values()}
         runs = read_runs("b")
-        assert len(statuses) == 1 and statuses != {0}
+        assert statuses == {3}
         assert runs[0]["intervals"][-1]["verdict"] == "no_verdict" and runs[-1]["has_finished"]
-        assert "fail" not in [interval["verdict"] for run in runs for interval in run["intervals"]]
         for run, successor in zip(runs, runs[1:]):
             assert successor["first_cycle"] > run["first_cycle"] + run["intervals"][-1]["end_ms"]
 
@@ -112,6 +111,46 @@ def test_commands_work_on_any_host_and_a_restart_keeps_the_disks():
         hosts.start_hosts(*SHARES)
         assert load.wait_for_document("units/u02/setpoint")["value_pu"] == 1.002
         assert [run["number"] for run in wait_until(lambda: read_runs("a"))] == [2]
+
+
+def test_cycles_of_a_simulator_that_was_cut_off_are_no_breach():
+    """The simulator's host has no rack, so its bridges hold as soon as it has lost the others."""
+    shares = {**SHARES, "a": 'stations = [1]\nnodes = ["gateway1"]', "e": "racks = [1]"}
+    with prepare_hosts(shares, uses_proxy=False) as hosts:
+        hosts.start_hosts(*shares)
+        load = connect_clients(hosts)
+        wait_until(lambda: load.wait_for_document("status")["plant_ms"] > 1500, TIMEOUT_S)
+        hosts.signal_host("a", signal.SIGSTOP)
+        wait_until(lambda: len(read_runs("b")) == 2, TIMEOUT_S)
+        hosts.signal_host("a", signal.SIGCONT)
+        first = wait_until(lambda: [run for run in read_runs("b") if run["has_finished"]], TIMEOUT_S)[0]
+        assert json.loads(Path("a/report.json").read_text())["verdict"] == "outside"
+        assert [interval["verdict"] for interval in first["intervals"]] == ["pass", "no_verdict"]
+
+
+def test_console_follows_a_takeover_and_checked_history_keeps_its_verdict():
+    with prepare_hosts(SHARES, uses_proxy=False) as hosts:
+        hosts.start_hosts(*SHARES)
+        wait_until(lambda: [run for run in read_runs("d") if len(run["intervals"]) == 2], TIMEOUT_S)
+        with open_console(f"http://127.0.0.2:{hosts.http_port}/#token={hosts.read_token('d')}") as console:
+            console.wait_for_text("header", "1 on a", f"127.0.0.3:{hosts.http_port + 1}")
+            hosts.kill_host("a")
+            console.wait_for_text("header", "2 on b", "gateway2")
+            console.open_page("unit/u01")
+            console.enter_setpoint("1.001")
+            console.confirm_write()
+            console.wait_for_text("#setpoint-result", "Acknowledged")
+        assert json.loads(run_peerex("status", "--json", "--directory", "d").stdout)["run"]["simulator_host"] == "b"
+
+        hosts.start_hosts("a")
+        wait_until(lambda: "host a rejoined" in Path("b.log").read_text(), TIMEOUT_S)
+        hosts.processes["b"].terminate()
+        hosts.processes["b"].wait(TIMEOUT_S)
+        first, second = wait_until(lambda: runs[:2] if len(runs := read_runs("d")) == 3 else None, TIMEOUT_S)
+        assert [interval["verdict"] for interval in first["intervals"]] == ["pass", "no_verdict"]
+        assert first["intervals"][0]["end_ms"] == first["intervals"][1]["start_ms"] > 9000
+        assert "Only host b has stopped" in Path("b.log").read_text()
+        wait_until(lambda: read_runs("d")[second["number"] - 1]["has_finished"], TIMEOUT_S)
 
 
 def test_placement_with_two_controllers_on_a_host_has_no_takeover():

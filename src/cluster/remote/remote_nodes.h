@@ -17,6 +17,9 @@ class RemoteNodes {
   /// Returns the hosts that have failed and not rejoined. Valid while the simulation runs; thread-safe.
   [[nodiscard]] std::vector<HostId> find_failed_hosts() const;
 
+  /// Returns whether `host` has nodes in the run and has failed. Call it only from a callback of the simulation.
+  [[nodiscard]] bool has_failed(HostId host) const { return hosts_.contains(host) && hosts_.at(host)->has_failed(); }
+
  private:
   [[nodiscard]] std::unique_ptr<NodeExecutor> create_executor(const HostEnvironment& environment,
                                                               const WorkerAssignment& assignment);

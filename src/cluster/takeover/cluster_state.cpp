@@ -6,7 +6,7 @@
 namespace peerex {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunEntry, number, owner, owner_boot_id, stop_count, first_cycle, cycle_limit,
-                                   checked_cycle_count, verdict, has_finished, earlier_verdict)
+                                   checked_cycle_count, verdict, has_finished, has_unchecked_end, earlier_verdict)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostEntry, boot_id, stop_count, has_initial_files)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterState, identifier, hosts, runs, triggers, stop_count, is_stop_requested)
 
@@ -17,7 +17,7 @@ constexpr int kFormatVersion = 1;
 }  // namespace
 
 Verdict RunEntry::get_total_verdict() const {
-  return combine_verdicts(combine_verdicts(earlier_verdict, verdict), has_finished ? verdict : Verdict::kNoVerdict);
+  return combine_verdicts(combine_verdicts(earlier_verdict, verdict), is_checked() ? verdict : Verdict::kNoVerdict);
 }
 
 Verdict combine_verdicts(Verdict first, Verdict second) {

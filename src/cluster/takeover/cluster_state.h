@@ -17,15 +17,17 @@ struct RunEntry {
   Cycle first_cycle = 0;
   /// The run never reaches this cycle.
   Cycle cycle_limit = 0;
-  /// `verdict` covers this many cycles, or the whole run once it has finished.
+  /// `verdict` covers this many cycles, or the whole run if is_checked().
   Cycle checked_cycle_count = 0;
   Verdict verdict = Verdict::kNotExercised;
   bool has_finished = false;
+  bool has_unchecked_end = false;
   /// Of the runs with the same stop_count that ClusterState::runs no longer lists; see combine_verdicts().
   Verdict earlier_verdict = Verdict::kNotExercised;
 
   bool operator==(const RunEntry&) const = default;
-  /// Includes earlier_verdict, and kNoVerdict for the rest of a run that has not finished.
+  [[nodiscard]] bool is_checked() const { return has_finished && !has_unchecked_end; }
+  /// Includes earlier_verdict, and kNoVerdict for the unchecked rest of the run.
   [[nodiscard]] Verdict get_total_verdict() const;
 };
 

@@ -28,6 +28,11 @@ std::vector<HostId> list_candidates(const Placement& placement, const Layout& la
   for (std::size_t host = 0; host < placement.hosts.size(); ++host) {
     if (host != candidates.front()) candidates.push_back(host);
   }
+  // The sensors' spools go with the simulator, and should not share a disk with an archive's copy.
+  std::stable_partition(candidates.begin() + 1, candidates.end(), [&](HostId host) {
+    return std::ranges::none_of(placement.list_nodes(0, host),
+                                [&](NodeId node) { return layout.get_role(node) == NodeRole::kArchive; });
+  });
   return candidates;
 }
 

@@ -137,6 +137,7 @@ void Takeover::merge_progress(ClusterState& state) const {
   run->checked_cycle_count = progress_.checked_cycle_count;
   run->verdict = progress_.verdict;
   run->has_finished = progress_.has_finished;
+  run->has_unchecked_end = progress_.has_unchecked_end;
   if (progress_.has_finished) run->cycle_limit = progress_.cycle;
   if (run->number != state.get_run_number()) return;
   state.triggers = progress_.triggers;

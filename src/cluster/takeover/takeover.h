@@ -41,6 +41,7 @@ struct RunProgress {
   Cycle checked_cycle_count = 0;
   Verdict verdict = Verdict::kNotExercised;
   bool has_finished = false;
+  bool has_unchecked_end = false;
   std::vector<std::pair<UnitId, Cycle>> triggers;
 };
 

@@ -105,7 +105,7 @@ std::string ControlRelay::route_request(json request, FileDescriptor& connection
   if (command == SimulatorCommand::kFetchRecords)
     return format_json({{"is_complete", callbacks_.fetch_records(request.at("name"), simulator->host)}});
   if (simulator->host == network_.get_own_id()) {
-    queue_.add_connection(simulator->run_number, std::move(connection));
+    queue_.add_connection(simulator->run_number, std::exchange(connection, {}));
     return {};
   }
   const std::string& host_name = network_.get_placement().hosts[simulator->host].name;

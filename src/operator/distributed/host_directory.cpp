@@ -25,11 +25,7 @@ HostDirectory::HostDirectory(const PlantDirectory& directory, Scenario scenario,
     throw InputError("directory {} holds a plant that ran without --placement; choose another --directory",
                      directory.get_path().string());
   }
-  reject_other_cycle_length(directory, scenario_);
-  if (directory.has_state()) {
-    state_ = directory.read_state();
-    if (!state_.has_finished) directory.sync_files();
-  }
+  state_ = resume_directory(directory, scenario_);
   // Limits that exclude a stored setpoint are refused before they replace the stored scenario.
   scenario_.plant.identifier = find_plant_identifier(directory, scenario_.plant.layout);
   std::ignore = read_stored_setpoints(directory, scenario_.plant);

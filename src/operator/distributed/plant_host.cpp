@@ -30,6 +30,10 @@ bool has_task(const Takeover& takeover, HostTask task, std::uint64_t run_number)
   return takeover.get_task() == task && takeover.get_state().get_run_number() == run_number;
 }
 
+bool is_stop_agreed(const Takeover& takeover) {
+  return takeover.get_state().is_stop_requested || takeover.get_task() == HostTask::kExit;
+}
+
 void log_message(std::string_view text) {
   fmt::print(stderr, "peerex: {:%F %T} UTC: {}\n", fmt::gmtime(std::time(nullptr)), text);
 }
@@ -147,12 +151,24 @@ class PlantHost {
 
     const auto run_on_hosts = [&](const Scenario& run_scenario, RunOptions run_options) {
       RemoteNodes remote_nodes(network_, 0, run_options, &run);
+      run_options.simulation.on_cycle = [&, on_cycle = run_options.simulation.on_cycle](SimulationControl& control) {
+        on_cycle(control);
+        record_majority_cycle(remote_nodes);
+      };
       return run_(run_scenario, run_options);
     };
     queue_.set_run(run.number);
-    const CheckResult result = execute_plant_run(scenario, options, max_event_count_, run_on_hosts, make_hooks(state));
+    const PlantRunResult result =
+        execute_plant_run(scenario, options, max_event_count_, run_on_hosts, make_hooks(state));
     std::fflush(stdout);
-    record_findings(result, true);
+    record_findings(result.check, true, result.has_unchecked_end);
+  }
+
+  void record_majority_cycle(const RemoteNodes& remote_nodes) {
+    HostSet hosts;
+    for (std::size_t host = 0; host < placement_.hosts.size(); ++host) hosts[host] = !remote_nodes.has_failed(host);
+    if (get_quorum_rule(placement_).is_quorum(hosts))
+      majority_cycle_ = takeover_.access_takeover([](Takeover& takeover) { return takeover.get_progress().cycle; });
   }
 
   /// Returns each unit's newest setpoint on the hosts that answer, and adds their lost stores to `scenario`.
@@ -190,12 +206,17 @@ class PlantHost {
                     takeover.abandon_run();
                   });
                 },
+            .find_cut_off_cycle =
+                [this] {
+                  return is_leaving() || takeover_.access_takeover(is_stop_agreed) ? std::nullopt
+                                                                                   : std::optional(majority_cycle_);
+                },
             .triggers = {state.triggers, std::bind_front(&PlantHost::store_triggers, this, run.number)},
             .checks = {.fetch_records =
                            [this, cycle = run.first_cycle] {
                              try_write(options_, [&] { records_.fetch_for_checker(cycle); });
                            },
-                       .on_findings = [this](const CheckResult& result) { record_findings(result, false); }}};
+                       .on_findings = [this](const CheckResult& result) { record_findings(result, false, false); }}};
   }
 
   /// Waits until a majority has a limit above `cycle`. Returns false if the run must end instead.
@@ -224,7 +245,7 @@ class PlantHost {
       throw std::system_error(ETIMEDOUT, std::generic_category(), "no majority of the hosts has stored the trigger");
   }
 
-  void record_findings(const CheckResult& result, bool has_finished) {
+  void record_findings(const CheckResult& result, bool has_finished, bool has_unchecked_end) {
     takeover_.access_takeover([&](Takeover& takeover) {
       RunProgress& progress = takeover.get_progress();
       // A check without evidence judges nothing, and must not replace an earlier breach.
@@ -232,6 +253,7 @@ class PlantHost {
       if (has_evidence) progress.checked_cycle_count = result.duration_ns / from_us(scenario_.plant.timing.cycle_us);
       progress.verdict = has_evidence ? result.verdict : combine_verdicts(progress.verdict, result.verdict);
       progress.has_finished = has_finished;
+      progress.has_unchecked_end = has_unchecked_end;
     });
   }
 
@@ -252,10 +274,7 @@ class PlantHost {
 
   void stop_plant() {
     takeover_.access_takeover(&Takeover::request_stop);
-    const auto is_agreed = [](const Takeover& takeover) {
-      return takeover.get_state().is_stop_requested || takeover.get_task() == HostTask::kExit;
-    };
-    if (!takeover_.wait_until(is_agreed, timeout_ns_)) is_stopped_alone_ = true;
+    if (!takeover_.wait_until(is_stop_agreed, timeout_ns_)) is_stopped_alone_ = true;
   }
 
   [[nodiscard]] json describe_own_runs(const ClusterState& state) const {
@@ -293,6 +312,8 @@ class PlantHost {
   const RunFunction& run_;
   std::atomic<bool> is_stopped_alone_ = false;
   std::string wait_message_;
+  /// The last cycle that this host simulated together with a majority.
+  Cycle majority_cycle_ = 0;
 
   HostNetwork network_;
   TakeoverService takeover_;

@@ -105,7 +105,8 @@ json RecordCache::serve_file(const json& request) const {
     throw InputError("{} is not a file of an archive on this host", path.string());
   std::optional<std::string> content = read_existing_file(directory_.get_path() / path);
   json reply{{"exists", content.has_value()}};
-  if (content && compute_checksum_text(*content) != request.at("checksum")) reply["content"] = std::move(*content);
+  if (content && compute_checksum_text(*content) != request.at("checksum").get<std::string>())
+    reply["content"] = std::move(*content);
   return reply;
 }
 

@@ -22,8 +22,8 @@ json describe_runs(const ClusterState& state, std::uint64_t stop_count, const Pl
                            {"end_ms", static_cast<double>(end) * cycle_ms},
                            {"verdict", get_name(interval_verdict)}});
     };
-    if (run.has_finished || run.checked_cycle_count > 0) add_interval(0, run.checked_cycle_count, run.verdict);
-    if (!run.has_finished)
+    if (run.is_checked() || run.checked_cycle_count > 0) add_interval(0, run.checked_cycle_count, run.verdict);
+    if (!run.is_checked())
       add_interval(run.checked_cycle_count, run.cycle_limit - run.first_cycle, Verdict::kNoVerdict);
     runs.push_back({{"number", run.number},
                     {"simulator_host", placement.hosts[run.owner].name},

@@ -63,7 +63,7 @@ void HistoryChecker::advance(SimulationControl& control) {
 void HistoryChecker::finish(SimulationControl& control, TimeNs end_ns) {
   running_check_ = {};
   if (hooks_.fetch_records) hooks_.fetch_records();
-  final_check_ = prepare_check(control, end_ns);
+  final_check_ = prepare_check(control, std::max(end_ns, findings_.duration_ns));
   HistoryWriter& history = control.get_history();
   history.limit_deletion(0);
   if (history.get_retention_state().retained_from_ns > 0)

@@ -28,7 +28,8 @@ class HistoryChecker {
   /// Call it from SimulationOptions::on_finish. Stores the findings if retention has deleted rows, and otherwise leaves
   /// the whole run to check_run(). Throws std::system_error.
   void finish(SimulationControl& control, TimeNs end_ns);
-  /// Judges the run up to `end_ns` of finish() without its files, or returns nullopt if finish() was not called.
+  /// Judges the run up to `end_ns` of finish(), or that of the last check if it is later, without the run's files.
+  /// Returns nullopt if finish() was not called.
   [[nodiscard]] std::optional<CheckResult> check_unstored_run();
 
  private:

@@ -31,6 +31,16 @@ void report_unstored_run(const CheckResult& result, const std::system_error& err
              stdout);
 }
 
+void reject_other_cycle_length(const PlantDirectory& directory, const Scenario& scenario) {
+  if (!exists(directory.get_scenario_path()) || !exists(directory.get_path() / "nodes")) return;
+  const auto stored_cycle_us = load_scenario(directory.get_scenario_path()).plant.timing.cycle_us;
+  if (stored_cycle_us == scenario.plant.timing.cycle_us) return;
+  throw InputError(
+      "timing.cycle_us = {}: the plant in {} has run with {}, and the names and dates of its records count those "
+      "cycles; keep that value, or choose another --directory",
+      scenario.plant.timing.cycle_us, directory.get_path().string(), stored_cycle_us);
+}
+
 }  // namespace
 
 void validate_running_plant(const Scenario& scenario) {
@@ -40,14 +50,12 @@ void validate_running_plant(const Scenario& scenario) {
   const StationPhysics validated_operating_point(scenario, 0);
 }
 
-void reject_other_cycle_length(const PlantDirectory& directory, const Scenario& scenario) {
-  if (!exists(directory.get_scenario_path()) || !exists(directory.get_path() / "nodes")) return;
-  const auto stored_cycle_us = load_scenario(directory.get_scenario_path()).plant.timing.cycle_us;
-  if (stored_cycle_us == scenario.plant.timing.cycle_us) return;
-  throw InputError(
-      "timing.cycle_us = {}: the plant in {} has run with {}, and the names and dates of its records count those "
-      "cycles; keep that value, or choose another --directory",
-      scenario.plant.timing.cycle_us, directory.get_path().string(), stored_cycle_us);
+PlantState resume_directory(const PlantDirectory& directory, const Scenario& scenario) {
+  reject_other_cycle_length(directory, scenario);
+  if (!directory.has_state()) return {};
+  PlantState state = directory.read_state();
+  if (!state.has_finished) directory.sync_files();
+  return state;
 }
 
 void store_scenario(const PlantDirectory& directory, Scenario scenario) {
@@ -91,8 +99,8 @@ void try_write(const RunOptions& options, const std::function<void()>& write) tr
     options.on_warning(fmt::format("the plant continues although a write failed: {}\n", error.what()));
 }
 
-CheckResult execute_plant_run(const Scenario& scenario, RunOptions options, std::size_t max_event_count,
-                              const RunFunction& run, PlantRunHooks hooks) {
+PlantRunResult execute_plant_run(const Scenario& scenario, RunOptions options, std::size_t max_event_count,
+                                 const RunFunction& run, PlantRunHooks hooks) {
   const PlantDirectory directory(options.output_directory);
   const PlantConfig& plant = scenario.plant;
   const auto get_cycle = [&](TimeNs time_ns) {
@@ -109,7 +117,9 @@ CheckResult execute_plant_run(const Scenario& scenario, RunOptions options, std:
   SimulatorService service(scenario, hooks.accept_connection, triggers);
   HistoryChecker checker(plant, options, hooks.checks);
   std::optional<TimeNs> stop_ns;
+  TimeNs judged_end_ns = 0;
   bool is_ready = false;
+  bool is_cut_off = false;
 
   SimulationOptions& simulation = options.simulation;
   simulation.on_record_observation = [&](const RecordObservation& observation) {
@@ -140,15 +150,22 @@ CheckResult execute_plant_run(const Scenario& scenario, RunOptions options, std:
   simulation.on_finish = [&](SimulationControl& control) {
     write_record_files();
     if (hooks.on_finish) hooks.on_finish(get_cycle(control.get_time_ns()) + 1);
-    checker.finish(control, stop_ns.value_or(control.get_time_ns()));
+    const std::optional<Cycle> cycle = hooks.find_cut_off_cycle ? hooks.find_cut_off_cycle() : std::nullopt;
+    is_cut_off = cycle.has_value();
+    judged_end_ns = cycle ? std::max<Cycle>(*cycle - plant.timing.first_cycle, 0) * from_us(plant.timing.cycle_us)
+                          : stop_ns.value_or(control.get_time_ns());
+    checker.finish(control, judged_end_ns);
   };
   try {
-    return run(scenario, options);
+    CheckResult result = run(scenario, options);
+    if (!is_cut_off || result.verdict != Verdict::kOutside) return {std::move(result)};
+    // The controllers were running the next run by then, so their absence says nothing about the plant.
+    return {judged_end_ns > 0 ? checker.check_unstored_run().value() : CheckResult(), true};
   } catch (const std::system_error& error) {
     std::optional<CheckResult> result = checker.check_unstored_run();
     if (!result) throw;
     report_unstored_run(*result, error);
-    return std::move(*result);
+    return {std::move(*result), is_cut_off};
   }
 }
 

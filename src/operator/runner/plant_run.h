@@ -21,14 +21,24 @@ struct PlantRunHooks {
   std::function<void()> on_ready;
   /// Optional; called with a cycle that the run has not reached.
   std::function<void(Cycle)> on_finish;
+  /// Optional; called at the end. If the run ends because this host has lost the majority, returns the last cycle in
+  /// which a majority took part.
+  std::function<std::optional<Cycle>()> find_cut_off_cycle;
   TriggerReplication triggers;
   CheckHooks checks;
 };
 
+struct PlantRunResult {
+  CheckResult check;
+  /// `check` omits the last cycles, in which the simulator had lost the other hosts but not yet noticed.
+  bool has_unchecked_end = false;
+};
+
 /// Throws InputError unless `scenario` can keep running.
 void validate_running_plant(const Scenario& scenario);
-/// Throws InputError if the directory's nodes have run with another timing.cycle_us.
-void reject_other_cycle_length(const PlantDirectory& directory, const Scenario& scenario);
+/// Returns the state of a locked directory, and syncs what a killed run has left. Throws InputError if its nodes have
+/// run with another timing.cycle_us.
+[[nodiscard]] PlantState resume_directory(const PlantDirectory& directory, const Scenario& scenario);
 /// Stores the scenario without its events, for the next `up`.
 void store_scenario(const PlantDirectory& directory, Scenario scenario);
 
@@ -45,7 +55,8 @@ void install_stop_handlers();
 void try_write(const RunOptions& options, const std::function<void()>& write);
 
 /// Returns the run's result after `peerex down`, a stop signal, or once `hooks` has ended it.
-[[nodiscard]] CheckResult execute_plant_run(const Scenario& scenario, RunOptions options, std::size_t max_event_count,
-                                            const RunFunction& run, PlantRunHooks hooks);
+[[nodiscard]] PlantRunResult execute_plant_run(const Scenario& scenario, RunOptions options,
+                                               std::size_t max_event_count, const RunFunction& run,
+                                               PlantRunHooks hooks);
 
 }  // namespace peerex

@@ -26,11 +26,7 @@ PlantRunner::PlantRunner(const PlantDirectory& directory, Scenario scenario, con
     throw InputError("directory {} holds one host's share of a plant; pass --placement and --name",
                      directory.get_path().string());
   }
-  reject_other_cycle_length(directory, scenario_);
-  if (directory.has_state()) {
-    state_ = directory.read_state();
-    if (!state_.has_finished) directory.sync_files();
-  }
+  state_ = resume_directory(directory, scenario_);
   scenario_.plant.identifier = find_plant_identifier(directory, scenario_.plant.layout);
   // Limits that exclude a stored setpoint are refused before they replace the stored scenario.
   std::ignore = read_stored_setpoints(directory, scenario_.plant);
@@ -64,7 +60,8 @@ int PlantRunner::run_until_stopped(RunOptions options, const RunFunction& run, s
                                 },
                             .on_ready = std::move(on_ready),
                             .on_finish = [&](Cycle cycle) { state_.cycle_limit = cycle; }};
-  state_.exit_status = get_exit_status(execute_plant_run(scenario_, options, max_event_count_, run, hooks).verdict);
+  state_.exit_status =
+      get_exit_status(execute_plant_run(scenario_, options, max_event_count_, run, hooks).check.verdict);
   state_.has_finished = true;
   front_end_.directory.write_state(state_);
   return state_.exit_status;
