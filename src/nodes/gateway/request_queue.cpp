@@ -18,6 +18,13 @@ ClientReply make_reply(const ClientRequest& request, std::uint64_t version, Setp
   return {request.attempt_id, version, request.unit, result, reason};
 }
 
+/// Returns the result of a request whose id has the binding `chosen`, which is for another mode or value.
+ClientReply make_conflict_reply(const ClientRequest& request, const Binding& chosen) {
+  return chosen.content_hash == kExpiredContentHash
+             ? make_reply(request, 0, SetpointResult::kUnknown, ReplyReason::kRequestIdExpired)
+             : make_reply(request, 0, SetpointResult::kRefused, ReplyReason::kRequestIdConflict);
+}
+
 /// Returns the lowest multiple of `step` that is above `last`, and at least cycle × `ticks_per_cycle` × `step`.
 std::uint64_t get_next_number(std::uint64_t last, Cycle cycle, std::uint64_t ticks_per_cycle, std::uint64_t step,
                               std::uint64_t max_time_number) {
@@ -38,6 +45,7 @@ RequestQueue::RequestQueue(const PlantConfig& plant, int gateway_index, std::uin
       incarnation_(incarnation),
       first_cycle_(plant.timing.first_cycle - kWarmUpCycleCount),
       timeout_cycles_(32 + 4 * get_round_trip_cycles(plant.timing)),
+      binding_timeout_cycles_(16 + 12 * get_round_trip_cycles(plant.timing)),
       backoff_cycles_(2 * get_round_trip_cycles(plant.timing) + 2 +
                       ceil_div(from_us(plant.timing.disk_sync_us), from_us(plant.timing.cycle_us))) {}
 
@@ -58,45 +66,59 @@ void RequestQueue::add_reply(std::size_t controller_index, Cycle cycle, const Se
                            .is_accepted = (reply.accepted_mask >> index & 1U) != 0,
                            .is_caught_up = reply.is_caught_up != 0};
     last_round_ = std::max(last_round_, get_round(vote.promised_ballot));
-    for (Attempt& attempt : attempts_) {
-      if (attempt.proposer && attempt.request.request_key == vote.binding.request_key)
-        attempt.proposer->add_vote(controller_index, vote);
-    }
+    if (Round* round = find_round(vote.binding.request_key)) round->proposer.add_vote(controller_index, vote);
   }
 }
 
 RequestQueue::Poll RequestQueue::advance_requests(std::int64_t now, Cycle clock_cycle,
                                                   std::vector<ClientReply>& results) {
+  finish_attempts(now, results);
+  start_attempts(now, clock_cycle);
   Poll poll{{.poll_number = now}, {}};
-  bool has_progress = false;
-  int start_count = 0;
-  for (auto attempt = attempts_.begin(); attempt != attempts_.end();) {
-    // Waiting behind requests that make progress is no reason for a timeout.
-    if (attempt->phase <= Phase::kReading && has_progress) attempt->deadline = now + timeout_cycles_;
-    if (const std::optional<ClientReply> result = advance_attempt(*attempt, now)) {
-      has_progress |= result->result == SetpointResult::kAcknowledged;
-      results.push_back(*result);
-      attempt = attempts_.erase(attempt);
-      continue;
-    }
-    // Requests begin in the order of their arrival, which is then the order of their versions.
-    if (attempt->phase == Phase::kQueued && poll.items.size() < kMaxProposalsPerPoll &&
-        start_count++ < kMaxStartsPerCycle) {
-      attempt->phase = Phase::kReading;
-      attempt->first_poll_number = now;
-      if (has_request_id(attempt->request.kind)) start_round(*attempt, clock_cycle);
-    }
-    if (attempt->proposer) {
-      retry_round(*attempt, now, clock_cycle);
-      poll.items.push_back(attempt->proposer->get_proposal());
-    } else if (attempt->write_cycle != kNoCycle && attempt->setpoint.version >= poll.header.write.version) {
-      poll.header.write = attempt->setpoint;
-      poll.header.write_cycle = attempt->write_cycle;
-    }
-    ++attempt;
+  for (Round& round : rounds_) {
+    retry_round(round, now, clock_cycle);
+    poll.items.push_back(round.proposer.get_proposal());
+  }
+  for (const Attempt& attempt : attempts_) {
+    if (attempt.write_cycle == kNoCycle || attempt.setpoint.version < poll.header.write.version) continue;
+    poll.header.write = attempt.setpoint;
+    poll.header.write_cycle = attempt.write_cycle;
   }
   if (attempts_.empty()) replies_.clear_replies();
   return poll;
+}
+
+void RequestQueue::finish_attempts(std::int64_t now, std::vector<ClientReply>& results) {
+  bool has_progress = false;
+  for (auto attempt = attempts_.begin(); attempt != attempts_.end();) {
+    // Waiting behind requests that make progress is no reason for a timeout.
+    if (attempt->phase <= Phase::kReading && has_progress) attempt->deadline = now + timeout_cycles_;
+    const std::optional<ClientReply> result = advance_attempt(*attempt, now);
+    if (result) {
+      has_progress |= result->result == SetpointResult::kAcknowledged;
+      results.push_back(*result);
+    }
+    attempt = result ? attempts_.erase(attempt) : std::next(attempt);
+  }
+  const auto unused = std::ranges::remove_if(rounds_, [&](const Round& round) {
+    return std::ranges::none_of(attempts_, [&](const Attempt& attempt) {
+      return attempt.needs_binding() && attempt.request.request_key == round.get_request_key();
+    });
+  });
+  rounds_.erase(unused.begin(), unused.end());
+}
+
+void RequestQueue::start_attempts(std::int64_t now, Cycle clock_cycle) {
+  int start_count = 0;
+  // Requests begin in the order of their arrival, which is then the order of their versions.
+  for (Attempt& attempt : attempts_) {
+    if (attempt.phase != Phase::kQueued) continue;
+    if (rounds_.size() == kMaxProposalsPerPoll || start_count++ == kMaxStartsPerCycle) return;
+    attempt.phase = Phase::kReading;
+    attempt.first_poll_number = now;
+    if (attempt.needs_binding() && find_round(attempt.request.request_key) == nullptr)
+      rounds_.push_back(make_round(attempt.request.request_key, clock_cycle));
+  }
 }
 
 std::optional<ClientReply> RequestQueue::advance_attempt(Attempt& attempt, std::int64_t now) {
@@ -112,12 +134,19 @@ std::optional<ClientReply> RequestQueue::advance_attempt(Attempt& attempt, std::
     if (!reading || (is_read && !reading->are_all_driving)) return std::nullopt;
     if (attempt.phase == Phase::kReading) {
       attempt.phase = Phase::kBinding;
-      attempt.deadline = now + timeout_cycles_;
+      attempt.deadline = now + binding_timeout_cycles_;
       attempt.setpoint =
           is_read ? reading->setpoint : Setpoint{assign_version(*reading), request.value_pu, request.mode};
     }
-    if (const std::optional<ClientReply> conflict = advance_binding(attempt)) return conflict;
-    if (attempt.proposer) return std::nullopt;
+    if (attempt.needs_binding()) {
+      const std::uint64_t content_hash = hash_content(request.mode, request.value_pu);
+      BindingProposer& proposer = find_round(request.request_key)->proposer;
+      if (proposer.can_propose()) proposer.propose_binding(attempt.setpoint.version, content_hash);
+      const std::optional<Binding>& chosen = proposer.get_chosen_binding();
+      if (!chosen) return std::nullopt;
+      if (chosen->content_hash != content_hash) return make_conflict_reply(request, *chosen);
+      attempt.setpoint.version = chosen->version;
+    }
     attempt.phase = Phase::kWriting;
     attempt.deadline = reading->oldest_poll_number + kSetpointLifespanCycles;
     // A read writes nothing, which could revive a version whose lifespan has ended.
@@ -128,22 +157,6 @@ std::optional<ClientReply> RequestQueue::advance_attempt(Attempt& attempt, std::
   if (request.kind == AttemptKind::kRead && attempt.setpoint.version >= committed_setpoint_.version)
     committed_setpoint_ = attempt.setpoint;
   return make_reply(request, attempt.setpoint.version, SetpointResult::kAcknowledged, ReplyReason::kNone);
-}
-
-std::optional<ClientReply> RequestQueue::advance_binding(Attempt& attempt) {
-  if (!attempt.proposer) return std::nullopt;
-  const ClientRequest& request = attempt.request;
-  const std::uint64_t content_hash = hash_content(request.mode, request.value_pu);
-  if (attempt.proposer->can_propose()) attempt.proposer->propose_binding(attempt.setpoint.version, content_hash);
-  const std::optional<Binding> chosen = attempt.proposer->get_chosen_binding();
-  if (!chosen) return std::nullopt;
-  if (chosen->content_hash == kExpiredContentHash)
-    return make_reply(request, 0, SetpointResult::kUnknown, ReplyReason::kRequestIdExpired);
-  if (chosen->content_hash != content_hash)
-    return make_reply(request, 0, SetpointResult::kRefused, ReplyReason::kRequestIdConflict);
-  attempt.setpoint.version = chosen->version;
-  attempt.proposer.reset();
-  return std::nullopt;
 }
 
 std::uint64_t RequestQueue::assign_version(const ReplyHistory::Reading& reading) {
@@ -158,16 +171,21 @@ std::uint64_t RequestQueue::assign_version(const ReplyHistory::Reading& reading)
   return last_version_;
 }
 
-void RequestQueue::start_round(Attempt& attempt, Cycle clock_cycle) {
-  last_round_ =
-      gateway_index_ + get_next_number(last_round_, clock_cycle - first_cycle_, 1, gateway_count_, kMaxTimeRound);
-  attempt.proposer.emplace(attempt.request.request_key, last_round_);
-  attempt.retry_time = kNever;
+RequestQueue::Round* RequestQueue::find_round(std::uint64_t request_key) {
+  const auto round = std::ranges::find(rounds_, request_key, &Round::get_request_key);
+  return round != rounds_.end() ? &*round : nullptr;
 }
 
-void RequestQueue::retry_round(Attempt& attempt, std::int64_t now, Cycle clock_cycle) {
-  if (attempt.proposer->is_preempted()) attempt.retry_time = std::min(attempt.retry_time, now + backoff_cycles_);
-  if (attempt.proposer->is_epoch_outdated() || now >= attempt.retry_time) start_round(attempt, clock_cycle);
+RequestQueue::Round RequestQueue::make_round(std::uint64_t request_key, Cycle clock_cycle) {
+  last_round_ =
+      gateway_index_ + get_next_number(last_round_, clock_cycle - first_cycle_, 1, gateway_count_, kMaxTimeRound);
+  return {BindingProposer(request_key, last_round_)};
+}
+
+void RequestQueue::retry_round(Round& round, std::int64_t now, Cycle clock_cycle) {
+  if (round.proposer.is_preempted()) round.retry_time = std::min(round.retry_time, now + backoff_cycles_);
+  if (round.proposer.is_epoch_outdated() || now >= round.retry_time)
+    round = make_round(round.get_request_key(), clock_cycle);
 }
 
 }  // namespace peerex

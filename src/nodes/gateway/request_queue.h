@@ -47,24 +47,38 @@ class RequestQueue {
     /// From kBinding on. A chosen binding replaces its version.
     Setpoint setpoint;
     Cycle write_cycle = kNoCycle;
-    /// Until kWriting, for a request with an id.
-    std::optional<BindingProposer> proposer;
+
+    [[nodiscard]] bool needs_binding() const {
+      return has_request_id(request.kind) && (phase == Phase::kReading || phase == Phase::kBinding);
+    }
+  };
+
+  /// All attempts of one request id share a round. With one each, they would keep preempting one another.
+  struct Round {
+    BindingProposer proposer;
     /// When to start a new round.
     std::int64_t retry_time = kNever;
+
+    [[nodiscard]] std::uint64_t get_request_key() const { return proposer.get_proposal().request_key; }
   };
 
   [[nodiscard]] std::optional<ClientReply> advance_attempt(Attempt& attempt, std::int64_t now);
-  [[nodiscard]] std::optional<ClientReply> advance_binding(Attempt& attempt);
   [[nodiscard]] std::uint64_t assign_version(const ReplyHistory::Reading& reading);
-  void start_round(Attempt& attempt, Cycle clock_cycle);
-  void retry_round(Attempt& attempt, std::int64_t now, Cycle clock_cycle);
+  void finish_attempts(std::int64_t now, std::vector<ClientReply>& results);
+  void start_attempts(std::int64_t now, Cycle clock_cycle);
+  /// Returns nullptr if no attempt needs a binding for the key.
+  [[nodiscard]] Round* find_round(std::uint64_t request_key);
+  [[nodiscard]] Round make_round(std::uint64_t request_key, Cycle clock_cycle);
+  void retry_round(Round& round, std::int64_t now, Cycle clock_cycle);
 
   std::uint64_t gateway_count_;
   std::uint64_t gateway_index_;
   std::uint64_t incarnation_;
   Cycle first_cycle_;
-  /// An attempt fails if it has been reading, or binding, for this long.
+  /// An attempt fails if it has been reading for this long.
   std::int64_t timeout_cycles_;
+  /// Covers the catch-up of controllers that have booted, a round that another gateway preempts, and the next round.
+  std::int64_t binding_timeout_cycles_;
   /// A preempted round waits this long, in which the other attempt can finish.
   std::int64_t backoff_cycles_;
   std::uint64_t last_version_ = 0;
@@ -72,6 +86,7 @@ class RequestQueue {
   std::uint64_t last_round_ = 0;
   Setpoint committed_setpoint_;
   std::deque<Attempt> attempts_;
+  StaticVector<Round, kMaxProposalsPerPoll> rounds_;
   ReplyHistory replies_;
 };
 
