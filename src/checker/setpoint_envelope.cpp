@@ -48,12 +48,13 @@ double compute_decay_factor(TimeNs cycle_ns, double time_constant_s) {
 }
 
 void SetpointEnvelope::Range::restart(double start_pu, double measured_pu) {
-  *this = {start_pu, std::min(start_pu, measured_pu), std::max(start_pu, measured_pu)};
+  *this = {start_pu, std::min(start_pu, measured_pu), std::max(start_pu, measured_pu), start_pu};
 }
 
 void SetpointEnvelope::Range::advance(double target_pu, double max_change_pu, double decay_factor) {
   ramp_pu = move_towards(ramp_pu, target_pu, max_change_pu);
-  const auto [min_pu, max_pu] = std::minmax(target_pu, ramp_pu);
+  second_ramp_pu = move_towards(second_ramp_pu, target_pu, max_change_pu);
+  const auto [min_pu, max_pu] = std::minmax({target_pu, ramp_pu, second_ramp_pu});
   low_pu = min_pu - std::max(min_pu - low_pu, 0.0) * decay_factor;
   high_pu = max_pu + std::max(high_pu - max_pu, 0.0) * decay_factor;
 }
@@ -81,9 +82,9 @@ EnvelopeSample SetpointEnvelope::add_row(TimeNs time_ns, const MachineObservatio
   if (!has_started_) start(row, voltage_pu);
   bool is_new = false;
   for (; !pending_changes_.empty() && pending_changes_.front().time_ns <= time_ns; is_new = true) {
-    const ControlMode previous_mode = std::exchange(setpoint_, pending_changes_.front().setpoint).mode;
+    const Setpoint previous = std::exchange(setpoint_, pending_changes_.front().setpoint);
     pending_changes_ = pending_changes_.subspan(1);
-    if (setpoint_.mode != previous_mode) change_mode(previous_mode, row, voltage_pu);
+    if (setpoint_.mode != previous.mode) change_mode(previous, row, voltage_pu);
   }
   tracked_voltage_pu_ =
       is_closed ? move_towards(tracked_voltage_pu_, voltage_pu, kVoltageTrackingPuS * cycle_s_) : voltage_pu;
@@ -137,18 +138,22 @@ void SetpointEnvelope::start(const MachineObservation& row, double voltage_pu) {
   begin_sequence(is_de_excited ? Sequence::kSoftStart : Sequence::kTransfer);
 }
 
-void SetpointEnvelope::change_mode(ControlMode previous_mode, const MachineObservation& row, double voltage_pu) {
+void SetpointEnvelope::change_mode(const Setpoint& previous, const MachineObservation& row, double voltage_pu) {
   change_width_pu_ = std::max(change_width_pu_, voltage_.high_pu - voltage_.low_pu);
   if (setpoint_.mode == ControlMode::kFieldCurrent) {
     field_current_.restart(tracked_field_current_pu_, row.field_current_pu);
-  } else if (previous_mode != ControlMode::kVoltage) {
+  } else if (previous.mode != ControlMode::kVoltage) {
     voltage_.restart(tracked_voltage_pu_, voltage_pu);
+  } else if (sequence_ != Sequence::kNone) {
+    // The regulator may have ended that sequence, and so be anywhere between the ramp and the setpoint.
+    voltage_.second_ramp_pu = previous.value_pu;
   }
   begin_sequence(std::max(sequence_, Sequence::kTransfer));
 }
 
 void SetpointEnvelope::begin_sequence(Sequence sequence) {
   sequence_ = sequence;
+  lowest_target_pu_ = HUGE_VAL;
   sequence_end_ns_ = kNever;
 }
 
@@ -158,7 +163,8 @@ double SetpointEnvelope::get_voltage_rate_pu_s(const MachineObservation& row) co
     rate_pu_s = config_.limiters.enabled && row.breaker_closed != 0 ? config_.limiters.step_ramp_pu_s : HUGE_VAL;
   }
   const bool has_arrived = sequence_end_ns_ != kNever;
-  if (sequence_ == Sequence::kSoftStart && !has_arrived) return config_.soft_start_ramp_pu_s;
+  if (sequence_ == Sequence::kSoftStart && !has_arrived && voltage_.ramp_pu < lowest_target_pu_)
+    return config_.soft_start_ramp_pu_s;
   if (setpoint_.mode != ControlMode::kVoltage) return config_.transfer_ramp_pu_s;
   if (sequence_ == Sequence::kSoftStart) return std::min(rate_pu_s, config_.soft_start_ramp_pu_s);
   return sequence_ == Sequence::kTransfer ? std::min(rate_pu_s, config_.transfer_ramp_pu_s) : rate_pu_s;
@@ -168,8 +174,9 @@ void SetpointEnvelope::advance_voltage(TimeNs time_ns, const MachineObservation&
                                        double decay_factor) {
   // A NaN voltage is a breach, and must not stay in the envelope.
   if (std::isnan(target_pu)) return;
+  lowest_target_pu_ = std::min(lowest_target_pu_, target_pu);
   voltage_.advance(target_pu, get_voltage_rate_pu_s(row) * cycle_s_, decay_factor);
-  if (sequence_ == Sequence::kNone || voltage_.ramp_pu != target_pu) return;
+  if (sequence_ == Sequence::kNone || voltage_.ramp_pu != target_pu || voltage_.second_ramp_pu != target_pu) return;
   sequence_end_ns_ = std::min(sequence_end_ns_, time_ns + kSequenceMarginNs);
   if (time_ns >= sequence_end_ns_) sequence_ = Sequence::kNone;
 }

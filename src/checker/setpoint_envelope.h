@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <optional>
 #include <span>
 #include <string_view>
@@ -65,6 +66,8 @@ class SetpointEnvelope {
     double ramp_pu = 0;
     double low_pu = 0;
     double high_pu = 0;
+    /// Differs from ramp_pu only if the start of the ramp is uncertain.
+    double second_ramp_pu = 0;
 
     void restart(double start_pu, double measured_pu);
     void advance(double target_pu, double max_change_pu, double decay_factor);
@@ -75,7 +78,7 @@ class SetpointEnvelope {
   enum class Sequence : std::uint8_t { kNone, kTransfer, kSoftStart };
 
   void start(const MachineObservation& row, double voltage_pu);
-  void change_mode(ControlMode previous_mode, const MachineObservation& row, double voltage_pu);
+  void change_mode(const Setpoint& previous, const MachineObservation& row, double voltage_pu);
   void begin_sequence(Sequence sequence);
   [[nodiscard]] double get_voltage_rate_pu_s(const MachineObservation& row) const;
   void advance_voltage(TimeNs time_ns, const MachineObservation& row, double target_pu, double decay_factor);
@@ -97,6 +100,8 @@ class SetpointEnvelope {
   bool has_started_ = false;
   Sequence sequence_ = Sequence::kNone;
   TimeNs sequence_end_ns_ = kNever;
+  /// Since the sequence began.
+  double lowest_target_pu_ = HUGE_VAL;
   Range voltage_;
   Range field_current_;
   /// The values from which a transfer to the quantity starts.

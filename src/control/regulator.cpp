@@ -13,15 +13,17 @@ constexpr std::size_t kVoltageFilterIndex = 1;
 constexpr std::size_t kOutputFilterIndex = 2;
 constexpr std::size_t kVoltageReferenceIndex = 3;
 constexpr std::size_t kFieldReferenceIndex = 4;
-/// One of the values below, which select the rate of the voltage reference.
+/// Selects the rate of the voltage reference, and holds the distance in pu that is left at that rate: above kNormalRamp
+/// for a transfer, and above kSoftStartRamp for a soft start.
 constexpr std::size_t kRampIndex = 5;
 constexpr std::size_t kLimitersIndex = 6;
 
 constexpr double kNormalRamp = 0;
-/// From any other mode until the voltage reference has reached the setpoint.
+/// The value in any mode other than voltage control.
 constexpr double kTransferRamp = 1;
-/// From de-excitation until the voltage has reached the setpoint.
 constexpr double kSoftStartRamp = 2;
+/// The value during de-excitation and field flashing.
+constexpr double kWholeSoftStartRamp = kSoftStartRamp + 4;
 
 /// The field-current reference tracks slowly, so that it still holds the operating point from before a failure of the
 /// voltage measurement.
@@ -31,7 +33,8 @@ constexpr double kFieldTrackingTimeS = 1;
 constexpr double kVoltageTrackingPuS = 0.1;
 /// Time constant with which the integrator returns to the no-load command during a soft start's ramp.
 constexpr double kSoftStartLeakS = 0.05;
-constexpr double kSoftStartTolerancePu = 0.004;
+/// A soft start lasts this much longer than its ramp, which the voltage lags.
+constexpr double kSoftStartSettlingS = 0.2;
 /// An unloaded machine that a regulator without state finds this far below its reference gets a soft start.
 constexpr double kSoftStartThresholdPu = 0.1;
 /// A synchronised machine that is this far below the lowest valid setpoint is in a grid fault.
@@ -44,8 +47,19 @@ constexpr double kInversionGain = 0.1;
 
 /// The median of an even number of peers can lie between two values.
 bool has_ramp(const RegulatorState& state, double ramp) {
-  return state[kRampIndex] >= ramp - 0.5 && state[kRampIndex] < ramp + 0.5;
+  const double value = state[kRampIndex];
+  if (value <= kNormalRamp) return ramp == kNormalRamp;
+  return ramp == (value < (kTransferRamp + kSoftStartRamp) / 2 ? kTransferRamp : kSoftStartRamp);
 }
+
+/// Reduces the distance that is left above `base` by `change_pu`, and to at most `max_distance_pu`. If a ramp ended
+/// only on reaching the setpoint, noise could decide whether it does so before the next setpoint, or lasts for seconds
+/// more.
+void shorten_ramp(double base, double change_pu, double max_distance_pu, RegulatorState& state) {
+  const double distance_pu = std::min(state[kRampIndex] - base - change_pu, max_distance_pu);
+  state[kRampIndex] = distance_pu > 0 ? base + distance_pu : kNormalRamp;
+}
+
 Limiters::State get_limiter_state(RegulatorState& state) {
   return std::span(state).subspan<kLimitersIndex, Limiters::kStateSize>();
 }
@@ -161,7 +175,7 @@ RegulatorState Regulator::make_initial_state(const Measurement& measurement, con
     state[kVoltageReferenceIndex] = get_final_reference_pu(estimate, setpoint, is_in_fault ? 1 : voltage_pu);
   }
   state[kFieldReferenceIndex] = estimate.field_current_pu;
-  state[kRampIndex] = needs_soft_start ? kSoftStartRamp : kNormalRamp;
+  state[kRampIndex] = needs_soft_start ? kWholeSoftStartRamp : kNormalRamp;
   if (context.setpoint_age_cycles && !is_in_fault && is_step_limited(estimate, setpoint, state)) {
     const double ramped_pu =
         config_.limiters.step_ramp_pu_s * cycle_s_ * static_cast<double>(*context.setpoint_age_cycles);
@@ -211,7 +225,7 @@ RegulatorOutput Regulator::run_sequence(const Measurement& measurement, Limiter 
       sequence == Limiter::kDeExcitation ? compute_inverting_command(measurement, command) : get_no_load_command();
   state[kVoltageReferenceIndex] = std::max(state[kVoltageFilterIndex], config_.flashing_end_pu);
   state[kFieldReferenceIndex] = measurement.field_current_pu;
-  state[kRampIndex] = kSoftStartRamp;
+  state[kRampIndex] = kWholeSoftStartRamp;
   return {command, get_mask(sequence)};
 }
 
@@ -245,7 +259,15 @@ ControlError Regulator::regulate_voltage(const Measurement& measurement, const S
   if (is_limited) rate_pu_s = config_.limiters.step_ramp_pu_s;
   reference_pu = rate_pu_s > 0 ? limit_rate(reference_pu, target_pu, rate_pu_s * cycle_s_) : target_pu;
   const bool has_arrived = reference_pu == target_pu;
-  if (has_arrived && setpoint.mode == ControlMode::kVoltage && !is_soft_start) state[kRampIndex] = kNormalRamp;
+  const double distance_pu = std::abs(target_pu - reference_pu);
+  if (is_soft_start) {
+    // Room for a setpoint that rises while the voltage is still low.
+    const double reserve_pu = has_arrived ? 0 : std::max(config_.setpoint_min_pu - reference_pu, 0.0);
+    shorten_ramp(kSoftStartRamp, rate_pu_s * cycle_s_, distance_pu + reserve_pu + rate_pu_s * kSoftStartSettlingS,
+                 state);
+  } else if (setpoint.mode == ControlMode::kVoltage && has_ramp(state, kTransferRamp)) {
+    shorten_ramp(kNormalRamp, rate_pu_s * cycle_s_, distance_pu, state);
+  }
 
   const double voltage_error_pu =
       limit_rate(reference_pu, target_pu, is_limited ? config_.limiters.step_limit_pu : 0) - voltage_pu;
@@ -258,7 +280,6 @@ ControlError Regulator::regulate_voltage(const Measurement& measurement, const S
     // make the voltage dip after a small setpoint change in the last cycles of the soft start.
     double& integrator = state[kIntegratorIndex];
     if (!has_arrived) integrator += (get_no_load_command() - integrator) * cycle_s_ / (kSoftStartLeakS + cycle_s_);
-    if (has_arrived && error.value_pu < kSoftStartTolerancePu) state[kRampIndex] = kNormalRamp;
   }
   return error;
 }

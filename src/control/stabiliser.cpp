@@ -24,8 +24,8 @@ constexpr double kRestartLagS = 0.05;
 /// A first start accepts less of the speed's noise. But a restart of the bridges too looks like one, and needs a short
 /// lag.
 constexpr double kFirstStartLagS = 0.1;
-/// The distance from a steady state at which a first start reaches kFirstStartLagS.
-constexpr double kTransientImbalancePu = 0.05;
+/// The distance from a steady state at which a first start halves t9.
+constexpr double kHalvingImbalancePu = 0.005;
 
 }  // namespace
 
@@ -104,7 +104,7 @@ void Stabiliser::reset_state(const Measurement& measurement, State state, bool i
   const double imbalance_pu = std::abs(measurement.field_voltage_pu - measurement.field_current_pu) +
                               std::abs(measurement.active_power_pu - mean_power_pu);
   const double first_start_reduction =
-      std::min(imbalance_pu / kTransientImbalancePu, 1.0) * std::max(1 - kFirstStartLagS / t9_, 0.0);
+      std::min(imbalance_pu / (imbalance_pu + kHalvingImbalancePu), std::max(1 - kFirstStartLagS / t9_, 0.0));
   // A restart does not rely on imbalance_pu, which passes through 0 in a small rotor swing.
   const double reduction = is_restart ? 1 - kRestartLagS / t9_ : first_start_reduction;
   state[kLagReductionIndex] = measurement.is_breaker_closed() ? reduction : 0;
