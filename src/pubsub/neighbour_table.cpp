@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <tuple>
 
 namespace peerex {
 
@@ -17,6 +18,7 @@ NeighbourTable::NeighbourTable(const ParticipantConfig& config)
   }
   neighbours_.resize(local_count_ + node_count_ - first_service_node_);
   activities_.resize(neighbours_.size());
+  unmatched_frames_.resize(neighbours_.size());
 
   for (std::size_t index = 0; index < neighbours_.size(); ++index) {
     for (const Flow& flow : std::ranges::equal_range(config.flows, get_node(index), {}, &Flow::source)) {
@@ -58,6 +60,13 @@ SequenceWindow* NeighbourTable::find_secondary_window(std::size_t index, Topic t
   return &windows_[index + window_offsets_[static_cast<std::size_t>(topic)]];
 }
 
+void NeighbourTable::record_unmatched_frame(std::size_t index, std::uint64_t incarnation, Topic topic,
+                                            std::uint64_t sequence) {
+  if (topic != static_cast<Topic>(std::countr_zero(neighbours_[index].provisioned_topics))) return;
+  UnmatchedFrame& newest = unmatched_frames_[index];
+  if (newest.incarnation != incarnation || newest.sequence < sequence) newest = {incarnation, sequence};
+}
+
 void NeighbourTable::match_incarnation(std::size_t index, std::uint64_t incarnation, TopicMask compatible_topics) {
   Neighbour& neighbour = neighbours_[index];
   neighbour.is_discovered = true;
@@ -67,6 +76,9 @@ void NeighbourTable::match_incarnation(std::size_t index, std::uint64_t incarnat
   activity.primary_window = {};
   activity.primary_topic =
       neighbour.matched_topics == 0 ? kNoTopic : static_cast<Topic>(std::countr_zero(neighbour.matched_topics));
+  const UnmatchedFrame& delivered = unmatched_frames_[index];
+  if (delivered.incarnation == incarnation && neighbour.matched_topics == neighbour.provisioned_topics)
+    std::ignore = activity.primary_window.accept_sequence(delivered.sequence);
   for (std::size_t topic_index = 0; topic_index < kTopicCount; ++topic_index) {
     if (SequenceWindow* window = find_secondary_window(index, static_cast<Topic>(topic_index))) *window = {};
   }

@@ -104,12 +104,21 @@ class NeighbourTable {
   /// Returns the window of a matched topic other than the primary one, or nullptr if `topic` is not matched.
   [[nodiscard]] SequenceWindow* find_secondary_window(std::size_t index, Topic topic);
 
+  /// Records the delivery of a frame whose incarnation is not matched. Its duplicates can arrive after the match.
+  void record_unmatched_frame(std::size_t index, std::uint64_t incarnation, Topic topic, std::uint64_t sequence);
+
   /// Starts the streams of a new incarnation on those `compatible_topics` that are provisioned.
   void match_incarnation(std::size_t index, std::uint64_t incarnation, TopicMask compatible_topics);
 
  private:
   /// The neighbours of a unit's node in the reference plant. Larger tables are on the heap, which costs a TLB miss.
   static constexpr std::size_t kInlineNeighbourCount = 22;
+
+  /// A neighbour's newest frame of its first provisioned topic that was delivered without a match.
+  struct UnmatchedFrame {
+    std::uint64_t incarnation = 0;
+    std::uint64_t sequence = 0;
+  };
 
   /// The neighbours other than gateways and archives are local_count_ consecutive nodes.
   NodeId first_local_node_ = 0;
@@ -120,6 +129,7 @@ class NeighbourTable {
   boost::container::small_vector<Neighbour, kInlineNeighbourCount> neighbours_;
   /// Grouped by topic.
   std::vector<SequenceWindow> windows_;
+  std::vector<UnmatchedFrame> unmatched_frames_;
   std::array<std::int16_t, kTopicCount> window_offsets_{};
   /// The neighbours that send control frames to this node have indices below it.
   std::uint16_t control_writer_count_ = 0;

@@ -103,11 +103,15 @@ void Participant::receive_unmatched_frame(const ReceivedFrame& received, std::si
   const bool is_incompatible = neighbour.is_discovered && neighbour.matched_topics != neighbour.provisioned_topics;
   // Likewise for a witness and a peer's state, whose loss could let a controller start beside a driving peer, or
   // without the only copy of the setpoint. An old state of a discovered peer can be a replay of an earlier incarnation.
+  // And for a sample, without which a controller could not rejoin in time if the sensors restarted during its absence.
   const Topic topic = header.get_topic();
   const bool is_self_checked =
-      topic == Topic::kCommand || topic == Topic::kWitness ||
+      topic == Topic::kSample || topic == Topic::kCommand || topic == Topic::kWitness ||
       (topic == Topic::kPeerState && (!neighbour.is_discovered || !is_stale(index, header.get_cycle())));
-  if (is_self_checked && !is_incompatible) accept_unexpired_frame(received);
+  if (is_self_checked && !is_incompatible) {
+    accept_unexpired_frame(received);
+    neighbours_.record_unmatched_frame(index, header.get_incarnation(), topic, header.get_sequence());
+  }
   // The sender may be unable to hear the query, and so remain unmatched for longer than its lease.
   // Before the first match the window is free to order the frames by cycle, which does not depend on this node's clock.
   NeighbourActivity& activity = neighbours_.get_activities()[index];
