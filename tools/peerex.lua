@@ -22,6 +22,7 @@ local MODES = enumerate({ "voltage", "field_current", "reactive_power", "power_f
 local TYPE_BYTES = { uint8 = 1, uint16 = 2, uint32 = 4, uint64 = 8, int64 = 8, float = 4, double = 8 }
 
 -- A layout lists { offset, type, name, optional value names }. The type "bytes" takes the rest of the frame.
+-- A field with the offset false exists only in older versions.
 local HEADER = {
   { 0, "uint32", "checksum" }, { 4, "uint8", "version" }, { 5, "uint8", "topic", TOPICS }, { 6, "uint16", "source" },
   { 8, "uint64", "incarnation" }, { 16, "uint64", "sequence" }, { 24, "int64", "cycle" },
@@ -39,10 +40,12 @@ local MESSAGES = {
   },
   peer_state = {
     { 0, "uint8", "state", enumerate({ "joining", "driving" }) },
-    { 1, "uint8", "origin", enumerate({ "none", "store", "memory" }) },
+    { 1, "uint8", "origin", enumerate({ "none", "store", "memory" }), mask = 0x07 },
     { 2, "uint8", "mode", MODES }, { 4, "float", "command" }, { 8, "uint64", "setpoint_version" },
     { 16, "double", "setpoint_pu" }, { 24, "int64", "regulator_cycle" }, { 32, "bytes", "regulator" },
-    { 3, "uint8", "sensor_count" },
+    { false, "uint8", "sensor_count" }, { 3, "uint8", "excluded_sensor_mask" },
+    { 1, "uint8", "has_sensor_vote", enumerate({ "no", "yes" }), mask = 0x08 },
+    { 1, "uint8", "sample_count", {}, mask = 0xf0 },
   },
   witness = {
     { 0, "uint64", "setpoint_version" }, { 8, "double", "setpoint_pu" }, { 16, "uint8", "mode", MODES },
@@ -101,7 +104,7 @@ local fields = { source_name_field }
 local function declare_fields(layout, prefix)
   for _, entry in ipairs(layout) do
     local create_field, name, value_names = ProtoField[entry[2]], entry[3], entry[4]
-    entry.field = value_names and create_field(prefix .. name, name, base.DEC, value_names)
+    entry.field = value_names and create_field(prefix .. name, name, base.DEC, value_names, entry.mask)
       or create_field(prefix .. name, name)
     table.insert(fields, entry.field)
   end
@@ -177,12 +180,14 @@ end
 
 local function add_fields(tree, buffer, base_offset, layout)
   for _, entry in ipairs(layout) do
-    local offset = base_offset + entry[1]
-    local length = TYPE_BYTES[entry[2]] or buffer:len() - offset
-    if length <= 0 or offset + length > buffer:len() then return end
-    local range = buffer(offset, length)
-    -- An explicit value lets the double of PEER_STATE_V1 fill a float field.
-    if entry[2] == "double" then tree:add(entry.field, range, range:le_float()) else tree:add_le(entry.field, range) end
+    if entry[1] then
+      local offset = base_offset + entry[1]
+      local length = TYPE_BYTES[entry[2]] or buffer:len() - offset
+      if length <= 0 or offset + length > buffer:len() then return end
+      local range, field = buffer(offset, length), entry.field
+      -- An explicit value lets the double of PEER_STATE_V1 fill a float field.
+      if entry[2] == "double" then tree:add(field, range, range:le_float()) else tree:add_le(field, range) end
+    end
   end
 end
 

@@ -55,6 +55,15 @@ bool is_late(const NodeFaults& faults, TimeInterval interval) {
          });
 }
 
+/// Returns whether a fault delays the previous cycle's state of each driving peer that `joiner` hears at `time_ns`.
+bool are_all_peers_late(const UnitEvidence& evidence, NodeId joiner, TimeNs time_ns) {
+  const TimeNs due_ns = time_ns - evidence.cycle_ns / 2;
+  return std::ranges::all_of(evidence.controllers, [&](const ControllerTrace& peer) {
+    return peer.node == joiner || !is_heard_driving(evidence, peer, joiner, due_ns) ||
+           is_late(evidence.station.faults.get_node(peer.node), {due_ns - evidence.cycle_ns, due_ns});
+  });
+}
+
 struct StepState {
   ControllerObservation row;
   RegulatorSnapshot snapshot;
@@ -64,7 +73,7 @@ struct StepState {
 std::vector<StepState> read_states(const UnitEvidence& evidence, NodeId controller, TimeNs time_ns,
                                    bool needs_snapshots) {
   const HistoryReader& history = evidence.station.history;
-  const TimeInterval window{time_ns - 3 * evidence.cycle_ns, time_ns + 2 * evidence.cycle_ns};
+  const TimeInterval window{time_ns - 4 * evidence.cycle_ns, time_ns + 2 * evidence.cycle_ns};
   const auto snapshots = read_rows<RegulatorSnapshot>(history, controller, window);
   std::vector<StepState> states;
   visit_rows<ControllerObservation>(history, controller, window, [&](TimeNs row_ns, const ControllerObservation& row) {
@@ -134,18 +143,21 @@ std::optional<std::string> find_state_mismatch(const UnitEvidence& evidence, Nod
   const TimeNs time_ns = first_command.time_ns;
   const Cycle first_cycle = first_command.cycle;
   const bool needs_snapshots = evidence.station.run.has_regulator_snapshots() && !first_command.continues_cycles;
-  std::array<std::optional<StepState>, 2> own;
-  std::array<std::vector<StepState>, 2> peers;
+  // By their age in cycles.
+  std::array<std::optional<StepState>, 3> own;
+  std::array<std::vector<StepState>, 3> peers;
   for (const NodeId node : evidence.get_nodes(NodeRole::kController)) {
     for (const StepState& state : read_states(evidence, node, time_ns, needs_snapshots)) {
-      if (state.row.cycle != first_cycle && state.row.cycle != first_cycle - 1) continue;
       const Cycle age = first_cycle - state.row.cycle;
+      if (age < 0 || age >= std::ssize(own)) continue;
       if (node == joiner) own[age] = state;
       if (node != joiner && state.row.command_published != 0) peers[age].push_back(state);
     }
   }
   // A setpoint or a sample that reaches only some controllers in the later cycle separates established peers too.
   if (own[1] && !describe_difference(*own[1], peers[1])) return std::nullopt;
+  if (own[2] && are_all_peers_late(evidence, joiner, time_ns) && !describe_difference(*own[2], peers[2]))
+    return std::nullopt;
   const auto difference = own[0] ? describe_difference(*own[0], peers[0]) : "no regulator snapshot";
   if (!difference) return std::nullopt;
   return fmt::format("published its first command, in cycle {}, with {}", first_cycle, *difference);

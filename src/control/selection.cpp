@@ -74,6 +74,7 @@ std::optional<SelectedMeasurement> select_measurement(const std::array<SensorSam
       rows[sensor][index] = is_valid ? values : rows[sensor][index];
       valid_counts[index] -= is_valid;
     }
+    ++selected.sample_count;
     selected.oldest_sample_cycle = std::min(selected.oldest_sample_cycle, sample.cycle);
     if (rows[sensor][0][kVoltageIndex] != kInfinity) selected.sensor_mask |= 1U << sensor;
   }

@@ -34,6 +34,8 @@ struct SelectedMeasurement {
   Cycle oldest_sample_cycle = kNoCycle;
   /// Bit k: the voltage of sensor k is fresh, within its range and not excluded.
   std::uint8_t sensor_mask = 0;
+  /// The samples that were new enough, invalid and excluded ones too.
+  std::uint8_t sample_count = 0;
 };
 
 /// Returns the median of each quantity over its valid values, or nullopt if no field measurement is valid.

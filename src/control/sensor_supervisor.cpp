@@ -67,9 +67,13 @@ void SensorSupervisor::update(std::span<const SensorSample> samples, const Selec
   }
 }
 
-void SensorSupervisor::set_all_implausible(std::size_t sensor_count, bool is_implausible) {
-  implausible_mask_ = is_implausible ? (1U << sensor_count) - 1 : 0;
-  for (SensorState& state : states_) state.progress = 0;
+void SensorSupervisor::adopt_excluded_mask(std::uint8_t excluded_mask) {
+  for (std::size_t index = 0; index < states_.size(); ++index) {
+    if (has_bit(get_excluded_mask() ^ excluded_mask, index)) {
+      assign_bit(implausible_mask_, index, has_bit(excluded_mask, index));
+      states_[index].progress = 0;
+    }
+  }
 }
 
 bool SensorSupervisor::update_frozen_count(const SampleValues& values, SensorState& state) const {

@@ -14,8 +14,9 @@ class SensorSupervisor {
   /// `command` is the one that the bridges were firing at the sampling instant, or NaN if that is unknown.
   void update(std::span<const SensorSample> samples, const SelectedMeasurement& selected, double command);
 
-  /// Replaces the verdicts on the first `sensor_count` sensors. Those on frozen inputs stay.
-  void set_all_implausible(std::size_t sensor_count, bool is_implausible);
+  /// Replaces the verdicts with another supervisor's get_excluded_mask(). Inputs that this one found frozen stay
+  /// excluded.
+  void adopt_excluded_mask(std::uint8_t excluded_mask);
 
   /// Bit k: the voltage and powers of sensor k must not be used.
   [[nodiscard]] std::uint8_t get_excluded_mask() const { return frozen_mask_ | implausible_mask_; }

@@ -177,6 +177,22 @@ TEST(Rejoin, ComparesTheSetpointAtTheFirstCommand) {
   expect_violations(run, {"rejoin state_mismatch fail"});
 }
 
+TEST(Rejoin, AllowsAMatchTwoCyclesEarlierOnlyIfAllPeersAreLate) {
+  const auto is_safe = [](std::string_view late_peers, double change_ms) {
+    SyntheticRun run(
+        fmt::format("event = [{{at_ms = 50, type = 'pause', target = 'u01.c2', duration_ms = 50}},"
+                    "{{at_ms = 60, type = 'slow', target = '{}', delay_us = 1000}}]",
+                    late_peers));
+    run.add_request("first", 95, 1.001, SetpointResult::kUnknown, 7);
+    run.set_target("", change_ms, 7, 1.001);
+    run.edit_rows<ControllerObservation>("u01.c2", 100, 105, [](ControllerObservation& row) { row.setpoint = {0, 1}; });
+    return run.write_and_check().get_promise(Promise::kRejoin).safety_violation_count == 0;
+  };
+  EXPECT_TRUE(is_safe("u01.c[134]", 103));
+  EXPECT_FALSE(is_safe("u01.c[134]", 102));
+  EXPECT_FALSE(is_safe("u01.c[13]", 103));
+}
+
 TEST(Rejoin, CatchesAStaleControllerThatNeverReportsJoining) {
   SyntheticRun run(kPause);
   run.edit_rows<ControllerObservation>("u01.c2", 100, 104, [](ControllerObservation& row) {

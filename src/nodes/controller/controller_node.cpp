@@ -53,13 +53,8 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
   core_.begin_step(input, output);
   store_.handle_completions(completions);
 
-  const std::optional<SelectedMeasurement> selected = sensors_.read_measurement(core_);
   const std::optional<Witness> witness = read_witness(input.cycle - 1);
-  const std::uint8_t sensor_mask = selected ? selected->sensor_mask : 0;
   ReplicaInput replica_input{.cycle = input.cycle,
-                             .measurement = selected ? &selected->measurement : nullptr,
-                             .sensor_count = static_cast<std::uint8_t>(std::popcount(sensor_mask)),
-                             .has_old_samples = selected && selected->oldest_sample_cycle < input.cycle,
                              .witness = witness ? &*witness : nullptr,
                              .own_mask = static_cast<std::uint8_t>(1U << controller_index_)};
   const ReceivedStates peer_states = read_peer_states(input.cycle);
@@ -69,11 +64,19 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
 
   const PeerState& state = replica_.get_state();
   const bool was_driving = state.is_driving();
-  sensors_.set_fired_command(find_fired_command(state, replica_input));
-  if (!was_driving && !replica_input.driving_peers.empty()) {
-    sensors_.adopt_voltage_loss(std::ranges::all_of(replica_input.driving_peers,
-                                                    [](const PeerState* peer) { return peer->sensor_count == 0; }));
+  if (!was_driving || replica_input.was_paused) {
+    const auto& peers = replica_input.driving_peers.empty() ? replica_input.late_peers : replica_input.driving_peers;
+    if (!peers.empty()) sensors_.adopt_excluded_mask(select_reference_peer(peers).excluded_sensor_mask);
   }
+  const std::optional<SelectedMeasurement> selected = sensors_.read_measurement(core_);
+  sensors_.set_fired_command(find_fired_command(state, replica_input));
+  const std::uint8_t sensor_mask = selected ? selected->sensor_mask : 0;
+  replica_input.measurement = selected ? &selected->measurement : nullptr;
+  replica_input.sensor_count = static_cast<std::uint8_t>(std::popcount(sensor_mask));
+  replica_input.sample_count = selected ? selected->sample_count : 0;
+  replica_input.excluded_sensor_mask = sensors_.get_excluded_mask();
+  replica_input.has_old_samples = selected && selected->oldest_sample_cycle < input.cycle;
+
   replica_.begin_cycle(replica_input);
   server_.serve_frames();
   const std::optional<RegulatorOutput> result = replica_.regulate(replica_input);

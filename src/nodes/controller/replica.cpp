@@ -4,6 +4,7 @@
 #include <cmath>
 #include <functional>
 #include <numeric>
+#include <tuple>
 #include <utility>
 
 #include "control/selection.h"
@@ -29,7 +30,7 @@ void adopt_regulator_state(const StateList& states, PeerState& result) {
   for (const PeerState* state : states) {
     if (state->regulator_cycle != newest_cycle) continue;
     newest_states.push_back(&state->regulator);
-    if (state->sensor_count >= kMinVotingSampleCount) voted_states.push_back(&state->regulator);
+    if (state->has_sensor_vote) voted_states.push_back(&state->regulator);
   }
   // Two states have no majority, and their mean would follow a bad sensor that one of them could not outvote.
   if (newest_states.size() == 2 && voted_states.size() == 1) newest_states = voted_states;
@@ -37,9 +38,8 @@ void adopt_regulator_state(const StateList& states, PeerState& result) {
   result.regulator_cycle = newest_cycle;
 }
 
-/// Of exactly two peers, takes the regulator state that is lexicographically lower, so that no identity is favoured.
-void adopt_lowest_state(const ReplicaInput::PeerStates& peers, PeerState& result) {
-  if (peers.size() == 2) result.regulator = std::min(peers[0]->regulator, peers[1]->regulator);
+void adopt_reference_state(const ReplicaInput::PeerStates& peers, PeerState& result) {
+  if (peers.size() == 2) result.regulator = select_reference_peer(peers).regulator;
 }
 
 /// Bounds the difference of each component and of any sum of components; errors of opposite sign cannot cancel.
@@ -68,6 +68,18 @@ bool is_probe_witnessed(const ReplicaInput& input) {
 
 }  // namespace
 
+const PeerState& select_reference_peer(const ReplicaInput::PeerStates& peers) {
+  const std::uint8_t max_sample_count = std::ranges::max(peers, {}, &PeerState::sample_count)->sample_count;
+  // The regulator state decides a tie, so that no identity is favoured.
+  const auto get_sort_key = [](const PeerState* peer) { return std::tie(peer->excluded_sensor_mask, peer->regulator); };
+  ReplicaInput::PeerStates sorted;
+  for (const PeerState* peer : peers) {
+    if (peer->sample_count == max_sample_count)
+      sorted.insert(std::ranges::upper_bound(sorted, get_sort_key(peer), {}, get_sort_key), peer);
+  }
+  return *sorted[(sorted.size() - 1) / 2];
+}
+
 Replica::Replica(const Regulator& regulator, const Layout& layout, const std::optional<Setpoint>& stored_target)
     : versions_per_cycle_(kVersionTicksPerCycle * layout.gateway_count),
       witness_run_length_(get_witness_run_length(layout.bridges_per_unit)),
@@ -93,7 +105,7 @@ void Replica::begin_cycle(const ReplicaInput& input) {
     update_witness_run(input.witness);
     merge_peers(input);
   } else if (!input.driving_peers.empty()) {
-    follow_peers(input);
+    follow_peers(input, false);
   } else if (!input.late_peers.empty() && joining_->previous_measurement && input.witness != nullptr) {
     // The timely witness shows that the peer is late, and not this clock early, and that no witness run began since.
     follow_late_peers(input);
@@ -136,7 +148,9 @@ std::optional<RegulatorOutput> Replica::regulate(const ReplicaInput& input) {
   const RegulatorOutput output =
       step_and_round(regulator_, *input.measurement, get_setpoint(), cycle_, state_.regulator);
   state_.command = output.command;
-  state_.sensor_count = input.sensor_count;
+  state_.has_sensor_vote = input.sensor_count >= kMinVotingSampleCount;
+  state_.sample_count = input.sample_count;
+  state_.excluded_sensor_mask = input.excluded_sensor_mask;
   state_.regulator_cycle = cycle_;
   return output;
 }
@@ -210,10 +224,10 @@ void Replica::follow_late_peers(const ReplicaInput& input) {
     ++peer.regulator_cycle;
     projected_input.driving_peers.push_back(&peer);
   }
-  follow_peers(projected_input);
+  follow_peers(projected_input, true);
 }
 
-void Replica::follow_peers(const ReplicaInput& input) {
+void Replica::follow_peers(const ReplicaInput& input, bool are_peers_late) {
   std::optional<Shadow>& shadow = joining_->shadow;
   joining_->silent_round = {};
   adopt_regulator_state(list_states(input.driving_peers), state_);
@@ -226,14 +240,16 @@ void Replica::follow_peers(const ReplicaInput& input) {
 
   const int match_count =
       shadow && matches_peer(*shadow, *target, input) ? std::min(shadow->match_count + 1, kShadowMatchCycles) : 0;
-  if (match_count < kShadowMatchCycles || shadow->setpoint != *target) {
+  // The shadow must have had the peers' setpoint in the cycle of their newest state, and since.
+  if (match_count < kShadowMatchCycles || shadow->setpoint != *target ||
+      (are_peers_late && shadow->previous_version != target->version)) {
     // Two peers that do not hear each other keep different states, whose mean matches neither.
     const bool follows_one_peer = shadow && shadow->follows_one_peer != (match_count == 0);
-    if (follows_one_peer) adopt_lowest_state(input.driving_peers, state_);
-    shadow = Shadow{match_count, *target, state_.regulator, follows_one_peer};
+    if (follows_one_peer) adopt_reference_state(input.driving_peers, state_);
+    shadow = Shadow{match_count, *target, state_.regulator, follows_one_peer, shadow ? shadow->setpoint.version : 0};
     return;
   }
-  if (shadow->follows_one_peer) adopt_lowest_state(input.driving_peers, state_);
+  if (shadow->follows_one_peer) adopt_reference_state(input.driving_peers, state_);
   // A peer that drove through the shadow cycles has every acknowledged version, so a higher one here is dropped.
   state_.target = *target;
   state_.origin = SetpointOrigin::kMemory;

@@ -17,6 +17,9 @@ struct ReplicaInput {
   /// nullptr without a fresh sample.
   const Measurement* measurement = nullptr;
   std::uint8_t sensor_count = 0;
+  /// See PeerState.
+  std::uint8_t sample_count = 0;
+  std::uint8_t excluded_sensor_mask = 0;
   /// The measurement includes samples of the previous cycle.
   bool has_old_samples = false;
   /// The peers' states, and the witness (or nullptr), of the previous cycle.
@@ -32,6 +35,10 @@ struct ReplicaInput {
   /// The step interval shows a pause, although a clock step may have left no gap in `cycle`.
   bool was_paused = false;
 };
+
+/// Returns the peer that a joiner follows where the peers differ: one that hears the most sensors, whose measurement it
+/// is most likely to share. Of three such peers, it excludes the sensors that the majority does. Requires a peer.
+[[nodiscard]] const PeerState& select_reference_peer(const ReplicaInput::PeerStates& peers);
 
 /// One controller's copy of the unit's regulator state and setpoint, and its decision whether to drive.
 /// In each step call begin_cycle(), then adopt_target() for any write of a gateway, then regulate().
@@ -100,6 +107,8 @@ class Replica {
     RegulatorState initial_state{};
     /// initial_state is one peer's, not the median.
     bool follows_one_peer = false;
+    /// The version that the computation before it used.
+    std::uint64_t previous_version = 0;
   };
 
   /// What a driving controller does not touch.
@@ -120,7 +129,7 @@ class Replica {
   void count_unshared_cycles(const ReplicaInput& input);
   void merge_peers(const ReplicaInput& input);
   void update_witness_run(const Witness* witness);
-  void follow_peers(const ReplicaInput& input);
+  void follow_peers(const ReplicaInput& input, bool are_peers_late);
   void follow_late_peers(const ReplicaInput& input);
   [[nodiscard]] bool matches_peer(const Shadow& shadow, const Setpoint& setpoint, const ReplicaInput& input) const;
   void update_silent_round(const ReplicaInput& input);

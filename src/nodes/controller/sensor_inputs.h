@@ -17,11 +17,10 @@ class SensorInputs {
   /// Call it after read_measurement() with the unit's command of the previous cycle, or with NaN if that is unknown.
   /// The next cycle's samples show the field voltage of that command.
   void set_fired_command(double command) { fired_command_ = command; }
-  /// Adopts the driving peers' verdict on whether the voltage measurement is lost. A joining controller may have missed
+  /// Call it before read_measurement() with a driving peer's get_excluded_mask(). A joining controller may have missed
   /// the evidence, and could not match its peers until it had collected its own.
-  void adopt_voltage_loss(bool is_lost) {
-    if (is_lost != is_voltage_lost_) supervisor_.set_all_implausible(sensor_count_, is_lost);
-  }
+  void adopt_excluded_mask(std::uint8_t excluded_mask) { supervisor_.adopt_excluded_mask(excluded_mask); }
+  [[nodiscard]] std::uint8_t get_excluded_mask() const { return supervisor_.get_excluded_mask(); }
 
  private:
   void update_alarms(const SelectedMeasurement& selected, NodeCore& core);

@@ -35,8 +35,12 @@ enum class SetpointOrigin : std::uint8_t {
 struct PeerState {
   ControllerState state = ControllerState::kJoining;
   SetpointOrigin origin = SetpointOrigin::kNone;
-  /// The number of sensors behind the last step of `regulator`.
-  std::uint8_t sensor_count = 0;
+  /// The last step of `regulator` had enough sensors to outvote one.
+  bool has_sensor_vote = false;
+  /// The number of sensors from which that step had a sample, excluded ones too.
+  std::uint8_t sample_count = 0;
+  /// Bit k: the controller excludes sensor k in its next step.
+  std::uint8_t excluded_sensor_mask = 0;
   /// While joining: the setpoint that the controller last drove with or read from its store.
   Setpoint target;
   double command = 0;

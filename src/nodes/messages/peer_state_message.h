@@ -13,9 +13,11 @@ struct PeerStateMessage {
   static constexpr Topic kTopic = Topic::kPeerState;
 
   ControllerState state = ControllerState::kJoining;
-  SetpointOrigin origin = SetpointOrigin::kNone;
+  SetpointOrigin origin : 3 = SetpointOrigin::kNone;
+  bool has_sensor_vote : 1 = false;
+  std::uint8_t sample_count : 4 = 0;
   ControlMode mode = ControlMode::kVoltage;
-  std::uint8_t sensor_count = 0;
+  std::uint8_t excluded_sensor_mask = 0;
   float command = 0;
   std::uint64_t setpoint_version = 0;
   double setpoint_pu = 0;
@@ -31,8 +33,10 @@ struct PeerStateMessage {
 [[nodiscard]] inline PeerStateMessage encode_peer_state(const PeerState& state) {
   PeerStateMessage message{.state = state.state,
                            .origin = state.origin,
+                           .has_sensor_vote = state.has_sensor_vote,
+                           .sample_count = state.sample_count,
                            .mode = state.target.mode,
-                           .sensor_count = state.sensor_count,
+                           .excluded_sensor_mask = state.excluded_sensor_mask,
                            .command = static_cast<float>(state.command),
                            .setpoint_version = state.target.version,
                            .setpoint_pu = state.target.value_pu,
@@ -45,7 +49,9 @@ struct PeerStateMessage {
 [[nodiscard]] inline PeerState decode_peer_state(const PeerStateMessage& message) {
   PeerState state{.state = message.state,
                   .origin = message.origin,
-                  .sensor_count = message.sensor_count,
+                  .has_sensor_vote = message.has_sensor_vote,
+                  .sample_count = message.sample_count,
+                  .excluded_sensor_mask = message.excluded_sensor_mask,
                   .target = {message.setpoint_version, message.setpoint_pu, message.mode},
                   .command = message.command,
                   .regulator_cycle = message.regulator_cycle};
