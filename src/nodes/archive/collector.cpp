@@ -41,7 +41,8 @@ Collector::Collector(const BootContext& context, Participant& participant, const
       chunks_per_cycle_(context.plant.network.shaping
                             ? get_chunks_per_cycle(context.plant, context.plant.recorder.dump_rate_mbit_s)
                             : std::numeric_limits<float>::infinity()),
-      max_flushes_per_step_(get_max_flushes_per_step(context.plant)) {
+      max_flushes_per_step_(get_max_flushes_per_step(context.plant)),
+      max_repair_count_(get_max_repair_transfer_count(context.plant.recorder)) {
   const int sensor_count = layout_.unit_count * layout_.sensors_per_unit;
   channels_.reserve(sensor_count);
   for (int index = 0; index < sensor_count; ++index) {
@@ -118,13 +119,19 @@ void Collector::start_round() {
     return channel.transfer && channel.transfer->source == Source::kPeer;
   };
   std::size_t repair_count = std::ranges::count_if(channels_, is_repairing);
+  // The channels take turns. Otherwise the last would be left with all their repairs, which they do one by one.
+  const std::size_t first_index = next_repair_index_;
+  for (std::size_t offset = 0; offset < channels_.size() && !disk_.is_failing(); ++offset) {
+    const std::size_t index = (first_index + offset) % channels_.size();
+    if (channels_[index].transfer) continue;
+    open_channel(channels_[index], repair_count < max_repair_count_);
+    if (!is_repairing(channels_[index])) continue;
+    ++repair_count;
+    next_repair_index_ = index + 1;
+  }
   int sender_count = 0;
   round_step_ = kNever;
   for (Channel& channel : channels_) {
-    if (!channel.transfer && !disk_.is_failing()) {
-      open_channel(channel, repair_count < kMaxRepairTransferCount);
-      if (is_repairing(channel)) ++repair_count;
-    }
     if (channel.transfer) round_.push_back(&channel);
     // A sensor that sends to the other archive uses the same links.
     if (channel.transfer || channel.last_data_step > step_count_ - kRecentDataSteps) ++sender_count;

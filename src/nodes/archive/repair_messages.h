@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "nodes/records/messages.h"
 #include "pubsub/endpoints.h"
 
@@ -7,8 +9,12 @@
 
 namespace peerex {
 
-/// The records that an archive fetches from the other at one time.
-inline constexpr std::size_t kMaxRepairTransferCount = 16;
+/// Returns the number of records that an archive fetches from the other at one time. The sender holds each in memory.
+/// A short record spends most of its time waiting for round trips and syncs, so more of them are needed for one rate.
+[[nodiscard]] inline std::size_t get_max_repair_transfer_count(const RecorderConfig& recorder) {
+  constexpr int kTotalDurationMs = 32'000;
+  return std::clamp(kTotalDurationMs / (recorder.pre_trigger_ms + recorder.post_trigger_ms), 16, 64);
+}
 
 struct CatalogQuery {
   std::uint64_t after_revision = 0;

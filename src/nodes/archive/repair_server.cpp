@@ -38,7 +38,7 @@ void RepairServer::receive_credit(const RecordCredit& credit) {
   } else {
     if (record->is_busy) return;
     // The peer does not say when a transfer ends, so finished sessions stay until they expire or are evicted.
-    if (sessions_.size() == 2 * kMaxRepairTransferCount) sessions_.pop_front();
+    if (sessions_.size() == 2 * get_max_repair_transfer_count(plant_.recorder)) sessions_.pop_front();
     sessions_.push_back({.entry = entry});
   }
   sessions_.back().window.apply_credit(credit, step_count_);
