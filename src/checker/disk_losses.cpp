@@ -9,26 +9,51 @@ namespace {
 constexpr Cycle kContactCycleCount = 5;
 constexpr Cycle kCopyCycleCount = 30;
 
-/// Returns when the controller's bindings were lost: from each loss of its disk until it has certainly copied them from
-/// two peers. That takes two round trips, a turn of each key range for every 10 bindings in it, and the timeout for
-/// the third peer.
-IntervalSet find_lost_bindings(const UnitEvidence& evidence, NodeId node) {
-  const FaultTimeline& faults = evidence.station.faults;
+/// Returns the time to copy the bindings: two round trips, a turn of each key range for every 10 bindings in it, and
+/// the timeout for the third peer or the wait for the next query of a silent one.
+TimeNs compute_copy_time_ns(const UnitEvidence& evidence) {
   const TimingConfig& timing = evidence.station.plant.timing;
-  const auto find_working_times = [&](NodeId controller) {
-    const NodeFaults& own = faults.get_node(controller);
-    return ~(own.faulted | own.throttled | own.get_intervals(EventType::kDiskFault));
-  };
-  std::vector<IntervalSet> contacts;
-  for (const NodeId peer : evidence.get_nodes(NodeRole::kController)) {
-    if (peer != node) contacts.push_back(find_working_times(peer) - faults.find_mutual_outages(node, peer));
-  }
-  const IntervalSet copying = find_overlaps(contacts, 2) & find_working_times(node);
   const Cycle page_count =
       std::min<Cycle>(std::ssize(evidence.station.attempts[evidence.unit]), kRememberedRequestCount) / 8;
-  const TimeNs copy_ns = (kCopyCycleCount + page_count) * evidence.cycle_ns + 8 * from_us(timing.background_poll_us) +
-                         2 * from_us(timing.disk_sync_us);
-  const DurationIndex copies(copying, copy_ns);
+  return (kCopyCycleCount + page_count) * evidence.cycle_ns + 8 * from_us(timing.background_poll_us) +
+         2 * from_us(timing.disk_sync_us);
+}
+
+IntervalSet find_working_times(const FaultTimeline& faults, NodeId controller) {
+  const NodeFaults& own = faults.get_node(controller);
+  return ~(own.faulted | own.throttled | own.get_intervals(EventType::kDiskFault));
+}
+
+/// Returns whether, in `interval`, all peers of `holder` had the time to copy its bindings after the last disk that
+/// was lost before `end_ns`.
+bool has_reached_peers(const UnitEvidence& evidence, NodeId holder, TimeInterval interval, TimeNs end_ns) {
+  const FaultTimeline& faults = evidence.station.faults;
+  IntervalSet contacts{interval};
+  for (const NodeId node : evidence.get_nodes(NodeRole::kController)) {
+    contacts = contacts & find_working_times(faults, node);
+    if (node != holder) contacts = contacts - faults.find_mutual_outages(holder, node);
+    TimeNs last_loss_ns = -kNever;
+    for (const auto& [event, span] : faults.get_node(node).spans) {
+      if (event->disk != DiskState::kKept && span.start_ns < end_ns) last_loss_ns = std::max(last_loss_ns, span.end_ns);
+    }
+    contacts = contacts & IntervalSet{{last_loss_ns, kNever}};
+  }
+  return std::ranges::any_of(contacts, [&](const TimeInterval& contact) {
+    return contact.get_duration_ns() >= 2 * compute_copy_time_ns(evidence) &&
+           !faults.get_node(holder).crashed.overlaps({interval.start_ns, contact.start_ns});
+  });
+}
+
+/// Returns when the controller's bindings were lost: from each loss of its disk until it has certainly copied them from
+/// two peers.
+IntervalSet find_lost_bindings(const UnitEvidence& evidence, NodeId node) {
+  const FaultTimeline& faults = evidence.station.faults;
+  std::vector<IntervalSet> contacts;
+  for (const NodeId peer : evidence.get_nodes(NodeRole::kController)) {
+    if (peer != node) contacts.push_back(find_working_times(faults, peer) - faults.find_mutual_outages(node, peer));
+  }
+  const IntervalSet copying = find_overlaps(contacts, 2) & find_working_times(faults, node);
+  const DurationIndex copies(copying, compute_copy_time_ns(evidence));
   IntervalSet lost;
   for (const auto& [event, interval] : faults.get_node(node).spans) {
     if (event->disk != DiskState::kKept) lost.add({interval.start_ns, copies.find_end(interval.end_ns)});
@@ -122,11 +147,14 @@ bool is_request_id_lost(const UnitEvidence& evidence, const RequestAttempt& proo
     const NodeFaults& own = faults.get_node(trace.node);
     const IntervalSet answering =
         find_reachable_times(evidence, trace.node) - delayed - own.get_intervals(EventType::kDiskFault);
-    if (!(copying - answering).empty()) continue;
     const IntervalSet receiving =
         trace.commanding - own.faulted_or_rejoining - faults.find_outages(proof.gateway, trace.node);
+    const bool has_binding = receiving.covers({proof.sent_ns, proof.replied_ns});
+    if (has_binding && has_reached_peers(evidence, trace.node, {proof.sent_ns, attempt.sent_ns}, attempt.replied_ns))
+      return false;
+    if (!(copying - answering).empty()) continue;
     // Of any two controllers, one was in the quorum of `proof`.
-    if (receiving.covers({proof.sent_ns, proof.replied_ns}) || ++source_count == 2) return false;
+    if (has_binding || ++source_count == 2) return false;
   }
   return true;
 }

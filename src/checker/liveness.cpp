@@ -15,12 +15,16 @@ constexpr Cycle kDetectionCycleCount = 20;
 constexpr Cycle kUnpromptedFrameCycleCount = 52;
 constexpr Cycle kClearingCycleCount = 150;
 
+/// The transit of a probe or its reply through idle links, switches and both network stacks.
+constexpr TimeNs kProbeTransitNs = 50 * kMicrosecond;
+
 /// Returns the round trip of a probe: no observer can learn sooner that a node is back. Each end polls and executes,
-/// and the probe waits up to one cycle for the subject's step.
+/// each frame is in transit, and the probe waits up to one cycle for the subject's step.
 Cycle get_probe_cycle_count(const TimingConfig& timing) {
   const TimeNs execution_ns =
       from_us(std::max({timing.sensor_execution_us, timing.controller_execution_us, timing.bridge_execution_us}));
-  return 1 + ceil_div(2 * (from_us(timing.background_poll_us) + execution_ns), from_us(timing.cycle_us));
+  const TimeNs hop_ns = execution_ns + kProbeTransitNs + from_us(timing.background_poll_us);
+  return 1 + ceil_div(2 * hop_ns, from_us(timing.cycle_us));
 }
 
 /// What faults did to one observer's view of one subject.

@@ -84,7 +84,8 @@ class DisplacementTracker {
 
   /// Takes consecutive rows.
   void add_row(TimeNs time_ns, const MachineObservation& row) {
-    const bool is_on_ramp = detect_ramp(row);
+    const double change_pu = std::abs(row.twin_reference_pu - std::exchange(reference_pu_, row.twin_reference_pu));
+    const bool is_on_ramp = detect_ramp(row, change_pu);
     if (is_on_ramp) trace_.last_ramp_ns = time_ns;
     if (!limits_.contains(time_ns)) return;
     const auto follows_loss = [&](TimeNs delay_ns) {
@@ -96,8 +97,8 @@ class DisplacementTracker {
     // A swinging voltage passes through the twin's without having settled.
     if (is_onset || (deviation_pct > kMaxTwinDeviationPct && time_ns < settled_ns_))
       settled_ns_ = time_ns + kSettlingNs;
-    const bool is_in_time = follows_loss(kControlLossSettlingNs) || time_ns < last_ramp_ns_ + kSettlingNs;
-    if (is_on_ramp && is_in_time) last_ramp_ns_ = time_ns;
+    const bool is_in_time = follows_loss(kControlLossSettlingNs) || time_ns < ramp_end_ns_ + kSettlingNs;
+    if (is_on_ramp && is_in_time) ramp_end_ns_ = time_ns + compute_ramp_lag_ns(row);
     if (!follows_loss(0) && !(is_in_time && time_ns < settled_ns_)) return;
 
     trace_.displaced.add({time_ns, time_ns + cycle_ns_});
@@ -107,11 +108,18 @@ class DisplacementTracker {
   }
 
  private:
-  bool detect_ramp(const MachineObservation& row) {
-    const double change_pu = std::abs(row.twin_reference_pu - std::exchange(reference_pu_, row.twin_reference_pu));
+  /// Returns how long the unit needs for its distance from the twin, at the mean rate of the twin's present ramp.
+  [[nodiscard]] TimeNs compute_ramp_lag_ns(const MachineObservation& row) const {
+    const double lag_ns = std::abs(row.voltage_pu - row.twin_voltage_pu) / ramp_distance_pu_ *
+                          static_cast<double>(ramp_cycle_count_ * cycle_ns_);
+    return std::isfinite(lag_ns) ? static_cast<TimeNs>(std::min<double>(lag_ns, kMaxDisplacementNs)) : 0;
+  }
+
+  bool detect_ramp(const MachineObservation& row, double change_pu) {
     const bool is_moving = change_pu >= kMinRampPuS * to_seconds(cycle_ns_) ||
                            (row.twin_limiter_mask & get_mask(Limiter::kSoftStart)) != 0;
     ramp_cycle_count_ = is_moving ? ramp_cycle_count_ + 1 : 0;
+    ramp_distance_pu_ = is_moving ? ramp_distance_pu_ + change_pu : 0;
     return ramp_cycle_count_ >= kMinRampCycleCount;
   }
 
@@ -121,8 +129,10 @@ class DisplacementTracker {
   MachineTrace& trace_;
   double reference_pu_ = 0;
   Cycle ramp_cycle_count_ = 0;
+  double ramp_distance_pu_ = 0;
   TimeNs settled_ns_ = -kNever;
-  TimeNs last_ramp_ns_ = -kNever;
+  /// When the unit reaches the end of the ramp that its twin was last on.
+  TimeNs ramp_end_ns_ = -kNever;
 };
 
 /// Finds trips, pole slips and overspeed in the plant's own values. Returns whether `row` begins one of them.

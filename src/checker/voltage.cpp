@@ -13,7 +13,7 @@ constexpr Clause kLimited{.name = kLimitedClause, .is_irreparable = true};
 /// The band, the damping and the twin.
 constexpr int kChecksPerRow = 3;
 constexpr double kMaxErrorPct = 1;
-/// The part of a setpoint change by which it may overshoot, or move the other units through the common bus.
+/// The part of a setpoint change by which it may overshoot.
 constexpr double kOvershootRatio = 0.1;
 constexpr double kSpeedBandPu = 0.001;
 /// The speed deviation that an allowance of 1 pu of voltage permits.
@@ -28,12 +28,17 @@ constexpr TimeNs kLimiterGapNs = 100 * kMillisecond;
 /// The field ceiling counts as a limit if the command stays on it for this long, which a limit cycle does not.
 constexpr TimeNs kMinCeilingNs = 50 * kMillisecond;
 
+/// The neighbours' setpoint changes add to a unit's own overshoot through the common bus. They excuse no unit at rest.
+double compute_overshoot_pu(double width_pu, double neighbours_pu) {
+  return kOvershootRatio * (width_pu + std::min(neighbours_pu, 2 * width_pu));
+}
+
 struct LimitTimes {
   std::string_view description;
   IntervalSet times;
 };
 
-/// Returns when each limit acted in a healthy controller that was driving.
+/// Returns when each limit acted in a healthy controller that was driving, or faults beyond the premise interrupted it.
 std::vector<LimitTimes> find_limit_times(const UnitEvidence& evidence) {
   constexpr std::array<std::string_view, kLimiterCount> kDescriptions{
       "over_excitation limiter", "under_excitation limiter", "volts_per_hertz limiter", "stator_current limiter"};
@@ -47,6 +52,12 @@ std::vector<LimitTimes> find_limit_times(const UnitEvidence& evidence) {
   for (const ControllerTrace& trace : evidence.controllers) {
     for (const TimeInterval& interval : trace.saturated - evidence.get_unhealthy(trace.node)) {
       if (interval.get_duration_ns() >= kMinCeilingNs) times.add({interval.start_ns, interval.end_ns + kLimiterGapNs});
+    }
+  }
+  for (LimitTimes& limit : limits) {
+    for (const TimeInterval& interruption : evidence.beyond_premise) {
+      if (limit.times.contains(interruption.start_ns))
+        limit.times.add({interruption.start_ns, interruption.end_ns + kLimiterGapNs});
     }
   }
   return limits;
@@ -82,7 +93,7 @@ class VoltageChecker {
     const double neighbours_pu = disturbances_.get_neighbour_width_pu(evidence_.unit, time_ns);
     // A field-current regulator does not oppose a change of the bus voltage.
     const double allowance_pu =
-        grid_pu + (sample.is_field_current_mode ? neighbours_pu : kOvershootRatio * (sample.width_pu + neighbours_pu));
+        grid_pu + (sample.is_field_current_mode ? neighbours_pu : compute_overshoot_pu(sample.width_pu, neighbours_pu));
     add_voltage_limits(time_ns, row, sample, allowance_pu);
     if (row.trip_mask != 0) {
       // In a mode without a voltage setpoint, the worst error would otherwise hide that the voltage has collapsed.

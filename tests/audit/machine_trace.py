@@ -142,8 +142,9 @@ class SetpointEnvelope:
             self.hold_cycle_count = max(self.hold_cycle_count - 1, 0)
         if self.hold_cycle_count == 0:
             self.special_rate_pu_s = math.inf
-        self.low = sample.low = min(self.ramp + decay * (self.low - self.ramp), self.ramp, sample.setpoint)
-        self.high = sample.high = max(self.ramp + decay * (self.high - self.ramp), self.ramp, sample.setpoint)
+        lower, upper = sorted((self.ramp, sample.setpoint))
+        self.low = sample.low = min(lower + decay * (self.low - lower), lower)
+        self.high = sample.high = max(upper + decay * (self.high - upper), upper)
 
         sample.width = (self.high - self.low) / (5 if sample.mode == "field_current" else 1)
         if sample.mode in ("reactive_power", "power_factor", "held"):

@@ -18,6 +18,7 @@ SPEED_BAND_PU = 0.001
 OVERSPEED_PU = 0.05
 TWIN_BAND_PU = 0.002
 SWING_COUNT = 11
+OVERSHOOT_RATIO = 0.1
 
 
 @dataclass(frozen=True)
@@ -201,7 +202,8 @@ def list_breaches(station: Station, trace: MachineTrace) -> Iterator[tuple[str, 
         if index < trace.first_index:
             continue
         grid_excuse, neighbour_width = excuses[index], station.get_neighbour_width(trace.name, sample.time_us)
-        allowance = 5 * (grid_excuse + neighbour_width) if sample.mode == "field_current" else grid_excuse
+        allowance = (5 * (grid_excuse + neighbour_width) if sample.mode == "field_current" else
+                     grid_excuse + OVERSHOOT_RATIO * (sample.width + min(neighbour_width, 2 * sample.width)))
         excess = max(sample.low - sample.quantity, sample.quantity - sample.high) - sample.band - allowance
         limited_excess = max(DECAY * limited_excess, excess if sample.limit else 0)
         if not excess <= 0:

@@ -79,10 +79,20 @@ TEST(Voltage, FollowsTheConfiguredRampOrTheStepLimiter) {
   }
 }
 
-TEST(Voltage, ExcusesATenthOfTheMeanSetpointChangeOfTheNeighbours) {
+TEST(Voltage, AddsANeighboursSetpointChangeOnlyToAnOvershoot) {
+  // The neighbours' mean change is 0.05 pu.
+  for (const auto& [step_pu, overshoot_pu] : {std::pair(0.01, 0.003), std::pair(0.04, 0.009)}) {
+    const auto run = make_synchronised_run(kWithoutStepLimiter, 400, 2);
+    run->edit_rows<Firing>("u02.b1", 100, kEndMs, [](Firing& row) { row.setpoint = {1, 1.1}; });
+    apply_setpoint(*run, 100, {1, 1 + step_pu});
+    expect_voltage_limit(*run, 100, 1.01 + step_pu + overshoot_pu, 1);
+  }
+}
+
+TEST(Voltage, ExcusesNothingForANeighboursSetpointChange) {
   const auto run = make_synchronised_run(kWithoutStepLimiter, 400, 2);
   run->edit_rows<Firing>("u02.b1", 100, kEndMs, [](Firing& row) { row.setpoint = {1, 1.1}; });
-  expect_voltage_limit(*run, 150, 1.015, 1);
+  expect_voltage_limit(*run, 150, 1.01, 1);
 }
 
 TEST(Voltage, ExcusesAGridFaultByItsSizeUntilItHasDecayed) {
