@@ -72,6 +72,8 @@ std::map<std::string, CountTable> measure_coverage(const CampaignSchedule& sched
             {"runs_within_premise", schedule.is_within_premise},
             {"runs_beyond_premise", std::ranges::any_of(result.units, has_exceeded_premise)},
             {"runs_recovered", result.recovery == Recovery::kRecovered},
+            {"runs_with_healthy_plant", schedule.is_plant_healthy},
+            {"runs_with_healthy_plant_recovered", schedule.is_plant_healthy && result.recovery == Recovery::kRecovered},
             {"runs_with_40_units", result.units.size() >= 40},
             {"missed_cycles_within_premise", schedule.is_within_premise ? metrics.missed_cycle_count : 0},
             {"setpoints_acknowledged", metrics.setpoints_acknowledged},

@@ -10,7 +10,7 @@ from .evidence import SOURCE_DIRECTORY, run_program
 
 @pytest.mark.parametrize("name, promise, expected", [
     ("five_small_steps", "voltage", "pass"), ("island", "voltage", "outside"), ("pole_slip", "voltage", "outside"),
-    ("overshoot_beside_a_ramp", "voltage", "pass"),
+    ("overshoot_beside_a_ramp", "voltage", "undecided"),
     ("ramp_hides_setpoint_error", "voltage", "undecided"), ("records_pending", "records", "undecided"),
     ("setpoint_held_off_by_limiter", "voltage", "outside"), ("start_beyond_limiter", "voltage", "outside"),
     ("thin_trunk", "liveness", "fail"), ("trip_beside_neighbours", "voltage", "outside"),

@@ -236,7 +236,7 @@ std::vector<NodeDefect> list_node_defects() {
   return {
       {"OneLan", make_broken_factory<SensorOnOneLan>(kSensor), "deadline.lost"},
       {"PrimaryAndStandby", make_broken_factory<BridgeWithPrimaryAndStandby>(kBridge), "freshness.missed_cycle"},
-      {"NoFieldForcing", make_broken_factory<BridgeWithoutFieldForcing>(kBridge), "voltage.out_of_band"},
+      {"NoFieldForcing", make_broken_factory<BridgeWithoutFieldForcing>(kBridge), "voltage.twin_deviation"},
       {"NoAgeCheck", make_broken_factory<BridgeWithoutAgeCheck>(kBridge), "order.stale_sample"},
       {"NoHoldAlarm", make_broken_factory<NodeWithoutAlarm<Alarm::kBridgeHolding>>(kBridge),
        "order.hold_without_alarm"},

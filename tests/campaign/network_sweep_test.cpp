@@ -24,7 +24,7 @@ void expect_bumpless_sweep(std::string_view type, std::string_view target) {
     repeat_count = 20
     repeat_interval_ms = 30.05)",
                                  type, target));
-  EXPECT_TRUE(run.has_passed());
+  EXPECT_TRUE(run.has_no_breach());
   EXPECT_GT(run.get_metrics().max_voltage_error_pct.value, 5);
   EXPECT_EQ(run.get_metrics().missed_cycle_count, 0);
   EXPECT_LE(run.get_metrics().max_twin_deviation_pct.value, 0.05);

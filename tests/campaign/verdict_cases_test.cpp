@@ -61,7 +61,7 @@ INSTANTIATE_TEST_SUITE_P(
     [](const auto& parameter) { return parameter.param.name; });
 
 TEST(VoltageBand, AllowsTheOvershootOfARampThatANeighbourAddsTo) {
-  EXPECT_TRUE(PlantRun(load_case("overshoot_beside_a_ramp")).has_passed());
+  EXPECT_TRUE(PlantRun(load_case("overshoot_beside_a_ramp")).has_no_breach());
 }
 
 TEST(VoltageError, ShowsTheCollapseAfterATripInFieldCurrentMode) {
@@ -86,9 +86,11 @@ TEST(UndecidedVerdict, IsGivenToRecordsThatAreStillPending) {
   EXPECT_EQ(run.get_verdict(Promise::kRecords), Verdict::kUndecided);
 }
 
-TEST(DeadlineVerdict, FailsForUnitsThatNeverFire) {
+TEST(LivenessVerdict, FailsOnATrunkThatCarriesOnlyControlFrames) {
   const PlantRun run(load_case("thin_trunk"));
-  EXPECT_EQ(run.get_verdict(Promise::kDeadline), Verdict::kFail);
+  EXPECT_EQ(run.get_verdict(Promise::kLiveness), Verdict::kFail);
+  // Control needs no discovery.
+  EXPECT_EQ(run.get_verdict(Promise::kFreshness), Verdict::kPass);
 }
 
 }  // namespace

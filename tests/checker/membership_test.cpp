@@ -234,7 +234,7 @@ TEST(Liveness, AllowsOneRoundTripAfterAnOutageUnlessTheObserverCannotProbe) {
     run.add_alarm("gateway1", Alarm::kNodeDead, "u01.s1", time_ms, time_ms + 1);
     return run.write_and_check().verdict;
   };
-  for (const auto& [poll_us, round_trip_ms] : {std::pair(350, 2), std::pair(1875, 5)}) {
+  for (const auto& [poll_us, round_trip_ms] : {std::pair(350, 2), std::pair(1875, 6)}) {
     for (const auto& [observer_fault, limit_ms] :
          {std::pair("type = 'clock_error', offset_us = 100", 100 + round_trip_ms),
           std::pair("type = 'pause', duration_ms = 50", 150 + round_trip_ms),

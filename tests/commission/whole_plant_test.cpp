@@ -73,6 +73,14 @@ TEST_P(PeerLoss, DoesNotMoveTheVoltage) {
     { at_ms = 1500, type = 'crash', target = 'u01.c4', duration_ms = 150 }])");
   EXPECT_TRUE(run.is_safe());
   EXPECT_EQ(run.get_result().verdict, baseline.get_result().verdict);
+  for (const Promise promise : kPromises) {
+    // Without another fault, the only finding may be that the limiter holds the unit off its setpoint.
+    for (const Violation& violation : run.get_result().get_promise(promise).violations) {
+      EXPECT_TRUE(*condition.extra_event != 0 ||
+                  (violation.clause == kLimitedClause && condition.expected_limiter_mask != 0))
+          << violation.message;
+    }
+  }
   const double bump_pct = 100 * measure_max_difference(read_voltages(run), read_voltages(baseline));
   fmt::print("bump_pct: {:.1e}\n", bump_pct);
   EXPECT_LE(bump_pct, 0.01);
@@ -116,7 +124,7 @@ TEST(HoldingBridge, DoesNotPreventRegulation) {
                { at_ms = 100, type = 'grid_fault', reactance_pu = 0.1, duration_ms = 100 },
                { at_ms = 2000, type = 'setpoint', target = 'u01', value_pu = 0.95 },
                { at_ms = 4000, type = 'load_rejection', target = 'u01' }])");
-    EXPECT_TRUE(run.has_passed());
+    EXPECT_TRUE(run.has_no_breach());
     for (const auto& [time_ns, row] : run.read_rows<MachineObservation>("u01")) {
       ASSERT_NEAR(row.voltage_pu, row.twin_voltage_pu, max_deviation_pu) << bridge_count;
     }
@@ -129,7 +137,7 @@ TEST(ColdStart, TwinEntersServiceWithTheUnitDuringAGridFault) {
         fmt::format("start = 'cold'\nplant.unit_count = 1\n"
                     "event = [{{ at_ms = {}, type = 'grid_fault', duration_ms = 50, reactance_pu = 0.1 }}]",
                     at_ms));
-    EXPECT_TRUE(run.has_passed()) << at_ms;
+    EXPECT_TRUE(run.has_no_breach()) << at_ms;
   }
 }
 

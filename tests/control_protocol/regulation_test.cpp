@@ -5,13 +5,14 @@ namespace {
 
 TEST(StepLimiter, LargestValidStepKeepsTheNeighbourWithinItsBand) {
   const UnitRun run(5300, {make_request(10, 1.1, "a")}, "plant.unit_count = 2\nunit.u01.generator.setpoint_pu = 0.9");
-  EXPECT_TRUE(run.has_passed());
+  EXPECT_TRUE(run.has_no_breach());
   EXPECT_EQ(run.read_rows<MachineObservation>("u01", {from_ms(30)}).front().row.reference_pu, 1.1);
 }
 
-TEST(StepLimiter, PlainStepOfTenPercentMovesTheNeighbourByOverOnePercent) {
+TEST(StepLimiter, PlainStepOfTenPercentBreachesTheNeighboursBand) {
   const UnitRun run(1000, {make_request(10, 1.1, "a")}, "plant.unit_count = 2\nregulator.step_limit_pu = 1");
   EXPECT_GT(run.get_result().units[1].metrics.max_voltage_error_pct.value, 1);
+  EXPECT_EQ(run.get_result().units[1].get_promise(Promise::kVoltage).verdict, Verdict::kFail);
 }
 
 TEST(StepLimiter, LeavesASmallStepUnchanged) {

@@ -11,7 +11,7 @@ using testing::ElementsAre;
 TEST(SoleSurvivor, RegulatesThroughATransient) {
   for (const char* crashed : {"u01.c[234]", "u01.c[134]", "u01.c[124]", "u01.c[123]"}) {
     const UnitRun run(400, {make_transient(), make_event(10.5, "crash", crashed, 300, "disk = 'empty'")});
-    EXPECT_TRUE(run.has_passed());
+    EXPECT_TRUE(run.has_no_breach());
     EXPECT_TRUE(run.is_bumpless());
     EXPECT_THAT(run.get_final_setpoints(), Each(1.0));
   }
@@ -22,7 +22,7 @@ TEST(Rejoin, StalePeerGivesNoKickWhileTwoOthersAreDown) {
   const auto expected = UnitRun(150, events).read_rows<Firing>("u01.b1");
   for (int step = 0; step < 20; ++step) {
     const UnitRun run(150, {events[0], events[1], make_event(4 + step * 0.05, "pause", "u01.c3", 50)});
-    EXPECT_TRUE(run.has_passed());
+    EXPECT_TRUE(run.has_no_breach());
     EXPECT_THAT(run.get_final_setpoints(), ElementsAre(0, 0, 1, 1));
     const auto firings = run.read_rows<Firing>("u01.b1");
     const auto get_command = [](const Timed<Firing>& firing) { return firing.row.command; };
@@ -35,7 +35,7 @@ TEST(Rejoin, SurvivesASecondFaultInEachCycleOfTheRejoin) {
     for (int delay_ms = 0; delay_ms < 12; ++delay_ms) {
       const UnitRun run(120, {make_transient(), make_event(6, "crash", "u01.c1", 24, "disk = 'old'"),
                               make_request(8, 1.002, "a"), make_event(30.2 + delay_ms, "isolate", second_target, 5)});
-      EXPECT_TRUE(run.has_passed());
+      EXPECT_TRUE(run.has_no_breach());
       EXPECT_TRUE(run.is_bumpless());
       EXPECT_THAT(run.get_final_setpoints(), Each(1.002));
     }
@@ -240,7 +240,7 @@ TEST_P(Changeover, LossAndRejoinOfEachPeerLeaveTheVoltageUnchanged) {
                 {make_event(300.5, "crash", "u01.c1", 50, "disk = 'empty'"), make_event(400.5, "pause", "u01.c2", 50),
                  make_event(500.5, "isolate", "u01.c3", 50), make_event(600.5, "crash", "u01.c4", 50, "disk = 'old'")});
   const UnitRun run(700, events, GetParam().settings);
-  EXPECT_TRUE(run.has_passed());
+  EXPECT_TRUE(run.has_no_breach());
   EXPECT_THAT(run.get_results(), ElementsAre("acknowledged"));
   EXPECT_EQ(run.get_result().rejoins.size(), 4);
   EXPECT_LE(run.compare_voltage_pct(expected), 0.01);

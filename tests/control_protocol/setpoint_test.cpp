@@ -108,14 +108,28 @@ TEST(Setpoints, RetryKeepsItsVersionAfterRestarts) {
 
 TEST(Setpoints, ThreeOldDisksCatchUpWithTheFourthTableBeforeTheyAnswer) {
   // The gateway cannot reach c4, whose table takes two pages for each key range.
-  EventList events{make_event(159, "isolate", "u01.c4", 0, "direction = 'in', from = 'gateway2'"),
-                   make_event(150, "crash", "u01.c[123]", 5, "disk = 'old'"), make_request(1, 1.001, "a"),
-                   make_request(160, 1.001, "a", 2)};
-  for (int index = 0; index < 120; ++index) events.push_back(make_request(2 + index, 1.002, std::to_string(index)));
-  const UnitRun run(230, events);
-  EXPECT_TRUE(run.is_safe());
-  EXPECT_EQ(run.get_results().back(), "acknowledged");
-  EXPECT_THAT(run.get_final_setpoints(), Each(1.002));
+  for (const double first_ms : {1, 50, 100}) {
+    EventList events{make_event(159, "isolate", "u01.c4", 0, "direction = 'in', from = 'gateway2'"),
+                     make_event(150, "crash", "u01.c[123]", 5, "disk = 'old'"), make_request(first_ms, 1.001, "a"),
+                     make_request(160, 1.001, "a", 2)};
+    for (int index = 0; index < 120; ++index) events.push_back(make_request(2 + index, 1.002, std::to_string(index)));
+    const UnitRun run(230, events);
+    EXPECT_TRUE(run.is_safe());
+    EXPECT_EQ(run.get_results().back(), "acknowledged");
+    EXPECT_THAT(run.get_final_setpoints(), Each(1.002));
+  }
+}
+
+TEST(Setpoints, ThreeOldDisksTakeTheBindingsOfAFourthControllerThatReturnsLater) {
+  for (const char* fault : {"pause", "isolate"}) {
+    const UnitRun run(520,
+                      {make_request(5, 1.001, "a"), make_request(50, 1.002, "b"), make_event(149, fault, "u01.c4", 200),
+                       make_event(150, "crash", "u01.c[123]", 5, "disk = 'old'"), make_event(450, "crash", "u01.c4"),
+                       make_request(460, 1.001, "a", 2)});
+    EXPECT_TRUE(run.is_safe());
+    EXPECT_THAT(run.get_results(), Each("acknowledged"));
+    EXPECT_EQ(run.get_attempts().back().reply.version, run.get_attempts().front().reply.version);
+  }
 }
 
 TEST_P(SetpointPhases, RetryAfterTheGatewayDiedInEachPhaseIsAcknowledged) {
@@ -321,7 +335,7 @@ double measure_p99_ms(std::string_view settings) {
                      make_event(1, "crash", "u*.c2"), make_event(500.01, "setpoint", "u*", 0, "value_pu = 1.001")},
                     "plant.unit_count = 40\noperators = {client_count = 20, rate_per_s = 200, zipf_exponent = 1.1}\n" +
                         std::string(settings));
-  EXPECT_TRUE(run.has_passed());
+  EXPECT_TRUE(run.has_no_breach());
   std::vector<TimeNs> latencies_ns;
   for (const Attempt& attempt : run.get_attempts()) {
     if (attempt.sent_ns < from_ms(1) || attempt.sent_ns > from_ms(950)) continue;

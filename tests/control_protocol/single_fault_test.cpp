@@ -55,7 +55,7 @@ TEST_P(FaultSweep, MissesNoCycleAtAnyPhaseOfTheCycle) {
     const UnitRun run(1250, {make_transient() + ", repeat_count = 20, repeat_interval_ms = 60",
                              make_event(10, fault.type, target, fault.duration_ms, fault.parameters) +
                                  ", repeat_count = 20, repeat_interval_ms = 60.05"});
-    EXPECT_TRUE(run.has_passed());
+    EXPECT_TRUE(run.has_no_breach());
     EXPECT_TRUE(run.is_bumpless());
     EXPECT_THAT(run.get_final_setpoints(), testing::Each(1.0));
     max_deviation_pct = std::max(max_deviation_pct, run.get_metrics().max_twin_deviation_pct.value);
@@ -70,7 +70,7 @@ TEST(ClockStep, AnHourInEitherDirectionBreaksNoPromise) {
     for (const char* offset : {"offset_us = 3.6e9", "offset_us = -3.6e9"}) {
       const UnitRun run(200, {make_transient(), make_event(10, "clock_error", node, 80, offset),
                               make_request(30, 1.001, "a"), make_request(120, 1.002, "b")});
-      EXPECT_TRUE(run.has_passed());
+      EXPECT_TRUE(run.has_no_breach());
       EXPECT_THAT(run.get_final_setpoints(), testing::Each(1.002));
     }
   }
@@ -105,7 +105,7 @@ TEST(CycleNumbers, FaultsAndSetpointsCross31And32Bits) {
                       {make_transient(), make_event(30, "pause", "u01.c1", 18), make_event(49, "crash", "u01.b1", 0.5),
                        make_request(46, 1.001, "a"), make_request(60, 1.002, "b", 2)},
                       fmt::format("timing.first_cycle = {}", (Cycle{1} << exponent) - 50));
-    EXPECT_TRUE(run.has_passed());
+    EXPECT_TRUE(run.has_no_breach());
     EXPECT_TRUE(run.is_bumpless());
     EXPECT_THAT(run.get_final_setpoints(), testing::Each(1.002));
   }

@@ -17,7 +17,9 @@ PlantRun::PlantRun(Scenario scenario, RunOptions options) : scenario_(std::move(
 
 PlantRun::~PlantRun() = default;
 
-testing::AssertionResult PlantRun::has_passed() const {
+testing::AssertionResult PlantRun::has_passed() const { return describe_result(result_.verdict == Verdict::kPass); }
+
+testing::AssertionResult PlantRun::has_no_breach() const {
   return describe_result(result_.verdict == Verdict::kPass || result_.verdict == Verdict::kUndecided);
 }
 

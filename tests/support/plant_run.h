@@ -31,9 +31,10 @@ class PlantRun {
   [[nodiscard]] const CheckMetrics& get_metrics() const { return result_.metrics; }
   [[nodiscard]] Verdict get_verdict(Promise promise) const { return result_.get_promise(promise).verdict; }
 
-  /// Every promise held for as long as the run lasted, which can be too short to decide it. A failure lists the first
-  /// violations.
+  /// The verdict is `pass`. A failure lists the first violations.
   [[nodiscard]] testing::AssertionResult has_passed() const;
+  /// The verdict is `pass` or `undecided`: for a run that ends during a swing or a record.
+  [[nodiscard]] testing::AssertionResult has_no_breach() const;
   /// No breach within the premise, and no breach of a safety clause beyond it.
   [[nodiscard]] testing::AssertionResult is_safe() const;
 

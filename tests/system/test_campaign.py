@@ -35,8 +35,7 @@ def test_seeded_campaign_covers_every_event_type_and_breaches_nothing():
     assert len(coverage["events"]) == 18 and len(coverage["variants"]) >= 30 and len(coverage["checks"]) == 8
     assert all(event_type in result.stdout for event_type in coverage["events"])
     assert min(coverage["circumstances"].values()) > 0 and min(coverage["checks"].values()) > 0
-    # Of the 12 plants that may be unhealthy, one that has slipped or tripped does not count as recovered.
-    assert coverage["totals"]["runs_recovered"] >= 96 - 12
+    assert [coverage["totals"][f"runs_with_healthy_plant{suffix}"] for suffix in ("", "_recovered")] == [84, 84]
     machines = coverage["machines"]
     assert machines["healthy.pass"] > 0 and machines["slipped.outside"] > 0 and machines["off_setpoint.undecided"] > 0
     assert coverage["totals"]["runs_beyond_premise"] >= 40

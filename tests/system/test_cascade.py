@@ -98,6 +98,15 @@ def test_station_that_has_not_settled_leaves_the_cascade_undecided():
     assert '<error type="undecided"' in Path("run/junit.xml").read_text()
 
 
+def test_long_grid_fault_gives_one_digest_in_both_runtimes_and_passes():
+    write_scenario(SCENARIO.replace("duration_ms = 10,", "duration_ms = 100,"))
+    run_peerex("run", "scenario.toml", "--output", "lockstep", "--jobs", 1, expected_status=3)
+    run_peerex("run", "scenario.toml", "--output", "run", *INPROCESS, expected_status=3)
+    assert read_report("lockstep")["digest"] == read_report("run")["digest"]
+    run_peerex("run", "scenario.toml", "--output", "run", "--force", *INPROCESS, "--set", "duration_ms=8000")
+    assert get_verdicts("run") == ["pass"] * 3
+
+
 def test_check_reads_each_local_station_again():
     compute_inprocess_digest("scenario.toml")
     report = read_report("inprocess")

@@ -50,7 +50,7 @@ TEST(ControlPath, StepsAllocateNothing) {
              { at_ms = 400, type = "sensor_fault", target = "u01.s1", duration_ms = 50, mode = "nan" },
              { at_ms = 1000, type = "crash", target = "u01.c1", duration_ms = 50, disk = "empty" }])",
                      options);
-  EXPECT_TRUE(run.has_passed());
+  EXPECT_TRUE(run.has_no_breach());
   EXPECT_EQ(allocation_counts[NodeRole::kController], 0);
   EXPECT_EQ(allocation_counts[NodeRole::kBridge], 0);
   // A gateway's request queues do allocate, which shows that the counter works.

@@ -121,7 +121,7 @@ TEST(PlantRecords, StalledArchivesAndFaultyDisksDelayNeitherControlNorSetpoints)
       recorder = {{ pre_trigger_ms = 100, post_trigger_ms = 400 }}
       event = [{{ at_ms = 100, type = "grid_fault", duration_ms = 60, reactance_pu = 0.1 }}, {{ at_ms = 150, {} }}])",
                                    fault));
-    EXPECT_TRUE(run.has_passed());
+    EXPECT_TRUE(run.has_no_breach());
     const CheckMetrics& metrics = run.get_metrics();
     EXPECT_EQ(metrics.records_complete, 0);
     EXPECT_EQ(metrics.missed_cycle_count, 0);
