@@ -119,15 +119,17 @@ void Collector::start_round() {
     return channel.transfer && channel.transfer->source == Source::kPeer;
   };
   std::size_t repair_count = std::ranges::count_if(channels_, is_repairing);
-  // The channels take turns. Otherwise the last would be left with all their repairs, which they do one by one.
-  const std::size_t first_index = next_repair_index_;
-  for (std::size_t offset = 0; offset < channels_.size() && !disk_.is_failing(); ++offset) {
-    const std::size_t index = (first_index + offset) % channels_.size();
-    if (channels_[index].transfer) continue;
-    open_channel(channels_[index], repair_count < max_repair_count_);
-    if (!is_repairing(channels_[index])) continue;
-    ++repair_count;
-    next_repair_index_ = index + 1;
+  std::vector<Channel*> idle_channels;
+  for (Channel& channel : channels_) {
+    if (!channel.transfer && !disk_.is_failing()) idle_channels.push_back(&channel);
+  }
+  // A channel repairs its records one by one, so the longest queue decides when all have ended.
+  std::ranges::stable_sort(idle_channels, std::greater(), [](const Channel* channel) {
+    return channel->queues[static_cast<std::size_t>(Source::kPeer)].size();
+  });
+  for (Channel* channel : idle_channels) {
+    open_channel(*channel, repair_count < max_repair_count_);
+    if (is_repairing(*channel)) ++repair_count;
   }
   int sender_count = 0;
   round_step_ = kNever;

@@ -81,7 +81,6 @@ class Collector {
   float chunks_per_cycle_;
   int max_flushes_per_step_;
   std::size_t max_repair_count_;
-  std::size_t next_repair_index_ = 0;
   std::int64_t step_count_ = 0;
   std::int64_t round_step_ = kNever;
   bool was_peer_reachable_ = false;
