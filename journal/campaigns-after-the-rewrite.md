@@ -29,7 +29,8 @@ parts of round 1, so round 2 ran its parts side by side.
 | `not_replicated`, 40 units with short records | 16 repairs at a time wait mostly for round trips and syncs, and the last sensors got theirs last | Up to 64 short records at a time, the longest queue first. Alone, the 64 left 1 of 401 late records. Taking turns was worse, because one unit had most of the records |
 
 Delivering samples early had a side effect: control no longer needs discovery at all. On a trunk that carries only control frames
-(`thin_trunk.toml`) all 40 units now fire, where 36 did not, and the run fails `liveness` instead of `deadline`. Four regression
+(`thin_trunk.toml`) all 40 units now fire, where 36 did not, and nodes are declared dead after 1.4 s. A run of 1 s then passed, so
+a discovery that never ends is now an open question of `liveness`. Four regression
 scenarios had relied on undiscovered sensors to reach their situation, and now use a cut or a longer crash.
 
 ### T9 at a first start

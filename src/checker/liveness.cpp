@@ -1,5 +1,6 @@
 #include <map>
 
+#include "checker/limits.h"
 #include "checker/promises.h"
 #include "config/schedule.h"
 
@@ -186,6 +187,26 @@ void check_detection(const UnitEvidence& evidence, NodeId controller, CheckMetri
   }
 }
 
+/// A node that has not discovered a neighbour takes no setpoint, record or status from it, whatever its alarms say.
+void check_discovery(const UnitEvidence& evidence, PromiseLog& log) {
+  const StationEvidence& station = evidence.station;
+  if (!station.faults.get_equipment_faults().empty() ||
+      station.window.get_duration_ns() <= kRecoveryCycleCount * station.cycle_ns)
+    return;
+  for (const NodeId node : get_unit_nodes(station.layout, evidence.unit)) {
+    std::optional<int> min_missing_count;
+    visit_rows<DiscoveryObservation>(
+        station.history, node, station.window, [&](TimeNs, const DiscoveryObservation& row) {
+          const int missing_count = std::ranges::min(row.missing_node_count);
+          min_missing_count = std::min(min_missing_count.value_or(missing_count), missing_count);
+        });
+    if (min_missing_count.value_or(0) == 0) continue;
+    log.add_open_question(fmt::format("{} has not discovered {} of its neighbours, although nothing has failed",
+                                      evidence.get_node_name(node), *min_missing_count));
+    return;
+  }
+}
+
 }  // namespace
 
 void check_liveness(const UnitEvidence& evidence, UnitAssessment& assessment) {
@@ -196,6 +217,7 @@ void check_liveness(const UnitEvidence& evidence, UnitAssessment& assessment) {
   }
   for (const NodeId node : evidence.get_nodes(NodeRole::kController))
     check_detection(evidence, node, assessment.metrics, log);
+  if (evidence.station.window.start_ns == 0) check_discovery(evidence, log);
 }
 
 void check_service_liveness(const StationEvidence& station, Assessment& assessment) {

@@ -9,7 +9,7 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from . import control_promises
-from .evidence import Run, UnitHistory
+from .evidence import CYCLE_US, Run, UnitHistory, export_table
 from .machine_trace import MachineTrace, build_machine_trace
 from .premise import Premise, Violation
 from .record_promise import check_records
@@ -17,6 +17,7 @@ from .setpoint_promise import Attempt, check_setpoints
 from .voltage_promise import check_voltage
 
 PROMISES = ["deadline", "freshness", "voltage", "order", "setpoint", "rejoin", "records", "liveness"]
+OPERATING_EVENTS = {"grid_fault", "grid_voltage", "line_trip", "load_rejection", "setpoint", "trigger_record"}
 CHECKS = [control_promises.check_deadline, control_promises.check_publication, control_promises.check_freshness,
           control_promises.check_order, control_promises.check_rejoin_safety, control_promises.check_rejoin_progress,
           control_promises.check_liveness, check_records]
@@ -33,9 +34,18 @@ def load_and_check_unit(run: Run, attempts: list[Attempt], name: str) -> tuple[l
     return check_unit(UnitHistory(run, name), attempts)
 
 
+def check_discovery(run: Run) -> list[Violation]:
+    if run.duration_us <= 200 * CYCLE_US or any(event.type not in OPERATING_EVENTS for event in run.events):
+        return []
+    rows = export_table(run.directory, "discovery")
+    complete_nodes = {row["node"] for row in rows if "0" in (row["missing_count_a"], row["missing_count_b"])}
+    return [Violation("liveness", "undiscovered", node, run.duration_us, "", False, is_undecided=True)
+            for node in {row["node"] for row in rows} - complete_nodes]
+
+
 def collect_violations(run: Run, results: list[tuple[list[Violation], MachineTrace]]) -> list[Violation]:
     violations = {violation for unit_violations, _ in results for violation in unit_violations}
-    violations.update(check_voltage(run, [trace for _, trace in results]))
+    violations.update(check_voltage(run, [trace for _, trace in results]), check_discovery(run))
     return sorted(violations, key=lambda violation: violation.time_us)
 
 

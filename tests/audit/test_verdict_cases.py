@@ -13,7 +13,7 @@ from .evidence import SOURCE_DIRECTORY, run_program
     ("overshoot_beside_a_ramp", "voltage", "undecided"),
     ("ramp_hides_setpoint_error", "voltage", "undecided"), ("records_pending", "records", "undecided"),
     ("setpoint_held_off_by_limiter", "voltage", "outside"), ("start_beyond_limiter", "voltage", "outside"),
-    ("thin_trunk", "liveness", "fail"), ("trip_beside_neighbours", "voltage", "outside"),
+    ("thin_trunk", "liveness", "undecided"), ("trip_beside_neighbours", "voltage", "outside"),
     ("tripped_in_field_current_mode", "voltage", "outside"), ("unstable_with_blips", "voltage", "fail")])
 def test_both_checkers_give_the_verdict(tmp_path, name, promise, expected):
     run_program("run", SOURCE_DIRECTORY / f"tests/campaign/verdict_cases/{name}.toml", "--output", tmp_path / "run",

@@ -86,9 +86,9 @@ TEST(UndecidedVerdict, IsGivenToRecordsThatAreStillPending) {
   EXPECT_EQ(run.get_verdict(Promise::kRecords), Verdict::kUndecided);
 }
 
-TEST(LivenessVerdict, FailsOnATrunkThatCarriesOnlyControlFrames) {
+TEST(LivenessVerdict, IsUndecidedOnATrunkThatCarriesOnlyControlFrames) {
   const PlantRun run(load_case("thin_trunk"));
-  EXPECT_EQ(run.get_verdict(Promise::kLiveness), Verdict::kFail);
+  EXPECT_EQ(run.get_verdict(Promise::kLiveness), Verdict::kUndecided);
   // Control needs no discovery.
   EXPECT_EQ(run.get_verdict(Promise::kFreshness), Verdict::kPass);
 }

@@ -176,7 +176,8 @@ TEST(Setpoint, ForgetsNoRequestIdOnceTheFourthControllerHasReturnedAndSentIt) {
   for (const auto& [retry_ms, expected] :
        {std::pair(310, "setpoint setpoint_erased outside"), std::pair(350, "setpoint retry_changed_version fail")}) {
     SyntheticRun run(R"(event = [{at_ms = 200, type = 'crash', target = 'u01.c[123]', disk = 'old', duration_ms = 10},
-                                 {at_ms = 205, type = 'isolate', target = 'u01.c4', from = 'u01.c[123]', duration_ms = 50}])");
+                                 {at_ms = 205, type = 'isolate', target = 'u01.c4', from = 'u01.c[123]', duration_ms = 50}])",
+                     {"timing.background_poll_us=350"});
     add_applied_request(run, "first", 100, 1.001, 7);
     add_applied_request(run, "first", retry_ms, 1.001, 9);
     expect_violations(run, {expected});
