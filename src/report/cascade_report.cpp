@@ -108,7 +108,7 @@ CheckResult read_result(const Json& report) {
 
 std::string describe_station(const Json& station) {
   const CheckResult result = read_result(station);
-  const std::string text =
+  std::string text =
       describe_verdict(result) + (station.contains("recomputation") ? "; recomputed in one process" : "");
   if (result.verdict == Verdict::kNoVerdict || station.value("local", false)) return text;
   return fmt::format("{} (as checked on host {})", text, station.value("host", ""));

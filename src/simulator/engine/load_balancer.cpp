@@ -13,6 +13,7 @@ LoadBalancer::LoadBalancer(const SimulatedPlant& plant, std::deque<NodeGroup>& g
                            WorkerPool& pool, const WorkerAssignment& assignment)
     : plant_(plant), groups_(groups), node_tasks_(node_tasks), pool_(pool), node_workers_(plant.nodes.size()) {
   std::vector<int> group_workers;
+  group_workers.reserve(groups.size());
   for (const NodeGroup& group : groups)
     group_workers.push_back(assignment.node_workers[group.get_nodes().data() - plant.nodes.data()]);
   move_groups(std::move(group_workers));
@@ -30,6 +31,7 @@ void LoadBalancer::update_placement() {
 
 Workload LoadBalancer::measure_workload() {
   std::vector<double> costs;
+  costs.reserve(groups_.size());
   for (NodeGroup& group : groups_) costs.push_back(static_cast<double>(std::exchange(group.busy_time, {}).count()));
   // The median ignores the units that have waited for a disk or a core.
   const auto services = costs.begin() + plant_.scenario.plant.layout.unit_count;
