@@ -1,21 +1,24 @@
 #!/usr/bin/env python3
-"""Times whole peerex commands on the mission scenario. docs/performance.md gives the results."""
+"""Times whole peerex commands with the program of the current directory. docs/performance.md gives the results."""
 
 import argparse
 import json
 import os
+import resource
 import statistics
 import subprocess
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[1]
 MISSION = SOURCE_DIRECTORY / "scenarios/mission.toml"
-RUNTIMES = ["--transport udp", "--transport shm", "--runtime inprocess", "--runtime inprocess --jobs 1"]
+ONE_THREAD = "--runtime inprocess --jobs 1"
+RUN_TIMEOUT_S = 60
+TIMEOUT_EXIT_STATUS = 124
 # One run in 199 has 40 units, so any other count gives different workloads to different numbers of jobs.
 CAMPAIGN_RUNS_PER_JOB = 199
 SCALE_SCENARIO = """
@@ -23,6 +26,91 @@ duration_ms = 6000
 operators.rate_per_s = 20
 event = [{ at_ms = 1500, type = "grid_fault", duration_ms = 100, reactance_pu = 0.1 }]
 """
+WORKLOAD_SCENARIO = """
+duration_ms = 3500
+seed = 7
+discovery.scope = "plant"
+operators = { client_count = 20, rate_per_s = 20, zipf_exponent = 1.1 }
+event = [{ at_ms = 100, type = "grid_fault", duration_ms = 100, reactance_pu = 0.1 }, %s]
+"""
+# Even units crash a controller and odd units pause one, each at a different time.
+UNIT_FAULTS = ", ".join(
+    f'{{ at_ms = {unit * 61.3:.1f}, type = "{"pause" if unit % 2 else "crash"}", '
+    f'target = "u{unit:02}.c{unit % 4 + 1}", duration_ms = 200 }}' for unit in range(1, 41))
+LINK_NOISE = '{ at_ms = 0, type = "link_noise", target = "u*/a", %s }'
+
+
+@dataclass(frozen=True)
+class Case:
+    name: str
+    options: str = ""
+    core_count: int | None = None  # None uses every core.
+    scenario_text: str | None = None  # None runs the mission.
+    busy_core_count: int = 0
+    concurrent_run_count: int = 1
+    command_prefix: str = ""
+
+
+MISSION_CASES = [
+    Case("default"),
+    Case("8 cores", core_count=8),
+    Case("2 cores, 2 s", "--set duration_ms=2000", core_count=2),
+    Case("inprocess", "--runtime inprocess"),
+    Case("inprocess, 1 core", ONE_THREAD, core_count=1),
+]
+WORKLOAD_CASES = [
+    Case("50 units", "--set plant.unit_count=50", scenario_text=WORKLOAD_SCENARIO % ""),
+    Case("200 setpoints/s", "--set operators.rate_per_s=200", scenario_text=WORKLOAD_SCENARIO % ""),
+    Case("unit faults", scenario_text=WORKLOAD_SCENARIO % UNIT_FAULTS),
+    Case("loss, corruption", scenario_text=WORKLOAD_SCENARIO % LINK_NOISE % "loss_ratio = 0.01, corrupt_ratio = 0.01"),
+    Case("duplicates", scenario_text=WORKLOAD_SCENARIO % LINK_NOISE % "duplicate_ratio = 0.01"),
+]
+OPTION_CASES = [
+    Case("paced, 16 cores", "--speed 1", core_count=16),
+    Case("udp", "--transport udp"),
+    Case("shm", "--transport shm"),
+    Case("poll 350, 8 cores", "--set timing.background_poll_us=350", core_count=8),
+    *(Case(f"poll {poll_us}", f"--set timing.background_poll_us={poll_us}") for poll_us in [350, 875, 2875]),
+]
+CONTENTION_CASES = [
+    Case("ulimit -v 8000000", command_prefix=f"prlimit --as={8000000 * 1024}"),
+    Case("two at once", concurrent_run_count=2),
+    Case("4 cores busy", busy_core_count=4),
+    Case("all cores busy", busy_core_count=len(os.sched_getaffinity(0))),
+]
+
+
+@contextmanager
+def run_busy_loops(loop_count: int) -> Iterator[None]:
+    """Pins one busy loop to each of loop_count evenly spaced CPUs."""
+    cpus = sorted(os.sched_getaffinity(0))
+    loops = [subprocess.Popen(["taskset", "-c", str(cpus[index * len(cpus) // loop_count]), "sha256sum", "/dev/zero"])
+             for index in range(loop_count)]
+    try:
+        yield
+    finally:
+        for loop in loops:
+            loop.kill()
+            loop.wait()
+
+
+def get_children_cpu_times_s() -> tuple[float, float]:
+    usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+    return usage.ru_utime, usage.ru_stime
+
+
+def format_outcome(exit_status: int, output_directory: Path) -> str:
+    report_path = output_directory / "report.json"
+    if exit_status == TIMEOUT_EXIT_STATUS:
+        return "timeout"
+    if not report_path.exists():
+        return f"exit status {exit_status}"
+    report = json.loads(report_path.read_text())
+    outcome = f"{report['verdict']} {str(report.get('digest'))[:4]}"
+    if pacing := report.get("pacing"):
+        lags = (f"{name} {pacing[f'lag_{name}_us'] / 1000:.1f}" for name in ["p50", "p99", "max"])
+        outcome += f", lag {' '.join(lags)} ms"
+    return outcome
 
 
 def format_times(times_s: list[float]) -> str:
@@ -45,54 +133,66 @@ class Benchmark:
     program: Path
     directory: Path
     repeat_count: int
+    extra_options: list[str]
 
     def time_command(self, *arguments: object) -> float:
         """Fails unless every promise holds, because only then does a time count."""
         start_s = time.monotonic()
-        subprocess.run([self.program, *map(str, arguments)], stdout=subprocess.DEVNULL, check=True)
+        subprocess.run([self.program, *map(str, arguments)], stdout=subprocess.DEVNULL, check=True,
+                       timeout=10 * RUN_TIMEOUT_S)
         return time.monotonic() - start_s
 
-    def time_run(self, options: str, scenario: Path = MISSION) -> tuple[float, dict[str, Any]]:
+    def time_run(self, options: str, scenario: Path = MISSION) -> float:
         with tempfile.TemporaryDirectory(dir=self.directory) as output_directory:
-            wall_s = self.time_command("run", scenario, "--output", output_directory, *options.split())
-            return wall_s, json.loads(Path(output_directory, "report.json").read_text())
+            return self.time_command("run", scenario, "--output", output_directory, *options.split())
 
-    def measure_runtimes(self) -> None:
-        rounds = [[self.time_run(options) for options in RUNTIMES] for _ in range(self.repeat_count)]
-        for options, runs in zip(RUNTIMES, zip(*rounds)):
-            step_times_us = [report["step_cpu"][0]["p999_us"] for _, report in runs]
-            print(f"{options}: {format_times([wall_s for wall_s, _ in runs])}; controller p99.9 {step_times_us} us")
-        print("digests:", *{report["digest"] for runs in rounds for _, report in runs})
+    def run_case(self, case: Case) -> str:
+        """Returns wall time, user + system time, verdict and digest. The output stays until the benchmark ends,
+        because a deletion slows the next run's file creation."""
+        case_directory = Path(tempfile.mkdtemp(dir=self.directory))
+        scenario = case_directory / "scenario.toml"
+        scenario.write_text(case.scenario_text or MISSION.read_text())
+        cpu_list = ",".join(map(str, sorted(os.sched_getaffinity(0))[:case.core_count]))
+        command = [*f"timeout --kill-after 5 {RUN_TIMEOUT_S} taskset -c {cpu_list} {case.command_prefix}".split(),
+                   str(self.program), "run", str(scenario), *case.options.split(), *self.extra_options]
+        output_directories = [case_directory / f"run{index}" for index in range(case.concurrent_run_count)]
+        with run_busy_loops(case.busy_core_count):
+            start_cpu_times_s, start_s = get_children_cpu_times_s(), time.monotonic()
+            processes = [subprocess.Popen([*command, "--output", str(directory)], stdout=subprocess.DEVNULL)
+                         for directory in output_directories]
+            exit_statuses = [process.wait() for process in processes]
+            wall_s = time.monotonic() - start_s
+            user_s, system_s = (end - start for start, end in zip(start_cpu_times_s, get_children_cpu_times_s()))
+        outcomes = ", ".join(map(format_outcome, exit_statuses, output_directories))
+        return f"{wall_s:.2f} s, CPU {user_s:.0f}+{system_s:.0f}, {outcomes}"
 
-    def measure_pacing(self) -> None:
-        for options in RUNTIMES[:3] * self.repeat_count:
-            pacing = self.time_run(f"{options} --speed 1")[1]["pacing"]
-            lags = (f"{name} {pacing[f'lag_{name}_us'] / 1000:.2f}" for name in ["p50", "p99", "max"])
-            print(f"{options}: lag", *lags, "ms")
+    def run_cases(self, cases: list[Case]) -> None:
+        for case in cases * self.repeat_count:
+            print(f"{case.name}: {self.run_case(case)}", flush=True)
+
+    def measure_mission(self) -> None:
+        self.run_cases(MISSION_CASES)
+
+    def measure_workloads(self) -> None:
+        self.run_cases(WORKLOAD_CASES)
+
+    def measure_options(self) -> None:
+        self.run_cases(OPTION_CASES)
 
     def measure_contention(self) -> None:
-        cpus = sorted(os.sched_getaffinity(0))
-        for busy_cpus in [cpus[:0], cpus[::8], cpus]:
-            loops = [subprocess.Popen(["taskset", "-c", str(cpu), "sha256sum", "/dev/zero"]) for cpu in busy_cpus]
-            try:
-                times_s = [self.time_run("--set duration_ms=500")[0] for _ in range(self.repeat_count)]
-            finally:
-                for loop in loops:
-                    loop.kill()
-                    loop.wait()
-            print(f"500 ms, with another program on {len(busy_cpus)} cores: {format_times(times_s)}")
+        self.run_cases(CONTENTION_CASES)
 
     def measure_scale(self) -> None:
         scenario = self.directory / "scale.toml"
         scenario.write_text(SCALE_SCENARIO)
         for unit_count in range(10, 51, 10):
-            options = f"{RUNTIMES[3]} --set plant.unit_count={unit_count}"
-            times_s = [self.time_run(f"{options} --seed {seed + 2}", scenario)[0] for seed in range(self.repeat_count)]
+            options = f"{ONE_THREAD} --set plant.unit_count={unit_count}"
+            times_s = [self.time_run(f"{options} --seed {seed + 2}", scenario) for seed in range(self.repeat_count)]
             unit_time_s = statistics.median(times_s) / unit_count
             print(f"{unit_count} units: {format_times(times_s)}; {unit_time_s:.3f} s a unit")
 
     def measure_memory(self) -> None:
-        times_s = [self.time_run("--set duration_ms=1")[0] for _ in range(self.repeat_count)]
+        times_s = [self.time_run("--set duration_ms=1") for _ in range(self.repeat_count)]
         print("start-up, warm-up, check and teardown:", format_times(times_s))
         command = [str(self.program), "run", str(MISSION), "--output", str(self.directory / "memory")]
         peak_mib = 0.0
@@ -142,12 +242,15 @@ PARTS: dict[str, Callable[[Benchmark], None]] = {
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("parts", nargs="+", choices=PARTS)
-    parser.add_argument("--program", type=Path, default=SOURCE_DIRECTORY / "build/release/peerex")
+    parser.add_argument("--program", type=Path, default=Path("build/release/peerex"))
     parser.add_argument("--repeat-count", type=int, default=3)
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", dest="overrides",
+                        help="passed to the runs of mission, workloads, options and contention")
     arguments = parser.parse_args()
-    for part in arguments.parts:
-        with tempfile.TemporaryDirectory() as directory:
-            PARTS[part](Benchmark(arguments.program, Path(directory), arguments.repeat_count))
+    extra_options = [f"--set={override}" for override in arguments.overrides]
+    with tempfile.TemporaryDirectory() as directory:
+        for part in arguments.parts:
+            PARTS[part](Benchmark(arguments.program.resolve(), Path(directory), arguments.repeat_count, extra_options))
 
 
 if __name__ == "__main__":
