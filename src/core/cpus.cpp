@@ -61,6 +61,12 @@ int get_usable_cpu_count() {
       std::clamp(find_cpu_quota(membership, "/sys/fs/cgroup").value_or(allowed_count), 1.0, allowed_count));
 }
 
+TimeNs read_cpu_clock_ns(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return time.tv_sec * kSecond + time.tv_nsec;
+}
+
 void set_allowed_cpus(std::span<const int> cpus) {
   cpu_set_t mask{};
   for (const int cpu : cpus) CPU_SET(cpu, &mask);

@@ -1,10 +1,13 @@
 #pragma once
 
+#include <ctime>
 #include <filesystem>
 #include <optional>
 #include <span>
 #include <string>
 #include <vector>
+
+#include "core/time.h"
 
 namespace peerex {
 
@@ -18,6 +21,9 @@ namespace peerex {
 /// `membership` is the text of /proc/PID/cgroup, and `cgroup_root` is where the hierarchies are mounted.
 [[nodiscard]] std::optional<double> find_cpu_quota(const std::string& membership,
                                                    const std::filesystem::path& cgroup_root);
+
+/// Returns the time of a thread's or process's CPU clock, or 0 if it has ended.
+[[nodiscard]] TimeNs read_cpu_clock_ns(clockid_t clock);
 
 /// Restricts the calling thread to `cpus`. Affinity only affects speed, so a refusal is ignored.
 void set_allowed_cpus(std::span<const int> cpus);

@@ -81,6 +81,9 @@ class NodeExecutor {
   /// Returns the present state of a node whose step failed: kContinued once a stopped process runs again, or once a
   /// killed node may be restarted.
   [[nodiscard]] virtual ProcessChange poll_failed_node(NodeId node) = 0;
+
+  /// Returns the CPU time of the node's process on this machine, or 0 if it has none.
+  [[nodiscard]] virtual TimeNs get_cpu_time_ns(NodeId /*node*/) const { return 0; }
 };
 
 /// How the simulator divides nodes among its worker threads.

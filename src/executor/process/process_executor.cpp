@@ -155,6 +155,8 @@ class ProcessExecutor final : public NodeExecutor {
     driver->run_steps(*transport_, worker_index, requests, sink);
   }
 
+  [[nodiscard]] TimeNs get_cpu_time_ns(NodeId node) const override { return supervisor_.get_cpu_time_ns(node); }
+
   ProcessChange poll_failed_node(NodeId node) override {
     const ChildState state = supervisor_.get_state(node);
     if (state == ChildState::kRunning) return ProcessChange::kContinued;

@@ -7,6 +7,7 @@
 
 #include <array>
 
+#include "core/cpus.h"
 #include "core/error.h"
 
 namespace peerex {
@@ -50,6 +51,12 @@ void ProcessSupervisor::publish_process_table() {
     for (std::size_t index = 0; index < servers_.size(); ++index)
       send_command(ForkServerAction::kPublishTable, index * kChildrenPerServer);
   });
+}
+
+TimeNs ProcessSupervisor::get_cpu_time_ns(std::size_t index) const {
+  const pid_t process_id = statuses_.get_pointer<ChildStatus>()[index].process_id;
+  clockid_t clock{};
+  return process_id != 0 && clock_getcpuclockid(process_id, &clock) == 0 ? read_cpu_clock_ns(clock) : 0;
 }
 
 void ProcessSupervisor::check_server(std::size_t index) const {

@@ -5,6 +5,7 @@
 
 #include "core/file.h"
 #include "core/shared_memory.h"
+#include "core/time.h"
 #include "executor/process/fork_server.h"
 
 namespace peerex {
@@ -39,6 +40,8 @@ class ProcessSupervisor {
   [[nodiscard]] ChildState get_state(std::size_t index) const {
     return statuses_.get_pointer<ChildStatus>()[index].state;
   }
+  /// 0 if the child does not exist.
+  [[nodiscard]] TimeNs get_cpu_time_ns(std::size_t index) const;
   /// Throws if the child's fork server has died.
   void check_server(std::size_t index) const;
 

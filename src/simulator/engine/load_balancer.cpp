@@ -3,15 +3,26 @@
 namespace peerex {
 namespace {
 
-constexpr std::chrono::milliseconds kUpdateInterval{60};
+/// The kernel counts idle time in ticks of 10 ms.
+constexpr std::chrono::milliseconds kUpdateInterval{100};
+/// Another program gets about half of a CPU, and in slices for which all workers wait.
+constexpr double kContendedSpeed = 0.35;
 /// A move costs the caches, and the measurements are noisy.
 constexpr double kMinSpeedUp = 1.04;
 
 }  // namespace
 
 LoadBalancer::LoadBalancer(const SimulatedPlant& plant, std::deque<NodeGroup>& groups, std::deque<NodeTask>& node_tasks,
-                           WorkerPool& pool, const WorkerAssignment& assignment)
-    : plant_(plant), groups_(groups), node_tasks_(node_tasks), pool_(pool), node_workers_(plant.nodes.size()) {
+                           WorkerPool& pool, const NodeExecutor& executor, const WorkerAssignment& assignment)
+    : plant_(plant),
+      groups_(groups),
+      node_tasks_(node_tasks),
+      pool_(pool),
+      executor_(executor),
+      worker_cpus_(assignment.worker_cpus),
+      worker_cpu_times_ns_(worker_cpus_.size()),
+      node_cpu_times_ns_(plant.nodes.size()),
+      node_workers_(plant.nodes.size()) {
   std::vector<int> group_workers;
   group_workers.reserve(groups.size());
   for (const NodeGroup& group : groups)
@@ -20,10 +31,12 @@ LoadBalancer::LoadBalancer(const SimulatedPlant& plant, std::deque<NodeGroup>& g
 }
 
 void LoadBalancer::update_placement() {
-  if (node_tasks_.size() == 1 || Clock::now() < update_time_ + kUpdateInterval) return;
+  if (Clock::now() < update_time_ + kUpdateInterval) return;
   update_time_ = Clock::now();
-  const Workload workload = measure_workload();
+  Workload workload = measure_workload();
+  // A worker that is alone, or that runs its groups in common batches, does not time them.
   if (workload.unit_cost == 0) return;
+  workload.speeds = move_workers();
   std::vector<int> group_workers = balance_groups(workload, group_workers_);
   if (kMinSpeedUp * compute_makespan(workload, group_workers) < compute_makespan(workload, group_workers_))
     move_groups(std::move(group_workers));
@@ -40,9 +53,33 @@ Workload LoadBalancer::measure_workload() {
   Workload workload{*median, {services, costs.end()}};
   for (int worker = 0; worker < std::ssize(node_tasks_); ++worker) {
     workload.fixed_costs.push_back(static_cast<double>(pool_.take_central_time(worker).count()));
-    workload.speeds.push_back(1);
   }
   return workload;
+}
+
+std::vector<double> LoadBalancer::move_workers() {
+  std::vector<double> speeds(worker_cpus_.size(), 1);
+  if (std::ranges::min(worker_cpus_) < 0) return speeds;
+  std::map<int, TimeNs> own_times_ns;
+  const auto add_own_time = [&](int worker, TimeNs time_ns, TimeNs& previous_ns) {
+    // A restarted process counts from 0.
+    own_times_ns[worker_cpus_[worker]] += std::max<TimeNs>(time_ns - std::exchange(previous_ns, time_ns), 0);
+  };
+  for (int worker = 0; worker < std::ssize(worker_cpus_); ++worker)
+    add_own_time(worker, pool_.get_cpu_time_ns(worker), worker_cpu_times_ns_[worker]);
+  for (std::size_t node = 0; node < node_workers_.size(); ++node)
+    add_own_time(node_workers_[node], executor_.get_cpu_time_ns(node), node_cpu_times_ns_[node]);
+  const ForeignLoads loads = core_monitor_.measure_loads(own_times_ns);
+  // The first interval has the start-up, whose processes have run on any CPU.
+  if (!std::exchange(has_measured_, true)) return speeds;
+
+  avoid_contended_cpus(loads, worker_cpus_.back(), kCentralWorkerCount, worker_cpus_);
+  for (int worker = 0; worker < std::ssize(worker_cpus_); ++worker) {
+    const bool is_contended = loads.at(worker_cpus_[worker]) > kContendedLoad;
+    pool_.set_cpu(worker, worker_cpus_[worker], is_contended);
+    if (is_contended) speeds[worker] = kContendedSpeed;
+  }
+  return speeds;
 }
 
 void LoadBalancer::move_groups(std::vector<int> group_workers) {

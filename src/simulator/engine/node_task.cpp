@@ -24,6 +24,7 @@ NodeTask::NodeTask(SimulatedPlant& plant, NodeExecutor& executor, WorkerPool& po
       runner_(plant, executor, worker_index, worker_count) {}
 
 bool NodeTask::poll() {
+  if (is_finished_ && is_blocked_) return false;
   const bool is_pairing = plant_.pairing_start_ns.load(std::memory_order_relaxed) != kNever;
   if (std::exchange(is_pairing_, is_pairing) != is_pairing) is_blocked_ = false;
   if (!std::exchange(has_begun_, true)) {
@@ -133,9 +134,11 @@ bool NodeTask::run_ready_steps() {
 }
 
 bool NodeTask::publish_watermarks() {
-  TimeNs published_ns = std::min(plant_.segment_end_ns, progress_.network_ns + plant_.get_max_network_lead_ns());
+  // A worker without nodes gets no deliveries, so the LANs need not wait for it.
+  const TimeNs network_ns = groups_.empty() ? plant_.segment_end_ns : progress_.network_ns;
+  TimeNs published_ns = std::min(plant_.segment_end_ns, network_ns + plant_.get_max_network_lead_ns());
   TimeNs fired_ns = plant_.segment_end_ns;
-  TimeNs completed_ns = progress_.network_ns;
+  TimeNs completed_ns = network_ns;
   for (const NodeGroup* group : groups_) {
     completed_ns = std::min(completed_ns, group->get_next_latch_ns());
     published_ns = std::min(published_ns, group->get_next_release_ns());

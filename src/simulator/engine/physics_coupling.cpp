@@ -56,6 +56,11 @@ void PhysicsCoupling::step(TimeNs end_ns) {
     history_.append(unit, snapshot.time_ns, snapshot.machine);
     if (observer_) observer_(unit, snapshot, unit_firings_[unit]);
   }
+  // Every unit waits for the next steps, whose snapshots are in the caches of the workers that read them last.
+  for (const UnitSnapshot& snapshot : std::span(&snapshots_[get_ring_index(next_step_ + 1)], snapshots.size())) {
+    const ByteView bytes = snapshot.get_hot_bytes();
+    for (std::size_t offset = 0; offset < bytes.size(); offset += kCacheLineBytes) prefetch_for_write(&bytes[offset]);
+  }
 }
 
 }  // namespace peerex

@@ -3,6 +3,7 @@
 #include <deque>
 #include <future>
 
+#include "config/schedule.h"
 #include "simulator/engine/event_injector.h"
 #include "simulator/engine/lan_task.h"
 #include "simulator/engine/load_balancer.h"
@@ -26,6 +27,16 @@ std::future<void> start_nodes(NodeExecutor& executor, const Scenario& scenario, 
     for (int node = 0; node < scenario.plant.layout.get_node_count(); ++node)
       executor.start_node(node, make_incarnation(scenario, node, 0));
   });
+}
+
+/// Returns the time from the first release to the last latch of the units' steps with one cycle number. With a shorter
+/// background poll, each unit's pairs would wait for those of the preceding unit.
+TimeNs get_round_duration_ns(const PlantConfig& plant) {
+  const Layout& layout = plant.layout;
+  const NodeSchedule first = get_node_schedule(plant, layout.get_node(NodeRole::kSensor, 0, 0));
+  const NodeSchedule last = get_node_schedule(plant, layout.get_node(NodeRole::kBridge, layout.unit_count - 1, 0));
+  // With more units the last one's phase approaches a cycle, and a few of them wait a little.
+  return std::max(first.cycle_ns, last.latch_offset_ns - first.execution_ns - first.cycle_ns / 40);
 }
 
 /// Divides plant time into segments that end at events. Within a segment the nodes, the LANs and the physics advance
@@ -55,7 +66,7 @@ class Simulation : SimulationControl {
       pool_.add_task(index, task, false);
       physics_task_.add_input(task.get_packet_channel(0));
     }
-    balancer_ = std::make_unique<LoadBalancer>(plant_, groups_, node_tasks_, pool_, options.assignment);
+    balancer_ = std::make_unique<LoadBalancer>(plant_, groups_, node_tasks_, pool_, *executor_, options.assignment);
     for (const LanId lan : {0, 1}) {
       // No node can get far without LAN A, so pacing it paces the plant.
       const auto pace_window = [this, lan](TimeNs time_ns) {
@@ -123,7 +134,8 @@ class Simulation : SimulationControl {
     if (injector_.has_control_babble()) plant_.last_babble_ns = segment_start_ns_;
     // A step that waits holds the LANs back, so its successor must not need them, and no unit may still need them to
     // deliver a control frame.
-    const bool pairs_steps = predicts_control && policy.pairs_steps && plant_.background_poll_ns >= plant_.cycle_ns;
+    const bool pairs_steps = predicts_control && policy.pairs_steps &&
+                             plant_.background_poll_ns >= get_round_duration_ns(plant_.scenario.plant);
     plant_.pairing_start_ns =
         pairs_steps ? std::max(unpaired_until_ns_, segment_start_ns_ + (has_emulated_packets ? plant_.cycle_ns : 0))
                     : kNever;

@@ -96,9 +96,9 @@ std::vector<int> balance_groups(const Workload& workload, std::span<const int> c
   const std::span unit_workers = std::span(group_workers).first(current.size() - workload.service_costs.size());
   std::vector<double> loads = workload.fixed_costs;
   for (std::size_t index = workload.service_costs.size(); index-- > 0;) {
-    // The gateways are cheap, and share the worker of the physics.
-    const int worker = index == 0 ? get_physics_worker(static_cast<int>(loads.size()))
-                                  : find_best_worker(workload, loads, workload.service_costs[index]);
+    // The gateways are cheap, and share the worker of an archive.
+    const int worker =
+        index == 0 ? group_workers.back() : find_best_worker(workload, loads, workload.service_costs[index]);
     loads[worker] += workload.service_costs[index];
     group_workers[unit_workers.size() + index] = worker;
   }

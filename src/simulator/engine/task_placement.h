@@ -15,7 +15,8 @@ namespace peerex {
 /// For a process per node. Each worker is pinned, and its nodes' processes with it.
 [[nodiscard]] WorkerAssignment assign_processes(const Layout& layout, int job_count);
 
-/// The LANs and the physics run on the first three workers.
+/// The LANs and the physics run on the first workers.
+inline constexpr int kCentralWorkerCount = kLanCount + 1;
 [[nodiscard]] inline int get_lan_worker(LanId lan, int worker_count) { return lan % worker_count; }
 [[nodiscard]] inline int get_physics_worker(int worker_count) { return int{kLanCount} % worker_count; }
 

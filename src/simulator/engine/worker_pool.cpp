@@ -14,9 +14,9 @@ namespace peerex {
 
 WorkerPool::WorkerPool(std::span<const int> worker_cpus) : workers_(worker_cpus.size()) {
   sched_getaffinity(0, sizeof original_affinity_, &original_affinity_);
+  for (std::size_t index = 0; index < workers_.size(); ++index) workers_[index].cpu = worker_cpus[index];
   for (std::size_t index = 1; index < workers_.size(); ++index) {
-    threads_.emplace_back([this, &worker = workers_[index], cpu = worker_cpus[index]] {
-      pin_thread(cpu);
+    threads_.emplace_back([this, &worker = workers_[index]] {
       for (std::uint64_t segment_index = 0;; ++segment_index) {
         wait_until(worker, [&] { return segment_count_ > segment_index || is_closing_; });
         if (is_closing_) return;
@@ -25,7 +25,6 @@ WorkerPool::WorkerPool(std::span<const int> worker_cpus) : workers_(worker_cpus.
       }
     });
   }
-  pin_thread(worker_cpus.front());
 }
 
 WorkerPool::~WorkerPool() {
@@ -55,7 +54,14 @@ void WorkerPool::interrupt() {
   wake_workers(false);
 }
 
+TimeNs WorkerPool::get_cpu_time_ns(int worker_index) {
+  clockid_t clock = CLOCK_THREAD_CPUTIME_ID;
+  if (worker_index > 0) pthread_getcpuclockid(threads_[worker_index - 1].native_handle(), &clock);
+  return read_cpu_clock_ns(clock);
+}
+
 void WorkerPool::run_tasks(Worker& worker) try {
+  if (worker.cpu != get_pinned_cpu()) pin_thread(worker.cpu);
   const std::function<bool()> poll_tasks = [&] {
     bool has_advanced = false;
     for (Task* task : worker.central_tasks) {
@@ -90,7 +96,7 @@ void WorkerPool::wait_until(Worker& worker, const std::function<bool()>& poll) {
   const Clock::time_point start_time = Clock::now();
   Clock::duration idle_time{};
   for (; !poll(); idle_time = Clock::now() - start_time) {
-    if (idle_time < worker.spin_time) {
+    if (idle_time < worker.spin_time && !worker.is_contended.load(std::memory_order_relaxed)) {
       boost::atomics::detail::pause();
     } else if (worker.is_sleeping.exchange(1) == 1) {
       // A poll has failed since the flag was set, so no wake-up can be missed. std::atomic::wait() would yield first,

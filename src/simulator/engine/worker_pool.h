@@ -13,6 +13,8 @@
 #include <utility>
 #include <vector>
 
+#include "core/time.h"
+
 namespace peerex {
 
 /// A part of the simulation that advances whenever its inputs allow.
@@ -45,6 +47,13 @@ class WorkerPool {
     return workers_[worker_index].idle_time;
   }
 
+  /// Moves a worker from the next segment on. On a contended CPU it sleeps as soon as it is idle. Only between
+  /// segments.
+  void set_cpu(int worker_index, int cpu, bool is_contended) {
+    workers_[worker_index].cpu = cpu;
+    workers_[worker_index].is_contended = is_contended;
+  }
+  [[nodiscard]] TimeNs get_cpu_time_ns(int worker_index);
   /// Returns the time that the worker has spent on central tasks since the last call. Only between segments.
   [[nodiscard]] std::chrono::nanoseconds take_central_time(int worker_index) {
     return std::exchange(workers_[worker_index].central_time, {});
@@ -54,6 +63,8 @@ class WorkerPool {
   struct Worker {
     alignas(64) std::atomic<int> is_sleeping = 0;
     bool is_central = false;
+    std::atomic<bool> is_contended = false;
+    int cpu = -1;
     std::vector<Task*> tasks;
     std::vector<Task*> central_tasks;
     alignas(64) std::chrono::nanoseconds spin_time{};

@@ -1,0 +1,64 @@
+#include "simulator/engine/core_monitor.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+#include <sstream>
+
+#include "core/cpus.h"
+
+namespace peerex {
+
+CoreMonitor::CoreMonitor() {
+  for (const int cpu : get_allowed_cpus()) idle_times_ns_[cpu] = 0;
+  read_idle_times();
+}
+
+void CoreMonitor::read_idle_times() {
+  time_ = std::chrono::steady_clock::now();
+  std::ifstream statistics("/proc/stat");
+  std::string line;
+  std::getline(statistics, line);
+  while (std::getline(statistics, line) && line.starts_with("cpu")) {
+    int cpu = 0;
+    TimeNs user = 0, nice = 0, system = 0, idle = 0, io_wait = 0;
+    std::istringstream(line.substr(3)) >> cpu >> user >> nice >> system >> idle >> io_wait;
+    if (idle_times_ns_.contains(cpu)) idle_times_ns_[cpu] = (idle + io_wait) * (kSecond / sysconf(_SC_CLK_TCK));
+  }
+}
+
+ForeignLoads CoreMonitor::measure_loads(const std::map<int, TimeNs>& own_times_ns) {
+  const auto previous_time = time_;
+  const std::map<int, TimeNs> previous_idle_times_ns = idle_times_ns_;
+  read_idle_times();
+  const auto interval_ns = static_cast<double>(std::chrono::nanoseconds(time_ - previous_time).count());
+  ForeignLoads loads;
+  for (const auto& [cpu, idle_ns] : idle_times_ns_) {
+    const TimeNs own_ns = own_times_ns.contains(cpu) ? own_times_ns.at(cpu) : 0;
+    loads[cpu] = 1 - static_cast<double>(idle_ns - previous_idle_times_ns.at(cpu) + own_ns) / interval_ns;
+  }
+  return loads;
+}
+
+void avoid_contended_cpus(const ForeignLoads& loads, int first_cpu, std::size_t central_count,
+                          std::span<int> worker_cpus) {
+  const auto is_contended = [&](int cpu) { return loads.at(cpu) > kContendedLoad; };
+  std::vector<int> idle_cpus;
+  for (const auto& [cpu, load] : loads) {
+    if (!is_contended(cpu) && std::ranges::count(worker_cpus, cpu) == 0) idle_cpus.push_back(cpu);
+  }
+  std::ranges::rotate(idle_cpus, std::ranges::lower_bound(idle_cpus, first_cpu));
+  auto idle_cpu = idle_cpus.begin();
+  for (std::size_t worker = 0; worker < worker_cpus.size(); ++worker) {
+    if (!is_contended(worker_cpus[worker])) continue;
+    if (idle_cpu != idle_cpus.end()) {
+      worker_cpus[worker] = *idle_cpu++;
+    } else if (worker < central_count && central_count < worker_cpus.size()) {
+      const auto partner = std::ranges::find_if_not(worker_cpus.subspan(central_count), is_contended);
+      if (partner != worker_cpus.end()) std::swap(worker_cpus[worker], *partner);
+    }
+  }
+}
+
+}  // namespace peerex

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <chrono>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "core/time.h"
+
+namespace peerex {
+
+/// Maps a CPU to the share of its time that other programs, or the machine's hypervisor, take.
+using ForeignLoads = std::map<int, double>;
+
+/// A CPU is contended above this foreign load. A run's own disk threads stay below it.
+inline constexpr double kContendedLoad = 0.25;
+
+/// Measures the foreign load of the CPUs on which the constructing thread may run.
+class CoreMonitor {
+ public:
+  CoreMonitor();
+
+  /// Returns the loads since the last call. `own_times_ns` has the CPU time that the run has used on each CPU since.
+  [[nodiscard]] ForeignLoads measure_loads(const std::map<int, TimeNs>& own_times_ns);
+
+ private:
+  void read_idle_times();
+
+  std::map<int, TimeNs> idle_times_ns_;
+  std::chrono::steady_clock::time_point time_;
+};
+
+/// Moves workers from contended CPUs to idle ones, starting the search at first_cpu. If there are too few, the first
+/// central_count workers, for which all others wait, exchange their CPUs with later workers.
+void avoid_contended_cpus(const ForeignLoads& loads, int first_cpu, std::size_t central_count,
+                          std::span<int> worker_cpus);
+
+}  // namespace peerex
