@@ -45,6 +45,11 @@ class InprocessExecutor final : public NodeExecutor {
     }
   }
 
+  bool finish_run() override {
+    disks_.shut_down();
+    return true;
+  }
+
   ProcessChange poll_failed_node(NodeId /*node*/) override { return ProcessChange::kContinued; }
 
  private:

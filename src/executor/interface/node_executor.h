@@ -78,6 +78,10 @@ class NodeExecutor {
   /// step can; `sink` gets those in order, and the second fails if the first does.
   virtual void run_steps(int worker_index, std::span<const StepRequest> requests, StepSink& sink) = 0;
 
+  /// Called after the last step. Returns true if the disks and the statistics are now final, so that the destruction
+  /// may overlap with the check of the run.
+  [[nodiscard]] virtual bool finish_run() { return false; }
+
   /// Returns the present state of a node whose step failed: kContinued once a stopped process runs again, or once a
   /// killed node may be restarted.
   [[nodiscard]] virtual ProcessChange poll_failed_node(NodeId node) = 0;

@@ -130,10 +130,12 @@ class ProcessExecutor final : public NodeExecutor {
     disks_.emplace(environment_, queues_);
   }
 
-  ~ProcessExecutor() override {
-    if (statistics_ == nullptr) return;
-    statistics_->process_count += static_cast<int>(std::count(has_started_.begin(), has_started_.end(), true));
-    transport_->add_statistics(*statistics_);
+  ~ProcessExecutor() override { add_statistics(); }
+
+  bool finish_run() override {
+    disks_->shut_down();
+    add_statistics();
+    return true;
   }
 
   void start_node(NodeId node, std::uint64_t incarnation) override {
@@ -164,6 +166,14 @@ class ProcessExecutor final : public NodeExecutor {
   }
 
  private:
+  /// Only the first call has an effect.
+  void add_statistics() {
+    ProcessStatistics* const statistics = std::exchange(statistics_, nullptr);
+    if (statistics == nullptr) return;
+    statistics->process_count += static_cast<int>(std::count(has_started_.begin(), has_started_.end(), true));
+    transport_->add_statistics(*statistics);
+  }
+
   SupervisorOptions get_supervisor_options(const WorkerAssignment& assignment) {
     SupervisorOptions options{.process_table_path = environment_.run_directory / "processes.json",
                               .run_child = std::bind_front(&ProcessExecutor::run_node, this)};

@@ -99,7 +99,9 @@ class Simulation : SimulationControl {
     drain_network();
     options_.on_finish(*this);
     replay_log_.finish(plant_.end_ns);
-    return collect_result();
+    SimulationResult result = collect_result();
+    if (executor_->finish_run()) result.finished_executor = std::move(executor_);
+    return result;
   }
 
  private:

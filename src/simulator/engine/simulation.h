@@ -76,6 +76,8 @@ struct SimulationResult {
   std::vector<DurationHistogram> step_times;
   /// Lag behind the wall clock in each cycle of a paced run.
   DurationHistogram lags;
+  /// Set if NodeExecutor::finish_run() returned true. Destroying it frees the nodes, which takes up to 0.2 s.
+  std::unique_ptr<NodeExecutor> finished_executor;
 };
 
 /// Runs the scenario in plant time, writes replay.toml and appends to `history`.

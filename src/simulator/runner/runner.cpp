@@ -48,11 +48,10 @@ std::vector<Event> take_disk_faults(DiskErrorLog& errors, const Scenario& scenar
   return events;
 }
 
-/// Returns the deletion of the replaced run, which may still be in progress.
-std::future<void> record_run(const Scenario& scenario, const RunOptions& options) {
+/// Returns the clean-up that is still in progress: the deletion of the replaced run and the destruction of the nodes.
+std::future<void> record_run(const Scenario& scenario, const FlowTable& flows, const RunOptions& options) {
   const PlantConfig& plant = scenario.plant;
   const bool is_lockstep = options.runtime == Runtime::kLockstep;
-  const FlowTable flows = build_flow_table(plant);
   DiskErrorLog disk_errors(scenario.events);
   const HostEnvironment environment{plant,
                                     flows,
@@ -115,7 +114,12 @@ std::future<void> record_run(const Scenario& scenario, const RunOptions& options
     if (simulation.assignment.worker_cpus.size() >= kMinPipelinedWorkerCount) history.start_flush_thread();
     return executor;
   };
-  const SimulationResult result = simulate(scenario, environment, simulation, history);
+  SimulationResult result = simulate(scenario, environment, simulation, history);
+  std::future<void> cleanup = std::async(
+      std::launch::async, [executor = std::move(result.finished_executor), deletion = std::move(deletion)]() mutable {
+        executor.reset();
+        deletion.get();
+      });
   info.duration_ns = result.duration_ns;
   info.process_count = is_lockstep ? processes.process_count : 1;
   info.details["step_cpu"] = describe_step_times(plant, result.step_times);
@@ -131,7 +135,7 @@ std::future<void> record_run(const Scenario& scenario, const RunOptions& options
   }
   if (options.edit_run_info) options.edit_run_info(info);
   history.finish(std::move(info), options.job_count);
-  return deletion;
+  return cleanup;
 }
 
 }  // namespace
@@ -163,9 +167,10 @@ CheckResult run_scenario(const Scenario& scenario, const RunOptions& options) {
   const FileDescriptor lock = lock_run_directory(options.output_directory, options.existing_run);
   move_run_aside(options.output_directory, options.existing_run);
   if (options.prepare_directory) options.prepare_directory();
-  std::future<void> deletion = record_run(scenario, options);
+  const FlowTable flows = build_flow_table(scenario.plant);
+  std::future<void> cleanup = record_run(scenario, flows, options);
   CheckResult result = check_run(options.output_directory, options.job_count);
-  deletion.get();
+  cleanup.get();
   return result;
 }
 
