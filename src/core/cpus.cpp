@@ -1,6 +1,8 @@
 #include "core/cpus.h"
 
 #include <sched.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <fstream>
@@ -12,6 +14,14 @@ namespace peerex {
 namespace {
 
 thread_local int pinned_cpu = -1;
+
+/// The first version of the kernel's sched_attr, whose header conflicts with <sched.h>.
+struct SchedulingAttributes {
+  std::uint32_t size, policy;
+  std::uint64_t flags;
+  std::int32_t nice, priority;
+  std::uint64_t runtime_ns, deadline_ns, period_ns;
+};
 
 /// An unlimited cgroup has the quota "max" in version 2 and -1 in version 1. A missing file also means no limit.
 std::optional<double> read_cpu_quota(const std::filesystem::path& directory) {
@@ -65,6 +75,13 @@ TimeNs read_cpu_clock_ns(clockid_t clock) {
   timespec time{};
   clock_gettime(clock, &time);
   return time.tv_sec * kSecond + time.tv_nsec;
+}
+
+void request_short_time_slice() {
+  SchedulingAttributes attributes{};
+  syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0);
+  attributes.runtime_ns = 100 * kMicrosecond;
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 void set_allowed_cpus(std::span<const int> cpus) {

@@ -25,6 +25,10 @@ namespace peerex {
 /// Returns the time of a thread's or process's CPU clock, or 0 if it has ended.
 [[nodiscard]] TimeNs read_cpu_clock_ns(clockid_t clock);
 
+/// A woken thread with a shorter time slice preempts other programs at once, within its fair share of the CPU.
+/// Otherwise one busy core makes the whole plant wait for a slice at each step. Linux before 6.12 ignores the request.
+void request_short_time_slice();
+
 /// Restricts the calling thread to `cpus`. Affinity only affects speed, so a refusal is ignored.
 void set_allowed_cpus(std::span<const int> cpus);
 

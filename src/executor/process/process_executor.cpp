@@ -2,34 +2,17 @@
 
 #include <algorithm>
 
+#include "core/cpus.h"
 #include "core/error.h"
 #include "executor/interface/step_codec.h"
 #include "executor/process/process_supervisor.h"
 #include "executor/process/step_transport.h"
-#include "executor/process/system_call.h"
 #include "storage/disk_service.h"
 
 namespace peerex {
 namespace {
 
 constexpr std::chrono::seconds kStallReportInterval{5};
-
-/// The first version of the kernel's sched_attr, whose header conflicts with <sched.h>.
-struct SchedulingAttributes {
-  std::uint32_t size, policy;
-  std::uint64_t flags;
-  std::int32_t nice, priority;
-  std::uint64_t runtime_ns, deadline_ns, period_ns;
-};
-
-/// A woken thread with a shorter time slice preempts other programs at once, within its fair share of the CPU.
-/// Otherwise one busy core makes the whole plant wait for a slice at each step. Linux before 6.12 ignores the request.
-void request_short_time_slice() {
-  SchedulingAttributes attributes{};
-  invoke_system_call(SYS_sched_getattr, 0, &attributes, sizeof attributes);
-  attributes.runtime_ns = 100 * kMicrosecond;
-  invoke_system_call(SYS_sched_setattr, 0, &attributes);
-}
 
 /// Runs the steps of one worker thread, and turns the states of its nodes' processes into failures.
 class WorkerDriver final : public ReplyHandler {

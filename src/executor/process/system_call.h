@@ -1,8 +1,10 @@
 #pragma once
 
 #include <sys/syscall.h>
+#include <unistd.h>
 
 #include <array>
+#include <cerrno>
 #include <type_traits>
 
 namespace peerex {
@@ -20,11 +22,16 @@ long invoke_system_call(long number, Arguments... arguments) {
   };
   const std::array<long, 6> words{to_word(arguments)...};
   const auto [first, second, third, fourth, fifth, sixth] = words;
+#ifdef __x86_64__
   asm volatile("mov %4, %%r10; mov %5, %%r8; mov %6, %%r9; syscall"
                : "+a"(number)
                : "D"(first), "S"(second), "d"(third), "rme"(fourth), "rme"(fifth), "rme"(sixth)
                : "rcx", "r8", "r9", "r10", "r11", "memory");
   return number;
+#else
+  const long result = syscall(number, first, second, third, fourth, fifth, sixth);
+  return result < 0 ? -errno : result;
+#endif
 }
 
 }  // namespace peerex

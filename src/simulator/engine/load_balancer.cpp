@@ -7,6 +7,8 @@ namespace {
 constexpr std::chrono::milliseconds kUpdateInterval{100};
 /// Another program gets about half of a CPU, and in slices for which all workers wait.
 constexpr double kContendedSpeed = 0.35;
+/// A program that takes less, such as a second run, sleeps often enough, and a PreemptionTimer would only cost time.
+constexpr double kMinPreemptedLoad = 0.6;
 /// A move costs the caches, and the measurements are noisy.
 constexpr double kMinSpeedUp = 1.04;
 
@@ -78,7 +80,12 @@ std::vector<double> LoadBalancer::move_workers() {
     const bool is_contended = loads.at(worker_cpus_[worker]) > kContendedLoad;
     pool_.set_cpu(worker, worker_cpus_[worker], is_contended);
     if (is_contended) speeds[worker] = kContendedSpeed;
+    if (loads.at(worker_cpus_[worker]) > kMinPreemptedLoad)
+      preemption_timers_.try_emplace(worker_cpus_[worker], worker_cpus_[worker]);
   }
+  std::erase_if(preemption_timers_, [&](const auto& entry) {
+    return loads.at(entry.first) <= kMinPreemptedLoad || std::ranges::count(worker_cpus_, entry.first) == 0;
+  });
   return speeds;
 }
 

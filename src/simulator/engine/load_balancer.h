@@ -2,6 +2,7 @@
 
 #include "simulator/engine/core_monitor.h"
 #include "simulator/engine/node_task.h"
+#include "simulator/engine/preemption_timer.h"
 #include "simulator/engine/task_placement.h"
 
 namespace peerex {
@@ -40,6 +41,8 @@ class LoadBalancer {
   std::vector<TimeNs> node_cpu_times_ns_;
   std::vector<int> group_workers_;
   std::vector<int> node_workers_;
+  /// By CPU.
+  std::map<int, PreemptionTimer> preemption_timers_;
   bool has_measured_ = false;
   Clock::time_point update_time_ = Clock::now();
 };

@@ -8,6 +8,8 @@ namespace peerex {
 struct SchedulingPolicy {
   /// The most that a LAN advances at once. Short windows let the workers start on the first deliveries earlier.
   TimeNs max_window_ns = kSecond;
+  /// An idle worker polls for at most this long before it sleeps.
+  TimeNs max_spin_ns = 400 * kMicrosecond;
   /// Without it a step waits until the LANs reach its latch instant, which is slow but evidently causal.
   bool runs_steps_early = true;
   /// Control frames reach their subscribers ahead of the LANs, where the delay bound proves their fate.

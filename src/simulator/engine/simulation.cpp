@@ -54,7 +54,7 @@ class Simulation : SimulationControl {
         pacer_(options.speed, plant_.cycle_ns),
         groups_(make_node_groups(plant_, std::bind_front(&EventInjector::send_operator_requests, &injector_))),
         physics_task_(plant_),
-        pool_(options.assignment.worker_cpus) {
+        pool_(options.assignment.worker_cpus, std::chrono::nanoseconds(options.policy.max_spin_ns)) {
     plant_.on_record_observation = options.on_record_observation;
     plant_.physics.set_observer(options.on_physics_step);
     for (DeliveryTracker& tracker : plant_.trackers) tracker.set_observer(options.on_deliveries);

@@ -12,7 +12,8 @@
 
 namespace peerex {
 
-WorkerPool::WorkerPool(std::span<const int> worker_cpus) : workers_(worker_cpus.size()) {
+WorkerPool::WorkerPool(std::span<const int> worker_cpus, std::chrono::nanoseconds max_spin_time)
+    : max_spin_time_(max_spin_time), workers_(worker_cpus.size()) {
   sched_getaffinity(0, sizeof original_affinity_, &original_affinity_);
   for (std::size_t index = 0; index < workers_.size(); ++index) workers_[index].cpu = worker_cpus[index];
   for (std::size_t index = 1; index < workers_.size(); ++index) {
@@ -89,9 +90,8 @@ void WorkerPool::run_tasks(Worker& worker) try {
   interrupt();
 }
 
-void WorkerPool::wait_until(Worker& worker, const std::function<bool()>& poll) {
+void WorkerPool::wait_until(Worker& worker, const std::function<bool()>& poll) const {
   using Clock = std::chrono::steady_clock;
-  constexpr std::chrono::microseconds kMaxSpinTime{400};
   if (poll()) return;
   const Clock::time_point start_time = Clock::now();
   Clock::duration idle_time{};
@@ -107,8 +107,8 @@ void WorkerPool::wait_until(Worker& worker, const std::function<bool()>& poll) {
   if (worker.is_sleeping) worker.is_sleeping = 0;
   worker.idle_time.store(worker.idle_time.load() + idle_time, std::memory_order_relaxed);
   // Long waits mean that cores are oversubscribed or the run is paced. Spinning then only takes time from others.
-  worker.spin_time = idle_time < kMaxSpinTime
-                         ? std::min<Clock::duration>(worker.spin_time + kMaxSpinTime / 32, kMaxSpinTime)
+  worker.spin_time = idle_time < max_spin_time_
+                         ? std::min<Clock::duration>(worker.spin_time + max_spin_time_ / 32, max_spin_time_)
                          : worker.spin_time / 2;
 }
 

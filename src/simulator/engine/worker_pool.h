@@ -32,7 +32,7 @@ class Task {
 class WorkerPool {
  public:
   /// Has one worker for each entry of `worker_cpus`, pinned to that CPU unless it is -1.
-  explicit WorkerPool(std::span<const int> worker_cpus);
+  WorkerPool(std::span<const int> worker_cpus, std::chrono::nanoseconds max_spin_time);
   ~WorkerPool();
 
   /// A central task exchanges data with every task; other tasks only with central ones.
@@ -74,9 +74,10 @@ class WorkerPool {
 
   void run_tasks(Worker& worker);
   /// Returns when `poll` has returned true.
-  static void wait_until(Worker& worker, const std::function<bool()>& poll);
+  void wait_until(Worker& worker, const std::function<bool()>& poll) const;
   void wake_workers(bool only_central);
 
+  std::chrono::nanoseconds max_spin_time_;
   std::deque<Worker> workers_;
   cpu_set_t original_affinity_{};
   std::mutex error_mutex_;

@@ -23,9 +23,16 @@ namespace {
 constexpr std::size_t kMinPipelinedWorkerCount = 5;
 constexpr Cycle kMaxInjectionDelayCycleCount = 4;
 
-/// With few workers every core is busy anyway, and long windows cost the least.
-SchedulingPolicy choose_policy(std::size_t worker_count) {
-  return {.max_window_ns = worker_count < kMinPipelinedWorkerCount ? kSecond : 250 * kMicrosecond};
+/// journal/unit-scheduling.md has the measurements.
+SchedulingPolicy choose_policy(const RunOptions& options, std::size_t worker_count) {
+  // In one process a pair saves no wake-up, and several workers need the slack that it gives up.
+  if (options.runtime == Runtime::kInprocess) return {.pairs_steps = worker_count == 1};
+  SchedulingPolicy policy;
+  // With few workers every core is busy anyway, and long windows cost the least.
+  if (worker_count >= kMinPipelinedWorkerCount) policy.max_window_ns = 250 * kMicrosecond;
+  // A paced run would never sleep.
+  if (options.simulation.speed == 0) policy.max_spin_ns = 2 * kMillisecond;
+  return policy;
 }
 
 nlohmann::json describe_pacing(double speed, const DurationHistogram& lags) {
@@ -69,7 +76,7 @@ std::future<void> record_run(const Scenario& scenario, const FlowTable& flows, c
   SimulationOptions simulation = options.simulation;
   const int job_count = std::min(options.job_count, static_cast<int>(get_allowed_cpus().size()));
   simulation.assignment = (is_lockstep ? assign_processes : assign_threads)(plant.layout, job_count);
-  simulation.policy = options.policy.value_or(choose_policy(simulation.assignment.worker_cpus.size()));
+  simulation.policy = options.policy.value_or(choose_policy(options, simulation.assignment.worker_cpus.size()));
   if (options.edit_assignment) options.edit_assignment(simulation.assignment);
   if (!simulation.create_executor) {
     simulation.create_executor =

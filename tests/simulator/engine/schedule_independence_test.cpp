@@ -110,7 +110,7 @@ TEST(Prediction, ThatTheLansContradictEndsTheRun) {
 INSTANTIATE_TEST_SUITE_P(Plants, ScheduleIndependence,
                          testing::ValuesIn(std::vector<std::vector<std::string>>{
                              {},
-                             {"start=cold", "timing.clock_error_us=0", "timing.background_poll_us=1000"},
+                             {"start=cold", "timing.clock_error_us=0", "timing.background_poll_us=2875"},
                              {"timing.background_poll_us=350", "timing.stagger=false"},
                              {"network.link_rate_mbit_s=100", "network.priority_queues=false",
                               "network.shaping=false"}}));
