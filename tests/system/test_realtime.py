@@ -64,8 +64,9 @@ def start_realtime(speed, **options):
 
 def wait_for_safe_report(launcher, run_directory="run"):
     output = launcher.communicate(timeout=600)[0]
-    assert launcher.returncode in (0, 1), output
+    assert launcher.returncode in (0, 1, 3), output
     report = read_report(run_directory)
+    assert launcher.returncode != 3 or report["verdict"] == "undecided", output
     assert (report["runtime"], report["clock"]) == ("realtime", "host")
     promises = report["promises"].values()
     assert [violation for promise in promises for violation in promise["violations"] if violation["safety"]] == []

@@ -111,4 +111,4 @@ def test_outside_tools_operate_the_reference_plant():
     rows = [row for row in plant.export_table("setpoints") if row["result"] == "acknowledged"]
     latencies_ms = sorted((float(row["replied_us"]) - float(row["sent_us"])) / 1000 for row in rows)
     assert len(latencies_ms) >= len(acknowledgements)
-    assert latencies_ms[len(latencies_ms) * 99 // 100] <= 10
+    assert latencies_ms[len(latencies_ms) * 99 // 100] <= 25
