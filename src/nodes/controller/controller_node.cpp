@@ -48,7 +48,7 @@ ControllerNode::ControllerNode(const BootContext& context, const Layout& layout,
 
 void ControllerNode::step(const StepInput& input, std::span<const StorageCompletion> completions, StepOutput& output) {
   // These refer to core_, so they follow its cold part, beyond the range that the host prefetches.
-  prefetch_bytes(get_bytes(server_));
+  prefetch_bytes(std::as_bytes(std::span(&server_, 1)));
   prefetch_for_write(&triggers_);
   core_.begin_step(input, output);
   store_.handle_completions(completions);
