@@ -1,5 +1,7 @@
 # Two threads for each LAN, and the critical path of one process
 
+The split has been removed; see [the last section](#why-the-split-was-removed).
+
 ## Problem
 
 In one process each LAN's thread was 75% busy, and the unit workers about 50%. [Tuning](lan-fast-path.md) removed only a
@@ -56,3 +58,10 @@ no difference over shared memory (5.37 against 5.36 s).
 The goal of 2.5 s was missed. About 0.5 s is start-up and checking, and the plant waited 0.16 s for an archive at the end of
 the dump. At a load average of 65, 100 ms of the mission took 4.3 s with the split and the flush thread and 2.3 s without
 (one run each), so use `--jobs 1` on an overloaded machine.
+
+## Why the split was removed
+
+Commit f4528c2 holds the split. The engine that replaced that commit's schedules whole units ahead of the LANs. With
+processes, the LANs are therefore off the critical path. In one process the mission takes 2.4 to 2.7 s without the split,
+against 2.5 to 2.9 s with it in the old engine. So each LAN is one `Lan` on one thread again, without counters for each
+direction, a mutex for the taps or a handover of frames.

@@ -9,10 +9,10 @@ LanCounters::LanCounters(const PlantConfig& plant, const FlowTable& flows, LanId
       ports_(ports),
       deadline_ns_(from_us(plant.timing.deadline_us)),
       short_latency_limit_ns_(std::min(deadline_ns_, LatencyBuckets::kMaxShortNs)),
-      max_latencies_ns_(flows.size()) {
+      max_latencies_ns_(flows.size()),
+      record_window_(get_port_count(topology_)) {
   const std::size_t port_count = get_port_count(topology_);
   down_ports_.resize(port_count);
-  for (DirectionCounters& direction : directions_) direction.record_window = RecordWindow(port_count);
   for (ClassCounters& counters : classes_) {
     if (&counters != &get_class(TrafficClass::kControl)) counters.usages.resize(ports.size());
     counters.drop_counts.resize(ports.size());
@@ -24,9 +24,7 @@ LanCounters::LanCounters(const PlantConfig& plant, const FlowTable& flows, LanId
   const int unit_node_count = plant.layout.unit_count * plant.layout.get_nodes_per_unit();
   for (PortId port = 0; port < port_count; ++port) {
     const PortEnds ends = get_port_ends(topology_, port);
-    if (!ends.is_connected() || ends.link < unit_node_count) continue;
-    load_ports_.push_back(port);
-    get_direction(get_port_direction(topology_, port)).load_series.ports.push_back(port);
+    if (ends.is_connected() && ends.link >= unit_node_count) load_series_.ports.push_back(port);
   }
 }
 
@@ -67,28 +65,11 @@ TimeNs LanCounters::find_max_latency(TrafficClass traffic_class) const {
   return max_latency_ns;
 }
 
-const SharedRecordPeak& LanCounters::get_shared_record_peak() const {
-  const auto& [up, down] = directions_;
-  return (down.record_window.get_peak().is_higher_than(up.record_window.get_peak()) ? down : up)
-      .record_window.get_peak();
-}
-
-LoadSeries LanCounters::make_load_series() const {
-  const auto& [up, down] = directions_;
-  LoadSeries series{up.load_series.interval_ns, load_ports_, up.load_series.samples};
-  for (std::size_t index = 0; index < series.samples.size(); ++index) {
-    std::ranges::copy(down.load_series.samples[index], std::back_inserter(series.samples[index]));
-  }
-  return series;
-}
-
-void LanCounters::add_recent_maxima(PortDirection direction, ControlMaxima& maxima) const {
+void LanCounters::add_recent_maxima(ControlMaxima& maxima) const {
   for (PortId port = 0; port < maxima.backlogs_bytes.size(); ++port) {
-    if (get_port_direction(topology_, port) != direction) continue;
     maxima.backlogs_bytes[port] =
         std::max(maxima.backlogs_bytes[port], get_max_backlog_bytes(port, TrafficClass::kControl));
   }
-  if (direction == PortDirection::kUp) return;
   for (std::size_t stream = 0; stream < maxima.latencies_ns.size(); ++stream) {
     maxima.latencies_ns[stream] = std::max(maxima.latencies_ns[stream], max_latencies_ns_[stream]);
   }
@@ -96,19 +77,14 @@ void LanCounters::add_recent_maxima(PortDirection direction, ControlMaxima& maxi
 
 ControlMaxima LanCounters::find_control_maxima(bool is_disturbed) const {
   ControlMaxima maxima = earlier_maxima_[is_disturbed ? 1 : 0];
-  for (const PortDirection direction : kPortDirections) {
-    if (get_direction(direction).is_disturbed == is_disturbed) add_recent_maxima(direction, maxima);
-  }
+  if (is_disturbed == is_disturbed_) add_recent_maxima(maxima);
   return maxima;
 }
 
-void LanCounters::set_disturbed(PortDirection direction, bool is_disturbed) {
-  if (is_disturbed == std::exchange(get_direction(direction).is_disturbed, is_disturbed)) return;
-  add_recent_maxima(direction, earlier_maxima_[is_disturbed ? 0 : 1]);
-  for (PortId port = 0; port < ports_.size(); ++port) {
-    if (get_port_direction(topology_, port) == direction) set_max_backlog(port, TrafficClass::kControl, 0);
-  }
-  if (direction == PortDirection::kUp) return;
+void LanCounters::set_disturbed(bool is_disturbed) {
+  if (is_disturbed == std::exchange(is_disturbed_, is_disturbed)) return;
+  add_recent_maxima(earlier_maxima_[is_disturbed ? 0 : 1]);
+  for (PortId port = 0; port < ports_.size(); ++port) set_max_backlog(port, TrafficClass::kControl, 0);
   std::fill_n(max_latencies_ns_.begin(), earlier_maxima_.front().latencies_ns.size(), 0);
 }
 
@@ -140,39 +116,35 @@ void LanCounters::trace_frame(PortId port, const FrameProperties& frame, HopEven
   event.publish_time_ns = frame.publish_time_ns;
   event.stream = frame.stream;
   event.wire_bytes = frame.wire_bytes;
-  std::vector<HopEvent>& events = get_direction(get_port_direction(topology_, port)).hop_events;
   for (auto [member, end] = bundles_.get_member_ports(port); member != end; ++member) {
-    events.emplace_back(event).port = member;
+    hop_events_.emplace_back(event).port = member;
   }
 }
 
 void LanCounters::take_hop_events(std::vector<HopEvent>& events) {
-  for (DirectionCounters& direction : directions_) {
-    events.insert(events.end(), direction.hop_events.begin(), direction.hop_events.end());
-    direction.hop_events.clear();
-  }
+  events.insert(events.end(), hop_events_.begin(), hop_events_.end());
+  hop_events_.clear();
 }
 
-void LanCounters::sample_load(PortDirection direction) {
-  LoadSeries& series = get_direction(direction).load_series;
-  auto& samples = series.samples;
-  auto& sample = samples.emplace_back(series.ports.size());
+void LanCounters::sample_load() {
+  auto& samples = load_series_.samples;
+  auto& sample = samples.emplace_back(load_series_.ports.size());
   for (std::size_t index = 0; index < sample.size(); ++index) {
     for (std::size_t class_index = 0; class_index < kTrafficClassCount; ++class_index) {
-      sample[index][class_index] = get_byte_count(series.ports[index], kAllTrafficClasses[class_index]);
+      sample[index][class_index] = get_byte_count(load_series_.ports[index], kAllTrafficClasses[class_index]);
     }
   }
   if (samples.size() <= LoadSeries::kMaxIntervalCount) return;
   for (std::size_t index = 2; index < samples.size(); index += 2) samples[index / 2] = std::move(samples[index]);
   samples.resize(LoadSeries::kMaxIntervalCount / 2 + 1);
-  series.interval_ns *= 2;
+  load_series_.interval_ns *= 2;
 }
 
 void LanCounters::count_record_transmission(PortId port, const FrameProperties& frame, TimeNs start_ns) {
   if (frame.is_copy || frame.is_retransmission) return;
-  RecordWindow& window = get_direction(get_port_direction(topology_, port)).record_window;
   for (auto [member, end] = bundles_.get_member_ports(port); member != end; ++member) {
-    if (get_byte_count(member, TrafficClass::kControl) > 0) window.add_transmission(member, frame.wire_bytes, start_ns);
+    if (get_byte_count(member, TrafficClass::kControl) > 0)
+      record_window_.add_transmission(member, frame.wire_bytes, start_ns);
   }
 }
 

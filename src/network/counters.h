@@ -46,7 +46,6 @@ struct ControlMaxima {
 };
 
 /// What one LAN has measured since its construction. Its size does not depend on the length of the run.
-/// Two threads may count at the same time if one has the up ports, and the other the down ports and the deliveries.
 class LanCounters {
  public:
   using LatencyHistogram = std::array<std::uint64_t, LatencyBuckets::kCount>;
@@ -61,22 +60,22 @@ class LanCounters {
   /// True while the port carries nothing, because its link is cut, its transmitter has no power, or its receiver is a
   /// rebooting switch. The frames that it is offered count only as drops.
   [[nodiscard]] bool is_port_down(PortId port) const { return down_ports_[port]; }
-  /// `down_ports` is indexed by PortId. Requires that no thread counts.
+  /// `down_ports` is indexed by PortId.
   void set_down_ports(std::vector<bool> down_ports) { down_ports_ = std::move(down_ports); }
   /// Latencies run from the publish call to each delivery. Copies that the network made are excluded.
   [[nodiscard]] TimeNs find_max_latency(TrafficClass traffic_class) const;
   [[nodiscard]] const LatencyHistogram& get_latency_histogram(TrafficClass traffic_class) const {
     return get_class(traffic_class).latency_histogram;
   }
-  [[nodiscard]] const SharedRecordPeak& get_shared_record_peak() const;
+  [[nodiscard]] const SharedRecordPeak& get_shared_record_peak() const { return record_window_.get_peak(); }
   /// Those of the load series, ascending.
-  [[nodiscard]] const std::vector<PortId>& get_load_ports() const { return load_ports_; }
-  [[nodiscard]] LoadSeries make_load_series() const;
+  [[nodiscard]] const std::vector<PortId>& get_load_ports() const { return load_series_.ports; }
+  [[nodiscard]] const LoadSeries& get_load_series() const { return load_series_; }
 
   /// Returns the maxima during the disturbances (see ScheduleMonitor), or those outside them.
   [[nodiscard]] ControlMaxima find_control_maxima(bool is_disturbed) const;
-  [[nodiscard]] bool is_disturbed(PortDirection direction) const { return get_direction(direction).is_disturbed; }
-  void set_disturbed(PortDirection direction, bool is_disturbed);
+  [[nodiscard]] bool is_disturbed() const { return is_disturbed_; }
+  void set_disturbed(bool is_disturbed);
 
   [[nodiscard]] TimeNs get_max_backlog(PortId port, TrafficClass traffic_class) const {
     return get_usage(*this, port, traffic_class).max_backlog_ns;
@@ -125,7 +124,7 @@ class LanCounters {
   }
 
   /// Must follow each sweep.
-  void update_record_peak(PortDirection direction) { get_direction(direction).record_window.update_peak(); }
+  void update_record_peak() { record_window_.update_peak(); }
   /// Also traces the frame. `waits_ns` is the content of a full queue.
   void count_drop(PortId port, const FrameProperties& frame, DropReason reason, const ClassWaits& waits_ns = {});
   /// count_drop() for a frame on a port that is down or blocks the frame's source.
@@ -135,14 +134,11 @@ class LanCounters {
   void start_tracing() { is_tracing_ = true; }
   /// Keeps `event` if the frame is a published control frame. Sets the members that identify the frame and the port.
   void trace_frame(PortId port, const FrameProperties& frame, HopEvent event);
-  /// Moves the kept events to the end of `events`. Requires that no thread counts.
+  /// Moves the kept events to the end of `events`.
   void take_hop_events(std::vector<HopEvent>& events);
 
-  [[nodiscard]] TimeNs get_next_sample_time(PortDirection direction) const {
-    return get_direction(direction).load_series.get_next_sample_time();
-  }
-  /// Appends the load sample that is due at that time.
-  void sample_load(PortDirection direction);
+  /// Appends the load sample that is due at LoadSeries::get_next_sample_time().
+  void sample_load();
 
  private:
   /// The vectors are indexed by port.
@@ -151,25 +147,13 @@ class LanCounters {
     std::vector<PortUsage> usages;
     std::vector<std::array<std::uint64_t, QueueDelayBuckets::kCount>> queue_delay_counts;
     std::vector<std::array<std::uint64_t, kDropReasonCount>> drop_counts;
-    alignas(kCacheLineBytes) LatencyHistogram latency_histogram{};
+    LatencyHistogram latency_histogram{};
 
     void add_counts(PortId port, const PortUsage& usage, PortClassTotals& totals) const;
   };
-  struct alignas(2 * kCacheLineBytes) DirectionCounters {
-    LoadSeries load_series;
-    RecordWindow record_window;
-    std::vector<HopEvent> hop_events;
-    bool is_disturbed = false;
-  };
 
-  [[nodiscard]] DirectionCounters& get_direction(PortDirection direction) {
-    return directions_[static_cast<std::size_t>(direction)];
-  }
-  [[nodiscard]] const DirectionCounters& get_direction(PortDirection direction) const {
-    return directions_[static_cast<std::size_t>(direction)];
-  }
-  /// Raises `maxima` to what the direction has measured since its disturbance last began or ended.
-  void add_recent_maxima(PortDirection direction, ControlMaxima& maxima) const;
+  /// Raises `maxima` to the measurements since a disturbance last began or ended.
+  void add_recent_maxima(ControlMaxima& maxima) const;
   [[nodiscard]] ClassCounters& get_class(TrafficClass traffic_class) {
     return classes_[get_class_index(traffic_class)];
   }
@@ -200,6 +184,7 @@ class LanCounters {
   TimeNs deadline_ns_;
   TimeNs short_latency_limit_ns_;
   bool is_tracing_ = false;
+  bool is_disturbed_ = false;
   /// Indexed by LanStreamId.
   std::vector<TrafficClass> stream_classes_;
   std::array<ClassCounters, kTrafficClassCount> classes_;
@@ -208,9 +193,10 @@ class LanCounters {
   std::vector<TimeNs> max_latencies_ns_;
   /// Up to that restart, indexed by is_disturbed.
   std::array<ControlMaxima, 2> earlier_maxima_;
-  std::vector<PortId> load_ports_;
   std::vector<bool> down_ports_;
-  std::array<DirectionCounters, kPortDirections.size()> directions_;
+  LoadSeries load_series_;
+  RecordWindow record_window_;
+  std::vector<HopEvent> hop_events_;
 };
 
 }  // namespace peerex

@@ -25,8 +25,8 @@ class EgressPorts {
   /// Forwards the switches' arrivals and starts the transmissions that precede limit_ns. A frame travels up the tree
   /// and then down, so the ports form an acyclic graph. A sweep visits the port groups once in topological order, and
   /// needs no global event queue; see journal/lan-emulation.md. It appends the frames that reach a node to
-  /// `deliveries`. If that is nullptr, it leaves out the down ports.
-  void sweep_ports(TimeNs limit_ns, std::vector<Delivery>* deliveries);
+  /// `deliveries`.
+  void sweep_ports(TimeNs limit_ns, std::vector<Delivery>& deliveries);
   /// Calls FrameTable::compact_frames().
   void compact_frames();
 
@@ -50,7 +50,6 @@ class EgressPorts {
     ingress_.get_groups().visit_active_groups(
         [&](const PortGroup& group) { visit_frames(group, traffic_class, visit); });
   }
-  [[nodiscard]] const Packet* copy_packet(const Packet& packet) { return copies_.copy_packet(packet); }
   [[nodiscard]] bool has_packet_copies() const { return !copies_.is_empty(); }
   /// True if a port babbles, or holds a duplicate that is not yet due.
   [[nodiscard]] bool has_pending_injections() const;

@@ -4,16 +4,16 @@
 
 namespace peerex {
 
-void EgressPorts::sweep_ports(TimeNs limit_ns, std::vector<Delivery>* deliveries) {
+void EgressPorts::sweep_ports(TimeNs limit_ns, std::vector<Delivery>& deliveries) {
   sweep_limit_ns_ = limit_ns;
-  deliveries_ = deliveries;
+  deliveries_ = &deliveries;
   ingress_.get_groups().visit_active_groups([&](PortGroup& group) {
     if (group.earliest_time_ns < limit_ns) {
       if (group.kind == GroupKind::kSources) {
         forward_up<GroupKind::kSources>(group, limit_ns);
       } else if (group.kind == GroupKind::kUp) {
         forward_up<GroupKind::kUp>(group, limit_ns);
-      } else if (deliveries != nullptr) {
+      } else {
         forward_down(group, limit_ns);
       }
     }

@@ -4,7 +4,7 @@
 
 namespace peerex {
 
-/// Takes the frames with FrameAttributes::uses_fast_path across ordinary hops.
+/// Takes the frames with FrameProperties::uses_fast_path across ordinary hops.
 ///
 /// On an ordinary hop the port is plain, the frame finds its buckets full and no control frame in a shaper, and it sets
 /// no new maximum. Each function stops before the first hop that is not, which it leaves unchanged for EgressPorts. So

@@ -1,90 +1,155 @@
 #include "network/lan.h"
 
-#include <deque>
-#include <mutex>
-
-#include "network/lan_stage.h"
+#include "core/error.h"
+#include "network/egress_ports.h"
+#include "network/schedule_monitor.h"
 
 namespace peerex {
 
-struct Lan::State {
-  State(const PlantConfig& plant, const FlowTable& flows, LanId lan, std::uint64_t seed)
-      : shared(plant, flows, lan, seed) {}
+struct Lan::State {  // NOLINT(clang-analyzer-optin.performance.Padding): members are in construction order.
+  State(const PlantConfig& plant, const FlowTable& flows, LanId lan_id, std::uint64_t seed)
+      : topology(plant.topology[lan_id]),
+        lan(lan_id),
+        node_count(plant.layout.get_node_count()),
+        flow_count(flows.size()),
+        bundles(topology, plant.layout),
+        forwarding(topology, flows, bundles),
+        ports(make_ports(plant, lan, bundles)),
+        counters(plant, flows, lan, bundles, ports),
+        schedule_monitor(plant, flows, lan),
+        ingress(plant, flows, lan, forwarding, counters),
+        egress(plant, flows, lan, seed, bundles, ports, ingress, counters) {}
 
-  SharedLanState shared;
-  std::deque<LanStage> stages;
+  void sweep_ports(TimeNs limit_ns, std::vector<Delivery>& deliveries);
+  void cut_power(DeviceId device);
+
+  const LanTopology& topology;
+  LanId lan;
+  int node_count;
+  std::size_t flow_count;
+  /// The start and the limit of the current or last sweep.
+  TimeNs sweep_start_ns = -kNever;
+  TimeNs now_ns = -kNever;
+  PortBundles bundles;
+  ForwardingTable forwarding;
+  std::vector<Port> ports;
+  LanCounters counters;
+  ScheduleMonitor schedule_monitor;
+  SwitchIngress ingress;
+  EgressPorts egress;
   LanCondition condition;
-  /// Both stages call a link's tap.
-  std::mutex tap_mutex;
 };
 
-Lan::Lan(const PlantConfig& plant, const FlowTable& flows, LanId lan, std::uint64_t seed)
-    : state_(std::make_unique<State>(plant, flows, lan, seed)) {
-  state_->stages.emplace_back(state_->shared, kPortDirections, -kNever);
+void Lan::State::sweep_ports(TimeNs limit_ns, std::vector<Delivery>& deliveries) {
+  sweep_start_ns = std::exchange(now_ns, limit_ns);
+  egress.sweep_ports(limit_ns, deliveries);
+  counters.update_record_peak();
 }
+
+void Lan::State::cut_power(DeviceId device) {
+  if (device < node_count) {
+    std::erase_if(ingress.get_groups().get_group(topology.devices[device].parent, GroupKind::kSources).arrivals,
+                  [&](const Arrival& arrival) { return arrival.ingress_link == device; });
+    egress.clear_port(get_up_port(device));
+    return;
+  }
+  ingress.reset_switch(device);
+  for (PortId port = 0; port < get_port_count(topology); ++port) {
+    if (get_port_ends(topology, port).transmitter == device) egress.clear_port(port);
+  }
+}
+
+Lan::Lan(const PlantConfig& plant, const FlowTable& flows, LanId lan, std::uint64_t seed)
+    : state_(std::make_unique<State>(plant, flows, lan, seed)) {}
 
 Lan::~Lan() = default;
 
-void Lan::split_stages() {
-  const TimeNs now_ns = get_up_stage().get_time_ns();
-  state_->stages.clear();
-  for (const PortDirection& direction : kPortDirections)
-    state_->stages.emplace_back(state_->shared, std::span(&direction, 1), now_ns);
+void Lan::send(std::span<const PacketDescriptor> packets) {
+  State& state = *state_;
+  for (const PacketDescriptor& packet : packets) {
+    check_invariant(packet.publish_time_ns >= state.now_ns, "publish_time_ns is not before the last advance() limit");
+    check_invariant(packet.envelope.flow < state.flow_count, "envelope.flow is an index into the flow table");
+    const LanStreamId stream = state.ingress.get_stream_id(packet.envelope.flow);
+    state.schedule_monitor.prefetch_stream(stream);
+    state.ingress.prefetch_stream(stream);
+    state.counters.prefetch_stream(stream);
+  }
+  FrameIndex frame_index = state.ingress.get_frames().allocate_frames(packets.size());
+  for (const PacketDescriptor& packet : packets) {
+    state.schedule_monitor.observe_packet(packet, state.ingress.get_stream_id(packet.envelope.flow));
+    prefetch_for_write(&state.ports[state.ingress.add_packet(packet, frame_index++)]);
+  }
 }
 
-LanStage& Lan::get_up_stage() { return state_->stages.front(); }
-
-LanStage& Lan::get_down_stage() { return state_->stages.back(); }
-
-void Lan::send(std::span<const PacketDescriptor> packets) { get_up_stage().send(packets); }
-
 void Lan::advance(TimeNs limit_ns, std::vector<Delivery>& deliveries) {
-  LanStage& up_stage = get_up_stage();
-  LanStage& down_stage = get_down_stage();
-  if (&up_stage != &down_stage) {
-    std::vector<DownboundFrame> frames;
-    up_stage.advance_up(limit_ns, frames);
-    down_stage.receive_frames(frames);
-    down_stage.set_up_stage_state(up_stage.get_disturbance_end(),
-                                  up_stage.find_oldest_publish_time(TrafficClass::kControl));
+  State& state = *state_;
+  LanCounters& counters = state.counters;
+  const TimeNs disturbance_end_ns = get_disturbance_end();
+  counters.set_disturbed(
+      state.now_ns < disturbance_end_ns ||
+      (counters.is_disturbed() && find_oldest_publish_time(TrafficClass::kControl) < disturbance_end_ns));
+  state.egress.release_packet_copies();
+  while (counters.get_load_series().get_next_sample_time() <= limit_ns) {
+    state.sweep_ports(counters.get_load_series().get_next_sample_time(), deliveries);
+    counters.sample_load();
   }
-  down_stage.advance(limit_ns, deliveries);
+  if (limit_ns > state.now_ns) state.sweep_ports(limit_ns, deliveries);
+  state.egress.compact_frames();
 }
 
 void Lan::set_active_events(std::span<const Event* const> events) {
-  SharedLanState& shared = state_->shared;
-  shared.schedule_monitor.observe_events(events, get_up_stage().get_time_ns());
+  State& state = *state_;
+  state.schedule_monitor.observe_events(events, state.now_ns);
   const LanCondition previous =
-      std::exchange(state_->condition, resolve_lan_condition(shared.topology, shared.lan, events));
-  shared.counters.set_down_ports(find_down_ports(shared.topology, state_->condition));
-  for (LanStage& stage : state_->stages) stage.set_condition(state_->condition, previous);
+      std::exchange(state.condition, resolve_lan_condition(state.topology, state.lan, events));
+  state.counters.set_down_ports(find_down_ports(state.topology, state.condition));
+  for (const auto& [port, port_condition] : previous.ports) {
+    if (!state.condition.ports.contains(port)) state.egress.set_condition(port, {}, state.now_ns);
+  }
+  for (const auto& [port, port_condition] : state.condition.ports) {
+    state.egress.set_condition(port, port_condition, state.now_ns);
+  }
+  for (const DeviceId device : state.condition.unpowered_devices) {
+    if (std::ranges::count(previous.unpowered_devices, device) == 0) state.cut_power(device);
+  }
 }
 
 TimeNs Lan::find_oldest_publish_time(TrafficClass traffic_class) const {
-  TimeNs oldest_ns = kNever;
-  for (const LanStage& stage : state_->stages)
-    oldest_ns = std::min(oldest_ns, stage.find_oldest_publish_time(traffic_class));
+  const State& state = *state_;
+  TimeNs oldest_ns = state.now_ns;
+  state.ingress.get_groups().visit_active_groups([&](const PortGroup& group) {
+    if (traffic_class == TrafficClass::kControl && !state.ingress.can_hold_control_before(group, state.now_ns)) return;
+    state.egress.visit_frames(group, traffic_class, [&](const FrameProperties& frame) {
+      if (frame.traffic_class != traffic_class || frame.is_copy) return;
+      oldest_ns = std::min(oldest_ns, frame.publish_time_ns);
+    });
+  });
   return oldest_ns;
 }
 
-void Lan::set_link_tap(DeviceId device, const LinkTap& tap) {
-  std::function<void(const Delivery&)> port_tap;
-  if (tap) {
-    port_tap = [this, tap](const Delivery& delivery) {
-      const std::scoped_lock lock(state_->tap_mutex);
-      tap(delivery, get_down_stage().get_sweep_start_ns());
-    };
-  }
-  for (LanStage& stage : state_->stages) {
-    stage.set_tap(get_up_port(device), port_tap);
-    stage.set_tap(get_down_port(state_->shared.topology, device), port_tap);
-  }
+bool Lan::holds_control_copies() const {
+  const EgressPorts& egress = state_->egress;
+  if (!egress.has_packet_copies()) return false;
+  bool holds_copy = egress.has_pending_injections();
+  egress.visit_frames(TrafficClass::kControl, [&](const FrameProperties& frame) {
+    holds_copy = holds_copy || (frame.is_copy && frame.traffic_class == TrafficClass::kControl);
+  });
+  return holds_copy;
 }
 
-const LanCounters& Lan::get_counters() const { return state_->shared.counters; }
+TimeNs Lan::get_disturbance_end() const { return state_->schedule_monitor.get_disturbance_end(); }
 
-LanCounters& Lan::get_counters() { return state_->shared.counters; }
+void Lan::set_link_tap(DeviceId device, const LinkTap& tap) {
+  std::function<void(const Delivery&)> port_tap;
+  if (tap) port_tap = [this, tap](const Delivery& delivery) { tap(delivery, state_->sweep_start_ns); };
+  state_->egress.set_tap(get_up_port(device), port_tap);
+  state_->egress.set_tap(get_down_port(state_->topology, device), port_tap);
+}
 
-const ScheduleMonitor& Lan::get_schedule_monitor() const { return state_->shared.schedule_monitor; }
+const LanCounters& Lan::get_counters() const { return state_->counters; }
+
+LanCounters& Lan::get_counters() { return state_->counters; }
+
+const ScheduleMonitor& Lan::get_schedule_monitor() const { return state_->schedule_monitor; }
 
 }  // namespace peerex

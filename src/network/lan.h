@@ -78,7 +78,6 @@ struct alignas(32) Delivery {
 using LinkTap = std::function<void(const Delivery&, TimeNs watermark_ns)>;
 
 class LanCounters;
-class LanStage;
 class ScheduleMonitor;
 
 /// Emulates the links and switches of one LAN. The two LANs share no state, so they can run on different threads.
@@ -107,6 +106,11 @@ class Lan {
   /// The LAN holds no reference to a caller's packet of `traffic_class` published before the result, which is at most
   /// the last advance() limit. O(switches + queued packets of the class).
   [[nodiscard]] TimeNs find_oldest_publish_time(TrafficClass traffic_class) const;
+  /// False only if no later advance() can deliver a transient control frame that the LAN has already made or
+  /// scheduled. O(1) until the first duplicate or babble, and then as find_oldest_publish_time().
+  [[nodiscard]] bool holds_control_copies() const;
+  /// See ScheduleMonitor.
+  [[nodiscard]] TimeNs get_disturbance_end() const;
 
   /// Installs `tap` on both directions of the link of `device`, replacing any earlier one. nullptr removes it.
   void set_link_tap(DeviceId device, const LinkTap& tap);
@@ -115,13 +119,6 @@ class Lan {
   [[nodiscard]] const LanCounters& get_counters() const;
   [[nodiscard]] LanCounters& get_counters();
   [[nodiscard]] const ScheduleMonitor& get_schedule_monitor() const;
-
-  /// Gives the up ports and the down ports a LanStage each, so that two threads can advance them. That changes no
-  /// delivery. Requires that the LAN has had no packet, event or tap.
-  void split_stages();
-  /// These two are the same stage until then.
-  [[nodiscard]] LanStage& get_up_stage();
-  [[nodiscard]] LanStage& get_down_stage();
 
  private:
   struct State;

@@ -169,11 +169,11 @@ TransitFrame PortFaults::make_filler_frame(const Event& event, TimeNs time_ns) {
   const std::vector<std::byte> payload(wire_bytes - network_.frame_overhead_bytes);
   const FrameEnvelope envelope{.flow = static_cast<FlowId>(flow - flows_.begin()),
                                .size = static_cast<std::uint16_t>(payload.size())};
-  return {{{.packet = copies_.add_packet({time_ns, envelope}, payload),
-            .traffic_class = event.traffic_class,
-            .is_corrupt = true,
-            .is_copy = true,
-            .wire_bytes = static_cast<std::uint16_t>(wire_bytes)}},
+  return {{.packet = copies_.add_packet({time_ns, envelope}, payload),
+           .traffic_class = event.traffic_class,
+           .is_corrupt = true,
+           .is_copy = true,
+           .wire_bytes = static_cast<std::uint16_t>(wire_bytes)},
           time_ns};
 }
 

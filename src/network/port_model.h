@@ -26,13 +26,6 @@ using PortId = std::uint32_t;
   return static_cast<PortId>(topology.devices.size()) + device;
 }
 
-enum class PortDirection : std::uint8_t { kUp, kDown };
-inline constexpr std::array kPortDirections{PortDirection::kUp, PortDirection::kDown};
-
-[[nodiscard]] inline PortDirection get_port_direction(const LanTopology& topology, PortId port) {
-  return port < get_down_port(topology, 0) ? PortDirection::kUp : PortDirection::kDown;
-}
-
 struct PortEnds {
   /// The device that identifies the link.
   DeviceId link = kNoDevice;

@@ -26,7 +26,7 @@ struct SharedRecordPeak {
 /// Finds the SharedRecordPeak of a set of ports. One queue serves them all, so that its accesses are sequential.
 class RecordWindow {
  public:
-  explicit RecordWindow(std::size_t port_count = 0) : byte_counts_(port_count) {}
+  explicit RecordWindow(std::size_t port_count) : byte_counts_(port_count) {}
 
   void add_transmission(PortId port, std::uint32_t wire_bytes, TimeNs start_ns) {
     new_transmissions_.push_back({start_ns, port, wire_bytes});

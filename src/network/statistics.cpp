@@ -85,7 +85,7 @@ json make_port_load(const LanCounters& counters, const LoadSeries& series, std::
 }
 
 json make_load_series(const LanCounters& counters) {
-  const LoadSeries series = counters.make_load_series();
+  const LoadSeries& series = counters.get_load_series();
   std::vector<std::size_t> port_indices(series.samples.empty() ? 0 : series.ports.size());
   std::iota(port_indices.begin(), port_indices.end(), 0);
   std::ranges::stable_sort(port_indices, std::greater{}, [&](std::size_t index) {

@@ -37,11 +37,11 @@ class SwitchIngress {
     const FrameEnvelope& envelope = packet.envelope;
     // A temporary would be copied with wide loads, which stall after its narrow stores.
     FrameProperties& frame = *new (&frames_.get_frame(frame_index)) FrameProperties{
-        {.packet = packet.packet,
-         .publish_time_ns = packet.publish_time_ns,
-         .wire_bytes = static_cast<std::uint16_t>(get_wire_bytes(envelope.size, frame_overhead_bytes_)),
-         .destination = envelope.destination,
-         .is_retransmission = envelope.is_retransmission}};
+        .packet = packet.packet,
+        .publish_time_ns = packet.publish_time_ns,
+        .wire_bytes = static_cast<std::uint16_t>(get_wire_bytes(envelope.size, frame_overhead_bytes_)),
+        .destination = envelope.destination,
+        .is_retransmission = envelope.is_retransmission};
     const std::uint16_t hop_index = route_frame(frame, stream_ids_[envelope.flow]);
     frame.traffic_class = frame.profile->traffic_class;
     frame.uses_fast_path = frame.wire_bytes <= frame.profile->max_fast_path_bytes && frame.destination == kNoNode;

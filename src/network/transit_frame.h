@@ -23,7 +23,7 @@ struct StreamProfile {
   WireRate policer_rate;
   TimeNs policer_capacity_ns = 0;
   int max_frame_bytes = 0;
-  /// See FrameAttributes::uses_fast_path; -1 if the stream is not express.
+  /// See FrameProperties::uses_fast_path; -1 if the stream is not express.
   int max_fast_path_bytes = -1;
   TrafficClass traffic_class = TrafficClass::kControl;
   /// As in Route.
@@ -32,8 +32,8 @@ struct StreamProfile {
   auto operator<=>(const StreamProfile&) const = default;
 };
 
-/// The part of a frame that refers to no state of its LanStage.
-struct FrameAttributes {
+/// What the copies of a packet inside the LAN have in common, looked up once for all their hops.
+struct FrameProperties {
   const Packet* packet = nullptr;
   TimeNs publish_time_ns = 0;
   LanStreamId stream = 0;
@@ -50,10 +50,6 @@ struct FrameAttributes {
   bool is_duplicate_of_babble = false;
   /// The frame is express, multicast, intact and not a copy, and its size conforms whenever a bucket is full.
   bool uses_fast_path = false;
-};
-
-/// What the copies of a packet inside the LAN have in common, looked up once for all their hops.
-struct FrameProperties : FrameAttributes {
   const StreamProfile* profile = nullptr;
   /// The flow's route.
   const RouteHop* hops = nullptr;

@@ -20,15 +20,7 @@ Value draw_choice(Random& random, std::initializer_list<Value> choices) {
 }
 
 void randomise_topology(TestNetwork& network, Random& random) {
-  const DeviceId root = network.get_root();
-  network.plant.topology[0].devices.resize(root);
-  DeviceId last_switch = network.add_switch(kNoDevice);
-  const auto draw_switch = [&] { return static_cast<DeviceId>(random.draw_integer(root, last_switch)); };
-  for (std::int64_t count = random.draw_integer(0, 8); count > 0; --count) {
-    last_switch = network.add_switch(draw_switch());
-  }
-  for (NodeId node = 0; node < root; ++node) network.get_device(node).parent = draw_switch();
-
+  network.randomise_tree(8, random);
   const double base_rate_mbit_s = draw_choice(random, {15.0, 30.0, 60.0, 100.0, 300.0, 1000.0});
   const TimeNs max_delay_ns = draw_choice(random, {0, 3, 100, 1500}) * kMicrosecond;
   for (Device& device : network.plant.topology[0].devices) {

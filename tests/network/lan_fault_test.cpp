@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "network/lan_stage.h"
+#include "network/counters.h"
 #include "tests/network/support/test_network.h"
 
 namespace peerex {
@@ -118,9 +118,9 @@ TEST_F(LanFault, ReportsADelayedControlDuplicateUntilItIsDelivered) {
   const std::vector<Event> events{
       {.type = EventType::kLinkNoise, .duration_ns = kMillisecond, .duplicate_ratio = 1, .duplicate_delay_us = 3000}};
   EXPECT_EQ(run_network(events, 2 * kMillisecond).size(), 1);
-  EXPECT_TRUE(lan->get_up_stage().holds_control_copies());
+  EXPECT_TRUE(lan->holds_control_copies());
   EXPECT_EQ(run_network(events, 4 * kMillisecond).size(), 2);
-  EXPECT_FALSE(lan->get_up_stage().holds_control_copies());
+  EXPECT_FALSE(lan->holds_control_copies());
 }
 
 TEST_F(LanFault, BabbleSendsFillerAndThenRepeatsTheNewestFrame) {

@@ -33,11 +33,7 @@ void add_random_traffic(TestNetwork& network, Random& random) {
 TestNetwork make_random_network(Random& random) {
   const auto node_count = static_cast<NodeId>(random.draw_integer(2, 12));
   TestNetwork network(node_count);
-  DeviceId last_switch = network.get_root();
-  const auto draw_switch = [&] { return static_cast<DeviceId>(random.draw_integer(node_count, last_switch)); };
-  for (std::int64_t count = random.draw_integer(0, 6); count > 0; --count)
-    last_switch = network.add_switch(draw_switch());
-  for (NodeId node = 0; node < node_count; ++node) network.get_device(node).parent = draw_switch();
+  network.randomise_tree(6, random);
   for (Device& device : network.plant.topology[0].devices) {
     device.rate_mbit_s = std::array{100.0, 333.0, 1000.0, 1000.0, 10'000.0}[random.draw_integer(0, 4)];
     device.delay_ns = random.draw_integer(0, 2) * kMicrosecond;
@@ -183,22 +179,6 @@ TEST(LanProperty, TapsOnEveryLinkChangeNoDeliveryAndNoStatistic) {
     };
     RC_ASSERT(run(lan) == run(tapped_lan));
     RC_ASSERT(make_lan_statistics(lan).dump() == make_lan_statistics(tapped_lan).dump());
-  }));
-}
-
-TEST(LanProperty, SplittingTheStagesChangesNoDeliveryAndNoStatistic) {
-  EXPECT_TRUE(rc::check([] {
-    Random random(*rc::gen::noShrink(rc::gen::arbitrary<std::uint64_t>()));
-    const TestNetwork network = make_random_network(random);
-    const std::vector<Event> events = make_random_faults(network, random);
-    Lan lan(network.plant, network.flows, 0, 1);
-    Lan split_lan(network.plant, network.flows, 0, 1);
-    split_lan.split_stages();
-    const auto run = [&](Lan& emulator) {
-      return group_deliveries(run_lan(emulator, network, 4 * kTrafficDurationNs, events, 100 * kMicrosecond));
-    };
-    RC_ASSERT(run(lan) == run(split_lan));
-    RC_ASSERT(make_lan_statistics(lan).dump() == make_lan_statistics(split_lan).dump());
   }));
 }
 

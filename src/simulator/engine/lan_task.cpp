@@ -10,7 +10,7 @@ LanTask::LanTask(SimulatedPlant& plant, LanId lan, std::deque<NodeTask>& node_ta
                  TimeNs max_window_ns, std::function<void(TimeNs)> before_window)
     : plant_(plant),
       id_(lan),
-      stage_(plant.lans[lan].get_up_stage()),
+      lan_(plant.lans[lan]),
       max_window_ns_(max_window_ns),
       before_window_(std::move(before_window)),
       node_workers_(node_workers),
@@ -57,14 +57,14 @@ bool LanTask::send_packets() {
   for (const PacketChannel::Reader& input : inputs_) input.prefetch_items();
   bool has_sent = false;
   for (PacketChannel::Reader& input : inputs_)
-    has_sent |= input.drain([&](std::span<const PacketDescriptor> packets) { stage_.send(packets); });
+    has_sent |= input.drain([&](std::span<const PacketDescriptor> packets) { lan_.send(packets); });
   return has_sent;
 }
 
 void LanTask::advance_lan() {
   deliveries_.clear();
   has_transient_outputs_ = false;
-  stage_.advance(now_ns_, deliveries_);
+  lan_.advance(now_ns_, deliveries_);
   if (outputs_.size() > 1) {
     for (const DeliveryChannel::Writer& output : outputs_) output.prefetch_free_slots();
     std::erase_if(deliveries_, [&](const Delivery& delivery) {
@@ -85,15 +85,15 @@ void LanTask::advance_lan() {
 }
 
 void LanTask::update_resolved_times() {
-  control_resolved_ns_ = stage_.find_oldest_publish_time(TrafficClass::kControl);
-  if (!stage_.holds_control_copies()) copies_resolved_ns_ = control_resolved_ns_;
+  control_resolved_ns_ = lan_.find_oldest_publish_time(TrafficClass::kControl);
+  if (!lan_.holds_control_copies()) copies_resolved_ns_ = control_resolved_ns_;
   // This search visits every queue, and only the reuse of memory depends on it.
   if (now_ns_ < next_background_search_ns_) return;
   next_background_search_ns_ = now_ns_ + 4 * plant_.cycle_ns;
   background_resolved_ns_ = now_ns_;
   for (std::size_t index = 1; index < kTrafficClassCount; ++index) {
     background_resolved_ns_ =
-        std::min(background_resolved_ns_, stage_.find_oldest_publish_time(static_cast<TrafficClass>(index)));
+        std::min(background_resolved_ns_, lan_.find_oldest_publish_time(static_cast<TrafficClass>(index)));
   }
 }
 

@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "network/lan_stage.h"
+#include "network/lan.h"
 #include "simulator/engine/node_task.h"
 
 namespace peerex {
@@ -21,7 +21,7 @@ class alignas(2 * kCacheLineBytes) LanTask : public Task {
   /// The LAN has delivered or dropped every control frame that was published before the result.
   [[nodiscard]] TimeNs get_control_resolved_ns() const { return control_resolved_ns_; }
   /// Returns whether the traffic so far meets the premises of the scheduled delay bound.
-  [[nodiscard]] bool is_undisturbed() const { return copies_resolved_ns_ > stage_.get_disturbance_end(); }
+  [[nodiscard]] bool is_undisturbed() const { return copies_resolved_ns_ > lan_.get_disturbance_end(); }
   [[nodiscard]] std::int64_t get_window_count() const { return window_count_; }
 
  private:
@@ -34,7 +34,7 @@ class alignas(2 * kCacheLineBytes) LanTask : public Task {
 
   SimulatedPlant& plant_;
   LanId id_;
-  LanStage& stage_;
+  Lan& lan_;
   TimeNs max_window_ns_;
   std::function<void(TimeNs)> before_window_;
   std::span<const int> node_workers_;

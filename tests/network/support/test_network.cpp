@@ -27,6 +27,17 @@ DeviceId TestNetwork::add_switch(DeviceId parent) {
   return static_cast<DeviceId>(devices.size() - 1);
 }
 
+void TestNetwork::randomise_tree(int max_switch_count, Random& random) {
+  const DeviceId root = get_root();
+  plant.topology[0].devices.resize(root);
+  DeviceId last_switch = add_switch(kNoDevice);
+  const auto draw_switch = [&] { return static_cast<DeviceId>(random.draw_integer(root, last_switch)); };
+  for (std::int64_t count = random.draw_integer(0, max_switch_count); count > 0; --count) {
+    last_switch = add_switch(draw_switch());
+  }
+  for (NodeId node = 0; node < root; ++node) get_device(node).parent = draw_switch();
+}
+
 FlowId TestNetwork::add_flow(NodeId source, std::vector<NodeId> subscribers, TrafficClass traffic_class) {
   flows.push_back({.traffic_class = traffic_class,
                    .source = source,

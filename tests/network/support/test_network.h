@@ -18,6 +18,8 @@ struct TestNetwork {
   [[nodiscard]] DeviceId get_root() const { return static_cast<DeviceId>(plant.layout.get_node_count()); }
   [[nodiscard]] Device& get_device(DeviceId device) { return plant.topology[0].devices[device]; }
   DeviceId add_switch(DeviceId parent);
+  /// Replaces the switches of LAN A with a root and up to max_switch_count others, and attaches every device at random.
+  void randomise_tree(int max_switch_count, Random& random);
   /// Sources must ascend from call to call. The default contract admits any traffic up to 1 Gbit/s.
   FlowId add_flow(NodeId source, std::vector<NodeId> subscribers, TrafficClass traffic_class = TrafficClass::kControl);
   const Packet& add_packet(TimeNs publish_time_ns, const FrameEnvelope& envelope);
