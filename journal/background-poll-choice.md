@@ -33,3 +33,12 @@ the maximum: 23.6 ms of 358 requests in [setpoint-bindings.md](setpoint-bindings
 limits; it is now 5. Two more still passed, but with faults that began in the read instead of the write. The setpoint
 tests that aim at one phase of a request now derive their times from the round trip, and run at 350 and 1,875. The p99 of
 10 ms is still tested at 350.
+
+## The choice
+
+| `background_poll_us` | 1,000, with pairs of steps | 1,875, without pairs | **1,875** | 2,875 |
+|---|---|---|---|---|
+| The mission on 32 cores | 21.1 s | 7.1 s | 6.0 s | 5.9 s |
+
+Pairs pay only from 1,850 µs ([unit-scheduling.md](unit-scheduling.md)), and without them the mission is 18% slower than the
+best. So 1,875 is the smallest of the tried values within 10% of the best speed. [speed-measurements.md](speed-measurements.md) has 350 and 875.

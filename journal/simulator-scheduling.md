@@ -111,3 +111,5 @@ stay at 50, 50 and 120 µs.
 At a load average above 100 on 32 cores, 200 ms of the mission took 10.0 and 11.2 s. Without `SCHED_BATCH` it took 11.2
 and 10.0 s, without pinning 9.0 and 6.0 s, and without either 8.0 and 5.6 s. Every hand-over waits for a time slice, and
 no variant changes the order of magnitude, so the settings for a quiet machine stay.
+
+The division by role and the quiet time described here are in commit f4528c2. [unit-scheduling.md](unit-scheduling.md) has their successor.
