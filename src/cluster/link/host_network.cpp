@@ -169,7 +169,7 @@ class HostNetwork::Endpoint {
       if (std::cmp_equal(std::ranges::count_if(handshakes_, is_incoming), kMaxIncomingHandshakeCount)) {
         handshakes_.erase(std::ranges::find_if(handshakes_, is_incoming));
       }
-      handshakes_.push_back({std::make_unique<TlsConnection>(tls_, std::move(*socket), Role::kServer)});
+      handshakes_.emplace_back().connection = std::make_unique<TlsConnection>(tls_, std::move(*socket), Role::kServer);
     }
     for (Handshake& handshake : handshakes_) {
       if (const std::optional<ByteView> message = handshake.connection->receive_message(0)) {
