@@ -108,6 +108,12 @@ bool NodeTask::run_ready_steps() {
   };
   if (policy_.batches_groups) {
     std::ranges::for_each(groups_, select_steps);
+    // The other roles go first. That makes the controllers of all units ready together, for one round trip to the
+    // racks.
+    const auto is_controller = [&](const ReadyStep& step) {
+      return plant_.nodes[step.node].role == NodeRole::kController;
+    };
+    if (!std::ranges::all_of(batch_, is_controller)) std::erase_if(batch_, is_controller);
   } else if (current_group_ == nullptr || !select_steps(current_group_)) {
     // The LANs wait for the earliest release. The order changes only by the group that has just run.
     for (auto group = groups_.begin(); group != groups_.end(); ++group) {
