@@ -4,6 +4,8 @@ Cluster figures are from one 8-core and four 2-core virtual machines joined by t
 
 ## Channel
 
+This channel was replaced by TLS; see [host-channel.md](host-channel.md).
+
 TCP with TLS would give reliable messages, but `realtime` needs datagrams that are dropped rather than delayed, and the
 clock offset needs timestamps that no retransmission distorts. So one UDP port carries both, under one session key. The
 session and the sliding window do no I/O, and their tests use a simulated network. TCP was not measured.
