@@ -94,8 +94,7 @@ RemoteNodes::RemoteNodes(HostNetwork& network, int station, RunOptions& options,
     if (host != network.get_own_id()) hosts_.try_emplace(host);
   }
   if (hosts_.empty()) return;
-  // Pairs use up the slack that lets a worker's controllers share one round trip (journal/remote-racks.md).
-  options.policy = SchedulingPolicy{.pairs_steps = false, .batches_groups = true};
+  options.policy = SchedulingPolicy{.batches_groups = true};
   // In a continued run, a local node without a directory has lost its disk, and must not get a new plant's files.
   options.is_remote_node = [&network, station, run](NodeId node) {
     return run != nullptr || network.get_placement().node_hosts[station][node] != network.get_own_id();

@@ -136,7 +136,7 @@ class Simulation : SimulationControl {
     if (injector_.has_control_babble()) plant_.last_babble_ns = segment_start_ns_;
     // A step that waits holds the LANs back, so its successor must not need them, and no unit may still need them to
     // deliver a control frame.
-    const bool pairs_steps = predicts_control && policy.pairs_steps &&
+    const bool pairs_steps = predicts_control && policy.pairs_steps && !policy.batches_groups &&
                              plant_.background_poll_ns >= get_round_duration_ns(plant_.scenario.plant);
     plant_.pairing_start_ns =
         pairs_steps ? std::max(unpaired_until_ns_, segment_start_ns_ + (has_emulated_packets ? plant_.cycle_ns : 0))
