@@ -25,7 +25,7 @@ class SetpointPhases : public testing::TestWithParam<int> {
  protected:
   const std::string settings = fmt::format("timing.background_poll_us = {}", GetParam());
   /// Between a gateway and the controllers of u01: each end polls, and the request waits for the controllers' step.
-  const int round_trip_ms = 1 + static_cast<int>(ceil_div(2 * GetParam(), 1000));
+  const int round_trip_ms = 1 + static_cast<int>(ceil_div(std::int64_t{2} * GetParam(), 1000));
   /// Just before the gateway's step that ends the read of a request that was sent at 4.9 ms.
   const double read_end_ms = 4.9 + round_trip_ms;
 };
