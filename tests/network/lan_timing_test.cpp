@@ -61,7 +61,8 @@ TEST_F(LanTiming, FramesArePaddedTo64Bytes) {
   network.add_packet(0, {.flow = flow, .size = 32});
   network.add_packet(kMillisecond, {.flow = flow, .size = 42});
   network.add_packet(2 * kMillisecond, {.flow = flow, .size = 43});
-  EXPECT_THAT(run_network(), ElementsAre(2 * 8 * 84, kMillisecond + 2 * 8 * 84, 2 * kMillisecond + 2 * 8 * 85));
+  EXPECT_THAT(run_network(),
+              ElementsAre(2 * 8 * 84, kMillisecond + TimeNs{2} * 8 * 84, 2 * kMillisecond + TimeNs{2} * 8 * 85));
   EXPECT_EQ(lan->get_counters().get_port_totals(get_up_port(0), TrafficClass::kControl).byte_count, 84 + 84 + 85);
 }
 
