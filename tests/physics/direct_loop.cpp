@@ -12,7 +12,8 @@ namespace {
 class DirectUnit {
  public:
   DirectUnit(const Scenario& scenario, UnitId unit)
-      : scenario_(scenario),
+      : synthesiser_(scenario.plant),
+        scenario_(scenario),
         unit_(unit),
         regulator_(scenario.plant.units[unit], 1e-3),
         setpoint_{.value_pu = scenario.plant.units[unit].generator.setpoint_pu} {
@@ -72,13 +73,13 @@ class DirectUnit {
     return median;
   }
 
+  WaveformSynthesiser synthesiser_;
   const Scenario& scenario_;
   UnitId unit_;
   Regulator regulator_;
   Setpoint setpoint_;
   std::optional<RegulatorState> state_;
   std::vector<Transducer> transducers_;
-  WaveformSynthesiser synthesiser_{scenario_.plant};
   std::vector<CurrentSharing> sharing_;
   std::vector<double> values_;
 };
