@@ -26,8 +26,8 @@ The first 500 ms of the mission and its warm-up, five hosts on a loaded machine,
 | Wait, and no paired steps | 674 |
 
 Units that run whenever they are ready drift apart, and each part then pays a round trip. Waiting gathers them best, but it
-needs a timer against deadlock, and on separate machines it was no faster (7.2 s against 6.7 s for 600 ms). Paired steps are excluded
-outright: together with the chosen rule they hung a test with a cold start and a background poll of one cycle.
+needs a timer against deadlock, and on separate machines it was no faster (7.2 s against 6.7 s for 600 ms). Together with the chosen rule,
+paired steps also hung a test; [unit-scheduling.md](unit-scheduling.md) has the cause and the fix.
 
 ## Time
 

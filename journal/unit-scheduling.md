@@ -56,6 +56,11 @@ On paper the pairs need a background poll of one cycle, or a waiting step would 
 needs. That is right, but at 1,000 µs the mission took **21.1 s**: each unit's pair waited for the preceding unit's. Pairs
 now need the length of one round of all units, 1,850 µs. At 2,875 the mission took 5.92 s against 6.03 s at 1,875.
 
+We had argued by induction on the earliest waiting step that pairs cannot deadlock, and missed a case. Just before an event,
+a sensor that runs before its controllers' previous step publishes a sample that only the LANs deliver. Those controllers
+then wait for the LANs, which another unit's pair holds back, and that pair waits for the physics and so for them. The usual
+order hid it; the order for remote racks hung at once. No step now waits in the last two cycles before an event.
+
 ## Each change by itself
 
 | Variant, background poll of 1,875 µs | Wall, three runs | CPU |

@@ -94,7 +94,8 @@ RemoteNodes::RemoteNodes(HostNetwork& network, int station, RunOptions& options,
     if (host != network.get_own_id()) hosts_.try_emplace(host);
   }
   if (hosts_.empty()) return;
-  options.policy = SchedulingPolicy{.batches_groups = true};
+  // Pairs let the units of a worker drift apart, and each part then pays a round trip.
+  options.policy = SchedulingPolicy{.pairs_steps = false, .batches_groups = true};
   // In a continued run, a local node without a directory has lost its disk, and must not get a new plant's files.
   options.is_remote_node = [&network, station, run](NodeId node) {
     return run != nullptr || network.get_placement().node_hosts[station][node] != network.get_own_id();

@@ -66,7 +66,7 @@ bool NodeGroup::is_first_of_pair(const SimulatedNode& node) const {
       node.role == NodeRole::kSensor || (node.role == NodeRole::kBridge && !node.is_control_slot());
   return is_independent && node.timer.get_cycle() % 2 == 0 && !node.has_fault && node.timer.is_periodic() &&
          latch_ns >= plant_.pairing_start_ns.load(std::memory_order_relaxed) &&
-         latch_ns + plant_.cycle_ns < plant_.segment_end_ns;
+         latch_ns + plant_.cycle_ns < plant_.pairing_end_ns;
 }
 
 bool NodeGroup::select_steps(const Progress& progress, bool runs_steps_early, std::vector<ReadyStep>& steps) {

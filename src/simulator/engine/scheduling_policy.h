@@ -18,7 +18,6 @@ struct SchedulingPolicy {
   bool pairs_steps = true;
   /// A worker passes the ready steps of all its units to the executor at once. It is off because a unit's nodes then
   /// leave the cache between their steps. Turn it on if a call costs a round trip (journal/unit-scheduling.md).
-  /// It excludes pairs: they use up the slack that gathers the controllers, and can deadlock with their deferral.
   bool batches_groups = false;
 };
 

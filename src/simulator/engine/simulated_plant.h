@@ -86,6 +86,8 @@ struct SimulatedPlant {
   TimeNs prediction_end_ns = -kNever;
   /// Steps that latch from this time on may wait for their successors. Any worker may set it to kNever.
   std::atomic<TimeNs> pairing_start_ns = kNever;
+  /// They wait only for a successor that latches before this time.
+  TimeNs pairing_end_ns = -kNever;
   /// The start of the last segment in which a node babbled control frames.
   TimeNs last_babble_ns = -kNever;
   NodeId first_service_node;

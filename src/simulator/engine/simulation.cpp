@@ -136,8 +136,11 @@ class Simulation : SimulationControl {
     if (injector_.has_control_babble()) plant_.last_babble_ns = segment_start_ns_;
     // A step that waits holds the LANs back, so its successor must not need them, and no unit may still need them to
     // deliver a control frame.
-    const bool pairs_steps = predicts_control && policy.pairs_steps && !policy.batches_groups &&
+    const bool pairs_steps = predicts_control && policy.pairs_steps &&
                              plant_.background_poll_ns >= get_round_duration_ns(plant_.scenario.plant);
+    // The last packets before an event are not predicted, and the physics lets their publishers run two cycles ahead.
+    const bool ends_predictions = plant_.prediction_end_ns < end_ns + plant_.control_window_ns;
+    plant_.pairing_end_ns = ends_predictions ? end_ns - 2 * plant_.cycle_ns : end_ns;
     plant_.pairing_start_ns =
         pairs_steps ? std::max(unpaired_until_ns_, segment_start_ns_ + (has_emulated_packets ? plant_.cycle_ns : 0))
                     : kNever;

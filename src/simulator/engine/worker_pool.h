@@ -29,7 +29,7 @@ class Task {
 
 /// Threads that each poll their own tasks. An idle thread spins briefly and then sleeps until a task on which it
 /// depends has advanced. The calling thread is worker 0.
-class WorkerPool {
+class WorkerPool {  // NOLINT(clang-analyzer-optin.performance.Padding): the padding prevents false sharing.
  public:
   /// Has one worker for each entry of `worker_cpus`, pinned to that CPU unless it is -1.
   WorkerPool(std::span<const int> worker_cpus, std::chrono::nanoseconds max_spin_time);

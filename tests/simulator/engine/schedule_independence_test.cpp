@@ -95,6 +95,16 @@ TEST(Prediction, CoversNearlyAllControlPacketsUnderPredictableFaults) {
   EXPECT_GT(simulator["emulated_packet_count"], 0);
 }
 
+// Controllers that run last wait for samples that only the LANs deliver, while another unit's pair holds the LANs back.
+TEST(Pairs, DoNotDeadlockBeforeAnEventAtAnyPhase) {
+  const Scenario scenario = parse_scenario(R"(
+    duration_ms = 500
+    plant.unit_count = 12
+    event = [{ at_ms = 1, type = "link_down", target = "u01.c1/a", duration_ms = 5.5, repeat_count = 45, repeat_interval_ms = 11.041 }])");
+  EXPECT_EQ(PlantRun(scenario, {.policy = {{.batches_groups = true}}}).get_result().digest,
+            PlantRun(scenario).get_result().digest);
+}
+
 TEST(Prediction, ThatTheLansContradictEndsTheRun) {
   const Scenario scenario = parse_scenario("duration_ms = 20\nplant.unit_count = 1");
   const Event cut =
