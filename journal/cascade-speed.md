@@ -44,3 +44,19 @@ to 105% of their slowest machine alone, and 65 to 89% of their median machine.
 
 `inprocess` reaches only 68 to 84% of its slowest machine. An interval lasts about 13 ms of wall time there, which
 absorbs far less jitter. A longer interval was not measured.
+
+## With unit scheduling and TLS
+
+Commit d1adc61 against f4528c2, alternately, on virtual machines of 8 cores. The times are from the start of the last host to
+the last exit. 45 more machines ran other tests meanwhile, possibly on the same physical ones.
+
+| Five stations | d1adc61 | f4528c2 | Ratio of the medians |
+|---|---|---|---|
+| Group 1 | 44.2, 40.9, 40.9 s | 52.8, 49.4, 53.3 s | 1.29 |
+| Group 2 | 43.3, 33.0, 36.7 s | 48.4, 44.9, 48.9 s | 1.32 |
+| Group 3 | 62.5, 45.5, 50.5 s | 101.9, 79.2, 62.2 s | 1.57 |
+
+The target of 2.2 is missed. Sixteen stations on those machines and one more took 53.4, 55.4 and 50.3 s. Between those runs,
+one station alone took 15.4 to 42.4 s, and then 19.9 to 39.5 s on the 15 machines that finished in time. The median is 1.26
+times the slowest single run, against a target of 1.25. So most of a cascade's time is that of one station on its slowest
+machine. Why the same program takes 15 s on one machine and 42 s on another was not examined.

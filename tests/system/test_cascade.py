@@ -247,6 +247,11 @@ def test_same_commands_finish_the_run_after_all_hosts_are_killed(returning_hosts
                 wait_for_exit(host)
         with proxy.start_host("middle", *PACED) as host:
             assert "already holds a run" in wait_for_exit(host, expected_status=2)
+        # A host that lost power before it wrote its reports needs no other host.
+        for path in ("middle/recovery/finished", "middle/report.json"):
+            Path(path).unlink()
+        with proxy.start_host("middle", *PACED) as host:
+            wait_for_exit(host)
     assert Path("middle/recovery/interrupted-s2-1/nodes").exists()
     assert_run_is_undisturbed(*returning_hosts)
 

@@ -113,6 +113,8 @@ class HostRun final : RunActions {
   void apply_state(RunState state) {
     const std::optional<RunState>& previous = coordinator_->get_state();
     if (!previous) {
+      if (state.has_ended() && !directory_.holds_run(state.run_id))
+        throw std::runtime_error("another host holds a run of this scenario that has ended; the verdict is there");
       directory_.prepare_run(state.run_id);
       prepare_cascade_directory(scenario_, options_.output_directory, placement_.station_hosts, self_);
       start_ns_ = read_monotonic_clock_ns();

@@ -12,6 +12,8 @@ constexpr std::string_view kFinishedName = "finished";
 /// The children of a killed host hold its lock until they have ended too.
 constexpr std::chrono::seconds kLockTimeout{3};
 
+std::string format_run_id(std::uint64_t run_id) { return fmt::format("{:016x}\n", run_id); }
+
 }  // namespace
 
 ResumableDirectory::ResumableDirectory(std::filesystem::path path, const Scenario& scenario, ExistingRun policy,
@@ -29,16 +31,20 @@ ResumableDirectory::ResumableDirectory(std::filesystem::path path, const Scenari
   remove(path_ / kRecoveryDirectory / kFinishedName);
 }
 
-void ResumableDirectory::prepare_run(std::uint64_t run_id) {
+bool ResumableDirectory::holds_run(std::uint64_t run_id) const {
   const std::filesystem::path id_path = path_ / kRecoveryDirectory / kRunIdName;
-  const std::string id_text = fmt::format("{:016x}\n", run_id);
-  if (exists(id_path) && read_file(id_path) == id_text) return;
+  return exists(id_path) && read_file(id_path) == format_run_id(run_id);
+}
+
+void ResumableDirectory::prepare_run(std::uint64_t run_id) {
+  if (holds_run(run_id)) return;
+  const std::filesystem::path id_path = path_ / kRecoveryDirectory / kRunIdName;
   move_run_aside(path_, ExistingRun::kReplace, agreement_file_.path);
   // A single station runs in this directory, and deletes them itself.
   if (scenario_.plant.station_count > 1) deletion_ = std::async(std::launch::async, delete_replaced_run, path_);
   create_durable_directories(id_path.parent_path());
   sync_directory(path_);
-  replace_file(id_path, id_text);
+  replace_file(id_path, format_run_id(run_id));
   sync_directory(id_path.parent_path());
 }
 
@@ -60,6 +66,7 @@ void ResumableDirectory::mark_finished() {
   delete_replaced_run(path_);
   sync_directory(path_);
   replace_file(path_ / kRecoveryDirectory / kFinishedName, "");
+  sync_directory(path_ / kRecoveryDirectory);
 }
 
 }  // namespace peerex

@@ -19,6 +19,7 @@ class ResumableDirectory {
   /// Returns nullopt unless a run is resumed.
   [[nodiscard]] const std::optional<AcceptorState>& get_stored_state() const { return stored_state_; }
 
+  [[nodiscard]] bool holds_run(std::uint64_t run_id) const;
   /// Clears the directory unless it holds the run `run_id`.
   void prepare_run(std::uint64_t run_id);
   /// Moves whatever an earlier execution of the station has left here to recovery/interrupted-N.
