@@ -13,7 +13,7 @@
 namespace peerex {
 
 WorkerPool::WorkerPool(std::span<const int> worker_cpus, std::chrono::nanoseconds max_spin_time)
-    : max_spin_time_(max_spin_time), workers_(worker_cpus.size()) {
+    : workers_(worker_cpus.size()), max_spin_time_(max_spin_time) {
   sched_getaffinity(0, sizeof original_affinity_, &original_affinity_);
   for (std::size_t index = 0; index < workers_.size(); ++index) workers_[index].cpu = worker_cpus[index];
   for (std::size_t index = 1; index < workers_.size(); ++index) {

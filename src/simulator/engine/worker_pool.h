@@ -77,7 +77,6 @@ class WorkerPool {  // NOLINT(clang-analyzer-optin.performance.Padding): the pad
   void wait_until(Worker& worker, const std::function<bool()>& poll) const;
   void wake_workers(bool only_central);
 
-  std::chrono::nanoseconds max_spin_time_;
   std::deque<Worker> workers_;
   cpu_set_t original_affinity_{};
   std::mutex error_mutex_;
@@ -85,6 +84,7 @@ class WorkerPool {  // NOLINT(clang-analyzer-optin.performance.Padding): the pad
   alignas(64) std::atomic<std::uint64_t> segment_count_ = 0;
   std::atomic<bool> is_interrupted_ = false;
   std::atomic<bool> is_closing_ = false;
+  std::chrono::nanoseconds max_spin_time_;
   alignas(64) std::atomic<std::size_t> running_count_ = 0;
   std::vector<std::jthread> threads_;
 };
