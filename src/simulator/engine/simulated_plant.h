@@ -96,9 +96,9 @@ struct SimulatedPlant {
   std::vector<SimulatedNode> nodes;
   std::vector<DeliveryTracker> trackers;
   std::vector<Topic> flow_topics;
-  PhysicsCoupling physics;
   /// As in SimulationOptions.
   std::function<void(const RecordObservation&)> on_record_observation;
+  PhysicsCoupling physics;
 };
 
 }  // namespace peerex
