@@ -10,6 +10,7 @@ rounds of about 200,000, of which nine tenths had the longer poll and a twentiet
 |---|---|---|---|---|
 | 1 | 21001 to 21005 | 195,872 | 64 | 13 |
 | 2 | 22001 to 22005 | 196,768 | 8 | 5 |
+| 3 | 23001 to 23005 | 202,336 | 4 | 3 |
 
 The 20 s runs were 4% of the runs and gave 7 of the 8 failures of round 2. Shrinking one takes minutes, and held up the later
 parts of round 1, so round 2 ran its parts side by side.
@@ -63,3 +64,15 @@ The first count of open triggers ended each 300 cycles after its last outcome, a
 the table until both archives have it.
 
 `BrokenNodes/NoFieldForcing` had stopped passing because the new `twin_deviation` catches that bridge in the first run, before `out_of_band` can.
+
+## What round 3 left
+
+Its four failures are in `tests/campaign/known_failures/`, and none is fixed.
+
+The two of `twin_deviation` are what remains of the transfer's end. Its time now depends continuously on noise, but steeply: 0.00005 pu at
+0.01 pu/s is 5 ms. With the breaker open the rest of the way is a step, so 6.7% for seconds has become 0.28% for 0.1 s. Letting the rate
+rise gradually after a transfer should remove it, and was not tried. The two of `records` were not examined. Both have a severe grid
+event and short records, so a storm of triggers is the first guess.
+
+Fault timings per hour fell from 11.7 to 7.5 million on each machine with generated plants. Runs are longer than in the earlier
+campaigns, which had no unhealthy plants, and the machines were others; the two effects were not separated.
