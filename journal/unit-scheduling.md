@@ -131,3 +131,9 @@ tick, 4 ms later, and every round waited for two or three such slices. The timer
 slowed two missions to 13.8 and 14.6 s, so it starts only above a foreign load of 60%. Spinning on a contended CPU takes
 time from the other programs, and was not adopted. Under a build with 48 runnable processes the timer gained nothing: 2 s
 of plant time took 13.8 and 11.9 s without it, and 15.6 s twice with it and the longer spin.
+
+## One digest
+
+`simulator_engine_test --gtest_filter='*RandomSchedule*'` ran with seeds 5001 to 5256 on 64 machines, at commit 2f2e56c. Each
+of the 2,048 campaign schedules gave one digest without early steps, on one thread, and on five workers in one process or
+over one of the three transports. On one slow machine two of them reached the time limit, and passed when run alone.

@@ -46,6 +46,12 @@ def wait_for_bridge_crash(station_directory):
     return wait_until(lambda: "u01.b8" not in (table := read_process_table(station_directory)) and table)
 
 
+def wait_for_adoption(station, host_names):
+    """Returns the one survivor that recomputes the station. A slow disk can let any of them win."""
+    (name,) = wait_until(lambda: [name for name in host_names if Path(name, "stations", station).exists()])
+    return name
+
+
 def get_verdicts(run_directory):
     return [station["verdict"] for station in read_report(run_directory)["stations"].values()]
 
@@ -191,7 +197,7 @@ def test_survivor_recomputes_the_station_of_a_lost_host(fault):
         for name in ("upper", "lower"):
             assert "recomputes station s2" in wait_for_exit(hosts[name])
     assert not Path("middle/report.json").exists()
-    assert get_recomputing_hosts("upper") == [None, "lower", None]
+    assert get_recomputing_hosts("upper") == [None, wait_for_adoption("s2", ["upper", "lower"]), None]
     assert_run_is_undisturbed("upper", "lower")
 
 
@@ -214,7 +220,7 @@ def test_host_that_was_frozen_gives_up_its_station():
     with start_proxy(SHARES) as proxy, proxy.start_hosts("--speed", 0.1) as hosts:
         wait_for_bridge_crash("middle/stations/s2")
         hosts["middle"].send_signal(signal.SIGSTOP)
-        wait_until(Path("lower/stations/s2").exists)
+        wait_for_adoption("s2", ["upper", "lower"])
         hosts["middle"].send_signal(signal.SIGCONT)
         for host in hosts.values():
             wait_for_exit(host)
@@ -227,11 +233,12 @@ def test_second_loss_during_the_recovery_leaves_a_majority():
     with start_proxy(shares) as proxy, proxy.start_hosts(*PACED) as hosts:
         wait_for_bridge_crash("middle/stations/s2")
         kill_host(hosts["middle"])
-        wait_until(Path("rack1/stations/s2").exists)
+        wait_for_adoption("s2", shares.keys() - {"middle"})
         kill_host(hosts["upper"])
         for name in ("lower", "rack1", "rack2"):
             wait_for_exit(hosts[name])
-    assert get_recomputing_hosts("lower") == ["rack2", "rack1", None]
+    adopters = [wait_for_adoption(station, ["lower", "rack1", "rack2"]) for station in ("s1", "s2")]
+    assert get_recomputing_hosts("lower") == [*adopters, None]
     assert_run_is_undisturbed("lower", "rack1", "rack2")
 
 

@@ -132,10 +132,13 @@ def test_rack_host_recomputes_the_run_of_a_lost_simulator_host(fault):
             proxy.unreachable_host = "control"
         else:
             hosts["control"].send_signal(signal.SIGKILL if fault == "permanent_loss" else signal.SIGSTOP)
-        assert "Verdict: pass" in wait_for_exit(hosts["rack1"])
-        assert "Its verdict is on host rack1" in wait_for_exit(hosts["rack2"])
-    assert_run_is_recomputed("rack1", "scenario.toml")
-    assert Path("rack1/recovery/interrupted-s1-1/nodes/u01.c1/setpoint.store").exists()
+        outputs = {name: wait_for_exit(hosts[name]) for name in ("rack1", "rack2")}
+    # A slow disk can let either rack win.
+    (adopter,) = (name for name in outputs if Path(name, "report.json").exists())
+    assert "Verdict: pass" in outputs.pop(adopter)
+    assert f"Its verdict is on host {adopter}" in outputs.popitem()[1]
+    assert_run_is_recomputed(adopter, "scenario.toml")
+    assert Path(adopter, "recovery/interrupted-s1-1/nodes/u01.c1/setpoint.store").exists()
 
 
 @pytest.mark.parametrize("killed_hosts", [["control"], list(THREE_HOSTS)])
