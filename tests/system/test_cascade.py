@@ -239,7 +239,7 @@ def test_second_loss_during_the_recovery_leaves_a_majority():
             wait_for_exit(hosts[name])
     adopters = [wait_for_adoption(station, ["lower", "rack1", "rack2"]) for station in ("s1", "s2")]
     assert get_recomputing_hosts("lower") == [*adopters, None]
-    assert_run_is_undisturbed("lower", "rack1", "rack2")
+    assert_run_is_undisturbed("lower", *adopters)
 
 
 @pytest.mark.parametrize("returning_hosts", [list(SHARES), ["middle", "lower"]])
