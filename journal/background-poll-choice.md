@@ -41,4 +41,6 @@ tests that aim at one phase of a request now derive their times from the round t
 | The mission on 32 cores | 21.1 s | 7.1 s | 6.0 s | 5.9 s |
 
 Pairs pay only from 1,850 µs ([unit-scheduling.md](unit-scheduling.md)), and without them the mission is 18% slower than the
-best. So 1,875 is the smallest of the tried values within 10% of the best speed. [speed-measurements.md](speed-measurements.md) has 350 and 875.
+best. So 1,875 was the smallest of the tried values within 10% of the best speed. A later round on a slower machine, with one
+run each ([speed-measurements.md](speed-measurements.md)), gave 9.1, 7.3, 6.9 and 6.3 s at 350, 875, 1,875 and 2,875. That leaves
+875 outside the 10% too, but only 5% behind 1,875, so the choice deserves a repetition with more runs.
