@@ -1,5 +1,25 @@
 # Speed measurements
 
+## 0f68564 against f4528c2
+
+One fresh 32-core AMD EPYC virtual machine ran three rounds without a warm-up, each f4528c2 and then 0f68564:
+`mission_benchmark.py --repeat-count 1 mission`. All six runs completed.
+
+Cells are wall seconds, then user + system seconds. Each commit's digests were equal in all rounds. Every verdict was a pass,
+except the new ones on 2 cores, which are `undecided`: that run ends during the dump.
+
+| Case | Old 1 | Old 2 | Old 3 | Digest | New 1 | New 2 | New 3 | Digest |
+|---|---|---|---|---|---|---|---|---|
+| Default | 8.18, 111+113 | 8.54, 112+118 | 12.19, 135+129 | 13e4 | 6.70, 92+64 | 6.14, 82+64 | 6.32, 87+62 | 0930 |
+| 8 cores | 20.13, 65+93 | 19.75, 62+93 | 21.25, 72+95 | 13e4 | 12.50, 46+52 | 12.80, 48+53 | 12.39, 47+50 | 0930 |
+| 2 cores, 2 s | 17.11, 10+22 | 16.59, 10+23 | 17.72, 10+23 | 83f8 | 11.37, 9+14 | 10.72, 9+12 | 9.33, 6+12 | 3d12 |
+| `inprocess` | 2.61, 29+3 | 2.71, 29+3 | 2.70, 29+3 | 13e4 | 2.70, 30+3 | 2.64, 29+3 | 2.67, 29+3 | 0930 |
+| `inprocess`, 1 core | 10.28, 9+1 | 10.71, 9+2 | 11.41, 10+2 | 13e4 | 11.22, 9+2 | 11.53, 10+2 | 11.27, 10+2 | 0930 |
+| Whole run, wall s | 62.3 | 62.2 | 69.9 | | 48.3 | 47.9 | 45.7 | |
+| Virtual CPUs waiting for the host, s | 1.3 | 2.0 | 18.2 | | 2.6 | 1.2 | 0.8 | |
+
+The third old run waited longest for the host, and has the slowest default time.
+
 ## e5321e6 against f4528c2
 
 One fresh 32-core AMD EPYC virtual machine ran three rounds, each f4528c2 and then e5321e6:
