@@ -61,11 +61,6 @@ class HistoryWriter {
     std::memcpy(destination, &time_ns, sizeof time_ns);
   }
 
-  template <typename Row>
-  void prefetch_cursor(int source) {
-    prefetch_for_write(&get_cursor(get_stream_id<Row>(source)));
-  }
-
   /// Starts loading the memory that the next append() to this stream writes. Only for the thread that appends.
   template <typename Row>
   void prefetch_row(int source) {

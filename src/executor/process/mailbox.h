@@ -5,7 +5,6 @@
 #include <bit>
 
 #include "core/cpus.h"
-#include "core/prefetch.h"
 #include "core/shared_memory.h"
 #include "executor/process/step_transport.h"
 #include "executor/process/system_call.h"

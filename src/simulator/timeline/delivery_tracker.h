@@ -41,9 +41,6 @@ class alignas(64) DeliveryTracker {
     }
   }
 
-  void prefetch_state() const {
-    prefetch_bytes({reinterpret_cast<const std::byte*>(this), reinterpret_cast<const std::byte*>(&failures_)});
-  }
   /// Requires a tagged packet.
   void prefetch_message(const Packet& packet) { prefetch_bytes(get_bytes(get_message(packet))); }
   /// Prefetches the memory for the messages that the nodes of one role publish at time_ns.
