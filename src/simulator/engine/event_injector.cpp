@@ -190,7 +190,7 @@ void EventInjector::release_evidence() {
       const std::optional<std::string> request_id = reply ? clients_.handle_reply(*reply) : std::nullopt;
       if (!request_id) continue;
       timeline_.handle_acknowledgement(*request_id, evidence.release_ns, [&](Event& event) {
-        if (event.type < EventType::kGridFault || event.type > EventType::kLoadRejection) return;
+        if (!is_grid_event(event.type)) return;
         event.start_ns = std::max(event.start_ns, plant_.physics.get_earliest_event_time_ns(evidence.release_ns));
         plant_.physics.get_physics().schedule_event(event);
       });
