@@ -13,7 +13,7 @@ class ImportCommand : public Subcommand {
     options = {
         {.name = "FILE", .destination = &input_path_, .description = "PSS/E .dyr file", .is_required = true},
         {"--output", &output_path_, "The plant file to create; the default is standard output"},
-        {"--machine", &import_options_.machines, "BUS:ID of the next unit's machine; the default is every GENSAL"},
+        {"--machine", &import_options_.machines, "BUS:ID of the next unit's machine; the default is every hydro one"},
         {.name = "--frequency-hz",
          .destination = &import_options_.frequency_hz,
          .description = "Rated frequency",
@@ -39,7 +39,7 @@ class ImportCommand : public Subcommand {
 };
 
 const CommandRegistration<ImportCommand> kRegistration(
-    "import", "Convert the GENSAL, ESST4B and PSS2B records of a .dyr file to a plant file");
+    "import", "Convert the machines, governors and regulators of a PSS/E .dyr file to a plant file");
 
 }  // namespace
 }  // namespace peerex

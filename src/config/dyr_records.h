@@ -14,6 +14,7 @@ struct DyrField {
 
 /// The fields of one record: bus, model, machine id and the model's parameters. It has at least two.
 using DyrRecord = std::vector<DyrField>;
+inline constexpr std::size_t kDyrHeaderFieldCount = 3;
 
 /// Splits a PSS/E dynamic data file into records. Fields are separated by spaces, commas or line ends, and '/' ends a
 /// record and starts a comment. Throws InputError with `file_name` and the line.

@@ -79,16 +79,23 @@ TEST(ImportDyr, SpellingsOfOneFileGiveOnePlant) {
 TEST(ImportDyr, ListsWhatItDoesNotImport) {
   EXPECT_THAT(import_edited_example("1.0  0.0  99.0", "1.0  0.2  0.9").notices,
               ElementsAre("line 10: HYGOV of 101:1: not imported: the model is not supported",
-                          "line 4: ESST4B of 101:1: KIM = 0.2 is not supported; u01 behaves as with 0",
+                          "line 4: ESST4B of 101:1: KIM = 0.2 is not supported; the unit behaves as with 0",
                           "line 4: ESST4B of 101:1: VMMAX = 0.9 is not supported; the limit is not applied",
                           "line 12: ESST4B of 102:1: VBMAX = 8.1 is not supported; the limit is not applied",
-                          "line 11: GENSAL of 102:1: no PSS2B record, so the stabiliser of u02 is off",
+                          "line 11: GENSAL of 102:1: no supported stabiliser, so the unit has none",
                           testing::HasSubstr("the units have the reference plant's limiters")));
-  EXPECT_THAT(import_edited_example("102 'GENSAL'", "102 'GENROU'").notices,
-              IsSupersetOf({"line 11: GENROU of 102:1: not imported: the model is not supported",
-                            "line 12: ESST4B of 102:1: not imported: the machine has no GENSAL record"}));
-  EXPECT_THAT(import_edited_example("102 'ESST4B'", "102 'SCRX'").plant_text,
-              testing::HasSubstr("# line 11: GENSAL of 102:1: no ESST4B record, so u02 has the reference plant's"));
+  EXPECT_THAT(import_edited_example("102 'GENSAL'", "102 'GENCLS'").notices,
+              IsSupersetOf({"line 11: GENCLS of 102:1: not imported: the model is not supported",
+                            "line 12: ESST4B of 102:1: not imported: the machine has no GENSAL or GENROU record"}));
+  EXPECT_THAT(import_edited_example("102 'ESST4B'", "102 'ESDC1A'").plant_text,
+              testing::HasSubstr("# line 12: ESDC1A of 102:1: not imported: a rotating exciter is not supported\n"
+                                 "# line 11: GENSAL of 102:1: no supported exciter, so the unit has the reference"));
+}
+
+TEST(ImportDyr, SummarisesEqualNoticesByModel) {
+  EXPECT_THAT(
+      import_edited_example("ESST4B", "EXAC1").notices,
+      IsSupersetOf({"2 EXAC1 records, the first on line 4: not imported: a rotating exciter is not supported"}));
 }
 
 TEST(ImportDyr, RefusesAmbiguousRecords) {
@@ -102,7 +109,7 @@ TEST(ImportDyr, RefusesAmbiguousRecords) {
   expect_refusal("102 'GENSAL'", "101 'GENSAL'", "x.dyr:11: GENSAL of 101:1: duplicates the record on line 2");
   expect_refusal("'HYGOV'", "'HYGOV", "the closing quote is missing");
   expect_refusal("// Two", "Two", "expected a bus number");
-  expect_refusal("GENSAL", "GENROU", "found [ESST4B, GENROU, HYGOV, PSS2B]");
+  expect_refusal("GENSAL", "GENCLS", "found [ESST4B, GENCLS, HYGOV, PSS2B]");
 }
 
 TEST(ImportDyr, HoldsTheTurbinePowerConstantAsPsseDoes) {
@@ -119,7 +126,7 @@ TEST(ImportDyr, SkipsAMachineWithAnImpossibleValueUnlessItIsSelected) {
     ASSERT_EQ(plant.units.size(), 1);
     EXPECT_EQ(plant.units[0].generator.h, 3.5);
     EXPECT_THAT(result.notices, testing::Contains(testing::HasSubstr("of 101:1: the machine is not imported: ")));
-    EXPECT_THAT(result.notices, testing::Contains("only 1 of 2 GENSAL machines are imported"));
+    EXPECT_THAT(result.notices, testing::Contains("only 1 of 2 machines are imported"));
     const std::string text = boost::replace_all_copy(read_example(), old_text, new_text);
     EXPECT_THAT([&] { return import_dyr(text, "x.dyr", {{"101:1", "102:1"}}); }, throws_input_error(cause));
   }
