@@ -56,6 +56,11 @@ void replace_file(const std::filesystem::path& path, std::string_view content, u
   std::filesystem::rename(temporary_path, path);
 }
 
+void replace_file_durably(const std::filesystem::path& path, std::string_view content) {
+  replace_file(path, content);
+  sync_directory(path.parent_path());
+}
+
 void sync_directory(const std::filesystem::path& path) {
   check_system_call(fsync(open_file(path, O_RDONLY | O_DIRECTORY).get()), "fsync");
 }

@@ -36,8 +36,10 @@ void write_all(const FileDescriptor& file, ByteView bytes);
 void write_at(const FileDescriptor& file, std::uint64_t offset, ByteView bytes, std::string_view operation = "write");
 [[nodiscard]] std::string read_file(const std::filesystem::path& path);
 /// Writes a temporary file, syncs it and renames it, so that readers see the old or the new content in full.
-/// A power loss can restore the old content until sync_directory() has returned.
+/// A power loss can restore the old content.
 void replace_file(const std::filesystem::path& path, std::string_view content, unsigned mode = 0666);
+/// As replace_file(), but the new content survives a power loss. `path` has a directory part.
+void replace_file_durably(const std::filesystem::path& path, std::string_view content);
 /// Makes the creations, renames and removals in the directory durable.
 void sync_directory(const std::filesystem::path& path);
 /// Creates `path` and its missing ancestors, and syncs the entry of each new one.

@@ -41,8 +41,7 @@ void AgreementFile::store_state(const AcceptorState& state) const {
   const std::string content =
       encode_msgpack(nlohmann::json{{"format_version", kFileFormatVersion}, {"subject", subject}, {"state", state}});
   create_durable_directories(path.parent_path());
-  replace_file(path, compute_checksum_text(content) + content);
-  sync_directory(path.parent_path());
+  replace_file_durably(path, compute_checksum_text(content) + content);
 }
 
 HostIncarnation draw_incarnation() {

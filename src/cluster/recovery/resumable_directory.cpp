@@ -44,8 +44,7 @@ void ResumableDirectory::prepare_run(std::uint64_t run_id) {
   if (scenario_.plant.station_count > 1) deletion_ = std::async(std::launch::async, delete_replaced_run, path_);
   create_durable_directories(id_path.parent_path());
   sync_directory(path_);
-  replace_file(id_path, format_run_id(run_id));
-  sync_directory(id_path.parent_path());
+  replace_file_durably(id_path, format_run_id(run_id));
 }
 
 void ResumableDirectory::keep_interrupted_execution(int station) const {
@@ -65,8 +64,7 @@ void ResumableDirectory::mark_finished() {
   if (deletion_.valid()) deletion_.get();
   delete_replaced_run(path_);
   sync_directory(path_);
-  replace_file(path_ / kRecoveryDirectory / kFinishedName, "");
-  sync_directory(path_ / kRecoveryDirectory);
+  replace_file_durably(path_ / kRecoveryDirectory / kFinishedName, "");
 }
 
 }  // namespace peerex

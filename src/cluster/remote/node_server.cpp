@@ -183,8 +183,7 @@ FileDescriptor claim_node_directories(const HostEnvironment& environment, std::s
   for (const NodeId node : nodes) {
     if (is_new_run) DataDirectory(environment, node).replace_content(get_initial_files(environment.plant, node));
   }
-  replace_file(id_path, id_text);
-  sync_directory(id_path.parent_path());
+  replace_file_durably(id_path, id_text);
   sync_directory(environment.run_directory);
   return lock;
 }

@@ -79,8 +79,7 @@ void HostDirectory::record_host() const {
         "addresses, ports and timeouts can change",
         get_directory().get_path().string());
   }
-  replace_file(path, host.dump(1) + '\n');
-  sync_directory(path.parent_path());
+  replace_file_durably(path, host.dump(1) + '\n');
 }
 
 std::string HostDirectory::describe_plant() const {

@@ -28,10 +28,8 @@ constexpr std::chrono::seconds kLockTimeout{3};
 }  // namespace
 
 void overwrite_file(const std::filesystem::path& path, ByteView content) {
-  if (!exists(path) || file_size(path) != content.size()) {
-    replace_file(path, {reinterpret_cast<const char*>(content.data()), content.size()});
-    return sync_directory(path.parent_path());
-  }
+  if (!exists(path) || file_size(path) != content.size())
+    return replace_file_durably(path, {reinterpret_cast<const char*>(content.data()), content.size()});
   const FileDescriptor file = open_file(path, O_WRONLY);
   check_system_call(flock(file.get(), LOCK_EX), "flock");
   write_at(file, 0, content, "cannot write " + path.string());

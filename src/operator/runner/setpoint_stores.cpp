@@ -96,8 +96,7 @@ void record_plant_identity(const PlantDirectory& directory, const PlantConfig& p
   const PlantIdentity previous = read_plant_identity(directory);
   if (previous.unit_count >= plant.layout.unit_count) return;
   const PlantIdentity identity{.identifier = plant.identifier, .unit_count = plant.layout.unit_count};
-  replace_file(get_identity_path(directory), nlohmann::json(identity).dump(1) + '\n');
-  sync_directory(directory.get_state_directory());
+  replace_file_durably(get_identity_path(directory), nlohmann::json(identity).dump(1) + '\n');
 }
 
 std::optional<std::string> find_store_defect(const PlantDirectory& directory, const PlantConfig& plant, UnitId unit,

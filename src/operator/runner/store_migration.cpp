@@ -123,8 +123,7 @@ void migrate_stores(const PlantDirectory& directory, const PlantConfig& plant) {
       const std::vector<std::byte> file =
           encode_store({.identity = get_store_identity(plant, unit), .setpoint = store.setpoint},
                        std::vector(values.begin(), values.end()));
-      replace_file(path, {reinterpret_cast<const char*>(file.data()), file.size()});
-      sync_directory(path.parent_path());
+      replace_file_durably(path, {reinterpret_cast<const char*>(file.data()), file.size()});
     }
   }
   remove(directory.get_request_ids_path());

@@ -38,8 +38,7 @@ void UnarchivedIndex::write_changes() {
         seal_entry({.stage = RecordStage::kLost, .reason = RecordLossReason::kNotArchived, .key = key});
     content.append(reinterpret_cast<const char*>(&entry), sizeof entry);
   }
-  replace_file(path_, content);
-  sync_directory(path_.parent_path());
+  replace_file_durably(path_, content);
   has_changed_ = false;
 }
 
