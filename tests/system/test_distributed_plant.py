@@ -135,22 +135,25 @@ def test_console_follows_a_takeover_and_checked_history_keeps_its_verdict():
         with open_console(f"http://127.0.0.2:{hosts.http_port}/#token={hosts.read_token('d')}") as console:
             console.wait_for_text("header", "1 on a", f"127.0.0.3:{hosts.http_port + 1}")
             hosts.kill_host("a")
-            console.wait_for_text("header", "2 on b", "gateway2")
+            # A candidate's head start is wall time, so on a loaded machine any of them can win.
+            successor = wait_until(lambda: read_runs("d")[1:], TIMEOUT_S)[0]["simulator_host"]
+            console.wait_for_text("header", f"2 on {successor}", "gateway2")
             console.open_page("unit/u01")
             console.enter_setpoint("1.001")
             console.confirm_write()
             console.wait_for_text("#setpoint-result", "Acknowledged")
-        assert json.loads(run_peerex("status", "--json", "--directory", "d").stdout)["run"]["simulator_host"] == "b"
+        status = json.loads(run_peerex("status", "--json", "--directory", "d").stdout)
+        assert status["run"]["simulator_host"] == successor
 
         hosts.start_hosts("a")
-        wait_until(lambda: "host a rejoined" in Path("b.log").read_text(), TIMEOUT_S)
-        hosts.processes["b"].terminate()
-        hosts.processes["b"].wait(TIMEOUT_S)
-        first, second = wait_until(lambda: runs[:2] if len(runs := read_runs("d")) == 3 else None, TIMEOUT_S)
+        wait_until(lambda: "host a rejoined" in Path(f"{successor}.log").read_text(), TIMEOUT_S)
+        hosts.processes[successor].terminate()
+        hosts.processes[successor].wait(TIMEOUT_S)
+        first, second = wait_until(lambda: runs[:2] if len(runs := read_runs("a")) == 3 else None, TIMEOUT_S)
         assert [interval["verdict"] for interval in first["intervals"]] == ["pass", "no_verdict"]
         assert first["intervals"][0]["end_ms"] == first["intervals"][1]["start_ms"] > 9000
-        assert "Only host b has stopped" in Path("b.log").read_text()
-        wait_until(lambda: read_runs("d")[second["number"] - 1]["has_finished"], TIMEOUT_S)
+        assert f"Only host {successor} has stopped" in Path(f"{successor}.log").read_text()
+        wait_until(lambda: read_runs("a")[second["number"] - 1]["has_finished"], TIMEOUT_S)
 
 
 def test_placement_with_two_controllers_on_a_host_has_no_takeover():
