@@ -22,6 +22,9 @@ std::optional<ParameterError> find_parameter_error(const UnitConfig& unit) {
   const GeneratorConfig& machine = unit.generator;
   const RegulatorConfig& regulator = unit.regulator;
   const StabiliserConfig& pss = regulator.stabiliser;
+  const LeadLagConfig& exciter = regulator.lead_lag;
+  const IeeestConfig& ieeest = pss.ieeest;
+  const bool is_esst1a = regulator.model == ExciterModel::kEsst1a;
   const auto relations = std::to_array<Relation>({
       {machine.xd_p <= machine.xd, "generator.xd_p", machine.xd_p, "must not exceed xd", machine.xd},
       {machine.xd_pp <= machine.xd_p, "generator.xd_pp", machine.xd_pp, "must not exceed xd_p", machine.xd_p},
@@ -57,6 +60,17 @@ std::optional<ParameterError> find_parameter_error(const UnitConfig& unit) {
        pss.vsi1_max},
       {pss.vsi2_min <= pss.vsi2_max, "regulator.pss_vsi2_min", pss.vsi2_min, "must not exceed pss_vsi2_max",
        pss.vsi2_max},
+      {exciter.tb > 0 || exciter.tc == 0 || !is_esst1a, "regulator.tb", 0, "must be positive when tc", exciter.tc},
+      {exciter.tb1 > 0 || exciter.tc1 == 0, "regulator.tb1", 0, "must be positive when tc1", exciter.tc1},
+      {exciter.tf > 0 || exciter.kf == 0, "regulator.tf", 0, "must be positive when kf", exciter.kf},
+      {exciter.vamin < exciter.vamax, "regulator.vamin", exciter.vamin, "must be below vamax", exciter.vamax},
+      {exciter.vimin < exciter.vimax, "regulator.vimin", exciter.vimin, "must be below vimax", exciter.vimax},
+      {ieeest.t2 > 0 || ieeest.t1 == 0, "regulator.ieeest_t2", 0, "must be positive when ieeest_t1", ieeest.t1},
+      {ieeest.t4 > 0 || ieeest.t3 == 0, "regulator.ieeest_t4", 0, "must be positive when ieeest_t3", ieeest.t3},
+      {ieeest.a5 == 0 || ieeest.a1 + ieeest.a2 + ieeest.a3 + ieeest.a4 > 0, "regulator.ieeest_a5", ieeest.a5,
+       "needs a denominator, but ieeest_a1", ieeest.a1},
+      {ieeest.a6 == 0 || ieeest.a2 + ieeest.a4 + ieeest.a1 * ieeest.a3 > 0, "regulator.ieeest_a6", ieeest.a6,
+       "needs a denominator of second order, but ieeest_a2", ieeest.a2},
   });
   for (const Relation& relation : relations) {
     if (relation.is_satisfied) continue;

@@ -10,8 +10,6 @@
 
 namespace peerex {
 
-/// Drop of the rectifier's voltage per unit of kc * field current, while commutations do not overlap.
-inline constexpr double kCommutationDropFactor = 0.577;
 /// Commutations overlap once kc * field current exceeds this fraction of kp * terminal voltage.
 inline constexpr double kMaxLinearLoadRatio = 0.433;
 

@@ -2,6 +2,11 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
+
+#include "config/names.h"
+#include "control/dispatch.h"
+#include "core/error.h"
 
 namespace peerex {
 namespace {
@@ -37,9 +42,6 @@ constexpr double kSoftStartLeakS = 0.05;
 constexpr double kSoftStartSettlingS = 0.2;
 /// An unloaded machine that a regulator without state finds this far below its reference gets a soft start.
 constexpr double kSoftStartThresholdPu = 0.1;
-/// A synchronised machine that is this far below the lowest valid setpoint is in a grid fault.
-constexpr double kFaultMarginPu = 0.05;
-constexpr double kMinDivisorPu = 0.01;
 /// The field voltage of de-excitation relative to that at vrmin. The margin covers the loss of one of two bridges.
 constexpr double kInversionRatio = 0.98;
 /// The fraction of its error that one cycle corrects. The loop has two cycles of delay.
@@ -84,14 +86,68 @@ std::complex<double> get_droop_voltage_pu(const Measurement& measurement, double
 
 }  // namespace
 
+Regulator::Regulator(const PlantConfig& plant, UnitId unit) try
+    : Regulator(resolve_bias(plant, unit), to_seconds(from_us(plant.timing.cycle_us))) {
+} catch (const InputError& error) {
+  throw InputError("unit {}: {}", get_unit_name(unit), error.what());
+}
+
 Regulator::Regulator(const UnitConfig& unit, double cycle_s)
-    : config_(unit.regulator),
+    : exciter_(create_exciter(unit.regulator, cycle_s)),
+      config_(unit.regulator),
       cycle_s_(cycle_s),
       voltage_filter_(0, config_.tr, cycle_s),
       output_filter_(0, config_.ta, cycle_s),
       limiters_(unit, cycle_s),
-      stabiliser_(config_.stabiliser, unit.generator, cycle_s),
-      saturation_(unit.generator) {}
+      stabiliser_(unit.regulator.stabiliser, unit.generator, cycle_s),
+      saturation_(unit.generator),
+      has_independent_supply_(unit.regulator.has_independent_supply()) {
+  if (!exciter_) return;
+  // The state has one size for all models, so the exciter takes the components that the stabiliser leaves free.
+  exciter_indices_.push_back(kIntegratorIndex);
+  for (std::size_t index = 0; index < Stabiliser::kStateSize; ++index) {
+    if (!stabiliser_.uses_component(index))
+      exciter_indices_.push_back(kRegulatorStateSize - Stabiliser::kStateSize + index);
+  }
+  if (exciter_->get_state_size() > exciter_indices_.size()) {
+    throw InputError(
+        "the exciter needs {} components of the replicated state, but the stabiliser leaves {}; reduce "
+        "regulator.pss_m * pss_n, or bypass one of its stages",
+        exciter_->get_state_size(), exciter_indices_.size());
+  }
+  exciter_indices_.resize(exciter_->get_state_size());
+}
+
+template <typename Function>
+void Regulator::update_exciter_state(RegulatorState& state, const Function& function) const {
+  std::array<double, kMaxExciterStateSize> components{};
+  const std::size_t count = exciter_indices_.size();
+  for (std::size_t index = 0; index < count; ++index)
+    components[index] = std::exchange(state[exciter_indices_[index]], 0);
+  function(std::span(components).first(count));
+  for (std::size_t index = 0; index < count; ++index) state[exciter_indices_[index]] = components[index];
+}
+
+void Regulator::reset_exciter(const Measurement& measurement, RegulatorState& state) const {
+  if (!exciter_) return;
+  const double command = state[kIntegratorIndex];
+  update_exciter_state(state, [&](Exciter::State own) { exciter_->reset_state(measurement, command, own); });
+}
+
+double Regulator::run_exciter(const ExciterInput& input, RegulatorState& state) const {
+  double& command = state[kOutputFilterIndex];
+  update_exciter_state(state, [&](Exciter::State own) { command = exciter_->step(input, own); });
+  return command = std::clamp(command, config_.vrmin, config_.vrmax);
+}
+
+double Regulator::run_stabiliser(const Measurement& measurement, RegulatorState& state) const {
+  if (!exciter_) return stabiliser_.step(measurement, get_stabiliser_state(state));
+  // A bypassed stage overwrites its component, which the exciter may hold.
+  double output_pu = 0;
+  update_exciter_state(state,
+                       [&](Exciter::State) { output_pu = stabiliser_.step(measurement, get_stabiliser_state(state)); });
+  return output_pu;
+}
 
 double Regulator::compensate_voltage(const Measurement& measurement) const {
   if (config_.droop_pu == 0) return measurement.voltage_pu;
@@ -132,7 +188,7 @@ double Regulator::remove_compensation(const Measurement& measurement, double ref
 }
 
 double Regulator::compute_steady_error(const Measurement& measurement, const Setpoint& setpoint) const {
-  const double voltage_pu = compensate_voltage(measurement);
+  const double voltage_pu = compensate_voltage(measurement) + get_steady_offset_pu(measurement);
   const double error_pu =
       setpoint.mode == ControlMode::kFieldCurrent
           ? setpoint.value_pu - measurement.field_current_pu
@@ -148,25 +204,19 @@ RegulatorState Regulator::make_initial_state(const Measurement& measurement, con
                                              const StartContext& context) const {
   Measurement estimate = measurement;
   if (std::isnan(measurement.voltage_pu)) {
-    estimate.voltage_pu = measurement.is_breaker_closed() ? 1 : std::min(measurement.field_current_pu, 1.0);
+    estimate.voltage_pu = get_usable_voltage_pu(measurement);
     estimate.active_power_pu = estimate.reactive_power_pu = 0;
   }
-  const double voltage_pu = compensate_voltage(estimate);
+  const double voltage_pu = compensate_voltage(estimate) + get_steady_offset_pu(estimate);
   const bool needs_soft_start =
       !estimate.is_breaker_closed() && compute_steady_error(estimate, setpoint) > kSoftStartThresholdPu;
-  // The integrator gets the command that sustains the field current outside a grid fault. The field voltage is no
-  // measure of that command: in a transient it consists mostly of the proportional term.
-  const double supply_pu =
-      config_.kp *
-      std::max(estimate.voltage_pu, estimate.is_breaker_closed() ? config_.setpoint_min_pu - kFaultMarginPu : 0);
-  const double ceiling_pu = get_ceiling_voltage_pu(supply_pu, config_.kc * estimate.field_current_pu);
 
   RegulatorState state{};
   state[kIntegratorIndex] = state[kOutputFilterIndex] =
       needs_soft_start && setpoint.mode != ControlMode::kFieldCurrent
           ? get_no_load_command()
-          : std::clamp(estimate.field_current_pu / std::max(ceiling_pu, kMinDivisorPu), config_.vrmin, config_.vrmax);
-  state[kVoltageFilterIndex] = voltage_pu;
+          : get_sustaining_command(config_, has_independent_supply_, estimate);
+  state[kVoltageFilterIndex] = compensate_voltage(estimate);
   const bool is_at_setpoint = setpoint.mode == ControlMode::kVoltage && !needs_soft_start;
   state[kVoltageReferenceIndex] = is_at_setpoint ? setpoint.value_pu : voltage_pu;
   const bool is_in_fault = voltage_pu < config_.setpoint_min_pu - kFaultMarginPu;
@@ -185,10 +235,12 @@ RegulatorState Regulator::make_initial_state(const Measurement& measurement, con
   }
   Limiters::reset_state(estimate, get_limiter_state(state));
   stabiliser_.reset_state(estimate, get_stabiliser_state(state), context.is_restart);
+  reset_exciter(estimate, state);
   return state;
 }
 
-RegulatorOutput Regulator::step(Measurement measurement, const Setpoint& setpoint, RegulatorState& state) const {
+RegulatorOutput Regulator::step(const Measurement& sample, const Setpoint& setpoint, RegulatorState& state) const {
+  Measurement measurement = sample;
   const bool has_voltage = !std::isnan(measurement.voltage_pu);
   double voltage_pu = state[kVoltageFilterIndex];
   double stabiliser_pu = 0;
@@ -197,7 +249,7 @@ RegulatorOutput Regulator::step(Measurement measurement, const Setpoint& setpoin
     voltage_pu = voltage_filter_.step(unfiltered_pu, state[kVoltageFilterIndex]);
     // The limiters need the same lag as the voltage loop, or they take over for a moment whenever a fault clears.
     measurement.voltage_pu += voltage_pu - unfiltered_pu;
-    stabiliser_pu = stabiliser_.step(measurement, get_stabiliser_state(state));
+    stabiliser_pu = run_stabiliser(measurement, state);
   }
   if (is_de_exciting(measurement, setpoint)) return run_sequence(measurement, Limiter::kDeExcitation, state);
   if (has_voltage && has_ramp(state, kSoftStartRamp) && voltage_pu < config_.flashing_end_pu) {
@@ -205,6 +257,9 @@ RegulatorOutput Regulator::step(Measurement measurement, const Setpoint& setpoin
   }
 
   if (setpoint.mode != ControlMode::kVoltage) state[kRampIndex] = std::max(state[kRampIndex], kTransferRamp);
+  // The loops and limiters work with errors that are 0 in equilibrium, so only voltage control has a finite gain.
+  const double offset_pu = get_steady_offset_pu(sample);
+  voltage_pu += offset_pu;
   ControlError error;
   if (has_voltage && setpoint.mode != ControlMode::kFieldCurrent) {
     error = regulate_voltage(measurement, setpoint, voltage_pu, state);
@@ -214,12 +269,17 @@ RegulatorOutput Regulator::step(Measurement measurement, const Setpoint& setpoin
     if (!has_voltage) error.limiter_mask |= get_mask(Limiter::kFieldCurrentFallback);
   }
   // The stabiliser acts after the limiters, so that a limited machine keeps its damping.
+  if (exciter_) {
+    const ExciterInput input{sample, error.value_pu + offset_pu, stabiliser_pu, error.limiter_mask};
+    return {run_exciter(input, state), error.limiter_mask};
+  }
   return {run_pi_controller(error.value_pu + stabiliser_pu, state), error.limiter_mask};
 }
 
 RegulatorOutput Regulator::run_sequence(const Measurement& measurement, Limiter sequence, RegulatorState& state) const {
   limiters_.step(measurement, 0, get_limiter_state(state));
   state[kIntegratorIndex] = get_no_load_command();
+  reset_exciter(measurement, state);
   double& command = state[kOutputFilterIndex];
   command =
       sequence == Limiter::kDeExcitation ? compute_inverting_command(measurement, command) : get_no_load_command();
@@ -230,15 +290,17 @@ RegulatorOutput Regulator::run_sequence(const Measurement& measurement, Limiter 
 }
 
 double Regulator::compute_inverting_command(const Measurement& measurement, double previous_command) const {
-  if (std::isnan(measurement.voltage_pu)) return config_.vrmin;
+  const double supply_pu = has_independent_supply_ ? 1 : measurement.voltage_pu;
+  if (std::isnan(supply_pu)) return config_.vrmin;
+  // An independent supply does not decay with the field, and would drive the current through zero.
+  const double min_command =
+      config_.vrmin * (has_independent_supply_ ? std::clamp(measurement.field_current_pu, 0.0, 1.0) : 1);
   // At a fixed angle, the voltage's decay would depend on how many bridges conduct (journal/de-excitation.md).
-  const double ceiling_pu =
-      get_ceiling_voltage_pu(config_.kp * measurement.voltage_pu, config_.kc * measurement.field_current_pu);
+  const double ceiling_pu = get_ceiling_voltage_pu(config_.kp * supply_pu, config_.kc * measurement.field_current_pu);
   const double error =
-      kInversionRatio * config_.vrmin - measurement.field_voltage_pu / std::max(ceiling_pu, kMinDivisorPu);
+      kInversionRatio * min_command - measurement.field_voltage_pu / std::max(ceiling_pu, kMinDivisorPu);
   // The upper bound keeps the bridges inverting whatever the sensors read.
-  return std::clamp(previous_command + kInversionGain * error, config_.vrmin,
-                    (2 * kInversionRatio - 1) * config_.vrmin);
+  return std::clamp(previous_command + kInversionGain * error, min_command, (2 * kInversionRatio - 1) * min_command);
 }
 
 ControlError Regulator::regulate_voltage(const Measurement& measurement, const Setpoint& setpoint, double voltage_pu,
@@ -279,7 +341,8 @@ ControlError Regulator::regulate_voltage(const Measurement& measurement, const S
     // An integrator that supplied the ramp's forcing would overshoot at its end. A reset instead of the leak would
     // make the voltage dip after a small setpoint change in the last cycles of the soft start.
     double& integrator = state[kIntegratorIndex];
-    if (!has_arrived) integrator += (get_no_load_command() - integrator) * cycle_s_ / (kSoftStartLeakS + cycle_s_);
+    if (!has_arrived && !exciter_)
+      integrator += (get_no_load_command() - integrator) * cycle_s_ / (kSoftStartLeakS + cycle_s_);
   }
   return error;
 }

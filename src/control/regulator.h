@@ -3,15 +3,18 @@
 #include <array>
 #include <cmath>
 #include <cstdint>
+#include <memory>
 #include <optional>
 
-#include "config/machine.h"
+#include "config/plant.h"
 #include "control/characteristics.h"
+#include "control/exciter.h"
 #include "control/filter.h"
 #include "control/limiters.h"
 #include "control/stabiliser.h"
 #include "core/setpoint.h"
 #include "core/signals.h"
+#include "core/static_vector.h"
 #include "core/time.h"
 
 namespace peerex {
@@ -40,6 +43,9 @@ struct StartContext {
 /// One unit's control law. It holds only constants, so equal arguments give bit-identical results on every peer.
 class Regulator {
  public:
+  /// Throws InputError if the exciter and the stabiliser need more than the state's components.
+  Regulator(const PlantConfig& plant, UnitId unit);
+  /// For a unit outside a plant. Requires a regulator.bias_pu that is not negative, if the model uses it.
   Regulator(const UnitConfig& unit, double cycle_s);
 
   /// Returns the state that continues the measured operating point. Only for use when no peer has a state.
@@ -48,7 +54,7 @@ class Regulator {
 
   /// Advances `state` by one cycle. A NaN voltage_pu means that all voltage measurement is lost, and selects
   /// field-current control; active and reactive power are then ignored.
-  RegulatorOutput step(Measurement measurement, const Setpoint& setpoint, RegulatorState& state) const;
+  RegulatorOutput step(const Measurement& sample, const Setpoint& setpoint, RegulatorState& state) const;
 
   /// Returns the control error of a machine with cold windings that is steady at `measurement`. It falls as the
   /// excitation rises, and is 0 in equilibrium.
@@ -77,14 +83,30 @@ class Regulator {
   RegulatorOutput run_sequence(const Measurement& measurement, Limiter sequence, RegulatorState& state) const;
   [[nodiscard]] double compute_inverting_command(const Measurement& measurement, double previous_command) const;
   double run_pi_controller(double error_pu, RegulatorState& state) const;
+  /// Returns the error that the exciter needs to sustain the measured field current; 0 with integral action.
+  [[nodiscard]] double get_steady_offset_pu(const Measurement& measurement) const {
+    return exciter_ ? exciter_->get_steady_offset_pu(measurement) : 0;
+  }
+  /// Calls `function` with the exciter's components of `state` as one array, and stores what it leaves there.
+  template <typename Function>
+  void update_exciter_state(RegulatorState& state, const Function& function) const;
+  /// Sets the exciter's state to that which continues the command in `state`.
+  void reset_exciter(const Measurement& measurement, RegulatorState& state) const;
+  double run_exciter(const ExciterInput& input, RegulatorState& state) const;
+  double run_stabiliser(const Measurement& measurement, RegulatorState& state) const;
 
-  RegulatorConfig config_;
+  /// Null for ESST4B, which this class computes without an indirect call.
+  std::shared_ptr<const Exciter> exciter_;
+  RegulatorSettings config_;
   double cycle_s_;
   FirstOrderFilter voltage_filter_;
   FirstOrderFilter output_filter_;
   Limiters limiters_;
   Stabiliser stabiliser_;
   Saturation saturation_;
+  bool has_independent_supply_;
+  /// Where the exciter's components are in RegulatorState.
+  StaticVector<std::uint8_t, kMaxExciterStateSize> exciter_indices_;
 };
 
 /// Returns whether the regulator de-excites the machine. With the breaker closed, kOff holds the voltage instead:

@@ -1,6 +1,7 @@
 #include "control/stabiliser.h"
 
 #include <cmath>
+#include <limits>
 
 namespace peerex {
 namespace {
@@ -33,6 +34,7 @@ Stabiliser::Stabiliser(const StabiliserConfig& config, const GeneratorConfig& ge
     : is_enabled_(config.enabled),
       ramp_lead_count_(config.n),
       ramp_stage_count_(config.m * config.n),
+      single_input_(SingleInputStabiliser::create(config, cycle_s)),
       ks1_(config.ks1),
       ks2_(config.ks2 < 0 ? config.t7 / (2 * generator.h) : config.ks2),
       ks3_(config.ks3),
@@ -53,7 +55,24 @@ Stabiliser::Stabiliser(const StabiliserConfig& config, const GeneratorConfig& ge
       t8_(config.t8),
       t9_(config.t9),
       cycle_s_(cycle_s),
-      ramp_stages_(make_ramp_stages(1)) {}
+      ramp_stages_(make_ramp_stages(1)) {
+  const bool is_pss2a = config.model == StabiliserModel::kPss2a;
+  if (is_pss2a) {
+    speed_bounds_ = power_bounds_ = {std::numeric_limits<double>::lowest(), std::numeric_limits<double>::max()};
+    stages_.back() = {};
+  }
+  const std::array lags_s{config.tw1, config.tw2, config.t6,
+                          config.tw3, config.tw4, config.t7,
+                          config.t2,  config.t4,  is_pss2a ? 0 : config.t11};
+  for (std::size_t index = 0; index < lags_s.size(); ++index) stage_mask_ |= lags_s[index] > 0 ? 1U << index : 0;
+}
+
+bool Stabiliser::uses_component(std::size_t index) const {
+  if (!is_enabled_) return false;
+  if (single_input_) return index < single_input_->get_state_size();
+  if (index < kRampStageIndex) return (stage_mask_ >> index & 1U) != 0;
+  return index - kRampStageIndex < ramp_stage_count_ || (index == kLagReductionIndex && can_reduce_lag());
+}
 
 Stabiliser::RampStages Stabiliser::make_ramp_stages(double time_ratio) const {
   return {{t8_ * time_ratio, t9_ * time_ratio, cycle_s_}, {0, t9_ * time_ratio, cycle_s_}};
@@ -97,7 +116,9 @@ void Stabiliser::reset_state(const Measurement& measurement, State state, bool i
   const double mean_power_pu = measurement.is_breaker_closed() && !is_reloading
                                    ? limit_rate(dispatch_pu_, measurement.active_power_pu, dispatch_tolerance_pu_)
                                    : measurement.active_power_pu;
-  run_stages<true>({.active_power_pu = mean_power_pu}, state);
+  const Measurement steady{.voltage_pu = measurement.voltage_pu, .active_power_pu = mean_power_pu};
+  if (single_input_) return single_input_->reset_state(steady, state);
+  run_stages<true>(steady, state);
   if (!can_reduce_lag()) return;
   // The errors of that power and speed look like a change of turbine power, which reaches the output until the
   // ramp-tracking filter has followed it (journal/stateless-restart.md).
@@ -112,7 +133,8 @@ void Stabiliser::reset_state(const Measurement& measurement, State state, bool i
 
 double Stabiliser::step(const Measurement& measurement, State state) const {
   if (!is_enabled_) return 0;
-  if (measurement.is_breaker_closed()) return run_stages<false>(measurement, state);
+  if (measurement.is_breaker_closed())
+    return single_input_ ? single_input_->step(measurement, state) : run_stages<false>(measurement, state);
   // The overspeed after a load rejection would hold the output at its upper limit.
   reset_state(measurement, state);
   return 0;

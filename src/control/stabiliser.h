@@ -1,15 +1,17 @@
 #pragma once
 
 #include <array>
+#include <memory>
 #include <span>
 
 #include "config/machine.h"
 #include "control/filter.h"
+#include "control/single_input_stabiliser.h"
 #include "core/signals.h"
 
 namespace peerex {
 
-/// A dual-input power system stabiliser with the structure of PSS2B.
+/// A unit's power system stabiliser. It computes PSS2A and PSS2B itself, and delegates the single-input models.
 class Stabiliser {
  public:
   /// Three stages for each input, three lead-lag stages and the ramp-tracking filter.
@@ -25,6 +27,9 @@ class Stabiliser {
 
   /// Advances `state` by one cycle and returns the signal that is added to the voltage error.
   double step(const Measurement& measurement, State state) const;
+
+  /// Returns whether the settings need component `index`. step() and reset_state() may overwrite the others too.
+  [[nodiscard]] bool uses_component(std::size_t index) const;
 
  private:
   struct RampStages {
@@ -48,6 +53,9 @@ class Stabiliser {
   bool is_enabled_;
   /// The ramp-tracking filter has ramp_lead_count_ lead stages, and then lag stages.
   std::uint8_t ramp_lead_count_, ramp_stage_count_;
+  /// Bit k: stages_[k] is not bypassed.
+  std::uint16_t stage_mask_ = 0;
+  std::shared_ptr<const SingleInputStabiliser> single_input_;
   double ks1_, ks2_, ks3_;
   Bounds speed_bounds_, power_bounds_, output_bounds_;
   double dispatch_pu_;

@@ -19,7 +19,8 @@ constexpr double kMaxResidualRatio = 1.0 / 3;
 }  // namespace
 
 VoltageEstimator::VoltageEstimator(const UnitConfig& unit)
-    : kp_(unit.regulator.kp),
+    : has_independent_supply_(unit.regulator.has_independent_supply()),
+      kp_(unit.regulator.kp),
       kc_(unit.regulator.kc),
       flashing_end_pu_(unit.regulator.flashing_end_pu),
       generator_(unit.generator) {}
@@ -32,6 +33,7 @@ double VoltageEstimator::estimate_voltage_pu(const Measurement& measurement, dou
     const bool is_steady = std::abs(measurement.field_voltage_pu - measurement.field_current_pu) <= kMaxSteadyForcingPu;
     return is_steady ? measurement.field_current_pu * (1 + measurement.speed_deviation_pu) : kNan;
   }
+  if (has_independent_supply_) return kNan;
   const double load_pu = kc_ * measurement.field_current_pu;
   const double supply_pu = measurement.field_voltage_pu / command + kCommutationDropFactor * load_pu;
   const bool is_valid =

@@ -11,7 +11,8 @@ class VoltageEstimator {
   explicit VoltageEstimator(const UnitConfig& unit);
 
   /// Returns the terminal voltage at which `command` gives the measured field voltage. Returns NaN if `command` is NaN
-  /// or near 0, if commutations overlap, as in a near short circuit, or while the field is being flashed.
+  /// or near 0, if commutations overlap, as in a near short circuit, while the field is being flashed, or
+  /// if the bridges have an independent supply.
   [[nodiscard]] double estimate_voltage_pu(const Measurement& measurement, double command) const;
 
   /// Returns the field current that the machine needs for `voltage_pu` and the measured stator current, minus the
@@ -22,6 +23,7 @@ class VoltageEstimator {
   [[nodiscard]] bool is_better_voltage(const Measurement& measurement, double voltage_pu) const;
 
  private:
+  bool has_independent_supply_;
   double kp_;
   double kc_;
   double flashing_end_pu_;

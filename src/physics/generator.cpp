@@ -37,6 +37,7 @@ Generator::Generator(const UnitConfig& unit, double frequency_hz, Phasor voltage
       rate_scale_{1 / config_.tdo_p, 1 / config_.tdo_pp, 1 / config_.tqo_pp, 1 / (2 * config_.h), frequency_hz},
       field_flux_weight_((config_.xd_pp - config_.xl) / (config_.xd_p - config_.xl)),
       damper_coupling_((1 - field_flux_weight_) / (config_.xd_p - config_.xl)),
+      has_independent_supply_(unit.regulator.has_independent_supply()),
       kp_(unit.regulator.kp),
       kc_(unit.regulator.kc),
       flashing_voltage_pu_(unit.regulator.flashing_voltage_pu),
@@ -50,7 +51,8 @@ Generator::Generator(const UnitConfig& unit, double frequency_hz, Phasor voltage
               .quadrature_damper_flux = (config_.xq - config_.xd_pp) * steady.quadrature_current_pu,
               .angle_turns = std::arg(steady.rotor * voltage_pu) / kRadiansPerTurn};
     const double field_current_pu = steady.measurement.field_current_pu;
-    supply_.command = field_current_pu / get_ceiling_voltage_pu(kp_ * magnitude_pu, kc_ * field_current_pu);
+    const double supply_pu = kp_ * (has_independent_supply_ ? 1 : magnitude_pu);
+    supply_.command = field_current_pu / get_ceiling_voltage_pu(supply_pu, kc_ * field_current_pu);
     start_output_ = {voltage_pu,        std::conj(power_pu / voltage_pu), field_current_pu, field_current_pu, 0,
                      state_.angle_turns};
     end_output_ = start_output_;
@@ -78,8 +80,9 @@ double Generator::compute_field_voltage_pu(const GeneratorOutput& output) const 
   const double discharge_voltage_pu = -kDischargeResistance * output.field_current_pu;
   if (supply_.is_field_breaker_open) return discharge_voltage_pu;
   const double voltage_pu = std::min(get_magnitude(output.voltage_pu), kMaxSupplyVoltagePu);
-  double field_voltage_pu = supply_.command * get_ceiling_voltage_pu(kp_ * voltage_pu, kc_ * supply_.loading_factor *
-                                                                                           output.field_current_pu);
+  const double supply_pu = kp_ * (has_independent_supply_ ? 1 : voltage_pu);
+  double field_voltage_pu =
+      supply_.command * get_ceiling_voltage_pu(supply_pu, kc_ * supply_.loading_factor * output.field_current_pu);
   if (output.field_current_pu < 0) field_voltage_pu = std::max(field_voltage_pu, discharge_voltage_pu);
   if (voltage_pu < flashing_end_pu_ && supply_.is_flashing_enabled && !is_breaker_closed()) {
     field_voltage_pu = std::max(field_voltage_pu, flashing_voltage_pu_);

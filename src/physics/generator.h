@@ -103,6 +103,7 @@ class Generator {
   State rate_scale_;
   double field_flux_weight_;
   double damper_coupling_;
+  bool has_independent_supply_;
   double kp_, kc_, flashing_voltage_pu_, flashing_end_pu_;
 };
 

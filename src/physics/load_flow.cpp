@@ -43,7 +43,7 @@ class UnitFlow {
   UnitFlow(const Scenario& scenario, std::uint64_t seed, UnitId unit, const Setpoint& setpoint)
       : unit_(unit),
         config_(scenario.plant.units[unit]),
-        regulator_(config_, scenario.plant.timing.cycle_us * 1e-6),
+        regulator_(scenario.plant, unit),
         setpoint_(setpoint),
         is_de_excited_(!config_.generator.breaker_closed &&
                        (scenario.start == StartMode::kCold || setpoint.mode == ControlMode::kOff)) {

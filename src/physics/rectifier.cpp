@@ -20,7 +20,11 @@ bool has_bridge(unsigned mask, std::size_t index) { return (mask >> index & 1U) 
 }  // namespace
 
 Rectifier::Rectifier(const RegulatorConfig& config, int bridge_count, std::uint64_t seed)
-    : kp_(config.kp), min_command_(config.vrmin), max_command_(config.vrmax), bridge_count_(bridge_count) {
+    : kp_(config.kp),
+      min_command_(config.vrmin),
+      max_command_(config.vrmax),
+      bridge_count_(bridge_count),
+      has_independent_supply_(config.has_independent_supply()) {
   Random random(seed);
   for (int index = 0; index < bridge_count; ++index) {
     const double factor = 1 + random.draw_real(-config.bridge_impedance_spread, config.bridge_impedance_spread);
@@ -54,7 +58,8 @@ void Rectifier::apply_firing(const UnitFiring& firing, const Measurement& measur
   for (std::size_t index = 0; index < kMaxBridgesPerUnit; ++index) {
     commands[index] = std::min(std::max(min_command_, firing.commands[index]), max_command_);
   }
-  const double supply_ratio = kp_ * measurement.voltage_pu / std::max(measurement.field_current_pu, kMinFieldCurrentPu);
+  const double supply_ratio = kp_ * (has_independent_supply_ ? 1 : measurement.voltage_pu) /
+                              std::max(measurement.field_current_pu, kMinFieldCurrentPu);
   const auto find_bridge = [&](double share) { return std::ranges::find(shares_, share) - shares_.begin(); };
   const int fired_count = std::popcount(mask);
   int conducting_count = fired_count;

@@ -63,6 +63,7 @@ class Rectifier {
   double sharing_ratio_ = 0;
   double kp_, min_command_, max_command_;
   int bridge_count_;
+  bool has_independent_supply_;
 };
 
 }  // namespace peerex

@@ -181,7 +181,7 @@ class StationPhysics::Implementation {
     firing.commands.fill(supply.command);
     rectifier.apply_firing(firing, instruments.measurement, supply);
 
-    const Regulator regulator(config, cycle_s_);
+    const Regulator regulator(scenario.plant, index);
     const bool awaits_flashing = instruments.measurement.voltage_pu == 0;
     units_.push_back({.phase_ns = get_unit_phase_ns(scenario.plant, index),
                       .is_normally_closed = config.generator.breaker_closed,

@@ -15,7 +15,7 @@ class DirectUnit {
       : synthesiser_(scenario.plant),
         scenario_(scenario),
         unit_(unit),
-        regulator_(scenario.plant.units[unit], 1e-3),
+        regulator_(scenario.plant, unit),
         setpoint_{.value_pu = scenario.plant.units[unit].generator.setpoint_pu} {
     const Layout& layout = scenario.plant.layout;
     for (int index = 0; index < layout.sensors_per_unit; ++index) {

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "config/plant.h"
+
+namespace peerex {
+
+/// Returns the unit's configuration with a negative regulator.bias_pu replaced by the exciter's output at the plant
+/// file's operating point, as PSS/E initialises its reference. It is a constant, so no restart can lose it.
+[[nodiscard]] UnitConfig resolve_bias(const PlantConfig& plant, UnitId unit);
+
+}  // namespace peerex
