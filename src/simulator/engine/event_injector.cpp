@@ -24,20 +24,25 @@ bool affects_lans(EventType type) {
 }  // namespace
 
 EventInjector::EventInjector(SimulatedPlant& plant, NodeExecutor& executor, DeferredOutputs& deferred,
-                             ReplayLog& replay_log)
+                             ReplayLog& replay_log, const std::vector<bool>& is_event_postponed)
     : plant_(plant),
-
       executor_(executor),
       deferred_(deferred),
       replay_log_(replay_log),
       operators_(plant.scenario),
       clients_(plant.scenario, plant.history),
       boot_counts_(plant.nodes.size(), 1) {
-  for (const Event& event : plant.scenario.events) {
-    timeline_.add_event(event);
-    if (event.after_acknowledgement.empty()) plant.physics.get_physics().schedule_event(event);
+  for (std::size_t index = 0; index < std::max(plant.scenario.events.size(), is_event_postponed.size()); ++index) {
+    timeline_.reserve_index();
+    if (index >= is_event_postponed.size() || !is_event_postponed[index]) schedule_event(index);
   }
   for (SimulatedNode& node : plant.nodes) node.timer.start(plant.start_ns);
+}
+
+void EventInjector::schedule_event(std::uint32_t event_index) {
+  const Event& event = plant_.scenario.events[event_index];
+  timeline_.set_event(event_index, event);
+  if (event.after_acknowledgement.empty()) plant_.physics.get_physics().schedule_event(event);
 }
 
 TimeNs EventInjector::get_event_limit_ns() const {

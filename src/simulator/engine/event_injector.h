@@ -15,7 +15,11 @@ namespace peerex {
 class EventInjector {
  public:
   /// Requires that `executor` has started every node once. The references outlive the injector.
-  EventInjector(SimulatedPlant& plant, NodeExecutor& executor, DeferredOutputs& deferred, ReplayLog& replay_log);
+  EventInjector(SimulatedPlant& plant, NodeExecutor& executor, DeferredOutputs& deferred, ReplayLog& replay_log,
+                const std::vector<bool>& is_event_postponed);
+
+  /// Adds the scenario's event with this index to the timeline and the physics.
+  void schedule_event(std::uint32_t event_index);
 
   /// No event starts or ends before the result, which is at most the end of the run.
   [[nodiscard]] TimeNs get_event_limit_ns() const;

@@ -50,7 +50,7 @@ class Simulation : SimulationControl {
         nodes_started_(start_nodes(*executor_, scenario, options.assignment.worker_cpus.size())),
         replay_log_(environment.run_directory, scenario, history.is_recoverable()),
         plant_(scenario, environment.flows, history, options.initial_setpoints),
-        injector_(plant_, *executor_, deferred_, replay_log_),
+        injector_(plant_, *executor_, deferred_, replay_log_, options.is_event_postponed),
         pacer_(options.speed, plant_.cycle_ns),
         groups_(make_node_groups(plant_, std::bind_front(&EventInjector::send_operator_requests, &injector_))),
         physics_task_(plant_),
@@ -112,6 +112,8 @@ class Simulation : SimulationControl {
   [[nodiscard]] ReplayLog& get_replay_log() override { return replay_log_; }
   void set_control_latency_bound(TimeNs bound_ns) override { control_latency_bound_ns_ = bound_ns; }
   TimeNs inject_event(Event event) override { return injector_.inject_event(std::move(event)); }
+  [[nodiscard]] TimeNs find_injection_time_ns() const override { return injector_.find_injection_time_ns(); }
+  void schedule_postponed_event(std::uint32_t event_index) override { injector_.schedule_event(event_index); }
   std::vector<Event> end_events(const std::function<bool(const Event&)>& is_selected) override {
     return injector_.end_events(is_selected);
   }

@@ -33,6 +33,11 @@ class SimulationControl {
   /// Adds an event at the earliest instant that keeps the run reproducible, or at its start_ns if that is later.
   /// Writes it to replay.toml and returns its start time.
   virtual TimeNs inject_event(Event event) = 0;
+  /// Returns the earliest instant at which a new event affects nothing that has been computed.
+  [[nodiscard]] virtual TimeNs find_injection_time_ns() const = 0;
+  /// Schedules the scenario's present event with this index, which was postponed. It must not start before
+  /// find_injection_time_ns().
+  virtual void schedule_postponed_event(std::uint32_t event_index) = 0;
   /// Ends the selected events among the active ones, and returns them with their new durations.
   /// A kill from outside counts as a crash; a stop from outside ends only with SIGCONT.
   virtual std::vector<Event> end_events(const std::function<bool(const Event&)>& is_selected) = 0;
@@ -48,6 +53,9 @@ struct SimulationOptions {
   double speed = 0;
   /// See StationPhysics.
   std::vector<Setpoint> initial_setpoints;
+  /// By index, the scenario's events that wait for schedule_postponed_event(). Until then the caller may replace, add
+  /// or remove them, except for their request ids, awaited ids and failed requests, which are read at the start.
+  std::vector<bool> is_event_postponed;
   /// All threads stop this often, so that on_cycle can run and stopped processes can be polled.
   int callback_interval_cycles = 64;
   /// The callbacks come this long before the start of a cycle.

@@ -3,14 +3,18 @@
 namespace peerex {
 
 std::uint32_t EventTimeline::add_event(Event event) {
-  const std::uint32_t event_index = event_count_++;
+  const std::uint32_t event_index = reserve_index();
+  set_event(event_index, std::move(event));
+  return event_index;
+}
+
+void EventTimeline::set_event(std::uint32_t event_index, Event event) {
   const Event& stored = events_.emplace(event_index, std::move(event)).first->second;
   if (stored.after_acknowledgement.empty()) {
     schedule_transitions(event_index);
   } else {
     waiting_events_.emplace(stored.after_acknowledgement, event_index);
   }
-  return event_index;
 }
 
 void EventTimeline::end_event(std::uint32_t event_index, TimeNs end_ns) {

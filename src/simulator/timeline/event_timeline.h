@@ -26,6 +26,9 @@ class EventTimeline {
 
   /// Returns the event's index: the number of events added before it.
   std::uint32_t add_event(Event event);
+  /// The two steps of add_event(). An index need not get an event.
+  std::uint32_t reserve_index() { return event_count_++; }
+  void set_event(std::uint32_t event_index, Event event);
 
   /// Sets the end of an event that has not ended.
   void end_event(std::uint32_t event_index, TimeNs end_ns);
