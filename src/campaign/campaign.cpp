@@ -6,7 +6,6 @@
 
 #include "campaign/campaign_report.h"
 #include "campaign/shrinker.h"
-#include "campaign/work_directory.h"
 #include "core/error.h"
 #include "core/parallel_tasks.h"
 #include "history/run_origin.h"
@@ -99,16 +98,14 @@ std::vector<int> order_last_runs(const CampaignOptions& options) {
   return indices;
 }
 
-void run_schedules(const CampaignOptions& options, const WorkDirectory& work_directory, CampaignResult& result) {
+void run_schedules(const CampaignOptions& options, CampaignResult& result) {
   IsolatedTasks tasks{options.run_count, options.job_count, options.timeout_s};
   tasks.run_task = [&](int index, const Heartbeat& send_heartbeat) {
     const int run_index = options.first_run_index + index;
-    return run_schedule(generate_schedule(options.seed, run_index, options.overrides),
-                        work_directory.get_run_directory(run_index), options.create_node, send_heartbeat);
+    return run_schedule(generate_schedule(options.seed, run_index, options.overrides), options.create_node,
+                        send_heartbeat);
   };
   tasks.on_result = [&](int index, const TaskResult& task_result) {
-    // A run that crashed has left its directory.
-    remove_all(work_directory.get_run_directory(options.first_run_index + index));
     add_outcome(options, options.first_run_index + index, decode_outcome(task_result), result);
   };
   tasks.on_poll = [&, reported_count = 0](int finished_count) mutable {
@@ -123,15 +120,14 @@ void run_schedules(const CampaignOptions& options, const WorkDirectory& work_dir
   run_isolated_tasks(tasks);
 }
 
-FailingScenario shrink_failure(const CampaignOptions& options, const WorkDirectory& work_directory,
-                               const CampaignFailure& failure, const Heartbeat& send_heartbeat) {
+FailingScenario shrink_failure(const CampaignOptions& options, const CampaignFailure& failure,
+                               const Heartbeat& send_heartbeat) {
   const CampaignSchedule schedule = generate_schedule(options.seed, failure.run_index, options.overrides);
   const auto find_defect = [&](const Scenario& candidate) {
     std::optional<RunDefect> found;
     IsolatedTasks tasks{.timeout_s = options.timeout_s, .on_poll = [&](int) { send_heartbeat(); }};
     tasks.run_task = [&](int, const Heartbeat& send_run_heartbeat) {
-      return run_schedule({candidate, schedule.is_within_premise}, work_directory.get_run_directory(failure.run_index),
-                          options.create_node, send_run_heartbeat);
+      return run_schedule({candidate, schedule.is_within_premise}, options.create_node, send_run_heartbeat);
     };
     tasks.on_result = [&](int, const TaskResult& task_result) {
       for (const RunOutcome outcome = decode_outcome(task_result); const RunDefect& defect : outcome.defects) {
@@ -145,17 +141,15 @@ FailingScenario shrink_failure(const CampaignOptions& options, const WorkDirecto
                          failure.defect.cause == "hang" ? kMaxHangShrinkTestCount : kMaxShrinkTestCount);
 }
 
-void shrink_failures(const CampaignOptions& options, const WorkDirectory& work_directory,
-                     std::vector<CampaignFailure>& failures) {
+void shrink_failures(const CampaignOptions& options, std::vector<CampaignFailure>& failures) {
   IsolatedTasks tasks{static_cast<int>(failures.size()), options.job_count, options.timeout_s};
   tasks.run_task = [&](int index, const Heartbeat& send_heartbeat) {
-    const auto [scenario, defect] = shrink_failure(options, work_directory, failures[index], send_heartbeat);
+    const auto [scenario, defect] = shrink_failure(options, failures[index], send_heartbeat);
     return nlohmann::json::array({format_scenario(scenario), defect.message, scenario.events.size()})
         .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
   };
   tasks.on_result = [&](int index, const TaskResult& task_result) {
     CampaignFailure& failure = failures[index];
-    remove_all(work_directory.get_run_directory(failure.run_index));
     if (task_result.status == TaskStatus::kCompleted) {
       const nlohmann::json shrunk = nlohmann::json::parse(task_result.text);
       failure.defect.message = shrunk[1];
@@ -181,13 +175,12 @@ std::int64_t CampaignResult::get_count(const std::string& table, const std::stri
 CampaignResult run_campaign(const CampaignOptions& options) {
   validate_overrides(options);
   const FileDescriptor lock = claim_output_directory(options);
-  const WorkDirectory work_directory(options.output_directory, std::min(options.job_count, options.run_count));
   CampaignResult result;
   const nlohmann::json origin = make_run_origin("");
   const auto start_time = std::chrono::steady_clock::now();
-  run_schedules(options, work_directory, result);
+  run_schedules(options, result);
   result.run_wall_s = std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
-  shrink_failures(options, work_directory, result.failures);
+  shrink_failures(options, result.failures);
   replace_file(options.output_directory / "campaign.html", format_campaign_html(options, result, origin));
   replace_file(options.output_directory / "campaign.json", format_campaign_json(options, result));
   return result;

@@ -61,8 +61,7 @@ bool has_exceeded_premise(const UnitAssessment& unit) {
 
 }  // namespace
 
-std::map<std::string, CountTable> measure_coverage(const CampaignSchedule& schedule,
-                                                   const std::filesystem::path& run_directory,
+std::map<std::string, CountTable> measure_coverage(const CampaignSchedule& schedule, const StoredRun& run,
                                                    const CheckResult& result) {
   std::map<std::string, CountTable> tables;
   const CheckMetrics& metrics = result.metrics;
@@ -87,7 +86,6 @@ std::map<std::string, CountTable> measure_coverage(const CampaignSchedule& sched
   for (const Promise promise : kPromises)
     tables["checks"][std::string(get_name(promise))] = result.get_promise(promise).check_count;
 
-  const StoredRun run(run_directory);
   const std::vector<EventSpan> spans = read_event_spans(run);
   for (const EventSpan& span : spans) {
     const std::string type_name(get_name(span.event->type));

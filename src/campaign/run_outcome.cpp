@@ -6,7 +6,7 @@
 
 #include "campaign/coverage.h"
 #include "campaign/machine_symptoms.h"
-#include "simulator/runner/runner.h"
+#include "simulator/runner/memory_run.h"
 
 namespace peerex {
 
@@ -72,9 +72,9 @@ std::map<std::string, double> get_maxima(const CheckMetrics& metrics) {
 
 }  // namespace
 
-std::string run_schedule(const CampaignSchedule& schedule, const std::filesystem::path& run_directory,
-                         const NodeFactory& create_node, const Heartbeat& send_heartbeat) {
-  RunOptions options{.output_directory = run_directory, .existing_run = ExistingRun::kReplace};
+std::string run_schedule(const CampaignSchedule& schedule, const NodeFactory& create_node,
+                         const Heartbeat& send_heartbeat) {
+  RunOptions options;
   options.create_node = create_node;
   std::string exceeded_bound;
   options.on_warning = [&](const std::string& line) {
@@ -83,17 +83,17 @@ std::string run_schedule(const CampaignSchedule& schedule, const std::filesystem
   options.simulation.on_cycle = [&, cycle_count = 0](SimulationControl&) mutable {
     if (++cycle_count % kHeartbeatCycleCount == 0) send_heartbeat();
   };
-  const CheckResult result = run_scenario(schedule.scenario, options);
+  const MemoryRun run(schedule.scenario, options);
+  const CheckResult& result = run.get_result();
 
   RunOutcome outcome{find_defects(result, schedule)};
   if (!exceeded_bound.empty()) outcome.defects.push_back({"bound_exceeded", exceeded_bound});
   if (result.verdict != Verdict::kNoVerdict) {
-    outcome.counts = measure_coverage(schedule, run_directory, result);
-    compare_with_traces(StoredRun(run_directory), result, outcome);
+    outcome.counts = measure_coverage(schedule, run.get_stored_run(), result);
+    compare_with_traces(run.get_stored_run(), result, outcome);
   }
   if (schedule.is_within_premise && schedule.is_plant_healthy && outcome.defects.empty())
     outcome.maxima = get_maxima(result.metrics);
-  remove_all(run_directory);
   return nlohmann::json(outcome).dump();
 }
 

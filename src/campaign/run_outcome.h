@@ -29,9 +29,9 @@ struct RunOutcome {
   std::map<std::string, double> maxima;
 };
 
-/// Runs and checks `schedule` in `run_directory`, which it then deletes. Returns the serialised RunOutcome.
-[[nodiscard]] std::string run_schedule(const CampaignSchedule& schedule, const std::filesystem::path& run_directory,
-                                       const NodeFactory& create_node, const Heartbeat& send_heartbeat);
+/// Runs and checks `schedule`. Returns the serialised RunOutcome.
+[[nodiscard]] std::string run_schedule(const CampaignSchedule& schedule, const NodeFactory& create_node,
+                                       const Heartbeat& send_heartbeat);
 
 /// Returns the outcome of a task that called run_schedule(). A crash or a timeout is its only defect.
 [[nodiscard]] RunOutcome decode_outcome(const TaskResult& result);

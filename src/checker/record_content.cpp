@@ -51,7 +51,7 @@ std::optional<std::string> RecordContent::find_copy_defect(const std::string& ba
                        to_ms(capture_.start_ns), to_ms(capture_.end_ns));
   }
   if (blocks_.empty()) return "the sensor did not sample all of it";
-  return find_record_defect(evidence_.station.run.get_directory() / base_path,
+  return find_record_defect(evidence_.station.run, base_path,
                             {.sensor_name = evidence_.get_node_name(report_.sensor),
                              .sample_rate_hz = sample_rate_hz,
                              .frequency_hz = evidence_.station.plant.frequency_hz,

@@ -1,16 +1,13 @@
 #include "checker/record_file.h"
 
-#include <fcntl.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <charconv>
 #include <chrono>
 #include <vector>
 
 #include "core/error.h"
-#include "core/file.h"
 #include "core/waveform_channels.h"
+#include "history/stored_run.h"
 
 namespace peerex {
 namespace {
@@ -92,7 +89,7 @@ std::optional<std::string> find_configuration_defect(std::span<const std::string
   return std::nullopt;
 }
 
-std::optional<std::string> find_data_defect(const FileDescriptor& file, std::span<const WaveformChecksum> blocks,
+std::optional<std::string> find_data_defect(const RunFile& file, std::span<const WaveformChecksum> blocks,
                                             double ticks_per_sample) {
   thread_local std::vector<DataRow> rows(kBlocksPerRead * kMaxWaveformSamplesPerCycle);
   std::uint32_t sample_index = 0;
@@ -101,10 +98,11 @@ std::optional<std::string> find_data_defect(const FileDescriptor& file, std::spa
     blocks = blocks.subspan(batch.size());
     std::size_t byte_count = 0;
     for (const WaveformChecksum& block : batch) byte_count += block.sample_count * sizeof(DataRow);
-    if (read(file.get(), rows.data(), byte_count) != static_cast<ssize_t>(byte_count))
-      return "the .dat file cannot be read";
+    const std::optional<ByteView> bytes =
+        file.read_range(sample_index * sizeof(DataRow), std::as_writable_bytes(std::span(rows)).first(byte_count));
+    if (!bytes) return "the .dat file cannot be read";
 
-    const DataRow* row = rows.data();
+    const auto* row = reinterpret_cast<const DataRow*>(bytes->data());
     for (const WaveformChecksum& block : batch) {
       std::array<WaveformSample, kMaxWaveformSamplesPerCycle> samples;
       bool has_valid_headers = true;
@@ -125,26 +123,29 @@ std::optional<std::string> find_data_defect(const FileDescriptor& file, std::spa
 
 }  // namespace
 
-std::optional<std::string> find_record_defect(const std::filesystem::path& base_path, const ExpectedRecord& expected) {
+std::optional<std::string> find_record_defect(const StoredRun& run, const std::string& base_path,
+                                              const ExpectedRecord& expected) {
   std::uint64_t sample_count = 0;
   for (const WaveformChecksum& block : expected.blocks) {
     if (block.sample_count > kMaxWaveformSamplesPerCycle)
       return fmt::format("a block has {} samples", block.sample_count);
     sample_count += block.sample_count;
   }
-  const std::string configuration_path = base_path.string() + ".cfg";
-  const std::string data_path = base_path.string() + ".dat";
-  std::error_code error;
-  if (std::filesystem::file_size(configuration_path, error) > kMaxConfigurationBytes) {
+  const std::optional<RunFile> configuration_file = run.open_node_file(base_path + ".cfg");
+  const std::optional<RunFile> data_file = run.open_node_file(base_path + ".dat");
+  if (!configuration_file || configuration_file->get_size() > kMaxConfigurationBytes) {
     return fmt::format("the .cfg file is missing or has more than {} bytes", kMaxConfigurationBytes);
   }
-  if (std::filesystem::file_size(data_path, error) != sample_count * sizeof(DataRow)) {
+  if (!data_file || data_file->get_size() != sample_count * sizeof(DataRow)) {
     return fmt::format("the .dat file is missing or does not have {} bytes", sample_count * sizeof(DataRow));
   }
-  const std::string configuration = read_file(configuration_path);
-  const std::vector<std::string_view> lines = split_text(configuration, "\r\n");
+  std::vector<std::byte> buffer(configuration_file->get_size());
+  const std::optional<ByteView> configuration = configuration_file->read_range(0, buffer);
+  if (!configuration) return "the .cfg file cannot be read";
+  const std::vector<std::string_view> lines =
+      split_text({reinterpret_cast<const char*>(configuration->data()), configuration->size()}, "\r\n");
   if (auto defect = find_configuration_defect(lines, expected, sample_count)) return defect;
-  return find_data_defect(open_file(data_path, O_RDONLY), expected.blocks, 1e6 / expected.sample_rate_hz);
+  return find_data_defect(*data_file, expected.blocks, 1e6 / expected.sample_rate_hz);
 }
 
 }  // namespace peerex

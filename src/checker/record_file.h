@@ -1,6 +1,5 @@
 #pragma once
 
-#include <filesystem>
 #include <optional>
 #include <span>
 #include <string>
@@ -8,6 +7,8 @@
 #include "history/rows.h"
 
 namespace peerex {
+
+class StoredRun;
 
 /// A large cycle number times the length of a cycle exceeds 64 bits.
 __extension__ using WideTimeNs = __int128;
@@ -26,7 +27,7 @@ struct ExpectedRecord {
 
 /// Reads the COMTRADE 2013 files `base_path`.cfg and .dat, and returns the first way in which they differ from
 /// `expected`, or nullopt. It shares no code with the archive that wrote them.
-[[nodiscard]] std::optional<std::string> find_record_defect(const std::filesystem::path& base_path,
+[[nodiscard]] std::optional<std::string> find_record_defect(const StoredRun& run, const std::string& base_path,
                                                             const ExpectedRecord& expected);
 
 }  // namespace peerex

@@ -134,16 +134,14 @@ class RecordChecker {
       if (copy == nullptr) continue;
 
       const std::string directory = fmt::format("nodes/{}", evidence_.get_node_name(archive));
-      if (exists(get_unavailable_notice_path(station_.run.get_directory() / directory))) {
+      if (station_.run.open_node_file(get_unavailable_notice_path(directory))) {
         has_unavailable_copy = true;
         continue;
       }
       log_.add_checks(1);
       const std::string path =
           fmt::format("{}/{}", directory, get_record_path(station_.layout, record.sensor, record.trigger_cycle));
-      const auto has_file = [&](const char* extension) {
-        return exists(station_.run.get_directory() / (path + extension));
-      };
+      const auto has_file = [&](const char* extension) { return station_.run.open_node_file(path + extension); };
       // The newer records for which retention deleted the files can follow the window.
       const bool may_have_expired = station_.run.has_later_rows() && station_.plant.recorder.retention_count > 0;
       if ((record.is_expired || may_have_expired) && !(has_file(".cfg") && has_file(".dat"))) continue;

@@ -85,6 +85,7 @@ void HistoryReader::verify_segment(std::size_t segment_index, int job_count) con
 }
 
 std::string HistoryReader::get_segment_path(std::size_t segment_index) const {
+  if (memory_ != nullptr) return "the history in memory";
   return (directory_ / segments_[segment_index].file_name).string();
 }
 
@@ -130,6 +131,11 @@ ByteView HistoryReader::read_block(const FileDescriptor& file, std::size_t segme
 
 BlockCursor::BlockCursor(const HistoryReader& reader, StreamId stream, TimeInterval window)
     : reader_(&reader), stream_(stream), window_(window) {
+  if (reader.memory_ != nullptr) {
+    const std::span blocks = reader.memory_->get_blocks(stream);
+    const auto reaches_window = [&](const auto& block) { return block.last_time_ns >= window.start_ns; };
+    memory_blocks_ = {std::ranges::find_if(blocks, reaches_window), blocks.end()};
+  }
   if (const auto found = reader.stream_ranges_.find(stream); found != reader.stream_ranges_.end()) {
     const auto reaches_window = [&](const auto& range) { return range.last_time_ns >= window.start_ns; };
     remaining_ranges_ = {std::ranges::find_if(found->second, reaches_window), found->second.end()};
@@ -137,6 +143,8 @@ BlockCursor::BlockCursor(const HistoryReader& reader, StreamId stream, TimeInter
 }
 
 std::size_t BlockCursor::find_next_block() {
+  if (next_entry_ < memory_blocks_.size() && memory_blocks_[next_entry_].first_time_ns < window_.end_ns)
+    return memory_blocks_[next_entry_++].row_count;
   while (next_entry_ < entries_.size() || !remaining_ranges_.empty()) {
     if (next_entry_ == entries_.size()) {
       range_ = remaining_ranges_.front();
@@ -154,14 +162,19 @@ std::size_t BlockCursor::find_next_block() {
   return 0;
 }
 
-std::pair<std::size_t, std::size_t> BlockCursor::read_rows(std::span<std::byte> rows) {
+void BlockCursor::decode_rows(std::span<std::byte> rows) const {
+  if (!memory_blocks_.empty()) return memory_blocks_[next_entry_ - 1].read_rows(rows);
   const BlockEntry& entry = entries_[next_entry_ - 1];
-  const std::size_t row_size = get_row_size(stream_);
   if (!decode_block(reader_->read_block(*file_, range_.segment_index, range_.first_entry + next_entry_ - 1, entry),
-                    row_size, rows)) {
+                    get_row_size(stream_), rows)) {
     throw EvidenceError("{}: the block at offset {} does not decode to {} rows",
                         reader_->get_segment_path(range_.segment_index), entry.offset, entry.row_count);
   }
+}
+
+std::pair<std::size_t, std::size_t> BlockCursor::read_rows(std::span<std::byte> rows) {
+  decode_rows(rows);
+  const std::size_t row_size = get_row_size(stream_);
   std::size_t first_index = 0;
   std::size_t end_index = 0;
   TimeNs previous_ns = last_time_ns_;

@@ -8,6 +8,7 @@
 
 #include "history/block_codec.h"
 #include "history/evidence_error.h"
+#include "history/memory_history.h"
 #include "history/recovery.h"
 #include "history/time_interval.h"
 
@@ -21,6 +22,8 @@ class HistoryReader {
   HistoryReader(std::filesystem::path directory, std::vector<SegmentInfo> segments,
                 int format_version = kHistoryFormatVersion);
   HistoryReader(RecoveredHistory history, std::filesystem::path directory);
+  /// `memory` outlives the reader, which then has no segments.
+  explicit HistoryReader(const MemoryHistory& memory) : memory_(&memory) {}
 
   [[nodiscard]] int get_format_version() const { return format_version_; }
   [[nodiscard]] std::size_t get_segment_count() const { return segments_.size(); }
@@ -48,6 +51,7 @@ class HistoryReader {
   ByteView read_block(const FileDescriptor& file, std::size_t segment_index, std::size_t entry_index,
                       const BlockEntry& entry) const;
 
+  const MemoryHistory* memory_ = nullptr;
   std::filesystem::path directory_;
   std::vector<SegmentInfo> segments_;
   int format_version_ = kHistoryFormatVersion;
@@ -72,6 +76,8 @@ class BlockCursor {
   [[nodiscard]] std::pair<std::size_t, std::size_t> read_rows(std::span<std::byte> rows);
 
  private:
+  void decode_rows(std::span<std::byte> rows) const;
+
   const HistoryReader* reader_;
   StreamId stream_;
   TimeInterval window_;
@@ -79,6 +85,8 @@ class BlockCursor {
   HistoryReader::IndexRange range_;
   std::shared_ptr<const FileDescriptor> file_;
   std::vector<BlockEntry> entries_;
+  /// Replaces the ranges and entries if the history is in memory.
+  std::span<const MemoryHistory::Block> memory_blocks_;
   std::size_t next_entry_ = 0;
   TimeNs last_time_ns_ = 0;
 };

@@ -50,10 +50,18 @@ RowBuffers::RowBuffers(std::size_t stream_count, const std::filesystem::path& pa
     madvise(memory_ + offset + kSmallPageBytes, spare_offset_ - kSmallPageBytes, MADV_HUGEPAGE);
 }
 
-RowBuffers::~RowBuffers() { munmap(memory_, size_); }
+RowBuffers::~RowBuffers() {
+  if (memory_ != nullptr) munmap(memory_, size_);
+}
+
+RowBufferHeader* RowBuffers::allocate_heap_buffer(std::size_t size) {
+  std::byte* const buffer = heap_buffers_.emplace_back(std::make_unique_for_overwrite<std::byte[]>(size)).get();
+  return new (buffer) RowBufferHeader{kRecoveryFormatVersion};
+}
 
 RowBufferHeader* RowBuffers::allocate_buffer(std::size_t row_size) {
   const std::size_t size = RowBufferHeader::get_buffer_size(row_size);
+  if (memory_ == nullptr) return allocate_heap_buffer(size);
   if (has_file()) {
     // A write reports a full disk as an error, whereas a store to a hole would raise SIGBUS.
     try {
@@ -62,7 +70,7 @@ RowBufferHeader* RowBuffers::allocate_buffer(std::size_t row_size) {
       write_at(file_, used_bytes_, get_bytes(RowBufferHeader{}));
     } catch (const std::system_error&) {
       std::ignore = ftruncate(file_.get(), static_cast<off_t>(used_bytes_));
-      return new (heap_buffers_.emplace_back(size).data()) RowBufferHeader{kRecoveryFormatVersion};
+      return allocate_heap_buffer(size);
     }
   }
   const std::size_t offset = std::exchange(used_bytes_, used_bytes_ + size);
@@ -81,7 +89,7 @@ RowBuffers::Lane RowBuffers::allocate_lane(StreamId stream) {
   std::byte* const rows = reinterpret_cast<std::byte*>(header + 1) + header->stream_count++ * get_row_size(stream);
   std::atomic_signal_fence(std::memory_order_release);
   if (used_bytes_ > 0) reinterpret_cast<RowBufferHeader*>(memory_)->initialised_size = used_bytes_;
-  return {rows, has_file() ? nullptr : rows + spare_offset_, header->streams[0]};
+  return {rows, has_file() || memory_ == nullptr ? nullptr : rows + spare_offset_, header->streams[0]};
 }
 
 void RowBuffers::mark_unused(std::span<std::byte> lane, std::size_t row_size) const {

@@ -14,6 +14,8 @@ class RowBuffers {
  public:
   /// Unless `path` is empty, the buffers are a mapping of that file, which is locked while they exist.
   RowBuffers(std::size_t stream_count, const std::filesystem::path& path);
+  /// The buffers are on the heap, whose pages the next run can reuse, and have no spare rows.
+  RowBuffers() = default;
   RowBuffers(const RowBuffers&) = delete;
   RowBuffers& operator=(const RowBuffers&) = delete;
   ~RowBuffers();
@@ -21,7 +23,7 @@ class RowBuffers {
   struct Lane {
     /// Memory for kMaxBlockRowCount rows, each kBufferLaneCount rows after the preceding one.
     std::byte* rows;
-    /// As much again, or nullptr if the buffers are in a file.
+    /// As much again, or nullptr if the buffers are in a file or on the heap.
     std::byte* spare_rows;
     /// The stream in the first lane of the same buffer.
     StreamId first_stream;
@@ -35,16 +37,17 @@ class RowBuffers {
 
  private:
   [[nodiscard]] RowBufferHeader* allocate_buffer(std::size_t row_size);
+  [[nodiscard]] RowBufferHeader* allocate_heap_buffer(std::size_t size);
 
   FileDescriptor file_;
   /// The spare rows lie apart, so that their huge pages stay untouched in a run without a flush thread.
-  std::size_t spare_offset_;
-  std::size_t size_;
+  std::size_t spare_offset_ = 0;
+  std::size_t size_ = 0;
   std::byte* memory_ = nullptr;
   std::mutex mutex_;
   std::size_t used_bytes_ = 0;
-  /// The buffers for which the disk had no space. A kill loses their rows.
-  std::vector<std::vector<std::byte>> heap_buffers_;
+  /// With a file, the buffers for which the disk had no space. A kill loses their rows.
+  std::vector<std::unique_ptr<std::byte[]>> heap_buffers_;
   std::map<std::thread::id, std::size_t> thread_indices_;
   /// The newest buffer of each thread index and row type.
   std::map<std::pair<std::size_t, std::size_t>, RowBufferHeader*> open_buffers_;

@@ -43,7 +43,7 @@ BlockEntry describe_block(StreamId stream, ByteView rows, ByteView block) {
 
 SegmentWriter::SegmentWriter(std::filesystem::path directory, HistoryOptions options)
     : directory_(std::move(directory)), options_(options) {
-  std::filesystem::create_directories(directory_);
+  if (options.memory == nullptr) std::filesystem::create_directories(directory_);
 }
 
 void SegmentWriter::write_block(BlockEntry entry, ByteView block) {

@@ -58,6 +58,23 @@ StoredRun::StoredRun(std::filesystem::path run_directory, RecoveredHistory histo
   parse_event_files(event_files);
 }
 
+StoredRun::StoredRun(Scenario scenario, TimeNs duration_ns, const MemoryHistory& history, const HistoryDigest& digest,
+                     FileFinder find_file)
+    : is_recovered_(false),
+      manifest_(std::make_unique<HistoryManifest>(
+          HistoryManifest{.run = {"inprocess", "plant", duration_ns, 1}, .content = {.digest = digest}})),
+      scenario_(std::move(scenario)),
+      event_ranges_{{0, {0, scenario_.events.size()}}},
+      window_{0, duration_ns},
+      history_(std::make_unique<HistoryReader>(history)),
+      find_file_(std::move(find_file)) {}
+
+std::optional<RunFile> StoredRun::open_node_file(const std::filesystem::path& path) const {
+  if (!find_file_) return RunFile::open_path(directory_ / path);
+  const std::optional<ByteView> content = find_file_(path.native());
+  return content ? std::optional(RunFile(*content)) : std::nullopt;
+}
+
 void StoredRun::parse_event_files(const EventFileTexts& texts) {
   for (const auto& [first_index, text] : texts) {
     const std::size_t offset = scenario_.events.size();

@@ -8,25 +8,34 @@
 #include "history/event_files.h"
 #include "history/reader.h"
 #include "history/run_details.h"
+#include "history/run_file.h"
 
 namespace peerex {
 
+struct HistoryDigest;
 struct HistoryManifest;
 
 /// What to do with the recoverable history of a run that was killed.
 enum class UnfinishedRun : std::uint8_t { kRefuse, kRecover };
 
-/// A finished run whose manifest, scenario and segment indices match their checksums, a recovered run, or a snapshot
-/// of a running plant.
+/// A finished run whose manifest, scenario and segment indices match their checksums, a recovered run, a snapshot
+/// of a running plant, or a run in memory.
 class StoredRun {
  public:
   /// Throws EvidenceError.
   explicit StoredRun(const std::filesystem::path& run_directory, UnfinishedRun policy = UnfinishedRun::kRefuse);
   /// A snapshot has no digest or details. Its window is `history.window`.
   StoredRun(std::filesystem::path run_directory, RecoveredHistory history, const EventFileTexts& event_files);
+  /// Returns the content of a node's file, by its path relative to a run directory.
+  using FileFinder = std::function<std::optional<ByteView>(std::string_view path)>;
+  /// A run in memory has no directory and no details. `history` and the files outlive it.
+  StoredRun(Scenario scenario, TimeNs duration_ns, const MemoryHistory& history, const HistoryDigest& digest,
+            FileFinder find_file);
   ~StoredRun();
 
   [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
+  /// `path` is relative to the run directory. Returns nullopt if the file does not exist.
+  [[nodiscard]] std::optional<RunFile> open_node_file(const std::filesystem::path& path) const;
   /// A recovered run has rows and a scenario, but no digest or details, and supports no verdict.
   [[nodiscard]] bool is_recovered() const { return is_recovered_; }
   /// For each damaged file of a recovered run, a message with its path, the cause and what is missing.
@@ -75,6 +84,8 @@ class StoredRun {
   std::map<std::uint32_t, EventRange> event_ranges_;
   TimeInterval window_;
   std::unique_ptr<const HistoryReader> history_;
+  /// Set for a run in memory.
+  FileFinder find_file_;
 };
 
 }  // namespace peerex

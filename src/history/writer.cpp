@@ -11,6 +11,7 @@
 #include "history/block_codec.h"
 #include "history/event_files.h"
 #include "history/manifest.h"
+#include "history/memory_history.h"
 #include "history/recovery.h"
 #include "history/row_buffers.h"
 #include "history/run_details.h"
@@ -49,7 +50,10 @@ class HistoryWriter::Implementation {
   Implementation(const std::filesystem::path& run_directory, std::size_t stream_count, const HistoryOptions& options)
       : run_directory_(run_directory),
         segments_(get_history_directory(run_directory), options),
-        buffers_(stream_count, options.is_recoverable ? get_row_buffer_path(run_directory) : ""),
+        memory_(options.memory),
+        buffers_(memory_ != nullptr
+                     ? RowBuffers()
+                     : RowBuffers(stream_count, options.is_recoverable ? get_row_buffer_path(run_directory) : "")),
         streams_(stream_count) {
     if (options.is_recoverable) restart_event_segments();
   }
@@ -84,7 +88,7 @@ class HistoryWriter::Implementation {
     for (std::unique_ptr<Stream>& stream : streams_) {
       if (stream) content.digest.add(std::exchange(stream, nullptr)->hasher.get_digest());
     }
-    write_blocks(segments_, kEventStream, event_rows_);
+    store_rows(kEventStream, event_rows_);
     content.segments = segments_.finish();
     content.retained_from_ns = segments_.get_retention_state().retained_from_ns;
     return content;
@@ -157,9 +161,14 @@ class HistoryWriter::Implementation {
       event_rows_.insert(event_rows_.end(), rows.begin(), rows.end());
       if (event_segments_) write_blocks(*event_segments_, stream, rows);
     } else {
-      write_blocks(segments_, stream, rows);
+      store_rows(stream, rows);
     }
     buffers_.mark_unused(lane, get_row_size(stream));
+  }
+
+  void store_rows(StreamId stream, ByteView rows) {
+    if (memory_ != nullptr) return memory_->add_rows(stream, rows);
+    write_blocks(segments_, stream, rows);
   }
 
   static void write_blocks(auto& segments, StreamId stream, ByteView remaining_rows) {
@@ -176,6 +185,7 @@ class HistoryWriter::Implementation {
   SegmentWriter segments_;
   /// A copy of event_rows_ for recovery.
   std::optional<SegmentWriter> event_segments_;
+  MemoryHistory* memory_;
   RowBuffers buffers_;
   std::vector<std::unique_ptr<Stream>> streams_;
   /// Written last, out of the reach of retention: a fault that began before the retained window can still be active.
@@ -214,6 +224,10 @@ void HistoryWriter::remove_event_rows(const std::function<bool(std::uint32_t)>& 
 }
 
 const std::string& HistoryWriter::get_write_error() const { return implementation_->get_segments().get_write_error(); }
+
+HistoryDigest HistoryWriter::finish_in_memory(int job_count) {
+  return implementation_->finish_streams(*this, job_count).digest;
+}
 
 std::string HistoryWriter::finish(RunInfo info, int job_count) {
   const std::filesystem::path& run_directory = implementation_->get_run_directory();

@@ -15,6 +15,8 @@
 
 namespace peerex {
 
+class MemoryHistory;
+struct HistoryDigest;
 struct RecoveredHistory;
 struct RunInfo;
 
@@ -28,6 +30,8 @@ struct HistoryOptions {
   /// a scenario can be run again. Turn it on for a run that cannot (journal/killed-run-history.md).
   /// Rows that the disk refuses then stay in memory, and only finish() throws.
   bool is_recoverable = false;
+  /// If set, it receives the rows, no file is written, and the other options must have their defaults.
+  MemoryHistory* memory = nullptr;
 };
 
 struct RetentionState {
@@ -90,6 +94,8 @@ class HistoryWriter {
 
   /// Flushes every stream, writes the manifest and returns the digest. run_directory/replay.toml must be final.
   std::string finish(RunInfo info, int job_count = 1);
+  /// Replaces finish() if the history is in memory.
+  [[nodiscard]] HistoryDigest finish_in_memory(int job_count);
 
  private:
   struct Cursor {

@@ -19,20 +19,26 @@ std::size_t get_buffer_bytes(NodeRole role) { return role == NodeRole::kArchive 
 
 std::size_t get_request_capacity(NodeRole role) { return get_arena_bytes(role) / kArenaBytesPerRequest; }
 
+}  // namespace
+
+std::uint32_t DiskQueue::count_completed_requests(TimeNs time_ns) const {
+  std::uint32_t count = counters->retired_count;
+  while (count != counters->submitted_count && get_request(count).completion_ns <= time_ns) ++count;
+  return count;
+}
+
 std::size_t get_queue_bytes(NodeRole role) {
   return sizeof(DiskCounters) + get_request_capacity(role) * sizeof(QueuedRequest) + get_arena_bytes(role) +
          get_buffer_bytes(role);
 }
 
-DiskQueue make_queue(const SharedMemory& memory, std::size_t offset, NodeRole role) {
-  const std::size_t buffer_offset = offset + get_queue_bytes(role) - get_buffer_bytes(role);
-  return {memory.get_pointer<DiskCounters>(offset),
-          {memory.get_pointer<QueuedRequest>(offset + sizeof(DiskCounters)), get_request_capacity(role)},
-          {memory.get_pointer<std::byte>(buffer_offset - get_arena_bytes(role)), get_arena_bytes(role)},
-          {memory.get_pointer<std::byte>(buffer_offset), get_buffer_bytes(role)}};
+DiskQueue make_disk_queue(std::byte* memory, NodeRole role) {
+  std::byte* const buffer = memory + get_queue_bytes(role) - get_buffer_bytes(role);
+  return {reinterpret_cast<DiskCounters*>(memory),
+          {reinterpret_cast<QueuedRequest*>(memory + sizeof(DiskCounters)), get_request_capacity(role)},
+          {buffer - get_arena_bytes(role), get_arena_bytes(role)},
+          {buffer, get_buffer_bytes(role)}};
 }
-
-}  // namespace
 
 DiskQueues::DiskQueues(const Layout& layout)
     : memory_(kHeaderBytes),
@@ -47,7 +53,7 @@ DiskQueues::DiskQueues(const Layout& layout)
     const SharedMemory& memory = queue_mappings_.emplace_back(size);
     std::size_t offset = 0;
     for (int node = first_node; node < node_count; node += kMappingCount) {
-      queues_[node] = make_queue(memory, offset, layout.get_role(node));
+      queues_[node] = make_disk_queue(memory.get_pointer<std::byte>(offset), layout.get_role(node));
       offset += get_queue_bytes(layout.get_role(node));
     }
   }

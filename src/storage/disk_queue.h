@@ -41,6 +41,9 @@ struct alignas(64) DiskCounters {
   std::atomic<std::uint32_t> retired_count;
   /// The buffer memory that the node has allocated. The DiskService populates it, which keeps page faults out of steps.
   std::atomic<std::uint32_t> allocated_buffer_bytes;
+
+  /// Prepares the queue for the node's next boot.
+  void reset_counts() { submitted_count = started_count = synced_count = retired_count = allocated_buffer_bytes = 0; }
 };
 
 /// A node notifies the DiskService each time it has allocated this much buffer memory.
@@ -72,7 +75,13 @@ struct DiskQueue {
   [[nodiscard]] std::span<std::byte> get_data(const QueuedRequest& request) const {
     return {arena.data() + request.data_offset, request.data_size};
   }
+  /// Returns the number of the first request that a power loss at `time_ns` undoes.
+  [[nodiscard]] std::uint32_t count_completed_requests(TimeNs time_ns) const;
 };
+
+[[nodiscard]] std::size_t get_queue_bytes(NodeRole role);
+/// `memory` has get_queue_bytes(role) bytes, which are zero.
+[[nodiscard]] DiskQueue make_disk_queue(std::byte* memory, NodeRole role);
 
 /// The storage queues of all nodes of a station. Like a disk controller's, they are in memory that outlives a node's
 /// process, so a SIGKILL at any instruction leaves them consistent. Create them before forking.

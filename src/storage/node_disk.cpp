@@ -103,18 +103,13 @@ void NodeDisk::populate_buffer_memory() {
 
 void NodeDisk::roll_back(TimeNs time_ns) {
   const std::lock_guard lock(mutex_);
-  DiskCounters& counters = *queue_.counters;
-  std::uint32_t kept_count = counters.retired_count;
-  while (kept_count != counters.submitted_count && queue_.get_request(kept_count).completion_ns <= time_ns) {
-    ++kept_count;
-  }
+  const std::uint32_t kept_count = queue_.count_completed_requests(time_ns);
   execute_until(kept_count);
   for (; !undo_log_.empty(); undo_log_.pop_back()) {
     if (!is_request_before(undo_log_.back().request_number, kept_count))
       catch_error([&] { restore_file(undo_log_.back()); });
   }
-  counters.submitted_count = counters.started_count = counters.synced_count = counters.retired_count = 0;
-  counters.allocated_buffer_bytes = 0;
+  queue_.counters->reset_counts();
 }
 
 void NodeDisk::execute_until(std::uint32_t end_number) {

@@ -4,6 +4,7 @@
 #include <boost/align/align_up.hpp>
 
 #include "core/prefetch.h"
+#include "storage/memory_disk.h"
 
 namespace peerex {
 namespace {
@@ -37,12 +38,21 @@ bool is_in_range(ByteView bytes, ByteView range) {
 }  // namespace
 
 NodeStorage::NodeStorage(const DiskQueues& queues, NodeId node, UnitId unit, TimeNs sync_time_ns, CompletionMode mode)
-    : queues_(queues),
+    : queues_(&queues),
       queue_(queues.get_queue(node)),
       sync_time_ns_(sync_time_ns),
       node_(node),
       unit_(unit),
       mode_(mode) {
+  completions_.reserve(queue_.requests.size());
+}
+
+NodeStorage::NodeStorage(MemoryDisk& disk, TimeNs sync_time_ns)
+    // Earlier runs have usually touched the arena's pages.
+    : touched_arena_bytes_(disk.get_queue().arena.size()),
+      memory_disk_(&disk),
+      queue_(disk.get_queue()),
+      sync_time_ns_(sync_time_ns) {
   completions_.reserve(queue_.requests.size());
 }
 
@@ -88,7 +98,7 @@ void* NodeStorage::allocate_buffer(std::size_t size) {
   const std::size_t offset = queue_.counters->allocated_buffer_bytes;
   if (size > queue_.buffer_memory.size() - offset) return nullptr;
   queue_.counters->allocated_buffer_bytes = boost::alignment::align_up(offset + size, kCacheLineBytes);
-  if (offset == 0 || offset % kBufferPopulationBytes + size >= kBufferPopulationBytes) queues_.notify_service(node_);
+  if (offset == 0 || offset % kBufferPopulationBytes + size >= kBufferPopulationBytes) notify_service();
   return queue_.buffer_memory.data() + offset;
 }
 
@@ -123,6 +133,7 @@ std::span<const StorageCompletion> NodeStorage::collect_completions() {
 }
 
 bool NodeStorage::wait_until_synced(std::uint32_t number) {
+  if (memory_disk_ != nullptr) memory_disk_->execute_until(number + 1);
   while (true) {
     const std::uint32_t synced_count = queue_.counters->synced_count;
     if (is_request_before(number, synced_count)) return true;
@@ -138,7 +149,7 @@ void NodeStorage::retire_delivered_requests() {
   }
   completions_.clear();
   queue_.counters->retired_count.store(retired_count_, std::memory_order_release);
-  if (has_removal) queues_.notify_service(node_);  // Frees the undo record, which holds the whole file.
+  if (has_removal) notify_service();  // Frees the undo record, which holds the whole file.
 }
 
 void NodeStorage::schedule_next_event() {
@@ -152,7 +163,11 @@ void NodeStorage::schedule_next_event() {
 void NodeStorage::start_requests() {
   start_ns_ = kNever;
   queue_.counters->started_count = submitted_count_;
-  queues_.notify_service(node_);
+  notify_service();
+}
+
+void NodeStorage::notify_service() const {
+  if (queues_ != nullptr) queues_->notify_service(node_);
 }
 
 }  // namespace peerex

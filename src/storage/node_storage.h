@@ -7,6 +7,8 @@
 
 namespace peerex {
 
+class MemoryDisk;
+
 /// What a step does if a request is due in plant time but its real sync has not finished.
 enum class CompletionMode : std::uint8_t {
   kBlocking,     ///< Waits, so that the run is deterministic.
@@ -19,6 +21,7 @@ class NodeStorage final : public StorageQueue {
  public:
   /// The node's queue must be new, or reset by DiskService::cut_power().
   NodeStorage(const DiskQueues& queues, NodeId node, UnitId unit, TimeNs sync_time_ns, CompletionMode mode);
+  NodeStorage(MemoryDisk& disk, TimeNs sync_time_ns);
 
   /// Returns the step's completions. They and `request` stay in use until end_step().
   [[nodiscard]] std::span<const StorageCompletion> begin_step(const StepRequest& request) {
@@ -47,6 +50,7 @@ class NodeStorage final : public StorageQueue {
   void retire_delivered_requests();
   void schedule_next_event();
   void start_requests();
+  void notify_service() const;
   [[nodiscard]] std::optional<std::uint32_t> allocate_arena(std::size_t size);
 
   const StepRequest* step_ = nullptr;
@@ -59,12 +63,14 @@ class NodeStorage final : public StorageQueue {
   std::size_t arena_end_ = 0;
   std::size_t touched_arena_bytes_ = 0;
   std::vector<StorageCompletion> completions_;
-  const DiskQueues& queues_;
+  /// Exactly one of these two is null.
+  const DiskQueues* queues_ = nullptr;
+  MemoryDisk* memory_disk_ = nullptr;
   const DiskQueue& queue_;
   TimeNs sync_time_ns_;
-  NodeId node_;
-  UnitId unit_;
-  CompletionMode mode_;
+  NodeId node_ = kNoNode;
+  UnitId unit_ = kNoUnit;
+  CompletionMode mode_ = CompletionMode::kBlocking;
 };
 
 }  // namespace peerex

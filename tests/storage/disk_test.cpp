@@ -10,6 +10,7 @@
 #include "executor/inprocess/inprocess_executor.h"
 #include "executor/inprocess/node_instance.h"
 #include "storage/disk_service.h"
+#include "storage/memory_disk.h"
 #include "tests/executor/support/executor_fixture.h"
 
 namespace peerex {
@@ -227,14 +228,49 @@ StorageRequest draw_request(Random& random, std::string& data) {
   return request;
 }
 
-TEST_F(Disk, MatchesAModelAcrossRandomRequestsAndCrashes) {
+/// The parameter selects a MemoryDisk.
+class EachDisk : public Disk, public testing::WithParamInterface<bool> {
+ protected:
+  EachDisk() {
+    if (!GetParam()) return;
+    HostEnvironment environment = fixture_.environment;
+    environment.memory_disks = {&memory_disk_};
+    executor_ = make_inprocess_executor(environment, fixture_.assignment);
+    executor_->start_node(kNode, 0);
+  }
+  ~EachDisk() override { executor_.reset(); }
+
+  [[nodiscard]] Files read_files() const {
+    if (!GetParam()) return fixture_.read_files(kNode);
+    Files files;
+    for (const StoredFile& file : memory_disk_.list_files())
+      files[file.path] = to_text(*memory_disk_.read_file(file.path));
+    return files;
+  }
+
+  MemoryDisk memory_disk_{fixture_.environment.plant.layout.get_role(kNode),
+                          fixture_.environment.get_initial_files(fixture_.environment.plant, kNode)};
+};
+
+INSTANTIATE_TEST_SUITE_P(InMemory, EachDisk, testing::Bool());
+
+TEST_P(EachDisk, AnEmptyDiskHasNoFilesAndAnOldOneTheInitialFiles) {
+  const Files initial_files = read_files();
+  run_step_at(0, {{.path = "new", .data = to_bytes("data")}});
+  restart_at(kSecond, DiskState::kEmpty);
+  EXPECT_THAT(read_files(), IsEmpty());
+  restart_at(kSecond, DiskState::kOld);
+  EXPECT_EQ(read_files(), initial_files);
+}
+
+TEST_P(EachDisk, MatchesAModelAcrossRandomRequestsAndCrashes) {
   struct Pending {
     TimeNs completion_ns;
     Result result;
     Files files;
   };
   Random random(1);
-  Files synced_files = fixture_.read_files(kNode);
+  Files synced_files = read_files();
   std::deque<Pending> pending;
   int refusal_count = 0;
   for (TimeNs time_ns = 0; time_ns < 600 * kMillisecond; time_ns += 500 * kMicrosecond) {
@@ -246,7 +282,7 @@ TEST_F(Disk, MatchesAModelAcrossRandomRequestsAndCrashes) {
     if (random.draw_bits() % 40 == 0) {
       restart_at(time_ns);
       pending.clear();
-      ASSERT_TRUE(fixture_.read_files(kNode) == synced_files) << time_ns;
+      ASSERT_TRUE(read_files() == synced_files) << time_ns;
       continue;
     }
     std::string data;

@@ -1,6 +1,5 @@
 """`peerex campaign` from outside."""
 
-import contextlib
 import json
 import signal
 from pathlib import Path
@@ -16,15 +15,6 @@ def read_campaign(directory):
 
 def list_children(process_id):
     return Path(f"/proc/{process_id}/task/{process_id}/children").read_text().split()
-
-
-def find_run_directory(process_id):
-    for child_id in list_children(process_id):
-        for descriptor in Path(f"/proc/{child_id}/fd").iterdir():
-            with contextlib.suppress(FileNotFoundError):
-                if (descriptor / "replay.toml").exists():
-                    return descriptor.readlink()
-    return None
 
 
 def test_seeded_campaign_covers_every_event_type_and_breaches_nothing():
@@ -77,13 +67,12 @@ def test_existing_files_are_not_overwritten():
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
-def test_interrupted_campaign_has_no_verdict_and_leaves_no_process_or_run_directory(signal_number):
+def test_interrupted_campaign_has_no_verdict_and_leaves_no_process(signal_number):
     arguments = ("campaign", "--runs", 2, "--jobs", 2, "--set", "duration_ms=100000", "--output", "out")
     with start_peerex(*arguments) as campaign:
-        run_directory = wait_until(lambda: find_run_directory(campaign.pid))
+        wait_until(lambda: len(list_children(campaign.pid)) == 2)
         child_ids = list_children(campaign.pid)
         campaign.send_signal(signal_number)
         wait_until(lambda: not any(map(is_process_alive, child_ids)))
-    assert not run_directory.parent.exists()
     assert read_campaign("out")["verdict"] == "no_verdict"
     run_peerex("campaign", "--runs", 1, "--output", "out", "--force")

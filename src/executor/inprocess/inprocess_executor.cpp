@@ -2,6 +2,7 @@
 
 #include "executor/inprocess/node_instance.h"
 #include "storage/disk_service.h"
+#include "storage/memory_disk.h"
 
 namespace peerex {
 namespace {
@@ -9,22 +10,28 @@ namespace {
 class InprocessExecutor final : public NodeExecutor {
  public:
   InprocessExecutor(const HostEnvironment& environment, const WorkerAssignment& assignment)
-      : environment_(environment),
-        queues_(environment.plant.layout),
-        disks_(environment, queues_),
-        slots_(environment.plant.layout.get_node_count()) {
+      : environment_(environment), slots_(environment.plant.layout.get_node_count()) {
+    if (environment.memory_disks.empty()) disks_.emplace(environment, queues_.emplace(environment.plant.layout));
     for (std::size_t index = 0; index < assignment.worker_cpus.size(); ++index) {
       outputs_.push_back(std::make_unique_for_overwrite<StepOutput>());
     }
   }
 
   void start_node(NodeId node, std::uint64_t incarnation) override {
-    slots_[node].host.emplace(environment_, queues_, node, incarnation);
+    if (disks_) {
+      slots_[node].host.emplace(environment_, *queues_, node, incarnation);
+    } else {
+      slots_[node].host.emplace(environment_, node, incarnation);
+    }
   }
 
   void crash_node(NodeId node, TimeNs time_ns, DiskState disk) override {
     slots_[node].host.reset();
-    disks_.cut_power(node, time_ns, disk);
+    if (disks_) {
+      disks_->cut_power(node, time_ns, disk);
+    } else {
+      environment_.memory_disks[node]->cut_power(time_ns, disk);
+    }
   }
 
   /// A node that gets no steps is paused.
@@ -46,7 +53,8 @@ class InprocessExecutor final : public NodeExecutor {
   }
 
   bool finish_run() override {
-    disks_.shut_down();
+    if (disks_) disks_->shut_down();
+    for (MemoryDisk* disk : environment_.memory_disks) disk->execute_until(disk->get_queue().counters->submitted_count);
     return true;
   }
 
@@ -59,8 +67,9 @@ class InprocessExecutor final : public NodeExecutor {
   };
 
   HostEnvironment environment_;
-  DiskQueues queues_;
-  DiskService disks_;
+  /// Absent if the disks are in memory.
+  std::optional<DiskQueues> queues_;
+  std::optional<DiskService> disks_;
   std::vector<Slot> slots_;
   std::vector<std::unique_ptr<StepOutput>> outputs_;
 };

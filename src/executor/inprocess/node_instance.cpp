@@ -2,6 +2,7 @@
 
 #include "config/schedule.h"
 #include "storage/data_directory.h"
+#include "storage/memory_disk.h"
 
 namespace peerex {
 namespace {
@@ -17,8 +18,18 @@ NodeInstance::NodeInstance(const HostEnvironment& environment, const DiskQueues&
                            std::uint64_t incarnation, CompletionMode mode)
     : steps_until_timed_(1 + node % kTimedStepInterval),
       storage_(queues, node, environment.plant.layout.get_unit(node), get_sync_time_ns(environment.plant, node), mode) {
-  const DataDirectory directory(environment, node);
-  node_ = environment.create_node({environment.plant, environment.flows, node, incarnation, directory, storage_});
+  boot_node(environment, node, incarnation, DataDirectory(environment, node));
+}
+
+NodeInstance::NodeInstance(const HostEnvironment& environment, NodeId node, std::uint64_t incarnation)
+    : steps_until_timed_(1 + node % kTimedStepInterval),
+      storage_(*environment.memory_disks[node], get_sync_time_ns(environment.plant, node)) {
+  boot_node(environment, node, incarnation, *environment.memory_disks[node]);
+}
+
+void NodeInstance::boot_node(const HostEnvironment& environment, NodeId node, std::uint64_t incarnation,
+                             const BootDisk& disk) {
+  node_ = environment.create_node({environment.plant, environment.flows, node, incarnation, disk, storage_});
   hot_size_ = node_->get_hot_size();
 }
 

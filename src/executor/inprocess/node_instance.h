@@ -17,6 +17,8 @@ class NodeInstance {
   /// Boots the node from its data directory. `queues` outlives the host.
   NodeInstance(const HostEnvironment& environment, const DiskQueues& queues, NodeId node, std::uint64_t incarnation,
                CompletionMode mode = CompletionMode::kBlocking);
+  /// Boots the node from its element of environment.memory_disks.
+  NodeInstance(const HostEnvironment& environment, NodeId node, std::uint64_t incarnation);
   NodeInstance(NodeInstance&&) = delete;
 
   void prefetch_node_start() const {
@@ -40,6 +42,7 @@ class NodeInstance {
   }
 
  private:
+  void boot_node(const HostEnvironment& environment, NodeId node, std::uint64_t incarnation, const BootDisk& disk);
   TimeNs run_timed_step(const StepInput& input, std::span<const StorageCompletion> completions, StepOutput& output);
 
   // What an ordinary step touches comes first.

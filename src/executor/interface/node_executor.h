@@ -14,6 +14,7 @@ namespace peerex {
 using InitialFiles = std::map<std::string, std::vector<std::byte>>;
 
 class DiskErrorLog;
+class MemoryDisk;
 
 /// What every node host of a run shares. The referenced objects outlive the hosts.
 struct HostEnvironment {
@@ -26,6 +27,8 @@ struct HostEnvironment {
   std::function<InitialFiles(const PlantConfig&, NodeId)> get_initial_files;
   /// Optional; receives the failures of the real disk.
   DiskErrorLog* disk_errors = nullptr;
+  /// Optional, for the runtime `inprocess`: each node's disk, in place of its directory.
+  std::vector<MemoryDisk*> memory_disks{};
 };
 
 /// The effect of the active disk_fault events on the storage requests of a step.

@@ -50,17 +50,27 @@ void NetworkMonitor::start_analysis() {
                          [this] { return analyze_network(plant_, flows_); });
 }
 
-void NetworkMonitor::attach_lans(SimulationControl& control) {
+void NetworkMonitor::apply_bound(SimulationControl& control) {
   if (!analysis_.get().is_accepted()) options_.on_warning(format_analysis_warning(analysis_.get()));
   // The emulator keeps time in whole nanoseconds, and the analysis does not.
   if (const double bound_us = analysis_.get().get_latency_bound_us(); bound_us != kUnbounded)
     control.set_control_latency_bound(from_us(bound_us) + kMicrosecond);
+}
+
+void NetworkMonitor::attach_lans(SimulationControl& control) {
+  apply_bound(control);
   tracer_.emplace(plant_, flows_, std::array{&control.get_lan(0), &control.get_lan(1)});
   for (LinkCapture& capture : captures_) capture.attach(control.get_lan(capture.get_lan()));
 }
 
 void NetworkMonitor::collect_events() {
   if (tracer_) tracer_->collect_events();
+}
+
+BoundCheck NetworkMonitor::check_lan(SimulationControl& control, LanId lan) const {
+  BoundCheck check = check_bounds(analysis_.get(), lan, control.get_lan(lan));
+  for (const std::string& violation : check.violations) options_.on_warning("bound exceeded: " + violation + "\n");
+  return check;
 }
 
 void NetworkMonitor::finish(SimulationControl& control, nlohmann::json& details) {
@@ -70,8 +80,7 @@ void NetworkMonitor::finish(SimulationControl& control, nlohmann::json& details)
   int violation_count = 0;
   for (std::size_t id = 0; id < kLanCount; ++id) {
     const Lan& lan = control.get_lan(id);
-    const BoundCheck check = check_bounds(analysis_.get(), id, lan);
-    for (const std::string& violation : check.violations) options_.on_warning("bound exceeded: " + violation + "\n");
+    const BoundCheck check = check_lan(control, id);
     violation_count += check.violation_count;
 
     nlohmann::json statistics = make_lan_statistics(lan);

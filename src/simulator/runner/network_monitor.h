@@ -21,11 +21,14 @@ class NetworkMonitor {
 
   /// Starts the delay analysis, on a thread of its own if the run has several jobs.
   void start_analysis();
-  /// Awaits the analysis, warns if it does not accept the plant, and gives its bound to the simulation. Starts the
-  /// captures and the tracing of control messages.
+  /// Awaits the analysis, warns if it does not accept the plant, and gives its bound to the simulation.
+  void apply_bound(SimulationControl& control);
+  /// Calls apply_bound(), and starts the captures and the tracing of control messages.
   void attach_lans(SimulationControl& control);
   /// Must be called regularly while no LAN advances, which bounds the memory of the tracing.
   void collect_events();
+  /// Warns of each measurement that is above its bound.
+  [[nodiscard]] BoundCheck check_lan(SimulationControl& control, LanId lan) const;
   /// Closes the captures, and adds the `network` statistics, their metrics and any `control_traces` to `details`.
   void finish(SimulationControl& control, nlohmann::json& details);
 

@@ -23,18 +23,6 @@ namespace {
 constexpr std::size_t kMinPipelinedWorkerCount = 5;
 constexpr Cycle kMaxInjectionDelayCycleCount = 4;
 
-/// journal/unit-scheduling.md has the measurements.
-SchedulingPolicy choose_policy(const RunOptions& options, std::size_t worker_count) {
-  // In one process a pair saves no wake-up, and several workers need the slack that it gives up.
-  if (options.runtime == Runtime::kInprocess) return {.pairs_steps = worker_count == 1};
-  SchedulingPolicy policy;
-  // With few workers every core is busy anyway, and long windows cost the least.
-  if (worker_count >= kMinPipelinedWorkerCount) policy.max_window_ns = 250 * kMicrosecond;
-  // A paced run would never sleep.
-  if (options.simulation.speed == 0) policy.max_spin_ns = 2 * kMillisecond;
-  return policy;
-}
-
 nlohmann::json describe_pacing(double speed, const DurationHistogram& lags) {
   return {{"speed", speed},
           {"lag_p50_us", to_us(lags.get_quantile(0.5))},
@@ -146,6 +134,18 @@ std::future<void> record_run(const Scenario& scenario, const FlowTable& flows, c
 }
 
 }  // namespace
+
+// journal/unit-scheduling.md has the measurements.
+SchedulingPolicy choose_policy(const RunOptions& options, std::size_t worker_count) {
+  // In one process a pair saves no wake-up, and several workers need the slack that it gives up.
+  if (options.runtime == Runtime::kInprocess) return {.pairs_steps = worker_count == 1};
+  SchedulingPolicy policy;
+  // With few workers every core is busy anyway, and long windows cost the least.
+  if (worker_count >= kMinPipelinedWorkerCount) policy.max_window_ns = 250 * kMicrosecond;
+  // A paced run would never sleep.
+  if (options.simulation.speed == 0) policy.max_spin_ns = 2 * kMillisecond;
+  return policy;
+}
 
 nlohmann::json describe_step_times(const PlantConfig& plant, std::span<const DurationHistogram> step_times) {
   nlohmann::json rows = nlohmann::json::array();

@@ -47,6 +47,9 @@ struct RunOptions {
   SimulationOptions simulation;
 };
 
+/// Returns the policy that suits the runtime and the number of workers.
+[[nodiscard]] SchedulingPolicy choose_policy(const RunOptions& options, std::size_t worker_count);
+
 /// Returns the `step_cpu` rows of report.json. `step_times` is indexed by NodeRole.
 [[nodiscard]] nlohmann::json describe_step_times(const PlantConfig& plant,
                                                  std::span<const DurationHistogram> step_times);

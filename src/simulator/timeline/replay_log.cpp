@@ -34,6 +34,7 @@ ReplayLog::ReplayLog(const std::filesystem::path& run_directory, const Scenario&
   if (!scenario_.initial_state.empty()) scenario_.initial_state = kInitialStateDirectory;
   add_file(0);
   files_.at(0).scripted_count = event_count_;
+  if (run_directory_.empty()) return;
   update_scenario_text();
   write_changes();
 }
@@ -99,6 +100,7 @@ EventFileTexts ReplayLog::copy_texts() const {
 }
 
 void ReplayLog::finish(TimeNs duration_ns) {
+  if (run_directory_.empty()) return;
   if (!has_rotated_ && duration_ns != scenario_.duration_ns) end_replay(duration_ns);
   for (EventFile& file : std::views::values(files_)) file.writer.write_changes();
 }
@@ -120,6 +122,7 @@ void ReplayLog::update_scenario_text() {
 }
 
 void ReplayLog::write_changes() {
+  if (run_directory_.empty()) return;
   try {
     for (EventFile& file : std::views::values(files_)) file.writer.write_changes();
   } catch (const std::system_error&) {

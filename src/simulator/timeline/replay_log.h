@@ -16,6 +16,7 @@ class HistoryWriter;
 class ReplayLog {
  public:
   /// `is_recoverable` is that of the run's HistoryOptions. With it, only finish() throws if a write fails.
+  /// With an empty `run_directory` nothing is written.
   ReplayLog(const std::filesystem::path& run_directory, const Scenario& scenario, bool is_recoverable = false);
 
   /// Starts another event log after every `max_event_count` appended events. replay.toml then ends at the first such

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <deque>
+
+#include "history/memory_history.h"
+#include "history/stored_run.h"
+#include "simulator/runner/runner.h"
+#include "storage/disk_error_log.h"
+#include "storage/memory_disk.h"
+
+namespace peerex {
+
+/// A checked run in the runtime `inprocess` that touches no file. Its verdict and digest are those of run_scenario().
+class MemoryRun {
+ public:
+  /// Uses job_count, create_node, on_warning and simulation of `options`. With one job it starts no thread, so
+  /// on_cycle may fork. The run is checked against scenario.events as they are when the simulation ends.
+  /// Throws InputError as validate_memory_run() does.
+  MemoryRun(const Scenario& scenario, const RunOptions& options);
+  ~MemoryRun();
+
+  [[nodiscard]] const CheckResult& get_result() const { return result_; }
+  [[nodiscard]] const StoredRun& get_stored_run() const { return *stored_run_; }
+
+ private:
+  [[nodiscard]] std::optional<ByteView> find_node_file(std::string_view path) const;
+
+  DiskErrorLog disk_errors_;
+  std::deque<MemoryDisk> disks_;
+  /// By "nodes/NAME".
+  std::map<std::string, const MemoryDisk*, std::less<>> disks_by_directory_;
+  MemoryHistory history_;
+  std::unique_ptr<StoredRun> stored_run_;
+  CheckResult result_;
+};
+
+/// Throws InputError if the scenario is a cascade, starts from stored disks, never ends or has no operating point.
+void validate_memory_run(const Scenario& scenario);
+
+}  // namespace peerex

@@ -1,0 +1,125 @@
+#include "storage/memory_disk.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+
+#include "core/error.h"
+#include "storage/disk_error_log.h"
+
+namespace peerex {
+namespace {
+
+/// The queues of destroyed disks. They are never unmapped, so that a later run takes no page faults in them.
+std::vector<DiskQueue>& get_free_queues(NodeRole role) {
+  thread_local std::map<NodeRole, std::vector<DiskQueue>> queues;
+  return queues[role];
+}
+
+DiskQueue take_queue(NodeRole role) {
+  std::vector<DiskQueue>& free_queues = get_free_queues(role);
+  if (free_queues.empty()) {
+    void* const memory = mmap(nullptr, get_queue_bytes(role), PROT_READ | PROT_WRITE,
+                              MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    check_system_call(memory == MAP_FAILED ? -1 : 0, "cannot map a disk queue");
+    // Most of a queue is never touched.
+    madvise(memory, get_queue_bytes(role), MADV_NOHUGEPAGE);
+    return make_disk_queue(static_cast<std::byte*>(memory), role);
+  }
+  const DiskQueue queue = free_queues.back();
+  free_queues.pop_back();
+  queue.counters->reset_counts();
+  return queue;
+}
+
+void write_range(std::vector<std::byte>& file, std::size_t offset, ByteView data) {
+  if (data.empty()) return;
+  if (offset > file.size()) file.resize(offset);
+  const std::size_t overwritten_size = std::min(data.size(), file.size() - offset);
+  std::ranges::copy(data.first(overwritten_size), file.data() + offset);
+  const ByteView appended = data.subspan(overwritten_size);
+  file.insert(file.end(), appended.begin(), appended.end());
+}
+
+}  // namespace
+
+MemoryDisk::MemoryDisk(NodeRole role, InitialFiles initial_files)
+    : role_(role), queue_(take_queue(role)), initial_files_(std::move(initial_files)) {
+  restore_initial_files();
+}
+
+MemoryDisk::~MemoryDisk() { get_free_queues(role_).push_back(queue_); }
+
+std::vector<StoredFile> MemoryDisk::list_files() const {
+  std::vector<StoredFile> files;
+  files.reserve(files_.size());
+  for (const auto& [path, content] : files_) files.push_back({path, content.size()});
+  return files;
+}
+
+std::optional<std::vector<std::byte>> MemoryDisk::read_file(std::string_view path) const {
+  const std::optional<ByteView> content = find_file(path);
+  return content ? std::optional(std::vector(content->begin(), content->end())) : std::nullopt;
+}
+
+std::optional<ByteView> MemoryDisk::find_file(std::string_view path) const {
+  const auto file = files_.find(path);
+  return file == files_.end() ? std::nullopt : std::optional<ByteView>(file->second);
+}
+
+void MemoryDisk::replay_errors(const DiskErrorLog& errors, NodeId node) {
+  errors_ = &errors;
+  node_ = node;
+}
+
+void MemoryDisk::execute_until(std::uint32_t end_number) {
+  FutexWord& synced_count = queue_.counters->synced_count;
+  for (std::uint32_t number = synced_count; is_request_before(number, end_number);) {
+    QueuedRequest& request = queue_.get_request(number);
+    if (errors_ != nullptr && request.status == StorageStatus::kOk)
+      request.status = errors_->find_replayed_status(node_, {request.completion_ns, number});
+    if (request.status == StorageStatus::kOk) request.status = execute_request(request);
+    synced_count.store(++number, std::memory_order_relaxed);
+  }
+}
+
+void MemoryDisk::cut_power(TimeNs time_ns, DiskState disk) {
+  execute_until(queue_.count_completed_requests(time_ns));
+  queue_.counters->reset_counts();
+  if (disk == DiskState::kEmpty) files_.clear();
+  if (disk == DiskState::kOld) restore_initial_files();
+}
+
+StorageStatus MemoryDisk::execute_request(QueuedRequest& request) {
+  const std::string_view path = queue_.get_path(request);
+  auto file = files_.find(path);
+  if (file == files_.end()) {
+    if (request.operation != StorageOperation::kWrite) return StorageStatus::kNotFound;
+    file = files_.try_emplace(std::string(path)).first;
+  }
+  std::vector<std::byte>& content = file->second;
+  switch (request.operation) {
+    case StorageOperation::kWrite:
+      write_range(content, request.file_offset, queue_.get_data(request));
+      break;
+    case StorageOperation::kRead: {
+      const ByteView tail = ByteView(content).subspan(std::min<std::size_t>(request.file_offset, content.size()));
+      request.result_size = std::min<std::size_t>(request.data_size, tail.size());
+      std::ranges::copy(tail.first(request.result_size), queue_.get_data(request).begin());
+      break;
+    }
+    case StorageOperation::kRename: {
+      auto entry = files_.extract(file);
+      files_.insert_or_assign(std::string(queue_.get_new_path(request)), std::move(entry.mapped()));
+      break;
+    }
+    case StorageOperation::kRemove:
+      files_.erase(file);
+      break;
+  }
+  return StorageStatus::kOk;
+}
+
+void MemoryDisk::restore_initial_files() { files_ = {initial_files_.begin(), initial_files_.end()}; }
+
+}  // namespace peerex

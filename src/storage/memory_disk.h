@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+
+#include "executor/interface/node_executor.h"
+#include "storage/disk_queue.h"
+
+namespace peerex {
+
+/// One node's files and DiskQueue in this process's private memory, so a forked process gets its own copy. The node
+/// sees what it would see of a DiskService. A request takes effect only at its completion, so a power loss has nothing
+/// to undo. Only one thread may use a disk at a time.
+class MemoryDisk final : public BootDisk {
+ public:
+  MemoryDisk(NodeRole role, InitialFiles initial_files);
+  MemoryDisk(const MemoryDisk&) = delete;
+  ~MemoryDisk() override;
+
+  [[nodiscard]] const DiskQueue& get_queue() const { return queue_; }
+  [[nodiscard]] std::vector<StoredFile> list_files() const override;
+  [[nodiscard]] std::optional<std::vector<std::byte>> read_file(std::string_view path) const override;
+  /// The result is valid until the disk changes.
+  [[nodiscard]] std::optional<ByteView> find_file(std::string_view path) const;
+
+  /// Makes the requests fail that `errors` lists for `node`. `errors` outlives the disk.
+  void replay_errors(const DiskErrorLog& errors, NodeId node);
+  /// Executes the requests before `end_number` that have not been executed.
+  void execute_until(std::uint32_t end_number);
+  /// As DiskService::cut_power().
+  void cut_power(TimeNs time_ns, DiskState disk);
+
+ private:
+  [[nodiscard]] StorageStatus execute_request(QueuedRequest& request);
+  void restore_initial_files();
+
+  NodeRole role_;
+  DiskQueue queue_;
+  InitialFiles initial_files_;
+  std::map<std::string, std::vector<std::byte>, std::less<>> files_;
+  const DiskErrorLog* errors_ = nullptr;
+  NodeId node_ = kNoNode;
+};
+
+}  // namespace peerex
