@@ -79,3 +79,24 @@ That is 0.012% during the soft start, but 0.057% once the reference is the decay
 gives 0.009%. At 0.2 pu the target is a fifth of one sensor's noise.
 
 Noise has no useful bound, so neither has cause 1: the target is now about 6 times its RMS value with the limiter, not 3.
+
+## 7. The end of a ramp
+
+With the breaker open, a setpoint that moved away during a transfer left a remainder, which was a step at the ramp's end. Noise
+shifted that instant by 5 ms (0.00005 pu at 0.01 pu/s), and the voltage was 0.25% and 0.28% from the twin's in two runs. Two earlier
+fixes had made the instant continuous in the noise, and each left a rarer failure. Now nothing happens at that instant.
+
+| Option | Result |
+|---|---|
+| Let the rate rise gradually after a transfer | One more constant, and the gain from noise to voltage is still the ratio of the rates. Not built |
+| Reference = setpoint + an offset that decays | A setpoint that moves towards the reference pushes it away, out of the envelope. Not built |
+| **Transfer: keep the reference within the ramp's remaining distance of the setpoint** | 0.004% and 0.012% in the two runs. A further setpoint moves the reference at once, by its own change |
+| The same for a soft start | Operator traffic pulled the voltage up at 0.35 pu/s from 0.83 pu, where 0.1 is configured |
+| **Soft start: an upper limit that rises to the highest valid setpoint** | Never above the configured ramp, and independent of the setpoints |
+
+The first version of the limit took the minimum of its remaining distance and the reference's in every cycle. Both are rounded to
+single precision, and a minimum keeps only the errors of one sign: the plant gained 0.03% on the twin in 8 s. The distance is now
+taken once, and the transfer's has a margin of 0.00001 pu.
+
+A soft start's state now outlasts the synchronisation by up to 2.4 s, so field flashing also requires an open breaker. Before, a close grid
+fault in the first 1.4 s would have been answered with the no-load command.

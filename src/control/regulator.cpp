@@ -19,7 +19,7 @@ constexpr std::size_t kOutputFilterIndex = 2;
 constexpr std::size_t kVoltageReferenceIndex = 3;
 constexpr std::size_t kFieldReferenceIndex = 4;
 /// Selects the rate of the voltage reference, and holds the distance in pu that is left at that rate: above kNormalRamp
-/// for a transfer, and above kSoftStartRamp for a soft start.
+/// for a transfer, to the setpoint; and above kSoftStartRamp for a soft start, to beyond the highest valid setpoint.
 constexpr std::size_t kRampIndex = 5;
 constexpr std::size_t kLimitersIndex = 6;
 
@@ -28,7 +28,7 @@ constexpr double kNormalRamp = 0;
 constexpr double kTransferRamp = 1;
 constexpr double kSoftStartRamp = 2;
 /// The value during de-excitation and field flashing.
-constexpr double kWholeSoftStartRamp = kSoftStartRamp + 4;
+constexpr double kWholeSoftStartRamp = kSoftStartRamp + 10;
 
 /// The field-current reference tracks slowly, so that it still holds the operating point from before a failure of the
 /// voltage measurement.
@@ -38,10 +38,12 @@ constexpr double kFieldTrackingTimeS = 1;
 constexpr double kVoltageTrackingPuS = 0.1;
 /// Time constant with which the integrator returns to the no-load command during a soft start's ramp.
 constexpr double kSoftStartLeakS = 0.05;
-/// A soft start lasts this much longer than its ramp, which the voltage lags.
+/// A soft start is reported for this much longer than its ramp, which the voltage lags.
 constexpr double kSoftStartSettlingS = 0.2;
 /// An unloaded machine that a regulator without state finds this far below its reference gets a soft start.
 constexpr double kSoftStartThresholdPu = 0.1;
+/// Keeps the rounding errors of the reference from shortening a transfer, which would speed it up.
+constexpr double kRoundingMarginPu = 1e-5;
 /// The field voltage of de-excitation relative to that at vrmin. The margin covers the loss of one of two bridges.
 constexpr double kInversionRatio = 0.98;
 /// The fraction of its error that one cycle corrects. The loop has two cycles of delay.
@@ -54,12 +56,11 @@ bool has_ramp(const RegulatorState& state, double ramp) {
   return ramp == (value < (kTransferRamp + kSoftStartRamp) / 2 ? kTransferRamp : kSoftStartRamp);
 }
 
-/// Reduces the distance that is left above `base` by `change_pu`, and to at most `max_distance_pu`. If a ramp ended
-/// only on reaching the setpoint, noise could decide whether it does so before the next setpoint, or lasts for seconds
-/// more.
-void shorten_ramp(double base, double change_pu, double max_distance_pu, RegulatorState& state) {
+/// Reduces the distance that is left above `base` by `change_pu`, and to at most `max_distance_pu`. Returns it.
+double shorten_ramp(double base, double change_pu, double max_distance_pu, RegulatorState& state) {
   const double distance_pu = std::min(state[kRampIndex] - base - change_pu, max_distance_pu);
   state[kRampIndex] = distance_pu > 0 ? base + distance_pu : kNormalRamp;
+  return std::max(distance_pu, 0.0);
 }
 
 Limiters::State get_limiter_state(RegulatorState& state) {
@@ -162,10 +163,9 @@ double Regulator::get_final_reference_pu(const Measurement& measurement, const S
   return std::clamp(reference_pu, config_.setpoint_min_pu, config_.setpoint_max_pu);
 }
 
-bool Regulator::is_step_limited(const Measurement& measurement, const Setpoint& setpoint,
-                                const RegulatorState& state) const {
+bool Regulator::is_step_limited(const Measurement& measurement, const Setpoint& setpoint) const {
   return config_.limiters.enabled && config_.ramp_pu_s == 0 && measurement.is_breaker_closed() &&
-         setpoint.mode == ControlMode::kVoltage && has_ramp(state, kNormalRamp);
+         setpoint.mode == ControlMode::kVoltage;
 }
 
 double Regulator::get_no_load_command() const {
@@ -175,7 +175,7 @@ double Regulator::get_no_load_command() const {
 double Regulator::get_target_voltage_pu(const Measurement& measurement, const Setpoint& setpoint,
                                         const RegulatorState& state) const {
   double reference_pu = state[kVoltageReferenceIndex];
-  if (has_ramp(state, kSoftStartRamp) || is_step_limited(measurement, setpoint, state)) {
+  if (has_ramp(state, kSoftStartRamp) || (has_ramp(state, kNormalRamp) && is_step_limited(measurement, setpoint))) {
     reference_pu = get_final_reference_pu(measurement, setpoint, reference_pu);
   }
   return remove_compensation(measurement, reference_pu);
@@ -226,7 +226,7 @@ RegulatorState Regulator::make_initial_state(const Measurement& measurement, con
   }
   state[kFieldReferenceIndex] = estimate.field_current_pu;
   state[kRampIndex] = needs_soft_start ? kWholeSoftStartRamp : kNormalRamp;
-  if (context.setpoint_age_cycles && !is_in_fault && is_step_limited(estimate, setpoint, state)) {
+  if (context.setpoint_age_cycles && !is_in_fault && is_step_limited(estimate, setpoint)) {
     const double ramped_pu =
         config_.limiters.step_ramp_pu_s * cycle_s_ * static_cast<double>(*context.setpoint_age_cycles);
     state[kVoltageReferenceIndex] =
@@ -252,7 +252,8 @@ RegulatorOutput Regulator::step(const Measurement& sample, const Setpoint& setpo
     stabiliser_pu = run_stabiliser(measurement, state);
   }
   if (is_de_exciting(measurement, setpoint)) return run_sequence(measurement, Limiter::kDeExcitation, state);
-  if (has_voltage && has_ramp(state, kSoftStartRamp) && voltage_pu < config_.flashing_end_pu) {
+  if (has_voltage && has_ramp(state, kSoftStartRamp) && voltage_pu < config_.flashing_end_pu &&
+      !measurement.is_breaker_closed()) {
     return run_sequence(measurement, Limiter::kFieldFlashing, state);
   }
 
@@ -313,26 +314,27 @@ ControlError Regulator::regulate_voltage(const Measurement& measurement, const S
       config_.reactive_power_gain_per_s * cycle_s_ * get_reactive_power_error_pu(measurement, setpoint);
   const double previous_reference_pu = reference_pu;
   const double target_pu = get_final_reference_pu(measurement, setpoint, reference_pu + reactive_change_pu);
-  const bool is_soft_start = has_ramp(state, kSoftStartRamp);
-  double rate_pu_s = has_ramp(state, kTransferRamp) ? config_.transfer_ramp_pu_s : config_.ramp_pu_s;
-  if (is_soft_start) rate_pu_s = config_.soft_start_ramp_pu_s;
   // A large step would move the common bus faster than the other units can follow (journal/step-limiter.md).
-  const bool is_limited = is_step_limited(measurement, setpoint, state);
-  if (is_limited) rate_pu_s = config_.limiters.step_ramp_pu_s;
-  reference_pu = rate_pu_s > 0 ? limit_rate(reference_pu, target_pu, rate_pu_s * cycle_s_) : target_pu;
-  const bool has_arrived = reference_pu == target_pu;
-  const double distance_pu = std::abs(target_pu - reference_pu);
-  if (is_soft_start) {
-    // Room for a setpoint that rises while the voltage is still low.
-    const double reserve_pu = has_arrived ? 0 : std::max(config_.setpoint_min_pu - reference_pu, 0.0);
-    shorten_ramp(kSoftStartRamp, rate_pu_s * cycle_s_, distance_pu + reserve_pu + rate_pu_s * kSoftStartSettlingS,
-                 state);
-  } else if (setpoint.mode == ControlMode::kVoltage && has_ramp(state, kTransferRamp)) {
-    shorten_ramp(kNormalRamp, rate_pu_s * cycle_s_, distance_pu, state);
+  const bool is_limited = is_step_limited(measurement, setpoint);
+  double rate_pu_s = is_limited ? config_.limiters.step_ramp_pu_s : config_.ramp_pu_s;
+  // Each ramp has released the reference by the time that it ends. So nothing happens at that instant, which depends
+  // on noise (journal/twin-deviation.md).
+  double ramped_target_pu = target_pu;
+  bool is_soft_start = false;
+  if (has_ramp(state, kSoftStartRamp)) {
+    const double ceiling_pu = advance_soft_start(state);
+    ramped_target_pu = std::min(target_pu, ceiling_pu);
+    is_soft_start = ceiling_pu < target_pu + config_.soft_start_ramp_pu_s * kSoftStartSettlingS;
+    if (is_soft_start && rate_pu_s > 0) rate_pu_s = std::max(rate_pu_s, config_.soft_start_ramp_pu_s);
+    if (!is_soft_start && setpoint.mode != ControlMode::kVoltage) state[kRampIndex] = kTransferRamp;
+  } else if (has_ramp(state, kTransferRamp)) {
+    ramped_target_pu = advance_transfer(setpoint, target_pu, state);
+    if (rate_pu_s > 0) rate_pu_s = std::max(rate_pu_s, config_.transfer_ramp_pu_s);
   }
+  reference_pu = rate_pu_s > 0 ? limit_rate(reference_pu, ramped_target_pu, rate_pu_s * cycle_s_) : ramped_target_pu;
 
   const double voltage_error_pu =
-      limit_rate(reference_pu, target_pu, is_limited ? config_.limiters.step_limit_pu : 0) - voltage_pu;
+      limit_rate(reference_pu, ramped_target_pu, is_limited ? config_.limiters.step_limit_pu : 0) - voltage_pu;
   ControlError error = limiters_.step(measurement, voltage_error_pu, get_limiter_state(state));
   // The outer loop must not wind up against a limiter.
   if ((error.value_pu - voltage_error_pu) * reactive_change_pu < 0) reference_pu = previous_reference_pu;
@@ -341,10 +343,27 @@ ControlError Regulator::regulate_voltage(const Measurement& measurement, const S
     // An integrator that supplied the ramp's forcing would overshoot at its end. A reset instead of the leak would
     // make the voltage dip after a small setpoint change in the last cycles of the soft start.
     double& integrator = state[kIntegratorIndex];
-    if (!has_arrived && !exciter_)
+    if (ramped_target_pu < target_pu && !exciter_)
       integrator += (get_no_load_command() - integrator) * cycle_s_ / (kSoftStartLeakS + cycle_s_);
   }
   return error;
+}
+
+double Regulator::advance_soft_start(RegulatorState& state) const {
+  const double change_pu = config_.soft_start_ramp_pu_s * cycle_s_;
+  const double end_pu = config_.setpoint_max_pu + config_.soft_start_ramp_pu_s * kSoftStartSettlingS;
+  // Only the first cycle takes the distance from the reference. Later ones would accumulate its rounding errors.
+  if (state[kRampIndex] > kSoftStartRamp + end_pu)
+    state[kRampIndex] = kSoftStartRamp + std::max(end_pu - state[kVoltageReferenceIndex], 0.0);
+  return end_pu - shorten_ramp(kSoftStartRamp, change_pu, end_pu, state);
+}
+
+double Regulator::advance_transfer(const Setpoint& setpoint, double target_pu, RegulatorState& state) const {
+  const double change_pu = config_.transfer_ramp_pu_s * cycle_s_;
+  const double ramped_pu = limit_rate(state[kVoltageReferenceIndex], target_pu, change_pu);
+  if (setpoint.mode != ControlMode::kVoltage) return ramped_pu;
+  const double max_distance_pu = std::abs(target_pu - ramped_pu) + kRoundingMarginPu;
+  return limit_rate(target_pu, ramped_pu, shorten_ramp(kNormalRamp, change_pu, max_distance_pu, state));
 }
 
 void Regulator::track_voltage(const Measurement& measurement, double voltage_pu, RegulatorState& state) const {
@@ -358,7 +377,8 @@ ControlError Regulator::regulate_field_current(const Measurement& measurement, c
   double& reference_pu = state[kFieldReferenceIndex];
   if (setpoint.mode == ControlMode::kFieldCurrent) {
     reference_pu = limit_rate(reference_pu, setpoint.value_pu, config_.field_ramp_pu_s * cycle_s_);
-    if (reference_pu == setpoint.value_pu) state[kRampIndex] = kTransferRamp;
+    const bool is_soft_start = has_ramp(state, kSoftStartRamp) && reference_pu != setpoint.value_pu;
+    state[kRampIndex] = is_soft_start ? kWholeSoftStartRamp : kTransferRamp;
   }
   double target_pu = reference_pu;
   if (setpoint.mode != ControlMode::kFieldCurrent && !measurement.is_breaker_closed()) {

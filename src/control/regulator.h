@@ -72,11 +72,15 @@ class Regulator {
   [[nodiscard]] double get_final_reference_pu(const Measurement& measurement, const Setpoint& setpoint,
                                               double reference_pu) const;
   /// Returns whether the step limiter acts. The state's voltage reference is then the base from which it allows a step.
-  [[nodiscard]] bool is_step_limited(const Measurement& measurement, const Setpoint& setpoint,
-                                     const RegulatorState& state) const;
+  [[nodiscard]] bool is_step_limited(const Measurement& measurement, const Setpoint& setpoint) const;
   [[nodiscard]] double get_no_load_command() const;
   ControlError regulate_voltage(const Measurement& measurement, const Setpoint& setpoint, double voltage_pu,
                                 RegulatorState& state) const;
+  /// Returns this cycle's upper limit of the voltage reference.
+  double advance_soft_start(RegulatorState& state) const;
+  /// Returns this cycle's voltage reference. It is at most the transfer's remaining distance from `target_pu`; a new
+  /// setpoint can shorten that distance, but not lengthen it.
+  double advance_transfer(const Setpoint& setpoint, double target_pu, RegulatorState& state) const;
   void track_voltage(const Measurement& measurement, double voltage_pu, RegulatorState& state) const;
   ControlError regulate_field_current(const Measurement& measurement, const Setpoint& setpoint,
                                       RegulatorState& state) const;
