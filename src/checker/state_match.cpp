@@ -55,12 +55,14 @@ bool is_late(const NodeFaults& faults, TimeInterval interval) {
          });
 }
 
-/// Returns whether a fault delays the previous cycle's state of each driving peer that `joiner` hears at `time_ns`.
+/// Returns whether `joiner` hears a driving peer at `time_ns`, and a fault delays the previous cycle's state of each.
 bool are_all_peers_late(const UnitEvidence& evidence, NodeId joiner, TimeNs time_ns) {
   const TimeNs due_ns = time_ns - evidence.cycle_ns / 2;
-  return std::ranges::all_of(evidence.controllers, [&](const ControllerTrace& peer) {
-    return peer.node == joiner || !is_heard_driving(evidence, peer, joiner, due_ns) ||
-           is_late(evidence.station.faults.get_node(peer.node), {due_ns - evidence.cycle_ns, due_ns});
+  auto heard_peers = evidence.controllers | std::views::filter([&](const ControllerTrace& peer) {
+                       return peer.node != joiner && is_heard_driving(evidence, peer, joiner, due_ns);
+                     });
+  return !heard_peers.empty() && std::ranges::all_of(heard_peers, [&](const ControllerTrace& peer) {
+    return is_late(evidence.station.faults.get_node(peer.node), {due_ns - evidence.cycle_ns, due_ns});
   });
 }
 

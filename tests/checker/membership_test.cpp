@@ -193,6 +193,15 @@ TEST(Rejoin, AllowsAMatchTwoCyclesEarlierOnlyIfAllPeersAreLate) {
   EXPECT_FALSE(is_safe("u01.c[13]", 103));
 }
 
+TEST(Rejoin, AllowsNoMatchTwoCyclesEarlierIfOnlyTheBridgesShowTheDrivingPeers) {
+  SyntheticRun run(R"(event = [{at_ms = 50, type = 'pause', target = 'u01.c2', duration_ms = 50},
+                               {at_ms = 60, type = 'isolate', target = 'u01.c2', from = 'u01.c[134]'}])");
+  run.add_request("first", 95, 1.001, SetpointResult::kUnknown, 7);
+  run.set_target("", 103, 7, 1.001);
+  run.edit_rows<ControllerObservation>("u01.c2", 100, 105, [](ControllerObservation& row) { row.setpoint = {0, 1}; });
+  EXPECT_EQ(run.write_and_check().get_promise(Promise::kRejoin).safety_violation_count, 1);
+}
+
 TEST(Rejoin, CatchesAStaleControllerThatNeverReportsJoining) {
   SyntheticRun run(kPause);
   run.edit_rows<ControllerObservation>("u01.c2", 100, 104, [](ControllerObservation& row) {
