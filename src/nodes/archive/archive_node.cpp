@@ -163,7 +163,7 @@ class ArchiveNode final : public Node {
     // A sensor whose disk was replaced by an older one can have more than it had when the record was closed.
     if (offer.is_whole != 0 && record->entry.stage == RecordStage::kLost && record->entry.is_final != 0) {
       store_.discard_damaged_record(*record);
-      record->peer_entry.reset();
+      record->is_offered_whole = true;
     }
     if (record->entry.is_final != 0 && record->has_synced_outcome())
       send_reply(sensor, offer.key, CreditKind::kRelease);

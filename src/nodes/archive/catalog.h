@@ -31,6 +31,8 @@ struct CatalogRecord {
   bool is_busy = false;
   /// The sensor timed out, and has not offered the record since.
   bool is_sensor_unreachable = false;
+  /// The sensor has offered the whole of a lost record, so it is asked before the other archive's loss is copied.
+  bool is_offered_whole = false;
   /// The archive's count of steps with an unavailable disk when it learned of the record; kNever once it has reported
   /// the record as not archived.
   std::int64_t first_disk_fault_step = 0;

@@ -60,7 +60,10 @@ std::optional<Collector::Source> Collector::choose_source(const CatalogRecord& r
   if (record.is_busy) return std::nullopt;
   const bool can_peer_improve =
       exchange_.is_peer_reachable() && record.peer_entry && is_better_entry(*record.peer_entry, record.entry);
-  if (can_peer_improve && record.peer_entry->is_final != 0) return Source::kPeer;
+  if (can_peer_improve && record.peer_entry->is_final != 0 &&
+      (record.peer_entry->stage == RecordStage::kComplete || !record.is_offered_whole)) {
+    return Source::kPeer;
+  }
   const bool is_pending = record.entry.stage == RecordStage::kTriggered;
   if (is_pending || (record.entry.is_final == 0 && !record.is_sensor_unreachable)) return Source::kSensor;
   return can_peer_improve ? std::optional(Source::kPeer) : std::nullopt;
@@ -165,6 +168,7 @@ void Collector::open_next_transfer(Channel& channel, Source source) {
 
 void Collector::open_transfer(Channel& channel, CatalogRecord& record, Source source) {
   record.is_busy = true;
+  record.is_offered_whole = false;
   channel.was_sensor_served = source == Source::kSensor;
   channel.transfer = Transfer{.record = &record,
                               .key = record.entry.key,

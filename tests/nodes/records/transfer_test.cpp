@@ -156,6 +156,35 @@ TEST_F(TransferTest, EachWipedArchiveIsRepairedFromTheOther) {
   EXPECT_EQ(station_.lost_report_count, 0);
 }
 
+TEST_F(TransferTest, AnOfferThatIsNotHonouredHidesNoCopyOfTheOtherArchive) {
+  ASSERT_TRUE(station_.run_until_all(RecordStage::kComplete));
+  const MemoryDisk::Files spooled_files = sensor_.disk.files;
+  finish_dump();
+  // The wiped archive syncs the record as lost before it learns of the other's copy, and then gets none of its data.
+  bool is_catalog_delivered = false;
+  station_.route_frame = [&](const RecordStation::Frame& frame, const TestNode& receiver) {
+    const bool is_repair = frame.get_header().source == archive1_.id && &receiver == &archive2_;
+    const bool is_lost = is_repair && (!is_catalog_delivered || frame.payload.size() > 1000);
+    return is_lost ? std::vector<Cycle>{} : std::vector<Cycle>{1};
+  };
+  station_.restart_with_empty_disk(archive2_);
+  station_.run_cycles(1600);
+  ASSERT_EQ(get_outcome(1).reason, RecordLossReason::kDiskError);
+  is_catalog_delivered = true;
+  station_.run_cycles(100);
+  // A new record keeps the sensor's channel busy. The sensor offers the old one again, and then loses it.
+  station_.close_trigger_contact();
+  station_.run_cycles(50);
+  RecordStation::crash_node(sensor_);
+  sensor_.disk.files = spooled_files;
+  station_.boot_node(sensor_);
+  station_.run_cycles(150);
+  station_.restart_with_empty_disk(sensor_);
+  station_.route_frame = nullptr;
+  station_.run_cycles(1500);
+  EXPECT_EQ(get_outcome(1).stage, RecordStage::kComplete);
+}
+
 TEST_F(TransferTest, RecordsAreReportedLostAfterBothArchivesAreWiped) {
   finish_dump();
   station_.run_cycles(2000);
