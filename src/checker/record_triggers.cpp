@@ -13,9 +13,6 @@ constexpr Cycle kDetectionCycleCount = 3;
 constexpr Cycle kArmingCycleCount = 25;
 constexpr double kArmingMarginPu = 0.03;
 constexpr double kDetectionMarginPu = 0.01;
-constexpr int kTriggerTableCapacity = 24;
-/// A trigger stays in the tables until each archive has its outcomes, and has said so in answer to an announcement.
-constexpr Cycle kSettlementCycleCount = 2000;
 
 struct TriggerCause {
   /// From the last instant at which the cause was certainly absent to the first at which it was certainly present.
@@ -89,28 +86,7 @@ UnitTriggers read_triggers(const UnitEvidence& evidence) {
   return triggers;
 }
 
-IntervalSet find_full_table_times(const UnitEvidence& evidence, const UnitTriggers& triggers) {
-  if (triggers.size() < kTriggerTableCapacity) return {};
-  std::vector<IntervalSet> open_times;
-  for (const auto& [trigger_cycle, reports] : triggers) {
-    TimeNs start_ns = kNever;
-    std::map<NodeId, TimeNs> outcome_times_ns;
-    for (const auto& [node, interval, report] : reports) {
-      start_ns = std::min(start_ns, interval.start_ns);
-      if (report.stage == RecordStage::kTriggered) continue;
-      TimeNs& outcome_ns = outcome_times_ns.try_emplace(report.sensor, kNever).first->second;
-      outcome_ns = std::min(outcome_ns, interval.start_ns);
-    }
-    const bool is_settled = std::ssize(outcome_times_ns) == evidence.station.layout.sensors_per_unit;
-    open_times.push_back({{start_ns, is_settled ? std::ranges::max(outcome_times_ns | std::views::values) +
-                                                      kSettlementCycleCount * evidence.cycle_ns
-                                                : kNever}});
-  }
-  return find_overlaps(open_times, kTriggerTableCapacity);
-}
-
-void check_trigger_causes(const UnitEvidence& evidence, const UnitTriggers& triggers,
-                          const IntervalSet& full_table_times, PromiseLog& log) {
+void check_trigger_causes(const UnitEvidence& evidence, const UnitTriggers& triggers, PromiseLog& log) {
   const TimeNs end_ns = evidence.station.window.end_ns;
   for (const auto& [onset, description] : find_trigger_causes(evidence)) {
     const TimeInterval interval{onset.start_ns - kArmingCycleCount * evidence.cycle_ns,
@@ -123,16 +99,6 @@ void check_trigger_causes(const UnitEvidence& evidence, const UnitTriggers& trig
     const Cycle tolerance = kHoldOffCycleCount + kDetectionCycleCount;
     const auto trigger = triggers.lower_bound(evidence.find_next_cycle(onset.start_ns) - tolerance);
     if (trigger != triggers.end() && trigger->first <= evidence.find_next_cycle(onset.end_ns) + tolerance) continue;
-    // A deferred event is only in the sensors' memory, and the tables stay full until the last has become a trigger.
-    const TimeNs deferral_end_ns =
-        full_table_times.overlaps(onset) ? full_table_times.find_next(onset.start_ns).end_ns : 0;
-    if (deferral_end_ns > 0 && !has_sensor_pair(evidence, {interval.start_ns, std::min(deferral_end_ns, end_ns)}))
-      continue;
-    if (deferral_end_ns >= end_ns) {
-      log.add_open_question(fmt::format("{} at {:.0f} ms still waits for room in the table of {} triggers", description,
-                                        to_ms(onset.end_ns), kTriggerTableCapacity));
-      continue;
-    }
     log.add_breach({kTriggerMissed, kNoNode, onset, evidence.beyond_premise.overlaps(interval)},
                    "no node reported a trigger for {}", description);
   }

@@ -20,12 +20,8 @@ using UnitTriggers = std::map<Cycle, std::vector<TriggerKnowledge>>;
 /// Returns every trigger that a sensor, a controller or an archive reported.
 [[nodiscard]] UnitTriggers read_triggers(const UnitEvidence& evidence);
 
-/// Returns when the nodes' tables were full of triggers that had a record without an outcome. They then defer events.
-[[nodiscard]] IntervalSet find_full_table_times(const UnitEvidence& evidence, const UnitTriggers& triggers);
-
 /// Judges that each trigger_record event, breaker opening and trip, and each time that the true voltage left the
-/// trigger band, led to a trigger. `full_table_times` is from find_full_table_times().
-void check_trigger_causes(const UnitEvidence& evidence, const UnitTriggers& triggers,
-                          const IntervalSet& full_table_times, PromiseLog& log);
+/// trigger band, led to a trigger.
+void check_trigger_causes(const UnitEvidence& evidence, const UnitTriggers& triggers, PromiseLog& log);
 
 }  // namespace peerex

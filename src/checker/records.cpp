@@ -40,12 +40,8 @@ struct RecordEvidence {
 
 class RecordChecker {
  public:
-  RecordChecker(const UnitEvidence& evidence, const IntervalSet& full_table_times, PromiseLog& log)
-      : evidence_(evidence),
-        station_(evidence.station),
-        faults_(station_.faults),
-        full_table_times_(full_table_times),
-        log_(log) {}
+  RecordChecker(const UnitEvidence& evidence, PromiseLog& log)
+      : evidence_(evidence), station_(evidence.station), faults_(station_.faults), log_(log) {}
 
   RecordOutcome check_record(const RecordEvidence& record) {
     log_.add_checks(1);
@@ -212,9 +208,7 @@ class RecordChecker {
             ? count_available_archives(record, reporter, report_times.end_ns) == 0
             : count_available_archives(record, record.sensor, report_times.end_ns) < station_.layout.archive_count;
     const bool is_due_to_retention = reason == RecordLossReason::kSuperseded && record.is_expired;
-    const TimeNs trigger_ns = evidence_.get_cycle_start_ns(record.trigger_cycle);
-    const bool was_deferred = full_table_times_.overlaps({trigger_ns, trigger_ns + evidence_.cycle_ns});
-    if (reason == RecordLossReason::kTriggerMissed && (was_deferred || is_delayed_by_fault(record))) return;
+    if (reason == RecordLossReason::kTriggerMissed && is_delayed_by_fault(record)) return;
     const bool is_possible = reason != RecordLossReason::kSuperseded || station_.plant.recorder.retention_count > 0;
     if (reason == RecordLossReason::kSpoolFull || is_due_to_retention || (has_fault && is_possible)) return;
     log_.add_breach(
@@ -336,7 +330,6 @@ class RecordChecker {
   const UnitEvidence& evidence_;
   const StationEvidence& station_;
   const FaultTimeline& faults_;
-  const IntervalSet& full_table_times_;
   PromiseLog& log_;
   int unchecked_count_ = 0;
 };
@@ -357,8 +350,7 @@ std::vector<RecordOutcome> check_records(const UnitEvidence& evidence, UnitAsses
   const StationEvidence& station = evidence.station;
   PromiseLog log(station, evidence.unit, assessment.get_promise(Promise::kRecords));
   const UnitTriggers triggers = read_triggers(evidence);
-  const IntervalSet full_table_times = find_full_table_times(evidence, triggers);
-  check_trigger_causes(evidence, triggers, full_table_times, log);
+  check_trigger_causes(evidence, triggers, log);
 
   std::map<std::pair<Cycle, NodeId>, std::vector<const ArchiveReport*>> reports;
   std::map<NodeId, std::set<Cycle>> complete_cycles;
@@ -368,7 +360,7 @@ std::vector<RecordOutcome> check_records(const UnitEvidence& evidence, UnitAsses
     reports[{row.trigger_cycle, row.sensor}].push_back(&report);
     if (row.stage == RecordStage::kComplete) complete_cycles[row.sensor].insert(row.trigger_cycle);
   }
-  RecordChecker checker(evidence, full_table_times, log);
+  RecordChecker checker(evidence, log);
   std::vector<RecordOutcome> outcomes;
   for (const auto& [trigger_cycle, knowledge] : triggers) {
     // The history has no checksums for the records of an earlier run.

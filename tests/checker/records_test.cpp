@@ -130,17 +130,12 @@ TEST(Records, AllowsAMissedTriggerOnlyIfAFaultDelayedItForASecond) {
              {"records lost_without_fault fail"});
 }
 
-TEST(Records, AllowsADeferredTriggerOnlyAfter24WithoutAnOutcome) {
-  for (const int count : {23, 24}) {
-    SyntheticRun run("event = [{at_ms = 250, type = 'trigger_record', target = 'u01'}]",
-                     {"recorder.post_trigger_ms=30"});
-    for (Cycle cycle = 50; cycle < 50 + count; ++cycle) run.add_row("u01.c1", 100, RecordObservation{cycle});
-    EXPECT_EQ(run.write_and_check().get_promise(Promise::kRecords).verdict,
-              count == 24 ? Verdict::kUndecided : Verdict::kFail);
-    run.add_lost_record("u01.s1", 250, 390, RecordLossReason::kTriggerMissed);
-    EXPECT_EQ(run.write_and_check().get_promise(Promise::kRecords).verdict,
-              count == 24 ? Verdict::kUndecided : Verdict::kFail);
-  }
+TEST(Records, OwesATriggerHoweverManyOthersAreOpen) {
+  SyntheticRun run("event = [{at_ms = 250, type = 'trigger_record', target = 'u01'}]", {"recorder.post_trigger_ms=30"});
+  for (Cycle cycle = 50; cycle < 100; ++cycle) run.add_row("u01.c1", 100, RecordObservation{cycle});
+  expect_violations(run, {"records trigger_missed fail"});
+  run.add_lost_record("u01.s1", 250, 390, RecordLossReason::kTriggerMissed);
+  expect_violations(run, {"records lost_without_fault fail"});
 }
 
 TEST(Records, LetsALostRecordCompleteLater) {

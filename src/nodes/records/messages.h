@@ -11,7 +11,7 @@
 
 namespace peerex {
 
-inline constexpr std::size_t kMaxTriggerCount = 24;
+inline constexpr std::size_t kMaxAnnouncedTriggerCount = 24;
 
 /// A trigger's state only advances, in this order, except that kSettled follows kExpired.
 enum class TriggerState : std::uint8_t {
@@ -25,7 +25,7 @@ enum class TriggerState : std::uint8_t {
 /// The triggers that a sensor or controller knows. The tail holds one Cycle for each state in use.
 struct TriggerList {
   static constexpr Topic kTopic = Topic::kRecordTrigger;
-  std::array<TriggerState, kMaxTriggerCount> states{};
+  std::array<TriggerState, kMaxAnnouncedTriggerCount> states{};
 };
 
 inline constexpr std::uint32_t kWindowChunkCount = 64;

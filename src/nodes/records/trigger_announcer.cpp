@@ -14,10 +14,10 @@ constexpr std::int64_t kMaxRepeatSteps = 256;
 constexpr std::int64_t kSettledRepeatSteps = 1024;
 /// Spreads the announcements of all units, which would otherwise fill the archives' receive queues in one step.
 constexpr std::int64_t kJitterSteps = 31;
-constexpr std::size_t kMaxDeferredEventCount = 4096;
-constexpr std::size_t kMaxEvictedTriggerCount = 4096;
-/// Gives the other sensors time to find their own deferred event covered, before its trigger is evicted.
-constexpr std::int64_t kDeferredProposalSteps = 32;
+/// A node that forgot a trigger as soon as it is settled would adopt it again from a peer that does not know that yet.
+constexpr std::ptrdiff_t kMaxSettledTriggerCount = 128;
+/// An announcement always has this many of the newest triggers. The oldest unsettled ones have the rest of it.
+constexpr std::ptrdiff_t kNewestTriggerCount = kMaxAnnouncedTriggerCount / 2;
 
 }  // namespace
 
@@ -28,19 +28,17 @@ TriggerAnnouncer::TriggerAnnouncer(const BootContext& context, NodeCore& core)
       unit_(context.plant.layout.get_unit(context.node)),
       layout_(context.plant.layout),
       holdoff_cycles_(get_trigger_holdoff_cycles(context.plant)),
-      post_trigger_cycles_(get_post_trigger_cycles(context.plant)),
-      deferred_cycles_(is_sensor_ ? kMaxDeferredEventCount : 0),
-      evicted_cycles_(kMaxEvictedTriggerCount) {
+      post_trigger_cycles_(get_post_trigger_cycles(context.plant)) {
   triggers_.reserve(kMaxTriggerCount);
 }
 
 void TriggerAnnouncer::receive_messages(Cycle own_cycle) {
   Reader<RecordCredit>(core_.get_participant()).for_each([this](const RecordCredit& credit, const MessageInfo&) {
-    if (credit.kind == CreditKind::kTriggerAccepted) {
-      add_trigger(credit.key.trigger_cycle, TriggerState::kAccepted);
-      extend_deadlines();
-    }
-    if (credit.kind == CreditKind::kTriggerSettled) add_trigger(credit.key.trigger_cycle, TriggerState::kSettled);
+    const bool is_settled = credit.kind == CreditKind::kTriggerSettled;
+    if (!is_settled && credit.kind != CreditKind::kTriggerAccepted) return;
+    add_trigger(credit.key.trigger_cycle, is_settled ? TriggerState::kSettled : TriggerState::kAccepted);
+    // An archive that works through a backlog cannot confirm the triggers that wait for their announcement.
+    if (!is_settled || has_backlog_) extend_deadlines();
   });
   Cycle proposed_cycle = kNever;
   Reader<TriggerList>(core_.get_participant()).for_each([&](const TriggerList& list, const MessageInfo& info) {
@@ -61,8 +59,7 @@ Cycle TriggerAnnouncer::receive_list(const TriggerList& list, ByteView cycles) {
     const auto is_related = [&](const Trigger& trigger) {
       return trigger.is_accepted() ? trigger.cycle == cycle : is_covered_by(trigger, cycle);
     };
-    if (std::ranges::any_of(triggers_, is_related) ||
-        (state == TriggerState::kAccepted && std::ranges::count(evicted_cycles_, cycle) == 0)) {
+    if (state == TriggerState::kAccepted || std::ranges::any_of(triggers_, is_related)) {
       // The sender may be the only node that reaches no archive.
       add_trigger(cycle, state == TriggerState::kExpired ? TriggerState::kAccepted : state);
     }
@@ -84,38 +81,15 @@ bool TriggerAnnouncer::may_accept(Cycle proposed_cycle) {
 
 void TriggerAnnouncer::propose_trigger(Cycle cycle) {
   if (!is_sensor_ && get_step() - acceptance_step_ <= holdoff_cycles_) return;
-  insert_proposal(cycle, std::min(previous_cycle_ + 1, cycle));
+  const Trigger proposal{.cycle = cycle,
+                         .earliest_cycle = std::min(previous_cycle_ + 1, cycle),
+                         .deadline_step = get_step() + kProposalTimeoutSteps};
+  if (std::ranges::none_of(triggers_, [&](const Trigger& known) { return is_covered_by(proposal, known.cycle); }))
+    insert_trigger(proposal);
 }
 
 bool TriggerAnnouncer::has_trigger_near(Cycle cycle) const {
   return std::ranges::any_of(triggers_, [&](const Trigger& trigger) { return is_covered_by(trigger, cycle); });
-}
-
-bool TriggerAnnouncer::is_table_full() const {
-  return triggers_.size() == kMaxTriggerCount && std::ranges::all_of(triggers_, [](const Trigger& trigger) {
-           return trigger.state <= TriggerState::kAccepted;
-         });
-}
-
-void TriggerAnnouncer::insert_proposal(Cycle cycle, Cycle earliest_cycle) {
-  const Trigger proposal{
-      .cycle = cycle, .earliest_cycle = earliest_cycle, .deadline_step = get_step() + kProposalTimeoutSteps};
-  if (std::ranges::any_of(triggers_, [&](const Trigger& known) { return is_covered_by(proposal, known.cycle); }))
-    return;
-  if (is_table_full() && !deferred_cycles_.full() &&
-      (deferred_cycles_.empty() || !is_covered_by(proposal, deferred_cycles_.back()))) {
-    deferred_cycles_.push_back(cycle);
-    timer_step_ = get_step();
-  }
-  insert_trigger(proposal);
-}
-
-void TriggerAnnouncer::propose_deferred_event() {
-  if (get_step() < deferred_proposal_step_) return;
-  deferred_proposal_step_ = get_step() + kDeferredProposalSteps;
-  if (is_table_full()) return;
-  insert_proposal(deferred_cycles_.front(), deferred_cycles_.front());
-  deferred_cycles_.pop_front();
 }
 
 void TriggerAnnouncer::discard_proposals() {
@@ -132,7 +106,12 @@ void TriggerAnnouncer::add_trigger(Cycle cycle, TriggerState state) {
   if (!is_valid_counter(cycle)) return;
   const auto known = std::ranges::find(triggers_, cycle, &Trigger::cycle);
   if (known != triggers_.end() && known->is_accepted()) {
-    if (state == TriggerState::kSettled && std::exchange(known->state, state) != state) timer_step_ = get_step();
+    if (state != TriggerState::kSettled || std::exchange(known->state, state) == state) return;
+    timer_step_ = get_step();
+    if (has_backlog_) {
+      repeat_steps_ = kMinRepeatSteps;
+      schedule_announcement(repeat_steps_ + node_ % kJitterSteps);
+    }
     return;
   }
   // A controller's cycle follows its clock, which may be wrong, so it also relates events to triggers by its steps.
@@ -154,31 +133,11 @@ void TriggerAnnouncer::extend_deadlines() {
   }
 }
 
-bool TriggerAnnouncer::evict_trigger() {
-  auto evicted = std::ranges::find(triggers_, TriggerState::kSettled, &Trigger::state);
-  if (evicted == triggers_.end()) {
-    evicted = std::ranges::find(triggers_, TriggerState::kExpired, &Trigger::state);
-    if (evicted == triggers_.end()) return false;
-    evicted_cycles_.push_back(evicted->cycle);
-  }
-  triggers_.erase(evicted);
-  return true;
-}
-
-void TriggerAnnouncer::restore_evicted_triggers() {
-  for (; !evicted_cycles_.empty() && std::ranges::count(triggers_, TriggerState::kSettled, &Trigger::state) > 0;
-       evicted_cycles_.pop_front()) {
-    const Cycle cycle = evicted_cycles_.front();
-    if (std::ranges::count(triggers_, cycle, &Trigger::cycle) > 0) continue;
-    insert_trigger({.cycle = cycle, .earliest_cycle = cycle, .state = TriggerState::kExpired, .is_reported = true});
-  }
-}
-
 void TriggerAnnouncer::insert_trigger(const Trigger& trigger) {
-  if (triggers_.size() == kMaxTriggerCount && !evict_trigger()) {
-    is_overflowing_ = true;
-    core_.set_alarm(Alarm::kCapacityExceeded, node_, true);
-    return;
+  if (triggers_.size() == kMaxTriggerCount ||
+      std::ranges::count_if(triggers_, &Trigger::is_settled) >= kMaxSettledTriggerCount) {
+    const auto settled = std::ranges::find_if(triggers_, &Trigger::is_settled);
+    triggers_.erase(settled != triggers_.end() ? settled : triggers_.begin());
   }
   triggers_.push_back(trigger);
   has_changed_ = true;
@@ -215,16 +174,14 @@ std::int64_t TriggerAnnouncer::advance_trigger(Trigger& trigger, StepOutput& out
 }
 
 void TriggerAnnouncer::update_alarms() {
-  if (!is_table_full() && std::exchange(is_overflowing_, false))
-    core_.set_alarm(Alarm::kCapacityExceeded, node_, false);
+  const bool is_full = triggers_.size() == kMaxTriggerCount && std::ranges::none_of(triggers_, &Trigger::is_settled);
+  if (std::exchange(is_full_, is_full) != is_full) core_.set_alarm(Alarm::kCapacityExceeded, node_, is_full);
   core_.set_alarm(Alarm::kRecordLost, node_,
                   is_sensor_ && std::ranges::count(triggers_, TriggerState::kExpired, &Trigger::state) > 0);
 }
 
 void TriggerAnnouncer::run_timers(StepOutput& output) {
-  if (!deferred_cycles_.empty()) propose_deferred_event();
-  restore_evicted_triggers();
-  timer_step_ = deferred_cycles_.empty() ? kNever : deferred_proposal_step_;
+  timer_step_ = kNever;
   for (Trigger& trigger : triggers_) timer_step_ = std::min(timer_step_, advance_trigger(trigger, output));
   update_alarms();
   if (get_step() >= announcement_step_) announce_triggers();
@@ -233,10 +190,18 @@ void TriggerAnnouncer::run_timers(StepOutput& output) {
 
 void TriggerAnnouncer::announce_triggers() {
   TriggerList list;
-  StaticVector<Cycle, kMaxTriggerCount> cycles;
-  bool is_settled = true;
+  StaticVector<Cycle, kMaxAnnouncedTriggerCount> cycles;
+  const auto older = std::span(triggers_).first(std::max(std::ssize(triggers_) - kNewestTriggerCount, 0L));
+  const std::ptrdiff_t older_settled_count = std::ranges::count_if(older, &Trigger::is_settled);
+  std::ptrdiff_t older_slot_count = kMaxAnnouncedTriggerCount - kNewestTriggerCount;
+  has_backlog_ = std::ssize(older) - older_settled_count > older_slot_count;
+  // The oldest settled triggers give way first, and then the newest unsettled ones among `older`.
+  std::ptrdiff_t skip_count = std::ssize(older) - older_slot_count;
   for (const Trigger& trigger : triggers_) {
-    is_settled &= trigger.state == TriggerState::kSettled;
+    if (&trigger < older.data() + older.size() &&
+        ((trigger.is_settled() && skip_count-- > 0) || older_slot_count-- <= 0)) {
+      continue;
+    }
     // The other sensors' rings are overwriting the samples of this proposal.
     if (is_sensor_ && !trigger.is_accepted()) repeat_steps_ = kMinRepeatSteps;
     // A controller can see the trigger contact one cycle before the sensors do, so it lets them go first.
@@ -246,6 +211,7 @@ void TriggerAnnouncer::announce_triggers() {
   }
   const ByteView tail = std::as_bytes(std::span(cycles.data(), cycles.size()));
   if (!cycles.empty() && !Writer<TriggerList>(core_.get_participant()).write_with_tail(list, tail)) return;
+  const bool is_settled = std::ranges::all_of(triggers_, &Trigger::is_settled);
   announcement_step_ = get_step() + (is_settled ? kSettledRepeatSteps : repeat_steps_) + node_ % kJitterSteps;
   repeat_steps_ = std::min(2 * repeat_steps_, kMaxRepeatSteps);
 }

@@ -1,11 +1,14 @@
 #pragma once
 
-#include <boost/circular_buffer.hpp>
+#include <vector>
 
 #include "nodes/common/node_core.h"
 #include "nodes/records/messages.h"
 
 namespace peerex {
+
+/// A node forgets its oldest unsettled trigger only for one more than this.
+inline constexpr std::size_t kMaxTriggerCount = 4096;
 
 /// Agrees on a unit's triggers and repeats them to the unit and the archives. Every sensor and controller embeds one.
 ///
@@ -25,6 +28,7 @@ class TriggerAnnouncer {
     bool is_reported = false;
 
     [[nodiscard]] bool is_accepted() const { return state >= TriggerState::kAccepted; }
+    [[nodiscard]] bool is_settled() const { return state == TriggerState::kSettled; }
   };
 
   TriggerAnnouncer(const BootContext& context, NodeCore& core);
@@ -64,13 +68,7 @@ class TriggerAnnouncer {
   /// After a long gap or a clock step a controller cannot tell when the contact closed, and it has no samples to keep.
   void discard_proposals();
   [[nodiscard]] bool is_covered_by(const Trigger& proposal, Cycle trigger_cycle) const;
-  [[nodiscard]] bool is_table_full() const;
-  void insert_proposal(Cycle cycle, Cycle earliest_cycle);
-  void propose_deferred_event();
   void insert_trigger(const Trigger& trigger);
-  /// Returns false if no trigger has an outcome.
-  bool evict_trigger();
-  void restore_evicted_triggers();
   void extend_deadlines();
   /// Applies the trigger's timeout and reports it. Returns the step in which to call it again, or kNever.
   std::int64_t advance_trigger(Trigger& trigger, StepOutput& output);
@@ -84,7 +82,9 @@ class TriggerAnnouncer {
   Cycle previous_cycle_ = kNever;
   bool has_changed_ = false;
   bool is_sensor_;
-  bool is_overflowing_ = false;
+  bool is_full_ = false;
+  /// The last announcement had no room for every unsettled trigger.
+  bool has_backlog_ = false;
   NodeId node_;
   UnitId unit_;
   const Layout& layout_;
@@ -94,13 +94,8 @@ class TriggerAnnouncer {
   std::int64_t repeat_steps_ = 0;
   /// When this node last learned of an accepted trigger.
   std::int64_t acceptance_step_ = kNoCycle;
-  /// At most kMaxTriggerCount. They are on the heap, which keeps the embedding node compact.
+  /// At most kMaxTriggerCount, in the order of insertion. They are on the heap, which keeps the embedding node compact.
   std::vector<Trigger> triggers_;
-  /// A sensor's events that found triggers_ full. They are proposed later, so that their records get an outcome.
-  boost::circular_buffer<Cycle> deferred_cycles_;
-  std::int64_t deferred_proposal_step_ = 0;
-  /// Expired triggers that newer ones displaced. They return to triggers_ when an archive has settled others.
-  boost::circular_buffer<Cycle> evicted_cycles_;
 };
 
 /// A controller's proposal has the cycle of its clock, and no samples to confirm that. So it counts only if that clock
@@ -113,7 +108,7 @@ class TriggerAnnouncer {
 /// Calls handle(Cycle, TriggerState) for each valid entry of a received list; `cycles` is the message's tail.
 template <typename Handler>
 void for_each_trigger(const TriggerList& list, ByteView cycles, Handler handle) {
-  for (std::size_t index = 0; index < std::min(cycles.size() / sizeof(Cycle), kMaxTriggerCount); ++index) {
+  for (std::size_t index = 0; index < std::min(cycles.size() / sizeof(Cycle), kMaxAnnouncedTriggerCount); ++index) {
     const auto cycle = load_value<Cycle>(cycles.data() + index * sizeof(Cycle));
     if (is_valid_counter(cycle) && list.states[index] <= TriggerState::kExpired) handle(cycle, list.states[index]);
   }

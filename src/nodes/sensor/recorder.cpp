@@ -25,7 +25,7 @@ Recorder::Recorder(const BootContext& context, const SampleRing& ring, TriggerAn
       holdoff_cycles_(get_trigger_holdoff_cycles(context.plant)),
       // Capture ids serve as storage tags, so they stay below RecordDisk::kIgnoredTag.
       next_capture_id_(context.incarnation >> 1),
-      closed_triggers_(2 * kMaxTriggerCount) {
+      closed_triggers_(kMaxTriggerCount) {
   const std::size_t sample_capacity = timing_.get_max_sample_count(
       timing_.get_pre_trigger_cycles() + timing_.get_post_trigger_cycles() + 2 * holdoff_cycles_);
   for (std::size_t index = 0; index < kCaptureSlotCount; ++index) {
@@ -97,13 +97,13 @@ bool Recorder::is_recordable(Cycle trigger_cycle) const {
 void Recorder::start_capture(Cycle trigger_cycle, bool is_provisional) {
   if (!is_recordable(trigger_cycle) || find_capture(trigger_cycle) != nullptr) return;
   if (!is_provisional && assign_provisional_capture(trigger_cycle)) return;
+  const RecordExtent extent = timing_.get_extent(trigger_cycle);
+  if (extent.get_end_index() <= ring_.get_first_index()) return;
   const auto get_trigger_cycle = [](const Capture* capture) { return capture->get_info().trigger_cycle; };
   if (std::ranges::count(open_captures_, trigger_cycle, get_trigger_cycle) > 0 ||
       std::ranges::count(closed_triggers_, trigger_cycle, &ClosedTrigger::cycle) > 0) {
     return;
   }
-  const RecordExtent extent = timing_.get_extent(trigger_cycle);
-  if (extent.get_end_index() <= ring_.get_first_index()) return;
   Capture* capture = allocate_slot();
   if (capture == nullptr) {
     closed_triggers_.push_back({trigger_cycle, RecordLossReason::kSpoolFull});

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "nodes/records/messages.h"
+#include "nodes/records/trigger_announcer.h"
 #include "tests/nodes/records/record_station.h"
 
 namespace peerex {
@@ -116,34 +117,45 @@ TEST_F(TriggerTest, AControllerAloneGetsAllRecordsReportedLost) {
   EXPECT_EQ(station_.get_outcome(1, 2, 300).reason, RecordLossReason::kSourceUnreachable);
 }
 
-TEST(Trigger, TooManyUnsettledTriggersRaiseAnAlarmAndEndWithAnOutcome) {
-  // The records are so long that no trigger expires before the table is full.
+TEST(Trigger, EachEventIsATriggerAtOnceHoweverManyAreUnsettled) {
+  constexpr std::size_t kTriggerCount = 8 * kMaxAnnouncedTriggerCount;
   RecordStation station({"recorder.post_trigger_ms=1400"});
   station.run_cycles(300);
   for (const int archive : {0, 1}) RecordStation::crash_node(station.get_archive(archive));
-  for (std::size_t count = 0; count <= kMaxTriggerCount; ++count) {
+  for (std::size_t count = 1; count <= kTriggerCount; ++count) {
     station.close_trigger_contact();
     station.run_cycles(110);
+    ASSERT_EQ(station.reported_triggers.size(), count);
   }
-  const RecordStation::TestNode& controller = station.get_controller();
-  EXPECT_TRUE(controller.alarms.contains({Alarm::kCapacityExceeded, controller.id}));
   for (const int archive : {0, 1}) station.boot_node(station.get_archive(archive));
-  station.run_cycles(2000);
-  EXPECT_FALSE(controller.alarms.contains({Alarm::kCapacityExceeded, controller.id}));
-  ASSERT_EQ(station.reported_triggers.size(), kMaxTriggerCount + 1);
+  station.run_cycles(4000);
   for (std::size_t index = 0; const Cycle trigger_cycle : station.reported_triggers) {
     const RecordObservation outcome = station.get_outcome(0, 0, trigger_cycle);
-    // The deferred event is still in the ring buffer when the spool has room again.
-    EXPECT_EQ(outcome.stage, index < 8 || index == kMaxTriggerCount ? RecordStage::kComplete : RecordStage::kLost);
-    if (index < kMaxTriggerCount) {
-      EXPECT_EQ(outcome.reason, index < 8 ? RecordLossReason::kNone : RecordLossReason::kSpoolFull);
-    }
+    EXPECT_EQ(outcome.stage, index < 8 ? RecordStage::kComplete : RecordStage::kLost) << index;
+    EXPECT_EQ(outcome.reason, index < 8 ? RecordLossReason::kNone : RecordLossReason::kSpoolFull) << index;
     ++index;
   }
 }
 
+TEST(Trigger, AFullTableRaisesAnAlarmUntilATriggerIsSettled) {
+  // The hold-off is half of the post-trigger interval.
+  RecordStation station({"recorder.post_trigger_ms=10"});
+  station.run_cycles(300);
+  for (const int archive : {0, 1}) RecordStation::crash_node(station.get_archive(archive));
+  const RecordStation::TestNode& sensor = station.get_sensor(0);
+  for (std::size_t count = 0; count < kMaxTriggerCount + 2; ++count) {
+    ASSERT_EQ(sensor.alarms.contains({Alarm::kCapacityExceeded, sensor.id}), count >= kMaxTriggerCount) << count;
+    station.close_trigger_contact();
+    station.run_cycles(12);
+  }
+  EXPECT_EQ(station.reported_triggers.size(), kMaxTriggerCount + 2);
+  for (const int archive : {0, 1}) station.boot_node(station.get_archive(archive));
+  station.run_cycles(1000);
+  EXPECT_FALSE(sensor.alarms.contains({Alarm::kCapacityExceeded, sensor.id}));
+}
+
 TEST_F(TriggerTest, WithoutArchivesEveryTriggerEndsLostAndIsArchivedWhenTheyReturn) {
-  constexpr std::size_t kTriggerCount = 2 * kMaxTriggerCount + 5;
+  constexpr std::size_t kTriggerCount = 2 * kMaxAnnouncedTriggerCount + 5;
   for (const int archive : {0, 1}) RecordStation::crash_node(station_.get_archive(archive));
   for (std::size_t count = 0; count < kTriggerCount; ++count) {
     station_.close_trigger_contact();
