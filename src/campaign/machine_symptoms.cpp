@@ -40,15 +40,18 @@ bool is_off_setpoint(const MachineObservation& row, const std::optional<Setpoint
 
 std::string_view find_machine_symptom(const StoredRun& run, UnitId unit) {
   const double turns_per_row = run.get_plant().frequency_hz * run.get_plant().timing.cycle_us * 1e-6;
+  GridSourceCursor grid(run.get_scenario());
   MachineObservation last;
   // The integral of the speed since the breaker closed. A rotor that stays in step cannot move by a whole turn.
   double angle_turns = 0;
   bool has_slipped = false;
-  visit_rows<MachineObservation>(run.get_history(), unit, run.get_window(), [&](TimeNs, const MachineObservation& row) {
-    angle_turns = row.breaker_closed != 0 ? angle_turns + turns_per_row * row.speed_deviation_pu : 0;
-    has_slipped |= std::abs(angle_turns) > 1;
-    last = row;
-  });
+  visit_rows<MachineObservation>(
+      run.get_history(), unit, run.get_window(), [&](TimeNs time_ns, const MachineObservation& row) {
+        const double slip_pu = row.speed_deviation_pu - grid.read_source(time_ns).speed_deviation_pu;
+        angle_turns = row.breaker_closed != 0 ? angle_turns + turns_per_row * slip_pu : 0;
+        has_slipped |= std::abs(angle_turns) > 1;
+        last = row;
+      });
   if (last.trip_mask != 0) return "tripped";
   if (has_slipped) return "slipped";
   return is_off_setpoint(last, find_last_setpoint(run, unit)) ? "off_setpoint" : "";

@@ -19,6 +19,9 @@ inline constexpr std::size_t kRememberedRequestCount = 16'384;
 inline constexpr double kDecayTimeS = 1.5;
 /// The voltage allowance for a sudden change of 1 pu of active power.
 inline constexpr double kPowerWeight = 0.2;
+/// The speed deviation that an allowance of 1 pu of voltage permits. So a change of the grid's frequency, which the
+/// rotor lags by as much, gives an allowance of its size over this.
+inline constexpr double kSpeedPerVoltage = 0.1;
 /// A trip or a pole slip can follow this long after its cause, which is a change of at least kMinCausePu.
 inline constexpr TimeNs kFailureWindowNs = 5 * kSecond;
 inline constexpr double kMinCausePu = 0.01;

@@ -137,7 +137,7 @@ class DisplacementTracker {
 
 /// Finds trips, pole slips and overspeed in the plant's own values. Returns whether `row` begins one of them.
 bool detect_failure(TimeInterval cycle, const MachineObservation& previous, const MachineObservation& row,
-                    MachineTrace& trace) {
+                    double grid_speed_deviation_pu, MachineTrace& trace) {
   bool has_begun = false;
   if (row.trip_mask != 0 && trace.trip_mask == 0) {
     trace.trip_ns = cycle.start_ns;
@@ -149,7 +149,7 @@ bool detect_failure(TimeInterval cycle, const MachineObservation& previous, cons
   if (previous.breaker_closed != 0 && std::abs(row.rotor_angle_rad - previous.rotor_angle_rad) > std::numbers::pi) {
     has_begun |= ++extend_episodes(trace.pole_slips, cycle, kFailureWindowNs).max_value == 1;
   }
-  if (const double speed_pu = std::abs(row.speed_deviation_pu); speed_pu > kOverspeedPu) {
+  if (const double speed_pu = std::abs(row.speed_deviation_pu - grid_speed_deviation_pu); speed_pu > kOverspeedPu) {
     Episode& episode = extend_episodes(trace.overspeeds, cycle, kFailureWindowNs);
     has_begun |= episode.max_value == 0;
     episode.max_value = std::max(episode.max_value, speed_pu);
@@ -217,6 +217,7 @@ MachineTrace read_machine_trace(const UnitEvidence& evidence, std::vector<Setpoi
   trace.widths_pu.resize(ceil_div(station.window.get_duration_ns(), kWidthIntervalNs));
   SetpointEnvelope envelope = make_setpoint_envelope(evidence, trace);
   DisplacementTracker displacement(evidence, trace);
+  GridSourceCursor grid(station.run.get_scenario());
   const bool has_twin_failures = station.run.has_twin_failures();
   Cycle next_cycle = evidence.find_next_cycle(station.window.start_ns);
   const auto throw_missing_row = [&] {
@@ -229,7 +230,7 @@ MachineTrace read_machine_trace(const UnitEvidence& evidence, std::vector<Setpoi
     const TimeInterval cycle{time_ns, time_ns + evidence.cycle_ns};
     if (!previous) previous = row;
     if (row.breaker_closed != previous->breaker_closed) trace.breaker_changes_ns.push_back(time_ns);
-    const bool has_failed = detect_failure(cycle, *previous, row, trace);
+    const bool has_failed = detect_failure(cycle, *previous, row, grid.read_source(time_ns).speed_deviation_pu, trace);
     if (has_twin_failures ? row.twin_failed > previous->twin_failed
                           : has_failed && compute_twin_deviation_pct(row) <= kSharedFailureDeviationPct) {
       trace.twin_failures_ns.push_back(time_ns);

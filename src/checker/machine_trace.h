@@ -31,7 +31,7 @@ struct MachineTrace {
   std::uint8_t trip_mask = 0;
   /// From a pole slip to the last that follows it within kFailureWindowNs each; the value is their count.
   std::vector<Episode> pole_slips;
-  /// The value is |speed_deviation_pu|.
+  /// The value is the speed's distance from the grid's frequency.
   std::vector<Episode> overspeeds;
   /// Within kFailureWindowNs of the three above. The value is the range of the voltage plus kPowerWeight times that of
   /// the active power, and a trip ends the episode.

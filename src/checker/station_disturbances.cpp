@@ -22,14 +22,15 @@ std::vector<SourceSegment> list_source_segments(const StationEvidence& station) 
     if (event->type != EventType::kGridVoltage || interval.end_ns <= interval.start_ns) continue;
     changes.insert({{interval.start_ns, true, index}, {interval.end_ns, false, index}});
   }
-  std::vector<SourceSegment> segments{{-kNever, {-kNever, -kNever}, 0, station.plant.grid.voltage_pu}};
+  std::vector<SourceSegment> segments{{-kNever}};
+  GridSourceCursor source(station.run.get_scenario());
   std::map<std::size_t, SourceSegment> active;
   for (const auto& [time_ns, is_start, index] : changes) {
     const Event& event = *spans[index].event;
     if (is_start) {
       active[index] = {time_ns,
                        {time_ns, time_ns + from_ms(event.ramp_ms)},
-                       segments.back().get_voltage_pu(time_ns),
+                       segments.back().get_voltage_pu(time_ns, source.read_source(time_ns).voltage_pu),
                        event.value_pu};
     } else {
       active.erase(index);
@@ -41,17 +42,35 @@ std::vector<SourceSegment> list_source_segments(const StationEvidence& station) 
   return segments;
 }
 
+/// Returns whether the profile changed by kMinCausePu, or its equivalent in frequency, in kFailureWindowNs up to
+/// `time_ns`.
+bool has_profile_change(const Scenario& scenario, TimeNs time_ns) {
+  if (!scenario.grid_profile) return false;
+  const TimeNs start_ns = std::max<TimeNs>(time_ns - kFailureWindowNs, 0);
+  GridSourceCursor cursor(scenario);
+  std::vector<GridSource> sources;
+  for (const GridProfileRow& row : scenario.grid_profile->select_rows(start_ns, time_ns))
+    sources.push_back(cursor.read_source(std::clamp(row.time_ns, start_ns, time_ns)));
+  const auto get_span = [&](double GridSource::*member) {
+    const auto [lowest, highest] = std::ranges::minmax(sources, {}, member);
+    return highest.*member - lowest.*member;
+  };
+  return std::max(get_span(&GridSource::voltage_pu), get_span(&GridSource::speed_deviation_pu) / kSpeedPerVoltage) >=
+         kMinCausePu;
+}
+
 }  // namespace
 
-double SourceSegment::get_voltage_pu(TimeNs time_ns) const {
-  if (time_ns >= ramp.end_ns) return value_pu;
-  return std::lerp(origin_pu, value_pu, to_ms(time_ns - ramp.start_ns) / to_ms(ramp.get_duration_ns()));
+double SourceSegment::get_voltage_pu(TimeNs time_ns, double recorded_pu) const {
+  if (!value_pu || time_ns >= ramp.end_ns) return value_pu.value_or(recorded_pu);
+  return std::lerp(origin_pu, *value_pu, to_ms(time_ns - ramp.start_ns) / to_ms(ramp.get_duration_ns()));
 }
 
 StationDisturbances::StationDisturbances(const StationEvidence& station, std::span<const MachineTrace> machine_traces)
     : traces(machine_traces),
       source_segments(list_source_segments(station)),
       start_ns_(station.window.start_ns),
+      rating_ratios_(compute_rating_ratios(station.plant)),
       total_widths_pu_(traces.front().widths_pu.size()) {
   IntervalSet causes;
   for (const EventSpan& span : station.faults.get_spans()) add_event(span, station.cycle_ns, causes);
@@ -61,12 +80,20 @@ StationDisturbances::StationDisturbances(const StationEvidence& station, std::sp
     for (const Event& event : cascade->remote_events)
       add_event({&event, {event.start_ns, event.start_ns + event.duration_ns}}, duration_ns, causes);
   }
+  GridSourceCursor source(station.run.get_scenario());
   for (std::size_t index = 1; index < source_segments.size(); ++index) {
     const SourceSegment& segment = source_segments[index];
-    if (std::abs(segment.value_pu - source_segments[index - 1].get_voltage_pu(segment.start_ns)) >= kMinCausePu)
+    const double recorded_pu = source.read_source(segment.start_ns).voltage_pu;
+    const double previous_pu = source_segments[index - 1].get_voltage_pu(segment.start_ns, recorded_pu);
+    if (std::abs(segment.value_pu.value_or(recorded_pu) - previous_pu) >= kMinCausePu)
       causes.add({segment.start_ns, std::max(segment.start_ns, segment.ramp.end_ns) + 1});
   }
-  for (const MachineTrace& trace : traces) {
+  IntervalSet profile_causes;
+  for (std::size_t unit = 0; unit < traces.size(); ++unit) {
+    const MachineTrace& trace = traces[unit];
+    for (const TimeNs time_ns : trace.twin_failures_ns) {
+      if (has_profile_change(station.run.get_scenario(), time_ns)) profile_causes.add({time_ns, time_ns + 1});
+    }
     // Each unit samples at its own phase of the cycle.
     for (const TimeNs time_ns : trace.breaker_changes_ns) {
       switchings.add({time_ns - station.cycle_ns + 1, time_ns + station.cycle_ns});
@@ -76,9 +103,11 @@ StationDisturbances::StationDisturbances(const StationEvidence& station, std::sp
     twin_diverged |= trace.diverged | trace.displaced;
     if (!trace.failures.empty()) twin_diverged.add({trace.failures.front().interval.start_ns, kNever});
     if (!trace.twin_failures_ns.empty()) twin_diverged.add({trace.twin_failures_ns.front() - kFailureWindowNs, kNever});
-    std::ranges::transform(total_widths_pu_, trace.widths_pu, total_widths_pu_.begin(), std::plus());
+    std::ranges::transform(
+        total_widths_pu_, trace.widths_pu, total_widths_pu_.begin(),
+        [&](double total_pu, double width_pu) { return total_pu + rating_ratios_[unit] * width_pu; });
   }
-  explain_failures(causes.widen(0, kFailureWindowNs));
+  explain_failures(causes.widen(0, kFailureWindowNs) | profile_causes);
 }
 
 void StationDisturbances::add_event(const EventSpan& span, TimeNs switching_duration_ns, IntervalSet& causes) {
@@ -131,7 +160,8 @@ bool StationDisturbances::is_failure_explained(UnitId unit, TimeNs time_ns) cons
 
 double StationDisturbances::get_neighbour_width_pu(UnitId unit, TimeNs time_ns) const {
   const auto index = static_cast<std::size_t>((time_ns - start_ns_) / kWidthIntervalNs);
-  return (total_widths_pu_[index] - traces[unit].widths_pu[index]) / static_cast<double>(traces.size());
+  return (total_widths_pu_[index] - rating_ratios_[unit] * traces[unit].widths_pu[index]) /
+         static_cast<double>(traces.size());
 }
 
 DisturbanceAllowance::DisturbanceAllowance(const StationEvidence& station, const StationDisturbances& disturbances)
@@ -139,29 +169,46 @@ DisturbanceAllowance::DisturbanceAllowance(const StationEvidence& station, const
       decay_factor_(compute_decay_factor(station.cycle_ns, kDecayTimeS)),
       minimum_pu_(
           station.plant.grid.fluctuation_period_ms < kMinRejectedPeriodMs ? 2 * station.plant.grid.fluctuation_pu : 0),
-      allowance_pu_(station.window.start_ns > 0 ? kUnknownAllowancePu : 0) {
+      allowance_pu_(station.window.start_ns > 0 ? kUnknownAllowancePu : 0),
+      source_cursor_(station.run.get_scenario()) {
   for (const MachineTrace& trace : disturbances.traces)
     failures_.insert(failures_.end(), trace.failures.begin(), trace.failures.end());
 }
 
+double DisturbanceAllowance::RecentSpan::add_change(double change, double decay_factor) {
+  // The offset keeps a decaying distance out of the subnormal range, where arithmetic is slow.
+  constexpr double kOffset = 1e-30;
+  above = std::max(above * decay_factor - change - kOffset, 0.0);
+  below = std::max(below * decay_factor + change - kOffset, 0.0);
+  return above + below;
+}
+
 double DisturbanceAllowance::add_row(TimeNs time_ns, const MachineObservation& row) {
   const std::vector<SourceSegment>& segments = disturbances_.source_segments;
+  const bool had_event = segments[segment_index_].value_pu.has_value();
   while (segment_index_ + 1 < segments.size() && segments[segment_index_ + 1].start_ns <= time_ns) ++segment_index_;
-  const double source_pu = segments[segment_index_].get_voltage_pu(time_ns);
+  const GridSource recorded = source_cursor_.read_source(time_ns);
+  if (!has_previous_row_) source_ = recorded;
+  const GridSource source{segments[segment_index_].get_voltage_pu(time_ns, recorded.voltage_pu),
+                          recorded.speed_deviation_pu};
+  const double source_change_pu = source.voltage_pu - source_.voltage_pu;
+  const bool is_event_change = had_event || segments[segment_index_].value_pu;
+  const double profile_pu =
+      voltage_span_.add_change(is_event_change ? 0 : source_change_pu, decay_factor_) +
+      speed_span_.add_change(source.speed_deviation_pu - source_.speed_deviation_pu, decay_factor_) / kSpeedPerVoltage;
   const bool is_switching = disturbances_.switchings.contains(time_ns);
-  double gain_pu = 0;
-  if (has_previous_row_) {
-    gain_pu = std::abs(source_pu - source_pu_);
-    if (is_switching)
-      gain_pu += std::abs(row.voltage_pu - voltage_pu_) + kPowerWeight * std::abs(row.active_power_pu - power_pu_);
-  } else {
+  double gain_pu = is_event_change ? std::abs(source_change_pu) : 0;
+  if (is_switching) {
     // An event at time 0 precedes the first row, so its size cannot be measured.
-    gain_pu = std::abs(source_pu - segments.front().value_pu) + (is_switching ? kUnknownAllowancePu : 0);
+    gain_pu += has_previous_row_
+                   ? std::abs(row.voltage_pu - voltage_pu_) + kPowerWeight * std::abs(row.active_power_pu - power_pu_)
+                   : kUnknownAllowancePu;
   }
   has_previous_row_ = true;
   voltage_pu_ = row.voltage_pu;
   power_pu_ = row.active_power_pu;
-  source_pu_ = source_pu;
+  slip_pu_ = row.speed_deviation_pu - source.speed_deviation_pu;
+  source_ = source;
   if (std::isnan(gain_pu)) gain_pu = 0;
 
   fault_gain_pu_ = disturbances_.grid_faults.contains(time_ns) ? fault_gain_pu_ + (is_switching ? gain_pu : 0) : 0;
@@ -169,7 +216,7 @@ double DisturbanceAllowance::add_row(TimeNs time_ns, const MachineObservation& r
   for (const Episode& failure : failures_) {
     if (failure.interval.contains(time_ns)) allowance_pu_ = std::max(allowance_pu_, failure.max_value);
   }
-  return allowance_pu_;
+  return allowance_pu_ + (row.breaker_closed != 0 ? profile_pu : 0);
 }
 
 }  // namespace peerex

@@ -11,9 +11,11 @@ struct SourceSegment {
   TimeNs start_ns = 0;
   TimeInterval ramp;
   double origin_pu = 0;
-  double value_pu = 0;
+  /// Absent without a grid_voltage event.
+  std::optional<double> value_pu;
 
-  [[nodiscard]] double get_voltage_pu(TimeNs time_ns) const;
+  /// `recorded_pu` is the source's voltage without an event.
+  [[nodiscard]] double get_voltage_pu(TimeNs time_ns, double recorded_pu) const;
 };
 
 /// What the grid and the machines did to the bus that all units share.
@@ -24,7 +26,8 @@ struct StationDisturbances {
   /// Returns whether faults beyond the premise, or a disturbance that the twin does not survive either, caused the
   /// trip, pole slip or overspeed of `unit` at `time_ns`.
   [[nodiscard]] bool is_failure_explained(UnitId unit, TimeNs time_ns) const;
-  /// Returns the setpoint changes of the units other than `unit`, as a mean of EnvelopeSample::width_pu over all units.
+  /// Returns the setpoint changes of the units other than `unit`, as a mean of EnvelopeSample::width_pu over all units,
+  /// weighted by their ratings.
   [[nodiscard]] double get_neighbour_width_pu(UnitId unit, TimeNs time_ns) const;
 
   std::span<const MachineTrace> traces;
@@ -41,6 +44,7 @@ struct StationDisturbances {
   void explain_failures(const IntervalSet& causes);
 
   TimeNs start_ns_;
+  std::vector<double> rating_ratios_;
   std::vector<double> total_widths_pu_;
   /// Indexed by UnitId.
   std::vector<IntervalSet> explained_times_;
@@ -54,8 +58,20 @@ class DisturbanceAllowance {
 
   /// Takes consecutive rows. Returns the allowance for this one, in pu of terminal voltage.
   double add_row(TimeNs time_ns, const MachineObservation& row);
+  /// Returns the last row's speed against the grid's frequency.
+  [[nodiscard]] double get_slip_pu() const { return slip_pu_; }
 
  private:
+  /// The span of a quantity's recent values, whose ends relax towards its present value. A step or a ramp counts as in
+  /// G, but noise counts only by its amplitude, however many rows it has.
+  struct RecentSpan {
+    double above = 0;
+    double below = 0;
+
+    /// Returns the span.
+    double add_change(double change, double decay_factor);
+  };
+
   const StationDisturbances& disturbances_;
   double decay_factor_;
   double minimum_pu_;
@@ -67,7 +83,12 @@ class DisturbanceAllowance {
   bool has_previous_row_ = false;
   double voltage_pu_ = 0;
   double power_pu_ = 0;
-  double source_pu_ = 0;
+  double slip_pu_ = 0;
+  GridSourceCursor source_cursor_;
+  /// At the last row, with the grid_voltage events.
+  GridSource source_;
+  RecentSpan voltage_span_;
+  RecentSpan speed_span_;
 };
 
 }  // namespace peerex

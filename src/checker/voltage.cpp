@@ -16,8 +16,6 @@ constexpr double kMaxErrorPct = 1;
 /// The part of a setpoint change by which it may overshoot.
 constexpr double kOvershootRatio = 0.1;
 constexpr double kSpeedBandPu = 0.001;
-/// The speed deviation that an allowance of 1 pu of voltage permits.
-constexpr double kSpeedPerVoltage = 0.1;
 /// From peak to peak. Sensor noise causes swings of a tenth of these.
 constexpr double kMinVoltageSwingPu = 0.002;
 constexpr double kMinSpeedSwingPu = 0.0001;
@@ -196,12 +194,12 @@ class VoltageChecker {
 
   void check_damping(TimeInterval cycle, const MachineObservation& row, double allowance_pu, double deviation_pct) {
     const double max_speed_pu = kSpeedBandPu + kSpeedPerVoltage * allowance_pu;
-    const bool is_too_fast = row.breaker_closed != 0 && !(std::abs(row.speed_deviation_pu) <= max_speed_pu);
+    const double slip_pu = allowance_.get_slip_pu();
+    const bool is_too_fast = row.breaker_closed != 0 && !(std::abs(slip_pu) <= max_speed_pu);
     const std::optional<double> voltage_swing_pu =
         voltage_oscillation_.add_sample(cycle.start_ns, row.voltage_pu, kMinVoltageSwingPu + 2 * allowance_pu);
-    const std::optional<double> speed_swing_pu =
-        speed_oscillation_.add_sample(cycle.start_ns, row.breaker_closed != 0 ? row.speed_deviation_pu : 0,
-                                      kMinSpeedSwingPu + 2 * kSpeedPerVoltage * allowance_pu);
+    const std::optional<double> speed_swing_pu = speed_oscillation_.add_sample(
+        cycle.start_ns, row.breaker_closed != 0 ? slip_pu : 0, kMinSpeedSwingPu + 2 * kSpeedPerVoltage * allowance_pu);
     if ((!is_too_fast && !voltage_swing_pu && !speed_swing_pu) || is_failing(cycle.start_ns)) return;
     const std::optional<std::string> fault_cause = find_fault_cause(cycle.start_ns, deviation_pct);
     // The swings of one oscillation form one violation.
@@ -214,7 +212,7 @@ class VoltageChecker {
     if (is_too_fast) {
       log_.add_breach(breach,
                       "undamped oscillation: the speed is {:.3f}% from the grid's; its causes explain {:.3f}%{}",
-                      100 * std::abs(row.speed_deviation_pu), 100 * max_speed_pu, fault_cause.value_or(""));
+                      100 * std::abs(slip_pu), 100 * max_speed_pu, fault_cause.value_or(""));
     } else {
       log_.add_breach(breach, "undamped oscillation: the {} swings by {:.3f}% and has not decayed in {} periods{}",
                       voltage_swing_pu ? "voltage" : "speed",
@@ -229,7 +227,8 @@ class VoltageChecker {
       unsettled_message_ = fmt::format("at {:.0f} ms the {} is {:.4f} pu and the setpoint is {:.4f} pu", to_ms(time_ns),
                                        quantity.name, quantity.value_pu, quantity.setpoint_pu);
       is_quantity_unsettled_ = true;
-    } else if (row.breaker_closed != 0 && std::abs(row.speed_deviation_pu) > kSpeedBandPu && !is_quantity_unsettled_) {
+    } else if (row.breaker_closed != 0 && std::abs(allowance_.get_slip_pu()) > kSpeedBandPu &&
+               !is_quantity_unsettled_) {
       unsettled_message_ = fmt::format("at {:.0f} ms the rotor still swings by more than {}% of its speed",
                                        to_ms(time_ns), 100 * kSpeedBandPu);
     }

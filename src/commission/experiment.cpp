@@ -25,6 +25,7 @@ Experiment::Experiment(const Scenario& source, UnitId unit) {
   plant.station_count = plant.layout.unit_count = 1;
   plant.units = {source.plant.units.at(unit)};
   plant.grid.fluctuation_pu = get_generator().parameter_spread = 0;
+  plant.grid.initial_speed_deviation_pu.reset();
   get_generator().breaker_closed = true;
   // Test steps bypass the operators' setpoint ramp.
   get_regulator().ramp_pu_s = 0;
@@ -38,9 +39,12 @@ Experiment::Experiment(const Scenario& source, UnitId unit) {
 
 void Experiment::set_load(double active_power_pu, double reactive_power_pu) {
   const Phasor current_pu(active_power_pu, -reactive_power_pu);
-  const Phasor impedance_pu = 1.0 / GridSchedule(scenario.plant).get_equivalent(0).line_admittance_pu +
-                              Phasor(0, get_generator().transformer_x_pu);
+  const Phasor impedance_pu =
+      1.0 / GridSchedule(scenario).get_equivalent(0).line_admittance_pu + Phasor(0, get_generator().transformer_x_pu);
   get_generator().active_power_pu = active_power_pu;
+  // The tests are at the machine's rating, which can exceed the turbine's.
+  GovernorConfig& governor = scenario.plant.units.front().governor;
+  if (governor.enabled) governor.gmax = std::max(governor.gmax, compute_steady_gate_pu(governor, active_power_pu, 0));
   scenario.plant.grid.voltage_pu = get_magnitude(1.0 - impedance_pu * current_pu);
   set_initial_setpoint(get_magnitude(1.0 + Phasor(0, get_regulator().droop_pu) * current_pu));
 }

@@ -41,10 +41,7 @@ bool has_valid_start(const DyrRecord& record) {
 }  // namespace
 
 std::vector<DyrRecord> split_dyr_records(std::string text, const std::string& file_name) {
-  check_text_encoding(text, file_name);
-  for (const char* line_end : {"\r\n", "\r"}) boost::replace_all(text, line_end, "\n");
-  // A byte order mark, a no-break space and the end-of-file mark of DOS.
-  for (const char* blank : {"\xef\xbb\xbf", "\xc2\xa0", "\x1a"}) boost::replace_all(text, blank, " ");
+  text = normalise_text(std::move(text), file_name);
   // Fields are ASCII, so the encoding of the comments does not matter.
   std::ranges::replace_if(
       text, [](unsigned char byte) { return byte > 0x7f; }, '?');

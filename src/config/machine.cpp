@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <array>
+#include <numbers>
 #include <string_view>
 
 namespace peerex {
@@ -18,8 +19,13 @@ struct Relation {
 
 }  // namespace
 
+double GeneratorConfig::get_rated_current_ka() const {
+  return rated_voltage_kv > 0 ? rating_mva / (std::numbers::sqrt3 * rated_voltage_kv) : 0;
+}
+
 std::optional<ParameterError> find_parameter_error(const UnitConfig& unit) {
   const GeneratorConfig& machine = unit.generator;
+  const bool is_salient = machine.model == MachineModel::kGensal;
   const RegulatorConfig& regulator = unit.regulator;
   const StabiliserConfig& pss = regulator.stabiliser;
   const LeadLagConfig& exciter = regulator.lead_lag;
@@ -36,6 +42,14 @@ std::optional<ParameterError> find_parameter_error(const UnitConfig& unit) {
       // With xd_pp = xd_p the machine has no direct-axis damper, and tdo_pp has no effect.
       {machine.tdo_pp < machine.tdo_p || machine.xd_pp == machine.xd_p, "generator.tdo_pp", machine.tdo_pp,
        "must be below tdo_p", machine.tdo_p},
+      {is_salient || machine.xq_p >= machine.xd_pp, "generator.xq_p", machine.xq_p, "must be at least xd_pp",
+       machine.xd_pp},
+      {is_salient || machine.xq_p <= machine.xq, "generator.xq_p", machine.xq_p, "must not exceed xq", machine.xq},
+      {is_salient || machine.xq_p > machine.xl, "generator.xq_p", machine.xq_p, "must exceed xl", machine.xl},
+      {is_salient || machine.tqo_p >= machine.tqo_pp, "generator.tqo_p", machine.tqo_p, "must be at least tqo_pp",
+       machine.tqo_pp},
+      {unit.governor.gmin < unit.governor.gmax, "governor.gmin", unit.governor.gmin, "must be below gmax",
+       unit.governor.gmax},
       {machine.s12 >= 1.2 * machine.s10, "generator.s12", machine.s12, "must be at least 1.2 * s10", 1.2 * machine.s10},
       {regulator.vrmax > 0, "regulator.vrmax", regulator.vrmax, "must exceed cos(90 degrees)", 0},
       {regulator.kpr > 0 || regulator.kir > 0, "regulator.kpr", regulator.kpr, "must be positive when kir", 0},

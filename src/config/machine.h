@@ -14,10 +14,18 @@ namespace peerex {
 enum class TurbineModel : std::uint8_t { kConstantTorque, kConstantPower };
 constexpr auto get_enum_names(TurbineModel) { return make_names("constant_torque", "constant_power"); }
 
-/// [generator]: a GENSAL machine, its transformer, its protection and its operating point.
+enum class MachineModel : std::uint8_t { kGensal, kGenrou };
+constexpr auto get_enum_names(MachineModel) { return make_names("GENSAL", "GENROU"); }
+
+/// [generator]: a machine, its transformer, its protection and its operating point.
 struct GeneratorConfig {
+  MachineModel model = MachineModel::kGensal;
+  /// 0 if not stated. Either all units of a plant have rating_mva, or none.
+  double rating_mva = 0, rated_voltage_kv = 0;
   double tdo_p = 0, tdo_pp = 0, tqo_pp = 0, h = 0, d = 0;
   double xd = 0, xq = 0, xd_p = 0, xd_pp = 0, xl = 0, s10 = 0, s12 = 0;
+  /// Only GENROU has these.
+  double tqo_p = 0, xq_p = 0;
   double transformer_x_pu = 0;
   double active_power_pu = 0;
   double setpoint_pu = 0;
@@ -29,8 +37,14 @@ struct GeneratorConfig {
   bool protection_enabled = true;
   double overvoltage_trip_pu = 1.3, overvoltage_delay_s = 0.2, loss_of_field_delay_s = 0.75;
 
+  /// Returns 0 unless both ratings are stated.
+  [[nodiscard]] double get_rated_current_ka() const;
+
   template <typename Visitor>
   void visit_fields(Visitor& visit) {
+    visit("model", model);
+    visit("rating_mva", rating_mva, Range{0, 10'000});
+    visit("rated_voltage_kv", rated_voltage_kv, Range{0, 200});
     visit("tdo_p", tdo_p, Range{0.1, 100});
     visit("tdo_pp", tdo_pp, Range{0.005, 1000});
     visit("tqo_pp", tqo_pp, Range{0.005, 1000});
@@ -43,6 +57,8 @@ struct GeneratorConfig {
     visit("xl", xl, Range{0, 10});
     visit("s10", s10, Range{0, 2});
     visit("s12", s12, Range{0, 5});
+    visit("tqo_p", tqo_p, Range{0, 1000});
+    visit("xq_p", xq_p, Range{0, 10});
     visit("transformer_x_pu", transformer_x_pu, Range{0.001, 2});
     visit("active_power_pu", active_power_pu, Range{0, 1.5});
     visit("setpoint_pu", setpoint_pu, Range{0.5, 1.5});
@@ -57,9 +73,40 @@ struct GeneratorConfig {
   }
 };
 
+/// [governor]: HYGOV. The defaults are those of the reference machine, unit 3115 of Nordic 44.
+struct GovernorConfig {
+  bool enabled = false;
+  /// R and r, in speed per gate opening.
+  double droop_pu = 0.06, temporary_droop_pu = 0.4;
+  /// Time constants of the reset, the error's filter, the gate servo and the water column.
+  double tr = 5, tf = 0.05, tg = 0.2, tw = 1;
+  /// Limits of the gate's velocity and opening.
+  double velm = 0.1, gmax = 1, gmin = 0;
+  /// The turbine's gain, damping and no-load flow.
+  double at = 1.0577, dturb = 0.5, qnl = 0.1;
+
+  template <typename Visitor>
+  void visit_fields(Visitor& visit) {
+    visit("enabled", enabled);
+    visit("droop_pu", droop_pu, Range{0.001, 1});
+    visit("temporary_droop_pu", temporary_droop_pu, Range{0.01, 100});
+    visit("tr", tr, Range{0.05, 1000});
+    visit("tf", tf, Range{0, 100});
+    visit("tg", tg, Range{0, 100});
+    visit("velm", velm, Range{0.001, 1000});
+    visit("gmax", gmax, Range{0.01, 10});
+    visit("gmin", gmin, Range{0, 1});
+    visit("tw", tw, Range{0.01, 100});
+    visit("at", at, Range{0.5, 10});
+    visit("dturb", dturb, Range{0, 4});
+    visit("qnl", qnl, Range{0, 0.5});
+  }
+};
+
 /// One unit's sections after its [unit.NAME.*] overrides. The physics applies parameter_spread.
 struct UnitConfig {
   GeneratorConfig generator;
+  GovernorConfig governor;
   RegulatorConfig regulator;
 };
 

@@ -93,6 +93,8 @@ struct LineConfig {
   }
 };
 
+inline constexpr Range kGridVoltageRangePu{0.5, 1.5};
+
 /// [grid]
 struct GridConfig {
   double voltage_pu = 0;
@@ -102,15 +104,21 @@ struct GridConfig {
   /// The part of the lines' impedance that the stations of a cascade have in common.
   double shared_ratio = 0.25;
   double exchange_interval_ms = 20;
+  /// Empty once the scenario has been read: Scenario::grid_profile then holds the content.
+  std::string profile_file;
+  /// Set if the profile varies the frequency: its deviation at time 0. A profile of the voltage sets voltage_pu
+  /// likewise.
+  std::optional<double> initial_speed_deviation_pu;
 
   template <typename Visitor>
   void visit_fields(Visitor& visit) {
-    visit("voltage_pu", voltage_pu, Range{0.5, 1.5});
+    visit("voltage_pu", voltage_pu, kGridVoltageRangePu);
     visit("lines", lines);
     visit("fluctuation_pu", fluctuation_pu, Range{0, 0.5});
     visit("fluctuation_period_ms", fluctuation_period_ms, Range{10, 1e9});
     visit("shared_ratio", shared_ratio, Range{0, 0.5});
     visit("exchange_interval_ms", exchange_interval_ms, Range{0.5, 50});
+    visit("profile_file", profile_file);
   }
 };
 
@@ -173,10 +181,14 @@ struct PlantConfig {
   }
 };
 
+/// Returns each unit's rating over the mean rating: exactly 1 for equal ratings, and without ratings.
+[[nodiscard]] std::vector<double> compute_rating_ratios(const PlantConfig& plant);
+
 /// The sections that [unit.NAME.SECTION] can override.
 template <typename Visitor>
 void visit_unit_sections(UnitConfig& unit, Visitor& visit) {
   visit("generator", unit.generator);
+  visit("governor", unit.governor);
   visit("regulator", unit.regulator);
 }
 

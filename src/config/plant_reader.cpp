@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "config/names.h"
 #include "config/plant_file.h"
@@ -52,6 +53,14 @@ std::vector<UnitConfig> read_units(TableReader& root, const Layout& layout) {
     unit_tables[unit.index].add_overrides(table);
   });
   for (int unit = 0; unit < layout.unit_count; ++unit) check_unit(unit_tables[unit], units[unit], unit);
+  const auto has_rating = [](const UnitConfig& unit) { return unit.generator.rating_mva > 0; };
+  const auto rated = std::ranges::find_if(units, has_rating) - units.begin();
+  const auto unrated = std::ranges::find_if_not(units, has_rating) - units.begin();
+  if (std::max(rated, unrated) < layout.unit_count) {
+    throw InputError("{}: unit {} has generator.rating_mva, but {} has none; set it in [generator] for the other units",
+                     unit_tables[rated].locate_keys({"generator.rating_mva"}), get_unit_name(rated),
+                     get_unit_name(unrated));
+  }
   return units;
 }
 
@@ -115,6 +124,16 @@ void check_plant(const TableReader& root, const PlantConfig& plant) {
 
 toml::table parse_reference_plant() {
   return parse_document(get_reference_plant_text(), "built-in pelmora.plant.toml");
+}
+
+std::vector<double> compute_rating_ratios(const PlantConfig& plant) {
+  const double first_mva = plant.units.front().generator.rating_mva;
+  std::vector<double> ratios;
+  for (const UnitConfig& unit : plant.units)
+    ratios.push_back(first_mva > 0 ? unit.generator.rating_mva / first_mva : 1);
+  const double mean = std::accumulate(ratios.begin(), ratios.end(), 0.0) / static_cast<double>(ratios.size());
+  for (double& ratio : ratios) ratio /= mean;
+  return ratios;
 }
 
 PlantConfig read_plant(TableReader& root) {

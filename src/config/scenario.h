@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "config/event.h"
+#include "config/grid_profile.h"
 #include "config/plant.h"
 
 namespace peerex {
@@ -54,6 +55,8 @@ struct Scenario {
   /// The disks that the run starts from; empty for a new plant.
   std::filesystem::path initial_state;
   PlantConfig plant;
+  /// Null without grid.profile_file.
+  std::shared_ptr<const GridProfile> grid_profile;
   OperatorsConfig operators;
   /// In file order, which also orders events that start at the same instant.
   std::vector<Event> events;
@@ -80,7 +83,8 @@ struct Scenario {
 /// Parses text that holds only [[event]] tables.
 [[nodiscard]] std::vector<Event> parse_events(std::string_view text, const PlantConfig& plant);
 
-/// Returns TOML that parses to exactly `scenario`, less the events that can never start. It refers to no other file
+/// Returns TOML that parses to exactly `scenario`, less the events that can never start and the profile's
+/// rows long after the end. It refers to no other file
 /// than `initial_state`, and holds only the values that differ from the defaults. Appending format_event() text adds
 /// an event.
 [[nodiscard]] std::string format_scenario(const Scenario& scenario);

@@ -99,6 +99,13 @@ void TableReader::read_time_ms(std::string_view key, TimeNs& time_ns, TimeNs min
   time_ns = static_cast<TimeNs>(whole_ms) * kMillisecond + from_ms(time_ms - whole_ms);
 }
 
+std::string TableReader::read_long_string(std::string_view key) {
+  require_key(key);
+  const toml::node* node = find_node(key);
+  if (!node->is_string()) reject(key, "expected a string in quotes");
+  return node->as_string()->get();
+}
+
 std::size_t TableReader::read_choice(std::string_view key, std::span<const std::string_view> choices) {
   require_key(key);
   const std::string name = read_string(key, *find_node(key));

@@ -60,6 +60,8 @@ class TableReader {
 
   /// Reads a time in milliseconds of at least `minimum_ns`; `inf` gives kNever.
   void read_time_ms(std::string_view key, TimeNs& time_ns, TimeNs minimum_ns);
+  /// Returns the required string `key`, whose size only that of the file limits.
+  [[nodiscard]] std::string read_long_string(std::string_view key);
   /// Returns the index in `choices` of the value of the required string `key`.
   [[nodiscard]] std::size_t read_choice(std::string_view key, std::span<const std::string_view> choices);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/algorithm/string/replace.hpp>
 #include <cstring>
 #include <fstream>
 
@@ -79,6 +80,20 @@ void check_text_encoding(std::string_view text, const std::string& source_name) 
   if (index == std::string_view::npos) return;
   throw InputError("{}:{}: found a NUL byte, as in a UTF-16 or binary file; save the file as UTF-8", source_name,
                    get_line_number(text, index));
+}
+
+std::string normalise_text(std::string text, const std::string& source_name) {
+  check_text_encoding(text, source_name);
+  // A byte order mark, two no-break spaces and the end-of-file mark of DOS become spaces.
+  for (const auto& [pattern, replacement] : {std::pair("\r\n", "\n"),
+                                             {"\r", "\n"},
+                                             {"\xef\xbb\xbf", " "},
+                                             {"\xc2\xa0", " "},
+                                             {"\xe2\x80\xaf", " "},
+                                             {"\x1a", " "}}) {
+    if (text.find(pattern) != std::string::npos) boost::replace_all(text, pattern, replacement);
+  }
+  return text;
 }
 
 toml::table parse_document(std::string_view text, const std::string& source_name) {

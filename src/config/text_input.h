@@ -17,6 +17,9 @@ inline constexpr std::size_t kMaxInputBytes = std::size_t{32} << 20;
 /// Rejects UTF-16 and binary files.
 void check_text_encoding(std::string_view text, const std::string& source_name);
 
+/// Checks the encoding, and returns `text` with LF line ends and with spaces for other invisible characters.
+[[nodiscard]] std::string normalise_text(std::string text, const std::string& source_name);
+
 [[nodiscard]] toml::table parse_document(std::string_view text, const std::string& source_name);
 
 /// Parses "section.key=value". A value that is not valid TOML is a string, because shells remove quotes.

@@ -24,6 +24,11 @@ class Saturation {
     return excess_pu > 0 ? std::copysign(curvature_ * excess_pu * excess_pu, flux_pu) : 0;
   }
 
+  /// Returns that current over `flux_pu`, which is not negative.
+  [[nodiscard]] double get_factor(double flux_pu) const {
+    return flux_pu > 0 ? get_extra_current_pu(flux_pu) / flux_pu : 0;
+  }
+
  private:
   double knee_pu_ = 1;
   double curvature_ = 0;
@@ -38,6 +43,11 @@ class Saturation {
   return load_pu <= supply_pu ? 1.732 * (supply_pu - load_pu) : 0;
 }
 
+/// Returns GENROU's ratio of the quadrature axis's saturation to the direct axis's.
+[[nodiscard]] inline double get_saturation_ratio(const GeneratorConfig& config) {
+  return (config.xq - config.xl) / (config.xd - config.xl);
+}
+
 /// A machine's steady state. Phasors are relative to the terminal voltage.
 struct SteadyState {
   Measurement measurement;
@@ -47,6 +57,8 @@ struct SteadyState {
   double quadrature_current_pu = 0;
   /// E'q.
   double field_flux_pu = 0;
+  /// E''d.
+  double quadrature_flux_pu = 0;
 };
 
 /// Requires voltage_pu > 0. `power_pu` is the generated P + jQ.

@@ -27,10 +27,12 @@ Complex solve_current_pu(const UnitConfig& unit, double bus_pu) {
 double solve_bus_voltage_pu(const PlantConfig& plant) {
   Complex admittance_pu;
   for (const LineConfig& line : plant.grid.lines) admittance_pu += 1.0 / Complex(line.r_pu, line.x_pu);
+  const std::vector<double> rating_ratios = compute_rating_ratios(plant);
   const auto get_residual_pu = [&](double bus_pu) {
     Complex current_pu;
-    for (const UnitConfig& unit : plant.units)
-      current_pu += solve_current_pu(unit, bus_pu) / static_cast<double>(plant.units.size());
+    for (std::size_t unit = 0; unit < plant.units.size(); ++unit)
+      current_pu +=
+          rating_ratios[unit] * solve_current_pu(plant.units[unit], bus_pu) / static_cast<double>(plant.units.size());
     return std::abs(bus_pu - current_pu / admittance_pu) - plant.grid.voltage_pu;
   };
   constexpr int kMaxIterationCount = 30;

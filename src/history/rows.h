@@ -20,12 +20,17 @@
 //   ClientReply            gateway  release instant; a request without a reply has the result `unknown`
 //   WaveformChecksum       sensor   latch instant
 //   MachineObservation     unit     sampling instant
+//                          or get_bus_source()
 //   DeliverySummary        unit     start of the unit's cycle
 //   DeliveryFailure        unit     publish call
 //   RequestRow             0        instant at which the client sent it
 //   EventRow               0        start or end of the event
 
 namespace peerex {
+
+/// While a unit's breaker is closed, its own row gives the voltage of the high-voltage bus. Otherwise the stream of
+/// this source has a MachineObservation of the same instant, whose only value is that voltage.
+[[nodiscard]] constexpr int get_bus_source(int unit, int unit_count) { return unit_count + unit; }
 
 /// The block that the converter gave to a sensor; the checker compares record files with these.
 struct WaveformChecksum {

@@ -13,11 +13,11 @@ CascadeGrid::CascadeGrid(const Scenario& scenario, std::span<const std::vector<G
     : station_(scenario.station->index),
       interval_ns_(get_exchange_interval_ns(scenario.plant)),
       end_ns_(scenario.duration_ns),
-      shared_line_(scenario.plant) {
+      shared_line_(scenario) {
   for (std::size_t station = 0; station < generators.size(); ++station) {
     const MachineEquivalent machines = combine_machines(generators[station]);
     injections_.push_back({{machines, machines}});
-    GridSchedule& schedule = schedules_.emplace_back(scenario.plant);
+    GridSchedule& schedule = schedules_.emplace_back(scenario);
     for (const Event& event : scenario.station->remote_events) {
       if (event.stations[station]) schedule.add_event(event);
     }

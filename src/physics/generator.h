@@ -3,6 +3,7 @@
 #include "config/machine.h"
 #include "control/characteristics.h"
 #include "physics/phasor.h"
+#include "physics/turbine.h"
 
 namespace peerex {
 
@@ -43,24 +44,45 @@ struct GeneratorOutput {
   }
 };
 
-/// A GENSAL machine with its transformer, turbine and terminal-fed rectifier, integrated by Heun's method.
+/// The high-voltage bus at one instant.
+struct BusState {
+  BusState(Phasor voltage, double speed_deviation)
+      : voltage_pu(voltage), speed_deviation_pu(speed_deviation), inverse_speed_pu(1 / (1 + speed_deviation)) {}
+
+  Phasor voltage_pu;
+  /// Of the grid's source.
+  double speed_deviation_pu;
+  double inverse_speed_pu;
+};
+
+/// How a machine starts on its bus.
+struct BusConnection {
+  /// Its rating over the base of the bus, which is the mean rating of the units.
+  double rating_ratio = 1;
+  /// Of the grid's source. A machine with an open breaker starts at rated speed.
+  double speed_deviation_pu = 0;
+};
+
+/// A GENSAL or GENROU machine with its transformer, turbine and terminal-fed rectifier, integrated by Heun's method.
 ///
 /// One step is predict_state() and then correct_state(). Before each call, the caller solves the high-voltage bus
 /// from get_source_pu() and get_susceptance_pu() of all machines.
 class Generator {
  public:
   /// Starts in steady state at `voltage_pu` and `power_pu`, or de-excited if `voltage_pu` is 0.
-  Generator(const UnitConfig& unit, double frequency_hz, Phasor voltage_pu, Phasor power_pu);
+  Generator(const UnitConfig& unit, double frequency_hz, Phasor voltage_pu, Phasor power_pu,
+            const BusConnection& connection = {});
 
-  /// The subtransient voltage, and the inverse of the reactance from it to the bus; 0 with the breaker open.
+  /// The subtransient voltage, and the inverse of the reactance from it to the bus, on the base of the bus; 0 with the
+  /// breaker open.
   [[nodiscard]] Phasor get_source_pu() const { return source_pu_; }
-  [[nodiscard]] double get_susceptance_pu() const { return susceptance_pu_; }
+  [[nodiscard]] double get_susceptance_pu() const { return susceptance_pu_ * rating_ratio_; }
   [[nodiscard]] bool is_breaker_closed() const { return susceptance_pu_ > 0; }
   /// Returns the longest step that is stable in a short circuit at the bus.
   [[nodiscard]] double get_max_step_s() const;
 
-  void predict_state(Phasor bus_voltage_pu, double step_s);
-  void correct_state(Phasor bus_voltage_pu, double step_s);
+  void predict_state(const BusState& bus, double step_s);
+  void correct_state(const BusState& bus, double step_s);
   /// Interpolates within the last step; `fraction` is in [0, 1].
   [[nodiscard]] GeneratorOutput get_output(double fraction) const;
 
@@ -69,13 +91,15 @@ class Generator {
   void set_supply(const FieldSupply& supply, double elapsed_s);
 
   void open_breaker();
-  /// Closes the breaker as an ideal synchroniser does: unloaded, at rated speed and in phase with `bus_voltage_pu`.
-  void close_breaker(Phasor bus_voltage_pu);
+  /// Closes the breaker as an ideal synchroniser does: unloaded, at the speed of `bus` and in phase with it.
+  void close_breaker(const BusState& bus);
 
  private:
   struct State {
-    /// E'q, psi_kd and E''d.
+    /// E'q, psi_kd, and psi_kq, which in GENSAL is E''d.
     double field_flux = 0, direct_damper_flux = 0, quadrature_damper_flux = 0;
+    /// GENROU's E'd.
+    double quadrature_flux = 0;
     double speed_deviation = 0;
     double angle_turns = 0;
 
@@ -83,16 +107,17 @@ class Generator {
   };
 
   [[nodiscard]] double compute_field_voltage_pu(const GeneratorOutput& output) const;
-  [[nodiscard]] State compute_rate(Phasor bus_voltage_pu, GeneratorOutput& output) const;
+  [[nodiscard]] State compute_rate(const BusState& bus, GeneratorOutput& output) const;
+  /// Returns E''q - j E''d.
+  [[nodiscard]] Phasor get_subtransient_flux_pu() const;
   void update_source();
-  void advance_turbine(double step_s);
 
   State state_;
   State start_rate_;
   Phasor rotor_;
   Phasor source_pu_;
   double susceptance_pu_ = 0;
-  double turbine_output_pu_;
+  double rating_ratio_;
   FieldSupply supply_;
   GeneratorOutput start_output_;
   GeneratorOutput end_output_;
@@ -103,8 +128,11 @@ class Generator {
   State rate_scale_;
   double field_flux_weight_;
   double damper_coupling_;
+  /// The same two for GENROU's quadrature axis.
+  double quadrature_weight_ = 0, quadrature_coupling_ = 0;
   bool has_independent_supply_;
   double kp_, kc_, flashing_voltage_pu_, flashing_end_pu_;
+  Turbine turbine_;
 };
 
 }  // namespace peerex

@@ -10,9 +10,10 @@ constexpr double kMinFaultReactancePu = 1e-6;
 
 }  // namespace
 
-SharedLine::SharedLine(const PlantConfig& plant)
-    : ratio(plant.grid.shared_ratio),
-      impedance_pu(divide_phasors(ratio / plant.station_count, GridSchedule(plant).get_circuit().line_admittance_pu)) {}
+SharedLine::SharedLine(const Scenario& scenario)
+    : ratio(scenario.plant.grid.shared_ratio),
+      impedance_pu(divide_phasors(ratio / scenario.plant.station_count,
+                                  GridSchedule(scenario).get_circuit().line_admittance_pu)) {}
 
 MachineEquivalent combine_machines(std::span<const Generator> generators) {
   MachineEquivalent machines;
@@ -23,24 +24,25 @@ MachineEquivalent combine_machines(std::span<const Generator> generators) {
   return machines;
 }
 
-Phasor solve_bus_voltage(const GridEquivalent& grid, std::span<const Generator> generators) {
+BusState solve_bus(const GridEquivalent& grid, std::span<const Generator> generators) {
   const auto [weighted_source_pu, susceptance_pu] = combine_machines(generators);
   const Phasor current_pu =
       multiply_phasors(grid.line_admittance_pu, grid.source_voltage_pu) + multiply_phasors(weighted_source_pu, {0, -1});
   const Phasor admittance_pu = grid.line_admittance_pu + grid.shunt_admittance_pu + Phasor(0, -susceptance_pu);
-  if (admittance_pu == 0.0) return 0;
-  return divide_phasors(current_pu, admittance_pu);
+  return {admittance_pu == 0.0 ? 0 : divide_phasors(current_pu, admittance_pu), grid.speed_deviation_pu};
 }
 
-void advance_generators(std::span<Generator> generators, const GridEquivalent& start, const GridEquivalent& end,
-                        double step_s) {
-  const Phasor start_voltage_pu = solve_bus_voltage(start, generators);
-  for (Generator& generator : generators) generator.predict_state(start_voltage_pu, step_s);
-  const Phasor end_voltage_pu = solve_bus_voltage(end, generators);
-  for (Generator& generator : generators) generator.correct_state(end_voltage_pu, step_s);
+std::array<Phasor, 2> advance_generators(std::span<Generator> generators, const GridEquivalent& start,
+                                         const GridEquivalent& end, double step_s) {
+  const BusState start_bus = solve_bus(start, generators);
+  for (Generator& generator : generators) generator.predict_state(start_bus, step_s);
+  const BusState end_bus = solve_bus(end, generators);
+  for (Generator& generator : generators) generator.correct_state(end_bus, step_s);
+  return {start_bus.voltage_pu, end_bus.voltage_pu};
 }
 
-GridSchedule::GridSchedule(const PlantConfig& plant) : config_(plant.grid), unit_count_(plant.layout.unit_count) {
+GridSchedule::GridSchedule(const Scenario& scenario)
+    : config_(scenario.plant.grid), unit_count_(scenario.plant.layout.unit_count), source_(scenario) {
   update_circuit();
 }
 
@@ -98,7 +100,7 @@ void GridSchedule::update_circuit() {
 }
 
 double GridSchedule::get_scheduled_voltage_pu(TimeNs time_ns) const {
-  if (!voltage_event_) return config_.voltage_pu;
+  if (!voltage_event_) return source_.read_source(time_ns).voltage_pu;
   const ScheduledEvent& event = *voltage_event_;
   if (time_ns - event.start_ns >= event.ramp_ns) return event.value_pu;
   return std::lerp(event.ramp_origin_pu, event.value_pu, to_ms(time_ns - event.start_ns) / to_ms(event.ramp_ns));
@@ -107,6 +109,7 @@ double GridSchedule::get_scheduled_voltage_pu(TimeNs time_ns) const {
 GridEquivalent GridSchedule::get_equivalent(TimeNs time_ns) const {
   GridEquivalent equivalent = circuit_;
   equivalent.source_voltage_pu = get_scheduled_voltage_pu(time_ns);
+  equivalent.speed_deviation_pu = source_.read_source(time_ns).speed_deviation_pu;
   if (config_.fluctuation_pu > 0) {
     equivalent.source_voltage_pu +=
         config_.fluctuation_pu * make_unit_phasor(to_ms(time_ns) / config_.fluctuation_period_ms).imag();

@@ -1,24 +1,26 @@
 #pragma once
 
+#include <array>
 #include <bitset>
 #include <map>
 #include <optional>
 #include <span>
 #include <vector>
 
-#include "config/event.h"
-#include "config/plant.h"
+#include "config/scenario.h"
 #include "physics/generator.h"
 
 namespace peerex {
 
-/// The grid as the high-voltage bus sees it, on the base of one unit.
+/// The grid as the high-voltage bus sees it, on the mean rating of the units.
 struct GridEquivalent {
   Phasor source_voltage_pu;
   /// From the source to the bus.
   Phasor line_admittance_pu;
   /// From the bus to earth.
   Phasor shunt_admittance_pu;
+  /// Of the source, with which all phasors rotate.
+  double speed_deviation_pu = 0;
 
   bool operator==(const GridEquivalent&) const = default;
 };
@@ -32,7 +34,7 @@ struct MachineEquivalent {
 /// In a cascade, each station's lines end at a common bus, which this line connects to the grid's source. The two
 /// divide the impedance of grid.lines so that stations which act alike see the grid of a single station.
 struct SharedLine {
-  explicit SharedLine(const PlantConfig& plant);
+  explicit SharedLine(const Scenario& scenario);
 
   /// Returns a station's circuit with its lines shortened to the common bus.
   [[nodiscard]] GridEquivalent get_feeder(GridEquivalent circuit) const {
@@ -45,16 +47,17 @@ struct SharedLine {
 };
 
 [[nodiscard]] MachineEquivalent combine_machines(std::span<const Generator> generators);
-[[nodiscard]] Phasor solve_bus_voltage(const GridEquivalent& grid, std::span<const Generator> generators);
+[[nodiscard]] BusState solve_bus(const GridEquivalent& grid, std::span<const Generator> generators);
 
 /// Advances the machines of one bus by one step, during which the grid changes continuously from `start` to `end`.
-void advance_generators(std::span<Generator> generators, const GridEquivalent& start, const GridEquivalent& end,
-                        double step_s);
+/// Returns the bus voltage at both ends.
+std::array<Phasor, 2> advance_generators(std::span<Generator> generators, const GridEquivalent& start,
+                                         const GridEquivalent& end, double step_s);
 
 /// The events that act on a station's primary circuit. It forgets an event when it ends.
 class GridSchedule {
  public:
-  explicit GridSchedule(const PlantConfig& plant);
+  explicit GridSchedule(const Scenario& scenario);
 
   /// Ignores events of other types.
   void add_event(const Event& event);
@@ -87,6 +90,8 @@ class GridSchedule {
 
   GridConfig config_;
   int unit_count_;
+  /// Its position affects only the cost of a reading.
+  mutable GridSourceCursor source_;
   /// By start time; equal times in the order of scheduling.
   std::multimap<TimeNs, ScheduledEvent> pending_events_;
   /// In the order in which they started.

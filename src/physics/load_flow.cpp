@@ -40,8 +40,10 @@ std::optional<double> find_highest_root(const Function& residual, double minimum
 /// One unit's steady state as a function of the bus voltage, to which its phasors are relative.
 class UnitFlow {
  public:
-  UnitFlow(const Scenario& scenario, std::uint64_t seed, UnitId unit, const Setpoint& setpoint)
+  UnitFlow(const Scenario& scenario, std::uint64_t seed, UnitId unit, const Setpoint& setpoint,
+           const BusConnection& connection)
       : unit_(unit),
+        connection_(connection),
         config_(scenario.plant.units[unit]),
         regulator_(scenario.plant, unit),
         setpoint_(setpoint),
@@ -58,15 +60,19 @@ class UnitFlow {
     return config_.generator.breaker_closed ? config_.generator.active_power_pu : 0;
   }
 
-  /// Without an operating point, returns the current at the lowest terminal voltage that transfers the power.
+  /// Without an operating point, returns the current at the lowest terminal voltage that transfers the power. It is on
+  /// the base of the bus.
   [[nodiscard]] Phasor solve_current_pu(double bus_pu) const {
-    return get_current_pu(find_voltage_pu(bus_pu).value_or(get_min_voltage_pu(bus_pu)), bus_pu);
+    return connection_.rating_ratio *
+           get_current_pu(find_voltage_pu(bus_pu).value_or(get_min_voltage_pu(bus_pu)), bus_pu);
   }
 
   [[nodiscard]] Generator create_generator(Phasor bus_voltage_pu, double frequency_hz) const {
+    check_gate_opening();
     const double bus_pu = get_magnitude(bus_voltage_pu);
     const std::optional<double> magnitude_pu = find_voltage_pu(bus_pu);
-    if (!config_.generator.breaker_closed && (is_de_excited_ || !magnitude_pu)) return {config_, frequency_hz, 0, 0};
+    if (!config_.generator.breaker_closed && (is_de_excited_ || !magnitude_pu))
+      return {config_, frequency_hz, 0, 0, connection_};
     if (!magnitude_pu || solve_machine(*magnitude_pu, bus_pu).measurement.field_current_pu < 0) {
       throw InputError(
           "{}: no operating point with a positive field current has generator.setpoint_pu = {} and "
@@ -74,7 +80,7 @@ class UnitFlow {
           get_unit_name(unit_), setpoint_.value_pu, get_active_power_pu(), bus_pu);
     }
     Generator generator(config_, frequency_hz, get_voltage_pu(*magnitude_pu, bus_pu) * bus_voltage_pu / bus_pu,
-                        get_power_pu(*magnitude_pu, bus_pu));
+                        get_power_pu(*magnitude_pu, bus_pu), connection_);
     if (generator.get_supply().command > config_.regulator.vrmax) {
       throw InputError(
           "{}: the operating point needs a field voltage of {:.4g} pu, above the rectifier's ceiling with "
@@ -86,6 +92,18 @@ class UnitFlow {
   }
 
  private:
+  void check_gate_opening() const {
+    const GovernorConfig& governor = config_.governor;
+    const double speed_pu = config_.generator.breaker_closed ? connection_.speed_deviation_pu : 0;
+    const double gate_pu = compute_steady_gate_pu(
+        governor, get_active_power_pu() + config_.generator.d * speed_pu * (1 + speed_pu), speed_pu);
+    if (!governor.enabled || (gate_pu >= governor.gmin && gate_pu <= governor.gmax)) return;
+    throw InputError(
+        "{}: an active power of {:.4g} pu (generator.active_power_pu, with its parameter_spread) needs a gate opening "
+        "of {:.4g}, outside governor.gmin = {} and governor.gmax = {}",
+        get_unit_name(unit_), get_active_power_pu(), gate_pu, governor.gmin, governor.gmax);
+  }
+
   [[nodiscard]] double get_quadrature_drop_pu(double bus_pu) const {
     return get_active_power_pu() * config_.generator.transformer_x_pu / bus_pu;
   }
@@ -123,6 +141,7 @@ class UnitFlow {
   }
 
   UnitId unit_;
+  BusConnection connection_;
   UnitConfig config_;
   /// Has the nominal parameters, as the unit's controllers do.
   Regulator regulator_;
@@ -161,11 +180,14 @@ Phasor solve_steady_bus_voltage(const PlantConfig& plant, const GridEquivalent& 
   return *bus_pu * std::conj(source_pu) / get_magnitude(source_pu);
 }
 
-std::vector<UnitFlow> create_flows(const Scenario& scenario, std::uint64_t seed, std::span<const Setpoint> setpoints) {
+std::vector<UnitFlow> create_flows(const Scenario& scenario, const GridEquivalent& grid, std::uint64_t seed,
+                                   std::span<const Setpoint> setpoints) {
+  const std::vector<double> rating_ratios = compute_rating_ratios(scenario.plant);
   std::vector<UnitFlow> flows;
   flows.reserve(setpoints.size());
   for (const Setpoint& setpoint : setpoints)
-    flows.emplace_back(scenario, seed, static_cast<UnitId>(flows.size()), setpoint);
+    flows.emplace_back(scenario, seed, static_cast<UnitId>(flows.size()), setpoint,
+                       BusConnection{rating_ratios[flows.size()], grid.speed_deviation_pu});
   return flows;
 }
 
@@ -179,11 +201,11 @@ std::vector<Generator> create_generators(const PlantConfig& plant, std::span<con
 
 /// Returns each station's bus voltage relative to the grid's source. The secant method finds the magnitude of the
 /// common bus's voltage, from which each station follows on its own.
-std::vector<Phasor> solve_cascade_bus_voltages(const PlantConfig& plant, const GridEquivalent& grid,
+std::vector<Phasor> solve_cascade_bus_voltages(const Scenario& scenario, const GridEquivalent& grid,
                                                std::span<const std::vector<UnitFlow>> stations) {
   constexpr int kMaxIterationCount = 50;
   constexpr double kTolerancePu = 1e-12;
-  const SharedLine shared_line(plant);
+  const SharedLine shared_line(scenario);
   GridEquivalent feeder = shared_line.get_feeder(grid);
   std::optional<double> estimate_pu;
   double step_pu = 0;
@@ -192,7 +214,7 @@ std::vector<Phasor> solve_cascade_bus_voltages(const PlantConfig& plant, const G
     std::vector<Phasor> voltages_pu;
     Phasor current_pu;
     for (const std::vector<UnitFlow>& flows : stations) {
-      voltages_pu.push_back(solve_steady_bus_voltage(plant, feeder, flows, estimate_pu));
+      voltages_pu.push_back(solve_steady_bus_voltage(scenario.plant, feeder, flows, estimate_pu));
       estimate_pu = get_magnitude(voltages_pu.back());
       current_pu += multiply_phasors(voltages_pu.back() - feeder.source_voltage_pu, feeder.line_admittance_pu);
     }
@@ -216,7 +238,7 @@ std::vector<Phasor> solve_cascade_bus_voltages(const PlantConfig& plant, const G
 
 std::vector<Generator> create_steady_generators(const Scenario& scenario, const GridEquivalent& grid,
                                                 std::span<const Setpoint> setpoints) {
-  const std::vector<UnitFlow> flows = create_flows(scenario, scenario.seed, setpoints);
+  const std::vector<UnitFlow> flows = create_flows(scenario, grid, scenario.seed, setpoints);
   return create_generators(scenario.plant, flows, solve_steady_bus_voltage(scenario.plant, grid, flows));
 }
 
@@ -225,10 +247,11 @@ std::vector<std::vector<Generator>> create_cascade_generators(const Scenario& sc
   const PlantConfig& plant = scenario.plant;
   std::vector<std::vector<UnitFlow>> flows(plant.station_count);
   for (int station = 0; station < plant.station_count; ++station) {
-    flows[station] = create_flows(scenario, derive_station_seed(scenario.station->cascade_seed, station), setpoints);
+    flows[station] =
+        create_flows(scenario, grid, derive_station_seed(scenario.station->cascade_seed, station), setpoints);
   }
   std::vector<std::vector<Generator>> generators;
-  for (const Phasor bus_voltage_pu : solve_cascade_bus_voltages(plant, grid, flows)) {
+  for (const Phasor bus_voltage_pu : solve_cascade_bus_voltages(scenario, grid, flows)) {
     generators.push_back(create_generators(plant, flows[generators.size()], bus_voltage_pu));
   }
   return generators;

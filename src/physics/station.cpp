@@ -44,6 +44,9 @@ struct Unit {
   bool has_twin_started = false;
   Instruments plant;
   Rectifier rectifier;
+  /// At the newest sampling instant. The first is updated only while the breaker is open.
+  double bus_voltage_pu = 0;
+  double grid_phase_turns = 0;
   WaveformEnvelope envelope;
   /// The switchings that no snapshot has included yet.
   std::vector<EnvelopeStep> pending_steps;
@@ -76,7 +79,13 @@ struct Grids {
   GridEquivalent twin;
 };
 
-WaveformEnvelope make_envelope(const GeneratorOutput& output) {
+/// The envelope is relative to the rated frequency, against which the grid's source has advanced by `grid_phase_turns`.
+WaveformEnvelope make_envelope(GeneratorOutput output, double grid_phase_turns) {
+  if (grid_phase_turns != 0) {
+    const Phasor rotation = make_unit_phasor(grid_phase_turns);
+    output.voltage_pu = multiply_phasors(output.voltage_pu, rotation);
+    output.current_pu = multiply_phasors(output.current_pu, rotation);
+  }
   return {std::complex<float>(output.voltage_pu), std::complex<float>(output.current_pu),
           static_cast<float>(output.field_voltage_pu), static_cast<float>(output.field_current_pu)};
 }
@@ -101,9 +110,10 @@ void write_snapshot(Unit& unit, TimeNs time_ns, UnitSnapshot& snapshot) {
                       .breaker_closed = measurement.is_breaker_closed(),
                       .twin_failed = unit.twin.is_tripped() || unit.twin.has_slipped_pole};
   snapshot.measurement = measurement;
+  snapshot.bus_voltage_pu = unit.bus_voltage_pu;
   unit.rectifier.read_currents(unit.plant.is_tripped() ? 0 : measurement.field_current_pu, snapshot.bridges);
   snapshot.previous_envelope = unit.envelope;
-  snapshot.envelope = unit.envelope = make_envelope(unit.plant.output);
+  snapshot.envelope = unit.envelope = make_envelope(unit.plant.output, unit.grid_phase_turns);
   snapshot.envelope_steps.count = 0;
   while (!unit.pending_steps.empty() && unit.pending_steps.front().time_ns <= time_ns) {
     snapshot.envelope_steps.add_step(unit.pending_steps.front());
@@ -122,7 +132,8 @@ class StationPhysics::Implementation {
         cycle_s_(to_seconds(cycle_ns_)),
         time_ns_(first_step * cycle_ns_),
         is_cold_start_(scenario.start == StartMode::kCold),
-        schedule_(scenario.plant) {
+        frequency_hz_(scenario.plant.frequency_hz),
+        schedule_(scenario) {
     std::vector<Setpoint> setpoints(initial_setpoints.begin(), initial_setpoints.end());
     if (setpoints.empty()) {
       for (const UnitConfig& unit : scenario.plant.units) setpoints.push_back({.value_pu = unit.generator.setpoint_pu});
@@ -188,7 +199,7 @@ class StationPhysics::Implementation {
                       .min_synchronising_voltage_pu = 0.98 * config.regulator.setpoint_min_pu,
                       .plant = instruments,
                       .rectifier = rectifier,
-                      .envelope = make_envelope(instruments.output),
+                      .envelope = make_envelope(instruments.output, 0),
                       .twin = instruments,
                       .delayed_twin_measurement = instruments.measurement,
                       .setpoint = setpoint,
@@ -258,7 +269,7 @@ class StationPhysics::Implementation {
                                       const GridEquivalent& grid) {
         if (!is_closing_requested || instruments.is_tripped()) return generators[index].open_breaker();
         if (generators[index].is_breaker_closed()) return;
-        if (is_excited) return generators[index].close_breaker(solve_bus_voltage(grid, generators));
+        if (is_excited) return generators[index].close_breaker(solve_bus(grid, generators));
         awaits_synchronisation_ = true;
       };
       update_breaker(generators_, unit.plant, grids.plant);
@@ -283,10 +294,14 @@ class StationPhysics::Implementation {
       const bool has_grid_step = std::exchange(last_grid_, end_grids.plant) != start_grids.plant;
       const bool is_switching = std::exchange(has_breaker_tripped_, false) || may_breaker_operate || has_grid_step;
       if (is_switching) begin_envelope_steps(start_ns);
-      advance_generators(generators_, start_grids.plant, end_grids.plant, to_seconds(end_ns - start_ns));
+      const auto bus_voltages_pu =
+          advance_generators(generators_, start_grids.plant, end_grids.plant, to_seconds(end_ns - start_ns));
       advance_generators(twin_generators_, start_grids.twin, end_grids.twin, to_seconds(end_ns - start_ns));
       if (is_switching) end_envelope_steps();
-      sample_units(start_ns, end_ns);
+      const double phase_change_turns = frequency_hz_ * to_seconds(end_ns - start_ns) *
+                                        (start_grids.plant.speed_deviation_pu + end_grids.plant.speed_deviation_pu) / 2;
+      sample_units(start_ns, end_ns, bus_voltages_pu, phase_change_turns);
+      grid_phase_turns_ = wrap_turns(grid_phase_turns_ + phase_change_turns);
       start_ns = end_ns;
     }
   }
@@ -294,17 +309,19 @@ class StationPhysics::Implementation {
   /// Call it before the integration step that starts at the switching instant, and end_envelope_steps() after it.
   void begin_envelope_steps(TimeNs time_ns) {
     for (std::size_t index = 0; index < units_.size(); ++index) {
-      units_[index].pending_steps.push_back({time_ns, make_envelope(generators_[index].get_output(1))});
+      units_[index].pending_steps.push_back(
+          {time_ns, make_envelope(generators_[index].get_output(1), grid_phase_turns_)});
     }
   }
 
   void end_envelope_steps() {
     for (std::size_t index = 0; index < units_.size(); ++index) {
-      units_[index].pending_steps.back().after = make_envelope(generators_[index].get_output(0));
+      units_[index].pending_steps.back().after = make_envelope(generators_[index].get_output(0), grid_phase_turns_);
     }
   }
 
-  void sample_units(TimeNs start_ns, TimeNs end_ns) {
+  void sample_units(TimeNs start_ns, TimeNs end_ns, const std::array<Phasor, 2>& bus_voltages_pu,
+                    double phase_change_turns) {
     const double inverse_step_ns = 1 / static_cast<double>(end_ns - start_ns);
     for (std::size_t index = 0; index < units_.size(); ++index) {
       Unit& unit = units_[index];
@@ -313,6 +330,9 @@ class StationPhysics::Implementation {
       const double fraction = static_cast<double>(sample_ns - start_ns) * inverse_step_ns;
       unit.plant.sample_generator(generators_[index], fraction);
       unit.twin.sample_generator(twin_generators_[index], fraction);
+      unit.grid_phase_turns = grid_phase_turns_ + fraction * phase_change_turns;
+      if (!generators_[index].is_breaker_closed())
+        unit.bus_voltage_pu = get_magnitude(bus_voltages_pu[0] + fraction * (bus_voltages_pu[1] - bus_voltages_pu[0]));
       unit.plant.protection.step(unit.plant.output, cycle_s_);
       unit.twin.protection.step(unit.twin.output, cycle_s_);
     }
@@ -329,6 +349,9 @@ class StationPhysics::Implementation {
   bool has_breaker_tripped_ = false;
   /// The plant's grid at the end of the last integration step.
   GridEquivalent last_grid_;
+  double frequency_hz_;
+  /// The phase that the grid's source has gained against the rated frequency, up to the next integration step.
+  double grid_phase_turns_ = 0;
   GridSchedule schedule_;
   std::optional<CascadeGrid> cascade_;
   std::vector<Generator> generators_;

@@ -19,6 +19,8 @@ struct UnitSnapshot {
   MachineObservation machine;
   Measurement measurement;
   BridgeReadings bridges;
+  /// Set only while the unit's breaker is open. Otherwise it follows from `machine`.
+  double bus_voltage_pu = 0;
   /// One cycle before time_ns, and at time_ns.
   WaveformEnvelope previous_envelope;
   WaveformEnvelope envelope;

@@ -74,17 +74,22 @@ Maximum find_largest_difference(const StoredRun& first, const StoredRun& second,
 RunComparison compare_source(const StoredRun& first, const StoredRun& second, int source, TimeInterval window) {
   RunComparison comparison{window};
   const bool have_snapshots = first.has_regulator_snapshots() && second.has_regulator_snapshots();
+  const bool is_unit = source < first.get_layout().unit_count;
   boost::mp11::mp_for_each<RowTypes>([&]<typename Row>(const Row&) {
+    // The rows of get_bus_source() follow from the machines, and older histories lack them.
+    if (std::is_same_v<Row, MachineObservation> && !is_unit) return;
     if (have_snapshots || !std::is_same_v<Row, RegulatorSnapshot>)
       find_first_difference<Row>(first, second, source, comparison);
   });
   if (!comparison.first_difference) return comparison;
 
   const TimeNs cycle_ns = from_us(first.get_plant().timing.cycle_us);
-  comparison.voltage_difference_pu =
-      find_largest_difference(first, second, source, window, &MachineObservation::voltage_pu,
-                              [&](TimeNs time_ns, const auto&) { return std::optional(time_ns / cycle_ns); });
-  comparison.voltage_difference_pu.node = get_unit_name(source);
+  if (is_unit) {
+    comparison.voltage_difference_pu =
+        find_largest_difference(first, second, source, window, &MachineObservation::voltage_pu,
+                                [&](TimeNs time_ns, const auto&) { return std::optional(time_ns / cycle_ns); });
+    comparison.voltage_difference_pu.node = get_unit_name(source);
+  }
   const TimeNs phase_ns = get_unit_phase_ns(first.get_plant(), first.get_layout().get_unit(source));
   comparison.command_difference =
       find_largest_difference(first, second, source, window, &Firing::command, [&](TimeNs time_ns, const Firing& row) {

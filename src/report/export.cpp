@@ -5,6 +5,7 @@
 #include "checker/promises.h"
 #include "config/alarm_names.h"
 #include "core/parallel_tasks.h"
+#include "report/bus_voltage.h"
 #include "report/csv_writer.h"
 
 namespace peerex {
@@ -64,14 +65,28 @@ class TableExporter {
     sink_(
         "time_us,unit,voltage_pu,reference_pu,twin_voltage_pu,field_voltage_pu,active_power_pu,reactive_power_pu,field_"
         "current_pu,speed_deviation_pu,rotor_angle_rad,current_sharing_ratio,mode,twin_reference_pu,twin_limiter_mask,"
-        "trip_mask,breaker_closed,twin_failed\n");
-    export_streams<MachineObservation>(
-        select_units(), [](CsvWriter& csv, double time_us, const Source& source, const auto& row) {
-          csv.add_row(time_us, source.name, row.voltage_pu, row.reference_pu, row.twin_voltage_pu, row.field_voltage_pu,
-                      row.active_power_pu, row.reactive_power_pu, row.field_current_pu, row.speed_deviation_pu,
-                      row.rotor_angle_rad, row.current_sharing_ratio, row.mode, row.twin_reference_pu,
-                      row.twin_limiter_mask, row.trip_mask, row.breaker_closed != 0, row.twin_failed != 0);
-        });
+        "trip_mask,breaker_closed,twin_failed,bus_voltage_pu,grid_frequency_hz,voltage_kv,active_power_mw,reactive_"
+        "power_mvar,stator_current_ka\n");
+    export_slices(select_units(), [&](CsvWriter& csv, const Source& source, TimeInterval slice) {
+      const PlantConfig& plant = run_.get_plant();
+      const GeneratorConfig& machine = plant.units[source.id].generator;
+      const auto scale_cell = [](double value_pu, double rating) {
+        return make_cell(rating > 0, static_cast<float>(value_pu * rating));
+      };
+      BusVoltageReader bus(run_, source.id, slice);
+      GridSourceCursor grid(run_.get_scenario());
+      visit_rows<MachineObservation>(run_.get_history(), source.id, slice, [&](TimeNs time_ns, const auto& row) {
+        csv.add_row(
+            to_us(time_ns), source.name, row.voltage_pu, row.reference_pu, row.twin_voltage_pu, row.field_voltage_pu,
+            row.active_power_pu, row.reactive_power_pu, row.field_current_pu, row.speed_deviation_pu,
+            row.rotor_angle_rad, row.current_sharing_ratio, row.mode, row.twin_reference_pu, row.twin_limiter_mask,
+            row.trip_mask, row.breaker_closed != 0, row.twin_failed != 0, bus.read_voltage_pu(time_ns, row),
+            static_cast<float>(plant.frequency_hz * (1 + grid.read_source(time_ns).speed_deviation_pu)),
+            scale_cell(row.voltage_pu, machine.rated_voltage_kv), scale_cell(row.active_power_pu, machine.rating_mva),
+            scale_cell(row.reactive_power_pu, machine.rating_mva),
+            scale_cell(std::abs(get_stator_current_pu(row)), machine.get_rated_current_ka()));
+      });
+    });
   }
 
   void export_setpoints() const {
@@ -273,12 +288,18 @@ class TableExporter {
     });
   }
 
-  template <typename Row>
-  void export_streams(const std::vector<Source>& sources, auto add_row) const {
+  /// Calls add_rows(csv, source, slice) for each source and each slice of the window.
+  void export_slices(const std::vector<Source>& sources, auto add_rows) const {
     const std::vector<TimeInterval> slices = divide_window();
     export_in_order(sources.size() * slices.size(), [&](std::size_t index, CsvWriter& csv) {
-      const Source& source = sources[index / slices.size()];
-      visit_rows<Row>(run_.get_history(), source.id, slices[index % slices.size()],
+      add_rows(csv, sources[index / slices.size()], slices[index % slices.size()]);
+    });
+  }
+
+  template <typename Row>
+  void export_streams(const std::vector<Source>& sources, auto add_row) const {
+    export_slices(sources, [&](CsvWriter& csv, const Source& source, TimeInterval slice) {
+      visit_rows<Row>(run_.get_history(), source.id, slice,
                       [&](TimeNs time_ns, const Row& row) { add_row(csv, to_us(time_ns), source, row); });
     });
   }

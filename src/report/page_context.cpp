@@ -103,7 +103,10 @@ void add_settings_section(Scenario scenario, HtmlPage& page) {
   if (scenario.station) scenario.station->remote_events.clear();
   page.add_heading("Settings");
   page.add_paragraph("Every key that is not listed has the value of the reference plant.");
+  const std::shared_ptr<const GridProfile> profile = std::exchange(scenario.grid_profile, nullptr);
+  if (profile) scenario.plant.grid.profile_file = profile->file_name;
   page.add_code(format_scenario(scenario));
+  if (profile) page.add_paragraph("replay.toml holds the profile's rows as this run read them.");
 }
 
 void add_event_section(std::span<const EventSpan> spans, const PlantConfig& plant, TimeNs end_ns, HtmlPage& page) {

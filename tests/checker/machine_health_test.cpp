@@ -93,6 +93,52 @@ TEST(MachineHealth, NeighbourOfAFailingUnitMayMoveAsFarAsThatUnit) {
   expect_voltage_limit(*run, 200, 0.89, -1);
 }
 
+std::string format_profile(std::string_view csv) { return fmt::format("grid_profile.csv = '''{}'''\n", csv); }
+
+TEST(GridProfile, SpeedIsJudgedAgainstTheGridsFrequency) {
+  const auto run = make_synchronised_run(format_profile("time_ms,frequency_hz\n0,47"), 400);
+  EXPECT_EQ(list_voltage_violations(*run), "overspeed fail");
+  run->edit_rows<MachineObservation>("u01", 0, kEndMs,
+                                     [](MachineObservation& row) { row.speed_deviation_pu = -0.06F; });
+  EXPECT_EQ(run->write_and_check().get_promise(Promise::kVoltage).verdict, Verdict::kPass);
+  set_speed(*run, 100, -0.0589F);
+  EXPECT_EQ(list_voltage_violations(*run), "undamped_oscillation fail");
+}
+
+TEST(GridProfile, AStepExcusesItsOwnSizeAndDecays) {
+  for (const auto& [time_ms, limit_pu] : {std::pair(40, 1.01), {51, 1.03}, {1551, 1.01 + 0.02 / std::numbers::e}}) {
+    const auto voltage_run = make_synchronised_run(format_profile("time_ms,voltage_pu\n50,0.98\n51,1"), 1600);
+    expect_voltage_limit(*voltage_run, time_ms, limit_pu, 1);
+    const auto frequency_run = make_synchronised_run(format_profile("time_ms,frequency_hz\n50,49.9\n51,50"), 1600);
+    frequency_run->edit_rows<MachineObservation>("u01", 0, 51,
+                                                 [](MachineObservation& row) { row.speed_deviation_pu = -0.002F; });
+    expect_voltage_limit(*frequency_run, time_ms, limit_pu, 1);
+  }
+}
+
+TEST(GridProfile, NoiseExcusesOnlyItsAmplitude) {
+  std::string csv = "time_ms,voltage_pu\n";
+  for (int time_ms = 0; time_ms < 2000; time_ms += 10) csv += fmt::format("{},1.00{}\n", time_ms, time_ms / 10 % 2);
+  expect_voltage_limit(*make_synchronised_run(format_profile(csv), 2000), 1900, 1.011, 1);
+}
+
+TEST(GridProfile, AnEventReplacesTheRecordedVoltageAndItsChanges) {
+  const std::string text = format_profile("time_ms,voltage_pu\n100,1.02\n101,1.2") +
+                           "event = [{at_ms = 50, type = 'grid_voltage', value_pu = 1.02}]";
+  expect_voltage_limit(*make_synchronised_run(text, 400), 200, 1.01, 1);
+}
+
+TEST(GridProfile, OnlyALargeRecentChangeIsACauseOfATrip) {
+  for (const auto& [value_pu, trip_ms, expected] :
+       {std::tuple(1.011, 200, "tripped outside"), {1.009, 200, "tripped fail"}, {1.011, 5100, "tripped fail"}}) {
+    const auto run =
+        make_synchronised_run(format_profile(fmt::format("time_ms,voltage_pu\n0,1\n50,{}", value_pu)), 5200);
+    trip_unit(*run, "u01", trip_ms);
+    fail_twin(*run, trip_ms);
+    EXPECT_EQ(list_voltage_violations(*run), expected);
+  }
+}
+
 TEST(Damping, LimitsTheSpeedInProportionToTheDisturbance) {
   for (const auto& [time_ms, limit_pu] :
        {std::pair(40, 0.001F), std::pair(1550, 0.001F + 0.01F / std::numbers::e_v<float>)}) {

@@ -41,6 +41,43 @@ TEST(ImportDyr, MapsEachValueToItsParameter) {
   EXPECT_FALSE(plant.units[1].regulator.stabiliser.enabled);
 }
 
+TEST(ImportDyr, MapsGenrouAndHygov) {
+  const DyrImport result = import_dyr(
+      "1 'GENROU' 1  8 0.03 0.4 0.05 6.2 0.5 1.8 1.7 0.3 0.55 0.25 0.2 0.1 0.8 /\n"
+      "1 'HYGOV' 1  0.05 0.3 6 0.04 0.5 0.16 0.95 0.02 1.4 1.2 0.25 0.08 /",
+      "x.dyr");
+  const UnitConfig unit = parse_scenario(result.plant_text).plant.units.at(0);
+  const GeneratorConfig& machine = unit.generator;
+  EXPECT_EQ(machine.model, MachineModel::kGenrou);
+  EXPECT_THAT(
+      (std::array{machine.tdo_p, machine.tdo_pp, machine.tqo_p, machine.tqo_pp, machine.h, machine.d, machine.xd,
+                  machine.xq, machine.xd_p, machine.xq_p, machine.xd_pp, machine.xl, machine.s10, machine.s12}),
+      ElementsAre(8, 0.03, 0.4, 0.05, 6.2, 0.5, 1.8, 1.7, 0.3, 0.55, 0.25, 0.2, 0.1, 0.8));
+  const GovernorConfig& governor = unit.governor;
+  EXPECT_TRUE(governor.enabled);
+  EXPECT_THAT(
+      (std::array{governor.droop_pu, governor.temporary_droop_pu, governor.tr, governor.tf, governor.tg, governor.velm,
+                  governor.gmax, governor.gmin, governor.tw, governor.at, governor.dturb, governor.qnl}),
+      ElementsAre(0.05, 0.3, 6, 0.04, 0.5, 0.16, 0.95, 0.02, 1.4, 1.2, 0.25, 0.08));
+}
+
+TEST(ImportDyr, ImportsAThermalMachineOnlyIfItIsSelectedOrAlone) {
+  const std::string thermal_text =
+      "7 'GENROU' 1  8 0.03 0.4 0.05 6.2 0 1.8 1.7 0.3 0.55 0.25 0.2 0.1 0.8 /\n7 'TGOV1' 1  0.05 /\n";
+  const auto count_units = [](const DyrImport& result) { return parse_scenario(result.plant_text).plant.units.size(); };
+  const DyrImport mixed = import_dyr(thermal_text + read_example(), "x.dyr");
+  EXPECT_EQ(count_units(mixed), 2);
+  EXPECT_THAT(mixed.notices,
+              testing::Contains(
+                  "line 1: GENROU of 7:1: not imported: the machine has a thermal turbine; --machine selects it"));
+  EXPECT_EQ(count_units(import_dyr(thermal_text + read_example(), "x.dyr", {{"7:1"}})), 1);
+  EXPECT_EQ(count_units(import_dyr(thermal_text, "x.dyr")), 1);
+}
+
+TEST(ImportDyr, DisablesSaturationWithoutAValueAtRatedFlux) {
+  EXPECT_EQ(parse_scenario(import_edited_example("0.10  0.27", "0  0.27").plant_text).plant.units[0].generator.s12, 0);
+}
+
 TEST(ImportDyr, SelectsMachinesInTheGivenOrder) {
   const DyrImportOptions options{{"102:1", "102:1", "101:1"}, 60};
   const PlantConfig plant = parse_scenario(import_dyr(read_example(), "x.dyr", options).plant_text).plant;
@@ -68,7 +105,7 @@ TEST(ImportDyr, SpellingsOfOneFileGiveOnePlant) {
                                                                {"// Two", "\xef\xbb\xbf@! Two"},
                                                                {"// Two", "/ Two"},
                                                                {"  /", "/"},
-                                                               {"101 'HYGOV'", "Line 'Switching'"},
+                                                               {"101 'HYGOV'", "Line 'Switching' 1 /\n101 'HYGOV'"},
                                                                {"upper", "\xd8vre 'R\xf8ss\xe5ga"},
                                                                {"0.95\n", "0.95\n// Xq, X'd\n\n"}};
   for (const auto& [old_text, new_text] : edits) {
@@ -78,8 +115,7 @@ TEST(ImportDyr, SpellingsOfOneFileGiveOnePlant) {
 
 TEST(ImportDyr, ListsWhatItDoesNotImport) {
   EXPECT_THAT(import_edited_example("1.0  0.0  99.0", "1.0  0.2  0.9").notices,
-              ElementsAre("line 10: HYGOV of 101:1: not imported: the model is not supported",
-                          "line 4: ESST4B of 101:1: KIM = 0.2 is not supported; the unit behaves as with 0",
+              ElementsAre("line 4: ESST4B of 101:1: KIM = 0.2 is not supported; the unit behaves as with 0",
                           "line 4: ESST4B of 101:1: VMMAX = 0.9 is not supported; the limit is not applied",
                           "line 12: ESST4B of 102:1: VBMAX = 8.1 is not supported; the limit is not applied",
                           "line 11: GENSAL of 102:1: no supported stabiliser, so the unit has none",

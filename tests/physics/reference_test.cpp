@@ -36,13 +36,11 @@ struct Comparison : std::map<std::string, ErrorStatistics> {
   void add_row(const Generator& generator, const ReferenceColumns& columns, const std::string& suffix, TimeNs time_ns) {
     if (time_ns % kRowIntervalNs != 0) return;
     const GeneratorOutput output = generator.get_output(1);
-    const std::map<std::string, double> values{{"vt", get_magnitude(output.voltage_pu)},
-                                               {"p", output.get_power_pu().real()},
-                                               {"q", output.get_power_pu().imag()},
-                                               {"efd", output.field_voltage_pu},
-                                               {"ifd", output.field_current_pu},
-                                               {"delta", output.rotor_angle_turns * kRadiansPerTurn},
-                                               {"delta_deg", output.rotor_angle_turns * 360}};
+    const std::map<std::string, double> values{
+        {"vt", get_magnitude(output.voltage_pu)}, {"p", output.get_power_pu().real()},
+        {"q", output.get_power_pu().imag()},      {"efd", output.field_voltage_pu},
+        {"ifd", output.field_current_pu},         {"delta", output.rotor_angle_turns * kRadiansPerTurn},
+        {"speed", output.speed_deviation_pu},     {"delta_deg", output.rotor_angle_turns * 360}};
     for (const auto& [name, value] : values) {
       const auto column = columns.find(name + suffix);
       if (column != columns.end()) (*this)[name].add_error(value - column->second.at(time_ns / kRowIntervalNs));
@@ -55,7 +53,7 @@ class AndesReference : public testing::TestWithParam<std::string> {};
 TEST_P(AndesReference, MatchesWithinTolerance) {
   const AndesCase reference(GetParam());
   const Scenario scenario = parse_scenario(reference.format_scenario());
-  GridSchedule schedule(scenario.plant);
+  GridSchedule schedule(scenario);
   for (const Event& event : scenario.events) schedule.add_event(event);
   std::vector<Setpoint> setpoints;
   std::vector<Regulator> regulators;
@@ -107,8 +105,60 @@ ReferenceColumns read_psse_columns(std::string_view name) {
 
 constexpr double kRadiansPerDegree = kRadiansPerTurn / 360;
 
+constexpr double kAngleToleranceDeg = 1e-3 / kRadiansPerDegree;
+
+/// The network of most PSS/E cases: a source, the machine and a load, each connected to both others.
+struct ThreeBusCase {
+  explicit ThreeBusCase(const UnitConfig& unit)
+      : generator(unit, 60, std::polar(1.02, -0.9440 * kRadiansPerDegree), {1, -0.03247}) {
+    generator.set_supply({.series_voltage_pu = generator.get_output(0).field_voltage_pu}, 0);
+  }
+
+  /// Trips the line from the source to the machine at 1 s. Without `regulate` the field voltage is constant.
+  Comparison compare_line_trip(std::string_view name,
+                               const std::function<FieldSupply(const Measurement&)>& regulate = {}) {
+    const ReferenceColumns columns = read_psse_columns(name);
+    // The load's bus is eliminated by a star-delta transformation.
+    const Phasor line_pu = 1.0 / Phasor(0.01, 0.12);
+    const Phasor load_pu = Phasor(2.5, -0.3) / (0.99341 * 0.99341);
+    const Phasor factor = line_pu / (2.0 * line_pu + load_pu);
+    GridEquivalent grid{1.05, line_pu + line_pu * factor, load_pu * factor};
+    Comparison errors;
+    for (TimeNs time_ns = 0; time_ns < 20 * kSecond; time_ns += kMillisecond) {
+      errors.add_row(generator, columns, "", time_ns);
+      if (regulate) generator.set_supply(regulate(generator.get_output(1).get_measurement(true)), 0);
+      if (time_ns == kSecond) grid.line_admittance_pu -= line_pu;
+      advance_generators({&generator, 1}, grid, grid, to_seconds(kMillisecond));
+    }
+    return errors;
+  }
+
+  Generator generator;
+};
+
+UnitConfig make_genrou_unit(double s10, double s12) {
+  UnitConfig unit = parse_scenario("plant.unit_count = 1").plant.units[0];
+  unit.generator = {.model = MachineModel::kGenrou,
+                    .tdo_p = 8,
+                    .tdo_pp = 0.03,
+                    .tqo_pp = 0.05,
+                    .h = 6.175,
+                    .d = 0.05,
+                    .xd = 1.8,
+                    .xq = 1.7,
+                    .xd_p = 0.3,
+                    .xd_pp = 0.25,
+                    .xl = 0.2,
+                    .s10 = s10,
+                    .s12 = s12,
+                    .tqo_p = 0.4,
+                    .xq_p = 0.55,
+                    .active_power_pu = 1,
+                    .turbine = TurbineModel::kConstantPower};
+  return unit;
+}
+
 TEST(PsseReference, GensalLineTripMatchesWithinTolerance) {
-  const ReferenceColumns columns = read_psse_columns("gensal_line_trip");
   UnitConfig unit = parse_scenario("plant.unit_count = 1").plant.units[0];
   unit.generator = {.tdo_p = 5,
                     .tdo_pp = 0.05,
@@ -123,21 +173,42 @@ TEST(PsseReference, GensalLineTripMatchesWithinTolerance) {
                     .s12 = 0.62,
                     .active_power_pu = 1,
                     .turbine = TurbineModel::kConstantPower};
-  Generator generator(unit, 60, std::polar(1.02, -0.9440 * kRadiansPerDegree), {1, -0.03247});
-  generator.set_supply({.series_voltage_pu = generator.get_output(0).field_voltage_pu}, 0);
+  EXPECT_LE(ThreeBusCase(unit).compare_line_trip("gensal_line_trip").at("delta_deg").maximum, 0.02);
+}
 
-  // The load's bus is eliminated by a star-delta transformation.
-  const Phasor line_pu = 1.0 / Phasor(0.01, 0.12);
-  const Phasor load_pu = Phasor(2.5, -0.3) / (0.99341 * 0.99341);
-  const Phasor factor = line_pu / (2.0 * line_pu + load_pu);
-  GridEquivalent grid{1.05, line_pu + line_pu * factor, load_pu * factor};
-  Comparison errors;
-  for (TimeNs time_ns = 0; time_ns < 20 * kSecond; time_ns += kMillisecond) {
-    errors.add_row(generator, columns, "", time_ns);
-    if (time_ns == kSecond) grid.line_admittance_pu -= line_pu;
-    advance_generators({&generator, 1}, grid, grid, to_seconds(kMillisecond));
-  }
-  EXPECT_LE(errors.at("delta_deg").maximum, 0.02);
+TEST(PsseReference, GenrouLineTripMatchesWithinTolerance) {
+  EXPECT_LE(ThreeBusCase(make_genrou_unit(0.1, 0.8)).compare_line_trip("genrou_line_trip").at("delta_deg").maximum,
+            kAngleToleranceDeg);
+  EXPECT_LE(
+      ThreeBusCase(make_genrou_unit(0.5, 1.3)).compare_line_trip("genrou_high_saturation").at("delta_deg").maximum,
+      kAngleToleranceDeg);
+}
+
+TEST(PsseReference, HygovLineTripMatchesWithinTolerance) {
+  // The case has S(1.0) = 0 and S(1.2) = 1, with which PSS/E does not saturate.
+  UnitConfig unit = make_genrou_unit(0, 0);
+  unit.governor = {.enabled = true,
+                   .droop_pu = 0.05,
+                   .temporary_droop_pu = 0.075,
+                   .tr = 12,
+                   .tf = 0.5,
+                   .tg = 20.5,
+                   .tw = 15,
+                   .at = 1.5,
+                   .dturb = 0,
+                   .qnl = 0.08};
+  ThreeBusCase network(unit);
+  // The case's exciter is a SEXS that stays within its limits.
+  const FirstOrderFilter lead_lag(2, 5, 1e-3), lag(0, 1, 1e-3);
+  double lag_state = network.generator.get_output(0).field_voltage_pu;
+  double lead_lag_state = lag_state;
+  const double reference_pu = 1.02 + lag_state / 20;
+  const Comparison errors = network.compare_line_trip("hygov_line_trip", [&](const Measurement& measurement) {
+    const double demand_pu = lead_lag.step(20 * (reference_pu - measurement.voltage_pu), lead_lag_state);
+    return FieldSupply{.series_voltage_pu = lag.step(demand_pu, lag_state)};
+  });
+  EXPECT_LE(errors.at("vt").maximum, 5e-4);
+  EXPECT_LE(errors.at("delta_deg").maximum, kAngleToleranceDeg);
 }
 
 TEST(PsseReference, Pss2bReferenceStepMatchesWithinTolerance) {

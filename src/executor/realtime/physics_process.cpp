@@ -29,8 +29,11 @@ class PhysicsProcess {
       context_.machines.publish_snapshots(step_, snapshots_);
       for (int unit = 0; unit < plant_.layout.unit_count; ++unit) {
         const UnitSnapshot& snapshot = snapshots_[unit];
-        if (is_inside_run(snapshot.time_ns))
-          ring_.add_record(RowRecord<MachineObservation>{unit, snapshot.time_ns, snapshot.machine});
+        if (!is_inside_run(snapshot.time_ns)) continue;
+        ring_.add_record(RowRecord<MachineObservation>{unit, snapshot.time_ns, snapshot.machine});
+        if (snapshot.machine.breaker_closed != 0) continue;
+        ring_.add_record(RowRecord<MachineObservation>{
+            get_bus_source(unit, plant_.layout.unit_count), snapshot.time_ns, {.voltage_pu = snapshot.bus_voltage_pu}});
       }
     }
     finish_process(ring_);

@@ -54,6 +54,10 @@ void PhysicsCoupling::step(TimeNs end_ns) {
     const UnitSnapshot& snapshot = snapshots[unit];
     if (snapshot.time_ns < 0 || snapshot.time_ns >= end_ns) continue;
     history_.append(unit, snapshot.time_ns, snapshot.machine);
+    if (snapshot.machine.breaker_closed == 0) {
+      history_.append(get_bus_source(unit, static_cast<int>(snapshots.size())), snapshot.time_ns,
+                      MachineObservation{.voltage_pu = snapshot.bus_voltage_pu});
+    }
     if (observer_) observer_(unit, snapshot, unit_firings_[unit]);
   }
   // Every unit waits for the next steps, whose snapshots are in the caches of the workers that read them last.
