@@ -24,6 +24,13 @@ std::string describe_value(const toml::node& node) {
   return stream.str();
 }
 
+bool has_only_number_keys(const toml::node& node) {
+  const toml::table* table = node.as_table();
+  return table != nullptr && !table->empty() && std::all_of(table->begin(), table->end(), [](const auto& entry) {
+           return entry.first.str().find_first_not_of("0123456789") == std::string_view::npos;
+         });
+}
+
 }  // namespace
 
 TableReader::TableReader(std::span<const toml::table> documents) {
@@ -128,16 +135,35 @@ TableReader TableReader::get_table(std::string_view key) {
 
 std::vector<TableReader> TableReader::get_tables(std::string_view key, std::size_t max_count) {
   known_keys_.emplace_back(key);
-  const auto [node, document_index] = find_definition(key);
-  if (node == nullptr) return {};
-  const toml::array* array = node->as_array();
-  if (array == nullptr || !(array->empty() || array->is_array_of_tables())) {
-    reject(key, fmt::format("expected an array of tables; write [[{}]] with double brackets", get_path(key)));
-  }
-  if (array->size() > max_count)
-    reject(key, fmt::format("{} elements exceed the limit of {}", array->size(), max_count));
   std::vector<TableReader> readers;
-  for (const toml::node& element : *array) readers.push_back({get_path(key), {{element.as_table(), document_index}}});
+  for (const Layer& layer : layers_) {
+    const toml::node* node = layer.table->get(key);
+    if (node == nullptr) continue;
+    TableReader parent(path_, {layer});
+    if (has_only_number_keys(*node)) {
+      TableReader elements = parent.get_table(key);
+      for (const std::string& number : elements.get_keys()) {
+        const std::size_t index = std::strtoull(number.c_str(), nullptr, 10) - 1;
+        if (index >= readers.size()) {
+          elements.reject(number, fmt::format("there are {} [[{}]] tables, which are counted from 1", readers.size(),
+                                              get_path(key)));
+        }
+        readers[index].add_overrides(elements.get_table(number));
+      }
+      continue;
+    }
+    const toml::array* array = node->as_array();
+    if (array == nullptr || !(array->empty() || array->is_array_of_tables())) {
+      parent.reject(key, fmt::format("expected an array of tables; write [[{0}]] with double brackets, or {0}.N.KEY to "
+                                     "override a key of table N",
+                                     get_path(key)));
+    }
+    if (array->size() > max_count)
+      parent.reject(key, fmt::format("{} elements exceed the limit of {}", array->size(), max_count));
+    readers.clear();
+    for (const toml::node& element : *array)
+      readers.push_back({get_path(key), {{element.as_table(), layer.document_index}}});
+  }
   return readers;
 }
 

@@ -41,6 +41,29 @@ TEST(Scenario, OverridesApplyToTopLevelAndNestedKeys) {
   EXPECT_EQ(scenario.plant.grid.lines.size(), 1);
 }
 
+TEST(Scenario, OverridesOneKeyOfANumberedTable) {
+  const Scenario scenario = load_scenario(
+      kMissionPath, std::array<std::string, 3>{"event.4.at_ms=1551", "event.4.disk=old", "grid.lines.2.x_pu=0.3"});
+  EXPECT_EQ(scenario.events[3].start_ns, 1551 * kMillisecond);
+  EXPECT_EQ(scenario.events[3].disk, DiskState::kOld);
+  EXPECT_EQ(scenario.events[3].duration_ns, kSecond);
+  EXPECT_EQ(scenario.plant.grid.lines.at(0).x_pu, 0.4);
+  EXPECT_EQ(scenario.plant.grid.lines.at(1).x_pu, 0.3);
+}
+
+TEST(Scenario, RejectsAnOverrideOfAMissingTableOrKey) {
+  for (const auto& [assignment, expected] :
+       {std::pair{"event.0.at_ms=1", "13 [[event]] tables, which are counted from 1"},
+        {"event.14.at_ms=1", "13 [[event]] tables"},
+        {"event.1=1", "expected a table"},
+        {"event.at_ms=1", "event.N.KEY"},
+        {"event.1.at_sm=1", "at_ms"}}) {
+    const std::array<std::string, 1> overrides{assignment};
+    EXPECT_THAT([&] { std::ignore = load_scenario(kMissionPath, overrides); },
+                testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr(expected)));
+  }
+}
+
 TEST(Scenario, ShortenedDurationRemovesLaterEvents) {
   EXPECT_EQ(load_scenario(kMissionPath, std::vector<std::string>{"duration_ms=1520"}).events.size(), 3);
 }
