@@ -146,6 +146,7 @@ void merge_unit(const UnitAssessment& unit, const UnitFindings& findings, CheckR
     total.violation_count += part.violation_count;
     total.safety_violation_count += part.safety_violation_count;
     total.last_violation_ns = std::max(total.last_violation_ns, part.last_violation_ns);
+    total.add_value(part.worst_value);
     append_all(total.violations, part.violations);
     append_all(total.open_questions, part.open_questions);
   }

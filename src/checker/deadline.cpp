@@ -102,6 +102,7 @@ class DeadlineChecker {
   }
 
   void raise_latency(TimeNs latency_ns, TimeNs time_ns, NodeId receiver) {
+    log_.add_value("control_latency_us", to_us(latency_ns), to_us(deadline_ns_));
     raise_maximum(metrics_.max_control_latency_us, to_us(latency_ns), time_ns,
                   [&] { return receiver == kNoNode ? get_name() : evidence_.get_node_name(receiver); });
   }

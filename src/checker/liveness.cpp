@@ -177,6 +177,7 @@ void check_detection(const UnitEvidence& evidence, NodeId controller, CheckMetri
     const TimeNs declared_ns = std::clamp(declared.find_next(silent_from_ns).start_ns, silent_from_ns, end_ns);
     const Cycle cycle_count = ceil_div(declared_ns - silent_from_ns, evidence.cycle_ns);
     if (is_observable) {
+      log.add_value("death_detection_cycles", cycle_count, kDetectionCycleCount);
       raise_maximum(metrics.max_death_detection_cycles, static_cast<double>(cycle_count), declared_ns,
                     [&] { return evidence.get_node_name(controller); });
     }

@@ -81,6 +81,9 @@ void OrderChecker::check_command(TimeNs time_ns, Cycle cycle, const Firing& firi
   newest_command_cycle_ = std::max(newest_command_cycle_, firing.command_cycle);
 
   const double age_cycles = static_cast<double>(cycle - std::clamp(firing.sample_cycle, kNoCycle, -kNoCycle));
+  if (age_cycles > metrics_.max_sample_age_cycles.value) [[unlikely]] {
+    log_.add_value<double>("sample_age_cycles", age_cycles, kMaxAgeCycleCount);
+  }
   raise_maximum(metrics_.max_sample_age_cycles, age_cycles, time_ns, [&] { return evidence_.get_node_name(bridge_); });
   if (age_cycles > kMaxAgeCycleCount || age_cycles < 1) [[unlikely]] {
     log_.add_breach(make_breach(kStaleSample, time_ns),

@@ -44,6 +44,12 @@ class PromiseLog {
     if (count > 0) result_.verdict = std::max(result_.verdict, Verdict::kPass);
   }
 
+  /// Records how close a judged value came to its limit. It changes no verdict.
+  template <typename Value>
+  void add_value(std::string_view quantity, Value value, Value limit) {
+    result_.add_value({quantity, static_cast<double>(value), static_cast<double>(limit)});
+  }
+
   /// Formats the message only if the breach starts a listed violation.
   template <typename... Arguments>
   void add_breach(const Breach& breach, fmt::format_string<Arguments...> format, Arguments&&... arguments) {

@@ -230,6 +230,13 @@ class RecordChecker {
     return found == opportunities.end() ? std::nullopt : std::optional(*found);
   }
 
+  /// As find_overrun(), for intervals that are judged.
+  std::optional<TimeInterval> judge_delays(const IntervalSet& opportunities, TimeNs limit_ns) {
+    for (const TimeInterval& interval : opportunities)
+      log_.add_value("record_delay_ms", to_ms(interval.get_duration_ns()), to_ms(limit_ns));
+    return find_overrun(opportunities, limit_ns);
+  }
+
   /// Returns when an archive first synced an outcome, or the end of the run.
   [[nodiscard]] TimeNs get_archival_ns(const RecordEvidence& record) const {
     return record.reports.empty() ? station_.window.end_ns : record.reports.front()->time_ns;
@@ -237,7 +244,6 @@ class RecordChecker {
 
   void check_progress(const RecordEvidence& record) {
     const IntervalSet pending{{record.capture.end_ns, get_archival_ns(record)}};
-    if (!find_overrun(pending, record.time_limit_ns)) return;
     IntervalSet fault_free = pending - find_transfer_faults(record.sensor);
     for (const NodeId archive : get_role_nodes(station_.layout, NodeRole::kArchive))
       fault_free = fault_free - find_transfer_faults(archive);
@@ -250,7 +256,7 @@ class RecordChecker {
       }
       const IntervalSet able = (fault_free & knows_trigger) - evidence_.get_unhealthy(archive) -
                                faults_.find_mutual_outages(record.sensor, archive);
-      if (const auto overrun = find_overrun(able, record.time_limit_ns)) {
+      if (const auto overrun = judge_delays(able, record.time_limit_ns)) {
         log_.add_breach(make_breach(kStalled, record, *overrun),
                         "the record of trigger_cycle {} stayed pending for {:.0f} ms in which {} could end it; the "
                         "limit is {:.0f} ms",
@@ -318,7 +324,7 @@ class RecordChecker {
     const IntervalSet able = IntervalSet{uncopied} - has_copy - evidence_.get_unhealthy(archive) -
                              evidence_.get_unhealthy(source.archive) -
                              faults_.find_mutual_outages(source.archive, archive);
-    if (const auto overrun = find_overrun(able, record.time_limit_ns)) {
+    if (const auto overrun = judge_delays(able, record.time_limit_ns)) {
       log_.add_breach(
           make_breach(kNotReplicated, record, *overrun),
           "{} lacked the record of trigger_cycle {} for {:.0f} ms in which it could copy it; the limit is {:.0f} ms",

@@ -47,6 +47,7 @@ class RejoinChecker {
       if (!has_rejoined && cycle_count <= limit) continue;
 
       log_.add_checks(1);
+      log_.add_value("rejoin_cycles", cycle_count, limit);
       raise_maximum(metrics_.max_rejoin_cycles, static_cast<double>(cycle_count), attempt.end_ns,
                     [&] { return evidence_.get_node_name(trace.node); });
       if (has_rejoined) rejoins.push_back({trace.node, attempt.start_ns, attempt.end_ns, limit == kRestartCycleCount});

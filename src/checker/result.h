@@ -59,6 +59,14 @@ struct OpenQuestion {
   std::string message;
 };
 
+/// A measured value that a clause requires to be at most `limit`, which is positive.
+struct LimitedValue {
+  /// A static identifier that ends with the unit.
+  std::string_view quantity;
+  double value = 0;
+  double limit = 1;
+};
+
 struct PromiseResult {
   Verdict verdict = Verdict::kNotExercised;
   std::int64_t check_count = 0;
@@ -72,6 +80,12 @@ struct PromiseResult {
   std::vector<Violation> violations;
   /// At most one for each unit. Each makes the verdict at least kUndecided.
   std::vector<OpenQuestion> open_questions;
+  /// The judged value that used the largest share of its limit. Its quantity is empty if none was above 0.
+  LimitedValue worst_value;
+
+  void add_value(const LimitedValue& judged) {
+    if (judged.value * worst_value.limit > worst_value.value * judged.limit) worst_value = judged;
+  }
 };
 
 /// The largest value of a metric and its first occurrence. `node` is empty if nothing was measured.

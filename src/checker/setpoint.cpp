@@ -93,6 +93,7 @@ class TargetChecker {
   void judge_stale_span(NodeId node, const DrivingSpan& span, const RequestAttempt& acknowledged, bool has_returned,
                         bool is_erased) {
     const Cycle cycle_count = ceil_div(span.end_ns - acknowledged.replied_ns, cycle_ns_);
+    log_.add_value("setpoint_apply_cycles", cycle_count, kApplyCycleCount);
     raise_maximum(metrics_.max_setpoint_apply_cycles, static_cast<double>(cycle_count), span.end_ns,
                   [&] { return evidence_.get_node_name(node); });
     if (cycle_count <= kApplyCycleCount && !(has_returned && span.start_ns > acknowledged.replied_ns)) return;

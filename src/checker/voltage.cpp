@@ -105,6 +105,7 @@ class VoltageChecker {
     const TimeInterval cycle{time_ns, time_ns + evidence_.cycle_ns};
     const bool is_beyond_band = sample.voltage_error_pct > kMaxErrorPct;
     const double excess_pu = sample.excess_pu - allowance_pu;
+    log_.add_value("unexcused_error_pct", kMaxErrorPct + 100 * excess_pu, kMaxErrorPct);
     limited_pu_ *= sample.decay_factor;
     if (excess_pu > 0) {
       add_band_breach(cycle, sample, excess_pu, deviation_pct);
@@ -113,8 +114,9 @@ class VoltageChecker {
     }
     check_damping(cycle, row, grid_pu + sample.width_pu + neighbours_pu, deviation_pct);
     // A station does not know of the faults in the other stations of its cascade, which move its bus too.
-    if (deviation_pct > kMaxTwinDeviationPct && (is_beyond_band || !is_in_cascade_) &&
-        !disturbances_.twin_diverged.contains(time_ns)) {
+    const bool is_twin_judged = (is_beyond_band || !is_in_cascade_) && !disturbances_.twin_diverged.contains(time_ns);
+    if (is_twin_judged) log_.add_value("twin_deviation_pct", deviation_pct, kMaxTwinDeviationPct);
+    if (is_twin_judged && deviation_pct > kMaxTwinDeviationPct) {
       log_.add_breach({kTwinDeviation, kNoNode, cycle},
                       "voltage {:.4f} pu is {:.3f}% from the twin's {:.4f} pu; the limit is {}%", row.voltage_pu,
                       deviation_pct, row.twin_voltage_pu, kMaxTwinDeviationPct);
