@@ -9,6 +9,11 @@
 #include "executor/interface/step_codec.h"
 
 namespace peerex {
+namespace {
+
+constexpr std::chrono::nanoseconds kFailureCheckInterval{kReceiveTimeoutNs};
+
+}  // namespace
 
 RemoteHost::RemoteHost(HostNetwork& network, int station, HostId host, const PlantConfig& plant,
                        const WorkerAssignment& assignment, const ContinuedRun* run, std::stop_token stop)
@@ -78,6 +83,7 @@ void RemoteHost::send_steps(int worker_index, StepSink& sink) {
   if (worker.requests.empty()) return;
 
   worker.send_time = Clock::now();
+  worker.next_check_time = worker.send_time + kFailureCheckInterval;
   if (std::exchange(worker.session, session) != session) {
     if (worker.connection) worker.earlier_traffic += worker.connection->get_traffic();
     worker.connection.reset();
@@ -87,35 +93,42 @@ void RemoteHost::send_steps(int worker_index, StepSink& sink) {
   if (!worker.connection) return;
   worker.batch.clear();
   for (const StepRequest* request : worker.requests) {
-    append_step_entry(worker.batch, {}, encode_requests({request, 1}, worker.buffer).bytes);
+    append_step_entry(worker.batch, {.node = request->node}, encode_requests({request, 1}, worker.buffer).bytes);
   }
   worker.connection->send_message(worker.batch);
   ++worker.round_trip_count;
 }
 
-void RemoteHost::collect_steps(int worker_index, StepSink& sink) {
+bool RemoteHost::collect_steps(int worker_index, StepSink& sink, TimeNs timeout_ns) {
   Worker& worker = workers_[worker_index];
-  if (worker.requests.empty()) return;
-  std::optional<ByteView> reply;
-  while (worker.connection && worker.connection->is_open() && !(reply = worker.connection->receive_message())) {
-    if (FailureDetector(network_).has_failed(channel_.get_peer(), worker.session) || !is_served()) break;
+  if (worker.requests.empty()) return true;
+  const std::optional<ByteView> reply =
+      worker.connection ? worker.connection->receive_message(timeout_ns) : std::nullopt;
+  if (!reply && worker.connection && worker.connection->is_open()) {
+    const Clock::time_point now = Clock::now();
+    if (now < worker.next_check_time) return false;
+    worker.next_check_time = now + kFailureCheckInterval;
+    if (!FailureDetector(network_).has_failed(channel_.get_peer(), worker.session) && is_served()) return false;
   }
   {
     const std::lock_guard lock(mutex_);
     finish_wait(worker.session, worker.send_time, reply.has_value());
   }
   if (reply) {
-    deliver_outputs(worker, open_reply(*reply), sink);
+    deliver_outputs(worker, ByteStreamReader(*reply), sink);
   } else {
     for (const StepRequest* request : worker.requests) sink.handle_failure(*request, ProcessChange::kKilled);
   }
   worker.requests.clear();
+  return true;
 }
 
 void RemoteHost::deliver_outputs(Worker& worker, ByteStreamReader reply, StepSink& sink) {
   for (std::size_t count = 0; count < worker.requests.size(); ++count) {
     const auto entry = reply.read_value<StepEntry>();
-    const StepRequest& request = *worker.requests.at(entry.request_index);
+    if (entry.node == kNoNode) throw_host_error(reply.read_bytes(entry.size));
+    const auto position = std::ranges::find(worker.requests, entry.node, &StepRequest::node);
+    const StepRequest& request = *worker.requests.at(position - worker.requests.begin());
     if (entry.size > 0) {
       const TimeNs cpu_time_ns = StepDecoder(reply.read_bytes(entry.size)).decode_output(worker.output);
       sink.handle_output(request, worker.output, cpu_time_ns);
@@ -212,9 +225,12 @@ std::optional<ByteStreamReader> RemoteHost::call_host(const RemoteCommand& comma
 ByteStreamReader RemoteHost::open_reply(ByteView reply) const {
   ByteStreamReader reader(reply);
   if (reader.read_value<RemoteStatus>() == RemoteStatus::kOk) return reader;
-  const ByteView text = reader.get_remaining_bytes();
-  throw std::runtime_error(fmt::format("host {}: {}", channel_.get_peer_name(),
-                                       std::string_view(reinterpret_cast<const char*>(text.data()), text.size())));
+  throw_host_error(reader.get_remaining_bytes());
+}
+
+void RemoteHost::throw_host_error(ByteView message) const {
+  const std::string_view text(reinterpret_cast<const char*>(message.data()), message.size());
+  throw std::runtime_error(fmt::format("host {}: {}", channel_.get_peer_name(), text.substr(0, text.find('\0'))));
 }
 
 bool RemoteHost::wait_for_reply() {

@@ -10,8 +10,8 @@
 
 namespace peerex {
 
-/// The simulator's side of the nodes on one other host. Its functions follow the rules of NodeExecutor, whose
-/// run_steps() is divided into add_step(), send_steps() and collect_steps(). Together they are one round trip.
+/// The simulator's side of the nodes on one other host. Its functions follow the rules of NodeExecutor and
+/// RemoteSteps.
 ///
 /// If the host fails or a connection to it breaks, each of its nodes fails as killed at its next step. The crashes are
 /// sent when the host is back, so a host that was only paused or cut off rolls its disks back to the same instants.
@@ -29,11 +29,12 @@ class RemoteHost {
   void set_paused(NodeId node, bool is_paused);
   [[nodiscard]] ProcessChange poll_failed_node(NodeId node);
 
-  /// `request` stays valid until collect_steps() returns.
+  /// `request` stays valid until collect_steps() returns true.
   void add_step(int worker_index, const StepRequest& request) { workers_[worker_index].requests.push_back(&request); }
   /// Sends the worker's added steps, if there are any, without waiting for their outputs.
   void send_steps(int worker_index, StepSink& sink);
-  void collect_steps(int worker_index, StepSink& sink);
+  /// Returns false if the outputs are still missing after `timeout_ns`.
+  [[nodiscard]] bool collect_steps(int worker_index, StepSink& sink, TimeNs timeout_ns);
 
   /// Lets a failed host rejoin if it is back, and then returns the nodes whose data it has lost.
   [[nodiscard]] std::vector<NodeId> try_rejoin(TimeNs time_ns);
@@ -68,6 +69,7 @@ class RemoteHost {
     HostSessionId session = kNoHostSession;
     std::optional<StepConnection> connection;
     Clock::time_point send_time;
+    Clock::time_point next_check_time;
     std::uint64_t round_trip_count = 0;
     TrafficCounts earlier_traffic;
     std::vector<std::byte> buffer;
@@ -87,6 +89,7 @@ class RemoteHost {
   [[nodiscard]] bool wait_for_reply();
   /// Returns the content of a reply, or throws the error that it holds.
   [[nodiscard]] ByteStreamReader open_reply(ByteView reply) const;
+  [[noreturn]] void throw_host_error(ByteView message) const;
   /// Records a wait for the host in `session`, and the host's failure if it ended without a reply.
   void finish_wait(HostSessionId session, Clock::time_point start_time, bool has_reply);
 

@@ -1,5 +1,6 @@
 #include "cluster/remote/remote_nodes.h"
 
+#include "executor/interface/remote_steps.h"
 #include "history/run_info.h"
 #include "storage/data_directory.h"
 
@@ -7,15 +8,12 @@ namespace peerex {
 namespace {
 
 /// Passes each call to the local executor or to the node's host.
-class RoutingExecutor final : public NodeExecutor {
+class RoutingExecutor final : public NodeExecutor, RemoteSteps {
  public:
   /// `node_hosts` is null for each local node.
   RoutingExecutor(std::unique_ptr<NodeExecutor> local, std::vector<RemoteHost*> hosts,
-                  std::vector<RemoteHost*> node_hosts, std::size_t worker_count)
-      : local_(std::move(local)),
-        hosts_(std::move(hosts)),
-        node_hosts_(std::move(node_hosts)),
-        local_batches_(worker_count) {}
+                  std::vector<RemoteHost*> node_hosts)
+      : local_(std::move(local)), hosts_(std::move(hosts)), node_hosts_(std::move(node_hosts)) {}
 
   void start_node(NodeId node, std::uint64_t incarnation) override {
     visit_owner(node, [&](auto& owner) { owner.start_node(node, incarnation); });
@@ -30,42 +28,25 @@ class RoutingExecutor final : public NodeExecutor {
     return node_hosts_[node] != nullptr ? node_hosts_[node]->poll_failed_node(node) : local_->poll_failed_node(node);
   }
 
-  /// The round trips to all hosts overlap each other and the local steps.
   void run_steps(int worker_index, std::span<const StepRequest> requests, StepSink& sink) override {
-    LocalBatch& local_batch = local_batches_[worker_index];
-    local_batch.begin_batch(sink);
-    for (const StepRequest& request : requests) {
-      RemoteHost* const host = node_hosts_[request.node];
-      host != nullptr ? host->add_step(worker_index, request) : local_batch.add_request(request);
-    }
-    for (RemoteHost* host : hosts_) host->send_steps(worker_index, sink);
-    if (!local_batch.copies.empty()) local_->run_steps(worker_index, local_batch.copies, local_batch);
-    for (RemoteHost* host : hosts_) host->collect_steps(worker_index, sink);
+    local_->run_steps(worker_index, requests, sink);
   }
+  RemoteSteps* get_remote_steps() override { return this; }
 
  private:
-  /// Contiguous copies of a batch's local requests. The caller's sink gets the originals.
-  struct alignas(64) LocalBatch final : StepSink {
-    std::vector<StepRequest> copies;
-    std::vector<const StepRequest*> originals;
-    StepSink* sink = nullptr;
+  [[nodiscard]] bool is_remote_node(NodeId node) const override { return node_hosts_[node] != nullptr; }
 
-    void begin_batch(StepSink& caller_sink) {
-      sink = &caller_sink;
-      copies.clear();
-      originals.clear();
-    }
-    void add_request(const StepRequest& request) {
-      copies.push_back(request);
-      originals.push_back(&request);
-    }
-    void handle_output(const StepRequest& request, const StepOutput& output, TimeNs cpu_time_ns) override {
-      sink->handle_output(*originals[&request - copies.data()], output, cpu_time_ns);
-    }
-    void handle_failure(const StepRequest& request, ProcessChange change) override {
-      sink->handle_failure(*originals[&request - copies.data()], change);
-    }
-  };
+  void send_steps(int worker_index, std::span<const StepRequest> requests, StepSink& sink) override {
+    for (const StepRequest& request : requests) node_hosts_[request.node]->add_step(worker_index, request);
+    for (RemoteHost* host : hosts_) host->send_steps(worker_index, sink);
+  }
+
+  bool collect_steps(int worker_index, StepSink& sink, TimeNs timeout_ns) override {
+    bool is_complete = true;
+    for (RemoteHost* host : hosts_)
+      is_complete &= host->collect_steps(worker_index, sink, is_complete ? timeout_ns : 0);
+    return is_complete;
+  }
 
   template <typename Function>
   void visit_owner(NodeId node, Function function) {
@@ -75,7 +56,6 @@ class RoutingExecutor final : public NodeExecutor {
   std::unique_ptr<NodeExecutor> local_;
   std::vector<RemoteHost*> hosts_;
   std::vector<RemoteHost*> node_hosts_;
-  std::vector<LocalBatch> local_batches_;
 };
 
 template <typename Argument, typename Function>
@@ -94,8 +74,9 @@ RemoteNodes::RemoteNodes(HostNetwork& network, int station, RunOptions& options,
     if (host != network.get_own_id()) hosts_.try_emplace(host);
   }
   if (hosts_.empty()) return;
-  // Pairs let the units of a worker drift apart, and each part then pays a round trip.
-  options.policy = SchedulingPolicy{.pairs_steps = false, .batches_groups = true};
+  // A pair gives up the cycle of slack in which the local steps overlap the round trip.
+  options.policy = SchedulingPolicy{.pairs_steps = false};
+  if (options.simulation.speed == 0) options.policy->max_spin_ns = 2 * kMillisecond;
   // In a continued run, a local node without a directory has lost its disk, and must not get a new plant's files.
   options.is_remote_node = [&network, station, run](NodeId node) {
     return run != nullptr || network.get_placement().node_hosts[station][node] != network.get_own_id();
@@ -121,7 +102,7 @@ std::unique_ptr<NodeExecutor> RemoteNodes::create_executor(const HostEnvironment
       if (environment.plant.layout.get_role(node) == NodeRole::kArchive) remote_archive_paths_[node] = path;
     }
   }
-  return std::make_unique<RoutingExecutor>(std::move(local), remotes, node_hosts, assignment.worker_cpus.size());
+  return std::make_unique<RoutingExecutor>(std::move(local), remotes, node_hosts);
 }
 
 std::vector<HostId> RemoteNodes::find_failed_hosts() const {

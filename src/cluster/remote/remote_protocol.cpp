@@ -3,16 +3,22 @@
 #include <zstd.h>
 
 namespace peerex {
+namespace {
 
-NodeId check_node(std::span<const NodeId> nodes, NodeId node) {
-  if (std::ranges::binary_search(nodes, node)) return node;
-  throw std::runtime_error(fmt::format("node {} is not placed on this host", node));
-}
+constexpr int kCompressionLevel = 1;
 
+/// Returns the result of a zstd function, or throws if it is an error.
 std::size_t check_zstd(std::size_t result) {
   if (ZSTD_isError(result))
     throw std::runtime_error(fmt::format("message between hosts: {}", ZSTD_getErrorName(result)));
   return result;
+}
+
+}  // namespace
+
+NodeId check_node(std::span<const NodeId> nodes, NodeId node) {
+  if (std::ranges::binary_search(nodes, node)) return node;
+  throw std::runtime_error(fmt::format("node {} is not placed on this host", node));
 }
 
 void begin_reply(std::vector<std::byte>& reply, RemoteStatus status) {

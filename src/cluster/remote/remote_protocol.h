@@ -9,7 +9,6 @@
 
 namespace peerex {
 
-inline constexpr int kCompressionLevel = 1;
 /// A shorter reply to kReadFile is the end of the file.
 inline constexpr std::size_t kFileChunkSize = 4 << 20;
 /// How long a receiver waits before it looks for a failure.
@@ -55,13 +54,14 @@ struct RemoteCommand {
   std::uint64_t argument = 0;
 };
 
-/// Starts each reply. The message of an error follows it.
+/// Starts each reply to a command. The message of an error follows it.
 enum class RemoteStatus : std::uint64_t { kOk, kError };
 
-/// Followed by an encoded request or output. A reply's entry with no bytes is a failed step.
+/// Followed by an encoded request or output. A reply's entry with no bytes is a failed step, and one for kNoNode has
+/// the message of an error, padded with null characters.
 struct StepEntry {
   std::uint32_t size = 0;
-  std::uint16_t request_index = 0;
+  NodeId node = kNoNode;
   ProcessChange failure = ProcessChange::kKilled;
   std::uint8_t padding = 0;
 };
@@ -78,8 +78,6 @@ inline void append_step_entry(std::vector<std::byte>& message, StepEntry entry, 
 
 /// Returns `node`, or throws if the sorted `nodes` lack it.
 NodeId check_node(std::span<const NodeId> nodes, NodeId node);
-/// Returns the result of a zstd function, or throws if it is an error.
-std::size_t check_zstd(std::size_t result);
 /// Replaces the content of `reply`.
 void begin_reply(std::vector<std::byte>& reply, RemoteStatus status);
 [[nodiscard]] std::vector<std::byte> make_error_reply(std::string_view text);

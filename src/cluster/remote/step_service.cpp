@@ -15,10 +15,14 @@ class StepService::BatchRunner final : StepSink {
   /// Only a node's defect ends the run. After any other error the simulator finds this host failed, and carries on.
   void serve_batches(const std::stop_token& stop) try {
     while (connection_.is_open() && !stop.stop_requested()) {
-      if (const std::optional<ByteView> batch = connection_.receive_message()) run_batch(*batch);
+      if (const std::optional<ByteView> batch = connection_.receive_message(kReceiveTimeoutNs)) run_batch(*batch);
     }
   } catch (const NodeProcessError& error) {
-    connection_.send_message(make_error_reply(error.what()));
+    std::string text = error.what();
+    text.resize((text.size() / sizeof(StepEntry) + 1) * sizeof(StepEntry));
+    reply_.clear();
+    append_step_entry(reply_, {}, std::as_bytes(std::span(text)));
+    connection_.send_message(reply_);
     throw;
   }
 
@@ -31,7 +35,7 @@ class StepService::BatchRunner final : StepSink {
       requests_.push_back(StepDecoder(request).decode_request(frames_[requests_.size()]));
       check_worker(check_node(service_.nodes_, requests_.back().node));
     }
-    begin_reply(reply_, RemoteStatus::kOk);
+    reply_.clear();
     if (worker_index_) {
       const std::shared_lock lock(service_.executor_mutex_);
       service_.executor_.run_steps(*worker_index_, requests_, *this);
@@ -50,15 +54,12 @@ class StepService::BatchRunner final : StepSink {
   }
 
   void handle_output(const StepRequest& request, const StepOutput& output, TimeNs cpu_time_ns) override {
-    append_step_entry(reply_, {.request_index = get_index(request)},
-                      encode_outputs({&output, 1}, {&cpu_time_ns, 1}, buffer_).bytes);
+    append_step_entry(reply_, {.node = request.node}, encode_outputs({&output, 1}, {&cpu_time_ns, 1}, buffer_).bytes);
   }
 
   void handle_failure(const StepRequest& request, ProcessChange change) override {
-    append_step_entry(reply_, {.request_index = get_index(request), .failure = change}, {});
+    append_step_entry(reply_, {.node = request.node, .failure = change}, {});
   }
-
-  [[nodiscard]] std::uint16_t get_index(const StepRequest& request) const { return &request - requests_.data(); }
 
   const StepService& service_;
   StepConnection connection_;

@@ -15,6 +15,7 @@ using InitialFiles = std::map<std::string, std::vector<std::byte>>;
 
 class DiskErrorLog;
 class MemoryDisk;
+class RemoteSteps;
 
 /// What every node host of a run shares. The referenced objects outlive the hosts.
 struct HostEnvironment {
@@ -80,6 +81,9 @@ class NodeExecutor {
   /// Runs the requested steps. A node has one request, or two adjacent ones that together have no more frames than one
   /// step can; `sink` gets those in order, and the second fails if the first does.
   virtual void run_steps(int worker_index, std::span<const StepRequest> requests, StepSink& sink) = 0;
+
+  /// Returns null unless some nodes are on other hosts. run_steps() does not take their steps.
+  [[nodiscard]] virtual RemoteSteps* get_remote_steps() { return nullptr; }
 
   /// Called after the last step. Returns true if the disks and the statistics are now final, so that the destruction
   /// may overlap with the check of the run.

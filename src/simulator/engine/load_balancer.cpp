@@ -36,7 +36,7 @@ void LoadBalancer::update_placement() {
   if (Clock::now() < update_time_ + kUpdateInterval) return;
   update_time_ = Clock::now();
   Workload workload = measure_workload();
-  // A worker that is alone, or that runs its groups in common batches, does not time them.
+  // A worker that is alone, or that has nodes on other hosts, does not time them.
   if (workload.unit_cost == 0) return;
   workload.speeds = move_workers();
   std::vector<int> group_workers = balance_groups(workload, group_workers_);

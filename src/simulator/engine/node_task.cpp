@@ -21,7 +21,18 @@ NodeTask::NodeTask(SimulatedPlant& plant, NodeExecutor& executor, WorkerPool& po
       is_only_worker_(worker_count == 1),
       progress_{plant.start_ns},
       delivery_channels_{make_delivery_channel(plant, worker_count), make_delivery_channel(plant, worker_count)},
-      runner_(plant, executor, worker_index, worker_count) {}
+      runner_(plant, executor, worker_index, worker_count) {
+  if (RemoteSteps* remote_steps = executor.get_remote_steps())
+    remote_scheduler_.emplace(plant, *remote_steps, runner_, worker_index);
+}
+
+bool NodeTask::wait_for_outside_input() {
+  // The other tasks cannot end this wait, so it is short.
+  constexpr TimeNs kReplyTimeoutNs = 100 * kMicrosecond;
+  if (!remote_scheduler_ || !remote_scheduler_->has_outstanding_batch()) return false;
+  if (remote_scheduler_->collect_steps(groups_, kReplyTimeoutNs)) is_blocked_ = false;
+  return true;
+}
 
 bool NodeTask::poll() {
   if (is_finished_ && is_blocked_) return false;
@@ -31,8 +42,9 @@ bool NodeTask::poll() {
     for (NodeGroup* group : groups_) group->read_timers();
     is_blocked_ = false;
   }
+  if (remote_scheduler_ && remote_scheduler_->collect_steps(groups_, 0)) is_blocked_ = false;
   if (!read_channels() && is_blocked_) return false;
-  bool has_run = run_ready_steps();
+  bool has_run = runner_.get_failures().empty() && run_ready_steps();
   // No other thread waits for the results, and the LANs are cheapest in long windows.
   while (is_only_worker_ && has_run && runner_.get_failures().empty()) has_run = run_ready_steps();
   if (!runner_.get_failures().empty()) {
@@ -102,19 +114,12 @@ void NodeTask::receive_deliveries(std::span<const Delivery> deliveries, LanId la
 }
 
 bool NodeTask::run_ready_steps() {
+  if (remote_scheduler_) return remote_scheduler_->run_ready_steps(groups_, progress_, policy_.runs_steps_early);
   batch_.clear();
   const auto select_steps = [&](NodeGroup* group) {
     return group->select_steps(progress_, policy_.runs_steps_early, batch_);
   };
-  if (policy_.batches_groups) {
-    std::ranges::for_each(groups_, select_steps);
-    // The other roles go first. That makes the controllers of all units ready together, for one round trip to the
-    // racks.
-    const auto is_controller = [&](const ReadyStep& step) {
-      return plant_.nodes[step.node].role == NodeRole::kController;
-    };
-    if (!std::ranges::all_of(batch_, is_controller)) std::erase_if(batch_, is_controller);
-  } else if (current_group_ == nullptr || !select_steps(current_group_)) {
+  if (current_group_ == nullptr || !select_steps(current_group_)) {
     // The LANs wait for the earliest release. The order changes only by the group that has just run.
     for (auto group = groups_.begin(); group != groups_.end(); ++group) {
       const TimeNs release_ns = (*group)->get_next_release_ns();
@@ -130,12 +135,8 @@ bool NodeTask::run_ready_steps() {
   using Clock = std::chrono::steady_clock;
   const Clock::time_point start_time = is_only_worker_ ? Clock::time_point() : Clock::now();
   runner_.run_steps(batch_);
-  if (current_group_ == nullptr) {
-    std::ranges::for_each(groups_, &NodeGroup::read_timers);
-  } else {
-    current_group_->read_timers();
-    if (!is_only_worker_) current_group_->busy_time += Clock::now() - start_time;
-  }
+  current_group_->read_timers();
+  if (!is_only_worker_) current_group_->busy_time += Clock::now() - start_time;
   return true;
 }
 

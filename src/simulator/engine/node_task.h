@@ -1,6 +1,7 @@
 #pragma once
 
 #include "simulator/engine/node_group.h"
+#include "simulator/engine/remote_scheduler.h"
 #include "simulator/engine/scheduling_policy.h"
 #include "simulator/engine/step_runner.h"
 #include "simulator/engine/worker_pool.h"
@@ -19,6 +20,7 @@ class alignas(64) NodeTask : public Task {
 
   bool poll() override;
   [[nodiscard]] bool is_finished() const override { return is_finished_; }
+  bool wait_for_outside_input() override;
 
   /// Only between segments, and not after an interrupted one.
   void set_groups(std::vector<NodeGroup*> groups) {
@@ -58,6 +60,8 @@ class alignas(64) NodeTask : public Task {
   bool is_pairing_ = false;
   std::array<DeliveryChannel::Reader, kLanCount> delivery_channels_;
   StepRunner runner_;
+  /// Absent if every node is on this host.
+  std::optional<RemoteScheduler> remote_scheduler_;
 };
 
 }  // namespace peerex

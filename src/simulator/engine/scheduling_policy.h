@@ -16,9 +16,6 @@ struct SchedulingPolicy {
   bool predicts_control = true;
   /// Sensors and bridges take two steps at once while control frames are predicted, if the background poll allows it.
   bool pairs_steps = true;
-  /// A worker passes the ready steps of all its units to the executor at once. It is off because a unit's nodes then
-  /// leave the cache between their steps. Turn it on if a call costs a round trip (journal/unit-scheduling.md).
-  bool batches_groups = false;
 };
 
 }  // namespace peerex

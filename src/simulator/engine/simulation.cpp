@@ -163,6 +163,8 @@ class Simulation : SimulationControl {
 
     bool is_complete = true;
     for (NodeTask& task : node_tasks_) {
+      // An interruption can leave steps outstanding on other hosts.
+      while (task.wait_for_outside_input()) continue;
       StepRunner& runner = task.get_runner();
       move_elements(runner.get_deferred_outputs().frames, deferred_.frames);
       move_elements(runner.get_deferred_outputs().evidence, deferred_.evidence);

@@ -20,10 +20,21 @@ StepRunner::StepRunner(SimulatedPlant& plant, NodeExecutor& executor, int worker
       packet_channels_{make_packet_channel(plant, worker_count), make_packet_channel(plant, worker_count)} {}
 
 void StepRunner::run_steps(std::span<const ReadyStep> steps) {
+  executor_.run_steps(worker_index_, make_requests(steps), *this);
+}
+
+std::span<const StepRequest> StepRunner::make_lasting_requests(std::span<const ReadyStep> steps) {
+  const std::span requests = make_requests(steps);
+  requests_.swap(lasting_requests_);
+  readings_.swap(lasting_readings_);
+  return requests;
+}
+
+std::span<const StepRequest> StepRunner::make_requests(std::span<const ReadyStep> steps) {
   if (requests_.size() < 2 * steps.size()) {
     requests_.resize(2 * steps.size());
     readings_.resize(requests_.size());
-    frames_.resize((steps.size() + 1) * Inbox::kMaxFrameCount + 1);
+    frames_.resize(std::max(frames_.size(), (steps.size() + 1) * Inbox::kMaxFrameCount + 1));
   }
   prefetch_steps(plant_, steps);
   request_count_ = frame_count_ = 0;
@@ -35,7 +46,7 @@ void StepRunner::run_steps(std::span<const ReadyStep> steps) {
     if (frame_count_ - first_frame_index > Inbox::kMaxFrameCount)
       frame_count_ -= requests_[--request_count_].input.frames.size();
   }
-  executor_.run_steps(worker_index_, std::span(requests_).first(request_count_), *this);
+  return std::span(requests_).first(request_count_);
 }
 
 void StepRunner::add_request(NodeId id, bool is_second) {

@@ -16,13 +16,16 @@ using PacketChannel = Channel<PacketDescriptor, 2>;
 inline constexpr std::size_t kPublishedWatermark = 0;
 
 /// Runs steps on one worker: assembles their inputs, calls the executor, and records and publishes their outputs.
-class StepRunner : StepSink {
+class StepRunner : public StepSink {
  public:
   /// `plant` and `executor` outlive the runner.
   StepRunner(SimulatedPlant& plant, NodeExecutor& executor, int worker_index, int worker_count);
 
   /// Runs the steps and advances the nodes' timers, except for the steps that fail.
   void run_steps(std::span<const ReadyStep> steps);
+  /// Returns the steps' requests, for a caller that passes their outputs to this sink. They stay valid until the next
+  /// call, and their frames until any other function is called.
+  [[nodiscard]] std::span<const StepRequest> make_lasting_requests(std::span<const ReadyStep> steps);
   /// The arguments are those of DeferredFrames.
   void publish_frames(NodeId node, TimeNs publish_ns, bool is_scheduled, std::span<const FrameEnvelope> envelopes,
                       ByteView payloads);
@@ -38,6 +41,7 @@ class StepRunner : StepSink {
   }
 
  private:
+  std::span<const StepRequest> make_requests(std::span<const ReadyStep> steps);
   /// Adds the request for the node's next step, or with is_second for the one after it.
   void add_request(NodeId id, bool is_second);
   void handle_output(const StepRequest& request, const StepOutput& output, TimeNs cpu_time_ns) override;
@@ -50,6 +54,8 @@ class StepRunner : StepSink {
   PacketArena background_arena_;
   std::vector<StepRequest> requests_;
   std::vector<SensorReading> readings_;
+  std::vector<StepRequest> lasting_requests_;
+  std::vector<SensorReading> lasting_readings_;
   /// One for each step of a pair, so that a unit's sensors share the work of both.
   std::array<WaveformSynthesiser, 2> synthesisers_{WaveformSynthesiser(plant_.scenario.plant),
                                                    WaveformSynthesiser(plant_.scenario.plant)};

@@ -83,14 +83,15 @@ void WorkerPool::run_tasks(Worker& worker) try {
     return std::ranges::all_of(worker.tasks, &Task::is_finished) &&
            std::ranges::all_of(worker.central_tasks, &Task::is_finished);
   };
-  while (!is_interrupted_ && !is_finished()) wait_until(worker, poll_tasks);
+  while (!is_interrupted_ && !is_finished()) wait_until(worker, poll_tasks, worker.tasks);
 } catch (...) {
   const std::scoped_lock lock(error_mutex_);
   if (!error_) error_ = std::current_exception();
   interrupt();
 }
 
-void WorkerPool::wait_until(Worker& worker, const std::function<bool()>& poll) const {
+void WorkerPool::wait_until(Worker& worker, const std::function<bool()>& poll,
+                            std::span<Task* const> polled_tasks) const {
   using Clock = std::chrono::steady_clock;
   if (poll()) return;
   const Clock::time_point start_time = Clock::now();
@@ -98,6 +99,8 @@ void WorkerPool::wait_until(Worker& worker, const std::function<bool()>& poll) c
   for (; !poll(); idle_time = Clock::now() - start_time) {
     if (idle_time < worker.spin_time && !worker.is_contended.load(std::memory_order_relaxed)) {
       boost::atomics::detail::pause();
+    } else if (std::ranges::any_of(polled_tasks, &Task::wait_for_outside_input)) {
+      continue;
     } else if (worker.is_sleeping.exchange(1) == 1) {
       // A poll has failed since the flag was set, so no wake-up can be missed. std::atomic::wait() would yield first,
       // which costs a whole time slice on a busy core.

@@ -25,6 +25,9 @@ class Task {
   virtual bool poll() = 0;
   /// Returns whether the task has reached the end of the current segment.
   [[nodiscard]] virtual bool is_finished() const = 0;
+  /// Called before the worker sleeps. A task that expects input from outside the pool, which would not wake the worker,
+  /// waits briefly for it and returns true.
+  virtual bool wait_for_outside_input() { return false; }
 };
 
 /// Threads that each poll their own tasks. An idle thread spins briefly and then sleeps until a task on which it
@@ -74,7 +77,7 @@ class WorkerPool {  // NOLINT(clang-analyzer-optin.performance.Padding): the pad
 
   void run_tasks(Worker& worker);
   /// Returns when `poll` has returned true.
-  void wait_until(Worker& worker, const std::function<bool()>& poll) const;
+  void wait_until(Worker& worker, const std::function<bool()>& poll, std::span<Task* const> polled_tasks = {}) const;
   void wake_workers(bool only_central);
 
   std::deque<Worker> workers_;

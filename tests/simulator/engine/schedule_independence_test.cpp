@@ -3,6 +3,7 @@
 
 #include "campaign/schedule.h"
 #include "history/run_info.h"
+#include "tests/simulator/engine/delayed_executor.h"
 #include "tests/support/plant_run.h"
 
 namespace peerex {
@@ -73,9 +74,11 @@ void expect_digest_of_causal_schedule(const Scenario& scenario) {
   EXPECT_EQ(get_digest({.policy = {{.pairs_steps = false}}, .simulation = {.callback_interval_cycles = 3}}), expected);
   EXPECT_EQ(get_digest({.edit_assignment = use_five_workers, .policy = {{70 * kMicrosecond}}}), expected);
   EXPECT_EQ(get_digest({.runtime = Runtime::kLockstep, .job_count = 2}), expected);
-  EXPECT_EQ(
-      get_digest({.runtime = Runtime::kLockstep, .transport = Transport::kUdp, .policy = {{.batches_groups = true}}}),
-      expected);
+  DelayedSteps racks;
+  EXPECT_EQ(get_digest(delay_steps(racks)), expected);
+  DelayedSteps any_role{[](const Layout&, NodeId node) { return node % 3 == 0; }, 2};
+  EXPECT_EQ(get_digest(delay_steps(any_role, {.edit_assignment = use_five_workers})), expected);
+  EXPECT_EQ(get_digest({.runtime = Runtime::kLockstep, .transport = Transport::kUdp}), expected);
   EXPECT_EQ(get_digest({.runtime = Runtime::kLockstep, .transport = Transport::kSharedMemory}), expected);
 }
 
@@ -101,8 +104,18 @@ TEST(Pairs, DoNotDeadlockBeforeAnEventAtAnyPhase) {
     duration_ms = 500
     plant.unit_count = 12
     event = [{ at_ms = 1, type = "link_down", target = "u01.c1/a", duration_ms = 5.5, repeat_count = 45, repeat_interval_ms = 11.041 }])");
-  EXPECT_EQ(PlantRun(scenario, {.policy = {{.batches_groups = true}}}).get_result().digest,
+  DelayedSteps racks;
+  const SchedulingPolicy pairs{.max_spin_ns = 0};
+  EXPECT_EQ(PlantRun(scenario, delay_steps(racks, {.policy = pairs})).get_result().digest,
             PlantRun(scenario).get_result().digest);
+}
+
+TEST(RemoteControllers, TakeOneRoundTripForEachCycleDuringWhichMostLocalStepsRun) {
+  DelayedSteps racks;
+  const PlantRun run("duration_ms = 372\nplant.unit_count = 8", delay_steps(racks));
+  constexpr int kCycleCount = 500;  // With the warm-up.
+  EXPECT_THAT(racks.batch_count, testing::AllOf(testing::Ge(kCycleCount), testing::Le(kCycleCount * 11 / 10)));
+  EXPECT_GT(racks.overlapped_step_count, 8 * racks.serial_step_count);
 }
 
 TEST(Prediction, ThatTheLansContradictEndsTheRun) {
@@ -137,6 +150,9 @@ TEST_P(RandomSchedule, GivesTheCausalDigestOnOneThreadAndOnFive) {
                                 .transport = static_cast<Transport>(GetParam() % 3),
                                 .edit_assignment = use_five_workers};
   EXPECT_EQ(PlantRun(scenario, five_workers).get_result().digest, expected);
+  DelayedSteps racks{.poll_count = GetParam()};
+  EXPECT_EQ(PlantRun(scenario, delay_steps(racks, {.edit_assignment = use_five_workers})).get_result().digest,
+            expected);
 }
 
 INSTANTIATE_TEST_SUITE_P(Runs, RandomSchedule, testing::Range(0, 8));

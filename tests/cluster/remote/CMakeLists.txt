@@ -1,0 +1,1 @@
+peerex_add_tests(cluster_remote peerex_cluster_remote)
