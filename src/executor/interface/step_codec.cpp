@@ -76,15 +76,21 @@ void write_output_signals(ByteStreamWriter& writer, const StepOutput& output, Ti
 
 void write_received_frames(ByteStreamWriter& writer, std::span<const ReceivedFrame> frames) {
   if (frames.empty()) return;
-  // A direct-mapped cache from a payload's address to its first frame. A collision only repeats a payload.
+  // A hash table from a payload's address to one more than the index of its first frame. Running out of probes only
+  // repeats a payload.
   constexpr int kHashBits = 7;
+  constexpr int kMaxProbeCount = 6;
   constexpr std::uint64_t kHashMultiplier = 0x9e3779b97f4a7c15;
-  std::array<std::uint16_t, 1 << kHashBits> first_indices{};
+  std::array<std::uint16_t, (1 << kHashBits) + kMaxProbeCount> slots{};
   for (std::size_t index = 0; index < frames.size(); ++index) {
     const ReceivedFrame& frame = frames[index];
-    std::uint16_t& first_index =
-        first_indices[reinterpret_cast<std::uintptr_t>(frame.data) * kHashMultiplier >> (64 - kHashBits)];
-    if (frames[first_index].data != frame.data || frames[first_index].size != frame.size) first_index = index;
+    const auto is_usable = [&](std::uint16_t slot) {
+      return slot == 0 || (frames[slot - 1].data == frame.data && frames[slot - 1].size == frame.size);
+    };
+    std::uint16_t* slot = &slots[reinterpret_cast<std::uintptr_t>(frame.data) * kHashMultiplier >> (64 - kHashBits)];
+    for (int probe_count = 0; probe_count < kMaxProbeCount && !is_usable(*slot); ++probe_count) ++slot;
+    if (*slot == 0 || !is_usable(*slot)) *slot = index + 1;
+    const std::uint32_t first_index = *slot - 1;
     writer.write_value(FrameHeader{frame.size, frame.lan, first_index});
     if (first_index == index) writer.write_bytes(frame.get_payload());
   }
