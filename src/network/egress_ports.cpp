@@ -127,6 +127,9 @@ void EgressPorts::propagate_frame(PortId port, const FrameProperties& frame, con
   const TimeNs time_ns = state.get_arrival_time();
   if (state.receiver >= node_count_) return ingress_.receive_frame(get_group_kind(port), port, frame, offer, time_ns);
   counters_.count_delivery(port, frame, time_ns, state.receiver_count);
+  if (frame.record != nullptr) {
+    return frame.record->set_latencies(state.role_index, state.receiver_count, time_ns - frame.publish_time_ns);
+  }
   // Assigning a temporary would stall on its narrow stores.
   new (&deliveries_->emplace_back()) Delivery(frame.make_delivery(state.receiver, time_ns, state.receiver_count));
 }

@@ -64,9 +64,10 @@ void EgressPorts::forward_down(PortGroup& group, TimeNs limit_ns) {
       continue;
     }
     const RouteHop* const end_hop = frame.hops + frame.hops[arrival->hop_index].end_hop_index;
-    do {
+    while (hop != end_hop) {
       hop = offer_to_hop(*hop, *arrival, frame) ? hop + 1 : frame.hops + hop->end_hop_index;
-    } while (hop != end_hop && !frame.uses_fast_path);
+      if (frame.uses_fast_path) break;
+    }
     if (hop != end_hop) cursor = {arrival, hop};
   }
   group.remove_first_arrivals(arrivals.size());

@@ -57,8 +57,10 @@ const Arrival* FastPath::forward_up(DeviceId switch_device, const Arrival* arriv
     }
     departure.transmit_frame(counters_);
     bucket.consume_from_full(time_ns, frame.shaper_cost_ns);
-    if (kIsSource) frame.get_policer_bucket().consume_from_full(time_ns, frame.get_policer_cost_ns());
-    if (has_other_child(frame, arrival->hop_index, Kind)) {
+    if (kIsSource)
+      frame.get_policer_bucket().consume_from_full(
+          time_ns, ingress_.get_profile(frame).policer_rate.get_duration_ns(frame.wire_bytes));
+    if (arrival->hop_index <= frame.branch_hop_index) {
       groups.add_arrival(down_group, {time_ns, arrival->frame_index, arrival->hop_index, link});
     }
     if (hop.parent_hop_index != kNoHop)
@@ -92,8 +94,6 @@ FastPath::Cursor FastPath::forward_down(Cursor cursor, const Arrival* end, TimeN
     const std::size_t ingress_link = arrival->ingress_link;
     const std::int64_t wire_bytes = frame.wire_bytes;
     const TimeNs latency_limit_ns = counters.get_short_latency_limit(frame.stream);
-    Delivery* delivery = nullptr;
-    std::size_t next_receiver = kNoDevice;
     for (; hop != last_hop; hop = hops + hop->end_hop_index) {
       TimeNs time_ns = offer_times_ns[hops[hop->parent_hop_index].device];
       if (hop->device == ingress_link) continue;
@@ -118,17 +118,15 @@ FastPath::Cursor FastPath::forward_down(Cursor cursor, const Arrival* end, TimeN
       if (!departure.is_ordinary() || latency_ns > latency_limit_ns) [[unlikely]] {
         return {arrival, hop};
       }
-      if (device == next_receiver && std::in_range<std::int16_t>(time_ns - delivery->arrival_time_ns)) {
-        delivery->arrival_offsets_ns[delivery->receiver_count++] =
-            static_cast<std::int16_t>(time_ns - delivery->arrival_time_ns);
+      if (frame.record != nullptr && !port.is_bundle()) [[likely]] {
+        frame.record->latencies_ns[port.role_index] = latency_ns;
+      } else if (port.has_receiver(ingress_link) || is_at_capacity(deliveries)) [[unlikely]] {
+        return {arrival, hop};
+      } else if (frame.record != nullptr) {
+        frame.record->set_latencies(port.role_index, port.receiver_count, latency_ns);
       } else {
-        if (port.has_receiver(ingress_link) || is_at_capacity(deliveries)) [[unlikely]] {
-          return {arrival, hop};
-        }
-        delivery = &deliveries.emplace_back(frame.packet, time_ns, port.receiver);
-        delivery->receiver_count = port.receiver_count;
+        deliveries.emplace_back(frame.packet, time_ns, port.receiver).receiver_count = port.receiver_count;
       }
-      next_receiver = device + std::size_t{port.shares_delivery};
       counters.count_short_control_latency(latency_ns, port.receiver_count);
       departure.transmit_frame(counters);
     }

@@ -115,8 +115,16 @@ ForwardingTable::ForwardingTable(const LanTopology& topology, const FlowTable& f
     const auto [entry, is_new] = routes_by_members.try_emplace(members);
     if (is_new) entry->second = RouteBuilder(topology, bundles, members, hops_).add_route();
     Route& route = routes_[flow_id] = entry->second;
-    route.includes_source = includes_source;
-    while (get_hops(route.first_hop)[route.source_hop_index].device != source_switch) ++route.source_hop_index;
+    const std::span hops = get_hops(route.first_hop);
+    while (hops[route.source_hop_index].device != source_switch) ++route.source_hop_index;
+    route.branch_hop_index = route.source_hop_index;
+    // Below that switch, a subtree is only the path to the source.
+    for (int path_hop_count = includes_source ? 2 : 1;
+         route.branch_hop_index > 0 &&
+         hops[route.branch_hop_index].end_hop_index == route.branch_hop_index + path_hop_count;
+         ++path_hop_count) {
+      route.branch_hop_index = hops[route.branch_hop_index].parent_hop_index;
+    }
   }
 }
 

@@ -32,8 +32,8 @@ struct Route {
   std::uint16_t switch_count = 0;
   /// The index of the source's switch.
   std::uint16_t source_hop_index = 0;
-  /// The source is among the hops.
-  bool includes_source = false;
+  /// The index of the lowest switch, from the source's upwards, that may have a subscriber behind another child.
+  std::uint16_t branch_hop_index = 0;
 };
 
 /// The provisioned multicast routes of one LAN. Flows that reach the same nodes from the same switch share their hops,

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -19,10 +21,27 @@ struct Packet {
   FrameEnvelope envelope;
   /// The network never reads these, so another thread may write them while the packet is in transit.
   std::uint32_t tag = 0;
-  std::uint32_t unconfirmed_sum = 0;
+  std::uint32_t unconfirmed_corruption_sum = 0;
   bool is_predicted = false;
 
   [[nodiscard]] ByteView get_payload() const { return {reinterpret_cast<const std::byte*>(this + 1), envelope.size}; }
+};
+
+/// When the intact copies of a control packet arrived on one LAN. Index n is the subscriber with role index n.
+struct LatencyRecord {
+  static constexpr std::uint32_t kLost = UINT32_MAX;
+  static constexpr std::size_t kMaxReceiverCount = 8;
+
+  /// Saturates below kLost.
+  [[nodiscard]] static std::uint32_t encode_latency(TimeNs latency_ns) {
+    return static_cast<std::uint32_t>(std::min<TimeNs>(latency_ns, kLost - 1));
+  }
+  void set_latencies(std::size_t first_index, std::size_t count, TimeNs latency_ns) {
+    std::fill_n(&latencies_ns[first_index], count, encode_latency(latency_ns));
+  }
+
+  /// From the publish call.
+  std::array<std::uint32_t, kMaxReceiverCount> latencies_ns{kLost, kLost, kLost, kLost, kLost, kLost, kLost, kLost};
 };
 
 /// A packet with a copy of its header. Without faults a LAN reads only the copy, so a packet can stay in the cache of
@@ -31,6 +50,9 @@ struct PacketDescriptor {
   const Packet* packet = nullptr;
   TimeNs publish_time_ns = 0;
   FrameEnvelope envelope;
+  /// If set, the LAN enters each arrival there that is neither corrupt nor transient, and makes no Delivery for it. The
+  /// record must live as long as the packet. Requires subscribers of one unit and role.
+  LatencyRecord* record = nullptr;
 };
 
 [[nodiscard]] inline PacketDescriptor describe_packet(const Packet& packet) {
@@ -38,12 +60,9 @@ struct PacketDescriptor {
 }
 
 /// The arrival of one copy of a packet at each of receiver_count nodes.
-struct alignas(32) Delivery {
-  /// A delivery with more receivers reaches all of them at the same instant.
-  static constexpr std::size_t kMaxArrivalTimeCount = 4;
-
+struct Delivery {
   const Packet* packet = nullptr;
-  /// At the first receiver, after its stack delay.
+  /// After the receivers' stack delay.
   TimeNs arrival_time_ns = 0;
   NodeId receiver = kNoNode;
   TrafficClass traffic_class = TrafficClass::kControl;
@@ -56,16 +75,10 @@ struct alignas(32) Delivery {
   bool is_transient = false;
   /// The receivers are consecutive from `receiver`, and have the same unit and role.
   std::uint8_t receiver_count = 1;
-  /// Relative to arrival_time_ns.
-  std::array<std::int16_t, kMaxArrivalTimeCount> arrival_offsets_ns{};
 
-  /// These two require receiver_index < receiver_count.
-  [[nodiscard]] TimeNs get_arrival_time_ns(std::size_t receiver_index) const {
-    return arrival_time_ns + arrival_offsets_ns[receiver_index % kMaxArrivalTimeCount];
-  }
+  /// Requires receiver_index < receiver_count.
   [[nodiscard]] Delivery select_receiver(std::size_t receiver_index) const {
     Delivery delivery = *this;
-    delivery.arrival_time_ns = get_arrival_time_ns(receiver_index);
     delivery.receiver += receiver_index;
     delivery.receiver_count = 1;
     return delivery;

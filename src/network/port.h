@@ -34,8 +34,8 @@ struct alignas(kCacheLineBytes) Port {
   DeviceId receiver = kNoDevice;
   /// More than 1 for a bundle, whose receivers are consecutive.
   std::uint8_t receiver_count = 1;
-  /// The receiver is a node that can share a Delivery with the next one.
-  bool shares_delivery = false;
+  /// Of the first receiver, if that is a node.
+  std::uint8_t role_index = 0;
 
   /// A plain port has no deferred work, is not intercepted, and is neither a split bundle nor a member of a joined one.
   [[nodiscard]] bool is_plain() const { return residence_limit_ns >= 0; }

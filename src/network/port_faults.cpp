@@ -114,11 +114,13 @@ bool PortFaults::apply_noise(TransitFrame& frame, TimeNs end_ns) {
     TransitFrame duplicate = frame;
     duplicate.time_ns = end_ns + from_us(noise->duplicate_delay_us);
     duplicate.packet = copies_.copy_packet(*frame.packet);
+    duplicate.record = nullptr;
     duplicate.is_copy = duplicate.is_duplicate = true;
     duplicate.is_duplicate_of_babble = frame.is_copy;
     duplicates_.emplace(duplicate.time_ns, duplicate);
   }
   if (effect.corrupt_bit_index) {
+    frame.record = nullptr;
     frame.is_corrupt = true;
     frame.corrupt_bit_index = *effect.corrupt_bit_index;
   }
@@ -130,6 +132,7 @@ void PortFaults::set_recent_frame(const FrameProperties& frame) {
   if (repetition.time_ns == kNever) return;
   repetition = {frame, repetition.time_ns};
   repetition.packet = copies_.copy_packet(*frame.packet);
+  repetition.record = nullptr;
   repetition.is_copy = true;
 }
 
@@ -170,10 +173,10 @@ TransitFrame PortFaults::make_filler_frame(const Event& event, TimeNs time_ns) {
   const FrameEnvelope envelope{.flow = static_cast<FlowId>(flow - flows_.begin()),
                                .size = static_cast<std::uint16_t>(payload.size())};
   return {{.packet = copies_.add_packet({time_ns, envelope}, payload),
+           .wire_bytes = static_cast<std::uint16_t>(wire_bytes),
            .traffic_class = event.traffic_class,
            .is_corrupt = true,
-           .is_copy = true,
-           .wire_bytes = static_cast<std::uint16_t>(wire_bytes)},
+           .is_copy = true},
           time_ns};
 }
 

@@ -41,9 +41,7 @@ SwitchIngress::SwitchIngress(const PlantConfig& plant, const FlowTable& flows, L
   for (const FlowId flow_id : list_stream_flows(flows)) {
     const Flow& flow = flows[flow_id];
     const Route& route = forwarding_.get_route(flow_id);
-    StreamProfile profile{.max_frame_bytes = flow.max_frame_bytes,
-                          .traffic_class = flow.traffic_class,
-                          .route_includes_source = route.includes_source};
+    StreamProfile profile{.max_frame_bytes = flow.max_frame_bytes, .traffic_class = flow.traffic_class};
     if (flow.traffic_class == TrafficClass::kControl && plant.network.priority_queues) {
       profile.max_fast_path_bytes = std::min(flow.max_frame_bytes, flow.burst_bytes);
     }
@@ -62,6 +60,7 @@ SwitchIngress::SwitchIngress(const PlantConfig& plant, const FlowTable& flows, L
                         .first_shaper_bucket = static_cast<std::uint32_t>(buckets_.size() + 1),
                         .profile_index = entry->second,
                         .source_hop_index = route.source_hop_index,
+                        .branch_hop_index = route.branch_hop_index,
                         .source = flow.source,
                         .source_switch = topology_.devices[flow.source].parent});
     buckets_.resize(buckets_.size() + 1 + route.switch_count);
@@ -80,7 +79,7 @@ void SwitchIngress::receive_frame(GroupKind sender_kind, PortId port, const Fram
   if (sender_kind == GroupKind::kDown) return add_arrival(GroupKind::kDown, offer.hop_index, hop.device);
   const bool is_unicast = frame.destination != kNoNode;
   if (is_unicast ? find_child_towards(hop.device, frame.destination) != kNoDevice
-                 : has_other_child(frame, offer.hop_index, sender_kind)) {
+                 : offer.hop_index <= frame.branch_hop_index) {
     add_arrival(GroupKind::kDown, offer.hop_index, port);
     if (is_unicast) return;
   }
@@ -90,8 +89,8 @@ void SwitchIngress::receive_frame(GroupKind sender_kind, PortId port, const Fram
 inline bool SwitchIngress::police_frame(PortId port, const FrameProperties& frame, TimeNs time_ns) {
   if (!has_policing_ || (frame.is_duplicate && !frame.is_duplicate_of_babble)) return true;
   MeterBucket& bucket = frame.is_duplicate ? duplicate_buckets_[frame.stream] : frame.get_policer_bucket();
-  const StreamProfile& profile = *frame.profile;
-  const TimeNs cost_ns = frame.get_policer_cost_ns();
+  const StreamProfile& profile = get_profile(frame);
+  const TimeNs cost_ns = profile.policer_rate.get_duration_ns(frame.wire_bytes);
   if (frame.traffic_class != profile.traffic_class || frame.wire_bytes > profile.max_frame_bytes ||
       time_ns < bucket.get_conformance_time(cost_ns, profile.policer_capacity_ns)) {
     counters_.count_drop(port, frame, DropReason::kPoliced);
@@ -107,7 +106,7 @@ TimeNs SwitchIngress::shape_frame(PortId port, const FrameProperties& frame, con
   MeterBucket& bucket = frame.shaper_buckets[hop.switch_index];
   ShaperClass& shapers = shaper_classes_[get_class_index(frame.traffic_class)];
   TimeNs eligibility_time_ns =
-      std::max(time_ns, bucket.get_conformance_time(frame.shaper_cost_ns, frame.profile->shaper_capacity_ns));
+      std::max(time_ns, bucket.get_conformance_time(frame.shaper_cost_ns, get_profile(frame).shaper_capacity_ns));
   if (eligibility_time_ns < shapers.last_eligibility_time_ns) {
     eligibility_time_ns = std::max(eligibility_time_ns, shapers.eligibility_times_ns[port]);
   }

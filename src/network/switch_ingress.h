@@ -10,14 +10,6 @@
 
 namespace peerex {
 
-/// Returns whether the switch at hop_index has a child in the frame's route other than the one that sent it up.
-[[nodiscard]] inline bool has_other_child(const FrameProperties& frame, std::size_t hop_index, GroupKind sender_kind) {
-  const RouteHop* const hop = frame.hops + hop_index;
-  return hop->end_hop_index != (sender_kind == GroupKind::kUp
-                                    ? hop[1].end_hop_index
-                                    : hop_index + 1 + std::size_t{frame.profile->route_includes_source});
-}
-
 /// The receiving half of every switch of a LAN: it polices and shapes each arriving frame, and adds it to the arrivals
 /// of the port groups that forward it.
 class SwitchIngress {
@@ -30,6 +22,9 @@ class SwitchIngress {
   [[nodiscard]] const PortGroups& get_groups() const { return groups_; }
 
   [[nodiscard]] LanStreamId get_stream_id(FlowId flow) const { return stream_ids_[flow]; }
+  [[nodiscard]] const StreamProfile& get_profile(const FrameProperties& frame) const {
+    return profiles_[frame.profile_index];
+  }
   void prefetch_stream(LanStreamId stream) const { prefetch_for_read(&streams_[stream]); }
   /// Stores a published packet as the allocated frame `frame_index`, adds it to the arrivals of its source's port, and
   /// returns that port.
@@ -39,12 +34,13 @@ class SwitchIngress {
     FrameProperties& frame = *new (&frames_.get_frame(frame_index)) FrameProperties{
         .packet = packet.packet,
         .publish_time_ns = packet.publish_time_ns,
+        .record = packet.record,
         .wire_bytes = static_cast<std::uint16_t>(get_wire_bytes(envelope.size, frame_overhead_bytes_)),
         .destination = envelope.destination,
         .is_retransmission = envelope.is_retransmission};
     const std::uint16_t hop_index = route_frame(frame, stream_ids_[envelope.flow]);
-    frame.traffic_class = frame.profile->traffic_class;
-    frame.uses_fast_path = frame.wire_bytes <= frame.profile->max_fast_path_bytes && frame.destination == kNoNode;
+    frame.traffic_class = get_profile(frame).traffic_class;
+    frame.uses_fast_path = frame.wire_bytes <= get_profile(frame).max_fast_path_bytes && frame.destination == kNoNode;
     prefetch_for_read(frame.shaper_buckets);
     prefetch_for_read(frame.hops);
     prefetch_for_read(frame.hops + hop_index);
@@ -62,10 +58,11 @@ class SwitchIngress {
   [[gnu::always_inline]] std::uint16_t route_frame(FrameProperties& frame, LanStreamId stream_id) {
     frame.stream = stream_id;
     const Stream& stream = streams_[frame.stream];
-    frame.profile = &profiles_[stream.profile_index];
+    frame.profile_index = stream.profile_index;
+    frame.branch_hop_index = stream.branch_hop_index;
     frame.hops = forwarding_.get_hops(stream.first_hop).data();
     frame.shaper_buckets = &buckets_[stream.first_shaper_bucket];
-    frame.shaper_cost_ns = frame.profile->shaper_rate.get_duration_ns(frame.wire_bytes);
+    frame.shaper_cost_ns = get_profile(frame).shaper_rate.get_duration_ns(frame.wire_bytes);
     return stream.source_hop_index;
   }
 
@@ -103,6 +100,7 @@ class SwitchIngress {
     std::uint32_t first_shaper_bucket = 0;
     std::uint16_t profile_index = 0;
     std::uint16_t source_hop_index = 0;
+    std::uint16_t branch_hop_index = 0;
     NodeId source = kNoNode;
     DeviceId source_switch = kNoDevice;
   };

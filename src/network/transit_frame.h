@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "core/prefetch.h"
 #include "network/forwarding_table.h"
 #include "network/lan.h"
 #include "network/meter_bucket.h"
@@ -26,8 +27,6 @@ struct StreamProfile {
   /// See FrameProperties::uses_fast_path; -1 if the stream is not express.
   int max_fast_path_bytes = -1;
   TrafficClass traffic_class = TrafficClass::kControl;
-  /// As in Route.
-  bool route_includes_source = false;
 
   auto operator<=>(const StreamProfile&) const = default;
 };
@@ -36,34 +35,38 @@ struct StreamProfile {
 struct FrameProperties {
   const Packet* packet = nullptr;
   TimeNs publish_time_ns = 0;
-  LanStreamId stream = 0;
-  TrafficClass traffic_class = TrafficClass::kControl;
-  bool is_corrupt = false;
-  std::uint16_t corrupt_bit_index = 0;
-  /// A babbling port or a noisy link generated the frame.
-  bool is_copy = false;
-  /// A noisy link generated the frame.
-  bool is_duplicate = false;
-  std::uint16_t wire_bytes = 0;
-  NodeId destination = kNoNode;
-  bool is_retransmission = false;
-  bool is_duplicate_of_babble = false;
-  /// The frame is express, multicast, intact and not a copy, and its size conforms whenever a bucket is full.
-  bool uses_fast_path = false;
-  const StreamProfile* profile = nullptr;
+  /// As in PacketDescriptor; nullptr for a corrupt frame and for a copy.
+  LatencyRecord* record = nullptr;
   /// The flow's route.
   const RouteHop* hops = nullptr;
   /// Indexed by RouteHop::switch_index. The policer's bucket precedes them.
   MeterBucket* shaper_buckets = nullptr;
   TimeNs shaper_cost_ns = 0;
+  LanStreamId stream = 0;
+  std::uint16_t profile_index = 0;
+  /// As in Route.
+  std::uint16_t branch_hop_index = 0;
+  std::uint16_t wire_bytes = 0;
+  NodeId destination = kNoNode;
+  std::uint16_t corrupt_bit_index = 0;
+  TrafficClass traffic_class = TrafficClass::kControl;
+  /// The frame is express, multicast, intact and not a copy, and its size conforms whenever a bucket is full.
+  bool uses_fast_path = false;
+  bool is_corrupt : 1 = false;
+  /// A babbling port or a noisy link generated the frame.
+  bool is_copy : 1 = false;
+  /// A noisy link generated the frame.
+  bool is_duplicate : 1 = false;
+  bool is_duplicate_of_babble : 1 = false;
+  bool is_retransmission : 1 = false;
 
   [[nodiscard]] MeterBucket& get_policer_bucket() const { return shaper_buckets[-1]; }
-  [[nodiscard]] TimeNs get_policer_cost_ns() const { return profile->policer_rate.get_duration_ns(wire_bytes); }
   [[nodiscard]] Delivery make_delivery(DeviceId receiver, TimeNs arrival_time_ns,
                                        std::uint8_t receiver_count = 1) const {
     return {packet, arrival_time_ns, receiver, traffic_class, is_corrupt, corrupt_bit_index, is_copy, receiver_count};
   }
 };
+static_assert(sizeof(FrameProperties) == kCacheLineBytes);
 
 /// A frame that a fault generates.
 struct TransitFrame : FrameProperties {

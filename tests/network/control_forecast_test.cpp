@@ -111,5 +111,38 @@ TEST(ControlForecastProperty, PredictsExactlyTheDeliveriesOfTheLan) {
   EXPECT_GT(corrupt_count, 0);
 }
 
+TEST(LatencyRecordProperty, ReplacesExactlyTheDeliveriesOfIntactOriginals) {
+  EXPECT_TRUE(rc::check([] {
+    Random random(*rc::gen::noShrink(rc::gen::arbitrary<std::uint64_t>()));
+    const TestNetwork network = make_scheduled_network(random);
+    std::vector<Event> events(random.draw_integer(0, 8));
+    for (Event& event : events) {
+      event = make_random_event(network, random);
+      event.duplicate_ratio = random.draw_real();
+    }
+    std::ranges::stable_sort(events, {}, &Event::start_ns);
+    const auto list_deliveries = [&](std::span<LatencyRecord> records) {
+      Lan lan(network.plant, network.flows, 0, 1);
+      std::multiset<std::tuple<std::uint32_t, int, TimeNs, bool, bool>> arrivals;
+      for (const Delivery& delivery : run_lan(lan, network, kPhaseCount * kPhaseNs, events, kMillisecond, records)) {
+        RC_ASSERT(records.empty() || delivery.is_corrupt || delivery.is_transient);
+        arrivals.emplace(delivery.packet->tag, network.plant.layout.get_role_index(delivery.receiver),
+                         delivery.arrival_time_ns - delivery.packet->publish_time_ns, delivery.is_corrupt,
+                         delivery.is_transient);
+      }
+      return arrivals;
+    };
+    std::vector<LatencyRecord> records(network.packets.size());
+    auto arrivals = list_deliveries(records);
+    for (std::size_t tag = 0; tag < records.size(); ++tag) {
+      for (std::size_t index = 0; index < LatencyRecord::kMaxReceiverCount; ++index) {
+        const std::uint32_t latency_ns = records[tag].latencies_ns[index];
+        if (latency_ns != LatencyRecord::kLost) arrivals.emplace(tag, index, latency_ns, false, false);
+      }
+    }
+    RC_ASSERT(arrivals == list_deliveries({}));
+  }));
+}
+
 }  // namespace
 }  // namespace peerex

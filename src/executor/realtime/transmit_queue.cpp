@@ -23,7 +23,7 @@ void DeliveryBatch::add_delivery(const Delivery& delivery) {
   for (std::size_t index = 0; index < delivery.receiver_count; ++index) {
     const auto node = static_cast<NodeId>(delivery.receiver + index);
     const auto link = static_cast<std::uint32_t>(links_.size());
-    links_.push_back({delivery.get_arrival_time_ns(index), item_offset, kNoLink});
+    links_.push_back({delivery.arrival_time_ns, item_offset, kNoLink});
     const std::uint32_t previous_link = std::exchange(last_links_[node], link);
     if (previous_link == kNoLink) {
       receivers_.push_back({node, link});

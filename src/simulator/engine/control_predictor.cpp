@@ -5,17 +5,29 @@
 #include <bit>
 
 #include "config/schedule.h"
+#include "core/random.h"
 #include "network/schedule_monitor.h"
 
 namespace peerex {
 namespace {
 
-// Packet::unconfirmed_sum is the sum of these terms over the predicted deliveries, less that over the real ones.
+/// Packet::unconfirmed_corruption_sum is the sum of this over the predicted corrupt copies, less that over the real
+/// ones.
+std::uint32_t get_corruption_term(unsigned role_index, LanId lan, std::uint16_t bit_index) {
+  return static_cast<std::uint32_t>(mix_bits(1 + (role_index << 24 | lan << 16 | bit_index))) | 1;
+}
 
-std::uint32_t get_receiver_term(unsigned receiver_mask, LanId lan) { return receiver_mask << 8 * lan; }
-
-std::uint32_t get_corruption_term(unsigned receiver_mask, LanId lan, std::uint16_t bit_index) {
-  return get_receiver_term(receiver_mask, lan) * (0x10001U + 2 * bit_index) + (std::popcount(receiver_mask) << 16);
+/// Returns whether exactly the subscribers in receiver_mask have an arrival, and none is later than max_latency_ns.
+bool matches_prediction(const LatencyRecord& record, unsigned receiver_mask, std::uint32_t max_latency_ns) {
+  static constexpr std::array<std::uint32_t, LatencyRecord::kMaxReceiverCount> kBits{1, 2, 4, 8, 16, 32, 64, 128};
+  std::uint32_t mismatch_count = 0;
+#pragma GCC unroll 1  // GCC does not vectorize the loop once it has unrolled it.
+  for (std::size_t index = 0; index < kBits.size(); ++index) {
+    const std::uint32_t latency_ns = record.latencies_ns[index];
+    const bool is_expected = (receiver_mask & kBits[index]) != 0;
+    mismatch_count += is_expected ? latency_ns > max_latency_ns : latency_ns != LatencyRecord::kLost;
+  }
+  return mismatch_count == 0;
 }
 
 }  // namespace
@@ -37,7 +49,7 @@ TimeNs compute_control_window_ns(const PlantConfig& plant) {
   return window_ns;
 }
 
-ControlPredictor::ControlPredictor(SimulatedPlant& plant, UnitId unit) : plant_(plant) {
+ControlPredictor::ControlPredictor(SimulatedPlant& plant, UnitId unit) : plant_(plant), unit_(unit) {
   controllers_.nodes = plant.get_nodes(NodeRole::kController, unit);
   bridges_.nodes = plant.get_nodes(NodeRole::kBridge, unit);
   for (Subscribers* subscribers : {&controllers_, &bridges_}) {
@@ -46,7 +58,7 @@ ControlPredictor::ControlPredictor(SimulatedPlant& plant, UnitId unit) : plant_(
   }
 }
 
-void ControlPredictor::add_packet(Packet& packet, bool is_scheduled) {
+ControlPredictor::LatencyRecords ControlPredictor::add_packet(Packet& packet, bool is_scheduled) {
   const FrameEnvelope& envelope = packet.envelope;
   const TimeNs publish_ns = packet.publish_time_ns;
   Subscribers& subscribers = plant_.flow_topics[envelope.flow] == Topic::kCommand ? bridges_ : controllers_;
@@ -58,12 +70,20 @@ void ControlPredictor::add_packet(Packet& packet, bool is_scheduled) {
     return predict_packet(packet, subscribers);
   }
   ++emulated_count_;
+  if (DeliveryTracker::is_tracked(plant_.flow_topics[envelope.flow])) plant_.trackers[unit_].add_message(packet);
   subscribers.last_emulated_ns = std::max(subscribers.last_emulated_ns, publish_ns);
   // Only a packet at the end of the predictions is expected, and no step is held back then.
   if (publish_ns + plant_.control_window_ns < plant_.prediction_end_ns) plant_.pairing_start_ns = kNever;
+  return {};
 }
 
-void ControlPredictor::predict_packet(Packet& packet, Subscribers& subscribers) {
+ControlPredictor::LatencyRecords ControlPredictor::predict_packet(Packet& packet, Subscribers& subscribers) {
+  if (end_index_ == Block::kCapacity) append_block();
+  Block& block = blocks_.back();
+  const std::size_t index = end_index_++;
+  block.unchecked_mask |= 1U << index;
+  block.earliest_publish_ns = std::min(block.earliest_publish_ns, packet.publish_time_ns);
+  Prediction& prediction = block.predictions[index] = {&packet, packet.publish_time_ns, packet.envelope.flow};
   PredictedFrames::Entry entry{&packet, packet.publish_time_ns + plant_.control_window_ns};
   unsigned stopped_mask = 0;
   for (const SimulatedNode& node : subscribers.nodes)
@@ -72,14 +92,15 @@ void ControlPredictor::predict_packet(Packet& packet, Subscribers& subscribers) 
     const PacketFate fate = plant_.forecasts[lan].predict_fate(packet);
     const unsigned queued_mask = fate.receiver_mask & (fate.corrupt_mask | stopped_mask);
     entry.receiver_masks[lan] = fate.receiver_mask & ~queued_mask;
-    packet.unconfirmed_sum += get_receiver_term(fate.receiver_mask, lan);
+    prediction.intact_masks[lan] = fate.receiver_mask & ~fate.corrupt_mask;
     for (unsigned mask = queued_mask; mask != 0; mask &= mask - 1) {
       const int role_index = std::countr_zero(mask);
       Delivery delivery{&packet, entry.arrival_time_ns};
       if ((fate.corrupt_mask >> role_index & 1) != 0) {
         delivery.is_corrupt = true;
         delivery.corrupt_bit_index = fate.corrupt_bit_indices[role_index];
-        packet.unconfirmed_sum += get_corruption_term(1U << role_index, lan, delivery.corrupt_bit_index);
+        prediction.has_corrupt_copy = true;
+        packet.unconfirmed_corruption_sum += get_corruption_term(role_index, lan, delivery.corrupt_bit_index);
       }
       plant_.queue_delivery(subscribers.nodes[role_index], delivery, lan, packet.publish_time_ns);
     }
@@ -87,8 +108,13 @@ void ControlPredictor::predict_packet(Packet& packet, Subscribers& subscribers) 
   packet.is_predicted = true;
   ++predicted_count_;
   subscribers.frames.add_entry(entry);
-  if (unconfirmed_packets_.full()) unconfirmed_packets_.set_capacity(2 * unconfirmed_packets_.size());
-  unconfirmed_packets_.push_back(&packet);
+  return {&block.records[0][index], &block.records[1][index]};
+}
+
+void ControlPredictor::append_block() {
+  if (free_blocks_.empty()) free_blocks_.emplace_front();
+  blocks_.splice(blocks_.end(), free_blocks_, free_blocks_.begin());
+  end_index_ = 0;
 }
 
 void ControlPredictor::discard_consumed_frames(NodeRole role) {
@@ -103,18 +129,43 @@ void ControlPredictor::discard_consumed_frames(NodeRole role) {
 void ControlPredictor::confirm_delivery(const Delivery& delivery, LanId lan) const {
   // The simulator owns the packet, and the LANs never read this member.
   Packet& packet = const_cast<Packet&>(*delivery.packet);
-  const unsigned receiver_mask = ((1U << delivery.receiver_count) - 1) << plant_.nodes[delivery.receiver].role_index;
-  packet.unconfirmed_sum -= get_receiver_term(receiver_mask, lan);
-  if (delivery.is_corrupt)
-    packet.unconfirmed_sum -= get_corruption_term(receiver_mask, lan, delivery.corrupt_bit_index);
-  const TimeNs last_arrival_ns = delivery.arrival_time_ns + std::ranges::max(delivery.arrival_offsets_ns);
-  if (last_arrival_ns > packet.publish_time_ns + plant_.control_window_ns) report_mismatch(packet);
+  if (!delivery.is_corrupt || delivery.arrival_time_ns > packet.publish_time_ns + plant_.control_window_ns)
+    report_mismatch(packet);
+  for (const SimulatedNode& receiver : std::span(plant_.nodes).subspan(delivery.receiver, delivery.receiver_count)) {
+    if (packet.unconfirmed_corruption_sum == 0) report_mismatch(packet);
+    packet.unconfirmed_corruption_sum -= get_corruption_term(receiver.role_index, lan, delivery.corrupt_bit_index);
+  }
 }
 
 void ControlPredictor::check_predictions(TimeNs resolved_ns) {
-  for (; !unconfirmed_packets_.empty() && unconfirmed_packets_.front()->publish_time_ns < resolved_ns;
-       unconfirmed_packets_.pop_front()) {
-    if (unconfirmed_packets_.front()->unconfirmed_sum != 0) report_mismatch(*unconfirmed_packets_.front());
+  for (auto next = blocks_.begin(); next != blocks_.end();) {
+    const auto block = next++;
+    if (block->earliest_publish_ns < resolved_ns) check_block(*block, resolved_ns);
+    if (block->unchecked_mask == 0 && next != blocks_.end()) free_blocks_.splice(free_blocks_.begin(), blocks_, block);
+  }
+}
+
+void ControlPredictor::check_block(Block& block, TimeNs resolved_ns) {
+  const std::uint32_t max_latency_ns = LatencyRecord::encode_latency(plant_.control_window_ns);
+  block.earliest_publish_ns = kNever;
+  for (unsigned mask = block.unchecked_mask; mask != 0; mask &= mask - 1) {
+    const int index = std::countr_zero(mask);
+    const Prediction& prediction = block.predictions[index];
+    if (prediction.publish_time_ns >= resolved_ns) {
+      block.earliest_publish_ns = std::min(block.earliest_publish_ns, prediction.publish_time_ns);
+      continue;
+    }
+    LatencyRecord& record_a = block.records[0][index];
+    LatencyRecord& record_b = block.records[1][index];
+    if (!matches_prediction(record_a, prediction.intact_masks[0], max_latency_ns) ||
+        !matches_prediction(record_b, prediction.intact_masks[1], max_latency_ns) ||
+        (prediction.has_corrupt_copy && prediction.packet->unconfirmed_corruption_sum != 0)) {
+      report_mismatch(*prediction.packet);
+    }
+    if (DeliveryTracker::is_tracked(plant_.flow_topics[prediction.flow]))
+      plant_.trackers[unit_].add_resolved_message(prediction.flow, prediction.publish_time_ns, record_a, record_b);
+    record_a = record_b = {};
+    block.unchecked_mask &= ~(1U << index);
   }
 }
 

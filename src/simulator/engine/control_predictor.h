@@ -1,6 +1,6 @@
 #pragma once
 
-#include <boost/circular_buffer.hpp>
+#include <list>
 
 #include "simulator/engine/simulated_plant.h"
 
@@ -14,13 +14,16 @@ namespace peerex {
 /// a mismatch throws std::logic_error.
 class ControlPredictor {
  public:
+  using LatencyRecords = std::array<LatencyRecord*, kLanCount>;
+
   /// `plant` outlives the predictor.
   ControlPredictor(SimulatedPlant& plant, UnitId unit);
   ControlPredictor(ControlPredictor&&) = delete;
 
   /// Takes each control packet that the unit publishes. `is_scheduled`: it is its flow's only one in this step, and
-  /// leaves at the step's release instant.
-  void add_packet(Packet& packet, bool is_scheduled);
+  /// leaves at the step's release instant. Returns the records for the LANs' descriptors, which are null unless it is
+  /// predicted.
+  [[nodiscard]] LatencyRecords add_packet(Packet& packet, bool is_scheduled);
 
   /// The publish time of the last packet for `role` that only the LANs deliver.
   [[nodiscard]] TimeNs get_last_emulated_ns(NodeRole role) const { return get_subscribers(role).last_emulated_ns; }
@@ -30,9 +33,10 @@ class ControlPredictor {
   [[nodiscard]] std::int64_t get_predicted_count() const { return predicted_count_; }
   [[nodiscard]] std::int64_t get_emulated_count() const { return emulated_count_; }
 
-  /// Takes each delivery of a predicted packet.
+  /// Takes each Delivery of a predicted packet. Only a corrupt copy has one.
   void confirm_delivery(const Delivery& delivery, LanId lan) const;
-  /// Requires that every delivery of the packets published before resolved_ns is confirmed.
+  /// Compares the latency records of the packets published before resolved_ns with the predictions, and passes them to
+  /// the unit's tracker. Requires that the LANs hold none of them, and that their deliveries are confirmed.
   void check_predictions(TimeNs resolved_ns);
 
  private:
@@ -42,20 +46,48 @@ class ControlPredictor {
     TimeNs last_emulated_ns = -kNever;
   };
 
+  struct Prediction {
+    const Packet* packet;
+    TimeNs publish_time_ns;
+    FlowId flow;
+    /// For each LAN, the subscribers that get an intact copy.
+    std::array<std::uint8_t, kLanCount> intact_masks;
+    bool has_corrupt_copy;
+  };
+
+  /// Consecutive predictions. Each LAN's thread writes cache lines of its own.
+  struct Block {
+    static constexpr std::size_t kCapacity = 16;
+
+    /// Of the unchecked predictions.
+    TimeNs earliest_publish_ns = kNever;
+    /// Bit n: prediction n is unchecked.
+    unsigned unchecked_mask = 0;
+    std::array<Prediction, kCapacity> predictions;
+    alignas(kCacheLineBytes) std::array<std::array<LatencyRecord, kCapacity>, kLanCount> records;
+  };
+
   [[nodiscard]] const Subscribers& get_subscribers(NodeRole role) const {
     return role == NodeRole::kBridge ? bridges_ : controllers_;
   }
-  void predict_packet(Packet& packet, Subscribers& subscribers);
+  LatencyRecords predict_packet(Packet& packet, Subscribers& subscribers);
+  void append_block();
+  void check_block(Block& block, TimeNs resolved_ns);
   [[noreturn]] void report_mismatch(const Packet& packet) const;
 
   SimulatedPlant& plant_;
+  UnitId unit_;
   Subscribers controllers_;
   Subscribers bridges_;
   /// A node has broken its flow's contract, and the meters may hold its frames until then.
   TimeNs irregular_until_ns_ = -kNever;
   std::int64_t predicted_count_ = 0;
   std::int64_t emulated_count_ = 0;
-  boost::circular_buffer<const Packet*> unconfirmed_packets_{64};
+  /// Those with unchecked predictions, and the one that is being filled, which is the last.
+  std::list<Block> blocks_{1};
+  /// The next free index in the last block.
+  std::size_t end_index_ = 0;
+  std::list<Block> free_blocks_;
 };
 
 }  // namespace peerex

@@ -92,7 +92,7 @@ inline void NodeTask::receive_delivery(const Delivery& delivery, LanId lan) {
     if (delivery.packet->is_predicted) return receivers->group->get_predictor()->confirm_delivery(delivery, lan);
   }
   for (std::size_t index = 0; index < delivery.receiver_count; ++index)
-    plant_.queue_delivery(receivers[index], delivery.select_receiver(index), lan, progress_.network_ns);
+    plant_.queue_delivery(receivers[index], delivery, lan, progress_.network_ns);
 }
 
 void NodeTask::receive_deliveries(std::span<const Delivery> deliveries, LanId lan) {

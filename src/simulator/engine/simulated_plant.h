@@ -59,7 +59,7 @@ struct SimulatedPlant {
   /// The LANs stay this close to what each worker has seen of them, which bounds the lifetime of packets.
   [[nodiscard]] TimeNs get_max_network_lead_ns() const { return 2 * cycle_ns; }
 
-  /// Adds a delivery with one receiver to the node's inbox. The node latches no step before now_ns.
+  /// Adds a delivery to the inbox of one of its receivers. The node latches no step before now_ns.
   void queue_delivery(SimulatedNode& node, const Delivery& delivery, LanId lan, TimeNs now_ns) const {
     const bool is_stopped = node.timer.is_stopped();
     if (is_stopped && node.condition.is_crashed && delivery.arrival_time_ns < segment_end_ns) return;

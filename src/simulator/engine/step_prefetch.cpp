@@ -20,7 +20,6 @@ void prefetch_steps(SimulatedPlant& plant, std::span<const ReadyStep> steps) {
     prefetch_bytes(plant.physics.get_snapshot(node.role, node.unit, latch_ns).get_hot_bytes());
     if (step.is_pair)
       prefetch_bytes(plant.physics.get_snapshot(node.role, node.unit, latch_ns + plant.cycle_ns).get_hot_bytes());
-    plant.trackers[node.unit].prefetch_free_messages(node.timer.get_release_ns());
   }
 }
 

@@ -143,14 +143,14 @@ void StepRunner::publish_frames(NodeId node, TimeNs publish_ns, bool is_schedule
       overwrite_command_value({reinterpret_cast<std::byte*>(&packet + 1), envelope.size},
                               *sender.condition.wrong_command);
     }
+    ControlPredictor::LatencyRecords records{};
     if (is_control) {
       const bool is_first =
           (std::exchange(published_topics, published_topics | get_topic_bit(topic)) & get_topic_bit(topic)) == 0;
-      sender.group->get_predictor()->add_packet(packet, is_scheduled && is_first);
-      if (DeliveryTracker::is_tracked(topic)) plant_.trackers[sender.unit].add_message(packet);
+      records = sender.group->get_predictor()->add_packet(packet, is_scheduled && is_first);
     }
     for (std::size_t lan = 0; lan < kLanCount; ++lan) {
-      if (envelope.lans >> lan & 1) packet_channels_[lan].push({&packet, publish_ns, envelope});
+      if (envelope.lans >> lan & 1) packet_channels_[lan].push({&packet, publish_ns, envelope, records[lan]});
     }
   }
 }

@@ -19,26 +19,36 @@ DeliveryTracker::DeliveryTracker(const PlantConfig& plant, const FlowTable& flow
     routes_.resize(&flow - &flows[first_flow_]);
     Route& route = routes_.emplace_back();
     route.source = flow.source - first_node_;
-    route.first_subscriber = flow.subscribers.front() - first_node_;
+    route.first_node = flow.subscribers.front() - plant.layout.get_role_index(flow.subscribers.front()) - first_node_;
     route.subscriber_count = flow.subscribers.size();
     for (const NodeId subscriber : flow.subscribers)
-      route.subscriber_mask |= 1U << (subscriber - flow.subscribers.front());
+      route.subscriber_mask |= 1U << plant.layout.get_role_index(subscriber);
   }
+}
+
+inline std::size_t DeliveryTracker::open_cycle(TimeNs time_ns) {
+  const std::size_t cycle_offset = (time_ns - first_start_ns_) / cycle_ns_;
+  while (cycle_offset > bucket_mask_) grow_buckets();
+  return first_cycle_index_ + cycle_offset;
 }
 
 void DeliveryTracker::add_message(Packet& packet) {
   if (packet.publish_time_ns < first_start_ns_) return;
-  const std::size_t cycle_offset = (packet.publish_time_ns - first_start_ns_) / cycle_ns_;
-  while (cycle_offset > bucket_mask_) grow_buckets();
-  const std::size_t cycle_index = first_cycle_index_ + cycle_offset;
-  Bucket& bucket = get_bucket(cycle_index);
-  check_invariant(bucket.size() < kIndexMask, "a unit publishes fewer than 16,384 control messages in a cycle");
-  Message& message = bucket.emplace_back();
-  message.publish_time_ns = packet.publish_time_ns;
-  message.route = routes_[packet.envelope.flow - first_flow_];
-  message.is_sender_babbling = babbling_nodes_[message.route.source];
-  for (auto& lan_latencies : message.latencies_ns) lan_latencies.fill(kLost);
-  packet.tag = static_cast<std::uint32_t>(cycle_index << kIndexBits | bucket.size());
+  const std::size_t cycle_index = open_cycle(packet.publish_time_ns);
+  std::vector<Message>& messages = get_bucket(cycle_index).messages;
+  check_invariant(messages.size() < kIndexMask, "a unit publishes fewer than 16,384 control messages in a cycle");
+  const Route route = routes_[packet.envelope.flow - first_flow_];
+  messages.push_back({packet.publish_time_ns, route, babbling_nodes_[route.source]});
+  packet.tag = static_cast<std::uint32_t>(cycle_index << kIndexBits | messages.size());
+}
+
+void DeliveryTracker::add_resolved_message(FlowId flow, TimeNs publish_time_ns, const LatencyRecord& record_a,
+                                           const LatencyRecord& record_b) {
+  if (publish_time_ns < first_start_ns_) return;
+  Bucket& bucket = get_bucket(open_cycle(publish_time_ns));
+  const Message message{publish_time_ns, routes_[flow - first_flow_], false, {record_a, record_b}};
+  if (observer_) return bucket.messages.push_back(message);
+  summarize_message(message, bucket);
 }
 
 void DeliveryTracker::grow_buckets() {
@@ -51,9 +61,11 @@ void DeliveryTracker::grow_buckets() {
   bucket_mask_ = buckets_.size() - 1;
 }
 
-void DeliveryTracker::summarize_message(const Message& message, DeliverySummary& summary) {
+void DeliveryTracker::summarize_message(const Message& message, Bucket& bucket) const {
+  DeliverySummary& summary = bucket.summary;
   // Adding 1 turns kLost into 0, so that the maxima ignore it without a branch.
-  const auto& [latencies_a_ns, latencies_b_ns] = message.latencies_ns;
+  const auto& latencies_a_ns = message.records[0].latencies_ns;
+  const auto& latencies_b_ns = message.records[1].latencies_ns;
   std::uint32_t max_a = 0, max_b = 0, max_first = 0, delivered_count = 0;
 #pragma GCC unroll 1  // GCC does not vectorize the loop once it has unrolled it.
   for (std::size_t slot = 0; slot < kSlotCount; ++slot) {
@@ -66,7 +78,7 @@ void DeliveryTracker::summarize_message(const Message& message, DeliverySummary&
   summary.expected_count += message.route.subscriber_count;
   summary.delivered_count += delivered_count;
   const std::uint32_t latency_ns = max_first - 1;
-  if (delivered_count != message.route.subscriber_count || latency_ns > deadline_ns_) add_failures(message, summary);
+  if (delivered_count != message.route.subscriber_count || latency_ns > deadline_ns_) add_failures(message, bucket);
   if (delivered_count == 0 || message.is_sender_babbling) return;
 
   summary.max_lan_latency_ns[0] = std::max(summary.max_lan_latency_ns[0] + 1, max_a) - 1;
@@ -75,36 +87,37 @@ void DeliveryTracker::summarize_message(const Message& message, DeliverySummary&
   std::size_t slot = 0;
   while (std::min(latencies_a_ns[slot], latencies_b_ns[slot]) != latency_ns) ++slot;
   // The tie-break makes the row independent of the order in which messages were added.
-  const NodeId receiver = first_node_ + message.route.first_subscriber + slot;
+  const NodeId receiver = first_node_ + message.route.first_node + slot;
   if (latency_ns > summary.max_latency_ns || receiver < summary.slowest_receiver) summary.slowest_receiver = receiver;
   summary.max_latency_ns = latency_ns;
 }
 
-void DeliveryTracker::add_failures(const Message& message, DeliverySummary& summary) {
+void DeliveryTracker::add_failures(const Message& message, Bucket& bucket) const {
   const Route& route = message.route;
   for (std::size_t slot = 0; slot < kSlotCount; ++slot) {
-    const std::uint32_t latency_ns = std::min(message.latencies_ns[0][slot], message.latencies_ns[1][slot]);
+    const std::uint32_t latency_ns =
+        std::min(message.records[0].latencies_ns[slot], message.records[1].latencies_ns[slot]);
     if ((route.subscriber_mask >> slot & 1) == 0 || latency_ns <= deadline_ns_) continue;
-    summary.late_count += latency_ns != kLost;
-    failures_.emplace_back(
+    bucket.summary.late_count += latency_ns != kLost;
+    bucket.failures.emplace_back(
         message.publish_time_ns,
         DeliveryFailure{static_cast<NodeId>(first_node_ + route.source),
-                        static_cast<NodeId>(first_node_ + route.first_subscriber + slot), latency_ns});
+                        static_cast<NodeId>(first_node_ + route.first_node + slot), latency_ns});
   }
 }
 
-DeliveryTotals DeliveryTracker::count_deliveries(const Bucket& bucket) const {
+DeliveryTotals DeliveryTracker::count_deliveries(std::span<const Message> messages) const {
   DeliveryTotals totals;
   std::array<TimeNs, kLanCount + 1> max_latencies_ns{};
   std::array<bool, kLanCount + 1> has_latency{};
-  for (const auto& [publish_time_ns, route, is_sender_babbling, lan_latencies_ns] : bucket) {
+  for (const auto& [publish_time_ns, route, is_sender_babbling, records] : messages) {
     if (is_sender_babbling) continue;
     totals.expected_count += route.subscriber_count;
-    const bool is_peer_state = route.source < kControllersPerUnit && route.first_subscriber < kControllersPerUnit;
+    const bool is_peer_state = route.source < kControllersPerUnit && route.first_node < kControllersPerUnit;
     for (std::size_t slot = 0; slot < kSlotCount; ++slot) {
       if ((route.subscriber_mask >> slot & 1) == 0) continue;
-      const std::array latencies_ns{lan_latencies_ns[0][slot], lan_latencies_ns[1][slot],
-                                    std::min(lan_latencies_ns[0][slot], lan_latencies_ns[1][slot])};
+      const std::array latencies_ns{records[0].latencies_ns[slot], records[1].latencies_ns[slot],
+                                    std::min(records[0].latencies_ns[slot], records[1].latencies_ns[slot])};
       for (std::size_t index = 0; index < latencies_ns.size(); ++index) {
         const TimeNs latency_ns = latencies_ns[index];
         totals.paths[index].lost_count += latency_ns == kLost;
@@ -123,18 +136,17 @@ DeliveryTotals DeliveryTracker::count_deliveries(const Bucket& bucket) const {
 
 void DeliveryTracker::write_first_bucket() {
   Bucket& bucket = get_bucket(first_cycle_index_++);
-  DeliverySummary summary;
-  for (const Message& message : bucket) summarize_message(message, summary);
-  if (observer_) observer_(unit_, first_start_ns_, count_deliveries(bucket));
-  bucket.clear();
-  history_.append(unit_, first_start_ns_, summary);
+  for (const Message& message : bucket.messages) summarize_message(message, bucket);
+  if (observer_) observer_(unit_, first_start_ns_, count_deliveries(bucket.messages));
+  bucket.messages.clear();
+  history_.append(unit_, first_start_ns_, std::exchange(bucket.summary, {}));
   first_start_ns_ += cycle_ns_;
 
-  std::ranges::sort(failures_, {}, [](const auto& row) {
+  std::ranges::sort(bucket.failures, {}, [](const auto& row) {
     return std::tuple(row.first, row.second.sender, row.second.receiver, row.second.latency_ns);
   });
-  for (const auto& [publish_time_ns, failure] : failures_) history_.append(unit_, publish_time_ns, failure);
-  failures_.clear();
+  for (const auto& [publish_time_ns, failure] : bucket.failures) history_.append(unit_, publish_time_ns, failure);
+  bucket.failures.clear();
 }
 
 }  // namespace peerex

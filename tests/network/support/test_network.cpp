@@ -82,7 +82,7 @@ void TestNetwork::add_even_load(Topic topic, double total_rate_mbit_s, TimeNs en
 }
 
 std::vector<Delivery> run_lan(Lan& lan, const TestNetwork& network, TimeNs end_ns, const std::vector<Event>& events,
-                              TimeNs step_ns) {
+                              TimeNs step_ns, std::span<LatencyRecord> records) {
   std::vector<const Packet*> packets = network.packets;
   std::ranges::stable_sort(packets, {}, &Packet::publish_time_ns);
   auto next_packet = packets.begin();
@@ -98,7 +98,11 @@ std::vector<Delivery> run_lan(Lan& lan, const TestNetwork& network, TimeNs end_n
       limit_ns = std::min(limit_ns, now_ns < event.start_ns ? event.start_ns : event_end_ns);
     }
     lan.set_active_events(active_events);
-    while (next_packet != packets.end() && (*next_packet)->publish_time_ns < limit_ns) lan.send(**next_packet++);
+    for (; next_packet != packets.end() && (*next_packet)->publish_time_ns < limit_ns; ++next_packet) {
+      PacketDescriptor descriptor = describe_packet(**next_packet);
+      if (!records.empty()) descriptor.record = &records[descriptor.packet->tag];
+      lan.send({&descriptor, 1});
+    }
 
     std::vector<Delivery> new_deliveries;
     lan.advance(now_ns = limit_ns, new_deliveries);

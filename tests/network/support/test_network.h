@@ -38,8 +38,10 @@ struct TestNetwork {
 
 /// Sends every packet, applies each event from its start_ns for its duration_ns, and advances to end_ns in steps of
 /// at most step_ns. Each result has one receiver, and points to `network`'s own packet, or to none for a filler frame.
+/// `records` is empty, or has a record for each packet, indexed by tag.
 [[nodiscard]] std::vector<Delivery> run_lan(Lan& lan, const TestNetwork& network, TimeNs end_ns,
-                                            const std::vector<Event>& events = {}, TimeNs step_ns = kNever);
+                                            const std::vector<Event>& events = {}, TimeNs step_ns = kNever,
+                                            std::span<LatencyRecord> records = {});
 
 [[nodiscard]] std::vector<TimeNs> get_arrival_times(const std::vector<Delivery>& deliveries, NodeId receiver);
 

@@ -118,16 +118,39 @@ TEST(RemoteControllers, TakeOneRoundTripForEachCycleDuringWhichMostLocalStepsRun
   EXPECT_GT(racks.overlapped_step_count, 8 * racks.serial_step_count);
 }
 
-TEST(Prediction, ThatTheLansContradictEndsTheRun) {
-  const Scenario scenario = parse_scenario("duration_ms = 20\nplant.unit_count = 1");
-  const Event cut =
-      parse_events(R"(event = [{ at_ms = 0, type = "link_down", target = "u01.c1/a" }])", scenario.plant).front();
+/// Runs a plant of one unit whose predictions assume scenario_events, while LAN A applies lan_events.
+void expect_prediction_mismatch(const std::string& scenario_events, const std::string& lan_events,
+                                const std::string& plant_keys = "") {
+  const Scenario scenario =
+      parse_scenario("duration_ms = 20\nplant.unit_count = 1\nevent = [" + scenario_events + "]\n" + plant_keys);
+  const std::vector<Event> events = parse_events("event = [" + lan_events + "]", scenario.plant);
+  std::vector<const Event*> active_events;
+  active_events.reserve(events.size());
+  for (const Event& event : events) active_events.push_back(&event);
   RunOptions options;
+  options.simulation.callback_interval_cycles = 4;
   options.simulation.on_cycle = [&](SimulationControl& control) {
-    control.get_lan(0).set_active_events(std::array{&cut});
+    control.set_control_latency_bound(0);
+    if (control.get_time_ns() > 0) control.get_lan(0).set_active_events(active_events);
   };
   EXPECT_THAT([&] { PlantRun(scenario, options); },
-              testing::ThrowsMessage<std::logic_error>(testing::HasSubstr("as predicted")));
+              testing::ThrowsMessage<std::logic_error>(testing::HasSubstr("as predicted")))
+      << scenario_events << " against " << lan_events;
+}
+
+TEST(Prediction, ThatTheLansContradictEndsTheRun) {
+  const std::string cut = R"({ at_ms = 0, type = "link_down", target = "u01.b1/a", direction = "in" })";
+  const std::string noise = R"({ at_ms = 0, type = "link_noise", target = "u01.b1/a", corrupt_ratio = 1 })";
+  const std::array<std::string, 3> conditions{"", cut, noise};
+  for (const std::string& predicted : conditions) {
+    for (const std::string& actual : conditions) {
+      if (predicted != actual) expect_prediction_mismatch(predicted, actual);
+    }
+  }
+}
+
+TEST(Prediction, OfAFrameThatArrivesLateEndsTheRun) {
+  expect_prediction_mismatch("", "", "network.switch_delay_us = 150");
 }
 
 INSTANTIATE_TEST_SUITE_P(Plants, ScheduleIndependence,
