@@ -40,25 +40,24 @@ bool EgressPorts::join_bundle(PortId bundle_port, TimeNs time_ns) {
   const auto is_idle = [&](const Port& member) { return member.is_plain() && member.busy_until_ns <= time_ns; };
   if (!std::ranges::all_of(members, is_idle)) return false;
   // The bundle's port has not transmitted since the split, so it is idle too.
-  for (Port& member : members) member.set_plain(false);
-  ports_[bundle_port].set_plain(true);
+  for (Port& member : members) member.set_mode(PortMode::kInactive);
+  ports_[bundle_port].set_mode(PortMode::kPlain);
   return true;
 }
 
 void EgressPorts::split_bundle_of(PortId port) {
-  const std::optional<PortId> bundle_port = bundles_.find_bundle_port(port);
-  if (!bundle_port || !ports_[*bundle_port].is_plain()) return;
-  ports_[*bundle_port].set_plain(false);
-  for (auto [member, end] = bundles_.get_member_ports(*bundle_port); member != end; ++member) {
-    ports_[member].busy_until_ns = ports_[*bundle_port].busy_until_ns;
-    ports_[member].background_end_ns = ports_[*bundle_port].background_end_ns;
-    background_classes_[member] = background_classes_[*bundle_port];
-    ports_[member].set_plain(true);
+  const PortId bundle_port = bundles_.find_bundle_port(port).value();
+  ports_[bundle_port].set_mode(PortMode::kInactive);
+  for (auto [member, end] = bundles_.get_member_ports(bundle_port); member != end; ++member) {
+    ports_[member].busy_until_ns = ports_[bundle_port].busy_until_ns;
+    ports_[member].background_end_ns = ports_[bundle_port].background_end_ns;
+    background_classes_[member] = background_classes_[bundle_port];
+    ports_[member].set_mode(PortMode::kPlain);
   }
 }
 
-EgressPorts::PortDetail& EgressPorts::acquire_detail(PortId port) {
-  split_bundle_of(port);
+inline EgressPorts::PortDetail& EgressPorts::acquire_detail(PortId port) {
+  if (ports_[port].mode == PortMode::kInactive) split_bundle_of(port);
   std::unique_ptr<PortDetail>& detail = detail_slots_[port].detail;
   if (!detail) {
     if (free_details_.empty()) free_details_.push_back(std::make_unique<PortDetail>());
@@ -213,19 +212,19 @@ void EgressPorts::enqueue_frame(PortId port, const FrameProperties& frame, const
              queue.backlog_ns + std::max(state.busy_until_ns, offer.time_ns) - offer.time_ns);
 
   const bool was_idle = detail.is_empty() && state.busy_until_ns <= offer.time_ns;
-  if (free_offers_.empty()) free_offers_.emplace_front();
-  free_offers_.front() = offer;
-  queue.offers.splice(queue.offers.end(), free_offers_, free_offers_.begin());
+  if (detail.is_empty()) detail.earliest_offer_ns = offer.time_ns;
+  if (queue.offers.full()) queue.offers.set_capacity(2 * queue.offers.size() + 4);
+  queue.offers.push_back(offer);
   detail.class_backlogs_ns[get_class_index(frame.traffic_class)] += backlog_ns - queue.backlog_ns;
   queue.backlog_ns = backlog_ns;
   detail.queue_mask |= 1U << queue_index;
   if (was_idle) start_queued_frame(port, offer.time_ns);
 }
 
-Arrival EgressPorts::dequeue_frame(PortId port, int queue_index) {
+inline Arrival EgressPorts::dequeue_frame(PortId port, int queue_index) {
   Queue& queue = get_detail(port).queues[queue_index];
   const Arrival offer = queue.offers.front();
-  free_offers_.splice(free_offers_.begin(), queue.offers, queue.offers.begin());
+  queue.offers.pop_front();
   const TimeNs duration_ns = ports_[port].rate.get_duration_ns(get_frame(offer).wire_bytes);
   queue.backlog_ns -= duration_ns;
   get_detail(port).class_backlogs_ns[get_class_index(get_frame(offer).traffic_class)] -= duration_ns;
@@ -289,8 +288,8 @@ void EgressPorts::run_deferred_work(PortId port, TimeNs limit_ns) {
     // A transmission can schedule a duplicate, so the injection time is read again after each one.
     const TimeNs injection_time_ns = faults != nullptr ? faults->get_next_injection_time() : kNever;
     const TimeNs next_offer_ns = std::min(limit_ns, injection_time_ns);
-    discard_frames(port, std::min(next_offer_ns, ports_[port].busy_until_ns) - max_queue_time_ns_,
-                   DropReason::kExpired);
+    const TimeNs cutoff_ns = std::min(next_offer_ns, ports_[port].busy_until_ns) - max_queue_time_ns_;
+    if (get_detail(port).earliest_offer_ns < cutoff_ns) discard_frames(port, cutoff_ns, DropReason::kExpired);
     if (step_transmitter(port, next_offer_ns)) continue;
     if (faults == nullptr || injection_time_ns >= limit_ns) break;
     inject_frame(port, faults->take_injection());
@@ -364,7 +363,11 @@ void EgressPorts::discard_frames(PortId port, TimeNs cutoff_ns, DropReason reaso
 void EgressPorts::update_port_flags(PortId port) {
   PortDetail& detail = get_detail(port);
   detail.has_deferred_work = !detail.is_empty() || detail.has_injections();
-  ports_[port].set_plain(!detail.has_deferred_work && !detail.is_intercepted());
+  if (detail.is_intercepted() || detail.has_injections() || detail.preemptable != Preemptable::kNone) {
+    ports_[port].set_mode(PortMode::kDetailed);
+  } else {
+    ports_[port].set_mode(detail.has_deferred_work ? PortMode::kQueueing : PortMode::kPlain);
+  }
   if (detail.is_listed) return;
   if (detail.has_deferred_work) {
     detail.is_listed = true;

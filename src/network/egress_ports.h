@@ -1,6 +1,6 @@
 #pragma once
 
-#include <list>
+#include <boost/circular_buffer.hpp>
 #include <memory>
 #include <vector>
 
@@ -60,7 +60,7 @@ class EgressPorts {
   enum class Preemptable : std::uint8_t { kNone, kTransmitting, kInterrupted };
 
   struct Queue {
-    std::list<Arrival> offers;
+    boost::circular_buffer<Arrival> offers;
     TimeNs backlog_ns = 0;
   };
 
@@ -72,9 +72,11 @@ class EgressPorts {
     bool has_deferred_work = false;
     /// The port is among the deferred ports of its group.
     bool is_listed = false;
+    /// No waiting or interrupted frame was offered earlier.
+    TimeNs earliest_offer_ns = kNever;
     std::unique_ptr<PortFaults> faults;
     std::function<void(const Delivery&)> tap;
-    alignas(sizeof(Queue)) std::array<Queue, kTrafficClassCount> queues;
+    std::array<Queue, kTrafficClassCount> queues;
     /// The sum over the queues, for each traffic class.
     std::array<TimeNs, kTrafficClassCount> class_backlogs_ns{};
     Arrival preemptable_offer{};
@@ -152,7 +154,7 @@ class EgressPorts {
   bool reserve_link(PortId port, const FrameProperties& frame, TimeNs time_ns, bool is_down);
   /// Returns true if the bundle was split, and its members are plain and idle at time_ns.
   bool join_bundle(PortId bundle_port, TimeNs time_ns);
-  /// Does nothing unless `port` is a member of a joined bundle.
+  /// Requires a member of a joined bundle.
   void split_bundle_of(PortId port);
   /// Brings the port up to the offer's time. Returns true if the frame can then proceed as on a plain port, and
   /// otherwise takes it.
@@ -200,8 +202,6 @@ class EgressPorts {
   std::vector<DetailSlot> detail_slots_;
   /// Most ports queue a frame only briefly, so a few details that stay in the cache serve them all.
   std::vector<std::unique_ptr<PortDetail>> free_details_;
-  /// The unused nodes of the queues. The most recently used one is first, because it is in the cache.
-  std::list<Arrival> free_offers_;
   TimeNs sweep_limit_ns_ = -kNever;
   /// For each port, the class of the transmission that ends at Port::background_end_ns.
   std::vector<TrafficClass> background_classes_;

@@ -13,7 +13,15 @@ class Departure {
         residence_ns_(queue_delay_ns_ + port.rate.get_duration_ns(wire_bytes)),
         end_ns_(offer_time_ns + residence_ns_) {}
 
-  [[nodiscard]] bool is_ordinary() const { return residence_ns_ <= port_.residence_limit_ns; }
+  [[nodiscard]] [[gnu::always_inline]] bool is_ordinary() const {
+    if (residence_ns_ <= port_.residence_limit_ns) [[likely]] {
+      return true;
+    }
+    // The wait for a background frame is no backlog, and no queued frame can start while the port is busy.
+    return (port_.is_plain() || (port_.mode == PortMode::kQueueing && queue_delay_ns_ > 0)) &&
+           queue_delay_ns_ < kMinTracedWaitNs &&
+           std::min(residence_ns_, end_ns_ - port_.background_end_ns) <= port_.control_usage.max_backlog_ns;
+  }
   [[nodiscard]] TimeNs get_arrival_time() const { return end_ns_ + port_.delay_ns; }
 
   [[gnu::always_inline]] void transmit_frame(LanCounters& counters) const {

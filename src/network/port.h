@@ -18,6 +18,13 @@ struct alignas(32) PortUsage {
   TimeNs max_backlog_ns = 0;
 };
 
+enum class PortMode : std::uint8_t {
+  kPlain,     ///< It stores nothing, and no fault or tap acts on it.
+  kQueueing,  ///< The same, but frames wait in its queues.
+  kDetailed,  ///< It has a fault, a tap or a preemptable transmission.
+  kInactive,  ///< A split bundle, or a member of a joined one.
+};
+
 /// The one cache line of a transmitter that an ordinary control frame touches.
 struct alignas(kCacheLineBytes) Port {
   /// A change of its max_backlog_ns must be followed by update_limit().
@@ -30,21 +37,23 @@ struct alignas(kCacheLineBytes) Port {
   std::uint32_t delay_ns = 0;
   /// An express frame that has left this soon after its offer has a short delay, leaves no HopEvent and sets no new
   /// maximum backlog. Negative unless the port is plain.
-  std::int32_t residence_limit_ns = 0;
+  std::int16_t residence_limit_ns = 0;
+  /// Only set_mode() changes it.
+  PortMode mode = PortMode::kPlain;
   DeviceId receiver = kNoDevice;
   /// More than 1 for a bundle, whose receivers are consecutive.
   std::uint8_t receiver_count = 1;
   /// Of the first receiver, if that is a node.
   std::uint8_t role_index = 0;
 
-  /// A plain port has no deferred work, is not intercepted, and is neither a split bundle nor a member of a joined one.
-  [[nodiscard]] bool is_plain() const { return residence_limit_ns >= 0; }
-  void set_plain(bool is_plain) {
-    static_assert(kMinTracedWaitNs <= QueueDelayBuckets::kMaxShortNs);
+  [[nodiscard]] bool is_plain() const { return mode == PortMode::kPlain; }
+  void set_mode(PortMode new_mode) {
+    static_assert(kMinTracedWaitNs <= std::min<TimeNs>(QueueDelayBuckets::kMaxShortNs, INT16_MAX));
+    mode = new_mode;
     residence_limit_ns =
-        is_plain ? static_cast<std::int32_t>(std::min(control_usage.max_backlog_ns, kMinTracedWaitNs)) : -1;
+        static_cast<std::int16_t>(is_plain() ? std::min(control_usage.max_backlog_ns, kMinTracedWaitNs) : -1);
   }
-  void update_limit() { set_plain(is_plain()); }
+  void update_limit() { set_mode(mode); }
 
   [[nodiscard]] bool is_bundle() const { return receiver_count > 1; }
   [[nodiscard]] bool has_receiver(DeviceId device) const { return unsigned{device} - receiver < receiver_count; }

@@ -96,6 +96,7 @@ void PortFaults::set_condition(const PortCondition& condition, TimeNs now_ns) {
     if (babble.frame.time_ns == kNever) babble.frame = make_filler_frame(*event, std::max(now_ns, event->start_ns));
     babble.rate = WireRate(event->rate_mbit_s);
   }
+  update_next_injection_time();
 }
 
 bool PortFaults::is_frame_cut(const FrameProperties& frame) const {
@@ -118,6 +119,7 @@ bool PortFaults::apply_noise(TransitFrame& frame, TimeNs end_ns) {
     duplicate.is_copy = duplicate.is_duplicate = true;
     duplicate.is_duplicate_of_babble = frame.is_copy;
     duplicates_.emplace(duplicate.time_ns, duplicate);
+    update_next_injection_time();
   }
   if (effect.corrupt_bit_index) {
     frame.record = nullptr;
@@ -136,19 +138,21 @@ void PortFaults::set_recent_frame(const FrameProperties& frame) {
   repetition.is_copy = true;
 }
 
-TimeNs PortFaults::get_next_injection_time() const {
-  TimeNs time_ns = duplicates_.empty() ? kNever : duplicates_.begin()->first;
-  for (const Babble& babble : babbles_) time_ns = std::min(time_ns, babble.frame.time_ns);
-  return time_ns;
+void PortFaults::update_next_injection_time() {
+  next_injection_time_ns_ = duplicates_.empty() ? kNever : duplicates_.begin()->first;
+  for (const Babble& babble : babbles_)
+    next_injection_time_ns_ = std::min(next_injection_time_ns_, babble.frame.time_ns);
 }
 
 TransitFrame PortFaults::take_injection() {
   Babble& babble = *std::ranges::min_element(babbles_, {}, [](const Babble& entry) { return entry.frame.time_ns; });
-  if (!duplicates_.empty() && duplicates_.begin()->first <= babble.frame.time_ns) {
-    return duplicates_.extract(duplicates_.begin()).mapped();
+  TransitFrame frame = babble.frame;
+  if (!duplicates_.empty() && duplicates_.begin()->first <= frame.time_ns) {
+    frame = duplicates_.extract(duplicates_.begin()).mapped();
+  } else {
+    babble.frame.time_ns += std::max<TimeNs>(babble.rate.get_duration_ns(frame.wire_bytes), 1);
   }
-  const TransitFrame frame = babble.frame;
-  babble.frame.time_ns += std::max<TimeNs>(babble.rate.get_duration_ns(frame.wire_bytes), 1);
+  update_next_injection_time();
   return frame;
 }
 

@@ -73,11 +73,14 @@ class PortFaults {
   void set_recent_frame(const FrameProperties& frame);
 
   /// Returns when the next generated frame is offered to the port, or kNever.
-  [[nodiscard]] TimeNs get_next_injection_time() const;
+  [[nodiscard]] TimeNs get_next_injection_time() const { return next_injection_time_ns_; }
   /// Requires get_next_injection_time() != kNever. The caller must set the route and hop_index of babble.
   [[nodiscard]] TransitFrame take_injection();
 
-  void discard_duplicates() { duplicates_.clear(); }
+  void discard_duplicates() {
+    duplicates_.clear();
+    update_next_injection_time();
+  }
   void visit_frames(const FrameVisitor& visit) const;
 
  private:
@@ -87,6 +90,7 @@ class PortFaults {
     WireRate rate;
   };
 
+  void update_next_injection_time();
   /// Returns what the port repeats until its node publishes a frame of the event's class.
   [[nodiscard]] TransitFrame make_filler_frame(const Event& event, TimeNs time_ns);
 
@@ -94,6 +98,7 @@ class PortFaults {
   const FlowTable& flows_;
   PacketCopies& copies_;
   std::uint64_t seed_;
+  TimeNs next_injection_time_ns_ = kNever;
   PortCondition condition_;
   std::multimap<TimeNs, TransitFrame> duplicates_;
   std::array<Babble, kTrafficClassCount> babbles_;
