@@ -8,10 +8,12 @@ LanCounters::LanCounters(const PlantConfig& plant, const FlowTable& flows, LanId
       bundles_(bundles),
       ports_(ports),
       deadline_ns_(from_us(plant.timing.deadline_us)),
-      short_latency_limit_ns_(std::min(deadline_ns_, LatencyBuckets::kMaxShortNs)),
+      short_latency_limit_ns_(std::min(deadline_ns_, kShortLatencyLimitNs - 1)),
       max_latencies_ns_(flows.size()),
       record_window_(get_port_count(topology_)) {
   const std::size_t port_count = get_port_count(topology_);
+  for (TimeNs delay_ns = 0; delay_ns < kShortDelayLimitNs; delay_ns += kDelayResolutionNs)
+    short_delay_buckets_[delay_ns / kDelayResolutionNs] = QueueDelayBuckets::get_index(delay_ns);
   down_ports_.resize(port_count);
   for (ClassCounters& counters : classes_) {
     if (&counters != &get_class(TrafficClass::kControl)) counters.usages.resize(ports.size());
@@ -50,6 +52,14 @@ PortClassTotals LanCounters::get_port_totals(PortId port, TrafficClass traffic_c
   }
   totals.frame_count = std::reduce(totals.queue_delay_histogram.begin(), totals.queue_delay_histogram.end());
   return totals;
+}
+
+LanCounters::LatencyHistogram LanCounters::get_latency_histogram(TrafficClass traffic_class) const {
+  const ClassCounters& counters = get_class(traffic_class);
+  LatencyHistogram histogram = counters.latency_histogram;
+  for (std::size_t latency_us = 0; latency_us < counters.short_latency_counts.size(); ++latency_us)
+    histogram[LatencyBuckets::compute_index(latency_us)] += counters.short_latency_counts[latency_us];
+  return histogram;
 }
 
 TimeNs LanCounters::find_max_latency(TrafficClass traffic_class) const {

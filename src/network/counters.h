@@ -64,9 +64,7 @@ class LanCounters {
   void set_down_ports(std::vector<bool> down_ports) { down_ports_ = std::move(down_ports); }
   /// Latencies run from the publish call to each delivery. Copies that the network made are excluded.
   [[nodiscard]] TimeNs find_max_latency(TrafficClass traffic_class) const;
-  [[nodiscard]] const LatencyHistogram& get_latency_histogram(TrafficClass traffic_class) const {
-    return get_class(traffic_class).latency_histogram;
-  }
+  [[nodiscard]] LatencyHistogram get_latency_histogram(TrafficClass traffic_class) const;
   [[nodiscard]] const SharedRecordPeak& get_shared_record_peak() const { return record_window_.get_peak(); }
   /// Those of the load series, ascending.
   [[nodiscard]] const std::vector<PortId>& get_load_ports() const { return load_series_.ports; }
@@ -89,7 +87,7 @@ class LanCounters {
     PortUsage& usage = get_usage(*this, port, frame.traffic_class);
     usage.byte_count += frame.wire_bytes;
     const TimeNs delay_ns = start_ns - offer_time_ns;
-    if (QueueDelayBuckets::is_short(delay_ns)) [[likely]] {
+    if (delay_ns < kShortDelayLimitNs) [[likely]] {
       count_short_delay(usage, port, frame.traffic_class, delay_ns);
     } else {
       ++get_class(frame.traffic_class).queue_delay_counts[port][QueueDelayBuckets::get_index(delay_ns)];
@@ -100,7 +98,11 @@ class LanCounters {
   void count_delivery(PortId port, const FrameProperties& frame, TimeNs arrival_time_ns, unsigned receiver_count) {
     if (frame.is_copy) return;
     const TimeNs latency_ns = arrival_time_ns - frame.publish_time_ns;
-    get_class(frame.traffic_class).latency_histogram[LatencyBuckets::get_index(latency_ns)] += receiver_count;
+    if (latency_ns < kShortLatencyLimitNs) [[likely]] {
+      count_short_latency(frame.traffic_class, latency_ns, receiver_count);
+    } else {
+      get_class(frame.traffic_class).latency_histogram[LatencyBuckets::get_index(latency_ns)] += receiver_count;
+    }
     if (latency_ns > max_latencies_ns_[frame.stream]) max_latencies_ns_[frame.stream] = latency_ns;
     if (frame.traffic_class == TrafficClass::kControl && latency_ns > deadline_ns_) [[unlikely]] {
       trace_frame(port, frame, {.kind = HopEventKind::kLate, .duration_ns = latency_ns});
@@ -108,9 +110,10 @@ class LanCounters {
   }
 
   /// count_transmission() for a control frame with a short delay.
-  [[gnu::always_inline]] void count_short_control_delay(Port& port, std::int64_t wire_bytes, TimeNs delay_ns) {
+  [[gnu::always_inline]] void count_short_control_delay(Port& port, std::size_t port_id, std::int64_t wire_bytes,
+                                                        TimeNs delay_ns) {
     port.control_usage.byte_count += wire_bytes;
-    count_short_delay(port.control_usage, &port - ports_.data(), TrafficClass::kControl, delay_ns);
+    count_short_delay(port.control_usage, port_id, TrafficClass::kControl, delay_ns);
   }
 
   void prefetch_stream(LanStreamId stream) const { prefetch_for_read(&max_latencies_ns_[stream]); }
@@ -118,9 +121,10 @@ class LanCounters {
   [[nodiscard]] TimeNs get_short_latency_limit(LanStreamId stream) const {
     return std::min(max_latencies_ns_[stream], short_latency_limit_ns_);
   }
-  /// count_delivery() for a control frame within that limit.
-  void count_short_control_latency(TimeNs latency_ns, unsigned receiver_count) {
-    get_class(TrafficClass::kControl).latency_histogram[LatencyBuckets::get_short_index(latency_ns)] += receiver_count;
+  /// count_delivery() for a frame within that limit.
+  void count_short_latency(TrafficClass traffic_class, TimeNs latency_ns, std::size_t receiver_count) {
+    get_class(traffic_class)
+        .short_latency_counts[static_cast<std::uint32_t>(latency_ns) / std::uint32_t{kMicrosecond}] += receiver_count;
   }
 
   /// Must follow each sweep.
@@ -141,13 +145,19 @@ class LanCounters {
   void sample_load();
 
  private:
+  static constexpr TimeNs kShortLatencyLimitNs = 128 * kMicrosecond;
+  /// The limits of the queue delay buckets are multiples of this.
+  static constexpr TimeNs kDelayResolutionNs = 8;
+
   /// The vectors are indexed by port.
   struct ClassCounters {
     /// Empty for the control class, whose usages are in the ports.
     std::vector<PortUsage> usages;
     std::vector<std::array<std::uint64_t, QueueDelayBuckets::kCount>> queue_delay_counts;
     std::vector<std::array<std::uint64_t, kDropReasonCount>> drop_counts;
+    /// Without the short latencies, which have a count for each microsecond.
     LatencyHistogram latency_histogram{};
+    std::array<std::uint64_t, kShortLatencyLimitNs / kMicrosecond> short_latency_counts{};
 
     void add_counts(PortId port, const PortUsage& usage, PortClassTotals& totals) const;
   };
@@ -167,8 +177,8 @@ class LanCounters {
                                                    : self.get_class(traffic_class).usages[port];
   }
   [[gnu::always_inline]] void count_short_delay(PortUsage& usage, std::size_t port, TrafficClass traffic_class,
-                                                TimeNs delay_ns) {
-    const std::size_t bucket = QueueDelayBuckets::get_short_index(delay_ns);
+                                                std::uint64_t delay_ns) {
+    const std::size_t bucket = short_delay_buckets_[delay_ns / kDelayResolutionNs];
     if (++usage.short_delay_counts[bucket] == 0) [[unlikely]] {
       get_class(traffic_class).queue_delay_counts[port][bucket] += 1 << 16;
     }
@@ -197,6 +207,8 @@ class LanCounters {
   LoadSeries load_series_;
   RecordWindow record_window_;
   std::vector<HopEvent> hop_events_;
+  /// The bucket of each multiple of kDelayResolutionNs.
+  std::array<std::uint8_t, kShortDelayLimitNs / kDelayResolutionNs> short_delay_buckets_;
 };
 
 }  // namespace peerex

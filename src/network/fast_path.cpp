@@ -24,9 +24,9 @@ class Departure {
   }
   [[nodiscard]] TimeNs get_arrival_time() const { return end_ns_ + port_.delay_ns; }
 
-  [[gnu::always_inline]] void transmit_frame(LanCounters& counters) const {
+  [[gnu::always_inline]] void transmit_frame(LanCounters& counters, std::size_t port_id) const {
     port_.busy_until_ns = end_ns_;
-    counters.count_short_control_delay(port_, wire_bytes_, queue_delay_ns_);
+    counters.count_short_control_delay(port_, port_id, wire_bytes_, queue_delay_ns_);
   }
 
  private:
@@ -63,7 +63,7 @@ const Arrival* FastPath::forward_up(DeviceId switch_device, const Arrival* arriv
         (kIsSource && !frame.get_policer_bucket().is_full(time_ns))) [[unlikely]] {
       break;
     }
-    departure.transmit_frame(counters_);
+    departure.transmit_frame(counters_, link);
     bucket.consume_from_full(time_ns, frame.shaper_cost_ns);
     if (kIsSource)
       frame.get_policer_bucket().consume_from_full(
@@ -80,63 +80,87 @@ const Arrival* FastPath::forward_up(DeviceId switch_device, const Arrival* arriv
 template const Arrival* FastPath::forward_up<GroupKind::kSources>(DeviceId, const Arrival*, const Arrival*);
 template const Arrival* FastPath::forward_up<GroupKind::kUp>(DeviceId, const Arrival*, const Arrival*);
 
+[[gnu::always_inline]] inline const RouteHop* FastPath::forward_frame_down(const FrameProperties& frame,
+                                                                           std::size_t ingress_link,
+                                                                           const RouteHop* hop, const RouteHop* end,
+                                                                           TimeNs limit_ns,
+                                                                           std::vector<Delivery>& deliveries) {
+  Port* const ports = down_ports_;
+  LanCounters& counters = counters_;
+  const std::int64_t wire_bytes = frame.wire_bytes;
+  const TimeNs latency_limit_ns = counters.get_short_latency_limit(frame.stream);
+  while (hop != end) {
+    std::size_t device = hop->device;
+    if (device == ingress_link) {
+      hop = frame.hops + hop->end_hop_index;
+      continue;
+    }
+    TimeNs time_ns = offer_times_ns_[frame.hops[hop->parent_hop_index].device];
+    for (; hop->is_switch(); device = (++hop)->device) {
+      const Departure departure(ports[device], time_ns, wire_bytes);
+      if (!departure.is_ordinary()) [[unlikely]] {
+        return hop;
+      }
+      time_ns = departure.get_arrival_time();
+      MeterBucket& bucket = frame.shaper_buckets[hop->switch_index];
+      if (!bucket.is_full(time_ns) || time_ns >= limit_ns || time_ns >= down_groups_[device].earliest_time_ns)
+          [[unlikely]] {
+        return hop;
+      }
+      departure.transmit_frame(counters, first_down_port_ + device);
+      bucket.consume_from_full(time_ns, frame.shaper_cost_ns);
+      offer_times_ns_[device] = time_ns;
+    }
+    Port& port = ports[device];
+    const Departure departure(port, time_ns, wire_bytes);
+    if (!departure.is_ordinary()) [[unlikely]] {
+      return hop;
+    }
+    const TimeNs latency_ns = departure.get_arrival_time() - frame.publish_time_ns;
+    if (latency_ns > latency_limit_ns) [[unlikely]] {
+      return hop;
+    }
+    if (frame.record != nullptr && !port.is_bundle()) [[likely]] {
+      departure.transmit_frame(counters, first_down_port_ + device);
+      counters.count_short_latency(TrafficClass::kControl, latency_ns, 1);
+      frame.record->latencies_ns[port.role_index] = latency_ns;
+      ++hop;
+      continue;
+    }
+    if (port.has_receiver(ingress_link) || is_at_capacity(deliveries)) [[unlikely]] {
+      return hop;
+    }
+    departure.transmit_frame(counters, first_down_port_ + device);
+    counters.count_short_latency(TrafficClass::kControl, latency_ns, port.receiver_count);
+    if (frame.record != nullptr) {
+      frame.record->set_latencies(port.role_index, port.receiver_count, latency_ns);
+    } else {
+      deliveries.emplace_back(frame.packet, frame.publish_time_ns + latency_ns, port.receiver).receiver_count =
+          port.receiver_count;
+    }
+    hop = frame.hops + hop->end_hop_index;
+  }
+  return end;
+}
+
 FastPath::Cursor FastPath::forward_down(Cursor cursor, const Arrival* end, TimeNs limit_ns,
                                         std::vector<Delivery>& deliveries) {
-  Port* const ports = down_ports_;
-  TimeNs* const offer_times_ns = offer_times_ns_;
   const FrameProperties* const frames = &ingress_.get_frames().get_frame(0);
-  const PortGroup* const groups = &ingress_.get_groups().get_group(0, GroupKind::kDown);
   const TimeNs hold_end_ns = ingress_.get_control_hold_end();
-  LanCounters& counters = counters_;
   for (auto [arrival, hop] = cursor; arrival != end; ++arrival, hop = nullptr) {
     const FrameProperties& frame = frames[arrival->frame_index];
-    const RouteHop* const hops = frame.hops;
-    const RouteHop* const last_hop = hops + hops[arrival->hop_index].end_hop_index;
+    const RouteHop* const switch_hop = frame.hops + arrival->hop_index;
     if (hop == nullptr) {
-      hop = hops + arrival->hop_index;
-      offer_times_ns[hop++->device] = arrival->time_ns;
+      offer_times_ns_[switch_hop->device] = arrival->time_ns;
+      hop = switch_hop + 1;
     }
     if (!frame.uses_fast_path || arrival->time_ns < hold_end_ns) [[unlikely]] {
       return {arrival, hop};
     }
-    const std::size_t ingress_link = arrival->ingress_link;
-    const std::int64_t wire_bytes = frame.wire_bytes;
-    const TimeNs latency_limit_ns = counters.get_short_latency_limit(frame.stream);
-    for (; hop != last_hop; hop = hops + hop->end_hop_index) {
-      TimeNs time_ns = offer_times_ns[hops[hop->parent_hop_index].device];
-      if (hop->device == ingress_link) continue;
-      for (; hop->is_switch(); ++hop) {
-        const std::size_t device = hop->device;
-        const Departure departure(ports[device], time_ns, wire_bytes);
-        time_ns = departure.get_arrival_time();
-        MeterBucket& bucket = frame.shaper_buckets[hop->switch_index];
-        if (!departure.is_ordinary() || !bucket.is_full(time_ns) || time_ns >= limit_ns ||
-            time_ns >= groups[device].earliest_time_ns) [[unlikely]] {
-          return {arrival, hop};
-        }
-        departure.transmit_frame(counters);
-        bucket.consume_from_full(time_ns, frame.shaper_cost_ns);
-        offer_times_ns[device] = time_ns;
-      }
-      const std::size_t device = hop->device;
-      Port& port = ports[device];
-      const Departure departure(port, time_ns, wire_bytes);
-      time_ns = departure.get_arrival_time();
-      const TimeNs latency_ns = time_ns - frame.publish_time_ns;
-      if (!departure.is_ordinary() || latency_ns > latency_limit_ns) [[unlikely]] {
-        return {arrival, hop};
-      }
-      if (frame.record != nullptr && !port.is_bundle()) [[likely]] {
-        frame.record->latencies_ns[port.role_index] = latency_ns;
-      } else if (port.has_receiver(ingress_link) || is_at_capacity(deliveries)) [[unlikely]] {
-        return {arrival, hop};
-      } else if (frame.record != nullptr) {
-        frame.record->set_latencies(port.role_index, port.receiver_count, latency_ns);
-      } else {
-        deliveries.emplace_back(frame.packet, time_ns, port.receiver).receiver_count = port.receiver_count;
-      }
-      counters.count_short_control_latency(latency_ns, port.receiver_count);
-      departure.transmit_frame(counters);
+    const RouteHop* const end_hop = frame.hops + switch_hop->end_hop_index;
+    hop = forward_frame_down(frame, arrival->ingress_link, hop, end_hop, limit_ns, deliveries);
+    if (hop != end_hop) [[unlikely]] {
+      return {arrival, hop};
     }
   }
   return {end, nullptr};

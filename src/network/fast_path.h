@@ -22,6 +22,8 @@ class FastPath {
            LanCounters& counters)
       : up_ports_(ports.data()),
         down_ports_(&ports[get_down_port(topology, 0)]),
+        first_down_port_(get_down_port(topology, 0)),
+        down_groups_(&ingress.get_groups().get_group(0, GroupKind::kDown)),
         offer_times_ns_(offer_times_ns.data()),
         ingress_(ingress),
         counters_(counters) {}
@@ -34,8 +36,14 @@ class FastPath {
   Cursor forward_down(Cursor cursor, const Arrival* end, TimeNs limit_ns, std::vector<Delivery>& deliveries);
 
  private:
+  /// Takes a frame across the hops before `end`, and returns the first that remains.
+  const RouteHop* forward_frame_down(const FrameProperties& frame, std::size_t ingress_link, const RouteHop* hop,
+                                     const RouteHop* end, TimeNs limit_ns, std::vector<Delivery>& deliveries);
+
   Port* up_ports_;
   Port* down_ports_;
+  std::size_t first_down_port_;
+  const PortGroup* down_groups_;
   TimeNs* offer_times_ns_;
   SwitchIngress& ingress_;
   LanCounters& counters_;

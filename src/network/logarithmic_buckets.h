@@ -19,29 +19,7 @@ struct LogarithmicBuckets {
     return std::min((shift << SubdivisionBits) + (duration_us >> shift), kCount - 1);
   }
 
-  /// Durations below this are short.
-  static constexpr std::size_t kShortLimitUs = 128;
-  static constexpr TimeNs kMaxShortNs = TimeNs{kShortLimitUs} * kMicrosecond - 1;
-  [[nodiscard]] static bool is_short(TimeNs duration_ns) { return duration_ns <= kMaxShortNs; }
-
-  /// Requires is_short(duration_ns).
-  [[nodiscard]] static std::size_t get_short_index(TimeNs duration_ns) {
-    static constexpr auto kShortIndices = [] {
-      std::array<std::uint8_t, kShortLimitUs> indices{};
-      for (std::size_t duration_us = 0; duration_us < indices.size(); ++duration_us) {
-        indices[duration_us] = compute_index(duration_us);
-      }
-      return indices;
-    }();
-    return kShortIndices[static_cast<std::uint32_t>(duration_ns) / std::uint32_t{kMicrosecond}];
-  }
-
-  [[nodiscard]] static std::size_t get_index(TimeNs duration_ns) {
-    if (!is_short(duration_ns)) [[unlikely]] {
-      return compute_index(duration_ns / kMicrosecond);
-    }
-    return get_short_index(duration_ns);
-  }
+  [[nodiscard]] static std::size_t get_index(TimeNs duration_ns) { return compute_index(duration_ns / kMicrosecond); }
 
   /// Returns the inclusive lower limit of a bucket.
   [[nodiscard]] static std::uint64_t get_lower_limit_us(std::size_t index) {

@@ -9,10 +9,13 @@
 
 namespace peerex {
 
+/// Shorter queue delays are counted in PortUsage.
+inline constexpr TimeNs kShortDelayLimitNs = 32 * kMicrosecond;
+
 /// The counters of one class on one port that every transmission updates. LanCounters has the others.
 struct alignas(32) PortUsage {
   /// The low 16 bits of the first buckets of the queue delay histogram, which keeps the whole one out of the cache.
-  std::array<std::uint16_t, QueueDelayBuckets::compute_index(QueueDelayBuckets::kShortLimitUs)> short_delay_counts{};
+  std::array<std::uint16_t, QueueDelayBuckets::compute_index(kShortDelayLimitNs / kMicrosecond)> short_delay_counts{};
   std::uint64_t byte_count = 0;
   /// A backlog is the transmission time of a queue's contents.
   TimeNs max_backlog_ns = 0;
@@ -48,7 +51,7 @@ struct alignas(kCacheLineBytes) Port {
 
   [[nodiscard]] bool is_plain() const { return mode == PortMode::kPlain; }
   void set_mode(PortMode new_mode) {
-    static_assert(kMinTracedWaitNs <= std::min<TimeNs>(QueueDelayBuckets::kMaxShortNs, INT16_MAX));
+    static_assert(kMinTracedWaitNs <= std::min<TimeNs>(kShortDelayLimitNs, INT16_MAX));
     mode = new_mode;
     residence_limit_ns =
         static_cast<std::int16_t>(is_plain() ? std::min(control_usage.max_backlog_ns, kMinTracedWaitNs) : -1);

@@ -59,7 +59,7 @@ json make_class_summary(const LanCounters& counters, TrafficClass traffic_class)
     transmission_count += totals.frame_count;
     drop_count += totals.get_drop_count();
   }
-  const auto& histogram = counters.get_latency_histogram(traffic_class);
+  const auto histogram = counters.get_latency_histogram(traffic_class);
   return {{"transmission_count", transmission_count},
           {"delivery_count", std::reduce(histogram.begin(), histogram.end())},
           {"drop_count", drop_count},
