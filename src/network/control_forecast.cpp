@@ -19,14 +19,15 @@ ControlForecast::ControlForecast(const PlantConfig& plant, const FlowTable& flow
       flows_(flows),
       lan_(lan),
       seed_(seed),
-      routes_(flows.size()),
+      subscriber_masks_(flows.size()),
+      uncut_masks_(flows.size()),
       noisy_hops_(flows.size()),
       port_hops_(get_port_count(topology_)) {
   for (std::size_t flow = 0; flow < flows.size(); ++flow) {
     if (flows[flow].traffic_class != TrafficClass::kControl) continue;
     for (const NodeId subscriber : flows[flow].subscribers) {
       const std::uint8_t bit = 1U << plant.layout.get_role_index(subscriber);
-      routes_[flow].uncut_mask = routes_[flow].subscriber_mask |= bit;
+      uncut_masks_[flow] = subscriber_masks_[flow] |= bit;
       add_path(flow, subscriber, bit);
     }
   }
@@ -51,18 +52,18 @@ void ControlForecast::add_path(FlowId flow, NodeId subscriber, std::uint8_t subs
 }
 
 void ControlForecast::set_active_events(std::span<const Event* const> events) {
+  has_noise_ = false;
   for (const FlowId flow : std::exchange(impaired_flows_, {})) {
-    routes_[flow] = {routes_[flow].subscriber_mask, routes_[flow].subscriber_mask};
+    uncut_masks_[flow] = subscriber_masks_[flow];
     noisy_hops_[flow].clear();
   }
   for (const auto& [port, condition] : resolve_lan_condition(topology_, lan_, events).ports) {
     for (const Hop& hop : port_hops_[port]) {
-      Route& route = routes_[hop.flow];
       impaired_flows_.push_back(hop.flow);
       if (condition.blocks_source(flows_[hop.flow].source)) {
-        route.uncut_mask &= ~hop.subscriber_mask;
+        uncut_masks_[hop.flow] &= ~hop.subscriber_mask;
       } else if (condition.noise != nullptr) {
-        route.is_noisy = true;
+        has_noise_ = true;
         std::vector<NoisyHop>& hops = noisy_hops_[hop.flow];
         hops.insert(std::ranges::upper_bound(hops, hop.depth, {}, &Hop::depth),
                     {hop, condition.noise, derive_port_seed(seed_, lan_, port)});

@@ -27,21 +27,14 @@ class ControlForecast {
 
   /// Requires a packet of a control flow, for all its subscribers. Any thread may call it.
   [[nodiscard]] PacketFate predict_fate(const Packet& packet) const {
-    const Route& route = routes_[packet.envelope.flow];
     PacketFate fate;
-    fate.receiver_mask = (packet.envelope.lans >> lan_ & 1) != 0 ? route.uncut_mask : 0;
+    fate.receiver_mask = (packet.envelope.lans >> lan_ & 1) != 0 ? uncut_masks_[packet.envelope.flow] : 0;
     fate.corrupt_mask = 0;
-    if (route.is_noisy) apply_noise(packet, fate);
+    if (has_noise_) apply_noise(packet, fate);
     return fate;
   }
 
  private:
-  struct Route {
-    std::uint8_t subscriber_mask = 0;
-    std::uint8_t uncut_mask = 0;
-    bool is_noisy = false;
-  };
-
   /// A port of a flow's route, with the subscribers behind it.
   struct Hop {
     FlowId flow;
@@ -62,8 +55,10 @@ class ControlForecast {
   const FlowTable& flows_;
   LanId lan_;
   std::uint64_t seed_;
-  /// Indexed by FlowId.
-  std::vector<Route> routes_;
+  bool has_noise_ = false;
+  /// These two are indexed by FlowId.
+  std::vector<std::uint8_t> subscriber_masks_;
+  std::vector<std::uint8_t> uncut_masks_;
   /// Indexed by FlowId, and sorted by depth.
   std::vector<std::vector<NoisyHop>> noisy_hops_;
   /// Indexed by PortId.

@@ -84,7 +84,8 @@ ControlPredictor::LatencyRecords ControlPredictor::predict_packet(Packet& packet
   block.unchecked_mask |= 1U << index;
   block.earliest_publish_ns = std::min(block.earliest_publish_ns, packet.publish_time_ns);
   Prediction& prediction = block.predictions[index] = {&packet, packet.publish_time_ns, packet.envelope.flow};
-  PredictedFrames::Entry entry{&packet, packet.publish_time_ns + plant_.control_window_ns};
+  PredictedFrames::Entry& entry =
+      subscribers.frames.add_entry(packet, packet.publish_time_ns + plant_.control_window_ns);
   unsigned stopped_mask = 0;
   for (const SimulatedNode& node : subscribers.nodes)
     stopped_mask |= unsigned{node.timer.is_stopped()} << node.role_index;
@@ -107,7 +108,6 @@ ControlPredictor::LatencyRecords ControlPredictor::predict_packet(Packet& packet
   }
   packet.is_predicted = true;
   ++predicted_count_;
-  subscribers.frames.add_entry(entry);
   return {&block.records[0][index], &block.records[1][index]};
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <tuple>
 #include <vector>
 
 #include "network/lan.h"
@@ -15,18 +16,21 @@ class PredictedFrames {
     const Packet* packet;
     /// The latest possible arrival. No step latches and no event happens between the publication and this time.
     TimeNs arrival_time_ns;
+    FlowId flow;
     /// For each LAN, bit n is the receiver with role index n.
     std::array<std::uint8_t, kLanCount> receiver_masks;
   };
 
-  /// Keeps the entries in the order of publish time and flow.
-  void add_entry(const Entry& added) {
-    const auto get_key = [](const Entry& entry) {
-      return std::pair(entry.arrival_time_ns, entry.packet->envelope.flow);
-    };
+  /// Returns a new entry without receivers, which is valid until the next change. The entries are in the order of
+  /// publish time and flow.
+  Entry& add_entry(const Packet& packet, TimeNs arrival_time_ns) {
+    const FlowId flow = packet.envelope.flow;
     Entry* entry = &entries_.emplace_back();
-    for (; entry != entries_.data() && get_key(added) < get_key(entry[-1]); --entry) *entry = entry[-1];
-    *entry = added;
+    for (; entry != entries_.data() &&
+           std::tie(arrival_time_ns, flow) < std::tie(entry[-1].arrival_time_ns, entry[-1].flow);
+         --entry)
+      *entry = entry[-1];
+    return *new (entry) Entry{&packet, arrival_time_ns, flow};
   }
 
   /// Returns the entries that arrive after start_ns and by end_ns.

@@ -57,7 +57,7 @@ TEST_F(InboxTest, OrdersControlFramesByLanPublishTimeAndSourceWhetherPredictedOr
   const auto predict_frame = [&](std::uint8_t value, TimeNs publish_ns, FlowId flow, std::uint8_t mask_a,
                                  std::uint8_t mask_b) {
     const Delivery delivery = make_delivery(value, 0, TrafficClass::kControl, publish_ns, flow);
-    predicted_frames_.add_entry({delivery.packet, publish_ns + 10, {mask_a, mask_b}});
+    predicted_frames_.add_entry(*delivery.packet, publish_ns + 10).receiver_masks = {mask_a, mask_b};
   };
   predict_frame(4, 2, 7, 0b11, 0b00);
   predict_frame(1, 1, 5, 0b11, 0b01);
