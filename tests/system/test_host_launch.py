@@ -1,7 +1,6 @@
 """One command starts all hosts: on this machine, or as the tasks of a Slurm job step."""
 
 import os
-from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -13,7 +12,8 @@ from background import (
     start_peerex,
     wait_for_exit,
 )
-from program import run_peerex, wait_until, write_scenario
+from program import PROGRAM, run_peerex, wait_until, write_scenario
+from slurm_cluster import start_slurm
 
 COMMAND = ("host", "scenario.toml", "--output", "run", "--jobs", 1)
 PLACEMENT = 'host = [{name = "rack", racks = [3]}, {name = "simulator", stations = [1]}]'
@@ -68,30 +68,16 @@ def test_invalid_launch_is_refused(arguments, expected_message):
     assert not Path("run").exists()
 
 
-def start_slurm_task(task, node):
-    """Starts one of three tasks on two nodes, with the variables and the `scontrol` output of Slurm 22.05."""
-    process_id = os.getpid()
-    suffix = f"{process_id >> 8 & 255}.{process_id & 255}"
-    addresses = {"n9": f"127.{128 + (process_id >> 16)}.{suffix}", "n10": f"127.{192 + (process_id >> 16)}.{suffix}"}
-    if not (scontrol := Path("scontrol")).exists():
-        lines = "".join(f"NodeName={name} CPUTot=8 NodeAddr={text} Port=6818\n" for name, text in addresses.items())
-        scontrol.write_text(f"#!/bin/sh\n[ \"$*\" = '--oneliner show node n[9-10]' ] && printf '{lines}'\n")
-        scontrol.chmod(0o755)
-    variables = dict(STEP_NODELIST="n[9-10]", STEP_TASKS_PER_NODE="2,1(x1)", JOB_ID=7, PROCID=task, NODEID=node)
-    environment = {f"SLURM_{name}": str(value) for name, value in variables.items()}
-    return start_peerex(*COMMAND, env={**os.environ, **environment, "PATH": f"{Path.cwd()}:{os.environ['PATH']}"})
-
-
 def test_slurm_tasks_take_their_placement_from_the_allocation():
-    run_peerex("keygen", "plant.key")
-    with ExitStack() as stack:
-        for process in [stack.enter_context(start_slurm_task(task, node)) for task, node in enumerate([0, 0, 1])]:
-            wait_for_exit(process)
+    def run_tasks(*options, expected_status=0):
+        with start_peerex("--nodes=2", "--ntasks=3", *options, PROGRAM, *COMMAND, program="srun",
+                          env=environment) as process:
+            return wait_for_exit(process, expected_status)
+
+    with start_slurm() as environment:
+        assert "plant.key" in run_tasks(expected_status=2)
+        run_peerex("keygen", "plant.key")
+        assert run_tasks("--distribution=cyclic", expected_status=2).count("--distribution=block") == 3
+        run_tasks()
     assert read_report("run/host1")["digest"] == compute_inprocess_digest("scenario.toml")
     assert list(read_process_table("run/host3")) == ["u01.c2"]
-
-
-@pytest.mark.parametrize(("node", "expected_message"), [(1, "--distribution=block"), (0, "plant.key")])
-def test_slurm_task_refuses_a_cyclic_distribution_and_a_missing_key(node, expected_message):
-    with start_slurm_task(1, node) as process:
-        assert expected_message in wait_for_exit(process, expected_status=2)

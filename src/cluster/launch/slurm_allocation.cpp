@@ -1,5 +1,7 @@
 #include "cluster/launch/slurm_allocation.h"
 
+#include <fmt/format.h>
+
 #include <regex>
 #include <sstream>
 
@@ -63,8 +65,15 @@ bool is_slurm_task() { return std::getenv("SLURM_STEP_NODELIST") != nullptr; }
 SlurmAllocation read_slurm_allocation() {
   const std::vector<std::size_t> task_nodes = read_task_nodes();
   const std::uint64_t own_task = read_number("SLURM_PROCID");
-  if (own_task >= task_nodes.size() || task_nodes[own_task] != read_number("SLURM_NODEID")) {
-    throw InputError("task {} is not on the node of a block distribution; use srun --distribution=block", own_task);
+  // Checking all tasks of the node makes each of them refuse. One that continued would wait for the others for ever.
+  std::vector<std::size_t> expected_tasks;
+  for (std::size_t task = 0; task < task_nodes.size() && own_task < task_nodes.size(); ++task) {
+    if (task_nodes[task] == task_nodes[own_task]) expected_tasks.push_back(task);
+  }
+  if (const std::string tasks = read_variable("SLURM_GTIDS", "[0-9,]+");
+      tasks != fmt::to_string(fmt::join(expected_tasks, ","))) {
+    throw InputError("this node has the tasks {}, which is no block distribution; use srun --distribution=block",
+                     tasks);
   }
   const std::vector<std::string> node_addresses = query_node_addresses();
   if (node_addresses.size() != task_nodes.back() + 1) {
