@@ -278,3 +278,20 @@ def test_minority_ends_without_a_verdict_and_can_resume():
             for host in hosts.values():
                 wait_for_exit(host)
     assert_run_is_undisturbed(*SHARES)
+
+
+def test_hosts_with_empty_directories_refuse_the_results_of_an_earlier_run():
+    with start_proxy(SHARES) as proxy:
+        with proxy.start_hosts() as hosts:
+            for host in hosts.values():
+                wait_for_exit(host)
+        for name in ("middle", "lower"):
+            shutil.rmtree(name)
+        # The host has lost power before it marked the run finished. The FIFO blocks it while it spreads the results.
+        for name in ("finished", "run_id"):
+            Path("upper/recovery", name).unlink()
+        os.mkfifo("upper/recovery/run_id")
+        with proxy.start_hosts() as hosts:
+            for name in ("middle", "lower"):
+                assert "that has ended" in wait_for_exit(hosts[name], expected_status=3)
+                assert not Path(name, "report.json").exists()
