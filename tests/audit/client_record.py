@@ -15,6 +15,8 @@ from .setpoint_promise import Attempt, RunningMaximum, check_register_replies, e
 SENSOR_COUNT = 6
 # An event this close to a trigger belongs to it. A cycle is 1 ms.
 HOLD_OFF_MS = 105
+# Four write-back intervals of 40 units, within which an archive reports a transfer's outcome (docs/records.md).
+ARCHIVING_MS = 680
 
 
 @dataclass(frozen=True)
@@ -66,7 +68,9 @@ class ClientRecord:
     attempts: list[Attempt] = field(default_factory=list)
     reads: list[Read] = field(default_factory=list)
     triggers: list[Trigger] = field(default_factory=list)
-    first_cycles: set[int] = field(default_factory=set)
+    # Maps each run's first cycle to the latest plant time that a client saw in it.
+    run_durations_ms: dict[int, float] = field(default_factory=dict)
+    post_trigger_ms: float = 2000
     # The records that a gateway ever listed as complete, and the checksums of those that were downloaded.
     complete_names: set[str] = field(default_factory=set)
     checksums: dict[str, str] = field(default_factory=dict)
@@ -91,7 +95,7 @@ class ClientRecord:
                    if self.final_records.get(name, {}).get("state") != "complete"]
         outcomes = [record for record in self.final_records.values() if record["state"] in ("complete", "lost")]
         with self.lock:
-            first_cycles = list(self.first_cycles)
+            first_cycles = list(self.run_durations_ms)
         for trigger in self.triggers:
             sensors = {record["node"] for record in outcomes if record["node"].startswith(trigger.unit) and any(
                 abs(record["trigger_unix_ms"] - cycle - trigger.start_ms) <= HOLD_OFF_MS for cycle in first_cycles)}
@@ -99,8 +103,20 @@ class ClientRecord:
                 missing.append(f"{trigger} has outcomes only for {sorted(sensors)}")
         return missing
 
+    def list_lost_records(self) -> dict[str, float]:
+        """Maps each lost record to the plant time for which its run continued after the trigger."""
+        durations_ms = {}
+        for name, record in self.final_records.items():
+            if record["state"] == "lost":
+                first_cycle = max(cycle for cycle in self.run_durations_ms if cycle <= record["trigger_unix_ms"])
+                durations_ms[name] = first_cycle + self.run_durations_ms[first_cycle] - record["trigger_unix_ms"]
+        return durations_ms
+
     def find_violations(self) -> list[str]:
         violations = self.failures + self.find_missing_records()
+        violations += [f"the record {name} is lost, although its run continued for {duration_ms:.0f} ms"
+                       for name, duration_ms in self.list_lost_records().items()
+                       if duration_ms > self.post_trigger_ms + ARCHIVING_MS]
         for unit in {attempt.unit for attempt in self.attempts}:
             attempts = [attempt for attempt in self.attempts if attempt.unit == unit]
             violations += map(str, check_register_replies(attempts, is_valid_voltage))

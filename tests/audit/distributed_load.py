@@ -8,6 +8,7 @@ import contextlib
 import json
 import math
 import random
+import socket
 import sys
 import threading
 import time
@@ -69,10 +70,10 @@ class PersistentClients(Clients):
 
 
 class DistributedLoad:
-    def __init__(self, plant: Gateways, seed: int) -> None:
+    def __init__(self, plant: Gateways, seed: int, post_trigger_ms: float) -> None:
         self.plant = plant
         self.generator = random.Random(seed)
-        self.record = ClientRecord()
+        self.record = ClientRecord(post_trigger_ms=post_trigger_ms)
         self.loaded_plant_ms = 0.0
         self.run_number, self.simulator_host, self.run_time_ms = 0, "", 0.0
         self.units = [unit["name"] for unit in self.wait_for_document("status")["units"]]
@@ -99,7 +100,8 @@ class DistributedLoad:
             return
         status = json.loads(body)
         with self.record.lock:
-            self.record.first_cycles.add(status["run"]["first_cycle"])
+            durations_ms, first_cycle = self.record.run_durations_ms, status["run"]["first_cycle"]
+            durations_ms[first_cycle] = max(durations_ms.get(first_cycle, 0), status["plant_ms"])
             if status["run"]["number"] > self.run_number:
                 self.run_number, self.simulator_host = status["run"]["number"], status["run"]["simulator_host"]
                 self.run_time_ms = max(status["plant_ms"], 0)
@@ -189,6 +191,7 @@ class DistributedLoad:
                            for name, ratio in (("p50", 0.5), ("p99", 0.99), ("max", 1))},
                 "gaps_over_1_s": [round(end - start, 2) for start, end in zip(times, times[1:]) if end - start > 1],
                 "read_count": len(self.record.reads), "trigger_count": len(self.record.triggers),
+                "run_ms_after_lost_triggers": sorted({round(ms) for ms in self.record.list_lost_records().values()}),
                 "records": Counter(f"{record['state']} {record['reason']}".strip()
                                    for record in self.record.final_records.values())}
 
@@ -201,10 +204,13 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--http-port", type=int, default=8470)
     parser.add_argument("--modbus-port", type=int, default=5020)
+    parser.add_argument("--post-trigger-ms", type=float, default=2000, help="the plant's recorder.post_trigger_ms")
     arguments = parser.parse_args()
-    gateways = Gateways(arguments.addresses, [arguments.http_port, arguments.http_port + 1],
+    # A gateway refuses a name in the Host header.
+    addresses = [socket.gethostbyname(address) for address in arguments.addresses]
+    gateways = Gateways(addresses, [arguments.http_port, arguments.http_port + 1],
                         [arguments.modbus_port, arguments.modbus_port + 1], arguments.token_file.read_text().strip())
-    load = DistributedLoad(gateways, arguments.seed)
+    load = DistributedLoad(gateways, arguments.seed, arguments.post_trigger_ms)
     with load.generate_load():
         time.sleep(arguments.duration_s)
     summary = load.summarize()

@@ -28,8 +28,15 @@ def test_acknowledgement_of_an_earlier_run_is_found():
 
 def test_missing_records_are_found():
     records = {index: {"node": f"u01.s{index}", "state": "lost", "trigger_unix_ms": 1050} for index in range(1, 7)}
-    members = {"triggers": [Trigger("u01", 50)], "first_cycles": {1000}, "final_records": records}
+    members = {"triggers": [Trigger("u01", 50)], "run_durations_ms": {1000: 60}, "final_records": records}
     assert not find_violations(**members)
     assert "no longer complete" in find_violations(complete_names={1}, **members)
     records[6]["state"] = "triggered"
     assert "outcomes only for" in find_violations(**members)
+
+
+def test_lost_record_needs_the_end_of_its_run():
+    records = {"u01_s1_1050": {"node": "u01.s1", "state": "lost", "trigger_unix_ms": 1050}}
+    members = {"final_records": records, "post_trigger_ms": 100}
+    assert not find_violations(run_durations_ms={0: 900, 1000: 830, 9000: 5000}, **members)
+    assert "continued for 781 ms" in find_violations(run_durations_ms={1000: 831}, **members)

@@ -1,10 +1,12 @@
 """`peerex up --placement`: clients lose nothing while hosts fail, and another host takes over the simulator."""
 
 import json
+import shutil
 import signal
 import sys
 from pathlib import Path
 
+import pytest
 from browser import open_console
 from distributed_plant import SHARES, prepare_hosts, read_runs
 from program import SOURCE_DIRECTORY, run_peerex, wait_until
@@ -16,9 +18,9 @@ from audit.distributed_load import DistributedLoad  # noqa: E402
 from audit.plant import Gateways  # noqa: E402
 
 
-def connect_clients(hosts):
+def connect_clients(hosts, addresses=("127.0.0.2", "127.0.0.2")):
     ports = [[port, port + 1] for port in (hosts.http_port, hosts.modbus_port)]
-    return DistributedLoad(Gateways(["127.0.0.2"] * 2, *ports, hosts.read_token("a")), seed=1)
+    return DistributedLoad(Gateways(list(addresses), *ports, hosts.read_token("a")), seed=1, post_trigger_ms=100)
 
 
 def wait_for_service(load, *gateways, after_run=0):
@@ -111,6 +113,43 @@ def test_commands_work_on_any_host_and_a_restart_keeps_the_disks():
         hosts.start_hosts(*SHARES)
         assert load.wait_for_document("units/u02/setpoint")["value_pu"] == 1.002
         assert [run["number"] for run in wait_until(lambda: read_runs("a"))] == [2]
+
+
+@pytest.mark.parametrize("is_disk_lost", [True, False])
+def test_spooled_record_completes_on_the_next_simulator_host(is_disk_lost):
+    """A lost disk leaves only the replicas. Otherwise the spools are only on a host that does not simulate again."""
+    def list_states():
+        return [record["state"] for record in load.list_records(1).values()]
+
+    def list_spools(pattern):
+        return list(Path().glob(f"{pattern}/u01.s?/*.bin"))
+
+    with prepare_hosts(SHARES, uses_proxy=False) as hosts:
+        hosts.start_hosts(*SHARES)
+        load = connect_clients(hosts, ["127.0.0.2", "127.0.0.3"])
+        wait_until(lambda: load.read_setpoint(0, "u01"), TIMEOUT_S)
+        run_peerex("fault", "crash", "archive*", "--directory", "a")
+        run_peerex("fault", "trigger_record", "u01", "--directory", "a")
+        # The sensors report this long after they have spooled the whole record.
+        wait_until(lambda: list_states() == ["lost"] * 6, TIMEOUT_S)
+        spools = sorted(path.read_bytes() for path in list_spools("?/nodes"))
+        assert len(spools) == 6
+        wait_until(lambda: sorted(path.read_bytes() for path in list_spools("b/operator/spools")) == spools, TIMEOUT_S)
+        if is_disk_lost:
+            hosts.kill_host("a", loses_disk=True)
+        else:
+            for name in SHARES:
+                hosts.signal_host(name, signal.SIGSTOP)
+            for name in SHARES:
+                hosts.kill_host(name)
+                shutil.rmtree(f"{name}/operator/spools", ignore_errors=True)
+            # As if the last run had been on host c.
+            for directory in Path("a/nodes").glob("u01.s?"):
+                directory.rename(Path("c/nodes", directory.name))
+            hosts.start_hosts(*SHARES)
+        wait_until(lambda: list_states() == ["complete"] * 6, TIMEOUT_S)
+        assert all(load.download_record(1, name) for name in load.list_records(1)) and not load.record.failures
+        wait_until(lambda: not list_spools("?/nodes"), TIMEOUT_S)
 
 
 def test_cycles_of_a_simulator_that_was_cut_off_are_no_breach():

@@ -12,8 +12,10 @@ constexpr std::uint32_t kMaxSegmentSampleCount = 65'536;
 
 }  // namespace
 
+std::string get_spool_name(std::size_t slot_index) { return fmt::format("spool{}.bin", slot_index); }
+
 Capture::Capture(std::size_t slot_index, std::size_t sample_capacity, SampleBlockPool& pool, const BootDisk& disk)
-    : pool_(&pool), path_(fmt::format("spool{}.bin", slot_index)) {
+    : pool_(&pool), path_(get_spool_name(slot_index)) {
   const auto file = disk.read_file(path_);
   const SpoolContent spooled = (file ? decode_spool(*file) : std::nullopt).value_or(SpoolContent{});
   info_ = spooled.info;

@@ -8,6 +8,8 @@
 
 namespace peerex {
 
+[[nodiscard]] std::string get_spool_name(std::size_t slot_index);
+
 /// One slot of a sensor: the blocks that hold a record's samples, and their copy in the slot's spool file.
 /// Uploads read the memory, so they do not depend on the disk. Allocates only in its constructor.
 class Capture {

@@ -11,6 +11,7 @@
 #include "operator/distributed/control_relay.h"
 #include "operator/distributed/record_cache.h"
 #include "operator/distributed/run_summary.h"
+#include "operator/distributed/spool_replication.h"
 #include "operator/runner/earlier_runs.h"
 #include "operator/runner/initial_state.h"
 #include "operator/runner/setpoint_stores.h"
@@ -22,6 +23,7 @@ namespace {
 using nlohmann::json;
 
 constexpr TimeNs kSignalPollIntervalNs = 50 * kMillisecond;
+constexpr std::chrono::milliseconds kReplicationInterval{100};
 constexpr int kPollsPerWaitReport = 100;
 /// How many failure timeouts a host waits for an agreement or for a live peer, before it continues without.
 constexpr int kTimeoutCount = 3;
@@ -51,13 +53,15 @@ class PlantHost {
         options_(options),
         max_event_count_(max_event_count),
         run_(run),
+        candidates_(list_candidates(placement_, scenario_.plant.layout)),
         network_(placement_, self_, host.describe_plant()),
         takeover_(network_, {.state_path = directory_.get_state_directory() / "agreement.bin",
-                             .candidates = list_candidates(placement_, scenario_.plant.layout),
+                             .candidates = candidates_,
                              .identifier = find_plant_identifier(directory_, scenario_.plant.layout),
                              .get_clock_cycle = [&] { return get_clock_cycle(host_.get_scenario().plant.timing); },
                              .on_state = std::bind_front(&PlantHost::store_runs, this)}),
         records_(directory_, scenario_.plant.layout, placement_, self_, calls_),
+        spools_(directory_, scenario_.plant.layout, placement_, self_, calls_),
         calls_(network_, std::bind_front(&PlantHost::handle_call, this)),
         relay_(host.get_control_listener(), network_, calls_, queue_,
                {.find_simulator = std::bind_front(&PlantHost::find_simulator, this),
@@ -136,8 +140,24 @@ class PlantHost {
 
   void serve_run(const Scenario& scenario, const ContinuedRun& run) {
     takeover_.access_takeover([&](Takeover& takeover) { takeover.set_served_run(run.number); });
+    const std::jthread replicator(std::bind_front(&PlantHost::replicate_spools, this, std::cref(run)));
     serve_remote_nodes(network_, 0, scenario.plant, options_, &run);
     takeover_.access_takeover([](Takeover& takeover) { takeover.set_served_run(0); });
+  }
+
+  /// The first live candidates hold the replicas, and form a majority with the simulator's host.
+  void replicate_spools(const ContinuedRun& run, const std::stop_token& stop) try {
+    const HostId owner = run.placement.station_hosts[0];
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(kReplicationInterval)) {
+      const HostSet live_hosts = takeover_.access_takeover(&Takeover::get_live_hosts).reset(owner);
+      const auto position = std::ranges::find(candidates_, self_);
+      const std::size_t rank =
+          std::count_if(candidates_.begin(), position, [&](HostId host) { return live_hosts[host]; });
+      const bool adds_replicas = position != candidates_.end() && rank < placement_.hosts.size() / 2;
+      try_write(options_, [&] { spools_.update_replicas(owner, run.number, adds_replicas); });
+    }
+  } catch (const std::exception& error) {
+    log_message(fmt::format("the replication of spools has ended: {}", error.what()));
   }
 
   void simulate_run(Scenario& scenario, const ContinuedRun& run, const ClusterState& state) {
@@ -148,6 +168,7 @@ class PlantHost {
     // No host has all disks of a later run, so a replay must not start from new ones unnoticed.
     if (run.number > 1) scenario.initial_state = directory_.get_path() / kInitialStateDirectory;
     select_initial_setpoints(collect_stores(scenario, run), scenario, options);
+    collect_spools(run);
 
     const auto run_on_hosts = [&](const Scenario& run_scenario, RunOptions run_options) {
       RemoteNodes remote_nodes(network_, 0, run_options, &run);
@@ -191,6 +212,15 @@ class PlantHost {
     }
     if (!messages.empty()) options_.on_warning(messages);
     return setpoints;
+  }
+
+  void collect_spools(const ContinuedRun& run) {
+    try_write(options_, [&] {
+      spools_.collect_spools(self_, run.number);
+      for (std::size_t host = 0; host < placement_.hosts.size(); ++host) {
+        if (run.is_served_by(host)) spools_.collect_spools(host, run.number);
+      }
+    });
   }
 
   PlantRunHooks make_hooks(const ClusterState& state) {
@@ -260,8 +290,12 @@ class PlantHost {
   json handle_call(const json& call) {
     if (call.at("call") == "call_simulator") return queue_.serve_call(call);
     if (call.at("call") == "read_file") return records_.serve_file(call);
-    if (!is_served_by(self_, call.at("run"))) throw std::runtime_error("this host does not serve that run");
-    return host_.read_stores(scenario_.plant);
+    // After a restart with an empty disk, a list of spools would make the other hosts remove their replicas.
+    const bool is_simulating = takeover_.access_takeover(
+        [&](const Takeover& takeover) { return has_task(takeover, HostTask::kSimulate, call.at("run")); });
+    if (!is_simulating && !is_served_by(self_, call.at("run")))
+      throw std::runtime_error("this host is not in that run");
+    return call.at("call") == "access_spools" ? spools_.serve_call(call) : host_.read_stores(scenario_.plant);
   }
 
   std::optional<ControlRelay::Simulator> find_simulator() {
@@ -310,6 +344,7 @@ class PlantHost {
   RunOptions options_;
   std::size_t max_event_count_;
   const RunFunction& run_;
+  std::vector<HostId> candidates_;
   std::atomic<bool> is_stopped_alone_ = false;
   std::string wait_message_;
   /// The last cycle that this host simulated together with a majority.
@@ -319,6 +354,7 @@ class PlantHost {
   TakeoverService takeover_;
   SimulatorQueue queue_;
   RecordCache records_;
+  SpoolReplication spools_;
   HostCalls calls_;
   ControlRelay relay_;
 };

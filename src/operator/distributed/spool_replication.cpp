@@ -1,0 +1,147 @@
+#include "operator/distributed/spool_replication.h"
+
+#include <fstream>
+
+#include "core/error.h"
+#include "nodes/sensor/recorder.h"
+
+namespace peerex {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SpoolFile, sensor, slot_index, capture_id, size)
+
+namespace {
+
+namespace fs = std::filesystem;
+using nlohmann::json;
+
+constexpr TimeNs kCallTimeoutNs = 4 * kSecond;
+constexpr const char* kReplicaDirectory = "spools";
+
+std::vector<fs::path> list_directory(const fs::path& directory) {
+  std::vector<fs::path> paths;
+  std::error_code error;
+  for (fs::directory_iterator entry(directory, error); entry != fs::directory_iterator(); entry.increment(error))
+    paths.push_back(*entry);
+  return paths;
+}
+
+}  // namespace
+
+SpoolReplication::SpoolReplication(const PlantDirectory& directory, const Layout& layout, const Placement& placement,
+                                   HostId self, HostCalls& calls)
+    : directory_(directory),
+      layout_(layout),
+      self_(self),
+      calls_(calls),
+      sensors_(placement.list_nodes(0, placement.station_hosts[0])) {
+  std::erase_if(sensors_, [&](NodeId node) { return layout.get_role(node) != NodeRole::kSensor; });
+}
+
+void SpoolReplication::update_replicas(HostId owner, std::uint64_t run_number, bool adds_replicas) {
+  if (std::exchange(replicated_run_, run_number) != run_number) replica_paths_.clear();
+  if (!adds_replicas && replica_paths_.empty()) return;
+  const std::optional<json> files = call_host(owner, run_number, "list");
+  if (!files) return;
+  std::set<fs::path> freed_paths = replica_paths_;
+  for (const SpoolFile& file : files->get<std::vector<SpoolFile>>()) {
+    const SpoolFile replica{.sensor = file.sensor, .capture_id = file.capture_id};
+    freed_paths.erase(get_path(replica));
+    if (!adds_replicas) continue;
+    replica_paths_.insert(get_path(replica));
+    if (inspect_file(replica).size < file.size && !fetch_file(owner, run_number, file, replica)) return;
+  }
+  for (const fs::path& path : freed_paths) {
+    remove(path);
+    replica_paths_.erase(path);
+  }
+}
+
+void SpoolReplication::collect_spools(HostId host, std::uint64_t run_number) const {
+  for (const SpoolFile file : call_host(host, run_number, "list").value_or(json::array())) {
+    if (host == self_ && file.slot_index != SpoolFile::kReplica) continue;
+    const std::optional<SpoolFile> slot = find_slot(file);
+    if (!slot) continue;
+    if (slot->size < file.size && !fetch_file(host, run_number, file, *slot)) return;
+    if (!call_host(host, run_number, "remove", file)) return;
+  }
+}
+
+json SpoolReplication::serve_call(const json& call) const {
+  if (call.at("action") == "list") return list_files();
+  const fs::path path = get_path(call.at("file"));
+  if (call.at("action") == "remove") return remove(path);
+  return exists(path) ? read_file(path) : "";
+}
+
+std::optional<json> SpoolReplication::call_host(HostId host, std::uint64_t run_number, const char* action,
+                                                const SpoolFile& file) const {
+  const json call{{"call", "access_spools"}, {"run", run_number}, {"action", action}, {"file", file}};
+  return host == self_ ? std::optional(serve_call(call)) : calls_.call_host(host, call, kCallTimeoutNs);
+}
+
+bool SpoolReplication::fetch_file(HostId host, std::uint64_t run_number, const SpoolFile& source,
+                                  const SpoolFile& destination) const {
+  const std::optional<json> reply = call_host(host, run_number, "read", source);
+  if (!reply) return false;
+  const std::string_view content = reply->get_ref<const std::string&>();
+  // A running sensor may be in the middle of a segment, or have reused the slot.
+  const std::optional<SpoolContent> spool = decode_spool(std::as_bytes(std::span(content)));
+  if (!spool || spool->info.capture_id != source.capture_id || spool->valid_size <= destination.size) return true;
+  const fs::path path = get_path(destination);
+  create_durable_directories(path.parent_path());
+  replace_file_durably(path, content.substr(0, spool->valid_size));
+  return true;
+}
+
+std::vector<SpoolFile> SpoolReplication::list_files() const {
+  std::vector<SpoolFile> files;
+  for (const NodeId sensor : sensors_) {
+    for (const fs::path& path : list_directory(directory_.get_node_directory(layout_, sensor))) {
+      for (int slot_index = 0; slot_index < int{kCaptureSlotCount}; ++slot_index) {
+        if (path.filename() == get_spool_name(slot_index)) files.push_back(inspect_file({sensor, slot_index}));
+      }
+    }
+    for (const fs::path& path : list_directory(get_path({sensor}).parent_path())) {
+      if (path.extension() == ".bin")
+        files.push_back(
+            inspect_file({.sensor = sensor, .capture_id = std::strtoull(path.stem().c_str(), nullptr, 16)}));
+    }
+  }
+  std::erase_if(files, [](const SpoolFile& file) { return file.size == 0; });
+  return files;
+}
+
+std::optional<SpoolFile> SpoolReplication::find_slot(const SpoolFile& file) const {
+  std::optional<SpoolFile> free_slot;
+  for (int slot_index = 0; slot_index < int{kCaptureSlotCount}; ++slot_index) {
+    const SpoolFile slot = inspect_file({file.sensor, slot_index});
+    if (slot.size == 0) free_slot = slot;
+    if (slot.size == 0 || slot.capture_id != file.capture_id) continue;
+    // A power loss can leave a torn segment at the end.
+    const std::string content = read_file(get_path(slot));
+    const std::size_t valid_size = decode_spool(std::as_bytes(std::span(content))).value_or(SpoolContent()).valid_size;
+    return SpoolFile{file.sensor, slot_index, file.capture_id, valid_size};
+  }
+  return free_slot;
+}
+
+SpoolFile SpoolReplication::inspect_file(SpoolFile file) const {
+  std::ifstream stream(get_path(file), std::ios::binary);
+  SpoolHeader header;
+  const bool is_valid = stream.read(reinterpret_cast<char*>(&header), sizeof header) &&
+                        header.header_crc == seal_spool_header(header).header_crc;
+  file.capture_id = header.info.capture_id;
+  file.size = is_valid ? static_cast<std::uintmax_t>(stream.seekg(0, std::ios::end).tellg()) : 0;
+  return file;
+}
+
+fs::path SpoolReplication::get_path(const SpoolFile& file) const {
+  if (std::ranges::count(sensors_, file.sensor) == 0)
+    throw InputError("node {} is no sensor of the station's host", file.sensor);
+  if (file.slot_index != SpoolFile::kReplica)
+    return directory_.get_node_directory(layout_, file.sensor) / get_spool_name(file.slot_index);
+  return directory_.get_state_directory() / kReplicaDirectory / layout_.get_node_name(file.sensor) /
+         fmt::format("{:016x}.bin", file.capture_id);
+}
+
+}  // namespace peerex

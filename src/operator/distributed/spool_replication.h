@@ -1,0 +1,59 @@
+#pragma once
+
+#include <set>
+
+#include "cluster/takeover/host_calls.h"
+#include "operator/plant/plant_directory.h"
+
+namespace peerex {
+
+struct SpoolFile {
+  static constexpr int kReplica = -1;
+
+  NodeId sensor = 0;
+  /// The sensor's slot, or kReplica for a copy in operator/spools/.
+  int slot_index = kReplica;
+  std::uint64_t capture_id = 0;
+  std::uintmax_t size = 0;
+};
+
+/// The sensors of the station's host go with the simulator, and their spools must follow them. During a run other hosts
+/// keep replicas of those files. The next run's host collects every spool and replica into its sensors' slots.
+class SpoolReplication {
+ public:
+  /// `placement` is the file's. The arguments outlive the object. `calls` need not be constructed yet.
+  SpoolReplication(const PlantDirectory& directory, const Layout& layout, const Placement& placement, HostId self,
+                   HostCalls& calls);
+
+  /// Copies what `owner` has spooled in run `run_number` if `adds_replicas`, and removes the replicas of what its
+  /// sensors have freed. Throws std::system_error if a write fails.
+  void update_replicas(HostId owner, std::uint64_t run_number, bool adds_replicas);
+  /// Moves the files of `host`, which is this one or serves run `run_number`, into the slots of this host's sensors.
+  /// Those must not be running. A file stays if a call fails or its sensor has no free slot. Throws std::system_error.
+  void collect_spools(HostId host, std::uint64_t run_number) const;
+  /// Answers the call "access_spools". Thread-safe.
+  [[nodiscard]] nlohmann::json serve_call(const nlohmann::json& call) const;
+
+ private:
+  [[nodiscard]] std::optional<nlohmann::json> call_host(HostId host, std::uint64_t run_number, const char* action,
+                                                        const SpoolFile& file = {}) const;
+  /// Copies the valid segments of `source` on `host` to `destination`. Returns false if `host` did not reply.
+  bool fetch_file(HostId host, std::uint64_t run_number, const SpoolFile& source, const SpoolFile& destination) const;
+  [[nodiscard]] std::vector<SpoolFile> list_files() const;
+  /// Returns the slot that has the capture of `file`, or else a free one with a size of 0.
+  [[nodiscard]] std::optional<SpoolFile> find_slot(const SpoolFile& file) const;
+  /// Sets the capture_id and size of `file`. The size is 0 if it is absent or has no valid header.
+  [[nodiscard]] SpoolFile inspect_file(SpoolFile file) const;
+  [[nodiscard]] std::filesystem::path get_path(const SpoolFile& file) const;
+
+  const PlantDirectory& directory_;
+  const Layout& layout_;
+  HostId self_;
+  HostCalls& calls_;
+  std::vector<NodeId> sensors_;
+  std::uint64_t replicated_run_ = 0;
+  /// Of that run. Any other replica may be the only copy, and only collect_spools() removes it.
+  std::set<std::filesystem::path> replica_paths_;
+};
+
+}  // namespace peerex
