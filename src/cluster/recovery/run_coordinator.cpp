@@ -11,6 +11,7 @@ RunCoordinator::RunCoordinator(CoordinatorOptions options, RunActions& actions, 
     : options_(std::move(options)),
       actions_(actions),
       boot_ns_(now_ns),
+      now_ns_(now_ns),
       logs_(options_.station_hosts.size()),
       started_executions_(options_.station_hosts.size(), -1),
       live_hosts_(options_.quorum.get_all_hosts()),
@@ -50,6 +51,7 @@ void RunCoordinator::receive_message(HostId sender, const RunMessage& message) {
 
 void RunCoordinator::publish_exchange(int station, std::string exchange) {
   const std::int64_t index = executions_.at(station).published_count++;
+  executions_.at(station).publish_ns = now_ns_;
   const std::vector<std::string>& log = logs_.get_exchanges(station);
   if (index == std::ssize(log)) {
     RunMessage message = make_message();
@@ -93,6 +95,7 @@ void RunCoordinator::update_executions() {
     for (; execution.round_count < execution.published_count; ++execution.round_count) {
       const std::optional<ExchangeRound> round = logs_.find_round(execution.round_count, *state_);
       if (!round) break;
+      if (execution.is_waiting_for_round()) idle_ns_ += now_ns_ - execution.publish_ns;
       for (std::size_t source = 0; source < round->size(); ++source)
         execution.used_counts[source] += (*round)[source].empty() ? 0 : 1;
       actions_.deliver_round(station, *round);
@@ -102,6 +105,7 @@ void RunCoordinator::update_executions() {
 
 std::optional<RunState> RunCoordinator::plan_state(const HostSet& live_hosts, TimeNs now_ns) {
   live_hosts_ = live_hosts;
+  now_ns_ = now_ns;
   send_status(now_ns);
   if (state_ && state_->has_ended()) return std::nullopt;
   if (std::optional<RunState> state = plan_own_change()) return state;
@@ -114,7 +118,7 @@ std::optional<RunState> RunCoordinator::plan_state(const HostSet& live_hosts, Ti
 
 void RunCoordinator::send_status(TimeNs now_ns) {
   RunMessage message = make_message();
-  PeerStatus& status = message.status = {options_.incarnation};
+  PeerStatus& status = message.status = {.incarnation = options_.incarnation, .idle_ns = idle_ns_};
   logs_.describe_content(status);
   // A host that has just booted has not had the time to hear the others.
   for (std::size_t host = 0; host < options_.quorum.host_count; ++host) {
@@ -200,7 +204,9 @@ bool RunCoordinator::has_quorum_lost(HostId host) const {
 
 TimeNs RunCoordinator::get_rank_delay_ns() const {
   const auto get_key = [&](HostId host) {
-    return std::pair(state_ ? std::ranges::count(state_->assignments, host, &StationAssignment::host) : 0, host);
+    const auto status = statuses_.find(host);
+    return std::tuple(state_ ? std::ranges::count(state_->assignments, host, &StationAssignment::host) : 0,
+                      status == statuses_.end() ? 0 : -status->second.idle_ns, host);
   };
   TimeNs delay_ns = 0;
   for (std::size_t host = 0; host < options_.quorum.host_count; ++host) {

@@ -64,11 +64,15 @@ class RunCoordinator {
   struct Execution {
     int number = 0;
     std::int64_t published_count = 0;
+    TimeNs publish_ns = 0;
     std::int64_t round_count = 0;
     /// By station, the exchanges that were delivered.
     std::vector<std::int64_t> used_counts;
     std::optional<std::string> unconfirmed_events;
     bool has_result = false;
+
+    /// After exchange n, an execution needs round n - 1.
+    [[nodiscard]] bool is_waiting_for_round() const { return published_count > round_count + 1; }
   };
 
   /// A change that several hosts could propose.
@@ -84,7 +88,7 @@ class RunCoordinator {
   [[nodiscard]] std::optional<SharedChange> plan_adoption() const;
   [[nodiscard]] std::optional<SharedChange> plan_end() const;
   [[nodiscard]] bool has_quorum_lost(HostId host) const;
-  /// Orders the live hosts by their number of stations, and returns this host's delay.
+  /// Orders the live hosts by their number of stations and then by falling idle time, and returns this host's delay.
   [[nodiscard]] TimeNs get_rank_delay_ns() const;
   void assign_to_self(StationAssignment& assignment) const;
   [[nodiscard]] HostSet get_live_peers() const { return HostSet(live_hosts_).reset(options_.self); }
@@ -93,6 +97,10 @@ class RunCoordinator {
   CoordinatorOptions options_;
   RunActions& actions_;
   TimeNs boot_ns_;
+  /// Of the last plan_state().
+  TimeNs now_ns_;
+  /// Grows only when a wait ends, so all hosts know the same values while a lost station stalls the run.
+  TimeNs idle_ns_ = 0;
   std::optional<RunState> state_;
   StationLogs logs_;
   /// By station.

@@ -55,6 +55,8 @@ struct PeerStatus {
   std::vector<HostId> failed_hosts;
   std::vector<std::int64_t> exchange_counts;
   std::vector<int> result_executions;
+  /// How long the host's executions have waited for other stations. The fastest machine has the highest.
+  TimeNs idle_ns = 0;
 
   bool operator==(const PeerStatus&) const = default;
 };

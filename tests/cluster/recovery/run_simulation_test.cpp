@@ -64,6 +64,8 @@ class ModelHost final : RunActions {
     /// This host computes other exchanges, as with another C library.
     std::optional<HostId> faulty_host;
     TimeNs now_ns = 0;
+    /// The probability that a host's stations do not advance in a tick. Hosts without an entry have 0.3.
+    std::map<HostId, double> stall_ratios;
   };
 
   ModelHost(Environment& environment, HostId self, std::optional<AcceptorState>& disk)
@@ -116,7 +118,8 @@ class ModelHost final : RunActions {
   void step_station(int station) {
     Execution& execution = executions_.at(station);
     ModelStation& model = execution.model;
-    if (execution.awaits_confirmation || environment_.random.draw_real() < 0.3) return;
+    const double stall_ratio = environment_.stall_ratios.try_emplace(self_, 0.3).first->second;
+    if (execution.awaits_confirmation || environment_.random.draw_real() < stall_ratio) return;
     if (model.exchange_count == kExchangeCount) {
       const std::string summary = std::to_string(model.state);
       executions_.erase(station);
@@ -317,9 +320,31 @@ TEST(RunSimulation, MinorityWaitsAndMajorityRecomputesItsStations) {
   EXPECT_FALSE(cluster.get_state(0).has_ended());
   ASSERT_TRUE(cluster.get_state(2).has_ended());
   const std::vector<StationAssignment>& assignments = cluster.get_state(2).assignments;
-  EXPECT_EQ((std::set{assignments[0].host, assignments[1].host}), (std::set<HostId>{2, 3}));
+  EXPECT_GE(std::min(assignments[0].host, assignments[1].host), 2);
+  EXPECT_NE(assignments[0].host, assignments[1].host);
   cluster.sides = {};
   expect_reference_results(cluster.run_to_end().value());
+}
+
+TEST(RunSimulation, SurvivorWithTheFewestStationsAdopts) {
+  for (const HostId expected_host : {1, 2, 3}) {
+    std::vector<HostId> station_hosts{0, 1, 1, 2, 2, 3, 3};
+    station_hosts.erase(std::ranges::find(station_hosts, expected_host));
+    ModelCluster cluster(expected_host, 4, station_hosts);
+    cluster.stop_host(0);
+    EXPECT_EQ(cluster.run_to_end().value().assignments[0].host, expected_host);
+  }
+}
+
+TEST(RunSimulation, FastestOfEqualSurvivorsAdopts) {
+  for (const HostId expected_host : {1, 2, 3}) {
+    ModelCluster cluster(expected_host, 4, {0, 1, 2, 3});
+    cluster.environment.stall_ratios = {{0, 0.9}, {1, 0.9}, {2, 0.9}, {3, 0.9}};
+    cluster.environment.stall_ratios[expected_host] = 0;
+    cluster.run_for(2 * kSecond);
+    cluster.stop_host(0);
+    EXPECT_EQ(cluster.run_to_end().value().assignments[0].host, expected_host);
+  }
 }
 
 TEST(RunSimulation, BrokenPathBetweenTwoHostsMovesNoStation) {

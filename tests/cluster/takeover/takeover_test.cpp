@@ -90,6 +90,17 @@ TEST(Takeover, ReplacesALostOwnerOnALossyNetwork) {
   }
 }
 
+TEST(Takeover, PrefersTheFirstLiveCandidate) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    SimulatedHosts hosts(5, seed);
+    for (const HostId expected_owner : {0, 1, 2}) {
+      ASSERT_TRUE(hosts.wait_for_acknowledgement(kTakeoverLimitNs));
+      EXPECT_EQ(hosts.get_newest_run().owner, expected_owner);
+      hosts.kill_host(expected_owner);
+    }
+  }
+}
+
 TEST(Takeover, KeepsTheOwnerThatOnlyAMinorityCannotHear) {
   SimulatedHosts hosts(5, 1);
   hosts.run_for(5 * kSecond);
