@@ -22,16 +22,19 @@ class Trial:
     def is_undisturbed(self) -> bool:
         return all(start["fault"] == "none" for start in self.select_events("start"))
 
+    def get_start_time(self) -> float:
+        """Returns the time of the last host's first start."""
+        return float(max({start["host"]: start["time"] for start in reversed(self.select_events("start"))}.values()))
+
     def compute_duration_s(self) -> float | None:
-        """From the last host's first start to the last exit with status 0, less a time in which no host ran."""
+        """From get_start_time() to the last exit with status 0, less a time in which no host ran."""
         starts = self.select_events("start")
-        first_starts = {start["host"]: start["time"] for start in reversed(starts)}
         exit_times = [event["time"] for event in self.select_events("exit") if event["status"] == 0]
         if not exit_times or not self.select_events("results"):
             return None
-        has_outage = len(starts) == 2 * len(first_starts)
+        has_outage = len(starts) == 2 * len({start["host"] for start in starts})
         outage_s = starts[-1]["time"] - self.select_events("fault")[0]["time"] if has_outage else 0
-        return float(max(exit_times) - max(first_starts.values()) - outage_s)
+        return float(max(exit_times) - self.get_start_time() - outage_s)
 
     def get_digests(self) -> set[str]:
         return {results["digest"] for results in self.select_events("results")}
@@ -40,7 +43,8 @@ class Trial:
         return {path: files for results in self.select_events("results") for path, files in results["archives"].items()}
 
     def format_row(self, name: str, references: list["Trial"]) -> str:
-        faults = ", ".join(f"host {event['host']} at {event['plant_ms']}" for event in self.select_events("fault")[:2])
+        faults = "; ".join(f"{event['host']}, {event['plant_ms']} ms, {event['time'] - self.get_start_time():.1f} s"
+                           for event in self.select_events("fault")[:2])
         if (duration_s := self.compute_duration_s()) is None:
             return f"| {name} | {faults} | no result | | | | |"
         reference_s = statistics.median(trial.compute_duration_s() or 0 for trial in references)
@@ -59,7 +63,8 @@ def main() -> None:
     events = [json.loads(line) for path in parser.parse_args().logs for line in path.read_text().splitlines()]
     for event in sorted(events, key=lambda event: float(event["time"])):
         groups[event["trial"].split("/")[0]].setdefault(event["trial"], Trial([])).events.append(event)
-    print("| Trial | Faults, at plant ms | Time, s | Ratio | Verdict | Digest | Record files |\n" + "|---" * 7 + "|")
+    print("| Trial | Faults: host, plant time, wall time | Time, s | Ratio | Verdict | Digest | Record files |")
+    print("|---" * 7 + "|")
     for _, trials in sorted(groups.items()):
         references = [trial for trial in trials.values() if trial.is_undisturbed() and trial.compute_duration_s()]
         for name, trial in trials.items() if references else []:

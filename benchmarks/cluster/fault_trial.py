@@ -56,7 +56,8 @@ class HostTrial:
         is_cascade = self.arguments.layout == "cascade"
         shares = [f"stations = [{index + 1}]" for index in range(len(addresses))] if is_cascade else RACKS_SHARES
         placement = self.directory.with_suffix(".toml")
-        placement.write_text(f'key_file = "{self.arguments.key_file.resolve()}"\nshutdown_timeout_ms = 15000\n' + "".join(
+        settings = f'key_file = "{self.arguments.key_file.resolve()}"\nshutdown_timeout_ms = 15000\n'
+        placement.write_text(settings + "".join(
             f'[[host]]\nname = "host{index}"\naddress = "{address}"\nport = {self.arguments.port}\n{share}\n'
             for index, (address, share) in enumerate(zip(addresses, shares, strict=True))))
         return [self.arguments.program, "host", str(MISSION), "--placement", str(placement),
@@ -95,7 +96,7 @@ class HostTrial:
         *lines, self.unparsed_output = (self.unparsed_output + text).split("\n")
         for message in re.findall(r"peerex: ([^\r\n]*)", "\n".join(lines)):
             self.log_event("message", text=message)
-            if self.arguments.second_loss and re.match("this host (re)?computes", message) and not self.fault_time:
+            if self.arguments.second_loss and message.startswith("this host recomputes"):
                 self.second_fault_time = time.time() + SECOND_FAULT_DELAY_S
             # Only the first recomputation is interrupted.
             self.arguments.second_loss &= "recomputes" not in message
@@ -112,7 +113,7 @@ class HostTrial:
         """Returns the signal that is due for the host's processes."""
         now = time.time()
         if self.second_fault_time and now >= self.second_fault_time:
-            self.fault, self.second_fault_time = "loss", None
+            self.fault, self.fault_time, self.second_fault_time = "loss", None, None
         if self.fault == "none" or self.plant_ms < self.arguments.at_ms:
             return None
         if self.fault_time is None:

@@ -66,5 +66,5 @@ def start_slurm() -> Iterator[dict[str, str]]:
         for node_name in NODE_NAMES:
             start_daemon("slurmd", "-D", "-N", node_name)
         command = ["sinfo", "--noheader", "--Node", "--format=%t"]
-        wait_until(lambda: subprocess.run(command, env=environment, capture_output=True).stdout.split() == [b"idle"] * 2)
+        wait_until(lambda: subprocess.run(command, env=environment, capture_output=True).stdout == b"idle\nidle\n")
         yield environment

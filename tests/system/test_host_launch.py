@@ -1,6 +1,5 @@
 """One command starts all hosts: on this machine, or as the tasks of a Slurm job step."""
 
-import os
 from pathlib import Path
 
 import pytest
