@@ -12,7 +12,8 @@ class OperatingPointFilter {
  public:
   void add_measurement(const Measurement& measurement);
 
-  /// Returns `newest` with each steady one of voltage, active power and field current replaced by its recent mean.
+  /// Returns `newest` with each steady one of voltage, active power, field current and speed replaced by its recent
+  /// mean.
   [[nodiscard]] Measurement smooth_measurement(Measurement newest) const;
 
  private:
@@ -24,8 +25,10 @@ class OperatingPointFilter {
     [[nodiscard]] bool is_steady(const Measurement& measurement) const;
   };
 
-  std::array<Mean, 3> means_{
-      {{&Measurement::voltage_pu}, {&Measurement::active_power_pu}, {&Measurement::field_current_pu}}};
+  std::array<Mean, 4> means_{{{&Measurement::voltage_pu},
+                              {&Measurement::active_power_pu},
+                              {&Measurement::field_current_pu},
+                              {&Measurement::speed_deviation_pu}}};
 };
 
 }  // namespace peerex

@@ -67,6 +67,11 @@ Stabiliser::Stabiliser(const StabiliserConfig& config, const GeneratorConfig& ge
   for (std::size_t index = 0; index < lags_s.size(); ++index) stage_mask_ |= lags_s[index] > 0 ? 1U << index : 0;
 }
 
+void Stabiliser::expect_varying_frequency(bool has_governor) {
+  does_frequency_vary_ = true;
+  if (has_governor) dispatch_tolerance_pu_ = std::numeric_limits<double>::infinity();
+}
+
 bool Stabiliser::uses_component(std::size_t index) const {
   if (!is_enabled_) return false;
   if (single_input_) return index < single_input_->get_state_size();
@@ -116,7 +121,10 @@ void Stabiliser::reset_state(const Measurement& measurement, State state, bool i
   const double mean_power_pu = measurement.is_breaker_closed() && !is_reloading
                                    ? limit_rate(dispatch_pu_, measurement.active_power_pu, dispatch_tolerance_pu_)
                                    : measurement.active_power_pu;
-  const Measurement steady{.voltage_pu = measurement.voltage_pu, .active_power_pu = mean_power_pu};
+  const bool is_at_grid_speed = does_frequency_vary_ && measurement.is_breaker_closed();
+  const Measurement steady{.voltage_pu = measurement.voltage_pu,
+                           .active_power_pu = mean_power_pu,
+                           .speed_deviation_pu = is_at_grid_speed ? measurement.speed_deviation_pu : 0};
   if (single_input_) return single_input_->reset_state(steady, state);
   run_stages<true>(steady, state);
   if (!can_reduce_lag()) return;

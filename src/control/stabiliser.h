@@ -20,6 +20,9 @@ class Stabiliser {
 
   Stabiliser(const StabiliserConfig& config, const GeneratorConfig& generator, double cycle_s);
 
+  /// Makes reset_state() use the measured speed and, if a governor responds to it, the measured power as it is.
+  void expect_varying_frequency(bool has_governor);
+
   /// Sets `state` to the steady state at the measured power and rated speed, in which the output is 0.
   /// One sample's speed noise would remain in the washouts for seconds. If `is_restart`, or in a transient, the
   /// ramp-tracking filter starts with reduced time constants, which removes the error of this state sooner.
@@ -51,6 +54,7 @@ class Stabiliser {
   };
 
   bool is_enabled_;
+  bool does_frequency_vary_ = false;
   /// The ramp-tracking filter has ramp_lead_count_ lead stages, and then lag stages.
   std::uint8_t ramp_lead_count_, ramp_stage_count_;
   /// Bit k: stages_[k] is not bypassed.
