@@ -2,6 +2,8 @@ include(GNUInstallDirs)
 install(TARGETS peerex)
 install(DIRECTORY "${PROJECT_SOURCE_DIR}/scenarios" DESTINATION "${CMAKE_INSTALL_DATADIR}/peerex")
 install(FILES "${PROJECT_SOURCE_DIR}/tools/peerex.lua" DESTINATION "${CMAKE_INSTALL_DATADIR}/peerex")
+install(DIRECTORY "${PROJECT_SOURCE_DIR}/examples" DESTINATION "${CMAKE_INSTALL_DATADIR}/peerex")
+install(DIRECTORY "${PROJECT_SOURCE_DIR}/include/peerex" TYPE INCLUDE)
 install(DIRECTORY "${PROJECT_SOURCE_DIR}/docs" TYPE DOC)
 install(FILES "${PROJECT_SOURCE_DIR}/CHANGELOG.md" "${PROJECT_SOURCE_DIR}/NOTICES.md" TYPE DOC)
 # The Debian packages whose code is inside the program, as NOTICES.md lists them.

@@ -2,6 +2,7 @@
 #include "cli/progress_bar.h"
 #include "cli/shared_options.h"
 #include "core/error.h"
+#include "plugin/library.h"
 
 namespace peerex {
 namespace {
@@ -26,6 +27,7 @@ class CampaignCommand : public Subcommand {
 
   int run_command() override {
     options_.seed = parse_scenario("plant.unit_count = 1", std::array{"seed=" + seed_}).seed;
+    load_plugins(parse_scenario("", options_.overrides).plant);
     std::optional<ProgressBar> progress;
     options_.on_progress = [&](CampaignPhase phase, int completed_count, int total_count) {
       if (completed_count == 0)

@@ -1,6 +1,7 @@
 #include "cli/shared_options.h"
 #include "commission/commissioning_report.h"
 #include "core/error.h"
+#include "plugin/library.h"
 
 namespace peerex {
 namespace {
@@ -25,6 +26,7 @@ class CommissionCommand : public Subcommand {
     if (!unit)
       throw InputError("--unit {}: the plant's units are u01 to {}", unit_name_,
                        get_unit_name(scenario.plant.layout.unit_count - 1));
+    load_plugins(scenario.plant);
     options_.unit = *unit;
     const CommissioningResult result = commission_unit(scenario, options_);
     fmt::print("{}Plots: {}\n", format_commissioning_summary(result),

@@ -8,13 +8,16 @@
 #include "core/error.h"
 #include "executor/realtime/realtime.h"
 #include "operator/runner/initial_state.h"
+#include "plugin/library.h"
 
 namespace peerex {
 namespace {
 
-/// Messages between hosts hold the program's own structures, so the hosts must run the same executable.
+/// Messages between hosts hold the program's own structures, so the hosts must run the same executable, and the same
+/// plug-ins.
 std::string describe_run(const Scenario& scenario, Runtime runtime) {
-  return fmt::format("{}\n{}\n{}", get_name(runtime), format_scenario(scenario), read_file("/proc/self/exe"));
+  return fmt::format("{}\n{}\n{}", get_name(runtime), format_scenario(scenario),
+                     read_file("/proc/self/exe") + read_loaded_plugins());
 }
 
 int run_host(const Placement& placement, HostId host, const Scenario& scenario, const RunOptions& options) {

@@ -9,6 +9,7 @@
 #include "core/error.h"
 #include "executor/realtime/realtime.h"
 #include "operator/runner/initial_state.h"
+#include "plugin/library.h"
 #include "report/report.h"
 
 namespace peerex {
@@ -85,6 +86,7 @@ Scenario RunArguments::load_scenario() const {
         "plant.station_count = {}: --runtime realtime runs one station; use lockstep or inprocess, with --speed",
         scenario.plant.station_count);
   }
+  load_plugins(scenario.plant);
   return scenario;
 }
 

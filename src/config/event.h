@@ -118,6 +118,7 @@ struct Event {
   /// Empty: the client generates one.
   std::string request_id;
   /// For a kDiskFault that the host caused: its error message, and the earlier requests that really failed.
+  /// For a kCrash, the failure of the plug-in that caused it.
   std::string cause;
   std::vector<FailedRequest> failed_requests;
 };

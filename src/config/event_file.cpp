@@ -57,6 +57,7 @@ void visit_parameters(Event& event, const PlantConfig& plant, Visitor& visit) {
   };
   switch (event.type) {
     case EventType::kCrash:
+      visit("cause", event.cause);
       return visit("disk", event.disk);
     case EventType::kIsolate:
     case EventType::kLinkDown:

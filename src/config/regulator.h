@@ -1,6 +1,8 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <filesystem>
 
 #include "config/fields.h"
 #include "core/enum_names.h"
@@ -227,10 +229,15 @@ struct RegulatorSettings {
   LimiterConfig limiters;
 };
 
+inline constexpr std::size_t kPluginParameterCount = 8;
+
 /// [regulator]
 struct RegulatorConfig : RegulatorSettings {
   StabiliserConfig stabiliser;
   LeadLagConfig lead_lag;
+  /// A shared library whose control law replaces that of `model`; empty for none.
+  std::filesystem::path plugin;
+  std::array<double, kPluginParameterCount> plugin_parameters{};
 
   /// Returns whether the bridges' supply is 1 pu whatever the terminal voltage is.
   [[nodiscard]] bool has_independent_supply() const {
@@ -266,6 +273,11 @@ struct RegulatorConfig : RegulatorSettings {
     visit("reactive_setpoint_max_pu", reactive_setpoint_max_pu, Range{0, 2});
     visit("power_factor_min", power_factor_min, Range{0.1, 1});
     visit("bridge_impedance_spread", bridge_impedance_spread, Range{0, 0.3});
+    visit("plugin", plugin);
+    constexpr auto kParameterKeys = make_names("plugin_p1", "plugin_p2", "plugin_p3", "plugin_p4", "plugin_p5",
+                                               "plugin_p6", "plugin_p7", "plugin_p8");
+    for (std::size_t index = 0; index < kPluginParameterCount; ++index)
+      visit(kParameterKeys[index], plugin_parameters[index], Range{-1e12, 1e12});
     lead_lag.visit_fields(visit);
     stabiliser.visit_fields(visit);
     limiters.visit_fields(visit);

@@ -1,6 +1,7 @@
 #include "config/table_reader.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
 #include <charconv>
 #include <map>
 #include <sstream>
@@ -80,6 +81,13 @@ void TableReader::operator()(std::string_view key, std::string& value) {
   if (const toml::node* node = find_node(key)) value = read_string(key, *node);
 }
 
+void TableReader::operator()(std::string_view key, std::filesystem::path& path) {
+  const toml::node* node = find_node(key);
+  if (node == nullptr) return;
+  path = node->value_exact<std::string_view>() == "" ? "" : read_string(key, *node);
+  if (!path.empty()) path = std::filesystem::absolute(get_source_directory(node->source()) / path);
+}
+
 void TableReader::operator()(std::string_view key, std::vector<std::string>& values) {
   const toml::node* node = find_node(key);
   if (node == nullptr) return;
@@ -116,7 +124,10 @@ std::string TableReader::read_long_string(std::string_view key) {
 std::size_t TableReader::read_choice(std::string_view key, std::span<const std::string_view> choices) {
   require_key(key);
   const std::string name = read_string(key, *find_node(key));
-  const auto choice = std::ranges::find(choices, name);
+  // PSS/E's model names have no fixed case.
+  const auto choice = std::ranges::find_if(choices, [&](std::string_view candidate) {
+    return key.ends_with("model") ? boost::iequals(candidate, name) : candidate == name;
+  });
   if (choice == choices.end()) reject(key, "unknown value; " + suggest_choice(name, {choices.begin(), choices.end()}));
   return choice - choices.begin();
 }

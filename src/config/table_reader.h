@@ -2,6 +2,7 @@
 
 #include <toml++/toml.h>
 
+#include <filesystem>
 #include <limits>
 #include <span>
 #include <string>
@@ -31,6 +32,9 @@ class TableReader {
   void operator()(std::string_view key, std::uint64_t& value);
   void operator()(std::string_view key, bool& value);
   void operator()(std::string_view key, std::string& value);
+  /// Gives an absolute path. A relative one starts at its own file's directory, or for an override at the working one.
+  /// An empty string gives an empty path.
+  void operator()(std::string_view key, std::filesystem::path& path);
   /// Accepts one string or a non-empty array of strings.
   void operator()(std::string_view key, std::vector<std::string>& values);
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <span>
 #include <string>
 #include <vector>
@@ -32,6 +33,8 @@ class TableWriter {
       add_value(key, format_toml_string(get_name(value)));
     } else if constexpr (std::is_same_v<Value, std::string>) {
       if (!value.empty()) add_value(key, format_toml_string(value));
+    } else if constexpr (std::is_same_v<Value, std::filesystem::path>) {
+      add_value(key, format_toml_string(value.string()));
     } else {
       value.visit_fields(add_table(key));
     }

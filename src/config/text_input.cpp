@@ -125,6 +125,10 @@ std::string format_location(const toml::source_region& source) {
                                                    : fmt::format("{}:{}", *source.path, source.begin.line);
 }
 
+std::filesystem::path get_source_directory(const toml::source_region& source) {
+  return source.path->starts_with(kOverridePrefix) ? "" : std::filesystem::path(*source.path).parent_path();
+}
+
 std::string abbreviate_text(std::string_view text) {
   std::size_t size = std::min<std::size_t>(text.size(), 100);
   const auto is_utf8_continuation = [](char byte) { return (byte & 0xc0) == 0x80; };

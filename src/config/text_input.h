@@ -28,6 +28,9 @@ void check_text_encoding(std::string_view text, const std::string& source_name);
 /// Returns "FILE:LINE", or "--set ASSIGNMENT" for an override.
 [[nodiscard]] std::string format_location(const toml::source_region& source);
 
+/// Returns the directory of the file that `source` is in; empty for an override or text without a file.
+[[nodiscard]] std::filesystem::path get_source_directory(const toml::source_region& source);
+
 /// Shortens input for an error message and replaces its control characters.
 [[nodiscard]] std::string abbreviate_text(std::string_view text);
 

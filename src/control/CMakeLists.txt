@@ -1,1 +1,1 @@
-peerex_add_module(control MODULES core config)
+peerex_add_module(control MODULES core config plugin)

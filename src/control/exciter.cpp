@@ -5,10 +5,13 @@
 
 #include "control/characteristics.h"
 #include "control/lead_lag_exciter.h"
+#include "control/plugin_exciter.h"
 
 namespace peerex {
 
-std::shared_ptr<const Exciter> create_exciter(const RegulatorConfig& config, double cycle_s) {
+std::shared_ptr<const Exciter> create_exciter(const RegulatorConfig& config, double cycle_s,
+                                              std::string_view owner_name) {
+  if (!config.plugin.empty()) return create_plugin_exciter(config, cycle_s, owner_name);
   if (config.model == ExciterModel::kEsst4b) return nullptr;
   return std::make_shared<LeadLagExciter>(config, cycle_s);
 }

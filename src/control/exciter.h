@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <span>
+#include <string_view>
 
 #include "config/regulator.h"
 #include "control/stabiliser.h"
@@ -41,8 +42,9 @@ class Exciter {
   [[nodiscard]] virtual double step(const ExciterInput& input, State state) const = 0;
 };
 
-/// Returns null for ESST4B.
-[[nodiscard]] std::shared_ptr<const Exciter> create_exciter(const RegulatorConfig& config, double cycle_s);
+/// Returns null for ESST4B without a plug-in.
+[[nodiscard]] std::shared_ptr<const Exciter> create_exciter(const RegulatorConfig& config, double cycle_s,
+                                                            std::string_view owner_name);
 
 /// Returns the measured voltage, or a rough estimate if the measurement is lost.
 [[nodiscard]] double get_usable_voltage_pu(const Measurement& measurement);

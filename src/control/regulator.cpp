@@ -87,14 +87,15 @@ std::complex<double> get_droop_voltage_pu(const Measurement& measurement, double
 
 }  // namespace
 
-Regulator::Regulator(const PlantConfig& plant, UnitId unit) try
-    : Regulator(resolve_bias(plant, unit), to_seconds(from_us(plant.timing.cycle_us))) {
+Regulator::Regulator(const PlantConfig& plant, UnitId unit, std::string_view owner_name) try
+    : Regulator(resolve_bias(plant, unit), to_seconds(from_us(plant.timing.cycle_us)), owner_name) {
+  if (plant.grid.initial_speed_deviation_pu) stabiliser_.expect_varying_frequency(plant.units[unit].governor.enabled);
 } catch (const InputError& error) {
   throw InputError("unit {}: {}", get_unit_name(unit), error.what());
 }
 
-Regulator::Regulator(const UnitConfig& unit, double cycle_s)
-    : exciter_(create_exciter(unit.regulator, cycle_s)),
+Regulator::Regulator(const UnitConfig& unit, double cycle_s, std::string_view owner_name)
+    : exciter_(create_exciter(unit.regulator, cycle_s, owner_name)),
       config_(unit.regulator),
       cycle_s_(cycle_s),
       voltage_filter_(0, config_.tr, cycle_s),
@@ -113,7 +114,7 @@ Regulator::Regulator(const UnitConfig& unit, double cycle_s)
   if (exciter_->get_state_size() > exciter_indices_.size()) {
     throw InputError(
         "the exciter needs {} components of the replicated state, but the stabiliser leaves {}; reduce "
-        "regulator.pss_m * pss_n, or bypass one of its stages",
+        "regulator.pss_m * pss_n, bypass one of its stages, or set pss_enabled = false",
         exciter_->get_state_size(), exciter_indices_.size());
   }
   exciter_indices_.resize(exciter_->get_state_size());
@@ -136,6 +137,7 @@ void Regulator::reset_exciter(const Measurement& measurement, RegulatorState& st
 }
 
 double Regulator::run_exciter(const ExciterInput& input, RegulatorState& state) const {
+  // De-excitation continues from this component.
   double& command = state[kOutputFilterIndex];
   update_exciter_state(state, [&](Exciter::State own) { command = exciter_->step(input, own); });
   return command = std::clamp(command, config_.vrmin, config_.vrmax);

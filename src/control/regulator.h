@@ -43,10 +43,11 @@ struct StartContext {
 /// One unit's control law. It holds only constants, so equal arguments give bit-identical results on every peer.
 class Regulator {
  public:
-  /// Throws InputError if the exciter and the stabiliser need more than the state's components.
-  Regulator(const PlantConfig& plant, UnitId unit);
+  /// Throws InputError if the exciter and the stabiliser need more than the state's components, or if the
+  /// unit's plug-in is not loaded. The message of a plug-in's failure begins with `owner_name`.
+  Regulator(const PlantConfig& plant, UnitId unit, std::string_view owner_name = {});
   /// For a unit outside a plant. Requires a regulator.bias_pu that is not negative, if the model uses it.
-  Regulator(const UnitConfig& unit, double cycle_s);
+  Regulator(const UnitConfig& unit, double cycle_s, std::string_view owner_name = {});
 
   /// Returns the state that continues the measured operating point. Only for use when no peer has a state.
   [[nodiscard]] RegulatorState make_initial_state(const Measurement& measurement, const Setpoint& setpoint,

@@ -11,6 +11,7 @@
 #include "core/random.h"
 #include "physics/grid.h"
 #include "physics/load_flow.h"
+#include "physics/plugin_twins.h"
 #include "physics/protection.h"
 
 namespace peerex {
@@ -56,6 +57,8 @@ struct Unit {
   Measurement delayed_twin_measurement;
   Setpoint setpoint;
   std::uint8_t twin_limiter_mask = 0;
+  /// StationPhysics::plugin_twins_ then computes twin_state.
+  bool has_plugin = false;
   RegulatorState twin_state;
   Regulator twin_regulator;
 
@@ -154,6 +157,7 @@ class StationPhysics::Implementation {
       if (index + 1 < units_.size()) prefetch_unit(index + 1);
       apply_firing(index, firings[index]);
     }
+    if (plugin_twins_) finish_plugin_twins();
     if (time_ns_ >= 0) integrate_cycle();
     for (std::size_t index = 0; index < units_.size(); ++index) {
       write_snapshot(units_[index], time_ns_ + units_[index].phase_ns, snapshots[index]);
@@ -193,6 +197,8 @@ class StationPhysics::Implementation {
     rectifier.apply_firing(firing, instruments.measurement, supply);
 
     const Regulator regulator(scenario.plant, index);
+    const bool has_plugin = !config.regulator.plugin.empty();
+    if (has_plugin && !plugin_twins_) plugin_twins_.emplace(scenario.plant);
     const bool awaits_flashing = instruments.measurement.voltage_pu == 0;
     units_.push_back({.phase_ns = get_unit_phase_ns(scenario.plant, index),
                       .is_normally_closed = config.generator.breaker_closed,
@@ -204,8 +210,16 @@ class StationPhysics::Implementation {
                       .delayed_twin_measurement = instruments.measurement,
                       .setpoint = setpoint,
                       .twin_limiter_mask = awaits_flashing ? get_mask(Limiter::kFieldFlashing) : std::uint8_t{0},
-                      .twin_state = regulator.make_initial_state(instruments.measurement, setpoint),
+                      .has_plugin = has_plugin,
                       .twin_regulator = regulator});
+    start_twin(index);
+  }
+
+  void start_twin(UnitId index) {
+    Unit& unit = units_[index];
+    unit.twin_state = unit.has_plugin
+                          ? plugin_twins_->make_initial_state(index, unit.delayed_twin_measurement, unit.setpoint)
+                          : unit.twin_regulator.make_initial_state(unit.delayed_twin_measurement, unit.setpoint);
   }
 
   void prefetch_unit(std::size_t index) const {
@@ -220,35 +234,53 @@ class StationPhysics::Implementation {
       if (firing.setpoint.version > unit.setpoint.version) unit.setpoint = firing.setpoint;
       unit.has_fired = true;
     }
-    const double elapsed_s = time_ns_ > 0 ? static_cast<double>(cycle_ns_ - unit.phase_ns) * 1e-9 : 0;
-    const auto set_supply = [&](Generator& generator, const Instruments& instruments, FieldSupply supply) {
-      supply.is_flashing_enabled = unit.setpoint.mode != ControlMode::kOff;
-      supply.is_field_breaker_open = instruments.is_tripped();
-      if (instruments.is_tripped() && generator.is_breaker_closed()) {
-        generator.open_breaker();
-        has_breaker_tripped_ = true;
-      }
-      generator.set_supply(supply, elapsed_s);
-    };
     if (unit.has_fired || unit.plant.is_tripped()) {
       FieldSupply supply;
       unit.rectifier.apply_firing(firing, unit.plant.measurement, supply);
-      set_supply(generators_[index], unit.plant, supply);
+      set_supply(unit, generators_[index], unit.plant, supply);
     }
     // The twin's regulator takes its first sample with the unit's controllers, so that their thermal limiters
     // accumulate the same heat. In a steady start that is before time 0, while the machines stand still. After a cold
     // start its bridge first fires with the unit's bridges, which can be several cycles later.
-    const bool is_twin_firing = time_ns_ >= 0 && (unit.has_fired || !is_cold_start_);
-    if (is_twin_firing || unit.has_fired || firing.is_commanded) {
-      if (is_cold_start_ && !std::exchange(unit.has_twin_started, true)) {
-        unit.twin_state = unit.twin_regulator.make_initial_state(unit.delayed_twin_measurement, unit.setpoint);
+    if (is_twin_firing(unit) || unit.has_fired || firing.is_commanded) {
+      if (is_cold_start_ && !std::exchange(unit.has_twin_started, true)) start_twin(index);
+      if (unit.has_plugin) {
+        plugin_twins_->submit_step(index, unit.delayed_twin_measurement, unit.setpoint);
+      } else {
+        fire_twin(index, unit.twin_regulator.step(unit.delayed_twin_measurement, unit.setpoint, unit.twin_state));
       }
-      const RegulatorOutput output =
-          unit.twin_regulator.step(unit.delayed_twin_measurement, unit.setpoint, unit.twin_state);
-      unit.twin_limiter_mask = output.limiter_mask;
-      if (is_twin_firing) set_supply(twin_generators_[index], unit.twin, {.command = output.command});
     }
     unit.delayed_twin_measurement = unit.twin.measurement;
+  }
+
+  [[nodiscard]] bool is_twin_firing(const Unit& unit) const {
+    return time_ns_ >= 0 && (unit.has_fired || !is_cold_start_);
+  }
+
+  void fire_twin(std::size_t index, const RegulatorOutput& output) {
+    Unit& unit = units_[index];
+    unit.twin_limiter_mask = output.limiter_mask;
+    if (is_twin_firing(unit)) set_supply(unit, twin_generators_[index], unit.twin, {.command = output.command});
+  }
+
+  void finish_plugin_twins() {
+    plugin_twins_->run_jobs();
+    for (std::size_t index = 0; index < units_.size(); ++index) {
+      const PluginTwins::Job& job = plugin_twins_->get_job(index);
+      if (!units_[index].has_plugin || job.is_start) continue;
+      units_[index].twin_state = job.state;
+      fire_twin(index, job.output);
+    }
+  }
+
+  void set_supply(const Unit& unit, Generator& generator, const Instruments& instruments, FieldSupply supply) {
+    supply.is_flashing_enabled = unit.setpoint.mode != ControlMode::kOff;
+    supply.is_field_breaker_open = instruments.is_tripped();
+    if (instruments.is_tripped() && generator.is_breaker_closed()) {
+      generator.open_breaker();
+      has_breaker_tripped_ = true;
+    }
+    generator.set_supply(supply, time_ns_ > 0 ? static_cast<double>(cycle_ns_ - unit.phase_ns) * 1e-9 : 0);
   }
 
   [[nodiscard]] Grids get_grids(TimeNs time_ns) const {
@@ -357,6 +389,7 @@ class StationPhysics::Implementation {
   std::vector<Generator> generators_;
   std::vector<Generator> twin_generators_;
   std::vector<Unit> units_;
+  std::optional<PluginTwins> plugin_twins_;
 };
 
 StationPhysics::StationPhysics(const Scenario& scenario, std::int64_t first_step,

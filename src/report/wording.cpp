@@ -60,6 +60,21 @@ std::vector<std::string> list_disk_errors(const StoredRun& run) {
   return errors;
 }
 
+/// Returns each cause of a node's crash once, with the first node that it ended.
+std::vector<std::string> list_crash_causes(const StoredRun& run) {
+  const std::vector<Event>& events = run.get_scenario().events;
+  std::vector<std::string> descriptions;
+  std::set<std::string_view> causes;
+  for (const Event& event : events) {
+    if (event.type != EventType::kCrash || event.cause.empty() || !causes.insert(event.cause).second) continue;
+    const auto other_count = std::ranges::count(events, event.cause, &Event::cause) - 1;
+    descriptions.push_back(fmt::format(
+        "{} {}{} ({})", get_target_name(event, run.get_plant()), describe_interval(event.start_ns, event.start_ns),
+        other_count > 0 ? fmt::format(" and {} more", other_count) : "", make_printable(event.cause)));
+  }
+  return descriptions;
+}
+
 std::string describe_promises(const CheckResult& result) {
   const auto list_promises = [&](Verdict verdict) {
     std::vector<std::string_view> names;
@@ -192,6 +207,7 @@ std::vector<std::string> list_notes(const StoredRun& run, const CheckResult& res
                     describe_interval(0, run.get_scenario().duration_ns));
   }
   add_list_note(notes, "Errors of the host's disk", list_disk_errors(run));
+  add_list_note(notes, "Failed nodes", list_crash_causes(run));
   std::vector<std::string> beyond_premise;
   std::vector<std::string> out_of_service;
   for (std::size_t index = 0; index < result.units.size(); ++index) {

@@ -33,6 +33,11 @@ def test_packaged_program_runs_its_examples(monkeypatch):
     subprocess.run([program, "run", mission, "--output", "mission", "--runtime", "inprocess"], check=True)
     assert ElementTree.parse("mission/junit.xml").find(".//testcase") is not None
 
+    example = "root/usr/share/peerex/examples/pid_regulator.c"
+    subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-Iroot/usr/include", example, "-o", "pid.so"], check=True)
+    options = ["--runtime", "inprocess", "--set", "regulator.plugin=pid.so"]
+    subprocess.run([program, "run", mission, "--output", "mission", "--force", *options], check=True)
+
     monkeypatch.setattr("program.PROGRAM", Path(program).resolve())
     with start_plant(*SMALL_PLANT) as plant, open_console(plant.console_url) as console:
         console.wait_for_text(".unit", "u02")

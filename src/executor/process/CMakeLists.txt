@@ -1,2 +1,2 @@
-peerex_add_module(executor_process MODULES core config nodes_interface storage executor_interface executor_inprocess
+peerex_add_module(executor_process MODULES core config plugin nodes_interface storage executor_interface executor_inprocess
                   LIBRARIES nlohmann_json::nlohmann_json)

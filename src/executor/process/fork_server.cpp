@@ -17,6 +17,7 @@
 #include "core/cpus.h"
 #include "core/error.h"
 #include "core/file.h"
+#include "plugin/guarded_call.h"
 
 namespace peerex {
 namespace {
@@ -169,7 +170,9 @@ class ForkServer {
         continue;
       }
       set_process_id(index, 0);
-      if (WIFEXITED(status)) {
+      if (WIFEXITED(status) && WEXITSTATUS(status) == kPluginFailureStatus) {
+        statuses_[index].state = ChildState::kKilled;
+      } else if (WIFEXITED(status)) {
         report_failure(index, fmt::format("exited with status {}", WEXITSTATUS(status)));
       } else if (is_program_error(WTERMSIG(status))) {
         report_failure(index, fmt::format("ended with SIG{}", sigabbrev_np(WTERMSIG(status))));

@@ -1,5 +1,6 @@
 #include "executor/realtime/fault_injector.h"
 
+#include "plugin/failure_log.h"
 #include "simulator/timeline/incarnation.h"
 
 namespace peerex {
@@ -142,7 +143,11 @@ void FaultInjector::start_unscripted_fault(ProcessIndex process, EventType node_
   entry.noticed_ns = get_time_ns();
   const auto start_event = [&](EventType type, std::uint16_t target, LanId lan) {
     entry.unscripted_events.push_back(
-        log_.start_unscripted_event({.type = type, .start_ns = start_ns, .target = target, .lan = lan}));
+        log_.start_unscripted_event({.type = type,
+                                     .start_ns = start_ns,
+                                     .target = target,
+                                     .lan = lan,
+                                     .cause = take_plugin_failure(context_.processes.get_process_name(process))}));
   };
   if (context_.processes.is_node(process)) return start_event(node_event_type, process, 0);
   const PlantConfig& plant = context_.scenario.plant;

@@ -1,5 +1,6 @@
 #include "simulator/engine/event_injector.h"
 
+#include "plugin/failure_log.h"
 #include "simulator/timeline/incarnation.h"
 
 namespace peerex {
@@ -265,7 +266,8 @@ void EventInjector::poll_process_faults() {
 EventInjector::ProcessFault EventInjector::open_process_fault(NodeId node, ProcessChange change, TimeNs start_ns) {
   const Event event{.type = change == ProcessChange::kKilled ? EventType::kCrash : EventType::kPause,
                     .start_ns = start_ns,
-                    .target = node};
+                    .target = node,
+                    .cause = take_plugin_failure(plant_.scenario.plant.layout.get_node_name(node))};
   const std::uint32_t event_index = timeline_.add_event(event);
   if (event.type == EventType::kPause) observed_pauses_.insert(event_index);
   replay_log_.append_event(event);

@@ -1,0 +1,63 @@
+#include "plugin/child_worker.h"
+
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "core/error.h"
+#include "plugin/guarded_call.h"
+
+namespace peerex {
+namespace {
+
+bool send_byte(int socket) { return TEMP_FAILURE_RETRY(send(socket, "", 1, MSG_NOSIGNAL)) == 1; }
+
+bool receive_byte(int socket) {
+  char byte = 0;
+  return TEMP_FAILURE_RETRY(recv(socket, &byte, 1, 0)) == 1;
+}
+
+}  // namespace
+
+bool ChildWorker::run_work() {
+  if (process_id_ == 0) start_child();
+  if (send_byte(socket_.get()) && receive_byte(socket_.get())) return true;
+  stop_child();
+  return false;
+}
+
+void ChildWorker::start_child() {
+  std::array<int, 2> sockets{};
+  check_system_call(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets.data()), "socketpair");
+  socket_ = FileDescriptor(sockets[0]);
+  const FileDescriptor child_socket(sockets[1]);
+  process_id_ = check_system_call(fork(), "cannot start a process for plug-ins");
+  if (process_id_ == 0) serve_requests(child_socket.get());
+}
+
+void ChildWorker::stop_child() {
+  if (process_id_ == 0) return;
+  kill(process_id_, SIGKILL);
+  TEMP_FAILURE_RETRY(waitpid(process_id_, nullptr, 0));
+  process_id_ = 0;
+}
+
+void ChildWorker::serve_requests(int socket) const noexcept {
+  prctl(PR_SET_NAME, process_name_.c_str());
+  // The child ends when the parent's socket closes, however the parent ends.
+  for (const int signal : {SIGINT, SIGTERM, SIGHUP}) std::signal(signal, SIG_IGN);
+  discard_inherited_watchdog();
+  // The parent's locks and sockets must not stay open here.
+  socket = dup2(socket, STDERR_FILENO + 1);
+  closefrom(socket + 1);
+  while (receive_byte(socket)) {
+    work_();
+    send_byte(socket);
+  }
+  _exit(EXIT_SUCCESS);
+}
+
+}  // namespace peerex

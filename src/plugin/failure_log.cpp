@@ -1,0 +1,54 @@
+#include "plugin/failure_log.h"
+
+#include <array>
+#include <atomic>
+#include <optional>
+
+#include "core/shared_memory.h"
+
+namespace peerex {
+namespace {
+
+struct FailureLog {
+  struct Entry {
+    std::atomic<bool> is_unread;
+    std::array<char, 31> caller_name;
+    std::array<char, 480> cause;
+  };
+
+  std::atomic<std::size_t> added_count;
+  /// A ring, with room for every controller and twin of the largest station.
+  std::array<Entry, 1024> entries;
+};
+
+std::optional<SharedMemory> memory;
+
+template <std::size_t kSize>
+void copy_text(std::string_view text, std::array<char, kSize>& destination) {
+  destination[text.copy(destination.data(), kSize - 1)] = '\0';
+}
+
+}  // namespace
+
+void create_plugin_failure_log() {
+  if (!memory) memory.emplace(sizeof(FailureLog));
+}
+
+void add_plugin_failure(std::string_view caller_name, std::string_view cause) {
+  FailureLog& log = *memory->get_pointer<FailureLog>();
+  FailureLog::Entry& entry = log.entries[log.added_count++ % log.entries.size()];
+  copy_text(caller_name, entry.caller_name);
+  copy_text(cause, entry.cause);
+  entry.is_unread = true;
+}
+
+std::string take_plugin_failure(std::string_view caller_name) {
+  if (!memory) return {};
+  for (FailureLog::Entry& entry : memory->get_pointer<FailureLog>()->entries) {
+    if (entry.is_unread && entry.caller_name.data() == caller_name && entry.is_unread.exchange(false))
+      return entry.cause.data();
+  }
+  return {};
+}
+
+}  // namespace peerex

@@ -1,0 +1,172 @@
+#include "plugin/guarded_call.h"
+
+#include <fmt/format.h>
+#include <pthread.h>
+#include <unistd.h>
+
+#include <cmath>
+#include <condition_variable>
+#include <csignal>
+#include <cstring>
+#include <fstream>
+#include <functional>
+#include <mutex>
+#include <thread>
+#include <utility>
+#include <vector>
+
+#include "core/cpus.h"
+#include "plugin/failure_log.h"
+
+namespace peerex {
+namespace {
+
+/// A call has hung once it has computed or slept for this long. Time spent waiting for a core, or stopped by a signal
+/// or a debugger, does not count, so an overloaded machine changes no result.
+constexpr TimeNs kMaxCpuTimeNs = 200 * kMillisecond;
+constexpr int kMaxSleepingPollCount = 10;
+constexpr std::chrono::milliseconds kPollInterval{100};
+
+constexpr std::array kCrashSignals{SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT, SIGTRAP};
+
+/// Async-signal-safe.
+template <typename... Arguments>
+[[noreturn]] void fail_process(const PluginLibrary& library, std::string_view caller_name,
+                               fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  fmt::basic_memory_buffer<char, 2 * PATH_MAX> text;
+  fmt::format_to(std::back_inserter(text), "peerex: {}: ", caller_name);
+  const std::size_t cause_index = text.size();
+  fmt::format_to(std::back_inserter(text), "plug-in {} ", library.path);
+  fmt::format_to(std::back_inserter(text), format, std::forward<Arguments>(arguments)...);
+  add_plugin_failure(caller_name, std::string_view(text.data(), text.size()).substr(cause_index));
+  text.push_back('\n');
+  std::ignore = write(STDERR_FILENO, text.data(), text.size());
+  _exit(kPluginFailureStatus);
+}
+
+/// Watches the calls of the thread that constructs it.
+class Watchdog {
+ public:
+  Watchdog() {
+    // The handler needs a stack of its own after an overflow.
+    const stack_t stack{.ss_sp = signal_stack_.data(), .ss_size = signal_stack_.size()};
+    sigaltstack(&stack, nullptr);
+    pthread_getcpuclockid(pthread_self(), &cpu_clock_);
+    thread_ = std::jthread(std::bind_front(&Watchdog::poll_calls, this));
+    // Under SCHED_FIFO, a caller of equal priority would never yield the core.
+    sched_param parameters{};
+    if (sched_getparam(0, &parameters) == 0 && parameters.sched_priority > 0)
+      pthread_setschedprio(thread_.native_handle(), parameters.sched_priority + 1);
+  }
+
+  ~Watchdog() {
+    const stack_t stack{.ss_flags = SS_DISABLE};
+    sigaltstack(&stack, nullptr);
+  }
+
+  void begin_call(const PluginLibrary& library, std::string_view caller_name) {
+    library_ = &library;
+    caller_name_ = caller_name;
+    advance_sequence();
+  }
+  void end_call() { advance_sequence(); }
+
+  /// Returns only if no call is in progress.
+  void fail_call(std::string_view cause, std::string_view detail = {}) const {
+    if (sequence_ % 2 != 0) fail_process(*library_, caller_name_, "{}{}", cause, detail);
+  }
+
+ private:
+  void advance_sequence() { sequence_.store(sequence_.load(std::memory_order_relaxed) + 1, std::memory_order_release); }
+
+  [[nodiscard]] bool is_caller_sleeping() const {
+    std::string status;
+    std::getline(std::ifstream(fmt::format("/proc/self/task/{}/stat", thread_id_)), status);
+    return status.find(") S ") != std::string::npos;
+  }
+
+  void poll_calls(const std::stop_token& stop_token) const {
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any stop_condition;
+    std::uint64_t previous_sequence = 0;
+    TimeNs first_cpu_time_ns = 0;
+    int sleeping_count = 0;
+    while (!stop_condition.wait_for(lock, stop_token, kPollInterval, [&] { return stop_token.stop_requested(); })) {
+      const std::uint64_t sequence = sequence_;
+      if (sequence % 2 == 0) continue;
+      const TimeNs cpu_time_ns = read_cpu_clock_ns(cpu_clock_);
+      if (std::exchange(previous_sequence, sequence) != sequence) {
+        first_cpu_time_ns = cpu_time_ns;
+        sleeping_count = 0;
+      } else if (cpu_time_ns - first_cpu_time_ns > kMaxCpuTimeNs) {
+        fail_call("hung: one call computed for more than 0.2 s");
+      } else if (is_caller_sleeping() && ++sleeping_count >= kMaxSleepingPollCount) {
+        fail_call("hung: one call was blocked for more than 1 s");
+      }
+    }
+  }
+
+  /// Odd during a call.
+  std::atomic<std::uint64_t> sequence_ = 0;
+  const PluginLibrary* library_ = nullptr;
+  std::string_view caller_name_;
+  pid_t thread_id_ = gettid();
+  clockid_t cpu_clock_{};
+  std::vector<std::byte> signal_stack_ = std::vector<std::byte>(128 << 10);
+  std::jthread thread_;
+};
+
+/// exit() destroys the calling thread's objects before anything else, so this is where a plug-in's exit() is noticed.
+struct WatchdogDeleter {
+  void operator()(Watchdog* watchdog) const {
+    watchdog->fail_call("called exit()");
+    delete watchdog;
+  }
+};
+
+thread_local std::unique_ptr<Watchdog, WatchdogDeleter> own_watchdog;
+
+void handle_crash_signal(int signal) {
+  if (own_watchdog) own_watchdog->fail_call("crashed with SIG", sigabbrev_np(signal));
+  std::signal(signal, SIG_DFL);
+  raise(signal);
+}
+
+Watchdog& get_watchdog() {
+  if (own_watchdog) return *own_watchdog;
+  own_watchdog.reset(new Watchdog);
+  struct sigaction action {};
+  action.sa_handler = handle_crash_signal;
+  action.sa_flags = SA_ONSTACK;
+  for (const int signal : kCrashSignals) sigaction(signal, &action, nullptr);
+  return *own_watchdog;
+}
+
+/// An exception of a plug-in in C++ ends in std::terminate(), and so counts as a crash.
+void invoke_function(const PluginLibrary& library, PluginCall& call) noexcept {
+  if (call.is_reset) return library.reset(&call.input, call.command, call.state.data());
+  call.command = library.step(&call.input, call.state.data());
+}
+
+}  // namespace
+
+void call_plugin(const PluginLibrary& library, std::string_view caller_name, PluginCall& call) {
+  Watchdog& watchdog = get_watchdog();
+  watchdog.begin_call(library, caller_name);
+  invoke_function(library, call);
+  watchdog.end_call();
+  if (!std::isfinite(call.command)) fail_process(library, caller_name, "returned the command {}", call.command);
+  for (std::size_t index = 0; index < call.state.size(); ++index) {
+    const double value = call.state[index];
+    if (!std::isfinite(value)) fail_process(library, caller_name, "set state[{}] to {}", index, value);
+    if (index >= library.state_count && value != 0) {
+      fail_process(library, caller_name, "wrote state[{}], but peerex_regulator_state_count is {}", index,
+                   library.state_count);
+    }
+  }
+}
+
+void discard_inherited_watchdog() { std::ignore = own_watchdog.release(); }
+
+}  // namespace peerex

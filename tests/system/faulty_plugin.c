@@ -1,0 +1,48 @@
+/* A PI regulator that executes the statement FAULT in its step function while CONDITION holds. */
+#include <math.h>
+#include <peerex/regulator.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/prctl.h>
+#include <unistd.h>
+
+#ifndef VERSION
+#define VERSION PEEREX_REGULATOR_VERSION
+#endif
+#ifndef STATE_COUNT
+#define STATE_COUNT 1
+#endif
+#ifndef ON_LOAD
+#define ON_LOAD
+#endif
+#ifndef CONDITION
+#define CONDITION 0
+#endif
+#ifndef FAULT
+#define FAULT
+#endif
+
+const uint32_t peerex_regulator_version = VERSION;
+const uint32_t peerex_regulator_state_count = STATE_COUNT;
+
+__attribute__((constructor)) static void handle_load(void) { ON_LOAD; }
+
+int is_process(const char* expected_name) {
+  char name[16] = "";
+  prctl(PR_GET_NAME, name);
+  return strcmp(name, expected_name) == 0;
+}
+
+int overflow_stack(int depth) { return depth < 0 ? 0 : 1 + overflow_stack(depth + 1); }
+
+void peerex_regulator_reset(const peerex_regulator_input* input, double command, double* state) { state[0] = command; }
+
+double peerex_regulator_step(const peerex_regulator_input* input, double* state) {
+  if (CONDITION) {
+    FAULT;
+  }
+  const double error_pu = input->error_pu + input->stabiliser_pu;
+  state[0] += 10 * input->cycle_s * error_pu;
+  return 10 * error_pu + state[0];
+}
