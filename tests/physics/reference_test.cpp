@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "config/dyr_import.h"
 #include "control/regulator.h"
 #include "physics/load_flow.h"
 #include "tests/physics/reference_case.h"
@@ -158,6 +159,96 @@ UnitConfig make_genrou_unit(double s10, double s12) {
   return unit;
 }
 
+/// Returns the unit of a case's records, without what PSS/E lacks. It has a default machine unless they start with one.
+UnitConfig import_unit(std::string records) {
+  if (!records.starts_with("1 'GEN")) records += "\n1 'GENROU' 1  8 .03 .4 .05 6.175 .05 1.8 1.7 .3 .55 .25 .2 .1 .8 /";
+  const std::array<std::string, 2> overrides{"regulator.limiters_enabled=false", "generator.active_power_pu=1"};
+  UnitConfig unit = parse_scenario(import_dyr(records, "case.dyr").plant_text, overrides).plant.units.front();
+  unit.generator.transformer_x_pu = 0;
+  return unit;
+}
+
+/// The product's regulator, started in equilibrium with a machine as PSS/E starts it.
+class SteadyRegulator {
+ public:
+  SteadyRegulator(UnitConfig unit, const Generator& generator, double step_s) {
+    const Measurement measurement = generator.get_output(0).get_measurement(true);
+    unit.regulator.lead_lag.bias_pu = measurement.field_voltage_pu;
+    setpoint.value_pu = measurement.voltage_pu;
+    state_ = regulator_.emplace(unit, step_s).make_initial_state(measurement, setpoint);
+  }
+
+  FieldSupply operator()(const Measurement& measurement) {
+    return {regulator_->step(measurement, setpoint, state_).command};
+  }
+
+  Setpoint setpoint;
+
+ private:
+  std::optional<Regulator> regulator_;
+  RegulatorState state_{};
+};
+
+constexpr const char* kSexsRecord = "1 'SEXS' 1  .4 5 20 1 -50 50 /\n";
+
+Comparison compare_regulated_line_trip(const UnitConfig& unit, std::string_view name) {
+  ThreeBusCase network(unit);
+  return network.compare_line_trip(name, SteadyRegulator(unit, network.generator, to_seconds(kMillisecond)));
+}
+
+void expect_regulator_match(const Comparison& errors) {
+  EXPECT_LE(errors.at("vt").maximum, 5e-4);
+  EXPECT_LE(errors.at("efd").get_rms(), 1e-2);
+}
+
+TEST(PsseReference, SexsLineTripMatchesWithinTolerance) {
+  expect_regulator_match(compare_regulated_line_trip(import_unit(kSexsRecord), "sexs_line_trip"));
+  expect_regulator_match(
+      compare_regulated_line_trip(import_unit("1 'SEXS' 1  .4 5 20 0 -50 50 /"), "sexs_without_lag"));
+}
+
+TEST(PsseReference, ScrxWithAnIndependentSupplyMatchesSexs) {
+  expect_regulator_match(
+      compare_regulated_line_trip(import_unit("1 'SCRX' 1  .4 5 20 1 -50 50 1 0 /"), "sexs_line_trip"));
+}
+
+TEST(PsseReference, IeeestLineTripMatchesWithinTolerance) {
+  for (const auto& [name, values] :
+       {std::pair("ieeest_line_trip", "0 0 0 0 0 0  0 0 0 .02 1.65 1.65 100"),
+        std::pair("ieeest_with_filter", "1.013 .013 0 0 1.013 .113  0 .02 0 0 1.65 1.65 3")}) {
+    const UnitConfig unit = import_unit(fmt::format("{}1 'IEEEST' 1  1 0 {} .1 -.1 0 0 /", kSexsRecord, values));
+    expect_regulator_match(compare_regulated_line_trip(unit, name));
+  }
+}
+
+TEST(PsseReference, Esst1aLineTripMatchesWithinTolerance) {
+  UnitConfig unit = import_unit(
+      "1 'GENSAL' 1  8 999 999 3.5 4 2.1 2.1 .4 .4 .1 0 0 /\n"
+      "1 'HYGOV' 1  .04 .5 1 .05 .2 .1 1 0 1 1 0 0 /\n"
+      "1 'ESST1A' 1  1 1 .01 5 -5 14.142135624 20 14.142135624 20 200 .1 6.3 2.1 6 0 .5 .01 .01 .01 2.8 /");
+  unit.generator.active_power_pu = 0.6;
+  // The network's equivalent at the terminals, on 500 MVA. The transformers have the ratios 1.04 and 0.99.
+  const auto get_grid = [](int line_count) {
+    const Phasor source_pu = 1.08 + Phasor(0, 0.05) * Phasor(2.4, -0.83848) / 1.08;
+    const Phasor feeder_pu(0, 0.05 + 0.277 / line_count);
+    const Phasor load_pu =
+        (1.0 / (Phasor(3, -1.5) / (1.02393 * 1.02393) + Phasor(0, 1.2)) + Phasor(0, 0.02)) * 0.99 * 0.99;
+    const Phasor ratio = load_pu / (load_pu + feeder_pu);
+    return GridEquivalent{source_pu * ratio / 1.04, 1.0 / (feeder_pu * ratio / (1.04 * 1.04) + Phasor(0, 0.08))};
+  };
+  Generator generator(unit, 60, std::polar(1.01, -14.7847 * kRadiansPerDegree), {0.6, 0.383404});
+  SteadyRegulator regulate(unit, generator, kStepS);
+  const ReferenceColumns columns = read_psse_columns("esst1a_line_trip");
+  Comparison errors;
+  for (TimeNs time_ns = 0; time_ns < 20 * kSecond; time_ns += kStepNs) {
+    errors.add_row(generator, columns, "", time_ns);
+    generator.set_supply(regulate(generator.get_output(1).get_measurement(true)), 0);
+    const GridEquivalent grid = get_grid(time_ns < kSecond ? 2 : 1);
+    advance_generators({&generator, 1}, grid, grid, kStepS);
+  }
+  expect_regulator_match(errors);
+}
+
 TEST(PsseReference, GensalLineTripMatchesWithinTolerance) {
   UnitConfig unit = parse_scenario("plant.unit_count = 1").plant.units[0];
   unit.generator = {.tdo_p = 5,
@@ -197,72 +288,34 @@ TEST(PsseReference, HygovLineTripMatchesWithinTolerance) {
                    .at = 1.5,
                    .dturb = 0,
                    .qnl = 0.08};
-  ThreeBusCase network(unit);
-  // The case's exciter is a SEXS that stays within its limits.
-  const FirstOrderFilter lead_lag(2, 5, 1e-3), lag(0, 1, 1e-3);
-  double lag_state = network.generator.get_output(0).field_voltage_pu;
-  double lead_lag_state = lag_state;
-  const double reference_pu = 1.02 + lag_state / 20;
-  const Comparison errors = network.compare_line_trip("hygov_line_trip", [&](const Measurement& measurement) {
-    const double demand_pu = lead_lag.step(20 * (reference_pu - measurement.voltage_pu), lead_lag_state);
-    return FieldSupply{.series_voltage_pu = lag.step(demand_pu, lag_state)};
-  });
+  unit.regulator = import_unit(kSexsRecord).regulator;
+  const Comparison errors = compare_regulated_line_trip(unit, "hygov_line_trip");
   EXPECT_LE(errors.at("vt").maximum, 5e-4);
   EXPECT_LE(errors.at("delta_deg").maximum, kAngleToleranceDeg);
 }
 
-TEST(PsseReference, Pss2bReferenceStepMatchesWithinTolerance) {
-  const ReferenceColumns columns = read_psse_columns("pss2b_vref_step");
-  UnitConfig unit = parse_scenario("plant.unit_count = 1").plant.units[0];
-  unit.generator = {.tdo_p = 7,
-                    .tdo_pp = 999,
-                    .tqo_pp = 0.4,
-                    .h = 4,
-                    .xd = 2.2,
-                    .xq = 2.2,
-                    .xd_p = 0.3,
-                    .xd_pp = 0.3,
-                    .xl = 0.2,
-                    .active_power_pu = 0.9,
-                    .turbine = TurbineModel::kConstantPower};
-  unit.regulator.stabiliser = {.tw1 = 1.5,
-                               .tw2 = 1.5,
-                               .tw3 = 1.5,
-                               .t7 = 1.5,
-                               .ks2 = 0.1875,
-                               .t8 = 0.5,
-                               .t9 = 0.1,
-                               .ks1 = 2,
-                               .t1 = 0.59451,
-                               .t2 = 0.0447,
-                               .t3 = 0.59451,
-                               .t4 = 0.0447,
-                               .vsi1_max = 0.00035,
-                               .vsi1_min = -0.00055,
-                               .vsi2_max = 0.915,
-                               .vsi2_min = 0.895,
-                               .vst_max = 0.1,
-                               .vst_min = -0.1};
-  Generator generator(unit, 60, std::polar(1.0, 25.085 * kRadiansPerDegree), {0.9, 0.29993});
-  const GridEquivalent grid{0.95512, 1.0 / Phasor(0, 0.45)};
-  const Stabiliser stabiliser(unit.regulator.stabiliser, unit.generator, kStepS);
-  std::array<double, Stabiliser::kStateSize> state{};
-  stabiliser.reset_state(generator.get_output(0).get_measurement(true), state);
-  // The case's SEXS exciter is not a model of the product.
-  const FirstOrderFilter exciter(0, 0.4, kStepS);
-  double exciter_state = generator.get_output(0).field_voltage_pu;
-
-  Comparison errors;
-  for (TimeNs time_ns = 0; time_ns < 20 * kSecond; time_ns += kStepNs) {
-    errors.add_row(generator, columns, "", time_ns);
-    const Measurement measurement = generator.get_output(1).get_measurement(true);
-    const double error_pu =
-        (time_ns < kSecond ? 1.02153 : 1.04691) - measurement.voltage_pu + stabiliser.step(measurement, state);
-    generator.set_supply({.series_voltage_pu = exciter.step(120 * error_pu, exciter_state)}, 0);
-    advance_generators({&generator, 1}, grid, grid, kStepS);
+TEST(PsseReference, Pss2ReferenceStepsMatchWithinTolerance) {
+  for (const auto& [model, extra_values] :
+       {std::pair("pss2a", ""), std::pair("pss2b", "0 0 .00035 -.00055 .915 .895")}) {
+    UnitConfig unit = import_unit(
+        fmt::format("1 'GENSAL' 1  7 999 .4 4 0 2.2 2.2 .3 .3 .2 0 0 /\n1 'SEXS' 1  1 1 120 .4 -10 10 /\n"
+                    "1 '{}' 1  1 0 3 0 5 1  1.5 1.5 0 1.5 0 1.5 .1875 1 .5 .1 2 .59451 .0447 .59451 .0447 {} .1 -.1 /",
+                    model, extra_values));
+    unit.generator.active_power_pu = 0.9;
+    Generator generator(unit, 60, std::polar(1.0, 25.085 * kRadiansPerDegree), {0.9, 0.29993});
+    const GridEquivalent grid{0.95512, 1.0 / Phasor(0, 0.45)};
+    SteadyRegulator regulate(unit, generator, kStepS);
+    const ReferenceColumns columns = read_psse_columns(fmt::format("{}_vref_step", model));
+    Comparison errors;
+    for (TimeNs time_ns = 0; time_ns < 20 * kSecond; time_ns += kStepNs) {
+      errors.add_row(generator, columns, "", time_ns);
+      if (time_ns == kSecond) regulate.setpoint.value_pu += 1.04691 - 1.02153;
+      generator.set_supply(regulate(generator.get_output(1).get_measurement(true)), 0);
+      advance_generators({&generator, 1}, grid, grid, kStepS);
+    }
+    EXPECT_LE(errors.at("vt").maximum, 5e-4);
+    EXPECT_LE(errors.at("p").maximum, 2e-3);
   }
-  EXPECT_LE(errors.at("vt").maximum, 5e-4);
-  EXPECT_LE(errors.at("p").maximum, 2e-3);
 }
 
 }  // namespace
