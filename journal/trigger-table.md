@@ -24,3 +24,13 @@ the sensor offered it again after a restart. The archive, which had the record a
 order to ask the sensor first. The sensor freed the record before its turn came, and the other archive's entry never changed, so it was never
 sent again. The first guess, repairs starved by a storm of triggers, was wrong. The entry is now kept, and a flag gives the sensor its turn.
 The only other code that drops such an entry schedules a new reading of the whole catalog.
+
+## An archive that never caught up
+
+The next campaign had healthy sensors of 40 slipping units report records `not_archived`. After a restart an archive ignores triggers until
+it has read the other's catalog to an empty page. It read one page of 22 entries in each round trip, about 4 entries a cycle, and the storm
+changed 5. The same would have kept both archives deaf for a minute after a restart with full catalogs. The first guess, replies lost in a full
+queue, was wrong: a trace showed that the archives handled no announcement at all.
+
+A query now gets up to 16 pages, a page that is not full ends the catch-up, and an archive confirms triggers meanwhile. In that run the
+complete records rose from 2,318 to 3,981.

@@ -59,16 +59,16 @@ class ArchiveNode final : public Node {
  private:
   void receive_messages() {
     const Participant& participant = core_.get_participant();
-    // Before it has caught up, an archive would take the records that the retention rule has deleted for lost.
-    if (exchange_.has_caught_up()) {
-      Reader<TriggerList>(participant).for_each([this](const TriggerList& list, const MessageInfo& info) {
+    Reader<TriggerList>(participant).for_each([this](const TriggerList& list, const MessageInfo& info) {
+      // Before it has caught up, an archive would take the records that the retention rule has deleted for lost.
+      if (exchange_.has_caught_up()) {
         const bool is_proposer = may_propose(layout_, info, core_.get_participant().get_cycle(), holdoff_cycles_);
         for_each_trigger(list, info.tail, [&](Cycle cycle, TriggerState state) {
           if (is_proposer || state != TriggerState::kOverdue) receive_trigger(info.source, cycle, state);
         });
-        confirm_collection(list, info);
-      });
-    }
+      }
+      confirm_collection(list, info);
+    });
     Reader<RecordChunk>(participant).for_each([this](const RecordChunk& chunk, const MessageInfo& info) {
       if (!is_valid(chunk.key, layout_) || get_sensor_node(layout_, chunk.key) != info.source) return;
       if (chunk.kind == ChunkKind::kOffer) receive_offer(chunk, info.source);

@@ -7,6 +7,12 @@ constexpr std::int64_t kPollIntervalSteps = 100;
 constexpr std::int64_t kRetryIntervalSteps = 20;
 constexpr std::int64_t kPeerTimeoutSteps = 300;
 constexpr std::int64_t kRescanDelaySteps = 5000;
+/// One page for each round trip would be slower than a storm of triggers in 40 units changes the catalog.
+constexpr int kMaxPagesPerQuery = 16;
+
+std::size_t get_page_entry_count(const NetworkConfig& network) {
+  return (network.max_payload_bytes - sizeof(FrameHeader) - sizeof(RepairMessage<CatalogPage>)) / sizeof(CatalogEntry);
+}
 
 }  // namespace
 
@@ -31,18 +37,20 @@ std::vector<CatalogEntry> CatalogExchange::step() {
 void CatalogExchange::schedule_rescan() { rescan_step_ = std::min(rescan_step_, step_count_ + kRescanDelaySteps); }
 
 void CatalogExchange::answer_query(const CatalogQuery& query) {
-  const std::size_t page_size =
-      (plant_.network.max_payload_bytes - sizeof(FrameHeader) - sizeof(RepairMessage<CatalogPage>)) /
-      sizeof(CatalogEntry);
+  const std::size_t page_size = get_page_entry_count(plant_.network);
   CatalogPage page{query.after_revision, query.after_revision};
-  std::vector<CatalogEntry> entries;
-  while (entries.size() < page_size) {
-    const CatalogRecord* record = catalog_.find_next_revision(page.last_revision);
-    if (record == nullptr) break;
-    entries.push_back(record->entry);
-    page.last_revision = record->revision;
+  for (int page_count = 0; page_count < kMaxPagesPerQuery; ++page_count) {
+    page.after_revision = page.last_revision;
+    std::vector<CatalogEntry> entries;
+    while (entries.size() < page_size) {
+      const CatalogRecord* record = catalog_.find_next_revision(page.last_revision);
+      if (record == nullptr) break;
+      entries.push_back(record->entry);
+      page.last_revision = record->revision;
+    }
+    if (!write_repair_message(participant_, page, std::as_bytes(std::span(entries))) || entries.size() < page_size)
+      return;
   }
-  write_repair_message(participant_, page, std::as_bytes(std::span(entries)));
 }
 
 void CatalogExchange::receive_page(const CatalogPage& page, const MessageInfo& info,
@@ -54,8 +62,10 @@ void CatalogExchange::receive_page(const CatalogPage& page, const MessageInfo& i
     if (const auto entry = decode_entry(info.tail.subspan(offset), plant_.layout)) entries.push_back(*entry);
   }
   peer_revision_ = page.last_revision;
-  has_caught_up_ |= info.tail.empty();
-  if (info.tail.empty() && step_count_ >= rescan_step_) {
+  // A busy peer may never have an empty page.
+  const bool is_last_page = info.tail.size() < get_page_entry_count(plant_.network) * sizeof(CatalogEntry);
+  has_caught_up_ |= is_last_page;
+  if (is_last_page && step_count_ >= rescan_step_) {
     rescan_step_ = kNever;
     peer_revision_ = 0;
   }

@@ -44,7 +44,7 @@ TEST(FaultSweep, FailingEachStorageRequestOfAnArchiveInTurnLosesNothing) {
     for (int failing_number = 0; failing_number < request_count && !HasFailure(); ++failing_number) {
       SCOPED_TRACE(testing::Message() << "archive " << archive_index << ", request " << failing_number);
       RecordStation station;
-      MemoryDisk& disk = station.get_archive(archive_index).disk;
+      FakeDisk& disk = station.get_archive(archive_index).disk;
       disk.failing_request_number = failing_number;
       run_dump_and_repair(station);
       request_count = disk.request_count;

@@ -9,7 +9,7 @@
 #include "nodes/sensor/record_timing.h"
 #include "nodes/sensor/sample_ring.h"
 #include "nodes/sensor/spool_format.h"
-#include "tests/nodes/records/memory_disk.h"
+#include "tests/nodes/records/fake_disk.h"
 
 namespace peerex {
 namespace {
@@ -176,7 +176,7 @@ RC_GTEST_PROP(ReceiveWindow, OrdersChunksThatArriveShuffledAndRepeated, ()) {
   const Samples samples = make_samples(0, *rc::gen::inRange(1, 1000));
   RecordChunk chunk{.extent = {0, 0, static_cast<std::uint32_t>(samples.size()), 12'800}};
   Random random(*rc::gen::arbitrary<std::uint64_t>());
-  MemoryDisk disk;
+  FakeDisk disk;
   RowBufferPool pool(disk, std::size_t{ReceiveWindow::kSegmentChunkCount} * kChunkSampleCount);
   RowSummary expected_summary;
   ReceiveWindow window(pool, kChunkSampleCount);

@@ -8,7 +8,7 @@
 #include "nodes/archive/catalog_entry.h"
 #include "nodes/interface/node.h"
 #include "pubsub/wire.h"
-#include "tests/nodes/records/memory_disk.h"
+#include "tests/nodes/records/fake_disk.h"
 
 namespace peerex {
 
@@ -32,7 +32,7 @@ class RecordStation {
     NodeRole role = NodeRole::kSensor;
     /// Null while the node is down.
     std::unique_ptr<Node> program;
-    MemoryDisk disk;
+    FakeDisk disk;
     bool is_paused = false;
     bool can_send = true;
     bool can_receive = true;

@@ -146,7 +146,7 @@ TEST_F(TransferTest, StalledArchivesLoseNothing) {
 
 TEST_F(TransferTest, EachWipedArchiveIsRepairedFromTheOther) {
   finish_dump();
-  MemoryDisk::Files expected_files = archive1_.disk.files;
+  FakeDisk::Files expected_files = archive1_.disk.files;
   for (TestNode* archive : {&archive1_, &archive2_}) {
     station_.restart_with_empty_disk(*archive);
     finish_dump();
@@ -158,7 +158,7 @@ TEST_F(TransferTest, EachWipedArchiveIsRepairedFromTheOther) {
 
 TEST_F(TransferTest, AnOfferThatIsNotHonouredHidesNoCopyOfTheOtherArchive) {
   ASSERT_TRUE(station_.run_until_all(RecordStage::kComplete));
-  const MemoryDisk::Files spooled_files = sensor_.disk.files;
+  const FakeDisk::Files spooled_files = sensor_.disk.files;
   finish_dump();
   // The wiped archive syncs the record as lost before it learns of the other's copy, and then gets none of its data.
   bool is_catalog_delivered = false;
@@ -285,6 +285,42 @@ TEST_F(TransferTest, APlantRestartKeepsArchivedAndSpooledRecords) {
   }
   EXPECT_EQ(station_.get_outcome(1, 0, interrupted_cycle).reason, RecordLossReason::kSourceRestarted);
   EXPECT_GE(station_.get_outcome(1, 0, interrupted_cycle).sample_count, 1280) << "the pre-trigger was spooled";
+}
+
+/// Returns a station whose archives have catalogs of about 100 pages, and have just restarted.
+std::unique_ptr<RecordStation> restart_with_large_catalogs() {
+  auto station = std::make_unique<RecordStation>(std::vector<std::string>{
+      "recorder.pre_trigger_ms=0", "recorder.post_trigger_ms=10", "network.max_payload_bytes=512"});
+  for (int count = 0; count < 240; ++count) {
+    station->run_cycles(40);
+    station->close_trigger_contact();
+  }
+  EXPECT_TRUE(station->run_until_all(RecordStage::kComplete));
+  for (const int archive : {0, 1}) {
+    RecordStation::crash_node(station->get_archive(archive));
+    station->boot_node(station->get_archive(archive));
+  }
+  return station;
+}
+
+TEST(Transfer, ALargeCatalogDelaysNoRecordAfterARestart) {
+  const auto station = restart_with_large_catalogs();
+  const Cycle trigger_cycle = station->close_trigger_contact();
+  station->run_cycles(150);
+  EXPECT_EQ(station->get_outcome(0, 0, trigger_cycle).stage, RecordStage::kComplete);
+}
+
+TEST(Transfer, AnArchiveThatStillReadsTheOthersCatalogKeepsTriggersFromExpiring) {
+  const auto station = restart_with_large_catalogs();
+  station->route_frame = [&](const RecordStation::Frame& frame, const TestNode& receiver) {
+    const bool is_between_archives =
+        receiver.role == NodeRole::kArchive && station->nodes.at(frame.get_header().source).role == NodeRole::kArchive;
+    return std::vector<Cycle>{is_between_archives ? 120 : 1};
+  };
+  const Cycle trigger_cycle = station->close_trigger_contact();
+  station->run_cycles(1600);
+  ASSERT_EQ(station->get_outcome(0, 0, trigger_cycle).stage, RecordStage::kTriggered);
+  EXPECT_EQ(station->not_archived_report_count, 0);
 }
 
 TEST(Transfer, CreditsEnforceTheDumpRate) {

@@ -10,7 +10,7 @@ namespace peerex {
 
 /// A disk in memory whose requests take effect when they complete. A power loss or a failed sync corrupts the data
 /// that was written but not synced.
-class MemoryDisk final : public StorageQueue, public BootDisk {
+class FakeDisk final : public StorageQueue, public BootDisk {
  public:
   using Files = std::map<std::string, std::vector<std::byte>, std::less<>>;
 
