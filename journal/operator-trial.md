@@ -42,7 +42,18 @@ the 11 ms of 0 V before the detection. Running the cases again showed that. Only
 | The other gateway also receives the polls | Written first, and dropped: a frame does not name its unit, and 40 flows would share one window of sequence numbers |
 | **A notice on the alarm topic when a write begins** | Chosen. One frame for up to 8 writes, sent a round trip before the acknowledgement can be |
 
-A gateway that hears neither the unit nor the other gateway still cannot know, and a lost notice is not repeated.
+At first a gateway that heard neither the unit nor the other gateway took 175 cycles, and a lost notice went unnoticed. Silence
+means "no write" only if silence itself is checked, so some periodic frame is necessary.
+
+| Option | Why not, or why |
+|---|---|
+| Acknowledge only once the other gateway has the notice | A dead gateway would stop or delay every setpoint |
+| Stagger the statuses of a unit's 12 controllers and bridges | One every 4.2 cycles, so one dead bridge makes the unit flicker |
+| All units are stale while the other gateway is silent | Losing one gateway would blind the other |
+| **Numbered notices at least every 4 cycles, and polls while one is missing** | Chosen. 0.5 frames per cycle for the plant. With a gateway down, the other sends 20 polls and gets 80 answers per cycle for 40 units |
+
+The lag is at most 4 cycles for four background polls, 13 phases and three lengths of the cut
+(`Status.GatewayThatLosesAUnitAndTheOtherGatewaysNoticesSaysStale`). A notice that the network delays, and does not lose, is late by as much.
 
 ## Every other item
 
@@ -78,6 +89,4 @@ A gateway that hears neither the unit nor the other gateway still cannot know, a
 
 ## Left as it is
 
-- The Network page counts the frames of an isolated node as "lost on both LANs", although the promise does not owe them.
 - With both trunks cut, `status` gives only the first as the cause of the dead nodes.
-- The cascade report has no line for lost records or faults beyond the premise; each station's report has.

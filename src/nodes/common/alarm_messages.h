@@ -27,7 +27,7 @@ enum class AlarmMessageKind : std::uint8_t {
   kActiveAlarmReply,    ///< Only the events that raised the node's active alarms.
   kLogRequest,          ///< From a gateway to the other.
   kLogReply,            ///< Followed by AlarmLogEntries instead of AlarmEvents.
-  kWriteNotices,        ///< From a gateway to the other. Followed by WriteNotices; the indices are 0.
+  kWriteNotices,        ///< From a gateway to the other. Followed by WriteNotices; end_index counts these frames.
 };
 
 /// A request asks for the items from first_index on. Any other message is followed by the sender's items in

@@ -51,6 +51,7 @@ void GatewayNode::read_replies() {
   const Layout& layout = plant_->layout;
   Reader<SetpointReply>(core_.get_participant()).for_each([&](const SetpointReply& reply, const MessageInfo& info) {
     if (reply.gateway_incarnation != incarnation_ || layout.get_role(info.source) != NodeRole::kController) return;
+    monitor_.add_reply(layout.get_unit(info.source), info.cycle, reply);
     queues_[layout.get_unit(info.source)].add_reply(layout.get_role_index(info.source), info.cycle, reply,
                                                     decode_items<SetpointReply>(info.tail));
   });
@@ -58,9 +59,10 @@ void GatewayNode::read_replies() {
 
 void GatewayNode::send_polls() {
   for (std::size_t unit = 0; unit < queues_.size(); ++unit) {
-    if (queues_[unit].is_empty()) continue;
+    const bool is_poll_due = monitor_.get_version_tracker().is_poll_due(unit);
+    if (queues_[unit].is_empty() && !is_poll_due) continue;
     const auto [header, items] = queues_[unit].advance_requests(now_, core_.get_participant().get_cycle(), results_);
-    if (queues_[unit].is_empty()) continue;
+    if (queues_[unit].is_empty() && !is_poll_due) continue;
     Writer<SetpointPoll>(core_.get_participant())
         .write_with_tail(header, encode_items(items), {.unit = static_cast<UnitId>(unit)});
     monitor_.get_version_tracker().add_poll(unit, header);

@@ -29,11 +29,11 @@ void PlantMonitor::step(std::int64_t now, std::span<const StorageCompletion> com
   if (now - std::exchange(now_, now) > kMaxUnnoticedCycles || now - last_arrival_time_ > max_silence_cycles_) {
     if (std::exchange(interruption_time_, now) != now - 1) ++view_revision_;
   }
+  if (versions_.step(now)) ++view_revision_;
   statuses_.update_cache();
   Reader<StatusMessage>(core_.get_participant()).for_each([this](const StatusMessage&, const MessageInfo& info) {
     receive_status(info);
   });
-  if (versions_.receive_notices(now)) ++view_revision_;
   alarms_.step(completions);
   if (core_.get_participant().get_step() % kLinkCheckPeriodCycles == 0) check_links();
 }

@@ -15,6 +15,10 @@ class PlantMonitor {
   /// Call it once in each step. `now` counts the cycles since boot, those of pauses included.
   void step(std::int64_t now, std::span<const StorageCompletion> completions);
 
+  /// `cycle` is that of the reply's frame.
+  void add_reply(UnitId unit, Cycle cycle, const SetpointReply& reply) {
+    if (versions_.add_reply(unit, cycle, reply)) ++view_revision_;
+  }
   [[nodiscard]] VersionTracker& get_version_tracker() { return versions_; }
 
   /// Builds the view as of the latest step. Call it between steps.

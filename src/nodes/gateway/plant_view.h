@@ -18,7 +18,7 @@ struct NodeView {
   /// Cycles since the gateway received the node's latest status; nullopt if it never has.
   std::optional<std::int64_t> age_cycles;
   std::int64_t uptime_cycles = 0;
-  /// The gateway has been paused or cut off since, or the other gateway has written a setpoint that no status shows.
+  /// The gateway has been paused or cut off since, or a setpoint that no status shows may have been acknowledged.
   bool may_be_superseded = false;
   /// The events that raised this node's active alarms.
   std::vector<AlarmEvent> alarms;

@@ -5,6 +5,10 @@ namespace {
 
 /// Less than the 5 cycles within which a gateway must show an acknowledged setpoint.
 constexpr int kMaxLagCycles = 4;
+/// Less than the shortest grace period, so that a frame can be one cycle late.
+constexpr int kNoticePeriodCycles = 4;
+/// A confirmation lasts long enough for one poll to be lost.
+constexpr int kPollPeriodCycles = 2;
 
 }  // namespace
 
@@ -12,14 +16,82 @@ VersionTracker::VersionTracker(const BootContext& context, Participant& particip
     : participant_(participant),
       peer_(get_peer_gateway(context.plant.layout, context.node)),
       has_peer_(peer_ != context.node),
+      round_trip_cycles_(get_round_trip_cycles(context.plant.timing)),
       // A notice takes half a round trip, and the acknowledgement of its write at least a whole one.
-      grace_cycles_(get_round_trip_cycles(context.plant.timing) / 2 + kMaxLagCycles),
+      grace_cycles_(round_trip_cycles_ / 2 + kMaxLagCycles),
       units_(context.plant.layout.unit_count) {}
 
+bool VersionTracker::step(std::int64_t now) {
+  const std::int64_t previous_time = std::exchange(now_, now);
+  const bool has_missed_notices = has_peer_ && !receive_notices();
+  if (has_missed_notices) missed_write_end_time_ = now + kSetpointLifespanCycles + round_trip_cycles_;
+  bool has_changed = find_overdue_writes();
+  is_poll_step_ = now % kPollPeriodCycles == 0;
+  if (!has_missed_notices && !std::exchange(is_confirming_, false)) return has_changed;
+
+  for (UnitVersions& versions : units_) {
+    const bool was_unconfirmed = versions.needs_confirmation && previous_time > versions.confirmation_end_time;
+    versions.needs_confirmation |= has_missed_notices;
+    is_confirming_ |= versions.needs_confirmation;
+    has_changed |= is_unconfirmed(versions) != was_unconfirmed;
+  }
+  return has_changed;
+}
+
+bool VersionTracker::receive_notices() {
+  // The frames of one step can be out of order.
+  std::uint64_t expected_frame_count = peer_frame_count_;
+  bool is_complete = now_ - last_arrival_time_ <= grace_cycles_;
+  Reader<AlarmMessage>(participant_).for_each([&](const AlarmMessage& message, const MessageInfo& info) {
+    if (message.kind != AlarmMessageKind::kWriteNotices) return;
+    if (std::exchange(peer_incarnation_, info.incarnation) != info.incarnation) {
+      peer_frame_count_ = 0;
+      is_complete = false;
+    }
+    ++expected_frame_count;
+    peer_frame_count_ = std::max(peer_frame_count_, message.end_index);
+    last_arrival_time_ = now_;
+    for (const WriteNotice& notice : decode_alarm_items<WriteNotice>(info.tail)) {
+      if (notice.unit < units_.size()) recent_writes_.emplace_back(now_ + grace_cycles_, notice);
+    }
+  });
+  return is_complete && peer_frame_count_ == expected_frame_count && peer_frame_count_ > 0;
+}
+
+bool VersionTracker::find_overdue_writes() {
+  bool has_overdue_write = false;
+  for (const auto& [due_time, write] : recent_writes_) {
+    if (due_time > now_) continue;
+    UnitVersions& versions = units_[write.unit];
+    if (write.version >= versions.due_write.version) versions.due_write = write;
+    has_overdue_write |= write.version > versions.reported_version;
+  }
+  std::erase_if(recent_writes_, [&](const auto& recent) { return recent.first <= now_; });
+  return has_overdue_write;
+}
+
 bool VersionTracker::add_status(UnitId unit, std::uint64_t version) {
-  if (version <= units_[unit].reported_version) return false;
-  units_[unit].reported_version = version;
-  return true;
+  UnitVersions& versions = units_[unit];
+  const bool was_unconfirmed = is_unconfirmed(versions);
+  versions.needs_confirmation &= now_ <= missed_write_end_time_;
+  const bool is_newer = version > versions.reported_version;
+  if (is_newer) versions.reported_version = version;
+  return is_newer || is_unconfirmed(versions) != was_unconfirmed;
+}
+
+bool VersionTracker::add_reply(UnitId unit, Cycle cycle, const SetpointReply& reply) {
+  if (reply.is_driving == 0) return false;
+  UnitVersions& versions = units_[unit];
+  if (reply.setpoint.version > versions.reported_version) {
+    recent_writes_.emplace_back(now_ + kMaxLagCycles, WriteNotice{reply.setpoint.version, cycle, unit});
+    return false;
+  }
+  // A driving controller has every acknowledged version. So a higher one is acknowledged after this reply would arrive
+  // without a delay.
+  const bool was_unconfirmed = is_unconfirmed(versions);
+  versions.confirmation_end_time =
+      std::max(versions.confirmation_end_time, reply.poll_number + round_trip_cycles_ + 1 + kMaxLagCycles);
+  return is_unconfirmed(versions) != was_unconfirmed;
 }
 
 void VersionTracker::add_poll(UnitId unit, const SetpointPoll& poll) {
@@ -30,36 +102,23 @@ void VersionTracker::add_poll(UnitId unit, const SetpointPoll& poll) {
 }
 
 void VersionTracker::send_notices() {
-  while (!unsent_units_.empty()) {
+  while (!unsent_units_.empty() || (has_peer_ && now_ >= next_send_time_)) {
     AlarmItems<WriteNotice> notices;
     while (notices.size() < std::min(notices.capacity(), unsent_units_.size()))
       notices.push_back(units_[unsent_units_[notices.size()]].own_write);
-    if (!write_alarm_items<WriteNotice>(participant_, {.kind = AlarmMessageKind::kWriteNotices}, notices, peer_))
-      return;
+    const AlarmMessage message{.end_index = sent_frame_count_ + 1, .kind = AlarmMessageKind::kWriteNotices};
+    if (!write_alarm_items<WriteNotice>(participant_, message, notices, peer_)) return;
+    ++sent_frame_count_;
+    next_send_time_ = now_ + kNoticePeriodCycles;
     unsent_units_.erase(unsent_units_.begin(), unsent_units_.begin() + std::ssize(notices));
   }
 }
 
-bool VersionTracker::receive_notices(std::int64_t now) {
-  Reader<AlarmMessage>(participant_).for_each([&](const AlarmMessage& message, const MessageInfo& info) {
-    if (message.kind != AlarmMessageKind::kWriteNotices) return;
-    for (const WriteNotice& notice : decode_alarm_items<WriteNotice>(info.tail)) {
-      if (notice.unit < units_.size()) recent_writes_.emplace_back(now, notice);
-    }
-  });
-  bool has_overdue_write = false;
-  for (; !recent_writes_.empty() && recent_writes_.front().first + grace_cycles_ <= now; recent_writes_.pop_front()) {
-    const WriteNotice& write = recent_writes_.front().second;
-    UnitVersions& versions = units_[write.unit];
-    if (write.version >= versions.due_write.version) versions.due_write = write;
-    has_overdue_write |= write.version > versions.reported_version;
-  }
-  return has_overdue_write;
-}
-
 bool VersionTracker::is_superseded(UnitId unit, const NodeStatus& status) const {
-  const WriteNotice& write = units_[unit].due_write;
-  return write.version > units_[unit].reported_version && status.cycle - kSetpointLifespanCycles <= write.cycle;
+  const UnitVersions& versions = units_[unit];
+  const WriteNotice& write = versions.due_write;
+  return is_unconfirmed(versions) ||
+         (write.version > versions.reported_version && status.cycle - kSetpointLifespanCycles <= write.cycle);
 }
 
 }  // namespace peerex

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <vector>
 
 #include "nodes/common/alarm_messages.h"
 #include "nodes/common/status.h"
@@ -18,21 +18,30 @@ struct WriteNotice {
   std::array<std::uint8_t, 6> padding{};
 };
 
-/// Compares the setpoint versions in the controllers' statuses with those that the other gateway writes. A gateway that
-/// no longer hears a unit thus learns that its statuses are out of date, without any periodic frame.
+/// Decides whether a unit's statuses can lack a setpoint that has been acknowledged for 5 cycles.
+///
+/// The gateways tell each other of their writes in numbered frames, of which one is sent every few cycles even if it is
+/// empty. While a frame is missing or overdue, any unit may have been written to. Its statuses then count only as long
+/// as the controllers' replies to frequent polls confirm them.
 class VersionTracker {
  public:
   /// `participant` outlives this object.
   VersionTracker(const BootContext& context, Participant& participant);
 
-  /// Returns whether `version` is higher than in any earlier status of `unit`.
+  /// Call it once in each step, first. `now` counts cycles and never decreases. Returns whether a result of
+  /// is_superseded() may have changed.
+  bool step(std::int64_t now);
+  /// Returns whether a result of is_superseded() has changed, or `version` is higher than in any earlier status of
+  /// `unit`.
   bool add_status(UnitId unit, std::uint64_t version);
+  /// `cycle` is that of the reply's frame. Returns whether a result of is_superseded() has changed.
+  bool add_reply(UnitId unit, Cycle cycle, const SetpointReply& reply);
+
+  /// Returns whether the gateway must poll `unit` in this step, even without a request.
+  [[nodiscard]] bool is_poll_due(UnitId unit) const { return is_poll_step_ && units_[unit].needs_confirmation; }
   /// Call it for each poll that this gateway sends, and then send_notices().
   void add_poll(UnitId unit, const SetpointPoll& poll);
   void send_notices();
-  /// Returns whether a write has become overdue: it may be acknowledged, and no status has shown it. Call it once in
-  /// each step. `now` counts cycles and never decreases.
-  bool receive_notices(std::int64_t now);
 
   /// Returns whether a controller of `unit` can have taken an overdue write after it published `status`.
   [[nodiscard]] bool is_superseded(UnitId unit, const NodeStatus& status) const;
@@ -41,19 +50,43 @@ class VersionTracker {
   struct UnitVersions {
     std::uint64_t reported_version = 0;
     WriteNotice own_write;
-    /// The other gateway's newest write that is older than grace_cycles_.
+    /// The newest write of either gateway that a status should have shown by now.
     WriteNotice due_write;
+    /// A notice may have been missed, and nothing has shown the unit's version since its write could take effect.
+    bool needs_confirmation = false;
+    /// Until this time, no version above reported_version has been acknowledged for 5 cycles.
+    std::int64_t confirmation_end_time = -1;
   };
+
+  /// Returns whether every frame of notices that is due has arrived.
+  bool receive_notices();
+  /// Returns whether a write has become overdue: it may be acknowledged, and no status has shown it.
+  bool find_overdue_writes();
+  [[nodiscard]] bool is_unconfirmed(const UnitVersions& versions) const {
+    return versions.needs_confirmation && now_ > versions.confirmation_end_time;
+  }
 
   Participant& participant_;
   NodeId peer_;
   bool has_peer_;
+  bool is_poll_step_ = false;
+  /// False only if no unit needs confirmation.
+  bool is_confirming_ = false;
+  std::int64_t round_trip_cycles_;
   std::int64_t grace_cycles_;
+  std::int64_t now_ = 0;
+  std::int64_t next_send_time_ = 0;
+  std::uint64_t sent_frame_count_ = 0;
+  std::uint64_t peer_incarnation_ = 0;
+  std::uint64_t peer_frame_count_ = 0;
+  std::int64_t last_arrival_time_ = 0;
+  /// Until this time, what arrives from a controller can precede a write whose notice was missed.
+  std::int64_t missed_write_end_time_ = 0;
   std::vector<UnitVersions> units_;
   /// The units whose own_write has not been sent, each once.
   std::vector<UnitId> unsent_units_;
-  /// Received within grace_cycles_, with their arrival times.
-  std::deque<std::pair<std::int64_t, WriteNotice>> recent_writes_;
+  /// The writes that are not due yet, with the times at which they will be.
+  std::vector<std::pair<std::int64_t, WriteNotice>> recent_writes_;
 };
 
 }  // namespace peerex

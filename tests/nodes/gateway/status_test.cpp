@@ -64,6 +64,49 @@ TEST(Status, GatewayThatLosesOneUnitLearnsOfItsSetpointsFromTheOther) {
   }
 }
 
+TEST(Status, GatewayThatLosesAUnitAndTheOtherGatewaysNoticesSaysStale) {
+  constexpr std::string_view kUnitCut =
+      R"({at_ms = 55, type = "isolate", target = "gateway2", from = "u01.c?", duration_ms = 200},)";
+  for (const int poll_us : {350, 875, 1875, 2875}) {
+    // The notices are lost from each phase of their period on: one, a few, or all.
+    for (const int start_ms : {60, 61, 62, 63, 64, 65, 66, 67, 68, 69, 70, 71, 72}) {
+      for (const int duration_ms : {1, 5, 300}) {
+        const std::string faults = fmt::format(
+            R"({}{{at_ms = {}, type = "isolate", target = "gateway2", from = "gateway1", duration_ms = {}}},)",
+            kUnitCut, start_ms, duration_ms);
+        EXPECT_LE(
+            measure_status_lag(fmt::format("plant.unit_count = 1\ntiming.background_poll_us = {}", poll_us), faults), 4)
+            << poll_us << faults;
+      }
+    }
+  }
+}
+
+TEST(Status, GatewayThatHearsOnlyTheUnitsFollowsTheirSetpoints) {
+  for (const int poll_us : {350, 875, 1875, 2875}) {
+    EXPECT_LE(measure_status_lag(fmt::format("plant.unit_count = 1\ntiming.background_poll_us = {}", poll_us),
+                                 R"({at_ms = 20, type = "isolate", target = "gateway2", from = "gateway1"},
+                                    {at_ms = 200, type = "isolate", target = "gateway2", from = "u01.c?"},)"),
+              4);
+  }
+}
+
+TEST(Status, LossOfTheOtherGatewayMakesUnitsStaleOnlyForARoundTrip) {
+  int stale_count = 0;
+  const MonitoredRun run(R"(
+    duration_ms = 600
+    plant.unit_count = 3
+    event = [{at_ms = 100, type = "crash", target = "gateway1", duration_ms = 300},
+             {at_ms = 150, type = "setpoint", target = "u01", gateway = "gateway2", value_pu = 1.001, repeat_count = 10, repeat_interval_ms = 25.3}])",
+                         [&](int index, TimeNs time_ns, const PlantMonitor& monitor) {
+                           const PlantView view = monitor.get_plant_view();
+                           stale_count +=
+                               index == 1 && time_ns > 0 && view.nodes[view.units[0].summary.node].is_stale();
+                         });
+  EXPECT_EQ(run.get_run().get_result().metrics.setpoints_acknowledged, 10);
+  EXPECT_THAT(stale_count, testing::AllOf(testing::Gt(0), testing::Le(7)));
+}
+
 TEST(Status, SetpointsOfTheOtherGatewayDoNotMakeAReachableUnitStale) {
   int stale_count = 0;
   const MonitoredRun run(R"(
