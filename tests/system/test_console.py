@@ -77,6 +77,16 @@ def test_trend_requests_are_validated(plant):
     assert plant.fetch_json("units/u02/trend?window=ten_minutes", 1)["interval_ms"] == 1000
 
 
+def test_messages_of_a_crashed_or_isolated_node_do_not_count_as_lost():
+    with start_plant(*SMALL_PLANT) as plant:
+        for fault in (("isolate", "u01.c2"), ("crash", "u02.b1"), ("isolate", "u02.s1", "direction=out")):
+            plant.wait_for_time(plant.inject_fault(*fault, "duration_ms=30") + 150)
+        plant.wait_for_time(plant.inject_fault("link_down", "u01.c2/a", "duration_ms=30") + 150)
+        wait_until(lambda: plant.fetch_json("network")["lans"][0]["lost_count"] > 0)
+        network = plant.fetch_json("network")
+    assert (network["lans"][1]["lost_count"], network["first_copy"]["lost_count"]) == (0, 0)
+
+
 def test_cut_trunks_are_named_and_show_no_traffic_and_no_latency(plant, console):
     console.open_page("network")
     plant.inject_fault("link_down", "a.hall/up")

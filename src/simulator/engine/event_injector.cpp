@@ -88,6 +88,13 @@ void EventInjector::apply_transition(const EventTimeline::Transition& transition
     for (Lan& lan : plant_.lans) lan.set_active_events(timeline_.get_active_events());
     for (ControlForecast& forecast : plant_.forecasts) forecast.set_active_events(timeline_.get_active_events());
   }
+  const auto disconnects_target = [&](const Event* active) {
+    return active->target == event.target && (active->type == EventType::kCrash || active->type == EventType::kIsolate);
+  };
+  if (disconnects_target(&event) && plant_.nodes[event.target].unit != kNoUnit) {
+    plant_.trackers[plant_.nodes[event.target].unit].set_disconnected(
+        event.target, std::ranges::any_of(timeline_.get_active_events(), disconnects_target), transition.time_ns);
+  }
   if (disturbs_schedule(event, plant_.first_service_node)) update_irregular_time(event, transition);
   if (event.type == EventType::kSetpoint) {
     if (!event.is_read) operators_.follow_setpoint(event.target, event.control_mode, event.value_pu);

@@ -106,6 +106,26 @@ void DeliveryTracker::add_failures(const Message& message, Bucket& bucket) const
   }
 }
 
+void DeliveryTracker::set_disconnected(NodeId node, bool is_disconnected, TimeNs time_ns) {
+  const std::size_t node_offset = node - first_node_;
+  std::erase_if(disconnections_, [this](const Disconnection& ended) { return ended.end_ns < first_start_ns_; });
+  const auto active = std::ranges::find_if(disconnections_, [&](const Disconnection& disconnection) {
+    return disconnection.node_offset == node_offset && disconnection.end_ns == kNever;
+  });
+  // A message that is in transit at the start is lost too.
+  if (active == disconnections_.end() && is_disconnected)
+    disconnections_.push_back({node_offset, time_ns - deadline_ns_});
+  else if (active != disconnections_.end() && !is_disconnected)
+    active->end_ns = time_ns;
+}
+
+bool DeliveryTracker::is_disconnected(std::size_t node_offset, TimeNs publish_time_ns) const {
+  return std::ranges::any_of(disconnections_, [&](const Disconnection& disconnection) {
+    return disconnection.node_offset == node_offset && publish_time_ns >= disconnection.start_ns &&
+           publish_time_ns <= disconnection.end_ns;
+  });
+}
+
 DeliveryTotals DeliveryTracker::count_deliveries(std::span<const Message> messages) const {
   DeliveryTotals totals;
   std::array<TimeNs, kLanCount + 1> max_latencies_ns{};
@@ -118,6 +138,12 @@ DeliveryTotals DeliveryTracker::count_deliveries(std::span<const Message> messag
       if ((route.subscriber_mask >> slot & 1) == 0) continue;
       const std::array latencies_ns{records[0].latencies_ns[slot], records[1].latencies_ns[slot],
                                     std::min(records[0].latencies_ns[slot], records[1].latencies_ns[slot])};
+      if (std::max(latencies_ns[0], latencies_ns[1]) == kLost &&
+          (is_disconnected(route.source, publish_time_ns) ||
+           is_disconnected(route.first_node + slot, publish_time_ns))) {
+        --totals.expected_count;
+        continue;
+      }
       for (std::size_t index = 0; index < latencies_ns.size(); ++index) {
         const TimeNs latency_ns = latencies_ns[index];
         totals.paths[index].lost_count += latency_ns == kLost;

@@ -33,6 +33,9 @@ class alignas(64) DeliveryTracker {
   /// The maxima omit the messages that a node of the unit publishes while it babbles.
   void set_babbling(NodeId node, bool is_babbling) { babbling_nodes_[node - first_node_] = is_babbling; }
 
+  /// The observer's totals omit the messages that a crashed or isolated node of the unit does not send or receive.
+  void set_disconnected(NodeId node, bool is_disconnected, TimeNs time_ns);
+
   /// Requires a good copy of a packet that add_message() has tagged.
   void add_arrival(const Delivery& delivery, LanId lan) {
     Message& message = get_message(*delivery.packet);
@@ -85,6 +88,13 @@ class alignas(64) DeliveryTracker {
     std::vector<std::pair<TimeNs, DeliveryFailure>> failures;
   };
 
+  struct Disconnection {
+    /// The offset from the unit's first node.
+    std::size_t node_offset = 0;
+    TimeNs start_ns = 0;
+    TimeNs end_ns = kNever;
+  };
+
   [[nodiscard]] Bucket& get_bucket(std::size_t cycle_index) { return buckets_[cycle_index & bucket_mask_]; }
   [[nodiscard]] Message& get_message(const Packet& packet) {
     return get_bucket(packet.tag >> kIndexBits).messages[(packet.tag & kIndexMask) - 1];
@@ -95,6 +105,7 @@ class alignas(64) DeliveryTracker {
   void summarize_message(const Message& message, Bucket& bucket) const;
   void add_failures(const Message& message, Bucket& bucket) const;
   [[nodiscard]] DeliveryTotals count_deliveries(std::span<const Message> messages) const;
+  [[nodiscard]] bool is_disconnected(std::size_t node_offset, TimeNs publish_time_ns) const;
   void write_first_bucket();
 
   HistoryWriter& history_;
@@ -112,6 +123,8 @@ class alignas(64) DeliveryTracker {
   std::size_t bucket_mask_ = 1;
   std::vector<Route> routes_;
   DeliveryObserver observer_;
+  /// The publish times that recent crashes and isolations affect. An active one ends at kNever.
+  std::vector<Disconnection> disconnections_;
 };
 
 }  // namespace peerex
