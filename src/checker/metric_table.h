@@ -21,6 +21,7 @@ inline constexpr auto kMaximumMetrics = std::to_array<MetricField<Maximum>>({
     {"max_miss_run", &CheckMetrics::max_miss_run},
     {"max_voltage_error_pct", &CheckMetrics::max_voltage_error_pct},
     {"max_twin_deviation_pct", &CheckMetrics::max_twin_deviation_pct},
+    {"max_speed_deviation_pct", &CheckMetrics::max_speed_deviation_pct},
     {"max_sample_age_cycles", &CheckMetrics::max_sample_age_cycles},
     {"max_setpoint_apply_cycles", &CheckMetrics::max_setpoint_apply_cycles},
     {"max_setpoint_reply_us", &CheckMetrics::max_setpoint_reply_us},

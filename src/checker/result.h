@@ -95,6 +95,9 @@ struct Maximum {
   TimeNs time_ns = 0;
 };
 
+/// A synchronised rotor has settled within this speed deviation.
+inline constexpr double kSpeedBandPu = 0.001;
+
 /// docs/formats.md defines each metric.
 struct CheckMetrics {
   Maximum max_control_latency_us;
@@ -103,6 +106,8 @@ struct CheckMetrics {
   Maximum max_miss_run;
   Maximum max_voltage_error_pct;
   Maximum max_twin_deviation_pct;
+  /// With the breaker closed.
+  Maximum max_speed_deviation_pct;
   Maximum max_sample_age_cycles;
   Maximum max_setpoint_apply_cycles;
   Maximum max_setpoint_reply_us;

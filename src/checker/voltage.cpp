@@ -15,7 +15,6 @@ constexpr int kChecksPerRow = 3;
 constexpr double kMaxErrorPct = 1;
 /// The part of a setpoint change by which it may overshoot.
 constexpr double kOvershootRatio = 0.1;
-constexpr double kSpeedBandPu = 0.001;
 /// From peak to peak. Sensor noise causes swings of a tenth of these.
 constexpr double kMinVoltageSwingPu = 0.002;
 constexpr double kMinSpeedSwingPu = 0.0001;
@@ -88,6 +87,8 @@ class VoltageChecker {
     if (sample.voltage_error_pct)
       raise_maximum(metrics_.max_voltage_error_pct, *sample.voltage_error_pct, time_ns, get_name);
     raise_maximum(metrics_.max_twin_deviation_pct, deviation_pct, time_ns, get_name);
+    if (row.breaker_closed != 0)
+      raise_maximum(metrics_.max_speed_deviation_pct, 100 * std::abs(row.speed_deviation_pu), time_ns, get_name);
     const double neighbours_pu = disturbances_.get_neighbour_width_pu(evidence_.unit, time_ns);
     // A field-current regulator does not oppose a change of the bus voltage.
     const double allowance_pu =

@@ -18,7 +18,7 @@ StationSummary summarize_report(const std::string& report_text) {
   for (const char* const key :
        {"verdict",       "evidence_error", "runtime", "clock",      "digest",        "plant_ms", "wall_s",
         "process_count", "recovery",       "origin",  "exchange",   "recomputation", "hosts",    "promises",
-        "metrics",       "maxima",         "units",   "excursions", "rejoins",       "events"}) {
+        "metrics",       "maxima",         "units",   "excursions", "rejoins",       "events",   "notes"}) {
     if (report.contains(key)) summary[key] = std::move(report[key]);
   }
   return summary;

@@ -114,6 +114,16 @@ std::string describe_station(const Json& station) {
   return fmt::format("{} (as checked on host {})", text, station.value("host", ""));
 }
 
+/// Returns the notes of each station's own summary, such as its lost records.
+std::vector<std::string> list_station_notes(const Json& stations) {
+  std::vector<std::string> notes;
+  for (const auto& [name, station] : stations.items()) {
+    for (const Json& note : station.value("notes", Json::array()))
+      notes.push_back(make_printable(fmt::format("{}: {}", name, note.get<std::string>())));
+  }
+  return notes;
+}
+
 /// A lost station has no history, so the events are those of the scenario.
 void add_scenario_sections(const Scenario& scenario, HtmlPage& page) {
   std::vector<EventSpan> spans;
@@ -195,7 +205,9 @@ std::string CascadeReport::format_summary(bool use_color) const {
   }
   if (judged_.verdict != Verdict::kNoVerdict)
     text += "\nAll stations that have a verdict:\n" + format_promise_lines(judged_, use_color);
-  return text + fmt::format("\nDigest: {}\nReport: {}\nVerdict: {} ({})\n", report_["digest"].get<std::string>(),
+  text += "\n";
+  for (const std::string& note : list_station_notes(report_["stations"])) text += note + "\n";
+  return text + fmt::format("Digest: {}\nReport: {}\nVerdict: {} ({})\n", report_["digest"].get<std::string>(),
                             make_printable((directory_ / "report.html").string()),
                             format_verdict(get_verdict(), 0, use_color), make_printable(describe_outcome()));
 }
@@ -226,6 +238,7 @@ std::string CascadeReport::format_html() const {
 
   page.add_heading("All stations that have a verdict");
   add_promise_table(judged_, page);
+  for (const std::string& note : list_station_notes(report_["stations"])) page.add_paragraph(note);
   PageTable violations{{"Promise", "Violation"}};
   for (const Promise promise : kPromises) {
     for (const Violation& violation :

@@ -136,6 +136,7 @@ std::string format_json_report(const StoredRun* run, const CheckResult& result, 
   const RunDetails details = run != nullptr ? run->read_details() : RunDetails();
   if (run != nullptr) {
     add_lists(*run, result, report);
+    report["notes"] = list_notes(*run, result);
     add_realtime_members(*run, result, report);
     add_new_members(Json::parse(details.summary), report);
     add_network_metrics_to_units(report);

@@ -210,6 +210,7 @@ std::vector<std::string> list_notes(const StoredRun& run, const CheckResult& res
   add_list_note(notes, "Failed nodes", list_crash_causes(run));
   std::vector<std::string> beyond_premise;
   std::vector<std::string> out_of_service;
+  std::vector<std::string> undisturbed;
   for (std::size_t index = 0; index < result.units.size(); ++index) {
     const UnitAssessment& unit = result.units[index];
     const std::string name = get_unit_name(index);
@@ -217,6 +218,12 @@ std::vector<std::string> list_notes(const StoredRun& run, const CheckResult& res
       beyond_premise.push_back(fmt::format("{} {}", name, describe_interval(interval.start_ns, interval.end_ns)));
     }
     if (unit.in_service_ns == kNever) out_of_service.push_back(name);
+    // Only a swing that left the band, and then settled, shows that the machine is damped.
+    const Maximum& speed = unit.metrics.max_speed_deviation_pct;
+    if (unit.get_promise(Promise::kVoltage).verdict == Verdict::kPass && !speed.node.empty() &&
+        speed.value <= 100 * kSpeedBandPu) {
+      undisturbed.push_back(name);
+    }
   }
   std::vector<std::string> lost_records;
   for (const RecordOutcome& record : result.records) {
@@ -224,6 +231,8 @@ std::vector<std::string> list_notes(const StoredRun& run, const CheckResult& res
     lost_records.push_back(fmt::format("{} ({})", run.get_layout().get_node_name(record.sensor), record.reason));
   }
   add_list_note(notes, "Never in service", out_of_service);
+  add_list_note(notes, fmt::format("Stability not tested, because the rotor never swung by {}%", 100 * kSpeedBandPu),
+                undisturbed);
   add_list_note(notes, "Faults beyond the premise", beyond_premise);
   add_list_note(notes, "Lost records", lost_records);
   if (result.recovery == Recovery::kNotRecovered)

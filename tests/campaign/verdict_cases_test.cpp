@@ -22,6 +22,25 @@ std::string write_run_reports(const PlantRun& run) {
   return format_summary(run.get_directory(), run.get_result(), 0, false);
 }
 
+TEST(Summary, SaysThatAnUndisturbedPlantsStabilityIsNotTested) {
+  // This is the unstable plant of small_growing_swing.toml.
+  const PlantRun unstable(R"(
+    duration_ms = 2000
+    plant.unit_count = 1
+    regulator.pss_enabled = false
+    grid.lines = [{r_pu = 0.02, x_pu = 0.4}])");
+  EXPECT_EQ(unstable.get_verdict(Promise::kVoltage), Verdict::kPass);
+  EXPECT_THAT(write_run_reports(unstable),
+              HasSubstr("Stability not tested, because the rotor never swung by 0.1%: u01"));
+
+  const PlantRun disturbed(R"(
+    duration_ms = 6000
+    plant.unit_count = 1
+    event = [{at_ms = 10, type = "grid_fault", reactance_pu = 0.1, duration_ms = 80}])");
+  EXPECT_EQ(disturbed.get_verdict(Promise::kVoltage), Verdict::kPass);
+  EXPECT_THAT(write_run_reports(disturbed), testing::Not(HasSubstr("Stability")));
+}
+
 struct VoltageCase {
   const char* name;
   Verdict verdict;

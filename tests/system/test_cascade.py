@@ -96,6 +96,19 @@ def test_one_report_covers_all_stations():
     assert "s3/report.html" in Path("run/report.html").read_text()
 
 
+def test_summary_and_page_name_each_stations_lost_records():
+    write_scenario("""
+        duration_ms = 900
+        plant.station_count = 2
+        plant.unit_count = 1
+        recorder = {pre_trigger_ms = 20, post_trigger_ms = 100}
+        event = [{at_ms = 100, type = "trigger_record", target = "s2.u01"},
+                 {at_ms = 150, type = "pause", target = "s2.u01.s3", duration_ms = 5}]""")
+    result = run_peerex("run", "scenario.toml", "--output", "run", *INPROCESS)
+    assert "s2: Lost records: u01.s3 (sample_gap)" in result.stdout and "s1: Lost" not in result.stdout
+    assert "s2: Lost records: u01.s3 (sample_gap)" in Path("run/report.html").read_text()
+
+
 def test_station_that_has_not_settled_leaves_the_cascade_undecided():
     result = run_peerex("run", "scenario.toml", "--output", "run", *INPROCESS, "--set", "duration_ms=1000",
                         expected_status=3)
