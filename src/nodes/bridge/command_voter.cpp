@@ -28,7 +28,7 @@ const Firing& CommandVoter::select_firing(const CommandSet& set) {
   std::array<const FiringCommand*, kControllersPerUnit> candidates{};
   std::size_t candidate_count = 0;
   for (std::size_t index = 0; index < set.commands.size(); ++index) {
-    if ((firing_.heard_mask >> index & 1U) != 0) candidates[candidate_count++] = &set.commands[index];
+    if ((firing_.heard_mask >> index & 1U) != 0) candidates[candidate_count++] = &set.commands[index].get_value();
   }
   if (!firing_.has_command() && candidate_count > 0) ++discovery_cycle_count_;
   const bool is_discovering = is_starting() && discovery_cycle_count_ <= kDiscoveryCycles;

@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "control/selection.h"
+#include "core/uninitialised.h"
 #include "nodes/messages/control_messages.h"
 
 namespace peerex {
@@ -12,7 +13,7 @@ namespace peerex {
 /// The commands of one cycle, by controller. It lives on the step's stack, which is in the cache when the node is not.
 struct CommandSet {
   /// Those in Firing::heard_mask are valid.
-  std::array<FiringCommand, kControllersPerUnit> commands;
+  std::array<Uninitialised<FiringCommand>, kControllersPerUnit> commands;
   std::uint8_t invalid_value_mask = 0;
 };
 
@@ -79,16 +80,20 @@ inline void CommandVoter::add_command(std::size_t controller_index, Cycle comman
   record_target(command.target);
   if (rejection == HoldReason::kInvalidValue) set.invalid_value_mask |= controller_bit;
   if (rejection != HoldReason::kNone) return;
-  if ((firing_.heard_mask & controller_bit) != 0 && set.commands[controller_index].cycle > command_cycle) return;
+  if ((firing_.heard_mask & controller_bit) != 0 && set.commands[controller_index].get_value().cycle > command_cycle)
+    return;
   // A copy of `candidate` would use wide loads, which stall after its narrow stores.
-  set.commands[controller_index] = {command_cycle, command.sample_cycle, command.value, command.target};
+  set.commands[controller_index].construct_value([&] {
+    return FiringCommand{command_cycle, command.sample_cycle, command.value, command.target};
+  });
   firing_.heard_mask |= controller_bit;
 }
 
 inline double CommandVoter::get_deviation(std::size_t controller_index, const CommandSet& set) const {
   if ((set.invalid_value_mask >> controller_index & 1U) != 0) return std::numeric_limits<double>::infinity();
-  const FiringCommand& command = set.commands[controller_index];
-  if ((firing_.heard_mask >> controller_index & 1U) == 0 || command.cycle != firing_.command_cycle) return 0;
+  if ((firing_.heard_mask >> controller_index & 1U) == 0) return 0;
+  const FiringCommand& command = set.commands[controller_index].get_value();
+  if (command.cycle != firing_.command_cycle) return 0;
   if (command.value != firing_.command && std::popcount(firing_.heard_mask) < kQuorumSize) return 0;
   return std::abs(command.value - firing_.command);
 }

@@ -53,9 +53,10 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
   store_.handle_completions(completions);
 
   const std::optional<Witness> witness = read_witness(input.cycle - 1);
-  ReplicaInput replica_input{.cycle = input.cycle,
-                             .witness = witness ? &*witness : nullptr,
-                             .own_mask = static_cast<std::uint8_t>(1U << controller_index_)};
+  ReplicaInput replica_input;
+  replica_input.cycle = input.cycle;
+  replica_input.witness = witness ? &*witness : nullptr;
+  replica_input.own_mask = static_cast<std::uint8_t>(1U << controller_index_);
   const ReceivedStates peer_states = read_peer_states(input.cycle);
   replica_input.was_paused = input.step_interval_ns > max_step_interval_ns_;
   replica_input.driving_state_cycle = peer_states.driving_state_cycle;
@@ -116,7 +117,7 @@ ControllerNode::ReceivedStates ControllerNode::read_peer_states(Cycle cycle) {
     if (state.is_driving()) received.driving_state_cycle = std::max(received.driving_state_cycle, state_cycle);
     if (state_cycle >= cycle || state_cycle < received.cycles[index]) return;
     received.cycles[index] = state_cycle;
-    received.states[index] = decode_peer_state(state);
+    received.states[index].construct_value([&] { return decode_peer_state(state); });
   };
   if (std::exchange(has_early_state_, false)) {
     for (std::size_t index = 0; index < kControllersPerUnit; ++index) {
@@ -136,8 +137,8 @@ ControllerNode::ReceivedStates ControllerNode::read_peer_states(Cycle cycle) {
 std::uint8_t ControllerNode::classify_peers(const ReceivedStates& received, ReplicaInput& input) {
   std::uint8_t driving_mask = 0;
   for (std::size_t index = 0; index < kControllersPerUnit; ++index) {
-    if (!received.states[index]) continue;
-    const PeerState& peer = *received.states[index];
+    if (received.cycles[index] == kNoCycle) continue;
+    const PeerState& peer = received.states[index].get_value();
     if (received.cycles[index] == input.cycle - 2 && peer.is_driving()) input.late_peers.push_back(&peer);
     if (received.cycles[index] != input.cycle - 1) continue;
     if (peer.is_driving()) {

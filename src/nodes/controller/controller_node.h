@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/uninitialised.h"
 #include "nodes/controller/regulation_alarms.h"
 #include "nodes/controller/sensor_inputs.h"
 #include "nodes/controller/setpoint_server.h"
@@ -18,11 +19,11 @@ class ControllerNode final : public Node {
 
  private:
   struct ReceivedStates {
-    /// A user-provided constructor leaves the storage of the empty states uninitialised.
     ReceivedStates() { cycles.fill(kNoCycle); }
 
     std::array<Cycle, kControllersPerUnit> cycles;
-    std::array<std::optional<PeerState>, kControllersPerUnit> states;
+    /// Present unless the cycle is kNoCycle.
+    std::array<Uninitialised<PeerState>, kControllersPerUnit> states;
     Cycle driving_state_cycle = kNoCycle;
   };
 

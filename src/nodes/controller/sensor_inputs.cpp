@@ -19,9 +19,11 @@ std::optional<SelectedMeasurement> SensorInputs::read_measurement(NodeCore& core
   Reader<Sample>(core.get_participant()).for_each([&](const Sample& sample, const MessageInfo& info) {
     const auto index = static_cast<std::size_t>(info.source - first_sensor_);
     if (index >= sensor_count_ || info.cycle > cycle || samples_[index].cycle == cycle) return;
-    samples_[index] = {info.cycle,
-                       {sample.voltage_pu, sample.active_power_pu, sample.reactive_power_pu, sample.field_current_pu,
-                        sample.field_voltage_pu, sample.speed_deviation_pu, sample.breaker_closed}};
+    samples_[index].cycle = info.cycle;
+    // Both types have the members of Measurement, in their order.
+    static_assert(sizeof sample <= sizeof(SampleValues));
+    // The message precedes its tail. `sample` was stored in overlapping parts, so loading it would stall.
+    std::memcpy(samples_[index].values.data(), info.tail.data() - sizeof sample, sizeof sample);
   });
   std::optional<SelectedMeasurement> selected = select_measurement(samples_, cycle, supervisor_.get_excluded_mask());
   if (!selected) return selected;

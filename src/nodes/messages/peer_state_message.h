@@ -28,35 +28,41 @@ struct PeerStateMessage {
 };
 #pragma pack(pop)
 
+template <typename Target, typename Source>
+[[nodiscard]] std::array<Target, kRegulatorStateSize> convert_components(
+    const std::array<Source, kRegulatorStateSize>& components) {
+  std::array<Target, kRegulatorStateSize> result;
+  std::ranges::transform(components, result.begin(), [](Source component) { return static_cast<Target>(component); });
+  return result;
+}
+
 /// Requires a regulator state that round_state() has rounded. Only `command` loses precision: peers compare it within
 /// a tolerance, and never apply it.
 [[nodiscard]] inline PeerStateMessage encode_peer_state(const PeerState& state) {
-  PeerStateMessage message{.state = state.state,
-                           .origin = state.origin,
-                           .has_sensor_vote = state.has_sensor_vote,
-                           .sample_count = state.sample_count,
-                           .mode = state.target.mode,
-                           .excluded_sensor_mask = state.excluded_sensor_mask,
-                           .command = static_cast<float>(state.command),
-                           .setpoint_version = state.target.version,
-                           .setpoint_pu = state.target.value_pu,
-                           .regulator_cycle = state.regulator_cycle};
-  std::ranges::transform(state.regulator, message.regulator.begin(),
-                         [](double component) { return static_cast<float>(component); });
-  return message;
+  return PeerStateMessage{.state = state.state,
+                          .origin = state.origin,
+                          .has_sensor_vote = state.has_sensor_vote,
+                          .sample_count = state.sample_count,
+                          .mode = state.target.mode,
+                          .excluded_sensor_mask = state.excluded_sensor_mask,
+                          .command = static_cast<float>(state.command),
+                          .setpoint_version = state.target.version,
+                          .setpoint_pu = state.target.value_pu,
+                          .regulator_cycle = state.regulator_cycle,
+                          .regulator = convert_components<float>(state.regulator)};
 }
 
 [[nodiscard]] inline PeerState decode_peer_state(const PeerStateMessage& message) {
-  PeerState state{.state = message.state,
-                  .origin = message.origin,
-                  .has_sensor_vote = message.has_sensor_vote,
-                  .sample_count = message.sample_count,
-                  .excluded_sensor_mask = message.excluded_sensor_mask,
-                  .target = {message.setpoint_version, message.setpoint_pu, message.mode},
-                  .command = message.command,
-                  .regulator_cycle = message.regulator_cycle};
-  std::ranges::copy(message.regulator, state.regulator.begin());
-  return state;
+  // If the initialiser omitted any element, even of the padding, GCC would clear the whole result first.
+  return {.state = message.state,
+          .origin = message.origin,
+          .has_sensor_vote = message.has_sensor_vote,
+          .sample_count = message.sample_count,
+          .excluded_sensor_mask = message.excluded_sensor_mask,
+          .target = {message.setpoint_version, message.setpoint_pu, message.mode, {0, 0, 0, 0, 0, 0, 0}},
+          .command = message.command,
+          .regulator_cycle = message.regulator_cycle,
+          .regulator = convert_components<double>(message.regulator)};
 }
 
 }  // namespace peerex
