@@ -14,16 +14,24 @@ namespace {
 constexpr double kMaxVoltagePu = 2;
 constexpr double kMinVoltagePu = 0.01;
 constexpr double kScanStepPu = 0.02;
+/// The scan's point at 1.2 pu, with the rounding errors of its steps.
+constexpr double kUsualMaxVoltagePu = [] {
+  double voltage_pu = kMaxVoltagePu;
+  for (int step = 0; step < 40; ++step) voltage_pu -= kScanStepPu;
+  return voltage_pu;
+}();
 
 /// Returns the highest voltage in [minimum_pu, kMaxVoltagePu] at which `residual` falls through 0. A load flow has a
 /// second, unstable solution at a lower voltage, so the search brackets from above. It starts near `estimate_pu`
-/// if that is given and not too low.
+/// if that is given, and otherwise at kUsualMaxVoltagePu, unless that start is too low.
 template <typename Function>
 std::optional<double> find_highest_root(const Function& residual, double minimum_pu,
                                         std::optional<double> estimate_pu = {}) {
   double upper_pu =
       estimate_pu && residual(*estimate_pu + kScanStepPu / 2) < 0 ? *estimate_pu + kScanStepPu / 2 : kMaxVoltagePu;
   if (!(residual(upper_pu) < 0)) return std::nullopt;
+  if (upper_pu == kMaxVoltagePu && minimum_pu < kUsualMaxVoltagePu && residual(kUsualMaxVoltagePu) < 0)
+    upper_pu = kUsualMaxVoltagePu;
   while (upper_pu > minimum_pu) {
     const double lower_pu = std::max(upper_pu - kScanStepPu, minimum_pu);
     if (residual(lower_pu) >= 0) {
