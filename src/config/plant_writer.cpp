@@ -49,6 +49,7 @@ std::string format_units(const std::vector<UnitConfig>& units, const UnitConfig&
   const TableWriter common = write_unit(units[most_frequent - texts.begin()]);
   std::string text = *most_frequent;
   for (std::size_t unit = 0; unit < units.size(); ++unit) {
+    if (texts[unit] == *most_frequent) continue;
     text += format_difference(write_unit(units[unit]), common, "unit." + get_unit_name(unit));
   }
   return text;

@@ -43,6 +43,7 @@ TableWriter& TableWriter::add_table(std::string_view key) {
 }
 
 void TableWriter::remove_defaults(const TableWriter& defaults) {
+  if (assignments_ == defaults.assignments_) assignments_.clear();
   for (const std::string& assignment : defaults.assignments_) std::erase(assignments_, assignment);
   for (TableWriter& table : tables_) {
     const auto default_table = std::ranges::find(defaults.tables_, table.key_, &TableWriter::key_);
