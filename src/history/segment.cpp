@@ -12,6 +12,12 @@
 #include "history/evidence_error.h"
 
 namespace peerex {
+namespace {
+
+/// A block has about 4 KiB, and a write of that size costs mostly its system call.
+constexpr std::size_t kMinBatchBytes = 128 << 10;
+
+}  // namespace
 
 IndexRecord make_index_record(const BlockEntry& entry, TimeNs start_ns) {
   IndexRecord record{entry, start_ns};
@@ -47,7 +53,7 @@ SegmentWriter::SegmentWriter(std::filesystem::path directory, HistoryOptions opt
 }
 
 void SegmentWriter::write_block(BlockEntry entry, ByteView block) {
-  std::unique_lock lock(mutex_);
+  const std::scoped_lock lock(mutex_);
   if (file_size_ + index_.size() * sizeof(BlockEntry) >= options_.segment_bytes) close_segment();
   if (!file_) open_segment();
   const std::uint64_t log_offset = index_.size() * sizeof(IndexRecord);
@@ -55,15 +61,20 @@ void SegmentWriter::write_block(BlockEntry entry, ByteView block) {
   file_size_ += block.size();
   index_.push_back(entry);
   if (!options_.is_recoverable) {
-    const auto file = file_;
-    lock.unlock();
-    return write_at(*file, entry.offset, block, "write a history segment");
+    unwritten_bytes_.insert(unwritten_bytes_.end(), block.begin(), block.end());
+    if (unwritten_bytes_.size() >= kMinBatchBytes) write_batch();
+    return;
   }
   write_or_move_to_memory([&] {
     write_at(*file_, entry.offset, block, "write a history segment");
     if (is_in_memory_) return;
     write_at(*index_log_, log_offset, get_bytes(make_index_record(entry, closed_until_ns_)), "write a history index");
   });
+}
+
+void SegmentWriter::write_batch() {
+  write_at(*file_, file_size_ - unwritten_bytes_.size(), unwritten_bytes_, "write a history segment");
+  unwritten_bytes_.clear();
 }
 
 void SegmentWriter::open_segment() {
@@ -94,6 +105,7 @@ void SegmentWriter::write_or_move_to_memory(const std::function<void()>& write) 
 
 void SegmentWriter::close_segment() {
   if (!file_) return;
+  write_batch();
   std::ranges::stable_sort(index_, {}, &BlockEntry::stream);
   const ByteView index_bytes = std::as_bytes(std::span(index_));
   write_or_move_to_memory([&] { write_at(*file_, file_size_, index_bytes, "write a history segment"); });

@@ -73,7 +73,7 @@ class SegmentWriter {
  public:
   SegmentWriter(std::filesystem::path directory, HistoryOptions options);
 
-  /// Sets the offset of `entry`. Thread-safe; unless the history is recoverable, the write itself holds no lock.
+  /// Sets the offset of `entry`. Thread-safe. Unless the history is recoverable, blocks are written in batches.
   void write_block(BlockEntry entry, ByteView block);
   /// Closes the last segment, stores those that are in memory, and returns the retained ones, oldest first.
   [[nodiscard]] std::vector<SegmentInfo> finish();
@@ -96,6 +96,7 @@ class SegmentWriter {
 
   void open_segment();
   void close_segment();
+  void write_batch();
   /// If `write` fails in a recoverable history, moves the open segment to memory and calls it again.
   void write_or_move_to_memory(const std::function<void()>& write);
   [[nodiscard]] bool exceeds_retention() const;
@@ -109,6 +110,8 @@ class SegmentWriter {
   std::shared_ptr<const FileDescriptor> index_log_;
   std::string file_name_;
   std::uint64_t file_size_ = 0;
+  /// The last bytes of the open segment, which are not in its file yet.
+  std::vector<std::byte> unwritten_bytes_;
   std::vector<BlockEntry> index_;
   std::uint64_t segment_count_ = 0;
   std::deque<ClosedSegment> closed_segments_;

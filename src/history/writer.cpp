@@ -20,8 +20,8 @@ namespace peerex {
 namespace {
 
 constexpr StreamId kEventStream = get_stream_id<EventRow>(0);
-/// The kernel serialises the writes to one file.
-constexpr int kMaxFlushJobCount = 4;
+/// The writes to a segment are serial.
+constexpr int kMaxFlushJobCount = 6;
 constexpr std::size_t kMinFirstBlockRowCount = 32;
 
 /// Streams that get one row per cycle would all fill their blocks in the same cycle. First blocks of different lengths
@@ -232,14 +232,17 @@ HistoryDigest HistoryWriter::finish_in_memory(int job_count) {
 std::string HistoryWriter::finish(RunInfo info, int job_count) {
   const std::filesystem::path& run_directory = implementation_->get_run_directory();
   HistoryManifest manifest{.run = {info.runtime, info.clock, info.duration_ns, info.process_count},
-                           .scenario_checksum = compute_checksum_text(read_file(run_directory / "replay.toml")),
-                           .details_checksum = write_history_json(
-                               run_directory, "details", format_run_details(std::move(info.details), job_count))};
+                           .scenario_checksum = compute_checksum_text(read_file(run_directory / "replay.toml"))};
   for (const auto& [first_index, path] : list_event_logs(run_directory))
     manifest.event_log_checksums[first_index] = compute_checksum_text(read_file(path));
   if (const std::filesystem::path path = get_findings_path(run_directory); exists(path))
     manifest.findings_checksum = compute_checksum_text(read_file(path));
-  manifest.content = implementation_->finish_streams(*this, job_count);
+  run_parallel_tasks({[&] { manifest.content = implementation_->finish_streams(*this, job_count); },
+                      [&] {
+                        manifest.details_checksum = write_history_json(
+                            run_directory, "details", format_run_details(std::move(info.details), job_count));
+                      }},
+                     job_count);
   write_manifest(run_directory, manifest);
   remove_recovery_files(run_directory);
   return manifest.content.digest.format_text();

@@ -25,15 +25,19 @@ constexpr std::size_t kMinVisibleRecordCount = 12;
 constexpr std::size_t kMaxExcursionRowCount = 2000;
 
 void add_voltage_section(const StoredRun& run, const CheckResult& result, int job_count, HtmlPage& page) {
-  std::vector<Chart> charts(result.units.size());
-  run_parallel_tasks(charts.size(), job_count,
-                     [&](std::size_t unit) { charts[unit] = make_voltage_chart(run, result, unit, run.get_window()); });
+  std::vector<std::vector<ChartBand>> bands(result.units.size());
   for (const Excursion& excursion : result.excursions) {
-    charts[excursion.unit].bands.push_back({to_ms(excursion.start_ns), to_ms(excursion.end_ns)});
+    bands[excursion.unit].push_back({to_ms(excursion.start_ns), to_ms(excursion.end_ns)});
   }
   for (const Violation& violation : result.get_promise(Promise::kVoltage).violations) {
-    charts[violation.unit].bands.push_back(make_violation_band(violation));
+    bands[violation.unit].push_back(make_violation_band(violation));
   }
+  std::vector charts(result.units.size(), HtmlPage(""));
+  run_parallel_tasks(charts.size(), job_count, [&](std::size_t unit) {
+    Chart chart = make_voltage_chart(run, result, unit, run.get_window());
+    chart.bands = std::move(bands[unit]);
+    charts[unit].add_chart(chart);
+  });
   const auto worst = std::ranges::max_element(result.units, {}, [](const UnitAssessment& unit) {
     return std::pair(unit.get_promise(Promise::kVoltage).verdict, unit.metrics.max_twin_deviation_pct.value);
   });
@@ -45,11 +49,11 @@ void add_voltage_section(const StoredRun& run, const CheckResult& result, int jo
       "decays after each grid event or setpoint change; there are none in field-current mode or after a trip. Excused "
       "excursions are grey and violations coloured. Drag to zoom; "
       "double-click to reset.");
-  page.add_chart(charts[worst_unit]);
+  page.add_content(charts[worst_unit]);
   if (charts.size() == 1) return;
   page.begin_details("The other units");
   for (std::size_t unit = 0; unit < charts.size(); ++unit) {
-    if (unit != worst_unit) page.add_chart(charts[unit]);
+    if (unit != worst_unit) page.add_content(charts[unit]);
   }
   page.end_details();
 }
@@ -134,33 +138,6 @@ void add_latency_section(const StoredRun& run, int job_count, HtmlPage& page) {
   page.add_chart(make_latency_chart(run, units, run.get_window(), job_count));
 }
 
-void add_sections(const StoredRun& run, const RunDetails& run_details, const CheckResult& result, int job_count,
-                  HtmlPage& page) {
-  // Two of the sections start threads of their own.
-  const int section_job_count = std::max(job_count / 3, 1);
-  const std::vector<std::function<void(HtmlPage&)>> sections{
-      [&](HtmlPage& part) { add_timeline_section(run, result, part); },
-      [&](HtmlPage& part) { add_control_trace_section(run, result, part); },
-      [&](HtmlPage& part) { add_violation_section(run, result, part); },
-      [&](HtmlPage& part) { add_miss_section(run, result, part); },
-      [&](HtmlPage& part) { add_voltage_section(run, result, section_job_count, part); },
-      [&](HtmlPage& part) { add_excursion_table(result, part); },
-      [&](HtmlPage& part) { add_rejoin_section(run, result, part); },
-      [&](HtmlPage& part) { add_latency_section(run, section_job_count, part); },
-      [&](HtmlPage& part) { add_lan_section("LAN A", run_details.lans[0], part); },
-      [&](HtmlPage& part) { add_lan_section("LAN B", run_details.lans[1], part); },
-      [&](HtmlPage& part) {
-        const auto details = nlohmann::json::parse(run_details.summary);
-        add_runtime_sections(details, part);
-        add_record_section(run, result, part);
-        add_unit_section(result, part);
-        add_metric_section(details, result, part);
-      }};
-  std::vector parts(sections.size(), HtmlPage(""));
-  run_parallel_tasks(parts.size(), job_count, [&](std::size_t index) { sections[index](parts[index]); });
-  for (const HtmlPage& part : parts) page.add_content(part);
-}
-
 std::string quote_shell_word(const std::string& word) {
   return "'" + boost::replace_all_copy(word, "'", "'\\''") + "'";
 }
@@ -172,6 +149,37 @@ void add_repeat_section(const StoredRun& run, const CheckResult& result, HtmlPag
                             quote_shell_word(run.get_info().runtime),
                             quote_shell_word(directory.string() + "-replay")));
   page.add_paragraph("History digest: " + result.digest);
+}
+
+void add_sections(const StoredRun& run, const RunDetails& run_details, const CheckResult& result, int job_count,
+                  HtmlPage& page) {
+  // The voltage section is most of the work.
+  const int latency_job_count = std::max(job_count / 4, 1);
+  const std::vector<std::function<void(HtmlPage&)>> sections{
+      [&](HtmlPage& part) { add_timeline_section(run, result, part); },
+      [&](HtmlPage& part) { add_control_trace_section(run, result, part); },
+      [&](HtmlPage& part) { add_violation_section(run, result, part); },
+      [&](HtmlPage& part) { add_miss_section(run, result, part); },
+      [&](HtmlPage& part) { add_voltage_section(run, result, job_count, part); },
+      [&](HtmlPage& part) { add_excursion_table(result, part); },
+      [&](HtmlPage& part) { add_rejoin_section(run, result, part); },
+      [&](HtmlPage& part) { add_latency_section(run, latency_job_count, part); },
+      [&](HtmlPage& part) { add_lan_section("LAN A", run_details.lans[0], part); },
+      [&](HtmlPage& part) { add_lan_section("LAN B", run_details.lans[1], part); },
+      [&](HtmlPage& part) {
+        const auto details = nlohmann::json::parse(run_details.summary);
+        add_runtime_sections(details, part);
+        add_record_section(run, result, part);
+        add_unit_section(result, part);
+        add_metric_section(details, result, part);
+      },
+      [&](HtmlPage& part) {
+        add_repeat_section(run, result, part);
+        add_settings_section(run.get_scenario(), part);
+      }};
+  std::vector parts(sections.size(), HtmlPage(""));
+  run_parallel_tasks(parts.size(), job_count, [&](std::size_t index) { sections[index](parts[index]); });
+  for (const HtmlPage& part : parts) page.add_content(part);
 }
 
 /// Shows whatever is left of the origin and the settings of a run whose evidence is damaged.
@@ -236,8 +244,6 @@ std::string format_html_report(const std::filesystem::path& run_directory, const
   add_promise_table(result, page);
   for (const std::string& note : list_notes(*run, result)) page.add_paragraph(note);
   add_sections(*run, details, result, job_count, page);
-  add_repeat_section(*run, result, page);
-  add_settings_section(run->get_scenario(), page);
   add_terms_section(page);
   return page.render_html();
 }

@@ -101,10 +101,11 @@ std::string format_verdict(Verdict verdict, int width, bool use_color) {
 }
 
 void write_report_texts(const std::filesystem::path& run_directory, const ReportTexts& texts) {
-  for (std::size_t index = 0; index < texts.size(); ++index) {
+  // Each file waits for its own sync.
+  run_parallel_tasks(texts.size(), kFileNames.size(), [&](std::size_t index) {
     const std::filesystem::path path = run_directory / kFileNames[index];
     if (!exists(path) || read_file(path) != texts[index]) replace_file(path, texts[index]);
-  }
+  });
 }
 
 void refresh_report_texts(const std::filesystem::path& run_directory, const ReportTexts& texts, Verdict verdict) {

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "core/error.h"
+#include "core/parallel_tasks.h"
 #include "network/statistics.h"
 
 namespace peerex {
@@ -77,15 +78,15 @@ void NetworkMonitor::finish(SimulationControl& control, nlohmann::json& details)
   for (LinkCapture& capture : captures_) capture.finish();
   collect_events();
   if (tracer_ && tracer_->has_traces()) details["control_traces"] = tracer_->make_traces();
+  std::array<nlohmann::json, kLanCount> statistics;
+  run_parallel_tasks(kLanCount, options_.job_count,
+                     [&](std::size_t id) { statistics[id] = make_lan_statistics(control.get_lan(id)); });
   int violation_count = 0;
   for (std::size_t id = 0; id < kLanCount; ++id) {
-    const Lan& lan = control.get_lan(id);
     const BoundCheck check = check_lan(control, id);
     violation_count += check.violation_count;
-
-    nlohmann::json statistics = make_lan_statistics(lan);
-    statistics["bound_check"] = check;
-    add_lan_statistics(id, std::move(statistics), details);
+    statistics[id]["bound_check"] = check;
+    add_lan_statistics(id, std::move(statistics[id]), details);
   }
   details["metrics"]["latency_bound_us"] = analysis_.get().get_latency_bound_us();
   details["metrics"]["bound_violation_count"] = violation_count;
