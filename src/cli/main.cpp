@@ -67,9 +67,13 @@ void reset_inherited_state() {
 
 /// Each arena reserves 64 MiB of address space, and by default each of a run's 100 threads gets one.
 constexpr int kMaxMallocArenaCount = 24;
+/// Each change of a mapping locks the address space, and by default a heap grows by one small allocation at a time.
+constexpr int kHeapGrowthBytes = 4 << 20;
 
 int run_program(int argument_count, char** arguments) {
   mallopt(M_ARENA_MAX, kMaxMallocArenaCount);
+  for (const int parameter : {M_TOP_PAD, M_MMAP_THRESHOLD}) mallopt(parameter, kHeapGrowthBytes);
+  mallopt(M_TRIM_THRESHOLD, 4 * kHeapGrowthBytes);
   reset_inherited_state();
   CLI::App parser("Simulates the distributed excitation control of a hydro plant and checks its promises.", "peerex");
   parser.set_version_flag("--version", "peerex " PEEREX_VERSION);

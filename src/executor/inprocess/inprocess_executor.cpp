@@ -25,6 +25,8 @@ class InprocessExecutor final : public NodeExecutor {
     }
   }
 
+  [[nodiscard]] bool can_start_concurrently() const override { return true; }
+
   void crash_node(NodeId node, TimeNs time_ns, DiskState disk) override {
     slots_[node].host.reset();
     if (disks_) {

@@ -30,6 +30,9 @@ struct HostEnvironment {
   DiskErrorLog* disk_errors = nullptr;
   /// Optional, for the runtime `inprocess`: each node's disk, in place of its directory.
   std::vector<MemoryDisk*> memory_disks{};
+  /// Commits the memory of the sensors' first spool requests, whose page faults would stall the cycle of a trigger. It
+  /// is off because it lengthens the start-up by as much; turn it on for a paced run (journal/paced-lag.md).
+  bool populates_spool_queues = false;
 };
 
 /// The effect of the active disk_fault events on the storage requests of a step.
@@ -73,6 +76,8 @@ class NodeExecutor {
 
   /// Boots the node from its data directory.
   virtual void start_node(NodeId node, std::uint64_t incarnation) = 0;
+  /// Returns whether several threads may call start_node(), for different units, before the first step.
+  [[nodiscard]] virtual bool can_start_concurrently() const { return false; }
   /// Cuts the power of a running, paused or already dead node: undoes the storage requests that complete after
   /// time_ns, and then applies `disk`.
   virtual void crash_node(NodeId node, TimeNs time_ns, DiskState disk) = 0;

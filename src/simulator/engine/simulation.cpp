@@ -4,6 +4,7 @@
 #include <future>
 
 #include "config/schedule.h"
+#include "core/parallel_tasks.h"
 #include "simulator/engine/event_injector.h"
 #include "simulator/engine/lan_task.h"
 #include "simulator/engine/load_balancer.h"
@@ -23,9 +24,16 @@ void move_elements(std::vector<Value>& source, std::vector<Value>& destination) 
 /// With several workers, the nodes boot while the rest of the simulation is constructed. Nothing else may call
 /// `executor` until the future is ready.
 std::future<void> start_nodes(NodeExecutor& executor, const Scenario& scenario, std::size_t worker_count) {
-  return std::async(worker_count > 1 ? std::launch::async : std::launch::deferred, [&executor, &scenario] {
-    for (int node = 0; node < scenario.plant.layout.get_node_count(); ++node)
-      executor.start_node(node, make_incarnation(scenario, node, 0));
+  // A boot is mostly page faults, which contend for the locks of the address space.
+  constexpr int kMaxJobCount = 4;
+  const int job_count = executor.can_start_concurrently() ? std::min<int>(worker_count, kMaxJobCount) : 1;
+  return std::async(worker_count > 1 ? std::launch::async : std::launch::deferred, [&executor, &scenario, job_count] {
+    const Layout& layout = scenario.plant.layout;
+    const int chunk_size = layout.get_nodes_per_unit();
+    run_parallel_tasks(ceil_div(layout.get_node_count(), chunk_size), job_count, [&](int chunk) {
+      for (int node = chunk * chunk_size; node < std::min((chunk + 1) * chunk_size, layout.get_node_count()); ++node)
+        executor.start_node(node, make_incarnation(scenario, node, 0));
+    });
   });
 }
 
