@@ -7,33 +7,51 @@
 
 #include <algorithm>
 #include <atomic>
+#include <boost/align/align_down.hpp>
 #include <boost/align/align_up.hpp>
 
 #include "core/error.h"
+#include "core/shared_memory.h"
 #include "history/block_codec.h"
 
 namespace peerex {
 namespace {
 
-/// A small plant stays within this prefix, and does not pay for clearing a huge page.
-constexpr std::size_t kSmallPageBytes = 4 << 20;
+constexpr std::size_t kHugePageBytes = 2 << 20;
 /// Further threads share the buffers of earlier ones, which bounds the number of partly used buffers.
 constexpr std::size_t kMaxThreadCount = 64;
 
+/// Returns how many streams of a row type get a row in every cycle.
+std::size_t count_periodic_streams(const Layout& layout, StreamId row_type) {
+  switch (row_type) {
+    case get_stream_id<Firing>(0):
+      return layout.unit_count * layout.get_role_count(NodeRole::kBridge);
+    case get_stream_id<ControllerObservation>(0):
+      return layout.unit_count * layout.get_role_count(NodeRole::kController);
+    case get_stream_id<WaveformChecksum>(0):
+      return layout.unit_count * layout.get_role_count(NodeRole::kSensor);
+    case get_stream_id<MachineObservation>(0):
+    case get_stream_id<DeliverySummary>(0):
+      return layout.unit_count;
+    default:
+      return 0;
+  }
+}
+
 /// Returns the size of all buffers if every stream has a lane.
-std::size_t compute_max_buffer_bytes(std::size_t stream_count) {
-  const std::size_t source_count = stream_count / kRowTypeCount + 1;
+std::size_t compute_max_buffer_bytes(const Layout& layout) {
+  const std::size_t source_count = layout.get_node_count() + 1;
   const std::size_t buffer_count = std::min(source_count, source_count / kBufferLaneCount + kMaxThreadCount);
   std::size_t size = 0;
   for (StreamId row_type = 0; row_type < kRowTypeCount; ++row_type)
     size += buffer_count * RowBufferHeader::get_buffer_size(get_row_size(row_type));
-  return boost::alignment::align_up(size, kSmallPageBytes);
+  return boost::alignment::align_up(size, kHugePageBytes);
 }
 
 }  // namespace
 
-RowBuffers::RowBuffers(std::size_t stream_count, const std::filesystem::path& path)
-    : spare_offset_(compute_max_buffer_bytes(stream_count)), size_(2 * spare_offset_) {
+RowBuffers::RowBuffers(const Layout& layout, const std::filesystem::path& path)
+    : layout_(layout), spare_offset_(compute_max_buffer_bytes(layout)), size_(2 * spare_offset_) {
   if (!path.empty()) {
     create_directories(path.parent_path());
     file_ = open_file(path, O_RDWR | O_CREAT | O_TRUNC);
@@ -46,8 +64,23 @@ RowBuffers::RowBuffers(std::size_t stream_count, const std::filesystem::path& pa
   // Each cycle appends to some 200 buffers, and huge pages shorten the page walks
   // (journal/history-encoding.md).
   if (has_file()) return;
-  for (const std::size_t offset : {std::size_t{0}, spare_offset_})
-    madvise(memory_ + offset + kSmallPageBytes, spare_offset_ - kSmallPageBytes, MADV_HUGEPAGE);
+  const std::size_t huge_size = boost::alignment::align_down(compute_periodic_bytes(), kHugePageBytes);
+  for (const std::size_t offset : {std::size_t{0}, spare_offset_}) madvise(memory_ + offset, huge_size, MADV_HUGEPAGE);
+}
+
+std::size_t RowBuffers::compute_periodic_bytes() const {
+  std::size_t size = 0;
+  for (StreamId row_type = 0; row_type < kRowTypeCount; ++row_type) {
+    size += count_periodic_streams(layout_, row_type) / kBufferLaneCount *
+            RowBufferHeader::get_buffer_size(get_row_size(row_type));
+  }
+  return size;
+}
+
+void RowBuffers::populate_periodic_buffers(bool includes_spare_rows) const {
+  if (has_file() || memory_ == nullptr) return;
+  populate_pages({memory_, compute_periodic_bytes()});
+  if (includes_spare_rows) populate_pages({memory_ + spare_offset_, compute_periodic_bytes()});
 }
 
 RowBuffers::~RowBuffers() {
@@ -59,9 +92,14 @@ RowBufferHeader* RowBuffers::allocate_heap_buffer(std::size_t size) {
   return new (buffer) RowBufferHeader{kRecoveryFormatVersion};
 }
 
-RowBufferHeader* RowBuffers::allocate_buffer(std::size_t row_size) {
-  const std::size_t size = RowBufferHeader::get_buffer_size(row_size);
+RowBufferHeader* RowBuffers::allocate_buffer(StreamId row_type) {
+  const std::size_t size = RowBufferHeader::get_buffer_size(get_row_size(row_type));
   if (memory_ == nullptr) return allocate_heap_buffer(size);
+  if (!has_file() && count_periodic_streams(layout_, row_type) == 0) {
+    // Most pages of such a buffer stay untouched, so it lies at the far end from the huge pages.
+    used_end_bytes_ += size;
+    return new (memory_ + spare_offset_ - used_end_bytes_) RowBufferHeader{kRecoveryFormatVersion};
+  }
   if (has_file()) {
     // A write reports a full disk as an error, whereas a store to a hole would raise SIGBUS.
     try {
@@ -82,7 +120,7 @@ RowBuffers::Lane RowBuffers::allocate_lane(StreamId stream) {
   const std::size_t thread_index =
       thread_indices_.try_emplace(std::this_thread::get_id(), thread_indices_.size() % kMaxThreadCount).first->second;
   RowBufferHeader*& header = open_buffers_[{thread_index, stream % kRowTypeCount}];
-  if (header == nullptr || header->stream_count == kBufferLaneCount) header = allocate_buffer(get_row_size(stream));
+  if (header == nullptr || header->stream_count == kBufferLaneCount) header = allocate_buffer(stream % kRowTypeCount);
   header->streams[header->stream_count] = stream;
   header->inverted_streams[header->stream_count] = ~stream;
   std::atomic_signal_fence(std::memory_order_release);

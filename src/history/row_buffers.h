@@ -13,7 +13,7 @@ namespace peerex {
 class RowBuffers {
  public:
   /// Unless `path` is empty, the buffers are a mapping of that file, which is locked while they exist.
-  RowBuffers(std::size_t stream_count, const std::filesystem::path& path);
+  RowBuffers(const Layout& layout, const std::filesystem::path& path);
   /// The buffers are on the heap, whose pages the next run can reuse, and have no spare rows.
   RowBuffers() = default;
   RowBuffers(const RowBuffers&) = delete;
@@ -31,21 +31,27 @@ class RowBuffers {
 
   /// Thread-safe; at most one call for each stream. Up to 64 threads get buffers of their own.
   [[nodiscard]] Lane allocate_lane(StreamId stream);
+  /// See HistoryWriter::populate_buffers().
+  void populate_periodic_buffers(bool includes_spare_rows) const;
   /// Hides the rows that begin a lane from recovery.
   void mark_unused(std::span<std::byte> lane, std::size_t row_size) const;
   [[nodiscard]] bool has_file() const { return file_.get() >= 0; }
 
  private:
-  [[nodiscard]] RowBufferHeader* allocate_buffer(std::size_t row_size);
+  [[nodiscard]] std::size_t compute_periodic_bytes() const;
+  [[nodiscard]] RowBufferHeader* allocate_buffer(StreamId row_type);
   [[nodiscard]] RowBufferHeader* allocate_heap_buffer(std::size_t size);
 
+  Layout layout_;
   FileDescriptor file_;
   /// The spare rows lie apart, so that their huge pages stay untouched in a run without a flush thread.
   std::size_t spare_offset_ = 0;
   std::size_t size_ = 0;
   std::byte* memory_ = nullptr;
   std::mutex mutex_;
+  /// From the start of the memory, and from spare_offset_ downwards.
   std::size_t used_bytes_ = 0;
+  std::size_t used_end_bytes_ = 0;
   /// With a file, the buffers for which the disk had no space. A kill loses their rows.
   std::vector<std::unique_ptr<std::byte[]>> heap_buffers_;
   std::map<std::thread::id, std::size_t> thread_indices_;

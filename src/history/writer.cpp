@@ -47,14 +47,14 @@ struct MemorySegment {
 
 class HistoryWriter::Implementation {
  public:
-  Implementation(const std::filesystem::path& run_directory, std::size_t stream_count, const HistoryOptions& options)
+  Implementation(const std::filesystem::path& run_directory, const Layout& layout, const HistoryOptions& options)
       : run_directory_(run_directory),
         segments_(get_history_directory(run_directory), options),
         memory_(options.memory),
         buffers_(memory_ != nullptr
                      ? RowBuffers()
-                     : RowBuffers(stream_count, options.is_recoverable ? get_row_buffer_path(run_directory) : "")),
-        streams_(stream_count) {
+                     : RowBuffers(layout, options.is_recoverable ? get_row_buffer_path(run_directory) : "")),
+        streams_(layout.get_node_count() * kRowTypeCount) {
     if (options.is_recoverable) restart_event_segments();
   }
 
@@ -122,6 +122,8 @@ class HistoryWriter::Implementation {
   void start_flush_thread() {
     if (!buffers_.has_file()) flush_thread_.emplace(1);
   }
+
+  void populate_buffers() const { buffers_.populate_periodic_buffers(flush_thread_.has_value()); }
 
   [[nodiscard]] const std::filesystem::path& get_run_directory() const { return run_directory_; }
   [[nodiscard]] bool is_recoverable() const { return buffers_.has_file(); }
@@ -198,13 +200,15 @@ HistoryWriter::HistoryWriter(const std::filesystem::path& run_directory, const L
                              const HistoryOptions& options)
     : source_count_(layout.get_node_count()),
       cursors_(source_count_ * kRowTypeCount),
-      implementation_(std::make_unique<Implementation>(run_directory, cursors_.size(), options)) {}
+      implementation_(std::make_unique<Implementation>(run_directory, layout, options)) {}
 
 HistoryWriter::~HistoryWriter() = default;
 
 void HistoryWriter::start_block(StreamId stream) { implementation_->start_block(stream, get_cursor(stream)); }
 
 void HistoryWriter::start_flush_thread() { implementation_->start_flush_thread(); }
+
+void HistoryWriter::populate_buffers() { implementation_->populate_buffers(); }
 
 bool HistoryWriter::is_recoverable() const { return implementation_->is_recoverable(); }
 

@@ -77,6 +77,9 @@ class HistoryWriter {
   /// From now on another thread encodes and writes the blocks, and a later call throws its errors. A recoverable
   /// history ignores this. No append() may be in progress.
   void start_flush_thread();
+  /// Commits the memory of the streams that get a row in every cycle, whose page faults would stall the first cycles.
+  /// Call it after any start_flush_thread(). A recoverable history ignores this.
+  void populate_buffers();
 
   [[nodiscard]] bool is_recoverable() const;
 

@@ -48,12 +48,12 @@ std::future<void> record_run(const Scenario& scenario, const FlowTable& flows, c
   const PlantConfig& plant = scenario.plant;
   const bool is_lockstep = options.runtime == Runtime::kLockstep;
   DiskErrorLog disk_errors(scenario.events);
-  const HostEnvironment environment{plant,
-                                    flows,
-                                    options.output_directory,
-                                    options.create_node ? options.create_node : create_node,
-                                    get_initial_files,
-                                    &disk_errors};
+  HostEnvironment environment{plant,
+                              flows,
+                              options.output_directory,
+                              options.create_node ? options.create_node : create_node,
+                              get_initial_files,
+                              &disk_errors};
   const NewNodeDirectories node_directories(environment, options.is_remote_node);
   std::future<void> deletion;
   std::future<void> directories_finished;
@@ -66,6 +66,7 @@ std::future<void> record_run(const Scenario& scenario, const FlowTable& flows, c
   simulation.assignment = (is_lockstep ? assign_processes : assign_threads)(plant.layout, job_count);
   simulation.policy = options.policy.value_or(choose_policy(options, simulation.assignment.worker_cpus.size()));
   if (options.edit_assignment) options.edit_assignment(simulation.assignment);
+  environment.populates_spool_queues = simulation.speed > 0;
   if (!simulation.create_executor) {
     simulation.create_executor =
         is_lockstep ? make_process_executor(options.transport, &processes) : make_inprocess_executor;
@@ -107,6 +108,7 @@ std::future<void> record_run(const Scenario& scenario, const FlowTable& flows, c
     network_monitor.start_analysis();
     // Without the flush thread, all workers would wait for one's block.
     if (simulation.assignment.worker_cpus.size() >= kMinPipelinedWorkerCount) history.start_flush_thread();
+    if (simulation.speed > 0) history.populate_buffers();
     return executor;
   };
   SimulationResult result = simulate(scenario, environment, simulation, history);
