@@ -23,7 +23,12 @@ class CommandVoterTest : public testing::Test {
   }
 
   std::size_t controller_count_ = 3;
-  CommandVoter voter_{RegulatorConfig{.vrmax = 1, .vrmin = -0.87}};
+  CommandVoter voter_{[] {
+    RegulatorConfig config;
+    config.vrmax = 1;
+    config.vrmin = -0.87;
+    return config;
+  }()};
 };
 
 TEST_F(CommandVoterTest, AfterBootRejectsACommandThatItsPredecessorMayHaveApplied) {
