@@ -1,19 +1,21 @@
 #include "campaign/campaign.h"
 
-#include <chrono>
-#include <nlohmann/json.hpp>
 #include <numeric>
 
+#include "batch/job_memory.h"
 #include "campaign/campaign_report.h"
 #include "campaign/shrinker.h"
 #include "core/error.h"
 #include "core/parallel_tasks.h"
+#include "history/checksum.h"
 #include "history/run_origin.h"
-#include "physics/station.h"
-#include "simulator/runner/run_directory.h"
+#include "plugin/library.h"
+#include "simulator/runner/memory_run.h"
 
 namespace peerex {
 namespace {
+
+namespace fs = std::filesystem;
 
 constexpr int kMaxShrinkTestCount = 500;
 /// Each test that reproduces a hang costs a whole timeout.
@@ -22,168 +24,234 @@ constexpr int kValidatedRunCount = 32;
 /// A run with 40 units takes about as long as this many others.
 constexpr int kOrderedRunsPerJob = 64;
 
-/// Overrides can conflict with a generated setting, so one schedule is not enough to validate them.
-void validate_overrides(const CampaignOptions& options) {
-  for (int index = 0; !options.overrides.empty() && index < std::min(options.run_count, kValidatedRunCount); ++index) {
-    const CampaignSchedule schedule =
-        generate_schedule(options.seed, options.first_run_index + index, options.overrides);
-    const StationPhysics validated_operating_point(schedule.scenario, 0);
+/// Returns nullopt if the campaign generates its plants.
+std::optional<UserPlant> load_user_plant(const CampaignOptions& options) {
+  const CampaignDefinition& definition = options.definition;
+  const auto is_overridden = [&](std::string_view key) {
+    return std::ranges::count(definition.overrides, key, get_override_key) > 0;
+  };
+  if (definition.scenario_path.empty() && !is_overridden("plant_file")) return std::nullopt;
+  UserPlant plant{.scenario = definition.scenario_path.empty()
+                                  ? parse_scenario("", definition.overrides)
+                                  : load_scenario(definition.scenario_path, definition.overrides),
+                  .has_fixed_duration = is_overridden("duration_ms"),
+                  .has_fixed_seed = is_overridden("seed"),
+                  .has_fixed_start = is_overridden("start"),
+                  .has_fixed_operators = is_overridden("operators.rate_per_s")};
+  if (!std::exchange(plant.scenario.events, {}).empty())
+    options.batch.on_warning("a campaign replaces the scenario's events with its own; peerex sweep varies them");
+  return plant;
+}
+
+class Campaign {
+ public:
+  explicit Campaign(CampaignOptions options)
+      : options_(std::move(options)), user_plant_(load_user_plant(options_)), run_(start_batch()) {
+    result_ = CampaignResult::parse_json(run_.get_document().results);
+    run_.set_result_source([this] { return result_.format_json(run_.get_document().wall_s); });
   }
-}
 
-/// campaign.json marks the directory as a campaign's, whose entries may be replaced.
-FileDescriptor claim_output_directory(const CampaignOptions& options) {
-  const std::filesystem::path& directory = options.output_directory;
-  FileDescriptor lock = lock_output_directory(directory);
-  const bool holds_campaign = exists(directory / "campaign.json");
-  if (holds_campaign && !options.replace_existing) {
-    throw InputError("output directory {} already holds a campaign; choose another, or pass --force to replace it",
-                     directory.string());
+  BatchDocument run_campaign() {
+    const nlohmann::json origin = make_run_origin(options_.definition.scenario_path);
+    run_schedules();
+    shrink_failures();
+    return run_.finish_batch(true,
+                             [&](const BatchDocument& document) { return format_campaign_html(document, origin); });
   }
-  const std::array entries{"failures", "campaign.html"};
-  for (const char* const entry : entries) {
-    if (holds_campaign || !exists(directory / entry)) continue;
-    throw InputError("output directory {} holds no campaign, but a campaign would overwrite its entry {}",
-                     directory.string(), entry);
+
+ private:
+  [[nodiscard]] const UserPlant* get_user_plant() const { return user_plant_ ? &*user_plant_ : nullptr; }
+  [[nodiscard]] CampaignSchedule make_schedule(int run_index) const {
+    return generate_schedule(options_.definition.seed, run_index, options_.definition.overrides, get_user_plant());
   }
-  for (const char* const entry : entries) remove_all(directory / entry);
-  replace_file(directory / "campaign.json", format_unfinished_campaign_json(options));
-  return lock;
-}
 
-void write_failure_file(const CampaignOptions& options, const CampaignFailure& failure,
-                        const std::filesystem::path& path, const std::string& scenario_text) {
-  std::string message = failure.defect.message;
-  std::ranges::replace_if(
-      message, [](unsigned char character) { return std::isprint(character) == 0; }, ' ');
-  create_directories((options.output_directory / path).parent_path());
-  replace_file(options.output_directory / path,
-               fmt::format("# Run {} of the campaign with seed {}: {}\n# {}\n{}", failure.run_index, options.seed,
-                           failure.defect.cause, message, scenario_text));
-}
-
-void add_outcome(const CampaignOptions& options, int run_index, const RunOutcome& outcome, CampaignResult& result) {
-  for (const auto& [table, counts] : outcome.counts) {
-    for (const auto& [key, count] : counts) result.counts[table][key] += count;
+  /// Overrides can conflict with a generated setting, so one schedule is not enough to validate them.
+  void validate_schedules() {
+    const CampaignDefinition& definition = options_.definition;
+    if (definition.overrides.empty() && !user_plant_) return;
+    load_plugins(user_plant_ ? user_plant_->scenario.plant : parse_scenario("", definition.overrides).plant);
+    std::vector<double> run_bytes(std::min(definition.run_count, kValidatedRunCount));
+    run_parallel_tasks(run_bytes.size(), options_.batch.job_count, [&](std::size_t offset) {
+      const Scenario scenario = make_schedule(definition.first_run_index + static_cast<int>(offset)).scenario;
+      validate_memory_run(scenario);
+      run_bytes[offset] = estimate_run_bytes(scenario);
+    });
+    limit_jobs_by_memory(options_.batch,
+                         std::reduce(run_bytes.begin(), run_bytes.end()) / static_cast<double>(run_bytes.size()));
   }
-  for (const auto& [name, value] : outcome.maxima) {
-    if (!result.maxima.contains(name) || value > result.maxima[name].value) result.maxima[name] = {value, run_index};
+
+  BatchRun start_batch() {
+    validate_schedules();
+    const CampaignDefinition& definition = options_.definition;
+    // The first schedule stands for the user's plant and for the generator.
+    const BatchJson identity{
+        {"--seed", definition.seed},
+        {"--first-run", definition.first_run_index},
+        {"--runs", definition.run_count},
+        {"--set", definition.overrides},
+        {"--max-failures", definition.max_failures_per_cause},
+        {"program", identify_program()}, {"plug-in checksum", compute_checksum_text(read_loaded_plugins())},
+        {"scenario checksum",
+         compute_checksum_text(format_scenario(make_schedule(definition.first_run_index).scenario))}};
+    return {options_.batch,
+            {.kind = BatchKind::kCampaign,
+             .definition = identity,
+             .task_count = definition.run_count,
+             .results = CampaignResult{definition}.format_json(0)}};
   }
-  if (outcome.defects.empty()) return;
-  const RunDefect& defect = outcome.defects.front();
-  if (++result.failure_counts[defect.cause] > options.max_failures_per_cause) return;
-  const Scenario scenario = generate_schedule(options.seed, run_index, options.overrides).scenario;
-  const std::string file_name = fmt::format("{}-{}.toml", defect.cause, run_index);
-  const CampaignFailure failure{.run_index = run_index,
-                                .defect = defect,
-                                .scenario_path = "failures/" + file_name,
-                                .original_path = "failures/original/" + file_name,
-                                .original_event_count = scenario.events.size()};
-  write_failure_file(options, failure, failure.original_path, format_scenario(scenario));
-  result.failures.push_back(failure);
-}
 
-/// Returns the task indices of the last runs, longest first, so that all jobs end at about the same time.
-std::vector<int> order_last_runs(const CampaignOptions& options) {
-  const int count = std::min(options.run_count, kOrderedRunsPerJob * (options.job_count - 1));
-  const int first_index = options.run_count - count;
-  std::vector<TimeNs> costs(count);
-  run_parallel_tasks(count, options.job_count, [&](std::size_t offset) {
-    const int run_index = options.first_run_index + first_index + static_cast<int>(offset);
-    costs[offset] = estimate_run_cost_ns(options.seed, run_index, options.overrides);
-  });
-  std::vector<int> indices(count);
-  std::iota(indices.begin(), indices.end(), first_index);
-  std::ranges::stable_sort(indices, std::greater(), [&](int index) { return costs[index - first_index]; });
-  return indices;
-}
+  void write_failure_file(const CampaignFailure& failure, const std::string& scenario_text) const {
+    std::string message = failure.defect.message;
+    std::ranges::replace_if(
+        message, [](unsigned char character) { return std::isprint(character) == 0; }, ' ');
+    run_.write_scenario_file(failure.scenario_path,
+                             fmt::format("# Run {} of the campaign with seed {}: {}\n# {}\n{}", failure.run_index,
+                                         options_.definition.seed, failure.defect.cause, message, scenario_text));
+  }
 
-void run_schedules(const CampaignOptions& options, CampaignResult& result) {
-  IsolatedTasks tasks{options.run_count, options.job_count, options.timeout_s};
-  tasks.run_task = [&](int index, const Heartbeat& send_heartbeat) {
-    const int run_index = options.first_run_index + index;
-    return run_schedule(generate_schedule(options.seed, run_index, options.overrides), options.create_node,
-                        send_heartbeat);
-  };
-  tasks.on_result = [&](int index, const TaskResult& task_result) {
-    add_outcome(options, options.first_run_index + index, decode_outcome(task_result), result);
-  };
-  tasks.on_poll = [&, reported_count = 0](int finished_count) mutable {
-    if (std::exchange(reported_count, finished_count) != finished_count)
-      options.on_progress(CampaignPhase::kRunning, finished_count, options.run_count);
-  };
-  tasks.select_task = [&, last_runs = order_last_runs(options)](int started_count) {
-    const auto offset = started_count - (options.run_count - std::ssize(last_runs));
-    return offset < 0 ? started_count : last_runs[offset];
-  };
-  options.on_progress(CampaignPhase::kRunning, 0, tasks.task_count);
-  run_isolated_tasks(tasks);
-}
-
-FailingScenario shrink_failure(const CampaignOptions& options, const CampaignFailure& failure,
-                               const Heartbeat& send_heartbeat) {
-  const CampaignSchedule schedule = generate_schedule(options.seed, failure.run_index, options.overrides);
-  const auto find_defect = [&](const Scenario& candidate) {
-    std::optional<RunDefect> found;
-    IsolatedTasks tasks{.timeout_s = options.timeout_s, .on_poll = [&](int) { send_heartbeat(); }};
-    tasks.run_task = [&](int, const Heartbeat& send_run_heartbeat) {
-      return run_schedule({candidate, schedule.is_within_premise}, options.create_node, send_run_heartbeat);
-    };
-    tasks.on_result = [&](int, const TaskResult& task_result) {
-      for (const RunOutcome outcome = decode_outcome(task_result); const RunDefect& defect : outcome.defects) {
-        if (defect.cause == failure.defect.cause) found = defect;
-      }
-    };
-    run_isolated_tasks(tasks);
-    return found;
-  };
-  return shrink_scenario({schedule.scenario, failure.defect}, find_defect,
-                         failure.defect.cause == "hang" ? kMaxHangShrinkTestCount : kMaxShrinkTestCount);
-}
-
-void shrink_failures(const CampaignOptions& options, std::vector<CampaignFailure>& failures) {
-  IsolatedTasks tasks{static_cast<int>(failures.size()), options.job_count, options.timeout_s};
-  tasks.run_task = [&](int index, const Heartbeat& send_heartbeat) {
-    const auto [scenario, defect] = shrink_failure(options, failures[index], send_heartbeat);
-    return nlohmann::json::array({format_scenario(scenario), defect.message, scenario.events.size()})
-        .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-  };
-  tasks.on_result = [&](int index, const TaskResult& task_result) {
-    CampaignFailure& failure = failures[index];
-    if (task_result.status == TaskStatus::kCompleted) {
-      const nlohmann::json shrunk = nlohmann::json::parse(task_result.text);
-      failure.defect.message = shrunk[1];
-      failure.event_count = shrunk[2];
-      write_failure_file(options, failure, failure.scenario_path, shrunk[0]);
-    } else {
-      failure.defect.message += "; shrinking failed: " + task_result.text;
-      failure.scenario_path = failure.original_path;
-      failure.event_count = failure.original_event_count;
+  void add_outcome(int run_index, RunOutcome outcome) {
+    CampaignResult addition{.counts = std::move(outcome.counts)};
+    for (const auto& [name, value] : outcome.maxima) addition.maxima[name] = {value, run_index};
+    if (!outcome.defects.empty()) {
+      const RunDefect& defect = outcome.defects.front();
+      const fs::path path = fmt::format("failures/original/{}-{}.toml", defect.cause, run_index);
+      addition.failure_counts[defect.cause] = 1;
+      addition.failures.push_back({run_index, defect, path, path});
     }
-    options.on_progress(CampaignPhase::kShrinking, index + 1, tasks.task_count);
-  };
-  if (!failures.empty()) options.on_progress(CampaignPhase::kShrinking, 0, tasks.task_count);
-  run_isolated_tasks(tasks);
-}
+    for (const CampaignFailure& failure : result_.add_runs(addition)) excess_paths_.push_back(failure.original_path);
+    const auto failure = std::ranges::find(result_.failures, run_index, &CampaignFailure::run_index);
+    if (failure == result_.failures.end()) return;
+    const Scenario scenario = make_schedule(run_index).scenario;
+    failure->event_count = failure->original_event_count = scenario.events.size();
+    write_failure_file(*failure, format_scenario(scenario));
+  }
+
+  /// Returns the estimated costs of the last of `pending_tasks`, relative to their mean.
+  [[nodiscard]] std::map<int, double> estimate_last_costs(const IndexSet& pending_tasks) const {
+    const CampaignDefinition& definition = options_.definition;
+    const auto pending_count = pending_tasks.count_indices();
+    std::vector<std::pair<int, double>> costs(
+        std::min(pending_count, kOrderedRunsPerJob * (options_.batch.job_count - 1)));
+    run_parallel_tasks(costs.size(), options_.batch.job_count, [&](std::size_t offset) {
+      const int index = pending_tasks.find_ranked_index(pending_count - 1 - static_cast<int>(offset));
+      costs[offset] = {index, to_seconds(estimate_run_cost_ns(definition.seed, definition.first_run_index + index,
+                                                              definition.overrides, get_user_plant()))};
+    });
+    double total_cost = 0;
+    for (const auto& [index, cost] : costs) total_cost += cost;
+    for (auto& [index, cost] : costs) cost *= static_cast<double>(costs.size()) / total_cost;
+    return {costs.begin(), costs.end()};
+  }
+
+  void run_schedules() {
+    const IndexSet pending_tasks = run_.get_pending_tasks();
+    const int first_run_index = options_.definition.first_run_index;
+    IsolatedTasks tasks{pending_tasks.count_indices()};
+    // The last runs start longest first, so that all jobs end at about the same time.
+    const std::map<int, double> costs = estimate_last_costs(pending_tasks);
+    std::vector<std::pair<int, double>> last_runs(costs.begin(), costs.end());
+    std::ranges::stable_sort(last_runs, std::greater(), &std::pair<int, double>::second);
+    tasks.select_task = [&](int started_count) {
+      const auto offset = started_count - (tasks.task_count - std::ssize(last_runs));
+      return offset < 0 ? pending_tasks.find_ranked_index(started_count) : last_runs[offset].first;
+    };
+    tasks.run_task = [&](int index, TaskContext& context) {
+      return run_schedule(make_schedule(first_run_index + index), options_.create_node, context.channel);
+    };
+    const auto resumed_count = run_.get_document().finished_tasks.count_indices();
+    BatchProgress progress{"runs", resumed_count, resumed_count + tasks.task_count};
+    tasks.on_result = [&](int index, const TaskResult& task_result) {
+      add_outcome(first_run_index + index, decode_outcome(task_result));
+      run_.mark_finished(index);
+      ++progress.finished_count;
+      progress.work_ratio += (costs.contains(index) ? costs.at(index) : 1) / tasks.task_count;
+    };
+    tasks.on_poll = [&] { options_.batch.on_progress(progress); };
+    run_.run_tasks(tasks);
+  }
+
+  [[nodiscard]] FailingScenario shrink_failure(const CampaignFailure& failure, TaskChannel& channel) const {
+    const CampaignSchedule schedule = make_schedule(failure.run_index);
+    const auto find_defect = [&](const Scenario& candidate) {
+      std::optional<RunDefect> found;
+      IsolatedTasks tasks{.timeout_s = options_.batch.timeout_s, .on_poll = [&] { channel.send_heartbeat(); }};
+      tasks.run_task = [&](int, TaskContext& context) {
+        return run_schedule({candidate, schedule.is_within_premise}, options_.create_node, context.channel);
+      };
+      tasks.on_result = [&](int, const TaskResult& task_result) {
+        for (const RunOutcome outcome = decode_outcome(task_result); const RunDefect& defect : outcome.defects) {
+          if (defect.cause == failure.defect.cause) found = defect;
+        }
+      };
+      run_isolated_tasks(tasks);
+      return found;
+    };
+    return shrink_scenario({schedule.scenario, failure.defect}, find_defect,
+                           failure.defect.cause == "hang" ? kMaxHangShrinkTestCount : kMaxShrinkTestCount,
+                           user_plant_.has_value());
+  }
+
+  void shrink_failures() {
+    // Until this save, the stored document could name a failure that an earlier one has replaced.
+    if (!result_.failures.empty()) run_.save_document();
+    for (const fs::path& path : excess_paths_) remove(options_.batch.output_directory / path);
+    std::vector<CampaignFailure*> failures;
+    for (CampaignFailure& failure : result_.failures) {
+      if (!failure.is_final) failures.push_back(&failure);
+    }
+    IsolatedTasks tasks{static_cast<int>(failures.size())};
+    tasks.run_task = [&](int index, TaskContext& context) {
+      const auto [scenario, defect] = shrink_failure(*failures[index], context.channel);
+      return format_json_line(BatchJson::array({format_scenario(scenario), defect.message, scenario.events.size()}));
+    };
+    BatchProgress progress{"failures shrunk", 0, tasks.task_count};
+    tasks.on_result = [&](int index, const TaskResult& task_result) {
+      CampaignFailure& failure = *failures[index];
+      if (task_result.status == TaskStatus::kCompleted) {
+        const BatchJson shrunk = BatchJson::parse(task_result.text);
+        failure.defect.message = shrunk[1];
+        failure.event_count = shrunk[2];
+        failure.scenario_path = "failures" / failure.original_path.filename();
+        write_failure_file(failure, shrunk[0]);
+      } else {
+        failure.defect.message += "; shrinking failed: " + task_result.text;
+      }
+      failure.is_final = true;
+      progress.work_ratio = static_cast<double>(++progress.finished_count) / tasks.task_count;
+    };
+    tasks.on_poll = [&] { options_.batch.on_progress(progress); };
+    run_.run_tasks(tasks, false);
+  }
+
+  CampaignOptions options_;
+  std::optional<UserPlant> user_plant_;
+  BatchRun run_;
+  CampaignResult result_;
+  /// The files of failures that are no longer among the first of their cause.
+  std::vector<fs::path> excess_paths_;
+};
 
 }  // namespace
 
-std::int64_t CampaignResult::get_count(const std::string& table, const std::string& key) const {
-  return counts.contains(table) && counts.at(table).contains(key) ? counts.at(table).at(key) : 0;
-}
+BatchDocument run_campaign(CampaignOptions options) { return Campaign(std::move(options)).run_campaign(); }
 
-CampaignResult run_campaign(const CampaignOptions& options) {
-  validate_overrides(options);
-  const FileDescriptor lock = claim_output_directory(options);
-  CampaignResult result;
-  const nlohmann::json origin = make_run_origin("");
-  const auto start_time = std::chrono::steady_clock::now();
-  run_schedules(options, result);
-  result.run_wall_s = std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
-  shrink_failures(options, result.failures);
-  replace_file(options.output_directory / "campaign.html", format_campaign_html(options, result, origin));
-  replace_file(options.output_directory / "campaign.json", format_campaign_json(options, result));
-  return result;
+BatchDocument merge_campaign(const ShardMerge& merge, const BatchOptions& options) {
+  const CampaignResult empty_result{CampaignResult::parse_json(merge.get_shards().front().document.results).definition};
+  CampaignResult result = empty_result;
+  for (const StoredShard& shard : merge.get_shards())
+    result.add_runs(CampaignResult::parse_json(shard.document.results));
+  BatchRun run = merge.start_merged_run(options, empty_result.format_json(0), [&](const StoredShard& shard) {
+    std::vector<fs::path> paths;
+    for (const CampaignFailure& failure : result.failures) {
+      if (shard.document.finished_tasks.contains(failure.run_index - result.definition.first_run_index))
+        paths.insert(paths.end(), {failure.original_path, failure.scenario_path});
+    }
+    return paths;
+  });
+  run.set_result_source([&] { return result.format_json(run.get_document().wall_s); });
+  return run.finish_batch(merge.get_gaps().empty(), [&](const BatchDocument& document) {
+    return format_campaign_html(document, make_run_origin(result.definition.scenario_path), merge.get_gaps());
+  });
 }
 
 }  // namespace peerex

@@ -2,39 +2,14 @@
 
 #include <fmt/format.h>
 
-#include <nlohmann/json.hpp>
+#include <boost/algorithm/string/case_conv.hpp>
 
+#include "campaign/campaign_result.h"
+#include "report/html_sections.h"
 #include "report/page_context.h"
 
 namespace peerex {
 namespace {
-
-using Json = nlohmann::ordered_json;
-
-constexpr int kFormatVersion = 1;
-
-Json make_header(const CampaignOptions& options, const char* verdict) {
-  return {{"format_version", kFormatVersion},
-          {"verdict", verdict},
-          {"seed", options.seed},
-          {"first_run", options.first_run_index},
-          {"run_count", options.run_count},
-          {"overrides", options.overrides}};
-}
-
-std::string format_json(const Json& document) {
-  return document.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
-}
-
-double get_faults_per_hour(const CampaignResult& result) {
-  return std::round(static_cast<double>(result.get_count("totals", "fault_injections")) * 3600 / result.run_wall_s);
-}
-
-std::int64_t count_failed_runs(const CampaignResult& result) {
-  std::int64_t total_count = 0;
-  for (const auto& [cause, count] : result.failure_counts) total_count += count;
-  return total_count;
-}
 
 /// Lists the entries of a table whose keys start with `prefix`, without the prefix.
 std::string format_counts(const CampaignResult& result, const std::string& table, const std::string& prefix) {
@@ -78,11 +53,13 @@ std::string format_coverage(const CampaignResult& result) {
   return text;
 }
 
-std::string describe_outcome(const CampaignOptions& options, const CampaignResult& result) {
-  return fmt::format(
+std::string describe_outcome(const BatchDocument& document, const CampaignResult& result) {
+  std::string text = fmt::format(
       "{} of {} runs failed. {} fault injections in {:.1f} s with --jobs {}: {:.0f} fault timings per hour.",
-      count_failed_runs(result), options.run_count, result.get_count("totals", "fault_injections"), result.run_wall_s,
-      options.job_count, get_faults_per_hour(result));
+      result.count_failed_runs(), document.finished_tasks.count_indices(),
+      result.get_count("totals", "fault_injections"), document.wall_s, document.job_count,
+      result.compute_faults_per_hour(document.wall_s));
+  return text + document.describe_scope("runs");
 }
 
 void add_failure_section(const CampaignResult& result, HtmlPage& page) {
@@ -109,59 +86,35 @@ void add_failure_section(const CampaignResult& result, HtmlPage& page) {
 
 }  // namespace
 
-std::string format_unfinished_campaign_json(const CampaignOptions& options) {
-  return format_json(make_header(options, "no_verdict"));
-}
-
-std::string format_campaign_json(const CampaignOptions& options, const CampaignResult& result) {
-  Json document = make_header(options, result.has_passed() ? "pass" : "fail");
-  document["failed_run_count"] = count_failed_runs(result);
-  document["failure_counts"] = result.failure_counts;
-  document["failures"] = Json::array();
-  for (const CampaignFailure& failure : result.failures) {
-    document["failures"].push_back({{"run", failure.run_index},
-                                    {"cause", failure.defect.cause},
-                                    {"message", failure.defect.message},
-                                    {"scenario", failure.scenario_path.string()},
-                                    {"event_count", failure.event_count},
-                                    {"original_scenario", failure.original_path.string()},
-                                    {"original_event_count", failure.original_event_count}});
-  }
-  document["coverage"] = result.counts;
-  for (const auto& [name, maximum] : result.maxima)
-    document["maxima_within_premise"][name] = {{"value", maximum.value}, {"run", maximum.run_index}};
-  document["throughput"] = {{"job_count", options.job_count},
-                            {"wall_s", result.run_wall_s},
-                            {"fault_timings_per_hour", get_faults_per_hour(result)}};
-  return format_json(document);
-}
-
-std::string format_campaign_summary(const CampaignOptions& options, const CampaignResult& result) {
+std::string format_campaign_summary(const BatchDocument& document, const std::filesystem::path& output_directory) {
+  const CampaignResult result = CampaignResult::parse_json(document.results);
   std::string text = format_coverage(result);
   if (!result.maxima.empty()) text += "\nWorst of the runs that passed within the premise\n";
   for (const auto& [name, maximum] : result.maxima)
     text += fmt::format("  {:<28}{:>9.4g}  run {}\n", name, maximum.value, maximum.run_index);
   for (const auto& [cause, count] : result.failure_counts) {
-    text += fmt::format("\n{}: {} of {} runs\n", cause, count, options.run_count);
+    text += fmt::format("\n{}: {} of {} runs\n", cause, count, document.finished_tasks.count_indices());
     for (const CampaignFailure& failure : result.failures) {
       if (failure.defect.cause != cause) continue;
-      text +=
-          fmt::format("  {} ({} of {} events)\n    {}\n", (options.output_directory / failure.scenario_path).string(),
-                      failure.event_count, failure.original_event_count, failure.defect.message);
+      text += fmt::format("  {} ({} of {} events)\n    {}\n", (output_directory / failure.scenario_path).string(),
+                          failure.event_count, failure.original_event_count, failure.defect.message);
     }
   }
-  return text + fmt::format("\n{}: {}\nReport: {}\n", result.has_passed() ? "PASS" : "FAIL",
-                            describe_outcome(options, result), (options.output_directory / "campaign.html").string());
+  return text + fmt::format("\n{}: {}\n", boost::to_upper_copy(std::string(get_name(document.get_verdict()))),
+                            describe_outcome(document, result));
 }
 
-std::string format_campaign_html(const CampaignOptions& options, const CampaignResult& result,
-                                 const nlohmann::json& origin) {
+std::string format_campaign_html(const BatchDocument& document, const nlohmann::json& origin,
+                                 const std::vector<std::string>& gaps) {
+  const CampaignResult result = CampaignResult::parse_json(document.results);
+  const CampaignDefinition& definition = result.definition;
   HtmlPage page("peerex campaign report");
-  page.add_banner(result.has_passed() ? "pass" : "fail", describe_outcome(options, result),
-                  result.has_passed() ? Severity::kNormal : Severity::kAlarm);
+  page.add_banner(get_name(document.get_verdict()), describe_outcome(document, result),
+                  get_severity(document.get_verdict()));
+  for (const std::string& gap : gaps) page.add_paragraph(gap);
   add_origin_line(origin, page);
   page.add_paragraph(
-      "Each run is a small plant with a seeded random schedule of faults. A run fails if it breaches a promise within "
+      "Each run has a seeded random schedule of faults. A run fails if it breaches a promise within "
       "the premise or a safety clause beyond it, does not recover, or has no verdict.");
   add_failure_section(result, page);
 
@@ -179,10 +132,11 @@ std::string format_campaign_html(const CampaignOptions& options, const CampaignR
   page.add_table(make_total_coverage(result));
 
   PageTable settings{{"Option", "Value"},
-                     {{{"--seed"}, std::to_string(options.seed)},
-                      {{"--first-run"}, std::to_string(options.first_run_index)},
-                      {{"--runs"}, std::to_string(options.run_count)}}};
-  for (const std::string& override_text : options.overrides) settings.rows.push_back({{"--set"}, override_text});
+                     {{{"--seed"}, std::to_string(definition.seed)},
+                      {{"--first-run"}, std::to_string(definition.first_run_index)},
+                      {{"--runs"}, std::to_string(definition.run_count)}}};
+  if (document.shard.count > 1) settings.rows.push_back({{"--shard"}, document.shard.format_text()});
+  for (const std::string& override_text : definition.overrides) settings.rows.push_back({{"--set"}, override_text});
   page.add_heading("Settings");
   page.add_paragraph("These options of peerex campaign repeat every run.");
   page.add_table(settings);

@@ -1,17 +1,13 @@
 #pragma once
 
-#include <nlohmann/json_fwd.hpp>
-
-#include "campaign/campaign.h"
+#include "batch/batch_document.h"
 
 namespace peerex {
 
-/// Returns campaign.json as it is until the campaign ends, with the verdict "no_verdict".
-[[nodiscard]] std::string format_unfinished_campaign_json(const CampaignOptions& options);
-[[nodiscard]] std::string format_campaign_json(const CampaignOptions& options, const CampaignResult& result);
-/// `origin` is from make_run_origin().
-[[nodiscard]] std::string format_campaign_html(const CampaignOptions& options, const CampaignResult& result,
-                                               const nlohmann::json& origin);
-[[nodiscard]] std::string format_campaign_summary(const CampaignOptions& options, const CampaignResult& result);
+/// `origin` is from make_run_origin(), and `gaps` from ShardMerge.
+[[nodiscard]] std::string format_campaign_html(const BatchDocument& document, const nlohmann::json& origin,
+                                               const std::vector<std::string>& gaps = {});
+[[nodiscard]] std::string format_campaign_summary(const BatchDocument& document,
+                                                  const std::filesystem::path& output_directory);
 
 }  // namespace peerex

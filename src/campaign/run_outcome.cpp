@@ -15,8 +15,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunOutcome, defects, counts, maxima)
 
 namespace {
 
-constexpr int kHeartbeatCycleCount = 256;
-
 bool is_defect(Promise promise, const Violation& violation, const CampaignSchedule& schedule) {
   if (promise == Promise::kVoltage && !schedule.is_plant_healthy) return false;
   if (violation.is_within_premise || violation.is_safety_clause) return true;
@@ -72,17 +70,14 @@ std::map<std::string, double> get_maxima(const CheckMetrics& metrics) {
 
 }  // namespace
 
-std::string run_schedule(const CampaignSchedule& schedule, const NodeFactory& create_node,
-                         const Heartbeat& send_heartbeat) {
+std::string run_schedule(const CampaignSchedule& schedule, const NodeFactory& create_node, TaskChannel& channel) {
   RunOptions options;
   options.create_node = create_node;
   std::string exceeded_bound;
   options.on_warning = [&](const std::string& line) {
     if (exceeded_bound.empty() && line.starts_with("bound exceeded")) exceeded_bound = line.substr(0, line.find('\n'));
   };
-  options.simulation.on_cycle = [&, cycle_count = 0](SimulationControl&) mutable {
-    if (++cycle_count % kHeartbeatCycleCount == 0) send_heartbeat();
-  };
+  options.simulation.on_cycle = [&](SimulationControl&) { channel.send_heartbeat(); };
   const MemoryRun run(schedule.scenario, options);
   const CheckResult& result = run.get_result();
 

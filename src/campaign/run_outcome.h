@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "campaign/isolated_tasks.h"
+#include "batch/task_process.h"
 #include "campaign/schedule.h"
 #include "nodes/interface/node.h"
 
@@ -31,7 +31,7 @@ struct RunOutcome {
 
 /// Runs and checks `schedule`. Returns the serialised RunOutcome.
 [[nodiscard]] std::string run_schedule(const CampaignSchedule& schedule, const NodeFactory& create_node,
-                                       const Heartbeat& send_heartbeat);
+                                       TaskChannel& channel);
 
 /// Returns the outcome of a task that called run_schedule(). A crash or a timeout is its only defect.
 [[nodiscard]] RunOutcome decode_outcome(const TaskResult& result);

@@ -101,6 +101,28 @@ std::string draw_settings(ScheduleBuilder& builder, int run_index) {
   return text;
 }
 
+/// Draws only what is no part of the plant: the seed, a cold start, the operators' traffic and the control mode.
+Scenario draw_user_scenario(ScheduleBuilder& builder, const UserPlant& user_plant) {
+  ScheduleRandom& random = builder.random;
+  Scenario scenario = user_plant.scenario;
+  if (!user_plant.has_fixed_duration) scenario.duration_ns = kNever;
+  if (!user_plant.has_fixed_seed) scenario.seed = random.draw_index(1'000'000'000);
+  if (!user_plant.has_fixed_start && random.draw_boolean(0.15)) scenario.start = StartMode::kCold;
+  if (!user_plant.has_fixed_operators && scenario.operators.rate_per_s == 0 && random.draw_boolean(0.6)) {
+    scenario.operators.client_count = 20;
+    scenario.operators.rate_per_s = random.draw_choice({5, 20, 50, 200});
+    scenario.operators.zipf_exponent = random.draw_choice({0.0, 1.1, 3.0});
+  }
+  if (scenario.start == StartMode::kCold) builder.features.insert("plant.cold_start");
+  if (scenario.operators.rate_per_s > 0) builder.features.insert("plant.operator_traffic");
+  const OperatingCondition& condition = kOperatingConditions[random.draw_index(kOperatingConditions.size())];
+  if (*condition.settings == '\0') {
+    builder.features.insert(fmt::format("regulator.{}", condition.name));
+    builder.operating_point = {.version = 1, .value_pu = condition.value_pu, .mode = condition.mode};
+  }
+  return scenario;
+}
+
 /// Some runs continue for long enough that the checker judges the progress of records and the recovery of voltage.
 TimeNs draw_recovery_time_ns(ScheduleBuilder& builder) {
   constexpr TimeNs kRecordProgressNs = 3 * kSecond;
@@ -115,12 +137,15 @@ TimeNs draw_recovery_time_ns(ScheduleBuilder& builder) {
 }
 
 /// Draws the plant and the duration, but no events.
-ScheduleBuilder start_schedule(std::uint64_t seed, int run_index, std::span<const std::string> overrides) {
+ScheduleBuilder start_schedule(std::uint64_t seed, int run_index, std::span<const std::string> overrides,
+                               const UserPlant* user_plant) {
   ScheduleBuilder builder{{.is_within_premise = run_index % 2 == 0,
                            .is_plant_healthy = run_index % kUnhealthyRunInterval < kUnhealthyRunInterval - 2},
                           ScheduleRandom(derive_seed(seed, "campaign", run_index))};
   Scenario& scenario = builder.scenario;
-  scenario = parse_scenario("duration_ms = inf\n" + draw_settings(builder, run_index), overrides);
+  scenario = user_plant != nullptr
+                 ? draw_user_scenario(builder, *user_plant)
+                 : parse_scenario("duration_ms = inf\n" + draw_settings(builder, run_index), overrides);
   if (builder.operating_point.version == 0)
     builder.operating_point.value_pu = scenario.plant.units.front().generator.setpoint_pu;
 
@@ -137,13 +162,15 @@ ScheduleBuilder start_schedule(std::uint64_t seed, int run_index, std::span<cons
 
 }  // namespace
 
-TimeNs estimate_run_cost_ns(std::uint64_t seed, int run_index, std::span<const std::string> overrides) {
-  const Scenario scenario = start_schedule(seed, run_index, overrides).scenario;
+TimeNs estimate_run_cost_ns(std::uint64_t seed, int run_index, std::span<const std::string> overrides,
+                            const UserPlant* user_plant) {
+  const Scenario scenario = start_schedule(seed, run_index, overrides, user_plant).scenario;
   return scenario.duration_ns * scenario.plant.layout.unit_count;
 }
 
-CampaignSchedule generate_schedule(std::uint64_t seed, int run_index, std::span<const std::string> overrides) {
-  ScheduleBuilder builder = start_schedule(seed, run_index, overrides);
+CampaignSchedule generate_schedule(std::uint64_t seed, int run_index, std::span<const std::string> overrides,
+                                   const UserPlant* user_plant) {
+  ScheduleBuilder builder = start_schedule(seed, run_index, overrides, user_plant);
   Scenario& scenario = builder.scenario;
   add_workload(builder);
   if (!builder.is_plant_healthy) add_severe_workload(builder);

@@ -17,12 +17,25 @@ struct CampaignSchedule {
   std::set<std::string> features;
 };
 
+/// A plant that every run of a campaign has unchanged.
+struct UserPlant {
+  /// It has the overrides, and no events.
+  Scenario scenario;
+  /// An override gives these values, so they are not drawn.
+  bool has_fixed_duration = false;
+  bool has_fixed_seed = false;
+  bool has_fixed_start = false;
+  bool has_fixed_operators = false;
+};
+
 /// Returns a schedule that depends only on the arguments. Even run indices are within the premise. `overrides` take
-/// precedence over the generated settings; invalid ones throw InputError.
+/// precedence over the generated settings; invalid ones throw InputError. With `user_plant` they are not read.
 [[nodiscard]] CampaignSchedule generate_schedule(std::uint64_t seed, int run_index,
-                                                 std::span<const std::string> overrides = {});
+                                                 std::span<const std::string> overrides = {},
+                                                 const UserPlant* user_plant = nullptr);
 
 /// Returns that schedule's plant time, summed over its units, without generating its events.
-[[nodiscard]] TimeNs estimate_run_cost_ns(std::uint64_t seed, int run_index, std::span<const std::string> overrides);
+[[nodiscard]] TimeNs estimate_run_cost_ns(std::uint64_t seed, int run_index, std::span<const std::string> overrides,
+                                          const UserPlant* user_plant);
 
 }  // namespace peerex

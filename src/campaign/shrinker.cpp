@@ -20,15 +20,15 @@ class Shrinker {
         max_test_count_(max_test_count),
         tested_texts_{format_scenario(scenario_)} {}
 
-  FailingScenario shrink_failure() && {
+  FailingScenario shrink_failure(bool keeps_plant) && {
     // The steps that make a run cheaper come first.
     for (std::string previous_text; previous_text != format_scenario(scenario_);) {
       previous_text = format_scenario(scenario_);
       shorten_run();
-      remove_units();
+      if (!keeps_plant) remove_units();
       try_edit([](Scenario& scenario) { scenario.operators = {}; });
       remove_events();
-      remove_settings();
+      if (!keeps_plant) remove_settings();
       simplify_events();
       remove_idle_start();
     }
@@ -175,8 +175,9 @@ class Shrinker {
 
 }  // namespace
 
-FailingScenario shrink_scenario(FailingScenario failure, const DefectTest& find_defect, int max_test_count) {
-  return Shrinker(std::move(failure), find_defect, max_test_count).shrink_failure();
+FailingScenario shrink_scenario(FailingScenario failure, const DefectTest& find_defect, int max_test_count,
+                                bool keeps_plant) {
+  return Shrinker(std::move(failure), find_defect, max_test_count).shrink_failure(keeps_plant);
 }
 
 }  // namespace peerex

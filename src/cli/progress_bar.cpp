@@ -14,13 +14,13 @@ ProgressBar::~ProgressBar() {
   if (is_terminal_) std::fputs("\r\033[K", stderr);
 }
 
-void ProgressBar::set_progress(double completed) {
-  constexpr int kWidth = 40;
+void ProgressBar::set_progress(double completed, std::string_view suffix) {
+  constexpr int kWidth = 24;
   if (!is_terminal_ || std::chrono::steady_clock::now() < next_draw_time_) return;
   next_draw_time_ = std::chrono::steady_clock::now() + std::chrono::milliseconds(100);
   completed = std::clamp(completed, 0.0, total_);
   const std::string filled(static_cast<std::size_t>(kWidth * completed / total_), '#');
-  fmt::print(stderr, "\r[{:.<{}}] {:.0f} of {:.0f} {}", filled, kWidth, completed, total_, unit_name_);
+  fmt::print(stderr, "\r[{:.<{}}] {:.0f} of {:.0f} {}{}\033[K", filled, kWidth, completed, total_, unit_name_, suffix);
 }
 
 }  // namespace peerex

@@ -11,7 +11,8 @@ class ProgressBar {
   ProgressBar(double total, std::string unit_name);
   ~ProgressBar();
 
-  void set_progress(double completed);
+  void set_total(double total) { total_ = total; }
+  void set_progress(double completed, std::string_view suffix = {});
 
  private:
   double total_;

@@ -15,11 +15,13 @@ void ScenarioOptions::add_options(std::vector<Option>& options) {
   options.push_back({"--seed", &seed, "Overrides the scenario's seed"});
 }
 
-Scenario ScenarioOptions::load_scenario() const {
+std::vector<std::string> ScenarioOptions::list_overrides() const {
   std::vector<std::string> all_overrides = overrides;
   if (!seed.empty()) all_overrides.push_back("seed=" + seed);
-  return peerex::load_scenario(path, all_overrides);
+  return all_overrides;
 }
+
+Scenario ScenarioOptions::load_scenario() const { return peerex::load_scenario(path, list_overrides()); }
 
 Option make_set_option(std::vector<std::string>& overrides) {
   return {"--set", &overrides, "Overrides one value, as section.key=value; repeatable"};

@@ -12,6 +12,8 @@ struct ScenarioOptions {
   std::string seed;
 
   void add_options(std::vector<Option>& options);
+  /// Includes the seed.
+  [[nodiscard]] std::vector<std::string> list_overrides() const;
   [[nodiscard]] Scenario load_scenario() const;
 };
 

@@ -34,6 +34,37 @@ std::optional<double> read_cpu_quota(const std::filesystem::path& directory) {
   return quota_us / period_us;
 }
 
+std::optional<double> read_memory_limit(const std::filesystem::path& directory) {
+  double limit_bytes = 0;
+  std::ifstream(directory / "memory.max") >> limit_bytes;
+  std::ifstream(directory / "memory.limit_in_bytes") >> limit_bytes;
+  return limit_bytes > 0 ? std::optional(limit_bytes) : std::nullopt;
+}
+
+std::string read_cgroup_membership() {
+  std::string membership;
+  getline(std::ifstream("/proc/self/cgroup"), membership, '\0');
+  return membership;
+}
+
+std::optional<double> find_lowest_limit(const std::string& membership, const std::filesystem::path& cgroup_root,
+                                        const std::string& controller,
+                                        std::optional<double> (*read_limit)(const std::filesystem::path&)) {
+  std::optional<double> lowest_limit;
+  std::istringstream lines(membership);
+  for (std::string id, controllers, path;
+       getline(lines, id, ':') && getline(lines, controllers, ':') && getline(lines, path);) {
+    if (!controllers.empty() && ("," + controllers + ",").find("," + controller + ",") == std::string::npos) continue;
+    // In a container the mount point itself can be the process's cgroup, so that the longer paths do not exist.
+    std::filesystem::path directory = cgroup_root / controllers;
+    for (const std::filesystem::path& name : std::filesystem::path(path)) {
+      const std::optional<double> limit = read_limit(directory /= name.relative_path());
+      if (limit && (!lowest_limit || *limit < *lowest_limit)) lowest_limit = limit;
+    }
+  }
+  return lowest_limit;
+}
+
 }  // namespace
 
 std::vector<int> get_allowed_cpus() {
@@ -47,28 +78,21 @@ std::vector<int> get_allowed_cpus() {
 }
 
 std::optional<double> find_cpu_quota(const std::string& membership, const std::filesystem::path& cgroup_root) {
-  std::optional<double> lowest_quota;
-  std::istringstream lines(membership);
-  for (std::string id, controllers, path;
-       getline(lines, id, ':') && getline(lines, controllers, ':') && getline(lines, path);) {
-    if (!controllers.empty() && ("," + controllers + ",").find(",cpu,") == std::string::npos) continue;
-    // In a container the mount point itself can be the process's cgroup, so that the longer paths do not exist.
-    std::filesystem::path directory = cgroup_root / controllers;
-    for (const std::filesystem::path& name : std::filesystem::path(path)) {
-      const std::optional<double> quota = read_cpu_quota(directory /= name.relative_path());
-      if (quota && (!lowest_quota || *quota < *lowest_quota)) lowest_quota = quota;
-    }
-  }
-  return lowest_quota;
+  return find_lowest_limit(membership, cgroup_root, "cpu", read_cpu_quota);
+}
+
+double get_usable_memory_bytes() {
+  const double machine_bytes = static_cast<double>(sysconf(_SC_PHYS_PAGES)) * getpagesize();
+  return std::min(machine_bytes,
+                  find_lowest_limit(read_cgroup_membership(), "/sys/fs/cgroup", "memory", read_memory_limit)
+                      .value_or(machine_bytes));
 }
 
 int get_usable_cpu_count() {
-  std::string membership;
-  getline(std::ifstream("/proc/self/cgroup"), membership, '\0');
   const auto allowed_count = static_cast<double>(get_allowed_cpus().size());
   // Rounded down: once the quota is used up, the kernel stops every thread for the rest of the period.
-  return static_cast<int>(
-      std::clamp(find_cpu_quota(membership, "/sys/fs/cgroup").value_or(allowed_count), 1.0, allowed_count));
+  return static_cast<int>(std::clamp(find_cpu_quota(read_cgroup_membership(), "/sys/fs/cgroup").value_or(allowed_count),
+                                     1.0, allowed_count));
 }
 
 TimeNs read_cpu_clock_ns(clockid_t clock) {

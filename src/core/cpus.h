@@ -22,6 +22,9 @@ namespace peerex {
 [[nodiscard]] std::optional<double> find_cpu_quota(const std::string& membership,
                                                    const std::filesystem::path& cgroup_root);
 
+/// Returns the machine's memory, or the lowest limit of the process's cgroups.
+[[nodiscard]] double get_usable_memory_bytes();
+
 /// Returns the time of a thread's or process's CPU clock, or 0 if it has ended.
 [[nodiscard]] TimeNs read_cpu_clock_ns(clockid_t clock);
 

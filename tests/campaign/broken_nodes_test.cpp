@@ -257,15 +257,14 @@ TEST_P(BrokenNodes, AreCaughtAndShrunkByTheCampaign) {
   constexpr int kMaxRunCount = 200;
   const NodeDefect& defect = GetParam();
   const TemporaryDirectory directory;
-  CampaignOptions options{.output_directory = directory.get_path(),
-                          .replace_existing = true,
-                          .run_count = 1,
-                          .overrides = {"plant.unit_count=1"},
-                          .create_node = defect.create_node};
+  CampaignOptions options{{.output_directory = directory.get_path(), .replace_existing = true},
+                          {.run_count = 1, .overrides = {"plant.unit_count=1"}},
+                          defect.create_node};
   std::vector<CampaignFailure> failures;
-  for (; failures.empty() || !failures[0].defect.cause.starts_with(defect.expected_cause); ++options.first_run_index) {
-    ASSERT_LT(options.first_run_index, kMaxRunCount);
-    failures = run_campaign(options).failures;
+  for (; failures.empty() || !failures[0].defect.cause.starts_with(defect.expected_cause);
+       ++options.definition.first_run_index) {
+    ASSERT_LT(options.definition.first_run_index, kMaxRunCount);
+    failures = CampaignResult::parse_json(run_campaign(options).results).failures;
   }
   const CampaignFailure& failure = failures[0];
   fmt::print("run {}: {}, {} of {} events: {}\n", failure.run_index, failure.defect.cause, failure.event_count,

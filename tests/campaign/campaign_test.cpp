@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include <csignal>
-#include <thread>
 
 #include "campaign/campaign.h"
 #include "campaign/shrinker.h"
@@ -10,31 +9,6 @@
 
 namespace peerex {
 namespace {
-
-using testing::HasSubstr;
-
-TEST(IsolatedTasks, ReportCrashesAndHangsInIndexOrder) {
-  std::vector<TaskResult> results;
-  IsolatedTasks tasks{.task_count = 5, .job_count = 3, .timeout_s = 3};
-  tasks.run_task = [](int index, const Heartbeat& send_heartbeat) {
-    if (index == 0) raise(SIGSTOP);
-    if (index == 1) raise(SIGKILL);
-    if (index == 2) throw std::runtime_error("injected error");
-    for (int count = 0; index == 3 && count < 35; ++count) {
-      std::this_thread::sleep_for(std::chrono::milliseconds(100));
-      send_heartbeat();
-    }
-    return std::string(200'000, 'x');
-  };
-  tasks.on_result = [&](int /*index*/, const TaskResult& result) { results.push_back(result); };
-  run_isolated_tasks(tasks);
-  using enum TaskStatus;
-  using testing::FieldsAre;
-  const auto is_complete = FieldsAre(kCompleted, testing::SizeIs(200'000));
-  EXPECT_THAT(results,
-              testing::ElementsAre(FieldsAre(kTimedOut, HasSubstr("3 s")), FieldsAre(kCrashed, "Killed"),
-                                   FieldsAre(kCrashed, HasSubstr("injected error")), is_complete, is_complete));
-}
 
 TEST(Schedules, DependOnTheSeedAndTheIndexAndObeyOverrides) {
   const auto format_schedule = [](std::uint64_t seed, int index) {
@@ -52,6 +26,35 @@ TEST(Schedules, DependOnTheSeedAndTheIndexAndObeyOverrides) {
     EXPECT_EQ(scenario.operators.rate_per_s, 7);
     EXPECT_EQ(scenario.duration_ns, (1 + 100 * index) * kMillisecond);
   }
+}
+
+TEST(Schedules, ChangeNothingInAUserPlant) {
+  const UserPlant plant{load_scenario(PEEREX_SOURCE_DIRECTORY "/scenarios/two-halls.plant.toml")};
+  std::set<EventType> event_types;
+  for (int index = 0; index < 200; ++index) {
+    const Scenario scenario = generate_schedule(1, index, {}, &plant).scenario;
+    Scenario with_drawn_plant = plant.scenario;
+    with_drawn_plant.plant = scenario.plant;
+    ASSERT_EQ(format_scenario(with_drawn_plant), format_scenario(plant.scenario)) << index;
+    for (const Event& event : scenario.events) event_types.insert(event.type);
+  }
+  EXPECT_EQ(event_types.size(), get_enum_names(EventType{}).size());
+}
+
+TEST(CampaignResult, DoesNotDependOnTheOrderOfItsRuns) {
+  const auto add_runs = [](const std::vector<int>& run_indices) {
+    CampaignResult result{{.max_failures_per_cause = 2}};
+    for (const int index : run_indices) {
+      result.add_runs({.failure_counts = {{"crash", 1}},
+                       .failures = {{index, {"crash"}}},
+                       .maxima = {{"latency", {index == 1 ? 5.0 : 7.0, index}}}});
+    }
+    return result;
+  };
+  const CampaignResult result = add_runs({4, 3, 1, 2});
+  EXPECT_EQ(result.format_json(1), add_runs({1, 2, 3, 4}).format_json(1));
+  EXPECT_EQ(result.maxima.at("latency").run_index, 2);
+  EXPECT_EQ(result.failures.back().run_index, 2);
 }
 
 TEST(Shrinker, KeepsOnlyTheUnitEventsAndSettingsThatTheDefectNeeds) {
@@ -83,11 +86,11 @@ TEST(Campaign, ShrinksARunThatCrashes) {
     if (!nodes.insert(context.node).second) raise(SIGKILL);
     return create_node(context);
   };
-  const CampaignResult result = run_campaign({.output_directory = directory.get_path(),
-                                              .run_count = 3,
-                                              .job_count = 2,
-                                              .max_failures_per_cause = 1,
-                                              .create_node = create_node_once});
+  const CampaignResult result =
+      CampaignResult::parse_json(run_campaign({{.output_directory = directory.get_path(), .job_count = 2},
+                                               {.run_count = 3, .max_failures_per_cause = 1},
+                                               create_node_once})
+                                     .results);
   EXPECT_GT(result.failure_counts.at("crash"), 1);
   ASSERT_EQ(result.failures.size(), 1);
   const Scenario shrunk = load_scenario(directory.get_path() / result.failures[0].scenario_path);
@@ -99,8 +102,10 @@ TEST(Campaign, CheckerAgreesThatEvenRunsAreWithinThePremise) {
   const TemporaryDirectory directory;
   std::array<std::int64_t, 2> beyond_counts{};
   for (int index = 0; index < 16; ++index) {
-    const CampaignResult result = run_campaign(
-        {.output_directory = directory.get_path(), .replace_existing = true, .run_count = 1, .first_run_index = index});
+    const CampaignResult result =
+        CampaignResult::parse_json(run_campaign({{.output_directory = directory.get_path(), .replace_existing = true},
+                                                 {.run_count = 1, .first_run_index = index}})
+                                       .results);
     EXPECT_TRUE(result.has_passed()) << result.failures[0].defect.message;
     beyond_counts[index % 2] += result.get_count("totals", "runs_beyond_premise");
   }

@@ -2,11 +2,12 @@
 
 import json
 import signal
+import tomllib
 from pathlib import Path
 
 import pytest
 from background import is_process_alive, start_peerex
-from program import run_peerex, wait_until
+from program import SOURCE_DIRECTORY, run_peerex, wait_until
 
 
 def read_campaign(directory):
@@ -76,3 +77,19 @@ def test_interrupted_campaign_has_no_verdict_and_leaves_no_process(signal_number
         wait_until(lambda: not any(map(is_process_alive, child_ids)))
     assert read_campaign("out")["verdict"] == "no_verdict"
     run_peerex("campaign", "--runs", 1, "--output", "out", "--force")
+
+
+@pytest.mark.parametrize("is_positional", [True, False])
+def test_failures_keep_the_plant_of_the_user(is_positional):
+    plant_path = SOURCE_DIRECTORY / "scenarios/two-halls.plant.toml"
+    overrides = ("--set", "switch.3.delay_us=500", "--set", "duration_ms=300")
+    plant_arguments = (plant_path,) if is_positional else ("--set", f"plant_file={plant_path}")
+    run_peerex("campaign", *plant_arguments, *overrides, "--runs", 3, "--jobs", 2, "--output", "out", expected_status=1)
+
+    def read_plant(*arguments):
+        scenario = tomllib.loads(run_peerex("show", *arguments).stdout)
+        return {key: scenario[key] for key in scenario.keys() - {"seed", "start", "duration_ms", "operators", "event"}}
+
+    paths = list(Path("out/failures").rglob("*.toml"))
+    assert len(paths) >= 4
+    assert all(read_plant(path) == read_plant(plant_path, *overrides) for path in paths)

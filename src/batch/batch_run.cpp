@@ -1,0 +1,120 @@
+#include "batch/batch_run.h"
+
+#include <boost/algorithm/string/trim.hpp>
+
+#include "batch/job_memory.h"
+#include "core/error.h"
+#include "simulator/runner/run_directory.h"
+
+namespace peerex {
+namespace {
+
+namespace fs = std::filesystem;
+using Clock = std::chrono::steady_clock;
+
+constexpr std::chrono::seconds kMinSaveInterval{2};
+/// No task starts during a save, so a slow disk or a large document makes them rarer.
+constexpr int kSaveIntervalFactor = 50;
+/// The workers of a killed batch hold its lock until they have exited.
+constexpr std::chrono::seconds kResumeLockTimeout{5};
+
+BatchDocument read_resumed_document(const fs::path& directory, const BatchDocument& expected) {
+  BatchDocument stored = read_document(directory, expected.kind);
+  std::string difference = find_definition_difference(stored, expected);
+  if (difference.empty() && stored.shard != expected.shard)
+    difference = fmt::format("--shard {} instead of {}", stored.shard.format_text(), expected.shard.format_text());
+  if (difference.empty()) return stored;
+  throw InputError("cannot resume {}: it has {}; repeat its command, or choose another --output",
+                   get_document_path(directory, expected.kind).string(), difference);
+}
+
+}  // namespace
+
+BatchRun::BatchRun(BatchOptions options, BatchDocument document)
+    : options_(std::move(options)), document_(std::move(document)) {
+  if (options_.replace_existing && options_.resume_existing)
+    throw InputError("--force and --resume exclude each other");
+  const fs::path& directory = options_.output_directory;
+  const BatchKind kind = document_.kind;
+  document_.shard = options_.shard;
+  document_.job_count = options_.job_count;
+  lock_ = lock_output_directory(directory, options_.resume_existing ? kResumeLockTimeout : std::chrono::seconds());
+  // The document marks the directory as a batch's, whose entries may be replaced.
+  const bool holds_batch = exists(get_document_path(directory, kind));
+  if (holds_batch && options_.resume_existing) {
+    document_ = read_resumed_document(directory, document_);
+    return;
+  }
+  if (holds_batch && !options_.replace_existing) {
+    throw InputError(
+        "output directory {} already holds a {}; choose another, or pass --force to replace it or --resume to continue "
+        "it",
+        directory.string(), get_name(kind));
+  }
+  const std::array entries{directory / get_scenario_directory_name(kind), get_page_path(directory, kind)};
+  for (const fs::path& entry : entries) {
+    if (holds_batch || !exists(entry)) continue;
+    throw InputError("output directory {0} holds no {1}, but a {1} would overwrite its entry {2}", directory.string(),
+                     get_name(kind), entry.filename().string());
+  }
+  // No stored document may name a deleted file, or stand beside the page of another batch.
+  remove(get_page_path(directory, kind));
+  write_document(directory, document_);
+  remove_all(entries.front());
+  sync_directory(directory / "..");
+}
+
+IndexSet BatchRun::get_pending_tasks() const {
+  return document_.shard.select_tasks(document_.task_count).subtract_set(document_.finished_tasks);
+}
+
+void BatchRun::run_tasks(IsolatedTasks tasks, bool is_timed) {
+  if (tasks.task_count == 0) return;
+  tasks.job_count = document_.job_count = options_.job_count;
+  tasks.timeout_s = options_.timeout_s;
+  Clock::time_point poll_time = Clock::now();
+  Clock::time_point save_time = poll_time + kMinSaveInterval;
+  tasks.on_poll = [&, on_poll = std::move(tasks.on_poll)] {
+    const Clock::time_point previous_time = std::exchange(poll_time, Clock::now());
+    if (is_timed) document_.wall_s += std::chrono::duration<double>(poll_time - previous_time).count();
+    on_poll();
+    if (poll_time < save_time) return;
+    save_document();
+    save_time =
+        poll_time + std::max<Clock::duration>(kMinSaveInterval, kSaveIntervalFactor * (Clock::now() - poll_time));
+  };
+  run_isolated_tasks(tasks);
+}
+
+void BatchRun::write_scenario_file(const fs::path& path, std::string_view text) const {
+  create_directories((options_.output_directory / path).parent_path());
+  replace_file(options_.output_directory / path, text);
+}
+
+void BatchRun::save_document() {
+  document_.results = format_results_();
+  write_document(options_.output_directory, document_);
+}
+
+BatchDocument BatchRun::finish_batch(bool is_complete,
+                                     const std::function<std::string(const BatchDocument&)>& format_page) {
+  document_.is_complete = is_complete;
+  document_.results = format_results_();
+  replace_file(get_page_path(options_.output_directory, document_.kind), format_page(document_));
+  write_document(options_.output_directory, document_);
+  return document_;
+}
+
+void limit_jobs_by_memory(BatchOptions& options, double run_bytes) {
+  const int job_count = count_fitting_jobs(run_bytes, options.job_count);
+  if (job_count == options.job_count) return;
+  options.on_warning(fmt::format("using {} of {} jobs, because each run needs about {:.1f} GB of memory", job_count,
+                                 options.job_count, run_bytes / 1e9));
+  options.job_count = job_count;
+}
+
+std::string get_override_key(const std::string& assignment) {
+  return boost::trim_copy(assignment.substr(0, assignment.find('=')));
+}
+
+}  // namespace peerex

@@ -1,0 +1,71 @@
+#pragma once
+
+#include "batch/batch_document.h"
+#include "batch/isolated_tasks.h"
+
+namespace peerex {
+
+struct BatchProgress {
+  /// What is counted, such as "runs".
+  std::string_view unit_name;
+  int finished_count = 0;
+  int total_count = 0;
+  /// The share of the work, from 0 to 1, that is done of what remained at the first report for `unit_name`.
+  double work_ratio = 0;
+};
+
+/// The options that campaigns and sweeps share.
+struct BatchOptions {
+  std::filesystem::path output_directory;
+  bool replace_existing = false;
+  /// Continues the batch that the directory holds, if it holds one.
+  bool resume_existing = false;
+  Shard shard;
+  int job_count = 1;
+  /// A run has hung if its plant time stands still for this long.
+  int timeout_s = 300;
+  std::function<void(const BatchProgress&)> on_progress = [](const BatchProgress&) {};
+  /// Receives a line without its newline.
+  std::function<void(const std::string&)> on_warning = [](const std::string&) {};
+};
+
+/// Holds a batch's output directory, runs its tasks, and saves the document every few seconds. After a kill or a power
+/// loss the directory has a whole document, and the scenario files that it names.
+class BatchRun {
+ public:
+  /// `document` has no finished task. It is replaced by the stored one if the options resume that. Throws InputError,
+  /// before it changes a file, if the directory is unusable or holds what the options do not allow it to replace.
+  BatchRun(BatchOptions options, BatchDocument document);
+
+  [[nodiscard]] const BatchDocument& get_document() const { return document_; }
+  /// The shard's tasks that have not finished.
+  [[nodiscard]] IndexSet get_pending_tasks() const;
+  /// Each save calls `format_results`, which must describe exactly the finished tasks.
+  void set_result_source(std::function<BatchJson()> format_results) { format_results_ = std::move(format_results); }
+
+  /// Sets job_count and timeout_s of `tasks`, and runs them. Their time counts in wall_s if `is_timed`.
+  void run_tasks(IsolatedTasks tasks, bool is_timed = true);
+  void mark_finished(int first_index, int last_index) { document_.finished_tasks.add_range(first_index, last_index); }
+  void mark_finished(int index) { mark_finished(index, index); }
+  /// Writes a file below the batch's scenario directory. `path` is relative to the output directory.
+  void write_scenario_file(const std::filesystem::path& path, std::string_view text) const;
+
+  void save_document();
+  /// Writes the page and then the final document, which it returns.
+  BatchDocument finish_batch(bool is_complete, const std::function<std::string(const BatchDocument&)>& format_page);
+
+ private:
+  BatchOptions options_;
+  FileDescriptor lock_;
+  BatchDocument document_;
+  std::function<BatchJson()> format_results_;
+};
+
+/// Lowers options.job_count to the number of runs of `run_bytes` that the memory holds, and warns if it does.
+/// Throws InputError if it holds none.
+void limit_jobs_by_memory(BatchOptions& options, double run_bytes);
+
+/// Returns the key of "section.key=value" without surrounding blanks.
+[[nodiscard]] std::string get_override_key(const std::string& assignment);
+
+}  // namespace peerex

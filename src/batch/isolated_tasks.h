@@ -1,0 +1,57 @@
+#pragma once
+
+#include "batch/task_process.h"
+
+namespace peerex {
+
+/// What a running task can use.
+struct TaskContext {
+  TaskChannel channel;
+  /// The jobs that the task may keep busy. It rises above 1 when there are fewer tasks than jobs.
+  const std::atomic<int>& job_share;
+};
+
+struct IsolatedTasks {
+  int task_count = 1;
+  int job_count = 1;
+  /// A task that sends no heartbeat for this long is killed.
+  int timeout_s = 0;
+  /// Runs in a child process, and returns the task's result.
+  std::function<std::string(int index, TaskContext&)> run_task;
+  // These run in the caller's process. on_poll runs at least once a second.
+  std::function<void(int index, const TaskResult&)> on_result;
+  TaskProcess::MessageHandler on_message = [](const std::string&) {};
+  std::function<void()> on_poll = [] {};
+  /// Returns the index of the task that starts after `started_count` others.
+  std::function<int(int started_count)> select_task = std::identity();
+};
+
+/// Runs the tasks in `job_count` forked processes, one at a time in each, so that a crash or a hang affects no other
+/// task. No child outlives the call or the caller. Requires that the caller has only one thread.
+void run_isolated_tasks(const IsolatedTasks& tasks);
+
+/// Lets a running task continue in several processes, within its share of the jobs.
+class ForkedTasks {
+ public:
+  using ResultHandler = std::function<void(int index, const TaskResult&)>;
+
+  /// `context` outlives the object. `on_result` runs in the process that forked.
+  ForkedTasks(TaskContext& context, int timeout_s, ResultHandler on_result);
+
+  /// Returns true in a new process, in which context.channel must end it with exit_with_result(). Returns false in the
+  /// caller's once that has a job again.
+  [[nodiscard]] bool fork_task(int index);
+  /// Sends a heartbeat, and handles the results that are ready.
+  void poll_tasks() { poll_processes({}); }
+  void wait_for_tasks();
+
+ private:
+  void poll_processes(std::chrono::milliseconds max_wait_time);
+
+  TaskContext& context_;
+  int timeout_s_;
+  ResultHandler on_result_;
+  std::list<TaskProcess> processes_;
+};
+
+}  // namespace peerex

@@ -1,0 +1,59 @@
+#include "batch/job_memory.h"
+
+#include <malloc.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <boost/align/align_down.hpp>
+
+#include "core/cpus.h"
+#include "core/error.h"
+#include "history/memory_history.h"
+
+namespace peerex {
+
+void prepare_job_heap() {
+  // The memory that a run frees stays in the heap, so the next run takes few page faults.
+  constexpr int kHeapGrowthBytes = 1 << 30;
+  mallopt(M_MMAP_MAX, 0);
+  mallopt(M_TRIM_THRESHOLD, std::numeric_limits<int>::max());
+  // Huge pages shorten page walks, and make fork() and exit cheap (journal/runs-in-memory.md). The heap grows once by
+  // untouched address space, because the advice covers only what is mapped.
+  void* volatile const reserve = std::malloc(kHeapGrowthBytes);
+  if (reserve != nullptr)
+    madvise(boost::alignment::align_down(reserve, getpagesize()), kHeapGrowthBytes, MADV_HUGEPAGE);
+  std::free(reserve);
+}
+
+double estimate_run_bytes(const Scenario& scenario) {
+  constexpr double kFixedBytes = 30e6;
+  constexpr double kNodeBytes = 300e3;
+  constexpr double kHistoryBytesPerStep = 50;
+  constexpr double kEncodedShare = 0.25;
+  constexpr double kBytesPerStoredSample = 30;
+  const PlantConfig& plant = scenario.plant;
+  const Layout& layout = plant.layout;
+  const double history_bytes =
+      kHistoryBytesPerStep * layout.get_node_count() * to_us(scenario.duration_ns) / plant.timing.cycle_us;
+  const double plain_bytes = std::min<double>(history_bytes, MemoryHistory::kDefaultMaxPlainBytes);
+  const double record_s = std::min(1e-3 * (plant.recorder.pre_trigger_ms + plant.recorder.post_trigger_ms),
+                                   to_seconds(scenario.duration_ns));
+  const double sample_count = record_s * plant.recorder.sample_rate_hz * layout.sensors_per_unit * layout.unit_count;
+  return kFixedBytes + kNodeBytes * layout.get_node_count() + plain_bytes +
+         kEncodedShare * (history_bytes - plain_bytes) +
+         kBytesPerStoredSample * sample_count * (layout.archive_count + 1);
+}
+
+int count_fitting_jobs(double run_bytes, int job_count) {
+  const double usable_bytes = get_usable_memory_bytes();
+  if (run_bytes > usable_bytes) {
+    throw InputError(
+        "one run needs about {:.1f} GB of memory for its disks and history, and this process may use {:.1f} GB; reduce "
+        "duration_ms or plant.unit_count, or use peerex run",
+        run_bytes / 1e9, usable_bytes / 1e9);
+  }
+  return static_cast<int>(std::min<double>(job_count, usable_bytes / run_bytes));
+}
+
+}  // namespace peerex

@@ -1,0 +1,72 @@
+#include "cli/batch_options.h"
+
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include "campaign/campaign_report.h"
+#include "cli/shared_options.h"
+#include "report/report.h"
+#include "sweep/sweep_report.h"
+
+namespace peerex {
+namespace {
+
+constexpr double kFirstLineDelayS = 2;
+constexpr double kMaxLineIntervalS = 300;
+
+std::string format_time_left(double elapsed_s, double work_ratio) {
+  if (work_ratio <= 0) return "time left not known yet";
+  const auto left_s = static_cast<std::int64_t>(std::ceil(elapsed_s * std::max(1 / work_ratio - 1, 0.0)));
+  if (left_s < 120) return fmt::format("about {} s left", left_s);
+  if (left_s < 7200) return fmt::format("about {} min left", left_s / 60);
+  return fmt::format("about {} h {} min left", left_s / 3600, left_s / 60 % 60);
+}
+
+}  // namespace
+
+void BatchArguments::add_options(std::vector<Option>& options) {
+  options.push_back({"--output", &options_.output_directory, "Directory for the report and the failures", true});
+  options.push_back({"--force", &options_.replace_existing, "Replace the results that the directory holds"});
+  options.push_back(
+      {"--resume", &options_.resume_existing, "Continue from the results that the directory holds, if any"});
+  options.push_back({"--shard", &shard_, "Run only part I of N, as I/N with I from 1; peerex merge joins the parts"});
+  options.push_back(make_jobs_option(options_.job_count));
+  options.push_back({"--timeout-s", &options_.timeout_s, "A run that makes no progress for this long has hung", false,
+                     Range{2, 1e6}});
+}
+
+BatchOptions BatchArguments::get_batch_options() {
+  options_.shard = Shard::parse_text(shard_);
+  options_.on_progress = std::bind_front(&BatchArguments::show_progress, this);
+  options_.on_warning = [](const std::string& line) { fmt::print(stderr, "peerex: warning: {}\n", line); };
+  return options_;
+}
+
+int BatchArguments::report_batch(const BatchDocument& document) {
+  progress_bar_.reset();
+  return print_batch_summary(document, options_.output_directory);
+}
+
+void BatchArguments::show_progress(const BatchProgress& progress) {
+  if (std::exchange(unit_name_, progress.unit_name) != progress.unit_name) {
+    start_time_ = std::chrono::steady_clock::now();
+    next_line_s_ = kFirstLineDelayS;
+    progress_bar_.emplace(progress.total_count, std::string(unit_name_));
+  }
+  const double elapsed_s = std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time_).count();
+  const std::string time_left = format_time_left(elapsed_s, progress.work_ratio);
+  progress_bar_->set_total(progress.total_count);
+  progress_bar_->set_progress(progress.finished_count, ", " + time_left);
+  if (elapsed_s < next_line_s_ || isatty(STDERR_FILENO) != 0) return;
+  next_line_s_ = elapsed_s + std::min(elapsed_s, kMaxLineIntervalS);
+  fmt::print(stderr, "{} of {} {}, {}\n", progress.finished_count, progress.total_count, unit_name_, time_left);
+}
+
+int print_batch_summary(const BatchDocument& document, const std::filesystem::path& output_directory) {
+  const auto format_summary = document.kind == BatchKind::kCampaign ? format_campaign_summary : format_sweep_summary;
+  fmt::print("{}Report: {}\n", format_summary(document, output_directory),
+             get_page_path(output_directory, document.kind).string());
+  return get_exit_status(document.get_verdict());
+}
+
+}  // namespace peerex

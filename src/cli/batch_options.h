@@ -1,0 +1,35 @@
+#pragma once
+
+#include <optional>
+
+#include "batch/batch_run.h"
+#include "cli/command.h"
+#include "cli/progress_bar.h"
+
+namespace peerex {
+
+/// The options and the progress display that `campaign` and `sweep` share.
+class BatchArguments {
+ public:
+  void add_options(std::vector<Option>& options);
+  /// The result reports its progress to this object. Throws InputError.
+  [[nodiscard]] BatchOptions get_batch_options();
+  /// Erases the progress display, prints the summary, and returns the exit status.
+  [[nodiscard]] int report_batch(const BatchDocument& document);
+
+ private:
+  void show_progress(const BatchProgress& progress);
+
+  BatchOptions options_;
+  std::string shard_ = "1/1";
+  std::optional<ProgressBar> progress_bar_;
+  std::string_view unit_name_;
+  std::chrono::steady_clock::time_point start_time_;
+  /// If standard error is no terminal, when the next line of progress is due.
+  double next_line_s_ = 0;
+};
+
+/// Prints the summary of a campaign or a sweep, and returns the exit status.
+[[nodiscard]] int print_batch_summary(const BatchDocument& document, const std::filesystem::path& output_directory);
+
+}  // namespace peerex

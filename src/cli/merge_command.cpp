@@ -1,0 +1,36 @@
+#include <fmt/core.h>
+
+#include "campaign/campaign.h"
+#include "cli/batch_options.h"
+#include "sweep/sweep.h"
+
+namespace peerex {
+namespace {
+
+class MergeCommand : public Subcommand {
+ public:
+  void add_options(std::vector<Option>& options) override {
+    options.push_back({"DIR", &directories_, "The output directories of the shards", true});
+    options.push_back({"--output", &options_.output_directory, "Directory for the merged report", true});
+    options.push_back({"--force", &options_.replace_existing, "Replace the results that the directory holds"});
+  }
+
+  int run_command() override {
+    const ShardMerge merge({directories_.begin(), directories_.end()}, options_.output_directory);
+    const bool is_campaign = merge.get_shards().front().document.kind == BatchKind::kCampaign;
+    const BatchDocument document = (is_campaign ? merge_campaign : merge_sweep)(merge, options_);
+    const int status = print_batch_summary(document, options_.output_directory);
+    for (const std::string& gap : merge.get_gaps()) fmt::print(stderr, "peerex: {}\n", gap);
+    return status;
+  }
+
+ private:
+  std::vector<std::string> directories_;
+  BatchOptions options_;
+};
+
+const CommandRegistration<MergeCommand> kRegistration("merge",
+                                                      "Join the shards of a campaign or a sweep in one report");
+
+}  // namespace
+}  // namespace peerex

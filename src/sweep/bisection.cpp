@@ -1,0 +1,82 @@
+#include "sweep/bisection.h"
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+namespace peerex {
+namespace {
+
+constexpr int kFirstPartCount = 8;
+/// The points of a round run concurrently, so a few more of them cost less than another round.
+constexpr int kMaxLastPartCount = 6;
+
+/// Two rounds resolve a gap of the first round.
+int count_parts(int gap) { return gap <= kMaxLastPartCount ? gap : static_cast<int>(std::ceil(std::sqrt(gap))); }
+
+void add_dividing_points(int first_point, int last_point, int part_count, std::set<int>& points) {
+  for (int part = 0; part <= part_count; ++part)
+    points.insert(first_point + (last_point - first_point) * part / part_count);
+}
+
+}  // namespace
+
+VerdictSide get_side(Verdict verdict) {
+  if (verdict == Verdict::kUndecided || verdict == Verdict::kNoVerdict) return VerdictSide::kNeither;
+  return verdict == Verdict::kFail || verdict == Verdict::kOutside ? VerdictSide::kFailing : VerdictSide::kPassing;
+}
+
+std::vector<int> select_bisection_points(int point_count, const PointVerdicts& verdicts) {
+  // Replaying the rounds gives a resumed bisection the points of an uninterrupted one.
+  std::set<int> points;
+  add_dividing_points(0, point_count - 1, kFirstPartCount, points);
+  while (true) {
+    std::vector<int> pending_points;
+    std::ranges::copy_if(points, std::back_inserter(pending_points),
+                         [&](int point) { return !verdicts.contains(point); });
+    if (!pending_points.empty()) return pending_points;
+    const std::vector<int> known_points(points.begin(), points.end());
+    for (std::size_t index = 1; index < known_points.size(); ++index) {
+      const int low = known_points[index - 1];
+      const int high = known_points[index];
+      if (get_side(verdicts.at(low)) != get_side(verdicts.at(high)))
+        add_dividing_points(low, high, count_parts(high - low), points);
+    }
+    if (points.size() == known_points.size()) return {};
+  }
+}
+
+int estimate_bisection_points(int point_count) {
+  int count = std::min(kFirstPartCount + 1, point_count);
+  for (int gap = (point_count - 1) / kFirstPartCount; gap > 1; gap /= count_parts(gap)) count += count_parts(gap) - 1;
+  return count;
+}
+
+BisectionLimit find_bisection_limit(const PointVerdicts& verdicts) {
+  BisectionLimit limit;
+  std::optional<int> previous_point;
+  for (auto entry = verdicts.begin(); entry != verdicts.end(); ++entry) {
+    const auto& [point, verdict] = *entry;
+    const VerdictSide side = get_side(verdict);
+    if (side == VerdictSide::kNeither) continue;
+    const bool is_passing = side == VerdictSide::kPassing;
+    if (previous_point && get_side(verdicts.at(*previous_point)) != side)
+      limit.changes.push_back(is_passing ? VerdictChange{point, *previous_point}
+                                         : VerdictChange{*previous_point, point});
+    previous_point = point;
+
+    const auto is_neither = [&](auto other) {
+      return other != verdicts.end() && get_side(other->second) == VerdictSide::kNeither;
+    };
+    if (is_neither(std::next(entry)) || (entry != verdicts.begin() && is_neither(std::prev(entry))))
+      (is_passing ? limit.passing_point : limit.failing_point) = point;
+  }
+  if (limit.changes.empty()) return limit;
+  const VerdictChange& first = limit.changes.front();
+  const VerdictChange& nearest = first.passing_point < first.failing_point ? first : limit.changes.back();
+  limit.passing_point = nearest.passing_point;
+  limit.failing_point = nearest.failing_point;
+  return limit;
+}
+
+}  // namespace peerex

@@ -1,0 +1,1 @@
+peerex_add_tests(batch peerex_batch)

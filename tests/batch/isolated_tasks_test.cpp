@@ -1,0 +1,62 @@
+#include "batch/isolated_tasks.h"
+
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <map>
+#include <thread>
+
+namespace peerex {
+namespace {
+
+using testing::ElementsAre;
+using testing::FieldsAre;
+using testing::HasSubstr;
+using enum TaskStatus;
+
+TEST(IsolatedTasks, ReportCrashesAndHangs) {
+  std::vector<TaskResult> results(5);
+  IsolatedTasks tasks{.task_count = 5, .job_count = 3, .timeout_s = 3};
+  tasks.run_task = [](int index, TaskContext& context) {
+    if (index == 0) raise(SIGSTOP);
+    if (index == 1) raise(SIGKILL);
+    if (index == 2) throw std::runtime_error("injected error");
+    for (int count = 0; index == 3 && count < 35; ++count) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(100));
+      context.channel.send_heartbeat();
+    }
+    return std::string(200'000, 'x');
+  };
+  tasks.on_result = [&](int index, const TaskResult& result) { results[index] = result; };
+  run_isolated_tasks(tasks);
+  const auto is_complete = FieldsAre(kCompleted, testing::SizeIs(200'000));
+  EXPECT_THAT(results, ElementsAre(FieldsAre(kTimedOut, HasSubstr("3 s")), FieldsAre(kCrashed, "Killed"),
+                                   FieldsAre(kCrashed, HasSubstr("injected error")), is_complete, is_complete));
+}
+
+TEST(ForkedTasks, ContinueFromTheStateOfTheirParentAndFailAlone) {
+  std::vector<std::string> messages;
+  IsolatedTasks tasks{.task_count = 1, .job_count = 3, .timeout_s = 600};
+  tasks.run_task = [](int, TaskContext& context) {
+    ForkedTasks forked_tasks(context, 600, [&](int index, const TaskResult& result) {
+      context.channel.send_message(std::to_string(index) + ": " + result.text);
+    });
+    std::string state = "state";
+    for (int index = 0; index < 5; ++index, state += '+') {
+      if (!forked_tasks.fork_task(index)) continue;
+      if (index == 1) raise(SIGKILL);
+      if (index == 2) throw std::runtime_error("injected error");
+      context.channel.exit_with_result(state);
+    }
+    forked_tasks.wait_for_tasks();
+    return std::to_string(context.job_share);
+  };
+  tasks.on_message = [&](const std::string& text) { messages.push_back(text); };
+  tasks.on_result = [&](int, const TaskResult& result) { messages.push_back("jobs " + result.text); };
+  run_isolated_tasks(tasks);
+  EXPECT_THAT(messages, testing::UnorderedElementsAre("0: state", "1: Killed", "2: exit status 1: injected error",
+                                                      "3: state+++", "4: state++++", "jobs 3"));
+}
+
+}  // namespace
+}  // namespace peerex
