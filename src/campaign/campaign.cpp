@@ -90,7 +90,8 @@ class Campaign {
         {"--runs", definition.run_count},
         {"--set", definition.overrides},
         {"--max-failures", definition.max_failures_per_cause},
-        {"program", identify_program()}, {"plug-in checksum", compute_checksum_text(read_loaded_plugins())},
+        {"program", identify_program()},
+        {"plug-in checksum", compute_checksum_text(read_loaded_plugins())},
         {"scenario checksum",
          compute_checksum_text(format_scenario(make_schedule(definition.first_run_index).scenario))}};
     return {options_.batch,

@@ -64,7 +64,10 @@ PointOutline outline_point(int point, const Scenario& scenario) {
                        .cycle_ns = from_us(scenario.plant.timing.cycle_us),
                        .duration_ns = scenario.duration_ns,
                        .layout = scenario.plant.layout,
-                       .run_bytes = estimate_run_bytes(scenario)};
+                       .run_bytes = estimate_run_bytes(scenario),
+                       .has_plugin = std::ranges::any_of(scenario.plant.units, [](const UnitConfig& unit) {
+                         return !unit.regulator.plugin.empty();
+                       })};
   // An event that waits for a request cannot start before the first request that waits for nothing.
   TimeNs first_request_ns = scenario.duration_ns;
   for (const Event& event : scenario.events) {
@@ -101,7 +104,7 @@ std::vector<PointGroup> group_points(std::span<const PointOutline> outlines, int
   std::map<std::string_view, Outlines> outlines_by_setup;
   for (const PointOutline& outline : outlines) {
     const int thread_count = std::max(job_count / static_cast<int>(outlines.size()), 1);
-    if (assign_threads(outline.layout, thread_count).worker_cpus.size() > 1) {
+    if (outline.has_plugin || assign_threads(outline.layout, thread_count).worker_cpus.size() > 1) {
       groups.push_back(make_single_group(outline, thread_count));
     } else {
       outlines_by_setup[outline.setup_checksum].push_back(&outline);

@@ -26,6 +26,8 @@ struct PointOutline {
   TimeNs duration_ns = 0;
   Layout layout;
   double run_bytes = 0;
+  /// A plug-in's twins run in a process of their own, which a fork would share instead of copying.
+  bool has_plugin = false;
 };
 
 [[nodiscard]] PointOutline outline_point(int point, const Scenario& scenario);

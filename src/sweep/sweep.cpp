@@ -81,7 +81,8 @@ class Sweep {
 
     BatchJson definition = plan.format_definition();
     definition.update({{"--keep-all", options_.keeps_all_points},
-                       {"program", identify_program()}, {"plug-in checksum", plugin_checksum},
+                       {"program", identify_program()},
+                       {"plug-in checksum", plugin_checksum},
                        {"scenario checksum", compute_checksum_text(ends[0].checksum + ends[1].checksum)}});
     return {options_.batch,
             {.kind = BatchKind::kSweep,

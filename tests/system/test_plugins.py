@@ -142,3 +142,17 @@ def test_only_a_scenario_on_the_command_line_loads_a_library():
     result = run_peerex("up", "--directory", "plant", expected_status=2)
     assert "only a scenario on the command line may load a plug-in" in result.stderr
     assert not Path("loaded").exists()
+
+
+def test_a_sweep_loads_the_plugin_of_each_point_and_survives_its_crash():
+    build_plugin(FAULTY, CONDITION=AFTER_STEP, FAULT=CRASH)
+    Path("law.so").rename("faulty.so")
+    build_plugin(EXAMPLE)
+    scenario = write_scenario("duration_ms = 1500\n" + PLANT + STEP)
+    run_peerex("sweep", scenario, "--vary", "unit.u01.regulator.plugin=law.so,faulty.so,./law.so", "--jobs", 2,
+               "--vary", "event.1.at_ms=100,101", "--output", "out", expected_status=3)
+    points = json.loads(Path("out/sweep.json").read_text())["points"]
+    assert [point["verdict"] for point in points] == 2 * ["pass"] + 2 * ["no_verdict"] + 2 * ["pass"]
+    assert all("crashed" in point["findings"][0] for point in points[2:4])
+    run_step("--runtime", "inprocess", "--set", "event.1.at_ms=101")
+    assert read_report()["digest"] == points[1]["digest"]
