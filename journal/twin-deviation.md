@@ -100,3 +100,16 @@ taken once, and the transfer's has a margin of 0.00001 pu.
 
 A soft start's state now outlasts the synchronisation by up to 2.4 s, so field flashing also requires an open breaker. Before, a close grid
 fault in the first 1.4 s would have been answered with the no-load command.
+
+## 8. What a cold start leaves
+
+After that, 4 of 101,000 runs within the premise exceeded 0.05%, by up to 0.057%. All were cold starts.
+
+| Seed/run | Cause | Change |
+|---|---|---|
+| 31002/45772 | A small grid step moved the active power by 0.001 pu, within the average's tolerance, so the unit started from the power before it and the twin from that after | All averages restart when any quantity steps, and the reactive power is one of them. In 40 seeds: median 0.034% to 0.015%, worst 0.045% to 0.033%. A similar run: 0.038% to 0.009%, and 0.050% to 0.027% |
+| 31001/5190 | A neighbour's load rejection before the start. Noise in the imbalance moves T9 by 3%, while the stabiliser's power is wrong by 0.04 pu. 0.076% in the worst of 40 seeds | None. With a fixed T9 it is 0.015% to 0.033%. The sensitivity of a hyperbola does not depend on its scale |
+| 31004/13408 | A line trip before the start shortens T9, and the under-excitation limiter then passes more speed noise (cause 1) | None. The long T9 gives 0.018%, but leaves the voltage unsettled |
+| 31003/4736 | Cause 6 | None |
+
+A start in a transient needs a short T9 to hold the voltage within 1%, and a short T9 passes noise. The 1% is the promise, so it has precedence.

@@ -16,10 +16,17 @@ bool OperatingPointFilter::Mean::is_steady(const Measurement& measurement) const
   return sample_count > 0 && std::abs(measurement.*quantity - value_pu) <= kSteadyTolerancePu;
 }
 
+bool OperatingPointFilter::is_steady(const Measurement& measurement) const {
+  return std::ranges::all_of(means_, [&](const Mean& mean) {
+    return mean.is_steady(measurement) || (std::isnan(mean.value_pu) && std::isnan(measurement.*mean.quantity));
+  });
+}
+
 void OperatingPointFilter::add_measurement(const Measurement& measurement) {
+  const bool was_steady = is_steady(measurement);
   for (Mean& mean : means_) {
     const double sample_pu = measurement.*mean.quantity;
-    if (mean.is_steady(measurement)) {
+    if (was_steady) {
       mean.sample_count = std::min(mean.sample_count + 1, kMaxSampleCount);
       mean.value_pu += (sample_pu - mean.value_pu) / mean.sample_count;
     } else {
@@ -29,9 +36,8 @@ void OperatingPointFilter::add_measurement(const Measurement& measurement) {
 }
 
 Measurement OperatingPointFilter::smooth_measurement(Measurement newest) const {
-  for (const Mean& mean : means_) {
-    if (mean.is_steady(newest)) newest.*mean.quantity = mean.value_pu;
-  }
+  if (!is_steady(newest)) return newest;
+  for (const Mean& mean : means_) newest.*mean.quantity = mean.value_pu;
   return newest;
 }
 

@@ -12,8 +12,8 @@ class OperatingPointFilter {
  public:
   void add_measurement(const Measurement& measurement);
 
-  /// Returns `newest` with each steady one of voltage, active power, field current and speed replaced by its recent
-  /// mean.
+  /// Returns `newest` with voltage, power, field current and speed replaced by their means since the last change of
+  /// any. A small grid event hardly moves the active power, but the reactive power shows it.
   [[nodiscard]] Measurement smooth_measurement(Measurement newest) const;
 
  private:
@@ -25,8 +25,11 @@ class OperatingPointFilter {
     [[nodiscard]] bool is_steady(const Measurement& measurement) const;
   };
 
-  std::array<Mean, 4> means_{{{&Measurement::voltage_pu},
+  [[nodiscard]] bool is_steady(const Measurement& measurement) const;
+
+  std::array<Mean, 5> means_{{{&Measurement::voltage_pu},
                               {&Measurement::active_power_pu},
+                              {&Measurement::reactive_power_pu},
                               {&Measurement::field_current_pu},
                               {&Measurement::speed_deviation_pu}}};
 };

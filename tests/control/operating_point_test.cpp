@@ -20,6 +20,14 @@ TEST(OperatingPointFilter, DiscardsTheSamplesBeforeAStep) {
   EXPECT_NEAR(smooth_voltages({1, 1, 0.6002, 0.5998}), 0.6, 1e-12);
 }
 
+TEST(OperatingPointFilter, DiscardsTheActivePowerBeforeAStepOfTheReactivePower) {
+  constexpr Measurement kBefore{.active_power_pu = 0.8};
+  constexpr Measurement kAfter{.active_power_pu = 0.801, .reactive_power_pu = 0.01};
+  OperatingPointFilter filter;
+  for (const Measurement& measurement : {kBefore, kBefore, kAfter, kAfter}) filter.add_measurement(measurement);
+  EXPECT_EQ(filter.smooth_measurement(kAfter).active_power_pu, 0.801);
+}
+
 TEST(OperatingPointFilter, ReportsALostVoltageOnlyWhileItIsLost) {
   EXPECT_TRUE(std::isnan(smooth_voltages({1, NAN})));
   EXPECT_EQ(smooth_voltages({NAN, 1}), 1);
