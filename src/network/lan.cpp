@@ -48,8 +48,9 @@ void Lan::State::sweep_ports(TimeNs limit_ns, std::vector<Delivery>& deliveries)
 
 void Lan::State::cut_power(DeviceId device) {
   if (device < node_count) {
-    std::erase_if(ingress.get_groups().get_group(topology.devices[device].parent, GroupKind::kSources).arrivals,
-                  [&](const Arrival& arrival) { return arrival.ingress_link == device; });
+    ingress.get_groups()
+        .get_group(topology.devices[device].parent, GroupKind::kSources)
+        .remove_arrivals_if([&](const Arrival& arrival) { return arrival.ingress_link == device; });
     egress.clear_port(get_up_port(device));
     return;
   }

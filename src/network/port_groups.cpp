@@ -23,17 +23,23 @@ Arrival* sort_run(Arrival* first, Arrival* last) {
   return last;
 }
 
+/// Merges the sorted ranges before and after `middle`, neither of which is empty.
+void merge_ranges(Arrival* first, Arrival* middle, const Arrival* last, std::vector<Arrival>& scratch) {
+  if (!is_earlier(*middle, middle[-1])) return;
+  Arrival* output = std::upper_bound(first, middle, *middle, is_earlier);
+  scratch.assign(output, middle);
+  for (const Arrival& arrival : scratch) {
+    while (middle != last && is_earlier(*middle, arrival)) *output++ = *middle++;
+    *output++ = arrival;
+  }
+}
+
 /// Sorts up to 2^level runs into one, and returns its end.
 Arrival* merge_runs(Arrival* first, Arrival* last, int level, std::vector<Arrival>& scratch) {
   Arrival* middle = sort_run(first, last);
   for (int right_level = 0; right_level < level && middle != last; ++right_level) {
     Arrival* const end = merge_runs(middle, last, right_level, scratch);
-    Arrival* output = std::upper_bound(first, middle, *middle, is_earlier);
-    scratch.assign(output, middle);
-    for (const Arrival& arrival : scratch) {
-      while (middle != end && is_earlier(*middle, arrival)) *output++ = *middle++;
-      *output++ = arrival;
-    }
+    merge_ranges(first, middle, end, scratch);
     middle = end;
   }
   return middle;
@@ -43,10 +49,15 @@ Arrival* merge_runs(Arrival* first, Arrival* last, int level, std::vector<Arriva
 
 // A natural merge sort. std::stable_sort allocates on every call and does not exploit existing runs.
 std::span<const Arrival> PortGroup::sort_arrivals(TimeNs limit_ns, std::vector<Arrival>& scratch) {
-  if (arrivals.empty()) return {};
-  merge_runs(arrivals.data(), arrivals.data() + arrivals.size(), std::numeric_limits<int>::max(), scratch);
+  Arrival* const first = arrivals.data();
+  Arrival* const middle = first + sorted_count;
+  Arrival* const last = first + arrivals.size();
+  if (middle != last) {
+    merge_runs(middle, last, std::numeric_limits<int>::max(), scratch);
+    if (middle != first) merge_ranges(first, middle, last, scratch);
+  }
   const auto is_due = [&](const Arrival& arrival) { return arrival.time_ns < limit_ns; };
-  return {arrivals.begin(), std::find_if(arrivals.rbegin(), arrivals.rend(), is_due).base()};
+  return {first, first == last || is_due(last[-1]) ? last : std::partition_point(first, last, is_due)};
 }
 
 PortGroups::PortGroups(const LanTopology& topology, int node_count) {

@@ -42,6 +42,8 @@ struct alignas(kCacheLineBytes) PortGroup {
   DeviceId switch_device = kNoDevice;
   std::uint16_t sweep_index = 0;
   GroupKind kind = GroupKind::kSources;
+  /// At least this many of the first arrivals are sorted.
+  std::uint16_t sorted_count = 0;
 
   /// Orders the arrivals by time, then by ingress link, then by insertion, and returns those with time_ns < limit_ns.
   /// O(arrivals * log(runs)).
@@ -50,6 +52,11 @@ struct alignas(kCacheLineBytes) PortGroup {
   void remove_first_arrivals(std::size_t count) {
     arrivals.erase(arrivals.begin(), arrivals.begin() + static_cast<std::ptrdiff_t>(count));
     earliest_time_ns = arrivals.empty() ? kNever : arrivals.front().time_ns;
+    sorted_count = std::min<std::size_t>(arrivals.size(), UINT16_MAX);
+  }
+  void remove_arrivals_if(const auto& is_removed) {
+    std::erase_if(arrivals, is_removed);
+    sorted_count = 0;
   }
 };
 

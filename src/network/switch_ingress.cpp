@@ -126,8 +126,8 @@ TimeNs SwitchIngress::shape_frame(PortId port, const FrameProperties& frame, con
 }
 
 void SwitchIngress::reset_switch(DeviceId switch_device) {
-  groups_.get_group(switch_device, GroupKind::kUp).arrivals.clear();
-  groups_.get_group(switch_device, GroupKind::kDown).arrivals.clear();
+  for (const GroupKind kind : {GroupKind::kUp, GroupKind::kDown})
+    groups_.get_group(switch_device, kind).remove_arrivals_if([](const Arrival&) { return true; });
   for (const Stream& stream : streams_) {
     if (stream.source_switch == switch_device) buckets_[stream.first_shaper_bucket - 1] = {};
     const std::span hops = forwarding_.get_hops(stream.first_hop);
