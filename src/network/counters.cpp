@@ -121,13 +121,14 @@ void LanCounters::count_cut_frame(PortId port, const FrameProperties& frame) {
   trace_frame(port, frame, {.kind = HopEventKind::kCut});
 }
 
-void LanCounters::trace_frame(PortId port, const FrameProperties& frame, HopEvent event) {
+void LanCounters::trace_frame(PortId port, const FrameProperties& frame, const HopEvent& event) {
   if (!is_tracing_ || frame.traffic_class != TrafficClass::kControl || frame.is_copy) return;
-  event.publish_time_ns = frame.publish_time_ns;
-  event.stream = frame.stream;
-  event.wire_bytes = frame.wire_bytes;
   for (auto [member, end] = bundles_.get_member_ports(port); member != end; ++member) {
-    hop_events_.emplace_back(event).port = member;
+    HopEvent& added = hop_events_.emplace_back(event);
+    added.publish_time_ns = frame.publish_time_ns;
+    added.stream = frame.stream;
+    added.wire_bytes = frame.wire_bytes;
+    added.port = member;
   }
 }
 

@@ -137,7 +137,7 @@ class LanCounters {
   /// From now on, keeps the events of control frames until take_hop_events().
   void start_tracing() { is_tracing_ = true; }
   /// Keeps `event` if the frame is a published control frame. Sets the members that identify the frame and the port.
-  void trace_frame(PortId port, const FrameProperties& frame, HopEvent event);
+  void trace_frame(PortId port, const FrameProperties& frame, const HopEvent& event);
   /// Moves the kept events to the end of `events`.
   void take_hop_events(std::vector<HopEvent>& events);
 

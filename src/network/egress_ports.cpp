@@ -56,20 +56,20 @@ void EgressPorts::split_bundle_of(PortId port) {
   }
 }
 
-inline EgressPorts::PortDetail& EgressPorts::acquire_detail(PortId port) {
+[[gnu::always_inline]] inline EgressPorts::PortDetail& EgressPorts::acquire_detail(PortId port) {
   if (ports_[port].mode == PortMode::kInactive) split_bundle_of(port);
-  std::unique_ptr<PortDetail>& detail = detail_slots_[port].detail;
-  if (!detail) {
-    if (free_details_.empty()) free_details_.push_back(std::make_unique<PortDetail>());
-    detail = std::move(free_details_.back());
+  PortDetail*& detail = detail_slots_[port].detail;
+  if (detail == nullptr) {
+    if (free_details_.empty()) free_details_.push_back(&details_.emplace_back());
+    detail = free_details_.back();
     free_details_.pop_back();
   }
   return *detail;
 }
 
-void EgressPorts::release_unused_detail(PortId port) {
-  std::unique_ptr<PortDetail>& detail = detail_slots_[port].detail;
-  if (!detail->faults && !detail->tap) free_details_.push_back(std::move(detail));
+inline void EgressPorts::release_unused_detail(PortId port) {
+  PortDetail*& detail = detail_slots_[port].detail;
+  if (!detail->faults && !detail->tap) free_details_.push_back(std::exchange(detail, nullptr));
 }
 
 void EgressPorts::set_condition(PortId port, const PortCondition& condition, TimeNs now_ns) {
@@ -86,7 +86,7 @@ void EgressPorts::set_tap(PortId port, const std::function<void(const Delivery&)
 }
 
 void EgressPorts::clear_port(PortId port) {
-  if (!detail_slots_[port].detail) return;
+  if (detail_slots_[port].detail == nullptr) return;
   PortDetail& detail = get_detail(port);
   if (detail.preemptable == Preemptable::kTransmitting) detail.preemptable = Preemptable::kInterrupted;
   discard_frames(port, kNever, DropReason::kFault);
@@ -108,8 +108,8 @@ void EgressPorts::release_packet_copies() {
     if (frame.is_copy) referenced_packets.push_back(frame.packet);
   };
   for (const TrafficClass traffic_class : kAllTrafficClasses) visit_frames(traffic_class, visit);
-  for (const DetailSlot& slot : detail_slots_) {
-    if (slot.detail && slot.detail->faults) slot.detail->faults->visit_frames(visit);
+  for (const PortDetail& detail : details_) {
+    if (detail.faults) detail.faults->visit_frames(visit);
   }
   copies_.collect_garbage(std::move(referenced_packets));
 }
@@ -136,7 +136,7 @@ void EgressPorts::propagate_frame(PortId port, const FrameProperties& frame, con
 ClassWaits EgressPorts::find_waits(PortId port, TimeNs time_ns) const {
   const Port& state = ports_[port];
   std::array<TimeNs, kTrafficClassCount> waits_ns{};
-  if (!has_priority_queues_ && port < detail_slots_.size() && detail_slots_[port].detail) {
+  if (!has_priority_queues_ && port < detail_slots_.size() && detail_slots_[port].detail != nullptr) {
     waits_ns = get_detail(port).class_backlogs_ns;
   }
   const TimeNs express_start_ns = std::max(time_ns, state.background_end_ns);
@@ -184,7 +184,8 @@ inline bool EgressPorts::accept_backlog(PortId port, const FrameProperties& fram
   return true;
 }
 
-bool EgressPorts::offer_to_busy_port(PortId port, const FrameProperties& frame, const Arrival& offer) {
+[[gnu::noinline]] bool EgressPorts::offer_to_busy_port(PortId port, const FrameProperties& frame,
+                                                       const Arrival& offer) {
   PortDetail& detail = acquire_detail(port);
   if (detail.has_deferred_work) run_deferred_work(port, offer.time_ns);
   if (detail.faults) detail.faults->set_recent_frame(frame);
@@ -195,13 +196,15 @@ bool EgressPorts::offer_to_busy_port(PortId port, const FrameProperties& frame, 
   return can_proceed;
 }
 
-void EgressPorts::admit_frame(PortId port, const FrameProperties& frame, const Arrival& offer) {
+[[gnu::always_inline]] inline void EgressPorts::admit_frame(PortId port, const FrameProperties& frame,
+                                                            const Arrival& offer) {
   if (must_enqueue(port, frame, offer.time_ns)) return enqueue_frame(port, frame, offer);
   if (get_detail(port).preemptable == Preemptable::kTransmitting) preempt_transmission(port, offer.time_ns);
   if (reserve_link(port, frame, offer.time_ns, counters_.is_port_down(port))) complete_transmission(port, offer);
 }
 
-void EgressPorts::enqueue_frame(PortId port, const FrameProperties& frame, const Arrival& offer) {
+[[gnu::always_inline]] inline void EgressPorts::enqueue_frame(PortId port, const FrameProperties& frame,
+                                                              const Arrival& offer) {
   const Port& state = ports_[port];
   PortDetail& detail = get_detail(port);
   const std::size_t queue_index = get_queue_index(frame.traffic_class);
@@ -232,7 +235,7 @@ inline Arrival EgressPorts::dequeue_frame(PortId port, int queue_index) {
   return offer;
 }
 
-void EgressPorts::complete_transmission(PortId port, const Arrival& offer) {
+[[gnu::always_inline]] inline void EgressPorts::complete_transmission(PortId port, const Arrival& offer) {
   if (get_detail(port).is_intercepted()) return intercept_transmission(port, offer);
   propagate_frame(port, get_frame(offer), offer);
 }
@@ -296,17 +299,18 @@ void EgressPorts::run_deferred_work(PortId port, TimeNs limit_ns) {
   }
 }
 
-void EgressPorts::inject_frame(PortId port, TransitFrame frame) {
-  if (!frame.is_duplicate) {
-    // A backlog of repetitions would prolong the babble beyond its event.
-    if (has_backlog(port, frame)) return;
-    frame.hop_index = ingress_.route_frame(frame, ingress_.get_stream_id(frame.packet->envelope.flow));
-  }
+void EgressPorts::inject_frame(PortId port, const TransitFrame& injection) {
+  // A backlog of repetitions would prolong the babble beyond its event.
+  if (!injection.is_duplicate && has_backlog(port, injection)) return;
+  Arrival offer{injection.time_ns, ingress_.get_frames().add_frame(injection), injection.hop_index, kNoDevice};
+  FrameProperties& frame = ingress_.get_frames().get_frame(offer.frame_index);
+  if (!frame.is_duplicate)
+    offer.hop_index = ingress_.route_frame(frame, ingress_.get_stream_id(frame.packet->envelope.flow));
   frame.uses_fast_path = false;
-  admit_frame(port, frame, {frame.time_ns, ingress_.get_frames().add_frame(frame), frame.hop_index, kNoDevice});
+  admit_frame(port, frame, offer);
 }
 
-bool EgressPorts::step_transmitter(PortId port, TimeNs limit_ns) {
+[[gnu::always_inline]] inline bool EgressPorts::step_transmitter(PortId port, TimeNs limit_ns) {
   const Port& state = ports_[port];
   PortDetail& detail = get_detail(port);
   if (detail.preemptable == Preemptable::kTransmitting && state.busy_until_ns <= limit_ns) {
@@ -360,7 +364,7 @@ void EgressPorts::discard_frames(PortId port, TimeNs cutoff_ns, DropReason reaso
   }
 }
 
-void EgressPorts::update_port_flags(PortId port) {
+[[gnu::always_inline]] inline void EgressPorts::update_port_flags(PortId port) {
   PortDetail& detail = get_detail(port);
   detail.has_deferred_work = !detail.is_empty() || detail.has_injections();
   if (detail.is_intercepted() || detail.has_injections() || detail.preemptable != Preemptable::kNone) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/circular_buffer.hpp>
+#include <deque>
 #include <memory>
 #include <vector>
 
@@ -91,7 +92,7 @@ class EgressPorts {
   };
 
   struct DetailSlot {
-    std::unique_ptr<PortDetail> detail;
+    PortDetail* detail = nullptr;
     PortGroup* group = nullptr;
   };
 
@@ -174,7 +175,7 @@ class EgressPorts {
   [[nodiscard]] bool has_backlog(PortId port, const TransitFrame& frame) const;
   /// Runs the port's transmissions, generated frames and expiries that precede limit_ns.
   void run_deferred_work(PortId port, TimeNs limit_ns);
-  void inject_frame(PortId port, TransitFrame frame);
+  void inject_frame(PortId port, const TransitFrame& injection);
   /// Starts or completes one transmission. Returns false if there is none before limit_ns.
   bool step_transmitter(PortId port, TimeNs limit_ns);
   void start_queued_frame(PortId port, TimeNs start_ns);
@@ -201,7 +202,8 @@ class EgressPorts {
   std::span<Port> ports_;
   std::vector<DetailSlot> detail_slots_;
   /// Most ports queue a frame only briefly, so a few details that stay in the cache serve them all.
-  std::vector<std::unique_ptr<PortDetail>> free_details_;
+  std::deque<PortDetail> details_;
+  std::vector<PortDetail*> free_details_;
   TimeNs sweep_limit_ns_ = -kNever;
   /// For each port, the class of the transmission that ends at Port::background_end_ns.
   std::vector<TrafficClass> background_classes_;

@@ -67,26 +67,7 @@ SwitchIngress::SwitchIngress(const PlantConfig& plant, const FlowTable& flows, L
   }
 }
 
-void SwitchIngress::receive_frame(GroupKind sender_kind, PortId port, const FrameProperties& frame,
-                                  const Arrival& offer, TimeNs time_ns) {
-  if (sender_kind == GroupKind::kSources && !police_frame(port, frame, time_ns)) return;
-  const RouteHop& hop = frame.hops[offer.hop_index];
-  time_ns = shape_frame(port, frame, hop, time_ns);
-  if (time_ns == kNever) return;
-  const auto add_arrival = [&](GroupKind kind, std::uint16_t hop_index, DeviceId link) {
-    groups_.add_arrival(groups_.get_group(hop.device, kind), {time_ns, offer.frame_index, hop_index, link});
-  };
-  if (sender_kind == GroupKind::kDown) return add_arrival(GroupKind::kDown, offer.hop_index, hop.device);
-  const bool is_unicast = frame.destination != kNoNode;
-  if (is_unicast ? find_child_towards(hop.device, frame.destination) != kNoDevice
-                 : offer.hop_index <= frame.branch_hop_index) {
-    add_arrival(GroupKind::kDown, offer.hop_index, port);
-    if (is_unicast) return;
-  }
-  if (hop.parent_hop_index != kNoHop) add_arrival(GroupKind::kUp, hop.parent_hop_index, port);
-}
-
-inline bool SwitchIngress::police_frame(PortId port, const FrameProperties& frame, TimeNs time_ns) {
+bool SwitchIngress::police_frame(PortId port, const FrameProperties& frame, TimeNs time_ns) {
   if (!has_policing_ || (frame.is_duplicate && !frame.is_duplicate_of_babble)) return true;
   MeterBucket& bucket = frame.is_duplicate ? duplicate_buckets_[frame.stream] : frame.get_policer_bucket();
   const StreamProfile& profile = get_profile(frame);
@@ -100,29 +81,18 @@ inline bool SwitchIngress::police_frame(PortId port, const FrameProperties& fram
   return true;
 }
 
-TimeNs SwitchIngress::shape_frame(PortId port, const FrameProperties& frame, const RouteHop& hop, TimeNs time_ns) {
-  // Duplicates exist to test the receivers, and must not take the tokens of the originals.
-  if (frame.is_duplicate) return time_ns;
-  MeterBucket& bucket = frame.shaper_buckets[hop.switch_index];
+bool SwitchIngress::hold_frame(PortId port, const FrameProperties& frame, TimeNs time_ns, TimeNs eligibility_time_ns) {
   ShaperClass& shapers = shaper_classes_[get_class_index(frame.traffic_class)];
-  TimeNs eligibility_time_ns =
-      std::max(time_ns, bucket.get_conformance_time(frame.shaper_cost_ns, get_profile(frame).shaper_capacity_ns));
-  if (eligibility_time_ns < shapers.last_eligibility_time_ns) {
-    eligibility_time_ns = std::max(eligibility_time_ns, shapers.eligibility_times_ns[port]);
+  const TimeNs wait_ns = eligibility_time_ns - time_ns;
+  if (wait_ns > shapers.max_residence_ns) {
+    counters_.count_drop(port, frame, DropReason::kMaxResidence);
+    return false;
   }
-  if (eligibility_time_ns > time_ns) {
-    if (eligibility_time_ns - time_ns > shapers.max_residence_ns) {
-      counters_.count_drop(port, frame, DropReason::kMaxResidence);
-      return kNever;
-    }
-    if (eligibility_time_ns - time_ns >= kMinTracedWaitNs) {
-      counters_.trace_frame(port, frame, {.kind = HopEventKind::kHeld, .duration_ns = eligibility_time_ns - time_ns});
-    }
-    shapers.eligibility_times_ns[port] = eligibility_time_ns;
-    shapers.last_eligibility_time_ns = std::max(shapers.last_eligibility_time_ns, eligibility_time_ns);
-  }
-  bucket.consume_tokens(eligibility_time_ns, frame.shaper_cost_ns);
-  return eligibility_time_ns;
+  if (wait_ns >= kMinTracedWaitNs)
+    counters_.trace_frame(port, frame, {.kind = HopEventKind::kHeld, .duration_ns = wait_ns});
+  shapers.eligibility_times_ns[port] = eligibility_time_ns;
+  shapers.last_eligibility_time_ns = std::max(shapers.last_eligibility_time_ns, eligibility_time_ns);
+  return true;
 }
 
 void SwitchIngress::reset_switch(DeviceId switch_device) {

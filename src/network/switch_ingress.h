@@ -117,6 +117,8 @@ class SwitchIngress {
   /// Returns false, and counts a drop, unless the frame has its stream's priority, and is within its maximum size and
   /// its token bucket.
   bool police_frame(PortId port, const FrameProperties& frame, TimeNs time_ns);
+  /// Returns false, and counts a drop, if the wait exceeds the maximum residence time.
+  bool hold_frame(PortId port, const FrameProperties& frame, TimeNs time_ns, TimeNs eligibility_time_ns);
   /// Returns the child of `switch_device` whose subtree contains `node`, or kNoDevice.
   [[nodiscard]] DeviceId find_child_towards(DeviceId switch_device, NodeId node) const;
 
@@ -140,6 +142,41 @@ class SwitchIngress {
   PortGroups groups_;
   FrameTable frames_;
 };
+
+[[gnu::always_inline]] inline TimeNs SwitchIngress::shape_frame(PortId port, const FrameProperties& frame,
+                                                                const RouteHop& hop, TimeNs time_ns) {
+  // Duplicates exist to test the receivers, and must not take the tokens of the originals.
+  if (frame.is_duplicate) return time_ns;
+  MeterBucket& bucket = frame.shaper_buckets[hop.switch_index];
+  const ShaperClass& shapers = shaper_classes_[get_class_index(frame.traffic_class)];
+  TimeNs eligibility_time_ns =
+      std::max(time_ns, bucket.get_conformance_time(frame.shaper_cost_ns, get_profile(frame).shaper_capacity_ns));
+  if (eligibility_time_ns < shapers.last_eligibility_time_ns) {
+    eligibility_time_ns = std::max(eligibility_time_ns, shapers.eligibility_times_ns[port]);
+  }
+  if (eligibility_time_ns > time_ns && !hold_frame(port, frame, time_ns, eligibility_time_ns)) return kNever;
+  bucket.consume_tokens(eligibility_time_ns, frame.shaper_cost_ns);
+  return eligibility_time_ns;
+}
+
+inline void SwitchIngress::receive_frame(GroupKind sender_kind, PortId port, const FrameProperties& frame,
+                                         const Arrival& offer, TimeNs time_ns) {
+  if (sender_kind == GroupKind::kSources && !police_frame(port, frame, time_ns)) return;
+  const RouteHop& hop = frame.hops[offer.hop_index];
+  time_ns = shape_frame(port, frame, hop, time_ns);
+  if (time_ns == kNever) return;
+  const auto add_arrival = [&](GroupKind kind, std::uint16_t hop_index, DeviceId link) {
+    groups_.add_arrival(groups_.get_group(hop.device, kind), {time_ns, offer.frame_index, hop_index, link});
+  };
+  if (sender_kind == GroupKind::kDown) return add_arrival(GroupKind::kDown, offer.hop_index, hop.device);
+  const bool is_unicast = frame.destination != kNoNode;
+  if (is_unicast ? find_child_towards(hop.device, frame.destination) != kNoDevice
+                 : offer.hop_index <= frame.branch_hop_index) {
+    add_arrival(GroupKind::kDown, offer.hop_index, port);
+    if (is_unicast) return;
+  }
+  if (hop.parent_hop_index != kNoHop) add_arrival(GroupKind::kUp, hop.parent_hop_index, port);
+}
 
 /// Returns for each flow how much earlier than its token bucket allows the policer accepts a frame. The source's own
 /// port and clock add that much jitter after the source shaper, so a stricter policer would drop conforming traffic.
