@@ -66,16 +66,16 @@ void ControlForecast::set_active_events(std::span<const Event* const> events) {
         has_noise_ = true;
         std::vector<NoisyHop>& hops = noisy_hops_[hop.flow];
         hops.insert(std::ranges::upper_bound(hops, hop.depth, {}, &Hop::depth),
-                    {hop, condition.noise, derive_port_seed(seed_, lan_, port)});
+                    {hop, {condition.noise, derive_port_seed(seed_, lan_, port)}});
       }
     }
   }
 }
 
 void ControlForecast::apply_noise(const Packet& packet, PacketFate& fate) const {
+  const std::uint64_t frame_key = get_control_frame_key(packet.publish_time_ns, packet.envelope.flow);
   for (const NoisyHop& hop : noisy_hops_[packet.envelope.flow]) {
-    const NoiseEffect effect =
-        draw_noise_effect(*hop.noise, hop.port_seed, get_control_frame_key(packet), packet.envelope.size);
+    const NoiseEffect effect = hop.noise.draw_effect(frame_key, packet.envelope.size);
     if (effect.is_lost) fate.receiver_mask &= ~hop.subscriber_mask;
     if (!effect.corrupt_bit_index) continue;
     fate.corrupt_mask |= hop.subscriber_mask;

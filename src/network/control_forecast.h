@@ -44,8 +44,7 @@ class ControlForecast {
   };
 
   struct NoisyHop : Hop {
-    const Event* noise;
-    std::uint64_t port_seed;
+    PortNoise noise;
   };
 
   void add_path(FlowId flow, NodeId subscriber, std::uint8_t subscriber_bit);

@@ -74,8 +74,9 @@ inline void EgressPorts::release_unused_detail(PortId port) {
 
 void EgressPorts::set_condition(PortId port, const PortCondition& condition, TimeNs now_ns) {
   PortDetail& detail = acquire_detail(port);
-  if (!detail.faults)
-    detail.faults = std::make_unique<PortFaults>(network_, flows_, copies_, derive_port_seed(seed_, lan_, port));
+  const std::uint64_t port_seed = derive_port_seed(seed_, lan_, port);
+  if (!detail.faults) detail.faults = std::make_unique<PortFaults>(network_, flows_, copies_, port_seed);
+  fast_path_.set_noise(port, {condition.noise, port_seed});
   detail.faults->set_condition(condition, now_ns);
   update_port_flags(port);
 }
@@ -367,11 +368,7 @@ void EgressPorts::discard_frames(PortId port, TimeNs cutoff_ns, DropReason reaso
 [[gnu::always_inline]] inline void EgressPorts::update_port_flags(PortId port) {
   PortDetail& detail = get_detail(port);
   detail.has_deferred_work = !detail.is_empty() || detail.has_injections();
-  if (detail.is_intercepted() || detail.has_injections() || detail.preemptable != Preemptable::kNone) {
-    ports_[port].set_mode(PortMode::kDetailed);
-  } else {
-    ports_[port].set_mode(detail.has_deferred_work ? PortMode::kQueueing : PortMode::kPlain);
-  }
+  ports_[port].set_mode(detail.find_mode());
   if (detail.is_listed) return;
   if (detail.has_deferred_work) {
     detail.is_listed = true;

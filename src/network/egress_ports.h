@@ -89,6 +89,11 @@ class EgressPorts {
     [[nodiscard]] bool is_intercepted() const { return tap || (faults && faults->is_impaired()); }
     [[nodiscard]] bool has_injections() const { return faults && faults->get_next_injection_time() != kNever; }
     [[nodiscard]] bool is_empty() const { return queue_mask == 0 && preemptable == Preemptable::kNone; }
+    [[nodiscard]] PortMode find_mode() const {
+      if (has_injections() || preemptable != Preemptable::kNone) return PortMode::kDetailed;
+      if (!is_intercepted()) return is_empty() ? PortMode::kPlain : PortMode::kQueueing;
+      return tap || faults->blocks_frames() || !is_empty() ? PortMode::kDetailed : PortMode::kNoisy;
+    }
   };
 
   struct DetailSlot {

@@ -3,8 +3,13 @@
 namespace peerex {
 namespace {
 
+/// After this test, emplace_back() compiles without a call.
+bool is_at_capacity(const auto& items) { return items.data() + items.size() == items.data() + items.capacity(); }
+
+}  // namespace
+
 /// What a port would do with an express frame.
-class Departure {
+class FastPath::Departure {
  public:
   [[gnu::always_inline]] Departure(Port& port, TimeNs offer_time_ns, std::int64_t wire_bytes)
       : port_(port),
@@ -13,14 +18,15 @@ class Departure {
         residence_ns_(queue_delay_ns_ + port.rate.get_duration_ns(wire_bytes)),
         end_ns_(offer_time_ns + residence_ns_) {}
 
-  [[nodiscard]] [[gnu::always_inline]] bool is_ordinary() const {
+  [[nodiscard]] [[gnu::always_inline]] bool is_ordinary(const FastPath& path, const FrameProperties& frame) const {
     if (residence_ns_ <= port_.residence_limit_ns) [[likely]] {
       return true;
     }
     // The wait for a background frame is no backlog, and no queued frame can start while the port is busy.
-    return (port_.is_plain() || (port_.mode == PortMode::kQueueing && queue_delay_ns_ > 0)) &&
-           queue_delay_ns_ < kMinTracedWaitNs &&
-           std::min(residence_ns_, end_ns_ - port_.background_end_ns) <= port_.control_usage.max_backlog_ns;
+    return queue_delay_ns_ < kMinTracedWaitNs &&
+           std::min(residence_ns_, end_ns_ - port_.background_end_ns) <= port_.control_usage.max_backlog_ns &&
+           (port_.is_plain() || (port_.mode == PortMode::kQueueing && queue_delay_ns_ > 0) ||
+            (port_.mode == PortMode::kNoisy && path.passes_noise(port_, frame)));
   }
   [[nodiscard]] TimeNs get_arrival_time() const { return end_ns_ + port_.delay_ns; }
 
@@ -37,10 +43,10 @@ class Departure {
   TimeNs end_ns_;
 };
 
-/// After this test, emplace_back() compiles without a call.
-bool is_at_capacity(const auto& items) { return items.data() + items.size() == items.data() + items.capacity(); }
-
-}  // namespace
+[[gnu::noinline]] bool FastPath::passes_noise(const Port& port, const FrameProperties& frame) const {
+  const std::uint64_t frame_key = get_control_frame_key(frame.publish_time_ns, ingress_.get_flow(frame));
+  return noises_[&port - up_ports_].draw_effect(frame_key, /*payload_size=*/1).is_empty();
+}
 
 template <GroupKind Kind>
 const Arrival* FastPath::forward_up(DeviceId switch_device, const Arrival* arrival, const Arrival* end) {
@@ -59,8 +65,8 @@ const Arrival* FastPath::forward_up(DeviceId switch_device, const Arrival* arriv
     const TimeNs time_ns = departure.get_arrival_time();
     const RouteHop& hop = frame.hops[arrival->hop_index];
     MeterBucket& bucket = frame.shaper_buckets[hop.switch_index];
-    if (!frame.uses_fast_path || !departure.is_ordinary() || !bucket.is_full(time_ns) || time_ns < hold_end_ns ||
-        (kIsSource && !frame.get_policer_bucket().is_full(time_ns))) [[unlikely]] {
+    if (!frame.uses_fast_path || !departure.is_ordinary(*this, frame) || !bucket.is_full(time_ns) ||
+        time_ns < hold_end_ns || (kIsSource && !frame.get_policer_bucket().is_full(time_ns))) [[unlikely]] {
       break;
     }
     departure.transmit_frame(counters_, link);
@@ -98,7 +104,7 @@ template const Arrival* FastPath::forward_up<GroupKind::kUp>(DeviceId, const Arr
     TimeNs time_ns = offer_times_ns_[frame.hops[hop->parent_hop_index].device];
     for (; hop->is_switch(); device = (++hop)->device) {
       const Departure departure(ports[device], time_ns, wire_bytes);
-      if (!departure.is_ordinary()) [[unlikely]] {
+      if (!departure.is_ordinary(*this, frame)) [[unlikely]] {
         return hop;
       }
       time_ns = departure.get_arrival_time();
@@ -113,7 +119,7 @@ template const Arrival* FastPath::forward_up<GroupKind::kUp>(DeviceId, const Arr
     }
     Port& port = ports[device];
     const Departure departure(port, time_ns, wire_bytes);
-    if (!departure.is_ordinary()) [[unlikely]] {
+    if (!departure.is_ordinary(*this, frame)) [[unlikely]] {
       return hop;
     }
     const TimeNs latency_ns = departure.get_arrival_time() - frame.publish_time_ns;

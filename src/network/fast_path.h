@@ -1,14 +1,16 @@
 #pragma once
 
+#include "network/port_faults.h"
 #include "network/switch_ingress.h"
 
 namespace peerex {
 
 /// Takes the frames with FrameProperties::uses_fast_path across ordinary hops.
 ///
-/// On an ordinary hop the port is plain, the frame finds its buckets full and no control frame in a shaper, and it sets
-/// no new maximum. Each function stops before the first hop that is not, which it leaves unchanged for EgressPorts. So
-/// the loops call nothing, and keep their state in registers; see journal/lan-fast-path.md.
+/// On an ordinary hop no fault changes the frame and no queued frame precedes it, it finds its buckets full and no
+/// control frame in a shaper, and it sets no new maximum. Each function stops before the first hop that is not, which
+/// it leaves unchanged for EgressPorts. So the loops call nothing, and keep their state in registers; see
+/// journal/lan-fast-path.md.
 class FastPath {
  public:
   /// A hop of an arrival's route. nullptr stands for the first one below the arrival's switch.
@@ -26,7 +28,11 @@ class FastPath {
         down_groups_(&ingress.get_groups().get_group(0, GroupKind::kDown)),
         offer_times_ns_(offer_times_ns.data()),
         ingress_(ingress),
-        counters_(counters) {}
+        counters_(counters),
+        noises_(ports.size()) {}
+
+  /// Must precede PortMode::kNoisy.
+  void set_noise(PortId port, const PortNoise& noise) { noises_[port] = noise; }
 
   /// Forwards the sorted arrivals of a group of up ports at switch_device, and returns the first that remains.
   template <GroupKind Kind>
@@ -36,6 +42,10 @@ class FastPath {
   Cursor forward_down(Cursor cursor, const Arrival* end, TimeNs limit_ns, std::vector<Delivery>& deliveries);
 
  private:
+  class Departure;
+
+  /// Returns whether the port's link_noise leaves the frame as it is.
+  [[nodiscard, gnu::pure]] bool passes_noise(const Port& port, const FrameProperties& frame) const;
   /// Takes a frame across the hops before `end`, and returns the first that remains.
   const RouteHop* forward_frame_down(const FrameProperties& frame, std::size_t ingress_link, const RouteHop* hop,
                                      const RouteHop* end, TimeNs limit_ns, std::vector<Delivery>& deliveries);
@@ -47,6 +57,8 @@ class FastPath {
   TimeNs* offer_times_ns_;
   SwitchIngress& ingress_;
   LanCounters& counters_;
+  /// Indexed by PortId.
+  std::vector<PortNoise> noises_;
 };
 
 }  // namespace peerex

@@ -24,7 +24,8 @@ struct alignas(32) PortUsage {
 enum class PortMode : std::uint8_t {
   kPlain,     ///< It stores nothing, and no fault or tap acts on it.
   kQueueing,  ///< The same, but frames wait in its queues.
-  kDetailed,  ///< It has a fault, a tap or a preemptable transmission.
+  kNoisy,     ///< Like kPlain, but link_noise acts on it.
+  kDetailed,  ///< It has another fault, a tap or a preemptable transmission.
   kInactive,  ///< A split bundle, or a member of a joined one.
 };
 

@@ -1,7 +1,6 @@
 #include "network/port_faults.h"
 
 #include "core/error.h"
-#include "core/random.h"
 
 namespace peerex {
 namespace {
@@ -71,19 +70,6 @@ std::uint64_t derive_port_seed(std::uint64_t run_seed, LanId lan, PortId port) {
   return derive_seed(derive_seed(run_seed, "lan", lan), "port", port);
 }
 
-std::uint64_t get_control_frame_key(const Packet& packet) {
-  return mix_bits(packet.publish_time_ns) + packet.envelope.flow;
-}
-
-NoiseEffect draw_noise_effect(const Event& noise, std::uint64_t port_seed, std::uint64_t frame_key, int payload_size) {
-  Random random(mix_bits(port_seed + frame_key));
-  if (random.draw_real() < noise.loss_ratio) return {.is_lost = true};
-  NoiseEffect effect{.is_duplicated = random.draw_real() < noise.duplicate_ratio};
-  if (random.draw_real() < noise.corrupt_ratio && payload_size > 0)
-    effect.corrupt_bit_index = static_cast<std::uint16_t>(random.draw_integer(0, 8 * payload_size - 1));
-  return effect;
-}
-
 void PortFaults::set_condition(const PortCondition& condition, TimeNs now_ns) {
   condition_ = condition;
   for (std::size_t class_index = 0; class_index < kTrafficClassCount; ++class_index) {
@@ -100,6 +86,8 @@ void PortFaults::set_condition(const PortCondition& condition, TimeNs now_ns) {
 }
 
 bool PortFaults::is_frame_cut(const FrameProperties& frame) const {
+  // This spares a cache miss on the packet.
+  if (condition_.blocked_sources.empty()) return condition_.is_cut;
   return condition_.blocks_source(flows_[frame.packet->envelope.flow].source);
 }
 
@@ -108,8 +96,9 @@ bool PortFaults::apply_noise(TransitFrame& frame, TimeNs end_ns) {
   if (noise == nullptr) return true;
   // No two frames of a port end at the same instant.
   const bool is_published_control = frame.traffic_class == TrafficClass::kControl && !frame.is_copy;
-  const NoiseEffect effect = draw_noise_effect(
-      *noise, seed_, is_published_control ? get_control_frame_key(*frame.packet) : end_ns, frame.packet->envelope.size);
+  const FrameEnvelope& envelope = frame.packet->envelope;
+  const NoiseEffect effect = PortNoise{noise, seed_}.draw_effect(
+      is_published_control ? get_control_frame_key(frame.publish_time_ns, envelope.flow) : end_ns, envelope.size);
   if (effect.is_lost) return false;
   if (effect.is_duplicated && !frame.is_duplicate) {
     TransitFrame duplicate = frame;

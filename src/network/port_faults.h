@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "core/random.h"
 #include "network/packet_copies.h"
 #include "network/port_model.h"
 #include "network/transit_frame.h"
@@ -45,14 +46,32 @@ struct NoiseEffect {
   bool is_lost = false;
   bool is_duplicated = false;
   std::optional<std::uint16_t> corrupt_bit_index;
+
+  [[nodiscard]] bool is_empty() const { return !is_lost && !is_duplicated && !corrupt_bit_index; }
+};
+
+/// The link_noise of one port.
+struct PortNoise {
+  const Event* event = nullptr;
+  /// See derive_port_seed().
+  std::uint64_t port_seed = 0;
+
+  /// Each frame_key has a random stream of its own.
+  [[nodiscard]] NoiseEffect draw_effect(std::uint64_t frame_key, int payload_size) const {
+    Random random(mix_bits(port_seed + frame_key));
+    if (random.draw_real() < event->loss_ratio) return {.is_lost = true};
+    NoiseEffect effect{.is_duplicated = random.draw_real() < event->duplicate_ratio};
+    if (random.draw_real() < event->corrupt_ratio && payload_size > 0)
+      effect.corrupt_bit_index = static_cast<std::uint16_t>(random.draw_integer(0, 8 * payload_size - 1));
+    return effect;
+  }
 };
 
 [[nodiscard]] std::uint64_t derive_port_seed(std::uint64_t run_seed, LanId lan, PortId port);
 /// A control flow publishes once in a step, so the fate of its frames need not depend on the traffic around them.
-[[nodiscard]] std::uint64_t get_control_frame_key(const Packet& packet);
-/// Each frame_key has a random stream of its own.
-[[nodiscard]] NoiseEffect draw_noise_effect(const Event& noise, std::uint64_t port_seed, std::uint64_t frame_key,
-                                            int payload_size);
+[[nodiscard]] inline std::uint64_t get_control_frame_key(TimeNs publish_time_ns, FlowId flow) {
+  return mix_bits(publish_time_ns) + flow;
+}
 
 /// Loses and corrupts the frames of one port, and generates its duplicates and babble.
 class PortFaults {
@@ -61,9 +80,8 @@ class PortFaults {
       : network_(network), flows_(flows), copies_(copies), seed_(seed) {}
 
   void set_condition(const PortCondition& condition, TimeNs now_ns);
-  [[nodiscard]] bool is_impaired() const {
-    return condition_.is_cut || !condition_.blocked_sources.empty() || condition_.noise != nullptr;
-  }
+  [[nodiscard]] bool blocks_frames() const { return condition_.is_cut || !condition_.blocked_sources.empty(); }
+  [[nodiscard]] bool is_impaired() const { return blocks_frames() || condition_.noise != nullptr; }
 
   /// True if the port is cut or blocks the frame's source.
   [[nodiscard]] bool is_frame_cut(const FrameProperties& frame) const;

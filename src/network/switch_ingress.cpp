@@ -61,6 +61,7 @@ SwitchIngress::SwitchIngress(const PlantConfig& plant, const FlowTable& flows, L
                         .profile_index = entry->second,
                         .source_hop_index = route.source_hop_index,
                         .branch_hop_index = route.branch_hop_index,
+                        .flow = flow_id,
                         .source = flow.source,
                         .source_switch = topology_.devices[flow.source].parent});
     buckets_.resize(buckets_.size() + 1 + route.switch_count);

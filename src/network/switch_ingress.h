@@ -22,6 +22,7 @@ class SwitchIngress {
   [[nodiscard]] const PortGroups& get_groups() const { return groups_; }
 
   [[nodiscard]] LanStreamId get_stream_id(FlowId flow) const { return stream_ids_[flow]; }
+  [[nodiscard]] FlowId get_flow(const FrameProperties& frame) const { return streams_[frame.stream].flow; }
   [[nodiscard]] const StreamProfile& get_profile(const FrameProperties& frame) const {
     return profiles_[frame.profile_index];
   }
@@ -101,6 +102,7 @@ class SwitchIngress {
     std::uint16_t profile_index = 0;
     std::uint16_t source_hop_index = 0;
     std::uint16_t branch_hop_index = 0;
+    FlowId flow = 0;
     NodeId source = kNoNode;
     DeviceId source_switch = kNoDevice;
   };
