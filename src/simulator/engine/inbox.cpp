@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "core/prefetch.h"
 #include "pubsub/wire.h"
 
 namespace peerex {
@@ -11,14 +10,16 @@ namespace {
 constexpr std::ptrdiff_t kControlCapacity = kMaxControlFramesPerStep / kLanCount;
 constexpr std::ptrdiff_t kBackgroundCapacity = kMaxBackgroundFramesPerStep / kLanCount;
 
+using Quotas = std::array<std::ptrdiff_t, kTrafficClassCount>;
+
 auto find_first_after(auto& background_queue, TimeNs time_ns) {
   return std::ranges::partition_point(background_queue,
                                       [&](const auto& entry) { return entry.arrival_time_ns <= time_ns; });
 }
 
 /// Returns how many of `entries` of each class fit in a background queue. Higher classes displace lower ones.
-auto compute_quotas(const auto& entries) {
-  std::array<std::ptrdiff_t, kTrafficClassCount> quotas{};
+Quotas compute_quotas(const auto& entries) {
+  Quotas quotas{};
   for (const auto& entry : entries) ++quotas[static_cast<std::size_t>(entry.traffic_class)];
   std::ptrdiff_t capacity = kBackgroundCapacity;
   for (std::ptrdiff_t& quota : quotas) {
@@ -68,6 +69,11 @@ void Inbox::add_delivery(const Delivery& delivery, LanId lan, bool copy_payload)
   }
   due_time_ns_ = std::min(due_time_ns_, delivery.arrival_time_ns + (is_control ? 0 : background_poll_ns_));
   if (is_control) return sort_last_entry(queue, std::mem_fn(&Entry::is_published_before));
+  TimeNs& last_arrival_ns = last_background_arrivals_ns_[lan];
+  if (delivery.arrival_time_ns > last_arrival_ns) {
+    last_arrival_ns = delivery.arrival_time_ns;
+    return;
+  }
   sort_last_entry(queue, [](const Entry& left, const Entry& right) {
     return std::pair(left.arrival_time_ns, left.traffic_class) < std::pair(right.arrival_time_ns, right.traffic_class);
   });
@@ -76,25 +82,30 @@ void Inbox::add_delivery(const Delivery& delivery, LanId lan, bool copy_payload)
 std::span<const ReceivedFrame> Inbox::collect_frames(TimeNs latch_ns, ReceivedFrame* buffer,
                                                      TimeNs previous_latch_ns) const {
   ReceivedFrame* next = buffer;
-  if (latch_ns < due_time_ns_) [[likely]] {
-    const std::span entries = select_predicted_frames(previous_latch_ns, latch_ns);
-    for (LanId lan = 0; lan < LanId{kLanCount}; ++lan) {
-      for (const PredictedFrames::Entry& entry : entries) {
-        *next = {entry.packet->get_payload().data(), entry.packet->envelope.size, lan};
-        next += (entry.receiver_masks[lan] & receiver_bit_) != 0;
-      }
-    }
-    return {buffer, next};
+  const std::span entries = select_predicted_frames(previous_latch_ns, latch_ns);
+  const bool is_queue_due = latch_ns >= due_time_ns_;
+  for (LanId lan = 0; lan < LanId{kLanCount}; ++lan) {
+    next = is_queue_due && (!control_queues_[lan].empty() || std::ssize(entries) > kControlCapacity)
+               ? collect_control_frames(lan, entries, previous_latch_ns, latch_ns, next)
+               : collect_predicted_frames(lan, entries, next);
   }
-  for (LanId lan = 0; lan < LanId{kLanCount}; ++lan)
-    next = collect_control_frames(lan, previous_latch_ns, latch_ns, next);
-  for (LanId lan = 0; lan < LanId{kLanCount}; ++lan)
+  for (LanId lan = 0; is_queue_due && lan < LanId{kLanCount}; ++lan)
     next =
         collect_background_frames(lan, previous_latch_ns - background_poll_ns_, latch_ns - background_poll_ns_, next);
   return {buffer, next};
 }
 
-ReceivedFrame* Inbox::collect_control_frames(LanId lan, TimeNs start_ns, TimeNs end_ns, ReceivedFrame* next) const {
+inline ReceivedFrame* Inbox::collect_predicted_frames(LanId lan, std::span<const PredictedFrames::Entry> entries,
+                                                      ReceivedFrame* next) const {
+  for (const PredictedFrames::Entry& entry : entries) {
+    *next = {entry.packet->get_payload().data(), entry.size, lan};
+    next += (entry.receiver_masks[lan] & receiver_bit_) != 0;
+  }
+  return next;
+}
+
+ReceivedFrame* Inbox::collect_control_frames(LanId lan, std::span<const PredictedFrames::Entry> entries,
+                                             TimeNs start_ns, TimeNs end_ns, ReceivedFrame* next) const {
   const ReceivedFrame* const limit = next + kControlCapacity;
   const auto add_frame = [&](const Entry& entry) {
     if (entry.arrival_time_ns > start_ns && entry.arrival_time_ns <= end_ns && next != limit)
@@ -102,7 +113,7 @@ ReceivedFrame* Inbox::collect_control_frames(LanId lan, TimeNs start_ns, TimeNs 
   };
   const Queue& queue = control_queues_[lan];
   auto queued = queue.begin();
-  for (const PredictedFrames::Entry& predicted : select_predicted_frames(start_ns, end_ns)) {
+  for (const PredictedFrames::Entry& predicted : entries) {
     if ((predicted.receiver_masks[lan] & receiver_bit_) == 0) continue;
     const Entry entry(*predicted.packet, predicted.arrival_time_ns, TrafficClass::kControl);
     while (queued != queue.end() && queued->is_published_before(entry)) add_frame(*queued++);
@@ -115,9 +126,10 @@ ReceivedFrame* Inbox::collect_control_frames(LanId lan, TimeNs start_ns, TimeNs 
 ReceivedFrame* Inbox::collect_background_frames(LanId lan, TimeNs start_ns, TimeNs end_ns, ReceivedFrame* next) const {
   const Queue& queue = background_queues_[lan];
   const std::span arrived(find_first_after(queue, start_ns), find_first_after(queue, end_ns));
-  auto quotas = compute_quotas(arrived);
+  const bool is_overflowing = std::ssize(arrived) > kBackgroundCapacity;
+  auto quotas = is_overflowing ? compute_quotas(arrived) : Quotas{};
   for (const Entry& entry : arrived) {
-    if (quotas[static_cast<std::size_t>(entry.traffic_class)]-- <= 0) continue;
+    if (is_overflowing && quotas[static_cast<std::size_t>(entry.traffic_class)]-- <= 0) continue;
     prefetch_bytes({entry.data, std::min<std::size_t>(entry.size, 4 * kCacheLineBytes)});
     *next++ = {entry.data, entry.size, lan};
   }

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "core/prefetch.h"
 #include "nodes/interface/node.h"
 #include "simulator/engine/predicted_frames.h"
 
@@ -35,6 +36,14 @@ class Inbox {
   /// collected but not consumed.
   [[nodiscard]] std::span<const ReceivedFrame> collect_frames(TimeNs latch_ns, ReceivedFrame* buffer,
                                                               TimeNs previous_latch_ns = -kNever) const;
+
+  /// Prefetches the queues if a step that latches at latch_ns reads them.
+  void prefetch_queues(TimeNs latch_ns) const {
+    if (latch_ns < due_time_ns_) return;
+    for (const Queue& queue : background_queues_) {
+      prefetch_bytes(std::as_bytes(std::span(queue).first(std::min<std::size_t>(queue.size(), 8))));
+    }
+  }
 
   /// Removes what a step that latched at latch_ns received or lost.
   void consume_frames(TimeNs latch_ns) {
@@ -71,7 +80,10 @@ class Inbox {
     if (predicted_frames_ == nullptr) return {};
     return predicted_frames_->select_entries(std::max(start_ns, consumed_ns_), end_ns);
   }
-  ReceivedFrame* collect_control_frames(LanId lan, TimeNs start_ns, TimeNs end_ns, ReceivedFrame* next) const;
+  ReceivedFrame* collect_predicted_frames(LanId lan, std::span<const PredictedFrames::Entry> entries,
+                                          ReceivedFrame* next) const;
+  ReceivedFrame* collect_control_frames(LanId lan, std::span<const PredictedFrames::Entry> entries, TimeNs start_ns,
+                                        TimeNs end_ns, ReceivedFrame* next) const;
   ReceivedFrame* collect_background_frames(LanId lan, TimeNs start_ns, TimeNs end_ns, ReceivedFrame* next) const;
   void discard_arrived(TimeNs control_time_ns, TimeNs background_time_ns);
 
@@ -81,9 +93,11 @@ class Inbox {
   TimeNs due_time_ns_ = kNever;
   TimeNs background_poll_ns_;
   std::uint8_t receiver_bit_ = 0;
-  std::array<Queue, kLanCount> control_queues_;
+  /// No background frame has had a later arrival. An addition then need not wait for the queue's memory.
+  std::array<TimeNs, kLanCount> last_background_arrivals_ns_{-kNever, -kNever};
   /// Sorted by arrival time and class.
   std::array<Queue, kLanCount> background_queues_;
+  std::array<Queue, kLanCount> control_queues_;
 };
 
 }  // namespace peerex

@@ -16,7 +16,9 @@ class PredictedFrames {
     const Packet* packet;
     /// The latest possible arrival. No step latches and no event happens between the publication and this time.
     TimeNs arrival_time_ns;
+    /// As in the packet's envelope.
     FlowId flow;
+    std::uint16_t size;
     /// For each LAN, bit n is the receiver with role index n.
     std::array<std::uint8_t, kLanCount> receiver_masks;
   };
@@ -30,7 +32,7 @@ class PredictedFrames {
            std::tie(arrival_time_ns, flow) < std::tie(entry[-1].arrival_time_ns, entry[-1].flow);
          --entry)
       *entry = entry[-1];
-    return *new (entry) Entry{&packet, arrival_time_ns, flow};
+    return *new (entry) Entry{&packet, arrival_time_ns, flow, packet.envelope.size};
   }
 
   /// Returns the entries that arrive after start_ns and by end_ns.

@@ -5,6 +5,7 @@ namespace peerex {
 void prefetch_steps(SimulatedPlant& plant, std::span<const ReadyStep> steps) {
   for (const ReadyStep& step : steps) {
     const SimulatedNode& node = plant.nodes[step.node];
+    node.inbox.prefetch_queues(node.timer.get_latch_ns() + (step.is_pair ? plant.cycle_ns : 0));
     if (node.role == NodeRole::kController) plant.history.prefetch_row<ControllerObservation>(step.node);
     if (node.role == NodeRole::kBridge) {
       plant.history.prefetch_row<Firing>(step.node);
