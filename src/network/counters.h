@@ -116,7 +116,14 @@ class LanCounters {
     count_short_delay(port.control_usage, port_id, TrafficClass::kControl, delay_ns);
   }
 
-  void prefetch_stream(LanStreamId stream) const { prefetch_for_read(&max_latencies_ns_[stream]); }
+  void prefetch_control_counters() const {
+    prefetch_bytes(std::as_bytes(ports_));
+    prefetch_bytes(std::as_bytes(std::span(max_latencies_ns_).first(earlier_maxima_.front().latencies_ns.size())));
+  }
+  void prefetch_background_counters(PortId port, const FrameProperties& frame) const {
+    prefetch_for_write(&get_class(frame.traffic_class).usages[port]);
+    prefetch_for_read(&max_latencies_ns_[frame.stream]);
+  }
   /// Returns the largest latency that is short, meets the deadline and is no new maximum of the stream.
   [[nodiscard]] TimeNs get_short_latency_limit(LanStreamId stream) const {
     return std::min(max_latencies_ns_[stream], short_latency_limit_ns_);

@@ -71,9 +71,11 @@ const Arrival* FastPath::forward_up(DeviceId switch_device, const Arrival* arriv
     }
     departure.transmit_frame(counters_, link);
     bucket.consume_from_full(time_ns, frame.shaper_cost_ns);
-    if (kIsSource)
-      frame.get_policer_bucket().consume_from_full(
-          time_ns, ingress_.get_profile(frame).policer_rate.get_duration_ns(frame.wire_bytes));
+    if constexpr (kIsSource) {
+      const TimeNs policer_cost_ns = ingress_.get_profile(frame).policer_rate.get_duration_ns(frame.wire_bytes);
+      frame.get_policer_bucket().consume_from_full(time_ns, policer_cost_ns);
+      prefetch_for_write(frame.record);
+    }
     if (arrival->hop_index <= frame.branch_hop_index) {
       groups.add_arrival(down_group, {time_ns, arrival->frame_index, arrival->hop_index, link});
     }

@@ -15,6 +15,8 @@ class FrameTable {
   [[nodiscard]] FrameProperties& get_frame(FrameIndex index) { return frames_[index]; }
   [[nodiscard]] const FrameProperties& get_frame(FrameIndex index) const { return frames_[index]; }
 
+  [[nodiscard]] std::span<const FrameProperties> get_frames() const { return {frames_.data(), frame_count_}; }
+
   /// Returns the first of `count` consecutive frames with unspecified values.
   FrameIndex allocate_frames(std::size_t count) {
     if (frame_count_ + count > frames_.size()) [[unlikely]] {

@@ -12,6 +12,7 @@ struct Lan::State {  // NOLINT(clang-analyzer-optin.performance.Padding): member
         lan(lan_id),
         node_count(plant.layout.get_node_count()),
         flow_count(flows.size()),
+        cycle_ns(from_us(plant.timing.cycle_us)),
         bundles(topology, plant.layout),
         forwarding(topology, flows, bundles),
         ports(make_ports(plant, lan, bundles)),
@@ -27,6 +28,7 @@ struct Lan::State {  // NOLINT(clang-analyzer-optin.performance.Padding): member
   LanId lan;
   int node_count;
   std::size_t flow_count;
+  TimeNs cycle_ns;
   /// The start and the limit of the current or last sweep.
   TimeNs sweep_start_ns = -kNever;
   TimeNs now_ns = -kNever;
@@ -73,12 +75,11 @@ void Lan::send(std::span<const PacketDescriptor> packets) {
     const LanStreamId stream = state.ingress.get_stream_id(packet.envelope.flow);
     state.schedule_monitor.prefetch_stream(stream);
     state.ingress.prefetch_stream(stream);
-    state.counters.prefetch_stream(stream);
   }
   FrameIndex frame_index = state.ingress.get_frames().allocate_frames(packets.size());
   for (const PacketDescriptor& packet : packets) {
     state.schedule_monitor.observe_packet(packet, state.ingress.get_stream_id(packet.envelope.flow));
-    prefetch_for_write(&state.ports[state.ingress.add_packet(packet, frame_index++)]);
+    state.ingress.add_packet(packet, frame_index++);
   }
 }
 
@@ -90,6 +91,12 @@ void Lan::advance(TimeNs limit_ns, std::vector<Delivery>& deliveries) {
       state.now_ns < disturbance_end_ns ||
       (counters.is_disturbed() && find_oldest_publish_time(TrafficClass::kControl) < disturbance_end_ns));
   state.egress.release_packet_copies();
+  // A window this long touches nearly all of the control traffic's state, and the nodes that share the thread have
+  // evicted it. Sequential prefetches are much faster than the scattered misses of the sweep.
+  if (limit_ns - state.now_ns >= state.cycle_ns / 2) {
+    counters.prefetch_control_counters();
+    state.ingress.prefetch_control_state();
+  }
   while (counters.get_load_series().get_next_sample_time() <= limit_ns) {
     state.sweep_ports(counters.get_load_series().get_next_sample_time(), deliveries);
     counters.sample_load();

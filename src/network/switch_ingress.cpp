@@ -65,7 +65,17 @@ SwitchIngress::SwitchIngress(const PlantConfig& plant, const FlowTable& flows, L
                         .source = flow.source,
                         .source_switch = topology_.devices[flow.source].parent});
     buckets_.resize(buckets_.size() + 1 + route.switch_count);
+    if (flow.traffic_class != TrafficClass::kControl) continue;
+    control_bucket_count_ = buckets_.size();
+    control_hop_count_ = std::max(control_hop_count_, route.first_hop + forwarding_.get_hops(route.first_hop).size());
   }
+}
+
+void SwitchIngress::prefetch_control_state() const {
+  if (control_hop_count_ == 0) return;
+  prefetch_bytes(std::as_bytes(frames_.get_frames()));
+  prefetch_bytes(std::as_bytes(std::span(forwarding_.get_hops(0).data(), control_hop_count_)));
+  prefetch_bytes(std::as_bytes(std::span(buckets_).first(control_bucket_count_)));
 }
 
 bool SwitchIngress::police_frame(PortId port, const FrameProperties& frame, TimeNs time_ns) {

@@ -27,9 +27,10 @@ class SwitchIngress {
     return profiles_[frame.profile_index];
   }
   void prefetch_stream(LanStreamId stream) const { prefetch_for_read(&streams_[stream]); }
-  /// Stores a published packet as the allocated frame `frame_index`, adds it to the arrivals of its source's port, and
-  /// returns that port.
-  [[gnu::always_inline]] PortId add_packet(const PacketDescriptor& packet, FrameIndex frame_index) {
+  /// Prefetches the frames, and the routes and the buckets of the control flows.
+  void prefetch_control_state() const;
+  /// Stores a published packet as the allocated frame `frame_index`, adds it to the arrivals of its source's port.
+  [[gnu::always_inline]] void add_packet(const PacketDescriptor& packet, FrameIndex frame_index) {
     const FrameEnvelope& envelope = packet.envelope;
     // A temporary would be copied with wide loads, which stall after its narrow stores.
     FrameProperties& frame = *new (&frames_.get_frame(frame_index)) FrameProperties{
@@ -42,9 +43,12 @@ class SwitchIngress {
     const std::uint16_t hop_index = route_frame(frame, stream_ids_[envelope.flow]);
     frame.traffic_class = get_profile(frame).traffic_class;
     frame.uses_fast_path = frame.wire_bytes <= get_profile(frame).max_fast_path_bytes && frame.destination == kNoNode;
-    prefetch_for_read(frame.shaper_buckets);
-    prefetch_for_read(frame.hops);
-    prefetch_for_read(frame.hops + hop_index);
+    if (frame.traffic_class != TrafficClass::kControl) {
+      prefetch_for_read(frame.shaper_buckets - 1);
+      prefetch_for_read(frame.hops);
+      prefetch_for_read(frame.hops + hop_index);
+      counters_.prefetch_background_counters(get_up_port(streams_[frame.stream].source), frame);
+    }
     const TimeNs offer_time_ns = packet.publish_time_ns + envelope.shaper_delay_ns + stack_delay_ns_;
     if (envelope.shaper_delay_ns != 0 && frame.traffic_class == TrafficClass::kControl) [[unlikely]] {
       last_delayed_offer_ns_ = std::max(last_delayed_offer_ns_, offer_time_ns);
@@ -52,7 +56,6 @@ class SwitchIngress {
     const Stream& stream = streams_[frame.stream];
     groups_.add_arrival(groups_.get_group(stream.source_switch, GroupKind::kSources),
                         {offer_time_ns, frame_index, hop_index, stream.source});
-    return get_up_port(stream.source);
   }
 
   /// Sets the route and the meters of a frame of stream_id, and returns the hop index of its source's switch.
@@ -138,6 +141,9 @@ class SwitchIngress {
   std::vector<Stream> streams_;
   std::vector<StreamProfile> profiles_;
   std::vector<MeterBucket> buckets_;
+  /// The control flows have the first of the buckets and of the forwarding table's hops.
+  std::size_t control_bucket_count_ = 0;
+  std::size_t control_hop_count_ = 0;
   /// Limit the duplicates of babble to their stream's contract, which the duplicates of published frames keep anyway.
   std::map<LanStreamId, MeterBucket> duplicate_buckets_;
   std::array<ShaperClass, kTrafficClassCount> shaper_classes_;
