@@ -43,7 +43,9 @@ class TrafficSource {
       const TimeNs limit_ns = ++window_count_ * kMillisecond / kWindowsPerCycle;
       while (packets_[next_index_].publish_time_ns + kPatternDurationNs < limit_ns) {
         packets_[next_index_].publish_time_ns += kPatternDurationNs;
-        descriptors_.push_back(describe_packet(packets_[next_index_]));
+        PacketDescriptor& descriptor = descriptors_.emplace_back(describe_packet(packets_[next_index_]));
+        if (network_.flows[descriptor.envelope.flow].traffic_class == TrafficClass::kControl)
+          descriptor.record = &records_[next_index_ % records_.size()];
         if (++next_index_ == packets_.size()) next_index_ = 0;
       }
       lan.send(descriptors_);
@@ -57,6 +59,7 @@ class TrafficSource {
   TestNetwork network_;
   std::vector<Packet> packets_;
   std::vector<PacketDescriptor> descriptors_;
+  std::vector<LatencyRecord> records_{1024};
   std::vector<Delivery> deliveries_;
   std::size_t next_index_ = 0;
   std::int64_t window_count_ = 0;
