@@ -3,6 +3,7 @@
 
 import argparse
 import json
+import re
 import statistics
 from collections import defaultdict
 from dataclasses import dataclass
@@ -43,8 +44,12 @@ class Trial:
         return {path: files for results in self.select_events("results") for path, files in results["archives"].items()}
 
     def format_row(self, name: str, references: list["Trial"]) -> str:
-        faults = "; ".join(f"{event['host']}, {event['plant_ms']} ms, {event['time'] - self.get_start_time():.1f} s"
-                           for event in self.select_events("fault")[:2])
+        # Only the other hosts log an external fault, when they detect it.
+        fault_events = self.select_events("fault")[:2] or [
+            event for event in self.select_events("message") if re.search("recomputes|failed", event["text"])
+        ][:1]
+        faults = "; ".join(f"{event['plant_ms']} ms, {event['time'] - self.get_start_time():.1f} s"
+                           for event in fault_events)
         if (duration_s := self.compute_duration_s()) is None:
             return f"| {name} | {faults} | no result | | | | |"
         reference_s = statistics.median(trial.compute_duration_s() or 0 for trial in references)
@@ -63,7 +68,7 @@ def main() -> None:
     events = [json.loads(line) for path in parser.parse_args().logs for line in path.read_text().splitlines()]
     for event in sorted(events, key=lambda event: float(event["time"])):
         groups[event["trial"].split("/")[0]].setdefault(event["trial"], Trial([])).events.append(event)
-    print("| Trial | Faults: host, plant time, wall time | Time, s | Ratio | Verdict | Digest | Record files |")
+    print("| Trial | Faults: plant time, wall time | Time, s | Ratio | Verdict | Digest | Record files |")
     print("|---" * 7 + "|")
     for _, trials in sorted(groups.items()):
         references = [trial for trial in trials.values() if trial.is_undisturbed() and trial.compute_duration_s()]

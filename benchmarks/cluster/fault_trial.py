@@ -28,8 +28,8 @@ FREEZE_DURATION_S = 3
 SECOND_FAULT_DELAY_S = 2
 FAULT_HELP = """
 freeze: SIGSTOP for 3 s. loss: SIGSTOP until the other hosts have exited, so that no connection is reset.
-external: SIGSTOP, and create DIRECTORY.stopped as the signal to cut the machine's power or network. The host continues
-once the other machines are unreachable."""
+external: you cut the machine's power or network. If the run reaches --at-ms first, SIGSTOP holds the host there until
+the other machines are unreachable."""
 
 
 class HostTrial:
@@ -72,7 +72,7 @@ class HostTrial:
         process = subprocess.Popen(self.make_command(), stdout=subprocess.DEVNULL, stderr=child_terminal,
                                    start_new_session=True)
         deadline = time.time() + self.arguments.timeout_s
-        next_send_time = 0.0
+        next_send_time, next_logged_ms = 0.0, 1
         while process.poll() is None:
             readable = select.select([terminal, self.progress_socket.fileno()], [], [], POLL_INTERVAL_S)[0]
             if terminal in readable:
@@ -80,6 +80,9 @@ class HostTrial:
             if self.progress_socket.fileno() in readable:
                 self.plant_ms = max(self.plant_ms, int(self.progress_socket.recv(32)))
                 self.peer_time = time.time()
+            if self.plant_ms >= next_logged_ms:
+                next_logged_ms = (self.plant_ms // 1000 + 1) * 1000
+                self.log_event("progress")
             if time.time() >= next_send_time:
                 next_send_time = time.time() + 5 * POLL_INTERVAL_S
                 self.send_progress()
@@ -114,15 +117,16 @@ class HostTrial:
         now = time.time()
         if self.second_fault_time and now >= self.second_fault_time:
             self.fault, self.fault_time, self.second_fault_time = "loss", None, None
+        is_cut_off = self.plant_ms > 0 and now > self.peer_time + PEER_TIMEOUT_S
+        if self.fault == "external" and self.fault_time is None and is_cut_off:
+            self.fault = "none"
         if self.fault == "none" or self.plant_ms < self.arguments.at_ms:
             return None
         if self.fault_time is None:
             self.fault_time = now
             self.log_event("fault")
-            if self.fault == "external":
-                self.directory.with_suffix(".stopped").touch()
             return signal.SIGSTOP
-        if now < (self.fault_time + FREEZE_DURATION_S if self.fault == "freeze" else self.peer_time + PEER_TIMEOUT_S):
+        if not (now > self.fault_time + FREEZE_DURATION_S if self.fault == "freeze" else is_cut_off):
             return None
         fault, self.fault = self.fault, "none"
         self.log_event("fault_end")

@@ -4,6 +4,7 @@ import hashlib
 import math
 import tempfile
 import threading
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -17,6 +18,8 @@ SENSOR_COUNT = 6
 HOLD_OFF_MS = 105
 # Four write-back intervals of 40 units, within which an archive reports a transfer's outcome (docs/records.md).
 ARCHIVING_MS = 680
+# With two gateways (docs/control-protocol.md).
+VERSIONS_PER_CYCLE = 32
 
 
 @dataclass(frozen=True)
@@ -103,12 +106,31 @@ class ClientRecord:
                 missing.append(f"{trigger} has outcomes only for {sorted(sensors)}")
         return missing
 
+    def find_run(self, cycle: float) -> int:
+        """Returns the first cycle of the run that has `cycle`."""
+        return max(first_cycle for first_cycle in self.run_durations_ms if first_cycle <= cycle)
+
+    def group_acknowledgements(self) -> list[list[Attempt]]:
+        """Returns each run's acknowledged first attempts, oldest run first. A retry can have an older version."""
+        runs = defaultdict(list)
+        for first, *_ in group_requests(self.attempts):
+            if first.version is not None:
+                runs[self.find_run(first.version // VERSIONS_PER_CYCLE)].append(first)
+        return [runs[first_cycle] for first_cycle in sorted(runs)]
+
+    def compute_takeover_times_s(self) -> list[float]:
+        """Returns the time from the sending of each run's last acknowledged request to the first acknowledgement of any
+        later run. It is negative if two runs have served at once."""
+        runs = self.group_acknowledgements()
+        return [min(item.replied_time for run in runs[index + 1:] for item in run)
+                - max(item.sent_time for item in runs[index]) for index in range(len(runs) - 1)]
+
     def list_lost_records(self) -> dict[str, float]:
         """Maps each lost record to the plant time for which its run continued after the trigger."""
         durations_ms = {}
         for name, record in self.final_records.items():
             if record["state"] == "lost":
-                first_cycle = max(cycle for cycle in self.run_durations_ms if cycle <= record["trigger_unix_ms"])
+                first_cycle = self.find_run(record["trigger_unix_ms"])
                 durations_ms[name] = first_cycle + self.run_durations_ms[first_cycle] - record["trigger_unix_ms"]
         return durations_ms
 
@@ -117,6 +139,8 @@ class ClientRecord:
         violations += [f"the record {name} is lost, although its run continued for {duration_ms:.0f} ms"
                        for name, duration_ms in self.list_lost_records().items()
                        if duration_ms > self.post_trigger_ms + ARCHIVING_MS]
+        violations += [f"a run acknowledged a request that was sent {-time_s:.3f} s after a later run had acknowledged"
+                       for time_s in self.compute_takeover_times_s() if time_s < 0]
         for unit in {attempt.unit for attempt in self.attempts}:
             attempts = [attempt for attempt in self.attempts if attempt.unit == unit]
             violations += map(str, check_register_replies(attempts, is_valid_voltage))

@@ -190,6 +190,7 @@ class DistributedLoad:
                 "wait_s": {name: round(waits_s[math.ceil(ratio * len(waits_s)) - 1], 3)
                            for name, ratio in (("p50", 0.5), ("p99", 0.99), ("max", 1))},
                 "gaps_over_1_s": [round(end - start, 2) for start, end in zip(times, times[1:]) if end - start > 1],
+                "takeover_s": [round(time_s, 2) for time_s in self.record.compute_takeover_times_s()],
                 "read_count": len(self.record.reads), "trigger_count": len(self.record.triggers),
                 "run_ms_after_lost_triggers": sorted({round(ms) for ms in self.record.list_lost_records().values()}),
                 "records": Counter(f"{record['state']} {record['reason']}".strip()

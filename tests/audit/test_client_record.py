@@ -1,5 +1,7 @@
 """The clients' record finds each kind of loss."""
 
+from dataclasses import replace
+
 from .client_record import ClientRecord, Read, Trigger
 from .setpoint_promise import Attempt
 
@@ -8,7 +10,7 @@ MODBUS = Attempt("b", "u01", 1.002, "gateway2", 2, 3, "acknowledged")
 
 
 def find_violations(*attempts, **members):
-    return " ".join(ClientRecord(list(attempts), **members).find_violations())
+    return " ".join(ClientRecord(list(attempts), **{"run_durations_ms": {0: 100}, **members}).find_violations())
 
 
 def test_consistent_record_has_no_violation():
@@ -24,6 +26,13 @@ def test_stale_reads_are_found():
 def test_acknowledgement_of_an_earlier_run_is_found():
     late = Attempt("c", "u01", 1.003, "gateway2", 2, 3, "acknowledged", version=9)
     assert "version_not_newer" in find_violations(FIRST, late)
+
+
+def test_two_runs_that_serve_different_units_at_once_are_found():
+    later_run = Attempt("c", "u02", 1.003, "gateway2", 2, 3, "acknowledged", version=32_000)
+    members = {"run_durations_ms": {0: 100, 1000: 100}}
+    assert not find_violations(FIRST, later_run, **members)
+    assert "after a later run" in find_violations(replace(FIRST, sent_time=4, replied_time=5), later_run, **members)
 
 
 def test_missing_records_are_found():
