@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "core/error.h"
-#include "core/waveform_channels.h"
 #include "history/stored_run.h"
 
 namespace peerex {
@@ -58,7 +57,7 @@ std::optional<std::int64_t> parse_timestamp_us(std::string_view line) {
 /// Returns the text of the .cfg file, with empty lines in place of the two timestamps.
 std::string format_expected_configuration(const ExpectedRecord& expected, std::uint64_t sample_count) {
   std::string text = fmt::format("peerex,{0},2013\r\n{1},{1}A,0D\r\n", expected.sensor_name, kWaveformChannelCount);
-  for (int number = 1; const auto& [name, phase, circuit, unit, scale] : kWaveformChannels) {
+  for (int number = 1; const auto& [name, phase, circuit, unit, scale] : expected.channels) {
     text += fmt::format("{0},{1},{2},{3},{4},{5},0,0,-{6},{6},1,1,P\r\n", number++, name, phase, circuit, unit, scale,
                         kMaxWaveformCount);
   }

@@ -4,6 +4,7 @@
 #include <span>
 #include <string>
 
+#include "core/waveform_channels.h"
 #include "history/rows.h"
 
 namespace peerex {
@@ -23,6 +24,7 @@ struct ExpectedRecord {
   TimeNs pre_trigger_ns = 0;
   TimeNs tolerance_ns = 0;
   std::span<const WaveformChecksum> blocks;
+  std::array<WaveformChannel, kWaveformChannelCount> channels = kWaveformChannels;
 };
 
 /// Reads the COMTRADE 2013 files `base_path`.cfg and .dat, and returns the first way in which they differ from

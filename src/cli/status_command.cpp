@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "cli/plant_command.h"
+#include "config/ratings.h"
 #include "operator/client/gateway_client.h"
 
 namespace peerex {
@@ -28,7 +29,13 @@ void print_units(const json& units) {
              "alarms", "");
   for (const json& unit : units) {
     const auto get_field = std::bind_front(format_field, std::cref(unit));
-    std::string notes = unit["stale"] ? "  STALE" : "";
+    std::string notes;
+    for (const TerminalQuantity& quantity : list_terminal_quantities({})) {
+      const json& measurement = unit["measurement"];
+      if (measurement.contains(quantity.key) && measurement[quantity.key].is_number())
+        notes += fmt::format(" {:>7.2f} {}", measurement[quantity.key].get<double>(), quantity.unit);
+    }
+    if (unit["stale"]) notes += "  STALE";
     for (const json& limiter : unit["limiters"]) notes += "  " + limiter.get<std::string>();
     if (get_field("/regulation/note") != "-") notes += "  " + get_field("/regulation/note");
     fmt::print(kRow, get_field("/name"), get_field("/regulation/mode"), get_field("/regulation/target"),

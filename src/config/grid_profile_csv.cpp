@@ -90,6 +90,9 @@ bool matches_name(std::string cell, std::string_view name) {
   return boost::iequals(cell, boost::erase_all_copy(std::string(name), "_"));
 }
 
+/// Returns the unit in which a column's name ends.
+std::string_view get_unit(std::string_view name) { return name.substr(name.rfind('_') + 1); }
+
 /// Returns whether one of `marks` precedes each group of three digits but the first, as in "1,000,000".
 bool has_thousands_groups(std::string_view digits, std::string_view marks) {
   const std::size_t size = digits.size() % 4;
@@ -151,7 +154,7 @@ class ProfileParser {
     while (reader_.read_row()) {
       if (reader_.is_unterminated())
         reject(fmt::format("a closing quote is missing, or the row exceeds the limit of {} bytes", kMaxRowBytes));
-      if (is_data_row(reader_.get_cells())) add_row(parse_row());
+      if (is_data_row(reader_.get_cells()) && !(rows_.empty() && is_unit_row())) add_row(parse_row());
     }
     if (rows_.empty()) reject("no row follows the header");
     if (rows_.front().time_ns > rows_.back().time_ns) std::ranges::reverse(rows_);
@@ -229,7 +232,9 @@ class ProfileParser {
       for (const Column& column : columns_) {
         if (column.index >= reader.get_cells().size()) continue;
         const std::string& cell = reader.get_cells()[column.index];
-        if (const std::size_t index = cell.find_first_of(".,"); index != std::string::npos) return cell[index];
+        if (const std::size_t index = cell.find_first_of(".,");
+            index != std::string::npos && !matches_name(cell, get_unit(column.name)))
+          return cell[index];
       }
     }
     return std::nullopt;
@@ -244,8 +249,23 @@ class ProfileParser {
     return index < reader_.get_cells().size() ? std::string_view(reader_.get_cells()[index]) : "";
   }
 
-  [[nodiscard]] double parse_number_cell(std::size_t index) const {
-    const std::string_view cell = get_cell(index);
+  [[nodiscard]] std::string_view get_time_name() const {
+    return kTimeColumnNames[static_cast<std::size_t>(time_format_)];
+  }
+
+  [[nodiscard]] bool is_unit_row() const {
+    const auto has_unit = [this](std::size_t index, std::string_view name) {
+      return matches_name(std::string(get_cell(index)), get_unit(name));
+    };
+    return (time_format_ == TimeFormat::kTimestamp || has_unit(time_index_, get_time_name())) &&
+           std::ranges::all_of(columns_, [&](const Column& column) { return has_unit(column.index, column.name); });
+  }
+
+  /// The unit of the column `name` may follow the number.
+  [[nodiscard]] double parse_number_cell(std::size_t index, std::string_view name) const {
+    std::string_view cell = get_cell(index);
+    if (const std::string_view unit = get_unit(name); boost::iends_with(cell, unit)) cell.remove_suffix(unit.size());
+    if (cell.ends_with(' ')) cell.remove_suffix(1);
     std::optional<double> value = parse_number(cell, decimal_mark_.value_or('.'));
     if (!decimal_mark_ && (reader_.get_separator() != ',' || cell.find(',') != std::string_view::npos)) {
       const std::optional<double> other_value = parse_number(cell, ',');
@@ -267,7 +287,7 @@ class ProfileParser {
       if (rows_.empty()) first_timestamp_ = *time;
       time_ms = std::chrono::duration<double, std::milli>(*time - first_timestamp_).count();
     } else {
-      time_ms = parse_number_cell(time_index_) * (time_format_ == TimeFormat::kSeconds ? 1e3 : 1);
+      time_ms = parse_number_cell(time_index_, get_time_name()) * (time_format_ == TimeFormat::kSeconds ? 1e3 : 1);
     }
     if (std::abs(time_ms) > kMaxTimeMs)
       reject_cell(time_index_, "out of range; expected a time within three years of the start of the run");
@@ -287,7 +307,7 @@ class ProfileParser {
     GridProfileRow row{.time_ns = parse_time_ns()};
     for (const auto& [name, member, range, index] : columns_) {
       if (get_cell(index).empty()) continue;
-      row.*member = round_value(parse_number_cell(index));
+      row.*member = round_value(parse_number_cell(index, name));
       if (row.*member >= range.minimum && row.*member <= range.maximum) continue;
       reject_cell(index, fmt::format("out of range; expected {:g} to {:g}{}", range.minimum, range.maximum,
                                      member == &GridProfileRow::frequency_hz ? ", around plant.frequency_hz" : ""));

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <array>
-#include <numbers>
 #include <string_view>
 
 namespace peerex {
@@ -18,10 +17,6 @@ struct Relation {
 };
 
 }  // namespace
-
-double GeneratorConfig::get_rated_current_ka() const {
-  return rated_voltage_kv > 0 ? rating_mva / (std::numbers::sqrt3 * rated_voltage_kv) : 0;
-}
 
 std::optional<ParameterError> find_parameter_error(const UnitConfig& unit) {
   const GeneratorConfig& machine = unit.generator;

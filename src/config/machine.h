@@ -37,9 +37,6 @@ struct GeneratorConfig {
   bool protection_enabled = true;
   double overvoltage_trip_pu = 1.3, overvoltage_delay_s = 0.2, loss_of_field_delay_s = 0.75;
 
-  /// Returns 0 unless both ratings are stated.
-  [[nodiscard]] double get_rated_current_ka() const;
-
   template <typename Visitor>
   void visit_fields(Visitor& visit) {
     visit("model", model);

@@ -7,11 +7,6 @@
 
 namespace peerex {
 
-/// Returns the stator current relative to the terminal voltage.
-[[nodiscard]] inline std::complex<double> get_stator_current_pu(const MachineObservation& row) {
-  return row.voltage_pu > 0 ? std::complex<double>(row.active_power_pu, -row.reactive_power_pu) / row.voltage_pu : 0;
-}
-
 /// Gives the voltage of the high-voltage bus at one unit's sampling instants.
 class BusVoltageReader {
  public:
@@ -23,8 +18,10 @@ class BusVoltageReader {
 
   /// Takes the unit's rows in time order. A history before format version 3 has no value for an open breaker.
   [[nodiscard]] std::optional<float> read_voltage_pu(TimeNs time_ns, const MachineObservation& row) {
-    if (row.breaker_closed != 0)
-      return std::abs(row.voltage_pu - std::complex<double>(0, transformer_x_pu_) * get_stator_current_pu(row));
+    if (row.breaker_closed != 0 && row.voltage_pu > 0) {
+      const auto j_current_pu = std::complex<double>(row.reactive_power_pu, row.active_power_pu) / row.voltage_pu;
+      return std::sqrt(std::norm(row.voltage_pu - transformer_x_pu_ * j_current_pu));
+    }
     while (next_row_ != nullptr && next_row_->time_ns < time_ns) next_row_ = cursor_.read_next();
     if (next_row_ == nullptr || next_row_->time_ns != time_ns) return std::nullopt;
     return next_row_->row.voltage_pu;

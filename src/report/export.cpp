@@ -4,6 +4,7 @@
 
 #include "checker/promises.h"
 #include "config/alarm_names.h"
+#include "config/ratings.h"
 #include "core/parallel_tasks.h"
 #include "report/bus_voltage.h"
 #include "report/csv_writer.h"
@@ -69,22 +70,22 @@ class TableExporter {
         "power_mvar,stator_current_ka\n");
     export_slices(select_units(), [&](CsvWriter& csv, const Source& source, TimeInterval slice) {
       const PlantConfig& plant = run_.get_plant();
-      const GeneratorConfig& machine = plant.units[source.id].generator;
-      const auto scale_cell = [](double value_pu, double rating) {
-        return make_cell(rating > 0, static_cast<float>(value_pu * rating));
-      };
+      const auto quantities = list_terminal_quantities(plant.units[source.id].generator);
       BusVoltageReader bus(run_, source.id, slice);
       GridSourceCursor grid(run_.get_scenario());
       visit_rows<MachineObservation>(run_.get_history(), source.id, slice, [&](TimeNs time_ns, const auto& row) {
-        csv.add_row(
-            to_us(time_ns), source.name, row.voltage_pu, row.reference_pu, row.twin_voltage_pu, row.field_voltage_pu,
-            row.active_power_pu, row.reactive_power_pu, row.field_current_pu, row.speed_deviation_pu,
-            row.rotor_angle_rad, row.current_sharing_ratio, row.mode, row.twin_reference_pu, row.twin_limiter_mask,
-            row.trip_mask, row.breaker_closed != 0, row.twin_failed != 0, bus.read_voltage_pu(time_ns, row),
-            static_cast<float>(plant.frequency_hz * (1 + grid.read_source(time_ns).speed_deviation_pu)),
-            scale_cell(row.voltage_pu, machine.rated_voltage_kv), scale_cell(row.active_power_pu, machine.rating_mva),
-            scale_cell(row.reactive_power_pu, machine.rating_mva),
-            scale_cell(std::abs(get_stator_current_pu(row)), machine.get_rated_current_ka()));
+        const TerminalValues values_pu =
+            compute_terminal_values_pu(row.voltage_pu, row.active_power_pu, row.reactive_power_pu);
+        const auto scale_value = [&](std::size_t index) {
+          return make_cell(quantities[index].base > 0, static_cast<float>(values_pu[index] * quantities[index].base));
+        };
+        csv.add_row(to_us(time_ns), source.name, row.voltage_pu, row.reference_pu, row.twin_voltage_pu,
+                    row.field_voltage_pu, row.active_power_pu, row.reactive_power_pu, row.field_current_pu,
+                    row.speed_deviation_pu, row.rotor_angle_rad, row.current_sharing_ratio, row.mode,
+                    row.twin_reference_pu, row.twin_limiter_mask, row.trip_mask, row.breaker_closed != 0,
+                    row.twin_failed != 0, bus.read_voltage_pu(time_ns, row),
+                    static_cast<float>(plant.frequency_hz * (1 + grid.read_source(time_ns).speed_deviation_pu)),
+                    scale_value(0), scale_value(1), scale_value(2), scale_value(3));
       });
     });
   }

@@ -13,6 +13,7 @@
 #include "report/control_traces.h"
 #include "report/formats.h"
 #include "report/html_sections.h"
+#include "report/machine_report.h"
 #include "report/page_context.h"
 #include "report/realtime_report.h"
 #include "report/wording.h"
@@ -162,6 +163,7 @@ void add_sections(const StoredRun& run, const RunDetails& run_details, const Che
       [&](HtmlPage& part) { add_miss_section(run, result, part); },
       [&](HtmlPage& part) { add_voltage_section(run, result, job_count, part); },
       [&](HtmlPage& part) { add_excursion_table(result, part); },
+      [&](HtmlPage& part) { add_machine_section(run, job_count, part); },
       [&](HtmlPage& part) { add_rejoin_section(run, result, part); },
       [&](HtmlPage& part) { add_latency_section(run, latency_job_count, part); },
       [&](HtmlPage& part) { add_lan_section("LAN A", run_details.lans[0], part); },

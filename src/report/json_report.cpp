@@ -3,6 +3,7 @@
 #include "history/run_info.h"
 #include "report/control_traces.h"
 #include "report/formats.h"
+#include "report/machine_report.h"
 #include "report/realtime_report.h"
 #include "report/wording.h"
 
@@ -137,6 +138,7 @@ std::string format_json_report(const StoredRun* run, const CheckResult& result, 
   if (run != nullptr) {
     add_lists(*run, result, report);
     report["notes"] = list_notes(*run, result);
+    add_machine_members(*run, report);
     add_realtime_members(*run, result, report);
     add_new_members(Json::parse(details.summary), report);
     add_network_metrics_to_units(report);

@@ -181,6 +181,7 @@ def test_run_with_history_format_version_2_is_judged_by_the_present_rules():
         assert "Verdict: undecided" in run_peerex("check", run, expected_status=3).stdout
         assert (run / "original.report.json").read_text() == report_text
     assert [row["twin_failed"] for row in export_rows(run, "machines")] == ["0"] * 20
+    assert all(0.9 < float(row["bus_voltage_pu"]) < 1 for row in export_rows(run, "machines"))
 
 
 def test_breaker_opening_owes_no_record_in_history_format_version_2():

@@ -4,6 +4,7 @@
 
 #include <chrono>
 
+#include "config/ratings.h"
 #include "config/schedule.h"
 
 namespace peerex {
@@ -42,7 +43,7 @@ std::string format_comtrade_config(const PlantConfig& plant, const RecordKey& ke
   std::string text = fmt::format("peerex,{}.s{}{},2013\r\n", get_unit_name(key.unit), key.sensor_index + 1,
                                  is_partial ? " PARTIAL" : "");
   text += fmt::format("{0},{0}A,0D\r\n", kWaveformChannelCount);
-  for (int number = 1; const WaveformChannel& channel : kWaveformChannels) {
+  for (int number = 1; const WaveformChannel& channel : list_record_channels(plant.units[key.unit].generator)) {
     text += fmt::format("{},{},{},{},{},{},0,0,{},{},1,1,P\r\n", number++, channel.name, channel.phase, channel.circuit,
                         channel.unit, channel.scale, -kMaxWaveformCount, kMaxWaveformCount);
   }

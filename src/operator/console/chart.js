@@ -14,12 +14,18 @@ export function destroyCharts() {
  * @param {HTMLElement[]} controls Shown beside the title.
  */
 export function createChart(title, labels, ...controls) {
+  const heading = createElement("h2", {}, title);
   const legend = createBlock("legend");
   const plot = createBlock("plot");
   /** @type {Dygraph | undefined} */
   let graph;
   return {
-    element: createBlock("panel chart", createBlock("row", createElement("h2", {}, title), ...controls), legend, plot),
+    element: createBlock("panel chart", createBlock("row", heading, ...controls), legend, plot),
+
+    /** @param {string} text */
+    setTitle(text) {
+      heading.textContent = text;
+    },
 
     /** @param {ChartRow[]} rows @param {import("dygraphs").dygraphs.Options} options */
     drawRows(rows, options = {}) {

@@ -1,7 +1,14 @@
 import { createAlarmBadge, filterAlarms, formatCondition, getSeverity } from "./alarms_page.js";
 import { createBlock, createElement, createReading, createSpan, patchChildren } from "./dom.js";
 import { formatName, formatNumber } from "./format.js";
-import { formatMode, formatQuantity, getRegulatedQuantity, isBreakerClosed, QUANTITIES } from "./quantities.js";
+import {
+  formatMode,
+  formatQuantity,
+  getRegulatedQuantity,
+  isBreakerClosed,
+  listRatedValues,
+  QUANTITIES,
+} from "./quantities.js";
 
 /** @typedef {import("./types").PlantStatus} PlantStatus */
 /** @typedef {import("./types").UnitSummary} UnitSummary */
@@ -76,6 +83,9 @@ function createUnitTile(unit, status, alarms) {
   const counts = listNodeCounts(unit, status).map(([role, count, total]) =>
     createElement(count < total ? "b" : "span", { class: count < total ? "" : "muted" }, `${role} ${count}/${total}`),
   );
+  const ratedValues = listRatedValues(measurement)
+    .slice(0, 2)
+    .map(([, ...value]) => createSpan("", value.join(" ")));
   return createElement(
     "a",
     {
@@ -99,6 +109,7 @@ function createUnitTile(unit, status, alarms) {
       "muted",
       ...[`P ${formatNumber(measurement?.active_power_pu, 2)}`, ...readings].map((text) => createSpan("", text)),
     ),
+    ...(ratedValues.length > 0 ? [createBlock("muted", ...ratedValues)] : []),
     createBlock("", ...counts),
     ...(badges.length > 0 ? [createBlock("badges", ...badges)] : []),
   );

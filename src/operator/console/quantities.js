@@ -33,6 +33,22 @@ export const QUANTITIES = {
   },
 };
 
+const RATED_QUANTITIES = /** @type {const} */ ([
+  ["voltage_kv", "Terminal voltage", "kV", 2],
+  ["active_power_mw", "Active power", "MW", 1],
+  ["reactive_power_mvar", "Reactive power", "Mvar", 1],
+  ["stator_current_ka", "Stator current", "kA", 2],
+]);
+
+/**
+ * Returns the title, digits and unit of each value that the unit's ratings allow.
+ * @param {import("./types").Measurement | null} measurement @returns {[string, string, string][]}
+ */
+export const listRatedValues = (measurement) =>
+  RATED_QUANTITIES.flatMap(([key, title, unit, digitCount]) =>
+    measurement && key in measurement ? [[title, formatNumber(measurement[key], digitCount), unit]] : [],
+  );
+
 /** Returns the key in QUANTITIES of what the unit regulates, or else "voltage". @param {import("./types").UnitSummary} unit */
 export function getRegulatedQuantity({ regulation }) {
   return Object.keys(QUANTITIES).find((mode) => QUANTITIES[mode].key === regulation?.quantity) ?? "voltage";

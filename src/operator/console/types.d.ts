@@ -14,6 +14,11 @@ export interface Measurement {
   field_voltage_pu: number | null;
   power_factor: number | null;
   breaker_closed: boolean | null;
+  /** Only for a unit with the ratings that they need. */
+  voltage_kv?: number | null;
+  active_power_mw?: number | null;
+  reactive_power_mvar?: number | null;
+  stator_current_ka?: number | null;
 }
 
 export type Quantity = "voltage_pu" | "field_current_pu" | "reactive_power_pu" | "power_factor";

@@ -19,7 +19,14 @@ import {
 } from "./dom.js";
 import { formatName, formatNumber } from "./format.js";
 import { createUnitBadges } from "./overview_page.js";
-import { formatMode, formatQuantity, formatSetpoint, getRegulatedQuantity, QUANTITIES } from "./quantities.js";
+import {
+  formatMode,
+  formatQuantity,
+  formatSetpoint,
+  getRegulatedQuantity,
+  listRatedValues,
+  QUANTITIES,
+} from "./quantities.js";
 import { createSetpointForm } from "./setpoint_form.js";
 import { createUnitTrend } from "./unit_trend.js";
 
@@ -101,6 +108,7 @@ function createUnitReadings(unit) {
       .filter((name) => name !== regulatedQuantity)
       .map((name) => createQuantityReading(name, 3)),
     createReading("Field voltage", formatNumber(measurement?.field_voltage_pu, 2), "pu"),
+    ...listRatedValues(measurement).map((reading) => createReading(...reading)),
   );
   const request = setpoint && regulation?.target === null ? `Requested: ${formatSetpoint(setpoint)}. ` : "";
   const note = regulation?.note ? createElement("p", { class: "note warning" }, request, regulation.note) : "";

@@ -4,9 +4,9 @@ import { createBlock, createElement, createSpan, patchChildren } from "./dom.js"
 import { createDownloadLinks } from "./records_page.js";
 
 const CHANNEL_GROUPS = {
-  "Stator voltage (pu)": ["Va", "Vb", "Vc"],
-  "Stator current (pu)": ["Ia", "Ib", "Ic"],
-  "Field voltage and current (pu)": ["Efd", "Ifd"],
+  "Stator voltage": ["Va", "Vb", "Vc"],
+  "Stator current": ["Ia", "Ib", "Ic"],
+  "Field voltage and current": ["Efd", "Ifd"],
 };
 const ROW_HEADER_BYTES = 8;
 const MISSING_COUNT = -32768;
@@ -15,7 +15,7 @@ const INITIAL_WINDOW_MS = [-100, 400];
 
 /**
  * Reads a BINARY COMTRADE record with one sample rate and no status channels. Returns a function that gives the
- * named channels against the time since the trigger in ms.
+ * unit of the named channels, and their rows against the time since the trigger in ms.
  * @param {string} configuration @param {DataView} data
  */
 function parseRecord(configuration, data) {
@@ -28,13 +28,14 @@ function parseRecord(configuration, data) {
   const rowBytes = ROW_HEADER_BYTES + 2 * channels.length;
   return (/** @type {string[]} */ names) => {
     const indices = names.map((name) => channels.findIndex((channel) => channel[1] === name));
-    return Array.from({ length: Number(rowCount) }, (_, row) => [
+    const rows = Array.from({ length: Number(rowCount) }, (_, row) => [
       startMs + (1000 * row) / Number(rateHz),
       ...indices.map((index) => {
         const count = data.getInt16(row * rowBytes + ROW_HEADER_BYTES + 2 * index, true);
         return count === MISSING_COUNT ? null : count * Number(channels[index][5]);
       }),
     ]);
+    return { unit: channels[indices[0]][4], rows };
   };
 }
 
@@ -65,10 +66,12 @@ export function createWaveformPage(recordName) {
       const path = `records/${encodeURIComponent(recordName)}`;
       const configuration = await (await fetchResource(`${path}.cfg`)).text();
       const data = await (await fetchResource(`${path}.dat`)).arrayBuffer();
-      const getRows = parseRecord(configuration, new DataView(data));
+      const readChannels = parseRecord(configuration, new DataView(data));
       const options = { strokeWidth: 1, drawCallback: synchronizeWindows };
       graphs = charts.flatMap((chart, index) => {
-        const rows = getRows(groups[index][1]);
+        const [title, names] = groups[index];
+        const { unit, rows } = readChannels(names);
+        chart.setTitle(`${title} (${unit})`);
         const [startMs, endMs] = [rows[0][0], rows[rows.length - 1][0]].map(Number);
         /** @type {[number, number]} */
         const dateWindow = [Math.max(startMs, INITIAL_WINDOW_MS[0]), Math.min(endMs, INITIAL_WINDOW_MS[1])];

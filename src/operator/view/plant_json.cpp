@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "config/ratings.h"
 #include "core/machine_observation.h"
 
 namespace peerex {
@@ -66,6 +67,18 @@ json describe_regulation(const Regulation& regulation) {
           {"note", regulation.note.empty() ? json() : json(regulation.note)}};
 }
 
+/// Adds the values in kV, MW, Mvar and kA that the machine's ratings allow.
+json describe_measurement(const Sample& sample, const GeneratorConfig& machine) {
+  json measurement = describe_sample(sample);
+  const TerminalValues values_pu =
+      compute_terminal_values_pu(sample.voltage_pu, sample.active_power_pu, sample.reactive_power_pu);
+  for (std::size_t index = 0; const TerminalQuantity& quantity : list_terminal_quantities(machine)) {
+    const auto value = static_cast<float>(values_pu[index++] * quantity.base);
+    if (quantity.base > 0) measurement[quantity.key] = widen_float(value);
+  }
+  return measurement;
+}
+
 json describe_unit_summary(const PlantModel& model, UnitId unit) {
   const UnitSummary summary = model.summarize_unit(unit);
   const std::optional<ControllerStatus>& status = summary.status;
@@ -73,7 +86,8 @@ json describe_unit_summary(const PlantModel& model, UnitId unit) {
           {"stale", summary.is_stale},
           {"age_ms", describe_age(model, model.get_view().units[unit].summary.node)},
           {"setpoint", status ? describe_setpoint(status->setpoint) : json()},
-          {"measurement", status ? describe_sample(status->measurement) : json()},
+          {"measurement",
+           status ? describe_measurement(status->measurement, model.get_plant().units[unit].generator) : json()},
           {"regulation", status ? describe_regulation(summary.regulation) : json()},
           {"limiters", list_limiters(status ? status->limiter_mask : 0)},
           {"driving_controller_count", summary.driving_controller_count},
