@@ -65,7 +65,7 @@ Generator::Generator(const UnitConfig& unit, double frequency_hz, Phasor voltage
                      field_current_pu, state_.speed_deviation,           state_.angle_turns};
     end_output_ = start_output_;
   }
-  update_source();
+  update_sources({this, 1});
 }
 
 double Generator::get_max_step_s() const {
@@ -81,15 +81,30 @@ Phasor Generator::get_subtransient_flux_pu() const {
       -state_.quadrature_damper_flux - quadrature_weight_ * (state_.quadrature_flux - state_.quadrature_damper_flux)};
 }
 
-void Generator::update_source() {
-  rotor_ = make_unit_phasor(state_.angle_turns);
+void Generator::update_source(Phasor rotor) {
+  rotor_ = rotor;
   source_pu_ = multiply_phasors(get_subtransient_flux_pu(), rotor_);
   // The models neglect the effect of speed on voltage. That is exact enough on the grid, but not after a load
   // rejection.
   if (!is_breaker_closed()) source_pu_ *= 1 + state_.speed_deviation;
 }
 
-double Generator::compute_field_voltage_pu(const GeneratorOutput& output) const {
+void Generator::update_sources(std::span<Generator> generators) {
+  // One phasor is a chain of 22 dependent operations, so several at once take hardly longer.
+  constexpr std::size_t kLaneCount = 8;
+  using Lanes [[gnu::vector_size(kLaneCount * sizeof(double))]] = double;
+  for (std::size_t first = 0; first < generators.size(); first += kLaneCount) {
+    const std::span batch = generators.subspan(first, std::min(kLaneCount, generators.size() - first));
+    Lanes turns{}, cosines, sines;
+#pragma GCC unroll 8
+    for (std::size_t lane = 0; lane < kLaneCount; ++lane)
+      turns[lane] = batch[std::min(lane, batch.size() - 1)].state_.angle_turns;
+    compute_unit_phasor(turns, cosines, sines);
+    for (std::size_t lane = 0; lane < batch.size(); ++lane) batch[lane].update_source({cosines[lane], sines[lane]});
+  }
+}
+
+[[gnu::always_inline]] inline double Generator::compute_field_voltage_pu(const GeneratorOutput& output) const {
   const double discharge_voltage_pu = -kDischargeResistance * output.field_current_pu;
   if (supply_.is_field_breaker_open) return discharge_voltage_pu;
   const double voltage_pu = std::min(get_magnitude(output.voltage_pu), kMaxSupplyVoltagePu);
@@ -103,7 +118,8 @@ double Generator::compute_field_voltage_pu(const GeneratorOutput& output) const 
   return field_voltage_pu + supply_.series_voltage_pu;
 }
 
-Generator::State Generator::compute_rate(const BusState& bus, GeneratorOutput& output) const {
+[[gnu::always_inline]] inline Generator::State Generator::compute_rate(const BusState& bus,
+                                                                       GeneratorOutput& output) const {
   const Phasor j_current_pu = (source_pu_ - bus.voltage_pu) * susceptance_pu_;
   const Phasor rotor_current_pu = multiply_phasors(j_current_pu, std::conj(rotor_));
   const double direct_current_pu = rotor_current_pu.real();
@@ -143,18 +159,23 @@ Generator::State Generator::compute_rate(const BusState& bus, GeneratorOutput& o
           rate_scale_.angle_turns * (state_.speed_deviation - bus.speed_deviation_pu)};
 }
 
-void Generator::predict_state(const BusState& bus, double step_s) {
-  state_.angle_turns = std::abs(state_.angle_turns) > 0.5 ? wrap_turns(state_.angle_turns) : state_.angle_turns;
-  start_rate_ = compute_rate(bus, start_output_);
-  state_.add_scaled(start_rate_, step_s);
-  update_source();
+void Generator::predict_states(std::span<Generator> generators, const BusState& bus, double step_s) {
+  for (Generator& generator : generators) {
+    State& state = generator.state_;
+    if (std::abs(state.angle_turns) > 0.5) state.angle_turns = wrap_turns(state.angle_turns);
+    generator.start_rate_ = generator.compute_rate(bus, generator.start_output_);
+    state.add_scaled(generator.start_rate_, step_s);
+  }
+  update_sources(generators);
 }
 
-void Generator::correct_state(const BusState& bus, double step_s) {
-  state_.add_scaled(compute_rate(bus, end_output_), step_s / 2);
-  state_.add_scaled(start_rate_, -step_s / 2);
-  update_source();
-  turbine_.step(state_.speed_deviation, is_breaker_closed(), step_s);
+void Generator::correct_states(std::span<Generator> generators, const BusState& bus, double step_s) {
+  for (Generator& generator : generators) {
+    generator.state_.add_scaled(generator.compute_rate(bus, generator.end_output_), step_s / 2);
+    generator.state_.add_scaled(generator.start_rate_, -step_s / 2);
+    generator.turbine_.step(generator.state_.speed_deviation, generator.is_breaker_closed(), step_s);
+  }
+  update_sources(generators);
 }
 
 GeneratorOutput Generator::get_output(double fraction) const {
@@ -167,7 +188,12 @@ GeneratorOutput Generator::get_output(double fraction) const {
 }
 
 void Generator::set_supply(const FieldSupply& supply, double elapsed_s) {
-  supply_ = supply;
+  // A copy of the whole structure would wait for the caller's narrower stores.
+  supply_.command = supply.command;
+  supply_.loading_factor = supply.loading_factor;
+  supply_.series_voltage_pu = supply.series_voltage_pu;
+  supply_.is_flashing_enabled = supply.is_flashing_enabled;
+  supply_.is_field_breaker_open = supply.is_field_breaker_open;
   const double field_voltage_pu = compute_field_voltage_pu(end_output_);
   const double flux_change = rate_scale_.field_flux * (field_voltage_pu - end_output_.field_voltage_pu) * elapsed_s;
   end_output_.field_voltage_pu = field_voltage_pu;
@@ -178,7 +204,7 @@ void Generator::set_supply(const FieldSupply& supply, double elapsed_s) {
 void Generator::open_breaker() {
   if (!is_breaker_closed()) return;
   susceptance_pu_ = 0;
-  update_source();
+  update_source(rotor_);
 }
 
 void Generator::close_breaker(const BusState& bus) {
@@ -189,7 +215,7 @@ void Generator::close_breaker(const BusState& bus) {
             .speed_deviation = bus.speed_deviation_pu,
             .angle_turns = std::arg(bus.voltage_pu) / kRadiansPerTurn};
   turbine_.unload(bus.speed_deviation_pu);
-  update_source();
+  update_sources({this, 1});
 }
 
 }  // namespace peerex

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "config/machine.h"
 #include "control/characteristics.h"
 #include "physics/phasor.h"
@@ -65,7 +67,7 @@ struct BusConnection {
 
 /// A GENSAL or GENROU machine with its transformer, turbine and terminal-fed rectifier, integrated by Heun's method.
 ///
-/// One step is predict_state() and then correct_state(). Before each call, the caller solves the high-voltage bus
+/// One step is predict_states() and then correct_states(). Before each call, the caller solves the high-voltage bus
 /// from get_source_pu() and get_susceptance_pu() of all machines.
 class Generator {
  public:
@@ -81,8 +83,8 @@ class Generator {
   /// Returns the longest step that is stable in a short circuit at the bus.
   [[nodiscard]] double get_max_step_s() const;
 
-  void predict_state(const BusState& bus, double step_s);
-  void correct_state(const BusState& bus, double step_s);
+  static void predict_states(std::span<Generator> generators, const BusState& bus, double step_s);
+  static void correct_states(std::span<Generator> generators, const BusState& bus, double step_s);
   /// Interpolates within the last step; `fraction` is in [0, 1].
   [[nodiscard]] GeneratorOutput get_output(double fraction) const;
 
@@ -110,7 +112,8 @@ class Generator {
   [[nodiscard]] State compute_rate(const BusState& bus, GeneratorOutput& output) const;
   /// Returns E''q - j E''d.
   [[nodiscard]] Phasor get_subtransient_flux_pu() const;
-  void update_source();
+  void update_source(Phasor rotor);
+  static void update_sources(std::span<Generator> generators);
 
   State state_;
   State start_rate_;

@@ -35,9 +35,9 @@ BusState solve_bus(const GridEquivalent& grid, std::span<const Generator> genera
 std::array<Phasor, 2> advance_generators(std::span<Generator> generators, const GridEquivalent& start,
                                          const GridEquivalent& end, double step_s) {
   const BusState start_bus = solve_bus(start, generators);
-  for (Generator& generator : generators) generator.predict_state(start_bus, step_s);
+  Generator::predict_states(generators, start_bus, step_s);
   const BusState end_bus = solve_bus(end, generators);
-  for (Generator& generator : generators) generator.correct_state(end_bus, step_s);
+  Generator::correct_states(generators, end_bus, step_s);
   return {start_bus.voltage_pu, end_bus.voltage_pu};
 }
 
