@@ -20,7 +20,7 @@ struct GridProfile {
   /// The most rows that one run may use. Their text fits in half of the largest scenario file.
   static constexpr std::size_t kMaxUsedRowCount = 400'000;
 
-  /// As the user wrote it in grid.profile_file.
+  /// The last component of grid.profile_file, for the reports.
   std::string file_name;
   /// Not empty, and strictly ascending in time. A quantity that the file lacks is 0.
   std::vector<GridProfileRow> rows;

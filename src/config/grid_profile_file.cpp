@@ -13,15 +13,15 @@ constexpr TimeNs kLookaheadNs = kSecond;
 /// A stored scenario has the rows for twice its duration plus this time, so that it can be run for longer.
 constexpr TimeNs kExtensionNs = 60 * kSecond;
 
-GridProfile load_profile_file(TableReader grid, const std::filesystem::path& directory, const PlantConfig& plant) {
-  const std::filesystem::path path = directory / plant.grid.profile_file;
+GridProfile load_profile_file(TableReader grid, const PlantConfig& plant) {
+  const std::filesystem::path& path = plant.grid.profile_file;
   std::string text;
   try {
     text = read_input_file(path);
   } catch (const InputError& error) {
     grid.reject("profile_file", error.what());
   }
-  return {plant.grid.profile_file, parse_profile_csv(std::move(text), path, plant.frequency_hz)};
+  return {path.filename(), parse_profile_csv(std::move(text), path, plant.frequency_hz)};
 }
 
 GridProfile read_stored_profile(TableReader table, const PlantConfig& plant) {
@@ -36,12 +36,12 @@ GridProfile read_stored_profile(TableReader table, const PlantConfig& plant) {
 
 }  // namespace
 
-void read_grid_profile(TableReader& root, const std::filesystem::path& directory, Scenario& scenario) {
+void read_grid_profile(TableReader& root, Scenario& scenario) {
   GridConfig& grid = scenario.plant.grid;
   if (!root.contains(kGridProfileTable) && grid.profile_file.empty()) return;
   GridProfile profile = grid.profile_file.empty()
                             ? read_stored_profile(root.get_table(kGridProfileTable), scenario.plant)
-                            : load_profile_file(root.get_table("grid"), directory, scenario.plant);
+                            : load_profile_file(root.get_table("grid"), scenario.plant);
   root.check_relation(
       scenario.duration_ns <= profile.end_ns, {"duration_ms", "grid_profile.end_ms"},
       "this stored scenario lacks the later rows of its profile; set grid.profile_file to the whole file");

@@ -105,7 +105,7 @@ struct GridConfig {
   double shared_ratio = 0.25;
   double exchange_interval_ms = 20;
   /// Empty once the scenario has been read: Scenario::grid_profile then holds the content.
-  std::string profile_file;
+  std::filesystem::path profile_file;
   /// Set if the profile varies the frequency: its deviation at time 0. A profile of the voltage sets voltage_pu
   /// likewise.
   std::optional<double> initial_speed_deviation_pu;

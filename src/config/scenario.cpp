@@ -88,11 +88,9 @@ Scenario read_scenario(toml::table document, const std::filesystem::path& direct
   documents[2] = std::move(document);
   std::ranges::transform(overrides, std::back_inserter(documents), parse_override);
   TableReader root(documents);
-  // A path is relative to its own file, and in an override to the working directory.
+  // A path in an override is relative to the working directory.
   const auto get_base_directory = [&](std::string_view key) {
-    if (TableReader(std::span(documents).subspan(3)).contains(key)) return std::filesystem::path();
-    if (documents[2].at_path(key) || !documents[1].at_path(key)) return directory;
-    return std::filesystem::path(*documents[1].source().path).parent_path();
+    return TableReader(std::span(documents).subspan(3)).contains(key) ? std::filesystem::path() : directory;
   };
   documents[1] = load_plant_file(root, get_base_directory("plant_file"));
 
@@ -105,7 +103,7 @@ Scenario read_scenario(toml::table document, const std::filesystem::path& direct
   if (!initial_state.empty()) scenario.initial_state = get_base_directory("initial_state") / initial_state;
   root("stopped_early", scenario.is_stopped_early);
   scenario.plant = read_plant(root);
-  read_grid_profile(root, get_base_directory("grid.profile_file"), scenario);
+  read_grid_profile(root, scenario);
   scenario.operators = read_operators(root.get_table("operators"), scenario.plant.layout);
   // An override may shorten the run, but an event beyond the file's own duration is a mistake.
   const TimeNs end_ns = scenario.is_stopped_early ? kNever : std::max(file_duration_ns, scenario.duration_ns);

@@ -51,21 +51,23 @@ MachineSummary summarise_machine(const StoredRun& run, int unit, const Buckets& 
   return summary;
 }
 
-Chart make_power_chart(const PlantConfig& plant, const Buckets& buckets, std::span<const BucketPowers> powers_pu) {
+void add_power_charts(const PlantConfig& plant, const Buckets& buckets, std::span<const BucketPowers> powers_pu,
+                      HtmlPage& page) {
   const bool has_ratings = plant.units.front().generator.rating_mva > 0;
-  const std::vector<double> zeros(buckets.get_count());
-  Chart chart{.title = "Station output",
-              .y_label = has_ratings ? "MW, Mvar" : "pu",
-              .x_values = buckets.make_centres_ms(),
-              .series = {{"active power", zeros}, {"reactive power", zeros, true}}};
-  for (std::size_t unit = 0; unit < powers_pu.size(); ++unit) {
-    const double weight = has_ratings ? plant.units[unit].generator.rating_mva : 1.0 / plant.layout.unit_count;
-    for (std::size_t series = 0; series < chart.series.size(); ++series) {
-      for (std::size_t bucket = 0; bucket < zeros.size(); ++bucket)
-        chart.series[series].values[bucket] += weight * powers_pu[unit][series][bucket];
+  for (std::size_t index = 0;
+       const auto& [name, unit_name] : {std::pair("active power", "MW"), {"reactive power", "Mvar"}}) {
+    std::vector<double> sums(buckets.get_count());
+    for (std::size_t unit = 0; unit < powers_pu.size(); ++unit) {
+      const double weight = has_ratings ? plant.units[unit].generator.rating_mva : 1.0 / plant.layout.unit_count;
+      for (std::size_t bucket = 0; bucket < sums.size(); ++bucket)
+        sums[bucket] += weight * powers_pu[unit][index][bucket];
     }
+    page.add_chart({.title = fmt::format("The station's {}", name),
+                    .y_label = has_ratings ? unit_name : "pu",
+                    .x_values = buckets.make_centres_ms(),
+                    .series = {{"mean", std::move(sums)}}});
+    ++index;
   }
-  return chart;
 }
 
 /// Returns a chart with the lowest and the highest value of each bucket.
@@ -156,7 +158,7 @@ void add_machine_section(const StoredRun& run, int job_count, HtmlPage& page) {
   });
   page.add_heading("Machines and grid");
   add_grid_charts(run, buckets, page);
-  page.add_chart(make_power_chart(plant, buckets, powers_pu));
+  add_power_charts(plant, buckets, powers_pu, page);
   page.add_paragraph("The lowest and highest values at each machine's terminal.");
   page.add_table(table);
 }

@@ -7,8 +7,9 @@ import struct
 from pathlib import Path
 
 import pytest
-from background import compute_inprocess_digest, read_report
+from background import compute_inprocess_digest, read_report, wait_for_exit
 from browser import open_console
+from host_proxy import start_proxy
 from program import SOURCE_DIRECTORY, run_peerex, write_scenario
 from running_plant import start_plant
 
@@ -57,6 +58,15 @@ def test_run_repeats_without_its_profile_file(station_count):
     Path("plant_files/grid.csv").unlink()
     run_peerex("check", "run")
     assert compute_inprocess_digest("run/replay.toml") == read_report("run")["digest"]
+
+
+def test_hosts_follow_the_profile_as_one_machine_does():
+    write_scenario(SCENARIO.replace("grid.csv", "plant_files/grid.csv") + "plant.station_count = 2")
+    with start_proxy({"upper": "stations = [1]", "lower": "stations = [2]"}) as proxy:
+        with proxy.start_hosts(settings="failure_timeout_ms = 10000") as hosts:
+            for host in hosts.values():
+                wait_for_exit(host)
+    assert read_report("upper")["digest"] == compute_inprocess_digest("scenario.toml")
 
 
 def test_record_has_primary_values_and_the_grids_frequency():
