@@ -88,7 +88,7 @@ class VoltageChecker {
       raise_maximum(metrics_.max_voltage_error_pct, *sample.voltage_error_pct, time_ns, get_name);
     raise_maximum(metrics_.max_twin_deviation_pct, deviation_pct, time_ns, get_name);
     if (row.breaker_closed != 0)
-      raise_maximum(metrics_.max_speed_deviation_pct, 100 * std::abs(row.speed_deviation_pu), time_ns, get_name);
+      raise_maximum(metrics_.max_speed_deviation_pct, 100 * std::abs(allowance_.get_slip_pu()), time_ns, get_name);
     const double neighbours_pu = disturbances_.get_neighbour_width_pu(evidence_.unit, time_ns);
     // A field-current regulator does not oppose a change of the bus voltage.
     const double allowance_pu =

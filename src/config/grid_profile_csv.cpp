@@ -1,6 +1,7 @@
 #include "config/grid_profile_csv.h"
 
 #include <fmt/compile.h>
+#include <strings.h>
 
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
@@ -264,7 +265,9 @@ class ProfileParser {
   /// The unit of the column `name` may follow the number.
   [[nodiscard]] double parse_number_cell(std::size_t index, std::string_view name) const {
     std::string_view cell = get_cell(index);
-    if (const std::string_view unit = get_unit(name); boost::iends_with(cell, unit)) cell.remove_suffix(unit.size());
+    const std::string_view unit = get_unit(name);
+    if (cell.size() > unit.size() && strncasecmp(&cell[cell.size() - unit.size()], unit.data(), unit.size()) == 0)
+      cell.remove_suffix(unit.size());
     if (cell.ends_with(' ')) cell.remove_suffix(1);
     std::optional<double> value = parse_number(cell, decimal_mark_.value_or('.'));
     if (!decimal_mark_ && (reader_.get_separator() != ',' || cell.find(',') != std::string_view::npos)) {

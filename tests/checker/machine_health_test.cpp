@@ -100,7 +100,9 @@ TEST(GridProfile, SpeedIsJudgedAgainstTheGridsFrequency) {
   EXPECT_EQ(list_voltage_violations(*run), "overspeed fail");
   run->edit_rows<MachineObservation>("u01", 0, kEndMs,
                                      [](MachineObservation& row) { row.speed_deviation_pu = -0.06F; });
-  EXPECT_EQ(run->write_and_check().get_promise(Promise::kVoltage).verdict, Verdict::kPass);
+  const CheckResult result = run->write_and_check();
+  EXPECT_EQ(result.get_promise(Promise::kVoltage).verdict, Verdict::kPass);
+  EXPECT_LT(result.metrics.max_speed_deviation_pct.value, 1e-4);
   set_speed(*run, 100, -0.0589F);
   EXPECT_EQ(list_voltage_violations(*run), "undamped_oscillation fail");
 }
