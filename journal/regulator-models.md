@@ -50,3 +50,17 @@ ESST4B stays inline behind null checks. The other laws are behind one virtual in
 - IEEEST's filters are pairs of trapezoidal integrators. A difference equation's poles lie within 1e-3 of 1, which single precision does not resolve well.
 - With an independent supply, inversion does not decay with the voltage and would chatter around zero field current. The command is scaled by that current.
 - The PSS/E case "IEEEST with filter" is weak evidence: its gain is so low that it differs little from SEXS alone. The frequency responses cover the filter.
+
+## Other tunings in campaigns
+
+| Tuning on the reference machine | Failed of 2,000 | Cause |
+|---|---|---|
+| Nordic 44's SCRX (K = 61) and STAB2A | 1 | `out_of_band` by 2.2%, and 0.000% from the twin: the tuning itself |
+| IEEEST on speed, KS = 10, lead 0.3 s over 0.05 s | 4 | `slow_rejoin`. In both shrunk runs, the joiner or a peer is cut off from some sensors, and the stabiliser amplifies the difference of their noise |
+
+Neither allowance was widened.
+
+## Speed
+
+A reference regulator's step has about 40 more instructions (callgrind; 0.1% of a run). User time of the mission on one core of a busy machine, alternating:
+14.04, 14.42 and 14.57 s before; 14.33, 14.33 and 14.80 s after.

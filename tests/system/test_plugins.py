@@ -133,8 +133,13 @@ def test_only_a_scenario_on_the_command_line_loads_a_library():
     run_step("--runtime", "inprocess")
     with start_plant("scenario.toml"):
         run_peerex("down", "--directory", "plant")
+    settings = ["--set", "regulator.plugin=law.so", "--set", "plant.unit_count=1"]
+    run_peerex("campaign", "--runs", 2, "--output", "campaign", *settings)
+    run_peerex("sweep", "scenario.toml", "--vary", "regulator.plugin_p1=1,2", "--output", "sweep")
     Path("loaded").unlink()
 
+    for directory in ["campaign", "sweep"]:
+        run_peerex("merge", directory, "--output", f"merged_{directory}")
     run_peerex("check", "run")
     run_peerex("export", "run", "machines")
     run_peerex("compare", "run", "run")
