@@ -7,6 +7,7 @@
 #include "core/cpus.h"
 #include "core/error.h"
 #include "executor/realtime/realtime.h"
+#include "history/checksum.h"
 #include "operator/runner/initial_state.h"
 #include "plugin/library.h"
 
@@ -14,10 +15,10 @@ namespace peerex {
 namespace {
 
 /// Messages between hosts hold the program's own structures, so the hosts must run the same executable, and the same
-/// plug-ins.
+/// plug-ins. Every node's process inherits the result, so it has only their checksum.
 std::string describe_run(const Scenario& scenario, Runtime runtime) {
   return fmt::format("{}\n{}\n{}", get_name(runtime), format_scenario(scenario),
-                     read_file("/proc/self/exe") + read_loaded_plugins());
+                     compute_checksum_text(read_file("/proc/self/exe") + read_loaded_plugins()));
 }
 
 int run_host(const Placement& placement, HostId host, const Scenario& scenario, const RunOptions& options) {
