@@ -1,6 +1,7 @@
 #include "cluster/link/peer_link.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "core/byte_stream.h"
 
@@ -10,6 +11,9 @@ namespace {
 constexpr TimeNs kMaxHeartbeatIntervalNs = 50 * kMillisecond;
 /// TCP needs 200 ms to repair one loss.
 constexpr TimeNs kMinConnectionTimeoutNs = kSecond;
+constexpr TimeNs kMaxChunkIntervalNs = kMinConnectionTimeoutNs / 5;
+/// Only datagrams have timestamps.
+constexpr TimeNs kMaxClockSampleIntervalNs = 200 * kMillisecond;
 /// Heartbeats stop counting after this many connection timeouts, because no message can reach the peer.
 constexpr int kMaxConnectionTimeoutCount = 3;
 constexpr int kMaxChunksPerExchange = 8;
@@ -67,6 +71,7 @@ void PeerLink::close_connection() {
 
 bool PeerLink::send_message(HostStreamId stream, ByteView content) {
   if (!multiplexer_->queue_message(stream, content)) return false;
+  has_queued_message_ = true;
   if (connection_) send_chunks();
   return true;
 }
@@ -129,6 +134,7 @@ void PeerLink::send_chunks() {
     const StreamMultiplexer::Chunk* chunk = multiplexer_->take_chunk();
     if (chunk == nullptr) return;
     connection_->send_message(get_bytes(chunk->header), chunk->content);
+    chunk_age_ns_ = 0;
   }
 }
 
@@ -145,8 +151,15 @@ void PeerLink::update_timers(TimeNs elapsed_ns) {
   // Silence of a connection that is not being read means nothing, unless the heartbeats have stopped too.
   connection_silence_ns_ = is_input_blocked_ && connection_ ? status_.silence_ns : connection_silence_ns_ + elapsed_ns;
   if (connection_silence_ns_ > connection_timeout_ns_) close_connection();
-  multiplexer_->request_acknowledgement();
-  send_datagram(kHeartbeatStream, {});
+  // Each packet can preempt a worker, so neither sign of life is sent while messages serve as one.
+  chunk_age_ns_ += elapsed_ns;
+  if (chunk_age_ns_ >= kMaxChunkIntervalNs) multiplexer_->request_acknowledgement();
+  const bool has_delivered_message = std::exchange(has_queued_message_, false) && multiplexer_->is_flushed();
+  heartbeat_age_ns_ += elapsed_ns;
+  if (!has_delivered_message || heartbeat_age_ns_ >= kMaxClockSampleIntervalNs) {
+    send_datagram(kHeartbeatStream, {});
+    heartbeat_age_ns_ = 0;
+  }
   status_.traffic = other_traffic_;
   if (connection_) status_.traffic += connection_->get_traffic();
 }
