@@ -1,11 +1,14 @@
 #include "cluster/remote/remote_nodes.h"
 
+#include "core/cpus.h"
 #include "executor/interface/remote_steps.h"
 #include "history/run_info.h"
 #include "storage/data_directory.h"
 
 namespace peerex {
 namespace {
+
+constexpr std::size_t kMinCpuCountForIdleCpus = 8;
 
 /// Passes each call to the local executor or to the node's host.
 class RoutingExecutor final : public NodeExecutor, RemoteSteps {
@@ -76,7 +79,10 @@ RemoteNodes::RemoteNodes(HostNetwork& network, int station, RunOptions& options,
   if (hosts_.empty()) return;
   // A pair gives up the cycle of slack in which the local steps overlap the round trip.
   options.policy = SchedulingPolicy{.pairs_steps = false};
-  if (options.simulation.speed == 0) options.policy->max_spin_ns = 2 * kMillisecond;
+  // A worker that spins for longer than a round trip never sleeps, which a paced run must.
+  if (options.simulation.speed == 0) options.policy->max_spin_ns = 20 * kMillisecond;
+  // Each reply passes the kernel's network threads, which would otherwise wait for a worker's time slice.
+  options.idle_cpu_count = get_allowed_cpus().size() >= kMinCpuCountForIdleCpus ? 2 : 0;
   // In a continued run, a local node without a directory has lost its disk, and must not get a new plant's files.
   options.is_remote_node = [&network, station, run](NodeId node) {
     return run != nullptr || network.get_placement().node_hosts[station][node] != network.get_own_id();

@@ -62,7 +62,8 @@ std::future<void> record_run(const Scenario& scenario, const FlowTable& flows, c
   info.details["origin"] = make_run_origin(scenario.source_path);
   ProcessStatistics processes;
   SimulationOptions simulation = options.simulation;
-  const int job_count = std::min(options.job_count, static_cast<int>(get_allowed_cpus().size()));
+  const int job_count =
+      std::min(options.job_count, static_cast<int>(get_allowed_cpus().size()) - options.idle_cpu_count);
   simulation.assignment = (is_lockstep ? assign_processes : assign_threads)(plant.layout, job_count);
   simulation.policy = options.policy.value_or(choose_policy(options, simulation.assignment.worker_cpus.size()));
   if (options.edit_assignment) options.edit_assignment(simulation.assignment);

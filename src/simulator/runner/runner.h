@@ -20,6 +20,8 @@ struct RunOptions {
   Transport transport = Transport::kUnix;
   /// The most threads to use. With 1, the simulation stays on the calling thread, and several can run in parallel.
   int job_count = 1;
+  /// Of the allowed CPUs, this many get no worker, because traffic between hosts needs them.
+  int idle_cpu_count = 0;
   HistoryOptions history;
   /// Links whose frames are written to captures/NAME.pcap.
   std::vector<std::string> captured_links;
