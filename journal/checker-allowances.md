@@ -38,3 +38,16 @@ correct declarations counted as false. It is now computed from the timing, and i
 In seed 1338, run 5409, no controller ran for over 500 ms after a grid fault, and the breaker opened. The bridges held a high
 command, as they must, and the protection tripped the unit on overvoltage. After 15 s the checker called the dead machine a `fail`
 within the premise. Resetting a trip automatically would be unsafe, so such a trip now stays `outside`.
+
+## An erased request id has two versions
+
+In seed 32004, run 101, three stores were lost together while the fourth controller was paused. A retry got a second version, which
+is `setpoint_erased`. The three had begun again at epoch 1, so when the fourth returned its old binding had the higher ballot, and
+a later retry got the first version again. The checker compared that with an acknowledgement after the loss, and called it a `fail`.
+
+| Option | Result |
+|---|---|
+| Epochs from the clock | They have 24 bits, and a cycle can be a Unix time in milliseconds |
+| A large step of the epoch after a boot with a damaged store | It does nothing for old disks, nor for a second such loss |
+| Ignore the binding of a peer that returns late | It still votes, and a proposer cannot tell its binding from a later choice |
+| **The checker allows the two versions, and no third** | Chosen. It widens an allowance: the epoch is among what the disks lost. Each version was written before, so neither replaces anything new |

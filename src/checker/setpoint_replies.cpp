@@ -154,6 +154,24 @@ class ReplyChecker {
     });
   }
 
+  /// An id that was lost and then entered anew has two bindings. A controller that kept the first can bring it back.
+  /// Returns whether `retry` has a version that is not new, of an id that had been entered anew by the time of `proof`.
+  [[nodiscard]] bool returns_to_other_binding(const RequestAttempt& retry, const RequestAttempt& proof) const {
+    if (retry.reply.version == 0 || retry.reply.version == proof.reply.version) return false;
+    const std::vector<const RequestAttempt*>& attempts = get_attempts_of_id(retry);
+    const std::uint64_t first_version = std::min(retry.reply.version, proof.reply.version);
+    const std::uint64_t second_version = std::max(retry.reply.version, proof.reply.version);
+    return std::ranges::any_of(attempts, [&](const RequestAttempt* second) {
+      if (second->reply.version != second_version || second->sent_ns > proof.sent_ns) return false;
+      return std::ranges::any_of(attempts, [&](const RequestAttempt* first) {
+        // An attempt without a version in its reply can still have left a binding.
+        return first->sent_ns < second->sent_ns &&
+               (first->reply.version == 0 || first->reply.version == first_version) &&
+               is_request_id_lost(evidence_, *first, *second);
+      });
+    });
+  }
+
   void check_refusal(const RequestAttempt& attempt, const RequestAttempt& refused) {
     // The refusal of a reused id rests on the controllers' entry for that id.
     if (!attempt.is_refused() && refused.reply.reason == ReplyReason::kRequestIdConflict &&
@@ -174,7 +192,7 @@ class ReplyChecker {
 
   void check_retry(const RequestAttempt& retry, const RequestAttempt& acknowledged) {
     Breach breach = make_breach(retry.is_refused() ? kRetryRefused : kRetryChangedVersion, retry);
-    if (was_request_id_lost(acknowledged, retry)) {
+    if (was_request_id_lost(acknowledged, retry) || returns_to_other_binding(retry, acknowledged)) {
       breach = {kSetpointErased, breach.node, breach.interval, true};
     }
     if (retry.is_refused()) {

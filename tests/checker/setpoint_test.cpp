@@ -184,6 +184,21 @@ TEST(Setpoint, ForgetsNoRequestIdOnceTheFourthControllerHasReturnedAndSentIt) {
   }
 }
 
+TEST(Setpoint, LetsAnIdThatWasEnteredAnewReturnOnlyToItsFirstVersion) {
+  for (const std::uint64_t version : {7, 8, 11}) {
+    SyntheticRun run(R"(event = [{at_ms = 130, type = 'crash', target = 'u01.c[123]', disk = 'old', duration_ms = 5},
+                                 {at_ms = 130, type = 'pause', target = 'u01.c4', duration_ms = 50}])",
+                     {"timing.background_poll_us=350"});
+    add_applied_request(run, "first", 100, 1.001, 7);
+    add_applied_request(run, "first", 160, 1.001, 9);
+    run.add_request("first", 330, 1.001, SetpointResult::kAcknowledged, 9);
+    run.add_request("first", 360, 1.001, SetpointResult::kAcknowledged, version);
+    const std::vector<Violation> violations = run.write_and_check().get_promise(Promise::kSetpoint).violations;
+    EXPECT_GT(std::ranges::count(violations, "setpoint_erased", &Violation::clause), 0);
+    EXPECT_EQ(std::ranges::count(violations, "retry_changed_version", &Violation::clause) > 0, version != 7) << version;
+  }
+}
+
 TEST(Setpoint, ForgetsARequestIdOnlyIfTheFourthControllerCannotSendIt) {
   for (const auto& [fault, expected] :
        {std::pair("at_ms = 200, type = 'isolate', from = 'gateway*'", "setpoint retry_changed_version fail"),
