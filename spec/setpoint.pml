@@ -158,6 +158,7 @@ inline prepare(a, i) {
 }
 
 inline read_register(i) {
+  printf("read %d %d\n", OTHER, i);
   begin_attempt(OTHER);
 #ifndef BREAK_NO_VERSION_READ
   A(OTHER).read_version = MAX(A(OTHER).read_version, C(i).setpoint / 4 * 4)
@@ -165,6 +166,9 @@ inline read_register(i) {
 }
 
 inline assign_version(a) {
+#ifdef WITH_REGISTER
+  printf("expect_version %d %d\n", a, (A(a).version == 0 -> NEW_VERSION(a) : A(a).version));
+#endif
   if
   :: A(a).version == 0 ->
      A(a).version = NEW_VERSION(a);
@@ -289,7 +293,7 @@ inline evict(i) {
 }
 
 inline set_register(i, new_version) {
-  printf("write %d %d\n", i, new_version);
+  printf("expect_setpoint %d %d\n", i, new_version);
   C(i).setpoint = new_version;
   C(i).is_joining = 0;
   sync_store(i);
@@ -305,7 +309,7 @@ inline acknowledge(a) {
     :: else
     fi
   }
-  printf("acknowledge %d\n", acknowledged_version)
+  printf("acknowledge %d %d\n", a, acknowledged_version)
 }
 
 /* Stores the states that differ only in the order of the controllers once. */
@@ -434,7 +438,8 @@ inline reset_state() {
 #endif
 #define WRITE_OPTION(a, i) \
   :: d_step { MAY_WRITE(a) && !C(i).is_joining && C(i).setpoint < A(a).version -> \
-              assert(a == OTHER || was_evicted || A(a).version == chosen_version); set_register(i, A(a).version) }
+              printf("write %d %d\n", a, i); set_register(i, A(a).version); \
+              assert(a == OTHER || was_evicted || A(a).version == chosen_version) }
 #ifdef BREAK_ACKNOWLEDGE_WITH_TWO
 #define REQUIRED_HOLDER_COUNT 2
 #else
@@ -452,12 +457,13 @@ inline reset_state() {
 /* A joiner takes the version of one driving peer, even a lower one. */
 #define FOLLOW_OPTION(i, j) \
   :: d_step { !C(j).is_joining && (C(i).is_joining || C(i).setpoint < C(j).setpoint) -> \
-              set_register(i, C(j).setpoint) }
+              printf("follow %d %d\n", i, j); set_register(i, C(j).setpoint) }
 /* Controller j is absent; with a smaller quorum, so is the one after it. */
 #define IS_PRESENT(k, j) (k != j && (START_QUORUM_SIZE == 3 || k != (j + 1) % 4))
 #define GET_COPY(k, j) (IS_PRESENT(k, j) -> C(k).setpoint : 0)
 #define START_OPTION(i, j) \
   :: d_step { DRIVING_COUNT == 0 && IS_PRESENT(i, j) -> \
+              printf("start %d %d %d %d %d\n", i, IS_PRESENT(0, j), IS_PRESENT(1, j), IS_PRESENT(2, j), IS_PRESENT(3, j)); \
               temporary = MAX(GET_COPY(0, j), GET_COPY(1, j)); temporary = MAX(temporary, GET_COPY(2, j)); \
               temporary = MAX(temporary, GET_COPY(3, j)); set_register(i, temporary) }
 #define REPLICA_OPTIONS(unused, i) FOR_EACH_CONTROLLER(FOLLOW_OPTION, i) FOR_EACH_CONTROLLER(START_OPTION, i)

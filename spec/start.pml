@@ -21,6 +21,8 @@
    controller may pause, and the peer's state may be early, or late by any time. The conditions on the setpoint, which
    cycle.pml covers, always hold. Joining a peer that is one cycle late is not modelled.
 
+   Each action prints a line, which tests/spec/replay applies to Replica. WITH_BIAS makes most cycles of a simulation
+   undisturbed, so that it reaches starts. ONLY_REPLAYABLE keeps a counterexample to cycles that a Replica can have.
    Each BREAK_ macro removes one rule, and must make the search fail. */
 
 #include "common.pml"
@@ -105,22 +107,41 @@ hidden byte was_driving, was_peer_driving, was_starting, has_started, is_unheard
 #define IS_IN_OUTAGE (!has_sample && !has_witness)
 #define IS_BRIDGE_SILENT (!has_witness && has_sample && (had_sample || has_resumed) && !was_paused)
 
-inline choose_flag(flag, is_possible) {
+#ifdef WITH_BIAS
+#define REPEAT_OPTION(option) :: option :: option :: option :: option
+#else
+#define REPEAT_OPTION(option)
+#endif
+
+inline choose_flag(flag, is_possible, usual_value) {
   if
   :: is_possible -> flag = true
   :: skip
+  REPEAT_OPTION(flag = (is_possible) && usual_value)
+  REPEAT_OPTION(flag = (is_possible) && usual_value)
+  REPEAT_OPTION(flag = (is_possible) && usual_value)
   fi
 }
 
 inline choose_inputs() {
   select (other_states : OTHERS_INCOMPLETE .. OTHER_DRIVING);
   select (peer_state : NO_STATE .. REPLACED_DRIVING_STATE);
-  choose_flag(was_paused, true);
-  choose_flag(has_sample, true);
-  choose_flag(has_old_samples, OLD_SAMPLES && has_sample && !is_driving);
-  choose_flag(has_witness, true);
-  choose_flag(shows_command, has_witness);
-  choose_flag(shows_probe, has_witness);
+#ifdef WITH_BIAS
+  if :: skip REPEAT_OPTION(other_states = OTHERS_JOINING) fi;
+  if :: skip :: peer_state = OLD_DRIVING_STATE REPEAT_OPTION(peer_state = NO_STATE) fi;
+#endif
+  choose_flag(was_paused, true, false);
+  choose_flag(has_sample, true, true);
+  choose_flag(has_old_samples, OLD_SAMPLES && has_sample && !is_driving, true);
+  choose_flag(has_witness, true, true);
+  choose_flag(shows_command, has_witness, false);
+  choose_flag(shows_probe, has_witness, !is_driving);
+#ifdef ONLY_REPLAYABLE
+  /* A start needs three copies of the setpoint. A joiner without a regulator state keeps none until it has driven. */
+  shows_probe = shows_probe && other_states == OTHERS_JOINING;
+  has_old_samples = OLD_SAMPLES && has_sample;
+  was_paused = was_paused || OLD_SAMPLES && is_driving;
+#endif
   if
   :: is_driving -> peer_contact = JOINER_STATE
   :: other_states != OTHERS_JOINING -> peer_contact = OTHER_STATE
@@ -335,9 +356,9 @@ inline run_cycle() {
   is_first_start = retry_count == 0;
   run_peer();
   run_joiner();
-  printf("cycle: contact %d, state %d, others %d, paused %d, sample %d, witness %d, command %d; ", peer_contact,
-         peer_state, other_states, was_paused, has_sample, has_witness, shows_command);
-  printf("silent_round %d, driving %d, peer driving %d\n", silent_round_cycles, is_driving, is_peer_driving);
+  printf("cycle %d %d %d %d %d %d %d %d %d ", peer_contact, peer_state, other_states, was_paused, has_sample,
+         has_old_samples, has_witness, shows_command, shows_probe);
+  printf("%d %d %d %d\n", is_driving, has_started, pending_cycles, is_peer_driving);
   check_start();
   check_progress();
   had_sample = has_sample && !is_driving && silent_round_cycles == 0;
@@ -357,12 +378,19 @@ inline join_driver() {
   reset_silent_round()
 }
 
+#define CYCLE_OPTION atomic { choose_inputs(); d_step { run_cycle() } }
+
 active proctype run_unit() {
+  printf("unit %d %d\n", BRIDGE_COUNT, OLD_SAMPLES);
   do
-  :: atomic { choose_inputs(); d_step { run_cycle() } }
+  :: CYCLE_OPTION
+  REPEAT_OPTION(CYCLE_OPTION)
+  REPEAT_OPTION(CYCLE_OPTION)
+  REPEAT_OPTION(CYCLE_OPTION)
+  REPEAT_OPTION(CYCLE_OPTION)
   /* These amend the cycle that has just run: the peer stops, the joiner joins a driver, or the peer gets a write. */
-  :: d_step { is_peer_driving -> stop_peer() }
-  :: d_step { !is_driving -> join_driver() }
+  :: d_step { is_peer_driving -> printf("stop_peer\n"); stop_peer() }
+  :: d_step { !is_driving -> printf("join\n"); join_driver() }
 #ifdef PRIVATE_VERSIONS
   :: d_step { is_peer_driving && private_version_cycles == 0 -> private_version_cycles = 1 }
 #endif

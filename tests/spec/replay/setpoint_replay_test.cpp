@@ -2,16 +2,16 @@
 
 #include <gtest/gtest.h>
 
-#include <filesystem>
 #include <fstream>
 #include <map>
 #include <set>
-#include <sstream>
 
+#include "config/schedule.h"
 #include "nodes/controller/binding_acceptor.h"
 #include "nodes/controller/binding_catch_up.h"
-#include "nodes/gateway/binding_proposer.h"
-#include "nodes/gateway/reply_history.h"
+#include "nodes/gateway/request_queue.h"
+#include "tests/spec/replay/stepped_replica.h"
+#include "tests/spec/replay/trace.h"
 #include "tests/support/store_disk.h"
 
 namespace peerex {
@@ -25,7 +25,67 @@ constexpr std::uint64_t kGatewayIncarnation = 1;
 /// The model does not wait for the third peer.
 constexpr int kCatchUpTimeoutCycles = -1;
 
-std::uint64_t get_model_ballot(Ballot ballot) { return get_epoch(ballot) * 4 + get_round(ballot); }
+/// The model's versions and ballots advance in steps of 4, as those of so many gateways do.
+constexpr int kModelGatewayCount = 4;
+/// Attempt a with an id is on gateway a + 1, and has this times a + 1 as its round.
+constexpr std::uint64_t kRoundFactor = kModelGatewayCount + 1;
+constexpr double kValuePu = 1;
+
+std::uint64_t get_model_ballot(Ballot ballot) { return get_epoch(ballot) * 4 + get_round(ballot) / kRoundFactor; }
+
+const PlantConfig& get_plant() {
+  static const PlantConfig kPlant = [] {
+    PlantConfig plant = parse_scenario("plant.unit_count = 1").plant;
+    plant.layout.gateway_count = kModelGatewayCount;
+    return plant;
+  }();
+  return kPlant;
+}
+
+/// A gateway with one attempt. Its time stands still, so nothing times out.
+class Gateway {
+ public:
+  Gateway(std::uint64_t attempt, AttemptKind kind)
+      : index_(has_request_id(kind) ? static_cast<int>(attempt) + 1 : 0),
+        queue_(get_plant(), index_, kGatewayIncarnation) {
+    EXPECT_TRUE(queue_.add_request({.request_key = kRequestKey, .value_pu = kValuePu, .kind = kind}, 0));
+    advance_attempt();
+  }
+
+  void add_reply(std::size_t controller_index, SetpointReply reply, const std::optional<BindingVote>& vote = {}) {
+    reply.poll_number = ++poll_number_;
+    SetpointReply::Items items;
+    if (vote) {
+      items.push_back({vote->binding, vote->promised_ballot});
+      reply.promised_mask = vote->is_promised;
+      reply.accepted_mask = vote->is_accepted;
+      reply.is_caught_up = vote->is_caught_up;
+    }
+    queue_.add_reply(controller_index, 0, reply, items);
+  }
+
+  /// Acts on the replies so far, and updates the members below.
+  Gateway& advance_attempt() {
+    std::vector<ClientReply> results;
+    const auto [header, items] =
+        queue_.advance_requests(0, get_plant().timing.first_cycle - kWarmUpCycleCount + index_, results);
+    written_version = std::max(written_version, header.write.version);
+    proposed_version = items.empty() ? written_version : items.front().version;
+    if (!results.empty() && results.front().result == SetpointResult::kAcknowledged)
+      written_version = acknowledged_version = results.front().version;
+    return *this;
+  }
+
+  std::uint64_t proposed_version = 0;
+  /// It outlasts the attempt, because a write can be delayed.
+  std::uint64_t written_version = 0;
+  std::uint64_t acknowledged_version = 0;
+
+ private:
+  int index_;
+  RequestQueue queue_;
+  std::int64_t poll_number_ = 0;
+};
 
 struct Controller {
   Controller(StoreDisk& disk, std::size_t index, std::uint64_t incarnation)
@@ -39,6 +99,7 @@ struct Controller {
   bool is_driving = true;
   int copy_count = 0;
 
+  [[nodiscard]] std::uint64_t get_version() const { return store.get_setpoint().value().version; }
   [[nodiscard]] Phase get_phase() const { return has_restarted ? catch_up.get_phase() : Phase::kCaughtUp; }
 };
 
@@ -55,10 +116,7 @@ class Unit {
   /// Stops after the line "reset".
   void apply_trace(std::istream& trace) {
     for (std::string line; std::getline(trace, line) && line != "reset";) {
-      std::istringstream words(line);
-      std::string action;
-      words >> action;
-      std::vector<std::uint64_t> arguments{std::istream_iterator<std::uint64_t>(words), {}};
+      auto [action, arguments] = TraceLine(line);
       translate_indices(action, arguments);
       apply_action(action, arguments);
       const std::optional<std::vector<std::uint64_t>> actual = observe_state(action, arguments);
@@ -77,9 +135,10 @@ class Unit {
   /// The model sorts its controllers after each action.
   void translate_indices(const std::string& action, std::vector<std::uint64_t>& arguments) {
     if (action == "swap") std::swap(indices_[arguments[0]], indices_[arguments[1]]);
-    if (std::set<std::string>{"expect", "query", "restart", "evict", "write", "stop"}.contains(action))
+    if (std::set<std::string>{"expect", "query", "restart", "evict", "stop", "follow", "start", "expect_setpoint"}
+            .contains(action))
       arguments[0] = indices_[arguments[0]];
-    if (std::set<std::string>{"query", "prepare", "accept", "vote", "poll"}.contains(action))
+    if (std::set<std::string>{"query", "prepare", "accept", "vote", "poll", "read", "write", "follow"}.contains(action))
       arguments[1] = indices_[arguments[1]];
   }
 
@@ -87,7 +146,7 @@ class Unit {
     if (action == "prepare") {
       poll_controller(arguments[0], arguments[1], false);
     } else if (action == "propose" && get_proposer(arguments[0]).can_propose()) {
-      get_proposer(arguments[0]).propose_binding(arguments[1], 0);
+      get_proposer(arguments[0]).propose_binding(arguments[1], hash_content(ControlMode::kVoltage, kValuePu));
     } else if (action == "accept") {
       send_proposal(arguments[0], arguments[1]);
     } else if (action == "vote" || action == "poll") {
@@ -100,10 +159,22 @@ class Unit {
       evict_binding(arguments[0]);
     } else if (action == "stop") {
       controllers_[arguments[0]]->is_driving = false;
+    } else if (action == "read") {
+      get_gateway(arguments[0], AttemptKind::kAnonymous).add_reply(arguments[1], make_reply(arguments[1]));
     } else if (action == "write") {
-      controllers_[arguments[0]]->store.set_setpoint({.version = arguments[1]});
-      controllers_[arguments[0]]->is_driving = true;
-      sync_store(arguments[0]);
+      SteppedReplica driver = make_replica(arguments[1]);
+      driver.get_replica().adopt_target(
+          SteppedReplica::make_setpoint(get_gateway(arguments[0]).advance_attempt().written_version));
+      store_replica(arguments[1], driver);
+    } else if (action == "follow") {
+      SteppedReplica follower = make_replica(arguments[0]);
+      SteppedReplica driver = make_replica(arguments[1]);
+      follower.follow_driver(driver);
+      store_replica(arguments[0], follower);
+    } else if (action == "start") {
+      start_controller(arguments[0], std::span(arguments).subspan(1));
+    } else if (action == "acknowledge") {
+      send_votes(get_gateway(arguments[0]));
     }
   }
 
@@ -118,7 +189,7 @@ class Unit {
                          controller.store.get_epoch(),
                          get_model_ballot(binding.ballot),
                          binding.version,
-                         controller.store.get_setpoint().value().version};
+                         controller.get_version()};
     }
     if (action == "expect_proposal") {
       const Binding& proposal = get_proposer(arguments[0]).get_proposal();
@@ -126,7 +197,14 @@ class Unit {
     }
     if (action == "expect_chosen")
       return std::vector{arguments[0], get_proposer(arguments[0]).get_chosen_binding().value_or(Binding{}).version};
-    if (action == "acknowledge") return std::vector{is_committed(arguments[0]) ? arguments[0] : 0};
+    if (action == "expect_version")
+      return std::vector{arguments[0], get_gateway(arguments[0]).advance_attempt().proposed_version};
+    if (action == "expect_setpoint") {
+      const Controller& controller = *controllers_[arguments[0]];
+      return controller.is_driving ? std::vector{arguments[0], controller.get_version()} : std::vector{arguments[0]};
+    }
+    if (action == "acknowledge")
+      return std::vector{arguments[0], get_gateway(arguments[0]).advance_attempt().acknowledged_version};
     return std::nullopt;
   }
 
@@ -140,7 +218,41 @@ class Unit {
   }
 
   BindingProposer& get_proposer(std::uint64_t index) {
-    return proposers_.try_emplace(index, kRequestKey, index + 1).first->second;
+    return proposers_.try_emplace(index, kRequestKey, kRoundFactor * (index + 1)).first->second;
+  }
+
+  Gateway& get_gateway(std::uint64_t attempt, AttemptKind kind = AttemptKind::kRetriable) {
+    return gateways_.try_emplace(attempt, attempt, kind).first->second;
+  }
+
+  /// The model reads only the register. The highest bound version, which a real reply also has, can only raise a
+  /// version.
+  [[nodiscard]] SetpointReply make_reply(std::size_t index) const {
+    return {.setpoint = controllers_[index]->store.get_setpoint().value(), .is_driving = 1};
+  }
+
+  [[nodiscard]] SteppedReplica make_replica(std::size_t index) const {
+    const Controller& controller = *controllers_[index];
+    return controller.is_driving ? SteppedReplica::make_driver(get_plant(), controller.get_version())
+                                 : SteppedReplica(get_plant(), controller.get_version());
+  }
+
+  void store_replica(std::size_t index, SteppedReplica& replica) {
+    controllers_[index]->is_driving = replica.is_driving();
+    if (replica.is_driving()) controllers_[index]->store.set_setpoint(replica.get_replica().get_setpoint());
+    sync_store(index);
+  }
+
+  /// `is_present` is in the model's order.
+  void start_controller(std::size_t index, std::span<const std::uint64_t> is_present) {
+    CycleInputs inputs;
+    for (std::size_t rank = 0; rank < kControllersPerUnit; ++rank) {
+      if (is_present[rank] != 0 && indices_[rank] != index)
+        inputs.peers.push_back(SteppedReplica::make_joining_peer(controllers_[indices_[rank]]->get_version()));
+    }
+    SteppedReplica starter = make_replica(index);
+    starter.run_until_driving(inputs);
+    store_replica(index, starter);
   }
 
   void sync_store(std::size_t index) { disks_[index].sync_store(controllers_[index]->store); }
@@ -167,6 +279,7 @@ class Unit {
     // The model does not wait for controllers that have caught up, which matters only if disks are lost together.
     vote->is_caught_up = true;
     get_proposer(attempt).add_vote(index, *vote);
+    get_gateway(attempt).add_reply(index, make_reply(index), vote);
   }
 
   void query_peer(std::size_t index, std::size_t peer) {
@@ -210,38 +323,35 @@ class Unit {
   }
 
   /// The witnesses confirm the lowest version of the driving controllers, which is the result of spec/cycle.pml.
-  [[nodiscard]] bool is_committed(std::uint64_t version) const {
+  void send_votes(Gateway& gateway) const {
     std::uint64_t witnessed_version = UINT64_MAX;
     for (const auto& controller : controllers_) {
       if (controller->is_driving)
         witnessed_version = std::min(witnessed_version, controller->store.get_setpoint()->version);
     }
-    ReplyHistory replies;
     for (std::size_t index = 0; index < kControllersPerUnit; ++index) {
-      const Controller& controller = *controllers_[index];
-      if (!controller.is_driving) continue;
-      replies.add_reply(
-          index, 0, {.synced_version = controller.store.get_synced_version(), .witnessed_version = witnessed_version});
+      if (!controllers_[index]->is_driving) continue;
+      SetpointReply reply = make_reply(index);
+      reply.synced_version = controllers_[index]->store.get_synced_version();
+      reply.witnessed_version = witnessed_version;
+      gateway.add_reply(index, reply);
     }
-    return replies.is_committed(version, 0);
   }
 
   std::array<StoreDisk, kControllersPerUnit> disks_;
   std::array<std::optional<Controller>, kControllersPerUnit> controllers_;
   std::array<std::uint64_t, kControllersPerUnit> indices_{0, 1, 2, 3};
   std::map<std::uint64_t, BindingProposer> proposers_;
+  /// They get the proposers' votes. Only the traces with the register have expectations of them.
+  std::map<std::uint64_t, Gateway> gateways_;
   std::uint64_t incarnation_ = 0;
   std::uint64_t chosen_version_ = 0;
   bool was_evicted_ = false;
 };
 
-std::vector<fs::path> list_traces(std::string_view kind) {
-  return {fs::directory_iterator(fs::path(PEEREX_TRACE_DIRECTORY) / kind), {}};
-}
-
-TEST(ModelReplay, ClassesFollowEachRandomTrace) {
+TEST(SetpointReplay, ClassesFollowEachRandomTrace) {
   std::map<std::string, int> action_counts;
-  for (const fs::path& path : list_traces("random")) {
+  for (const fs::path& path : list_traces("setpoint", "random")) {
     SCOPED_TRACE(path);
     for (std::ifstream trace(path); trace;) {
       Unit unit;
@@ -250,13 +360,14 @@ TEST(ModelReplay, ClassesFollowEachRandomTrace) {
       for (const auto& [action, count] : unit.action_counts) action_counts[action] += count;
     }
   }
-  for (const char* action : {"expect_proposal", "expect_chosen", "query", "restart", "evict", "write", "acknowledge"})
+  for (const char* action : {"expect_proposal", "expect_chosen", "query", "restart", "evict", "read", "expect_version",
+                             "write", "follow", "start", "acknowledge"})
     EXPECT_GT(action_counts[action], 100) << action;
 }
 
-TEST(ModelReplay, ClassesLeaveEachCounterexampleAndKeepOneVersion) {
-  const std::vector<fs::path> paths = list_traces("counterexamples");
-  EXPECT_EQ(paths.size(), PEEREX_COUNTEREXAMPLE_COUNT);
+TEST(SetpointReplay, ClassesLeaveEachCounterexampleAndKeepOneVersion) {
+  const std::vector<fs::path> paths = list_traces("setpoint", "counterexamples");
+  EXPECT_EQ(paths.size(), PEEREX_SETPOINT_COUNTEREXAMPLE_COUNT);
   for (const fs::path& path : paths) {
     SCOPED_TRACE(path);
     Unit unit;
