@@ -89,7 +89,8 @@ std::complex<double> get_droop_voltage_pu(const Measurement& measurement, double
 
 Regulator::Regulator(const PlantConfig& plant, UnitId unit, std::string_view owner_name) try
     : Regulator(resolve_bias(plant, unit), to_seconds(from_us(plant.timing.cycle_us)), owner_name) {
-  if (plant.grid.initial_speed_deviation_pu) stabiliser_.expect_varying_frequency(plant.units[unit].governor.enabled);
+  if (const auto& speed_pu = plant.grid.initial_speed_deviation_pu)
+    stabiliser_.expect_varying_frequency(*speed_pu, plant.units[unit].governor.enabled);
 } catch (const InputError& error) {
   throw InputError("unit {}: {}", get_unit_name(unit), error.what());
 }

@@ -67,9 +67,10 @@ Stabiliser::Stabiliser(const StabiliserConfig& config, const GeneratorConfig& ge
   for (std::size_t index = 0; index < lags_s.size(); ++index) stage_mask_ |= lags_s[index] > 0 ? 1U << index : 0;
 }
 
-void Stabiliser::expect_varying_frequency(bool has_governor) {
+void Stabiliser::expect_varying_frequency(double initial_speed_deviation_pu, bool has_governor) {
   does_frequency_vary_ = true;
-  if (has_governor) dispatch_tolerance_pu_ = std::numeric_limits<double>::infinity();
+  does_power_vary_ = has_governor;
+  initial_speed_deviation_pu_ = initial_speed_deviation_pu;
 }
 
 bool Stabiliser::uses_component(std::size_t index) const {
@@ -115,16 +116,21 @@ double Stabiliser::run_stages(const Measurement& measurement, State state) const
 }
 
 void Stabiliser::reset_state(const Measurement& measurement, State state, bool is_restart) const {
+  const bool is_speed_unknown = is_restart && does_frequency_vary_ && measurement.is_breaker_closed();
+  settle_state(measurement, is_speed_unknown ? measurement.speed_deviation_pu : initial_speed_deviation_pu_, state,
+               is_restart);
+}
+
+void Stabiliser::settle_state(const Measurement& measurement, double speed_deviation_pu, State state,
+                              bool is_restart) const {
   // The filters need the mean power, of which one sample of a rotor swing says little (journal/regulator-state.md).
   const bool is_reloading =
       measurement.voltage_pu > kFaultVoltagePu && measurement.active_power_pu < kReloadingPowerRatio * dispatch_pu_;
-  const double mean_power_pu = measurement.is_breaker_closed() && !is_reloading
+  const double mean_power_pu = measurement.is_breaker_closed() && !is_reloading && !(is_restart && does_power_vary_)
                                    ? limit_rate(dispatch_pu_, measurement.active_power_pu, dispatch_tolerance_pu_)
                                    : measurement.active_power_pu;
-  const bool is_at_grid_speed = does_frequency_vary_ && measurement.is_breaker_closed();
-  const Measurement steady{.voltage_pu = measurement.voltage_pu,
-                           .active_power_pu = mean_power_pu,
-                           .speed_deviation_pu = is_at_grid_speed ? measurement.speed_deviation_pu : 0};
+  const Measurement steady{
+      .voltage_pu = measurement.voltage_pu, .active_power_pu = mean_power_pu, .speed_deviation_pu = speed_deviation_pu};
   if (single_input_) return single_input_->reset_state(steady, state);
   run_stages<true>(steady, state);
   if (!can_reduce_lag()) return;
@@ -143,8 +149,10 @@ double Stabiliser::step(const Measurement& measurement, State state) const {
   if (!is_enabled_) return 0;
   if (measurement.is_breaker_closed())
     return single_input_ ? single_input_->step(measurement, state) : run_stages<false>(measurement, state);
-  // The overspeed after a load rejection would hold the output at its upper limit.
-  reset_state(measurement, state);
+  // The overspeed after a load rejection would hold the output at its upper limit. The washout keeps the grid's last
+  // frequency, which the rotor has again when the breaker closes.
+  const bool has_grid_speed = does_frequency_vary_ && !single_input_ && uses_component(kSpeedStageIndex);
+  settle_state(measurement, has_grid_speed ? state[kSpeedStageIndex] : initial_speed_deviation_pu_, state, false);
   return 0;
 }
 

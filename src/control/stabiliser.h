@@ -20,8 +20,9 @@ class Stabiliser {
 
   Stabiliser(const StabiliserConfig& config, const GeneratorConfig& generator, double cycle_s);
 
-  /// Makes reset_state() use the measured speed and, if a governor responds to it, the measured power as it is.
-  void expect_varying_frequency(bool has_governor);
+  /// Makes a first start assume this speed. A restart then uses the measured speed and, if a governor responds to it,
+  /// the measured power as it is.
+  void expect_varying_frequency(double initial_speed_deviation_pu, bool has_governor);
 
   /// Sets `state` to the steady state at the measured power and rated speed, in which the output is 0.
   /// One sample's speed noise would remain in the washouts for seconds. If `is_restart`, or in a transient, the
@@ -44,6 +45,7 @@ class Stabiliser {
   [[nodiscard]] bool can_reduce_lag() const;
   /// Lets reduced time constants grow for one cycle, and returns this cycle's stages.
   [[nodiscard]] RampStages advance_ramp_stages(State state) const;
+  void settle_state(const Measurement& measurement, double speed_deviation_pu, State state, bool is_restart) const;
   template <bool kIsReset>
   double run_stages(const Measurement& measurement, State state) const;
 
@@ -55,6 +57,7 @@ class Stabiliser {
 
   bool is_enabled_;
   bool does_frequency_vary_ = false;
+  bool does_power_vary_ = false;
   /// The ramp-tracking filter has ramp_lead_count_ lead stages, and then lag stages.
   std::uint8_t ramp_lead_count_, ramp_stage_count_;
   /// Bit k: stages_[k] is not bypassed.
@@ -62,6 +65,7 @@ class Stabiliser {
   std::shared_ptr<const SingleInputStabiliser> single_input_;
   double ks1_, ks2_, ks3_;
   Bounds speed_bounds_, power_bounds_, output_bounds_;
+  double initial_speed_deviation_pu_ = 0;
   double dispatch_pu_;
   double dispatch_tolerance_pu_;
   std::array<FirstOrderFilter, kStateSize - kMaxRampFilterOrder> stages_;

@@ -111,6 +111,12 @@ TEST(GridFrequency, AGovernedUnitIdlesAtRatedSpeedAndReloadsAtTheGrids) {
   EXPECT_NEAR(unit.back().active_power_pu, 0.8, 2e-3);
 }
 
+TEST(GridFrequency, AUnitSynchronisesOffTheRatedFrequencyWithoutAKick) {
+  const Trajectory unit = run_direct_loop(format_governed_plant(30'000, R"(0,50\n5000,49.7)") + R"(
+    event = [{ at_ms = 20000, type = "load_rejection", target = "u01", duration_ms = 3000 }])")[0];
+  EXPECT_LE(unit.get_maximum(get_voltage_error, 23'500), 0.01);
+}
+
 TEST(GridFrequency, APowerBeyondTheGateIsRefused) {
   EXPECT_THAT([] { return run_direct_loop(format_governed_plant(10, "0,50") + "governor.gmax = 0.8"); },
               throws_input_error("needs a gate opening of 0.8564, outside governor.gmin = 0 and governor.gmax = 0.8"));
