@@ -68,7 +68,7 @@ IndexSet BatchRun::get_pending_tasks() const {
   return document_.shard.select_tasks(document_.task_count).subtract_set(document_.finished_tasks);
 }
 
-void BatchRun::run_tasks(IsolatedTasks tasks, bool is_timed) {
+void BatchRun::run_tasks(IsolatedTasks& tasks, bool is_timed) {
   if (tasks.task_count == 0) return;
   tasks.job_count = document_.job_count = options_.job_count;
   tasks.timeout_s = options_.timeout_s;

@@ -43,8 +43,9 @@ class BatchRun {
   /// Each save calls `format_results`, which must describe exactly the finished tasks.
   void set_result_source(std::function<BatchJson()> format_results) { format_results_ = std::move(format_results); }
 
-  /// Sets job_count and timeout_s of `tasks`, and runs them. Their time counts in wall_s if `is_timed`.
-  void run_tasks(IsolatedTasks tasks, bool is_timed = true);
+  /// Sets job_count and timeout_s of `tasks`, extends its on_poll, and runs it. Their time counts in wall_s if
+  /// `is_timed`.
+  void run_tasks(IsolatedTasks& tasks, bool is_timed = true);
   void mark_finished(int first_index, int last_index) { document_.finished_tasks.add_range(first_index, last_index); }
   void mark_finished(int index) { mark_finished(index, index); }
   /// Writes a file below the batch's scenario directory. `path` is relative to the output directory.

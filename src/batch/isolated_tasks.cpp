@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <map>
 
 #include "batch/job_memory.h"
 #include "core/shared_memory.h"
@@ -14,10 +15,12 @@ constexpr std::chrono::milliseconds kPollInterval{250};
 
 [[noreturn]] void run_worker(const IsolatedTasks& tasks, TaskContext context) {
   try {
-    prepare_job_heap();
+    retain_freed_memory();
     while (const std::optional<int> index = context.channel.receive_task()) {
       const std::string result = tasks.run_task(*index, context);
+      if (!tasks.reuses_processes) context.channel.exit_with_result(result);
       context.channel.send_result(result);
+      release_excess_memory();
     }
   } catch (const std::exception& error) {
     std::fputs(error.what(), stderr);
@@ -25,32 +28,68 @@ constexpr std::chrono::milliseconds kPollInterval{250};
   _exit(EXIT_FAILURE);
 }
 
+class WorkerProcesses {
+ public:
+  explicit WorkerProcesses(const IsolatedTasks& tasks)
+      : tasks_(tasks), workers_(tasks.job_count), job_shares_(tasks.job_count * sizeof(std::atomic<int>)) {}
+
+  [[nodiscard]] bool has_task() const { return !job_counts_.empty(); }
+
+  /// Starts the next tasks for which there are jobs, and divides the idle jobs among the running tasks.
+  void start_tasks() {
+    auto* job_share = job_shares_.get_pointer<std::atomic<int>>();
+    for (TaskProcess& worker : workers_) start_task(worker, *job_share++);
+    const int idle_count = std::max(tasks_.job_count - busy_job_count_, 0);
+    job_share = job_shares_.get_pointer<std::atomic<int>>();
+    for (int rank = 0; const TaskProcess& worker : workers_) {
+      if (worker.has_task()) *job_share = 1 + (idle_count + rank++) / static_cast<int>(job_counts_.size());
+      ++job_share;
+    }
+  }
+
+  [[nodiscard]] std::vector<std::pair<int, TaskResult>> poll_workers() {
+    auto results = TaskProcess::poll_processes(workers_, kPollInterval, tasks_.timeout_s, tasks_.on_message);
+    for (const auto& [index, result] : results) busy_job_count_ -= job_counts_.extract(index).mapped();
+    return results;
+  }
+
+ private:
+  void start_task(TaskProcess& worker, std::atomic<int>& job_share) {
+    if (worker.has_task() || started_count_ == tasks_.task_count) return;
+    const int index = tasks_.select_task(started_count_);
+    const int job_count = tasks_.count_jobs(index);
+    if (has_task() && busy_job_count_ + job_count > tasks_.job_count) return;
+    job_share = 1;
+    if (!worker.has_process()) {
+      if (std::optional<TaskChannel> channel = worker.fork_process())
+        run_worker(tasks_, {std::move(*channel), job_share});
+    }
+    worker.start_task(index);
+    ++started_count_;
+    busy_job_count_ += job_counts_[index] = job_count;
+  }
+
+  const IsolatedTasks& tasks_;
+  std::list<TaskProcess> workers_;
+  SharedMemory job_shares_;
+  /// Of the running tasks, by index.
+  std::map<int, int> job_counts_;
+  int busy_job_count_ = 0;
+  int started_count_ = 0;
+};
+
 }  // namespace
 
 void run_isolated_tasks(const IsolatedTasks& tasks) {
-  const SharedMemory job_shares(tasks.job_count * sizeof(std::atomic<int>));
-  std::list<TaskProcess> workers(std::min(tasks.job_count, tasks.task_count));
-  int started_count = 0;
-  std::vector<std::pair<int, TaskResult>> results;
-  for (int running_count = 0;; running_count -= static_cast<int>(results.size())) {
-    const int busy_count = std::min(static_cast<int>(workers.size()), running_count + tasks.task_count - started_count);
-    int rank = 0;
-    for (std::atomic<int>* job_share = job_shares.get_pointer<std::atomic<int>>(); TaskProcess & worker : workers) {
-      std::atomic<int>& share = *job_share++;
-      if (!worker.has_task() && started_count == tasks.task_count) continue;
-      share.store((tasks.job_count + rank++) / busy_count, std::memory_order_relaxed);
-      if (worker.has_task()) continue;
-      if (!worker.has_process()) {
-        if (std::optional<TaskChannel> channel = worker.fork_process()) run_worker(tasks, {std::move(*channel), share});
-      }
-      worker.start_task(tasks.select_task(started_count++));
-      ++running_count;
-    }
-    // The workers have their next tasks before the results are handled.
+  WorkerProcesses workers(tasks);
+  for (std::vector<std::pair<int, TaskResult>> results;;) {
+    // The workers get their next tasks before the results are handled, which may add tasks.
+    workers.start_tasks();
     for (const auto& [index, result] : results) tasks.on_result(index, result);
     tasks.on_poll();
-    if (running_count == 0) return;
-    results = TaskProcess::poll_processes(workers, kPollInterval, tasks.timeout_s, tasks.on_message);
+    workers.start_tasks();
+    if (!workers.has_task()) return;
+    results = workers.poll_workers();
   }
 }
 

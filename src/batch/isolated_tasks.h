@@ -7,15 +7,18 @@ namespace peerex {
 /// What a running task can use.
 struct TaskContext {
   TaskChannel channel;
-  /// The jobs that the task may keep busy. It rises above 1 when there are fewer tasks than jobs.
+  /// The processes that the task may keep busy. It rises above 1 when other jobs are idle.
   const std::atomic<int>& job_share;
 };
 
 struct IsolatedTasks {
+  /// Unless reuses_processes, the callbacks in the caller's process may raise it.
   int task_count = 1;
   int job_count = 1;
   /// A task that sends no heartbeat for this long is killed.
   int timeout_s = 0;
+  /// Otherwise each task has a new process, which sees the caller's memory as it is when the task starts.
+  bool reuses_processes = true;
   /// Runs in a child process, and returns the task's result.
   std::function<std::string(int index, TaskContext&)> run_task;
   // These run in the caller's process. on_poll runs at least once a second.
@@ -24,6 +27,8 @@ struct IsolatedTasks {
   std::function<void()> on_poll = [] {};
   /// Returns the index of the task that starts after `started_count` others.
   std::function<int(int started_count)> select_task = std::identity();
+  /// Returns the number of jobs that a task's threads occupy.
+  std::function<int(int index)> count_jobs = [](int) { return 1; };
 };
 
 /// Runs the tasks in `job_count` forked processes, one at a time in each, so that a crash or a hang affects no other

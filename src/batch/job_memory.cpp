@@ -13,16 +13,21 @@
 
 namespace peerex {
 
-void prepare_job_heap() {
-  // The memory that a run frees stays in the heap, so the next run takes few page faults.
-  constexpr int kHeapGrowthBytes = 1 << 30;
+void retain_freed_memory() {
   mallopt(M_MMAP_MAX, 0);
-  mallopt(M_TRIM_THRESHOLD, std::numeric_limits<int>::max());
-  // Huge pages shorten page walks, and make fork() and exit cheap (journal/runs-in-memory.md). The heap grows once by
-  // untouched address space, because the advice covers only what is mapped.
-  void* volatile const reserve = std::malloc(kHeapGrowthBytes);
-  if (reserve != nullptr)
-    madvise(boost::alignment::align_down(reserve, getpagesize()), kHeapGrowthBytes, MADV_HUGEPAGE);
+  mallopt(M_TRIM_THRESHOLD, -1);
+}
+
+void release_excess_memory() {
+  constexpr std::size_t kMaxRetainedBytes = std::size_t{512} << 20;
+  if (mallinfo2().fordblks > kMaxRetainedBytes) malloc_trim(0);
+}
+
+void use_huge_pages() {
+  // The advice covers only what is mapped, so the heap first grows by untouched address space.
+  constexpr std::size_t kReservedBytes = std::size_t{3} << 30;
+  void* volatile const reserve = std::malloc(kReservedBytes);
+  if (reserve != nullptr) madvise(boost::alignment::align_down(reserve, getpagesize()), kReservedBytes, MADV_HUGEPAGE);
   std::free(reserve);
 }
 

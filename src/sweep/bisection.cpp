@@ -14,9 +14,17 @@ constexpr int kMaxLastPartCount = 6;
 /// Two rounds resolve a gap of the first round.
 int count_parts(int gap) { return gap <= kMaxLastPartCount ? gap : static_cast<int>(std::ceil(std::sqrt(gap))); }
 
-void add_dividing_points(int first_point, int last_point, int part_count, std::set<int>& points) {
-  for (int part = 0; part <= part_count; ++part)
-    points.insert(first_point + (last_point - first_point) * part / part_count);
+void add_missing_points(int first_point, int last_point, int part_count, const PointVerdicts& verdicts,
+                        std::set<int>& points) {
+  for (int part = 0, low = first_point; part <= part_count; ++part) {
+    const int high = first_point + (last_point - first_point) * part / part_count;
+    if (!verdicts.contains(high)) {
+      points.insert(high);
+    } else if (high > low + 1 && verdicts.contains(low) && get_side(verdicts.at(low)) != get_side(verdicts.at(high))) {
+      add_missing_points(low, high, count_parts(high - low), verdicts, points);
+    }
+    low = high;
+  }
 }
 
 }  // namespace
@@ -27,23 +35,9 @@ VerdictSide get_side(Verdict verdict) {
 }
 
 std::vector<int> select_bisection_points(int point_count, const PointVerdicts& verdicts) {
-  // Replaying the rounds gives a resumed bisection the points of an uninterrupted one.
   std::set<int> points;
-  add_dividing_points(0, point_count - 1, kFirstPartCount, points);
-  while (true) {
-    std::vector<int> pending_points;
-    std::ranges::copy_if(points, std::back_inserter(pending_points),
-                         [&](int point) { return !verdicts.contains(point); });
-    if (!pending_points.empty()) return pending_points;
-    const std::vector<int> known_points(points.begin(), points.end());
-    for (std::size_t index = 1; index < known_points.size(); ++index) {
-      const int low = known_points[index - 1];
-      const int high = known_points[index];
-      if (get_side(verdicts.at(low)) != get_side(verdicts.at(high)))
-        add_dividing_points(low, high, count_parts(high - low), points);
-    }
-    if (points.size() == known_points.size()) return {};
-  }
+  add_missing_points(0, point_count - 1, kFirstPartCount, verdicts, points);
+  return {points.begin(), points.end()};
 }
 
 int estimate_bisection_points(int point_count) {

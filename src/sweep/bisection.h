@@ -17,8 +17,9 @@ enum class VerdictSide : std::uint8_t { kPassing, kFailing, kNeither };
 
 [[nodiscard]] VerdictSide get_side(Verdict verdict);
 
-/// Returns the points to run next, or none at the end. The first round spreads 9 points over the grid, which can reveal
-/// a verdict that is not monotonic. Each later one divides every gap between points of different sides.
+/// Returns the needed points that have no verdict, or none at the end. The first round spreads 9 points over the grid,
+/// which can reveal a verdict that is not monotonic. A gap is divided once its ends are known to be of different sides,
+/// so a slow point delays only its own gaps.
 [[nodiscard]] std::vector<int> select_bisection_points(int point_count, const PointVerdicts& verdicts);
 /// Returns the number of points that a bisection runs if the verdict changes once.
 [[nodiscard]] int estimate_bisection_points(int point_count);

@@ -1,11 +1,23 @@
 #include "sweep/group_run.h"
 
+#include <sstream>
+
+#include "batch/job_memory.h"
 #include "core/error.h"
 #include "simulator/runner/memory_run.h"
 #include "sweep/point_result.h"
 
 namespace peerex {
 namespace {
+
+/// A warning's first line can introduce a long list, of which this keeps the first entry.
+std::string join_lines(const std::string& text) {
+  std::istringstream lines(text);
+  std::string first_line;
+  std::string second_line;
+  getline(getline(lines, first_line) >> std::ws, second_line);
+  return second_line.empty() ? first_line : first_line + " " + second_line;
+}
 
 class GroupRun {
  public:
@@ -22,7 +34,7 @@ class GroupRun {
     options_.job_count = group.thread_count;
     options_.simulation.is_event_postponed = group.is_event_postponed;
     options_.simulation.on_cycle = std::bind_front(&GroupRun::fork_due_points, this);
-    options_.on_warning = [this](const std::string& text) { warnings_.push_back(text.substr(0, text.find('\n'))); };
+    options_.on_warning = [this](const std::string& text) { warnings_.push_back(join_lines(text)); };
   }
 
   void run_group() {
@@ -74,6 +86,7 @@ class GroupRun {
 }  // namespace
 
 void run_point_group(const SweepPlan& plan, const PointGroup& group, int timeout_s, TaskContext& context) {
+  if (!group.is_single) use_huge_pages();
   GroupRun(plan, group, timeout_s, context).run_group();
 }
 

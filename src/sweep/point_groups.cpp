@@ -99,11 +99,10 @@ PointGroup make_single_group(const PointOutline& outline, int thread_count) {
   return {.members = {{outline.point, 0, outline.checksum}}, .thread_count = thread_count, .is_single = true};
 }
 
-std::vector<PointGroup> group_points(std::span<const PointOutline> outlines, int job_count) {
+std::vector<PointGroup> group_points(std::span<const PointOutline> outlines, int thread_count) {
   std::vector<PointGroup> groups;
   std::map<std::string_view, Outlines> outlines_by_setup;
   for (const PointOutline& outline : outlines) {
-    const int thread_count = std::max(job_count / static_cast<int>(outlines.size()), 1);
     if (outline.has_plugin || assign_threads(outline.layout, thread_count).worker_cpus.size() > 1) {
       groups.push_back(make_single_group(outline, thread_count));
     } else {

@@ -56,8 +56,8 @@ struct PointGroup {
 
 [[nodiscard]] PointGroup make_single_group(const PointOutline& outline, int thread_count = 1);
 
-/// Puts each point in one group. With many more jobs than points, each point of a large plant is a group of its own and
-/// gets several threads, which ends sooner than a shared beginning on one.
-[[nodiscard]] std::vector<PointGroup> group_points(std::span<const PointOutline> outlines, int job_count);
+/// Puts each point in one group. If `thread_count` is above 1, each point of a large plant is a group of its own and
+/// gets that many threads, which ends sooner than a shared beginning on one.
+[[nodiscard]] std::vector<PointGroup> group_points(std::span<const PointOutline> outlines, int thread_count);
 
 }  // namespace peerex

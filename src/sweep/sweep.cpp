@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <deque>
+#include <set>
+
 #include "checker/checker.h"
 #include "core/error.h"
 #include "core/parallel_tasks.h"
@@ -34,12 +37,14 @@ class Sweep {
   BatchDocument run_sweep() {
     const SweepPlan& plan = options_.plan;
     const nlohmann::json origin = make_run_origin(plan.scenario_path);
+    std::erase_if(outlines_, [&](const PointOutline& outline) { return result_.points.contains(outline.point); });
+    expected_count_ = resumed_count_ + static_cast<int>(outlines_.size());
     if (plan.is_bisection) {
-      run_bisection();
+      queue_bisection_points();
     } else {
-      expected_count_ = static_cast<int>(outlines_.size());
-      run_points(outlines_);
+      queue_points(outlines_);
     }
+    run_groups();
     return run_.finish_batch(true, [&](const BatchDocument& document) { return format_sweep_html(document, origin); });
   }
 
@@ -91,13 +96,22 @@ class Sweep {
              .results = SweepResult{plan}.format_json()}};
   }
 
-  void run_bisection() {
+  /// The jobs that are left when every queued point has one become threads.
+  void queue_points(std::span<const PointOutline> outlines) {
+    unfinished_count_ += static_cast<int>(outlines.size());
+    // A bisection's later points replace earlier ones, and need no fewer threads.
+    thread_count_ = std::max(thread_count_, options_.batch.job_count / std::max(unfinished_count_, 1));
+    std::ranges::move(group_points(outlines, thread_count_), std::back_inserter(groups_));
+    tasks_.task_count = static_cast<int>(groups_.size());
+  }
+
+  void queue_bisection_points() {
     const int point_count = options_.plan.count_points();
-    for (std::vector<int> points; !(points = select_bisection_points(point_count, result_.list_verdicts())).empty();) {
-      expected_count_ =
-          std::max(estimate_bisection_points(point_count), static_cast<int>(result_.points.size() + points.size()));
-      std::vector<PointOutline> outlines;
-      for (const int point : points) {
+    std::vector<PointOutline> outlines;
+    for (std::size_t known_count = SIZE_MAX;
+         std::exchange(known_count, result_.points.size()) != result_.points.size();) {
+      for (const int point : select_bisection_points(point_count, result_.list_verdicts())) {
+        if (!queued_points_.insert(point).second) continue;
         try {
           outlines.push_back(outline_point(point, options_.plan.load_point(point)));
         } catch (const InputError& error) {
@@ -105,52 +119,57 @@ class Sweep {
           run_.mark_finished(point);
         }
       }
-      run_points(std::move(outlines));
     }
+    if (!outlines.empty()) queue_points(outlines);
+    expected_count_ =
+        std::max(estimate_bisection_points(point_count), static_cast<int>(result_.points.size()) + unfinished_count_);
   }
 
-  void run_points(std::vector<PointOutline> outlines) {
-    const auto is_finished = [&](const PointOutline& outline) { return result_.points.contains(outline.point); };
-    std::erase_if(outlines, is_finished);
-    run_groups(group_points(outlines, options_.batch.job_count));
-    // A point that crashed or hung in a group, or whose group did, gets its own result by itself.
-    std::erase_if(outlines, is_finished);
-    std::vector<PointGroup> groups;
-    groups.reserve(outlines.size());
-    for (const PointOutline& outline : outlines) groups.push_back(make_single_group(outline));
-    run_groups(groups);
-  }
-
-  void run_groups(const std::vector<PointGroup>& groups) {
-    IsolatedTasks tasks{static_cast<int>(groups.size())};
-    tasks.run_task = [&](int index, TaskContext& context) {
-      run_point_group(options_.plan, groups[index], options_.batch.timeout_s, context);
+  void run_groups() {
+    // Huge pages stay with a process, and a bisection's groups are added after its first processes have started.
+    tasks_.reuses_processes =
+        !options_.plan.is_bisection && std::ranges::all_of(groups_, &PointGroup::is_single) && thread_count_ == 1;
+    tasks_.count_jobs = [this](int index) { return groups_[index].thread_count; };
+    tasks_.run_task = [this](int index, TaskContext& context) {
+      run_point_group(options_.plan, groups_[index], options_.batch.timeout_s, context);
       return std::string();
     };
-    tasks.on_message = [&](const std::string& text) {
+    tasks_.on_message = [this](const std::string& text) {
       const BatchJson message = BatchJson::parse(text);
       add_point(message[0], message[1]);
     };
-    tasks.on_result = [&](int index, const TaskResult& result) {
-      const PointGroup::Member& member = groups[index].members.front();
-      if (!groups[index].is_single || result_.points.contains(member.point)) return;
-      // A changed file ends the sweep, and is no result of the point.
-      std::ignore = load_member(options_.plan, member);
-      const char* const failure = result.status == TaskStatus::kTimedOut ? "hung" : "crashed";
-      add_point(member.point, describe_missing_verdict(fmt::format("the run {}: {}", failure, result.text)));
-    };
-    tasks.on_poll = [&] {
+    tasks_.on_result = std::bind_front(&Sweep::finish_group, this);
+    tasks_.on_poll = [this] {
+      if (options_.plan.is_bisection) queue_bisection_points();
       const auto finished_count = static_cast<int>(result_.points.size());
       options_.batch.on_progress(
           {"points", finished_count, expected_count_,
            static_cast<double>(finished_count - resumed_count_) / (expected_count_ - resumed_count_)});
     };
-    run_.run_tasks(tasks);
+    run_.run_tasks(tasks_);
+  }
+
+  /// A point that crashed or hung in a group, or whose group did, runs again by itself to get its own result.
+  void finish_group(int index, const TaskResult& result) {
+    const PointGroup& group = groups_[index];
+    for (const PointGroup::Member& member : group.members) {
+      if (result_.points.contains(member.point)) continue;
+      // A changed file ends the sweep, and is no result of the point.
+      const Scenario scenario = load_member(options_.plan, member);
+      if (group.is_single) {
+        const char* const failure = result.status == TaskStatus::kTimedOut ? "hung" : "crashed";
+        add_point(member.point, describe_missing_verdict(fmt::format("the run {}: {}", failure, result.text)));
+      } else {
+        groups_.push_back(make_single_group(outline_point(member.point, scenario)));
+        ++tasks_.task_count;
+      }
+    }
   }
 
   void add_point(int point, const BatchJson& result) {
     BatchJson& entry = result_.add_point(point, result);
     run_.mark_finished(point);
+    --unfinished_count_;
     if (get_side(get_json_verdict(entry)) == VerdictSide::kPassing && !options_.keeps_all_points) return;
     const std::string path = fmt::format("{}/{}.toml", get_scenario_directory_name(BatchKind::kSweep), point);
     const std::string assignments = fmt::to_string(fmt::join(options_.plan.list_assignments(point), ", "));
@@ -164,6 +183,13 @@ class Sweep {
   std::vector<PointOutline> outlines_;
   BatchRun run_;
   SweepResult result_;
+  std::deque<PointGroup> groups_;
+  IsolatedTasks tasks_{.task_count = 0};
+  /// Only for a bisection.
+  std::set<int> queued_points_;
+  int thread_count_ = 1;
+  /// Of the queued points.
+  int unfinished_count_ = 0;
   int resumed_count_ = 0;
   int expected_count_ = 0;
 };

@@ -89,7 +89,8 @@ std::vector<std::string> list_conclusions(const SweepResult& result) {
     lines.emplace_back("All points have the same digest: the varied values changed nothing in the plant's history.");
   if (warned_points.count_indices() > 0) {
     const int point = warned_points.find_ranked_index(0);
-    lines.push_back(fmt::format("Passing points with a warning: {}. Point {}: {}", warned_points.format_text(), point,
+    lines.push_back(fmt::format("These points pass with a warning: {}. At {}: {}", warned_points.format_text(),
+                                format_assignments(result, point),
                                 result.points.at(point).at("warnings").front().get<std::string>()));
   }
   return lines;
@@ -223,10 +224,16 @@ std::string format_sweep_html(const BatchDocument& document, const nlohmann::jso
                               const std::vector<std::string>& gaps) {
   const SweepResult result = SweepResult::parse_document(document);
   HtmlPage page("peerex sweep report");
-  page.add_banner(get_name(document.get_verdict()), describe_outcome(document, result),
-                  get_severity(document.get_verdict()));
+  std::vector<std::string> conclusions = list_conclusions(result);
+  const BatchJson& limit = document.results.at("limit");
+  // A bisection is meant to meet failures, so its headline is the limit.
+  const bool has_limit = document.is_complete && !limit.is_null() && limit.at("changes").size() == 1;
+  page.add_banner(has_limit ? "limit" : get_name(document.get_verdict()),
+                  has_limit ? conclusions.front() : describe_outcome(document, result),
+                  has_limit ? Severity::kNormal : get_severity(document.get_verdict()));
+  if (has_limit) conclusions.front() = describe_outcome(document, result);
   for (const std::string& gap : gaps) page.add_paragraph(gap);
-  for (const std::string& line : list_conclusions(result)) page.add_paragraph(line);
+  for (const std::string& line : conclusions) page.add_paragraph(line);
   add_origin_line(origin, page);
   if (!result.plan.overrides.empty())
     page.add_paragraph(fmt::format("Every point has {}.", fmt::join(result.plan.overrides, ", ")));
