@@ -57,4 +57,4 @@ delay histogram, and the rest for the shaper or the delivery, and the route. Not
 - Sweeping the up and the down ports of a LAN on separate threads adds a transfer between cores to each of about 11
   windows per cycle. It was not measured.
 
-[A separate path](lan-fast-path.md) and [two stages](lan-stages.md) continue from here.
+[A separate path](lan-fast-path.md), [two stages](lan-stages.md) and [latency records](latency-records.md) continue from here.
