@@ -33,3 +33,20 @@ to 70%, so only the transducer's gain is certain.
 
 The step's profile is flat: no function exceeds 12%. A structure of arrays across machines is the next option; it was not
 built, because the step is under 2% of a real-time cycle.
+
+## Eight phasors at a time
+
+Once all workers waited for this step, it was measured again. The rotor's phasor was 22% of it: one chain of 22 dependent
+operations, twice for each machine. Eight now go through one vector, with the same operations in the same order. In the same change
+the rates were inlined, and `set_supply` copies its argument by member, because a wide load had waited for the caller's byte
+stores (11% of the step, now 4%). They were not timed separately.
+
+| Twelve alternating runs on a busy machine, µs | Best | Median | Worst |
+|---|---|---|---|
+| Before GENROU, governors and profiles | 11.1 | 15.0 | 19.8 |
+| With them | 11.8 | 15.4 | 16.9 |
+| With them and this change | 9.8 | 12.9 | 18.2 |
+
+The twin is about 45% of what remains, and no node needs it. Running it after the samples are published would save at most 9 µs a
+cycle, 2 to 3% of the mission on 32 cores, and only while the physics' worker is idle. It would need its own rows, and would have to catch
+up at each breaker operation and each exchange of a cascade. It was not built.

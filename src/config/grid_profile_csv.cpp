@@ -52,7 +52,7 @@ class CsvReader {
       const char character = text_[size++];
       if (size > kMaxRowBytes) is_unterminated_ = true;
       if (size > kMaxRowBytes || (character == '\n' && !is_unterminated_)) break;
-      if (character == '"' && (is_quoted_cell || boost::all(cells_.back(), is_blank))) {
+      if (character == '"' && (is_quoted_cell || cells_.back().empty())) {
         is_quoted_cell = true;
         is_unterminated_ = !is_unterminated_;
       } else if (character == separator_ && !is_unterminated_) {
@@ -60,11 +60,11 @@ class CsvReader {
         cells_.emplace_back();
       } else {
         if (character == '\n') ++next_line_number_;
-        cells_.back() += character;
+        if (!cells_.back().empty() || !is_blank(character)) cells_.back() += character;
       }
     }
     text_.remove_prefix(size);
-    for (std::string& cell : cells_) boost::trim_if(cell, is_blank);
+    for (std::string& cell : cells_) boost::trim_right_if(cell, is_blank);
     return true;
   }
 
