@@ -112,3 +112,12 @@ A multicast now empties the queue.
 Afterwards 300 random 40-unit scenarios that end an outage near the end of a lease, during restarts and switch reboots, had no
 false death. With `timing.cycle_us = 500` similar scenarios still have some: each direction of a probe waits 350 µs for the
 poll of the low-priority queues, so no round trip fits in 2 cycles at every phase. That is not fixed.
+
+## An observer with an early clock
+
+In seed 33004, run 16399, a bridge whose clock was 25 s early declared a controller dead that had restarted behind a cut. Every frame looked too
+old to renew a lease. Matched control frames were exempt, but those of a new incarnation and its announcement were not.
+
+Accepting a frame of the same age as the one before needs two frames, which can take longer than a probe's round trip. Accepting every
+reply to a probe would bring back `queued_announcement_of_a_dead_controller.toml`. A frame's age is now also compared with the other nodes'
+control frames of the same step, which costs nothing unless it looks too old.

@@ -53,6 +53,7 @@ void Participant::receive_frames(std::span<const ReceivedFrame> frames) {
   const std::span<NeighbourActivity> activities = neighbours_.get_activities();
   if (!neighbours_.is_inline()) prefetch_activities(frames);
   received_frames_ = frames.data();
+  received_count_ = static_cast<std::uint16_t>(frames.size());
   accepted_frames_ = inline_frames_.data();
   accepted_count_ = 0;
   for (const ReceivedFrame& frame : frames) {
@@ -88,7 +89,7 @@ void Participant::receive_frames(std::span<const ReceivedFrame> frames) {
   const bool has_constant_age =
       is_newest && header.get_topic() == Topic::kLiveliness && update_liveliness_age(index, header.get_cycle());
   record_reception(activity, index, received.lan,
-                   has_constant_age || (is_newest && !is_stale(index, header.get_cycle())));
+                   has_constant_age || (is_newest && !is_too_old_to_assert(index, header.get_cycle())));
   if (is_first_copy) accept_unexpired_frame(received);
 }
 
@@ -119,7 +120,8 @@ void Participant::receive_unmatched_frame(const ReceivedFrame& received, std::si
   const bool is_newest = !neighbour.is_discovered && activity.primary_window.accept_sequence(unsigned_cycle) &&
                          activity.primary_window.is_newest(unsigned_cycle);
   const bool is_control = get_topic_spec(header.get_topic()).qos.transport_priority == TrafficClass::kControl;
-  record_reception(activity, index, received.lan, (is_newest && is_control) || !is_stale(index, header.get_cycle()));
+  record_reception(activity, index, received.lan,
+                   (is_newest && is_control) || !is_too_old_to_assert(index, header.get_cycle()));
 }
 
 void Participant::receive_announcement(const ReceivedFrame& received) {
@@ -131,7 +133,7 @@ void Participant::receive_announcement(const ReceivedFrame& received) {
   const std::size_t index = neighbours_.get_index(frame.header.source);
   if (index >= neighbours_.get_neighbours().size()) return;
   const bool asserts_liveliness =
-      reception != Discovery::Reception::kSecondCopy && !is_stale(index, frame.header.cycle);
+      reception != Discovery::Reception::kSecondCopy && !is_too_old_to_assert(index, frame.header.cycle);
   if (reception == Discovery::Reception::kNewIncarnation && asserts_liveliness) restore_neighbour(index);
   if (load_value<Announcement>(frame.body.data()).answers_query_of(node_)) liveliness_.record_reply(index);
   record_reception(neighbours_.get_activities()[index], index, received.lan, asserts_liveliness);
@@ -142,6 +144,21 @@ bool Participant::is_stale(std::size_t index, Cycle frame_cycle) const {
   // its control frames or its `liveliness` frames.
   return frame_cycle < get_cycle() - max_assertion_age_cycles_ &&
          neighbours_.get_neighbours()[index].has_control_lease();
+}
+
+bool Participant::is_too_old_to_assert(std::size_t index, Cycle frame_cycle) const {
+  if (!is_stale(index, frame_cycle)) return false;
+  std::optional<Cycle> newest_cycle;
+  for (const ReceivedFrame& frame : std::span(received_frames_, received_count_)) {
+    if (!validate_frame(frame.get_payload())) continue;
+    const HeaderView header(frame.get_payload());
+    if (get_topic_spec(header.get_topic()).qos.transport_priority == TrafficClass::kControl &&
+        header.get_source() != neighbours_.get_node(index)) {
+      newest_cycle = std::max(newest_cycle, std::optional(header.get_cycle()));
+    }
+  }
+  // A timely control frame is of this cycle or the previous one.
+  return !newest_cycle || *newest_cycle >= frame_cycle + max_assertion_age_cycles_;
 }
 
 bool Participant::update_liveliness_age(std::size_t index, Cycle frame_cycle) {

@@ -91,8 +91,11 @@ class Participant {
   void accept_unexpired_frame(const ReceivedFrame& frame);
   void receive_announcement(const ReceivedFrame& received);
   void record_reception(NeighbourActivity& activity, std::size_t index, LanId lan, bool asserts_liveliness);
-  /// Returns whether a frame may have been queued or repeated since its sender died.
+  /// Returns whether a frame may have been queued or repeated since its sender died, if this node's clock is right.
   [[nodiscard]] bool is_stale(std::size_t index, Cycle frame_cycle) const;
+  /// Returns whether the frame is too old to renew its sender's lease. It is not if this step's control frames from
+  /// other nodes are as old, because then this node's clock is early.
+  [[nodiscard]] bool is_too_old_to_assert(std::size_t index, Cycle frame_cycle) const;
   /// Returns whether the age of a `liveliness` frame equals that of the one before. A clock error is constant, unlike
   /// the delay of frames that a queue releases together.
   [[nodiscard]] bool update_liveliness_age(std::size_t index, Cycle frame_cycle);
@@ -107,6 +110,7 @@ class Participant {
   const ReceivedFrame* received_frames_ = nullptr;
   /// Points to inline_frames_, or to overflow_frames_ once this step has filled that.
   AcceptedFrame* accepted_frames_ = nullptr;
+  std::uint16_t received_count_ = 0;
   std::uint16_t accepted_count_ = 0;
   TopicMask accepted_topics_ = 0;
   std::uint16_t announcement_count_ = 0;
