@@ -4,7 +4,6 @@
 #include <limits>
 #include <numeric>
 
-#include "core/prefetch.h"
 #include "nodes/messages/status_details.h"
 
 namespace peerex {
@@ -40,15 +39,12 @@ ControllerNode::ControllerNode(const BootContext& context, const Layout& layout,
       sensors_(context.plant, context.node),
       store_(get_store_identity(context.plant, unit), context.disk, context.storage),
       replica_(Regulator(context.plant, unit, layout.get_node_name(context.node)), layout, store_.get_setpoint()),
-      core_(context),
       server_(context, core_, replica_, store_),
       triggers_(context, core_),
+      core_(context),
       early_states_(core_.get_participant(), layout.get_node(NodeRole::kController, unit, 0)) {}
 
 void ControllerNode::step(const StepInput& input, std::span<const StorageCompletion> completions, StepOutput& output) {
-  // These refer to core_, so they follow its cold part, beyond the range that the host prefetches.
-  prefetch_bytes(std::as_bytes(std::span(&server_, 1)));
-  prefetch_for_write(&triggers_);
   core_.begin_step(input, output);
   store_.handle_completions(completions);
 

@@ -46,9 +46,10 @@ class ControllerNode final : public Node {
   SensorInputs sensors_;
   SetpointStore store_;
   Replica replica_;
-  NodeCore core_;
+  /// These two only store their reference to core_, whose cold part must come last.
   SetpointServer server_;
   TriggerAnnouncer triggers_;
+  NodeCore core_;
   /// Updated only when a peer's clock is so early that its state arrives a step before it is needed.
   CachingReader<PeerStateMessage, kControllersPerUnit> early_states_;
 };
