@@ -38,7 +38,7 @@ void LinkMonitor::visit_ports(LanId lan, const Path& path, Visitor visit) {
   for (std::array<DeviceId, 2> ends{path.subject, path.observer}; ends[0] != ends[1];) {
     const std::size_t direction = links[ends[0]].depth >= links[ends[1]].depth ? 0 : 1;
     visit(links[ends[direction]].ports[direction]);
-    ends[direction] = plant_.topology[lan].devices[ends[direction]].parent;
+    ends[direction] = links[ends[direction]].parent;
   }
 }
 
@@ -52,12 +52,15 @@ LinkMonitor::LinkMonitor(const BootContext& context) : plant_(context.plant), no
   const auto duplicates =
       std::ranges::unique(paths_, {}, [](const Path& path) { return std::pair(path.observer, path.subject); });
   paths_.erase(duplicates.begin(), duplicates.end());
+  for (NodeId observer = 0; observer < plant_.layout.get_node_count(); ++observer)
+    observer_paths_.emplace_back(std::ranges::equal_range(paths_, observer, {}, &Path::observer));
 
   for (LanId lan = 0; lan < LanId{kLanCount}; ++lan) {
     const std::vector<Device>& devices = plant_.topology[lan].devices;
     links_[lan].resize(devices.size());
     failed_links_[lan].resize(devices.size());
     for (std::size_t device = 0; device < devices.size(); ++device) {
+      links_[lan][device].parent = devices[device].parent;
       for (DeviceId parent = devices[device].parent; parent != kNoDevice; parent = devices[parent].parent) {
         ++links_[lan][device].depth;
         links_[lan][parent].has_switch_behind |= static_cast<int>(device) >= plant_.layout.get_node_count();
@@ -90,7 +93,7 @@ void LinkMonitor::count_paths(LanId lan, const AlarmCollector& collector, const 
   }
   for (NodeId node = 0; node < static_cast<NodeId>(is_unreachable.size()); ++node) {
     if (is_unreachable[node]) continue;
-    for (DeviceId device = node; device != kNoDevice; device = plant_.topology[lan].devices[device].parent)
+    for (DeviceId device = node; device != kNoDevice; device = links_[lan][device].parent)
       links_[lan][device].has_reachable_node = true;
   }
   const auto count_path = [&](const Path& path, int PortCount::*count) {
@@ -101,8 +104,8 @@ void LinkMonitor::count_paths(LanId lan, const AlarmCollector& collector, const 
   for (NodeId observer = 0; observer < static_cast<NodeId>(is_unreachable.size()); ++observer) {
     for (const AlarmEvent& event : collector.get_alarms(observer).active_events) {
       if (event.change.alarm != Alarm::kPathDown || event.change.lan != lan) continue;
-      const auto path = std::ranges::lower_bound(paths_, Path{observer, event.change.subject, 0});
-      if (path == paths_.end() || path->observer != observer || path->subject != event.change.subject) continue;
+      const auto path = std::ranges::lower_bound(observer_paths_[observer], event.change.subject, {}, &Path::subject);
+      if (path == observer_paths_[observer].end() || path->subject != event.change.subject) continue;
       count_path(*path, &PortCount::down_count);
       has_down_path = true;
     }

@@ -16,6 +16,7 @@ namespace peerex {
 class LinkMonitor {
  public:
   explicit LinkMonitor(const BootContext& context);
+  LinkMonitor(LinkMonitor&&) = delete;
 
   /// `is_silent` is indexed by NodeId. O(paths), and O(nodes) while no path is down and no node is silent.
   void update_alarms(const AlarmCollector& collector, const std::vector<bool>& is_silent, NodeCore& core);
@@ -38,6 +39,7 @@ class LinkMonitor {
   struct Link {
     /// Towards the root, and from it.
     std::array<PortCount, 2> ports;
+    DeviceId parent = kNoDevice;
     int depth = 0;
     bool has_switch_behind = false;
     /// Since when the link has been failing and not masked by another; kNoStep if it is not.
@@ -59,6 +61,8 @@ class LinkMonitor {
   NodeId node_;
   /// Sorted; one for each pair of nodes.
   std::vector<Path> paths_;
+  /// The paths of each observer.
+  std::vector<std::span<const Path>> observer_paths_;
   /// Indexed by LanId and DeviceId.
   std::array<std::vector<Link>, kLanCount> links_;
   std::uint64_t counted_revision_ = 0;
