@@ -18,8 +18,10 @@ namespace {
 CheckResult run_with_progress(const Scenario& scenario, RunOptions options, HostNetwork* network) {
   ProgressBar progress(to_ms(scenario.duration_ns), "plant ms");
   if (options.runtime == Runtime::kRealtime) {
-    return run_realtime_scenario(scenario, options, network,
-                                 [&](TimeNs time_ns) { progress.set_progress(to_ms(time_ns)); });
+    CheckResult result = run_realtime_scenario(scenario, options, network,
+                                               [&](TimeNs time_ns) { progress.set_progress(to_ms(time_ns)); });
+    options.on_result(result);
+    return result;
   }
   options.simulation.on_cycle = [&progress, on_cycle = options.simulation.on_cycle](SimulationControl& control) {
     progress.set_progress(to_ms(control.get_time_ns()));
@@ -118,9 +120,13 @@ int run_and_report(const Scenario& scenario, const RunOptions& options, HostNetw
 
 CheckResult run_and_report_result(const Scenario& scenario, const RunOptions& options, HostNetwork* network) {
   const auto start_time = std::chrono::steady_clock::now();
-  CheckResult result = run_with_progress(scenario, options, network);
-  const double wall_s = std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
-  write_reports(options.output_directory, result, wall_s, options.job_count);
+  double wall_s = 0;
+  RunOptions reporting_options = options;
+  reporting_options.on_result = [&](const CheckResult& result) {
+    wall_s = std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
+    write_reports(options.output_directory, result, wall_s, options.job_count);
+  };
+  CheckResult result = run_with_progress(scenario, std::move(reporting_options), network);
   fmt::print("{}", format_summary(options.output_directory, result, wall_s, isatty(STDOUT_FILENO)));
   return result;
 }

@@ -180,6 +180,7 @@ CheckResult run_scenario(const Scenario& scenario, const RunOptions& options) {
   const FlowTable flows = build_flow_table(scenario.plant);
   std::future<void> cleanup = record_run(scenario, flows, options);
   CheckResult result = check_run(options.output_directory, options.job_count);
+  if (options.on_result) options.on_result(result);
   cleanup.get();
   return result;
 }

@@ -38,6 +38,8 @@ struct RunOptions {
   std::function<bool(NodeId)> is_remote_node;
   /// Optional; called before the history is finished.
   std::function<void(RunInfo&)> edit_run_info;
+  /// Optional; receives the result while the nodes and the replaced run are still being removed.
+  std::function<void(const CheckResult&)> on_result;
   /// Ends a run that waits for other hosts.
   std::stop_token stop;
 
