@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "core/error.h"
+#include "core/parallel_tasks.h"
 #include "nodes/sensor/recorder.h"
 
 namespace peerex {
@@ -15,6 +16,8 @@ namespace fs = std::filesystem;
 using nlohmann::json;
 
 constexpr TimeNs kCallTimeoutNs = 4 * kSecond;
+/// That many spools of the largest size fit into a session's send queue.
+constexpr int kFetchThreadCount = 3;
 constexpr const char* kReplicaDirectory = "spools";
 
 std::vector<fs::path> list_directory(const fs::path& directory) {
@@ -43,13 +46,20 @@ void SpoolReplication::update_replicas(HostId owner, std::uint64_t run_number, b
   const std::optional<json> files = call_host(owner, run_number, "list");
   if (!files) return;
   std::set<fs::path> freed_paths = replica_paths_;
+  std::vector<std::pair<SpoolFile, SpoolFile>> transfers;
   for (const SpoolFile& file : files->get<std::vector<SpoolFile>>()) {
-    const SpoolFile replica{.sensor = file.sensor, .capture_id = file.capture_id};
+    SpoolFile replica{.sensor = file.sensor, .capture_id = file.capture_id};
     freed_paths.erase(get_path(replica));
-    if (!adds_replicas) continue;
+    if (!adds_replicas || file.slot_index == SpoolFile::kReplica) continue;
     replica_paths_.insert(get_path(replica));
-    if (inspect_file(replica).size < file.size && !fetch_file(owner, run_number, file, replica)) return;
+    replica.size = inspect_file(replica).size;
+    if (replica.size < file.size) transfers.emplace_back(file, replica);
   }
+  std::atomic<bool> has_failed = false;
+  run_parallel_tasks(transfers.size(), kFetchThreadCount, [&](std::size_t index) {
+    if (!has_failed && !fetch_file(owner, run_number, transfers[index].first, transfers[index].second))
+      has_failed = true;
+  });
   for (const fs::path& path : freed_paths) {
     remove(path);
     replica_paths_.erase(path);
@@ -70,26 +80,29 @@ json SpoolReplication::serve_call(const json& call) const {
   if (call.at("action") == "list") return list_files();
   const fs::path path = get_path(call.at("file"));
   if (call.at("action") == "remove") return remove(path);
-  return exists(path) ? read_file(path) : "";
+  return (exists(path) ? read_file(path) : "").erase(0, call.at("offset").get<std::size_t>());
 }
 
 std::optional<json> SpoolReplication::call_host(HostId host, std::uint64_t run_number, const char* action,
-                                                const SpoolFile& file) const {
-  const json call{{"call", "access_spools"}, {"run", run_number}, {"action", action}, {"file", file}};
+                                                const SpoolFile& file, std::uintmax_t offset) const {
+  const json call{
+      {"call", "access_spools"}, {"run", run_number}, {"action", action}, {"file", file}, {"offset", offset}};
   return host == self_ ? std::optional(serve_call(call)) : calls_.call_host(host, call, kCallTimeoutNs);
 }
 
 bool SpoolReplication::fetch_file(HostId host, std::uint64_t run_number, const SpoolFile& source,
                                   const SpoolFile& destination) const {
-  const std::optional<json> reply = call_host(host, run_number, "read", source);
+  const std::optional<json> reply = call_host(host, run_number, "read", source, destination.size);
   if (!reply) return false;
-  const std::string_view content = reply->get_ref<const std::string&>();
+  const fs::path path = get_path(destination);
+  std::string content = destination.size > 0 ? read_file(path).substr(0, destination.size) : "";
+  content += reply->get_ref<const std::string&>();
   // A running sensor may be in the middle of a segment, or have reused the slot.
   const std::optional<SpoolContent> spool = decode_spool(std::as_bytes(std::span(content)));
   if (!spool || spool->info.capture_id != source.capture_id || spool->valid_size <= destination.size) return true;
-  const fs::path path = get_path(destination);
   create_durable_directories(path.parent_path());
-  replace_file_durably(path, content.substr(0, spool->valid_size));
+  content.resize(spool->valid_size);
+  replace_file_durably(path, content);
   return true;
 }
 

@@ -36,8 +36,8 @@ class SpoolReplication {
 
  private:
   [[nodiscard]] std::optional<nlohmann::json> call_host(HostId host, std::uint64_t run_number, const char* action,
-                                                        const SpoolFile& file = {}) const;
-  /// Copies the valid segments of `source` on `host` to `destination`. Returns false if `host` did not reply.
+                                                        const SpoolFile& file = {}, std::uintmax_t offset = 0) const;
+  /// Appends the valid segments of `source` on `host` that `destination` lacks. Returns false if `host` did not reply.
   bool fetch_file(HostId host, std::uint64_t run_number, const SpoolFile& source, const SpoolFile& destination) const;
   [[nodiscard]] std::vector<SpoolFile> list_files() const;
   /// Returns the slot that has the capture of `file`, or else a free one with a size of 0.
