@@ -38,6 +38,9 @@ struct HostStatus {
   ClockSample clock;
   /// Without dedicated connections.
   TrafficCounts traffic;
+
+  /// Returns whether datagrams have arrived in both directions in this session.
+  [[nodiscard]] bool has_passed_datagrams() const { return clock.round_trip_ns != kNever; }
 };
 
 struct HostMessage {

@@ -11,9 +11,7 @@ namespace {
 constexpr TimeNs kMaxHeartbeatIntervalNs = 50 * kMillisecond;
 /// TCP needs 200 ms to repair one loss.
 constexpr TimeNs kMinConnectionTimeoutNs = kSecond;
-constexpr TimeNs kMaxChunkIntervalNs = kMinConnectionTimeoutNs / 5;
-/// Only datagrams have timestamps.
-constexpr TimeNs kMaxClockSampleIntervalNs = 200 * kMillisecond;
+constexpr TimeNs kMaxChunkIntervalNs = kMinConnectionTimeoutNs / 4;
 /// Heartbeats stop counting after this many connection timeouts, because no message can reach the peer.
 constexpr int kMaxConnectionTimeoutCount = 3;
 constexpr int kMaxChunksPerExchange = 8;
@@ -71,7 +69,6 @@ void PeerLink::close_connection() {
 
 bool PeerLink::send_message(HostStreamId stream, ByteView content) {
   if (!multiplexer_->queue_message(stream, content)) return false;
-  has_queued_message_ = true;
   if (connection_) send_chunks();
   return true;
 }
@@ -85,6 +82,7 @@ void PeerLink::send_datagram(HostStreamId stream, ByteView content) {
   DatagramCipher::Buffer buffer;
   const ByteView datagram = cipher_->encrypt_payload(writer.get_written_bytes(), buffer);
   sockets_.send_datagram(peer_, datagram);
+  has_sent_datagram_ = true;
   other_traffic_.sent_byte_count += datagram.size();
 }
 
@@ -151,15 +149,11 @@ void PeerLink::update_timers(TimeNs elapsed_ns) {
   // Silence of a connection that is not being read means nothing, unless the heartbeats have stopped too.
   connection_silence_ns_ = is_input_blocked_ && connection_ ? status_.silence_ns : connection_silence_ns_ + elapsed_ns;
   if (connection_silence_ns_ > connection_timeout_ns_) close_connection();
-  // Each packet can preempt a worker, so neither sign of life is sent while messages serve as one.
+  // Each packet can preempt a worker, so any chunk counts as a keepalive and any datagram as a heartbeat.
   chunk_age_ns_ += elapsed_ns;
   if (chunk_age_ns_ >= kMaxChunkIntervalNs) multiplexer_->request_acknowledgement();
-  const bool has_delivered_message = std::exchange(has_queued_message_, false) && multiplexer_->is_flushed();
-  heartbeat_age_ns_ += elapsed_ns;
-  if (!has_delivered_message || heartbeat_age_ns_ >= kMaxClockSampleIntervalNs) {
-    send_datagram(kHeartbeatStream, {});
-    heartbeat_age_ns_ = 0;
-  }
+  if (!has_sent_datagram_) send_datagram(kHeartbeatStream, {});
+  has_sent_datagram_ = false;
   status_.traffic = other_traffic_;
   if (connection_) status_.traffic += connection_->get_traffic();
 }

@@ -67,11 +67,10 @@ class PeerLink {
   std::unique_ptr<TlsConnection> connection_;
   TimeNs connection_silence_ns_ = 0;
   bool is_input_blocked_ = false;
-  /// The times since this end last sent a chunk and a heartbeat.
+  /// The time since this end last sent a chunk.
   TimeNs chunk_age_ns_ = 0;
-  TimeNs heartbeat_age_ns_ = 0;
   /// Since the last call of update_timers().
-  bool has_queued_message_ = false;
+  bool has_sent_datagram_ = false;
   /// Of the datagrams and the closed connections.
   TrafficCounts other_traffic_;
 };

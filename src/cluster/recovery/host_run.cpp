@@ -218,8 +218,15 @@ class HostRun final : RunActions {
   void send_message(const HostSet& receivers, const RunMessage& message) override {
     if (receivers.none() || network_ == nullptr) return;
     const std::string bytes = encode_run_message(message);
+    // Exchanges and statuses are repeated anyway, and a datagram saves the two packets that acknowledge a message.
+    const bool fits_datagram = !message.requests_data && bytes.size() <= HostNetwork::kMaxDatagramSize;
     for (std::size_t host = 0; host < placement_.hosts.size(); ++host) {
-      if (receivers[host]) send_to_live_host(*network_, host, kRunStream, bytes);
+      if (!receivers[host]) continue;
+      if (fits_datagram && network_->get_status(host).has_passed_datagrams()) {
+        network_->send_datagram(host, kRunStream, std::as_bytes(std::span(bytes)));
+      } else {
+        send_to_live_host(*network_, host, kRunStream, bytes);
+      }
     }
   }
 

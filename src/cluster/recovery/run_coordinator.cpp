@@ -54,8 +54,11 @@ void RunCoordinator::publish_exchange(int station, std::string exchange) {
   executions_.at(station).publish_ns = now_ns_;
   const std::vector<std::string>& log = logs_.get_exchanges(station);
   if (index == std::ssize(log)) {
+    logs_.add_batch({station, index, {std::move(exchange)}});
+    // The preceding exchange is repeated, because a peer that has lost it needs it only now.
+    const std::int64_t first_index = std::max<std::int64_t>(index - 1, 0);
     RunMessage message = make_message();
-    logs_.add_batch(message.batches.emplace_back(ExchangeBatch{station, index, {std::move(exchange)}}));
+    message.batches.push_back({station, first_index, {log.begin() + first_index, log.end()}});
     actions_.send_message(get_live_peers(), message);
   } else if (log[index] != exchange) {
     actions_.stop_execution(station);
