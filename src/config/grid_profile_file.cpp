@@ -13,7 +13,7 @@ constexpr TimeNs kLookaheadNs = kSecond;
 /// A stored scenario has the rows for twice its duration plus this time, so that it can be run for longer.
 constexpr TimeNs kExtensionNs = 60 * kSecond;
 
-GridProfile load_profile_file(TableReader grid, const PlantConfig& plant) {
+GridProfile load_profile_file(const TableReader& grid, const PlantConfig& plant) {
   const std::filesystem::path& path = plant.grid.profile_file;
   std::string text;
   try {

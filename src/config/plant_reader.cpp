@@ -129,6 +129,7 @@ toml::table parse_reference_plant() {
 std::vector<double> compute_rating_ratios(const PlantConfig& plant) {
   const double first_mva = plant.units.front().generator.rating_mva;
   std::vector<double> ratios;
+  ratios.reserve(plant.units.size());
   for (const UnitConfig& unit : plant.units)
     ratios.push_back(first_mva > 0 ? unit.generator.rating_mva / first_mva : 1);
   const double mean = std::accumulate(ratios.begin(), ratios.end(), 0.0) / static_cast<double>(ratios.size());

@@ -108,11 +108,12 @@ function createUnitReadings(unit) {
       .filter((name) => name !== regulatedQuantity)
       .map((name) => createQuantityReading(name, 3)),
     createReading("Field voltage", formatNumber(measurement?.field_voltage_pu, 2), "pu"),
-    ...listRatedValues(measurement).map((reading) => createReading(...reading)),
   );
+  const ratedReadings = listRatedValues(measurement).map((reading) => createReading(...reading));
+  const lists = ratedReadings.length > 0 ? [readings, createElement("dl", {}, ...ratedReadings)] : [readings];
   const request = setpoint && regulation?.target === null ? `Requested: ${formatSetpoint(setpoint)}. ` : "";
   const note = regulation?.note ? createElement("p", { class: "note warning" }, request, regulation.note) : "";
-  return createElement("div", { id: "readings", class: unit.stale ? "panel stale" : "panel" }, readings, note);
+  return createElement("div", { id: "readings", class: unit.stale ? "panel stale" : "panel" }, ...lists, note);
 }
 
 /** @param {string} unitName @returns {import("./types").Page} */
