@@ -113,6 +113,16 @@ void limit_jobs_by_memory(BatchOptions& options, double run_bytes) {
   options.job_count = job_count;
 }
 
+void reject_input_in_batch(const fs::path& input_path, const BatchOptions& options, BatchKind kind) {
+  const fs::path directory = options.output_directory / get_scenario_directory_name(kind);
+  std::error_code error;
+  for (fs::path path = weakly_canonical(input_path, error); path.has_relative_path(); path = path.parent_path()) {
+    if (!equivalent(path, directory, error)) continue;
+    throw InputError("{} is inside what a {} writes to output directory {}; choose another --output",
+                     input_path.string(), get_name(kind), options.output_directory.string());
+  }
+}
+
 std::string get_override_key(const std::string& assignment) {
   return boost::trim_copy(assignment.substr(0, assignment.find('=')));
 }

@@ -66,6 +66,9 @@ class BatchRun {
 /// Throws InputError if it holds none.
 void limit_jobs_by_memory(BatchOptions& options, double run_bytes);
 
+/// Throws InputError if a new batch of `kind` would delete `input_path` with the scenario files of an earlier one.
+void reject_input_in_batch(const std::filesystem::path& input_path, const BatchOptions& options, BatchKind kind);
+
 /// Returns the key of "section.key=value" without surrounding blanks.
 [[nodiscard]] std::string get_override_key(const std::string& assignment);
 

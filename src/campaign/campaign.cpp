@@ -81,8 +81,9 @@ class Campaign {
   }
 
   BatchRun start_batch() {
-    validate_schedules();
     const CampaignDefinition& definition = options_.definition;
+    reject_input_in_batch(definition.scenario_path, options_.batch, BatchKind::kCampaign);
+    validate_schedules();
     // The first schedule stands for the user's plant and for the generator.
     const BatchJson identity{
         {"--seed", definition.seed},

@@ -75,6 +75,7 @@ class Sweep {
     if (plan.is_bisection && shard.count > 1)
       throw InputError("--shard {}: a bisection chooses each point from earlier verdicts; use --vary",
                        shard.format_text());
+    reject_input_in_batch(plan.scenario_path, options_.batch, BatchKind::kSweep);
     const IndexSet points = shard.select_tasks(plan.count_points());
     // The ends stand for the scenario's files, and reveal a bad range in every shard.
     const std::vector<PointOutline> ends = outline_points({0, plan.count_points() - 1});

@@ -56,6 +56,9 @@ def test_a_sweep_that_passes_keeps_only_its_report():
     assert "All points have the same digest" in output and sweep["limit"] is None
     run_sweep("--vary", "seed=1,2", "--keep-all", "--force")
     assert len(list(Path("out/points").iterdir())) == 2
+    arguments = ("sweep", "out/points/1.toml", "--vary", "seed=3,4", "--output", "out", "--force")
+    assert "is inside" in run_peerex(*arguments, expected_status=2).stderr
+    assert Path("out/points/1.toml").exists()
 
 
 def test_a_bisection_brackets_the_limit_and_the_page_shows_it():
