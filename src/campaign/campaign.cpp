@@ -4,6 +4,7 @@
 
 #include "batch/job_memory.h"
 #include "campaign/campaign_report.h"
+#include "campaign/run_order.h"
 #include "campaign/shrinker.h"
 #include "core/error.h"
 #include "core/parallel_tasks.h"
@@ -21,8 +22,6 @@ constexpr int kMaxShrinkTestCount = 500;
 /// Each test that reproduces a hang costs a whole timeout.
 constexpr int kMaxHangShrinkTestCount = 12;
 constexpr int kValidatedRunCount = 32;
-/// A run with 40 units takes about as long as this many others.
-constexpr int kOrderedRunsPerJob = 64;
 
 /// Returns nullopt if the campaign generates its plants.
 std::optional<UserPlant> load_user_plant(const CampaignOptions& options) {
@@ -128,37 +127,18 @@ class Campaign {
     write_failure_file(*failure, format_scenario(scenario));
   }
 
-  /// Returns the estimated costs of the last of `pending_tasks`, relative to their mean.
-  [[nodiscard]] std::map<int, double> estimate_last_costs(const IndexSet& pending_tasks) const {
-    const CampaignDefinition& definition = options_.definition;
-    const auto pending_count = pending_tasks.count_indices();
-    std::vector<std::pair<int, double>> costs(
-        std::min(pending_count, kOrderedRunsPerJob * (options_.batch.job_count - 1)));
-    run_parallel_tasks(costs.size(), options_.batch.job_count, [&](std::size_t offset) {
-      const int index = pending_tasks.find_ranked_index(pending_count - 1 - static_cast<int>(offset));
-      costs[offset] = {index, to_seconds(estimate_run_cost_ns(definition.seed, definition.first_run_index + index,
-                                                              definition.overrides, get_user_plant()))};
-    });
-    double total_cost = 0;
-    for (const auto& [index, cost] : costs) total_cost += cost;
-    for (auto& [index, cost] : costs) cost *= static_cast<double>(costs.size()) / total_cost;
-    return {costs.begin(), costs.end()};
-  }
-
   void run_schedules() {
-    const IndexSet pending_tasks = run_.get_pending_tasks();
-    const int first_run_index = options_.definition.first_run_index;
-    IsolatedTasks tasks{pending_tasks.count_indices()};
-    // The last runs start longest first, so that all jobs end at about the same time.
-    const std::map<int, double> costs = estimate_last_costs(pending_tasks);
-    std::vector<std::pair<int, double>> last_runs(costs.begin(), costs.end());
-    std::ranges::stable_sort(last_runs, std::greater(), &std::pair<int, double>::second);
-    tasks.select_task = [&](int started_count) {
-      const auto offset = started_count - (tasks.task_count - std::ssize(last_runs));
-      return offset < 0 ? pending_tasks.find_ranked_index(started_count) : last_runs[offset].first;
-    };
+    const CampaignDefinition& definition = options_.definition;
+    const int first_run_index = definition.first_run_index;
+    const RunOrder order(run_.get_pending_tasks(), options_.batch.job_count, [&](int index) {
+      return find_schedule_size(definition.seed, first_run_index + index, definition.overrides, get_user_plant());
+    });
+    IsolatedTasks tasks{run_.get_pending_tasks().count_indices()};
+    tasks.select_task = [&](int started_count) { return order.select_task(started_count); };
+    tasks.count_jobs = [&](int index) { return order.get_share(index).thread_count; };
     tasks.run_task = [&](int index, TaskContext& context) {
-      return run_schedule(make_schedule(first_run_index + index), options_.create_node, context.channel);
+      return run_schedule(make_schedule(first_run_index + index), options_.create_node, context.channel,
+                          tasks.count_jobs(index));
     };
     const auto resumed_count = run_.get_document().finished_tasks.count_indices();
     BatchProgress progress{"runs", resumed_count, resumed_count + tasks.task_count};
@@ -166,7 +146,7 @@ class Campaign {
       add_outcome(first_run_index + index, decode_outcome(task_result));
       run_.mark_finished(index);
       ++progress.finished_count;
-      progress.work_ratio += (costs.contains(index) ? costs.at(index) : 1) / tasks.task_count;
+      progress.work_ratio += order.get_share(index).relative_cost / tasks.task_count;
     };
     tasks.on_poll = [&] { options_.batch.on_progress(progress); };
     run_.run_tasks(tasks);

@@ -70,8 +70,9 @@ std::map<std::string, double> get_maxima(const CheckMetrics& metrics) {
 
 }  // namespace
 
-std::string run_schedule(const CampaignSchedule& schedule, const NodeFactory& create_node, TaskChannel& channel) {
-  RunOptions options;
+std::string run_schedule(const CampaignSchedule& schedule, const NodeFactory& create_node, TaskChannel& channel,
+                         int thread_count) {
+  RunOptions options{.job_count = thread_count};
   options.create_node = create_node;
   std::string exceeded_bound;
   options.on_warning = [&](const std::string& line) {

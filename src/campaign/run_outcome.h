@@ -31,7 +31,7 @@ struct RunOutcome {
 
 /// Runs and checks `schedule`. Returns the serialised RunOutcome.
 [[nodiscard]] std::string run_schedule(const CampaignSchedule& schedule, const NodeFactory& create_node,
-                                       TaskChannel& channel);
+                                       TaskChannel& channel, int thread_count = 1);
 
 /// Returns the outcome of a task that called run_schedule(). A crash or a timeout is its only defect.
 [[nodiscard]] RunOutcome decode_outcome(const TaskResult& result);

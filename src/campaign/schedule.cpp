@@ -162,10 +162,10 @@ ScheduleBuilder start_schedule(std::uint64_t seed, int run_index, std::span<cons
 
 }  // namespace
 
-TimeNs estimate_run_cost_ns(std::uint64_t seed, int run_index, std::span<const std::string> overrides,
-                            const UserPlant* user_plant) {
+ScheduleSize find_schedule_size(std::uint64_t seed, int run_index, std::span<const std::string> overrides,
+                                const UserPlant* user_plant) {
   const Scenario scenario = start_schedule(seed, run_index, overrides, user_plant).scenario;
-  return scenario.duration_ns * scenario.plant.layout.unit_count;
+  return {scenario.plant.layout, scenario.duration_ns};
 }
 
 CampaignSchedule generate_schedule(std::uint64_t seed, int run_index, std::span<const std::string> overrides,

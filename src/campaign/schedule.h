@@ -34,8 +34,13 @@ struct UserPlant {
                                                  std::span<const std::string> overrides = {},
                                                  const UserPlant* user_plant = nullptr);
 
-/// Returns that schedule's plant time, summed over its units, without generating its events.
-[[nodiscard]] TimeNs estimate_run_cost_ns(std::uint64_t seed, int run_index, std::span<const std::string> overrides,
-                                          const UserPlant* user_plant);
+struct ScheduleSize {
+  Layout layout;
+  TimeNs duration_ns = 0;
+};
+
+/// Returns that schedule's size without generating its events.
+[[nodiscard]] ScheduleSize find_schedule_size(std::uint64_t seed, int run_index, std::span<const std::string> overrides,
+                                              const UserPlant* user_plant);
 
 }  // namespace peerex

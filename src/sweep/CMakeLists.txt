@@ -1,2 +1,2 @@
-peerex_add_module(sweep MODULES core config history checker report simulator_engine simulator_runner batch plugin
+peerex_add_module(sweep MODULES core config history checker report simulator_runner batch plugin
                   LIBRARIES nlohmann_json::nlohmann_json)

@@ -5,7 +5,7 @@
 #include "batch/job_memory.h"
 #include "core/error.h"
 #include "history/checksum.h"
-#include "simulator/engine/task_placement.h"
+#include "simulator/runner/memory_run.h"
 
 namespace peerex {
 namespace {
@@ -103,8 +103,8 @@ std::vector<PointGroup> group_points(std::span<const PointOutline> outlines, int
   std::vector<PointGroup> groups;
   std::map<std::string_view, Outlines> outlines_by_setup;
   for (const PointOutline& outline : outlines) {
-    if (outline.has_plugin || assign_threads(outline.layout, thread_count).worker_cpus.size() > 1) {
-      groups.push_back(make_single_group(outline, thread_count));
+    if (const int used_count = count_run_threads(outline.layout, thread_count); used_count > 1 || outline.has_plugin) {
+      groups.push_back(make_single_group(outline, used_count));
     } else {
       outlines_by_setup[outline.setup_checksum].push_back(&outline);
     }

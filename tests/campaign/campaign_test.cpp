@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "campaign/campaign.h"
+#include "campaign/run_order.h"
 #include "campaign/shrinker.h"
 #include "tests/campaign/broken_node.h"
 #include "tests/support/plant_run.h"
@@ -55,6 +56,24 @@ TEST(CampaignResult, DoesNotDependOnTheOrderOfItsRuns) {
   EXPECT_EQ(result.format_json(1), add_runs({1, 2, 3, 4}).format_json(1));
   EXPECT_EQ(result.maxima.at("latency").run_index, 2);
   EXPECT_EQ(result.failures.back().run_index, 2);
+}
+
+TEST(RunOrder, StartsALongRunFirstAndGivesItThreadsOnlyIfItWouldEndLast) {
+  const auto find_size = [small = parse_scenario("plant.unit_count = 1").plant.layout,
+                          large = parse_scenario("").plant.layout](int index) {
+    return ScheduleSize{index == 7 ? large : small, kSecond};
+  };
+  const RunOrder short_order(IndexSet(3, 50), 4, find_size);
+  EXPECT_EQ(short_order.select_task(0), 7);
+  EXPECT_EQ(short_order.select_task(1), 3);
+  EXPECT_GT(short_order.get_share(7).thread_count, 1);
+  EXPECT_EQ(short_order.get_share(3).thread_count, 1);
+  EXPECT_EQ(RunOrder(IndexSet(3, 380), 4, find_size).get_share(7).thread_count, 1);
+
+  const RunOrder long_order(IndexSet(0, 999), 4, find_size);
+  IndexSet started_tasks;
+  for (int count = 0; count < 1000; ++count) started_tasks.add_index(long_order.select_task(count));
+  EXPECT_EQ(started_tasks.get_ranges(), IndexSet(0, 999).get_ranges());
 }
 
 TEST(Shrinker, KeepsOnlyTheUnitEventsAndSettingsThatTheDefectNeeds) {

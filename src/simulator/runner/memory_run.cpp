@@ -77,6 +77,10 @@ std::optional<ByteView> MemoryRun::find_node_file(std::string_view path) const {
   return disk == disks_by_directory_.end() ? std::nullopt : disk->second->find_file(path.substr(directory_size + 1));
 }
 
+int count_run_threads(const Layout& layout, int job_count) {
+  return static_cast<int>(assign_threads(layout, job_count).worker_cpus.size());
+}
+
 void validate_memory_run(const Scenario& scenario) {
   reject_unsupported_scenario(scenario);
   validate_run(scenario, {});

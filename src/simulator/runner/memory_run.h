@@ -34,6 +34,9 @@ class MemoryRun {
   CheckResult result_;
 };
 
+/// Returns how many of `job_count` threads a MemoryRun of this plant keeps busy.
+[[nodiscard]] int count_run_threads(const Layout& layout, int job_count);
+
 /// Throws InputError if the scenario is a cascade, starts from stored disks, never ends or has no operating point.
 void validate_memory_run(const Scenario& scenario);
 
