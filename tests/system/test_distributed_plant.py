@@ -149,7 +149,7 @@ def test_spooled_record_completes_on_the_next_simulator_host(is_disk_lost):
             hosts.start_hosts(*SHARES)
         wait_until(lambda: list_states() == ["complete"] * 6, TIMEOUT_S)
         assert all(load.download_record(1, name) for name in load.list_records(1)) and not load.record.failures
-        wait_until(lambda: not list_spools("?/nodes"), TIMEOUT_S)
+        wait_until(lambda: not list_spools("?/nodes") + list_spools("?/operator/spools"), TIMEOUT_S)
 
 
 def test_cycles_of_a_simulator_that_was_cut_off_are_no_breach():

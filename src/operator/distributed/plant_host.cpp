@@ -61,7 +61,7 @@ class PlantHost {
                              .get_clock_cycle = [&] { return get_clock_cycle(host_.get_scenario().plant.timing); },
                              .on_state = std::bind_front(&PlantHost::store_runs, this)}),
         records_(directory_, scenario_.plant.layout, placement_, self_, calls_),
-        spools_(directory_, scenario_.plant.layout, placement_, self_, calls_),
+        spools_(directory_, scenario_.plant.layout, placement_, calls_),
         calls_(network_, std::bind_front(&PlantHost::handle_call, this)),
         relay_(host.get_control_listener(), network_, calls_, queue_,
                {.find_simulator = std::bind_front(&PlantHost::find_simulator, this),
@@ -216,7 +216,7 @@ class PlantHost {
 
   void collect_spools(const ContinuedRun& run) {
     try_write(options_, [&] {
-      spools_.collect_spools(self_, run.number);
+      spools_.collect_own_replicas();
       for (std::size_t host = 0; host < placement_.hosts.size(); ++host) {
         if (run.is_served_by(host)) spools_.collect_spools(host, run.number);
       }
@@ -290,9 +290,13 @@ class PlantHost {
   json handle_call(const json& call) {
     if (call.at("call") == "call_simulator") return queue_.serve_call(call);
     if (call.at("call") == "read_file") return records_.serve_file(call);
-    // After a restart with an empty disk, a list of spools would make the other hosts remove their replicas.
-    const bool is_simulating = takeover_.access_takeover(
-        [&](const Takeover& takeover) { return has_task(takeover, HostTask::kSimulate, call.at("run")); });
+    // A list of spools makes the other hosts remove their other replicas, so it must be complete. They also do not copy
+    // during the warm-up, for which the clients wait.
+    const bool is_simulating = takeover_.access_takeover([&](Takeover& takeover) {
+      return has_task(takeover, HostTask::kSimulate, call.at("run")) &&
+             takeover.get_progress().number == call.at("run") &&
+             takeover.get_progress().cycle > takeover.get_state().runs.back().first_cycle;
+    });
     if (!is_simulating && !is_served_by(self_, call.at("run")))
       throw std::runtime_error("this host is not in that run");
     return call.at("call") == "access_spools" ? spools_.serve_call(call) : host_.read_stores(scenario_.plant);

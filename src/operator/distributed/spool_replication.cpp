@@ -16,8 +16,7 @@ namespace fs = std::filesystem;
 using nlohmann::json;
 
 constexpr TimeNs kCallTimeoutNs = 4 * kSecond;
-/// That many spools of the largest size fit into a session's send queue.
-constexpr int kFetchThreadCount = 3;
+constexpr std::uintmax_t kMaxThreadCount = 12;
 constexpr const char* kReplicaDirectory = "spools";
 
 std::vector<fs::path> list_directory(const fs::path& directory) {
@@ -28,71 +27,121 @@ std::vector<fs::path> list_directory(const fs::path& directory) {
   return paths;
 }
 
+/// The replies in flight must fit into the session's send queue, beside its other messages.
+int choose_thread_count(const std::vector<SpoolFile>& files) {
+  std::uintmax_t max_size = 1;
+  for (const SpoolFile& file : files) max_size = std::max(max_size, file.size);
+  return static_cast<int>(std::clamp<std::uintmax_t>(HostNetwork::kMaxMessageSize / 8 / max_size, 1, kMaxThreadCount));
+}
+
 }  // namespace
 
 SpoolReplication::SpoolReplication(const PlantDirectory& directory, const Layout& layout, const Placement& placement,
-                                   HostId self, HostCalls& calls)
+                                   HostCalls& calls)
     : directory_(directory),
       layout_(layout),
-      self_(self),
       calls_(calls),
       sensors_(placement.list_nodes(0, placement.station_hosts[0])) {
   std::erase_if(sensors_, [&](NodeId node) { return layout.get_role(node) != NodeRole::kSensor; });
 }
 
 void SpoolReplication::update_replicas(HostId owner, std::uint64_t run_number, bool adds_replicas) {
-  if (std::exchange(replicated_run_, run_number) != run_number) replica_paths_.clear();
-  if (!adds_replicas && replica_paths_.empty()) return;
-  const std::optional<json> files = call_host(owner, run_number, "list");
-  if (!files) return;
-  std::set<fs::path> freed_paths = replica_paths_;
-  std::vector<std::pair<SpoolFile, SpoolFile>> transfers;
-  for (const SpoolFile& file : files->get<std::vector<SpoolFile>>()) {
+  const std::scoped_lock lock(mutex_);
+  std::set<fs::path>& replica_paths = get_replica_paths(run_number);
+  if (!adds_replicas && replica_paths.empty()) return;
+  const std::optional<json> reply = call_host(owner, run_number, {{"action", "list"}});
+  if (!reply) return;
+  std::set<fs::path> freed_paths = replica_paths;
+  std::vector<SpoolFile> sources;
+  std::vector<SpoolFile> replicas;
+  for (const SpoolFile file : *reply) {
     SpoolFile replica{.sensor = file.sensor, .capture_id = file.capture_id};
     freed_paths.erase(get_path(replica));
     if (!adds_replicas || file.slot_index == SpoolFile::kReplica) continue;
-    replica_paths_.insert(get_path(replica));
+    replica_paths.insert(get_path(replica));
     replica.size = inspect_file(replica).size;
-    if (replica.size < file.size) transfers.emplace_back(file, replica);
+    if (replica.size >= file.size) continue;
+    sources.push_back(file);
+    replicas.push_back(replica);
   }
   std::atomic<bool> has_failed = false;
-  run_parallel_tasks(transfers.size(), kFetchThreadCount, [&](std::size_t index) {
-    if (!has_failed && !fetch_file(owner, run_number, transfers[index].first, transfers[index].second))
-      has_failed = true;
+  run_parallel_tasks(sources.size(), choose_thread_count(sources), [&](std::size_t index) {
+    if (!has_failed && !fetch_file(owner, run_number, sources[index], replicas[index])) has_failed = true;
   });
   for (const fs::path& path : freed_paths) {
     remove(path);
-    replica_paths_.erase(path);
+    replica_paths.erase(path);
   }
+}
+
+void SpoolReplication::collect_own_replicas() const {
+  const std::vector<SpoolFile> files = list_files();
+  run_parallel_tasks(sensors_.size(), kMaxThreadCount, [&](std::size_t index) {
+    for (const SpoolFile& file : files) {
+      if (file.sensor != sensors_[index] || file.slot_index != SpoolFile::kReplica) continue;
+      const std::optional<SpoolFile> slot = find_slot(file);
+      if (slot && slot->size < file.size) {
+        create_durable_directories(get_path(*slot).parent_path());
+        rename(get_path(file), get_path(*slot));
+      } else if (slot) {
+        remove(get_path(file));
+      }
+    }
+  });
 }
 
 void SpoolReplication::collect_spools(HostId host, std::uint64_t run_number) const {
-  for (const SpoolFile file : call_host(host, run_number, "list").value_or(json::array())) {
-    if (host == self_ && file.slot_index != SpoolFile::kReplica) continue;
-    const std::optional<SpoolFile> slot = find_slot(file);
-    if (!slot) continue;
-    if (slot->size < file.size && !fetch_file(host, run_number, file, *slot)) return;
-    if (!call_host(host, run_number, "remove", file)) return;
-  }
+  const std::vector<SpoolFile> files = call_host(host, run_number, {{"action", "list"}}).value_or(json::array());
+  std::vector<std::vector<SpoolFile>> collected_files(sensors_.size());
+  std::atomic<bool> has_failed = false;
+  run_parallel_tasks(sensors_.size(), choose_thread_count(files), [&](std::size_t index) {
+    for (const SpoolFile& file : files) {
+      const std::optional<SpoolFile> slot = file.sensor == sensors_[index] ? find_slot(file) : std::nullopt;
+      if (!slot || has_failed) continue;
+      if (slot->size >= file.size || fetch_file(host, run_number, file, *slot)) {
+        collected_files[index].push_back(file);
+      } else {
+        has_failed = true;
+      }
+    }
+  });
+  std::vector<SpoolFile> released_files;
+  for (const auto& group : collected_files) released_files.insert(released_files.end(), group.begin(), group.end());
+  if (!released_files.empty())
+    std::ignore = call_host(host, run_number, {{"action", "release"}, {"files", released_files}});
 }
 
-json SpoolReplication::serve_call(const json& call) const {
+json SpoolReplication::serve_call(const json& call) {
   if (call.at("action") == "list") return list_files();
-  const fs::path path = get_path(call.at("file"));
-  if (call.at("action") == "remove") return remove(path);
-  return (exists(path) ? read_file(path) : "").erase(0, call.at("offset").get<std::size_t>());
+  if (call.at("action") == "read") {
+    const fs::path path = get_path(call.at("file"));
+    return (exists(path) ? read_file(path) : "").erase(0, call.at("offset").get<std::size_t>());
+  }
+  const std::scoped_lock lock(mutex_);
+  for (const SpoolFile file : call.at("files")) {
+    if (file.slot_index == SpoolFile::kReplica) {
+      get_replica_paths(call.at("run")).insert(get_path(file));
+    } else {
+      remove(get_path(file));
+    }
+  }
+  return true;
 }
 
-std::optional<json> SpoolReplication::call_host(HostId host, std::uint64_t run_number, const char* action,
-                                                const SpoolFile& file, std::uintmax_t offset) const {
-  const json call{
-      {"call", "access_spools"}, {"run", run_number}, {"action", action}, {"file", file}, {"offset", offset}};
-  return host == self_ ? std::optional(serve_call(call)) : calls_.call_host(host, call, kCallTimeoutNs);
+std::set<fs::path>& SpoolReplication::get_replica_paths(std::uint64_t run_number) {
+  if (std::exchange(replicated_run_, run_number) != run_number) replica_paths_.clear();
+  return replica_paths_;
+}
+
+std::optional<json> SpoolReplication::call_host(HostId host, std::uint64_t run_number, json call) const {
+  call.update({{"call", "access_spools"}, {"run", run_number}});
+  return calls_.call_host(host, call, kCallTimeoutNs);
 }
 
 bool SpoolReplication::fetch_file(HostId host, std::uint64_t run_number, const SpoolFile& source,
                                   const SpoolFile& destination) const {
-  const std::optional<json> reply = call_host(host, run_number, "read", source, destination.size);
+  const std::optional<json> reply =
+      call_host(host, run_number, {{"action", "read"}, {"file", source}, {"offset", destination.size}});
   if (!reply) return false;
   const fs::path path = get_path(destination);
   std::string content = destination.size > 0 ? read_file(path).substr(0, destination.size) : "";

@@ -22,21 +22,27 @@ struct SpoolFile {
 class SpoolReplication {
  public:
   /// `placement` is the file's. The arguments outlive the object. `calls` need not be constructed yet.
-  SpoolReplication(const PlantDirectory& directory, const Layout& layout, const Placement& placement, HostId self,
-                   HostCalls& calls);
+  SpoolReplication(const PlantDirectory& directory, const Layout& layout, const Placement& placement, HostCalls& calls);
 
   /// Copies what `owner` has spooled in run `run_number` if `adds_replicas`, and removes the replicas of what its
   /// sensors have freed. Throws std::system_error if a write fails.
   void update_replicas(HostId owner, std::uint64_t run_number, bool adds_replicas);
-  /// Moves the files of `host`, which is this one or serves run `run_number`, into the slots of this host's sensors.
-  /// Those must not be running. A file stays if a call fails or its sensor has no free slot. Throws std::system_error.
+  // While the two collect_ functions run, this host's sensors must not. A file stays where it is if a call fails or its
+  // sensor has no free slot. They throw std::system_error.
+
+  /// Moves this host's replicas into its sensors' slots.
+  void collect_own_replicas() const;
+  /// Copies the files of `host`, which serves run `run_number`, into the slots. That host then removes its spools, and
+  /// treats its replicas as those of this run.
   void collect_spools(HostId host, std::uint64_t run_number) const;
-  /// Answers the call "access_spools". Thread-safe.
-  [[nodiscard]] nlohmann::json serve_call(const nlohmann::json& call) const;
+  /// Answers the call "access_spools". A simulator's host must not answer before it has collected. Thread-safe.
+  [[nodiscard]] nlohmann::json serve_call(const nlohmann::json& call);
 
  private:
-  [[nodiscard]] std::optional<nlohmann::json> call_host(HostId host, std::uint64_t run_number, const char* action,
-                                                        const SpoolFile& file = {}, std::uintmax_t offset = 0) const;
+  /// Requires mutex_.
+  [[nodiscard]] std::set<std::filesystem::path>& get_replica_paths(std::uint64_t run_number);
+  [[nodiscard]] std::optional<nlohmann::json> call_host(HostId host, std::uint64_t run_number,
+                                                        nlohmann::json call) const;
   /// Appends the valid segments of `source` on `host` that `destination` lacks. Returns false if `host` did not reply.
   bool fetch_file(HostId host, std::uint64_t run_number, const SpoolFile& source, const SpoolFile& destination) const;
   [[nodiscard]] std::vector<SpoolFile> list_files() const;
@@ -48,11 +54,12 @@ class SpoolReplication {
 
   const PlantDirectory& directory_;
   const Layout& layout_;
-  HostId self_;
   HostCalls& calls_;
   std::vector<NodeId> sensors_;
+  /// Guards the members below it.
+  std::mutex mutex_;
   std::uint64_t replicated_run_ = 0;
-  /// Of that run. Any other replica may be the only copy, and only collect_spools() removes it.
+  /// Of that run. Any other replica may be the only copy, and stays until a run has collected it.
   std::set<std::filesystem::path> replica_paths_;
 };
 
