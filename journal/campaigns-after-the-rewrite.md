@@ -67,12 +67,31 @@ the table until both archives have it.
 
 ## What round 3 left
 
-Its four failures are in `tests/campaign/known_failures/`, and none is fixed.
+Its four failures were fixed later, each by a simpler design.
 
-The two of `twin_deviation` are what remains of the transfer's end. Its time now depends continuously on noise, but steeply: 0.00005 pu at
-0.01 pu/s is 5 ms. With the breaker open the rest of the way is a step, so 6.7% for seconds has become 0.28% for 0.1 s. Letting the rate
-rise gradually after a transfer should remove it, and was not tried. The two of `records` were not examined. Both have a severe grid
-event and short records, so a storm of triggers is the first guess.
+| Failure | First guess | Cause | Entry |
+|---|---|---|---|
+| `twin_deviation`, twice | Right | The rest of a transfer was a step at an instant that noise shifted | `twin-deviation.md`, 7 |
+| `trigger_missed` | A storm of triggers: right | The nodes' table of 24 was full for longer than the checker estimated | `trigger-table.md` |
+| `not_replicated` | The same: wrong | An archive forgot the other's entry | `trigger-table.md` |
+
+## Rounds 4 to 7
+
+Each had 202,752 runs in the same mix, on 32 machines of 8 cores, and followed a fix.
+
+| Round | Seeds | Commit | Failed runs | Largest twin deviation | What followed |
+|---|---|---|---|---|---|
+| 4 | 31001 to 31005 | f47b591 | 1¹, `records.lost_without_fault` | 0.057% | A faster catch-up between archives (`trigger-table.md`), and the averages before a cold start (`twin-deviation.md`, 8) |
+| 5 | 32001 to 32005 | 60265e3 | 1, `setpoint.retry_changed_version` | 0.052% | A wider allowance after three lost disks (`checker-allowances.md`) |
+| 6 | 33001 to 33005 | 42acd41 | 1, `liveness.false_death` | 0.049% | Frames are not too old because of the observer's clock (`discovery-and-liveliness.md`) |
+| 7 | 34001 to 34005 | 8551ca6 | 0 | 0.045% | |
+
+¹ Its share of 32 runs was stopped while it shrank the failure.
+
+One failure in each of three rounds and none in the fourth is what a rate of one in 300,000 would give. The clean round does not show that
+none is left.
+
+## Throughput
 
 Fault timings per hour fell from 11.7 to 7.5 million on each machine with generated plants. Runs are longer than in the earlier
 campaigns, which had no unhealthy plants, and the machines were others; the two effects were not separated.

@@ -58,3 +58,21 @@ so `table.pml` has them. Its first draft kept the age of each controller's votes
 
 The sum of the test times, with four at a time on a busy machine, was 156 s for 28 tests and is 103 s for 55, one run each.
 Broken variants are now compiled without optimisation.
+
+## Replaying on `Replica` and `RequestQueue`
+
+The first replay covered Paxos and the catch-up. The test itself imitated the register, and nothing tied `start.pml` to the code.
+
+| Model | Result |
+|---|---|
+| `setpoint.pml` | Its versions advance in steps of 4, exactly as those of `RequestQueue` with four gateways, so the real queue runs with its time stopped. Joins and starts run a real `Replica`. They agreed at once |
+| `start.pml` | Uniform inputs almost never complete a silent round, so a simulation prefers undisturbed cycles. 110,000 lines have 5,100 starts, 3,400 failed ones and 14,500 stops |
+| `cycle.pml` | Not replayed. It lets a controller start with the new setpoint at any time, so most of its traces are not the code's |
+
+The first differences in `start.pml` were inputs that no replica can have: a probe two cycles after a start, and old samples beside a regulator
+state. One was real and harmless: a controller that restarts within a cycle listens a cycle sooner than one that has stopped, so it can start one
+cycle before a peer stops that no bridge hears. The manual lists it.
+
+Adding peers to meet the conditions on the setpoint hid one broken variant, and breadth-first counterexamples hid ten, because they start with
+nobody present. The searches for counterexamples are now limited to starts with three present. Ten changes of one line each in `Replica` and
+`RequestQueue` all failed the replay.
