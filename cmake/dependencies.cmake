@@ -1,10 +1,17 @@
 find_package(Threads REQUIRED)
 find_package(PkgConfig REQUIRED)
+find_package(Boost 1.74 CONFIG REQUIRED)
 find_package(fmt REQUIRED)
 find_package(tl-expected REQUIRED)
 find_package(nlohmann_json REQUIRED)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
+
+if(Boost_VERSION VERSION_LESS 1.81)
+  # Debian 12's default Boost: Beast's string_view does not convert to the standard one, and Asio omits an include.
+  add_compile_definitions(BOOST_BEAST_USE_STD_STRING_VIEW)
+  add_compile_options("$<$<COMPILE_LANGUAGE:CXX>:-includeutility>")
+endif()
 
 if(BUILD_TESTING)
   find_package(GTest REQUIRED)

@@ -3,7 +3,6 @@
 #include <sys/eventfd.h>
 
 #include <boost/asio/co_spawn.hpp>
-#include <boost/asio/experimental/awaitable_operators.hpp>
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/use_awaitable.hpp>
 
@@ -132,16 +131,19 @@ Awaitable<ClientReply> FrontEnd::forward_request(std::shared_ptr<PendingRequest>
 }
 
 Awaitable<nlohmann::json> FrontEnd::call_simulator(SimulatorCommand command, nlohmann::json arguments) {
-  using asio::experimental::awaitable_operators::operator||;
   const FileDescriptor connection =
       send_simulator_request(options_.directory, command, std::move(arguments), SOCK_NONBLOCK);
-  asio::posix::stream_descriptor descriptor(context_, check_system_call(dup(connection.get()), "dup"));
+  const auto descriptor =
+      std::make_shared<asio::posix::stream_descriptor>(context_, check_system_call(dup(connection.get()), "dup"));
+  // The timer's handler also runs when the timer is destroyed, which is after this coroutine's last wait.
   asio::steady_timer timer(context_, kSimulatorTimeout);
+  timer.async_wait([descriptor](const boost::system::error_code& /*error*/) { descriptor->close(); });
   std::optional<std::string> packet;
   // A wait can complete spuriously.
-  while (!(packet = receive_control_packet(connection.get())) && std::chrono::steady_clock::now() < timer.expiry()) {
-    co_await (descriptor.async_wait(asio::posix::descriptor_base::wait_read, use_awaitable) ||
-              timer.async_wait(use_awaitable));
+  while (!(packet = receive_control_packet(connection.get())) && descriptor->is_open()) {
+    boost::system::error_code cancellation;
+    co_await descriptor->async_wait(asio::posix::descriptor_base::wait_read,
+                                    asio::redirect_error(use_awaitable, cancellation));
   }
   co_return parse_simulator_reply(packet.value_or(""));
 }
