@@ -6,6 +6,7 @@
 #include <map>
 
 #include "batch/job_memory.h"
+#include "core/error_description.h"
 #include "core/shared_memory.h"
 
 namespace peerex {
@@ -23,7 +24,7 @@ constexpr std::chrono::milliseconds kPollInterval{250};
       release_excess_memory();
     }
   } catch (const std::exception& error) {
-    std::fputs(error.what(), stderr);
+    std::fputs(describe_error(error).c_str(), stderr);
   }
   _exit(EXIT_FAILURE);
 }

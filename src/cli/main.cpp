@@ -8,6 +8,7 @@
 
 #include "cli/command.h"
 #include "core/error.h"
+#include "core/error_description.h"
 
 namespace peerex {
 namespace {
@@ -99,7 +100,7 @@ int run_program(int argument_count, char** arguments) {
 }  // namespace
 
 int report_error(const std::exception& error) {
-  std::fprintf(stderr, "peerex: %s\n", error.what());
+  std::fprintf(stderr, "peerex: %s\n", describe_error(error).c_str());
   return dynamic_cast<const InputError*>(&error) ? kBadInputStatus : kNoVerdictStatus;
 }
 

@@ -52,7 +52,7 @@ void replace_file(const std::filesystem::path& path, std::string_view content, u
   std::filesystem::remove(temporary_path);
   const FileDescriptor file = open_file(temporary_path, O_WRONLY | O_CREAT | O_EXCL, mode);
   write_all(file, std::as_bytes(std::span(content)));
-  check_system_call(fdatasync(file.get()), "fdatasync");
+  check_system_call(fdatasync(file.get()), "cannot sync " + temporary_path.string());
   std::filesystem::rename(temporary_path, path);
 }
 
@@ -62,7 +62,13 @@ void replace_file_durably(const std::filesystem::path& path, std::string_view co
 }
 
 void sync_directory(const std::filesystem::path& path) {
-  check_system_call(fsync(open_file(path, O_RDONLY | O_DIRECTORY).get()), "fsync");
+  if (fsync(open_file(path, O_RDONLY | O_DIRECTORY).get()) == 0) return;
+  const int error_number = errno;
+  const bool is_unsupported = error_number == EINVAL || error_number == ENOTSUP;
+  throw std::system_error(
+      error_number, std::generic_category(),
+      fmt::format("cannot sync the directory {}{}", path.string(),
+                  is_unsupported ? ", because its file system does not support that; use a local one" : ""));
 }
 
 void create_durable_directories(const std::filesystem::path& path) {

@@ -218,7 +218,7 @@ void NodeDisk::fail_request(std::uint32_t number, const std::system_error& error
   request.status = code == ENOSPC || code == EDQUOT ? StorageStatus::kNoSpace : StorageStatus::kIoError;
   if (errors_ == nullptr) return;
   errors_->add_failure(node_, {request.completion_ns, number}, request.status,
-                       fmt::format("{}: {}", queue_.get_path(request), error.code().message()));
+                       fmt::format("{}: {}", queue_.get_path(request), error.what()));
 }
 
 void NodeDisk::execute_write(std::uint32_t number, const fs::path& path, FileDescriptor& file, Job& job) const {

@@ -1,10 +1,13 @@
 """What the program inherits from its host, and what it must ask of the kernel."""
 
 import os
+import platform
 import re
+import shutil
 import signal
 import socket
 import subprocess
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -98,3 +101,45 @@ def test_port_of_a_crashed_gateway_stays_reserved():
             socket.create_connection(address)
         plant.run_command("clear")
         wait_until(lambda: plant.read_status()["gateway"] == "gateway1")
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="only x86-64 builds need more than the base instruction set")
+def test_unsupported_cpu_is_named():
+    arguments = [PROGRAM, "run", write_scenario("duration_ms = 5"), *SMALL_PLANT, "--runtime=inprocess", "--output=run"]
+    refused, accepted = (
+        subprocess.run(["qemu-x86_64", "-cpu", model, *map(str, arguments)], capture_output=True, text=True)
+        for model in ["Penryn", "Nehalem"]
+    )
+    assert refused.returncode == 3 and "this CPU lacks SSE4.2" in refused.stderr
+    assert accepted.returncode == 0, accepted.stderr
+    assert read_report("run")["digest"] == compute_inprocess_digest("run/replay.toml")
+
+
+@pytest.mark.parametrize("runtime, limit", [("inprocess", 1), ("lockstep", 1), ("lockstep", 25), ("realtime", 25)])
+def test_low_process_limit_is_named(runtime, limit):
+    # The limit does not bind root. In a new user namespace it counts only the processes of this test.
+    command = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"] if os.geteuid() == 0 else []
+    command += ["unshare", "--user"]
+    if subprocess.run([*command, "true"]).returncode != 0:
+        pytest.skip("this user cannot create a user namespace")
+    with tempfile.TemporaryDirectory() as directory:
+        Path(directory).chmod(0o777)
+        shutil.copy(PROGRAM, f"{directory}/peerex")
+        write_scenario("duration_ms = 5", f"{directory}/scenario.toml").chmod(0o644)
+        command += ["prlimit", f"--nproc={limit}", "./peerex", "run", "scenario.toml", *map(str, SMALL_PLANT),
+                    f"--runtime={runtime}", "--output=run"]
+        result = subprocess.run(command, cwd=directory, capture_output=True, text=True, timeout=120)
+    assert result.returncode == 3
+    assert f"Raise the process limit (`ulimit -u` is {limit};" in result.stderr
+
+
+@pytest.mark.parametrize("error, cause", [("EINVAL", "its file system does not support that"), ("EIO", "Input/output")])
+@pytest.mark.parametrize(
+    "arguments, expected_status", [(["up", "--foreground", "--directory=plant"], 2), (["run", "--output=run"], 3)]
+)
+def test_failed_directory_sync_is_named(error, cause, arguments, expected_status):
+    tracer = ["strace", "-f", "-o", "trace", "-e", "trace=fsync", "-e", f"inject=fsync:error={error}"]
+    command = [*tracer, PROGRAM, *arguments, write_scenario("duration_ms = 5"), *SMALL_PLANT]
+    result = subprocess.run(list(map(str, command)), capture_output=True, text=True, timeout=120)
+    assert result.returncode == expected_status, result.stdout + result.stderr
+    assert "cannot sync the directory" in result.stderr and cause in result.stderr

@@ -8,6 +8,7 @@
 #include "cluster/link/host_sockets.h"
 #include "cluster/remote/remote_nodes.h"
 #include "core/error.h"
+#include "core/error_description.h"
 #include "history/run_info.h"
 #include "report/cascade_report.h"
 #include "simulator/timeline/replay_log.h"
@@ -51,7 +52,7 @@ class StationRun {
   } catch (const NodeProcessError& error) {
     send_output(OutputType::kFailed, error.what());
   } catch (const std::exception& error) {
-    send_output(OutputType::kInterrupted, error.what());
+    send_output(OutputType::kInterrupted, describe_error(error));
   }
 
  private:

@@ -16,6 +16,7 @@
 
 #include "core/cpus.h"
 #include "core/error.h"
+#include "core/error_description.h"
 #include "core/file.h"
 #include "plugin/guarded_call.h"
 
@@ -112,7 +113,9 @@ class ForkServer {
     const pid_t server_id = getpid();
     const pid_t process_id = fork();
     if (process_id == 0) run_child(index, argument, server_id);
-    if (process_id < 0) return report_failure(index, fmt::format("cannot start: fork: {}", std::strerror(errno)));
+    if (process_id < 0)
+      return report_failure(index,
+                            describe_error(std::system_error(errno, std::generic_category(), "cannot start: fork")));
     set_process_id(index, process_id);
   }
 
@@ -133,7 +136,7 @@ class ForkServer {
     try {
       options_.run_child(index, argument);
     } catch (const std::exception& error) {
-      fmt::print(stderr, "peerex: {}: {}\n", description.name, error.what());
+      fmt::print(stderr, "peerex: {}: {}\n", description.name, describe_error(error));
     }
     _exit(EXIT_FAILURE);
   }
@@ -248,7 +251,7 @@ void run_fork_server(const SupervisorOptions& options, ChildStatus* statuses, in
   try {
     ForkServer(options, statuses, socket).serve_commands();
   } catch (const std::exception& error) {
-    fmt::print(stderr, "peerex: fork server: {}\n", error.what());
+    fmt::print(stderr, "peerex: fork server: {}\n", describe_error(error));
     _exit(EXIT_FAILURE);
   }
   _exit(EXIT_SUCCESS);

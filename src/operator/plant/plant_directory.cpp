@@ -49,7 +49,7 @@ FileDescriptor PlantDirectory::acquire_lock() const try {
   }
   return lock;
 } catch (const std::system_error& error) {
-  throw InputError("cannot use directory {}: {}", path_.string(), error.code().message());
+  throw InputError("cannot use directory {}: {}", path_.string(), error.what());
 }
 
 bool PlantDirectory::is_running() const {
