@@ -68,7 +68,8 @@ class Campaign {
   void validate_schedules() {
     const CampaignDefinition& definition = options_.definition;
     if (definition.overrides.empty() && !user_plant_) return;
-    load_plugins(user_plant_ ? user_plant_->scenario.plant : parse_scenario("", definition.overrides).plant);
+    Scenario base_scenario = user_plant_ ? user_plant_->scenario : parse_scenario("", definition.overrides);
+    load_plugins(base_scenario);
     std::vector<double> run_bytes(std::min(definition.run_count, kValidatedRunCount));
     run_parallel_tasks(run_bytes.size(), options_.batch.job_count, [&](std::size_t offset) {
       const Scenario scenario = make_schedule(definition.first_run_index + static_cast<int>(offset)).scenario;
@@ -91,7 +92,7 @@ class Campaign {
         {"--set", definition.overrides},
         {"--max-failures", definition.max_failures_per_cause},
         {"program", identify_program()},
-        {"plug-in checksum", compute_checksum_text(read_loaded_plugins())},
+        {"plug-in checksum", compute_checksum_text(list_loaded_checksums())},
         {"scenario checksum",
          compute_checksum_text(format_scenario(make_schedule(definition.first_run_index).scenario))}};
     return {options_.batch,

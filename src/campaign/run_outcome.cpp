@@ -36,6 +36,15 @@ std::vector<RunDefect> find_defects(const CheckResult& result, const CampaignSch
                          violation.unit, violation.start_ns});
     }
   }
+  for (std::size_t index = 0; index < result.units.size(); ++index) {
+    const UnitAssessment& unit = result.units[index];
+    if (unit.twin_plugin_failure.empty()) continue;
+    defects.push_back({"twin_plugin",
+                       fmt::format("the twin of {} at {:.3f} ms: {}", get_unit_name(index),
+                                   to_ms(unit.twin_plugin_failure_ns), unit.twin_plugin_failure),
+                       static_cast<UnitId>(index), unit.twin_plugin_failure_ns});
+    break;
+  }
   std::ranges::stable_sort(defects, {}, &RunDefect::time_ns);
   const auto unit = std::ranges::find_if(result.units, [&](const UnitAssessment& assessment) {
     return assessment.recovery == Recovery::kNotRecovered &&

@@ -136,6 +136,8 @@ void merge_unit(UnitAssessment& total, const UnitAssessment& lead_in, const Unit
   merge_assessment(total, lead_in, current);
   if (total.in_service_ns == kNever) total.in_service_ns = current.in_service_ns;
   if (total.trip_ns == kNever) std::tie(total.trip_ns, total.trip_mask) = std::tie(current.trip_ns, current.trip_mask);
+  if (std::exchange(total.twin_plugin_failure, current.twin_plugin_failure) != current.twin_plugin_failure)
+    total.twin_plugin_failure_ns = current.twin_plugin_failure_ns;
   IntervalSet beyond_premise;
   for (const TimeInterval& interval : total.beyond_premise) beyond_premise.add(interval);
   for (const auto& [start_ns, end_ns] : current.beyond_premise) {

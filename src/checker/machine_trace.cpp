@@ -180,6 +180,12 @@ std::vector<Episode> measure_failures(const UnitEvidence& evidence, const Machin
   return episodes;
 }
 
+void add_plugin_failure(TimeNs time_ns, const MachineObservation& row, MachineTrace& trace) {
+  if (row.twin_stopped != 0) trace.twin_stop_ns = std::min(trace.twin_stop_ns, time_ns);
+  const auto failure = static_cast<PluginFailure>(row.twin_plugin_failure);
+  if (std::exchange(trace.plugin_failure, failure) != failure) trace.plugin_failure_ns = time_ns;
+}
+
 }  // namespace
 
 void SetpointCollector::add_setpoint(TimeNs time_ns, const Setpoint& setpoint) {
@@ -235,6 +241,7 @@ MachineTrace read_machine_trace(const UnitEvidence& evidence, std::vector<Setpoi
                           : has_failed && compute_twin_deviation_pct(row) <= kSharedFailureDeviationPct) {
       trace.twin_failures_ns.push_back(time_ns);
     }
+    if (row.twin_stopped != 0 || row.twin_plugin_failure != 0) add_plugin_failure(time_ns, row, trace);
     previous = row;
     displacement.add_row(time_ns, row);
     if (time_ns < in_service_ns || row.trip_mask != 0) return;
@@ -245,6 +252,11 @@ MachineTrace read_machine_trace(const UnitEvidence& evidence, std::vector<Setpoi
     if (row.breaker_closed != 0) width_pu = std::max(width_pu, static_cast<float>(sample.width_pu));
   });
   if (next_cycle != evidence.find_next_cycle(station.window.end_ns)) throw_missing_row();
+  // Without a twin, nothing shows when the effects of a fault have ended.
+  for (const TimeInterval& interval : evidence.beyond_premise) {
+    if (interval.end_ns > trace.twin_stop_ns)
+      trace.displaced.add({std::max(interval.start_ns, trace.twin_stop_ns), kNever});
+  }
   trace.failures = measure_failures(evidence, trace);
   return trace;
 }

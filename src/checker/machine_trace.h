@@ -5,6 +5,7 @@
 
 #include "checker/setpoint_envelope.h"
 #include "checker/unit_evidence.h"
+#include "core/plugin_failure.h"
 
 namespace peerex {
 
@@ -38,6 +39,11 @@ struct MachineTrace {
   std::vector<Episode> failures;
   /// When the twin tripped or slipped a pole.
   std::vector<TimeNs> twin_failures_ns;
+  /// The first row with MachineObservation::twin_stopped.
+  TimeNs twin_stop_ns = kNever;
+  /// The first row with the latest failure of a plug-in in the unit's twin.
+  TimeNs plugin_failure_ns = kNever;
+  PluginFailure plugin_failure = PluginFailure::kNone;
   /// When faults beyond the premise explain the unit's distance from its twin.
   IntervalSet displaced;
   /// The parts of `displaced` in which the unit moves the common bus. The value is its distance from the twin, in %.

@@ -52,7 +52,10 @@ struct Violation {
   [[nodiscard]] Verdict get_verdict() const { return is_within_premise ? Verdict::kFail : Verdict::kOutside; }
 };
 
-/// Something that the end of the run left to be judged.
+/// Begins the message of an OpenQuestion that a longer run would not answer.
+inline constexpr std::string_view kTwinStoppedText = "a plug-in stopped the twin";
+
+/// Something that the end of the run, or of its twin, left to be judged.
 struct OpenQuestion {
   /// A unit's name.
   std::string node;
@@ -183,6 +186,9 @@ struct UnitAssessment : Assessment {
   /// When protection first tripped the machine, or kNever, and the MachineObservation::trip_mask of that time.
   TimeNs trip_ns = kNever;
   std::uint8_t trip_mask = 0;
+  /// How and when a plug-in last failed in the unit's twin; empty if it never did.
+  std::string twin_plugin_failure;
+  TimeNs twin_plugin_failure_ns = kNever;
   HostMisses misses;
   /// For charts, in time order. A change below their resolution has no element.
   std::vector<VoltageLimits> voltage_limits;

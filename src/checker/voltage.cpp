@@ -80,12 +80,17 @@ class VoltageChecker {
   void add_row(TimeNs time_ns, const MachineObservation& row) {
     const double grid_pu = allowance_.add_row(time_ns, row);
     if (time_ns < in_service_ns_) return;
-    log_.add_checks(kChecksPerRow);
     const EnvelopeSample sample = envelope_.add_row(time_ns, row);
     const double deviation_pct = compute_twin_deviation_pct(row);
     const auto get_name = [this] { return unit_name_; };
     if (sample.voltage_error_pct)
       raise_maximum(metrics_.max_voltage_error_pct, *sample.voltage_error_pct, time_ns, get_name);
+    if (row.twin_stopped != 0) {
+      // The band follows the twin's ramps and limiters, so it cannot be judged either.
+      add_voltage_limits(time_ns, row, sample, std::nan(""));
+      return;
+    }
+    log_.add_checks(kChecksPerRow);
     raise_maximum(metrics_.max_twin_deviation_pct, deviation_pct, time_ns, get_name);
     if (row.breaker_closed != 0)
       raise_maximum(metrics_.max_speed_deviation_pct, 100 * std::abs(allowance_.get_slip_pu()), time_ns, get_name);
@@ -126,7 +131,13 @@ class VoltageChecker {
   }
 
   std::vector<Excursion> finish() && {
-    if (!unsettled_message_.empty()) log_.add_open_question(unsettled_message_);
+    if (trace_.twin_stop_ns != kNever) {
+      log_.add_open_question(
+          fmt::format("{} by {:.0f} ms, and only trips, pole slips and overspeed are judged without it",
+                      kTwinStoppedText, to_ms(trace_.twin_stop_ns)));
+    } else if (!unsettled_message_.empty()) {
+      log_.add_open_question(unsettled_message_);
+    }
     return std::move(excursions_);
   }
 
@@ -279,6 +290,12 @@ VoltageFindings check_voltage(const UnitEvidence& evidence, const StationDisturb
   const MachineTrace& trace = disturbances.traces[evidence.unit];
   assessment.trip_ns = trace.trip_ns;
   assessment.trip_mask = trace.trip_mask;
+  if (trace.plugin_failure != PluginFailure::kNone) {
+    assessment.twin_plugin_failure =
+        fmt::format("plug-in {} {}", evidence.station.plant.units[evidence.unit].regulator.plugin.string(),
+                    describe_plugin_failure(trace.plugin_failure));
+    assessment.twin_plugin_failure_ns = trace.plugin_failure_ns;
+  }
   PromiseLog log(evidence.station, evidence.unit, assessment.get_promise(Promise::kVoltage));
   const bool has_explained_failure = check_machine_failures(evidence, disturbances, log);
   VoltageChecker checker(evidence, disturbances, assessment, log);

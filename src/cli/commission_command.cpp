@@ -21,12 +21,12 @@ class CommissionCommand : public Subcommand {
   }
 
   int run_command() override {
-    const Scenario scenario = scenario_options_.load_scenario();
+    Scenario scenario = scenario_options_.load_scenario();
     const std::optional<UnitId> unit = scenario.plant.layout.find_unit(unit_name_);
     if (!unit)
       throw InputError("--unit {}: the plant's units are u01 to {}", unit_name_,
                        get_unit_name(scenario.plant.layout.unit_count - 1));
-    load_plugins(scenario.plant);
+    load_plugins(scenario);
     options_.unit = *unit;
     const CommissioningResult result = commission_unit(scenario, options_);
     fmt::print("{}Plots: {}\n", format_commissioning_summary(result),

@@ -9,16 +9,15 @@
 #include "executor/realtime/realtime.h"
 #include "history/checksum.h"
 #include "operator/runner/initial_state.h"
-#include "plugin/library.h"
 
 namespace peerex {
 namespace {
 
-/// Messages between hosts hold the program's own structures, so the hosts must run the same executable, and the same
-/// plug-ins. Every node's process inherits the result, so it has only their checksum.
+/// Messages between hosts hold the program's own structures, so the hosts must run the same executable. Every node's
+/// process inherits the result, so it has only the checksum. The scenario has those of the plug-ins.
 std::string describe_run(const Scenario& scenario, Runtime runtime) {
   return fmt::format("{}\n{}\n{}", get_name(runtime), format_scenario(scenario),
-                     compute_checksum_text(read_file("/proc/self/exe") + read_loaded_plugins()));
+                     compute_checksum_text(read_file("/proc/self/exe")));
 }
 
 int run_host(const Placement& placement, HostId host, const Scenario& scenario, const RunOptions& options) {

@@ -88,7 +88,7 @@ Scenario RunArguments::load_scenario() const {
         "plant.station_count = {}: --runtime realtime runs one station; use lockstep or inprocess, with --speed",
         scenario.plant.station_count);
   }
-  load_plugins(scenario.plant);
+  load_plugins(scenario);
   return scenario;
 }
 

@@ -69,8 +69,8 @@ class UpCommand : public PlantCommand {
 
   int run_on_plant(const PlantDirectory& directory) override {
     Scenario scenario = load_plant_scenario(directory);
-    if (!scenario_path_.empty() || !directory.has_state()) load_plugins(scenario.plant);
-    require_loaded_plugins(scenario.plant);
+    if (!scenario_path_.empty() || !directory.has_state()) load_plugins(scenario);
+    record_plugin_checksums(scenario);
     // A detached plant would hold its caller's pipes and locks until `down`.
     if (!is_foreground_) closefrom(STDERR_FILENO + 1);
     if (!address_.empty()) plant_.address = address_;

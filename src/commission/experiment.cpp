@@ -97,6 +97,11 @@ Trace run_experiment(Experiment experiment, double duration_s, const std::filesy
   const auto start_time = std::chrono::steady_clock::now();
   const CheckResult result =
       run_scenario(experiment.scenario, {.output_directory = run_directory, .existing_run = ExistingRun::kReplace});
+  // The figures use the twin's reference, and a verdict of the whole command has no room for a note.
+  for (const UnitAssessment& unit : result.units) {
+    if (!unit.twin_plugin_failure.empty())
+      throw std::runtime_error(fmt::format("{}: in the twin, {}", run_directory.string(), unit.twin_plugin_failure));
+  }
   write_reports(run_directory, result,
                 std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count());
   Trace trace{run_directory.filename(), result, experiment.scenario.plant.timing.cycle_us * 1e-6};

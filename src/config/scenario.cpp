@@ -102,6 +102,7 @@ Scenario read_scenario(toml::table document, const std::filesystem::path& direct
   root("initial_state", initial_state);
   if (!initial_state.empty()) scenario.initial_state = get_base_directory("initial_state") / initial_state;
   root("stopped_early", scenario.is_stopped_early);
+  root("plugin_checksums", scenario.plugin_checksums);
   scenario.plant = read_plant(root);
   read_grid_profile(root, scenario);
   scenario.operators = read_operators(root.get_table("operators"), scenario.plant.layout);
@@ -183,6 +184,8 @@ std::string format_scenario(const Scenario& scenario) {
   if (!scenario.initial_state.empty())
     header.add_value("initial_state", format_toml_string(scenario.initial_state.string()));
   if (scenario.is_stopped_early) header.add_value("stopped_early", "true");
+  if (!scenario.plugin_checksums.empty())
+    header.add_value("plugin_checksums", format_toml_strings(scenario.plugin_checksums));
 
   std::string text = header.format_table() + format_plant(scenario.plant);
   text += format_difference(write_operators(scenario.operators),

@@ -55,6 +55,8 @@ struct Scenario {
   /// The disks that the run starts from; empty for a new plant.
   std::filesystem::path initial_state;
   PlantConfig plant;
+  /// The content that plug-ins must have. Each element is a checksum, a space and the library's path.
+  std::vector<std::string> plugin_checksums;
   /// Null without grid.profile_file.
   std::shared_ptr<const GridProfile> grid_profile;
   OperatorsConfig operators;

@@ -56,7 +56,11 @@ struct MachineObservation {
   std::uint8_t breaker_closed : 1 = 0;
   /// The twin has tripped, or slipped a pole in this cycle. Always 0 before history format version 3.
   std::uint8_t twin_failed : 1 = 0;
-  std::uint8_t padding : 6 = 0;
+  /// The station's twin has been given up because of a plug-in, so the twin's members mean nothing.
+  std::uint8_t twin_stopped : 1 = 0;
+  /// The latest PluginFailure in this unit's twin.
+  std::uint8_t twin_plugin_failure : 4 = 0;
+  std::uint8_t padding : 1 = 0;
 };
 
 }  // namespace peerex

@@ -1,28 +1,38 @@
 #include "physics/plugin_twins.h"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 
 #include "config/names.h"
+#include "core/bytes.h"
+#include "plugin/failure_log.h"
+#include "plugin/guarded_call.h"
 
 namespace peerex {
 namespace {
 
-constexpr int kMaxFailureCount = 2;
-
 std::string get_twin_name(UnitId unit) { return "the twin of " + get_unit_name(unit); }
+
+PluginTwins::Job compute_job(const Regulator& regulator, PluginTwins::Job job) {
+  if (job.is_start) {
+    job.state = regulator.make_initial_state(job.measurement, job.setpoint);
+  } else {
+    job.output = regulator.step(job.measurement, job.setpoint, job.state);
+  }
+  job.is_pending = false;
+  return job;
+}
 
 }  // namespace
 
 PluginTwins::PluginTwins(const PlantConfig& plant)
-    : failure_counts_(plant.units.size()),
+    : failures_(plant.units.size()),
       memory_(plant.units.size() * sizeof(Job)),
       jobs_(memory_.get_pointer<Job>(), plant.units.size()),
       worker_("peerex:twin", [this] { execute_jobs(); }) {
   for (std::size_t index = 0; index < plant.units.size(); ++index) {
     const auto unit = static_cast<UnitId>(index);
-    if (!plant.units[unit].regulator.plugin.empty()) regulators_.try_emplace(unit, plant, unit, get_twin_name(unit));
+    const std::filesystem::path& path = plant.units[unit].regulator.plugin;
+    if (!path.empty()) twins_.push_back({unit, get_plugin(path), Regulator(plant, unit, get_twin_name(unit))});
   }
 }
 
@@ -38,31 +48,31 @@ void PluginTwins::submit_step(UnitId unit, const Measurement& measurement, const
 
 void PluginTwins::submit_job(UnitId unit, bool is_start, const Measurement& measurement, const Setpoint& setpoint) {
   Job& job = jobs_[unit];
-  job = {failure_counts_[unit] < kMaxFailureCount, is_start, measurement, setpoint, job.state, job.output};
+  job = {true, is_start, measurement, setpoint, job.state, job.output};
 }
 
 void PluginTwins::run_jobs() {
-  while (std::ranges::any_of(jobs_, &Job::is_pending) && !worker_.run_work()) {
+  while (!is_stopped_ && std::ranges::any_of(jobs_, &Job::is_pending) && !worker_.run_work()) {
     const auto job = std::ranges::find(jobs_, true, &Job::is_pending);
+    if (job == jobs_.end()) return;
     const auto unit = static_cast<UnitId>(job - jobs_.begin());
-    if (job == jobs_.end() || ++failure_counts_[unit] < kMaxFailureCount) continue;
-    job->is_pending = false;
-    fmt::print(stderr, "peerex: {}: its plug-in has failed twice, so the last command is held from now on\n",
-               get_twin_name(unit));
+    const PluginFailure failure = take_plugin_failure(get_twin_name(unit)).failure;
+    // A new process would start with new static variables, and so hide that they had changed.
+    is_stopped_ = failures_[unit] != PluginFailure::kNone || failure == PluginFailure::kStaticState;
+    failures_[unit] = failure == PluginFailure::kNone ? PluginFailure::kProcessEnded : failure;
   }
 }
 
 void PluginTwins::execute_jobs() const {
-  for (const auto& [unit, regulator] : regulators_) {
+  for (const auto& [unit, library, regulator] : twins_) {
     if (!jobs_[unit].is_pending) continue;
     // A failure must leave the job as it was.
-    Job job = jobs_[unit];
-    if (job.is_start) {
-      job.state = regulator.make_initial_state(job.measurement, job.setpoint);
-    } else {
-      job.output = regulator.step(job.measurement, job.setpoint, job.state);
+    const Job job = compute_job(regulator, jobs_[unit]);
+    const Job repetition = compute_job(regulator, jobs_[unit]);
+    if (!std::ranges::equal(get_bytes(job.state), get_bytes(repetition.state)) ||
+        !std::ranges::equal(get_bytes(job.output.command), get_bytes(repetition.output.command))) {
+      report_plugin_failure(library, get_twin_name(unit), PluginFailure::kStaticState);
     }
-    job.is_pending = false;
     jobs_[unit] = job;
   }
 }

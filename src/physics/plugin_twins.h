@@ -1,17 +1,20 @@
 #pragma once
 
-#include <map>
+#include <vector>
 
 #include "control/regulator.h"
+#include "core/plugin_failure.h"
 #include "core/shared_memory.h"
 #include "plugin/child_worker.h"
+#include "plugin/library.h"
 
 namespace peerex {
 
 /// The twin's regulators of the units that have a plug-in. They run in a child process, so that a plug-in's failure
 /// cannot end the simulator, and all in one exchange for each cycle (journal/regulator-plugins.md).
 ///
-/// A failed job is repeated in a new child. After a unit's second failure, its state and output no longer change.
+/// Each job is computed twice, to find a plug-in with static variables. That, or a unit's second failure, stops all
+/// twins, whose states and outputs then no longer change. After a first failure the job is repeated in a new child.
 class PluginTwins {
  public:
   struct Job {
@@ -32,14 +35,24 @@ class PluginTwins {
   /// Completes the submitted steps.
   void run_jobs();
   [[nodiscard]] const Job& get_job(UnitId unit) const { return jobs_[unit]; }
+  /// Returns the unit's latest failure.
+  [[nodiscard]] PluginFailure get_failure(UnitId unit) const { return failures_[unit]; }
+  [[nodiscard]] bool is_stopped() const { return is_stopped_; }
 
  private:
+  struct Twin {
+    UnitId unit;
+    const PluginLibrary& library;
+    Regulator regulator;
+  };
+
   void submit_job(UnitId unit, bool is_start, const Measurement& measurement, const Setpoint& setpoint);
   /// Runs in the child.
   void execute_jobs() const;
 
-  std::map<UnitId, Regulator> regulators_;
-  std::vector<int> failure_counts_;
+  std::vector<Twin> twins_;
+  std::vector<PluginFailure> failures_;
+  bool is_stopped_ = false;
   SharedMemory memory_;
   /// By unit, in memory_.
   std::span<Job> jobs_;

@@ -161,6 +161,9 @@ class StationPhysics::Implementation {
     if (time_ns_ >= 0) integrate_cycle();
     for (std::size_t index = 0; index < units_.size(); ++index) {
       write_snapshot(units_[index], time_ns_ + units_[index].phase_ns, snapshots[index]);
+      if (!plugin_twins_) continue;
+      snapshots[index].machine.twin_stopped = plugin_twins_->is_stopped();
+      snapshots[index].machine.twin_plugin_failure = static_cast<std::uint8_t>(plugin_twins_->get_failure(index));
     }
     time_ns_ += cycle_ns_;
   }
@@ -265,6 +268,11 @@ class StationPhysics::Implementation {
 
   void finish_plugin_twins() {
     plugin_twins_->run_jobs();
+    if (plugin_twins_->is_stopped()) {
+      // The breakers and the other stations' twins depend on the twin, so it must not drift without its regulators.
+      twin_generators_ = generators_;
+      return;
+    }
     for (std::size_t index = 0; index < units_.size(); ++index) {
       const PluginTwins::Job& job = plugin_twins_->get_job(index);
       if (!units_[index].has_plugin || job.is_start) continue;

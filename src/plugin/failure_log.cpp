@@ -12,7 +12,8 @@ namespace {
 struct FailureLog {
   struct Entry {
     std::atomic<bool> is_unread;
-    std::array<char, 31> caller_name;
+    PluginFailure failure;
+    std::array<char, 30> caller_name;
     std::array<char, 480> cause;
   };
 
@@ -34,19 +35,21 @@ void create_plugin_failure_log() {
   if (!memory) memory.emplace(sizeof(FailureLog));
 }
 
-void add_plugin_failure(std::string_view caller_name, std::string_view cause) {
+void add_plugin_failure(std::string_view caller_name, std::string_view cause, PluginFailure failure) {
+  if (!memory || cause.empty()) return;
   FailureLog& log = *memory->get_pointer<FailureLog>();
   FailureLog::Entry& entry = log.entries[log.added_count++ % log.entries.size()];
   copy_text(caller_name, entry.caller_name);
   copy_text(cause, entry.cause);
+  entry.failure = failure;
   entry.is_unread = true;
 }
 
-std::string take_plugin_failure(std::string_view caller_name) {
+PluginFailureEntry take_plugin_failure(std::string_view caller_name) {
   if (!memory) return {};
   for (FailureLog::Entry& entry : memory->get_pointer<FailureLog>()->entries) {
     if (entry.is_unread && entry.caller_name.data() == caller_name && entry.is_unread.exchange(false))
-      return entry.cause.data();
+      return {entry.failure, entry.cause.data()};
   }
   return {};
 }

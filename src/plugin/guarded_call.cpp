@@ -2,8 +2,11 @@
 
 #include <fmt/format.h>
 #include <pthread.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <cfenv>
 #include <cmath>
 #include <condition_variable>
 #include <csignal>
@@ -27,21 +30,11 @@ constexpr TimeNs kMaxCpuTimeNs = 200 * kMillisecond;
 constexpr int kMaxSleepingPollCount = 10;
 constexpr std::chrono::milliseconds kPollInterval{100};
 
+/// In the order of PluginFailure, from kSigsegv on.
 constexpr std::array kCrashSignals{SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT, SIGTRAP};
 
-/// Async-signal-safe.
-template <typename... Arguments>
-[[noreturn]] void fail_process(const PluginLibrary& library, std::string_view caller_name,
-                               fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-  fmt::basic_memory_buffer<char, 2 * PATH_MAX> text;
-  fmt::format_to(std::back_inserter(text), "peerex: {}: ", caller_name);
-  const std::size_t cause_index = text.size();
-  fmt::format_to(std::back_inserter(text), "plug-in {} ", library.path);
-  fmt::format_to(std::back_inserter(text), format, std::forward<Arguments>(arguments)...);
-  add_plugin_failure(caller_name, std::string_view(text.data(), text.size()).substr(cause_index));
-  text.push_back('\n');
-  std::ignore = write(STDERR_FILENO, text.data(), text.size());
-  _exit(kPluginFailureStatus);
+[[noreturn]] void end_process(int status) {
+  while (true) syscall(SYS_exit_group, status);
 }
 
 /// Watches the calls of the thread that constructs it.
@@ -72,9 +65,12 @@ class Watchdog {
   void end_call() { advance_sequence(); }
 
   /// Returns only if no call is in progress.
-  void fail_call(std::string_view cause, std::string_view detail = {}) const {
-    if (sequence_ % 2 != 0) fail_process(*library_, caller_name_, "{}{}", cause, detail);
+  void fail_call(PluginFailure failure) const {
+    if (sequence_ % 2 != 0) report_plugin_failure(*library_, caller_name_, failure);
   }
+
+  /// False in a process that the plug-in has forked.
+  [[nodiscard]] bool is_watching_this_thread() const { return gettid() == thread_id_; }
 
  private:
   void advance_sequence() { sequence_.store(sequence_.load(std::memory_order_relaxed) + 1, std::memory_order_release); }
@@ -100,9 +96,9 @@ class Watchdog {
         first_cpu_time_ns = cpu_time_ns;
         sleeping_count = 0;
       } else if (cpu_time_ns - first_cpu_time_ns > kMaxCpuTimeNs) {
-        fail_call("hung: one call computed for more than 0.2 s");
+        fail_call(PluginFailure::kCpuTimeout);
       } else if (is_caller_sleeping() && ++sleeping_count >= kMaxSleepingPollCount) {
-        fail_call("hung: one call was blocked for more than 1 s");
+        fail_call(PluginFailure::kBlockingTimeout);
       }
     }
   }
@@ -120,15 +116,22 @@ class Watchdog {
 /// exit() destroys the calling thread's objects before anything else, so this is where a plug-in's exit() is noticed.
 struct WatchdogDeleter {
   void operator()(Watchdog* watchdog) const {
-    watchdog->fail_call("called exit()");
+    if (!watchdog->is_watching_this_thread()) return;
+    watchdog->fail_call(PluginFailure::kExit);
     delete watchdog;
   }
 };
 
 thread_local std::unique_ptr<Watchdog, WatchdogDeleter> own_watchdog;
 
+/// Returns only if this thread is not in a plug-in.
+void fail_own_call(PluginFailure failure) {
+  if (own_watchdog && own_watchdog->is_watching_this_thread()) own_watchdog->fail_call(failure);
+}
+
 void handle_crash_signal(int signal) {
-  if (own_watchdog) own_watchdog->fail_call("crashed with SIG", sigabbrev_np(signal));
+  const auto index = std::ranges::find(kCrashSignals, signal) - kCrashSignals.begin();
+  fail_own_call(static_cast<PluginFailure>(static_cast<int>(PluginFailure::kSigsegv) + index));
   std::signal(signal, SIG_DFL);
   raise(signal);
 }
@@ -140,6 +143,7 @@ Watchdog& get_watchdog() {
   action.sa_handler = handle_crash_signal;
   action.sa_flags = SA_ONSTACK;
   for (const int signal : kCrashSignals) sigaction(signal, &action, nullptr);
+  std::at_quick_exit([] { fail_own_call(PluginFailure::kExit); });
   return *own_watchdog;
 }
 
@@ -151,22 +155,51 @@ void invoke_function(const PluginLibrary& library, PluginCall& call) noexcept {
 
 }  // namespace
 
+void report_plugin_failure(const PluginLibrary& library, std::string_view caller_name, PluginFailure failure,
+                           std::string_view detail) {
+  fmt::basic_memory_buffer<char, 2 * PATH_MAX> text;
+  fmt::format_to(std::back_inserter(text), "peerex: {}: ", caller_name);
+  const std::size_t cause_index = text.size();
+  // A long path must not displace the failure from the log's entry.
+  const std::size_t path_index = library.path.size() > NAME_MAX ? library.path.rfind('/') + 1 : 0;
+  fmt::format_to(std::back_inserter(text), "plug-in {} {}{}", std::string_view(library.path).substr(path_index),
+                 describe_plugin_failure(failure), detail);
+  add_plugin_failure(caller_name, std::string_view(text.data(), text.size()).substr(cause_index), failure);
+  text.push_back('\n');
+  std::ignore = write(STDERR_FILENO, text.data(), text.size());
+  end_process(kPluginFailureStatus);
+}
+
 void call_plugin(const PluginLibrary& library, std::string_view caller_name, PluginCall& call) {
   Watchdog& watchdog = get_watchdog();
+  // A rounding mode that the plug-in sets must not reach the simulator's arithmetic.
+  femode_t floating_point_mode;
+  fegetmode(&floating_point_mode);
   watchdog.begin_call(library, caller_name);
   invoke_function(library, call);
   watchdog.end_call();
-  if (!std::isfinite(call.command)) fail_process(library, caller_name, "returned the command {}", call.command);
+  fesetmode(&floating_point_mode);
+  if (!std::isfinite(call.command))
+    report_plugin_failure(library, caller_name, PluginFailure::kInvalidCommand, fmt::format(": {}", call.command));
   for (std::size_t index = 0; index < call.state.size(); ++index) {
     const double value = call.state[index];
-    if (!std::isfinite(value)) fail_process(library, caller_name, "set state[{}] to {}", index, value);
-    if (index >= library.state_count && value != 0) {
-      fail_process(library, caller_name, "wrote state[{}], but peerex_regulator_state_count is {}", index,
-                   library.state_count);
-    }
+    const bool is_overrun = index >= library.state_count;
+    if (is_overrun ? value == 0 : std::abs(value) <= std::numeric_limits<float>::max()) continue;
+    report_plugin_failure(library, caller_name,
+                          is_overrun ? PluginFailure::kStateOverrun : PluginFailure::kInvalidState,
+                          fmt::format(": state[{}] = {}", index, value));
   }
 }
 
 void discard_inherited_watchdog() { std::ignore = own_watchdog.release(); }
 
 }  // namespace peerex
+
+// These replace the C library's functions, also for plug-ins. Otherwise a plug-in's _exit(0) in the runtime `inprocess`
+// would end the program with the status that means that all promises held.
+extern "C" void _exit(int status) {  // NOLINT(bugprone-reserved-identifier)
+  peerex::fail_own_call(peerex::PluginFailure::kExit);
+  peerex::end_process(status);
+}
+
+extern "C" void _Exit(int status) noexcept { _exit(status); }  // NOLINT(bugprone-reserved-identifier)

@@ -8,15 +8,18 @@
 #include <csignal>
 #include <cstring>
 #include <map>
+#include <set>
 
 #include "core/error.h"
 #include "core/file.h"
+#include "history/checksum.h"
 #include "plugin/failure_log.h"
 
 namespace peerex {
 namespace {
 
 constexpr unsigned kLoadTimeoutS = 10;
+constexpr std::size_t kChecksumLength = 32;
 /// Differs from what a library's own call of exit() is likely to give.
 constexpr int kProbeSuccessStatus = 87;
 
@@ -55,6 +58,7 @@ void probe_library(const std::filesystem::path& path) {
 
 PluginLibrary load_library(const std::filesystem::path& path) {
   if (!std::filesystem::is_regular_file(path)) reject_library(path, "no such file");
+  std::string checksum = compute_checksum_text(read_file(path));
   probe_library(path);
   void* const handle = open_library(path);
   if (handle == nullptr) reject_library(path, fmt::format("not a loadable shared library: {}", dlerror()));
@@ -74,32 +78,53 @@ PluginLibrary load_library(const std::filesystem::path& path) {
     reject_library(path, fmt::format("peerex_regulator_state_count is {}; expected at most {}", state_count,
                                      kMaxPluginStateCount));
   }
-  return {path.string(), state_count,
+  return {path.string(), std::move(checksum), state_count,
           reinterpret_cast<decltype(PluginLibrary::reset)>(find_symbol("peerex_regulator_reset")),
           reinterpret_cast<decltype(PluginLibrary::step)>(find_symbol("peerex_regulator_step"))};
 }
 
 }  // namespace
 
-void load_plugins(const PlantConfig& plant) {
-  for (const UnitConfig& unit : plant.units) {
+void load_plugins(Scenario& scenario) {
+  for (const UnitConfig& unit : scenario.plant.units) {
     const std::filesystem::path& path = unit.regulator.plugin;
     if (path.empty() || libraries.contains(path)) continue;
     create_plugin_failure_log();
     libraries.emplace(path, load_library(path));
   }
+  record_plugin_checksums(scenario);
 }
 
-void require_loaded_plugins(const PlantConfig& plant) {
-  for (const UnitConfig& unit : plant.units) {
-    if (!unit.regulator.plugin.empty()) std::ignore = get_plugin(unit.regulator.plugin);
+void record_plugin_checksums(Scenario& scenario) {
+  std::map<std::string, std::string> expected_checksums;
+  for (const std::string& entry : scenario.plugin_checksums) {
+    if (entry == "any") continue;
+    if (entry.find(' ') != kChecksumLength) {
+      throw InputError(R"(plugin_checksums has "{}"; expected "any", or {} hexadecimal digits, a space and a path)",
+                       entry, kChecksumLength);
+    }
+    expected_checksums[entry.substr(kChecksumLength + 1)] = entry.substr(0, kChecksumLength);
   }
+  std::set<std::string> entries;
+  for (const UnitConfig& unit : scenario.plant.units) {
+    if (unit.regulator.plugin.empty()) continue;
+    const PluginLibrary& library = get_plugin(unit.regulator.plugin);
+    const auto expected = expected_checksums.find(library.path);
+    if (expected != expected_checksums.end() && expected->second != library.checksum) {
+      reject_library(library.path,
+                     fmt::format("the library has changed: its checksum is {}, but plugin_checksums has {}. Restore it "
+                                 "to repeat the run, or accept the new one with --set plugin_checksums=any",
+                                 library.checksum, expected->second));
+    }
+    entries.insert(fmt::format("{} {}", library.checksum, library.path));
+  }
+  scenario.plugin_checksums.assign(entries.begin(), entries.end());
 }
 
-std::string read_loaded_plugins() {
-  std::string content;
-  for (const auto& [path, library] : libraries) content += read_file(path);
-  return content;
+std::string list_loaded_checksums() {
+  std::string checksums;
+  for (const auto& [path, library] : libraries) checksums += library.checksum;
+  return checksums;
 }
 
 const PluginLibrary& get_plugin(const std::filesystem::path& path) {

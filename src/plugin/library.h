@@ -4,7 +4,7 @@
 
 #include <filesystem>
 
-#include "config/plant.h"
+#include "config/scenario.h"
 
 namespace peerex {
 
@@ -13,20 +13,24 @@ inline constexpr std::size_t kMaxPluginStateCount = 18;
 /// A loaded regulator plug-in. It stays loaded until the process ends, and forked processes inherit it.
 struct PluginLibrary {
   std::string path;
+  /// Of the file when it was loaded.
+  std::string checksum;
   std::size_t state_count = 0;
   decltype(&peerex_regulator_reset) reset = nullptr;
   decltype(&peerex_regulator_step) step = nullptr;
 };
 
-/// Loads each unit's regulator.plugin, which runs its code. Call it only for a scenario from the command line, and
-/// before any thread starts. Throws InputError for a library that is unusable, or that crashes or hangs as it loads.
-void load_plugins(const PlantConfig& plant);
+/// Loads each unit's regulator.plugin, which runs its code, and then calls record_plugin_checksums(). Call it only for
+/// a scenario from the command line, and before any thread starts. Throws InputError for a library that is unusable,
+/// or that crashes or hangs as it loads.
+void load_plugins(Scenario& scenario);
 
-/// Throws InputError unless each unit's plug-in is loaded.
-void require_loaded_plugins(const PlantConfig& plant);
+/// Sets the scenario's plugin_checksums. Throws InputError if a unit's plug-in is not loaded, or if it differs from the
+/// checksum that the scenario has for its path.
+void record_plugin_checksums(Scenario& scenario);
 
-/// Returns the content of each loaded library, which the hosts of one plant must have in common.
-[[nodiscard]] std::string read_loaded_plugins();
+/// Returns the checksums of all loaded libraries.
+[[nodiscard]] std::string list_loaded_checksums();
 
 /// Never loads: throws InputError unless load_plugins() has loaded `path`.
 [[nodiscard]] const PluginLibrary& get_plugin(const std::filesystem::path& path);

@@ -28,7 +28,7 @@ Chart make_voltage_chart(const StoredRun& run, const CheckResult& result, UnitId
     for (const auto& [time_ns, row] : std::span(extremes).first(extremes[0].time_ns == extremes[1].time_ns ? 1 : 2)) {
       chart.x_values.push_back(to_ms(time_ns));
       chart.series[0].values.push_back(row.voltage_pu);
-      chart.series[1].values.push_back(row.twin_voltage_pu);
+      chart.series[1].values.push_back(row.twin_stopped != 0 ? kNoValue : row.twin_voltage_pu);
       chart.series[2].values.push_back(row.reference_pu);
       const auto next = std::ranges::upper_bound(limits, time_ns, {}, &VoltageLimits::time_ns);
       chart.series[3].values.push_back(next == limits.begin() ? kNoValue : std::prev(next)->low_pu);

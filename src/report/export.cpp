@@ -79,11 +79,12 @@ class TableExporter {
         const auto scale_value = [&](std::size_t index) {
           return make_cell(quantities[index].base > 0, static_cast<float>(values_pu[index] * quantities[index].base));
         };
-        csv.add_row(to_us(time_ns), source.name, row.voltage_pu, row.reference_pu, row.twin_voltage_pu,
-                    row.field_voltage_pu, row.active_power_pu, row.reactive_power_pu, row.field_current_pu,
-                    row.speed_deviation_pu, row.rotor_angle_rad, row.current_sharing_ratio, row.mode,
-                    row.twin_reference_pu, row.twin_limiter_mask, row.trip_mask, row.breaker_closed != 0,
-                    row.twin_failed != 0, bus.read_voltage_pu(time_ns, row),
+        csv.add_row(to_us(time_ns), source.name, row.voltage_pu, row.reference_pu,
+                    make_cell(row.twin_stopped == 0, row.twin_voltage_pu), row.field_voltage_pu, row.active_power_pu,
+                    row.reactive_power_pu, row.field_current_pu, row.speed_deviation_pu, row.rotor_angle_rad,
+                    row.current_sharing_ratio, row.mode, make_cell(row.twin_stopped == 0, row.twin_reference_pu),
+                    row.twin_limiter_mask, row.trip_mask, row.breaker_closed != 0, row.twin_failed != 0,
+                    bus.read_voltage_pu(time_ns, row),
                     static_cast<float>(plant.frequency_hz * (1 + grid.read_source(time_ns).speed_deviation_pu)),
                     scale_value(0), scale_value(1), scale_value(2), scale_value(3));
       });

@@ -16,8 +16,8 @@ std::string format_outcome(Promise promise, const CheckResult& result) {
     return fmt::format(R"(<error type="no_verdict" message="{}"/>)", escape_markup(result.evidence_error));
   }
   if (outcome.verdict == Verdict::kUndecided) {
-    return fmt::format(R"(<error type="undecided" message="{}; run longer"/>)",
-                       escape_markup(describe_open_questions(outcome)));
+    return fmt::format(R"(<error type="undecided" message="{}{}"/>)", escape_markup(describe_open_questions(outcome)),
+                       is_twin_stopped(outcome) ? "" : "; run longer");
   }
   std::string lines;
   for (const Violation& violation : outcome.violations) lines += escape_markup(describe_violation(violation)) + "\n";

@@ -75,6 +75,17 @@ std::vector<std::string> list_crash_causes(const StoredRun& run) {
   return descriptions;
 }
 
+std::vector<std::string> list_twin_plugin_failures(const CheckResult& result) {
+  std::vector<std::string> descriptions;
+  for (std::size_t index = 0; index < result.units.size(); ++index) {
+    const UnitAssessment& unit = result.units[index];
+    if (unit.twin_plugin_failure.empty()) continue;
+    descriptions.push_back(fmt::format("{} by {:.0f} ms ({})", get_unit_name(index), to_ms(unit.twin_plugin_failure_ns),
+                                       make_printable(unit.twin_plugin_failure)));
+  }
+  return descriptions;
+}
+
 std::string describe_promises(const CheckResult& result) {
   const auto list_promises = [&](Verdict verdict) {
     std::vector<std::string_view> names;
@@ -96,6 +107,8 @@ std::string describe_promises(const CheckResult& result) {
                           : "breached beyond the premise or at a physical limit: ") +
            list_promises(Verdict::kOutside);
   }
+  if (result.verdict == Verdict::kUndecided && is_twin_stopped(result.get_promise(Promise::kVoltage)))
+    return fmt::format("{}; not judged to the end: {}", kTwinStoppedText, list_promises(Verdict::kUndecided));
   if (result.verdict == Verdict::kUndecided)
     return fmt::format("the run ended before {} could be judged; run longer", list_promises(Verdict::kUndecided));
   const std::string not_exercised = list_promises(Verdict::kNotExercised);
@@ -124,6 +137,12 @@ std::vector<std::string> list_machine_findings(const CheckResult& result) {
     add_list_note(findings, "  Also", other_units);
   }
   return findings;
+}
+
+bool is_twin_stopped(const PromiseResult& result) {
+  return std::ranges::any_of(result.open_questions, [](const OpenQuestion& question) {
+    return question.message.starts_with(kTwinStoppedText);
+  });
 }
 
 std::string describe_open_questions(const PromiseResult& result) {
@@ -208,6 +227,11 @@ std::vector<std::string> list_notes(const StoredRun& run, const CheckResult& res
   }
   add_list_note(notes, "Errors of the host's disk", list_disk_errors(run));
   add_list_note(notes, "Failed nodes", list_crash_causes(run));
+  add_list_note(notes,
+                is_twin_stopped(result.get_promise(Promise::kVoltage))
+                    ? "The twin stopped, because its plug-in failed"
+                    : "The twin repeated a step in which its plug-in failed",
+                list_twin_plugin_failures(result));
   std::vector<std::string> beyond_premise;
   std::vector<std::string> out_of_service;
   std::vector<std::string> undisturbed;

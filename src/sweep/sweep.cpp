@@ -79,7 +79,7 @@ class Sweep {
     const IndexSet points = shard.select_tasks(plan.count_points());
     // The ends stand for the scenario's files, and reveal a bad range in every shard.
     const std::vector<PointOutline> ends = outline_points({0, plan.count_points() - 1});
-    const std::string plugin_checksum = compute_checksum_text(read_loaded_plugins());
+    const std::string plugin_checksum = compute_checksum_text(list_loaded_checksums());
     if (!plan.is_bisection) outlines_ = outline_points(points.list_indices());
     double run_bytes = std::max(ends[0].run_bytes, ends[1].run_bytes);
     for (const PointOutline& outline : outlines_) run_bytes = std::max(run_bytes, outline.run_bytes);

@@ -1,6 +1,8 @@
 /* A PI regulator that executes the statement FAULT in its step function while CONDITION holds. */
+#include <fenv.h>
 #include <math.h>
 #include <peerex/regulator.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>

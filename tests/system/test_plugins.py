@@ -1,10 +1,12 @@
 """Regulator plug-ins: the example, bad libraries, failures while running, and who may load one."""
 
+import csv
 import json
 import subprocess
 from pathlib import Path
 
 import pytest
+from host_proxy import start_proxy
 from program import SOURCE_DIRECTORY, run_peerex, write_scenario
 from running_plant import start_plant
 
@@ -19,7 +21,7 @@ CRASH = "*(volatile int*)0 = 0"
 def build_plugin(source: Path, **macros: object) -> None:
     definitions = [f"-D{name}={value}" for name, value in macros.items()]
     options = ["-shared", "-fPIC", f"-I{SOURCE_DIRECTORY}/include", *definitions]
-    subprocess.run(["cc", *options, source, "-o", "law.so"], check=True)
+    subprocess.run(["cc", *options, source, "-o", "law.so", "-lm"], check=True)
 
 
 def run_step(*options: object, expected_status: int = 0) -> subprocess.CompletedProcess[str]:
@@ -92,9 +94,10 @@ def test_file_that_is_no_library_is_bad_input():
         ("exit(0)", "called exit()"),
         ("for (;;)", "hung: one call computed"),
         ("for (;;) pause()", "hung: one call was blocked"),
-        ("return NAN", "returned the command nan"),
-        ("state[0] = INFINITY; return 0", "set state[0] to inf"),
-        ("state[1] = 1", "wrote state[1], but peerex_regulator_state_count is 1"),
+        ("_exit(0)", "called exit()"),
+        ("return NAN", "returned a command that is not finite: nan"),
+        ("state[0] = 1e300; return 0", "set a state component that is not finite in single precision: state[0]"),
+        ("state[1] = 1", "wrote beyond peerex_regulator_state_count: state[1] = 1"),
     ],
 )
 def test_failure_crashes_only_its_own_node(fault, cause):
@@ -105,27 +108,108 @@ def test_failure_crashes_only_its_own_node(fault, cause):
     assert f"law.so {cause}" in crash["cause"]
     assert "Failed nodes: u01.c2" in result.stdout
     assert crash["cause"] in run_peerex("check", "run").stdout
+    assert read_report()["digest"] in run_peerex("run", "run/replay.toml", "--output", "replay").stdout
 
 
 @pytest.mark.parametrize("fault", [CRASH, "for (;;)"])
 def test_simulator_outlives_a_failure_of_every_controller_and_the_twin(fault):
-    build_plugin(FAULTY, CONDITION=AFTER_STEP, FAULT=fault)
-    result = run_step(expected_status=1)
+    build_plugin(FAULTY, CONDITION="input->voltage_pu < 0.9", FAULT=fault)
+    grid_fault = '[[event]]\nat_ms = 100\ntype = "grid_fault"\nreactance_pu = 0.05\nduration_ms = 50\n'
+    result = run_peerex("run", write_scenario("duration_ms = 1500\n" + PLANT + grid_fault), "--output", "run",
+                        expected_status=1)
     assert read_report()["plant_ms"] == 1500
     assert read_report()["units"]["u02"]["promises"]["freshness"]["verdict"] == "pass"
     assert "Failed nodes: u01.c" in result.stdout
+    assert "The twin stopped, because its plug-in failed: u01" in result.stdout
+    assert read_report()["promises"]["voltage"]["verdict"] == "undecided"
 
 
-def test_twin_holds_its_command_after_a_second_failure():
+@pytest.mark.parametrize("runtime", ["lockstep", "inprocess"])
+@pytest.mark.parametrize("fault, cause", [(CRASH, "crashed with SIGSEGV"), ("raise(SIGKILL)", "lost its process")])
+def test_second_failure_in_the_twin_leaves_voltage_undecided(runtime, fault, cause):
+    build_plugin(FAULTY, CONDITION=f'{AFTER_STEP} && is_process("peerex:twin")', FAULT=fault)
+    result = run_step("--runtime", runtime, expected_status=3)
+    voltage = read_report()["promises"]["voltage"]
+    assert (voltage["verdict"], voltage["violations"]) == ("undecided", [])
+    assert "a plug-in stopped the twin; not judged to the end: voltage" in result.stdout
+    for text in [result.stdout, run_peerex("check", "run", expected_status=3).stdout,
+                 Path("run/report.json").read_text(), Path("run/report.html").read_text()]:
+        assert f"law.so {cause}" in text
+    assert "run longer" not in result.stdout + Path("run/junit.xml").read_text()
+    rows = list(csv.DictReader(run_peerex("export", "run", "machines", "--unit", "u02").stdout.splitlines()))
+    assert rows[0]["twin_voltage_pu"] != "" and rows[-1]["twin_voltage_pu"] == ""
+
+
+def test_single_failure_in_the_twin_is_repeated_and_reported():
+    is_first_failure = 'fopen("failed", "wx")'
+    build_plugin(FAULTY, CONDITION=f'{AFTER_STEP} && is_process("peerex:twin") && {is_first_failure}', FAULT=CRASH)
+    run_step("--runtime", "inprocess")
+    [note] = [note for note in read_report()["notes"] if "plug-in" in note]
+    assert note.startswith("The twin repeated a step") and "law.so crashed with SIGSEGV" in note
+    assert read_report()["promises"]["voltage"]["verdict"] == "pass"
+
+
+def test_static_variable_is_named_by_a_run_and_by_a_campaign():
+    build_plugin(FAULTY, CONDITION=1, FAULT="static double sum; sum += input->error_pu; state[0] += 1e-6 * sum")
+    assert "it has memory outside `state`" in run_step("--runtime", "inprocess", expected_status=3).stdout
+    result = run_peerex("campaign", "--runs", 1, "--output", "campaign", "--set", "regulator.plugin=law.so",
+                        "--set", "plant.unit_count=1", expected_status=1)
+    assert "twin_plugin: 1 of 1 runs" in result.stdout
+
+
+def test_commissioning_has_no_verdict_after_a_failure_in_the_twin():
     build_plugin(FAULTY, CONDITION=f'{AFTER_STEP} && is_process("peerex:twin")', FAULT=CRASH)
-    result = run_step(expected_status=1)
-    assert result.stderr.count("the twin of u01: plug-in") == 2
-    assert "the last command is held" in result.stderr
+    result = run_peerex("commission", write_scenario(PLANT), "--unit", "u01", "--procedure", "on_load_step",
+                        "--output", "out", expected_status=3)
+    assert "in the twin, plug-in" in result.stderr
 
 
-def test_failure_in_one_process_gives_no_verdict():
-    build_plugin(FAULTY, CONDITION=AFTER_STEP, FAULT=CRASH)
-    assert "law.so crashed with SIGSEGV" in run_step("--runtime", "inprocess", expected_status=3).stderr
+def test_rounding_mode_of_a_plugin_does_not_reach_the_simulator():
+    digests = set()
+    for fault in ["return state[0]", "fesetround(FE_UPWARD); return state[0]"]:
+        build_plugin(FAULTY, CONDITION=1, FAULT=fault)
+        run_peerex("run", write_scenario("duration_ms = 300\n" + PLANT), "--output", "run", "--force",
+                   "--runtime", "inprocess")
+        digests.add(read_report()["digest"])
+    assert len(digests) == 1
+
+
+@pytest.mark.parametrize(
+    "fault, cause", [(CRASH, "crashed with SIGSEGV"), ("_Exit(0)", "called exit()"), ("quick_exit(0)", "called exit()")]
+)
+def test_failure_in_one_process_gives_no_verdict(fault, cause):
+    build_plugin(FAULTY, CONDITION=AFTER_STEP, FAULT=fault)
+    assert f"law.so {cause}" in run_step("--runtime", "inprocess", expected_status=3).stderr
+
+
+def test_replay_refuses_a_changed_library():
+    build_plugin(EXAMPLE)
+    run_step("--runtime", "inprocess")
+    replay = ["run", "run/replay.toml", "--output", "replay", "--force", "--runtime", "inprocess"]
+    assert read_report()["digest"] in run_peerex(*replay).stdout
+
+    build_plugin(FAULTY)
+    assert "the library has changed" in run_peerex(*replay, expected_status=2).stderr
+    assert "expected \"any\"" in run_peerex(*replay, "--set", "plugin_checksums=all", expected_status=2).stderr
+    run_peerex("check", "run")
+    assert read_report()["digest"] not in run_peerex(*replay, "--set", "plugin_checksums=any").stdout
+    run_peerex("run", "replay/replay.toml", "--output", "second_replay", "--runtime", "inprocess")
+
+
+@pytest.mark.parametrize(
+    "options", [[], pytest.param(["--runtime", "realtime", "--speed", 0.05], marks=pytest.mark.exclusive)]
+)
+def test_failure_on_another_host_is_in_the_report(options):
+    build_plugin(FAULTY, CONDITION=f'{AFTER_STEP} && is_process("peerex:u01.c2")', FAULT=CRASH)
+    write_scenario("duration_ms = 400\n" + PLANT + STEP)
+    with start_proxy({"control": "stations = [1]", "rack": "racks = [2]"}) as proxy:
+        with proxy.start_hosts(*options, settings="failure_timeout_ms = 30000") as hosts:
+            for host in hosts.values():
+                host.communicate(timeout=600)
+    report = json.loads(Path("control/report.json").read_text())
+    [crash] = [event for event in report["events"] if event["type"] == "crash"]
+    assert crash["target"] == "u01.c2" and crash["cause"].endswith("law.so crashed with SIGSEGV")
+    assert "law.so crashed with SIGSEGV" in Path("control/report.html").read_text()
 
 
 def test_only_a_scenario_on_the_command_line_loads_a_library():

@@ -6,7 +6,9 @@
 #include <sstream>
 
 #include "cluster/membership/failure_detector.h"
+#include "core/padded_text.h"
 #include "executor/interface/step_codec.h"
+#include "plugin/failure_log.h"
 
 namespace peerex {
 namespace {
@@ -18,6 +20,7 @@ constexpr std::chrono::nanoseconds kFailureCheckInterval{kReceiveTimeoutNs};
 RemoteHost::RemoteHost(HostNetwork& network, int station, HostId host, const PlantConfig& plant,
                        const WorkerAssignment& assignment, const ContinuedRun* run, std::stop_token stop)
     : network_(network),
+      layout_(plant.layout),
       run_(run),
       channel_(network, station, host, run),
       stop_(std::move(stop)),
@@ -129,11 +132,12 @@ void RemoteHost::deliver_outputs(Worker& worker, ByteStreamReader reply, StepSin
     if (entry.node == kNoNode) throw_host_error(reply.read_bytes(entry.size));
     const auto position = std::ranges::find(worker.requests, entry.node, &StepRequest::node);
     const StepRequest& request = *worker.requests.at(position - worker.requests.begin());
-    if (entry.size > 0) {
+    if (entry.has_failed == 0) {
       const TimeNs cpu_time_ns = StepDecoder(reply.read_bytes(entry.size)).decode_output(worker.output);
       sink.handle_output(request, worker.output, cpu_time_ns);
       continue;
     }
+    add_plugin_failure(layout_.get_node_name(request.node), read_padded_text(reply.read_bytes(entry.size)));
     if (entry.failure == ProcessChange::kKilled) {
       const std::lock_guard lock(mutex_);
       if (session_ == worker.session) nodes_.at(request.node).state = NodeState::kKilled;
@@ -229,8 +233,7 @@ ByteStreamReader RemoteHost::open_reply(ByteView reply) const {
 }
 
 void RemoteHost::throw_host_error(ByteView message) const {
-  const std::string_view text(reinterpret_cast<const char*>(message.data()), message.size());
-  throw std::runtime_error(fmt::format("host {}: {}", channel_.get_peer_name(), text.substr(0, text.find('\0'))));
+  throw std::runtime_error(fmt::format("host {}: {}", channel_.get_peer_name(), read_padded_text(message)));
 }
 
 bool RemoteHost::wait_for_reply() {

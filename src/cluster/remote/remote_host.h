@@ -94,6 +94,7 @@ class RemoteHost {
   void finish_wait(HostSessionId session, Clock::time_point start_time, bool has_reply);
 
   HostNetwork& network_;
+  Layout layout_;
   const ContinuedRun* run_;
   RemoteChannel channel_;
   std::stop_token stop_;

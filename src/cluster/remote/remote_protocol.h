@@ -57,13 +57,13 @@ struct RemoteCommand {
 /// Starts each reply to a command. The message of an error follows it.
 enum class RemoteStatus : std::uint64_t { kOk, kError };
 
-/// Followed by an encoded request or output. A reply's entry with no bytes is a failed step, and one for kNoNode has
-/// the message of an error, padded with null characters.
+/// Followed by an encoded request or output. A reply's entry for a failed step has the failure of a plug-in, if any,
+/// and one for kNoNode has the message of an error. Both are padded with null characters.
 struct StepEntry {
   std::uint32_t size = 0;
   NodeId node = kNoNode;
   ProcessChange failure = ProcessChange::kKilled;
-  std::uint8_t padding = 0;
+  std::uint8_t has_failed = 0;
 };
 
 inline void append_bytes(std::vector<std::byte>& message, ByteView bytes) {

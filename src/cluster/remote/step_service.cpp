@@ -2,8 +2,10 @@
 
 #include "cluster/remote/step_connection.h"
 #include "core/cpus.h"
+#include "core/padded_text.h"
 #include "executor/interface/step_codec.h"
 #include "executor/process/process_executor.h"
+#include "plugin/failure_log.h"
 
 namespace peerex {
 
@@ -18,8 +20,7 @@ class StepService::BatchRunner final : StepSink {
       if (const std::optional<ByteView> batch = connection_.receive_message(kReceiveTimeoutNs)) run_batch(*batch);
     }
   } catch (const NodeProcessError& error) {
-    std::string text = error.what();
-    text.resize((text.size() / sizeof(StepEntry) + 1) * sizeof(StepEntry));
+    const std::string text = pad_text(error.what());
     reply_.clear();
     append_step_entry(reply_, {}, std::as_bytes(std::span(text)));
     connection_.send_message(reply_);
@@ -58,7 +59,9 @@ class StepService::BatchRunner final : StepSink {
   }
 
   void handle_failure(const StepRequest& request, ProcessChange change) override {
-    append_step_entry(reply_, {.node = request.node, .failure = change}, {});
+    const std::string cause = pad_text(take_plugin_failure(service_.plant_.layout.get_node_name(request.node)).cause);
+    append_step_entry(reply_, {.node = request.node, .failure = change, .has_failed = 1},
+                      std::as_bytes(std::span(cause)));
   }
 
   const StepService& service_;

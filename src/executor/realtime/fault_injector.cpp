@@ -1,6 +1,5 @@
 #include "executor/realtime/fault_injector.h"
 
-#include "plugin/failure_log.h"
 #include "simulator/timeline/incarnation.h"
 
 namespace peerex {
@@ -131,23 +130,21 @@ void FaultInjector::handle_report(HostId host, const ProcessReport& report) {
   const bool is_node = context_.processes.is_node(process);
   if (report.state == ChildState::kKilled || report.state == ChildState::kStopped) {
     start_unscripted_fault(process, report.state == ChildState::kKilled ? EventType::kCrash : EventType::kPause,
-                           is_node && is_running(process) ? log_.get_last_release_ns(process) : get_time_ns());
+                           is_node && is_running(process) ? log_.get_last_release_ns(process) : get_time_ns(),
+                           report.cause);
   } else if (!is_node) {
     end_unscripted_fault(process, get_time_ns());
   }
 }
 
-void FaultInjector::start_unscripted_fault(ProcessIndex process, EventType node_event_type, TimeNs start_ns) {
+void FaultInjector::start_unscripted_fault(ProcessIndex process, EventType node_event_type, TimeNs start_ns,
+                                           std::string_view cause) {
   end_unscripted_fault(process, start_ns);
   Process& entry = processes_[process];
   entry.noticed_ns = get_time_ns();
   const auto start_event = [&](EventType type, std::uint16_t target, LanId lan) {
-    entry.unscripted_events.push_back(
-        log_.start_unscripted_event({.type = type,
-                                     .start_ns = start_ns,
-                                     .target = target,
-                                     .lan = lan,
-                                     .cause = take_plugin_failure(context_.processes.get_process_name(process))}));
+    entry.unscripted_events.push_back(log_.start_unscripted_event(
+        {.type = type, .start_ns = start_ns, .target = target, .lan = lan, .cause = std::string(cause)}));
   };
   if (context_.processes.is_node(process)) return start_event(node_event_type, process, 0);
   const PlantConfig& plant = context_.scenario.plant;

@@ -47,7 +47,8 @@ class FaultInjector final : public HostObserver {
   void start_process(ProcessIndex process);
   void send_request(Event event, int client_index);
   void handle_reply(const ClientReply& reply);
-  void start_unscripted_fault(ProcessIndex process, EventType node_event_type, TimeNs start_ns);
+  void start_unscripted_fault(ProcessIndex process, EventType node_event_type, TimeNs start_ns,
+                              std::string_view cause = {});
   void end_unscripted_fault(ProcessIndex process, TimeNs end_ns);
 
   const RealtimeContext& context_;

@@ -1,5 +1,8 @@
 #include "executor/realtime/local_host.h"
 
+#include "core/padded_text.h"
+#include "plugin/failure_log.h"
+
 namespace peerex {
 namespace {
 
@@ -7,6 +10,8 @@ struct ReportHeader {
   std::uint32_t record_bytes;
   ProcessIndex process;
   ChildState state;
+  /// The records are followed by a cause of this many 8-byte words, padded with null characters.
+  std::uint8_t cause_word_count;
 };
 
 SupervisorOptions make_supervisor_options(RealtimeContext& context) {
@@ -28,7 +33,8 @@ SupervisorOptions make_supervisor_options(RealtimeContext& context) {
 void visit_process_reports(ByteView report, const std::function<void(const ProcessReport&)>& visit) {
   for (ByteStreamReader reader(report); !reader.get_remaining_bytes().empty();) {
     const auto header = reader.read_value<ReportHeader>();
-    visit({header.process, header.state, reader.read_bytes(header.record_bytes)});
+    const ByteView records = reader.read_bytes(header.record_bytes);
+    visit({header.process, header.state, records, read_padded_text(reader.read_bytes(8 * header.cause_word_count))});
   }
 }
 
@@ -87,9 +93,15 @@ ByteView LocalHost::collect_report() {
     const std::size_t offset = report_.size();
     report_.resize(offset + sizeof(ReportHeader));
     context_.rings[process].drain_records(report_);
-    const ReportHeader header{static_cast<std::uint32_t>(report_.size() - offset - sizeof header), process, state};
+    ReportHeader header{static_cast<std::uint32_t>(report_.size() - offset - sizeof header), process, state};
+    const bool has_changed = std::exchange(reported_states_[process], state) != state;
+    if (has_changed && state == ChildState::kKilled) {
+      const std::string cause = pad_text(take_plugin_failure(context_.processes.get_process_name(process)).cause);
+      header.cause_word_count = cause.size() / 8;
+      std::ranges::copy(std::as_bytes(std::span(cause)), std::back_inserter(report_));
+    }
     std::memcpy(&report_[offset], &header, sizeof header);
-    if (std::exchange(reported_states_[process], state) == state && header.record_bytes == 0) report_.resize(offset);
+    if (!has_changed && header.record_bytes == 0) report_.resize(offset);
   }
   return report_;
 }

@@ -29,6 +29,8 @@ struct ProcessReport {
   /// kStopped only if the signal came from outside.
   ChildState state = ChildState::kAbsent;
   ByteView records;
+  /// In the first report of kKilled, the failure of the plug-in that ended the process.
+  std::string_view cause;
 };
 
 /// Calls `visit` with each entry in the result of LocalHost::collect_report().

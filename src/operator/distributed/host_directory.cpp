@@ -7,7 +7,6 @@
 #include "operator/plant/token.h"
 #include "operator/runner/earlier_runs.h"
 #include "operator/runner/setpoint_stores.h"
-#include "plugin/library.h"
 #include "storage/data_directory.h"
 
 namespace peerex {
@@ -87,7 +86,7 @@ std::string HostDirectory::describe_plant() const {
   // Messages between hosts hold the program's own structures, so the hosts must run the same executable.
   return fmt::format("up {} {}\n{}\n{}", state_.endpoints.http_port, state_.endpoints.modbus_port,
                      read_file(get_directory().get_scenario_path()),
-                     compute_checksum_text(read_file("/proc/self/exe") + read_loaded_plugins()));
+                     compute_checksum_text(read_file("/proc/self/exe")));
 }
 
 void HostDirectory::create_initial_files(const PlantConfig& plant) const {

@@ -254,6 +254,16 @@ void EventInjector::add_process_fault(NodeId node, ProcessChange change) {
   const TimeNs start_ns = change == ProcessChange::kKilled ? timer.get_release_ns() : timer.get_latch_ns();
   timer.stop();
   plant_.nodes[node].inbox.copy_payloads();
+  // A replay runs the step in which a plug-in failed, and already has the crash that follows it.
+  const auto is_this_crash = [&](const auto& entry) {
+    const Event& event = entry.second;
+    return event.type == EventType::kCrash && event.target == node && event.start_ns == start_ns &&
+           !event.cause.empty();
+  };
+  if (change == ProcessChange::kKilled && std::ranges::any_of(timeline_.get_events(), is_this_crash)) {
+    std::ignore = take_plugin_failure(plant_.scenario.plant.layout.get_node_name(node));
+    return;
+  }
   process_faults_.insert_or_assign(node, open_process_fault(node, change, start_ns));
 }
 
@@ -274,7 +284,7 @@ EventInjector::ProcessFault EventInjector::open_process_fault(NodeId node, Proce
   const Event event{.type = change == ProcessChange::kKilled ? EventType::kCrash : EventType::kPause,
                     .start_ns = start_ns,
                     .target = node,
-                    .cause = take_plugin_failure(plant_.scenario.plant.layout.get_node_name(node))};
+                    .cause = take_plugin_failure(plant_.scenario.plant.layout.get_node_name(node)).cause};
   const std::uint32_t event_index = timeline_.add_event(event);
   if (event.type == EventType::kPause) observed_pauses_.insert(event_index);
   replay_log_.append_event(event);
