@@ -51,8 +51,8 @@ Each row includes those above it.
 **Latency records.** Nine in ten deliveries only confirmed a prediction. Each was copied into a channel, and its worker then
 read the packet, the node and the tracker's message. Now the publisher passes 32 bytes for each LAN, the LAN stores the latencies
 there, and the predictor checks both records and summarises them in one visit. A corrupt copy still has a `Delivery`. The earlier
-sum over a packet's deliveries would also have noticed an intact original that arrived twice; a record does not, and only the
-property tests cover that. The predictions are not in time order, because of the pairs, so a first design with a plain queue would
+sum over a packet's deliveries would also have noticed an intact original that arrived twice; the first records did not, and now mark a
+second arrival. The predictions are not in time order, because of the pairs, so a first design with a plain queue would
 have written a cycle's rows too early. A block has a mask instead.
 
 **One core is bound by misses.** A tenth fewer instructions changed its LAN time by 2%. `send()` prefetched each frame's

@@ -131,7 +131,7 @@ template const Arrival* FastPath::forward_up<GroupKind::kUp>(DeviceId, const Arr
     if (frame.record != nullptr && !port.is_bundle()) [[likely]] {
       departure.transmit_frame(counters, first_down_port_ + device);
       counters.count_short_latency(TrafficClass::kControl, latency_ns, 1);
-      frame.record->latencies_ns[port.role_index] = latency_ns;
+      frame.record->set_latencies(port.role_index, 1, latency_ns);
       ++hop;
       continue;
     }

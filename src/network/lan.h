@@ -36,8 +36,10 @@ struct LatencyRecord {
   [[nodiscard]] static std::uint32_t encode_latency(TimeNs latency_ns) {
     return static_cast<std::uint32_t>(std::min<TimeNs>(latency_ns, kLost - 1));
   }
+  /// A second arrival at a subscriber counts as the longest latency, which no prediction allows.
   void set_latencies(std::size_t first_index, std::size_t count, TimeNs latency_ns) {
-    std::fill_n(&latencies_ns[first_index], count, encode_latency(latency_ns));
+    for (std::uint32_t& slot : std::span(latencies_ns).subspan(first_index, count))
+      slot = slot == kLost ? encode_latency(latency_ns) : kLost - 1;
   }
 
   /// From the publish call.
