@@ -18,6 +18,17 @@ SharedMemory::SharedMemory(std::size_t size) : data_(nullptr, Unmapper{size}) {
 
 void SharedMemory::Unmapper::operator()(std::byte* data) const { munmap(data, size); }
 
+void SharedMemory::unmap_except(std::span<const std::byte> kept_bytes) const {
+  const auto page_size = static_cast<std::ptrdiff_t>(getpagesize());
+  const auto size = static_cast<std::ptrdiff_t>(data_.get_deleter().size);
+  const auto offset = reinterpret_cast<std::intptr_t>(kept_bytes.data()) - reinterpret_cast<std::intptr_t>(data_.get());
+  const bool is_inside = offset >= 0 && offset < size;
+  const std::ptrdiff_t start = is_inside ? offset / page_size * page_size : 0;
+  const std::ptrdiff_t end = is_inside ? ceil_div(offset + std::ssize(kept_bytes), page_size) * page_size : 0;
+  if (start > 0) munmap(data_.get(), start);
+  if (end < size) munmap(data_.get() + end, size - end);
+}
+
 void populate_pages(std::span<std::byte> bytes) {
   const std::size_t page_offset = reinterpret_cast<std::uintptr_t>(bytes.data()) % getpagesize();
   madvise(bytes.data() - page_offset, page_offset + bytes.size(), MADV_POPULATE_WRITE);

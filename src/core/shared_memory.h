@@ -21,6 +21,9 @@ class SharedMemory {
     return reinterpret_cast<Value*>(data_.get() + offset);
   }
 
+  /// Unmaps, in the calling process only, every page that holds no byte of `kept_bytes`. These may lie in other memory.
+  void unmap_except(std::span<const std::byte> kept_bytes) const;
+
  private:
   struct Unmapper {
     std::size_t size;

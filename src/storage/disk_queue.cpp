@@ -59,6 +59,12 @@ DiskQueues::DiskQueues(const Layout& layout)
   }
 }
 
+void DiskQueues::unmap_other_queues(NodeId node) const {
+  const DiskQueue& queue = queues_[node];
+  const std::span bytes(reinterpret_cast<const std::byte*>(queue.counters), std::to_address(queue.buffer_memory.end()));
+  for (const SharedMemory& mapping : queue_mappings_) mapping.unmap_except(bytes);
+}
+
 void DiskQueues::notify_service(NodeId node) const {
   pending_words_[node / kNodesPerWord] |= std::uint64_t{1} << (node % kNodesPerWord);
   wake_service(1);

@@ -92,6 +92,8 @@ class DiskQueues {
   explicit DiskQueues(const Layout& layout);
 
   [[nodiscard]] const DiskQueue& get_queue(NodeId node) const { return queues_[node]; }
+  /// For the process of `node`, which then cannot reach the other queues.
+  void unmap_other_queues(NodeId node) const;
   /// Tells the DiskService that the node's counters changed.
   void notify_service(NodeId node) const;
 

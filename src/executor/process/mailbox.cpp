@@ -1,5 +1,7 @@
 #include "executor/process/mailbox.h"
 
+#include "core/prefetch.h"
+
 namespace peerex {
 namespace {
 
@@ -12,13 +14,19 @@ std::size_t round_to_pages(std::size_t size) { return (size + kPageBytes - 1) / 
 // A shared futex call takes a reference to its page, so cores would contend for a page with several groups.
 Mailboxes::Mailboxes(std::size_t mailbox_size, const Layout& layout)
     : groups_(layout.get_node_count() * kPageBytes), memory_(layout.get_node_count() * round_to_pages(mailbox_size)) {
-  static_assert(kControllersPerUnit + kMaxSensorsPerUnit + kMaxBridgesPerUnit <= WakeGroup::kMaxNodeCount);
+  static_assert(std::max({kControllersPerUnit, kMaxSensorsPerUnit, kMaxBridgesPerUnit}) <= WakeGroup::kMaxNodeCount);
   for (int node = 0; node < layout.get_node_count(); ++node) {
-    const int bit_index = layout.get_unit(node) == kNoUnit ? 0 : node % layout.get_nodes_per_unit();
+    const int bit_index = layout.get_unit(node) == kNoUnit ? 0 : layout.get_role_index(node);
     mailboxes_.push_back({groups_.get_pointer<WakeGroup>((node - bit_index) * kPageBytes),
                           1U << bit_index,
                           {memory_.get_pointer<std::byte>(node * round_to_pages(mailbox_size)), mailbox_size}});
   }
+}
+
+Mailbox Mailboxes::isolate_mailbox(NodeId node) const {
+  groups_.unmap_except(get_bytes(*mailboxes_[node].group));
+  memory_.unmap_except(mailboxes_[node].memory);
+  return mailboxes_[node];
 }
 
 void Mailboxes::activate_nodes(std::span<const Activation> activations) const {

@@ -11,8 +11,8 @@
 
 namespace peerex {
 
-/// A unit's nodes, or one other node. They sleep on one futex, each with its own bit, so that one system call wakes any
-/// subset.
+/// A unit's nodes of one role, or one other node. They sleep on one futex, each with its own bit, so that one system
+/// call wakes any subset.
 struct alignas(kCacheLineBytes) WakeGroup {
   static constexpr int kMaxNodeCount = 31;
   /// Set while the worker sleeps. The last node to finish then wakes it.
@@ -64,6 +64,8 @@ class Mailboxes {
   Mailboxes(std::size_t mailbox_size, const Layout& layout);
 
   [[nodiscard]] const Mailbox& get_mailbox(NodeId node) const { return mailboxes_[node]; }
+  /// For the process of `node`, which then cannot reach the other mailboxes.
+  [[nodiscard]] Mailbox isolate_mailbox(NodeId node) const;
   /// Passes their mailboxes to the nodes of one worker.
   void activate_nodes(std::span<const Activation> activations) const;
   /// Takes a mailbox back. Returns false if ReplyHandler::handle_delay() has ended the activation.

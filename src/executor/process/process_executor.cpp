@@ -170,6 +170,7 @@ class ProcessExecutor final : public NodeExecutor {
   /// The main function of a node's process.
   void run_node(NodeId node, std::uint64_t incarnation) {
     request_short_time_slice();
+    queues_.unmap_other_queues(node);
     StepServer server(environment_, queues_, node, incarnation);
     transport_->serve_steps(node, server);
   }

@@ -10,7 +10,7 @@ class SharedMemoryTransport final : public StepTransport {
       : mailboxes_(sizeof(std::size_t) + buffer_size, layout) {}
 
   void serve_steps(NodeId node, StepServer& server) override {
-    Mailbox mailbox = mailboxes_.get_mailbox(node);
+    Mailbox mailbox = mailboxes_.isolate_mailbox(node);
     const auto [message_size, buffer] = mailbox.split_memory<std::size_t>();
     while (true) {
       mailbox.wait_until_due();

@@ -215,7 +215,7 @@ class SocketTransport final : public StepTransport {
   }
 
   void serve_steps(NodeId node, StepServer& server) override {
-    Mailbox mailbox = mailboxes_.get_mailbox(node);
+    Mailbox mailbox = mailboxes_.isolate_mailbox(node);
     const auto [state, buffer] = mailbox.split_memory<TransferState>();
     const FrameSocket socket = pairs_ ? pairs_->open_node_end(node) : FrameSocket(context_);
     state.node_port = socket.get_port();
