@@ -107,7 +107,7 @@ as long as the slowest of 20 workers, whose speeds differ by 13%, and then two s
 off the physics' thread and prefetching its snapshots gained nothing measurable.
 
 On 8 cores some worker has 6 units, although the mean with the LANs is 5.5. Both remainders come from the unit as the
-smallest piece. Dividing a unit between two workers by role would use 28 cores instead of 20; it was not built.
+smallest piece. Dividing a unit between two workers by role would use 28 cores instead of 20; see `divided-units.md`.
 
 ## Other programs
 

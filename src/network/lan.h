@@ -77,14 +77,6 @@ struct Delivery {
   bool is_transient = false;
   /// The receivers are consecutive from `receiver`, and have the same unit and role.
   std::uint8_t receiver_count = 1;
-
-  /// Requires receiver_index < receiver_count.
-  [[nodiscard]] Delivery select_receiver(std::size_t receiver_index) const {
-    Delivery delivery = *this;
-    delivery.receiver += receiver_index;
-    delivery.receiver_count = 1;
-    return delivery;
-  }
 };
 
 /// Receives each frame that reaches the far end of a link. `receiver` is the DeviceId of that end, and

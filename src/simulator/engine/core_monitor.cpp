@@ -11,32 +11,35 @@
 namespace peerex {
 
 CoreMonitor::CoreMonitor() {
-  for (const int cpu : get_allowed_cpus()) idle_times_ns_[cpu] = 0;
-  read_idle_times();
+  for (const int cpu : get_allowed_cpus()) cpu_times_[cpu] = {};
+  read_cpu_times();
 }
 
-void CoreMonitor::read_idle_times() {
+void CoreMonitor::read_cpu_times() {
   time_ = std::chrono::steady_clock::now();
   std::ifstream statistics("/proc/stat");
   std::string line;
   std::getline(statistics, line);
   while (std::getline(statistics, line) && line.starts_with("cpu")) {
     int cpu = 0;
-    TimeNs user = 0, nice = 0, system = 0, idle = 0, io_wait = 0;
-    std::istringstream(line.substr(3)) >> cpu >> user >> nice >> system >> idle >> io_wait;
-    if (idle_times_ns_.contains(cpu)) idle_times_ns_[cpu] = (idle + io_wait) * (kSecond / sysconf(_SC_CLK_TCK));
+    TimeNs user = 0, nice = 0, system = 0, idle = 0, io_wait = 0, irq = 0, soft_irq = 0, steal = 0;
+    std::istringstream(line.substr(3)) >> cpu >> user >> nice >> system >> idle >> io_wait >> irq >> soft_irq >> steal;
+    const TimeNs tick_ns = kSecond / sysconf(_SC_CLK_TCK);
+    if (cpu_times_.contains(cpu)) cpu_times_[cpu] = {(idle + io_wait) * tick_ns, steal * tick_ns};
   }
 }
 
 ForeignLoads CoreMonitor::measure_loads(const std::map<int, TimeNs>& own_times_ns) {
   const auto previous_time = time_;
-  const std::map<int, TimeNs> previous_idle_times_ns = idle_times_ns_;
-  read_idle_times();
+  const std::map<int, CpuTimes> previous_cpu_times = cpu_times_;
+  read_cpu_times();
   const auto interval_ns = static_cast<double>(std::chrono::nanoseconds(time_ - previous_time).count());
   ForeignLoads loads;
-  for (const auto& [cpu, idle_ns] : idle_times_ns_) {
+  for (const auto& [cpu, times] : cpu_times_) {
+    const CpuTimes& previous = previous_cpu_times.at(cpu);
     const TimeNs own_ns = own_times_ns.contains(cpu) ? own_times_ns.at(cpu) : 0;
-    loads[cpu] = 1 - static_cast<double>(idle_ns - previous_idle_times_ns.at(cpu) + own_ns) / interval_ns;
+    stolen_shares_[cpu] = static_cast<double>(times.stolen_ns - previous.stolen_ns) / interval_ns;
+    loads[cpu] = 1 - stolen_shares_[cpu] - static_cast<double>(times.idle_ns - previous.idle_ns + own_ns) / interval_ns;
   }
   return loads;
 }

@@ -9,7 +9,7 @@
 
 namespace peerex {
 
-/// Maps a CPU to the share of its time that other programs, or the machine's hypervisor, take.
+/// Maps a CPU to the share of its time that other programs take.
 using ForeignLoads = std::map<int, double>;
 
 /// A CPU is contended above this foreign load. A run's own disk threads stay below it.
@@ -22,11 +22,19 @@ class CoreMonitor {
 
   /// Returns the loads since the last call. `own_times_ns` has the CPU time that the run has used on each CPU since.
   [[nodiscard]] ForeignLoads measure_loads(const std::map<int, TimeNs>& own_times_ns);
+  /// Returns the share of the last measured interval for which a hypervisor kept `cpu` waiting.
+  [[nodiscard]] double get_stolen_share(int cpu) const { return stolen_shares_.at(cpu); }
 
  private:
-  void read_idle_times();
+  struct CpuTimes {
+    TimeNs idle_ns = 0;
+    TimeNs stolen_ns = 0;
+  };
 
-  std::map<int, TimeNs> idle_times_ns_;
+  void read_cpu_times();
+
+  std::map<int, CpuTimes> cpu_times_;
+  std::map<int, double> stolen_shares_;
   std::chrono::steady_clock::time_point time_;
 };
 

@@ -68,16 +68,16 @@ void LanTask::advance_lan() {
   if (outputs_.size() > 1) {
     for (const DeliveryChannel::Writer& output : outputs_) output.prefetch_free_slots();
     std::erase_if(deliveries_, [&](const Delivery& delivery) {
-      if (node_workers_[delivery.receiver] == worker_index_ && delivery.receiver < plant_.first_service_node)
-        return false;
+      const std::span workers = node_workers_.subspan(delivery.receiver, delivery.receiver_count);
+      const auto is_local = [&](int worker) { return worker == worker_index_; };
+      if (std::ranges::all_of(workers, is_local)) return false;
       has_transient_outputs_ |= delivery.is_transient;
-      if (delivery.receiver < plant_.first_service_node) {
-        outputs_[node_workers_[delivery.receiver]].push(delivery);
-        return true;
+      for (Delivery part = delivery; const int& worker : workers) {
+        if (&worker != &workers.back() && (&worker)[1] == worker) continue;
+        part.receiver_count = &worker + 1 - &node_workers_[part.receiver];
+        outputs_[worker].push(part);
+        part.receiver += part.receiver_count;
       }
-      // The archives can have different workers.
-      for (std::size_t index = 0; index < delivery.receiver_count; ++index)
-        outputs_[node_workers_[delivery.receiver + index]].push(delivery.select_receiver(index));
       return true;
     });
   }

@@ -1,67 +1,122 @@
 #include "simulator/engine/load_balancer.h"
 
+#include <cmath>
+
 namespace peerex {
 namespace {
 
 /// The kernel counts idle time in ticks of 10 ms.
 constexpr std::chrono::milliseconds kUpdateInterval{100};
-/// Another program gets about half of a CPU, and in slices for which all workers wait.
-constexpr double kContendedSpeed = 0.35;
+/// Another program gets about half of a CPU, and in slices for which all workers wait this long in the mean cycle.
+constexpr double kContendedSpeed = 0.5;
+constexpr double kContendedStallNs = 500 * kMicrosecond;
+/// The weight of one interval in a moving average.
+constexpr double kIntervalWeight = 0.5;
 /// A program that takes less, such as a second run, sleeps often enough, and a PreemptionTimer would only cost time.
 constexpr double kMinPreemptedLoad = 0.6;
+/// Above this share of stolen time, the waits of workers for each other are put down to the hypervisor.
+constexpr double kMinStolenShare = 0.05;
+constexpr double kMinWorkerCount = 4;
 /// A move costs the caches, and the measurements are noisy.
 constexpr double kMinSpeedUp = 1.04;
 
 }  // namespace
 
-LoadBalancer::LoadBalancer(const SimulatedPlant& plant, std::deque<NodeGroup>& groups, std::deque<NodeTask>& node_tasks,
-                           WorkerPool& pool, const NodeExecutor& executor, const WorkerAssignment& assignment)
+LoadBalancer::LoadBalancer(const SimulatedPlant& plant, GroupPlacement& placement, WorkerPool& pool,
+                           const NodeExecutor& executor, std::vector<int> worker_cpus)
     : plant_(plant),
-      groups_(groups),
-      node_tasks_(node_tasks),
+      placement_(placement),
       pool_(pool),
       executor_(executor),
-      worker_cpus_(assignment.worker_cpus),
+      worker_cpus_(std::move(worker_cpus)),
       worker_cpu_times_ns_(worker_cpus_.size()),
       node_cpu_times_ns_(plant.nodes.size()),
-      node_workers_(plant.nodes.size()) {
-  std::vector<int> group_workers;
-  group_workers.reserve(groups.size());
-  for (const NodeGroup& group : groups)
-    group_workers.push_back(assignment.node_workers[group.get_nodes().data() - plant.nodes.data()]);
-  move_groups(std::move(group_workers));
-}
+      update_plant_time_ns_(plant.start_ns),
+      speeds_(worker_cpus_.size(), 1) {}
 
 void LoadBalancer::update_placement() {
   if (Clock::now() < update_time_ + kUpdateInterval) return;
-  update_time_ = Clock::now();
+  const Clock::time_point now = Clock::now();
+  const std::chrono::duration<double, std::nano> interval = now - std::exchange(update_time_, now);
+  const TimeNs plant_interval_ns = plant_.segment_end_ns - std::exchange(update_plant_time_ns_, plant_.segment_end_ns);
   Workload workload = measure_workload();
   // A worker that is alone, or that has nodes on other hosts, does not time them.
-  if (workload.unit_cost == 0) return;
-  workload.speeds = move_workers();
-  std::vector<int> group_workers = balance_groups(workload, group_workers_);
-  if (kMinSpeedUp * compute_makespan(workload, group_workers) < compute_makespan(workload, group_workers_))
-    move_groups(std::move(group_workers));
+  if (std::ranges::min(workload.role_costs) == 0) return;
+  const WorkDivision current = get_division();
+  if (std::ranges::min(worker_cpus_) >= 0) {
+    const double busy_share = compute_makespan(workload, current) / interval.count();
+    move_workers(workload, static_cast<double>(plant_interval_ns / plant_.cycle_ns));
+    limit_workers(workload, busy_share);
+  }
+  const WorkDivision division = balance_work(workload, current);
+  if (kMinSpeedUp * compute_makespan(workload, division) < compute_makespan(workload, current))
+    placement_.move_nodes(division.list_node_workers(plant_.scenario.plant.layout));
+}
+
+WorkDivision LoadBalancer::get_division() const {
+  WorkDivision division{std::vector<WorkDivision::RoleWorkers>(plant_.scenario.plant.layout.unit_count)};
+  for (std::size_t index = 0; index < plant_.nodes.size(); ++index) {
+    const SimulatedNode& node = plant_.nodes[index];
+    const int worker = placement_.get_node_workers()[index];
+    if (node.unit != kNoUnit) {
+      division.unit_workers[node.unit][static_cast<std::size_t>(node.role)] = worker;
+    } else if (node.role == NodeRole::kArchive || node.role_index == 0) {
+      division.service_workers.push_back(worker);
+    }
+  }
+  return division;
 }
 
 Workload LoadBalancer::measure_workload() {
-  std::vector<double> costs;
-  costs.reserve(groups_.size());
-  for (NodeGroup& group : groups_) costs.push_back(static_cast<double>(std::exchange(group.busy_time, {}).count()));
-  // The median ignores the units that have waited for a disk or a core.
-  const auto services = costs.begin() + plant_.scenario.plant.layout.unit_count;
-  const auto median = costs.begin() + (services - costs.begin()) / 2;
-  std::nth_element(costs.begin(), median, services);
-  Workload workload{*median, {services, costs.end()}};
-  for (int worker = 0; worker < std::ssize(node_tasks_); ++worker) {
-    workload.fixed_costs.push_back(static_cast<double>(pool_.take_central_time(worker).count()));
+  Workload workload{.may_divide_units = placement_.divides_units()};
+  std::array<std::vector<std::pair<double, int>>, kUnitRoleCount> times_and_workers;
+  for (NodeGroup& group : placement_.get_groups()) {
+    const auto busy_times = std::exchange(group.busy_times, {});
+    for (const SimulatedNode& node : group.get_nodes()) {
+      const auto role = static_cast<std::size_t>(node.role);
+      const auto time_ns = static_cast<double>(busy_times[role].count());
+      if (node.unit != kNoUnit && node.role_index == 0)
+        times_and_workers[role].emplace_back(time_ns, placement_.get_worker(group));
+      if (node.unit == kNoUnit && &node == group.get_nodes().data()) workload.service_costs.push_back(time_ns);
+    }
   }
+  std::vector<double> worker_costs(speeds_.size());
+  std::vector<double> worker_times(speeds_.size());
+  for (std::size_t role = 0; role < kUnitRoleCount; ++role) {
+    // The median ignores the units that have waited for a disk or a core.
+    std::ranges::sort(times_and_workers[role]);
+    workload.role_costs[role] = times_and_workers[role][times_and_workers[role].size() / 2].first;
+    for (const auto& [time_ns, worker] : times_and_workers[role]) {
+      worker_costs[worker] += workload.role_costs[role];
+      worker_times[worker] += time_ns;
+    }
+  }
+  for (std::size_t worker = 0; worker < speeds_.size(); ++worker) {
+    const double speed = worker_times[worker] > 0 ? worker_costs[worker] / worker_times[worker] : 1;
+    speeds_[worker] = std::lerp(speeds_[worker], std::clamp(speed, 0.6, 1.4), kIntervalWeight);
+    workload.fixed_costs.push_back(speeds_[worker] * static_cast<double>(pool_.take_central_time(worker).count()));
+  }
+  workload.speeds = speeds_;
+  workload.max_worker_count = std::lround(max_worker_count_);
   return workload;
 }
 
-std::vector<double> LoadBalancer::move_workers() {
-  std::vector<double> speeds(worker_cpus_.size(), 1);
-  if (std::ranges::min(worker_cpus_) < 0) return speeds;
+void LoadBalancer::limit_workers(Workload& workload, double busy_share) {
+  double stolen_share = 0;
+  for (const int cpu : std::span(worker_cpus_).first(workload.max_worker_count))
+    stolen_share += core_monitor_.get_stolen_share(cpu) / static_cast<double>(workload.max_worker_count);
+  stolen_share_ = std::lerp(stolen_share_, stolen_share, kIntervalWeight);
+  // Every worker's stalls delay all, so k workers need work / k + k * stall. That is least when both terms are equal.
+  const bool is_stolen = stolen_share_ > kMinStolenShare;
+  const double factor = is_stolen ? std::sqrt(busy_share / std::max(1 - busy_share, 0.1)) : 2;
+  max_worker_count_ = std::min(std::max(max_worker_count_ * std::clamp(factor, 0.5, 1.2), kMinWorkerCount),
+                               static_cast<double>(worker_cpus_.size()));
+  workload.max_worker_count = std::lround(max_worker_count_);
+  // Each hand-over within a unit would be one more chance of a stall.
+  if (is_stolen) workload.may_divide_units = false;
+}
+
+void LoadBalancer::move_workers(Workload& workload, double cycle_count) {
   std::map<int, TimeNs> own_times_ns;
   const auto add_own_time = [&](int worker, TimeNs time_ns, TimeNs& previous_ns) {
     // A restarted process counts from 0.
@@ -69,36 +124,29 @@ std::vector<double> LoadBalancer::move_workers() {
   };
   for (int worker = 0; worker < std::ssize(worker_cpus_); ++worker)
     add_own_time(worker, pool_.get_cpu_time_ns(worker), worker_cpu_times_ns_[worker]);
-  for (std::size_t node = 0; node < node_workers_.size(); ++node)
-    add_own_time(node_workers_[node], executor_.get_cpu_time_ns(node), node_cpu_times_ns_[node]);
+  for (std::size_t node = 0; node < plant_.nodes.size(); ++node)
+    add_own_time(placement_.get_node_workers()[node], executor_.get_cpu_time_ns(node), node_cpu_times_ns_[node]);
   const ForeignLoads loads = core_monitor_.measure_loads(own_times_ns);
   // The first interval has the start-up, whose processes have run on any CPU.
-  if (!std::exchange(has_measured_, true)) return speeds;
+  if (!std::exchange(has_measured_, true)) return;
 
   avoid_contended_cpus(loads, worker_cpus_.back(), kCentralWorkerCount, worker_cpus_);
   for (int worker = 0; worker < std::ssize(worker_cpus_); ++worker) {
     const bool is_contended = loads.at(worker_cpus_[worker]) > kContendedLoad;
     pool_.set_cpu(worker, worker_cpus_[worker], is_contended);
-    if (is_contended) speeds[worker] = kContendedSpeed;
+    if (is_contended) {
+      workload.speeds[worker] = kContendedSpeed;
+      workload.fixed_costs[worker] += kContendedSpeed * kContendedStallNs * cycle_count;
+    }
     if (loads.at(worker_cpus_[worker]) > kMinPreemptedLoad)
       preemption_timers_.try_emplace(worker_cpus_[worker], worker_cpus_[worker]);
   }
+  // A worker that sleeps is slow to take over from another.
+  if (std::ranges::count(workload.speeds, kContendedSpeed) > std::ssize(worker_cpus_) / 2)
+    workload.may_divide_units = false;
   std::erase_if(preemption_timers_, [&](const auto& entry) {
     return loads.at(entry.first) <= kMinPreemptedLoad || std::ranges::count(worker_cpus_, entry.first) == 0;
   });
-  return speeds;
-}
-
-void LoadBalancer::move_groups(std::vector<int> group_workers) {
-  group_workers_ = std::move(group_workers);
-  std::vector<std::vector<NodeGroup*>> worker_groups(node_tasks_.size());
-  for (std::size_t index = 0; index < groups_.size(); ++index) {
-    worker_groups[group_workers_[index]].push_back(&groups_[index]);
-    for (const SimulatedNode& node : groups_[index].get_nodes())
-      node_workers_[&node - plant_.nodes.data()] = group_workers_[index];
-  }
-  for (std::size_t worker = 0; worker < node_tasks_.size(); ++worker)
-    node_tasks_[worker].set_groups(std::move(worker_groups[worker]));
 }
 
 }  // namespace peerex

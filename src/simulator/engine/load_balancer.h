@@ -1,22 +1,19 @@
 #pragma once
 
 #include "simulator/engine/core_monitor.h"
-#include "simulator/engine/node_task.h"
+#include "simulator/engine/group_placement.h"
 #include "simulator/engine/preemption_timer.h"
 #include "simulator/engine/task_placement.h"
 
 namespace peerex {
 
-/// Gives the node groups to the workers, and moves them when their measured costs make another division faster.
+/// Moves nodes between the workers when their measured costs make another division faster.
 /// It also moves pinned workers away from CPUs that other programs use.
 class LoadBalancer {
  public:
-  /// A group starts on the worker of its first node in `assignment`. The other references outlive the balancer.
-  LoadBalancer(const SimulatedPlant& plant, std::deque<NodeGroup>& groups, std::deque<NodeTask>& node_tasks,
-               WorkerPool& pool, const NodeExecutor& executor, const WorkerAssignment& assignment);
-
-  /// The result follows later moves.
-  [[nodiscard]] std::span<const int> get_node_workers() const { return node_workers_; }
+  /// The references outlive the balancer.
+  LoadBalancer(const SimulatedPlant& plant, GroupPlacement& placement, WorkerPool& pool, const NodeExecutor& executor,
+               std::vector<int> worker_cpus);
 
   /// Only between segments, and not after an interrupted one. It acts at most ten times a second.
   void update_placement();
@@ -24,14 +21,16 @@ class LoadBalancer {
  private:
   using Clock = std::chrono::steady_clock;
 
+  [[nodiscard]] WorkDivision get_division() const;
+  /// Also updates speeds_.
   [[nodiscard]] Workload measure_workload();
-  /// Returns the share of its CPU that each worker can expect.
-  [[nodiscard]] std::vector<double> move_workers();
-  void move_groups(std::vector<int> group_workers);
+  /// Adds to `workload` what the workers that stay on contended CPUs lose in cycle_count cycles.
+  void move_workers(Workload& workload, double cycle_count);
+  /// Uses fewer workers while a hypervisor takes their CPUs away. `busy_share` is the makespan over the wall time.
+  void limit_workers(Workload& workload, double busy_share);
 
   const SimulatedPlant& plant_;
-  std::deque<NodeGroup>& groups_;
-  std::deque<NodeTask>& node_tasks_;
+  GroupPlacement& placement_;
   WorkerPool& pool_;
   const NodeExecutor& executor_;
   CoreMonitor core_monitor_;
@@ -39,10 +38,15 @@ class LoadBalancer {
   /// At the last update.
   std::vector<TimeNs> worker_cpu_times_ns_;
   std::vector<TimeNs> node_cpu_times_ns_;
-  std::vector<int> group_workers_;
-  std::vector<int> node_workers_;
+  TimeNs update_plant_time_ns_;
+  /// For each worker, a moving average of the median cost of its nodes over their time on it. Cores differ by 25% for
+  /// seconds, as when two share a physical core.
+  std::vector<double> speeds_;
   /// By CPU.
   std::map<int, PreemptionTimer> preemption_timers_;
+  /// A moving average for the workers that may have nodes.
+  double stolen_share_ = 0;
+  double max_worker_count_ = static_cast<double>(worker_cpus_.size());
   bool has_measured_ = false;
   Clock::time_point update_time_ = Clock::now();
 };

@@ -2,31 +2,44 @@
 
 namespace peerex {
 
-NodeGroup::NodeGroup(SimulatedPlant& plant, std::span<SimulatedNode> nodes, RequestSource request_source)
-    : plant_(plant), nodes_(nodes), request_source_(std::move(request_source)) {
+NodeGroup::NodeGroup(SimulatedPlant& plant, std::span<SimulatedNode> nodes, UnitContext* unit,
+                     RequestSource request_source)
+    : plant_(plant), nodes_(nodes), unit_(unit), request_source_(std::move(request_source)) {
   for (SimulatedNode& node : nodes) {
     if (roles_.empty() || roles_.back().role != node.role) roles_.push_back({node.role, {&node, 0}});
     roles_.back().nodes = {roles_.back().nodes.data(), &node + 1};
     node.group = this;
   }
-  if (nodes.front().unit != kNoUnit) predictor_.emplace(plant, nodes.front().unit);
+  is_part_of_unit_ = unit != nullptr && roles_.size() < kUnitRoleCount;
+}
+
+void NodeGroup::resolve_deliveries(TimeNs resolved_ns) {
+  if (unit_ == nullptr) return;
+  const std::unique_lock lock = lock_unit();
+  for (const RoleNodes& role : roles_) unit_->resolved_times_ns[static_cast<std::size_t>(role.role)] = resolved_ns;
+  const TimeNs unit_resolved_ns = std::ranges::min(unit_->resolved_times_ns);
+  unit_->predictor.check_predictions(unit_resolved_ns);
+  plant_.trackers[nodes_.front().unit].write_rows(std::min(unit_resolved_ns, plant_.end_ns + plant_.cycle_ns - 1));
 }
 
 void NodeGroup::read_timers() {
+  const std::unique_lock lock = lock_unit();
   next_latch_ns_ = next_release_ns_ = next_firing_ns_ = kNever;
   for (RoleNodes& role : roles_) {
     const TimeNs previous_latch_ns = std::exchange(role.next_latch_ns, kNever);
-    role.next_control_ns = kNever;
+    TimeNs next_control_ns = kNever;
     for (const SimulatedNode& node : role.nodes) {
       if (node.timer.is_stopped()) continue;
       role.next_latch_ns = std::min(role.next_latch_ns, node.timer.get_latch_ns());
-      role.next_control_ns =
-          std::min(role.next_control_ns,
-                   node.is_control_slot() ? node.timer.get_release_ns() : node.timer.get_following_release_ns());
+      next_control_ns = std::min(next_control_ns, node.is_control_slot() ? node.timer.get_release_ns()
+                                                                         : node.timer.get_following_release_ns());
     }
-    if (predictor_ && role.role != NodeRole::kSensor &&
-        (role.next_latch_ns != previous_latch_ns || previous_latch_ns == kNever))
-      predictor_->discard_consumed_frames(role.role);
+    if (unit_ != nullptr) {
+      unit_->next_control_times_ns[static_cast<std::size_t>(role.role)] = next_control_ns;
+      if (role.role == NodeRole::kController) unit_->next_controller_latch_ns = role.next_latch_ns;
+      if (role.role != NodeRole::kSensor && (role.next_latch_ns != previous_latch_ns || previous_latch_ns == kNever))
+        unit_->predictor.discard_consumed_frames(role.role);
+    }
     const TimeNs release_ns = std::min(kNever, role.next_latch_ns + role.nodes.front().timer.get_execution_ns());
     next_latch_ns_ = std::min(next_latch_ns_, role.next_latch_ns);
     next_release_ns_ = std::min(next_release_ns_, release_ns);
@@ -37,15 +50,16 @@ void NodeGroup::read_timers() {
 TimeNs NodeGroup::find_control_limit_ns(NodeRole role, const Progress& progress) const {
   // Babble can reach any node, and the LANs make it up themselves.
   if (progress.copies_resolved_ns <= plant_.last_babble_ns) return -kNever;
-  if (!predictor_) return kNever;
-  const RoleNodes& controllers = get_role(NodeRole::kController);
+  if (unit_ == nullptr) return kNever;
+  const std::unique_lock lock = lock_unit();
   if (role == NodeRole::kSensor) {
     // Samples of a later cycle would keep the controllers from running ahead of the LANs.
-    return plant_.prediction_end_ns > plant_.segment_end_ns - plant_.cycle_ns ? kNever : controllers.next_latch_ns;
+    return plant_.prediction_end_ns > plant_.segment_end_ns - plant_.cycle_ns ? kNever
+                                                                              : unit_->next_controller_latch_ns;
   }
-  if (progress.copies_resolved_ns <= predictor_->get_last_emulated_ns(role)) return -kNever;
-  if (role == NodeRole::kBridge) return controllers.next_control_ns;
-  return std::ranges::min_element(roles_, {}, &RoleNodes::next_control_ns)->next_control_ns;
+  if (progress.copies_resolved_ns <= unit_->predictor.get_last_emulated_ns(role)) return -kNever;
+  if (role == NodeRole::kBridge) return unit_->next_control_times_ns[static_cast<std::size_t>(NodeRole::kController)];
+  return std::ranges::min(unit_->next_control_times_ns);
 }
 
 TimeNs NodeGroup::find_latch_limit_ns(const RoleNodes& role, const Progress& progress, bool runs_steps_early) const {
@@ -83,18 +97,6 @@ bool NodeGroup::select_steps(const Progress& progress, bool runs_steps_early, st
     }
   }
   return steps.size() != step_count;
-}
-
-std::deque<NodeGroup> make_node_groups(SimulatedPlant& plant, NodeGroup::RequestSource request_source) {
-  const Layout& layout = plant.scenario.plant.layout;
-  const std::size_t unit_size = layout.get_nodes_per_unit();
-  std::deque<NodeGroup> groups;
-  for (int unit = 0; unit < layout.unit_count; ++unit)
-    groups.emplace_back(plant, std::span(plant.nodes).subspan(unit * unit_size, unit_size));
-  groups.emplace_back(plant, plant.get_nodes(NodeRole::kGateway, kNoUnit), std::move(request_source));
-  for (SimulatedNode& archive : plant.get_nodes(NodeRole::kArchive, kNoUnit))
-    groups.emplace_back(plant, std::span(&archive, 1));
-  return groups;
 }
 
 }  // namespace peerex

@@ -1,10 +1,9 @@
 #pragma once
 
 #include <chrono>
-#include <deque>
 #include <functional>
 
-#include "simulator/engine/control_predictor.h"
+#include "simulator/engine/unit_context.h"
 
 namespace peerex {
 
@@ -28,7 +27,8 @@ struct ReadyStep {
   bool is_pair;
 };
 
-/// Nodes that always run on one worker: a unit, the gateways, or an archive. It decides which of their steps can run.
+/// Nodes that run on one worker: a unit, one role of a divided unit, the gateways, or an archive. It decides which of
+/// their steps can run.
 ///
 /// A step may run before the LANs have reached its latch instant, as soon as all its inputs are certain. The inputs are
 /// the same either way, so the order in which threads advance never affects a run's result.
@@ -37,12 +37,24 @@ class alignas(2 * kCacheLineBytes) NodeGroup {
   /// Passes on the generated requests up to its argument, and returns the time of the next one.
   using RequestSource = std::function<TimeNs(TimeNs)>;
 
-  /// `nodes` are consecutive in `plant`, which outlives the group. Only the gateways have a request source.
-  NodeGroup(SimulatedPlant& plant, std::span<SimulatedNode> nodes, RequestSource request_source = {});
+  /// `nodes` are consecutive in `plant`. It and `unit`, which is null for gateways and archives, outlive the group.
+  /// Only the gateways have a request source.
+  NodeGroup(SimulatedPlant& plant, std::span<SimulatedNode> nodes, UnitContext* unit,
+            RequestSource request_source = {});
 
   [[nodiscard]] std::span<SimulatedNode> get_nodes() const { return nodes_; }
-  /// Null unless the group is a unit.
-  [[nodiscard]] ControlPredictor* get_predictor() { return predictor_ ? &*predictor_ : nullptr; }
+  /// Requires that the nodes belong to a unit.
+  [[nodiscard]] ControlPredictor& get_predictor() const { return unit_->predictor; }
+
+  [[nodiscard]] bool is_part_of_unit() const { return is_part_of_unit_; }
+  /// Excludes the workers of the unit's other groups, if there are any. The methods of this class call it themselves.
+  [[nodiscard]] std::unique_lock<std::mutex> lock_unit() const {
+    return is_part_of_unit_ ? std::unique_lock(unit_->mutex) : std::unique_lock<std::mutex>();
+  }
+
+  /// The nodes have every delivery of the control packets published before resolved_ns. Checks the predictions and
+  /// writes the rows for which that is true of the whole unit.
+  void resolve_deliveries(TimeNs resolved_ns);
 
   /// Must be called after steps have run, and after an event.
   void read_timers();
@@ -54,8 +66,8 @@ class alignas(2 * kCacheLineBytes) NodeGroup {
   [[nodiscard]] TimeNs get_next_release_ns() const { return next_release_ns_; }
   [[nodiscard]] TimeNs get_next_firing_ns() const { return next_firing_ns_; }
 
-  /// The wall time of the group's steps; the load balancer resets it.
-  std::chrono::nanoseconds busy_time{};
+  /// The wall time of the group's steps, by role; the load balancer resets it.
+  std::array<std::chrono::nanoseconds, get_enum_names(NodeRole{}).size()> busy_times{};
 
  private:
   /// The group's nodes of one role.
@@ -63,8 +75,6 @@ class alignas(2 * kCacheLineBytes) NodeGroup {
     NodeRole role;
     std::span<SimulatedNode> nodes;
     TimeNs next_latch_ns = kNever;
-    /// No node of the role publishes a control frame sooner.
-    TimeNs next_control_ns = kNever;
   };
 
   /// Returns the latest latch instant of a step of `role` whose inputs are certain.
@@ -74,21 +84,16 @@ class alignas(2 * kCacheLineBytes) NodeGroup {
   [[nodiscard]] TimeNs find_control_limit_ns(NodeRole role, const Progress& progress) const;
   /// Returns whether the node's next step waits for the one after it, so that its process wakes once for both.
   [[nodiscard]] bool is_first_of_pair(const SimulatedNode& node) const;
-  [[nodiscard]] const RoleNodes& get_role(NodeRole role) const {
-    return *std::ranges::find(roles_, role, &RoleNodes::role);
-  }
 
   SimulatedPlant& plant_;
   std::span<SimulatedNode> nodes_;
-  StaticVector<RoleNodes, 3> roles_;
+  StaticVector<RoleNodes, kUnitRoleCount> roles_;
   TimeNs next_latch_ns_ = kNever;
   TimeNs next_release_ns_ = kNever;
   TimeNs next_firing_ns_ = kNever;
-  std::optional<ControlPredictor> predictor_;
+  UnitContext* unit_;
+  bool is_part_of_unit_ = false;
   RequestSource request_source_;
 };
-
-/// Returns the units in their order, then the gateways, then each archive.
-[[nodiscard]] std::deque<NodeGroup> make_node_groups(SimulatedPlant& plant, NodeGroup::RequestSource request_source);
 
 }  // namespace peerex

@@ -18,6 +18,7 @@ NodeTask::NodeTask(SimulatedPlant& plant, NodeExecutor& executor, WorkerPool& po
     : plant_(plant),
       pool_(pool),
       policy_(policy),
+      worker_index_(worker_index),
       is_only_worker_(worker_count == 1),
       progress_{plant.start_ns},
       delivery_channels_{make_delivery_channel(plant, worker_count), make_delivery_channel(plant, worker_count)},
@@ -34,6 +35,20 @@ bool NodeTask::wait_for_outside_input() {
   return true;
 }
 
+void NodeTask::set_groups(std::vector<NodeGroup*> groups, std::vector<NodeTask*> partners) {
+  groups_ = std::move(groups);
+  partners_ = std::move(partners);
+  current_group_ = nullptr;
+}
+
+void NodeTask::begin_segment() {
+  is_finished_ = has_begun_ = false;
+  // A partner may start before this task does.
+  for (NodeGroup* group : groups_) {
+    if (group->is_part_of_unit()) group->read_timers();
+  }
+}
+
 bool NodeTask::poll() {
   if (is_finished_ && is_blocked_) return false;
   const bool is_pairing = plant_.pairing_start_ns.load(std::memory_order_relaxed) != kNever;
@@ -43,6 +58,7 @@ bool NodeTask::poll() {
     is_blocked_ = false;
   }
   if (remote_scheduler_ && remote_scheduler_->collect_steps(groups_, 0)) is_blocked_ = false;
+  if (has_partner_advanced_ && has_partner_advanced_.exchange(false)) is_blocked_ = false;
   if (!read_channels() && is_blocked_) return false;
   bool has_run = runner_.get_failures().empty() && run_ready_steps();
   // No other thread waits for the results, and the LANs are cheapest in long windows.
@@ -52,6 +68,9 @@ bool NodeTask::poll() {
     return true;
   }
   const bool is_published = publish_watermarks();
+  // No other worker waits for this, so it uses idle time.
+  if (!has_run || is_finished_ || progress_.control_resolved_ns > resolved_ns_ + plant_.get_max_resolution_lag_ns())
+    resolve_deliveries();
   is_blocked_ = is_published && !has_run;
   if (!is_published && !has_run) std::this_thread::yield();
   return true;
@@ -74,70 +93,76 @@ bool NodeTask::read_channels() {
   }
   if (progress == progress_) return has_received;
   progress_ = progress;
-  const TimeNs resolved_ns = std::min(progress.control_resolved_ns, plant_.end_ns + plant_.cycle_ns - 1);
-  for (NodeGroup* group : groups_) {
-    ControlPredictor* const predictor = group->get_predictor();
-    if (predictor == nullptr) continue;
-    predictor->check_predictions(progress.control_resolved_ns);
-    plant_.trackers[group->get_nodes().front().unit].write_rows(resolved_ns);
-  }
   runner_.reclaim_packets(progress.network_ns, progress.control_resolved_ns, progress.background_resolved_ns);
   return true;
 }
 
+void NodeTask::resolve_deliveries() {
+  if (std::exchange(resolved_ns_, progress_.control_resolved_ns) == progress_.control_resolved_ns) return;
+  for (NodeGroup* group : groups_) group->resolve_deliveries(resolved_ns_);
+}
+
 inline void NodeTask::receive_delivery(const Delivery& delivery, LanId lan) {
   SimulatedNode* const receivers = &plant_.nodes[delivery.receiver];
+  const std::unique_lock lock = receivers->group->lock_unit();
   if (delivery.traffic_class == TrafficClass::kControl && !delivery.is_transient) {
     if (!delivery.is_corrupt && delivery.packet->tag != 0) plant_.trackers[receivers->unit].add_arrival(delivery, lan);
-    if (delivery.packet->is_predicted) return receivers->group->get_predictor()->confirm_delivery(delivery, lan);
+    if (delivery.packet->is_predicted) return receivers->group->get_predictor().confirm_delivery(delivery, lan);
   }
   for (std::size_t index = 0; index < delivery.receiver_count; ++index)
     plant_.queue_delivery(receivers[index], delivery, lan, progress_.network_ns);
 }
 
 void NodeTask::receive_deliveries(std::span<const Delivery> deliveries, LanId lan) {
-  // Each stage of prefetches reads what the preceding one has loaded.
-  constexpr std::size_t kStageDistance = 8;
-  for (std::size_t position = 0; position < deliveries.size() + 2 * kStageDistance; ++position) {
+  constexpr std::size_t kPrefetchDistance = 8;
+  for (std::size_t position = 0; position < deliveries.size() + kPrefetchDistance; ++position) {
     if (position < deliveries.size()) {
       prefetch_for_read(deliveries[position].packet);
       prefetch_for_read(&plant_.nodes[deliveries[position].receiver]);
     }
-    if (const std::size_t index = position - kStageDistance; index < deliveries.size()) {
-      const Delivery& delivery = deliveries[index];
-      if (delivery.traffic_class == TrafficClass::kControl && delivery.packet->tag != 0)
-        plant_.trackers[plant_.nodes[delivery.receiver].unit].prefetch_message(*delivery.packet);
-    }
-    if (const std::size_t index = position - 2 * kStageDistance; index < deliveries.size())
+    if (const std::size_t index = position - kPrefetchDistance; index < deliveries.size())
       receive_delivery(deliveries[index], lan);
   }
 }
 
-bool NodeTask::run_ready_steps() {
-  if (remote_scheduler_) return remote_scheduler_->run_ready_steps(groups_, progress_, policy_.runs_steps_early);
+NodeGroup* NodeTask::select_batch() {
   batch_.clear();
   const auto select_steps = [&](NodeGroup* group) {
     return group->select_steps(progress_, policy_.runs_steps_early, batch_);
   };
-  if (current_group_ == nullptr || !select_steps(current_group_)) {
-    // The LANs wait for the earliest release. The order changes only by the group that has just run.
-    for (auto group = groups_.begin(); group != groups_.end(); ++group) {
-      const TimeNs release_ns = (*group)->get_next_release_ns();
-      auto position = group;
-      while (position != groups_.begin() && position[-1]->get_next_release_ns() > release_ns) --position;
-      std::rotate(position, group, group + 1);
-    }
-    const auto group = std::ranges::find_if(groups_, select_steps);
-    current_group_ = group == groups_.end() ? nullptr : *group;
+  // A process leaves the caches between its steps anyway, and with divided units several workers wait for the LANs.
+  if (!policy_.divides_units && current_group_ != nullptr && select_steps(current_group_)) return current_group_;
+  // The LANs wait for the earliest release. The order changes only by the group that has just run.
+  for (auto group = groups_.begin(); group != groups_.end(); ++group) {
+    const TimeNs release_ns = (*group)->get_next_release_ns();
+    auto position = group;
+    while (position != groups_.begin() && position[-1]->get_next_release_ns() > release_ns) --position;
+    std::rotate(position, group, group + 1);
   }
-  if (batch_.empty()) return false;
+  const auto group = std::ranges::find_if(groups_, select_steps);
+  return current_group_ = group == groups_.end() ? nullptr : *group;
+}
+
+bool NodeTask::run_ready_steps() {
+  if (remote_scheduler_) return remote_scheduler_->run_ready_steps(groups_, progress_, policy_.runs_steps_early);
+  NodeGroup* const group = select_batch();
+  if (group == nullptr) return false;
 
   using Clock = std::chrono::steady_clock;
   const Clock::time_point start_time = is_only_worker_ ? Clock::time_point() : Clock::now();
   runner_.run_steps(batch_);
-  current_group_->read_timers();
-  if (!is_only_worker_) current_group_->busy_time += Clock::now() - start_time;
+  group->read_timers();
+  if (group->is_part_of_unit()) notify_partners();
+  if (!is_only_worker_)
+    group->busy_times[static_cast<std::size_t>(plant_.nodes[batch_.front().node].role)] += Clock::now() - start_time;
   return true;
+}
+
+void NodeTask::notify_partners() {
+  for (NodeTask* partner : partners_) {
+    partner->has_partner_advanced_ = true;
+    pool_.wake_worker(partner->worker_index_);
+  }
 }
 
 bool NodeTask::publish_watermarks() {

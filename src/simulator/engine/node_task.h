@@ -22,13 +22,10 @@ class alignas(64) NodeTask : public Task {
   [[nodiscard]] bool is_finished() const override { return is_finished_; }
   bool wait_for_outside_input() override;
 
-  /// Only between segments, and not after an interrupted one.
-  void set_groups(std::vector<NodeGroup*> groups) {
-    groups_ = std::move(groups);
-    current_group_ = nullptr;
-  }
+  /// Only between segments, and not after an interrupted one. `partners` have the other groups of the same units.
+  void set_groups(std::vector<NodeGroup*> groups, std::vector<NodeTask*> partners);
   /// Must be called before each segment.
-  void begin_segment() { is_finished_ = has_begun_ = false; }
+  void begin_segment();
 
   /// Requires deliveries to this task's nodes. A LanTask on the same thread calls it directly.
   void receive_deliveries(std::span<const Delivery> deliveries, LanId lan);
@@ -39,20 +36,29 @@ class alignas(64) NodeTask : public Task {
 
  private:
   bool read_channels();
+  void resolve_deliveries();
   void receive_delivery(const Delivery& delivery, LanId lan);
+  /// Fills batch_ with the ready steps of one group, and returns that group or null.
+  NodeGroup* select_batch();
   /// Runs one batch, and returns false if no step is ready.
   bool run_ready_steps();
   bool publish_watermarks();
+  /// Makes the partners look for ready steps again.
+  void notify_partners();
 
   SimulatedPlant& plant_;
   WorkerPool& pool_;
   SchedulingPolicy policy_;
+  int worker_index_;
   bool is_only_worker_;
   std::vector<NodeGroup*> groups_;
+  std::vector<NodeTask*> partners_;
   /// It runs for as long as it can, while its nodes are in the cache.
   NodeGroup* current_group_ = nullptr;
   std::vector<ReadyStep> batch_;
   Progress progress_;
+  /// The argument of the last NodeGroup::resolve_deliveries().
+  TimeNs resolved_ns_ = -kNever;
   bool has_begun_ = false;
   bool is_finished_ = false;
   /// Nothing can be done until the progress changes.
@@ -62,6 +68,7 @@ class alignas(64) NodeTask : public Task {
   StepRunner runner_;
   /// Absent if every node is on this host.
   std::optional<RemoteScheduler> remote_scheduler_;
+  alignas(kCacheLineBytes) std::atomic<bool> has_partner_advanced_ = false;
 };
 
 }  // namespace peerex

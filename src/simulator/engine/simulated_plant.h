@@ -48,7 +48,7 @@ struct alignas(64) SimulatedNode {
 };
 
 /// The state that the simulator's threads share. Time advances in segments, between which events are applied. During a
-/// segment each node, tracker and LAN, and the physics, belongs to one thread, and everything else is constant.
+/// segment each LAN, the physics and each node belongs to one thread, but see UnitContext. Everything else is constant.
 struct SimulatedPlant {
   /// The references outlive the plant.
   SimulatedPlant(const Scenario& plant_scenario, const FlowTable& flow_table, HistoryWriter& history_writer,
@@ -58,6 +58,8 @@ struct SimulatedPlant {
   [[nodiscard]] std::span<SimulatedNode> get_nodes(NodeRole role, UnitId unit);
   /// The LANs stay this close to what each worker has seen of them, which bounds the lifetime of packets.
   [[nodiscard]] TimeNs get_max_network_lead_ns() const { return 2 * cycle_ns; }
+  /// A worker checks its predictions at most this long after it could have.
+  [[nodiscard]] TimeNs get_max_resolution_lag_ns() const { return 2 * cycle_ns; }
 
   /// Adds a delivery to the inbox of one of its receivers. The node latches no step before now_ns.
   void queue_delivery(SimulatedNode& node, const Delivery& delivery, LanId lan, TimeNs now_ns) const {

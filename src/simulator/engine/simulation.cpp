@@ -60,7 +60,6 @@ class Simulation : SimulationControl {
         plant_(scenario, environment.flows, history, options.initial_setpoints),
         injector_(plant_, *executor_, deferred_, replay_log_, options.is_event_postponed),
         pacer_(options.speed, plant_.cycle_ns),
-        groups_(make_node_groups(plant_, std::bind_front(&EventInjector::send_operator_requests, &injector_))),
         physics_task_(plant_),
         pool_(options.assignment.worker_cpus, std::chrono::nanoseconds(options.policy.max_spin_ns)) {
     plant_.on_record_observation = options.on_record_observation;
@@ -74,13 +73,16 @@ class Simulation : SimulationControl {
       pool_.add_task(index, task, false);
       physics_task_.add_input(task.get_packet_channel(0));
     }
-    balancer_ = std::make_unique<LoadBalancer>(plant_, groups_, node_tasks_, pool_, *executor_, options.assignment);
+    for (int unit = 0; unit < scenario.plant.layout.unit_count; ++unit) units_.emplace_back(plant_, unit);
+    placement_.emplace(plant_, units_, node_tasks_, std::bind_front(&EventInjector::send_operator_requests, &injector_),
+                       options.assignment.node_workers, options.policy.divides_units);
+    balancer_.emplace(plant_, *placement_, pool_, *executor_, options.assignment.worker_cpus);
     for (const LanId lan : {0, 1}) {
       // No node can get far without LAN A, so pacing it paces the plant.
       const auto pace_window = [this, lan](TimeNs time_ns) {
         if (lan == 0) pacer_.wait_until(time_ns);
       };
-      lan_tasks_.emplace_back(plant_, lan, node_tasks_, balancer_->get_node_workers(), options.policy.max_window_ns,
+      lan_tasks_.emplace_back(plant_, lan, node_tasks_, placement_->get_node_workers(), options.policy.max_window_ns,
                               pace_window);
       pool_.add_task(get_lan_worker(lan, worker_count), lan_tasks_.back(), true);
     }
@@ -162,7 +164,7 @@ class Simulation : SimulationControl {
     plant_.segment_end_ns = end_ns;
     std::erase_if(deferred_.frames, [&](const DeferredFrames& frames) {
       if (frames.publish_ns >= end_ns || plant_.nodes[frames.node].condition.is_paused) return false;
-      StepRunner& runner = node_tasks_[balancer_->get_node_workers()[frames.node]].get_runner();
+      StepRunner& runner = node_tasks_[placement_->get_node_workers()[frames.node]].get_runner();
       runner.publish_frames(frames.node, frames.publish_ns, frames.is_scheduled, frames.envelopes, frames.payloads);
       return true;
     });
@@ -201,11 +203,9 @@ class Simulation : SimulationControl {
     SimulationResult result{
         .duration_ns = plant_.end_ns, .window_count = lan_tasks_.front().get_window_count(), .lags = pacer_.get_lags()};
     result.step_times.resize(get_enum_names(NodeRole{}).size());
-    for (NodeGroup& group : groups_) {
-      if (const ControlPredictor* predictor = group.get_predictor()) {
-        result.predicted_packet_count += predictor->get_predicted_count();
-        result.emulated_packet_count += predictor->get_emulated_count();
-      }
+    for (const UnitContext& unit : units_) {
+      result.predicted_packet_count += unit.predictor.get_predicted_count();
+      result.emulated_packet_count += unit.predictor.get_emulated_count();
     }
     const std::chrono::nanoseconds wall_time = std::chrono::steady_clock::now() - start_time_;
     for (int index = 0; index < std::ssize(node_tasks_); ++index) {
@@ -228,9 +228,10 @@ class Simulation : SimulationControl {
   TimeNs control_latency_bound_ns_ = kNever;
   TimeNs segment_start_ns_ = plant_.start_ns;
   TimeNs unpaired_until_ns_ = -kNever;
-  std::deque<NodeGroup> groups_;
+  std::deque<UnitContext> units_;
   std::deque<NodeTask> node_tasks_;
-  std::unique_ptr<LoadBalancer> balancer_;
+  std::optional<GroupPlacement> placement_;
+  std::optional<LoadBalancer> balancer_;
   std::deque<LanTask> lan_tasks_;
   PhysicsTask physics_task_;
   std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();

@@ -36,6 +36,7 @@ std::span<const StepRequest> StepRunner::make_requests(std::span<const ReadyStep
     readings_.resize(requests_.size());
     frames_.resize(std::max(frames_.size(), (steps.size() + 1) * Inbox::kMaxFrameCount + 1));
   }
+  const std::unique_lock lock = plant_.nodes[steps.front().node].group->lock_unit();
   prefetch_steps(plant_, steps);
   request_count_ = frame_count_ = 0;
   for (const ReadyStep& step : steps) {
@@ -86,6 +87,7 @@ void StepRunner::add_request(NodeId id, bool is_second) {
 
 void StepRunner::handle_output(const StepRequest& request, const StepOutput& output, TimeNs cpu_time_ns) {
   SimulatedNode& node = plant_.nodes[request.node];
+  const std::unique_lock lock = node.group->lock_unit();
   const TimeNs release_ns = node.timer.get_release_ns();
   const bool is_control_slot = node.is_control_slot();
   node.timer.finish_step();
@@ -147,7 +149,7 @@ void StepRunner::publish_frames(NodeId node, TimeNs publish_ns, bool is_schedule
     if (is_control) {
       const bool is_first =
           (std::exchange(published_topics, published_topics | get_topic_bit(topic)) & get_topic_bit(topic)) == 0;
-      records = sender.group->get_predictor()->add_packet(packet, is_scheduled && is_first);
+      records = sender.group->get_predictor().add_packet(packet, is_scheduled && is_first);
     }
     for (std::size_t lan = 0; lan < kLanCount; ++lan) {
       if (envelope.lans >> lan & 1) packet_channels_[lan].push({&packet, publish_ns, envelope, records[lan]});
@@ -158,7 +160,7 @@ void StepRunner::publish_frames(NodeId node, TimeNs publish_ns, bool is_schedule
 void StepRunner::reclaim_packets(TimeNs network_ns, TimeNs control_resolved_ns, TimeNs background_resolved_ns) {
   // An inbox refers to a packet that arrives within the LANs' lead, until the first step that polls it has run.
   const TimeNs retention_ns = plant_.get_max_network_lead_ns() + 2 * plant_.cycle_ns;
-  control_arena_.reclaim_blocks(control_resolved_ns, network_ns, retention_ns);
+  control_arena_.reclaim_blocks(control_resolved_ns - plant_.get_max_resolution_lag_ns(), network_ns, retention_ns);
   background_arena_.reclaim_blocks(background_resolved_ns, network_ns, retention_ns + plant_.background_poll_ns);
 }
 

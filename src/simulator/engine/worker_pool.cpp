@@ -19,10 +19,10 @@ WorkerPool::WorkerPool(std::span<const int> worker_cpus, std::chrono::nanosecond
   for (std::size_t index = 1; index < workers_.size(); ++index) {
     threads_.emplace_back([this, &worker = workers_[index]] {
       for (std::uint64_t segment_index = 0;; ++segment_index) {
-        wait_until(worker, [&] { return segment_count_ > segment_index || is_closing_; });
+        wait_until(worker, Sleep::kBetweenSegments, [&] { return segment_count_ > segment_index || is_closing_; });
         if (is_closing_) return;
         run_tasks(worker);
-        if (--running_count_ == 0) wake_workers(false);
+        if (--running_count_ == 0) wake_worker(workers_.front(), Sleep::kBetweenSegments);
       }
     });
   }
@@ -30,7 +30,7 @@ WorkerPool::WorkerPool(std::span<const int> worker_cpus, std::chrono::nanosecond
 
 WorkerPool::~WorkerPool() {
   is_closing_ = true;
-  wake_workers(false);
+  wake_workers(Sleep::kBetweenSegments);
   pin_thread(-1);
   sched_setaffinity(0, sizeof original_affinity_, &original_affinity_);
 }
@@ -44,15 +44,15 @@ void WorkerPool::run_segment() {
   is_interrupted_ = false;
   running_count_ = threads_.size();
   ++segment_count_;
-  wake_workers(false);
+  wake_workers(Sleep::kBetweenSegments);
   run_tasks(workers_.front());
-  wait_until(workers_.front(), [&] { return running_count_ == 0; });
+  wait_until(workers_.front(), Sleep::kBetweenSegments, [&] { return running_count_ == 0; });
   if (error_) std::rethrow_exception(std::exchange(error_, nullptr));
 }
 
 void WorkerPool::interrupt() {
   is_interrupted_ = true;
-  wake_workers(false);
+  wake_workers(Sleep::kInSegment);
 }
 
 TimeNs WorkerPool::get_cpu_time_ns(int worker_index) {
@@ -69,13 +69,13 @@ void WorkerPool::run_tasks(Worker& worker) try {
       const auto start_time = std::chrono::steady_clock::now();
       if (!task->poll()) continue;
       has_advanced = true;
-      wake_workers(false);
+      wake_workers(Sleep::kInSegment);
       worker.central_time += std::chrono::steady_clock::now() - start_time;
     }
     for (Task* task : worker.tasks) {
       if (!task->poll()) continue;
       has_advanced = true;
-      wake_workers(true);
+      wake_workers(Sleep::kInSegment, true);
     }
     return has_advanced || is_interrupted_;
   };
@@ -83,15 +83,14 @@ void WorkerPool::run_tasks(Worker& worker) try {
     return std::ranges::all_of(worker.tasks, &Task::is_finished) &&
            std::ranges::all_of(worker.central_tasks, &Task::is_finished);
   };
-  while (!is_interrupted_ && !is_finished()) wait_until(worker, poll_tasks, worker.tasks);
+  while (!is_interrupted_ && !is_finished()) wait_until(worker, Sleep::kInSegment, poll_tasks);
 } catch (...) {
   const std::scoped_lock lock(error_mutex_);
   if (!error_) error_ = std::current_exception();
   interrupt();
 }
 
-void WorkerPool::wait_until(Worker& worker, const std::function<bool()>& poll,
-                            std::span<Task* const> polled_tasks) const {
+void WorkerPool::wait_until(Worker& worker, Sleep sleep, const std::function<bool()>& poll) const {
   using Clock = std::chrono::steady_clock;
   if (poll()) return;
   const Clock::time_point start_time = Clock::now();
@@ -99,15 +98,15 @@ void WorkerPool::wait_until(Worker& worker, const std::function<bool()>& poll,
   for (; !poll(); idle_time = Clock::now() - start_time) {
     if (idle_time < worker.spin_time && !worker.is_contended.load(std::memory_order_relaxed)) {
       boost::atomics::detail::pause();
-    } else if (std::ranges::any_of(polled_tasks, &Task::wait_for_outside_input)) {
+    } else if (sleep == Sleep::kInSegment && std::ranges::any_of(worker.tasks, &Task::wait_for_outside_input)) {
       continue;
-    } else if (worker.is_sleeping.exchange(1) == 1) {
+    } else if (worker.sleep.exchange(sleep) == sleep) {
       // A poll has failed since the flag was set, so no wake-up can be missed. std::atomic::wait() would yield first,
       // which costs a whole time slice on a busy core.
-      syscall(SYS_futex, &worker.is_sleeping, FUTEX_WAIT_PRIVATE, 1, nullptr);
+      syscall(SYS_futex, &worker.sleep, FUTEX_WAIT_PRIVATE, sleep, nullptr);
     }
   }
-  if (worker.is_sleeping) worker.is_sleeping = 0;
+  if (worker.sleep != Sleep::kNone) worker.sleep = Sleep::kNone;
   worker.idle_time.store(worker.idle_time.load() + idle_time, std::memory_order_relaxed);
   // Long waits mean that cores are oversubscribed or the run is paced. Spinning then only takes time from others.
   worker.spin_time = idle_time < max_spin_time_
@@ -115,12 +114,15 @@ void WorkerPool::wait_until(Worker& worker, const std::function<bool()>& poll,
                          : worker.spin_time / 2;
 }
 
-void WorkerPool::wake_workers(bool only_central) {
+void WorkerPool::wake_worker(Worker& worker, Sleep sleep) {
+  if (worker.sleep == sleep && worker.sleep.compare_exchange_strong(sleep, Sleep::kNone))
+    syscall(SYS_futex, &worker.sleep, FUTEX_WAKE_PRIVATE, 1);
+}
+
+void WorkerPool::wake_workers(Sleep sleep, bool only_central) {
   std::atomic_thread_fence(std::memory_order_seq_cst);
   for (Worker& worker : workers_) {
-    if ((worker.is_central || !only_central) && worker.is_sleeping && worker.is_sleeping.exchange(0)) {
-      syscall(SYS_futex, &worker.is_sleeping, FUTEX_WAKE_PRIVATE, 1);
-    }
+    if (worker.is_central || !only_central) wake_worker(worker, sleep);
   }
 }
 

@@ -38,12 +38,14 @@ class WorkerPool {  // NOLINT(clang-analyzer-optin.performance.Padding): the pad
   WorkerPool(std::span<const int> worker_cpus, std::chrono::nanoseconds max_spin_time);
   ~WorkerPool();
 
-  /// A central task exchanges data with every task; other tasks only with central ones.
+  /// The progress of a central task wakes every worker, and that of another task wakes those with a central one.
   void add_task(int worker_index, Task& task, bool is_central);
 
   /// Polls until every task is finished or interrupt() is called. Rethrows the first exception of a task.
   void run_segment();
   void interrupt();
+  /// For a task that has made progress possible for a task of that worker, if neither is central.
+  void wake_worker(int worker_index) { wake_worker(workers_[worker_index], Sleep::kInSegment); }
 
   /// Returns the time that the worker has spent without work.
   [[nodiscard]] std::chrono::nanoseconds get_idle_time(int worker_index) const {
@@ -63,8 +65,11 @@ class WorkerPool {  // NOLINT(clang-analyzer-optin.performance.Padding): the pad
   }
 
  private:
+  /// What a worker sleeps for. It is a futex word.
+  enum class Sleep : std::uint32_t { kNone, kInSegment, kBetweenSegments };
+
   struct Worker {
-    alignas(64) std::atomic<int> is_sleeping = 0;
+    alignas(64) std::atomic<Sleep> sleep = Sleep::kNone;
     bool is_central = false;
     std::atomic<bool> is_contended = false;
     int cpu = -1;
@@ -77,8 +82,9 @@ class WorkerPool {  // NOLINT(clang-analyzer-optin.performance.Padding): the pad
 
   void run_tasks(Worker& worker);
   /// Returns when `poll` has returned true.
-  void wait_until(Worker& worker, const std::function<bool()>& poll, std::span<Task* const> polled_tasks = {}) const;
-  void wake_workers(bool only_central);
+  void wait_until(Worker& worker, Sleep sleep, const std::function<bool()>& poll) const;
+  static void wake_worker(Worker& worker, Sleep sleep);
+  void wake_workers(Sleep sleep, bool only_central = false);
 
   std::deque<Worker> workers_;
   cpu_set_t original_affinity_{};

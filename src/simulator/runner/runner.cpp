@@ -64,7 +64,9 @@ std::future<void> record_run(const Scenario& scenario, const FlowTable& flows, c
   SimulationOptions simulation = options.simulation;
   const int job_count =
       std::min(options.job_count, static_cast<int>(get_allowed_cpus().size()) - options.idle_cpu_count);
-  simulation.assignment = (is_lockstep ? assign_processes : assign_threads)(plant.layout, job_count);
+  const bool divides_units = options.policy.value_or(choose_policy(options, job_count)).divides_units;
+  simulation.assignment =
+      is_lockstep ? assign_processes(plant.layout, job_count, divides_units) : assign_threads(plant.layout, job_count);
   simulation.policy = options.policy.value_or(choose_policy(options, simulation.assignment.worker_cpus.size()));
   if (options.edit_assignment) options.edit_assignment(simulation.assignment);
   environment.populates_spool_queues = simulation.speed > 0;
@@ -142,7 +144,7 @@ std::future<void> record_run(const Scenario& scenario, const FlowTable& flows, c
 SchedulingPolicy choose_policy(const RunOptions& options, std::size_t worker_count) {
   // In one process a pair saves no wake-up, and several workers need the slack that it gives up.
   if (options.runtime == Runtime::kInprocess) return {.pairs_steps = worker_count == 1};
-  SchedulingPolicy policy;
+  SchedulingPolicy policy{.divides_units = true};
   // With few workers every core is busy anyway, and long windows cost the least.
   if (worker_count >= kMinPipelinedWorkerCount) policy.max_window_ns = 250 * kMicrosecond;
   // A paced run would never sleep.

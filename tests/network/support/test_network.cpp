@@ -113,7 +113,9 @@ std::vector<Delivery> run_lan(Lan& lan, const TestNetwork& network, TimeNs end_n
       const bool is_filler = payload.back() == std::byte{0};
       delivery.packet = is_filler ? nullptr : network.packets[index];
       for (std::size_t receiver_index = 0; receiver_index < delivery.receiver_count; ++receiver_index) {
-        deliveries.push_back(delivery.select_receiver(receiver_index));
+        deliveries.push_back(delivery);
+        deliveries.back().receiver += receiver_index;
+        deliveries.back().receiver_count = 1;
       }
     }
   }

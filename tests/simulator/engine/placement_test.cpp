@@ -4,25 +4,72 @@
 
 #include "core/cpus.h"
 #include "simulator/engine/core_monitor.h"
-#include "simulator/engine/task_placement.h"
+#include "simulator/engine/work_division.h"
 
 namespace peerex {
 namespace {
 
+using testing::Each;
 using testing::ElementsAre;
+using testing::Lt;
+using testing::UnorderedElementsAre;
+using RoleWorkers = WorkDivision::RoleWorkers;
 
-TEST(BalanceGroups, GivesUnitsToWorkersWithOtherWorkOnlyIfThatIsFaster) {
-  const Workload workload{.service_costs = {0.1, 0.2}, .fixed_costs = {0.5, 0.5, 0, 0, 0}, .speeds = {1, 1, 1, 1, 1}};
-  EXPECT_THAT(balance_groups(workload, std::vector(4, -1)), ElementsAre(3, 4, 2, 2));
-  const std::vector<int> group_workers = balance_groups(workload, std::vector(7, -1));
-  EXPECT_THAT(group_workers, ElementsAre(0, 1, 2, 3, 4, 2, 2));
-  EXPECT_DOUBLE_EQ(compute_makespan(workload, group_workers), 1.5);
+/// Each unit costs 1.
+Workload make_workload(std::vector<double> fixed_costs, bool may_divide_units) {
+  std::vector<double> speeds(fixed_costs.size(), 1);
+  return {{0.4, 0.25, 0.35}, may_divide_units, {0, 0}, std::move(fixed_costs), std::move(speeds)};
 }
 
-TEST(BalanceGroups, MovesOnlyTheUnitsOfASlowWorker) {
-  const Workload workload{.service_costs = {0, 0}, .fixed_costs = {0, 0, 0}, .speeds = {1, 1, 0.3}};
-  const std::vector<int> group_workers = balance_groups(workload, std::vector{0, 1, 2, 0, 1, 2, 0, 0});
-  EXPECT_THAT(std::span(group_workers).first(6), ElementsAre(0, 1, 0, 0, 1, 1));
+WorkDivision place_whole_units(const std::vector<int>& workers) {
+  WorkDivision division{.service_workers = {0, 0}};
+  for (const int worker : workers) division.unit_workers.push_back({worker, worker, worker});
+  return division;
+}
+
+std::ptrdiff_t count_divided_units(const WorkDivision& division) {
+  return std::ranges::count_if(division.unit_workers, [](const RoleWorkers& workers) {
+    return std::ranges::min(workers) != std::ranges::max(workers);
+  });
+}
+
+TEST(BalanceWork, GivesUnitsToWorkersWithOtherWorkOnlyIfThatIsFaster) {
+  const Workload workload = make_workload({0.5, 0.5, 0, 0, 0}, false);
+  EXPECT_THAT(balance_work(workload, place_whole_units({-1, -1})).unit_workers, UnorderedElementsAre(Each(2), Each(3)));
+  const WorkDivision division = balance_work(workload, place_whole_units(std::vector(5, -1)));
+  EXPECT_THAT(division.unit_workers, UnorderedElementsAre(Each(0), Each(1), Each(2), Each(3), Each(4)));
+  EXPECT_DOUBLE_EQ(compute_makespan(workload, division), 1.5);
+}
+
+TEST(BalanceWork, MovesOnlyTheUnitsOfASlowWorker) {
+  Workload workload = make_workload({0, 0, 0}, false);
+  workload.speeds[2] = 0.3;
+  EXPECT_THAT(balance_work(workload, place_whole_units({0, 1, 2, 0, 1, 2})).unit_workers,
+              ElementsAre(Each(0), Each(1), Each(Lt(2)), Each(0), Each(1), Each(Lt(2))));
+}
+
+TEST(BalanceWork, DividesUnitsOnlyIfThatIsFaster) {
+  const Workload workload = make_workload({0, 0, 0}, true);
+  const WorkDivision division = balance_work(workload, place_whole_units({0, 1, 2, 0}));
+  EXPECT_EQ(count_divided_units(division), 1);
+  EXPECT_DOUBLE_EQ(compute_makespan(workload, division), 1.42);
+  EXPECT_EQ(balance_work(workload, division).unit_workers, division.unit_workers);
+  EXPECT_EQ(count_divided_units(balance_work(workload, place_whole_units(std::vector(6, -1)))), 0);
+  EXPECT_EQ(count_divided_units(balance_work(workload, place_whole_units({-1}))), 0);
+}
+
+TEST(BalanceWork, ReplacesADivisionThatIsNoLongerAllowed) {
+  Workload workload = make_workload({0, 0, 0}, true);
+  const WorkDivision divided = balance_work(workload, place_whole_units({0, 1, 2, 0}));
+  workload.may_divide_units = false;
+  const WorkDivision whole = balance_work(workload, divided);
+  EXPECT_EQ(count_divided_units(whole), 0);
+  EXPECT_LT(compute_makespan(workload, whole), compute_makespan(workload, divided));
+
+  workload.max_worker_count = 1;
+  const WorkDivision limited = balance_work(workload, whole);
+  EXPECT_THAT(limited.unit_workers, Each(Each(0)));
+  EXPECT_LT(compute_makespan(workload, limited), compute_makespan(workload, whole));
 }
 
 TEST(AvoidContendedCpus, UsesIdleCpusAndThenSparesTheCentralWorkers) {

@@ -42,6 +42,16 @@ void use_five_workers(WorkerAssignment& assignment) {
   for (int node = 0; node < std::ssize(assignment.node_workers); ++node) assignment.node_workers[node] = node % 5;
 }
 
+/// Most units have each role on another of five workers.
+RunOptions divide_units(RunOptions options = {}) {
+  options.edit_assignment = [](WorkerAssignment& assignment) {
+    assignment.worker_cpus.assign(5, -1);
+    for (int node = 0; node < std::ssize(assignment.node_workers); ++node) assignment.node_workers[node] = node % 7 % 5;
+  };
+  options.policy = SchedulingPolicy{.divides_units = true};
+  return options;
+}
+
 /// Without control frames off their schedule, the delay bound holds and the simulator predicts their fate.
 constexpr std::string_view kPredictableFaults = R"(
   duration_ms = 300
@@ -73,6 +83,7 @@ void expect_digest_of_causal_schedule(const Scenario& scenario) {
   EXPECT_EQ(get_digest({.policy = {{.predicts_control = false}}}), expected);
   EXPECT_EQ(get_digest({.policy = {{.pairs_steps = false}}, .simulation = {.callback_interval_cycles = 3}}), expected);
   EXPECT_EQ(get_digest({.edit_assignment = use_five_workers, .policy = {{70 * kMicrosecond}}}), expected);
+  EXPECT_EQ(get_digest(divide_units()), expected);
   EXPECT_EQ(get_digest({.runtime = Runtime::kLockstep, .job_count = 2}), expected);
   DelayedSteps racks;
   EXPECT_EQ(get_digest(delay_steps(racks)), expected);
@@ -173,6 +184,7 @@ TEST_P(RandomSchedule, GivesTheCausalDigestOnOneThreadAndOnFive) {
                                 .transport = static_cast<Transport>(GetParam() % 3),
                                 .edit_assignment = use_five_workers};
   EXPECT_EQ(PlantRun(scenario, five_workers).get_result().digest, expected);
+  EXPECT_EQ(PlantRun(scenario, divide_units(five_workers)).get_result().digest, expected);
   DelayedSteps racks{.poll_count = GetParam()};
   EXPECT_EQ(PlantRun(scenario, delay_steps(racks, {.edit_assignment = use_five_workers})).get_result().digest,
             expected);
@@ -194,8 +206,9 @@ TEST(Duplicates, OutliveTheWindowInWhichAnotherThreadReceivesThem) {
 TEST(ConcurrentWorkers, GiveTheDigestOfOneThread) {
   for (const std::string_view text : {kEveryFault, kPredictableFaults}) {
     const Scenario scenario = parse_scenario(text, std::vector<std::string>{"duration_ms=250"});
-    EXPECT_EQ(PlantRun(scenario, {.edit_assignment = use_five_workers}).get_result().digest,
-              PlantRun(scenario).get_result().digest);
+    const std::string expected = PlantRun(scenario).get_result().digest;
+    EXPECT_EQ(PlantRun(scenario, {.edit_assignment = use_five_workers}).get_result().digest, expected);
+    EXPECT_EQ(PlantRun(scenario, divide_units()).get_result().digest, expected);
   }
 }
 
