@@ -85,6 +85,12 @@ void LanTask::advance_lan() {
 }
 
 void LanTask::update_resolved_times() {
+  // An overloaded link queues thousands of control frames, and no step can run early while it does.
+  const bool is_overloaded = control_resolved_ns_ < control_search_ns_ - 2 * plant_.cycle_ns;
+  if (is_overloaded && plant_.prediction_end_ns < now_ns_ &&
+      now_ns_ < std::min(control_search_ns_ + 4 * plant_.cycle_ns, plant_.segment_end_ns))
+    return;
+  control_search_ns_ = now_ns_;
   control_resolved_ns_ = lan_.find_oldest_publish_time(TrafficClass::kControl);
   if (!lan_.holds_control_copies()) copies_resolved_ns_ = control_resolved_ns_;
   // This search visits every queue, and only the reuse of memory depends on it.

@@ -53,6 +53,7 @@ class alignas(2 * kCacheLineBytes) LanTask : public Task {
   TimeNs background_resolved_ns_;
   TimeNs copies_resolved_ns_;
   TimeNs next_background_search_ns_;
+  TimeNs control_search_ns_ = now_ns_;
   std::int64_t window_count_ = 0;
 };
 
