@@ -35,7 +35,7 @@ StoredShard find_reference_shard(const std::vector<StoredShard>& shards) {
 }
 
 std::string find_batch_difference(const BatchDocument& actual, const BatchDocument& expected) {
-  const std::string difference = find_definition_difference(actual, expected);
+  std::string difference = find_definition_difference(actual, expected);
   if (!difference.empty() || actual.shard.count == expected.shard.count) return difference;
   return fmt::format("--shard {} instead of one of {} shards", actual.shard.format_text(), expected.shard.count);
 }

@@ -12,7 +12,9 @@ constexpr int kFirstPartCount = 8;
 constexpr int kMaxLastPartCount = 6;
 
 /// Two rounds resolve a gap of the first round.
-int count_parts(int gap) { return gap <= kMaxLastPartCount ? gap : static_cast<int>(std::ceil(std::sqrt(gap))); }
+int count_parts(int gap) {
+  return std::max(gap <= kMaxLastPartCount ? gap : static_cast<int>(std::ceil(std::sqrt(gap))), 2);
+}
 
 void add_missing_points(int first_point, int last_point, int part_count, const PointVerdicts& verdicts,
                         std::set<int>& points) {

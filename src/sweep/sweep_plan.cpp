@@ -151,7 +151,8 @@ void validate_axes(const SweepPlan& plan) {
 
 std::string quote_shell_word(const std::string& word) {
   const auto is_plain = [](unsigned char character) {
-    return std::isalnum(character) != 0 || std::string_view("_-+=./:,").find(character) != std::string_view::npos;
+    return std::isalnum(character) != 0 ||
+           std::string_view("_-+=./:,").find(static_cast<char>(character)) != std::string_view::npos;
   };
   return std::ranges::all_of(word, is_plain) ? word : "'" + boost::replace_all_copy(word, "'", R"('\'')") + "'";
 }

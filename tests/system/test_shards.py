@@ -1,14 +1,17 @@
 """`--shard`, `--resume` and `peerex merge`, for campaigns and sweeps."""
 
 import json
+import re
 import shutil
 import signal
+import subprocess
 import time
 from pathlib import Path
 
 import pytest
 from background import start_peerex
-from program import SOURCE_DIRECTORY, run_peerex, wait_until, write_scenario
+from program import PROGRAM, SOURCE_DIRECTORY, run_peerex, wait_until, write_scenario
+from slurm_cluster import start_slurm
 
 SCENARIO = """
 duration_ms = 300
@@ -105,7 +108,7 @@ def kill_after_checkpoint(arguments):
             time.sleep(0.02)
             process.send_signal(signal.SIGSTOP)
             time.sleep(0.2)
-            return Path("out").is_dir() and any(Path("out").glob("*.json")) and read_document("out")["batch"]["finished_tasks"]
+            return any(Path().glob("out/*.json")) and read_document("out")["batch"]["finished_tasks"]
 
         wait_until(find_partial_document, 600)
         process.kill()
@@ -144,3 +147,16 @@ def test_a_campaign_of_format_version_1_is_kept_unless_forced():
     arguments = ("campaign", "--runs", 1, "--output", "out")
     assert "format_version 1" in run_peerex(*arguments, "--resume", expected_status=2).stderr
     run_peerex(*arguments, "--force")
+
+
+def test_the_job_array_of_the_manual_runs_under_slurm():
+    script = re.search(r"cat > shard\.sh.*?(?=```)", (SOURCE_DIRECTORY / "docs/sweeps.md").read_text(), re.DOTALL)[0]
+    for size, test_size in [("64", "3"), ("100000", "6"), ("task=8 --mem-per-cpu=2G", "task=2")]:
+        script = script.replace(size, test_size)
+    write_scenario("plant.unit_count = 1", "plant.toml")
+    with start_slurm() as environment:
+        environment["PATH"] = f"{PROGRAM.parent}:{environment['PATH']}"
+        subprocess.run(["sh", "-ec", script], env=environment, check=True)
+        wait_until(lambda: subprocess.check_output(["squeue", "--noheader"], env=environment) == b"", 600)
+    document = read_document("result")
+    assert document["verdict"] == "pass" and document["batch"]["finished_tasks"] == [[0, 5]]
