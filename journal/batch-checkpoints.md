@@ -34,4 +34,15 @@ would get all the long runs. Consecutive ranges also keep the points that share 
 
 ## Sixteen machines
 
-SHARDS
+A default campaign of 32,000 runs with seed 1901 ran in 16 shards on 2-core virtual machines, and whole on an 8-core one. Shard 7 lost power after about
+78 s, which dropped its unsynced writes. Its directory then held a valid document of 77.4 s and 712 runs, and it resumed 7.8 s after that save. WHOLE
+
+| Unit-seconds a second | |
+|---|---|
+| Sum of the machines' rates in a campaign of 398 runs just before | 739 |
+| Sum of the shards' rates, the outage included | 833 |
+| The whole campaign, over the time of its slowest shard | 605 |
+
+The shards share nothing, so dividing costs no rate. But they took 148 to 337 s, although their work differed by only 5% from the mean: the machines
+were that unequal. The whole thus ran at 82% of the first sum and 73% of the second, and the target of 90% is missed on such machines. Equal shards cannot do
+better. A batch system that hands out more shards than machines can, so the manual's example does that; I did not measure it.
