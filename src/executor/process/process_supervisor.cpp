@@ -1,5 +1,6 @@
 #include "executor/process/process_supervisor.h"
 
+#include <malloc.h>
 #include <poll.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
@@ -22,6 +23,8 @@ constexpr std::size_t kChildrenPerServer = 96;
 
 ProcessSupervisor::ProcessSupervisor(const SupervisorOptions& options)
     : statuses_(options.children.size() * sizeof(ChildStatus)) {
+  // Each resident page would be mapped in every child, which slows the forks and the kernel's page scans.
+  malloc_trim(0);
   const pid_t own_id = getpid();
   while (servers_.size() * kChildrenPerServer < options.children.size()) {
     std::array<int, 2> sockets{};
