@@ -176,6 +176,15 @@ def test_lost_simulator_is_recomputed_with_its_unscripted_faults(signal_number):
     assert_replay_has_the_same_digest("run")
 
 
+def test_hosts_without_udp_exchange_over_tcp():
+    with start_proxy(SHARES) as proxy:
+        proxy.drops_all_datagrams = True
+        with proxy.start_hosts(settings=LONG_TIMEOUT) as hosts:
+            for host in hosts.values():
+                wait_for_exit(host)
+    assert read_report("upper")["digest"] == compute_inprocess_digest("scenario.toml")
+
+
 def test_hosts_loss_and_reordering_leave_the_digest_unchanged():
     shares = {"upper": "stations = [1, 3]", "middle": "stations = [2]", "rack": "of_station = 2\nracks = [1]"}
     with start_proxy(shares) as proxy:
