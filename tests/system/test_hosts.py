@@ -96,6 +96,14 @@ def test_failed_host_breaks_no_promise_and_rejoins(proxy, fault):
         assert report["digest"] == compute_inprocess_digest("control/replay.toml")
 
 
+def test_defect_of_a_remote_node_ends_the_run_with_its_name(proxy):
+    write_dump_scenario(5000)
+    with proxy.start_host("control", "--speed", 0.25) as control, proxy.start_host("rack"):
+        wait_for_marker("control")
+        os.kill(wait_until(lambda: read_process_table("rack").get("u01.c2")), signal.SIGABRT)
+        assert "host rack: the process of node u01.c2 failed" in wait_for_exit(control, expected_status=3)
+
+
 def test_host_whose_processes_are_terminated_in_turn_rejoins(proxy):
     write_dump_scenario(2000)
     with proxy.start_host("control", "--speed", 0.25) as control, proxy.start_host("rack") as rack:

@@ -129,7 +129,7 @@ bool RemoteHost::collect_steps(int worker_index, StepSink& sink, TimeNs timeout_
 void RemoteHost::deliver_outputs(Worker& worker, ByteStreamReader reply, StepSink& sink) {
   for (std::size_t count = 0; count < worker.requests.size(); ++count) {
     const auto entry = reply.read_value<StepEntry>();
-    if (entry.node == kNoNode) throw_host_error(reply.read_bytes(entry.size));
+    if (entry.node == kNoNode) throw NodeProcessError(format_host_error(reply.read_bytes(entry.size)));
     const auto position = std::ranges::find(worker.requests, entry.node, &StepRequest::node);
     const StepRequest& request = *worker.requests.at(position - worker.requests.begin());
     if (entry.has_failed == 0) {
@@ -229,11 +229,11 @@ std::optional<ByteStreamReader> RemoteHost::call_host(const RemoteCommand& comma
 ByteStreamReader RemoteHost::open_reply(ByteView reply) const {
   ByteStreamReader reader(reply);
   if (reader.read_value<RemoteStatus>() == RemoteStatus::kOk) return reader;
-  throw_host_error(reader.get_remaining_bytes());
+  throw std::runtime_error(format_host_error(reader.get_remaining_bytes()));
 }
 
-void RemoteHost::throw_host_error(ByteView message) const {
-  throw std::runtime_error(fmt::format("host {}: {}", channel_.get_peer_name(), read_padded_text(message)));
+std::string RemoteHost::format_host_error(ByteView message) const {
+  return fmt::format("host {}: {}", channel_.get_peer_name(), read_padded_text(message));
 }
 
 bool RemoteHost::wait_for_reply() {

@@ -89,7 +89,7 @@ class RemoteHost {
   [[nodiscard]] bool wait_for_reply();
   /// Returns the content of a reply, or throws the error that it holds.
   [[nodiscard]] ByteStreamReader open_reply(ByteView reply) const;
-  [[noreturn]] void throw_host_error(ByteView message) const;
+  [[nodiscard]] std::string format_host_error(ByteView message) const;
   /// Records a wait for the host in `session`, and the host's failure if it ended without a reply.
   void finish_wait(HostSessionId session, Clock::time_point start_time, bool has_reply);
 
