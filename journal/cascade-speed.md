@@ -59,4 +59,35 @@ the last exit. 45 more machines ran other tests meanwhile, possibly on the same 
 The target of 2.2 is missed. Sixteen stations on those machines and one more took 53.4, 55.4 and 50.3 s. Between those runs,
 one station alone took 15.4 to 42.4 s, and then 19.9 to 39.5 s on the 15 machines that finished in time. The median is 1.26
 times the slowest single run, against a target of 1.25. So most of a cascade's time is that of one station on its slowest
-machine. Why the same program takes 15 s on one machine and 42 s on another was not examined.
+machine.
+
+## What a cascade costs beyond one station
+
+One machine ran the same single station in 2.4 s and in 5.0 s within a minute, with no steal time, so the differences between
+machines are mostly their neighbours on the physical cores. The comparisons below were made in turn on the same machines.
+
+At first five stations took 15.5 s for 3.5 s of plant time, and one station with the same seven workers 9.8 to 10.8 s. The
+slowest station had waited 0.01 s for exchanges. So the cost was not the exchange, the agreement or the physics (under 0.3% of
+a profile), and no pairs or predictions are lost at an exchange. We found two causes.
+
+**Inherited memory.** These kernels run DAMON, which samples pages and visits every process that maps one. It took 2 s of
+CPU in a single run and 5 s in a cascade. The hosts compared their executables by keeping a copy in a string, which all 724
+nodes inherited, and later the freed heap that had held it.
+
+**Packets.** Each one wakes two kernel threads and the tunnel, which preempt a worker about half of the time. A single station
+was 7% slower (mean of 19 pairs of runs, which scatter widely) beside an otherwise idle cascade of five that made the same
+traffic. Each of sixteen hosts sent 1,700 packets a second.
+
+| Change | Stations, plant time | With it, s | Without it, s | Kept |
+|---|---|---|---|---|
+| A checksum of the executable (DAMON 2.7 s instead of 5.2) | 5, 3.5 s | 14.6, 15.4 | 15.7 | Yes |
+| `malloc_trim` before the forks (5.7 MB instead of 9.9) | 2, 2.5 s | 7.8, 7.8, 7.1, 8.0, 7.6 | 6.4, 8.2, 7.7, 8.5, 8.1 | Yes |
+| The same on two other machines | 2, 2.5 s | 10.9, 9.4, 9.7, 8.3, 7.6 | 9.7, 9.6, 9.8, 9.4, 8.1 | |
+| Exchanges and statuses as datagrams, which also serve as heartbeats (900 packets a second) | 16, 2.5 s | 11.1, 11.1, 11.0 | 11.7, 11.6, 11.8 | Yes |
+| Eight workers instead of seven | 5, 3.5 s | 22.7, 31.8 | 15.5, 19.8 | No |
+| Six workers | 16, 2.5 s | 22.1, 11.7, 12.7 | 11.1, 11.1, 11.0 | No |
+| The host's own threads pinned to the idle core | 16, 2.5 s | 11.2, 16.3 | 10.7, 13.3 | No |
+
+A lost datagram would stall all stations until the next status, up to 100 ms later. Each therefore repeats the preceding
+exchange, which its receiver needs only then. Requests for missing data stay on TCP, and so does everything between two hosts
+that have not yet received each other's datagrams.

@@ -5,7 +5,7 @@
 With each rack on its own machine the mission took about 200 s: three round trips to every rack in each cycle, each
 through two I/O threads, and one thread on a rack's host. The target was 1.3 round trips and a quarter of the time.
 
-## Design
+## First design: one batch at a time
 
 Each worker of the simulator has a dedicated connection to each node host, and a thread there. It sends a batch's remote
 steps to all their hosts, runs the local ones, and then collects. Commands such as a crash take another connection, so the
@@ -55,5 +55,67 @@ in runs of 600 ms that otherwise varied from 6.7 to 10.0 s:
 | Leaving the two cores that serve the virtual network free | 7.9 against 6.7 |
 | Running most bridges during the controllers' round trip | 7.2 and 7.8 against 7.6 and 7.4 |
 
-Untried: an executor call that returns before the reply, so that one half of a worker's units computes while the other half
-is on the network; and sending the samples, which all four racks get, as differences from the previous cycle.
+## The roofline
+
+The rest of this entry is from five such machines on one afternoon. Controllers need a bridge's witness of their previous
+commands, so a cycle cannot take less than one round trip to the slowest of four racks. Sending peer states from rack to
+rack would not change that. A throwaway program measured this round trip over plain TCP, for half a second in each cell;
+the figures are means in ms.
+
+| Racks | Connections to each | Bytes each way | BBR | BBR, spinning | Reno | Reno, spinning |
+|---|---|---|---|---|---|---|
+| 1 | 1 | 100 | 2.9 | 2.3 | 3.0 | 1.9 |
+| 4 | 1 | 100 | 3.4 | 3.1 | 2.6 | 2.8 |
+| 4 | 1 | 5,000 | 3.1 | 2.9 | 3.1 | 2.9 |
+| 4 | 1 | 10,000 | 3.9 | 3.3 | 3.5 | 3.0 |
+| 4 | 4 | 2,500 | 3.1 | 3.0 | 3.0 | 3.0 |
+| 4 | 7 | 1,300 | 3.1 | 3.3 | 3.0 | 3.4 |
+| 4 | 7 | 2,000 | 3.3 | 3.7 | 3.0 | 3.5 |
+
+So the "round trip of 1.4 ms" in the report is a minimum that traffic never sees. **The limit is about 3.1 ms a cycle, or
+31 s**, and a plant of one unit confirmed it with 3.1 to 3.5 ms. One connection for each rack gains nothing over one for
+each worker, so the hand-over to a sending thread was not built. The tunnel's single thread took 26 µs for each packet, which
+was 3.2 ms of each cycle on the simulator's machine.
+
+## Second design: overlap
+
+`RemoteScheduler` keeps one batch of each worker on the network. After a reply it runs the one bridge of each unit whose
+witness is due, and sends the next batch. The other seven bridges, the physics and the sensors of the cycle after next run
+during that round trip; the physics' cycle of slack allows it, so steps are not paired. Dividing a worker's units in two
+halves, the earlier idea, would double the packets and leave each half's own work in series with its round trip.
+
+Controllers wait for the others of their cycle number, unless the LANs are waiting for them or frames are not predicted.
+That needs no timer, and gives 1.03 round trips a cycle. Gathering whatever is ready would not do: the end of a segment
+divides the units by phase, and the halves would then stay a cycle apart and use up the slack.
+
+`DeltaCodec` replaced the zstd stream. A request fell from 325 to 170 bytes, of which about 125 are sensor noise and
+checksums, so a worker's batch is one packet and needs no acknowledgement of its own. The three peer states cost nothing,
+because the rack's previous reply had an equal one. Its first version was worse than zstd (450 bytes), because requests and
+replies of a node shared one history. Recomputing the checksums on the rack would save 40 bytes; they travel instead.
+
+Other programs on the physical machines dominate these measurements. The same run took 5.5 s while the simulator's machine
+had no steal time, and 8.9 s with 4 s of it; one whole mission took 90 s with 82 s. Each row therefore compares runs that
+were made in turn. Times are `wall_s` for the first 700 ms and the warm-up, unless a row says otherwise.
+
+| Change | With it, s | Without it, s | Kept |
+|---|---|---|---|
+| Overlap, with eight workers (1,000 ms) | 11.8 | 11.0 | Yes |
+| Two idle cores, with overlap | 7.0, 7.2, 6.8, 8.2 | 10.4, 8.3, 9.1, 9.7 | Yes |
+| One idle core instead of two | 6.4, 8.1, 7.5 | 7.2, 6.8, 8.2 | No |
+| Four workers instead of six | 5.7, 5.5, 5.1 | 5.3, 4.9, 5.5 | No |
+| The idle cores are not those of the virtual network's interrupts | 8.2, 5.6, 7.7 | 8.1, 5.5, 8.9 | No rule |
+| Workers not pinned | 13.3, 7.1, 11.2 | 8.1, 5.5, 8.9 | No |
+| `DeltaCodec` | 8.1, 5.5, 8.9 | 9.4, 6.8, 9.5 | Yes |
+| Workers spin for a whole round trip instead of 2 ms | 5.3, 4.9, 5.5, 5.0 | 5.3, 5.0, 5.5, 5.3 | Yes |
+| The racks' threads spin | 5.4, 4.8, 5.4 | 5.3, 4.9, 5.5 | No |
+| `SCHED_IDLE` loops keep the simulator's idle cores from halting | 5.5, 6.0, 6.0 | 5.3, 4.9, 5.5 | No |
+| The same on all machines | 6.5, 7.0, 7.2 | 5.3, 4.9, 5.5 | No |
+| Reno (400 ms) | 4.0, 4.0, 3.8 | 3.7, 4.2, 4.5 | No |
+
+**Overlap alone gained nothing**, which we had not expected. With a worker on every core, each packet waited for a time slice
+before the tunnel's threads could run. Idle cores without overlap were measured only in the first design, above, where they
+gained 12%. Keeping cores busy loses because the virtual machine's own network threads then lack a physical core: its steal
+time rose from 0.1 to 1.7 s.
+
+In a quiet run the medians are now 0.22 ms to send four requests, 3.4 ms from the start of that to the last output
+(of which a rack works 0.35), and 0.3 to 0.5 ms for the witnesses. With the tails a cycle takes about 4.4 ms.
