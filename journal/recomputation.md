@@ -86,4 +86,118 @@ an ended run of which it has no files.
 Four system tests expected the survivor with the fewest stations, and one failed in a whole test run. Beside six processes
 that wrote and synced large files, it failed in 10 of 40 runs, and in none of 30 without them. Each time the other survivor
 had won and finished the run with a pass: a sync of the agreement took longer than the 300 ms head start. The tests now
-require exactly one adopter, whichever it is. The head start itself has no test.
+require exactly one adopter, whichever it is. The seeded simulation tests the head start, where time is simulated.
+
+Among equal survivors the first one adopted, even if it was the slowest machine. Each host now reports how long it has waited for
+the others' exchanges, and the longest wait goes first. In twelve trials below the adopters were hosts 0 to 4. The gain of
+this change alone was not measured.
+
+## Why some runs passed a ratio of 1.7
+
+The guess was that a recomputation and its host's own station preempt each other's spinning workers. A recomputation alone takes
+4.2 to 5.8 s on seven workers, but beside a station it cost about 9 s. Five remedies were built and tried on machines of 8 cores,
+with a permanent loss at 2,500 ms. Times are in s.
+
+| Recomputation | Three stations, two rounds | Two stations, four pairs of machines |
+|---|---|---|
+| None: undisturbed, before and after | 34.0, 31.4, 34.2 | 29.7 and 31.9, 35.4 and 34.1, 28.4 and 26.6, 32.8 and 36.5 |
+| Concurrent, on seven workers (**kept**) | 40.7, 42.1 | 36.6, 44.3, 31.3, 40.3 |
+| Taking turns with the station, one exchange interval each | 41.8, 43.2 | 36.1, 43.9, 40.6, 42.8 |
+| Taking turns, on four workers | 45.1, 39.7 | |
+| At nice 19 | 46.0, 37.7 | |
+| On four workers | 43.2, 37.7 | 28.0, 44.3, 33.5, 38.3 |
+| On two workers | | 29.7, 42.6, 35.5, 39.0 |
+| On one worker | | 29.6, 41.6, 33.3, 38.7 |
+
+Taking turns gains nothing, so preemption is not the cause. Fewer workers gain at most 6%, within the noise, and would double the time
+of a recomputation near the end. Five runs before these gave 33.8 and 33.2 s undisturbed, 45.2 and 44.1 s for a loss and a freeze at
+2,500 ms, and 41.8 s for a loss at 9,500 ms.
+
+No cascade reached 1.5 again. The ratios above 1.7 came from a group that was already up to 2.4 times slower before its fault, and were
+taken against one undisturbed run. The one ratio of 1.71 below has the same cause, which the trial's log now shows. That
+run's first four plant seconds, all before the fault, took 5.7, 8.4, 10.4 and 9.6 s, against 4.2, 4.9, 4.8 and 4.4 s undisturbed: 1.86 times
+as long. Another group slowed equally in the same minute. The run with 1.50 followed it, and its first second took 6.7 s.
+
+## Every fault, three times
+
+Commit 42acd41, on twelve groups of five machines at once, with `benchmarks/cluster/fault_trial.py`. Simulators had 8 cores and
+racks 4. A freeze lasted 3 s, a partition 5 s, and a machine was without power for 3 s. "Two losses" stops the recomputing host for good
+2 s after it begins. A cell has the time in s, the ratio to the group's median undisturbed time, and the plant time of the fault in ms.
+The rows are in the order of the runs.
+
+| Five stations; the lost one was station 1, 3 and 5 | Group 1 | Group 2 | Group 3 |
+|---|---|---|---|
+| Undisturbed | 37.3 | 40.4 | 34.2 |
+| Freeze | 42.8 (1.12) at 2,520 | 45.6 (1.13) at 2,500 | 46.1 (1.34) at 2,520 |
+| Permanent loss | 45.8 (1.21) at 9,500 | 46.9 (1.16) at 9,500 | 44.4 (1.29) at 9,520 |
+| Undisturbed | 37.0 | 44.5 | 33.0 |
+| Permanent loss | 44.8 (1.18) at 2,520 | 42.9 (1.06) at 2,500 | 44.1 (1.28) at 2,500 |
+| Freeze | 43.4 (1.14) at 9,500 | 44.7 (1.11) at 9,500 | 42.4 (1.23) at 9,520 |
+| Two losses | 48.4 (1.28) at 2,520 | 51.3 (1.28) at 2,500 | 48.1 (1.40) at 2,520 |
+| Undisturbed | 33.8 | 38.5 | 31.4 |
+| Partition | 42.8 (1.13) at 2,900 | 42.9 (1.06) at 3,000 | 38.7 (1.12) at 3,220 |
+| Partition | 39.0 (1.02) at 9,800 | 44.7 (1.11) at 8,980 | 38.9 (1.13) at 9,340 |
+| Power loss | 45.1 (1.19) at 3,060 | 40.0 (0.99) at 2,820 | 42.3 (1.23) at 2,860 |
+| Power loss | 45.0 (1.19) at 9,460 | 41.0 (1.02) at 9,800 | 41.3 (1.20) at 8,380 |
+| Power loss of all | 23.7 (0.61) at 3,020 | 20.2 (0.49) at 3,000 | 19.6 (0.55) at 3,020 |
+| Undisturbed | 37.5 | 34.8 | 36.3 |
+
+| Racks; the simulator lost | Group 1 | Group 2 | Group 3 |
+|---|---|---|---|
+| Undisturbed | 56.7 | 72.0 | 63.4 |
+| Freeze | 23.4 (0.39) at 2,560 | 27.5 (0.37) at 2,560 | 28.1 (0.39) at 2,560 |
+| Permanent loss | 51.0 (0.87) at 9,536 | 61.5 (0.84) at 9,536 | 63.8 (0.91) at 9,536 |
+| Undisturbed | 58.0 | 71.9 | 74.9 |
+| Permanent loss | 29.0 (0.49) at 2,560 | 25.2 (0.34) at 2,560 | 29.2 (0.41) at 2,560 |
+| Freeze | 71.1 (1.22) at 9,536 | 68.8 (0.94) at 9,536 | 77.0 (1.10) at 9,536 |
+| Two losses | 30.9 (0.52) at 2,560 | 34.2 (0.46) at 2,560 | 31.1 (0.43) at 2,560 |
+| Partition | 22.6 (0.38) at 2,368 | 28.2 (0.38) at 2,944 | 28.7 (0.40) at 2,944 |
+| Partition | 48.7 (0.83) at 4,480 | 63.0 (0.86) at 8,192 | 58.2 (0.83) at 9,856 |
+| Power loss | 23.0 (0.38) at 1,792 | 28.3 (0.38) at 2,752 | 27.5 (0.38) at 2,496 |
+| Power loss | 48.3 (0.82) at 7,232 | 60.8 (0.83) at 9,856 | 64.8 (0.92) at 7,232 |
+| Power loss of all | 22.7 (0.38) at 3,008 | 22.4 (0.30) at 3,008 | 34.5 (0.49) at 3,008 |
+
+| Racks; a rack with an archive lost | Group 1 | Group 2 | Group 3 |
+|---|---|---|---|
+| Undisturbed | 81.7 | 85.0 | 63.7 |
+| Freeze | 27.0 (0.34) at 2,560 | 31.0 (0.40) at 2,560 | 23.6 (0.30) at 2,560 |
+| Permanent loss | 67.9 (0.89) at 9,536 | 59.8 (0.78) at 9,536 | 63.4 (0.82) at 9,536 |
+| Undisturbed | 69.2 | 65.8 | 89.2 |
+| Permanent loss | 27.0 (0.34) at 2,560 | 25.3 (0.32) at 2,560 | 31.4 (0.40) at 2,560 |
+| Freeze | 69.5 (0.91) at 9,536 | 66.6 (0.87) at 9,536 | 73.2 (0.94) at 9,536 |
+| Two losses | 38.2 (0.49) at 2,560 | 33.4 (0.43) at 2,560 | 35.7 (0.45) at 2,560 |
+| Partition | 24.2 (0.31) at 2,944 | 24.6 (0.31) at 3,200 | 25.5 (0.32) at 2,176 |
+| Partition | 58.4 (0.76) at 9,856 | 59.1 (0.77) at 6,848 | 70.1 (0.90) at 7,232 |
+| Power loss | 22.8 (0.29) at 3,008 | 28.3 (0.36) at 1,984 | 24.9 (0.31) at 1,600 |
+| Power loss | 58.3 (0.76) at 9,856 | 58.1 (0.76) at 4,032 | 69.9 (0.90) at 5,120 |
+| Power loss of all | 35.4 (0.46) at 3,008 | 36.8 (0.48) at 3,008 | 30.5 (0.39) at 3,008 |
+
+| Racks; a rack without one lost | Group 1 | Group 2 | Group 3 |
+|---|---|---|---|
+| Undisturbed | 56.7 | 88.3 | 63.6 |
+| Freeze | 55.6 (1.00) at 2,560 | 78.8 (0.87) at 2,560 | 72.2 (1.00) at 2,560 |
+| Permanent loss | 54.6 (0.98) at 9,536 | 70.8 (0.78) at 9,536 | 77.9 (1.08) at 9,536 |
+| Undisturbed | 53.1 | 91.5 | 79.1 |
+| Permanent loss | 60.1 (1.08) at 2,560 | 83.6 (0.92) at 2,560 | 88.2 (1.22) at 2,560 |
+| Freeze | 61.2 (1.10) at 9,536 | 74.0 (0.81) at 9,536 | 78.7 (1.09) at 9,536 |
+| Partition | 68.7 (1.23) at 2,496 | 70.0 (0.77) at 2,496 | 80.8 (1.12) at 2,560 |
+| Partition | 94.7 (1.71) at 4,288 | 61.5 (0.67) at 9,856 | 90.1 (1.25) at 7,680 |
+| Power loss | 83.1 (1.50) at 1,536 | 64.7 (0.71) at 3,136 | 72.3 (1.00) at 2,560 |
+| Power loss | 72.9 (1.31) at 6,080 | 68.3 (0.75) at 9,344 | 60.3 (0.83) at 9,856 |
+| Power loss of all | 23.8 (0.42) at 3,008 | 33.1 (0.36) at 3,008 | 24.4 (0.33) at 3,008 |
+
+Every run passed, and each station's two archives had 239 records with the bytes of the undisturbed run. The digest was the
+undisturbed one, except where a rack without an archive crashed. Four hosts returned after the others had finished, and exited with status 3.
+
+Partitions and power losses came at fixed times, for which each group's start was calibrated; a host that reached 4,000 or 9,800 ms
+early was stopped until then. Because the machines' speed changed, ten of the eighteen that were meant for the end of a run on racks came
+between 4,032 and 7,680 ms. They were not repeated. A later fixed time, with the host stopped at 9,500 ms, would have avoided that.
+
+One more group of racks had run before, at an earlier commit: 83.1 s undisturbed, 85.7 and 84.5 s with a rack lost and frozen at 2,560 ms,
+69.2 s with an archive's host lost at 9,989 ms, and 65.6 s with the simulator lost at 9,536 ms. All passed.
+
+## Under Slurm
+
+The mission as five tasks on two nodes of Debian's Slurm 22.05 on one machine, and with `--local 5`, passed with the digest of a run on one host.
+The test's mock of `scontrol` had hidden a defect: with `--distribution=cyclic` task 0 is where a block distribution puts it, so it
+would wait for ever for the tasks that had refused. Each task now checks all tasks of its node, and the test starts a real Slurm.

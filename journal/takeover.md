@@ -67,3 +67,46 @@ reported lost as `source_restarted`.
 The logs show the next run agreed about 1 s after the fault, which is the failure timeout. The other 3 to 5 s were not measured
 separately. They include the start of 724 processes and the warm-up of 128 cycles, which takes over 2 s at a speed of 0.056. So the
 takeover gets faster with the plant, and would exceed 10 s on a network about three times as slow.
+
+## Why 49 records were lost
+
+The audit accepted any record that was reported lost. It now also gives the plant time for which each one's run had continued after the
+trigger. With records that end 100 ms after it, the first such trial gave 265 and 478 ms. Those records had been whole on the
+simulator's disk: an archive needs up to four write-back intervals, 680 ms, to finish one, and the spools stayed behind when the sensors
+moved. On one machine the next run uploads them. Here even `down` and `up` lost them, if the simulator then changed its host.
+
+| Option | Result |
+|---|---|
+| Confirm a trigger only when its records are complete | Not built. It takes 2.7 s of plant time, and covers no trigger of the plant's own |
+| Let the archives finish before a takeover | Not built. They step only when the lost simulator tells them to |
+| Move the spools of every reachable host at the start of a run | Covers restarts, but no takeover: the host with the spools is the lost one |
+| That, and replicas on enough hosts for a majority | Chosen |
+
+The first replication copied whole files one at a time, and the new run copied each replica again and removed it with a call. With 6 records
+that was enough. A dump of 240 records of 3 s (trial 8) lost 112 of them because the copying lagged, and made the takeover last 12.4 s. Now a
+host fetches only new segments on up to 12 threads, local replicas are renamed, remote ones stay, and nothing is copied during the warm-up.
+These changes were measured only together.
+
+What remains cannot be saved here. Samples after the end of a run never exist, and a sensor's own write takes a write-back interval, or two if
+the record is shorter than one.
+
+## Runs with the present engine
+
+Five machines (8, 8, 4, 4 and 4 cores) placed as before, and one with 2 cores for the clients. Trials 4 to 7 drew their faults at random, weighted
+towards the first two candidates; trial 11 had a fixed list. Trials 7 and 11 had power losses of all hosts. In trials 8 to 10 all units were
+triggered at 1,220 ms, and the simulator's host was killed at 3,450 ms. No trial had a violation. A trial before these measured nothing,
+because its clients used host names, which a gateway refuses.
+
+| Trial | Spools | Faults | Plant time | Acknowledged, refused, unknown, no reply | Wait p50, p99, longest | No acknowledgement at each new run | Records complete, lost | Run's end after each lost trigger |
+|---|---|---|---|---|---|---|---|---|
+| 4 | Moved only | 13 | 19.0 s | 3,630, 218, 38, 494 | 0.25, 3.2, 5.6 s | 5.1, 4.0, 3.4 s | 222, 12 | 265, 478 ms |
+| 5 | First replication | 15 | 15.8 s | 3,035, 218, 59, 369 | 0.24, 3.6, 6.6 s | 3.8, 4.4, 4.0, 4.0, 5.7 s | 186, 12 | 45, 49 ms |
+| 6 | The same | 14 | 10.6 s | 2,069, 100, 8, 332 | 0.38, 1.7, 6.1 s | 3.8, 5.5, 5.8 s | 126, 6 | 152 ms |
+| 7 | The same | 15 | 16.4 s | 3,187, 201, 9, 330 | 0.25, 3.4, 5.5 s | 3.8, 3.9, 4.9, 5.2, 3.9, 3.7 s | 186, 12 | 44, 58 ms |
+| 8 | The same; records end after 2,000 ms | 1 | 8.4 s | 1,584, 107, 11, 270 | 0.27, 2.2, 12.7 s | 12.4 s | 206, 136 | 475 to 1,975, and 2,258 ms |
+| 9 | Present; 2,000 ms | 1 | 11.0 s | 2,108, 126, 14, 47 | 0.20, 1.5, 4.1 s | 3.9 s | 318, 24 | 467 to 1,970 ms |
+| 10 | Present; 2,000 ms | 1 | 5.5 s | 1,105, 86, 20, 71 | 0.18, 1.3, 4.1 s | 3.8 s | 288, 24 | 496 to 1,992 ms |
+| 11 | Present | 9 | 14.5 s | 2,867, 193, 17, 327 | 0.18, 3.2, 6.1 s | 3.7, 3.2, 6.1, 3.4, 3.0, 3.3, 3.3 s | 162, 12 | 82, 150 ms |
+
+From trial 6 on, the audit also assigns each acknowledgement to a run by its version, and checks across all units that no run acknowledged a
+request that was sent after a later run's first acknowledgement. Chromium on the clients' machine showed the console with live values.
