@@ -23,16 +23,17 @@ constexpr std::size_t kMaxThreadCount = 64;
 
 /// Returns how many streams of a row type get a row in every cycle.
 std::size_t count_periodic_streams(const Layout& layout, StreamId row_type) {
+  const std::size_t unit_count = layout.unit_count;
   switch (row_type) {
     case get_stream_id<Firing>(0):
-      return layout.unit_count * layout.get_role_count(NodeRole::kBridge);
+      return unit_count * layout.get_role_count(NodeRole::kBridge);
     case get_stream_id<ControllerObservation>(0):
-      return layout.unit_count * layout.get_role_count(NodeRole::kController);
+      return unit_count * layout.get_role_count(NodeRole::kController);
     case get_stream_id<WaveformChecksum>(0):
-      return layout.unit_count * layout.get_role_count(NodeRole::kSensor);
+      return unit_count * layout.get_role_count(NodeRole::kSensor);
     case get_stream_id<MachineObservation>(0):
     case get_stream_id<DeliverySummary>(0):
-      return layout.unit_count;
+      return unit_count;
     default:
       return 0;
   }

@@ -52,7 +52,7 @@ LinkMonitor::LinkMonitor(const BootContext& context) : plant_(context.plant), no
   const auto duplicates =
       std::ranges::unique(paths_, {}, [](const Path& path) { return std::pair(path.observer, path.subject); });
   paths_.erase(duplicates.begin(), duplicates.end());
-  for (NodeId observer = 0; observer < plant_.layout.get_node_count(); ++observer)
+  for (int observer = 0; observer < plant_.layout.get_node_count(); ++observer)
     observer_paths_.emplace_back(std::ranges::equal_range(paths_, observer, {}, &Path::observer));
 
   for (LanId lan = 0; lan < LanId{kLanCount}; ++lan) {

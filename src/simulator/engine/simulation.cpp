@@ -25,8 +25,8 @@ void move_elements(std::vector<Value>& source, std::vector<Value>& destination) 
 /// `executor` until the future is ready.
 std::future<void> start_nodes(NodeExecutor& executor, const Scenario& scenario, std::size_t worker_count) {
   // A boot is mostly page faults, which contend for the locks of the address space.
-  constexpr int kMaxJobCount = 4;
-  const int job_count = executor.can_start_concurrently() ? std::min<int>(worker_count, kMaxJobCount) : 1;
+  constexpr std::size_t kMaxJobCount = 4;
+  const auto job_count = static_cast<int>(executor.can_start_concurrently() ? std::min(worker_count, kMaxJobCount) : 1);
   return std::async(worker_count > 1 ? std::launch::async : std::launch::deferred, [&executor, &scenario, job_count] {
     const Layout& layout = scenario.plant.layout;
     const int chunk_size = layout.get_nodes_per_unit();
