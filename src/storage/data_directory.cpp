@@ -1,6 +1,8 @@
 #include "storage/data_directory.h"
 
 #include <fcntl.h>
+#include <linux/fs.h>
+#include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -12,6 +14,20 @@
 namespace peerex {
 
 namespace fs = std::filesystem;
+
+namespace {
+
+/// A hint that ext4 should put each subdirectory in a block group of its own. Without a journal it scans a group's
+/// recently deleted inodes for each new file, which stalls a run that follows a deletion (journal/paced-lag.md).
+void spread_subdirectories(const fs::path& path) {
+  const FileDescriptor directory = open_file(path, O_RDONLY | O_DIRECTORY);
+  int flags = 0;
+  if (ioctl(directory.get(), FS_IOC_GETFLAGS, &flags) != 0) return;
+  flags |= FS_TOPDIR_FL;
+  ioctl(directory.get(), FS_IOC_SETFLAGS, &flags);
+}
+
+}  // namespace
 
 DataDirectory::DataDirectory(const HostEnvironment& environment, NodeId node)
     : path_(environment.run_directory / "nodes" / environment.plant.layout.get_node_name(node)) {}
@@ -70,6 +86,8 @@ NewNodeDirectories::NewNodeDirectories(const HostEnvironment& environment, const
       empty_directories_.push_back(directory.get_path());
     }
   }
+  // It slows each mkdir(), so it applies only to the empty directories, which receive the records.
+  if (is_new_plant) spread_subdirectories(run_directory_ / "nodes");
 }
 
 void NewNodeDirectories::finish() const {
