@@ -19,19 +19,22 @@ DiskService::DiskService(HostEnvironment environment, const DiskQueues& queues)
       queues_(queues),
       disks_(environment_.plant.layout.get_node_count()),
       busy_words_(queues.get_pending_words().size()) {
-  if (environment_.populates_spool_queues) populate_spool_queues();
+  if (environment_.populates_record_queues) populate_record_queues();
   const Lock lock(mutex_);
   add_thread_if_none_is_idle();
 }
 
-void DiskService::populate_spool_queues() const {
+void DiskService::populate_record_queues() const {
   const PlantConfig& plant = environment_.plant;
-  // At a trigger, every sensor queues its whole pre-trigger interval in the same cycle.
+  // At a trigger, every sensor queues its whole pre-trigger interval in the same cycle, and then sends it.
   const std::size_t size =
       sizeof(WaveformSample) * plant.recorder.sample_rate_hz * plant.recorder.pre_trigger_ms / 1000;
+  const int sensor_count = plant.layout.unit_count * plant.layout.sensors_per_unit;
   for (int node = 0; node < plant.layout.get_node_count(); ++node) {
-    const std::span arena = queues_.get_queue(node).arena;
-    if (plant.layout.get_role(node) == NodeRole::kSensor) populate_pages(arena.first(std::min(size, arena.size())));
+    const auto& [counters, requests, arena, buffers] = queues_.get_queue(node);
+    const NodeRole role = plant.layout.get_role(node);
+    if (role == NodeRole::kSensor) populate_pages(arena.first(std::min(size, arena.size())));
+    if (role == NodeRole::kArchive) populate_pages(buffers.first(std::min(size * sensor_count, buffers.size())));
   }
 }
 

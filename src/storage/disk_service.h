@@ -42,7 +42,7 @@ class DiskService {
   };
   using Lock = std::unique_lock<std::mutex>;
 
-  void populate_spool_queues() const;
+  void populate_record_queues() const;
   void run_thread();
   void run_in_parallel(std::size_t task_count, const std::function<void(std::size_t)>& run_task);
   // These functions require mutex_; those that take its lock release it during I/O.

@@ -30,9 +30,10 @@ struct HostEnvironment {
   DiskErrorLog* disk_errors = nullptr;
   /// Optional, for the runtime `inprocess`: each node's disk, in place of its directory.
   std::vector<MemoryDisk*> memory_disks{};
-  /// Commits the memory of the sensors' first spool requests, whose page faults would stall the cycle of a trigger. It
-  /// is off because it lengthens the start-up by as much; turn it on for a paced run (journal/paced-lag.md).
-  bool populates_spool_queues = false;
+  /// Commits the memory of the sensors' and archives' first record requests, whose page faults would stall the cycle of
+  /// a trigger. It is off because it lengthens the start-up by as much; turn it on for a paced run
+  /// (journal/paced-lag.md).
+  bool populates_record_queues = false;
 };
 
 /// The effect of the active disk_fault events on the storage requests of a step.
