@@ -57,8 +57,7 @@ We had computed a gain of 1 s on 32 cores. It is half of that at best, and on an
 - With 28 busy cores a unit costs up to 400 µs.
 - The LANs cannot pass a bridge's step that has not run, so they are a cycle behind when a round ends, and the units with
   late phases wait about 100 µs for them. A worker with two units hid that behind its early one.
-- With a worker on every core, the disks' threads preempt workers in the dump, for 5 ms at p99. One core in eight now stays
-  free on machines with 16 or more.
+- With a worker on every core, the disks' threads preempt workers in the dump, for 5 ms at p99.
 
 A worker's measured speed made no difference on a third machine (5.7 to 6.3 s without, 5.6 to 6.5 s with). It stays, because one
 worker was 25% slower than the others for seconds in the first trace, and it is ten lines.
@@ -69,6 +68,23 @@ worker was 25% slower than the others for seconds in the first trace, and it is 
 | **The earliest release first** | 1.57, 1.42, 1.40, 1.42 s | 3.05, 2.69, 2.55, 2.52 s | |
 | The first row, but checking predictions at once instead of in idle time | 1.55, 1.45, 1.33, 1.39 s | | 0.55, 0.52, 0.50, 0.50 s |
 | The first row with LAN windows of 1,000 µs | | 3.07, 2.78, 2.86, 2.72 s | |
+
+## Only for more than two units a worker
+
+The first table flattered the division: its whole units also had all 32 workers, and so shared the LANs' cores. A fair comparison
+came later, on a machine whose host took up to 3% of the time in the first three rounds.
+
+| 2 plant seconds, 32 cores | Four runs |
+|---|---|
+| Divided, 28 workers | 1.82, 1.84, 1.71, 1.40 s |
+| that with no nodes beside the LANs | 1.78, 1.97, 1.67, 1.25 s |
+| that with divided units first | 1.77, 1.88, 1.40, 1.22 s |
+| **Whole units, 25 workers** | 1.56, 1.78, 1.61, 1.22 s |
+
+The critical path still held two units' worth of steps. A dozen units are divided, each hand-over waits for the batch that the next
+worker is running, and the round lasts as long as the unluckiest of them. So the balancer now counts a divided unit as 2.2 whole
+ones, and divides none while workers have two. On 32 cores that is the old placement, with fewer CPU-seconds than the divided one. The
+division stays for 8 and 16 cores. Leaving one core in eight free was removed with it; on 16 cores it cost 0 to 7%.
 
 ## A hypervisor that takes cores away
 

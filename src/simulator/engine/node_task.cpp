@@ -130,8 +130,8 @@ NodeGroup* NodeTask::select_batch() {
   const auto select_steps = [&](NodeGroup* group) {
     return group->select_steps(progress_, policy_.runs_steps_early, batch_);
   };
-  // A process leaves the caches between its steps anyway, and with divided units several workers wait for the LANs.
-  if (!policy_.divides_units && current_group_ != nullptr && select_steps(current_group_)) return current_group_;
+  // Partners must not wait for a whole unit.
+  if (partners_.empty() && current_group_ != nullptr && select_steps(current_group_)) return current_group_;
   // The LANs wait for the earliest release. The order changes only by the group that has just run.
   for (auto group = groups_.begin(); group != groups_.end(); ++group) {
     const TimeNs release_ns = (*group)->get_next_release_ns();

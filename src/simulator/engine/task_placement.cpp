@@ -13,9 +13,6 @@ namespace {
 /// A plant of 40 units has a further worker for each LAN, the physics and each archive.
 constexpr int kUnitsPerExtraWorker = 8;
 
-/// The disks' threads and the kernel's would otherwise preempt a worker, for which all others then wait.
-constexpr std::size_t kCpusPerSpare = 8;
-constexpr std::size_t kMinCpuCountForSpares = 16;
 /// The first guess, as shares of a unit's cost.
 constexpr std::array<double, kUnitRoleCount> kRoleCosts{0.41, 0.24, 0.35};
 
@@ -40,12 +37,13 @@ WorkerAssignment assign_threads(const Layout& layout, int job_count) {
 }
 
 WorkerAssignment assign_processes(const Layout& layout, int job_count, bool divides_units) {
-  const auto worker_count = layout.unit_count + ceil_div(layout.unit_count, kUnitsPerExtraWorker);
+  const auto units_per_worker = ceil_div(layout.unit_count, job_count);
+  const auto worker_count =
+      ceil_div(layout.unit_count, units_per_worker) + ceil_div(layout.unit_count, kUnitsPerExtraWorker);
   std::vector<int> cpus = get_allowed_cpus();
   // Small plants that run side by side then tend to use different cores.
   std::ranges::rotate(cpus, std::ranges::find(cpus, sched_getcpu()));
-  const std::size_t spare_cpu_count = cpus.size() < kMinCpuCountForSpares ? 0 : cpus.size() / kCpusPerSpare;
-  cpus.resize(std::min<std::size_t>(std::min<int>(worker_count, job_count), cpus.size() - spare_cpu_count));
+  cpus.resize(std::min<std::size_t>(worker_count, job_count), -1);
   return assign_workers(layout, std::move(cpus), layout.unit_count / 50.0, divides_units);
 }
 

@@ -11,6 +11,8 @@ namespace {
 constexpr std::size_t kWholeUnit = kUnitRoleCount;
 /// A divided unit costs this many times as much, because its state moves between the caches of its workers.
 constexpr double kDivisionFactor = 1.05;
+/// Its roles run one after the other, and each waits for a batch of its worker, so it lasts this many times its cost.
+constexpr double kDividedUnitDuration = 2.2;
 /// Each further divided unit must shorten the makespan by this factor.
 constexpr double kMinGainPerDivision = 1.002;
 
@@ -75,9 +77,8 @@ Packing pack_units(const Workload& workload, const Packing& base, int unit_count
   for (int divided_count = max_divided_count; divided_count >= 0; --divided_count) {
     Packing candidate = packing;
     for (const std::size_t role : roles) candidate.add_pieces(workload, role, divided_count);
-    // The roles of a unit run one after the other.
-    const double chain_time = divided_count > 0 ? get_cost(workload, kWholeUnit) * kDivisionFactor : 0;
-    candidate.makespan = std::max(candidate.makespan, chain_time / std::ranges::max(workload.speeds));
+    if (divided_count > 0)
+      candidate.makespan = std::max(candidate.makespan, kDividedUnitDuration * get_cost(workload, kWholeUnit));
     best.makespan *= kMinGainPerDivision;
     if (best.loads.empty() || candidate.makespan <= best.makespan) {
       best = std::move(candidate);
@@ -147,6 +148,7 @@ double compute_makespan(const Workload& workload, const WorkDivision& division) 
   };
   for (const WorkDivision::RoleWorkers& workers : division.unit_workers) {
     if (!workload.may_divide_units && !is_whole(workers)) return kInfinity;
+    if (!is_whole(workers)) makespan = std::max(makespan, kDividedUnitDuration * get_cost(workload, kWholeUnit));
     for (std::size_t role = 0; role < kUnitRoleCount; ++role)
       add_cost(workers[role], is_whole(workers) ? workload.role_costs[role] : get_cost(workload, role));
   }

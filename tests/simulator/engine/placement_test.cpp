@@ -50,17 +50,17 @@ TEST(BalanceWork, MovesOnlyTheUnitsOfASlowWorker) {
 
 TEST(BalanceWork, DividesUnitsOnlyIfThatIsFaster) {
   const Workload workload = make_workload({0, 0, 0}, true);
-  const WorkDivision division = balance_work(workload, place_whole_units({0, 1, 2, 0}));
+  const WorkDivision division = balance_work(workload, place_whole_units({0, 1, 2, 0, 1, 2, 0}));
   EXPECT_EQ(count_divided_units(division), 1);
-  EXPECT_DOUBLE_EQ(compute_makespan(workload, division), 1.42);
+  EXPECT_DOUBLE_EQ(compute_makespan(workload, division), 2.42);
   EXPECT_EQ(balance_work(workload, division).unit_workers, division.unit_workers);
   EXPECT_EQ(count_divided_units(balance_work(workload, place_whole_units(std::vector(6, -1)))), 0);
-  EXPECT_EQ(count_divided_units(balance_work(workload, place_whole_units({-1}))), 0);
+  EXPECT_EQ(count_divided_units(balance_work(workload, place_whole_units(std::vector(4, -1)))), 0);
 }
 
 TEST(BalanceWork, ReplacesADivisionThatIsNoLongerAllowed) {
   Workload workload = make_workload({0, 0, 0}, true);
-  const WorkDivision divided = balance_work(workload, place_whole_units({0, 1, 2, 0}));
+  const WorkDivision divided = balance_work(workload, place_whole_units(std::vector(7, -1)));
   workload.may_divide_units = false;
   const WorkDivision whole = balance_work(workload, divided);
   EXPECT_EQ(count_divided_units(whole), 0);
