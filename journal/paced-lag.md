@@ -82,3 +82,39 @@ the disk threads probably take the pinned workers' cores; that was not confirmed
 
 On tmpfs the mission takes 2.1 to 2.3 s in one process. On the disk it also waits 0.2 s for the setpoints' syncs, whose plant
 time passes sooner than a real sync ends. Creating the node directories takes 33 ms, and over 100 ms after deletions.
+
+## A second search
+
+The mission's first 4 to 6 s ran in one process on an 8-core virtual machine with a busy host. The lag rose at five points.
+`perf record --switch-events`, aligned with the pacer's clock, showed what ran then.
+
+| Plant time | Rise | Cause | Change | Rise afterwards |
+|---|---|---|---|---|
+| 0 | 32 to 34 ms | The first rows cleared the history's huge pages, which cost up to 24 ms each when the host had to supply them | A paced run commits them at its start. Streams with few rows use small pages | Under 3 ms |
+| 1.5 s | 38 to 39 ms | The sensors' queues, 49 MB, and the buffers of new streams | A paced run commits the queues at its start | 5 to 13 ms |
+| 1.52 to 1.6 s | 15 to 80 ms | Disk threads create 240 spools, and populate the archives' buffers for 40 ms | A paced run commits those buffers too, and the next row's change | 10 to 18 ms |
+| 3.67 to 3.75 s | 11 to 108 ms | Disk threads create 480 files and sync 960. `openat` took 32 ms of CPU in the first run and 488 ms in the fourth, because ext4 without a journal scans recently deleted inodes | `FS_TOPDIR_FL` on `nodes/` gives each sensor and archive its own block group | 30 to 55 ms under `perf` |
+| 3.1 s | Up to 30 ms | The discovery storm, in the LANs and the inboxes | None | |
+
+A worker that a disk thread displaces stops all others, so the lag followed the CPU time of the disk threads.
+
+| Six runs each, in turn, every one after a deletion | Lag at p99, ms |
+|---|---|
+| Without `FS_TOPDIR_FL` | 138, 105, 103, 80, 115, 107 |
+| **With it** | 24, 13, 26, 14, 10, 16 |
+| that with the disk threads at nice 19 | 11, 7, 8, 22, 24, 8 |
+
+The order matters: a run is fast if its predecessor's files were in other block groups. When all runs had the flag, five of them had
+6, 33, 48, 65 and 51 ms, because each archive's directory returns to the same group. The flag slows `mkdir` from 0.1 to 0.3 ms, so it is
+set after the controllers' directories exist. Unpaced missions in one process took 4.78, 5.07 and 4.74 s with it, and 5.20, 5.28 and 4.89 s without.
+
+| Not adopted | Result |
+|---|---|
+| Committing the buffers on a thread, in every run | A run of 1 ms took 0.45 instead of 0.29 s: `MADV_POPULATE_WRITE` holds the lock that growing heaps need |
+| Dropping the archives' pages after their write-back, touching the sensors' sample blocks at boot, or both | No change. First touches of the page cache had been our first guess |
+| `SCHED_BATCH` for the disk threads, or two cores without a worker | No change |
+| Nice 19 or `SCHED_IDLE` | Somewhat better in some runs, but another program would starve the syncs |
+| At most 8 disk threads | 5, 8, 56, 9 and 14 ms in the series of five above. But 4 threads gave 64 to 344 ms, so a disk half as fast would be worse off |
+
+`lockstep` with 20 units on these 8 cores used 85% of their time, and lagged by 180 to 611 ms. That is a lack of throughput, which
+no change to the disk threads affected. The goal of 20 ms for 40 units on 16 cores was not measured here.
