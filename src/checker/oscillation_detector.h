@@ -34,6 +34,18 @@ class OscillationDetector {
     return swings_.back();
   }
 
+  void clear_swings() { swings_.clear(); }
+
+  /// Returns the last swing if the series is still in progress at `time_ns`, and its last one or two periods do not
+  /// show that it decays.
+  [[nodiscard]] std::optional<double> find_undecided_swing(TimeNs time_ns) const {
+    if (swings_.size() < 3 || time_ns - turn_ns_ > kMaxSwingNs) return std::nullopt;
+    const std::size_t period_count = swings_.size() < 5 ? 1 : 2;
+    const double earlier_swing = swings_[swings_.size() - 1 - 2 * period_count];
+    if (swings_.back() < std::pow(kMaxRemainingRatio, period_count) * earlier_swing) return std::nullopt;
+    return swings_.back();
+  }
+
  private:
   /// Of a swing after kPeriodCount periods. It corresponds to a damping ratio of 0.3%.
   static constexpr double kMaxRemainingRatio = 0.9;

@@ -131,6 +131,7 @@ class VoltageChecker {
   }
 
   std::vector<Excursion> finish() && {
+    if (unsettled_message_.empty()) check_final_swings();
     if (trace_.twin_stop_ns != kNever) {
       log_.add_open_question(
           fmt::format("{} by {:.0f} ms, and only trips, pole slips and overspeed are judged without it",
@@ -212,8 +213,10 @@ class VoltageChecker {
     const bool is_too_fast = row.breaker_closed != 0 && !(std::abs(slip_pu) <= max_speed_pu);
     const std::optional<double> voltage_swing_pu =
         voltage_oscillation_.add_sample(cycle.start_ns, row.voltage_pu, kMinVoltageSwingPu + 2 * allowance_pu);
-    const std::optional<double> speed_swing_pu = speed_oscillation_.add_sample(
-        cycle.start_ns, row.breaker_closed != 0 ? slip_pu : 0, kMinSpeedSwingPu + 2 * kSpeedPerVoltage * allowance_pu);
+    const double speed_pu = row.breaker_closed != 0 ? slip_pu : 0;
+    const std::optional<double> speed_swing_pu =
+        speed_oscillation_.add_sample(cycle.start_ns, speed_pu, kMinSpeedSwingPu + 2 * kSpeedPerVoltage * allowance_pu);
+    track_free_swings(cycle.start_ns, row.voltage_pu, speed_pu, allowance_pu);
     if ((!is_too_fast && !voltage_swing_pu && !speed_swing_pu) || is_failing(cycle.start_ns)) return;
     const std::optional<std::string> fault_cause = find_fault_cause(cycle.start_ns, deviation_pct);
     // The swings of one oscillation form one violation.
@@ -232,6 +235,29 @@ class VoltageChecker {
                       voltage_swing_pu ? "voltage" : "speed",
                       100 * voltage_swing_pu.value_or(speed_swing_pu.value_or(0)), OscillationDetector::kPeriodCount,
                       fault_cause.value_or(""));
+    }
+  }
+
+  /// Once nothing disturbs the unit any more, its swings must decay, also those that the allowance still covers.
+  void track_free_swings(TimeNs time_ns, double voltage_pu, double speed_pu, double allowance_pu) {
+    if (allowance_pu >= std::exchange(previous_allowance_pu_, allowance_pu) && allowance_pu > kMinSpeedSwingPu) {
+      free_voltage_oscillation_.clear_swings();
+      free_speed_oscillation_.clear_swings();
+    }
+    free_voltage_oscillation_.add_sample(time_ns, voltage_pu, kMinVoltageSwingPu);
+    free_speed_oscillation_.add_sample(time_ns, speed_pu, kMinSpeedSwingPu);
+  }
+
+  /// Describes an oscillation at the end of the run that check_damping() cannot judge yet.
+  void check_final_swings() {
+    for (const auto& [name, detector] : {std::pair("voltage", &voltage_oscillation_),
+                                         {"voltage", &free_voltage_oscillation_},
+                                         {"speed", &speed_oscillation_},
+                                         {"speed", &free_speed_oscillation_}}) {
+      if (const std::optional<double> swing_pu = detector->find_undecided_swing(evidence_.station.window.end_ns)) {
+        unsettled_message_ =
+            fmt::format("at the end the {} swings by {:.3f}%, and is not yet seen to decay", name, 100 * *swing_pu);
+      }
     }
   }
 
@@ -258,6 +284,9 @@ class VoltageChecker {
   DisturbanceAllowance allowance_;
   OscillationDetector voltage_oscillation_;
   OscillationDetector speed_oscillation_;
+  OscillationDetector free_voltage_oscillation_;
+  OscillationDetector free_speed_oscillation_;
+  double previous_allowance_pu_ = 0;
   std::vector<LimitTimes> limits_;
   CheckMetrics& metrics_;
   std::vector<VoltageLimits>& voltage_limits_;

@@ -115,6 +115,15 @@ std::string describe_promises(const CheckResult& result) {
   return not_exercised.empty() ? "all eight promises held" : "no promise was breached; not exercised: " + not_exercised;
 }
 
+/// Returns whether the profile leaves the machines less than 10 s in which their own swings can show.
+bool does_profile_vary_at_end(const Scenario& scenario, TimeNs end_ns) {
+  if (!scenario.grid_profile) return false;
+  const auto rows = scenario.grid_profile->select_rows(std::max<TimeNs>(end_ns - 10 * kSecond, 0), end_ns);
+  return std::ranges::any_of(rows, [&](const GridProfileRow& row) {
+    return row.voltage_pu != rows.front().voltage_pu || row.frequency_hz != rows.front().frequency_hz;
+  });
+}
+
 }  // namespace
 
 std::string describe_verdict(const CheckResult& result) {
@@ -257,6 +266,10 @@ std::vector<std::string> list_notes(const StoredRun& run, const CheckResult& res
   add_list_note(notes, "Never in service", out_of_service);
   add_list_note(notes, fmt::format("Stability not tested, because the rotor never swung by {}%", 100 * kSpeedBandPu),
                 undisturbed);
+  if (result.get_promise(Promise::kVoltage).verdict == Verdict::kPass &&
+      does_profile_vary_at_end(run.get_scenario(), result.duration_ns)) {
+    notes.emplace_back("Stability not tested, because the grid profile varies until the end and excuses small swings");
+  }
   add_list_note(notes, "Faults beyond the premise", beyond_premise);
   add_list_note(notes, "Lost records", lost_records);
   if (result.recovery == Recovery::kNotRecovered)

@@ -41,6 +41,17 @@ TEST(Summary, SaysThatAnUndisturbedPlantsStabilityIsNotTested) {
   EXPECT_THAT(write_run_reports(disturbed), testing::Not(HasSubstr("Stability")));
 }
 
+TEST(Summary, SaysThatAProfileWhichVariesUntilTheEndLeavesStabilityUntested) {
+  for (const int duration_ms : {10000, 10200}) {
+    const PlantRun run(fmt::format(R"(
+      duration_ms = {}
+      plant.unit_count = 1
+      grid_profile.csv = "time_ms,voltage_pu\n0,1\n100,1.002")",
+                                   duration_ms));
+    EXPECT_EQ(write_run_reports(run).find("the grid profile varies") != std::string::npos, duration_ms == 10000);
+  }
+}
+
 struct VoltageCase {
   const char* name;
   Verdict verdict;
@@ -81,6 +92,14 @@ INSTANTIATE_TEST_SUITE_P(
 
 TEST(VoltageBand, AllowsTheOvershootOfARampThatANeighbourAddsTo) {
   EXPECT_TRUE(PlantRun(load_case("overshoot_beside_a_ramp")).has_no_breach());
+}
+
+TEST(UndecidedVerdict, NamesASwingThatIsNotYetSeenToDecay) {
+  for (const char* name : {"growing_swing_at_the_end", "governor_limit_cycle"}) {
+    const PlantRun run(load_case(name));
+    EXPECT_EQ(run.get_verdict(Promise::kVoltage), Verdict::kUndecided) << name;
+    EXPECT_THAT(write_run_reports(run), HasSubstr("is not yet seen to decay")) << name;
+  }
 }
 
 TEST(VoltageError, ShowsTheCollapseAfterATripInFieldCurrentMode) {

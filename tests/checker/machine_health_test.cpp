@@ -177,6 +177,18 @@ TEST(Damping, FindsAVoltageOscillationWithinTheBandUnlessItIsSmallShortOrDecays)
   }
 }
 
+TEST(Damping, LeavesAFinalOscillationUndecidedUnlessItLosesATenthInEachPeriod) {
+  for (const auto& [ratio, expected] : {std::pair(0.91, Verdict::kUndecided), std::pair(0.89, Verdict::kPass)}) {
+    const auto run = make_synchronised_run("", 1100);
+    run->edit_rows<MachineObservation>("u01", 700, kEndMs, [ratio = ratio](TimeNs time_ns, MachineObservation& row) {
+      const double periods = to_ms(time_ns) / 100 - 7;
+      row.voltage_pu = row.twin_voltage_pu =
+          1 + 0.005 * std::pow(ratio, periods) * std::sin(2 * std::numbers::pi * periods);
+    });
+    EXPECT_EQ(run->write_and_check().get_promise(Promise::kVoltage).verdict, expected) << ratio;
+  }
+}
+
 TEST(Damping, FindsASmallSwingOfTheRotorThatDoesNotDecay) {
   for (const auto& [amplitude_pu, expected] : {std::pair(4.5e-5, ""), std::pair(5.5e-5, "undamped_oscillation fail")}) {
     const auto run = make_synchronised_run("", 1100);
