@@ -1,4 +1,4 @@
-"""HTTP and Modbus clients that send setpoints and record every attempt."""
+"""HTTP, Modbus and command-line clients that send setpoints and record every attempt."""
 
 import contextlib
 import itertools
@@ -14,9 +14,9 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from functools import partial
 
-from .evidence import GATEWAYS
-from .plant import TRANSPORT_ERRORS, Gateways
-from .setpoint_promise import Attempt
+from .evidence import GATEWAYS, run_process
+from .plant import TRANSPORT_ERRORS, Gateways, Plant
+from .setpoint_promise import ANY_GATEWAY, Attempt
 
 CLIENT_COUNT = 20
 MODBUS_CLIENT_COUNT = 6
@@ -28,6 +28,7 @@ REPLY_TIMEOUT_S = 3
 MAX_ATTEMPT_COUNT = 4
 VALUE_COUNT = 65536
 HTTP_RESULTS = {200: "acknowledged", 400: "refused", 409: "refused", 422: "refused", 503: "refused", 504: "unknown"}
+COMMAND_RESULTS = ["acknowledged", "refused", "refused", "unknown"]
 MODBUS_RESULTS = {3: "refused", 6: "refused", 11: "unknown"}
 
 
@@ -60,17 +61,22 @@ def send_http(plant: Gateways, attempt: Attempt) -> Attempt:
     return replace(attempt, result=HTTP_RESULTS[status], reason=reply.get("reason", ""))
 
 
-def send_modbus(plant: Gateways, attempt: Attempt) -> Attempt:
-    """Writes holding registers 0 and 1 with function 16."""
-    gateway_index = GATEWAYS.index(attempt.gateway)
+def exchange_modbus(plant: Gateways, gateway_index: int, request: bytes) -> bytes:
+    """The request and the reply begin with the unit id and the function."""
     address = (plant.addresses[gateway_index], plant.modbus_ports[gateway_index])
-    request = struct.pack(">HHHBBHHBf", 1, 0, 11, int(attempt.unit[1:]), 16, 0, 2, 4, attempt.value_pu)
     with socket.create_connection(address, REPLY_TIMEOUT_S) as connection, connection.makefile("rb") as stream:
-        connection.sendall(request)
+        connection.sendall(struct.pack(">HHH", 1, 0, len(request)) + request)
         reply = stream.read(int.from_bytes(stream.read(6)[4:], "big"))
     if not reply:
         raise ConnectionResetError("the gateway closed the connection")
-    if reply == request[6:12]:
+    return reply
+
+
+def send_modbus(plant: Gateways, attempt: Attempt) -> Attempt:
+    """Writes holding registers 0 and 1 with function 16."""
+    request = struct.pack(">BBHHBf", int(attempt.unit[1:]), 16, 0, 2, 4, attempt.value_pu)
+    reply = exchange_modbus(plant, GATEWAYS.index(attempt.gateway), request)
+    if reply == request[:6]:
         return replace(attempt, result="acknowledged")
     if reply[1] != 0x90 or reply[2] not in MODBUS_RESULTS:
         raise ValueError(f"undocumented reply to {attempt}: {reply.hex()}")
@@ -107,6 +113,15 @@ class Clients:
         self.attempts.append(replace(attempt, replied_time=time.monotonic()))
         return attempt.result
 
+    def send_by_command(self, plant: Plant, request: Attempt) -> None:
+        """The command chooses the gateway and the request id, and retries by itself."""
+        sent_time = time.monotonic()
+        process = run_process("setpoint", "--directory", plant.directory, "--", request.unit, request.value_pu)
+        self.attempts.append(replace(
+            request, request_id="", gateway=ANY_GATEWAY, sent_time=sent_time, replied_time=time.monotonic(),
+            result=COMMAND_RESULTS[process.returncode], reason=f"exit status {process.returncode}",
+            version=int(process.stdout.split("version ")[1]) if process.returncode == 0 else None))
+
     def send_to_both_gateways(self, plant: Gateways, request: Attempt) -> None:
         with ThreadPoolExecutor(len(GATEWAYS)) as executor:
             futures = [executor.submit(self.send_attempt, plant, replace(request, gateway=gateway), False)
@@ -132,6 +147,8 @@ class Clients:
             self.send_attempt(plant, self.create_request(generator), uses_modbus=True)
         elif client_index < SINGLE_ATTEMPT_CLIENT_COUNT:
             self.send_attempt(plant, replace(self.create_request(generator), request_id=""), uses_modbus=False)
+        elif client_index == CLIENT_COUNT - 1 and isinstance(plant, Plant):
+            self.send_by_command(plant, self.create_request(generator))
         elif generator.random() < 0.15:
             self.send_to_both_gateways(plant, self.create_request(generator))
         else:

@@ -6,6 +6,13 @@ from datetime import datetime, timedelta
 from pathlib import Path
 
 MISSING_VALUE = -32768
+CHANNELS = ["Va", "Vb", "Vc", "Ia", "Ib", "Ic", "Efd", "Ifd"]
+
+
+@dataclass
+class Channel:
+    unit: str
+    multiplier: float
 
 
 @dataclass
@@ -13,15 +20,11 @@ class Record:
     """Times are microseconds since 1970. A row is the sample number, its time offset and one integer per channel."""
 
     device: str
-    channels: dict[str, tuple[int, float, float]]
+    channels: dict[str, Channel]
     sample_rate_hz: float
     start_us: int
     trigger_us: int
     rows: list[tuple[int, ...]]
-
-    def get_value(self, channel: str, sample_index: int) -> float:
-        channel_number, multiplier, offset = self.channels[channel]
-        return self.rows[sample_index][1 + channel_number] * multiplier + offset
 
 
 def parse_time_us(fields: list[str]) -> int:
@@ -36,9 +39,12 @@ def read_record(path: Path) -> Record:
     channel_count = int(counts[0])
     if revision != "2013" or counts[1:] != [f"{channel_count}A", "0D"]:
         raise ValueError(f"{path}: unsupported revision {revision} or channel counts {counts}")
-    channels = {name: (int(number), float(multiplier), float(offset))
-                for number, name, _, _, _, multiplier, offset, _, _, _, _, _, _ in remainder[:channel_count]}
+    channels = {name: Channel(unit, float(multiplier))
+                for _, name, _, _, unit, multiplier, offset, _, _, _, _, _, _ in remainder[:channel_count]
+                if float(offset) == 0}
     _, rate_count, (rate, sample_count), start, trigger, file_type, (time_factor,), _, _ = remainder[channel_count:]
+    if list(channels) != CHANNELS:
+        raise ValueError(f"{path}: the channels without an offset are {list(channels)}, not {CHANNELS}")
     layout = struct.Struct(f"<II{channel_count}h")
     data = path.with_suffix(".dat").read_bytes()
     if rate_count != ["1"] or file_type != ["BINARY"] or len(data) != int(sample_count) * layout.size:

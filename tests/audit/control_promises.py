@@ -13,6 +13,11 @@ MAX_SAMPLE_AGE_CYCLES = 2
 MATCH_TOLERANCE = 0.002
 START_LIMIT_CYCLES = 200
 DETECTION_LIMIT_US = 20 * CYCLE_US
+CONTROL_FLOWS = {("s", "c"), ("c", "c"), ("c", "b")}
+# A long lease of 175 cycles, renewed every 52, outlasts any shorter outage.
+PROBED_OUTAGE_CYCLES = 100
+# The round trip of a probe with the default timing.background_poll_us.
+PROBE_CYCLES = 6
 
 
 def list_alarm_intervals(unit: UnitHistory, alarm: str, subject: str) -> list[Event]:
@@ -198,12 +203,24 @@ def check_rejoin_progress(unit: UnitHistory, premise: Premise) -> Iterator[Viola
                                     premise.holds_during(unit.get_time_us(group[-1]), unit.get_time_us(group[-1])))
 
 
+def is_heard(premise: Premise, subject: str, alarm: Event) -> bool:
+    """Returns whether the observer could know at the start of its alarm that the subject was alive."""
+    def is_reachable(first_cycle: int, last_cycle: int) -> bool:
+        conditions = premise.get_conditions(alarm.start_us - first_cycle * CYCLE_US,
+                                            alarm.start_us - last_cycle * CYCLE_US)
+        return subject in conditions.healthy_nodes and conditions.has_path(subject, alarm.target)
+
+    # An observer that gets no control frames from the subject learns of its return only by a probe's round trip.
+    roles = tuple(node.partition(".")[2][:1] for node in (subject, alarm.target))
+    needs_probe = roles not in CONTROL_FLOWS and not any(
+        is_reachable(cycle, cycle) for cycle in range(PROBE_CYCLES, PROBE_CYCLES + PROBED_OUTAGE_CYCLES))
+    return is_reachable(2, 0) and not needs_probe
+
+
 def check_liveness(unit: UnitHistory, premise: Premise) -> Iterator[Violation]:
     for subject in premise.nodes:
         for alarm in list_alarm_intervals(unit, "node_dead", subject):
-            # The observer decides on the frames of the subject's previous cycle.
-            conditions = premise.get_conditions(alarm.start_us - 2 * CYCLE_US, alarm.start_us)
-            if subject in conditions.healthy_nodes and conditions.has_path(subject, alarm.target):
+            if is_heard(premise, subject, alarm):
                 must_hold = premise.holds_during(alarm.start_us - RESUME_LIMIT_CYCLES * CYCLE_US, alarm.start_us)
                 yield Violation("liveness", "false_death", subject, alarm.start_us, f"by {alarm.target}", must_hold)
     controllers = list_nodes(unit.name, "c")

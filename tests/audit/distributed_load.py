@@ -19,10 +19,11 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from .client_record import ClientRecord, Read, Trigger, is_valid_voltage
+from .client_record import ClientRecord, Trigger, is_valid_voltage
 from .clients import MODBUS_CLIENT_COUNT, REPLY_TIMEOUT_S, SINGLE_ATTEMPT_CLIENT_COUNT, Clients, run_threads
 from .evidence import GATEWAYS
 from .plant import STALL_TIMEOUT_S, TRANSPORT_ERRORS, Gateways
+from .readers import fetch_setpoint
 
 RETRY_INTERVAL_S = 0.05
 POLL_INTERVAL_S = 0.02
@@ -110,11 +111,9 @@ class DistributedLoad:
                 self.run_time_ms = status["plant_ms"]
 
     def read_setpoint(self, gateway_index: int, unit: str) -> bool:
-        sent_time = time.monotonic()
-        if body := self.fetch_body(gateway_index, f"units/{unit}/setpoint"):
-            reply = json.loads(body)
-            self.record.reads.append(Read(unit, sent_time, time.monotonic(), reply["version"], reply["value_pu"]))
-        return bool(body)
+        if read := fetch_setpoint(self.plant, gateway_index, unit):
+            self.record.reads.append(read)
+        return read is not None
 
     def trigger_record(self) -> None:
         if self.plant.time_ms < TRIGGER_INTERVAL_MS * len(self.record.triggers):

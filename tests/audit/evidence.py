@@ -13,6 +13,7 @@ from typing import Any
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 PROGRAM = Path(os.environ.get("PEEREX_PROGRAM", SOURCE_DIRECTORY / "build/release/peerex")).resolve()
 CYCLE_US = 1000
+VERDICT_STATUSES = (0, 1, 3)
 GATEWAYS = ["gateway1", "gateway2"]
 ARCHIVES = ["archive1", "archive2"]
 NODE_COUNTS = {"c": 4, "s": 6, "b": 8}
@@ -24,9 +25,14 @@ UNIT_DEFAULTS = {"ramp_pu_s": 0, "step_ramp_pu_s": 0.04, "transfer_ramp_pu_s": 0
 Row = dict[str, str]
 
 
+def run_process(*arguments: object, working_directory: Path | None = None) -> subprocess.CompletedProcess[str]:
+    return subprocess.run([str(PROGRAM), *map(str, arguments)], capture_output=True, text=True, timeout=1800,
+                          cwd=working_directory)
+
+
 def run_program(*arguments: object, allowed_statuses: tuple[int, ...] = (0,)) -> str:
     """Returns the standard output of one command."""
-    result = subprocess.run([str(PROGRAM), *map(str, arguments)], capture_output=True, text=True, timeout=1800)
+    result = run_process(*arguments)
     if result.returncode not in allowed_statuses:
         raise RuntimeError(f"peerex {arguments} exited with {result.returncode}: {result.stdout}{result.stderr}")
     return result.stdout
@@ -78,9 +84,11 @@ class Run:
 
     def get_unit_settings(self, unit: str) -> dict[str, Any]:
         """Returns the keys of the unit's generator and regulator."""
-        overrides = self.unit_overrides.get(unit, {})
-        return UNIT_DEFAULTS | {key: value for section in ("generator", "regulator")
-                                for key, value in (self.settings[section] | overrides.get(section, {})).items()}
+        patterns = sorted(self.unit_overrides, key=unit.__eq__)
+        overrides = [self.unit_overrides[pattern] for pattern in patterns if fnmatch.fnmatch(unit, pattern)]
+        return UNIT_DEFAULTS | {key: value for tables in (self.settings, *overrides)
+                                for section in ("generator", "regulator")
+                                for key, value in tables.get(section, {}).items()}
 
     def list_targets(self, event_type: str) -> list[str]:
         nodes = [node for unit in self.units for node in list_nodes(unit)] + GATEWAYS + ARCHIVES

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from .evidence import run_program
+from .evidence import VERDICT_STATUSES, run_program
 
 STALL_TIMEOUT_S = 120
 PROCESS_TABLE_TIMEOUT_S = 10
@@ -76,9 +76,9 @@ class Plant(Gateways):
     def run_command(self, *arguments: object) -> str:
         return run_program(*arguments, "--directory", self.directory)
 
-    def list_complete_records(self) -> list[str]:
+    def list_records(self, state: str) -> list[str]:
         records: list[dict[str, Any]] = json.loads(self.run_command("records", "--json"))
-        return [record["name"] for record in records if record["state"] == "complete"]
+        return [record["name"] for record in records if record["state"] == state]
 
     def read_process_ids(self) -> dict[str, int]:
         """Returns the live node processes. The ancestry test excludes an id that another process has reused."""
@@ -97,7 +97,7 @@ class Plant(Gateways):
             os.kill(process_ids[node], signal_number)
 
     def shut_down(self) -> None:
-        run_program("down", "--directory", self.directory, allowed_statuses=(0, 1, 3))
+        run_program("down", "--directory", self.directory, allowed_statuses=VERDICT_STATUSES)
         self.is_running = False
 
     def kill_processes(self) -> None:

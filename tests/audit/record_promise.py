@@ -1,24 +1,23 @@
-"""The records promise: every trigger has an outcome for each sensor, and complete files show the true voltage."""
+"""The records promise: every trigger has an outcome for each sensor, and complete files show what the machine did."""
 
 import itertools
-import math
 from collections.abc import Iterator
 
 from .comtrade import MISSING_VALUE, read_record
 from .evidence import ARCHIVES, CYCLE_US, Row, UnitHistory, is_active, list_nodes
 from .premise import Premise, Violation, group_consecutive
+from .waveform import WaveformReference
 
 HOLD_OFF_US = 100 * CYCLE_US
 TRIGGERING_VOLTAGE_PU = 0.75
 RING_RESERVE_CYCLES = 1000
-WAVEFORM_TOLERANCE_PU = 0.01
 # More than three times the transfer time of the reference plant's whole dump.
 TRANSFER_TIMEOUT_US = 10e6
 # The documented 1,500 cycles without an answer, and 500 for an archive to detect that its disk fails.
 NOT_ARCHIVED_TIMEOUT_US = 2000 * CYCLE_US
 
 
-def find_file_error(unit: UnitHistory, row: Row, voltages: dict[int, float]) -> str:
+def find_file_error(unit: UnitHistory, row: Row, reference: WaveformReference) -> str:
     """Returns what is wrong with the files of a complete record, or an empty string."""
     run, recorder = unit.run, unit.run.settings["recorder"]
     path = run.directory / row["path"]
@@ -43,17 +42,7 @@ def find_file_error(unit: UnitHistory, row: Row, voltages: dict[int, float]) -> 
     nan_faults = [fault for fault in faults if fault.parameters.get("mode") == "nan"]
     if not is_active(nan_faults, start_us, end_us) and any(MISSING_VALUE in sample for sample in record.rows):
         return "a value is marked as missing"
-    if is_active(faults, start_us, end_us):
-        return ""
-    # The stride is less than the samples in one cycle, so each cycle and each chunk is compared.
-    for index in range(0, len(record.rows), 11):
-        cycle = int((start_us + index * period_us - unit.phase_us) // CYCLE_US)
-        if cycle in voltages and cycle + 1 in voltages:
-            magnitude = math.sqrt(1 / 3) * math.hypot(*(record.get_value(name, index) for name in ("Va", "Vb", "Vc")))
-            low, high = sorted((voltages[cycle], voltages[cycle + 1]))
-            if not low - WAVEFORM_TOLERANCE_PU <= magnitude <= high + WAVEFORM_TOLERANCE_PU:
-                return f"sample {index} has magnitude {magnitude} pu; the machine had {low} to {high} pu"
-    return ""
+    return "" if is_active(faults, start_us, end_us) else reference.find_error(record, start_us)
 
 
 def check_triggers(unit: UnitHistory, premise: Premise, rows: list[Row],
@@ -108,10 +97,11 @@ def check_records(unit: UnitHistory, premise: Premise) -> Iterator[Violation]:
     rows = [row for row in run.records if row["node"] in list_nodes(unit.name, "s")]
     voltages = {unit.get_cycle(row): float(row["voltage_pu"]) for row in unit.machines}
     yield from check_triggers(unit, premise, rows, voltages)
+    reference = WaveformReference(unit)
     for row in rows:
         trigger_us = float(row["trigger_us"])
         if row["state"] == "complete":
-            if error := find_file_error(unit, row, voltages):
+            if error := find_file_error(unit, row, reference):
                 yield Violation("records", "false_complete", row["node"], trigger_us, f"{row['path']}: {error}")
         elif row["state"] == "lost":
             conditions = premise.get_conditions(trigger_us - 1000 * run.settings["recorder"]["pre_trigger_ms"],

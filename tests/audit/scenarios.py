@@ -2,10 +2,11 @@
 
 import json
 import random
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
-from .evidence import ARCHIVES, GATEWAYS, list_nodes, run_program
+from .evidence import ARCHIVES, GATEWAYS, VERDICT_STATUSES, list_nodes, run_program
 
 SHORT_RECORDS = ["recorder.pre_trigger_ms=100", "recorder.post_trigger_ms=300"]
 NODE_FAULTS: list[dict[str, Any]] = [
@@ -29,18 +30,23 @@ LAN_FAULTS: list[tuple[str, dict[str, Any]]] = [
 ]
 
 
-def run_scenario(directory: Path, events: list[dict[str, Any]], settings: list[str], *options: object) -> Any:
-    """Runs the events, by default in one process, and returns the report. Each setting is `section.key=value`."""
+def write_scenario(path: Path, events: list[dict[str, Any]], settings: list[str]) -> Path:
+    """Each setting is `section.key=value`."""
     tables = ["[[event]]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in event.items())
               for event in events]
-    path = directory.with_suffix(".toml")
     path.write_text("\n".join([*settings, *tables]))
+    return path
+
+
+def run_scenario(directory: Path, events: list[dict[str, Any]], settings: list[str], *options: object) -> Any:
+    """Runs the events, by default in one process, and returns the report."""
+    path = write_scenario(directory.with_suffix(".toml"), events, settings)
     run_program("run", path, "--output", directory, "--jobs", 1, *(options or ("--runtime", "inprocess")),
-                allowed_statuses=(0, 1, 3))
+                allowed_statuses=VERDICT_STATUSES)
     return json.loads((directory / "report.json").read_text())
 
 
-def run_random_scenario(directory: Path, seed: int) -> None:
+def draw_random_scenario(seed: int) -> tuple[list[dict[str, Any]], list[str]]:
     """With an even seed the faults hit one node of each role and one LAN; with an odd seed, any. One disk is lost."""
     generator = random.Random(seed)
     groups = [*(list_nodes("u01", role) for role in "csb"), GATEWAYS, ARCHIVES, ["a", "b"]]
@@ -61,6 +67,10 @@ def run_random_scenario(directory: Path, seed: int) -> None:
     if seed % 8 == 7:
         duration_ms = 3200
         events.append(generator.choice(ARCHIVE_OUTAGES) | {"target": ARCHIVES, "at_ms": generator.randint(150, 700)})
-    run_scenario(directory, events, [f"duration_ms={duration_ms}", f"seed={seed}", "plant.unit_count=2", *SHORT_RECORDS,
-                                     "operators.client_count=20", "operators.rate_per_s=200",
-                                     "operators.zipf_exponent=1.1"])
+    return events, [f"duration_ms={duration_ms}", f"seed={seed}", "plant.unit_count=2", *SHORT_RECORDS,
+                    "operators.client_count=20", "operators.rate_per_s=200", "operators.zipf_exponent=1.1"]
+
+
+def run_random_scenario(directory: Path, seed: int, overrides: Sequence[str] = ()) -> None:
+    run_scenario(directory, *draw_random_scenario(seed), "--runtime", "inprocess",
+                 *(f"--set={override}" for override in overrides))

@@ -11,6 +11,7 @@ from dataclasses import dataclass, replace
 from .evidence import CYCLE_US, Row, UnitHistory, list_nodes
 from .premise import Premise, Violation
 
+ANY_GATEWAY = ""
 APPLY_LIMIT_US = 5 * CYCLE_US
 REPLY_TIMEOUT_US = 200 * CYCLE_US
 
@@ -155,8 +156,9 @@ def check_restored_value(unit: UnitHistory, attempts: list[Attempt]) -> Iterator
 
 def check_recorded_replies(rows: list[Row], client_attempts: list[Attempt]) -> Iterator[Violation]:
     """Checks that each acknowledgement that a client received in this run has its own row in the setpoints table."""
-    row_counts = Counter((row["unit"], row["gateway"], encode_value(row["value_pu"]), version)
-                         for row in rows if row["result"] == "acknowledged" for version in (int(row["version"]), None))
+    row_counts = Counter((row["unit"], gateway, encode_value(row["value_pu"]), version)
+                         for row in rows if row["result"] == "acknowledged"
+                         for version in (int(row["version"]), None) for gateway in (row["gateway"], ANY_GATEWAY))
     for attempt in client_attempts:
         if attempt.result == "acknowledged" and not attempt.is_from_earlier_run:
             key = (attempt.unit, attempt.gateway, encode_value(attempt.value_pu), attempt.version)

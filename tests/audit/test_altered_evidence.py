@@ -107,8 +107,8 @@ def test_opposite_component_errors_do_not_cancel(unit, error, expected):
 
 
 @pytest.mark.parametrize("changes, expected", [
-    ({"voltage_pu": "1.0115", "twin_voltage_pu": "1.0115"}, set()),
-    ({"voltage_pu": "1.0125", "twin_voltage_pu": "1.0125"}, {"voltage.out_of_band"}),
+    ({"voltage_pu": "1.0115", "twin_voltage_pu": "1.0115"}, {"records.false_complete"}),
+    ({"voltage_pu": "1.0125", "twin_voltage_pu": "1.0125"}, {"voltage.out_of_band", "records.false_complete"}),
     ({"voltage_pu": "1.0019", "twin_voltage_pu": "1"}, set()),
     ({"voltage_pu": "1.0021", "twin_voltage_pu": "1"}, {"voltage.twin_deviation"}),
     ({"speed_deviation_pu": "0.0011"}, set()), ({"speed_deviation_pu": "0.0013"}, {"voltage.undamped_oscillation"}),
@@ -127,7 +127,8 @@ def test_faults_beyond_the_premise_excuse_a_displaced_unit(unit):
     assert "voltage.out_of_band" not in list_failed_clauses(unit)
 
 
-@pytest.mark.parametrize("amplitude_pu, expected", [(0.002, set()), (0.004, {"voltage.undamped_oscillation"})])
+@pytest.mark.parametrize("amplitude_pu, expected", [
+    (0.002, set()), (0.004, {"voltage.undamped_oscillation", "records.false_complete"})])
 def test_voltage_that_keeps_swinging_fails(unit, amplitude_pu, expected):
     for index, row in enumerate(unit.machines[100:]):
         row["voltage_pu"] = row["twin_voltage_pu"] = str(1.002 + amplitude_pu * (-1) ** (index // 20))
@@ -207,6 +208,15 @@ def test_unanswered_request_fails(unit):
 def test_altered_alarms_fail(unit):
     unit.run.alarms = [dict(time_us="100550", observer="u01.c1", subject="u01.c4", alarm="node_dead", active="1")]
     assert list_failed_clauses(unit) == {"liveness.false_death", "liveness.undetected_death"}
+
+
+@pytest.mark.parametrize("observer, start_ms, end_ms, is_false", [
+    ("gateway1", 190, 294.1, False), ("gateway1", 190, 293.9, True), ("gateway1", 200, 296, True),
+    ("u01.c1", 190, 296, True)])
+def test_only_a_probing_observer_may_miss_a_return(unit, observer, start_ms, end_ms, is_false):
+    unit.run.events.append(Event("isolate", observer, 1000 * start_ms, 1000 * end_ms, {"from": "u01.s1"}))
+    unit.run.alarms.append(dict(time_us="300000", observer=observer, subject="u01.s1", alarm="node_dead", active="1"))
+    assert any(item.clause == "false_death" for item in list_violations(unit)) == is_false
 
 
 @pytest.mark.parametrize("clause, alter_rows", [

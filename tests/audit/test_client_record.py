@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 from .client_record import ClientRecord, Read, Trigger
+from .readers import DisplayedSetpoint, check_displayed_setpoints
 from .setpoint_promise import Attempt
 
 FIRST = Attempt("a", "u01", 1.001, "gateway1", 0, 1, "acknowledged", version=10)
@@ -49,3 +50,10 @@ def test_lost_record_needs_the_end_of_its_run():
     members = {"final_records": records, "post_trigger_ms": 100}
     assert not find_violations(run_durations_ms={0: 900, 1000: 830, 9000: 5000}, **members)
     assert "continued for 781 ms" in find_violations(run_durations_ms={1000: 831}, **members)
+
+
+def test_older_displayed_setpoint_is_found_after_five_cycles():
+    attempts = [replace(FIRST, replied_us=10_000)]
+    for time_us, expected_count in ((15_000, 0), (16_000, 1)):
+        displayed = [DisplayedSetpoint("u01", "HTTP", time_us, FIRST.version - 1)]
+        assert len(list(check_displayed_setpoints(attempts, displayed))) == expected_count

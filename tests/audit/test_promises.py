@@ -5,6 +5,7 @@ from collections import defaultdict
 
 import pytest
 
+from .batch_promises import check_batches
 from .capture import read_sample_arrivals
 from .checker import audit_run, check_unit, list_failures
 from .evidence import Run, UnitHistory, export_table
@@ -31,6 +32,10 @@ def test_promises_hold_in_random_scenario(run_directory, seed):
     # The machines still swing when these short runs end.
     assert seed % 2 or verdicts.pop("voltage") == ("undecided", "undecided")
     assert seed % 2 or set(verdicts.values()) == {("pass", "pass")}
+
+
+def test_sweeps_and_shards_equal_full_runs(run_directory):
+    assert list(check_batches(run_directory, seed=2, size=1)) == []
 
 
 @pytest.mark.parametrize("outage", ARCHIVE_OUTAGES)

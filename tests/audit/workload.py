@@ -13,8 +13,10 @@ from pathlib import Path
 
 from .checker import audit_run, list_failures
 from .clients import Clients
-from .evidence import ARCHIVES, GATEWAYS, export_table, list_nodes, list_units, run_program
+from .evidence import (ARCHIVES, GATEWAYS, VERDICT_STATUSES, export_table, list_nodes, list_units, run_process,
+                       run_program)
 from .plant import Plant
+from .readers import Readers
 from .setpoint_promise import check_recorded_replies
 
 # Longer than the time to rejoin after a restart, so that consecutive faults do not overlap.
@@ -22,6 +24,12 @@ RECOVERY_MS = 130
 NODE_FAULTS = ["crash", "crash disk=empty", "crash disk=old", "pause", "isolate", "isolate direction=in",
                "isolate direction=out", "disk_fault mode=full", "disk_fault mode=sync_error",
                "disk_fault mode=slow delay_us=20000"]
+RECORD_SUFFIXES = (".cfg", ".dat")
+RECORD_TIMEOUT_MS = 15000
+
+
+def read_record_files(path: Path) -> bytes:
+    return b"".join(path.with_suffix(suffix).read_bytes() for suffix in RECORD_SUFFIXES)
 
 
 class Workload:
@@ -106,20 +114,40 @@ class Workload:
         ends_ms = [self.inject_fault(*fault, 150) for fault in combinations[round_index % len(combinations)]]
         self.plant.wait_until(max(ends_ms) + RECOVERY_MS)
 
+    def add_download(self, name: str, content: bytes) -> None:
+        digest = hashlib.sha256(content).hexdigest()
+        if self.record_digests.get(name, "") not in ("", digest):
+            self.failures.append(f"records: {name} was complete, and has changed")
+        self.record_digests[name] = digest
+
     def download_records(self) -> None:
         """Checks that each record that was ever listed as complete is still served with the same bytes."""
-        for name in sorted({*self.record_digests, *self.plant.list_complete_records()}):
-            status, data = self.plant.send_request(self.plant.polled_gateway_index, f"records/{name}.dat", None, 60)
-            digest = hashlib.sha256(data).hexdigest()
-            if status != 200 or self.record_digests.get(name, "") not in ("", digest):
-                self.failures.append(f"records: {name} was complete; its download has status {status} or changed")
-            self.record_digests[name] = digest
+        names = sorted({*self.record_digests, *self.plant.list_records("complete")})
+        for name in names:
+            replies = [self.plant.send_request(self.plant.polled_gateway_index, f"records/{name}{suffix}", None, 60)
+                       for suffix in RECORD_SUFFIXES]
+            self.failures += [f"records: {name} was complete; its download has status {status}"
+                              for status, _ in replies if status != 200]
+            self.add_download(name, b"".join(content for _, content in replies))
+        with tempfile.TemporaryDirectory() as directory:
+            run_process("records", "--directory", self.directory.resolve(), "--download", names[-1],
+                        working_directory=Path(directory)).check_returncode()
+            self.add_download(names[-1], read_record_files(Path(directory, names[-1])))
+
+    def compare_downloads(self) -> None:
+        """Checks that the clients have downloaded exactly those files whose samples the audit has compared."""
+        rows = export_table(self.directory, "records")
+        print("  records:", dict(Counter(f"{row['state']} {row['reason']}".strip() for row in rows)))
+        for path in (self.directory / row["path"] for row in rows if row["state"] == "complete"):
+            if self.record_digests.get(path.stem) != hashlib.sha256(read_record_files(path)).hexdigest():
+                self.failures.append(f"records: {path} is not what the clients downloaded")
+        self.failures += [f"records: {row} is still pending" for row in rows if row["state"] == "pending"]
 
     def check_replay(self) -> None:
         with tempfile.TemporaryDirectory(dir=self.directory.parent) as temporary_directory:
             output_directory = Path(temporary_directory, "replay")
             run_program("run", self.directory / "replay.toml", "--output", output_directory, "--runtime", "inprocess",
-                        "--jobs", 2, allowed_statuses=(0, 1, 3))
+                        "--jobs", 2, allowed_statuses=VERDICT_STATUSES)
             digests = {json.loads((path / "report.json").read_text())["digest"]
                        for path in (self.directory, output_directory)}
         if len(digests) > 1:
@@ -130,6 +158,7 @@ class Workload:
         self.plant.shut_down()
         verdicts = audit_run(self.directory, self.clients.attempts)
         self.failures += list_failures(verdicts)
+        self.compare_downloads()
         self.check_replay()
         self.signalled_events -= {(row["type"], row["target"]) for row in export_table(self.directory, "events")}
         self.failures += [f"the events table lacks {event}" for event in self.signalled_events]
@@ -141,16 +170,29 @@ class Workload:
         return verdicts
 
     def wait_for_new_records(self, record_count: int) -> None:
-        deadline_ms = self.plant.time_ms + 10000
-        while len(names := set(self.plant.list_complete_records()) - set(self.record_digests)) < record_count:
+        deadline_ms = self.plant.time_ms + RECORD_TIMEOUT_MS
+        while len(names := set(self.plant.list_records("complete")) - set(self.record_digests)) < record_count:
             if self.plant.time_ms > deadline_ms:
                 raise TimeoutError(f"{len(names)} of {record_count} records are complete at {deadline_ms} ms")
             self.wait_for(10)
         self.record_digests |= dict.fromkeys(names, "")
 
+    def wait_for_all_outcomes(self) -> None:
+        deadline_ms = self.plant.time_ms + RECORD_TIMEOUT_MS
+        while self.plant.list_records("pending") and self.plant.time_ms < deadline_ms:
+            self.wait_for(50)
+
+    @contextlib.contextmanager
+    def generate_load(self) -> Iterator[None]:
+        readers = Readers(self.plant, self.clients)
+        with self.clients.generate_load(self.plant), readers.generate_load():
+            yield
+        print(f"  {len(readers.quorum_reads)} quorum reads; {len(readers.displayed)} displayed setpoints")
+        self.failures += [f"setpoint: {violation}" for violation in readers.find_violations()]
+
     def run_within_premise(self) -> None:
         with self.start_plant():
-            with self.clients.generate_load(self.plant):
+            with self.generate_load():
                 self.wait_for(200)
                 for round_index in range(self.round_count):
                     if round_index % 8 == 0:
@@ -161,12 +203,13 @@ class Workload:
                                      (*(list_nodes("u01", role) for role in "csb"), GATEWAYS)])
                 self.wait_for(300)
                 self.wait_for_new_records(5 * len(self.units))
+                self.wait_for_all_outcomes()
             self.failures += [f"{promise}: `outside` although the faults stayed within the premise"
                               for promise, verdicts in self.judge_run().items() if "outside" in verdicts]
 
     def run_until_killed(self) -> None:
         """Kills every process during a dump. The next run is judged against what this one confirmed to its clients."""
-        with self.start_plant(), self.clients.generate_load(self.plant):
+        with self.start_plant(), self.generate_load():
             self.wait_for(200)
             self.inject_fault("grid_fault reactance_pu=0.1", [], 100)
             self.inject_faults_within_premise()
@@ -180,7 +223,7 @@ class Workload:
             self.wait_for(20)
             acknowledged = [attempt for attempt in self.clients.attempts if attempt.version and attempt.request_id]
             self.plant.wait_until(self.inject_fault("isolate", ["gateway2"], 100) - 100)
-            with self.clients.generate_load(self.plant):
+            with self.generate_load():
                 # A retry from before the restart, first through a gateway that has no quorum.
                 for gateway in reversed(GATEWAYS):
                     retry = dataclasses.replace(acknowledged[-1], gateway=gateway, version=None, replied_us=None)
@@ -193,6 +236,7 @@ class Workload:
                 self.plant.run_command("fault", "trigger_record", "u*")
                 self.wait_for(300)
                 self.wait_for_new_records(len(self.units))
+                self.wait_for_all_outcomes()
             self.judge_run()
 
     def run_phases(self) -> list[str]:
