@@ -17,14 +17,18 @@ changes of the third and fourth reviews were made after reading that checker; th
 | `order` | Cycle order, sample age in true time, the firing instant, that the fired value was published, and that a hold keeps its value and raises the alarm |
 | `setpoint` | The clients' own record: real-time order of versions, retries, refusals (no attempt of a refused request is acknowledged or applied), and every driving controller's target from 5 cycles after a reply. Each request has a unique value, so Modbus writes can be traced without an id |
 | `rejoin` | Version, integrator and each component of the `regulators` table at the first command after a gap; 10 or 100 cycles to drive |
-| `records` | An outcome for each sensor and cause, within 2,000 cycles of the record's end while no archive works. A separate COMTRADE reader checks each row, compares the archives' copies, and compares the waveform's magnitude with the machine's voltage |
+| `records` | An outcome for each sensor and cause, within 2,000 cycles of the record's end while no archive works. A separate COMTRADE reader checks each row, compares the archives' copies, and compares every sample of all eight channels with the machine. A live run waits for every outcome, and its downloads must be those files |
 | `liveness` | Each `node_dead` against health and paths; 20 cycles to declare a controller |
 | Restarts keep setpoints and records | SIGKILL of all processes during a dump, then `up`. Earlier replies still bind, and each record once listed as complete must download |
 | The history has every acknowledgement | Each one that a client received has its own `setpoints` row, with the same gateway and version, in a killed run too |
 | Each run of `up` can be replayed | `replay.toml` in one process gives the digest of each judged live run |
+| No reader sees a reverted setpoint | Quorum reads against the replies. HTTP and Modbus status must have the version from 5 cycles after a reply, or be stale |
+| `pass` is a healthy plant | Random tunings of all models. A unit that passes must be healthy in its rows, and in 40 s more without events |
+| A sweep's point is a run | Its printed command gives the same digest and verdicts with processes and files. A margin is negative exactly with a breach, and a bisection's two values pass and fail |
+| Shards lose nothing | Each is killed, resumed and merged, and the document must be that of one job. A missing or repeated shard gives no verdict |
 | Signals from outside are recorded | Each SIGSTOP and SIGKILL is in the `events` table |
 
-The live workload has 14 HTTP and 6 Modbus clients at 200 requests per plant second (Zipf exponent 1.1), with retries
+The live workload has 13 HTTP clients, 6 Modbus clients and one that runs `peerex setpoint`, at 200 requests per plant second (Zipf exponent 1.1), with retries
 through the other gateway, attempts through both at once, requests without an id, reused ids and invalid values.
 It makes three runs in one directory: faults within the
 premise, a run that is killed, and faults beyond the premise. `test_altered_evidence.py` alters a correct run's tables,
@@ -34,6 +38,8 @@ replies and files, and expects the matching clause to fail.
 python3 -m pytest tests/audit                          # the short form, part of make test
 python3 -m tests.audit live runs/audit                 # 40 units; --units, --rounds, --seed, --jobs
 python3 -m tests.audit random runs/random --runs 400   # scripted faults a few cycles apart
+python3 -m tests.audit plants runs/plants --runs 400   # unhealthy plants must not pass
+python3 -m tests.audit batches runs/batches            # sweeps, shards and resuming
 python3 -m tests.audit check runs/mission              # any stored run
 ```
 
@@ -210,10 +216,70 @@ The audit's last two relaxations of the third review had had no second reading. 
 as its reason, but untested. The late trigger was too wide: it excused a loss although a sensor in reach had recorded that
 trigger. It no longer does.
 
+## Fifth review
+
+It covers sweeps, plug-ins, profiles, the new models and several machines. These readings were written from the promises and the manual, before any source of the first checker was opened.
+
+| Promise | Reading | Evidence |
+|---|---|---|
+| `pass` is a healthy plant | No row of a unit that passed has a trip, a rotor beyond 180°, or 5% overspeed. Its last second is within 1% and 0.001. If the same run simply continues, the unit stays so | The `machines` table of the run, and of a continuation |
+| A record is never silently truncated | Every sample of all eight channels is what the machine did at that instant. A download is that file. None stays pending | Downloads, against `machines` |
+| An acknowledged setpoint is never reverted | No later read on any interface shows an older one unless it is marked stale | HTTP, Modbus and command-line replies |
+| A sweep's point is a run | Its command gives the same digest and verdicts, whatever it shared with other points. A margin is negative exactly with a breach. A bisection's two values really pass and fail | Full runs of the printed commands |
+| Shards and `--resume` lose nothing | Merged, killed or resumed, the document is that of one undisturbed job. With a part missing it is never `pass` | The documents |
+| A plug-in is replicated like a built-in law | The eight promises are judged as without it, and an unstable law does not pass | Both checkers |
+| A profile excuses its own size | The source follows the file. Noise, however frequent, hides no growing oscillation | `machines`, against the file |
+| A lost simulator is recomputed | The verdict and digest are the undisturbed run's, with every record | The survivors' reports |
+| A plant on several machines | One register for each unit through every takeover. Each confirmed trigger has six outcomes, and a complete record stays so. Unchecked history is never `pass` | The clients' record, and `runs.json` |
+
+### A run that ended during a growing swing passed
+
+Of 1,998 random plants, 927 passed `voltage`. Continued for 40 s, 12 of those swung without decay, up to 37% of the
+voltage. Eleven had the note `Stability not tested`, but the runs of several showed the swing: in seed 181430 the power's grew from
+3.0% to 3.3% in six periods. Seed 181055 had no note. Its governor held a limit cycle of 11% of the power, with a speed
+of 0.094% against the band of 0.1%. A breach needs five periods above the allowance, and a short run has too few.
+
+| Rule for `undecided` at the end of a run | Of the 12, no longer `pass` |
+|---|---|
+| The swings above the allowance have not lost a tenth in each of the last two periods | 3. The decaying allowance still covered the others |
+| Also the swings above the noise since the allowance last rose (chosen) | 6, with seed 181055 |
+
+Of the other six, one is the audit's error: a high gain amplified noise in the field voltage. In three the swing was at
+most twice the noise limit, in one it had a period of several seconds, and one had a noisy profile. All keep the note.
+The mission's verdict and digest are unchanged.
+
+Seed 710004 then passed without a note. Its profile forced swings until the end, so they left the band, and hid a limit
+cycle of 6% of the power. No rule can separate the two within the run. The summary now says that such a profile leaves stability untested.
+
+### The audit's wrong guesses
+
+| Seeds | Difference | Outcome |
+|---|---|---|
+| 911022, 911034, 916036, 716011, 716019 | The audit failed `liveness`: a death was declared 2.1 to 4.8 ms after the end of a cut of over 140 ms | Commit f4528c2 declares them within 2 ms, with background frames that wait 350 µs. At 1,875 µs a probe's round trip is 6 cycles, which the manual states. The audit now allows that only without a control flow and after an outage of 100 cycles. Both limits are tested |
+| A live run | The new comparison rejected the field voltage just before a grid fault | The bridges fire between the row and the fault, so that channel is not compared in a cycle with a switching |
+
+### Changes to the first checker and to tests, from commit 4b2eaeb to 4be40dc
+
+| Change | Judgement |
+|---|---|
+| No allowance for a full table of 24 triggers | Stricter. Both former known failures run without a `records` breach |
+| A joiner may match an older cycle only if it hears a driving peer | Stricter |
+| An id that was entered anew may return to its first version | Wider, from `fail` to `outside`. It needs the stated loss of two stores, and a version in no reply is still refused where the first had one. No defect is covered |
+| Speed against the grid's frequency; neighbours weighted by rating | The same without a profile or ratings |
+| A profile's recent span is an allowance, and a change of 1% a cause | Proportional and decaying. It hid seed 710004, which now has the note |
+| A stopped twin makes `voltage` `undecided` | Wider: the band is then not judged. It cannot pass, and trips are still found |
+| Records are read through `StoredRun`; margins | The same checks. The scale of a rated channel comes from a function that the archive uses too; the audit derives it anew |
+| Four regressions' `expect` lines; one window of 5 ms became 9 ms | They show that the situation is reached, and follow the protocol fixes. No promise's limit, seed or fault changed |
+| Any host may win a takeover in the console test; any two of the majority may recompute | Wider, but each preference has a new deterministic test |
+| Counterexamples of the start model keep to replayable cycles | Stricter: the variants must still fail, and the correct model is searched as before |
+| The schedule test's batched groups became delayed remote steps; real Slurm replaces a mock | As strict or stricter |
+| The clients' record on several hosts | Stricter: a lost record needs the end of its run |
+
 ## Limits
 
 The audit takes the exported tables on trust, apart from the replies, the record files and one capture. It supports the
 reference topology and voltage mode. It does not time the repair of one archive from the other.
-It checks samples to 0.01 pu, not bit for bit. Of a killed run it judges only
+It checks samples to 0.005 pu, ten times the sensors' noise, and within 0.05 pu of the adjacent rows in a cycle with a
+switching. Its envelope knows no grid profile, and weights all units equally. Of a killed run it judges only
 what was confirmed to clients. The seed
 fixes the live workload's choices, but not their timing.
