@@ -75,7 +75,7 @@ CPU in a single run and 5 s in a cascade. The hosts compared their executables b
 nodes inherited, and later the freed heap that had held it.
 
 **Packets.** Each one wakes two kernel threads and the tunnel, which preempt a worker about half of the time. A single station
-was 7% slower (mean of 19 pairs of runs, which scatter widely) beside an otherwise idle cascade of five that made the same
+was 6% slower (mean of 18 pairs of runs, which scatter widely) beside an otherwise idle cascade of five that made the same
 traffic. Each of sixteen hosts sent 1,700 packets a second.
 
 | Change | Stations, plant time | With it, s | Without it, s | Kept |
