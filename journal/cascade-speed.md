@@ -91,3 +91,15 @@ traffic. Each of sixteen hosts sent 1,700 packets a second.
 A lost datagram would stall all stations until the next status, up to 100 ms later. Each therefore repeats the preceding
 exchange, which its receiver needs only then. Requests for missing data stay on TCP, and so does everything between two hosts
 that have not yet received each other's datagrams.
+
+With units divided between workers ([divided-units.md](divided-units.md)), five stations took 7.3, 6.7 and 7.7 s for 2 s of plant
+time, and one station with default options on the slowest machine 7.1, 6.8 and 7.4 s. The same cascade was then no faster with any of these:
+
+| Change | With it, s | Without it, s |
+|---|---|---|
+| Eight workers | 8.4, 7.7, 8.9 | 7.3, 6.7, 7.7 |
+| No pairs, for more slack | 8.8, 9.1, 8.4 | 7.3, 6.7, 7.7 |
+| The balancer does not count the wait for an exchange as the physics' load (mean of 8) | 6.93 | 6.96 |
+| That, and idle workers spin for 100 ms (mean of 7) | 6.85 | 6.95 |
+
+A station that waits is not the slowest, so how it divides its work does not matter.
