@@ -157,7 +157,7 @@ void invoke_function(const PluginLibrary& library, PluginCall& call) noexcept {
 
 void report_plugin_failure(const PluginLibrary& library, std::string_view caller_name, PluginFailure failure,
                            std::string_view detail) {
-  fmt::basic_memory_buffer<char, 2 * PATH_MAX> text;
+  fmt::basic_memory_buffer<char, PATH_MAX> text;
   fmt::format_to(std::back_inserter(text), "peerex: {}: ", caller_name);
   const std::size_t cause_index = text.size();
   // A long path must not displace the failure from the log's entry.

@@ -129,7 +129,13 @@ bool DiskService::serve_pending_node(Lock& lock) {
 // Apart from the constructor only service threads call this, so no thread inherits the affinity of a pinned worker.
 void DiskService::add_thread_if_none_is_idle() {
   if (idle_thread_count_ > 0 || threads_.size() == kMaxThreadCount || is_stopping_) return;
-  threads_.emplace_back([this] { run_thread(); });
+  try {
+    threads_.emplace_back([this] { run_thread(); });
+  } catch (const std::system_error&) {
+    // At the process limit, the existing threads serve every disk, only more slowly.
+    if (threads_.empty()) throw;
+    return;
+  }
   ++idle_thread_count_;
 }
 

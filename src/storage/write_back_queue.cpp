@@ -23,7 +23,11 @@ void WriteBackQueue::add_file(const std::string& path) {
   if (!states_.try_emplace(path, FileState::kQueued).second) return;
   queued_paths_.push_back(path);
   if (threads_.size() < std::min(states_.size(), kThreadCount)) {
-    threads_.emplace_back([this](const std::stop_token& stop_token) { run_thread(stop_token); });
+    try {
+      threads_.emplace_back([this](const std::stop_token& stop_token) { run_thread(stop_token); });
+    } catch (const std::system_error&) {
+      // The process limit is no error of the node's disk, and the file's sync writes what no thread has.
+    }
   }
   file_added_.notify_one();
 }

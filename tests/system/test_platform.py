@@ -115,8 +115,7 @@ def test_unsupported_cpu_is_named():
     assert read_report("run")["digest"] == compute_inprocess_digest("run/replay.toml")
 
 
-@pytest.mark.parametrize("runtime, limit", [("inprocess", 1), ("lockstep", 1), ("lockstep", 25), ("realtime", 25)])
-def test_low_process_limit_is_named(runtime, limit):
+def run_with_process_limit(runtime, limit):
     # The limit does not bind root. In a new user namespace it counts only the processes of this test.
     command = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"] if os.geteuid() == 0 else []
     command += ["unshare", "--user"]
@@ -125,12 +124,25 @@ def test_low_process_limit_is_named(runtime, limit):
     with tempfile.TemporaryDirectory() as directory:
         Path(directory).chmod(0o777)
         shutil.copy(PROGRAM, f"{directory}/peerex")
-        write_scenario("duration_ms = 5", f"{directory}/scenario.toml").chmod(0o644)
-        command += ["prlimit", f"--nproc={limit}", "./peerex", "run", "scenario.toml", *map(str, SMALL_PLANT),
+        write_scenario("duration_ms = 300\nplant.unit_count = 4", f"{directory}/scenario.toml").chmod(0o644)
+        command += ["prlimit", f"--nproc={limit}", "./peerex", "run", "scenario.toml", "--jobs=4",
                     f"--runtime={runtime}", "--output=run"]
-        result = subprocess.run(command, cwd=directory, capture_output=True, text=True, timeout=120)
+        return subprocess.run(command, cwd=directory, capture_output=True, text=True, timeout=120)
+
+
+@pytest.mark.parametrize("runtime, limit", [("inprocess", 1), ("lockstep", 1), ("lockstep", 25), ("realtime", 25)])
+def test_low_process_limit_is_named(runtime, limit):
+    result = run_with_process_limit(runtime, limit)
     assert result.returncode == 3
     assert f"Raise the process limit (`ulimit -u` is {limit};" in result.stderr
+
+
+def test_each_refused_thread_is_named_or_leaves_the_digest_unchanged():
+    results = [run_with_process_limit("inprocess", limit) for limit in [*range(2, 14), 1000]]
+    digest_line = re.search(r"Digest: \w+", results[-1].stdout)[0]
+    for result in results:
+        assert result.returncode in (0, 3), result.stderr
+        assert digest_line in result.stdout if result.returncode == 0 else "Raise the process limit" in result.stderr
 
 
 @pytest.mark.parametrize("error, cause", [("EINVAL", "its file system does not support that"), ("EIO", "Input/output")])

@@ -173,11 +173,9 @@ class ForkServer {
         continue;
       }
       set_process_id(index, 0);
-      if (WIFEXITED(status) && WEXITSTATUS(status) == kPluginFailureStatus) {
-        statuses_[index].state = ChildState::kKilled;
-      } else if (WIFEXITED(status)) {
+      if (WIFEXITED(status) && WEXITSTATUS(status) != kPluginFailureStatus) {
         report_failure(index, fmt::format("exited with status {}", WEXITSTATUS(status)));
-      } else if (is_program_error(WTERMSIG(status))) {
+      } else if (WIFSIGNALED(status) && is_program_error(WTERMSIG(status))) {
         report_failure(index, fmt::format("ended with SIG{}", sigabbrev_np(WTERMSIG(status))));
       } else {
         statuses_[index].state = ChildState::kKilled;

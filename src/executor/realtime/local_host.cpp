@@ -34,7 +34,8 @@ void visit_process_reports(ByteView report, const std::function<void(const Proce
   for (ByteStreamReader reader(report); !reader.get_remaining_bytes().empty();) {
     const auto header = reader.read_value<ReportHeader>();
     const ByteView records = reader.read_bytes(header.record_bytes);
-    visit({header.process, header.state, records, read_padded_text(reader.read_bytes(8 * header.cause_word_count))});
+    visit({header.process, header.state, records,
+           read_padded_text(reader.read_bytes(sizeof(std::uint64_t) * header.cause_word_count))});
   }
 }
 
@@ -97,7 +98,7 @@ ByteView LocalHost::collect_report() {
     const bool has_changed = std::exchange(reported_states_[process], state) != state;
     if (has_changed && state == ChildState::kKilled) {
       const std::string cause = pad_text(take_plugin_failure(context_.processes.get_process_name(process)).cause);
-      header.cause_word_count = cause.size() / 8;
+      header.cause_word_count = cause.size() / sizeof(std::uint64_t);
       std::ranges::copy(std::as_bytes(std::span(cause)), std::back_inserter(report_));
     }
     std::memcpy(&report_[offset], &header, sizeof header);

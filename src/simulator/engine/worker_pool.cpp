@@ -16,15 +16,22 @@ WorkerPool::WorkerPool(std::span<const int> worker_cpus, std::chrono::nanosecond
     : workers_(worker_cpus.size()), max_spin_time_(max_spin_time) {
   sched_getaffinity(0, sizeof original_affinity_, &original_affinity_);
   for (std::size_t index = 0; index < workers_.size(); ++index) workers_[index].cpu = worker_cpus[index];
-  for (std::size_t index = 1; index < workers_.size(); ++index) {
-    threads_.emplace_back([this, &worker = workers_[index]] {
-      for (std::uint64_t segment_index = 0;; ++segment_index) {
-        wait_until(worker, Sleep::kBetweenSegments, [&] { return segment_count_ > segment_index || is_closing_; });
-        if (is_closing_) return;
-        run_tasks(worker);
-        if (--running_count_ == 0) wake_worker(workers_.front(), Sleep::kBetweenSegments);
-      }
-    });
+  try {
+    for (std::size_t index = 1; index < workers_.size(); ++index) {
+      threads_.emplace_back([this, &worker = workers_[index]] {
+        for (std::uint64_t segment_index = 0;; ++segment_index) {
+          wait_until(worker, Sleep::kBetweenSegments, [&] { return segment_count_ > segment_index || is_closing_; });
+          if (is_closing_) return;
+          run_tasks(worker);
+          if (--running_count_ == 0) wake_worker(workers_.front(), Sleep::kBetweenSegments);
+        }
+      });
+    }
+  } catch (const std::system_error&) {
+    // The destructor will not run, and the members' destructors join the threads that have started.
+    is_closing_ = true;
+    wake_workers(Sleep::kBetweenSegments);
+    throw;
   }
 }
 
