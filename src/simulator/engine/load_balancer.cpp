@@ -45,7 +45,7 @@ void LoadBalancer::update_placement() {
   const WorkDivision current = get_division();
   if (std::ranges::min(worker_cpus_) >= 0) {
     const double busy_share = compute_makespan(workload, current) / interval.count();
-    move_workers(workload, static_cast<double>(plant_interval_ns / plant_.cycle_ns));
+    move_workers(workload, static_cast<double>(plant_interval_ns) / static_cast<double>(plant_.cycle_ns));
     limit_workers(workload, busy_share);
   }
   const WorkDivision division = balance_work(workload, current);
@@ -94,7 +94,8 @@ Workload LoadBalancer::measure_workload() {
   for (std::size_t worker = 0; worker < speeds_.size(); ++worker) {
     const double speed = worker_times[worker] > 0 ? worker_costs[worker] / worker_times[worker] : 1;
     speeds_[worker] = std::lerp(speeds_[worker], std::clamp(speed, 0.6, 1.4), kIntervalWeight);
-    workload.fixed_costs.push_back(speeds_[worker] * static_cast<double>(pool_.take_central_time(worker).count()));
+    workload.fixed_costs.push_back(speeds_[worker] *
+                                   static_cast<double>(pool_.take_central_time(static_cast<int>(worker)).count()));
   }
   workload.speeds = speeds_;
   workload.max_worker_count = std::lround(max_worker_count_);

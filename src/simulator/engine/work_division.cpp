@@ -106,8 +106,9 @@ void assign_pieces(std::vector<PieceCounts> counts, std::vector<WorkDivision::Ro
 
   // A divided unit has the longest way, so those with the earliest releases, which run first, are divided.
   std::vector<WorkDivision::RoleWorkers*> open_units;
-  for (auto workers = unit_workers.rbegin(); workers != unit_workers.rend(); ++workers) {
-    if (!is_whole(*workers) || !take_piece(workers->front(), kWholeUnit)) open_units.push_back(&*workers);
+  for (std::size_t unit = unit_workers.size(); unit-- > 0;) {
+    WorkDivision::RoleWorkers& workers = unit_workers[unit];
+    if (!is_whole(workers) || !take_piece(workers.front(), kWholeUnit)) open_units.push_back(&workers);
   }
   std::erase_if(open_units, [&](WorkDivision::RoleWorkers* workers) {
     const int worker = deal_piece(kWholeUnit);
