@@ -4,7 +4,9 @@
 import argparse
 import json
 import os
+import re
 import resource
+import signal
 import statistics
 import subprocess
 import tempfile
@@ -17,8 +19,9 @@ from pathlib import Path
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[1]
 MISSION = SOURCE_DIRECTORY / "scenarios/mission.toml"
 ONE_THREAD = "--runtime inprocess --jobs 1"
-RUN_TIMEOUT_S = 60
+RUN_TIMEOUT_S = 240
 TIMEOUT_EXIT_STATUS = 124
+DUMP_PEAK_S = 2.4
 # One run in 199 has 40 units, so any other count gives different workloads to different numbers of jobs.
 CAMPAIGN_RUNS_PER_JOB = 199
 SCALE_SCENARIO = """
@@ -38,6 +41,17 @@ UNIT_FAULTS = ", ".join(
     f'{{ at_ms = {unit * 61.3:.1f}, type = "{"pause" if unit % 2 else "crash"}", '
     f'target = "u{unit:02}.c{unit % 4 + 1}", duration_ms = 200 }}' for unit in range(1, 41))
 LINK_NOISE = '{ at_ms = 0, type = "link_noise", target = "u*/a", %s }'
+PAUSE_SCENARIO = """
+duration_ms = 10200
+plant.unit_count = 2
+[[event]]
+at_ms = 100
+type = "pause"
+target = "u01.c1"
+duration_ms = 0.02
+repeat_count = %d
+repeat_interval_ms = %g
+"""
 
 
 @dataclass(frozen=True)
@@ -49,12 +63,13 @@ class Case:
     busy_core_count: int = 0
     concurrent_run_count: int = 1
     command_prefix: str = ""
+    killed_node: str | None = None  # Gets SIGKILL at the peak of a paced mission's dump.
 
 
 MISSION_CASES = [
     Case("default"),
     Case("8 cores", core_count=8),
-    Case("2 cores, 2 s", "--set duration_ms=2000", core_count=2),
+    Case("2 cores", core_count=2),
     Case("inprocess", "--runtime inprocess"),
     Case("inprocess, 1 core", ONE_THREAD, core_count=1),
 ]
@@ -64,9 +79,16 @@ WORKLOAD_CASES = [
     Case("unit faults", scenario_text=WORKLOAD_SCENARIO % UNIT_FAULTS),
     Case("loss, corruption", scenario_text=WORKLOAD_SCENARIO % LINK_NOISE % "loss_ratio = 0.01, corrupt_ratio = 0.01"),
     Case("duplicates", scenario_text=WORKLOAD_SCENARIO % LINK_NOISE % "duplicate_ratio = 0.01"),
+    Case("100 s", "--set duration_ms=100000"),
+]
+EVENT_CASES = [
+    Case(f"{pause_count} pauses", ONE_THREAD, core_count=1,
+         scenario_text=PAUSE_SCENARIO % (pause_count, 10000 / pause_count))
+    for pause_count in [25000, 50000, 100000]
 ]
 OPTION_CASES = [
     Case("paced, 16 cores", "--speed 1", core_count=16),
+    Case("paced, 16 cores, kill", "--speed 1", core_count=16, killed_node="u05.c2"),
     Case("udp", "--transport udp"),
     Case("shm", "--transport shm"),
     Case("poll 350, 8 cores", "--set timing.background_poll_us=350", core_count=8),
@@ -92,6 +114,15 @@ def run_busy_loops(loop_count: int) -> Iterator[None]:
         for loop in loops:
             loop.kill()
             loop.wait()
+
+
+def kill_node_at_dump_peak(node: str, run: subprocess.Popen[bytes], output_directory: Path) -> None:
+    """The process table appears just before plant time 0, and at speed 1 plant time follows the wall clock."""
+    table_path = output_directory / "processes.json"
+    while not table_path.exists() and run.poll() is None:
+        time.sleep(0.01)
+    time.sleep(DUMP_PEAK_S)
+    os.kill(json.loads(table_path.read_text())[node], signal.SIGKILL)
 
 
 def get_children_cpu_times_s() -> tuple[float, float]:
@@ -134,12 +165,13 @@ class Benchmark:
     directory: Path
     repeat_count: int
     extra_options: list[str]
+    case_pattern: str
 
     def time_command(self, *arguments: object) -> float:
         """Fails unless every promise holds, because only then does a time count."""
         start_s = time.monotonic()
         subprocess.run([self.program, *map(str, arguments)], stdout=subprocess.DEVNULL, check=True,
-                       timeout=10 * RUN_TIMEOUT_S)
+                       timeout=RUN_TIMEOUT_S)
         return time.monotonic() - start_s
 
     def time_run(self, options: str, scenario: Path = MISSION) -> float:
@@ -160,6 +192,8 @@ class Benchmark:
             start_cpu_times_s, start_s = get_children_cpu_times_s(), time.monotonic()
             processes = [subprocess.Popen([*command, "--output", str(directory)], stdout=subprocess.DEVNULL)
                          for directory in output_directories]
+            if case.killed_node:
+                kill_node_at_dump_peak(case.killed_node, processes[0], output_directories[0])
             exit_statuses = [process.wait() for process in processes]
             wall_s = time.monotonic() - start_s
             user_s, system_s = (end - start for start, end in zip(start_cpu_times_s, get_children_cpu_times_s()))
@@ -168,13 +202,17 @@ class Benchmark:
 
     def run_cases(self, cases: list[Case]) -> None:
         for case in cases * self.repeat_count:
-            print(f"{case.name}: {self.run_case(case)}", flush=True)
+            if re.search(self.case_pattern, case.name):
+                print(f"{case.name}: {self.run_case(case)}", flush=True)
 
     def measure_mission(self) -> None:
         self.run_cases(MISSION_CASES)
 
     def measure_workloads(self) -> None:
         self.run_cases(WORKLOAD_CASES)
+
+    def measure_events(self) -> None:
+        self.run_cases(EVENT_CASES)
 
     def measure_options(self) -> None:
         self.run_cases(OPTION_CASES)
@@ -245,12 +283,14 @@ def main() -> None:
     parser.add_argument("--program", type=Path, default=Path("build/release/peerex"))
     parser.add_argument("--repeat-count", type=int, default=3)
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", dest="overrides",
-                        help="passed to the runs of mission, workloads, options and contention")
+                        help="passed to the runs of mission, workloads, events, options and contention")
+    parser.add_argument("--cases", default="", metavar="REGEX", help="runs only the matching cases of those parts")
     arguments = parser.parse_args()
     extra_options = [f"--set={override}" for override in arguments.overrides]
     with tempfile.TemporaryDirectory() as directory:
         for part in arguments.parts:
-            PARTS[part](Benchmark(arguments.program.resolve(), Path(directory), arguments.repeat_count, extra_options))
+            PARTS[part](Benchmark(arguments.program.resolve(), Path(directory), arguments.repeat_count, extra_options,
+                                  arguments.cases))
 
 
 if __name__ == "__main__":
