@@ -1,5 +1,24 @@
 # Speed measurements
 
+## Campaigns and sweeps: 3ba36cb against f4528c2
+
+One fresh 32-core AMD EPYC virtual machine ran three rounds of `batch_benchmark.py`, each f4528c2 and then 3ba36cb.
+
+| | Old 1 | Old 2 | Old 3 | New 1 | New 2 | New 3 |
+|---|---|---|---|---|---|---|
+| Campaign of 3,200 runs, s | 32.4 | 29.9 | 27.8 | 31.1 | 27.5 | 26.9 |
+| Unit-seconds a second | 514 | 556 | 600 | 645 | 729 | 746 |
+| Bisection, s | 27.7 | 29.2 | 27.1 | 22.9 | 22.0 | 20.9 |
+| 256 timings, s | 438.0 | 383.6 | 314.1 | 45.8 | 46.8 | 40.9 |
+| Virtual CPUs waiting for the host, s | 5.3 | 1.8 | 0.7 | 2.7 | 1.5 | 0.8 |
+
+- Every campaign passed. The generators differ, so the old one simulated 16,654 unit-seconds and the new one 20,047.
+- The old bisection is a loop of 7 runs, and passes from 283 Mbit/s. The new one has 23 points; single runs pass at 395 and fail at 265.
+- The old timings are 32 runs at once, times 8. All 256 new points passed, and the first 8 had the digests of single runs of 3ba36cb.
+
+`simulator_engine_test --gtest_filter='*RandomSchedule*'` of 3ba36cb ran with `GTEST_RANDOM_SEED` from 41000 to 41255, three at a time on
+each of sixteen 8-core machines. All 2,048 schedules had one digest on their five scheduling paths, and none hung.
+
 ## 0f68564 against f4528c2
 
 One fresh 32-core AMD EPYC virtual machine ran three rounds without a warm-up, each f4528c2 and then 0f68564:
