@@ -70,3 +70,41 @@ so that shows no gain, and it was not adopted.
 
 The disk threads take a fifth of the one-core mission's CPU time: 22% of it to create files after a deletion, 17% to write, 16% to
 sync, and 9% for the write-back.
+
+## A second search
+
+Temporary timers and `perf` ran on an 8-core virtual machine whose host was busy: the mission took about twice as long as on a quiet one.
+The phases are from missions in one process, in ms. The digest did not change.
+
+| Change | Phase | Before | After |
+|---|---|---|---|
+| The load flow's two nested scans start at 1.2 pu instead of 2, and find the same brackets | Validation and flow table | 11 to 18 | 6 to 7 |
+| Units that equal the most frequent one are not compared again for `replay.toml` and the report | Not timed alone; 8 ms each before | | |
+| Four threads boot the nodes | A whole run of 1 ms, with the other changes of the start-up and the end | 346 to 470 | 308 to 331 |
+| Heaps grow by 4 MiB, so that those threads do not queue for `mprotect` | The same | 308 to 331 | 265 to 310 |
+| The two LANs' statistics are built concurrently | Statistics | 20, 27 | 9, 9 |
+| Blocks are written 128 KiB at a time, and `details.json` meanwhile | The history's end | 25, 43 | 13, 17 |
+| Each chart is formatted by its own task, and the three reports are synced concurrently | Reports | 34, 56 | 45, 35: no gain shown |
+| The reports are written while the node processes end | Wait for them after a run of 1 ms | 30 to 72 | Not timed on that machine |
+
+In later missions on a busier host the statistics took 17 to 34 ms again, and the history's end 34 to 57.
+
+The table below compares one tree with and without these changes and those of `step-stalls.md` and `paced-lag.md`, in turn.
+The statistics, the batched writes and the charts were in both.
+
+| Whole command | Without | With |
+|---|---|---|
+| 1 ms in one process, median and range of five | 0.36 s (0.35 to 0.39) | 0.30 s (0.28 to 0.38) |
+| 1 ms in `lockstep`, fourteen runs | 0.93 s (0.80 to 1.06) | 0.91 s (0.86 to 1.05) |
+| The mission in one process | 4.72, 5.24, 4.81 s | 4.22, 4.38, 4.42 s |
+| That on one core | 21.6, 15.0, 18.6 s | 19.6, 19.7, 18.7 s |
+| The mission in `lockstep` | 24.4, 23.6, 22.6 s | 23.8, 24.8, 23.7 s |
+| Lag at p99 in one process at speed 1, three runs in a row | 63, 101, 120 ms | 10, 19, 17 ms |
+
+One core and `lockstep` show no gain within this noise, and **the goal of 0.25 s was missed**. In `lockstep`, spreading the directories
+(`paced-lag.md`) takes back what the other changes save: nine runs of 1 ms had a median of 0.83 s without it and 0.91 s with it. It stayed,
+because it saved 0.15 to 0.4 s in each mission that followed a deletion.
+
+What remains in `lockstep` is 0.74 CPU-seconds of `fork`, mostly for the mappings of 23 shared libraries, and 0.35 to 0.45 s of warm-up, most of it
+the first discovery round. The fork servers cannot drop the libraries, because a running plant's gateways use them. The check takes 0.1 s on 8 cores and
+is parallel; overlapping it with the run was not built.
