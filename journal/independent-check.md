@@ -66,6 +66,27 @@ Those that remain are under "Exceptions" there.
 
 ## Results
 
+At about commit 4be40dc, with the fix of the [fifth review](#fifth-review) (commit 5a5a8c9) applied. The machines were virtual, with 4 or 8 cores.
+
+| Runs | Result |
+|---|---|
+| The mission, 724 processes | Both checkers pass all eight promises. Each sample of the 239 complete records agrees with the machine |
+| Live, seed 720000, 724 processes, within the premise | Both pass all eight: 9,242 ms, 2,445 attempts, 799 quorum reads, 66,381 displayed setpoints. 435 records complete, 45 lost to faults, none pending |
+| The same directory after the killed run, beyond the premise | No `fail`: 7,972 ms, 1,552 attempts, 474 records complete, 6 lost, none pending. Both give `outside` for `freshness` and `liveness`. All 910 complete records download unchanged |
+| Random, seeds 720000 to 720319; 48 more with the example plug-in; 48 with ESST1A, PSS2A, a governor and ratings | Equal verdicts, except the audit's error in seed 720243 |
+| 400 random plants from seed 720000 | 205 `fail`, 4 `outside`, 7 `undecided`, 184 `pass`. No false pass, after the audit's error in seed 720236 |
+| A sweep of 36 points and a campaign of 144 runs, each in three shards that were killed and resumed; a bisection | Each point equals its full run, and each merge the undivided document |
+| `up` on five machines with 8 units. Power loss of the simulator's host with its disk, of a second host 2 s later, and of all, with an archive's disk | No violation in 2,464 acknowledgements and 2,264 reads. 144 records complete; 6 lost, whose run ended 281 ms after the trigger. The lost history is `no_verdict` |
+| The mission on five machines. All lost power, and the simulator's never returned | Recomputed with the undisturbed digest; both checkers pass |
+| A cascade of five stations in `inprocess`, one lost for good | The digest of one machine, and 1,195 complete records |
+| An unstable plug-in; the mission without priorities; a breach whose history was deleted | Two `fail`, and exit status 1 |
+| 12 s of `wind-and-solar.toml` | `pass` by `src/checker`. The frequency is within 4 µHz of the file's, and the replay needs no file |
+| A store that was overwritten while the plant was down | `store_damaged`, and the setpoint is kept |
+
+An earlier pass with seed 710000 had the same outcome for the live runs and the batches. Its five machines were also frozen: 3,963
+acknowledgements and no violation. Neither pass partitioned the machines. After `up --foreground`, `down` returns the
+verdict's exit status but does not print the verdict.
+
 At commit 29c1f70, after the last fixes and the [fourth review](#fourth-review):
 
 | Runs | Result |
@@ -235,8 +256,8 @@ It covers sweeps, plug-ins, profiles, the new models and several machines. These
 ### A run that ended during a growing swing passed
 
 Of 1,998 random plants, 927 passed `voltage`. Continued for 40 s, 12 of those swung without decay, up to 37% of the
-voltage. Eleven had the note `Stability not tested`, but the runs of several showed the swing: in seed 181430 the power's grew from
-3.0% to 3.3% in six periods. Seed 181055 had no note. Its governor held a limit cycle of 11% of the power, with a speed
+voltage. Eleven, among the 555 that were continued whatever their notes, had `Stability not tested`, but the runs of several showed the swing: in seed 181430 the power's grew from
+3.0% to 3.3% in 6 s. Seed 181055 had no note. Its governor held a limit cycle of 11% of the power, with a speed
 of 0.094% against the band of 0.1%. A breach needs five periods above the allowance, and a short run has too few.
 
 | Rule for `undecided` at the end of a run | Of the 12, no longer `pass` |
@@ -245,8 +266,9 @@ of 0.094% against the band of 0.1%. A breach needs five periods above the allowa
 | Also the swings above the noise since the allowance last rose (chosen) | 6, with seed 181055 |
 
 Of the other six, one is the audit's error: a high gain amplified noise in the field voltage. In three the swing was at
-most twice the noise limit, in one it had a period of several seconds, and one had a noisy profile. All keep the note.
-The mission's verdict and digest are unchanged.
+most twice the noise limit, one had a noisy profile, and in seed 182910 a swing of 0.5% of the voltage is still missed.
+All keep the note, and `plants` does not continue a run that has it. The mission's verdict and digest are unchanged. Of a
+campaign's 56 passes, one became `undecided`; 21 durations of a healthy plant of six units still pass.
 
 Seed 710004 then passed without a note. Its profile forced swings until the end, so they left the band, and hid a limit
 cycle of 6% of the power. No rule can separate the two within the run. The summary now says that such a profile leaves stability untested.
@@ -255,7 +277,11 @@ cycle of 6% of the power. No rule can separate the two within the run. The summa
 
 | Seeds | Difference | Outcome |
 |---|---|---|
-| 911022, 911034, 916036, 716011, 716019 | The audit failed `liveness`: a death was declared 2.1 to 4.8 ms after the end of a cut of over 140 ms | Commit f4528c2 declares them within 2 ms, with background frames that wait 350 µs. At 1,875 µs a probe's round trip is 6 cycles, which the manual states. The audit now allows that only without a control flow and after an outage of 100 cycles. Both limits are tested |
+| 911022, 911034, 916036, 716011, 716019 | The audit failed `liveness`: a death was declared 2.1 to 4.8 ms after the end of a cut of over 140 ms | Commit f4528c2 declares the first three within 2 ms, with background frames that wait 350 µs. At 1,875 µs a probe's round trip is 6 cycles, which the manual states. The audit now allows that only without a control flow and after an outage of 100 cycles. Both limits are tested |
+| 720243 | The audit failed `rejoin`. Three joiners matched their peer exactly, and in their first command applied a newer setpoint that they held | The audit compares the cycle before in that case too. Both sides are tested |
+| 720236 | `plants` found an unsettled speed | It had ignored the profile's frequency |
+| 710173 | The audit alone gave `outside` for `setpoint`: all sensors were wrong, so no controller drove | Left: `src/checker` counts those controllers as unhealthy, as the manual says |
+| 710305 | `src/checker` alone gave `outside` for an undeclared death beyond the premise | Left: it is the stricter |
 | A live run | The new comparison rejected the field voltage just before a grid fault | The bridges fire between the row and the fault, so that channel is not compared in a cycle with a switching |
 
 ### Changes to the first checker and to tests, from commit 4b2eaeb to 4be40dc

@@ -148,7 +148,11 @@ def matches_peer(row: Row, peer_row: Row, previous_peer_row: Row) -> bool:
 def matches_components(states: dict[tuple[str, str], Row], own: tuple[Row, Row], peer: tuple[Row, Row]) -> bool:
     """own and peer are the rows of the first command's cycle and the one before. A missing state matches nothing."""
     # A joiner learns setpoints from its peers' previous cycle, so it lacks one that reaches them in this cycle.
-    age = int(own[0]["setpoint_version"] == peer[1]["setpoint_version"] != peer[0]["setpoint_version"])
+    # It can also apply a newer one from its own disk, which they learn only from its first command.
+    version, previous_version, peer_version, previous_peer_version = (
+        int(row["setpoint_version"]) for row in (*own, *peer))
+    age = int(version == previous_peer_version != peer_version
+              or version > peer_version == previous_peer_version == previous_version)
     state, peer_state = (states.get((rows[age]["node"], rows[age]["time_us"])) for rows in (own, peer))
     return state is not None and peer_state is not None and all(
         abs(float(state[name]) - float(peer_state[name])) <= MATCH_TOLERANCE

@@ -77,13 +77,18 @@ def run_random_plant(directory: Path, seed: int) -> Any:
     return run_scenario(directory, [event | {"at_ms": generator.randint(300, 1500)} for event in events], lines)
 
 
+def compute_slip_pu(row: Row) -> float:
+    """Returns the rotor's speed against the grid's frequency, in a plant of 50 Hz."""
+    return 1 + float(row["speed_deviation_pu"]) - float(row["grid_frequency_hz"]) / 50
+
+
 def list_machine_failures(rows: list[Row]) -> Iterator[str]:
     synchronised_rows = [row for row in rows if row["breaker_closed"] == "1"]
     if any(row["trip_mask"] != "0" for row in rows):
         yield "tripped"
     if any(abs(float(row["rotor_angle_rad"])) > 0.99 * math.pi for row in synchronised_rows):
         yield "lost synchronism"
-    if any(abs(float(row["speed_deviation_pu"])) > 0.05 for row in synchronised_rows):
+    if any(abs(compute_slip_pu(row)) > 0.05 for row in synchronised_rows):
         yield "overspeed"
 
 
@@ -101,7 +106,7 @@ def list_oscillations(rows: list[Row]) -> Iterator[str]:
 
 def is_unsettled(rows: list[Row]) -> bool:
     return any(abs(float(row["voltage_pu"]) / float(row["reference_pu"]) - 1) > 0.01
-               or (row["breaker_closed"] == "1" and abs(float(row["speed_deviation_pu"])) > 0.001)
+               or (row["breaker_closed"] == "1" and abs(compute_slip_pu(row)) > 0.001)
                for row in rows[-1000:])
 
 

@@ -135,12 +135,12 @@ def test_voltage_that_keeps_swinging_fails(unit, amplitude_pu, expected):
     assert list_failed_clauses(unit) == expected
 
 
-@pytest.mark.parametrize("has_new_setpoint, ages, expected", [
-    (True, [0], False), (False, [0], True), (True, [0, 1], True)])
-def test_only_a_new_setpoint_moves_the_match_to_the_previous_cycle(unit, has_new_setpoint, ages, expected):
+@pytest.mark.parametrize("updated_controllers, ages, expected", [
+    ("134", [0], False), ("2", [0], False), ("", [0], True), ("134", [0, 1], True), ("2", [0, 1], True)])
+def test_only_a_new_setpoint_moves_the_match_to_the_previous_cycle(unit, updated_controllers, ages, expected):
     first_cycle = min(cycle for cycle in unit.index_commands()["u01.c2"] if cycle >= 200)
     for node, rows in unit.index_commands().items():
-        if has_new_setpoint and node != "u01.c2":
+        if node[-1] in updated_controllers:
             rows[first_cycle]["setpoint_version"] += "0"
     for row in unit.regulators:
         if row["node"] == "u01.c2" and first_cycle - unit.get_cycle(row) in ages:

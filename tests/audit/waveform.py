@@ -22,7 +22,7 @@ class WaveformReference:
         self.times_us = [float(row["time_us"]) for row in unit.machines]
         self.values = [[float(row[column]) for column in COLUMNS] for row in unit.machines]
         self.settings = unit.run.get_unit_settings(unit.name)
-        self.frequencies_hz = [float(row["grid_frequency_hz"]) * (1 + float(row["speed_deviation_pu"]))
+        self.frequencies_hz = [unit.run.settings["plant"]["frequency_hz"] * (1 + float(row["speed_deviation_pu"]))
                                for row in unit.machines]
         # Maps a row's index to the instants of the switchings before the next row. An empty list means unknown ones.
         self.switchings_us: dict[int, list[float]] = {}
