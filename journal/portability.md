@@ -36,6 +36,9 @@ Two guesses were wrong. GCC 14 needed no change; the missing include that had st
 nor another architecture changed a digest. qemu on x86-64 does not reorder memory accesses as an arm64 CPU does, so the lock-free
 queues are untested there.
 
+The tests of the whole program needed two changes on Debian 13: pymodbus 3.8 takes `port` and `count` only as keywords, and Wireshark
+4.4 silently ignores Lua scripts for root, so the tests run `tshark` as an ordinary user. The dissector itself works under Lua 5.4.
+
 ## The process limit
 
 The first change was only a message for `EAGAIN`, and it passed tests at limits of 1 and 25. Running every limit from 1 up to

@@ -71,7 +71,7 @@ class RunningPlant:
         return int(output[-3:]), output[:-3]
 
     def connect_modbus(self, gateway_index: int = 0) -> ModbusTcpClient:
-        return ModbusTcpClient("127.0.0.1", self.modbus_port + gateway_index, timeout=60)
+        return ModbusTcpClient("127.0.0.1", port=self.modbus_port + gateway_index, timeout=60)
 
     def inject_fault(self, *arguments: object) -> float:
         """Returns the plant time at which the fault starts."""

@@ -25,7 +25,7 @@ def read_metrics(plant):
 
 def read_input_value(client, address, value_format):
     count = struct.calcsize(value_format) // 2
-    registers = client.read_input_registers(address, count, slave=1).registers
+    registers = client.read_input_registers(address, count=count, slave=1).registers
     return struct.unpack(f">{value_format}", struct.pack(f">{count}H", *registers))[0]
 
 
@@ -149,8 +149,8 @@ def test_float_in_the_wrong_word_order_is_refused_and_the_other_order_is_offered
         plant.run_command("setpoint", "u01", 2.3e-41, "--mode", "field_current", expected_status=2)
 
         assert not client.write_registers(100, encode_low_word_first(1.005), slave=1).isError()
-        assert client.read_holding_registers(100, 2, slave=1).registers == encode_low_word_first(1.005)
-        assert client.read_input_registers(102, 2, slave=1).registers == encode_low_word_first(1.005)
+        assert client.read_holding_registers(100, count=2, slave=1).registers == encode_low_word_first(1.005)
+        assert client.read_input_registers(102, count=2, slave=1).registers == encode_low_word_first(1.005)
         assert read_input_value(client, 2, "f") == pytest.approx(1.005)
 
 

@@ -115,10 +115,10 @@ def test_invalid_modbus_requests_are_refused(unchanged_plant):
         assert client.write_register(0, encode_float(1)[0], slave=1).exception_code == 2
         for address, registers in [(0, [0x3F80]), (1, [0]), (1, [0x3F80, 0]), (0, [0x3F80, 0] * 2), (10, [0, 0])]:
             assert client.write_registers(address, registers, slave=1).exception_code == 2
-        assert client.read_input_registers(36, 2, slave=1).exception_code == 2
-        assert client.read_coils(0, 1, slave=1).exception_code == 1
-        assert client.read_input_registers(0, 2, slave=3).exception_code == 10
-        assert client.read_holding_registers(0, 2, slave=2).registers == encode_float(1)
+        assert client.read_input_registers(36, count=2, slave=1).exception_code == 2
+        assert client.read_coils(0, count=1, slave=1).exception_code == 1
+        assert client.read_input_registers(0, count=2, slave=3).exception_code == 10
+        assert client.read_holding_registers(0, count=2, slave=2).registers == encode_float(1)
 
 
 def test_slow_and_idle_clients_time_out_and_lock_nobody_out(unchanged_plant):
@@ -140,7 +140,7 @@ def test_slow_and_idle_clients_time_out_and_lock_nobody_out(unchanged_plant):
         ]
         plant.wait_for_time(plant.fetch_json("status")["plant_ms"] + 50)
         with plant.connect_modbus() as client:
-            assert not client.read_input_registers(0, 2, slave=1).isError()
+            assert not client.read_input_registers(0, count=2, slave=1).isError()
         for connection in [*slow_connections, *http_connections, modbus_connections[0]]:
             assert connection.recv(1) == b""
 
@@ -148,10 +148,10 @@ def test_slow_and_idle_clients_time_out_and_lock_nobody_out(unchanged_plant):
 def test_modbus_is_read_only_by_default_and_marks_stale_values():
     with start_plant(*SMALL_PLANT) as plant, plant.connect_modbus() as client:
         assert client.write_registers(0, encode_float(1.002), slave=1).exception_code == 1
-        assert client.read_holding_registers(0, 2, slave=1).registers == encode_float(1)
+        assert client.read_holding_registers(0, count=2, slave=1).registers == encode_float(1)
         plant.inject_fault("isolate", "gateway1")
-        wait_until(lambda: client.read_input_registers(21, 1, slave=1).registers == [1])
-        assert client.read_input_registers(0, 2, slave=1).registers == encode_float(float("nan"))
+        wait_until(lambda: client.read_input_registers(21, count=1, slave=1).registers == [1])
+        assert client.read_input_registers(0, count=2, slave=1).registers == encode_float(float("nan"))
 
 
 def test_concurrent_requests_are_all_acknowledged():

@@ -5,8 +5,10 @@ import io
 import json
 import os
 import random
+import shutil
 import struct
 import subprocess
+import tempfile
 from decimal import Decimal
 from pathlib import Path
 
@@ -34,9 +36,16 @@ def export_rows(table, *arguments):
 def read_capture(display_filter, *fields, capture=None):
     if capture is None:
         [capture] = Path("run/captures").iterdir()
-    command = ["tshark", "-r", capture, "-Y", display_filter]
-    command += ["-X", f"lua_script:{SOURCE_DIRECTORY}/tools/peerex.lua", "-o", "peerex.unit_count:1", "-T", "fields"]
-    output = subprocess.check_output(command + [f"-e{field}" for field in fields], text=True)
+    command = ["tshark", "-r", "capture.pcap", "-Y", display_filter, "-X", "lua_script:peerex.lua"]
+    command += ["-o", "peerex.unit_count:1", "-T", "fields", *(f"-e{field}" for field in fields)]
+    # Wireshark 4.4 runs Lua scripts only for an ordinary user, who may be unable to read the test's directory.
+    account = {"user": 65534, "group": 65534, "extra_groups": []} if os.geteuid() == 0 else {}
+    with tempfile.TemporaryDirectory() as directory:
+        Path(directory).chmod(0o755)
+        for source, name in [(capture, "capture.pcap"), (SOURCE_DIRECTORY / "tools/peerex.lua", "peerex.lua")]:
+            shutil.copyfile(source, Path(directory, name)).chmod(0o644)
+        environment = {**os.environ, "HOME": directory}
+        output = subprocess.check_output(command, text=True, cwd=directory, env=environment, **account)
     return [line.split("\t") for line in output.splitlines()]
 
 

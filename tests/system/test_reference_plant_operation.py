@@ -21,7 +21,7 @@ def operate_with_protocol_clients(plant):
 
     with plant.connect_modbus(1) as client:
         assert not client.write_registers(0, struct.unpack(">2H", struct.pack(">f", 1.003)), slave=39).isError()
-        registers = client.read_input_registers(0, 28, slave=39).registers
+        registers = client.read_input_registers(0, count=28, slave=39).registers
     assert struct.unpack(">2f", struct.pack(">4H", *registers[:4])) == (pytest.approx(1, 0.01), pytest.approx(1.003))
     assert registers[20:] == [0, 0, 4, 6, 8, 0, 0, 1]
 
