@@ -35,7 +35,8 @@ would get all the long runs. Consecutive ranges also keep the points that share 
 ## Sixteen machines
 
 A default campaign of 32,000 runs with seed 1901 ran in 16 shards on 2-core virtual machines, and whole on an 8-core one. Shard 7 lost power after about
-78 s, which dropped its unsynced writes. Its directory then held a valid document of 77.4 s and 712 runs, and it resumed 7.8 s after that save. WHOLE
+78 s, which dropped its unsynced writes. Its directory then held a valid document of 77.4 s and 712 runs, and it resumed 7.8 s after that save. The merged
+`campaign.json` had the checksum of the single machine's.
 
 | Unit-seconds a second | |
 |---|---|

@@ -1,1 +1,1 @@
-peerex_add_tests(sweep peerex_sweep)
+peerex_add_tests(sweep peerex_sweep peerex_campaign)

@@ -1,7 +1,10 @@
 #include "sweep/sweep.h"
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include "campaign/schedule.h"
+#include "core/random.h"
 #include "core/temporary_directory.h"
 #include "simulator/runner/memory_run.h"
 #include "sweep/point_groups.h"
@@ -40,6 +43,17 @@ class SweepTest : public testing::Test {
     for (int point = 0; point < plan.count_points(); ++point)
       outlines[point] = outline_point(point, plan.load_point(point));
     return group_points(outlines, 2);
+  }
+
+  void expect_digests_of_separate_runs(const SweepPlan& plan) const {
+    const BatchDocument document = run_sweep(
+        {{.output_directory = directory_.get_path() / "out", .replace_existing = true, .job_count = 2}, plan});
+    ASSERT_EQ(document.results["points"].size(), plan.count_points());
+    for (const BatchJson& point : document.results["points"]) {
+      const MemoryRun run(plan.load_point(point["point"]), {});
+      EXPECT_EQ(point["digest"], run.get_result().digest) << point["values"];
+      EXPECT_EQ(point["verdict"], get_name(run.get_result().verdict)) << point["values"];
+    }
   }
 
   TemporaryDirectory directory_;
@@ -84,14 +98,20 @@ TEST_F(SweepTest, ForkedPointsHaveTheDigestsOfSeparateRuns) {
     SCOPED_TRACE(variations.front());
     const SweepPlan plan = make_plan(variations);
     ASSERT_LT(group_all_points(variations).size(), plan.count_points());
-    const BatchDocument document = run_sweep(
-        {{.output_directory = directory_.get_path() / "out", .replace_existing = true, .job_count = 2}, plan});
-    ASSERT_EQ(document.results["points"].size(), plan.count_points());
-    for (const BatchJson& point : document.results["points"]) {
-      const MemoryRun run(plan.load_point(point["point"]), {});
-      EXPECT_EQ(point["digest"], run.get_result().digest) << point["values"];
-      EXPECT_EQ(point["verdict"], get_name(run.get_result().verdict)) << point["values"];
-    }
+    expect_digests_of_separate_runs(plan);
+  }
+}
+
+TEST_F(SweepTest, ForksAmidTheFaultsOfRandomSchedules) {
+  Random random(1);
+  for (int index = 0; index < 8; ++index) {
+    const Scenario scenario = generate_schedule(19, index, std::array<std::string, 1>{"duration_ms=1200"}).scenario;
+    replace_file(scenario_path_, format_scenario(scenario));
+    const std::int64_t event_index = random.draw_integer(0, std::ssize(scenario.events) - 1);
+    const double start_ms = to_ms(scenario.events[event_index].start_ns);
+    SCOPED_TRACE(index);
+    expect_digests_of_separate_runs(
+        make_plan({fmt::format("event.{}.at_ms={},{},{}", event_index + 1, start_ms, start_ms + 0.4, start_ms + 150)}));
   }
 }
 
