@@ -25,6 +25,8 @@ The two rows come from different machines of the same type. Each setpoint is syn
 one disk. Suppressing the syncs was rejected, because campaigns would then exercise other storage code than a real run. So
 run directories go to memory when there is room, and a separate process deletes them even after SIGKILL.
 
+`runs-in-memory.md` later replaced these directories.
+
 ## Broken nodes as a measure of the generator
 
 The first generator drew a request and a fault pattern independently. It caught eight kinds of defect within ten runs, but not those of

@@ -40,3 +40,8 @@ On a fresh machine with generated plants, in one run of the benchmark, one core 
 did not separate shared physical cores, memory bandwidth and the kernel as causes of that limit.
 
 A reused worker can carry one run's memory damage into the next. Shrinking still uses a new process for each trial.
+
+## Fault timings on 8-core machines, with runs on files
+
+At commit 1620ed8, in millions an hour on each of about 127 machines, as median and range: 9.2 (6.3 to 14.0) with one unit, 7.5 (5.5 to 11.3) with
+generated plants, and 2.8 (1.3 to 5.0) with 40 units. `runs-in-memory.md` continues from here.

@@ -21,6 +21,10 @@ parent. The digest covers each event's index, so the indices of the missing even
 
 A point that crashes in a group, or whose group does, runs again by itself, so that it cannot take another's verdict with it.
 
+Three timings each of 300 random schedules gave the digests of separate runs. On 8 cores, 256 timings of the mission took 132, 123 and 148 s, and the loop
+of commit f4528c2 607, 534 and 462 s, so the target of a fifth is missed. A point's 3 s of plant time are about two thirds of its cost; the rest is
+the check of all 10 s and the copied pages. Checking the shared part once was not built.
+
 The shared part runs on one core. Forking a run with several workers would leave the child with their queues and one thread, and was not built.
 
 ## Bisection
@@ -40,6 +44,9 @@ two ends are known. On 8 cores that took the range 100 to 1,000 from 108 s, part
 
 I had expected one limit. The mission fails up to 265 Mbit/s and passes from 395; between them it ends with records pending, which is `undecided`. So the
 bisection narrows every gap between the three sides, and takes 23 points there.
+
+The LAN searched all its queued control frames after each window. Doing that every 4 cycles while it is overloaded took a run at 210 Mbit/s from
+14.8 to 12.9 s on 3 threads, and from 11.8 to 10.5 s on 6.
 
 The points depend only on the verdicts and not on the jobs. More points for more cores would save no round.
 
