@@ -24,7 +24,10 @@ class DownCommand : public PlantCommand {
     if (log.starts_with(earlier_log)) log.erase(0, earlier_log.size());
     fmt::print("{}The {} in {} has stopped.\n", log, exists(directory.get_host_path()) ? "host" : "plant",
                directory.get_path().string());
-    return directory.read_state().exit_status;
+    const int exit_status = directory.read_state().exit_status;
+    if (log.empty())
+      fmt::print("It ended with exit status {}; the output of `up --foreground` has its verdict.\n", exit_status);
+    return exit_status;
   }
 };
 

@@ -298,6 +298,14 @@ def test_up_does_not_replace_a_stored_run():
     run_peerex("check", "run")
 
 
+def test_down_says_where_a_foreground_plant_prints_its_verdict():
+    with start_peerex("up", "--foreground", *SMALL_PLANT) as process:
+        assert "running in runs/plant" in process.stdout.readline()
+        assert "STALE" not in run_peerex("status").stdout
+        assert "exit status 0; the output of `up --foreground` has its verdict" in run_peerex("down").stdout
+        assert "Verdict" in process.stdout.read()
+
+
 def test_foreground_plant_uses_the_default_directory_and_stops_on_interrupt():
     assert "no plant is running" in run_peerex("status", expected_status=2).stderr
     with start_peerex("up", "--foreground", *SMALL_PLANT) as process:
