@@ -36,7 +36,7 @@ heartbeat's rate of four a second, were not measured by themselves.
 
 The first row misled me. With as many jobs as cores the old campaign pinned them, and on an idle 8-core machine the gain is only 1.2: 177, 219 and 239
 unit-seconds a second against 218, 259 and 296, alternately. The two commits also generate different schedules: the new ones complete 1.7 times as
-many records for each unit-second.
+many records for each unit-second. On 32 cores the gain is 1.3, with 729 against 556 ([speed-measurements.md](speed-measurements.md)).
 
 A regression over 298 runs, each in its own process, divides the user time:
 

@@ -22,7 +22,8 @@ parent. The digest covers each event's index, so the indices of the missing even
 A point that crashes in a group, or whose group does, runs again by itself, so that it cannot take another's verdict with it.
 
 Three timings each of 300 random schedules gave the digests of separate runs. On 8 cores, 256 timings of the mission took 132, 123 and 148 s, and the loop
-of commit f4528c2 607, 534 and 462 s, so the target of a fifth is missed. A point's 3 s of plant time are about two thirds of its cost; the rest is
+of commit f4528c2 607, 534 and 462 s, so the target of a fifth is missed there. On 32 cores it is met, with 46 against 384 s
+([speed-measurements.md](speed-measurements.md)). A point's 3 s of plant time are about two thirds of its cost; the rest is
 the check of all 10 s and the copied pages. Checking the shared part once was not built.
 
 The shared part runs on one core. Forking a run with several workers would leave the child with their queues and one thread, and was not built.
