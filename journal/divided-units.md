@@ -86,6 +86,12 @@ worker is running, and the round lasts as long as the unluckiest of them. So the
 ones, and divides none while workers have two. On 32 cores that is the old placement, with fewer CPU-seconds than the divided one. The
 division stays for 8 and 16 cores. Leaving one core in eight free was removed with it; on 16 cores it cost 0 to 7%.
 
+Lending only the sensors of each worker's second unit to the idle cores has no such waits, and on paper saves 85 µs a round. On a machine
+where another program used 1.4 cores, the mission took 6.2 to 6.9 s without it, and 7.6 to 8.1 s with it on 30 or 32 workers. The sensors' share of
+the critical path fell by a third, but no core was left for that program or the disks. With measured speeds and 32 workers it took 12 to 14 s, which
+we did not diagnose. It was not tried on a quiet machine, and not kept. Nor were 48 or 24 nodes for each fork server instead of 96:
+a run of 1 ms took 0.44 to 0.57 s with all three.
+
 ## A hypervisor that takes cores away
 
 On two machines the host was oversubscribed. The divided mission took 38 to 69 s on 26 to 30 workers there, against 13 and 26 s on 8 cores.
