@@ -40,9 +40,6 @@ class AlarmSet final : public AlarmSink {
     return has_changed;
   }
 
-  /// The active and pending alarms.
-  [[nodiscard]] std::span<const Entry> get_entries() const { return entries_; }
-
  private:
   [[nodiscard]] static std::uint32_t get_type_bit(Alarm alarm) { return 1U << static_cast<unsigned>(alarm); }
   void update_entry(const AlarmChange& condition);

@@ -46,9 +46,6 @@ class alignas(64) DeliveryTracker {
       first_ns = std::min(first_ns, latency_ns);
   }
 
-  /// Requires a tagged packet.
-  void prefetch_message(const Packet& packet) { prefetch_bytes(get_bytes(get_message(packet))); }
-
   /// Writes the rows of each cycle that ends by resolved_ns. All copies of earlier packets must have been added.
   void write_rows(TimeNs resolved_ns) {
     while (first_start_ns_ + cycle_ns_ <= resolved_ns) write_first_bucket();

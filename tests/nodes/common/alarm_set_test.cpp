@@ -44,7 +44,9 @@ TEST_F(AlarmSetTest, IntermittentConditionRaisesOneAlarm) {
     EXPECT_THAT(run_steps(100), IsEmpty());
   }
   EXPECT_THAT(run_steps(1), ElementsAre("bridge_holding 9 0"));
-  EXPECT_TRUE(alarms.get_entries().empty());
+  // The cleared alarm no longer takes one of the two entries.
+  for (const NodeId sensor : {4, 5}) alarms.set_condition({sensor, Alarm::kSensorRejected, 1});
+  EXPECT_THAT(run_steps(21), ElementsAre("sensor_rejected 4 1", "sensor_rejected 5 1"));
 }
 
 TEST_F(AlarmSetTest, FullOutputDefersTheChange) {
