@@ -101,10 +101,10 @@ TimeNs read_cpu_clock_ns(clockid_t clock) {
   return time.tv_sec * kSecond + time.tv_nsec;
 }
 
-void request_short_time_slice() {
+void request_time_slice(TimeNs slice_ns) {
   SchedulingAttributes attributes{};
   syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0);
-  attributes.runtime_ns = 100 * kMicrosecond;
+  attributes.runtime_ns = slice_ns;
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 

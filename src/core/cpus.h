@@ -29,8 +29,11 @@ namespace peerex {
 [[nodiscard]] TimeNs read_cpu_clock_ns(clockid_t clock);
 
 /// A woken thread with a shorter time slice preempts other programs at once, within its fair share of the CPU.
-/// Otherwise one busy core makes the whole plant wait for a slice at each step. Linux before 6.12 ignores the request.
-void request_short_time_slice();
+/// Otherwise one busy core makes the whole plant wait for a slice at each step.
+inline constexpr TimeNs kShortTimeSliceNs = 100 * kMicrosecond;
+
+/// Sets the calling thread's time slice, which does not change its share. Linux before 6.12 ignores the request.
+void request_time_slice(TimeNs slice_ns);
 
 /// Restricts the calling thread to `cpus`. Affinity only affects speed, so a refusal is ignored.
 void set_allowed_cpus(std::span<const int> cpus);

@@ -18,7 +18,7 @@ constexpr std::chrono::seconds kStallReportInterval{5};
 class WorkerDriver final : public ReplyHandler {
  public:
   WorkerDriver(const Layout& layout, ProcessSupervisor& supervisor) : layout_(layout), supervisor_(supervisor) {
-    request_short_time_slice();
+    request_time_slice(kShortTimeSliceNs);
     supervisor.publish_process_table();
   }
 
@@ -169,7 +169,7 @@ class ProcessExecutor final : public NodeExecutor {
 
   /// The main function of a node's process.
   void run_node(NodeId node, std::uint64_t incarnation) {
-    request_short_time_slice();
+    request_time_slice(kShortTimeSliceNs);
     queues_.unmap_other_queues(node);
     StepServer server(environment_, queues_, node, incarnation);
     transport_->serve_steps(node, server);

@@ -44,6 +44,19 @@ ForeignLoads CoreMonitor::measure_loads(const std::map<int, TimeNs>& own_times_n
   return loads;
 }
 
+std::size_t choose_cpu_count(const ForeignLoads& loads, bool has_cpu_bound_load) {
+  // On fewer, whole CPUs are too coarse a share.
+  constexpr std::size_t kMinCpuCount = 8;
+  // Within this share of one half, the uncontended CPUs are taken for what another run has left to this one.
+  constexpr double kTolerance = 0.125;
+  const auto uncontended_count =
+      std::ranges::count_if(loads, [](const auto& entry) { return entry.second <= kContendedLoad; });
+  const double uncontended_share = static_cast<double>(uncontended_count) / static_cast<double>(loads.size());
+  if (loads.size() < kMinCpuCount || uncontended_share > 0.5 + kTolerance) return loads.size();
+  if (uncontended_share >= 0.5 - kTolerance) return uncontended_count;
+  return has_cpu_bound_load ? loads.size() : loads.size() / 2;
+}
+
 void avoid_contended_cpus(const ForeignLoads& loads, int first_cpu, std::size_t central_count,
                           std::span<int> worker_cpus) {
   const auto is_contended = [&](int cpu) { return loads.at(cpu) > kContendedLoad; };

@@ -38,6 +38,10 @@ class CoreMonitor {
   std::chrono::steady_clock::time_point time_;
 };
 
+/// Returns on how many CPUs the run should have nodes. Two runs are much faster on half of the CPUs each than with both
+/// on all. `has_cpu_bound_load` says that most CPUs have a program that would not leave the other half.
+[[nodiscard]] std::size_t choose_cpu_count(const ForeignLoads& loads, bool has_cpu_bound_load);
+
 /// Moves workers from contended CPUs to idle ones, starting the search at first_cpu. If there are too few, the first
 /// central_count workers, for which all others wait, exchange their CPUs with later workers.
 void avoid_contended_cpus(const ForeignLoads& loads, int first_cpu, std::size_t central_count,

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "core/cpus.h"
+
 namespace peerex {
 namespace {
 
@@ -10,10 +12,12 @@ constexpr std::chrono::milliseconds kUpdateInterval{100};
 /// Another program gets about half of a CPU, and in slices for which all workers wait this long in the mean cycle.
 constexpr double kContendedSpeed = 0.5;
 constexpr double kContendedStallNs = 500 * kMicrosecond;
+/// The nodes preempt a worker with a longer slice than theirs, so that it stays runnable and is owed the time that the
+/// other program takes. A yield forfeits up to a slice. See journal/busy-machines.md.
+constexpr TimeNs kTimerSliceNs = 5 * kMillisecond;
+constexpr TimeNs kGangSliceNs = kMillisecond;
 /// The weight of one interval in a moving average.
 constexpr double kIntervalWeight = 0.5;
-/// A program that takes less, such as a second run, sleeps often enough, and a PreemptionTimer would only cost time.
-constexpr double kMinPreemptedLoad = 0.6;
 /// Above this share of stolen time, the waits of workers for each other are put down to the hypervisor.
 constexpr double kMinStolenShare = 0.05;
 constexpr double kMinWorkerCount = 4;
@@ -23,11 +27,12 @@ constexpr double kMinSpeedUp = 1.04;
 }  // namespace
 
 LoadBalancer::LoadBalancer(const SimulatedPlant& plant, GroupPlacement& placement, WorkerPool& pool,
-                           const NodeExecutor& executor, std::vector<int> worker_cpus)
+                           const NodeExecutor& executor, std::vector<int> worker_cpus, bool is_paced)
     : plant_(plant),
       placement_(placement),
       pool_(pool),
       executor_(executor),
+      is_paced_(is_paced),
       worker_cpus_(std::move(worker_cpus)),
       worker_cpu_times_ns_(worker_cpus_.size()),
       node_cpu_times_ns_(plant.nodes.size()),
@@ -45,8 +50,14 @@ void LoadBalancer::update_placement() {
   const WorkDivision current = get_division();
   if (std::ranges::min(worker_cpus_) >= 0) {
     const double busy_share = compute_makespan(workload, current) / interval.count();
-    move_workers(workload, static_cast<double>(plant_interval_ns) / static_cast<double>(plant_.cycle_ns));
+    const ForeignLoads loads = measure_foreign_loads();
+    // The first interval has the start-up, whose processes have run on any CPU. That is no reason to move.
+    const std::size_t used_count = has_measured_ ? move_workers(loads) : worker_cpus_.size();
+    select_sharing(loads, used_count, static_cast<double>(plant_interval_ns) / interval.count());
+    configure_workers(loads, workload, static_cast<double>(plant_interval_ns) / static_cast<double>(plant_.cycle_ns));
+    has_measured_ = true;
     limit_workers(workload, busy_share);
+    workload.max_worker_count = std::min(workload.max_worker_count, used_count);
   }
   const WorkDivision division = balance_work(workload, current);
   if (kMinSpeedUp * compute_makespan(workload, division) < compute_makespan(workload, current))
@@ -117,7 +128,7 @@ void LoadBalancer::limit_workers(Workload& workload, double busy_share) {
   if (is_stolen) workload.may_divide_units = false;
 }
 
-void LoadBalancer::move_workers(Workload& workload, double cycle_count) {
+ForeignLoads LoadBalancer::measure_foreign_loads() {
   std::map<int, TimeNs> own_times_ns;
   const auto add_own_time = [&](int worker, TimeNs time_ns, TimeNs& previous_ns) {
     // A restarted process counts from 0.
@@ -127,27 +138,47 @@ void LoadBalancer::move_workers(Workload& workload, double cycle_count) {
     add_own_time(worker, pool_.get_cpu_time_ns(worker), worker_cpu_times_ns_[worker]);
   for (std::size_t node = 0; node < plant_.nodes.size(); ++node)
     add_own_time(placement_.get_node_workers()[node], executor_.get_cpu_time_ns(node), node_cpu_times_ns_[node]);
-  const ForeignLoads loads = core_monitor_.measure_loads(own_times_ns);
-  // The first interval has the start-up, whose processes have run on any CPU.
-  if (!std::exchange(has_measured_, true)) return;
+  return core_monitor_.measure_loads(own_times_ns);
+}
 
-  avoid_contended_cpus(loads, worker_cpus_.back(), kCentralWorkerCount, worker_cpus_);
+std::size_t LoadBalancer::move_workers(const ForeignLoads& loads) {
+  const std::size_t used_count =
+      std::min(worker_cpus_.size(), choose_cpu_count(loads, preemption_timers_.has_cpu_bound_load(loads)));
+  avoid_contended_cpus(loads, worker_cpus_.back(), used_count < worker_cpus_.size() ? used_count : kCentralWorkerCount,
+                       worker_cpus_);
+  return used_count;
+}
+
+void LoadBalancer::select_sharing(const ForeignLoads& loads, std::size_t used_count, double rate) {
+  const std::span used_cpus = std::span(worker_cpus_).first(used_count);
+  preemption_timers_.update_timers(loads, used_cpus);
+  const auto timer_count = std::ranges::count_if(used_cpus, [&](int cpu) { return preemption_timers_.has_timer(cpu); });
+  // The rate of a paced run does not tell the modes apart, and its workers should sleep.
+  gang_selector_.add_measurement(rate, !is_paced_ && 2 * timer_count > std::ssize(used_cpus));
+  pool_.set_gang_scheduled(gang_selector_.is_enabled());
+  preemption_timers_.set_running(!gang_selector_.is_enabled());
+}
+
+void LoadBalancer::configure_workers(const ForeignLoads& loads, Workload& workload, double cycle_count) {
   for (int worker = 0; worker < std::ssize(worker_cpus_); ++worker) {
-    const bool is_contended = loads.at(worker_cpus_[worker]) > kContendedLoad;
-    pool_.set_cpu(worker, worker_cpus_[worker], is_contended);
+    const int cpu = worker_cpus_[worker];
+    const bool has_timer = preemption_timers_.has_timer(cpu);
+    const bool is_contended = has_measured_ ? loads.at(cpu) > kContendedLoad : has_timer;
+    pool_.set_cpu(worker, cpu, is_contended);
+    if (gang_selector_.is_enabled()) {
+      // All workers lose the same intervals.
+      pool_.set_time_slice(worker, kGangSliceNs);
+      continue;
+    }
+    pool_.set_time_slice(worker, has_timer ? kTimerSliceNs : kShortTimeSliceNs);
     if (is_contended) {
       workload.speeds[worker] = kContendedSpeed;
       workload.fixed_costs[worker] += kContendedSpeed * kContendedStallNs * cycle_count;
     }
-    if (loads.at(worker_cpus_[worker]) > kMinPreemptedLoad)
-      preemption_timers_.try_emplace(worker_cpus_[worker], worker_cpus_[worker]);
   }
   // A worker that sleeps is slow to take over from another.
   if (std::ranges::count(workload.speeds, kContendedSpeed) > std::ssize(worker_cpus_) / 2)
     workload.may_divide_units = false;
-  std::erase_if(preemption_timers_, [&](const auto& entry) {
-    return loads.at(entry.first) <= kMinPreemptedLoad || std::ranges::count(worker_cpus_, entry.first) == 0;
-  });
 }
 
 }  // namespace peerex

@@ -76,7 +76,7 @@ class Simulation : SimulationControl {
     for (int unit = 0; unit < scenario.plant.layout.unit_count; ++unit) units_.emplace_back(plant_, unit);
     placement_.emplace(plant_, units_, node_tasks_, std::bind_front(&EventInjector::send_operator_requests, &injector_),
                        options.assignment.node_workers, options.policy.divides_units);
-    balancer_.emplace(plant_, *placement_, pool_, *executor_, options.assignment.worker_cpus);
+    balancer_.emplace(plant_, *placement_, pool_, *executor_, options.assignment.worker_cpus, options.speed > 0);
     for (const LanId lan : {0, 1}) {
       // No node can get far without LAN A, so pacing it paces the plant.
       const auto pace_window = [this, lan](TimeNs time_ns) {

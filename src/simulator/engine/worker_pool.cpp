@@ -9,8 +9,15 @@
 #include <utility>
 
 #include "core/cpus.h"
+#include "simulator/engine/gang_schedule.h"
 
 namespace peerex {
+namespace {
+
+/// A gang-scheduled worker stays runnable through several intervals of the other programs.
+constexpr std::chrono::milliseconds kGangSpinTime{20};
+
+}  // namespace
 
 WorkerPool::WorkerPool(std::span<const int> worker_cpus, std::chrono::nanoseconds max_spin_time)
     : workers_(worker_cpus.size()), max_spin_time_(max_spin_time) {
@@ -70,6 +77,7 @@ TimeNs WorkerPool::get_cpu_time_ns(int worker_index) {
 
 void WorkerPool::run_tasks(Worker& worker) try {
   if (worker.cpu != get_pinned_cpu()) pin_thread(worker.cpu);
+  if (worker.requested_slice_ns != 0) request_time_slice(std::exchange(worker.requested_slice_ns, 0));
   const std::function<bool()> poll_tasks = [&] {
     bool has_advanced = false;
     for (Task* task : worker.central_tasks) {
@@ -99,11 +107,15 @@ void WorkerPool::run_tasks(Worker& worker) try {
 
 void WorkerPool::wait_until(Worker& worker, Sleep sleep, const std::function<bool()>& poll) const {
   using Clock = std::chrono::steady_clock;
+  const bool is_gang_scheduled = is_gang_scheduled_.load(std::memory_order_relaxed);
+  if (is_gang_scheduled) yield_foreign_interval();
   if (poll()) return;
   const Clock::time_point start_time = Clock::now();
   Clock::duration idle_time{};
   for (; !poll(); idle_time = Clock::now() - start_time) {
-    if (idle_time < worker.spin_time && !worker.is_contended.load(std::memory_order_relaxed)) {
+    if (is_gang_scheduled && idle_time < kGangSpinTime) {
+      yield_foreign_interval();
+    } else if (idle_time < worker.spin_time && !worker.is_contended.load(std::memory_order_relaxed)) {
       boost::atomics::detail::pause();
     } else if (sleep == Sleep::kInSegment && std::ranges::any_of(worker.tasks, &Task::wait_for_outside_input)) {
       continue;

@@ -58,6 +58,10 @@ class WorkerPool {  // NOLINT(clang-analyzer-optin.performance.Padding): the pad
     workers_[worker_index].cpu = cpu;
     workers_[worker_index].is_contended = is_contended;
   }
+  /// Applies from the next segment on. Only between segments.
+  void set_time_slice(int worker_index, TimeNs slice_ns) { workers_[worker_index].requested_slice_ns = slice_ns; }
+  /// See gang_schedule.h.
+  void set_gang_scheduled(bool is_gang_scheduled) { is_gang_scheduled_ = is_gang_scheduled; }
   [[nodiscard]] TimeNs get_cpu_time_ns(int worker_index);
   /// Returns the time that the worker has spent on central tasks since the last call. Only between segments.
   [[nodiscard]] std::chrono::nanoseconds take_central_time(int worker_index) {
@@ -73,6 +77,8 @@ class WorkerPool {  // NOLINT(clang-analyzer-optin.performance.Padding): the pad
     bool is_central = false;
     std::atomic<bool> is_contended = false;
     int cpu = -1;
+    /// 0 once the thread has passed it to the kernel.
+    TimeNs requested_slice_ns = 0;
     std::vector<Task*> tasks;
     std::vector<Task*> central_tasks;
     alignas(64) std::chrono::nanoseconds spin_time{};
@@ -93,6 +99,7 @@ class WorkerPool {  // NOLINT(clang-analyzer-optin.performance.Padding): the pad
   alignas(64) std::atomic<std::uint64_t> segment_count_ = 0;
   std::atomic<bool> is_interrupted_ = false;
   std::atomic<bool> is_closing_ = false;
+  std::atomic<bool> is_gang_scheduled_ = false;
   std::chrono::nanoseconds max_spin_time_;
   alignas(64) std::atomic<std::size_t> running_count_ = 0;
   std::vector<std::jthread> threads_;

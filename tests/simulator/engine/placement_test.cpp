@@ -4,6 +4,8 @@
 
 #include "core/cpus.h"
 #include "simulator/engine/core_monitor.h"
+#include "simulator/engine/gang_schedule.h"
+#include "simulator/engine/preemption_timer.h"
 #include "simulator/engine/work_division.h"
 
 namespace peerex {
@@ -76,6 +78,51 @@ TEST(AvoidContendedCpus, UsesIdleCpusAndThenSparesTheCentralWorkers) {
   std::vector worker_cpus{0, 1, 2, 3};
   avoid_contended_cpus({{0, 0.5}, {1, 0.5}, {2, 0.5}, {3, 0.1}, {4, 0.9}, {5, 0}}, 0, 2, worker_cpus);
   EXPECT_THAT(worker_cpus, ElementsAre(5, 3, 2, 1));
+}
+
+TEST(PreemptionTimers, RunFromAHighLoadUntilTheCpuIsUncontendedOrHasNoWorker) {
+  const int cpu = get_allowed_cpus().front();
+  PreemptionTimers timers;
+  const auto has_timer_after = [&](double load, const std::vector<int>& worker_cpus) {
+    timers.update_timers({{cpu, load}}, worker_cpus);
+    timers.set_running(true);
+    return timers.has_timer(cpu);
+  };
+  EXPECT_FALSE(has_timer_after(0.5, {cpu}));
+  EXPECT_TRUE(has_timer_after(0.8, {cpu}));
+  EXPECT_TRUE(has_timer_after(0.5, {cpu}));
+  EXPECT_FALSE(has_timer_after(0.1, {cpu}));
+  EXPECT_TRUE(has_timer_after(0.8, {cpu}));
+  EXPECT_FALSE(has_timer_after(0.8, {}));
+}
+
+TEST(ChooseCpuCount, LeavesHalfOfTheCpusToAnotherRun) {
+  const auto choose_count = [](int contended_count, bool has_cpu_bound_load) {
+    ForeignLoads loads;
+    for (int cpu = 0; cpu < 32; ++cpu) loads[cpu] = cpu < contended_count ? 0.5 : 0;
+    return choose_cpu_count(loads, has_cpu_bound_load);
+  };
+  EXPECT_EQ(choose_count(4, false), 32);
+  EXPECT_EQ(choose_count(25, false), 16);
+  EXPECT_EQ(choose_count(17, true), 15);
+  EXPECT_EQ(choose_count(32, true), 32);
+  EXPECT_EQ(choose_cpu_count({{0, 0.5}, {1, 0.5}}, false), 2);
+}
+
+TEST(GangSelector, KeepsTheFasterModeAndRetriesTheOther) {
+  const auto count_enabled_intervals = [](double gang_rate) {
+    GangSelector selector;
+    int enabled_count = 0;
+    for (int index = 0; index < 100; ++index) {
+      selector.add_measurement(selector.is_enabled() ? gang_rate : 1, true);
+      enabled_count += static_cast<int>(selector.is_enabled());
+    }
+    selector.add_measurement(gang_rate, false);
+    EXPECT_FALSE(selector.is_enabled());
+    return enabled_count;
+  };
+  EXPECT_THAT(count_enabled_intervals(2), testing::AllOf(testing::Gt(95), Lt(99)));
+  EXPECT_THAT(count_enabled_intervals(0.5), testing::AllOf(testing::Gt(1), Lt(5)));
 }
 
 TEST(CoreMonitor, CountsABusyThreadThatIsNotTheRunsOwn) {
