@@ -132,6 +132,8 @@ slowed two missions to 13.8 and 14.6 s, so it starts only above a foreign load o
 time from the other programs, and was not adopted. Under a build with 48 runnable processes the timer gained nothing: 2 s
 of plant time took 13.8 and 11.9 s without it, and 15.6 s twice with it and the longer spin.
 
+`busy-machines.md` continues this.
+
 ## One digest
 
 `simulator_engine_test --gtest_filter='*RandomSchedule*'` ran with seeds 5001 to 5256 on 64 machines, at commit 2f2e56c. Each

@@ -25,8 +25,10 @@ void PreemptionTimers::update_timers(const ForeignLoads& loads, std::span<const 
   std::erase_if(threads_, [&](const auto& entry) {
     return loads.at(entry.first) <= kContendedLoad || std::ranges::count(worker_cpus, entry.first) == 0;
   });
+  // A worker that is rarely idle leaves a busy loop less than kMinStartLoad, and its stalls would still delay all.
+  const double start_load = has_cpu_bound_load(loads) ? kContendedLoad : kMinStartLoad;
   for (const int cpu : worker_cpus) {
-    if (loads.at(cpu) > kMinStartLoad) threads_.try_emplace(cpu);
+    if (loads.at(cpu) > start_load) threads_.try_emplace(cpu);
   }
 }
 
