@@ -56,7 +56,8 @@ def start_slurm() -> Iterator[dict[str, str]]:
 
         def start_daemon(program: str, *arguments: str) -> None:
             process = stack.enter_context(subprocess.Popen([f"/usr/sbin/{program}", *arguments], env=environment))
-            stack.callback(process.terminate)
+            # slurmd 24.11 can keep running after SIGTERM, and the daemons have no state to save.
+            stack.callback(process.kill)
 
         subprocess.run(["/usr/sbin/mungekey", "--keyfile", directory / "munge.key"], check=True)
         start_daemon("munged", "--foreground", "--force", f"--socket={directory}/munge.socket",
