@@ -36,8 +36,10 @@ Two guesses were wrong. GCC 14 needed no change; the missing include that had st
 nor another architecture changed a digest. qemu on x86-64 does not reorder memory accesses as an arm64 CPU does, so the lock-free
 queues are untested there.
 
-The tests of the whole program needed two changes on Debian 13: pymodbus 3.8 takes `port` and `count` only as keywords, and Wireshark
+The tests of the whole program needed changes on Debian 13: pymodbus 3.8 takes `port` and `count` only as keywords, and Wireshark
 4.4 silently ignores Lua scripts for root, so the tests run `tshark` as an ordinary user. The dissector itself works under Lua 5.4.
+Then 518 passed, 11 that need namespaces were skipped in the chroot, and the `exclusive` ones were not run. One more timed out because
+the background shell ignored SIGINT, and passed in the foreground. `slurmd` 24.11 outlived SIGTERM and hung the session, so the tests kill it.
 
 ## The process limit
 
