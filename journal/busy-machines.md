@@ -109,3 +109,25 @@ The cost: busy loops on exactly half of the CPUs look like another run. On 4 of 
 
 One plant second of the mission in a version 1 cgroup on 8 cores needed no change. A quota of 2 CPUs took 9.5, 8.1 and 8.7 s, against 10.8, 8.6
 and 8.1 s on 2 cores. A quota of 4 took 5.2, 4.9 and 4.9 s, against 5.2, 4.5 and 4.3 s.
+
+## The result
+
+The adopted code against the program before, alternately, on 8-core machines. It was not timed on 32 cores here.
+
+| 2 plant seconds of the mission unless stated | Before | After |
+|---|---|---|
+| Quiet, medians of 6 to 8 runs on two machines | 5.34, 4.88 s | 5.59, 4.73 s |
+| Quiet, three earlier runs on the first of those | 5.1, 4.6, 4.7 s | 5.5, 5.2, 5.7 s |
+| Quiet, three earlier runs on the second | 4.3, 5.0, 4.7 s | 4.0, 4.1, 4.3 s |
+| All cores busy, first machine | 16.5, 15.7, 13.7 s | 10.6, 11.0, 11.5 s |
+| The share of those busy loops | 57 to 58% | 44 to 49% |
+| One core busy, first machine | 6.7, 7.2, 7.5 s | 6.2, 5.9, 6.4 s |
+| Two missions, second machine | 14.5, 16.7, 16.8 s | 9.5, 10.9, 9.9 s |
+| Small plant, all cores busy | 6.5, 3.8, 3.8 s | 4.0, 2.5, 2.5 s |
+| Small plant, two busy loops on each core | 7.8, 6.1, 6.0 s | **10.1, 6.6, 6.8 s** |
+| 2 cores, 0.3 plant seconds, quiet | 5.8, 5.0, 5.2 s | 4.5, 4.7, 4.5 s |
+| that with both busy, gang scheduling allowed | 6.7, 6.8, 8.5 s | 7.3, 8.0, 10.3 s |
+| that with gang scheduling only from 8 workers on | 6.7 to 10.0 s | 6.6 to 9.7 s |
+
+With two loops on each core, the run presumably pays for its trials of gang scheduling. The whole mission with all cores busy had
+the usual digest. The prototypes, with their environment variables, were not kept.

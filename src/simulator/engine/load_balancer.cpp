@@ -16,6 +16,8 @@ constexpr double kContendedStallNs = 500 * kMicrosecond;
 /// other program takes. A yield forfeits up to a slice. See journal/busy-machines.md.
 constexpr TimeNs kTimerSliceNs = 5 * kMillisecond;
 constexpr TimeNs kGangSliceNs = kMillisecond;
+/// The stalls of fewer workers rarely add up, and trying gang scheduling costs more than it gains.
+constexpr std::size_t kMinGangWorkerCount = 8;
 /// The weight of one interval in a moving average.
 constexpr double kIntervalWeight = 0.5;
 /// Above this share of stolen time, the waits of workers for each other are put down to the hypervisor.
@@ -154,7 +156,8 @@ void LoadBalancer::select_sharing(const ForeignLoads& loads, std::size_t used_co
   preemption_timers_.update_timers(loads, used_cpus);
   const auto timer_count = std::ranges::count_if(used_cpus, [&](int cpu) { return preemption_timers_.has_timer(cpu); });
   // The rate of a paced run does not tell the modes apart, and its workers should sleep.
-  gang_selector_.add_measurement(rate, !is_paced_ && 2 * timer_count > std::ssize(used_cpus));
+  const bool is_allowed = !is_paced_ && used_count >= kMinGangWorkerCount;
+  gang_selector_.add_measurement(rate, is_allowed && 2 * timer_count > std::ssize(used_cpus));
   pool_.set_gang_scheduled(gang_selector_.is_enabled());
   preemption_timers_.set_running(!gang_selector_.is_enabled());
 }
