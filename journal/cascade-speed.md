@@ -103,3 +103,28 @@ time, and one station with default options on the slowest machine 7.1, 6.8 and 7
 | That, and idle workers spin for 100 ms (mean of 7) | 6.85 | 6.95 |
 
 A station that waits is not the slowest, so how it divides its work does not matter.
+
+## Result
+
+Commit fdb4379 against f4528c2, alternately, from the start of the last host to the last exit. Every run passed, and the new
+digests are those of `inprocess` on one machine. Groups 2 to 4 ran at the same time, on 15 of the 16 machines below.
+
+| Five stations | fdb4379 | f4528c2 | Ratio of the medians |
+|---|---|---|---|
+| Group 1 | 32.9, 29.4, 29.8 s | 52.3, 52.6, 49.4 s | 1.76 |
+| Group 2 | 35.4, 30.0, 28.2 s | 50.8, 51.2, 49.2 s | 1.69 |
+| Group 3 | 31.5, 32.3, 32.5 s | 53.6, 51.5, 48.4 s | 1.59 |
+| Group 4 | 28.4, 27.6, 31.3 s | 51.0, 46.1, 52.1 s | 1.80 |
+
+Single pairs at earlier commits of that day gave 34.1 against 54.8 s, and 29.5 against 46.5 s.
+
+| Round | One station on each machine: fastest, median, slowest | Sixteen stations | Ratio to the slowest | Sixteen at f4528c2 |
+|---|---|---|---|---|
+| 1 | 12.2, 28.2, 38.7 s | 35.8 s | 0.93 | 58.7 s |
+| 2 | 10.3, 22.5, 35.6 s | 35.5 s | 1.00 | 75.4 s |
+| 3 | 10.3, 26.2, 35.5 s | 38.8 s | 1.09 | 77.4 s |
+
+**Sixteen stations meet their target of 1.25; five miss theirs of 2.2.** The first comparison flatters the cascade somewhat: a
+single station has eight workers by default, and seven were faster on these machines when last compared. Against seven, the
+ratio for 2.5 s of plant time was 1.1 to 1.5. Five stations in 20 s need one station in 20 s on the slowest of five machines,
+and the median machine takes 22 to 28 s. Moving units from a slow machine to a fast one would cost a round trip in each cycle.

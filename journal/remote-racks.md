@@ -119,3 +119,24 @@ time rose from 0.1 to 1.7 s.
 
 In a quiet run the medians are now 0.22 ms to send four requests, 3.4 ms from the start of that to the last output
 (of which a rack works 0.35), and 0.3 to 0.5 ms for the witnesses. With the tails a cycle takes about 4.4 ms.
+
+Seven workers were tried again at commit 5580f89, on a machine whose six were 80% busy. For 1,400 ms they took 7.7, 8.7, 9.7,
+8.2 and 8.2 s, and six took 7.3, 8.9, 8.8, 7.5 and 8.2 s.
+
+## Result
+
+The whole mission, from the start of the last host to the last exit. Every run passed. Each new one made 10,308 round trips to a
+rack in 10,128 cycles, sent it 76 MB, and had the digest of one machine. The old program is commit f4528c2.
+
+| Machines | Commit | Runs in their order, in s |
+|---|---|---|
+| Those of the tables above | About 2402ce2 | new 47.2, old 247.8 |
+| Group 1 | 5580f89 | new 47.3, old 157.0, new 48.4 |
+| Group 1 | fdb4379 | new 42.9, old 141.0, new 43.0, old 138.8, new 42.1, old 167.0 |
+| Group 2, up to 35 s of steal time on a machine | fdb4379 | new 54.6, 55.6, 54.4 |
+| Group 3, up to 12 s | fdb4379 | new 49.1, 50.2, 48.7 |
+| Group 4, up to 6 s | fdb4379 | new 37.4, 38.2, 43.9 |
+
+**The round trips meet their target, and so does the time of 50 s in 8 of the 12 final runs. The factor of 4 is missed: it is
+3.3**, because the old program took 141 s instead of 200 on group 1, whose round trips were short. The best run is 20% above the roofline that was
+measured on the first machines. What remains is the tail of the round trips, and on a slow machine the sensors' and bridges' own wake-ups.
