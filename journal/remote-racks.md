@@ -140,3 +140,20 @@ rack in 10,128 cycles, sent it 76 MB, and had the digest of one machine. The old
 **The round trips meet their target, and so does the time of 50 s in 8 of the 12 final runs. The factor of 4 is missed: it is
 3.3**, because the old program took 141 s instead of 200 on group 1, whose round trips were short. The best run is 20% above the roofline that was
 measured on the first machines. What remains is the tail of the round trips, and on a slow machine the sensors' and bridges' own wake-ups.
+
+## Faults of racks at 73cae10
+
+These faults were measured with the simulator and 564 nodes on a virtual machine with 8 cores (`--jobs 5`) and each
+of the four racks on one with 2 cores. They are AMD EPYC machines whose speeds vary by up to a factor of 2, joined by
+software tunnels with an MTU of 1,500 and a shortest round trip of 1.2 to 1.7 ms. Each fault lasted 3 s of wall time,
+during the dump. These figures are from commit 73cae10.
+
+| Rack | Fault | Down in plant time | The others waited |
+|---|---|---|---|
+| 1 | Power loss, empty disk | 1,610 to 1,735 ms | 998 ms |
+| 2 | All processes frozen | 1,939 to 2,131 ms | 1,003 ms |
+| 3 | Partition | 2,278 to 2,399 ms | 1,002 ms |
+| 4 | Power loss, disk kept | 2,620 to 2,766 ms | 1,005 ms |
+
+All eight promises held, with no missed cycle, and the slowest rejoin took 11 cycles. The replay in one process gave the
+same digest.
