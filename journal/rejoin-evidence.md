@@ -39,3 +39,13 @@ the verdict.
 |---|---|
 | Seed 404, run 3581, and 3 of 104,000 further runs | A gap in commands was attributed only to a fault that preceded it. At the start of the run the gap begins at time 0, before a crash that precedes the first step |
 | Seed 1007, run 2198 | A command counted for a whole cycle even if a clock step back brought the next, joining, step sooner. The joining controller counted as rejoined |
+
+## A projection is no evidence
+
+One of 202,752 campaign runs (seed 36002, run 54795) breached `state_mismatch` beyond the premise. The only driving controller was a cycle late
+and had lost its last sensor. A joiner projects such a peer's state by one step with its own samples, and had compared itself with that
+projection. The step overwrote what differed, so it matched its own computation, and drove with a command 0.006 from the peer's.
+
+A match with a late peer now also needs the joiner's own result of two cycles before to match what the peer published. That is the comparison
+which a timely peer always got. The joiner then waits until the peer has sensors again, 24 cycles in that run, as it does beside a timely
+peer. Widening the checker was not considered: the joiner had not matched.

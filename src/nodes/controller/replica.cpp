@@ -216,7 +216,7 @@ void Replica::update_witness_run(const Witness* witness) {
 void Replica::follow_late_peers(const ReplicaInput& input) {
   // The bridges still apply a peer's commands when they are a cycle late, so it prevents a start and must be joinable.
   StaticVector<PeerState, kControllersPerUnit - 1> projected_states;
-  ReplicaInput projected_input{.cycle = input.cycle, .measurement = input.measurement};
+  ReplicaInput projected_input{.cycle = input.cycle, .measurement = input.measurement, .late_peers = input.late_peers};
   for (const PeerState* late_peer : input.late_peers) {
     PeerState& peer = projected_states.emplace_back(*late_peer);
     peer.command =
@@ -230,6 +230,7 @@ void Replica::follow_late_peers(const ReplicaInput& input) {
 void Replica::follow_peers(const ReplicaInput& input, bool are_peers_late) {
   std::optional<Shadow>& shadow = joining_->shadow;
   joining_->silent_round = {};
+  const auto previous_result = shadow ? std::optional(StepResult{state_.command, state_.regulator}) : std::nullopt;
   adopt_regulator_state(list_states(input.driving_peers), state_);
   if (input.measurement == nullptr) {
     shadow.reset();
@@ -238,15 +239,17 @@ void Replica::follow_peers(const ReplicaInput& input, bool are_peers_late) {
   std::optional<Setpoint> target;
   for (const PeerState* peer : input.driving_peers) keep_newest(target, peer->target);
 
-  const int match_count =
-      shadow && matches_peer(*shadow, *target, input) ? std::min(shadow->match_count + 1, kShadowMatchCycles) : 0;
+  const int match_count = shadow && matches_peer(*shadow, *target, input, are_peers_late)
+                              ? std::min(shadow->match_count + 1, kShadowMatchCycles)
+                              : 0;
   // The shadow must have had the peers' setpoint in the cycle of their newest state, and since.
   if (match_count < kShadowMatchCycles || shadow->setpoint != *target ||
       (are_peers_late && shadow->previous_version != target->version)) {
     // Two peers that do not hear each other keep different states, whose mean matches neither.
     const bool follows_one_peer = shadow && shadow->follows_one_peer != (match_count == 0);
     if (follows_one_peer) adopt_reference_state(input.driving_peers, state_);
-    shadow = Shadow{match_count, *target, state_.regulator, follows_one_peer, shadow ? shadow->setpoint.version : 0};
+    shadow = Shadow{match_count,    *target, state_.regulator, follows_one_peer, shadow ? shadow->setpoint.version : 0,
+                    previous_result};
     return;
   }
   if (shadow->follows_one_peer) adopt_reference_state(input.driving_peers, state_);
@@ -257,17 +260,29 @@ void Replica::follow_peers(const ReplicaInput& input, bool are_peers_late) {
   shadow.reset();
 }
 
-bool Replica::matches_peer(const Shadow& shadow, const Setpoint& setpoint, const ReplicaInput& input) const {
+bool Replica::StepResult::matches_peer(const PeerState& peer) const {
+  // The whole state counts: at the ceiling, command and integrator match whatever the measurement is.
+  return std::abs(peer.command - command) <= kShadowTolerance &&
+         sum_absolute_differences(peer.regulator, state) <= kShadowTolerance;
+}
+
+bool Replica::matches_peer(const Shadow& shadow, const Setpoint& setpoint, const ReplicaInput& input,
+                           bool are_peers_late) const {
   // The previous cycle is recomputed with the setpoint that the peers had in it. Otherwise every write would restart
   // the count, and a busy unit could not meet the time to rejoin.
-  RegulatorState state = shadow.initial_state;
-  const double command =
-      step_and_round(regulator_, *joining_->previous_measurement, setpoint, cycle_ - 1, state).command;
-  // The whole state counts: at the ceiling, command and integrator match whatever the measurement is.
-  return std::ranges::any_of(input.driving_peers, [&](const PeerState* peer) {
-    return peer->target == setpoint && std::abs(peer->command - command) <= kShadowTolerance &&
-           sum_absolute_differences(peer->regulator, state) <= kShadowTolerance;
-  });
+  StepResult result{.state = shadow.initial_state};
+  result.command =
+      step_and_round(regulator_, *joining_->previous_measurement, setpoint, cycle_ - 1, result.state).command;
+  for (std::size_t index = 0; index < input.driving_peers.size(); ++index) {
+    const PeerState& peer = *input.driving_peers[index];
+    if (peer.target != setpoint || !result.matches_peer(peer)) continue;
+    // A projection uses this controller's samples, so only the published state shows a peer that has other ones.
+    // follow_peers() does not join in the cycles in which there is nothing to compare with.
+    if (!are_peers_late || !shadow.previous_result || shadow.previous_version != setpoint.version ||
+        shadow.previous_result->matches_peer(*input.late_peers[index]))
+      return true;
+  }
+  return false;
 }
 
 void Replica::update_silent_round(const ReplicaInput& input) {

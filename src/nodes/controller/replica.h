@@ -101,6 +101,13 @@ class Replica {
   };
 
   /// With previous_measurement, the inputs of the latest shadow computation.
+  struct StepResult {
+    double command;
+    RegulatorState state;
+
+    [[nodiscard]] bool matches_peer(const PeerState& peer) const;
+  };
+
   struct Shadow {
     int match_count = 0;
     Setpoint setpoint;
@@ -109,6 +116,8 @@ class Replica {
     bool follows_one_peer = false;
     /// The version that the computation before it used.
     std::uint64_t previous_version = 0;
+    /// The result of that computation, if there was one.
+    std::optional<StepResult> previous_result;
   };
 
   /// What a driving controller does not touch.
@@ -129,9 +138,11 @@ class Replica {
   void count_unshared_cycles(const ReplicaInput& input);
   void merge_peers(const ReplicaInput& input);
   void update_witness_run(const Witness* witness);
+  /// If are_peers_late, input.driving_peers has the projections of input.late_peers, in the same order.
   void follow_peers(const ReplicaInput& input, bool are_peers_late);
   void follow_late_peers(const ReplicaInput& input);
-  [[nodiscard]] bool matches_peer(const Shadow& shadow, const Setpoint& setpoint, const ReplicaInput& input) const;
+  [[nodiscard]] bool matches_peer(const Shadow& shadow, const Setpoint& setpoint, const ReplicaInput& input,
+                                  bool are_peers_late) const;
   void update_silent_round(const ReplicaInput& input);
   [[nodiscard]] bool has_listened_since(Cycle first_cycle) const;
   [[nodiscard]] bool can_start(const ReplicaInput& input) const;
