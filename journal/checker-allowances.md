@@ -51,3 +51,11 @@ a later retry got the first version again. The checker compared that with an ack
 | A large step of the epoch after a boot with a damaged store | It does nothing for old disks, nor for a second such loss |
 | Ignore the binding of a peer that returns late | It still votes, and a proposer cannot tell its binding from a later choice |
 | **The checker allows the two versions, and no third** | Chosen. It widens an allowance: the epoch is among what the disks lost. Each version was written before, so neither replaces anything new |
+
+## A retry that overtakes its first attempt
+
+In one of 202,752 runs (seed 36004, run 12815), a second disk was lost before the first had been restored, while the last holder of a request
+id was down. The id was bound anew, which is the stated limit `setpoint_erased`. The checker called it `retry_changed_version`, because it took the attempt
+that was sent first for the first binding. That attempt had waited in a paused gateway, and bound second. With only the order of sending swapped,
+the same run was `setpoint_erased`; with either disk kept, it passed. The same test of lost disks now also applies in the order of the replies.
+The run's verdict is `outside` either way.

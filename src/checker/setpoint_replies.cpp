@@ -192,7 +192,11 @@ class ReplyChecker {
 
   void check_retry(const RequestAttempt& retry, const RequestAttempt& acknowledged) {
     Breach breach = make_breach(retry.is_refused() ? kRetryRefused : kRetryChangedVersion, retry);
-    if (was_request_id_lost(acknowledged, retry) || returns_to_other_binding(retry, acknowledged)) {
+    // The attempt that was sent first can wait in a stopped gateway, and then be the one that finds the id lost.
+    const bool has_overtaken = retry.is_acknowledged() && retry.replied_ns < acknowledged.replied_ns;
+    if (was_request_id_lost(acknowledged, retry) ||
+        (has_overtaken && is_request_id_lost(evidence_, retry, acknowledged)) ||
+        returns_to_other_binding(retry, acknowledged)) {
       breach = {kSetpointErased, breach.node, breach.interval, true};
     }
     if (retry.is_refused()) {
