@@ -16,7 +16,8 @@ void check_spool(ByteView file) {
 
 void check_index(ByteView file) {
   constexpr Layout kLayout{2, 4, 6, 8, 2, 2};
-  const PlantConfig plant{.layout = kLayout, .timing = {.cycle_us = 1000}};
+  PlantConfig plant{.layout = kLayout, .timing = {.cycle_us = 1000}};
+  plant.units.resize(kLayout.unit_count);
   Catalog catalog(kLayout, file, 32);
   for (const auto& [key, record] : catalog.get_records()) {
     const CatalogEntry& entry = record.entry;
