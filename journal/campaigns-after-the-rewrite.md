@@ -91,6 +91,22 @@ Each had 202,752 runs in the same mix, on 32 machines of 8 cores, and followed a
 One failure in each of three rounds and none in the fourth is what a rate of one in 300,000 would give. The clean round does not show that
 none is left.
 
+## Rounds 8 and 9
+
+| Round | Seeds | Commit | Runs | Fault injections | Failed runs | Largest twin deviation |
+|---|---|---|---|---|---|---|
+| 8 | 36001 to 36005 | 75eb088 | 202,752 | 30,966,666 | 2 | 0.046% |
+| 9, a quarter of the mix | 37001 to 37005 | e7c8c85 | 50,688 | 7,819,656 | 0 | 0.041% |
+
+Both were divided with `--shard` and joined with `peerex merge`. No cycle was missed within the premise. Both failures were beyond it.
+
+| Run | Failure | Cause | Entry |
+|---|---|---|---|
+| Seed 36002, run 54795 | `rejoin.state_mismatch` | A defect of the controller: it compared itself with its own projection of a late peer | `rejoin-evidence.md` |
+| Seed 36004, run 12815 | `setpoint.retry_changed_version` | The stated limit of two lost disks, which the checker named wrongly | `checker-allowances.md` |
+
+The projection was already in commit f4528c2, so seven rounds had not found that defect.
+
 ## Throughput
 
 Fault timings per hour fell from 11.7 to 7.5 million on each machine with generated plants. Runs are longer than in the earlier

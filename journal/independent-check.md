@@ -66,6 +66,27 @@ Those that remain are under "Exceptions" there.
 
 ## Results
 
+Two passes by a reader who had written none of the code, on virtual machines with 4 or 8 cores. Between them, a campaign led to
+[a fix of the rejoin](rejoin-evidence.md). The later commit c66bfc5 changes only which clause the checker names after two lost disks.
+
+| Runs | Commit 75eb088, seed 730000 | Commit e7c8c85, seed 750000 |
+|---|---|---|
+| The mission, 724 processes | Both checkers pass; digest `dad8f318` | The same |
+| The same beside a busy loop on each of 8 cores | The same digest and verdicts, in 60 s against 12.7 s (one run) | Not run |
+| Live, 724 processes, within the premise | Both pass all eight: 9,122 ms, 2,350 attempts, 915 quorum reads. 435 records complete, 45 lost to faults, none pending | Both pass all eight: 6,740 ms, 1,756 attempts, 709 quorum reads. 395 complete, 85 lost to faults, none pending |
+| After the killed run, beyond the premise | No `fail`; both give `outside` for `freshness` and `liveness`. 1,616 attempts; all 910 complete records download unchanged | The same, with 1,544 attempts and 1,108 records |
+| 320 random runs, 48 with the plug-in, 48 with other models | Equal verdicts | Equal verdicts |
+| 400 random plants | 192 `fail`, 8 `outside`, 6 `undecided`, 194 `pass`. **One false pass**, [seed 730238](#a-gain-that-amplifies-noise) | 200, 16, 10 and 174. No false pass |
+| Killed, resumed and merged shards; a bisection; the single promises in the last three rows of the next table | As expected | As expected |
+| `up` on five machines under load: power loss of the simulator's host with its disk, of a second host, and of all with an archive's disk; a freeze | No violation in 2,427 acknowledgements and 2,194 reads. 144 records complete, 12 lost | With the first three partitions of the next row too: none in 2,589 and 2,195. 138 complete, 30 lost |
+| The same with partitions of 8 to 10 s (seed 740000): the simulator's host; it and the other gateway's; it and one rack; a simulator's host with a gateway; both archives' hosts; one direction; no majority | No violation in 2,418 acknowledgements and 2,056 reads. 120 records complete, 30 lost. The clients reached every side | |
+| The mission on five machines. All lost power, and the simulator's never returned | The undisturbed digest; both checkers pass | The same |
+| A cascade of five stations with a partition | One host, to the end: the four others pass with the digest of one machine, `e6ea2490`, and 1,195 complete records. The fifth was still waiting for a majority 100 s later | Two hosts, station 1's among them, for 8 s: all five pass with that digest |
+
+On five machines, each lost record's run had ended within 283 ms of the trigger, before its last sample. While both gateways' hosts are in the minority, nothing is
+acknowledged. The majority's new run then has two controllers for each unit, which cannot start, so the bridges held for 1,153 cycles until the
+partition ended. That run is `outside`, and `down` exits with status 1.
+
 At about commit 4be40dc, with the fix of the [fifth review](#fifth-review) (commit 5a5a8c9) applied. The machines were virtual, with 4 or 8 cores.
 
 | Runs | Result |
@@ -300,6 +321,46 @@ cycle of 6% of the power. No rule can separate the two within the run. The summa
 | Counterexamples of the start model keep to replayable cycles | Stricter: the variants must still fail, and the correct model is searched as before |
 | The schedule test's batched groups became delayed remote steps; real Slurm replaces a mock | As strict or stricter |
 | The clients' record on several hosts | Stricter: a lost record needs the end of its run |
+
+## Sixth review
+
+### The manual's setpoint section, read before any code
+
+It had 66 lines and 866 words. The reader wrote down three explanations, and then compared them with `spec/setpoint.pml` and the code.
+
+| Question | Explanation | Outcome |
+|---|---|---|
+| How is a setpoint acknowledged? | The gateway reads three controllers, picks a higher version, binds it to the id on three disks, and writes it. It acknowledges on all four, or on three that saw it in 3 witnesses | Right, but it took a witness for a message between controllers. The term is defined only at the top of the page |
+| Why can a retry not replace a newer setpoint? | The id's version is fixed before any write, and controllers keep the highest. An id that was never bound gets a new version | Right. The exception had to be inferred, and now follows the rule |
+| What happens after a lost disk? | As after any boot: a new epoch, and a copy of two peers' bindings. The setpoint comes from the peers | Right, but a guess: the section never said "lost disk". It missed that a joiner must match before it drives, and that a second loss during the copy can erase ids |
+
+"Two peers that have", "two others suffice" and "take for 50 cycles" were unclear too. The section now has 68 lines and 942 words.
+
+### A gain that amplifies noise
+
+Seed 730238 has an ESST1A with `ka` 4568. Sensor noise swings its field voltage by 5 to 8 pu, and by 0.003 pu without noise. The terminal
+voltage swings by 0.18 to 0.26%, around the limit of 0.2%. The run of 8 s passes without a note; at 48 s, `src/checker` finds 11 such swings in a row
+at 36,865 ms and gives `fail`. The fifth review called a like case the audit's error, but no engineer would accept this field voltage. No clause judges it.
+That is not fixed; the manual now says so.
+
+### Changes to the checker and to tests, from commit 4be40dc to c66bfc5
+
+| Change | Judgement |
+|---|---|
+| `undecided` for a final swing (5a5a8c9) | Stricter: it only turns `pass` into `undecided` |
+| The audit's `is_heard` | Wider: `false_death` is waived for an observer without a control flow, if the subject was unreachable for 100 cycles until 6 before. That is within the manual's exception, and both limits are tested |
+| The audit's `matches_components` | It compares the cycle before instead, and only if the joiner alone has just taken a newer version. The tolerance is the same, and a mismatch in that cycle still fails |
+| Acknowledgements of `peerex setpoint` match a row of either gateway | Needed, since the command chooses it. The version is still compared. Such a row is counted apart from those of HTTP clients, whose values differ |
+| Every sample of eight channels replaces every 11th of one | Stricter, except in a cycle with a trip or an unknown instant of switching: 0.05 pu around the adjacent rows, where it was 0.01 pu |
+| Three altered runs also expect `records.false_complete` | Stricter |
+| `BalanceWork` has 7 units for 4, and 4 for 1 | The cost model changed. The values are still exact, and the old input now expects no division |
+| A cleared alarm is tested by filling both entries | As strict, without the accessor |
+| The process limit with 4 units and 4 jobs; forks amid random faults | Stricter |
+| Keyword arguments of pymodbus, tshark as an ordinary user, SIGKILL for Slurm's daemons | No assertion changed |
+| A joiner matches a late peer's published state (e7c8c85) | Of 192 variants of the failure, with other seeds, instants of the cut and writes, 48 breached `state_mismatch` before and none after |
+| An erased id in the order of the replies (c66bfc5) | Wider, by the same test of lost disks. Of six variants, the two in which the id survives still pass, and the others are `setpoint_erased` |
+
+The audit knows no `setpoint_erased`, so it still gives `fail` for that last regression.
 
 ## Limits
 
