@@ -84,8 +84,9 @@ def send_setpoints_during_dump(plant):
         ports = {port["name"]: port for port in plant.fetch_json("network", 1)["lans"][0]["ports"]}
         assert ports["a.hall>a.room"]["load_mbit_s"]["record"] > 200
 
-    plant.wait_for_time(plant.inject_fault("grid_fault", "reactance_pu=0.1", "duration_ms=100") + 100)
-    return run_setpoint_load(plant, 400, {100: kill_nodes, 300: check_dump})
+    fault_ms = plant.inject_fault("grid_fault", "reactance_pu=0.1", "duration_ms=100")
+    plant.wait_for_time(fault_ms + 100)
+    return fault_ms, run_setpoint_load(plant, 400, {100: kill_nodes, 300: check_dump})
 
 
 @pytest.mark.exclusive
@@ -95,13 +96,15 @@ def test_outside_tools_operate_the_reference_plant():
         operate_with_protocol_clients(plant)
         with open_console(plant.console_url) as console:
             operate_from_console(plant, console)
-        acknowledgements = send_setpoints_during_dump(plant)
+        fault_ms, acknowledgements = send_setpoints_during_dump(plant)
         with open_console(plant.get_url("/", 1)) as console:
             download_record(plant, console)
         plant.wait_for_time(acknowledgements[-1].plant_ms + 50)
         # A record that is still pending at the end would make the verdict undecided.
         for unit_number in range(1, 41):
             plant.wait_for_records(f"u{unit_number:02}", 6)
+        # So would a swing that is not yet seen to decay, which takes 3.25 s.
+        plant.wait_for_time(fault_ms + 4000)
         plant.run_command("down")
 
     assert read_report(plant.directory)["promises"]["setpoint"]["verdict"] == "pass"
