@@ -107,6 +107,17 @@ Both were divided with `--shard` and joined with `peerex merge`. No cycle was mi
 
 The projection was already in commit f4528c2, so seven rounds had not found that defect.
 
+## Round 10
+
+Seeds 38001 to 38005 at c66bfc5 had 3 failures in 202,752 runs, which `docs/campaigns.md` lists. None is fixed. One shard was stopped while it shrank
+`not_replicated`, after all its runs. The two slow rejoins give the same digests without the change to late peers, so they are older.
+
+Both follow the loss of most sensors. The checker excuses a slow rejoin only while `unable_to_start` holds, which does not cover a joiner without a
+usable voltage. In the second, neither driving controller has three sensors, so `adopt_regulator_state` takes the mean of a state with a
+voltage and one without. Preferring the one with a voltage is the obvious next trial.
+
+Rounds 4 to 10 had 9 failures in 1.27 million runs. At that rate a round is clean by chance one time in four, as round 7 was.
+
 ## Throughput
 
 Fault timings per hour fell from 11.7 to 7.5 million on each machine with generated plants. Runs are longer than in the earlier
