@@ -1,5 +1,77 @@
 # Speed measurements
 
+Cells are wall seconds, then user + system seconds. "Waiting" is the time for which the virtual CPUs waited for the hypervisor in that
+whole run of the script. No run is left out. The script deletes its output at its end, so a run's first case follows a deletion.
+
+## e7c8c85 against f4528c2 and b27f1cb
+
+The programs were built beforehand with the `release` preset. A fresh 32-core AMD EPYC virtual machine ran three rounds of f4528c2, b27f1cb
+and e7c8c85, with `mission_benchmark.py --repeat-count 1`. Every verdict was a pass. The digests were 13e4, 5f0c and dad8.
+
+| Case | Old 1 | Old 2 | Old 3 | New 1 | New 2 | New 3 |
+|---|---|---|---|---|---|---|
+| Default | 9.06, 110+122 | 8.57, 120+117 | 7.79, 106+112 | 6.01, 83+60 | 6.33, 88+63 | 5.94, 80+62 |
+| Default of b27f1cb | 20.19, 383+158 | 26.19, 461+178 | 19.02, 368+154 | | | |
+| 8 cores | 21.61, 70+100 | 20.99, 69+95 | 18.73, 55+92 | 12.78, 45+55 | 12.37, 44+53 | 11.83, 41+52 |
+| `inprocess` | 2.50, 28+4 | 2.42, 27+3 | 2.39, 27+3 | 2.53, 29+3 | 2.32, 27+2 | 2.26, 26+3 |
+| `inprocess`, 1 core | 12.57, 9+3 | 10.89, 9+2 | 10.47, 9+2 | 10.84, 9+1 | 10.36, 9+2 | 10.31, 9+2 |
+| `ulimit -v 8000000` | | | | 6.59, 91+67 | 5.68, 77+58 | 5.80, 78+59 |
+| Two at once | | | | 12.16, 196+145 | 9.52, 148+126 | 10.38, 162+128 |
+| 4 cores busy | | | | 6.98, 99+63 | 6.17, 84+60 | 6.03, 78+62 |
+| All cores busy | | | | 18.48, 125+73 | 13.76, 106+53 | 15.39, 121+57 |
+| A run of 1 ms | | | | 0.42 | 0.52 | 0.52 |
+| Peak PSS, MiB | | | | 696 | 700 | 699 |
+| Waiting, s | 2.2 | 4.9 | 0.9 | 5.4 | 0.9 | 3.0 |
+| 2 cores, on a separate 4-core machine | 145.82, 99+176 | 129.91, 90+156 | 144.08, 98+174 | 82.72, 72+92 | 82.26, 71+93 | 83.96, 70+97 |
+
+A second 32-core machine ran the rest. Every verdict was a pass.
+
+| Case | Old 1 | Old 2 | Old 3 | Digest | New 1 | New 2 | New 3 | Digest |
+|---|---|---|---|---|---|---|---|---|
+| 50 units | 6.05, 58+71 | 3.89, 44+55 | 4.51, 54+57 | d1be | 3.05, 51+32 | 3.09, 52+32 | 2.80, 45+29 | 8e4c |
+| 200 setpoints/s | 4.31, 56+48 | 3.44, 45+45 | 3.70, 49+45 | a5f7 | 2.53, 32+25 | 2.47, 31+25 | 2.45, 31+23 | 366b |
+| Unit faults | 4.30, 51+49 | 3.59, 43+46 | 3.50, 44+45 | 2e0a | 2.70, 33+26 | 2.51, 31+24 | 2.45, 32+23 | d0a0 |
+| Loss, corruption | 5.17, 70+50 | 4.18, 61+45 | 3.88, 57+43 | 30c4 | 2.89, 31+26 | 2.60, 29+23 | 2.51, 29+23 | 24d9 |
+| Duplicates | 6.13, 103+47 | 5.67, 102+45 | 4.81, 84+42 | b464 | 3.69, 48+32 | 3.56, 45+31 | 3.26, 42+29 | 88e7 |
+| Paced, 16 cores | | | | | 10.77, 92+50 | 10.70, 59+82 | 10.71, 78+63 | dad8 |
+| Its lag at p99 and at most, ms | | | | | 163.6, 175.2 | 19.4, 25.5 | 11.8, 18.1 | |
+| Paced, `u05.c2` killed after 2.4 s | | | | | 10.85, 90+55 | 10.65, 73+64 | 10.67, 97+41 | 8b73, 3329, b3a2 |
+| Its lag | | | | | 276.8, 289.2 | 11.0, 15.5 | 6.6, 15.7 | |
+| `udp` | | | | | 6.98, 86+80 | 6.52, 84+74 | 6.00, 75+71 | dad8 |
+| `shm` | | | | | 4.11, 64+34 | 3.89, 62+32 | 3.50, 54+30 | dad8 |
+| Poll 350, 8 cores | | | | | 14.24, 42+69 | 13.62, 39+68 | 13.24, 38+67 | b120 |
+| Poll 350 | | | | | 8.45, 123+82 | 8.51, 130+78 | 8.01, 118+76 | b120 |
+| Poll 875 | | | | | 7.19, 88+83 | 6.55, 79+78 | 6.27, 77+74 | 9fde |
+| Poll 2,875 | | | | | 5.60, 72+61 | 5.29, 67+59 | 5.36, 72+55 | 46c3 |
+| Default | | | | | 5.99, 81+61 | 5.51, 72+57 | 5.72, 79+57 | dad8 |
+| Waiting, s | 10.6 | 2.1 | 1.3 | | 2.3 | 0.8 | 0.3 | |
+
+The kill falls in another cycle each time, so those digests differ. Both large lags are from the first round; their cause was not found.
+
+`setpoint_latency.py` gave a p99 of 22.1 and 21.1 ms in the history, and 24.0 and 23.0 ms at the socket, in rounds 2 and 3. In round 1 its
+`down` failed. Two of four repetitions on another machine failed likewise, as `undecided`: the script stopped the plant while the voltage still swung.
+`step_time_benchmark` refused the mission cut to 3,500 and to 4,500 ms, because its verdict is not a pass.
+
+`*RandomSchedule*` ran again at e7c8c85, with seeds 42000 to 42255 on ten 8-core machines. All 2,048 schedules passed.
+
+## fdb4379 against f4528c2, under a hypervisor that was short of cores
+
+Three rounds of `workloads events` on one 32-core machine. The first two old runs reached their timeout of 280 s. Every finished case
+passed, with the digests above; those of 100 s were 28fb and abd6. The release's runs waited far longer, so these give no ratio.
+
+| Case | Old 1 | Old 2 | Old 3 | New 1 | New 2 | New 3 |
+|---|---|---|---|---|---|---|
+| 50 units | 81.86, 77+175 | 18.41, 82+124 | 5.26, 59+61 | 8.54, 86+44 | 3.52, 60+35 | 4.47, 85+36 |
+| 200 setpoints/s | 56.23, 76+144 | 17.41, 77+104 | 4.60, 56+49 | 4.69, 58+31 | 3.05, 41+27 | 3.81, 55+29 |
+| Unit faults | 43.86, 71+126 | 9.73, 68+73 | 3.78, 47+46 | 6.76, 77+36 | 3.42, 45+30 | 3.73, 52+30 |
+| Loss, corruption | 11.43, 90+74 | 9.17, 88+64 | 3.92, 52+43 | 10.37, 92+38 | 2.94, 34+26 | 3.76, 48+28 |
+| Duplicates | 19.90, 135+112 | 6.76, 105+50 | 7.06, 106+51 | 19.31, 125+53 | 3.93, 54+32 | 5.02, 73+36 |
+| 100 s | Timeout | 203.83, 1524+1641 | 122.38, 1279+1287 | 68.85, 888+576 | 70.49, 1068+623 | 57.07, 833+578 |
+| 25,000 pauses | | 2.65 | 2.24 | 1.35 | 1.49 | 1.44 |
+| 50,000 | | 8.77 | 8.74 | 2.32 | 3.32 | 2.30 |
+| 100,000 | | Timeout | 31.75 | 4.46 | 5.16 | 4.25 |
+| Waiting, s | 3,263 | 1,814 | 425 | 194 | 45 | 39 |
+
 ## Campaigns and sweeps: 3ba36cb against f4528c2
 
 One fresh 32-core AMD EPYC virtual machine ran three rounds of `batch_benchmark.py`, each f4528c2 and then 3ba36cb.
@@ -131,3 +203,37 @@ Each run followed the deletion of another, which slows file creation; `journal/p
 | UDP | 0.1 ms | 37 to 90 ms | 45 to 103 ms |
 | Shared memory | 0.1 ms | 22 to 44 ms | 47 to 69 ms |
 | `inprocess` | 0.1 ms | 8 to 28 ms | 22 to 51 ms |
+
+### A controller's step
+
+In `lockstep` over UDP a step takes 2.4 µs at the median and 8.7 µs at p99.9; the goal is 10 µs.
+`step_time_benchmark scenarios/mission.toml duration_ms=3500` times every step of three identical runs, the discovery storm
+included, and takes each step's median. That removes interrupts. The worst 100 cycles are the first, with 14 µs.
+
+A run's report times one step in 13 and includes interrupts. Its p99.9 was 9 to 18 µs in `lockstep` and 4 to 6 µs in one
+process on a quiet host, and up to 52 and 10 µs on a busy one.
+
+### Size (`memory`, `scale`)
+
+The mission's 724 processes and the simulator peak at 852 MiB of summed PSS. A run of 1 ms takes 0.5 s, from start-up
+through the warm-up to the verdict.
+
+Over an hour of plant time in one process, 10 units with 20 setpoints a second and 30 dumps grew from 115 to at most
+131 MiB. The simulator remembers the last 250,000 request ids, and that hour had 72,000.
+
+On one core of a busy host, six plant seconds with a grid fault and its dump cost, in single runs:
+
+| Units | 10 | 20 | 30 | 40 | 50 |
+|---|---|---|---|---|---|
+| Seconds for each unit | 0.175 | 0.170 | 0.168 | 0.186 | 0.168 |
+
+### Other commands (`tools`, `campaign`)
+
+| Run | `check` | `export bridges` | With `--unit` |
+|---|---|---|---|
+| 40 units, 0.1 s | 0.06 s | 0.09 s | 0.01 s |
+| The mission | 0.19 s | 0.24 s | 0.02 s |
+| 50 units, 60 s | 0.32 s | 1.19 s | 0.07 s |
+
+In one measurement, a default campaign simulated 29 unit-seconds a second on one core and 538 on 32. That is 58% of linear,
+and the goal is 80%. On that machine 32 independent one-core campaigns reached 63%.
