@@ -116,7 +116,7 @@ Both follow the loss of most sensors. The checker excuses a slow rejoin only whi
 usable voltage. In the second, neither driving controller has three sensors, so `adopt_regulator_state` takes the mean of a state with a
 voltage and one without. Preferring the one with a voltage is the obvious next trial.
 
-Rounds 4 to 10 had 9 failures in 1.27 million runs. At that rate a round is clean by chance one time in four, as round 7 was.
+Rounds 4 to 10 had 8 failures in 1.27 million runs. At that rate a round is clean by chance one time in four, as round 7 was.
 
 ## Throughput
 
