@@ -16,6 +16,8 @@ from running_plant import start_plant  # noqa: E402
 from setpoint_load import run_setpoint_load  # noqa: E402
 
 REQUEST_COUNT = 600
+# An earlier stop can leave the voltage undecided, because the swing after the grid fault has not yet decayed.
+STOP_TIME_MS = 10000
 
 
 def format_quantiles(times_ms: list[float]) -> str:
@@ -32,6 +34,7 @@ def measure_latencies(seed: int, job_count: int) -> str:
 
         plant.wait_for_time(plant.inject_fault("grid_fault", "reactance_pu=0.1", "duration_ms=100") + 100)
         replies = run_setpoint_load(plant, REQUEST_COUNT, {100: kill_nodes}, seed)
+        plant.wait_for_time(STOP_TIME_MS)
         plant.run_command("down")
         history_ms = [(float(row["replied_us"]) - float(row["sent_us"])) / 1000
                       for row in plant.export_table("setpoints") if row["result"] == "acknowledged"]
