@@ -50,7 +50,17 @@ The kill falls in another cycle each time, so those digests differ. Both large l
 
 `setpoint_latency.py` gave a p99 of 22.1 and 21.1 ms in the history, and 24.0 and 23.0 ms at the socket, in rounds 2 and 3. In round 1 its
 `down` failed. Two of four repetitions on another machine failed likewise, as `undecided`: the script stopped the plant while the voltage still swung.
-`step_time_benchmark` refused the mission cut to 3,500 and to 4,500 ms, because its verdict is not a pass.
+`step_time_benchmark` refused the mission cut to 3,500 and to 4,500 ms, because its verdict is not a pass. So a third 32-core machine ran the whole
+mission, and a latency script that continues to 10 s of plant time. All six passed.
+
+| | 1 | 2 | 3 |
+|---|---|---|---|
+| Seed of the requests | 705 | 721 | 551 |
+| Acknowledgement p99 in the history, at the socket and on the wall clock, ms | 22.1, 24.0, 64.5 | 21.1, 23.0, 52.2 | 22.1, 24.0, 49.0 |
+| Median of each step: p50, p99, p99.9, µs | 2.0, 4.0, 5.9 | 1.8, 3.5, 5.1 | 1.8, 3.5, 5.0 |
+| p99.9 of the worst window, from cycle 7,000 | 192.5 | 184.3 | 188.4 |
+| p99.9 with interrupts | 24.6 | 10.0 | 11.3 |
+| Waiting, s | 12.9 | 2.5 | 1.6 |
 
 `*RandomSchedule*` ran again at e7c8c85, with seeds 42000 to 42255 on ten 8-core machines. All 2,048 schedules passed.
 
