@@ -1,7 +1,6 @@
 #include "batch/task_process.h"
 
 #include <poll.h>
-#include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -11,6 +10,7 @@
 #include <vector>
 
 #include "core/error.h"
+#include "core/parent_link.h"
 
 namespace peerex {
 namespace {
@@ -29,8 +29,8 @@ constexpr std::chrono::milliseconds kMinHeartbeatInterval{250};
 }  // namespace
 
 TaskChannel::TaskChannel(FileDescriptor socket, pid_t parent_id) : socket_(std::move(socket)) {
-  if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent_id || dup2(socket_.get(), STDERR_FILENO) < 0)
-    _exit(EXIT_FAILURE);
+  link_to_parent(parent_id);
+  if (dup2(socket_.get(), STDERR_FILENO) < 0) _exit(EXIT_FAILURE);
 }
 
 std::optional<int> TaskChannel::receive_task() const {

@@ -1,7 +1,6 @@
 #include "cluster/launch/local_hosts.h"
 
 #include <fcntl.h>
-#include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -10,6 +9,7 @@
 
 #include "core/error.h"
 #include "core/file.h"
+#include "core/parent_link.h"
 
 namespace peerex {
 namespace {
@@ -22,8 +22,7 @@ pid_t start_host(const FileDescriptor& log, const std::function<int()>& run_host
   const pid_t parent_id = getpid();
   std::fflush(nullptr);
   if (const pid_t process_id = check_system_call(fork(), "cannot start a host")) return process_id;
-  prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (getppid() != parent_id) std::raise(SIGKILL);
+  link_to_parent(parent_id);
   for (const int descriptor : {STDOUT_FILENO, STDERR_FILENO}) {
     if (log.get() >= 0) dup2(log.get(), descriptor);
   }

@@ -18,6 +18,7 @@
 #include "core/error.h"
 #include "core/error_description.h"
 #include "core/file.h"
+#include "core/parent_link.h"
 #include "plugin/guarded_call.h"
 
 namespace peerex {
@@ -30,12 +31,6 @@ ChildStatus* own_status = nullptr;
 
 void count_continue_signal(int /*signal*/, siginfo_t* information, void* /*context*/) {
   if (information->si_pid != getppid()) ++own_status->outside_continue_count;
-}
-
-/// SIGKILL also ends a stopped process, and needs no code to run in the parent.
-void link_to_parent(pid_t parent_id) {
-  prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (getppid() != parent_id) _exit(EXIT_FAILURE);
 }
 
 bool is_program_error(int signal) {
