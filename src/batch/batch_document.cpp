@@ -79,9 +79,8 @@ void write_document(const fs::path& directory, const BatchDocument& document) {
   for (const fs::path& path : {scenario_directory / "original", scenario_directory, directory}) {
     if (is_directory(scenario_directory) && is_directory(path)) sync_directory(path);
   }
-  replace_file(get_document_path(directory, document.kind),
-               content.dump(2, ' ', false, BatchJson::error_handler_t::replace) + "\n");
-  sync_directory(directory);
+  replace_file_durably(get_document_path(directory, document.kind),
+                       content.dump(2, ' ', false, BatchJson::error_handler_t::replace) + "\n");
 }
 
 BatchDocument read_document(const fs::path& directory, BatchKind kind) {
