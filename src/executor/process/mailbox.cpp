@@ -1,6 +1,6 @@
 #include "executor/process/mailbox.h"
 
-#include "core/prefetch.h"
+#include "core/bytes.h"
 
 namespace peerex {
 namespace {
