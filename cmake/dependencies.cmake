@@ -8,8 +8,9 @@ pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 
 if(Boost_VERSION VERSION_LESS 1.81)
-  # Debian 12's default Boost: Beast's string_view does not convert to the standard one, and Asio omits an include.
-  add_compile_definitions(BOOST_BEAST_USE_STD_STRING_VIEW)
+  # Debian 12's default Boost: Beast's string_view does not convert to the standard one, Asio omits an include,
+  # and Asio does not detect the coroutines of Clang 16.
+  add_compile_definitions(BOOST_BEAST_USE_STD_STRING_VIEW BOOST_ASIO_HAS_CO_AWAIT BOOST_ASIO_HAS_STD_COROUTINE)
   add_compile_options("$<$<COMPILE_LANGUAGE:CXX>:-includeutility>")
 endif()
 
