@@ -53,13 +53,15 @@ class DeadlineChecker {
       return;
     if (time_ns < in_service_ns_) return;
     const Pair& pair = get_pair(failure.sender, failure.receiver);
-    if (pair.exempt.contains(time_ns)) {
+    const bool is_lost = failure.latency_ns == DeliveryFailure::kLost;
+    // An outage drops frames and delays none, so it does not explain a message that arrived late.
+    if (pair.unhealthy.contains(time_ns) || (is_lost && pair.outages.contains(time_ns))) {
       --pair_count_;
       return;
     }
     const TimeInterval interval{time_ns, time_ns + deadline_ns_};
     const bool is_beyond_premise = evidence_.beyond_premise.overlaps(interval);
-    if (failure.latency_ns == DeliveryFailure::kLost) {
+    if (is_lost) {
       log_.add_breach({kLost, failure.receiver, interval, is_beyond_premise}, "a {} never arrived", pair.description);
       return;
     }
@@ -79,8 +81,9 @@ class DeadlineChecker {
 
  private:
   struct Pair {
-    /// The publish times at which the sender or the receiver is unhealthy, or no path works.
-    IntervalSet exempt;
+    /// The publish times at which the sender or the receiver is unhealthy, and those at which no path works.
+    IntervalSet unhealthy;
+    IntervalSet outages;
     std::string description;
   };
 
@@ -117,7 +120,7 @@ class DeadlineChecker {
     std::string_view topic = layout.get_role(receiver) == NodeRole::kBridge ? "command" : "peer state";
     if (layout.get_role(sender) == NodeRole::kSensor) topic = "sample";
     const IntervalSet unhealthy = evidence_.get_unhealthy(sender) | evidence_.get_unhealthy(receiver);
-    entry->second = {unhealthy.widen(deadline_ns_, 0) | station_.faults.find_outages(sender, receiver),
+    entry->second = {unhealthy.widen(deadline_ns_, 0), station_.faults.find_outages(sender, receiver),
                      fmt::format("{} from {}", topic, layout.get_node_name(sender))};
     return entry->second;
   }

@@ -63,7 +63,7 @@ def check_deadline(unit: UnitHistory, premise: Premise) -> Iterator[Violation]:
         for failure in failures[cycle]:
             sent_us, pair = float(failure["time_us"]), (failure["sender"], failure["receiver"])
             conditions = premise.get_conditions(sent_us, sent_us + DEADLINE_US)
-            if conditions.healthy_nodes.issuperset(pair) and conditions.has_path(*pair):
+            if conditions.healthy_nodes.issuperset(pair) and (failure["latency_us"] or conditions.has_path(*pair)):
                 yield Violation("deadline", "late" if failure["latency_us"] else "lost", pair[1], sent_us,
                                 str(failure), conditions.is_within_premise)
 

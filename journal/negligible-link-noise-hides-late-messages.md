@@ -1,0 +1,10 @@
+# Negligible link noise hid late messages
+
+- **Found by** a model that tested the verdicts.
+- **Symptom:** `link_noise` with `loss_ratio = 1e-9` on both trunks gave `pass` and `worst 0.0 us` for a plant whose samples took 542 µs in every cycle.
+- **Cause:** any loss makes a path an outage, and the checker exempted every failed delivery in an outage, also one that arrived late.
+- **Fix:** an outage drops frames and delays none, so it exempts only lost messages. A late one is `late` and enters the worst latency. It is `outside`,
+  because both LANs have a fault. The second checker has the same rule.
+- **Not changed:** a message that never arrives over a lossy path is exempt at any ratio, because the history does not say what dropped it. `freshness` judges its effect.
+- **Cost:** none.
+- **Test:** `Deadline.CountsALateMessageOnALossyPath`.
