@@ -1,5 +1,7 @@
 #include "checker/setpoint_replies.h"
 
+#include <bit>
+#include <map>
 #include <unordered_map>
 
 #include "checker/disk_losses.h"
@@ -38,10 +40,52 @@ bool is_valid_request(const RegulatorConfig& regulator, const ClientRequest& req
   return false;
 }
 
+/// The attempts of one request id that have the same mode and value. Each member is in the order of sending.
+struct RequestGroup {
+  const RequestAttempt* first = nullptr;
+  /// `first` if that was refused, and otherwise the first refusal for a reused id.
+  const RequestAttempt* refused = nullptr;
+  /// By version.
+  std::map<std::uint64_t, std::vector<const RequestAttempt*>> acknowledgements;
+};
+
+/// The attempts of one request id. A client can repeat an id without limit, so a check of one attempt must not read
+/// all the others.
+struct IdAttempts {
+  /// In the order of sending.
+  std::vector<const RequestAttempt*> attempts;
+  std::map<std::pair<ControlMode, std::uint64_t>, RequestGroup> groups;
+  /// When the first attempt with another mode or value than attempts.front() was sent.
+  TimeNs second_group_ns = kNever;
+
+  static std::pair<ControlMode, std::uint64_t> get_group_key(const RequestAttempt& attempt) {
+    // NaN equals no other value, and adding 0 turns -0 into 0.
+    const double value_pu = attempt.request.value_pu;
+    constexpr std::uint64_t kNanBits = std::bit_cast<std::uint64_t>(std::numeric_limits<double>::quiet_NaN());
+    return {attempt.request.mode, std::isnan(value_pu) ? kNanBits | attempt.request.attempt_id
+                                                       : std::bit_cast<std::uint64_t>(value_pu + 0.0)};
+  }
+
+  void add_attempt(const RequestAttempt& attempt) {
+    attempts.push_back(&attempt);
+    RequestGroup& group = groups[get_group_key(attempt)];
+    if (group.first == nullptr) group.first = &attempt;
+    if (group.first != attempts.front()) second_group_ns = std::min(second_group_ns, attempt.sent_ns);
+    if (group.refused == nullptr && attempt.is_refused() &&
+        (group.first == &attempt || attempt.reply.reason == ReplyReason::kRequestIdConflict))
+      group.refused = &attempt;
+    if (attempt.is_acknowledged()) group.acknowledgements[attempt.reply.version].push_back(&attempt);
+  }
+};
+
 class ReplyChecker {
  public:
   ReplyChecker(const UnitEvidence& evidence, CheckMetrics& metrics, PromiseLog& log)
-      : evidence_(evidence), faults_(evidence.station.faults), metrics_(metrics), log_(log) {
+      : evidence_(evidence),
+        faults_(evidence.station.faults),
+        metrics_(metrics),
+        log_(log),
+        double_losses_(find_double_losses(evidence)) {
     // For each key: its element of attempts_by_id_, and the count of ids before it.
     std::unordered_map<std::uint64_t, std::pair<std::size_t, std::size_t>> known_keys;
     std::size_t id_count = 0;
@@ -54,10 +98,14 @@ class ReplyChecker {
         id_count += has_request_id(attempt.request.kind);
       }
       id_indices_[&attempt] = id_index;
-      attempts_by_id_[id_index].push_back(&attempt);
+      attempts_by_id_[id_index].add_attempt(attempt);
       if (attempt.is_acknowledged()) acknowledgements_.push_back(&attempt);
     }
     std::ranges::stable_sort(acknowledgements_, {}, &RequestAttempt::replied_ns);
+    for (const RequestAttempt* attempt : acknowledgements_) {
+      std::vector<const RequestAttempt*>& newest = newest_acknowledgements_[attempt->gateway];
+      if (newest.empty() || attempt->sent_ns > newest.back()->sent_ns) newest.push_back(attempt);
+    }
     for (const NodeId node : evidence.get_nodes(NodeRole::kController)) {
       IntervalSet& unable = unable_to_sync_.emplace_back(faults_.get_node(node).stopped);
       for (const auto& [event, interval] : faults_.get_node(node).spans) {
@@ -79,27 +127,22 @@ class ReplyChecker {
     }
     log_.add_checks(1);
     count_result(attempt);
-    const RequestAttempt* first = nullptr;
-    const RequestAttempt* refused = nullptr;
-    bool has_conflict = false;
+    const IdAttempts& id = get_attempts_of_id(attempt);
+    const RequestGroup& group = id.groups.at(IdAttempts::get_group_key(attempt));
+    const RequestAttempt* const first = group.first;
+    const bool has_conflict =
+        (first == id.attempts.front() ? id.second_group_ns : id.attempts.front()->sent_ns) < attempt.replied_ns;
     bool was_acknowledged = false;
-    for (const RequestAttempt* other : get_attempts_of_id(attempt)) {
-      const bool is_same_request = other == &attempt || (other->request.value_pu == attempt.request.value_pu &&
-                                                         other->request.mode == attempt.request.mode);
-      if (!is_same_request) {
-        has_conflict = has_conflict || other->sent_ns < attempt.replied_ns;
-        continue;
-      }
-      if (first == nullptr) first = other;
-      if (refused == nullptr && other->is_refused() && other->sent_ns <= attempt.sent_ns &&
-          (other == first || other->reply.reason == ReplyReason::kRequestIdConflict))
-        refused = other;
-      if (!other->is_acknowledged() || other->sent_ns >= attempt.sent_ns) continue;
+    for (const auto& [version, acknowledgements] : group.acknowledgements) {
+      const auto end = std::ranges::lower_bound(acknowledgements, attempt.sent_ns, {}, &RequestAttempt::sent_ns);
+      if (end == acknowledgements.begin()) continue;
       was_acknowledged = true;
-      check_retry(attempt, *other);
+      // The first leaves the controllers the most time to copy the id, and the last the least time to lose it.
+      check_retry(attempt, *acknowledgements.front());
+      if (end - 1 != acknowledgements.begin()) check_retry(attempt, **(end - 1));
     }
     // Any other refusal of a later attempt is a breach in itself.
-    if (refused != nullptr) check_refusal(attempt, *refused);
+    if (group.refused != nullptr && group.refused->sent_ns <= attempt.sent_ns) check_refusal(attempt, *group.refused);
 
     const bool is_valid = is_valid_request(evidence_.station.plant.units[evidence_.unit].regulator, attempt.request);
     // Only an attempt that precedes the history can have left an id expired, or bound to a value that no other has.
@@ -130,7 +173,7 @@ class ReplyChecker {
     return std::min(attempt.replied_ns, attempt.sent_ns + kReplyCycleCount * evidence_.cycle_ns);
   }
 
-  [[nodiscard]] const std::vector<const RequestAttempt*>& get_attempts_of_id(const RequestAttempt& attempt) const {
+  [[nodiscard]] const IdAttempts& get_attempts_of_id(const RequestAttempt& attempt) const {
     return attempts_by_id_[id_indices_.at(&attempt)];
   }
 
@@ -146,30 +189,47 @@ class ReplyChecker {
                   [&] { return get_unit_name(evidence_.unit); });
   }
 
+  [[nodiscard]] bool is_id_lost(const RequestAttempt& proof, const RequestAttempt& attempt) const {
+    return double_losses_.overlaps({proof.sent_ns, attempt.replied_ns}) &&
+           is_request_id_lost(evidence_, proof, attempt);
+  }
+
   /// An attempt that found the id lost has entered it anew, which the later attempts then find.
-  [[nodiscard]] bool was_request_id_lost(const RequestAttempt& proof, const RequestAttempt& attempt) const {
-    return std::ranges::any_of(get_attempts_of_id(attempt), [&](const RequestAttempt* other) {
-      return other->sent_ns < attempt.replied_ns && other->replied_ns > proof.replied_ns &&
-             is_request_id_lost(evidence_, proof, *other);
-    });
+  [[nodiscard]] bool was_request_id_lost(const RequestAttempt& proof, const RequestAttempt& attempt) {
+    if (!double_losses_.overlaps({proof.sent_ns, kNever})) return false;
+    const auto [entry, is_new] = loss_times_ns_.try_emplace(&proof, kNever);
+    if (is_new) {
+      const std::vector<const RequestAttempt*>& attempts = get_attempts_of_id(proof).attempts;
+      const auto found = std::ranges::find_if(attempts, [&](const RequestAttempt* other) {
+        return other->replied_ns > proof.replied_ns && is_id_lost(proof, *other);
+      });
+      if (found != attempts.end()) entry->second = (*found)->sent_ns;
+    }
+    return entry->second < attempt.replied_ns;
   }
 
   /// An id that was lost and then entered anew has two bindings. A controller that kept the first can bring it back.
   /// Returns whether `retry` has a version that is not new, of an id that had been entered anew by the time of `proof`.
-  [[nodiscard]] bool returns_to_other_binding(const RequestAttempt& retry, const RequestAttempt& proof) const {
-    if (retry.reply.version == 0 || retry.reply.version == proof.reply.version) return false;
-    const std::vector<const RequestAttempt*>& attempts = get_attempts_of_id(retry);
+  [[nodiscard]] bool returns_to_other_binding(const RequestAttempt& retry, const RequestAttempt& proof) {
+    if (double_losses_.empty() || retry.reply.version == 0 || retry.reply.version == proof.reply.version) return false;
     const std::uint64_t first_version = std::min(retry.reply.version, proof.reply.version);
     const std::uint64_t second_version = std::max(retry.reply.version, proof.reply.version);
-    return std::ranges::any_of(attempts, [&](const RequestAttempt* second) {
-      if (second->reply.version != second_version || second->sent_ns > proof.sent_ns) return false;
-      return std::ranges::any_of(attempts, [&](const RequestAttempt* first) {
-        // An attempt without a version in its reply can still have left a binding.
-        return first->sent_ns < second->sent_ns &&
-               (first->reply.version == 0 || first->reply.version == first_version) &&
-               is_request_id_lost(evidence_, *first, *second);
+    const auto [entry, is_new] =
+        rebinding_times_ns_.try_emplace({id_indices_.at(&retry), first_version, second_version}, kNever);
+    if (is_new) {
+      const std::vector<const RequestAttempt*>& attempts = get_attempts_of_id(retry).attempts;
+      const auto found = std::ranges::find_if(attempts, [&](const RequestAttempt* second) {
+        return second->reply.version == second_version &&
+               std::ranges::any_of(attempts, [&](const RequestAttempt* first) {
+                 // An attempt without a version in its reply can still have left a binding.
+                 return first->sent_ns < second->sent_ns &&
+                        (first->reply.version == 0 || first->reply.version == first_version) &&
+                        is_id_lost(*first, *second);
+               });
       });
-    });
+      if (found != attempts.end()) entry->second = (*found)->sent_ns;
+    }
+    return entry->second <= proof.sent_ns;
   }
 
   void check_refusal(const RequestAttempt& attempt, const RequestAttempt& refused) {
@@ -191,17 +251,17 @@ class ReplyChecker {
   }
 
   void check_retry(const RequestAttempt& retry, const RequestAttempt& acknowledged) {
+    if (!retry.is_refused() && (retry.reply.version == 0 || retry.reply.version == acknowledged.reply.version)) return;
     Breach breach = make_breach(retry.is_refused() ? kRetryRefused : kRetryChangedVersion, retry);
     // The attempt that was sent first can wait in a stopped gateway, and then be the one that finds the id lost.
     const bool has_overtaken = retry.is_acknowledged() && retry.replied_ns < acknowledged.replied_ns;
-    if (was_request_id_lost(acknowledged, retry) ||
-        (has_overtaken && is_request_id_lost(evidence_, retry, acknowledged)) ||
+    if (was_request_id_lost(acknowledged, retry) || (has_overtaken && is_id_lost(retry, acknowledged)) ||
         returns_to_other_binding(retry, acknowledged)) {
       breach = {kSetpointErased, breach.node, breach.interval, true};
     }
     if (retry.is_refused()) {
       log_.add_breach(breach, "refused a retry of request_id {}, which was acknowledged", retry.request_id);
-    } else if (retry.reply.version != 0 && retry.reply.version != acknowledged.reply.version) {
+    } else {
       log_.add_breach(breach, "gave version {} to a retry of request_id {}, which was acknowledged with version {}",
                       retry.reply.version, retry.request_id, acknowledged.reply.version);
     }
@@ -256,10 +316,11 @@ class ReplyChecker {
   /// After a fault, a gateway has rejoined for this unit once it has acknowledged a request that was sent since.
   [[nodiscard]] bool is_gateway_healthy(NodeId gateway, TimeInterval interval) const {
     if (!evidence_.get_unhealthy(gateway).overlaps(interval)) return true;
-    return std::ranges::any_of(acknowledgements_, [&](const RequestAttempt* other) {
-      return other->gateway == gateway && other->replied_ns <= interval.start_ns &&
-             !faults_.get_node(gateway).faulted.overlaps({other->sent_ns, interval.end_ns});
-    });
+    const auto newest = newest_acknowledgements_.find(gateway);
+    if (newest == newest_acknowledgements_.end()) return false;
+    const auto end = std::ranges::upper_bound(newest->second, interval.start_ns, {}, &RequestAttempt::replied_ns);
+    return end != newest->second.begin() &&
+           !faults_.get_node(gateway).faulted.overlaps({(*(end - 1))->sent_ns, interval.end_ns});
   }
 
   void check_progress(const RequestAttempt& attempt) {
@@ -290,8 +351,15 @@ class ReplyChecker {
   const FaultTimeline& faults_;
   CheckMetrics& metrics_;
   PromiseLog& log_;
+  IntervalSet double_losses_;
   /// An id that is sent again after its eviction has another element.
-  std::vector<std::vector<const RequestAttempt*>> attempts_by_id_;
+  std::vector<IdAttempts> attempts_by_id_;
+  /// For each proof, when the first attempt was sent that can have found its id lost.
+  std::unordered_map<const RequestAttempt*, TimeNs> loss_times_ns_;
+  /// For each id's index and two versions, when the first attempt was sent that can have bound it to the second anew.
+  std::map<std::tuple<std::size_t, std::uint64_t, std::uint64_t>, TimeNs> rebinding_times_ns_;
+  /// For each gateway, in reply order, the acknowledgements that were sent later than all those before.
+  std::map<NodeId, std::vector<const RequestAttempt*>> newest_acknowledgements_;
   std::unordered_map<const RequestAttempt*, std::size_t> id_indices_;
   /// In reply order. highest_version_ is the maximum over the first acknowledged_count_ of them.
   std::vector<const RequestAttempt*> acknowledgements_;

@@ -325,5 +325,17 @@ TEST(Setpoint, HasNoVerdictForAReplyWithoutARequest) {
   expect_no_verdict(run.write_and_check(), "attempt_id");
 }
 
+// A checker that reads all attempts of an id for each of them, or for each pair, does not finish this test.
+TEST(Setpoint, JudgesEachOfManyRetriesOfOneRequestId) {
+  constexpr int kRetryCount = 100'000;
+  SyntheticRun run;
+  add_applied_request(run, "repeated", 50, 1.001, 7);
+  for (int index = 0; index < kRetryCount; ++index)
+    run.add_request("repeated", 100 + 0.001 * index, 1.001, kAcknowledged, 7);
+  EXPECT_EQ(expect_violations(run, {}).metrics.setpoints_acknowledged, kRetryCount + 1);
+  add_applied_request(run, "repeated", 300, 1.001, 8);
+  expect_violations(run, {"setpoint retry_changed_version fail"});
+}
+
 }  // namespace
 }  // namespace peerex
