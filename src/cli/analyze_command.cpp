@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/shared_options.h"
+#include "core/diagnostic.h"
 #include "network/analysis/analysis_output.h"
 
 namespace peerex {
@@ -21,7 +22,7 @@ class AnalyzeCommand : public Subcommand {
     const NetworkAnalysis analysis = analyze_network(scenario.plant, flows);
     if (is_json_) {
       fmt::print("{}\n", make_analysis_json(analysis).dump(2));
-      fmt::print(stderr, "{}", format_analysis_warning(analysis));
+      print_diagnostic("{}", format_analysis_warning(analysis));
     } else {
       fmt::print("{}", format_analysis(analysis));
     }

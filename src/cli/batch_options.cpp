@@ -5,6 +5,7 @@
 
 #include "campaign/campaign_report.h"
 #include "cli/shared_options.h"
+#include "core/diagnostic.h"
 #include "report/report.h"
 #include "sweep/sweep_report.h"
 
@@ -38,7 +39,7 @@ void BatchArguments::add_options(std::vector<Option>& options) {
 BatchOptions BatchArguments::get_batch_options() {
   options_.shard = Shard::parse_text(shard_);
   options_.on_progress = std::bind_front(&BatchArguments::show_progress, this);
-  options_.on_warning = [](const std::string& line) { fmt::print(stderr, "peerex: warning: {}\n", line); };
+  options_.on_warning = [](const std::string& line) { print_diagnostic("peerex: warning: {}\n", line); };
   return options_;
 }
 
@@ -59,7 +60,7 @@ void BatchArguments::show_progress(const BatchProgress& progress) {
   progress_bar_->set_progress(progress.finished_count, ", " + time_left);
   if (elapsed_s < next_line_s_ || isatty(STDERR_FILENO) != 0) return;
   next_line_s_ = elapsed_s + std::min(elapsed_s, kMaxLineIntervalS);
-  fmt::print(stderr, "{} of {} {}, {}\n", progress.finished_count, progress.total_count, unit_name_, time_left);
+  print_diagnostic("{} of {} {}, {}\n", progress.finished_count, progress.total_count, unit_name_, time_left);
 }
 
 int print_batch_summary(const BatchDocument& document, const std::filesystem::path& output_directory) {

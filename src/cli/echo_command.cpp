@@ -1,5 +1,6 @@
 #include "cli/plant_command.h"
 #include "config/scenario.h"
+#include "core/diagnostic.h"
 #include "core/error.h"
 #include "operator/client/frame_json.h"
 #include "operator/plant/control_socket.h"
@@ -36,7 +37,7 @@ class EchoCommand : public PlantCommand {
     while (!packet.empty() && remaining_count_ != 0) {
       const auto header = load_value<EchoFrameHeader>(packet.data());
       if (header.skipped_count > 0)
-        fmt::print(stderr, "peerex: skipped {} messages; narrow them with --node\n", header.skipped_count);
+        print_diagnostic("peerex: skipped {} messages; narrow them with --node\n", header.skipped_count);
       fmt::print("{}\n", describe_frame(layout, header.time_ns, packet.subspan(sizeof header, header.size)).dump());
       packet = packet.subspan(sizeof header + header.size);
       if (remaining_count_) --*remaining_count_;

@@ -1,4 +1,5 @@
 #include "cli/stored_run_options.h"
+#include "core/diagnostic.h"
 #include "core/error.h"
 #include "report/export.h"
 
@@ -6,7 +7,7 @@ namespace peerex {
 namespace {
 
 void print_messages(std::span<const std::string> messages) {
-  for (const std::string& message : messages) fmt::print(stderr, "peerex: {}\n", message);
+  for (const std::string& message : messages) print_diagnostic("peerex: {}\n", message);
 }
 
 class ExportCommand : public Subcommand {
@@ -26,10 +27,10 @@ class ExportCommand : public Subcommand {
     require_run_directory(run_directory_);
     const StoredRun run(run_directory_, UnfinishedRun::kRecover);
     if (run.is_recovered()) {
-      fmt::print(stderr,
-                 "peerex: the run did not finish; its rows end at {:.3f} ms, and no checksum covers the last {} of "
-                 "each node or unit\n",
-                 to_ms(run.get_window().end_ns), kMaxBlockRowCount);
+      print_diagnostic(
+          "peerex: the run did not finish; its rows end at {:.3f} ms, and no checksum covers the last {} of "
+          "each node or unit\n",
+          to_ms(run.get_window().end_ns), kMaxBlockRowCount);
     }
     print_messages(run.get_damage());
     const std::vector<std::string> warnings =

@@ -3,6 +3,7 @@
 #include "cli/shared_options.h"
 #include "config/dyr_import.h"
 #include "config/text_input.h"
+#include "core/diagnostic.h"
 
 namespace peerex {
 namespace {
@@ -23,7 +24,7 @@ class ImportCommand : public Subcommand {
 
   int run_command() override {
     const DyrImport result = import_dyr(read_input_file(input_path_), input_path_, import_options_);
-    for (const std::string& notice : result.notices) fmt::print(stderr, "{}: {}\n", input_path_.string(), notice);
+    for (const std::string& notice : result.notices) print_diagnostic("{}: {}\n", input_path_.string(), notice);
     if (output_path_.empty()) {
       fmt::print("{}", result.plant_text);
     } else {

@@ -2,6 +2,7 @@
 
 #include "campaign/campaign.h"
 #include "cli/batch_options.h"
+#include "core/diagnostic.h"
 #include "sweep/sweep.h"
 
 namespace peerex {
@@ -20,7 +21,7 @@ class MergeCommand : public Subcommand {
     const bool is_campaign = merge.get_shards().front().document.kind == BatchKind::kCampaign;
     const BatchDocument document = (is_campaign ? merge_campaign : merge_sweep)(merge, options_);
     const int status = print_batch_summary(document, options_.output_directory);
-    for (const std::string& gap : merge.get_gaps()) fmt::print(stderr, "peerex: {}\n", gap);
+    for (const std::string& gap : merge.get_gaps()) print_diagnostic("peerex: {}\n", gap);
     return status;
   }
 

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "core/diagnostic.h"
+
 namespace peerex {
 
 ProgressBar::ProgressBar(double total, std::string unit_name)
@@ -20,7 +22,7 @@ void ProgressBar::set_progress(double completed, std::string_view suffix) {
   next_draw_time_ = std::chrono::steady_clock::now() + std::chrono::milliseconds(100);
   completed = std::clamp(completed, 0.0, total_);
   const std::string filled(static_cast<std::size_t>(kWidth * completed / total_), '#');
-  fmt::print(stderr, "\r[{:.<{}}] {:.0f} of {:.0f} {}{}\033[K", filled, kWidth, completed, total_, unit_name_, suffix);
+  print_diagnostic("\r[{:.<{}}] {:.0f} of {:.0f} {}{}\033[K", filled, kWidth, completed, total_, unit_name_, suffix);
 }
 
 }  // namespace peerex

@@ -1,4 +1,5 @@
 #include "cli/plant_command.h"
+#include "core/diagnostic.h"
 #include "core/error.h"
 #include "operator/client/gateway_client.h"
 
@@ -38,7 +39,7 @@ class SetpointCommand : public PlantCommand {
     const std::string message = fmt::format("refused ({}): {}", reason, outcome["error"].get<std::string>());
     if (reason == get_name(ReplyReason::kInvalidValue) || reason == get_name(ReplyReason::kRequestIdConflict))
       throw InputError("{}", message);
-    fmt::print(stderr, "peerex: {}\n", message);
+    print_diagnostic("peerex: {}\n", message);
     return 1;
   }
 

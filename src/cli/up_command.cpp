@@ -7,6 +7,7 @@
 #include "cli/plant_command.h"
 #include "cli/run_command.h"
 #include "cluster/takeover/run_placement.h"
+#include "core/diagnostic.h"
 #include "core/error.h"
 #include "operator/distributed/plant_host.h"
 #include "plugin/library.h"
@@ -120,7 +121,7 @@ class UpCommand : public PlantCommand {
     }
     int status = 0;
     waitpid(process_id, &status, 0);
-    fmt::print(stderr, "{}", read_file(directory.get_log_path()));
+    print_diagnostic("{}", read_file(directory.get_log_path()));
     if (!WIFEXITED(status)) throw std::runtime_error("the plant was killed while it started");
     return WEXITSTATUS(status);
   }

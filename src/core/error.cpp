@@ -3,10 +3,12 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "core/diagnostic.h"
+
 namespace peerex {
 
 void abort_on_invariant(const char* description, const std::source_location& location) {
-  fmt::print(stderr, "peerex: {}:{}: invariant violated: {}\n", location.file_name(), location.line(), description);
+  print_diagnostic("peerex: {}:{}: invariant violated: {}\n", location.file_name(), location.line(), description);
   std::abort();
 }
 

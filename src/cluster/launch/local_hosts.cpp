@@ -7,6 +7,7 @@
 #include <csignal>
 #include <map>
 
+#include "core/diagnostic.h"
 #include "core/error.h"
 #include "core/file.h"
 #include "core/parent_link.h"
@@ -52,7 +53,7 @@ int run_local_hosts(const Placement& placement, const std::filesystem::path& log
     const FileDescriptor log =
         host == first_host ? FileDescriptor() : open_file(get_log_path(host), O_WRONLY | O_CREAT | O_TRUNC);
     const pid_t process_id = start_host(log, [&] { return run_host(host); });
-    fmt::print(stderr, "peerex: host {} is process {}\n", placement.hosts[host].name, process_id);
+    print_diagnostic("peerex: host {} is process {}\n", placement.hosts[host].name, process_id);
     running_hosts[process_id] = host;
     preferred_hosts.push_back(host);
   }

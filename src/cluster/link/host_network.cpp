@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "cluster/link/peer_link.h"
+#include "core/diagnostic.h"
 #include "core/error.h"
 
 namespace peerex {
@@ -289,8 +290,8 @@ void HostNetwork::report_missing_host(HostId peer) const {
   Lock lock(endpoint_->mutex_);
   const bool has_failed_handshake = endpoint_->has_failed_handshake_;
   lock.unlock();
-  fmt::print(stderr, "peerex: waiting for host {} at {}:{} (TCP and UDP){}\n", host.name, host.address, host.port,
-             has_failed_handshake ? "; connections fail authentication: are the keys equal?" : "");
+  print_diagnostic("peerex: waiting for host {} at {}:{} (TCP and UDP){}\n", host.name, host.address, host.port,
+                   has_failed_handshake ? "; connections fail authentication: are the keys equal?" : "");
 }
 
 void HostNetwork::end_session(HostId peer, HostSessionId session) {

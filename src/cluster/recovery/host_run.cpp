@@ -9,6 +9,7 @@
 #include "cluster/recovery/run_coordinator.h"
 #include "cluster/recovery/run_outcome.h"
 #include "cluster/remote/node_server.h"
+#include "core/diagnostic.h"
 #include "core/error.h"
 #include "history/checksum.h"
 
@@ -124,8 +125,8 @@ class HostRun final : RunActions {
     for (int station = 0; station < std::ssize(state.assignments) && !state.has_ended(); ++station) {
       const StationAssignment& assignment = state.assignments[station];
       if (assignment.execution == (previous ? previous->assignments[station].execution : 0)) continue;
-      fmt::print(stderr, "peerex: {} recomputes station {} in one process\n", describe_host(assignment.host),
-                 get_station_name(station));
+      print_diagnostic("peerex: {} recomputes station {} in one process\n", describe_host(assignment.host),
+                       get_station_name(station));
     }
     update_node_server(state, !previous);
     coordinator_->set_state(std::move(state));
@@ -204,7 +205,7 @@ class HostRun final : RunActions {
             station, "", encode_summary(scenario_, options_.output_directory, station, output.payload));
       case OutputType::kInterrupted:
         if (++interruption_counts_[station] > kMaxRetryCount) break;
-        fmt::print(stderr, "peerex: station {} was interrupted: {}\n", get_station_name(station), output.payload);
+        print_diagnostic("peerex: station {} was interrupted: {}\n", get_station_name(station), output.payload);
         return coordinator_->abandon_execution(station);
       case OutputType::kInvalidInput:
         input_error_ = output.payload;

@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "cluster/membership/failure_detector.h"
+#include "core/diagnostic.h"
 #include "core/padded_text.h"
 #include "executor/interface/step_codec.h"
 #include "plugin/failure_log.h"
@@ -170,8 +171,8 @@ std::vector<NodeId> RemoteHost::try_rejoin(TimeNs time_ns) {
       if (remote.unconfirmed_crash) send_command(*remote.unconfirmed_crash);
     }
     ++rejoin_count_;
-    fmt::print(stderr, "peerex: host {} rejoined at plant time {:.0f} ms{}\n", channel_.get_peer_name(), to_ms(time_ns),
-               emptied_nodes_.empty() ? "" : " with an empty disk");
+    print_diagnostic("peerex: host {} rejoined at plant time {:.0f} ms{}\n", channel_.get_peer_name(), to_ms(time_ns),
+                     emptied_nodes_.empty() ? "" : " with an empty disk");
   }
   return std::exchange(emptied_nodes_, {});
 }
@@ -259,9 +260,9 @@ void RemoteHost::finish_wait(HostSessionId session, Clock::time_point start_time
     if (remote.state == NodeState::kKilled) remote.state = NodeState::kRestartable;
   }
   ++failure_count_;
-  fmt::print(stderr,
-             "peerex: host {} failed at plant time {:.0f} ms after a wait of {:.0f} ms; its nodes count as crashed\n",
-             channel_.get_peer_name(), to_ms(time_ns_), wait_ms);
+  print_diagnostic(
+      "peerex: host {} failed at plant time {:.0f} ms after a wait of {:.0f} ms; its nodes count as crashed\n",
+      channel_.get_peer_name(), to_ms(time_ns_), wait_ms);
 }
 
 nlohmann::json RemoteHost::describe_host() const {

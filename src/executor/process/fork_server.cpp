@@ -15,6 +15,7 @@
 #include <optional>
 
 #include "core/cpus.h"
+#include "core/diagnostic.h"
 #include "core/error.h"
 #include "core/error_description.h"
 #include "core/file.h"
@@ -131,7 +132,7 @@ class ForkServer {
     try {
       options_.run_child(index, argument);
     } catch (const std::exception& error) {
-      fmt::print(stderr, "peerex: {}: {}\n", description.name, describe_error(error));
+      print_diagnostic("peerex: {}: {}\n", description.name, describe_error(error));
     }
     _exit(EXIT_FAILURE);
   }
@@ -179,7 +180,7 @@ class ForkServer {
   }
 
   void report_failure(std::size_t index, std::string_view cause) {
-    fmt::print(stderr, "peerex: process {} {}\n", options_.children[index].name, cause);
+    print_diagnostic("peerex: process {} {}\n", options_.children[index].name, cause);
     statuses_[index].state = ChildState::kFailed;
   }
 
@@ -244,7 +245,7 @@ void run_fork_server(const SupervisorOptions& options, ChildStatus* statuses, in
   try {
     ForkServer(options, statuses, socket).serve_commands();
   } catch (const std::exception& error) {
-    fmt::print(stderr, "peerex: fork server: {}\n", describe_error(error));
+    print_diagnostic("peerex: fork server: {}\n", describe_error(error));
     _exit(EXIT_FAILURE);
   }
   _exit(EXIT_SUCCESS);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/cpus.h"
+#include "core/diagnostic.h"
 #include "core/error.h"
 #include "executor/interface/step_codec.h"
 #include "executor/process/process_supervisor.h"
@@ -82,8 +83,8 @@ class WorkerDriver final : public ReplyHandler {
     const auto now = std::chrono::steady_clock::now();
     if (stall_report_time_ && now < *stall_report_time_) return;
     if (std::exchange(stall_report_time_, now + kStallReportInterval)) {
-      fmt::print(stderr, "peerex: still waiting for node {} to finish its step at plant time {:.3f} ms\n",
-                 layout_.get_node_name(request.node), to_ms(request.true_time_ns));
+      print_diagnostic("peerex: still waiting for node {} to finish its step at plant time {:.3f} ms\n",
+                       layout_.get_node_name(request.node), to_ms(request.true_time_ns));
     }
   }
 

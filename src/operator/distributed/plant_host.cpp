@@ -8,6 +8,7 @@
 #include "cluster/takeover/run_placement.h"
 #include "cluster/takeover/takeover_service.h"
 #include "core/cpus.h"
+#include "core/diagnostic.h"
 #include "operator/distributed/control_relay.h"
 #include "operator/distributed/record_cache.h"
 #include "operator/distributed/run_summary.h"
@@ -37,7 +38,7 @@ bool is_stop_agreed(const Takeover& takeover) {
 }
 
 void log_message(std::string_view text) {
-  fmt::print(stderr, "peerex: {:%F %T} UTC: {}\n", fmt::gmtime(std::time(nullptr)), text);
+  print_diagnostic("peerex: {:%F %T} UTC: {}\n", fmt::gmtime(std::time(nullptr)), text);
 }
 
 class PlantHost {
