@@ -1,5 +1,6 @@
 #include "config/dyr_records.h"
 
+#include <algorithm>
 #include <boost/algorithm/string.hpp>
 #include <sstream>
 #include <utility>
@@ -16,9 +17,13 @@ constexpr std::size_t kMaxLineBytes = 65'536;
 /// Appends the fields of `line` to `record`, and returns true if the line ends the record.
 bool split_line(std::string_view line, int line_number, const std::string& file_name, DyrRecord& record) {
   for (bool is_first_field = true;; is_first_field = false) {
-    line.remove_prefix(std::min(line.find_first_not_of(" \t,"), line.size()));
+    const std::string_view separator = line.substr(0, line.find_first_not_of(" \t,"));
+    line.remove_prefix(separator.size());
     if (line.empty() || line.starts_with('#') || line.starts_with('!') || line.starts_with("@!")) return false;
     if (line.starts_with('/')) return !(is_first_field && (line.starts_with("//") || line.starts_with("/*")));
+
+    // Spreadsheets pad a line with commas, but between two fields they enclose a value that is missing.
+    if (!is_first_field && std::ranges::count(separator, ',') > 1) record.push_back({"", line_number, false});
 
     const bool is_quoted = line.starts_with('\'') || line.starts_with('"');
     const std::size_t quote_size = is_quoted ? 1 : 0;

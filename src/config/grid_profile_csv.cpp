@@ -9,6 +9,7 @@
 #include <chrono>
 #include <cmath>
 #include <optional>
+#include <regex>
 
 #include "config/fields.h"
 #include "config/names.h"
@@ -22,6 +23,8 @@ namespace {
 
 constexpr std::size_t kMaxRowCount = 1'000'000;
 constexpr std::size_t kMaxRowBytes = 65'536;
+constexpr std::size_t kMaxErrorValueBytes = 256;
+constexpr unsigned char kLatin1NoBreakSpace = 0xa0;
 /// The header is one of this many first lines.
 constexpr int kMaxHeaderLineNumber = 100;
 /// About three years. Unix time in seconds or milliseconds exceeds it.
@@ -47,6 +50,7 @@ class CsvReader {
     line_number_ = next_line_number_++;
     cells_.assign(1, {});
     is_unterminated_ = false;
+    is_first_cell_quoted_ = false;
     std::size_t size = 0;
     for (bool is_quoted_cell = false; size < text_.size();) {
       const char character = text_[size++];
@@ -54,6 +58,7 @@ class CsvReader {
       if (size > kMaxRowBytes || (character == '\n' && !is_unterminated_)) break;
       if (character == '"' && (is_quoted_cell || cells_.back().empty())) {
         is_quoted_cell = true;
+        if (cells_.size() == 1) is_first_cell_quoted_ = true;
         is_unterminated_ = !is_unterminated_;
       } else if (character == separator_ && !is_unterminated_) {
         is_quoted_cell = false;
@@ -63,6 +68,7 @@ class CsvReader {
         if (!cells_.back().empty() || !is_blank(character)) cells_.back() += character;
       }
     }
+    has_line_end_ = text_[size - 1] == '\n';
     text_.remove_prefix(size);
     for (std::string& cell : cells_) boost::trim_right_if(cell, is_blank);
     return true;
@@ -73,6 +79,17 @@ class CsvReader {
   [[nodiscard]] char get_separator() const { return separator_; }
   /// The row lacks a closing quote, or was cut off.
   [[nodiscard]] bool is_unterminated() const { return is_unterminated_; }
+  [[nodiscard]] bool has_line_end() const { return has_line_end_; }
+
+  /// A first cell that begins with '#' is data if it is quoted or a spreadsheet's error value, and other cells follow.
+  [[nodiscard]] bool is_comment() const {
+    if (!cells_.front().starts_with('#')) return false;
+    // Such as #N/A, #NV, #DIV/0!, #NAME? and their translations, or the #### of a narrow column.
+    static const std::regex kErrorValue(R"(#([^\sa-z]+[!?]|N[./]?[A-Z]\.?|[A-Z]+/[A-Z]+|##+))");
+    return std::ranges::all_of(get_cells().subspan(1), &std::string::empty) ||
+           !(is_first_cell_quoted_ ||
+             (cells_.front().size() < kMaxErrorValueBytes && std::regex_match(cells_.front(), kErrorValue)));
+  }
 
  private:
   static bool is_blank(char character) { return character == ' ' || character == '\t' || character == '\n'; }
@@ -82,12 +99,18 @@ class CsvReader {
   int line_number_ = 0;
   int next_line_number_;
   bool is_unterminated_ = false;
+  bool is_first_cell_quoted_ = false;
+  bool has_line_end_ = false;
   std::vector<std::string> cells_;
 };
 
 /// Returns whether `cell` has the letters and digits of `name`, as "Frequency (Hz)" has those of "frequency_hz".
+/// Other alphabets count as letters, because "µs" is not "s".
 bool matches_name(std::string cell, std::string_view name) {
-  std::erase_if(cell, [](unsigned char character) { return std::isalnum(character) == 0; });
+  // UTF-8's dashes, quotes and spaces from U+2000 to U+203F have three bytes and this prefix.
+  for (std::size_t index = 0; (index = cell.find("\xe2\x80", index)) != std::string::npos;) cell.erase(index, 3);
+  std::erase_if(cell,
+                [](unsigned char byte) { return byte < 0x80 ? std::isalnum(byte) == 0 : byte == kLatin1NoBreakSpace; });
   return boost::iequals(cell, boost::erase_all_copy(std::string(name), "_"));
 }
 
@@ -155,7 +178,7 @@ class ProfileParser {
     while (reader_.read_row()) {
       if (reader_.is_unterminated())
         reject(fmt::format("a closing quote is missing, or the row exceeds the limit of {} bytes", kMaxRowBytes));
-      if (is_data_row(reader_.get_cells()) && !(rows_.empty() && is_unit_row())) add_row(parse_row());
+      if (is_data_row(reader_) && !(rows_.empty() && is_unit_row())) add_row(parse_row());
     }
     if (rows_.empty()) reject("no row follows the header");
     if (rows_.front().time_ns > rows_.back().time_ns) std::ranges::reverse(rows_);
@@ -220,7 +243,8 @@ class ProfileParser {
     }
     // Other columns are ignored, which must not hide one with another unit or spelling.
     for (const std::string& cell : header_) {
-      if (!boost::istarts_with(cell, name.substr(0, 4)) && !is_misspelling(cell, name)) continue;
+      const bool has_unit = get_unit(name) == "hz" && boost::icontains(cell, "hz");
+      if (!boost::icontains(cell, name.substr(0, 4)) && !has_unit && !is_misspelling(cell, name)) continue;
       reject(fmt::format("column \"{}\": expected the name {} and its unit; otherwise remove the column",
                          abbreviate_text(cell), name));
     }
@@ -229,7 +253,7 @@ class ProfileParser {
   /// No voltage or frequency has groups of thousands, so its first mark is the decimal one.
   [[nodiscard]] std::optional<char> find_decimal_mark() const {
     for (CsvReader reader = reader_; reader.read_row();) {
-      if (!is_data_row(reader.get_cells())) continue;
+      if (!is_data_row(reader)) continue;
       for (const Column& column : columns_) {
         if (column.index >= reader.get_cells().size()) continue;
         const std::string& cell = reader.get_cells()[column.index];
@@ -241,8 +265,9 @@ class ProfileParser {
     return std::nullopt;
   }
 
-  [[nodiscard]] bool is_data_row(std::span<const std::string> cells) const {
-    return !std::ranges::all_of(cells, &std::string::empty) && !cells.front().starts_with('#') &&
+  [[nodiscard]] bool is_data_row(const CsvReader& reader) const {
+    const std::span cells = reader.get_cells();
+    return !std::ranges::all_of(cells, &std::string::empty) && !reader.is_comment() &&
            !std::ranges::equal(cells, header_);
   }
 
@@ -297,6 +322,12 @@ class ProfileParser {
     return std::llround(time_ms * 1e3) * kMicrosecond;
   }
 
+  /// Returns whether a cell of an ignored column has only digits, in a file whose values have no decimal mark.
+  [[nodiscard]] bool can_be_decimals(std::size_t index) const {
+    return !decimal_mark_ && reader_.get_separator() == ',' && index != time_index_ && !get_cell(index).empty() &&
+           std::ranges::count(columns_, index, &Column::index) == 0 && boost::all(get_cell(index), boost::is_digit());
+  }
+
   /// An empty cell gives 0.
   GridProfileRow parse_row() {
     const std::span cells = reader_.get_cells();
@@ -307,9 +338,13 @@ class ProfileParser {
         reject(fmt::format("cell {} has no column in the header; a decimal comma requires semicolons between cells",
                            index + 1));
     }
+    if (!reader_.has_line_end() && cells.size() < header_.size() && !header_[cells.size()].empty())
+      reject("the file ends within this row, which has fewer cells than the header; complete or remove the row");
     GridProfileRow row{.time_ns = parse_time_ns()};
     for (const auto& [name, member, range, index] : columns_) {
       if (get_cell(index).empty()) continue;
+      if (can_be_decimals(index + 1))
+        reject_cell(index, "the next cell can be its decimals; a decimal comma requires semicolons between cells");
       row.*member = round_value(parse_number_cell(index, name));
       if (row.*member >= range.minimum && row.*member <= range.maximum) continue;
       reject_cell(index, fmt::format("out of range; expected {:g} to {:g}{}", range.minimum, range.maximum,

@@ -38,6 +38,16 @@ TEST(ProfileCsv, RefusesAmbiguousInputWithItsLine) {
            {"time,voltage_pu\n0,1\n", "expected time_ms, time_s or timestamp"},
            {"time_ms,power\n0,1\n", "neither voltage_pu nor frequency_hz"},
            {"time_ms,voltage_kv,frequency_hz\n0,400,50\n", "column \"voltage_kv\": expected the name voltage_pu"},
+           {"time_ms,voltage_pu,grid_frequency_hz\n0,1,49\n", "column \"grid_frequency_hz\": expected the name"},
+           {"time_ms,bus_voltage_pu,frequency_hz\n0,1,49\n", "column \"bus_voltage_pu\": expected the name"},
+           {"time_ms,voltage_pu,f (Hz)\n0,1,49\n", "expected the name frequency_hz"},
+           {"time_ms,ΔVoltage (pu),frequency_hz\n0,1,49\n", "expected the name voltage_pu"},
+           {"Time (µs),voltage_pu\n0,1\n", "expected time_ms, time_s or timestamp"},
+           {"Time [\xb5s],voltage_pu\n0,1\n", "expected time_ms, time_s or timestamp"},
+           {"time_s,voltage_pu\nµs,pu\n0,1\n", "x.csv:2: time_s = "},
+           {"time_ms,voltage_pu\n0,1\n#DIV/0!,1.1\n", "x.csv:3: time_ms = \"#DIV/0!\": expected a number"},
+           {"time_s,voltage_pu,frequency_hz\n0,1,50\n2,0.9", "x.csv:3: the file ends within this row"},
+           {"time_s,frequency_hz,quality\n1,49,98\n", "the next cell can be its decimals"},
            {"time_ms,voltage_pu,voltage_pu\n0,1,1\n", "has 2 columns voltage_pu"},
            {"time_ms,voltage_pu\n", "no row follows the header"},
            {"time_ms,voltage_pu\n0,\n", "the column voltage_pu has no value"},
@@ -59,6 +69,14 @@ TEST(ProfileCsv, RefusesAmbiguousInputWithItsLine) {
            {"time_ms,voltage_pu\n0,\"1\n1,1\n", "x.csv:2: a closing quote is missing"},
            {"time_ms,voltage_pu\n0,1" + std::string(70'000, ','), "exceeds the limit of 65536 bytes"}}) {
     EXPECT_THAT([input = text] { return normalise_csv(input); }, throws_input_error(expected_message)) << text;
+  }
+}
+
+TEST(ProfileCsv, ReadsRowsThatBeginWithAnErrorValueOrAQuotedNumberSign) {
+  for (const std::string note : {"#N/A", "#NV", "#DIV/0!", "#NAME?", "#¡VALOR!", "#####", "\"#2\""}) {
+    EXPECT_EQ(normalise_csv("note,time_ms,frequency_hz\n" + note + ",0,49.2\n#a,5,48\n\"# b, c\",,\nd,9,50\n"),
+              "time_ms,frequency_hz\n0,49.2\n9,50\n")
+        << note;
   }
 }
 
