@@ -43,7 +43,9 @@ std::vector<IndexRecord> read_index_log(const std::filesystem::path& path) {
   std::vector<IndexRecord> records;
   for (std::size_t offset = 0; offset + sizeof(IndexRecord) <= log.size(); offset += sizeof(IndexRecord)) {
     const auto record = load_value<IndexRecord>(&log[offset]);
-    if (std::ranges::equal(get_bytes(record), get_bytes(make_index_record(record.entry, record.start_ns))))
+    // Every format version from 2 on has this layout.
+    if (record.format_version >= 2 && record.format_version <= kRecoveryFormatVersion &&
+        record.crc32c == compute_index_record_crc(record))
       records.push_back(record);
   }
   return records.empty() ? migrate_index_log(log) : records;

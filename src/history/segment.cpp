@@ -19,9 +19,13 @@ constexpr std::size_t kMinBatchBytes = 128 << 10;
 
 }  // namespace
 
+std::uint32_t compute_index_record_crc(const IndexRecord& record) {
+  return compute_crc32c(get_bytes(record).first(offsetof(IndexRecord, crc32c)));
+}
+
 IndexRecord make_index_record(const BlockEntry& entry, TimeNs start_ns) {
   IndexRecord record{entry, start_ns};
-  record.crc32c = compute_crc32c(get_bytes(record).first(offsetof(IndexRecord, crc32c)));
+  record.crc32c = compute_index_record_crc(record);
   return record;
 }
 

@@ -57,6 +57,7 @@ struct IndexRecord {
   std::uint32_t crc32c = 0;
 };
 
+[[nodiscard]] std::uint32_t compute_index_record_crc(const IndexRecord& record);
 [[nodiscard]] IndexRecord make_index_record(const BlockEntry& entry, TimeNs start_ns);
 [[nodiscard]] std::filesystem::path get_index_log_path(std::filesystem::path segment_path);
 

@@ -188,3 +188,9 @@ def test_breaker_opening_owes_no_record_in_history_format_version_2():
     shutil.unpack_archive(Path(__file__).parent / "breaker_opening_version_2.tar.xz")
     output = run_peerex("check", "breaker_opening_version_2", expected_status=3).stdout
     assert "records    not_exercised" in output
+
+
+def test_killed_run_with_history_format_version_2_exports_its_rows():
+    shutil.unpack_archive(Path(__file__).parent / "killed_run_version_2.tar.xz")
+    rows = export_rows("killed_run_version_2", "machines")
+    assert [int(row["time_us"]) for row in rows] == list(range(0, 67_000, 1000))
