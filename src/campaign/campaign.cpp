@@ -69,7 +69,7 @@ class Campaign {
     const CampaignDefinition& definition = options_.definition;
     if (definition.overrides.empty() && !user_plant_) return;
     Scenario base_scenario = user_plant_ ? user_plant_->scenario : parse_scenario("", definition.overrides);
-    load_plugins(base_scenario);
+    load_plugins(base_scenario, definition.overrides);
     std::vector<double> run_bytes(std::min(definition.run_count, kValidatedRunCount));
     run_parallel_tasks(run_bytes.size(), options_.batch.job_count, [&](std::size_t offset) {
       const Scenario scenario = make_schedule(definition.first_run_index + static_cast<int>(offset)).scenario;

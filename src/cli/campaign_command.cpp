@@ -12,6 +12,7 @@ class CampaignCommand : public Subcommand {
     options.push_back({"--runs", &definition_.run_count, "Number of random schedules", true, Range{1, 1e9}});
     options.push_back({"--seed", &seed_, "Selects the schedules"});
     options.push_back(make_set_option(definition_.overrides));
+    options.push_back(make_allow_plugins_option());
     batch_.add_options(options);
     options.push_back({"--first-run", &definition_.first_run_index, "Index of the first schedule, to repeat a run",
                        false, Range{0, 1e9}});

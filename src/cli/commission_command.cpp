@@ -10,6 +10,7 @@ class CommissionCommand : public Subcommand {
  public:
   void add_options(std::vector<Option>& options) override {
     scenario_options_.add_options(options);
+    options.push_back(make_allow_plugins_option());
     options.push_back({"--output", &options_.output_directory, "Directory for the results and the runs", true});
     options.push_back({"--force", &options_.replace_existing, "Replace the results that the directory holds"});
     options.push_back({"--unit", &unit_name_, "The unit to test"});
@@ -26,7 +27,7 @@ class CommissionCommand : public Subcommand {
     if (!unit)
       throw InputError("--unit {}: the plant's units are u01 to {}", unit_name_,
                        get_unit_name(scenario.plant.layout.unit_count - 1));
-    load_plugins(scenario);
+    load_plugins(scenario, scenario_options_.overrides);
     options_.unit = *unit;
     const CommissioningResult result = commission_unit(scenario, options_);
     fmt::print("{}Plots: {}\n", format_commissioning_summary(result),

@@ -51,6 +51,7 @@ const CommandRegistration<RunCommand> kRegistration("run", "Run a scenario and c
 
 void RunArguments::add_options(std::vector<Option>& options) {
   scenario_.add_options(options);
+  options.push_back(make_allow_plugins_option());
   options.push_back({"--output", &run_.output_directory, "Run directory", true});
   options.push_back({"--force", &force_, "Replace the run that the directory holds"});
   options.push_back({.name = "--runtime",
@@ -88,7 +89,7 @@ Scenario RunArguments::load_scenario() const {
         "plant.station_count = {}: --runtime realtime runs one station; use lockstep or inprocess, with --speed",
         scenario.plant.station_count);
   }
-  load_plugins(scenario);
+  load_plugins(scenario, scenario_.overrides);
   return scenario;
 }
 

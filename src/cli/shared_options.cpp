@@ -6,6 +6,7 @@
 #include "core/cpus.h"
 #include "core/error.h"
 #include "core/file.h"
+#include "plugin/library.h"
 
 namespace peerex {
 
@@ -25,6 +26,10 @@ Scenario ScenarioOptions::load_scenario() const { return peerex::load_scenario(p
 
 Option make_set_option(std::vector<std::string>& overrides) {
   return {"--set", &overrides, "Overrides one value, as section.key=value; repeatable"};
+}
+
+Option make_allow_plugins_option() {
+  return {"--allow-plugins", &are_all_plugins_allowed, "Run the native code of the plug-ins that the scenario names"};
 }
 
 Option make_jobs_option(int& job_count) {

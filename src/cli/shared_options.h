@@ -19,6 +19,8 @@ struct ScenarioOptions {
 
 [[nodiscard]] Option make_set_option(std::vector<std::string>& overrides);
 
+[[nodiscard]] Option make_allow_plugins_option();
+
 /// Returns --jobs, and sets `job_count` to its default: the number of cores in the affinity mask.
 [[nodiscard]] Option make_jobs_option(int& job_count);
 

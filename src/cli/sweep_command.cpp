@@ -13,6 +13,7 @@ class SweepCommand : public Subcommand {
                        "KEY=V1,V2,... or KEY=FIRST:LAST:STEP, with a key of --set such as event.2.at_ms; repeatable"});
     options.push_back({"--bisect", &bisection_, "KEY=LOW:HIGH: finds where the verdict changes, to 1% of the range"});
     options.push_back({"--keep-all", &keeps_all_, "Also write the scenario files of the points that pass"});
+    options.push_back(make_allow_plugins_option());
     batch_.add_options(options);
   }
 

@@ -50,6 +50,7 @@ class UpCommand : public PlantCommand {
     options = {
         {"SCENARIO", &scenario_path_, "Scenario file (default: the directory's plant, or the reference plant)"},
         make_set_option(overrides_),
+        make_allow_plugins_option(),
         {"--foreground", &is_foreground_, "Stay attached until `peerex down`, Ctrl-C or SIGTERM"},
         {"--placement", &placement_path_, "Run one host's share of a plant on the hosts of this file"},
         {"--name", &host_name_, "This host's name in the placement file"},
@@ -70,7 +71,7 @@ class UpCommand : public PlantCommand {
 
   int run_on_plant(const PlantDirectory& directory) override {
     Scenario scenario = load_plant_scenario(directory);
-    if (!scenario_path_.empty() || !directory.has_state()) load_plugins(scenario);
+    if (!scenario_path_.empty() || !directory.has_state()) load_plugins(scenario, overrides_);
     record_plugin_checksums(scenario);
     // A detached plant would hold its caller's pipes and locks until `down`.
     if (!is_foreground_) closefrom(STDERR_FILENO + 1);

@@ -4,12 +4,14 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cfenv>
 #include <csignal>
 #include <cstring>
 #include <map>
 #include <set>
 
+#include "config/text_input.h"
 #include "core/error.h"
 #include "core/file.h"
 #include "history/checksum.h"
@@ -83,12 +85,29 @@ PluginLibrary load_library(const std::filesystem::path& path) {
           reinterpret_cast<decltype(PluginLibrary::step)>(find_symbol("peerex_regulator_step"))};
 }
 
+bool is_plugin_named(const toml::table& table, const std::filesystem::path& path) {
+  return std::any_of(table.begin(), table.end(), [&](const auto& entry) {
+    if (const toml::table* child = entry.second.as_table()) return is_plugin_named(*child, path);
+    return entry.first == "plugin" && std::filesystem::current_path() / entry.second.value_or("") == path;
+  });
+}
+
+bool is_plugin_named(std::span<const std::string> overrides, const std::filesystem::path& path) {
+  return std::ranges::any_of(
+      overrides, [&](const std::string& assignment) { return is_plugin_named(parse_override(assignment), path); });
+}
+
 }  // namespace
 
-void load_plugins(Scenario& scenario) {
+void load_plugins(Scenario& scenario, std::span<const std::string> overrides) {
   for (const UnitConfig& unit : scenario.plant.units) {
     const std::filesystem::path& path = unit.regulator.plugin;
     if (path.empty() || libraries.contains(path)) continue;
+    if (!are_all_plugins_allowed && !is_plugin_named(overrides, path)) {
+      reject_library(path,
+                     "a plug-in is native code that runs with your privileges, and the command line does not name this "
+                     "one; if you trust it, pass --allow-plugins");
+    }
     create_plugin_failure_log();
     libraries.emplace(path, load_library(path));
   }
@@ -130,7 +149,9 @@ std::string list_loaded_checksums() {
 const PluginLibrary& get_plugin(const std::filesystem::path& path) {
   const auto entry = libraries.find(path);
   if (entry == libraries.end())
-    reject_library(path, "only a scenario on the command line may load a plug-in; give the scenario file there");
+    reject_library(
+        path,
+        "only a scenario on the command line may load a plug-in; give the scenario file there, with --allow-plugins");
   return entry->second;
 }
 

@@ -20,10 +20,13 @@ struct PluginLibrary {
   decltype(&peerex_regulator_step) step = nullptr;
 };
 
+/// The destination of --allow-plugins.
+inline bool are_all_plugins_allowed = false;
+
 /// Loads each unit's regulator.plugin, which runs its code, and then calls record_plugin_checksums(). Call it only for
 /// a scenario from the command line, and before any thread starts. Throws InputError for a library that is unusable,
-/// or that crashes or hangs as it loads.
-void load_plugins(Scenario& scenario);
+/// or that crashes or hangs as it loads. Unless are_all_plugins_allowed, one of `overrides` must name each library.
+void load_plugins(Scenario& scenario, std::span<const std::string> overrides);
 
 /// Sets the scenario's plugin_checksums. Throws InputError if a unit's plug-in is not loaded, or if it differs from the
 /// checksum that the scenario has for its path.

@@ -190,8 +190,10 @@ std::vector<std::string> SweepPlan::list_assignments(int point) const {
 }
 
 Scenario SweepPlan::load_point(int point, bool loads_plugins) const try {
-  Scenario scenario = load_scenario(scenario_path, list_point_overrides(*this, point));
-  (loads_plugins ? load_plugins : record_plugin_checksums)(scenario);
+  const std::vector<std::string> point_overrides = list_point_overrides(*this, point);
+  Scenario scenario = load_scenario(scenario_path, point_overrides);
+  if (loads_plugins) load_plugins(scenario, point_overrides);
+  record_plugin_checksums(scenario);
   validate_memory_run(scenario);
   return scenario;
 } catch (const InputError& error) {

@@ -5,9 +5,10 @@ import json
 import subprocess
 from pathlib import Path
 
+import program
 import pytest
 from host_proxy import start_proxy
-from program import SOURCE_DIRECTORY, run_peerex, write_scenario
+from program import SOURCE_DIRECTORY, write_scenario
 from running_plant import start_plant
 
 EXAMPLE = SOURCE_DIRECTORY / "examples/pid_regulator.c"
@@ -22,6 +23,11 @@ def build_plugin(source: Path, **macros: object) -> None:
     definitions = [f"-D{name}={value}" for name, value in macros.items()]
     options = ["-shared", "-fPIC", f"-I{SOURCE_DIRECTORY}/include", *definitions]
     subprocess.run(["cc", *options, source, "-o", "law.so", "-lm"], check=True)
+
+
+def run_peerex(command: str, *arguments: object, expected_status: int = 0) -> subprocess.CompletedProcess[str]:
+    consent = ["--allow-plugins"] if command in ["run", "up", "commission", "campaign", "sweep"] else []
+    return program.run_peerex(command, *arguments, *consent, expected_status=expected_status)
 
 
 def run_step(*options: object, expected_status: int = 0) -> subprocess.CompletedProcess[str]:
@@ -203,7 +209,7 @@ def test_failure_on_another_host_is_in_the_report(options):
     build_plugin(FAULTY, CONDITION=f'{AFTER_STEP} && is_process("peerex:u01.c2")', FAULT=CRASH)
     write_scenario("duration_ms = 400\n" + PLANT + STEP)
     with start_proxy({"control": "stations = [1]", "rack": "racks = [2]"}) as proxy:
-        with proxy.start_hosts(*options, settings="failure_timeout_ms = 30000") as hosts:
+        with proxy.start_hosts(*options, "--allow-plugins", settings="failure_timeout_ms = 30000") as hosts:
             for host in hosts.values():
                 host.communicate(timeout=600)
     report = json.loads(Path("control/report.json").read_text())
@@ -215,7 +221,7 @@ def test_failure_on_another_host_is_in_the_report(options):
 def test_only_a_scenario_on_the_command_line_loads_a_library():
     build_plugin(FAULTY, ON_LOAD='fclose(fopen("loaded", "w"))')
     run_step("--runtime", "inprocess")
-    with start_plant("scenario.toml"):
+    with start_plant("scenario.toml", "--allow-plugins"):
         run_peerex("down", "--directory", "plant")
     settings = ["--set", "regulator.plugin=law.so", "--set", "plant.unit_count=1"]
     run_peerex("campaign", "--runs", 2, "--output", "campaign", *settings)
@@ -245,3 +251,23 @@ def test_a_sweep_loads_the_plugin_of_each_point_and_survives_its_crash():
     assert all("crashed" in point["findings"][0] for point in points[2:4])
     run_step("--runtime", "inprocess", "--set", "event.1.at_ms=101")
     assert read_report()["digest"] == points[1]["digest"]
+
+
+@pytest.mark.parametrize("command", [
+    ["run", "--output", "out"], ["host", "--local", 2, "--output", "out"], ["up", "--directory", "out"],
+    ["commission", "--output", "out"], ["campaign", "--runs", 1, "--output", "out"],
+    ["sweep", "--vary", "seed=1,2", "--output", "out"],
+    ["run", "--output", "out", "--set", "regulator.plugin=other.so"],
+])
+def test_a_scenario_file_alone_loads_no_library(command):
+    build_plugin(FAULTY, ON_LOAD='fclose(fopen("loaded", "w"))')
+    result = program.run_peerex(command[0], write_scenario(PLANT), *command[1:], expected_status=2)
+    assert "law.so" in result.stderr and "--allow-plugins" in result.stderr
+    assert not Path("loaded").exists()
+
+
+def test_a_library_that_the_command_line_names_needs_no_other_consent():
+    build_plugin(EXAMPLE)
+    scenario = write_scenario("duration_ms = 200\nplant.unit_count = 1")
+    program.run_peerex("run", scenario, "--output", "run", "--set", "regulator.plugin=law.so")
+    program.run_peerex("sweep", scenario, "--output", "sweep", "--vary", "regulator.plugin=law.so,./law.so")
