@@ -33,6 +33,14 @@ CLI::Option* bind_option(CLI::App& parser, const Option& option, std::filesystem
       ->check([](const std::string& text) { return text.empty() ? "the path is empty" : ""; });
 }
 
+/// CLI11 parses a long double and narrows it, which can differ by one bit from the same text in JSON or TOML.
+CLI::Option* bind_option(CLI::App& parser, const Option& option, double* value) {
+  const auto parse_value = [value](const std::string& text) { *value = std::strtod(text.c_str(), nullptr); };
+  return parser.add_option_function<std::string>(option.name, parse_value, option.description)
+      ->type_name("FLOAT")
+      ->default_str(option.is_required ? "" : fmt::format("{}", *value));
+}
+
 template <typename Value>
 CLI::Option* bind_option(CLI::App& parser, const Option& option, Value* value) {
   CLI::Option* bound_option = parser.add_option(option.name, *value, option.description);
@@ -53,6 +61,9 @@ void add_options(CLI::App& parser, Subcommand& command) {
     CLI::Option* bound_option =
         std::visit([&](auto* destination) { return bind_option(parser, option, destination); }, option.destination);
     bound_option->required(option.is_required);
+    // An unset shell variable must not become 0 or the default.
+    bound_option->check([](const std::string& text) { return text.empty() ? "the value is empty" : ""; });
+    if (std::holds_alternative<double*>(option.destination)) bound_option->check(CLI::Number.description(""));
     if (option.range) bound_option->check(std::bind_front(validate_range, *option.range));
     if (!option.choices.empty()) bound_option->check(CLI::IsMember(option.choices));
   }

@@ -16,17 +16,21 @@ std::string_view get_reference_plant_text();
 namespace {
 
 /// Calls apply(table, target) for each target that the name of a sub-table of `parent` matches.
-/// Globs come first, in file order, so that an exact name overrides them.
+/// The values of globs come first, each at the position of its own definition, so that an exact name overrides them.
 template <typename Function>
 void apply_named_tables(TableReader parent, NameTable names, const Function& apply) {
-  std::vector<std::string> patterns = parent.get_keys();
-  std::stable_partition(patterns.begin(), patterns.end(), is_glob);
-  for (const std::string& pattern : patterns) {
+  const auto apply_table = [&](const std::string& pattern, const TableReader& table) {
     const auto targets = names.match_pattern(pattern);
     if (!targets) parent.reject(pattern, targets.error());
-    const TableReader table = parent.get_table(pattern);
     for (const Target target : *targets) apply(table, target);
-  }
+  };
+  std::vector<std::string> patterns = parent.get_keys();
+  const auto first_name = std::stable_partition(patterns.begin(), patterns.end(), is_glob);
+  const std::span globs(patterns.begin(), first_name);
+  // A whole table reveals the unknown keys that hold no value. Later documents can add to any of the globs.
+  for (const std::string& glob : globs) apply_table(glob, parent.get_table(glob));
+  for (const auto& [index, table] : parent.split_values(globs)) apply_table(globs[index], table);
+  for (const std::string& name : std::span(first_name, patterns.end())) apply_table(name, parent.get_table(name));
 }
 
 /// `tables` holds the plant-wide sections under the unit's own.

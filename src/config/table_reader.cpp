@@ -4,6 +4,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 #include <charconv>
 #include <map>
+#include <ranges>
 #include <sstream>
 
 #include "config/names.h"
@@ -139,7 +140,7 @@ TableReader TableReader::get_table(std::string_view key) {
     const toml::node* node = layer.table->get(key);
     if (node == nullptr) continue;
     if (!node->is_table()) TableReader(path_, {layer}).reject(key, fmt::format("expected a table [{}]", get_path(key)));
-    layers.push_back({node->as_table(), layer.document_index});
+    layers.push_back({node->as_table(), layer.document_index, layer.selected_value});
   }
   return {get_path(key), std::move(layers)};
 }
@@ -184,7 +185,7 @@ void TableReader::add_overrides(const TableReader& overrides) {
 
 std::vector<std::string> TableReader::get_keys() const {
   std::map<std::string, std::tuple<std::size_t, toml::source_index, toml::source_index>> positions;
-  for (const auto& [table, document_index] : layers_) {
+  for (const auto& [table, document_index, selected_value] : layers_) {
     if (table->size() > kMaxKeyCount) {
       throw InputError("{}: the table exceeds the limit of {} keys", format_location(table->source()), kMaxKeyCount);
     }
@@ -197,6 +198,32 @@ std::vector<std::string> TableReader::get_keys() const {
   for (const auto& [key, position] : positions) keys.push_back(key);
   std::ranges::sort(keys, {}, [&](const std::string& key) { return positions[key]; });
   return keys;
+}
+
+std::vector<std::pair<std::size_t, TableReader>> TableReader::split_values(std::span<const std::string> keys) {
+  std::multimap<std::pair<std::size_t, toml::source_position>, std::pair<std::size_t, TableReader>> readers;
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    TableReader table = get_table(keys[index]);
+    std::vector<Definition> definitions;
+    TableReader(table).list_definitions(definitions);
+    for (const auto& [node, document_index] : definitions) {
+      for (Layer& layer : table.layers_) layer.selected_value = node;
+      readers.emplace(std::pair(document_index, node->source().begin), std::pair(index, table));
+    }
+  }
+  const auto values = std::views::values(readers);
+  return {values.begin(), values.end()};
+}
+
+void TableReader::list_definitions(std::vector<Definition>& definitions) {
+  for (const std::string& key : get_keys()) {
+    const Definition definition = find_definition(key);
+    if (definition.node->is_table()) {
+      get_table(key).list_definitions(definitions);
+    } else {
+      definitions.push_back(definition);
+    }
+  }
 }
 
 void TableReader::require_key(std::string_view key) {
@@ -253,10 +280,10 @@ const toml::node* TableReader::find_node(std::string_view key) {
 
 TableReader::Definition TableReader::find_definition(std::string_view key_or_path) const {
   Definition definition;
-  for (const auto& [table, document_index] : layers_) {
+  for (const auto& [table, document_index, selected_value] : layers_) {
     const toml::node* node =
         table->contains(key_or_path) ? table->get(key_or_path) : table->at_path(key_or_path).node();
-    if (node != nullptr) definition = {node, document_index};
+    if (node != nullptr && (selected_value == nullptr || selected_value == node)) definition = {node, document_index};
   }
   return definition;
 }

@@ -78,6 +78,9 @@ class TableReader {
   void add_overrides(const TableReader& overrides);
   /// Returns the keys in the order of their last definitions.
   [[nodiscard]] std::vector<std::string> get_keys() const;
+  /// Splits the sub-tables `keys` into one reader for each value in effect, in the order of the values' definitions.
+  /// Each is paired with the index in `keys` of its sub-table.
+  [[nodiscard]] std::vector<std::pair<std::size_t, TableReader>> split_values(std::span<const std::string> keys);
   [[nodiscard]] bool contains(std::string_view key) { return find_node(key) != nullptr; }
 
   /// Replaces the name by which error messages refer to this table.
@@ -97,6 +100,8 @@ class TableReader {
   struct Layer {
     const toml::table* table;
     std::size_t document_index;
+    /// Unless null, hides every other value.
+    const toml::node* selected_value = nullptr;
   };
   struct Definition {
     const toml::node* node = nullptr;
@@ -105,6 +110,8 @@ class TableReader {
 
   TableReader(std::string path, std::vector<Layer> layers) : path_(std::move(path)), layers_(std::move(layers)) {}
 
+  /// Appends the value in effect of each key of this table and its sub-tables.
+  void list_definitions(std::vector<Definition>& definitions);
   /// Also marks `key` as known.
   const toml::node* find_node(std::string_view key);
   [[nodiscard]] Definition find_definition(std::string_view key_or_path) const;
