@@ -1,6 +1,8 @@
 #include "batch/batch_run.h"
 
 #include <boost/algorithm/string/trim.hpp>
+#include <fstream>
+#include <regex>
 
 #include "batch/job_memory.h"
 #include "core/error.h"
@@ -17,6 +19,7 @@ constexpr std::chrono::seconds kMinSaveInterval{2};
 constexpr int kSaveIntervalFactor = 50;
 /// The workers of a killed batch hold its lock until they have exited.
 constexpr std::chrono::seconds kResumeLockTimeout{5};
+constexpr std::streamsize kMaxHeadingBytes = 256;
 
 BatchDocument read_resumed_document(const fs::path& directory, const BatchDocument& expected) {
   BatchDocument stored = read_document(directory, expected.kind);
@@ -26,6 +29,30 @@ BatchDocument read_resumed_document(const fs::path& directory, const BatchDocume
   if (difference.empty()) return stored;
   throw InputError("cannot resume {}: it has {}; repeat its command, or choose another --output",
                    get_document_path(directory, expected.kind).string(), difference);
+}
+
+/// Returns whether `path` has the name that its first line gives it. A user's copy has another.
+bool is_written_by_batch(const fs::path& path) {
+  static const std::regex kPointHeading(R"(# Point (\d+) of a sweep:.*)");
+  static const std::regex kFailureHeading(R"(# Run (\d+) of the campaign with seed \d+: (\S+))");
+  std::string heading(kMaxHeadingBytes, '\0');
+  std::ifstream(path).read(heading.data(), kMaxHeadingBytes);
+  heading.erase(std::min(heading.find_first_of(std::string_view("\n\0", 2)), heading.size()));
+  const std::string name = (path.extension() == ".tmp" ? path.stem() : path.filename()).string();
+  std::smatch match;
+  if (std::regex_match(heading, match, kPointHeading)) return name == match.format("$1.toml");
+  return std::regex_match(heading, match, kFailureHeading) && name == match.format("$2-$1.toml");
+}
+
+void remove_scenario_files(const fs::path& scenario_directory) {
+  for (const fs::path& directory : {scenario_directory / "original", scenario_directory}) {
+    if (!is_directory(directory)) continue;
+    const std::vector<fs::path> paths{fs::directory_iterator(directory), fs::directory_iterator()};
+    for (const fs::path& path : paths) {
+      if (is_regular_file(path) && is_written_by_batch(path)) fs::remove(path);
+    }
+    if (!is_symlink(directory) && fs::is_empty(directory)) fs::remove(directory);
+  }
 }
 
 }  // namespace
@@ -60,7 +87,7 @@ BatchRun::BatchRun(BatchOptions options, BatchDocument document)
   // No stored document may name a deleted file, or stand beside the page of another batch.
   remove(get_page_path(directory, kind));
   write_document(directory, document_);
-  remove_all(entries.front());
+  remove_scenario_files(entries.front());
   sync_directory(directory / "..");
 }
 

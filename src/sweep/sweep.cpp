@@ -77,19 +77,26 @@ class Sweep {
                        shard.format_text());
     reject_input_in_batch(plan.scenario_path, options_.batch, BatchKind::kSweep);
     const IndexSet points = shard.select_tasks(plan.count_points());
-    // The ends stand for the scenario's files, and reveal a bad range in every shard.
-    const std::vector<PointOutline> ends = outline_points({0, plan.count_points() - 1});
-    const std::string plugin_checksum = compute_checksum_text(list_loaded_checksums());
-    if (!plan.is_bisection) outlines_ = outline_points(points.list_indices());
-    double run_bytes = std::max(ends[0].run_bytes, ends[1].run_bytes);
-    for (const PointOutline& outline : outlines_) run_bytes = std::max(run_bytes, outline.run_bytes);
+    // The ends reveal a bad range quickly.
+    std::vector<PointOutline> outlines = outline_points({0, plan.count_points() - 1});
+    // Any point can name a file, so every shard loads them all. A bisection varies only a number.
+    if (!plan.is_bisection) outlines = outline_points(Shard().select_tasks(plan.count_points()).list_indices());
+    std::string point_checksums;
+    double run_bytes = 0;
+    for (const PointOutline& outline : outlines) {
+      point_checksums += outline.checksum;
+      run_bytes = std::max(run_bytes, outline.run_bytes);
+    }
+    if (!plan.is_bisection) {
+      for (const int point : points.list_indices()) outlines_.push_back(std::move(outlines[point]));
+    }
     limit_jobs_by_memory(options_.batch, run_bytes);
 
     BatchJson definition = plan.format_definition();
     definition.update({{"--keep-all", options_.keeps_all_points},
                        {"program", identify_program()},
-                       {"plug-in checksum", plugin_checksum},
-                       {"scenario checksum", compute_checksum_text(ends[0].checksum + ends[1].checksum)}});
+                       {"plug-in checksum", compute_checksum_text(list_loaded_checksums())},
+                       {"scenario checksum", compute_checksum_text(point_checksums)}});
     return {options_.batch,
             {.kind = BatchKind::kSweep,
              .definition = std::move(definition),

@@ -80,6 +80,17 @@ void remove_run_entry(const fs::path& path, const std::function<void(const fs::p
   if (!is_directory(path) || (!is_symlink(path) && fs::is_empty(path))) fs::remove(path);
 }
 
+/// The disks of a plant have the data of all its runs. The directories of its earlier runs link to them.
+void reject_plant_directory(const fs::path& directory) {
+  for (const fs::path& path : {directory, weakly_canonical(directory / "nodes").parent_path()}) {
+    if (!exists(path / "operator" / "plant.json")) continue;
+    throw InputError(
+        "output directory {} belongs to the plant of `peerex up` in {}, whose setpoints and records a run would erase; "
+        "choose another",
+        directory.string(), path.string());
+  }
+}
+
 }  // namespace
 
 FileDescriptor lock_output_directory(const std::filesystem::path& directory, std::chrono::milliseconds timeout) try {
@@ -105,6 +116,13 @@ FileDescriptor lock_run_directory(const std::filesystem::path& directory, Existi
 }
 
 void check_run_directory(const std::filesystem::path& directory, ExistingRun policy) {
+  if (policy != ExistingRun::kKeepNodeData) reject_plant_directory(directory);
+  for (const std::string_view entry : kRunEntries) {
+    // Only the entries that are files have an extension.
+    const fs::path path = directory / entry;
+    if (!path.has_extension() && exists(symlink_status(path)) && !is_directory(path))
+      throw InputError("output directory {} has a file {}, where a run needs a directory", directory.string(), entry);
+  }
   const bool has_run = holds_run(directory);
   if (has_run && policy == ExistingRun::kRefuse) {
     throw InputError("output directory {} already holds a run; choose another, or pass --force to replace it",
