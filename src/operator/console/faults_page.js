@@ -69,7 +69,11 @@ async function cancelFaults(faults, output) {
   const description =
     describeFault(faults[0]) + (faults.length > 1 ? ", and the others that were injected with it" : "");
   if (!(await confirmWrite("Cancel this fault?", description))) return;
-  await sendFaultRequest(`faults/${faults[0].id}/cancel`, {}, output, () => `Cancelled: ${description}`);
+  await sendFaultRequest(`faults/${faults[0].id}/cancel`, {}, output, (reply) =>
+    reply.faults.some((fault) => fault.ends_after_start)
+      ? `Too close to be withdrawn, so it starts and ends at once: ${description}`
+      : `Cancelled: ${description}`,
+  );
 }
 
 /** @param {import("./types").Fault} fault */

@@ -153,6 +153,8 @@ export interface Fault {
   target: string;
   start_ms: number;
   end_ms: number | null;
+  /** It was cancelled too late to prevent its start. */
+  ends_after_start: boolean;
 }
 export interface Faults {
   faults: Fault[];

@@ -33,9 +33,10 @@ struct FaultFilter {
         type(request.value("type", "")),
         selects_timed_faults(id || request.value("all", false)) {}
 
-  [[nodiscard]] bool matches(const Event& event, const PlantConfig& plant, TimeNs time_ns) const {
+  /// `is_committed`: the event has started, or is injected and about to.
+  [[nodiscard]] bool matches(const Event& event, const PlantConfig& plant, bool is_committed) const {
     const std::string target = get_target_name(event, plant);
-    return (selects_timed_faults || (event.duration_ns == kNever && event.start_ns < time_ns)) &&
+    return (selects_timed_faults || (event.duration_ns == kNever && is_committed)) &&
            (type.empty() || type == get_name(event.type)) &&
            std::ranges::any_of(patterns, [&](const std::string& pattern) {
              return fnmatch(pattern.c_str(), target.empty() ? "grid" : target.c_str(), 0) == 0;
@@ -107,17 +108,20 @@ json FaultSchedule::clear_faults(SimulationControl& control, const json& request
   const TimeNs time_ns = control.get_time_ns();
   std::vector<Fault> unstarted_faults;
   std::erase_if(faults_, [&](Fault& fault) {
-    if (filter.id.value_or(fault.id) != fault.id || !filter.matches(fault.event, plant_, time_ns)) return false;
     const bool has_started = fault.event.start_ns < time_ns;
+    const bool is_committed = has_started || fault.stage == Stage::kInjected;
+    if (filter.id.value_or(fault.id) != fault.id || !filter.matches(fault.event, plant_, is_committed)) return false;
     if (fault.stage != Stage::kScheduled && (!has_duration(fault.event.type) || fault.stage == Stage::kCancelled))
       return false;
     if (fault.stage == Stage::kScripted && !has_started) return false;
-    if (!has_started) unstarted_faults.push_back({fault.event, fault.id, Stage::kCancelled});
+    if (!has_started)
+      unstarted_faults.push_back({fault.event, fault.id, is_committed ? Stage::kCancelled : Stage::kWithdrawn});
     return std::exchange(fault.stage, Stage::kCancelled) == Stage::kScheduled;
   });
   next_change_ns_ = time_ns;
-  std::vector<Fault> faults =
-      end_faults(control, [&](const Event& event) { return !filter.id && filter.matches(event, plant_, time_ns); });
+  std::vector<Fault> faults = end_faults(control, [&](const Event& event) {
+    return !filter.id && filter.matches(event, plant_, event.start_ns < time_ns);
+  });
   std::ranges::move(unstarted_faults, std::back_inserter(faults));
   if (faults.empty()) filter.throw_no_match();
   return describe_faults(faults, time_ns);
@@ -125,17 +129,22 @@ json FaultSchedule::clear_faults(SimulationControl& control, const json& request
 
 std::vector<FaultSchedule::Fault> FaultSchedule::end_faults(SimulationControl& control,
                                                             const std::function<bool(const Event&)>& is_selected) {
-  std::multimap<decltype(get_event_key(Event())), std::int64_t> cancelled_ids;
+  std::multimap<decltype(get_event_key(Event())), Fault> cancelled_faults;
   std::erase_if(faults_, [&](const Fault& fault) {
     if (fault.stage != Stage::kCancelled || fault.event.start_ns >= control.get_time_ns()) return false;
-    cancelled_ids.emplace(get_event_key(fault.event), fault.id);
+    cancelled_faults.emplace(get_event_key(fault.event), fault);
     return true;
   });
   std::vector<Fault> faults;
   const std::vector<Event> events = control.end_events([&](const Event& event) {
-    const auto cancelled = cancelled_ids.extract(get_event_key(event));
-    if (!cancelled && !is_selected(event)) return false;
-    faults.push_back({.id = cancelled ? cancelled.mapped() : 0, .stage = Stage::kInjected});
+    // Events with one key can differ in their parameters.
+    const auto [first, last] = cancelled_faults.equal_range(get_event_key(event));
+    const auto cancelled = std::find_if(first, last, [&](const auto& entry) {
+      return format_event(entry.second.event, plant_) == format_event(event, plant_);
+    });
+    if (cancelled == last && !is_selected(event)) return false;
+    faults.push_back(
+        {.id = cancelled == last ? 0 : cancelled_faults.extract(cancelled).mapped().id, .stage = Stage::kInjected});
     return true;
   });
   for (std::size_t index = 0; index < faults.size(); ++index) faults[index].event = events[index];
@@ -159,7 +168,8 @@ json FaultSchedule::describe_faults(std::span<const Fault> faults, TimeNs time_n
                             {"target", get_target_name(event, plant_)},
                             {"start_ms", to_ms(event.start_ns)},
                             {"end_ms", end_ns == kNever ? json() : json(to_ms(end_ns))},
-                            {"cancelled", stage == Stage::kCancelled}});
+                            {"cancelled", stage == Stage::kWithdrawn},
+                            {"ends_after_start", stage == Stage::kCancelled}});
   }
   return {{"faults", std::move(descriptions)}, {"total_count", faults.size()}};
 }

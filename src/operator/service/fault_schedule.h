@@ -30,6 +30,8 @@ class FaultSchedule {
     kScripted,
     /// It is injected but has not started, and ends as soon as it has.
     kCancelled,
+    /// It was cancelled before its injection, and never starts.
+    kWithdrawn,
   };
   struct Fault {
     Event event;
