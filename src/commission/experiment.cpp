@@ -4,6 +4,7 @@
 #include <chrono>
 
 #include "config/topology_builder.h"
+#include "control/dispatch.h"
 #include "history/stored_run.h"
 #include "physics/grid.h"
 #include "physics/station.h"
@@ -23,7 +24,8 @@ Experiment::Experiment(const Scenario& source, UnitId unit) {
   scenario.operators.units = {0};
   PlantConfig& plant = scenario.plant = source.plant;
   plant.station_count = plant.layout.unit_count = 1;
-  plant.units = {source.plant.units.at(unit)};
+  // The procedures move the operating point, from which a default bias would follow.
+  plant.units = {resolve_bias(source.plant, unit)};
   plant.grid.fluctuation_pu = get_generator().parameter_spread = 0;
   plant.grid.initial_speed_deviation_pu.reset();
   get_generator().breaker_closed = true;

@@ -46,6 +46,9 @@ ProcedureRun judge_run(const Trace& trace, VoltagePromise voltage_promise) {
   return run;
 }
 
+/// A run that ends before the unit has settled is repeated with this much more time.
+constexpr double kUndecidedExtensionS = 20;
+
 struct ProcedureContext {
   std::filesystem::path runs_directory;
   ProcedureResult result;
@@ -54,7 +57,13 @@ struct ProcedureContext {
                     VoltagePromise voltage_promise = VoltagePromise::kJudged) {
     const std::string name = variant.empty() ? result.name : fmt::format("{}.{}", result.name, variant);
     Trace trace = run_experiment(experiment, duration_s, runs_directory / name);
-    result.runs.push_back(judge_run(trace, voltage_promise));
+    ProcedureRun run = judge_run(trace, voltage_promise);
+    if (run.verdict == Verdict::kUndecided) {
+      // The longer run begins with the same history, so the figures still come from `trace`.
+      run = judge_run(run_experiment(experiment, duration_s + kUndecidedExtensionS, runs_directory / name),
+                      voltage_promise);
+    }
+    result.runs.push_back(std::move(run));
     return trace;
   }
 

@@ -1,5 +1,6 @@
 """`peerex commission` from outside."""
 
+import csv
 import json
 from pathlib import Path
 
@@ -61,3 +62,22 @@ def test_bad_input_writes_nothing():
     message = run_peerex(*arguments, "--set", "unit.u07.regulator.kp=1", expected_status=2).stderr
     assert "u07" in message and "regulator.kp" in message
     assert not Path("out").exists()
+
+
+def test_undecided_run_is_repeated_with_more_time():
+    plant = write_scenario('plant.unit_count = 1\nregulator = { model = "ESST1A", ka = 150 }')
+    run_peerex("commission", plant, "--procedure", "changeover_in_load_rejection", "--output", "out")
+    report = json.loads(Path("out/runs/changeover_in_load_rejection.baseline/report.json").read_text())
+    assert (report["plant_ms"], report["verdict"]) == (23_000, "pass")
+
+
+def test_default_bias_is_that_of_the_plant_file():
+    plant = write_scenario('plant.unit_count = 1\nregulator = { model = "SEXS", k = 100, ta_tb = 0.5, kc = 0 }')
+    run_peerex("run", plant, "--runtime", "inprocess", "--output", "run")
+    first_row = next(csv.DictReader(run_peerex("export", "run", "machines", "--to-ms", 1).stdout.splitlines()))
+    overshoots_pct = []
+    for options in [[], ["--set", f"regulator.bias_pu={first_row['field_voltage_pu']}"]]:
+        run_peerex("commission", plant, *options, "--procedure", "no_load_step", "--output", "out", "--force",
+                   expected_status=1)
+        overshoots_pct.append(read_figure("no_load_step", "overshoot_pct"))
+    assert abs(overshoots_pct[0] - overshoots_pct[1]) < 0.1
