@@ -2,6 +2,8 @@
 #include <unistd.h>
 
 #include "cli/stored_run_options.h"
+#include "history/evidence_error.h"
+#include "operator/plant/plant_directory.h"
 #include "report/cascade_report.h"
 #include "report/report.h"
 
@@ -16,6 +18,8 @@ class CheckCommand : public Subcommand {
   }
 
   int run_command() override {
+    if (PlantDirectory(run_directory_).is_running())
+      throw EvidenceError("the plant in {} is still running; `peerex down` stops it", run_directory_.string());
     if (is_cascade_directory(run_directory_)) {
       const CascadeReport report = check_cascade(run_directory_, job_count_);
       refresh_report_texts(run_directory_, report.format_reports(), report.get_verdict());

@@ -123,6 +123,10 @@ void refresh_report_texts(const std::filesystem::path& run_directory, const Repo
 
 void write_reports(const std::filesystem::path& run_directory, const CheckResult& result, double wall_s,
                    int job_count) {
+  // A check of the unfinished run may have left them.
+  for (const char* const name : kFileNames) {
+    if (const std::filesystem::path path = get_original_path(run_directory, name); exists(path)) remove(path);
+  }
   write_report_texts(run_directory, format_reports(run_directory, result, wall_s, job_count));
 }
 

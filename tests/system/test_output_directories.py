@@ -1,10 +1,13 @@
 """A command that replaces its results deletes nothing else, and accepts no results of other input."""
 
+import fcntl
+import os
 import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
-from program import run_peerex, write_scenario
+from program import PROGRAM, run_peerex, wait_until, write_scenario
 from running_plant import SMALL_PLANT, start_plant
 
 SCENARIO = "duration_ms = 200\nplant.unit_count = 1\n"
@@ -64,3 +67,15 @@ def test_merge_and_resume_refuse_results_of_an_edited_inner_plant_file():
     assert "scenario checksum" in run_peerex("merge", "first", "second", "--output", "out", expected_status=2).stderr
     result = run_peerex(*command, "--shard", "1/2", "--output", "first", "--resume", expected_status=2)
     assert "scenario checksum" in result.stderr
+
+
+def test_run_waits_for_the_lock_of_ending_processes():
+    Path("out").mkdir()
+    lock = os.open("out", os.O_RDONLY)
+    fcntl.flock(lock, fcntl.LOCK_EX)
+    trace = Path("trace")
+    command = [PROGRAM, "run", write_scenario(SCENARIO), "--runtime", "inprocess", "--output", "out"]
+    with subprocess.Popen(["strace", "-e", "flock", "-o", trace, *command]) as process:
+        wait_until(lambda: trace.exists() and "EAGAIN" in trace.read_text())
+        os.close(lock)
+    assert process.returncode == 0

@@ -31,6 +31,7 @@ void generate_key_file(const std::filesystem::path& path) {
     const FileDescriptor file = open_file(path, O_WRONLY | O_CREAT | O_EXCL, 0600);
     write_all(file, std::as_bytes(std::span(text)));
     check_system_call(fdatasync(file.get()), "fdatasync");
+    sync_directory(absolute(path).parent_path());
   } catch (const std::system_error& error) {
     throw InputError("{}", error.what());
   }

@@ -104,7 +104,10 @@ void PlantDirectory::write_state(const PlantState& state) const {
 }
 
 std::string PlantDirectory::load_token() const {
-  if (!exists(get_token_path())) replace_file(get_token_path(), generate_token() + '\n', 0600);
+  if (!exists(get_token_path())) {
+    replace_file(get_token_path(), generate_token() + '\n', 0600);
+    sync_directory(get_state_directory());
+  }
   std::string token = boost::algorithm::trim_copy(read_file(get_token_path()));
   if (token.size() < kMinTokenBytes) {
     throw InputError("{}: expected at least {} characters; delete the file to get a new token",

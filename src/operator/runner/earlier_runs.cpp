@@ -39,10 +39,12 @@ void keep_previous_run(const PlantDirectory& directory, bool moves_log) {
   // The original marks the directory as a run until the next run replaces it.
   create_hard_link(source / "replay.toml", destination / "replay.toml");
   for (const std::filesystem::path& path :
-       {source / "report.json", source / "report.html", source / "junit.xml", source / kInitialStateDirectory,
+       {source / "report.json", source / "report.html", source / "junit.xml", source / "original.report.json",
+        source / "original.report.html", source / "original.junit.xml", source / kInitialStateDirectory,
         directory.get_log_path(), source / "history"}) {
     if (exists(path) && (moves_log || path != directory.get_log_path())) rename(path, destination / path.filename());
   }
+  for (const std::filesystem::path& path : {destination, directory.get_state_directory(), source}) sync_directory(path);
 }
 
 void reserve_start_space(const PlantDirectory& directory) {

@@ -62,7 +62,7 @@ void store_scenario(const PlantDirectory& directory, Scenario scenario) {
   scenario.events.clear();
   const std::string text = format_scenario(scenario);
   if (!exists(directory.get_scenario_path()) || read_file(directory.get_scenario_path()) != text)
-    replace_file(directory.get_scenario_path(), text);
+    replace_file_durably(directory.get_scenario_path(), text);
 }
 
 Cycle get_clock_cycle(const TimingConfig& timing) {

@@ -26,6 +26,8 @@ constexpr std::uintmax_t kMinDeferredDeletionFreeBytes = std::uintmax_t{4} << 30
 /// Deleting a file waits for the device if the file system discards freed blocks.
 constexpr int kDeletionThreadCount = 4;
 constexpr std::chrono::milliseconds kLockRetryInterval{10};
+/// The node processes of an interrupted run hold its lock until they have ended.
+constexpr std::chrono::seconds kLockTimeout{3};
 
 /// replay.toml marks the directory as a run, so it is deleted last.
 constexpr auto kRunEntries = std::to_array<std::string_view>(
@@ -110,7 +112,7 @@ FileDescriptor lock_output_directory(const std::filesystem::path& directory, std
 
 FileDescriptor lock_run_directory(const std::filesystem::path& directory, ExistingRun policy) {
   if (policy == ExistingRun::kClaimed) return {};
-  FileDescriptor lock = lock_output_directory(directory);
+  FileDescriptor lock = lock_output_directory(directory, kLockTimeout);
   check_run_directory(directory, policy);
   return lock;
 }

@@ -1,0 +1,45 @@
+"""What `up` and `check` do to the files of a plant's directory."""
+
+import re
+import subprocess
+from pathlib import Path
+
+from program import PROGRAM, run_peerex, wait_until
+from running_plant import SMALL_PLANT, start_plant
+
+
+def run_plant_once() -> None:
+    with start_plant(*SMALL_PLANT) as plant:
+        plant.wait_for_time(100)
+        plant.run_command("down")
+
+
+def test_check_of_a_running_plant_writes_nothing():
+    with start_plant(*SMALL_PLANT) as plant:
+        plant.wait_for_time(100)
+        for path in ["plant", plant.directory]:
+            run_peerex("check", path, expected_status=3)
+        assert not list(plant.directory.glob("*report*"))
+        plant.run_command("down")
+    run_peerex("check", "plant")
+
+
+def test_up_keeps_the_original_reports_with_the_previous_run():
+    run_plant_once()
+    Path("plant/history/manifest.json").rename("manifest.json")
+    run_peerex("check", "plant", expected_status=3)
+    Path("manifest.json").rename("plant/history/manifest.json")
+    run_plant_once()
+    run_peerex("check", "plant/operator/previous")
+
+
+def test_restart_syncs_the_directory_after_each_file_that_it_replaces():
+    run_plant_once()
+    Path("plant/operator/token").unlink()
+    command = ["up", "--foreground", "--directory", "plant", "--jobs", "1", "--set", "recorder.retention_count=50"]
+    with subprocess.Popen(["strace", "-y", "-o", "trace", "-e", "fsync,/^rename", PROGRAM, *command],
+                          stdout=subprocess.PIPE, text=True) as process:
+        wait_until(lambda: "is running" in process.stdout.readline())
+        run_peerex("down", "--directory", "plant")
+    for name in ["token", "scenario.toml"]:
+        assert re.search(rf'operator/{name}"\) += 0\nfsync\(\d+<\S+/operator>\) += 0', Path("trace").read_text())
