@@ -29,12 +29,15 @@ FileDescriptor reserve_port_name(int port) {
   return bind_socket(AF_UNIX, name);
 }
 
-/// Binds without listening, so connections are refused while the gateway is down. With SO_REUSEPORT alone, only this
-/// user's processes can listen on the port.
+/// Leaves the socket bound but not listening, so connections are refused while the gateway is down. With SO_REUSEPORT
+/// alone, only this user's processes can listen on the port.
 FileDescriptor reserve_port(in_addr address, int port) {
   FileDescriptor reservation = bind_socket(AF_INET, sockaddr_in{AF_INET, htons(port), address});
+  // Linux lets any socket with SO_REUSEADDR share a port that was bound with it, until one has listened there.
+  check_system_call(listen(reservation.get(), 0), "listen");
   set_socket_option(reservation, SO_REUSEADDR, 0);
   set_socket_option(reservation, SO_REUSEPORT, 1);
+  check_system_call(shutdown(reservation.get(), SHUT_RD), "shutdown");
   return reservation;
 }
 
