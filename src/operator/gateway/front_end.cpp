@@ -19,9 +19,6 @@ namespace {
 namespace asio = boost::asio;
 using asio::use_awaitable;
 
-/// A request that waited longer, as in the socket of a paused gateway, is not injected: its client may have timed out
-/// and written a newer value through the other gateway.
-constexpr std::chrono::seconds kMaxRequestAge{1};
 constexpr std::chrono::seconds kSimulatorTimeout{5};
 /// The gateway replies within about 100 cycles, so this expires only if plant time has almost stopped.
 constexpr std::chrono::seconds kReplyTimeout{20};

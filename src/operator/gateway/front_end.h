@@ -19,6 +19,10 @@ template <typename Value>
 using Awaitable = boost::asio::awaitable<Value>;
 using WallTime = std::chrono::steady_clock::time_point;
 
+/// A request that waited longer, as in the socket of a paused gateway, is not injected: its client may have timed out
+/// and written a newer value through the other gateway.
+inline constexpr std::chrono::seconds kMaxRequestAge{1};
+
 /// What one step of the gateway tells its front end.
 struct StepReport {
   TimeNs time_ns;

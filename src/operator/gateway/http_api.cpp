@@ -201,14 +201,23 @@ Awaitable<HttpResponse> forward_to_simulator(FrontEnd& front_end, SimulatorComma
   co_return make_json_response(reply);
 }
 
+void check_request_age(const HttpCall& call) {
+  if (std::chrono::steady_clock::now() <= call.arrival_time + kMaxRequestAge) return;
+  throw HttpError(
+      HttpStatus::service_unavailable,
+      fmt::format("the request waited over {} s in the gateway; nothing was changed", kMaxRequestAge.count()));
+}
+
 Awaitable<HttpResponse> inject_fault(const HttpCall& call) {
   const json event = parse_body(call.request);
   // Validating here keeps invalid requests away from the simulator's thread.
   std::ignore = parse_fault_request(event, call.front_end.get_model().get_plant());
+  check_request_age(call);
   return forward_to_simulator(call.front_end, SimulatorCommand::kFault, {{"event", event}});
 }
 
 Awaitable<HttpResponse> cancel_fault(const HttpCall& call) {
+  check_request_age(call);
   return forward_to_simulator(call.front_end, SimulatorCommand::kClear, {{"id", parse_count("id", call.argument)}});
 }
 

@@ -159,7 +159,8 @@ Awaitable<bool> serve_http_request(FrontEnd& front_end, ClientConnection& connec
     response = make_parse_error_response(error);
   } else {
     connection.idle_since = WallTime::max();
-    response = co_await handle_request(front_end, parser.get(), connection.get_arrival_time(), headers);
+    const WallTime arrival_time = connection.arrival_clock.get_arrival_time(buffer.size());
+    response = co_await handle_request(front_end, parser.get(), arrival_time, headers);
     connection.idle_since = std::chrono::steady_clock::now();
     response.version(parser.get().version());
   }

@@ -172,7 +172,7 @@ Awaitable<bool> serve_modbus_request(FrontEnd& front_end, ClientConnection& conn
 
   const Frame request(bytes, size);
   connection.idle_since = WallTime::max();
-  ModbusResult result = co_await execute_request(front_end, request, connection.get_arrival_time());
+  ModbusResult result = co_await execute_request(front_end, request, connection.arrival_clock.get_arrival_time(0));
   connection.idle_since = std::chrono::steady_clock::now();
   co_return send_reply(stream.socket().native_handle(), request, std::move(result));
 }

@@ -1,7 +1,6 @@
 #include "operator/gateway/servers.h"
 
 #include <fmt/core.h>
-#include <netinet/tcp.h>
 
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/redirect_error.hpp>
@@ -15,6 +14,7 @@ using asio::ip::tcp;
 
 constexpr std::size_t kMaxConnectionCount = 128;
 constexpr std::chrono::milliseconds kRetryInterval{200};
+constexpr std::chrono::milliseconds kArrivalSampleInterval{100};
 
 /// Shares the port with its PortReservations. A failure, as when the address is gone, must not stop the gateway's
 /// steps.
@@ -43,19 +43,22 @@ Awaitable<void> serve_connection(FrontEnd& front_end, ClientConnection& connecti
   for (bool is_open = true; is_open;) is_open = co_await serve_request(front_end, connection, receive_buffer);
 }
 
-}  // namespace
-
-WallTime ClientConnection::get_arrival_time() {
-  tcp_info information{};
-  socklen_t size = sizeof information;
-  getsockopt(stream.socket().native_handle(), IPPROTO_TCP, TCP_INFO, &information, &size);
-  return std::chrono::steady_clock::now() - std::chrono::milliseconds(information.tcpi_last_data_recv);
+Awaitable<void> sample_arrivals(const std::vector<std::shared_ptr<ClientConnection>>& connections) {
+  while (true) {
+    co_await sleep_for(kArrivalSampleInterval);
+    for (const auto& connection : connections) {
+      if (connection->stream.socket().is_open()) connection->arrival_clock.sample_byte_count();
+    }
+  }
 }
+
+}  // namespace
 
 Awaitable<void> accept_connections(FrontEnd& front_end, int port, RequestServer serve_request) {
   const tcp::endpoint endpoint(asio::ip::make_address(front_end.get_options().endpoints.address), port);
   tcp::acceptor acceptor = co_await open_acceptor(endpoint);
   std::vector<std::shared_ptr<ClientConnection>> connections;
+  front_end.spawn_task(sample_arrivals(connections));
   while (true) {
     boost::system::error_code error;
     tcp::socket socket = co_await acceptor.async_accept(asio::redirect_error(asio::use_awaitable, error));

@@ -2,6 +2,7 @@
 
 #include <boost/beast/core/tcp_stream.hpp>
 
+#include "operator/gateway/arrival_clock.h"
 #include "operator/gateway/front_end.h"
 
 namespace peerex {
@@ -13,9 +14,7 @@ struct ClientConnection {
   boost::beast::tcp_stream stream;
   /// Since when the server has waited for the client; WallTime::max() while the client waits for the server.
   WallTime idle_since;
-
-  /// Returns when the kernel received the client's latest data, which can be long before this process read it.
-  [[nodiscard]] WallTime get_arrival_time();
+  ArrivalClock arrival_clock{stream.socket().native_handle()};
 };
 
 /// Serves one request of a connection, and returns whether the connection stays open. An exception closes it.

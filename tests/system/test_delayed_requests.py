@@ -1,0 +1,72 @@
+"""Requests that wait in the socket of a paused gateway."""
+
+import json
+import socket
+import struct
+import time
+from contextlib import contextmanager
+
+from background import read_process_table
+from program import wait_until
+from running_plant import SMALL_PLANT, TIMEOUT_S, start_plant
+
+SETPOINT_PATH = "units/u01/setpoint"
+# Above the limit of 1 s on a request's age.
+REQUEST_AGE_S = 1.2
+MODBUS_READ = struct.pack(">HHHBBHH", 1, 0, 6, 1, 4, 0, 2)
+MODBUS_WRITE = struct.pack(">HHHBBHHBf", 2, 0, 11, 1, 16, 0, 2, 4, 0.98)
+HTTP_READ = b"GET /api/v1/faults HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n"
+
+
+def encode_post(plant, path, body):
+    text = json.dumps(body)
+    return (f"POST /api/v1/{path} HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer {plant.token}\r\n"
+            f"Content-Length: {len(text)}\r\n\r\n{text}").encode()
+
+
+def connect_client(port):
+    return socket.create_connection(("127.0.0.1", port), TIMEOUT_S)
+
+
+@contextmanager
+def pause_gateway(plant):
+    process_id = read_process_table(plant.directory)["gateway1"]
+
+    def is_stopped():
+        with open(f"/proc/{process_id}/stat") as file:
+            return file.read().rpartition(") ")[2].startswith("T")
+
+    plant.inject_fault("pause", "gateway1")
+    wait_until(is_stopped, TIMEOUT_S)
+    yield
+    plant.run_command("clear")
+
+
+def test_later_data_on_a_connection_does_not_renew_an_old_request():
+    with start_plant(*SMALL_PLANT, "--allow-modbus-writes") as plant, connect_client(plant.modbus_port) as modbus:
+        modbus.sendall(MODBUS_READ)
+        assert len(modbus.recv(13, socket.MSG_WAITALL)) == 13
+        with pause_gateway(plant):
+            modbus.sendall(MODBUS_WRITE)
+            http_clients = []
+            for path, body in [(SETPOINT_PATH, {"value_pu": 0.97}), ("faults/0/cancel", {}),
+                               ("faults", {"type": "load_rejection", "target": "u01"})]:
+                http_clients.append(connect_client(plant.http_port))
+                http_clients[-1].sendall(encode_post(plant, path, body))
+            time.sleep(REQUEST_AGE_S)
+            assert plant.send_request(SETPOINT_PATH, {"value_pu": 1.02}, 1)[0] == 200
+            modbus.sendall(MODBUS_READ)
+            for client in http_clients:
+                client.sendall(HTTP_READ)
+        assert modbus.makefile("rb").read(9)[7:] == bytes([0x90, 6])
+        for client in http_clients:
+            with client:
+                assert client.makefile("rb").read().startswith(b"HTTP/1.1 503")
+        assert plant.fetch_json(SETPOINT_PATH, 1)["value_pu"] == 1.02
+
+
+def test_pipelined_write_on_an_idle_connection_is_accepted():
+    with start_plant(*SMALL_PLANT, "--allow-modbus-writes") as plant, connect_client(plant.modbus_port) as modbus:
+        time.sleep(REQUEST_AGE_S)
+        modbus.sendall(MODBUS_WRITE + MODBUS_READ)
+        assert modbus.makefile("rb").read(8)[7] == 16
