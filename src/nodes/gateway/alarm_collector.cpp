@@ -43,6 +43,20 @@ void AlarmCollector::step(std::span<const StorageCompletion> completions) {
   if (core_.is_status_due()) core_.set_status_detail(get_bytes(get_log().get_arrival_count()));
 }
 
+void AlarmCollector::begin_catch_up() {
+  for (Stream& stream : streams_) stream.required_event_count = stream.required_arrival_count = kUnknownCount;
+}
+
+bool AlarmCollector::has_caught_up_state(NodeId observer) const {
+  const Stream& stream = streams_[observer];
+  return stream.alarms.is_complete && stream.state_sequence >= stream.required_event_count;
+}
+
+bool AlarmCollector::has_caught_up_log(NodeId observer) const {
+  const Stream& stream = streams_[observer];
+  return stream.log_sequence >= stream.required_event_count && peer_log_index_ >= stream.required_arrival_count;
+}
+
 AlarmCollector::Stream& AlarmCollector::select_stream(NodeId observer, std::uint64_t incarnation) {
   Stream& stream = streams_[observer];
   if (std::exchange(stream.incarnation_hash, hash_incarnation(incarnation)) != hash_incarnation(incarnation)) {
@@ -70,10 +84,13 @@ void AlarmCollector::receive_status(const StatusMessage& status, const MessageIn
     }
   }
   if (status.alarm_event_count > std::min(stream.state_sequence, stream.log_sequence)) queue_request(info.source);
-  if (info.tail.size() == sizeof peer_log_index_ && plant_.layout.get_role(info.source) == NodeRole::kGateway &&
-      load_value<std::uint64_t>(info.tail.data()) > peer_log_index_) {
-    log_request_peer_ = info.source;
-  }
+  const bool has_log =
+      info.tail.size() == sizeof peer_log_index_ && plant_.layout.get_role(info.source) == NodeRole::kGateway;
+  const std::uint64_t arrival_count = has_log ? load_value<std::uint64_t>(info.tail.data()) : 0;
+  if (arrival_count > peer_log_index_) log_request_peer_ = info.source;
+  // The counts decrease only if the node restarts.
+  stream.required_event_count = std::min(stream.required_event_count, status.alarm_event_count);
+  stream.required_arrival_count = std::min(stream.required_arrival_count, arrival_count);
 }
 
 void AlarmCollector::receive_message(const AlarmMessage& message, const MessageInfo& info) {

@@ -29,7 +29,15 @@ class AlarmCollector {
   /// Changes whenever the result of get_alarms() does.
   [[nodiscard]] std::uint64_t get_revision() const { return revision_; }
 
+  /// Call it before step() if the gateway may have missed frames.
+  void begin_catch_up();
+  /// Return whether get_alarms(), or the log, has what the node had at its first status after begin_catch_up().
+  [[nodiscard]] bool has_caught_up_state(NodeId observer) const;
+  [[nodiscard]] bool has_caught_up_log(NodeId observer) const;
+
  private:
+  static constexpr std::uint64_t kUnknownCount = UINT64_MAX;
+
   /// The events of one incarnation of a node.
   struct Stream {
     std::uint32_t incarnation_hash = 0;
@@ -37,6 +45,9 @@ class AlarmCollector {
     /// The sequences of the next event that `alarms` and the log need.
     std::uint64_t state_sequence = 0;
     std::uint64_t log_sequence = 0;
+    /// The events of the node and, of a gateway, the arrivals in its log, at its first status after begin_catch_up().
+    std::uint64_t required_event_count = kUnknownCount;
+    std::uint64_t required_arrival_count = kUnknownCount;
     ObserverAlarms alarms;
   };
 

@@ -8,6 +8,10 @@ constexpr std::int64_t kMaxUnnoticedCycles = 3;
 /// Statuses have random phases, so a gap in which this many are expected does not occur by chance.
 constexpr std::int64_t kMinMissedStatusCount = 20;
 constexpr StepIndex kLinkCheckPeriodCycles = 10;
+/// Exceeds the transit time of a status. A sender whose cycle differs by no more confirms the gateway's clock.
+constexpr Cycle kMaxClockDifferenceCycles = 16;
+/// After an interruption, every reachable node has been discovered and has sent a status within this time.
+constexpr std::int64_t kStatusWaitCycles = std::int64_t{2} * kStatusPeriodCycles;
 
 }  // namespace
 
@@ -19,6 +23,8 @@ PlantMonitor::PlantMonitor(const BootContext& context, NodeCore& core)
           std::max(kMaxUnnoticedCycles, kMinMissedStatusCount * kStatusPeriodCycles / layout_.get_node_count())),
       statuses_(core.get_participant(), layout_),
       arrival_times_(layout_.get_node_count()),
+      publication_times_(layout_.get_node_count()),
+      driven_versions_(layout_.unit_count),
       versions_(context, core.get_participant()),
       alarms_(context, core),
       links_(context),
@@ -28,7 +34,9 @@ void PlantMonitor::step(std::int64_t now, std::span<const StorageCompletion> com
   // The frames that follow an interruption may have been queued during it.
   if (now - std::exchange(now_, now) > kMaxUnnoticedCycles || now - last_arrival_time_ > max_silence_cycles_) {
     if (std::exchange(interruption_time_, now) != now - 1) ++view_revision_;
+    alarms_.begin_catch_up();
   }
+  if (!clock_offset_) clock_offset_ = core_.get_participant().get_cycle() - now;
   if (versions_.step(now)) ++view_revision_;
   statuses_.update_cache();
   Reader<StatusMessage>(core_.get_participant()).for_each([this](const StatusMessage&, const MessageInfo& info) {
@@ -40,9 +48,26 @@ void PlantMonitor::step(std::int64_t now, std::span<const StorageCompletion> com
 
 void PlantMonitor::receive_status(const MessageInfo& info) {
   arrival_times_[info.source] = last_arrival_time_ = now_;
+  const std::int64_t publication_time = find_publication_time(info);
+  const NodeStatus* const cached_status = statuses_.find_status(info.source);
+  if (cached_status != nullptr && cached_status->cycle == info.cycle)
+    publication_times_[info.source] = publication_time;
   if (info.tail.size() != sizeof(ControllerStatus) || layout_.get_role(info.source) != NodeRole::kController) return;
-  const std::uint64_t version = load_value<ControllerStatus>(info.tail.data()).setpoint.version;
+  const auto status = load_value<ControllerStatus>(info.tail.data());
+  const std::uint64_t version = status.setpoint.version;
   if (versions_.add_status(layout_.get_unit(info.source), version)) ++view_revision_;
+  if (status.state != ControllerState::kDriving) return;
+  DrivenVersion& driven = driven_versions_[layout_.get_unit(info.source)];
+  // A driving controller has every acknowledged version, so one that it lacks for a whole lifespan has been dropped.
+  if (version >= driven.version || publication_time > driven.time + kSetpointLifespanCycles)
+    driven = {version, std::max(driven.time, publication_time)};
+}
+
+std::int64_t PlantMonitor::find_publication_time(const MessageInfo& info) {
+  const Cycle cycle = core_.get_participant().get_cycle();
+  if (info.cycle >= cycle - kMaxClockDifferenceCycles && info.cycle <= cycle + kMaxClockDifferenceCycles)
+    clock_offset_ = cycle - now_;
+  return std::min(now_, info.cycle - *clock_offset_);
 }
 
 void PlantMonitor::check_links() {
@@ -53,20 +78,64 @@ void PlantMonitor::check_links() {
   links_.update_alarms(alarms_, is_silent_, core_);
 }
 
+bool PlantMonitor::has_status_since_interruption(NodeId node) const {
+  // An ordinary transit time is ignored, so that the first new status after an interruption counts.
+  return std::min(arrival_times_[node], publication_times_[node] + kMaxUnnoticedCycles) > interruption_time_;
+}
+
+bool PlantMonitor::is_status_awaited(NodeId node) const {
+  return node != node_ && !has_status_since_interruption(node) && now_ - interruption_time_ <= kStatusWaitCycles;
+}
+
+bool PlantMonitor::is_fetching_alarms(const PlantView& view, NodeId node) const {
+  return !view.nodes[node].is_silent() && !alarms_.has_caught_up_state(node);
+}
+
+bool PlantMonitor::is_setpoint_uncertain(const PlantView& view, UnitId unit) const {
+  const UnitView& unit_view = view.units[unit];
+  const ControllerStatus status = unit_view.summary.status.value_or(ControllerStatus{});
+  if (status.setpoint.version < driven_versions_[unit].version) return true;
+  // One controller can lack an acknowledged setpoint, and then does not drive.
+  const auto is_current = [&](const auto& controller) { return !view.nodes[controller.node].is_stale(); };
+  return status.state != ControllerState::kDriving && std::ranges::count_if(unit_view.controllers, is_current) < 2;
+}
+
+bool PlantMonitor::is_unit_incomplete(const PlantView& view, UnitId unit) const {
+  const NodeId first_node = layout_.get_node(NodeRole::kController, unit, 0);
+  for (int index = 0; index < layout_.get_nodes_per_unit(); ++index) {
+    if (is_status_awaited(first_node + index)) return true;
+  }
+  // The alarms of any one sensor show whether the unit has tripped.
+  bool is_fetching = false;
+  for (const RoleView<Sample>& sensor : view.units[unit].sensors) {
+    if (view.nodes[sensor.node].is_silent()) continue;
+    is_fetching = is_fetching_alarms(view, sensor.node);
+    if (!is_fetching) break;
+  }
+  return is_fetching;
+}
+
 PlantView PlantMonitor::get_plant_view() const {
   std::vector<ReceivedStatus> statuses;
   for (std::size_t node = 0; node < arrival_times_.size(); ++node) {
     const NodeStatus* const status = statuses_.find_status(static_cast<NodeId>(node));
     const bool is_superseded = status != nullptr && layout_.get_role(node) == NodeRole::kController &&
                                versions_.is_superseded(layout_.get_unit(node), *status);
-    statuses.push_back(
-        {status, now_ - arrival_times_[node], arrival_times_[node] <= interruption_time_ || is_superseded});
+    const std::int64_t publication_time = publication_times_[node];
+    statuses.push_back({status, now_ - publication_time, !has_status_since_interruption(node) || is_superseded,
+                        arrival_times_[node] - publication_time});
   }
   PlantView view = build_plant_view(layout_, statuses);
   view.nodes[node_] = {.age_cycles = 0, .uptime_cycles = core_.get_participant().get_step()};
   view.is_interrupted = now_ - interruption_time_ <= kStatusPeriodCycles;
-  for (std::size_t node = 0; node < view.nodes.size(); ++node)
+  for (std::size_t node = 0; node < view.nodes.size(); ++node) {
     view.nodes[node].alarms = alarms_.get_alarms(node).active_events;
+    if (node == node_) continue;
+    view.is_interrupted |= is_status_awaited(node) || is_fetching_alarms(view, node) ||
+                           (!view.nodes[node].is_silent() && !alarms_.has_caught_up_log(node));
+  }
+  for (std::size_t unit = 0; unit < view.units.size(); ++unit)
+    view.units[unit].is_uncertain = is_setpoint_uncertain(view, unit) || is_unit_incomplete(view, unit);
   return view;
 }
 

@@ -28,8 +28,23 @@ class PlantMonitor {
   [[nodiscard]] const AlarmLog& get_alarm_log() const { return alarms_.get_log(); }
 
  private:
+  /// The highest version with which a unit's controllers drive, and when a status with it was last published.
+  struct DrivenVersion {
+    std::uint64_t version = 0;
+    std::int64_t time = 0;
+  };
+
   void receive_status(const MessageInfo& info);
+  /// Returns the value of now_ at which a frame that has arrived in this step was published.
+  [[nodiscard]] std::int64_t find_publication_time(const MessageInfo& info);
   void check_links();
+  [[nodiscard]] bool has_status_since_interruption(NodeId node) const;
+  /// Returns whether the node has not been heard since the interruption, and that does not yet show it to be down.
+  [[nodiscard]] bool is_status_awaited(NodeId node) const;
+  /// Returns whether the gateway is still fetching alarms of the node that it missed during the interruption.
+  [[nodiscard]] bool is_fetching_alarms(const PlantView& view, NodeId node) const;
+  [[nodiscard]] bool is_setpoint_uncertain(const PlantView& view, UnitId unit) const;
+  [[nodiscard]] bool is_unit_incomplete(const PlantView& view, UnitId unit) const;
 
   const Layout& layout_;
   NodeId node_;
@@ -44,6 +59,12 @@ class PlantMonitor {
   StatusTable statuses_;
   /// For each node, now_ when its latest status arrived.
   std::vector<std::int64_t> arrival_times_;
+  /// For each node, now_ when it published the status in statuses_.
+  std::vector<std::int64_t> publication_times_;
+  /// The plant's cycle minus now_. It follows a step of the gateway's clock only once another node's clock agrees.
+  std::optional<Cycle> clock_offset_;
+  /// Indexed by UnitId.
+  std::vector<DrivenVersion> driven_versions_;
   VersionTracker versions_;
   AlarmCollector alarms_;
   LinkMonitor links_;

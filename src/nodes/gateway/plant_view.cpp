@@ -24,10 +24,10 @@ std::vector<RoleView<Status>> build_role_views(const Layout& layout, NodeRole ro
 
 PlantView build_plant_view(const Layout& layout, std::span<const ReceivedStatus> statuses) {
   PlantView plant;
-  for (const auto& [status, age_cycles, may_be_superseded] : statuses) {
+  for (const auto& [status, age_cycles, may_be_superseded, delay_cycles] : statuses) {
     NodeView& node = plant.nodes.emplace_back();
     if (status == nullptr) continue;
-    node = {age_cycles, status->uptime_cycles, may_be_superseded};
+    node = {age_cycles, status->uptime_cycles, may_be_superseded, delay_cycles};
   }
 
   const auto get_rank = [&plant](const RoleView<ControllerStatus>& controller) {

@@ -15,16 +15,18 @@ namespace peerex {
 inline constexpr std::int64_t kStaleStatusCycles = kStatusPeriodCycles * 7 / 2;
 
 struct NodeView {
-  /// Cycles since the gateway received the node's latest status; nullopt if it never has.
+  /// Cycles since the node published its latest status; nullopt if none has arrived.
   std::optional<std::int64_t> age_cycles;
   std::int64_t uptime_cycles = 0;
   /// The gateway has been paused or cut off since, or a setpoint that no status shows may have been acknowledged.
   bool may_be_superseded = false;
+  /// The part of age_cycles that passed before the status arrived.
+  std::int64_t delay_cycles = 0;
   /// The events that raised this node's active alarms.
   std::vector<AlarmEvent> alarms;
 
-  [[nodiscard]] bool is_silent() const { return !age_cycles || *age_cycles > kStaleStatusCycles; }
-  [[nodiscard]] bool is_stale() const { return is_silent() || may_be_superseded; }
+  [[nodiscard]] bool is_silent() const { return !age_cycles || *age_cycles - delay_cycles > kStaleStatusCycles; }
+  [[nodiscard]] bool is_stale() const { return !age_cycles || *age_cycles > kStaleStatusCycles || may_be_superseded; }
 };
 
 template <typename Status>
@@ -41,6 +43,9 @@ struct UnitView {
   std::vector<RoleView<ControllerStatus>> controllers;
   std::vector<RoleView<Sample>> sensors;
   std::vector<RoleView<BridgeStatus>> bridges;
+  /// Even if the node of `summary` is not stale, its setpoint may not be the acknowledged one, or the gateway still
+  /// lacks statuses or sensor alarms of the unit after an interruption.
+  bool is_uncertain = false;
 };
 
 struct PlantView {
@@ -48,7 +53,7 @@ struct PlantView {
   std::vector<NodeView> nodes;
   /// Indexed by UnitId.
   std::vector<UnitView> units;
-  /// The gateway has booted, been paused or been cut off within the last status period, so it may lack alarms.
+  /// The gateway has booted, been paused or been cut off, and may still lack alarms from that time.
   bool is_interrupted = true;
 };
 
@@ -57,6 +62,7 @@ struct ReceivedStatus {
   const NodeStatus* status = nullptr;
   std::int64_t age_cycles = 0;
   bool may_be_superseded = false;
+  std::int64_t delay_cycles = 0;
 };
 
 /// `statuses` is indexed by NodeId. O(node count).

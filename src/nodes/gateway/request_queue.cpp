@@ -154,8 +154,12 @@ std::optional<ClientReply> RequestQueue::advance_attempt(Attempt& attempt, std::
   }
   if (attempt.phase != Phase::kWriting || !replies_.is_committed(attempt.setpoint.version, attempt.first_poll_number))
     return std::nullopt;
-  if (request.kind == AttemptKind::kRead && attempt.setpoint.version >= committed_setpoint_.version)
+  // A read that began after the previous one had ended finds a lower version only if the unit has lost its stores.
+  if (request.kind == AttemptKind::kRead &&
+      (attempt.setpoint.version >= committed_setpoint_.version || attempt.first_poll_number > committed_time_)) {
     committed_setpoint_ = attempt.setpoint;
+    committed_time_ = now;
+  }
   return make_reply(request, attempt.setpoint.version, SetpointResult::kAcknowledged, ReplyReason::kNone);
 }
 

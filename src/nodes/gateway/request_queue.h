@@ -32,7 +32,7 @@ class RequestQueue {
   /// gateway's clock, from which a round is guessed that no controller has promised.
   [[nodiscard]] Poll advance_requests(std::int64_t now, Cycle clock_cycle, std::vector<ClientReply>& results);
 
-  /// The newest setpoint that an AttemptKind::kRead has found committed.
+  /// The setpoint that the latest AttemptKind::kRead has found committed; of concurrent reads, the newest.
   [[nodiscard]] const Setpoint& get_committed_setpoint() const { return committed_setpoint_; }
 
  private:
@@ -85,6 +85,8 @@ class RequestQueue {
   /// The highest that this gateway has used or seen.
   std::uint64_t last_round_ = 0;
   Setpoint committed_setpoint_;
+  /// When a read last found committed_setpoint_.
+  std::int64_t committed_time_ = 0;
   std::deque<Attempt> attempts_;
   StaticVector<Round, kMaxProposalsPerPoll> rounds_;
   ReplyHistory replies_;

@@ -12,6 +12,8 @@ namespace peerex {
 namespace {
 
 constexpr std::chrono::milliseconds kViewInterval{50};
+/// In a fast plant, keeps the values of a served view younger than kStaleStatusCycles.
+constexpr int kMaxViewIntervalCycles = 2 * kStatusPeriodCycles;
 
 /// A new thread inherits the node's single CPU, on which it would compete with the steps.
 void reset_thread_scheduling() {
@@ -53,7 +55,7 @@ class ServingGateway final : public Node {
     }
     // The view must be current when the warm-up ends, because `up` then tells the user that the plant runs.
     if (start_time >= view_time_ + kViewInterval || view_time_ < get_resume_time() || input.local_time_ns < 0 ||
-        view_revision_ != gateway_.get_monitor().get_view_revision()) {
+        ++view_age_cycles_ >= kMaxViewIntervalCycles || view_revision_ != gateway_.get_monitor().get_view_revision()) {
       post_view(std::move(report));
     } else if (!report.requests.empty() || !report.replies.empty()) {
       front_end_.post_report(std::move(report));
@@ -67,6 +69,7 @@ class ServingGateway final : public Node {
     const std::uint64_t arrival_count =
         monitor.get_alarm_log().read_arrivals(alarm_arrival_count_, SIZE_MAX, report.alarm_entries);
     view_time_ = report.wall_time;
+    view_age_cycles_ = 0;
     view_revision_ = monitor.get_view_revision();
     if (front_end_.post_report(std::move(report))) alarm_arrival_count_ = arrival_count;
   }
@@ -77,6 +80,7 @@ class ServingGateway final : public Node {
   std::vector<ClientReply> unreleased_replies_;
   /// These describe the last view that the front end received.
   WallTime view_time_;
+  int view_age_cycles_ = 0;
   std::uint64_t view_revision_ = 0;
   std::uint64_t alarm_arrival_count_ = 0;
   std::jthread thread_;

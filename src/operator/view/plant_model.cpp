@@ -14,7 +14,7 @@ PlantModel::PlantModel(const PlantConfig& plant, NodeId gateway)
     : plant_(plant),
       gateway_(gateway),
       view_(build_plant_view(plant.layout, std::vector<ReceivedStatus>(plant.layout.get_node_count()))),
-      acknowledged_setpoints_(plant.layout.unit_count),
+      acknowledgements_(plant.layout.unit_count),
       unit_alarms_(plant.layout.unit_count) {}
 
 void PlantModel::update_view(PlantView view, TimeNs time_ns, std::chrono::steady_clock::time_point wall_time) {
@@ -22,6 +22,21 @@ void PlantModel::update_view(PlantView view, TimeNs time_ns, std::chrono::steady
   time_ns_ = time_ns;
   wall_time_ = wall_time;
   update_alarms();
+  expire_acknowledgements();
+}
+
+void PlantModel::expire_acknowledgements() {
+  const std::int64_t step = view_.nodes[gateway_].uptime_cycles;
+  for (std::size_t unit = 0; unit < acknowledgements_.size(); ++unit) {
+    Acknowledgement& acknowledgement = acknowledgements_[unit];
+    acknowledgement.first_view_step = std::min(acknowledgement.first_view_step, step);
+    const auto& [node, status] = view_.units[unit].summary;
+    // A status that is not stale was then published after the acknowledgement.
+    if (step - acknowledgement.first_view_step > kStaleStatusCycles && status &&
+        status->state == ControllerState::kDriving && !view_.nodes[node].is_stale()) {
+      acknowledgement = {};
+    }
+  }
 }
 
 void PlantModel::add_alarm_entries(std::span<const AlarmLogEntry> entries) {
@@ -40,7 +55,7 @@ bool PlantModel::is_view_stale() const {
 }
 
 void PlantModel::add_acknowledgement(UnitId unit, const Setpoint& setpoint) {
-  acknowledged_setpoints_[unit] = std::ranges::max(acknowledged_setpoints_[unit], setpoint, {}, &Setpoint::version);
+  if (setpoint.version > acknowledgements_[unit].setpoint.version) acknowledgements_[unit] = {setpoint};
 }
 
 bool PlantModel::is_node_stale(NodeId node) const {
@@ -63,15 +78,16 @@ UnitSummary PlantModel::summarize_unit(UnitId unit) const {
   const auto is_driving = [](const auto& node) { return node.status->state == ControllerState::kDriving; };
   const auto is_valid = [this](const auto& node) { return !alarms_.contains({Alarm::kSensorRejected, node.node, 0}); };
   const auto is_firing = [](const auto& node) { return node.status->hold_reason == HoldReason::kNone; };
-  UnitSummary summary{.is_stale = !view.summary.status || is_node_stale(view.summary.node),
+  UnitSummary summary{.is_stale = !view.summary.status || view.is_uncertain || is_node_stale(view.summary.node),
                       .status = view.summary.status,
                       .driving_controller_count = count_nodes(view.controllers, is_driving),
                       .valid_sensor_count = count_nodes(view.sensors, is_valid),
                       .firing_bridge_count = count_nodes(view.bridges, is_firing),
                       .alarm_count = unit_alarms_[unit].count,
                       .alarm_mask = unit_alarms_[unit].mask};
-  if (summary.status && summary.status->setpoint.version < acknowledged_setpoints_[unit].version)
-    summary.status->setpoint = acknowledged_setpoints_[unit];
+  const Setpoint& acknowledged = acknowledgements_[unit].setpoint;
+  if (summary.status && summary.status->setpoint.version < acknowledged.version)
+    summary.status->setpoint = acknowledged;
   summary.regulation = find_regulation(summary.status.value_or(ControllerStatus{}),
                                        (summary.alarm_mask & get_alarm_bit(Alarm::kUnitTripped)) != 0);
   return summary;

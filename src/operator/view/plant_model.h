@@ -67,6 +67,14 @@ class PlantModel {
     std::uint32_t mask = 0;
   };
 
+  struct Acknowledgement {
+    Setpoint setpoint;
+    /// The gateway's step count in the first view after the acknowledgement.
+    std::int64_t first_view_step = kNever;
+  };
+
+  /// Drops the acknowledgements that a later status of a driving controller supersedes, even with a lower version.
+  void expire_acknowledgements();
   /// Returns whether the node has been declared dead since its latest status.
   [[nodiscard]] bool is_declared_dead(NodeId node) const;
   /// Returns whether every node of the role and unit of `node` is silent.
@@ -83,7 +91,7 @@ class PlantModel {
   PlantView view_;
   TimeNs time_ns_ = 0;
   std::chrono::steady_clock::time_point wall_time_;
-  std::vector<Setpoint> acknowledged_setpoints_;
+  std::vector<Acknowledgement> acknowledgements_;
   std::map<AlarmKey, AlarmGroup> alarms_;
   std::uint32_t alarm_mask_ = 0;
   std::vector<UnitAlarms> unit_alarms_;
