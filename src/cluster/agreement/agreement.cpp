@@ -1,5 +1,7 @@
 #include "cluster/agreement/agreement.h"
 
+#include "core/error.h"
+
 namespace peerex {
 namespace {
 
@@ -31,6 +33,8 @@ void Agreement::withdraw_proposal() {
 }
 
 void Agreement::receive_message(HostId sender, const AgreementMessage& message, TimeNs now_ns) {
+  if (is_foreign(message.state.decision)) return receive_foreign_message(sender, message, now_ns);
+  foreign_hosts_.reset(sender);
   peer_versions_[sender] = message.state.decision.version;
   // A host with an empty disk stores nothing before it has caught up, or its next boot would trust a partial state.
   if (merge_state(message.state) && has_stored_state_) options_.store_state(state_);
@@ -59,6 +63,22 @@ HostSet Agreement::find_current_hosts() const {
   return hosts;
 }
 
+bool Agreement::is_foreign(const Decision& decision) const {
+  const auto& read_identifier = options_.policy.read_identifier;
+  return read_identifier && decision.version > 0 && state_.decision.version > 0 && decision != state_.decision &&
+         read_identifier(decision.value) != read_identifier(state_.decision.value);
+}
+
+void Agreement::receive_foreign_message(HostId sender, const AgreementMessage& message, TimeNs now_ns) {
+  peer_versions_.erase(sender);
+  foreign_hosts_[sender] = message.has_stored_state;
+  if (!message.is_reply) options_.send_message(sender, make_message(message.requester, message.poll_number, true));
+  if (options_.quorum.is_quorum(foreign_hosts_)) throw InputError("{}", options_.policy.mismatch_message);
+  // Without a stored state, this host has its identifier from one peer, which may be the foreign one.
+  if (phase_ == Phase::kCatchingUp && has_stored_state_) responders_.set(sender);
+  advance_phase(now_ns);
+}
+
 bool Agreement::merge_state(const AcceptorState& other) {
   if (other.decision.version < state_.decision.version) return false;
   if (other.decision.version > state_.decision.version) {
@@ -83,6 +103,7 @@ void Agreement::count_reply(HostId sender, const AgreementMessage& reply) {
   if (phase_ == Phase::kCatchingUp) {
     responders_.set(sender);
     if (reply.has_stored_state) confirmed_hosts_.set(sender);
+    if (reply.has_caught_up) caught_up_hosts_.set(sender);
     return;
   }
   // The sender has merged the request. Any higher ballot or version in its reply has already ended the phase.
@@ -119,8 +140,9 @@ bool Agreement::is_catch_up_complete(TimeNs now_ns) const {
   const QuorumRule& quorum = options_.quorum;
   if (responders_ == quorum.get_all_hosts() || !quorum.is_quorum(quorum.get_all_hosts() & ~confirmed_hosts_))
     return true;
-  return has_stored_state_ && now_ns - boot_ns_ >= options_.catch_up_timeout_ns &&
-         quorum.is_quorum(HostSet(confirmed_hosts_).set(options_.self));
+  if (!has_stored_state_ || now_ns - boot_ns_ < options_.catch_up_timeout_ns) return false;
+  const bool trusts_disks = options_.policy.trusts_booted_quorum || responders_.count() + 1 == quorum.host_count;
+  return quorum.is_quorum(HostSet(trusts_disks ? confirmed_hosts_ : caught_up_hosts_).set(options_.self));
 }
 
 void Agreement::complete_phase(TimeNs now_ns) {
@@ -155,8 +177,8 @@ void Agreement::send_requests(TimeNs now_ns) {
   retry_ns_ = now_ns + kRetryIntervalNs;
   // An idle host only spreads its decision. Its request's number belongs to no later phase.
   HostSet skipped_hosts = phase_ == Phase::kIdle ? find_current_hosts() : responders_;
-  // A host that has answered without a stored state may have one by now.
-  if (phase_ == Phase::kCatchingUp) skipped_hosts = HostSet(confirmed_hosts_).set(options_.self);
+  // A host that has answered before it had caught up may have done so by now.
+  if (phase_ == Phase::kCatchingUp) skipped_hosts = HostSet(caught_up_hosts_).set(options_.self);
   if (skipped_hosts == options_.quorum.get_all_hosts()) return;
   const AgreementMessage request = make_message(options_.incarnation, poll_number_, false);
   for (std::size_t host = 0; host < options_.quorum.host_count; ++host) {

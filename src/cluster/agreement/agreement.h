@@ -49,6 +49,18 @@ struct AgreementMessage {
   bool has_caught_up = false;
 };
 
+/// What the user of a register decides about the stored states that it trusts.
+struct AgreementPolicy {
+  /// Returns the identifier of the plant or run of a decided value, which all later values repeat. If it is null, all
+  /// values belong together.
+  std::function<std::uint64_t(std::string_view value)> read_identifier;
+  /// The message of the InputError for a host whose identifier differs from that of a quorum.
+  std::string mismatch_message;
+  /// Whether a quorum of hosts that have all just booted may resume while two or more hosts are absent. If one of its
+  /// disks is old, the decisions that only the absent hosts know are then lost.
+  bool trusts_booted_quorum = true;
+};
+
 struct AgreementOptions {
   QuorumRule quorum;
   HostId self = 0;
@@ -59,6 +71,7 @@ struct AgreementOptions {
   std::function<void(const AcceptorState&)> store_state;
   /// Messages may be lost, late or repeated.
   std::function<void(HostId receiver, const AgreementMessage&)> send_message;
+  AgreementPolicy policy;
 };
 
 /// One host's replica of a compare-and-swap register: each version's value is chosen by single-decree Paxos, and only
@@ -69,6 +82,8 @@ struct AgreementOptions {
 /// - A booted host votes only once it has merged the states of enough others to meet every quorum without itself, or of
 ///   all others. A new register therefore needs every host once.
 /// - Votes form a quorum only if they held at one instant: each voter repeats its vote in the same incarnation.
+///
+/// States with different identifiers are never merged. To each other, such hosts have empty disks and never vote.
 class Agreement {
  public:
   static constexpr TimeNs kRetryIntervalNs = 100 * kMillisecond;
@@ -80,6 +95,7 @@ class Agreement {
   void propose_value(std::uint64_t base_version, std::string value, TimeNs now_ns);
   /// Stops retrying. Another proposer may still complete the proposal.
   void withdraw_proposal();
+  /// Throws InputError once a quorum has shown another identifier than this host's.
   void receive_message(HostId sender, const AgreementMessage& message, TimeNs now_ns);
   /// Must be called several times in each kRetryIntervalNs.
   void handle_timers(TimeNs now_ns);
@@ -93,6 +109,8 @@ class Agreement {
  private:
   enum class Phase : std::uint8_t { kCatchingUp, kIdle, kPreparing, kAccepting };
 
+  [[nodiscard]] bool is_foreign(const Decision& decision) const;
+  void receive_foreign_message(HostId sender, const AgreementMessage& message, TimeNs now_ns);
   /// Returns whether state_ has changed.
   bool merge_state(const AcceptorState& other);
   void count_reply(HostId sender, const AgreementMessage& reply);
@@ -112,6 +130,10 @@ class Agreement {
   TimeNs boot_ns_;
   Random random_;
   std::map<HostId, std::uint64_t> peer_versions_;
+  /// The hosts whose last message showed a stored state with another identifier.
+  HostSet foreign_hosts_;
+  /// The hosts that had caught up themselves when they answered this host's catch-up.
+  HostSet caught_up_hosts_;
 
   std::optional<std::string> proposal_;
   Ballot ballot_;

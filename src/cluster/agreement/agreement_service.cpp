@@ -51,7 +51,7 @@ HostIncarnation draw_incarnation() {
 }
 
 AgreementService::AgreementService(HostNetwork& network, HostStreamId stream, const AgreementFile& file,
-                                   std::optional<AcceptorState> stored_state)
+                                   std::optional<AcceptorState> stored_state, AgreementPolicy policy)
     : network_(network),
       stream_(stream),
       incarnation_(draw_incarnation()),
@@ -59,7 +59,8 @@ AgreementService::AgreementService(HostNetwork& network, HostStreamId stream, co
                   network.get_placement().failure_timeout_ns, std::bind_front(&AgreementFile::store_state, file),
                   [this](HostId receiver, const AgreementMessage& message) {
                     send_to_live_host(network_, receiver, stream_, encode_msgpack(message));
-                  }},
+                  },
+                  std::move(policy)},
                  std::move(stored_state), read_monotonic_clock_ns()),
       thread_(std::bind_front(&AgreementService::serve_messages, this)) {}
 

@@ -36,7 +36,7 @@ class AgreementService {
  public:
   /// `network` outlives the object. `stored_state` is normally file.load_state().
   AgreementService(HostNetwork& network, HostStreamId stream, const AgreementFile& file,
-                   std::optional<AcceptorState> stored_state);
+                   std::optional<AcceptorState> stored_state, AgreementPolicy policy);
 
   [[nodiscard]] HostIncarnation get_incarnation() const { return incarnation_; }
   [[nodiscard]] AgreementStatus get_status() const;

@@ -47,8 +47,14 @@ class HostRun final : RunActions {
         directory_(directory),
         stations_(scenario, options, placement, self, network_, host_options.use_color) {
     if (network_ != nullptr) {
-      agreement_.emplace(*network_, make_stream_id(HostProtocol::kAgreement), directory.get_agreement_file(),
-                         directory.get_stored_state());
+      agreement_.emplace(
+          *network_, make_stream_id(HostProtocol::kAgreement), directory.get_agreement_file(),
+          directory.get_stored_state(),
+          AgreementPolicy{
+              .read_identifier = [](std::string_view value) { return decode_state(value).run_id; },
+              .mismatch_message = fmt::format("{} holds another run of this scenario than a majority of the hosts; "
+                                              "give this host another --output, or --force to join their run",
+                                              options.output_directory.string())});
     }
     coordinator_.emplace(CoordinatorOptions{get_quorum_rule(placement), self,
                                             agreement_ ? agreement_->get_incarnation() : draw_incarnation(),

@@ -24,6 +24,7 @@ HostReport Takeover::make_report() const {
           .requested_run = needs_new_run() ? state_.get_run_number() + 1 : 0,
           .abandoned_run = abandoned_run_,
           .served_run = served_run_,
+          .first_run = first_run_,
           .can_simulate = can_simulate(),
           .has_stopped = has_stopped()};
 }
@@ -72,12 +73,25 @@ std::uint64_t Takeover::get_served_run(HostId host) const {
   return report == reports_.end() ? 0 : report->second.served_run;
 }
 
+bool Takeover::is_takeover() const {
+  if (state_.runs.size() < 2 || state_.runs.end()[-2].stop_count != state_.runs.back().stop_count) return false;
+  const auto is_earlier = [&](std::uint64_t number) { return number != 0 && number < state_.get_run_number(); };
+  return is_earlier(first_run_) ||
+         std::ranges::any_of(reports_, [&](const auto& entry) { return is_earlier(entry.second.first_run); });
+}
+
 bool Takeover::have_peers_stopped() const {
   return std::ranges::all_of(reports_, [](const auto& entry) { return entry.second.has_stopped != 0; });
 }
 
+void Takeover::set_served_run(std::uint64_t number) {
+  served_run_ = number;
+  if (first_run_ == 0) first_run_ = number;
+}
+
 RunProgress& Takeover::begin_run() {
   const RunEntry& run = state_.runs.back();
+  if (first_run_ == 0) first_run_ = run.number;
   return progress_ = {.number = run.number, .cycle = run.first_cycle, .triggers = state_.triggers};
 }
 

@@ -16,6 +16,8 @@ struct HostReport {
   std::uint64_t abandoned_run = 0;
   /// The run for whose owner this process is ready to run its nodes, or 0.
   std::uint64_t served_run = 0;
+  /// The first run that this process has served or simulated, or 0.
+  std::uint64_t first_run = 0;
   std::uint32_t can_simulate = 0;
   std::uint32_t has_stopped = 0;
 
@@ -90,12 +92,15 @@ class Takeover {
   /// Returns the run that a live host, or this one, last said that it serves; or 0.
   [[nodiscard]] std::uint64_t get_served_run(HostId host) const;
   [[nodiscard]] const HostSet& get_live_hosts() const { return live_hosts_; }
+  /// Returns whether the newest run is a takeover: no `down` precedes it, and a live process has had a part in an
+  /// earlier run. Otherwise the hosts have been started anew.
+  [[nodiscard]] bool is_takeover() const;
   /// Returns whether each live peer has learned of the stop.
   [[nodiscard]] bool have_peers_stopped() const;
 
   void confirm_initial_files() { has_initial_files_ = true; }
   /// Call it when kServe begins, and with 0 when it has ended.
-  void set_served_run(std::uint64_t number) { served_run_ = number; }
+  void set_served_run(std::uint64_t number);
   /// Call it when kSimulate begins. Keep the result current until its has_finished is set.
   RunProgress& begin_run();
   [[nodiscard]] RunProgress& get_progress() { return progress_; }
@@ -133,6 +138,7 @@ class Takeover {
   RunProgress progress_;
   std::uint64_t abandoned_run_ = 0;
   std::uint64_t served_run_ = 0;
+  std::uint64_t first_run_ = 0;
   bool has_initial_files_ = false;
   bool is_withdrawn_ = false;
   bool is_stop_requested_ = false;

@@ -1,5 +1,7 @@
 #include "cluster/takeover/takeover_service.h"
 
+#include <fmt/core.h>
+
 #include "cluster/link/host_sockets.h"
 #include "cluster/membership/failure_detector.h"
 
@@ -16,7 +18,14 @@ TakeoverService::TakeoverService(HostNetwork& network, Options options)
     : network_(network),
       options_(std::move(options)),
       file_{options_.state_path, "running plant"},
-      agreement_(network, make_stream_id(HostProtocol::kAgreement), file_, file_.load_state()),
+      agreement_(network, make_stream_id(HostProtocol::kAgreement), file_, file_.load_state(),
+                 {.read_identifier = [](std::string_view value) -> std::uint64_t {
+                    return decode_cluster_state(value).identifier;
+                  },
+                  .mismatch_message = fmt::format("{} belongs to another plant than that of a majority of the hosts; "
+                                                  "start this host with its own --directory, or with an empty one",
+                                                  options_.state_path.string()),
+                  .trusts_booted_quorum = false}),
       takeover_({network.get_own_id(), get_quorum_rule(network.get_placement()), options_.candidates,
                  network.get_placement().failure_timeout_ns, agreement_.get_incarnation(), options_.identifier},
                 read_monotonic_clock_ns()),

@@ -5,6 +5,7 @@
 
 #include <deque>
 
+#include "core/error.h"
 #include "tests/support/lossy_network.h"
 
 namespace peerex {
@@ -15,8 +16,13 @@ enum class Disk : std::uint8_t { kKept, kEmpty, kOld };
 /// Fails the test if two hosts ever hold different values for one version, or a value does not extend the last.
 class AgreementCluster {
  public:
-  AgreementCluster(std::size_t host_count, std::uint64_t seed, TimeNs catch_up_timeout_ns = kSecond)
-      : network(seed), hosts_(host_count), random_(seed + 1), catch_up_timeout_ns_(catch_up_timeout_ns) {
+  AgreementCluster(std::size_t host_count, std::uint64_t seed, TimeNs catch_up_timeout_ns = kSecond,
+                   AgreementPolicy policy = {})
+      : network(seed),
+        hosts_(host_count),
+        random_(seed + 1),
+        catch_up_timeout_ns_(catch_up_timeout_ns),
+        policy_(std::move(policy)) {
     for (std::size_t host = 0; host < host_count; ++host) boot_host(host, Disk::kKept);
   }
 
@@ -32,10 +38,12 @@ class AgreementCluster {
                                             [&host](const AcceptorState& state) { host.states.push_back(state); },
                                             [this, id](HostId receiver, const AgreementMessage& message) {
                                               network.send_message(id, receiver, message, now_ns_);
-                                            }},
+                                            },
+                                            policy_},
                            host.states.empty() ? std::nullopt : std::optional(host.states.back()), now_ns_);
   }
 
+  [[nodiscard]] std::vector<AcceptorState>& get_disk(HostId host) { return hosts_[host].states; }
   void stop_host(HostId host) { hosts_[host].agreement.reset(); }
   [[nodiscard]] bool has_caught_up(HostId host) const {
     return hosts_[host].agreement && hosts_[host].agreement->has_caught_up();
@@ -86,6 +94,7 @@ class AgreementCluster {
   std::deque<Host> hosts_;
   Random random_;
   TimeNs catch_up_timeout_ns_;
+  AgreementPolicy policy_;
   TimeNs now_ns_ = 0;
   int proposal_count_ = 0;
   std::map<std::uint64_t, std::string> values_;
@@ -199,6 +208,65 @@ TEST(Agreement, MajorityResumesFromItsDisksButNotFromAnEmptyOne) {
     cluster.propose_value(1);
     cluster.run_for(5 * kSecond);
     EXPECT_EQ(cluster.get_version(1), disk == Disk::kKept ? 1 : 0);
+  }
+}
+
+TEST(Agreement, BootedQuorumWithAnOldDiskWaitsForTheHostsThatKnowMore) {
+  AgreementCluster cluster(5, 1, kSecond, {.trusts_booted_quorum = false});
+  cluster.run_for(kSecond);
+  const std::vector<AcceptorState> backup = cluster.get_disk(1);
+  for (const HostId host : {3, 4}) cluster.stop_host(host);
+  // Hosts 1 and 2 have kept running, so host 0 can rejoin them.
+  cluster.boot_host(0, Disk::kKept);
+  cluster.propose_value(0);
+  cluster.run_for(5 * kSecond);
+  ASSERT_EQ(cluster.get_version(2), 1);
+
+  for (const HostId host : {0, 1, 2}) cluster.stop_host(host);
+  cluster.run_for(kSecond);
+  cluster.get_disk(1) = backup;
+  for (const HostId host : {1, 3, 4}) cluster.boot_host(host, Disk::kKept);
+  cluster.propose_value(1);
+  ASSERT_NO_THROW(cluster.run_for(60 * kSecond));
+  EXPECT_EQ(cluster.get_version(1), 0);
+  cluster.boot_host(2, Disk::kKept);
+  cluster.run_for(kSecond);
+  cluster.propose_value(1);
+  cluster.run_for(kSecond);
+  EXPECT_EQ(cluster.get_version(4), 2);
+}
+
+TEST(Agreement, BootedQuorumResumesWithoutAnyOneHost) {
+  for (const HostId host_count : {3, 4, 5}) {
+    for (HostId absent_host = 0; absent_host < host_count; ++absent_host) {
+      AgreementCluster cluster(host_count, 1, kSecond, {.trusts_booted_quorum = false});
+      cluster.run_for(kSecond);
+      for (HostId host = 0; host < host_count; ++host) cluster.boot_host(host, Disk::kKept);
+      cluster.stop_host(absent_host);
+      const HostId proposer = absent_host == 0 ? 1 : 0;
+      cluster.propose_value(proposer);
+      cluster.run_for(5 * kSecond);
+      EXPECT_EQ(cluster.get_version(proposer), 1);
+    }
+  }
+}
+
+TEST(Agreement, ForeignStateIsNeverMergedAndOnlyAQuorumOfItEndsAHost) {
+  for (const std::uint64_t foreign_version : {1, 5, 9}) {
+    AcceptorState disk{{5, "own"}};
+    Agreement agreement({.quorum = {3, 0},
+                         .incarnation = 7,
+                         .store_state = [&](const AcceptorState& state) { disk = state; },
+                         .send_message = [](HostId, const AgreementMessage&) {},
+                         .policy = {.read_identifier = std::hash<std::string_view>()}},
+                        disk, 0);
+    const AgreementMessage message{{{foreign_version, "foreign"}}, 10, 7, 1, true, true, true};
+    agreement.receive_message(1, message, 2 * kSecond);
+    EXPECT_FALSE(agreement.has_caught_up());
+    EXPECT_EQ(agreement.find_current_hosts(), HostSet(1));
+    EXPECT_THROW(agreement.receive_message(2, message, 2 * kSecond), InputError);
+    EXPECT_EQ(agreement.get_decision(), (Decision{5, "own"}));
+    EXPECT_EQ(disk.decision, (Decision{5, "own"}));
   }
 }
 

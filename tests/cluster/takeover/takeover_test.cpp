@@ -145,6 +145,20 @@ TEST(Takeover, StopsEveryHostWithOrWithoutTheOwner) {
   }
 }
 
+TEST(Takeover, RunIsATakeoverOnlyIfAProcessOfAnEarlierRunLives) {
+  SimulatedHosts hosts(5, 1);
+  const auto is_takeover = [&] {
+    hosts.run_for(10 * kSecond);
+    return hosts.get_takeover(hosts.get_newest_run().owner).is_takeover();
+  };
+  EXPECT_FALSE(is_takeover());
+  for (const HostId host : {0, 1, 2, 3}) hosts.boot_host(host, false);
+  EXPECT_TRUE(is_takeover());
+  for (const HostId host : {0, 1, 2, 3, 4}) hosts.boot_host(host, false);
+  EXPECT_FALSE(is_takeover());
+  EXPECT_EQ(hosts.get_run_count(), 3);
+}
+
 TEST(Takeover, RemembersABreachBeyondTheListedRuns) {
   SimulatedHosts hosts(4, 1);
   hosts.run_for(5 * kSecond);
