@@ -1,6 +1,7 @@
 #include "operator/distributed/spool_replication.h"
 
-#include <fstream>
+#include <fcntl.h>
+#include <unistd.h>
 
 #include "core/error.h"
 #include "core/parallel_tasks.h"
@@ -9,6 +10,7 @@
 namespace peerex {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SpoolFile, sensor, slot_index, capture_id, size)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SpoolList, files, is_complete)
 
 namespace {
 
@@ -19,12 +21,35 @@ constexpr TimeNs kCallTimeoutNs = 4 * kSecond;
 constexpr std::uintmax_t kMaxThreadCount = 12;
 constexpr const char* kReplicaDirectory = "spools";
 
-std::vector<fs::path> list_directory(const fs::path& directory) {
+/// An absent directory is empty. Any other error clears `is_complete`.
+std::vector<fs::path> list_directory(const fs::path& directory, bool& is_complete) {
   std::vector<fs::path> paths;
   std::error_code error;
   for (fs::directory_iterator entry(directory, error); entry != fs::directory_iterator(); entry.increment(error))
     paths.push_back(*entry);
+  if (error && error != std::errc::no_such_file_or_directory) is_complete = false;
   return paths;
+}
+
+SpoolContent decode_content(std::string_view content) {
+  return decode_spool(std::as_bytes(std::span(content))).value_or(SpoolContent());
+}
+
+/// Sizes do not order the files of one capture, because a later run pads a partial copy with missing samples.
+std::ptrdiff_t count_measured_samples(const SpoolContent& spool) {
+  return std::ssize(spool.samples) - std::ranges::count(spool.samples, kMissingSample);
+}
+
+bool is_better(const SpoolContent& spool, const SpoolContent& other) {
+  return std::pair(count_measured_samples(spool), spool.valid_size) >
+         std::pair(count_measured_samples(other), other.valid_size);
+}
+
+SpoolFile get_replica(const SpoolFile& file) { return {.sensor = file.sensor, .capture_id = file.capture_id}; }
+
+void store_spool(const fs::path& path, std::string_view content) {
+  create_durable_directories(path.parent_path());
+  replace_file_durably(path, content);
 }
 
 /// The replies in flight must fit into the session's send queue, beside its other messages.
@@ -47,40 +72,64 @@ SpoolReplication::SpoolReplication(const PlantDirectory& directory, const Layout
 
 void SpoolReplication::update_replicas(HostId owner, std::uint64_t run_number, bool adds_replicas) {
   const std::scoped_lock lock(mutex_);
-  std::set<fs::path>& replica_paths = get_replica_paths(run_number);
-  if (!adds_replicas && replica_paths.empty()) return;
+  ReplicaStates& states = get_replica_states(run_number);
+  if (!adds_replicas && states.empty()) return;
   const std::optional<json> reply = call_host(owner, run_number, {{"action", "list"}});
   if (!reply) return;
-  std::set<fs::path> freed_paths = replica_paths;
+  const SpoolList list = *reply;
+  ReplicaStates freed_replicas = list.is_complete ? states : ReplicaStates();
   std::vector<SpoolFile> sources;
-  std::vector<SpoolFile> replicas;
-  for (const SpoolFile file : *reply) {
-    SpoolFile replica{.sensor = file.sensor, .capture_id = file.capture_id};
-    freed_paths.erase(get_path(replica));
+  for (const SpoolFile& file : list.files) {
+    const fs::path path = get_path(get_replica(file));
+    freed_replicas.erase(path);
     if (!adds_replicas || file.slot_index == SpoolFile::kReplica) continue;
-    replica_paths.insert(get_path(replica));
-    replica.size = inspect_file(replica).size;
-    if (replica.size >= file.size) continue;
-    sources.push_back(file);
-    replicas.push_back(replica);
+    const ReplicaState state = states[path];
+    if (state == ReplicaState::kBetter) continue;
+    if (state != ReplicaState::kPrefix || inspect_file(get_replica(file)).value_or(SpoolFile()).size < file.size)
+      sources.push_back(file);
   }
   std::atomic<bool> has_failed = false;
   run_parallel_tasks(sources.size(), choose_thread_count(sources), [&](std::size_t index) {
-    if (!has_failed && !fetch_file(owner, run_number, sources[index], replicas[index])) has_failed = true;
+    const SpoolFile& source = sources[index];
+    if (!has_failed && !update_replica(owner, run_number, source, states.at(get_path(get_replica(source)))))
+      has_failed = true;
   });
-  for (const fs::path& path : freed_paths) {
-    remove(path);
-    replica_paths.erase(path);
+  for (const auto& [path, state] : freed_replicas) {
+    if (state == ReplicaState::kCollected || state == ReplicaState::kPrefix) remove(path);
+    states.erase(path);
   }
 }
 
+bool SpoolReplication::update_replica(HostId owner, std::uint64_t run_number, const SpoolFile& source,
+                                      ReplicaState& state) const {
+  const fs::path path = get_path(get_replica(source));
+  const std::string stored_content =
+      inspect_file(get_replica(source)).value_or(SpoolFile()).size > 0 ? read_file(path) : "";
+  const SpoolContent stored = decode_content(stored_content);
+  const std::size_t offset = state == ReplicaState::kPrefix ? stored.valid_size : 0;
+  const std::optional<std::string> suffix = fetch_file(owner, run_number, source, offset);
+  if (!suffix) return false;
+  const std::string content = stored_content.substr(0, offset) + *suffix;
+  // A running sensor may be in the middle of a segment, or have reused the slot.
+  const SpoolContent spool = decode_content(content);
+  if (spool.valid_size <= offset || spool.info.capture_id != source.capture_id) return true;
+  if (count_measured_samples(stored) > count_measured_samples(spool)) {
+    state = ReplicaState::kBetter;
+    return true;
+  }
+  const std::string_view valid_content(content.data(), spool.valid_size);
+  if (valid_content != stored_content) store_spool(path, valid_content);
+  state = ReplicaState::kPrefix;
+  return true;
+}
+
 void SpoolReplication::collect_own_replicas() const {
-  const std::vector<SpoolFile> files = list_files();
+  const std::vector<SpoolFile> files = list_files().files;
   run_parallel_tasks(sensors_.size(), kMaxThreadCount, [&](std::size_t index) {
     for (const SpoolFile& file : files) {
       if (file.sensor != sensors_[index] || file.slot_index != SpoolFile::kReplica) continue;
       const std::optional<SpoolFile> slot = find_slot(file);
-      if (slot && slot->size < file.size) {
+      if (slot && is_better(read_spool(file), read_spool(*slot))) {
         create_durable_directories(get_path(*slot).parent_path());
         rename(get_path(file), get_path(*slot));
       } else if (slot) {
@@ -91,14 +140,14 @@ void SpoolReplication::collect_own_replicas() const {
 }
 
 void SpoolReplication::collect_spools(HostId host, std::uint64_t run_number) const {
-  const std::vector<SpoolFile> files = call_host(host, run_number, {{"action", "list"}}).value_or(json::array());
+  const SpoolList list = call_host(host, run_number, {{"action", "list"}}).value_or(SpoolList());
   std::vector<std::vector<SpoolFile>> collected_files(sensors_.size());
   std::atomic<bool> has_failed = false;
-  run_parallel_tasks(sensors_.size(), choose_thread_count(files), [&](std::size_t index) {
-    for (const SpoolFile& file : files) {
+  run_parallel_tasks(sensors_.size(), choose_thread_count(list.files), [&](std::size_t index) {
+    for (const SpoolFile& file : list.files) {
       const std::optional<SpoolFile> slot = file.sensor == sensors_[index] ? find_slot(file) : std::nullopt;
       if (!slot || has_failed) continue;
-      if (slot->size >= file.size || fetch_file(host, run_number, file, *slot)) {
+      if (collect_spool(host, run_number, file, *slot)) {
         collected_files[index].push_back(file);
       } else {
         has_failed = true;
@@ -111,16 +160,27 @@ void SpoolReplication::collect_spools(HostId host, std::uint64_t run_number) con
     std::ignore = call_host(host, run_number, {{"action", "release"}, {"files", released_files}});
 }
 
+bool SpoolReplication::collect_spool(HostId host, std::uint64_t run_number, const SpoolFile& source,
+                                     const SpoolFile& slot) const {
+  const SpoolContent stored = read_spool(slot);
+  if (stored.valid_size >= source.size && count_measured_samples(stored) == stored.info.buffer_sample_count)
+    return true;
+  const std::optional<std::string> content = fetch_file(host, run_number, source, 0);
+  if (!content) return false;
+  // A power loss can leave a torn segment at the end.
+  const SpoolContent spool = decode_content(*content);
+  if (is_better(spool, stored)) store_spool(get_path(slot), {content->data(), spool.valid_size});
+  return true;
+}
+
 json SpoolReplication::serve_call(const json& call) {
   if (call.at("action") == "list") return list_files();
-  if (call.at("action") == "read") {
-    const fs::path path = get_path(call.at("file"));
-    return (exists(path) ? read_file(path) : "").erase(0, call.at("offset").get<std::size_t>());
-  }
+  if (call.at("action") == "read")
+    return read_file(get_path(call.at("file"))).erase(0, call.at("offset").get<std::size_t>());
   const std::scoped_lock lock(mutex_);
   for (const SpoolFile file : call.at("files")) {
     if (file.slot_index == SpoolFile::kReplica) {
-      get_replica_paths(call.at("run")).insert(get_path(file));
+      get_replica_states(call.at("run"))[get_path(file)] = ReplicaState::kCollected;
     } else {
       remove(get_path(file));
     }
@@ -128,9 +188,9 @@ json SpoolReplication::serve_call(const json& call) {
   return true;
 }
 
-std::set<fs::path>& SpoolReplication::get_replica_paths(std::uint64_t run_number) {
-  if (std::exchange(replicated_run_, run_number) != run_number) replica_paths_.clear();
-  return replica_paths_;
+SpoolReplication::ReplicaStates& SpoolReplication::get_replica_states(std::uint64_t run_number) {
+  if (std::exchange(replicated_run_, run_number) != run_number) replica_states_.clear();
+  return replica_states_;
 }
 
 std::optional<json> SpoolReplication::call_host(HostId host, std::uint64_t run_number, json call) const {
@@ -138,62 +198,63 @@ std::optional<json> SpoolReplication::call_host(HostId host, std::uint64_t run_n
   return calls_.call_host(host, call, kCallTimeoutNs);
 }
 
-bool SpoolReplication::fetch_file(HostId host, std::uint64_t run_number, const SpoolFile& source,
-                                  const SpoolFile& destination) const {
+std::optional<std::string> SpoolReplication::fetch_file(HostId host, std::uint64_t run_number, const SpoolFile& source,
+                                                        std::size_t offset) const {
   const std::optional<json> reply =
-      call_host(host, run_number, {{"action", "read"}, {"file", source}, {"offset", destination.size}});
-  if (!reply) return false;
-  const fs::path path = get_path(destination);
-  std::string content = destination.size > 0 ? read_file(path).substr(0, destination.size) : "";
-  content += reply->get_ref<const std::string&>();
-  // A running sensor may be in the middle of a segment, or have reused the slot.
-  const std::optional<SpoolContent> spool = decode_spool(std::as_bytes(std::span(content)));
-  if (!spool || spool->info.capture_id != source.capture_id || spool->valid_size <= destination.size) return true;
-  create_durable_directories(path.parent_path());
-  content.resize(spool->valid_size);
-  replace_file_durably(path, content);
-  return true;
+      call_host(host, run_number, {{"action", "read"}, {"file", source}, {"offset", offset}});
+  return reply ? std::optional(reply->get<std::string>()) : std::nullopt;
 }
 
-std::vector<SpoolFile> SpoolReplication::list_files() const {
-  std::vector<SpoolFile> files;
+SpoolList SpoolReplication::list_files() const {
+  SpoolList list;
+  const auto add_file = [&](const SpoolFile& name) {
+    const std::optional<SpoolFile> file = inspect_file(name);
+    if (!file) list.is_complete = false;
+    if (file && file->size > 0) list.files.push_back(*file);
+  };
   for (const NodeId sensor : sensors_) {
-    for (const fs::path& path : list_directory(directory_.get_node_directory(layout_, sensor))) {
+    for (const fs::path& path : list_directory(directory_.get_node_directory(layout_, sensor), list.is_complete)) {
       for (int slot_index = 0; slot_index < int{kCaptureSlotCount}; ++slot_index) {
-        if (path.filename() == get_spool_name(slot_index)) files.push_back(inspect_file({sensor, slot_index}));
+        if (path.filename() == get_spool_name(slot_index)) add_file({sensor, slot_index});
       }
     }
-    for (const fs::path& path : list_directory(get_path({sensor}).parent_path())) {
+    for (const fs::path& path : list_directory(get_path({sensor}).parent_path(), list.is_complete)) {
       if (path.extension() == ".bin")
-        files.push_back(
-            inspect_file({.sensor = sensor, .capture_id = std::strtoull(path.stem().c_str(), nullptr, 16)}));
+        add_file({.sensor = sensor, .capture_id = std::strtoull(path.stem().c_str(), nullptr, 16)});
     }
   }
-  std::erase_if(files, [](const SpoolFile& file) { return file.size == 0; });
-  return files;
+  // A disk that has been unmounted gives no error but ENOENT.
+  std::error_code error;
+  list.is_complete &= is_directory(directory_.get_path() / "nodes", error) && exists(directory_.get_host_path(), error);
+  return list;
 }
 
 std::optional<SpoolFile> SpoolReplication::find_slot(const SpoolFile& file) const {
   std::optional<SpoolFile> free_slot;
   for (int slot_index = 0; slot_index < int{kCaptureSlotCount}; ++slot_index) {
-    const SpoolFile slot = inspect_file({file.sensor, slot_index});
-    if (slot.size == 0) free_slot = slot;
-    if (slot.size == 0 || slot.capture_id != file.capture_id) continue;
-    // A power loss can leave a torn segment at the end.
-    const std::string content = read_file(get_path(slot));
-    const std::size_t valid_size = decode_spool(std::as_bytes(std::span(content))).value_or(SpoolContent()).valid_size;
-    return SpoolFile{file.sensor, slot_index, file.capture_id, valid_size};
+    const std::optional<SpoolFile> slot = inspect_file({file.sensor, slot_index});
+    if (!slot) continue;
+    if (slot->size == 0) free_slot = slot;
+    if (slot->size > 0 && slot->capture_id == file.capture_id) return slot;
   }
   return free_slot;
 }
 
-SpoolFile SpoolReplication::inspect_file(SpoolFile file) const {
-  std::ifstream stream(get_path(file), std::ios::binary);
+SpoolContent SpoolReplication::read_spool(const SpoolFile& file) const {
+  return file.size > 0 ? decode_content(read_file(get_path(file))) : SpoolContent();
+}
+
+std::optional<SpoolFile> SpoolReplication::inspect_file(SpoolFile file) const {
+  file.size = 0;
+  const fs::path path = get_path(file);
+  const FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (descriptor.get() < 0) return errno == ENOENT ? std::optional(file) : std::nullopt;
   SpoolHeader header;
-  const bool is_valid = stream.read(reinterpret_cast<char*>(&header), sizeof header) &&
-                        header.header_crc == seal_spool_header(header).header_crc;
+  const ssize_t header_size = TEMP_FAILURE_RETRY(read(descriptor.get(), &header, sizeof header));
+  const off_t size = lseek(descriptor.get(), 0, SEEK_END);
+  if (header_size < 0 || size < 0) return std::nullopt;
   file.capture_id = header.info.capture_id;
-  file.size = is_valid ? static_cast<std::uintmax_t>(stream.seekg(0, std::ios::end).tellg()) : 0;
+  if (header_size == sizeof header && header.header_crc == seal_spool_header(header).header_crc) file.size = size;
   return file;
 }
 

@@ -1,8 +1,9 @@
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "cluster/takeover/host_calls.h"
+#include "nodes/sensor/spool_format.h"
 #include "operator/plant/plant_directory.h"
 
 namespace peerex {
@@ -15,6 +16,12 @@ struct SpoolFile {
   int slot_index = kReplica;
   std::uint64_t capture_id = 0;
   std::uintmax_t size = 0;
+};
+
+struct SpoolList {
+  std::vector<SpoolFile> files;
+  /// False after an error of the disk. A spool that `files` lacks may then not have been freed.
+  bool is_complete = true;
 };
 
 /// The sensors of the station's host go with the simulator, and their spools must follow them. During a run other hosts
@@ -39,17 +46,35 @@ class SpoolReplication {
   [[nodiscard]] nlohmann::json serve_call(const nlohmann::json& call);
 
  private:
+  /// How a replica relates to the simulator's spool of the same capture.
+  enum class ReplicaState : std::uint8_t {
+    kUnknown,
+    kCollected,  ///< The simulator has all its samples, possibly in other segments.
+    kPrefix,     ///< Its bytes begin the spool.
+    kBetter,     ///< It has samples that the spool lacks.
+  };
+  using ReplicaStates = std::map<std::filesystem::path, ReplicaState>;
+
   /// Requires mutex_.
-  [[nodiscard]] std::set<std::filesystem::path>& get_replica_paths(std::uint64_t run_number);
+  [[nodiscard]] ReplicaStates& get_replica_states(std::uint64_t run_number);
   [[nodiscard]] std::optional<nlohmann::json> call_host(HostId host, std::uint64_t run_number,
                                                         nlohmann::json call) const;
-  /// Appends the valid segments of `source` on `host` that `destination` lacks. Returns false if `host` did not reply.
-  bool fetch_file(HostId host, std::uint64_t run_number, const SpoolFile& source, const SpoolFile& destination) const;
-  [[nodiscard]] std::vector<SpoolFile> list_files() const;
-  /// Returns the slot that has the capture of `file`, or else a free one with a size of 0.
+  /// Returns false if `owner` did not reply.
+  bool update_replica(HostId owner, std::uint64_t run_number, const SpoolFile& source, ReplicaState& state) const;
+  /// Gives `slot` the content of `source` on `host` if that has more samples. Returns false if `host` did not reply.
+  bool collect_spool(HostId host, std::uint64_t run_number, const SpoolFile& source, const SpoolFile& slot) const;
+  /// Returns the bytes of `source` on `host` from `offset` on, or nullopt without a reply.
+  [[nodiscard]] std::optional<std::string> fetch_file(HostId host, std::uint64_t run_number, const SpoolFile& source,
+                                                      std::size_t offset) const;
+  [[nodiscard]] SpoolList list_files() const;
+  /// Returns the slot that has the capture of `file`, or else a free one with a size of 0. An unreadable one is
+  /// neither.
   [[nodiscard]] std::optional<SpoolFile> find_slot(const SpoolFile& file) const;
-  /// Sets the capture_id and size of `file`. The size is 0 if it is absent or has no valid header.
-  [[nodiscard]] SpoolFile inspect_file(SpoolFile file) const;
+  /// `file` is a result of inspect_file().
+  [[nodiscard]] SpoolContent read_spool(const SpoolFile& file) const;
+  /// Sets the capture_id and size of `file`. The size is 0 if it is absent or has no valid header. Returns nullopt if
+  /// it cannot be read.
+  [[nodiscard]] std::optional<SpoolFile> inspect_file(SpoolFile file) const;
   [[nodiscard]] std::filesystem::path get_path(const SpoolFile& file) const;
 
   const PlantDirectory& directory_;
@@ -59,8 +84,9 @@ class SpoolReplication {
   /// Guards the members below it.
   std::mutex mutex_;
   std::uint64_t replicated_run_ = 0;
-  /// Of that run. Any other replica may be the only copy, and stays until a run has collected it.
-  std::set<std::filesystem::path> replica_paths_;
+  /// Of that run. Only a replica that is kCollected or kPrefix goes with its spool. Any other may be the only copy, and
+  /// stays until a run has collected it.
+  ReplicaStates replica_states_;
 };
 
 }  // namespace peerex
