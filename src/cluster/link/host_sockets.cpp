@@ -4,7 +4,9 @@
 #include <netdb.h>
 #include <netinet/tcp.h>
 
+#include <algorithm>
 #include <chrono>
+#include <limits>
 
 #include "core/error.h"
 
@@ -22,6 +24,14 @@ constexpr int kTcpRtoMinUs = 45;
 constexpr int kTcpDelayedAckMaxUs = 46;
 constexpr int kMinRetransmissionTimeoutUs = 20'000;
 constexpr int kMaxAcknowledgementDelayUs = 8'000;
+/// The shortest that Linux allows.
+constexpr int kKeepaliveIntervalS = 1;
+
+/// Retransmissions back off, so a connection needs up to twice the length of an outage to recover from it.
+int get_connection_timeout_ms(const Placement& placement) {
+  const TimeNs timeout_ns = 2 * placement.failure_timeout_ns + 3 * kSecond * kKeepaliveIntervalS;
+  return static_cast<int>(std::min<TimeNs>(timeout_ns / kMillisecond, std::numeric_limits<int>::max()));
+}
 
 sockaddr_in resolve_address(const HostAddress& host) {
   const addrinfo hints{.ai_family = AF_INET, .ai_socktype = SOCK_DGRAM};
@@ -74,7 +84,8 @@ void wait_for_events(std::span<pollfd> requests, TimeNs timeout_ns) {
 }
 
 HostSockets::HostSockets(const Placement& placement, HostId self)
-    : listener_(create_tcp_socket()),
+    : connection_timeout_ms_(get_connection_timeout_ms(placement)),
+      listener_(create_tcp_socket()),
       datagram_socket_(check_system_call(socket(AF_INET, SOCK_DGRAM | kSocketFlags, 0), "socket")) {
   for (const HostAddress& host : placement.hosts) addresses_.push_back(resolve_address(host));
   sockaddr_in own_address = addresses_[self];
@@ -97,6 +108,10 @@ HostSockets::~HostSockets() { shutdown(listener_.get(), SHUT_RDWR); }
 
 FileDescriptor HostSockets::connect_to_host(HostId host) const {
   FileDescriptor result = create_tcp_socket();
+  set_option(result, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(result, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIntervalS);
+  set_option(result, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalS);
+  set_option(result, IPPROTO_TCP, TCP_USER_TIMEOUT, connection_timeout_ms_);
   std::ignore = connect(result.get(), to_generic(addresses_[host]), sizeof(sockaddr_in));
   return result;
 }

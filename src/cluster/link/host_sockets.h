@@ -26,7 +26,8 @@ class HostSockets {
   HostSockets(HostSockets&&) = delete;
   ~HostSockets();
 
-  /// Starts to connect. A failure shows in the first read.
+  /// Starts to connect. A failure shows in the first read. The kernel probes an idle connection, and closes one whose
+  /// data or probes stay unacknowledged for well over the failure timeout.
   [[nodiscard]] FileDescriptor connect_to_host(HostId host) const;
   [[nodiscard]] std::optional<FileDescriptor> accept_connection() const;
   /// A failure is a lost datagram.
@@ -40,6 +41,7 @@ class HostSockets {
 
  private:
   std::vector<sockaddr_in> addresses_;
+  int connection_timeout_ms_;
   FileDescriptor listener_;
   FileDescriptor datagram_socket_;
 };

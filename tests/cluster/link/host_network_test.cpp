@@ -1,6 +1,8 @@
 #include "cluster/link/host_network.h"
 
 #include <gtest/gtest.h>
+#include <linux/filter.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -111,6 +113,33 @@ TEST_F(HostNetworkTest, DedicatedConnectionCarriesRoundTripsAndReportsItsEnd) {
   client.reset();
   echo_thread.join();
   EXPECT_FALSE(server.connection->is_open());
+}
+
+TEST_F(HostNetworkTest, DedicatedConnectionThatDropsEveryPacketClosesWhileTheSessionContinues) {
+  placement_.failure_timeout_ns = kSecond;
+  connect_hosts();
+  std::vector<std::unique_ptr<TlsConnection>> clients;
+  std::vector<AcceptedConnection> servers;
+  for (int index = 0; index < 3; ++index) {
+    ASSERT_TRUE(wait_until([&] { return hosts_[1]->get_status(0).silence_ns < kSecond / 2; }));
+    ASSERT_NE(clients.emplace_back(hosts_[1]->open_connection(0, 1, 9)), nullptr);
+    servers.push_back(hosts_[0]->accept_connection(9, kTimeoutNs).value());
+  }
+  // Connection 0 has unacknowledged data, connection 1 is idle, and connection 2 is idle and intact.
+  sock_filter drop_packet = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog filter{1, &drop_packet};
+  for (const int index : {0, 1}) {
+    const int descriptor = servers[index].connection->get_poll_request().fd;
+    ASSERT_EQ(setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter), 0);
+  }
+  clients[0]->send_message(make_content(100));
+  for (const int index : {0, 1}) {
+    EXPECT_FALSE(clients[index]->receive_message(kTimeoutNs));
+    ASSERT_FALSE(clients[index]->is_open());
+  }
+  clients[2]->send_message(make_content(100));
+  EXPECT_TRUE(servers[2].connection->receive_message(kTimeoutNs));
+  EXPECT_EQ(hosts_[1]->get_status(0).session, 1);
 }
 
 TEST_F(HostNetworkTest, HostWithAnotherKeyGetsNoSession) {
