@@ -20,16 +20,18 @@ std::string describe_run(const Scenario& scenario, Runtime runtime) {
                      compute_checksum_text(read_file("/proc/self/exe")));
 }
 
-int run_host(const Placement& placement, HostId host, const Scenario& scenario, const RunOptions& options) {
+int run_host(const Placement& placement, HostId host, const Scenario& scenario, const RunOptions& options,
+             int node_host_status = 0) {
   const std::string description = describe_run(scenario, options.runtime);
   HostNetwork network(placement, host, description);
-  if (options.runtime != Runtime::kRealtime) return run_stations(scenario, options, &network, description);
+  if (options.runtime != Runtime::kRealtime)
+    return run_stations(scenario, options, &network, description, node_host_status);
   validate_realtime_placement(placement, scenario.plant.layout);
   const HostId station_host = placement.station_hosts.front();
   if (host == station_host) return run_and_report(scenario, options, &network);
   serve_realtime_nodes(scenario, options, network);
   fmt::print("The run has ended. Its verdict is on host {}.\n", placement.hosts[station_host].name);
-  return 0;
+  return node_host_status;
 }
 
 class HostCommand : public Subcommand {
@@ -96,7 +98,7 @@ class HostCommand : public Subcommand {
         share.job_count = std::max(options.job_count / static_cast<int>(simulator_hosts.size()), 1);
       }
       try {
-        return run_host(placement, host, scenario, share);
+        return run_host(placement, host, scenario, share, kNodeHostStatus);
       } catch (const std::exception& error) {
         return report_error(error);
       }

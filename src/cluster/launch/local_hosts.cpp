@@ -4,6 +4,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <map>
 
@@ -68,14 +69,16 @@ int run_local_hosts(const Placement& placement, const std::filesystem::path& log
     preferred_hosts.insert(preferred_hosts.begin(), ended.mapped());
     for (const auto& [process_id, host] : running_hosts) kill(process_id, SIGKILL);
   }
-  for (const HostId host : preferred_hosts) {
-    if (!statuses.contains(host)) continue;
-    std::FILE* const stream = statuses[host] == bad_input_status ? stderr : stdout;
-    if (host != first_host)
-      fmt::print(stream, "Host {}:\n{}", placement.hosts[host].name, read_file(get_log_path(host)));
-    return statuses[host];
-  }
-  throw std::runtime_error("every host was killed");
+  std::erase_if(preferred_hosts,
+                [&](HostId host) { return !statuses.contains(host) || statuses[host] == kNodeHostStatus; });
+  if (preferred_hosts.empty()) throw std::runtime_error("every host with the run's verdict was killed");
+  // A host that has ended with an error has no verdict, but another may have recomputed its station.
+  const auto decisive_host =
+      std::ranges::find_if(preferred_hosts, [&](HostId host) { return statuses[host] <= bad_input_status; });
+  const HostId host = decisive_host != preferred_hosts.end() ? *decisive_host : preferred_hosts.front();
+  std::FILE* const stream = statuses[host] == bad_input_status ? stderr : stdout;
+  if (host != first_host) fmt::print(stream, "Host {}:\n{}", placement.hosts[host].name, read_file(get_log_path(host)));
+  return statuses[host];
 }
 
 }  // namespace peerex

@@ -9,6 +9,8 @@ struct HostOutcome {
   int exit_status = 0;
   /// For the terminal; it ends with a newline.
   std::string summary;
+  /// False on a host that had only nodes, whose exit_status is 0 whatever the verdict.
+  bool has_verdict = true;
 };
 
 struct HostRunOptions {

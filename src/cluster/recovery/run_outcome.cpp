@@ -84,7 +84,7 @@ HostOutcome report_outcome(const OutcomeContext& context, const RunState& state)
                                  : fmt::format("the run failed on host {}: {}", host_name, result.failure));
   }
   const std::string location = fmt::format("The run has ended. Its verdict is on host {}.\n", host_name);
-  if (!has_station) return {0, location};
+  if (!has_station) return {0, location, false};
   const StationSummary summary = decode_summary(result);
   return {get_exit_status(parse_enum<Verdict>(summary.at("verdict").get<std::string>()).value()),
           summary.at("text").get<std::string>() + (host == context.self ? "" : location)};
