@@ -122,7 +122,7 @@ class StationRun {
     const Placement& placement = context_.network->get_placement();
     const QuorumRule quorum = get_quorum_rule(placement);
     HostSet remaining_hosts = quorum.get_all_hosts();
-    for (const HostId host : remote_nodes_->find_failed_hosts()) {
+    for (const HostId host : remote_nodes_->take_failed_hosts()) {
       remaining_hosts.reset(host);
       for (const NodeId node : placement.list_nodes(context_.station, host)) {
         if (context_.scenario.plant.layout.get_role(node) == NodeRole::kArchive)

@@ -58,6 +58,7 @@ class NodeServer {
   void handle_message(const HostMessage& message) {
     ByteStreamReader reader(message.content);
     const auto command = reader.read_value<RemoteCommand>();
+    if (steps_) steps_->check_threads();
     // Steps of an earlier session must end before its crashes are repeated.
     if (message.session != step_session_ || command.action == RemoteAction::kFinish) steps_.reset();
     step_session_ = message.session;

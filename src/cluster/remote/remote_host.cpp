@@ -114,16 +114,25 @@ bool RemoteHost::collect_steps(int worker_index, StepSink& sink, TimeNs timeout_
     worker.next_check_time = now + kFailureCheckInterval;
     if (!FailureDetector(network_).has_failed(channel_.get_peer(), worker.session) && is_served()) return false;
   }
+  const bool has_outputs = reply && !report_node_defect(ByteStreamReader(*reply));
   {
     const std::lock_guard lock(mutex_);
-    finish_wait(worker.session, worker.send_time, reply.has_value());
+    finish_wait(worker.session, worker.send_time, has_outputs);
   }
-  if (reply) {
+  if (has_outputs) {
     deliver_outputs(worker, ByteStreamReader(*reply), sink);
   } else {
     for (const StepRequest* request : worker.requests) sink.handle_failure(*request, ProcessChange::kKilled);
   }
   worker.requests.clear();
+  return true;
+}
+
+bool RemoteHost::report_node_defect(ByteStreamReader reply) const {
+  if (run_ == nullptr) return false;
+  const auto entry = reply.read_value<StepEntry>();
+  if (entry.node != kNoNode) return false;
+  print_diagnostic("peerex: {}\n", format_host_error(reply.read_bytes(entry.size)));
   return true;
 }
 
@@ -260,6 +269,7 @@ void RemoteHost::finish_wait(HostSessionId session, Clock::time_point start_time
     if (remote.state == NodeState::kKilled) remote.state = NodeState::kRestartable;
   }
   ++failure_count_;
+  has_new_failure_ = true;
   print_diagnostic(
       "peerex: host {} failed at plant time {:.0f} ms after a wait of {:.0f} ms; its nodes count as crashed\n",
       channel_.get_peer_name(), to_ms(time_ns_), wait_ms);

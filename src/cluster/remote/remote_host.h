@@ -39,6 +39,8 @@ class RemoteHost {
   /// Lets a failed host rejoin if it is back, and then returns the nodes whose data it has lost.
   [[nodiscard]] std::vector<NodeId> try_rejoin(TimeNs time_ns);
   [[nodiscard]] bool has_failed() const { return session_ == kNoHostSession; }
+  /// Returns whether the host has failed at any time since the previous call. Thread-safe.
+  [[nodiscard]] bool take_failure() { return has_new_failure_.exchange(false) || has_failed(); }
   /// Ends the host's nodes. Returns nullopt if the host has failed.
   [[nodiscard]] std::optional<ProcessStatistics> finish_run();
   /// Requires finish_run(). Returns false if the host has failed.
@@ -82,6 +84,9 @@ class RemoteHost {
   [[nodiscard]] bool is_served() const { return run_ == nullptr || run_->is_served_by(channel_.get_peer()); }
   /// Moves the requests of nodes that are not on the host to `failed_requests`, and returns the session of the others.
   [[nodiscard]] HostSessionId prepare_batch(Worker& worker, std::vector<const StepRequest*>& failed_requests);
+  /// In a continued run a node's defect ends only its host, which then counts as failed. Returns whether `reply`
+  /// reports such a defect, and prints it.
+  [[nodiscard]] bool report_node_defect(ByteStreamReader reply) const;
   void deliver_outputs(Worker& worker, ByteStreamReader reply, StepSink& sink);
   void send_command(const RemoteCommand& command);
   /// Returns nullopt if the host has failed. The result is valid until the next call.
@@ -108,6 +113,7 @@ class RemoteHost {
   std::mutex mutex_;
   /// kNoHostSession while the host has failed.
   std::atomic<HostSessionId> session_ = kNoHostSession;
+  std::atomic<bool> has_new_failure_ = false;
   std::map<NodeId, RemoteNode> nodes_;
   /// A command has been sent since the last reply. Steps take other connections, so they could overtake it.
   bool has_unconfirmed_command_ = false;

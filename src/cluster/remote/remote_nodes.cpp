@@ -111,10 +111,10 @@ std::unique_ptr<NodeExecutor> RemoteNodes::create_executor(const HostEnvironment
   return std::make_unique<RoutingExecutor>(std::move(local), remotes, node_hosts);
 }
 
-std::vector<HostId> RemoteNodes::find_failed_hosts() const {
+std::vector<HostId> RemoteNodes::take_failed_hosts() {
   std::vector<HostId> hosts;
   for (const auto& [host, remote] : hosts_) {
-    if (remote->has_failed()) hosts.push_back(host);
+    if (remote->take_failure()) hosts.push_back(host);
   }
   return hosts;
 }

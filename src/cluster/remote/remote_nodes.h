@@ -14,8 +14,9 @@ class RemoteNodes {
   RemoteNodes(RemoteNodes&&) = delete;
   ~RemoteNodes() { release_hosts(); }
 
-  /// Returns the hosts that have failed and not rejoined. Valid while the simulation runs; thread-safe.
-  [[nodiscard]] std::vector<HostId> find_failed_hosts() const;
+  /// Returns the hosts that are absent, or have failed and rejoined since the previous call. Valid while the simulation
+  /// runs; thread-safe.
+  [[nodiscard]] std::vector<HostId> take_failed_hosts();
 
   /// Returns whether `host` has nodes in the run and has failed. Call it only from a callback of the simulation.
   [[nodiscard]] bool has_failed(HostId host) const { return hosts_.contains(host) && hosts_.at(host)->has_failed(); }
