@@ -131,6 +131,8 @@ class UpCommand : public PlantCommand {
     std::vector<std::string> overrides = overrides_;
     overrides.emplace_back("duration_ms=inf");
     if (!scenario_path_.empty()) return load_scenario(scenario_path_, overrides);
+    // The earlier scenario's generated traffic would overwrite the setpoints that clients have stored.
+    overrides.insert(overrides.begin(), "operators.rate_per_s=0");
     return directory.has_state() ? load_scenario(directory.get_scenario_path(), overrides)
                                  : parse_scenario("", overrides);
   }

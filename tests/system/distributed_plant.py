@@ -47,6 +47,7 @@ class Hosts:
         self.http_port = find_free_ports(4)
         self.modbus_port = self.http_port + 2
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.scenario_arguments: list[object] = []
 
     def list_arguments(self, name: str) -> list[object]:
         placement = self.proxy.write_placement(name, "failure_timeout_ms = 1000", {})
@@ -54,7 +55,8 @@ class Hosts:
             numbers = itertools.count(2)
             placement.write_text(re.sub(r"127\.0\.0\.\d", lambda _: f"127.0.0.{next(numbers)}", placement.read_text()))
         return ["up", "--placement", placement, "--name", name, "--directory", name, "--allow-modbus-writes",
-                "--http-port", self.http_port, "--modbus-port", self.modbus_port, *SMALL_PLANT, *SHORT_RECORDS]
+                "--http-port", self.http_port, "--modbus-port", self.modbus_port, *SMALL_PLANT, *SHORT_RECORDS,
+                *self.scenario_arguments]
 
     def start_hosts(self, *names: str) -> None:
         for name in names:

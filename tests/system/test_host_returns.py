@@ -42,7 +42,7 @@ def test_archive_host_that_returns_between_two_callbacks_is_recomputed():
 
 
 def test_host_with_the_disk_of_an_earlier_run_is_refused_and_the_others_finish():
-    write_scenario(f"duration_ms = 1500\nplant.unit_count = 2\n{MARKER_EVENT}")
+    write_scenario(f"duration_ms = 2500\nplant.unit_count = 2\n{MARKER_EVENT}")
     with start_proxy(RACK_SHARES) as proxy:
         # Each logged crash raises the version of the earlier run's agreement.
         with proxy.start_hosts("--speed", 0.1) as hosts:

@@ -85,8 +85,7 @@ void HostDirectory::record_host() const {
 std::string HostDirectory::describe_plant() const {
   // Messages between hosts hold the program's own structures, so the hosts must run the same executable.
   return fmt::format("up {} {}\n{}\n{}", state_.endpoints.http_port, state_.endpoints.modbus_port,
-                     read_file(get_directory().get_scenario_path()),
-                     compute_checksum_text(read_file("/proc/self/exe")));
+                     format_scenario(scenario_), compute_checksum_text(read_file("/proc/self/exe")));
 }
 
 void HostDirectory::create_initial_files(const PlantConfig& plant) const {

@@ -10,6 +10,7 @@
 #include "core/cpus.h"
 #include "core/diagnostic.h"
 #include "operator/distributed/control_relay.h"
+#include "operator/distributed/disk_watchdog.h"
 #include "operator/distributed/record_cache.h"
 #include "operator/distributed/run_summary.h"
 #include "operator/distributed/spool_replication.h"
@@ -28,6 +29,8 @@ constexpr std::chrono::milliseconds kReplicationInterval{100};
 constexpr int kPollsPerWaitReport = 100;
 /// How many failure timeouts a host waits for an agreement or for a live peer, before it continues without.
 constexpr int kTimeoutCount = 3;
+/// A disk counts as hung after this long and kTimeoutCount failure timeouts. A busy one can need seconds for a sync.
+constexpr TimeNs kMinDiskTimeoutNs = 12 * kSecond;
 
 bool has_task(const Takeover& takeover, HostTask task, std::uint64_t run_number) {
   return takeover.get_task() == task && takeover.get_state().get_run_number() == run_number;
@@ -119,8 +122,10 @@ class PlantHost {
     log_message(fmt::format("run {} has its simulator on host {}", entry.number, front_end_.simulator_host));
     Scenario scenario = scenario_;
     scenario.plant.timing.first_cycle = entry.first_cycle;
-    // A takeover does not repeat the scenario's events.
-    if (state.runs.size() > 1 && state.runs.end()[-2].stop_count == entry.stop_count) scenario.events.clear();
+    if (takeover_.access_takeover(&Takeover::is_takeover)) {
+      scenario.events.clear();
+      scenario.operators.rate_per_s = 0;
+    }
     const ContinuedRun run{
         .placement = make_run_placement(placement_, scenario.plant.layout, entry.owner),
         .number = entry.number,
@@ -369,6 +374,8 @@ class PlantHost {
 int run_plant_host(HostDirectory& host, const RunOptions& options, std::size_t max_event_count, const RunFunction& run,
                    const std::function<void()>& on_ready) {
   install_stop_handlers();
+  const DiskWatchdog watchdog(host.get_directory().get_state_directory() / "disk_probe",
+                              kMinDiskTimeoutNs + kTimeoutCount * host.get_placement().failure_timeout_ns);
   PlantHost plant_host(host, options, max_event_count, run);
   on_ready();
   const int exit_status = get_exit_status(plant_host.run_tasks());

@@ -1,0 +1,33 @@
+# `up` after SIGTERM on all hosts dropped the scenario's events
+
+Found by a model that tested the hosts.
+
+## Symptom
+
+All hosts were stopped with SIGTERM and started with a new scenario. No event ran, and the run passed.
+
+## Cause
+
+Every run that no `down` preceded counted as a takeover.
+
+## Fix
+
+Each host reports the first run in which its process had a part. A run is a takeover only if a live process had a part
+in an earlier one (`Takeover::is_takeover`). The hosts' handshake covers the events, so hosts with different ones refuse
+each other.
+
+`[operators]` traffic now ends with the events, at a takeover and at `up` without a scenario. It overwrote the clients'
+setpoints there.
+
+The list of runs still begins at the previous `down`. No majority can record that all hosts have stopped one by one, and
+a list that began anew after a power loss would forget a breach.
+
+## Cost
+
+A host that returns needs the same scenario file as the others, if that has events or `[operators]`.
+
+## Test
+
+`test_events_and_operators_run_after_a_restart_of_all_hosts_but_not_after_a_takeover` and
+`test_hosts_with_different_events_refuse_each_other` in `tests/system/test_distributed_host_faults.py`, and
+`Takeover.RunIsATakeoverOnlyIfAProcessOfAnEarlierRunLives`.

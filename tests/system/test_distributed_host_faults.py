@@ -1,0 +1,189 @@
+"""`peerex up --placement` with a foreign, failed or hung disk, a node's defect, and a restart of all hosts."""
+
+import os
+import shutil
+import signal
+import struct
+import subprocess
+from pathlib import Path
+
+import pytest
+from background import read_process_table, read_replay_events
+from distributed_plant import SHARES, prepare_hosts, read_runs
+from program import PROGRAM, run_peerex, wait_until, write_scenario
+from test_distributed_plant import connect_clients
+
+TIMEOUT_S = 120
+SPOOL_HEADER_SIZE = 80
+SAMPLE_SIZE = 16
+
+
+@pytest.fixture
+def hosts():
+    with prepare_hosts(SHARES, uses_proxy=False) as prepared_hosts:
+        yield prepared_hosts
+
+
+def wait_for_run(hosts, min_run_number=1, min_plant_ms=300):
+    """Returns the clients once gateway2 shows such a run."""
+    load = connect_clients(hosts, ["127.0.0.3", "127.0.0.3"])
+
+    def has_progressed():
+        status = load.wait_for_document("status")
+        return status["run"]["number"] >= min_run_number and status["plant_ms"] >= min_plant_ms
+
+    wait_until(has_progressed, TIMEOUT_S)
+    return load
+
+
+def stop_plant(hosts):
+    subprocess.run([PROGRAM, "down", "--directory", "b"], timeout=TIMEOUT_S)
+    for process in hosts.processes.values():
+        process.wait(TIMEOUT_S)
+
+
+def list_states(load):
+    return [record["state"] for record in load.list_records(1).values()]
+
+
+def read_spools(directory):
+    return {path.relative_to(directory): path.read_bytes() for path in Path(directory).glob("u01.s?/*.bin")}
+
+
+def write_spools(directory, spools):
+    for path, content in spools.items():
+        (directory / path).parent.mkdir(parents=True, exist_ok=True)
+        (directory / path).write_bytes(content)
+
+
+def spool_record(hosts):
+    """Leaves a whole record of u01 in the spools of host a and their replicas, and in no archive."""
+    hosts.start_hosts(*SHARES)
+    load = wait_for_run(hosts)
+    run_peerex("fault", "crash", "archive*", "--directory", "a")
+    run_peerex("fault", "trigger_record", "u01", "--directory", "a")
+    wait_until(lambda: list_states(load) == ["lost"] * 6, TIMEOUT_S)
+    spools = read_spools("a/nodes")
+    assert len(spools) == 6
+    wait_until(lambda: sorted(read_spools("b/operator/spools").values()) == sorted(spools.values()), TIMEOUT_S)
+    return load, spools
+
+
+def test_directory_of_an_earlier_plant_is_refused_and_reverts_no_setpoint(hosts):
+    # Three runs give the earlier plant's agreement the higher version.
+    for run_number in (1, 2, 3):
+        hosts.start_hosts(*SHARES)
+        wait_for_run(hosts, run_number)
+        run_peerex("setpoint", "u01", 0.998, "--directory", "b")
+        stop_plant(hosts)
+    Path("c").rename("earlier-c")
+    for name in "abd":
+        shutil.rmtree(name)
+    hosts.start_hosts(*SHARES)
+    wait_for_run(hosts)
+    run_peerex("setpoint", "u01", 1.002, "--directory", "b")
+    stop_plant(hosts)
+
+    shutil.rmtree("c")
+    Path("earlier-c").rename("c")
+    hosts.start_hosts(*SHARES)
+    assert hosts.processes["c"].wait(TIMEOUT_S) == 2
+    assert "belongs to another plant than that of a majority" in Path("c.log").read_text()
+    hosts.kill_host("c", loses_disk=True)
+    hosts.start_hosts("c")
+    assert wait_for_run(hosts, 2).wait_for_document("units/u01/setpoint")["value_pu"] == 1.002
+
+
+@pytest.mark.parametrize("error", ["ENOTDIR", "ENOENT"])
+def test_replicas_outlive_the_disk_of_a_live_simulator_host(hosts, error):
+    load, _ = spool_record(hosts)
+    Path("a").rename("failed-disk")
+    if error == "ENOTDIR":
+        Path("a").touch()
+    end_ms = load.wait_for_document("status")["plant_ms"] + 1000
+    wait_until(lambda: len(read_runs("b")) > 1 or load.wait_for_document("status")["plant_ms"] > end_ms, TIMEOUT_S)
+    hosts.kill_host("a")
+    wait_until(lambda: list_states(load) == ["complete"] * 6, TIMEOUT_S)
+
+
+@pytest.mark.parametrize("location", ["c/nodes", "a/operator/spools"])
+def test_whole_spool_replaces_a_copy_that_was_padded_to_its_size(hosts, location):
+    load, spools = spool_record(hosts)
+    replicas = read_spools("b/operator/spools")
+    for name in "ca":
+        hosts.kill_host(name)
+    for name in SHARES:
+        shutil.rmtree(f"{name}/operator/spools", ignore_errors=True)
+    for path, content in spools.items():
+        (first_sample_count,) = struct.unpack_from("<I", content, 12)
+        os.truncate("a/nodes" / path, SPOOL_HEADER_SIZE + first_sample_count * SAMPLE_SIZE)
+
+    # The sensors pad their first segments, and keep the result for archive2 on host c.
+    hosts.start_hosts("a")
+    simulator_host = wait_for_run(hosts, 2, 1000).wait_for_document("status")["run"]["simulator_host"]
+    stop_plant(hosts)
+    padded_spools = read_spools(f"{simulator_host}/nodes")
+    padded_sizes = {path.parent: len(content) for path, content in padded_spools.items()}
+    assert all(padded_sizes[path.parent] >= len(content) for path, content in spools.items())
+    assert not set(padded_spools.values()) & set(spools.values())
+
+    write_spools("a/nodes", padded_spools)
+    write_spools(location, spools if location == "c/nodes" else replicas)
+    hosts.start_hosts(*SHARES)
+    wait_until(lambda: list_states(load) == ["complete"] * 6, TIMEOUT_S)
+
+
+def test_events_and_operators_run_after_a_restart_of_all_hosts_but_not_after_a_takeover(hosts):
+    hosts.start_hosts(*SHARES)
+    wait_for_run(hosts)
+    for process in hosts.processes.values():
+        process.terminate()
+    for process in hosts.processes.values():
+        process.wait(TIMEOUT_S)
+
+    hosts.scenario_arguments = [write_scenario(
+        'operators.rate_per_s = 50\nevent = [{at_ms = 50, type = "crash", target = "u01.b8"}]')]
+    hosts.start_hosts(*SHARES)
+    status = wait_for_run(hosts, len(read_runs("b")) + 1).wait_for_document("status")["run"]
+    first_host = status["simulator_host"]
+    assert "u01.b8" in {event["target"] for event in read_replay_events(first_host)}
+    assert "rate_per_s" in Path(first_host, "replay.toml").read_text()
+
+    hosts.kill_host(first_host)
+    hosts.start_hosts(first_host)
+    second_host = wait_for_run(hosts, status["number"] + 1).wait_for_document("status")["run"]["simulator_host"]
+    assert "u01.b8" not in {event["target"] for event in read_replay_events(second_host)}
+    assert "rate_per_s" not in Path(second_host, "replay.toml").read_text()
+
+
+def test_hosts_with_different_events_refuse_each_other(hosts):
+    hosts.start_hosts(*"abc")
+    hosts.scenario_arguments = [write_scenario('event = [{at_ms = 50, type = "crash", target = "u01.b8"}]')]
+    hosts.start_hosts("d")
+    wait_until(lambda: "d (it has another scenario" in Path("a.log").read_text(), TIMEOUT_S)
+
+
+def test_defect_of_a_node_ends_only_its_host(hosts):
+    hosts.start_hosts(*SHARES)
+    wait_for_run(hosts)
+    os.kill(wait_until(lambda: read_process_table("c").get("u01.c3")), signal.SIGBUS)
+    assert hosts.processes["c"].wait(TIMEOUT_S) == 3
+    wait_until(lambda: "host c: the process of node u01.c3 failed" in Path("a.log").read_text())
+    run_peerex("setpoint", "u01", 1.002, "--directory", "b")
+    assert [hosts.processes[name].poll() for name in "abd"] == [None] * 3
+
+
+@pytest.mark.parametrize("name", ["a", "d"])
+def test_host_with_a_hung_disk_stops_and_the_plant_continues(hosts, monkeypatch, name):
+    subprocess.run(["cc", "-shared", "-fPIC", Path(__file__).with_name("hung_sync.c"), "-o", "sync.so"], check=True)
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(Path("sync.so").resolve()))
+        patch.setenv("HUNG_SYNC_MARKER", str(Path("hung").resolve()))
+        hosts.start_hosts(name)
+    hosts.start_hosts(*(other for other in SHARES if other != name))
+    load = wait_for_run(hosts)
+    Path("hung").touch()
+    assert hosts.processes[name].wait(TIMEOUT_S) == 3
+    assert "operator/disk_probe has not returned" in Path(f"{name}.log").read_text()
+    wait_until(lambda: load.read_setpoint(1, "u01"), TIMEOUT_S)
+    run_peerex("setpoint", "u01", 1.002, "--directory", "b")
