@@ -27,7 +27,7 @@ class CheckCommand : public Subcommand {
       return get_exit_status(report.get_verdict());
     }
     require_run_directory(run_directory_);
-    const auto [result, wall_s, is_report_partly_compared] = check_run_again(run_directory_, job_count_);
+    const auto [result, wall_s, is_report_partly_compared, report_text] = check_run_again(run_directory_, job_count_);
     if (is_report_partly_compared)
       fmt::print("An earlier version wrote report.json; only its digest and verdict were compared.\n");
     fmt::print("{}", format_summary(run_directory_, result, wall_s, isatty(STDOUT_FILENO) != 0));

@@ -194,7 +194,9 @@ std::string format_scenario(const Scenario& scenario) {
   for (const auto& [station, time_ns] : scenario.station_losses_ns) {
     text += fmt::format("{} = {}\n", get_station_name(station), format_toml_time_ms(time_ns));
   }
-  if (scenario.grid_profile) text += format_grid_profile(*scenario.grid_profile, scenario.duration_ns);
+  // A plant runs on after --max-events has ended its replay, and the checker reads the profile from this text.
+  if (scenario.grid_profile)
+    text += format_grid_profile(*scenario.grid_profile, scenario.is_stopped_early ? kNever : scenario.duration_ns);
   std::vector<Event> events = scenario.events;
   if (scenario.station) std::ranges::copy(scenario.station->remote_events, std::back_inserter(events));
   if (!scenario.is_stopped_early) remove_unreachable_events(events, scenario.duration_ns);

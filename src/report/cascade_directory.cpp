@@ -42,13 +42,14 @@ nlohmann::ordered_json read_summaries(const std::filesystem::path& run_directory
 
 StationSummary check_station(const std::filesystem::path& directory, const StationSummary& stored,
                              const PlantConfig& plant, int job_count) {
-  const CheckResult result =
-      exists(directory) ? check_run_again(directory, job_count).result : check_run(directory, job_count);
+  const SecondCheck check =
+      exists(directory) ? check_run_again(directory, job_count) : SecondCheck{check_run(directory, job_count)};
+  const CheckResult& result = check.result;
   if (result.verdict == Verdict::kNoVerdict) return summarize_unjudged_station(plant, result.evidence_error);
   if (const std::string digest = stored.at("digest"); !digest.empty() && digest != result.digest) {
     return summarize_unjudged_station(plant, directory.string() + " holds another run");
   }
-  return read_station_summary(directory);
+  return summarize_report(check.report_text);
 }
 
 }  // namespace

@@ -137,6 +137,7 @@ SecondCheck check_run_again(const std::filesystem::path& run_directory, int job_
   if (stored.is_object() && stored["wall_s"].is_number()) check.wall_s = stored["wall_s"];
   if (get_exit_status(check.result.verdict) == 0 && is_earlier_report(run_directory, stored, check.result) &&
       stored["verdict"] == get_name(check.result.verdict)) {
+    check.report_text = read_file(first_path);
     restore_original_reports(run_directory);
     check.is_report_partly_compared = true;
     return check;
@@ -148,6 +149,7 @@ SecondCheck check_run_again(const std::filesystem::path& run_directory, int job_
     } else {
       refresh_report_texts(run_directory, texts, check.result.verdict);
     }
+    if (check.result.verdict != Verdict::kNoVerdict) check.report_text = texts.front();
   } catch (const EvidenceError& error) {
     check.result = make_no_verdict_result(error.what());
   }

@@ -18,6 +18,8 @@ struct SecondCheck {
   double wall_s = 0;
   /// The history has an earlier format, so only the digest and the verdict of report.json were compared.
   bool is_report_partly_compared = false;
+  /// The report.json of `result`, which a read-only directory may not have. Empty for Verdict::kNoVerdict.
+  std::string report_text;
 };
 
 /// Checks a stored run and calls refresh_report_texts(), whose error becomes Verdict::kNoVerdict.

@@ -125,6 +125,16 @@ def test_failed_sync_is_an_event_that_the_replay_repeats(monkeypatch, runtime):
     assert read_report("replay")["digest"] == read_report("run")["digest"]
 
 
+def test_check_of_a_read_only_cascade_finds_a_lost_record():
+    scenario = write_scenario('duration_ms = 1000\nevent = [{at_ms = 100, type = "trigger_record", target = "u01"}]')
+    run_peerex("run", scenario, *INPROCESS, *SHORT_RECORDS, "--set", "plant.station_count=2", "--output", "run")
+    with mount_privately("mount --bind run mount && mount -o remount,ro,bind mount") as mount:
+        assert "Verdict: pass" in run_peerex("check", mount).stdout
+        for path in Path("run/stations/s2/nodes").rglob("u01_s1_*.dat"):
+            path.unlink()
+        assert "Verdict: fail" in run_peerex("check", mount, expected_status=1).stdout
+
+
 def test_check_judges_a_read_only_copy():
     scenario = write_scenario('duration_ms = 1000\nevent = [{at_ms = 100, type = "trigger_record", target = "u01"}]')
     run_peerex("run", scenario, *INPROCESS, *SHORT_RECORDS, "--output", "run")

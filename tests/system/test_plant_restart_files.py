@@ -4,7 +4,7 @@ import re
 import subprocess
 from pathlib import Path
 
-from program import PROGRAM, run_peerex, wait_until
+from program import PROGRAM, run_peerex, wait_until, write_scenario
 from running_plant import SMALL_PLANT, start_plant
 
 
@@ -43,3 +43,12 @@ def test_restart_syncs_the_directory_after_each_file_that_it_replaces():
         run_peerex("down", "--directory", "plant")
     for name in ["token", "scenario.toml"]:
         assert re.search(rf'operator/{name}"\) += 0\nfsync\(\d+<\S+/operator>\) += 0', Path("trace").read_text())
+
+
+def test_ended_replay_keeps_the_whole_grid_profile():
+    write_scenario("time_s,frequency_hz\n0,50\n5000,50\n6000,50\n7000,49.8\n", "profile.csv")
+    with start_plant(*SMALL_PLANT, "--set", "grid.profile_file=profile.csv", "--max-events", 1) as plant:
+        for value_pu in [1.001, 1.002]:
+            plant.run_command("setpoint", "u01", value_pu)
+        replay_text = Path("plant/replay.toml").read_text()
+    assert "stopped_early" in replay_text and "7000000,49.8" in replay_text

@@ -95,3 +95,11 @@ def test_quorum_read_follows_each_acknowledgement_on_the_other_gateway():
             assert (setpoint["mode"], setpoint["value_pu"], setpoint["version"]) == ("voltage", value_pu, version)
         plant.wait_for_time(plant.inject_fault("crash", "u01.c[12]"))
         assert plant.send_request(SETPOINT_PATH)[0] == 503
+
+
+def test_tiny_setpoint_of_format_version_2_becomes_zero():
+    # Release f4528c2 acknowledged a reactive power of 5.5e-17 pu in this directory.
+    shutil.unpack_archive(Path(__file__).with_name("tiny_setpoint_version_2.tar.xz"))
+    with start_plant("--jobs", 1) as plant:
+        setpoint = plant.fetch_json(SETPOINT_PATH)
+    assert (setpoint["mode"], setpoint["value_pu"]) == ("reactive_power", 0)

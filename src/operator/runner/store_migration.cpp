@@ -3,6 +3,7 @@
 #include <map>
 #include <ranges>
 
+#include "control/regulator.h"
 #include "core/file.h"
 
 namespace peerex {
@@ -50,6 +51,8 @@ std::optional<LegacyStore> decode_slot(ByteView file, std::size_t offset) {
     return std::nullopt;
   }
   LegacyStore store{slot.generation, slot.setpoint, {}};
+  // These formats held magnitudes that no interface accepts now. They regulate like 0.
+  if (is_implausibly_small(store.setpoint.value_pu)) store.setpoint.value_pu = 0;
   for (std::size_t position = sizeof slot; position < size; position += sizeof(LegacyEntry)) {
     const auto entry = load_value<LegacyEntry>(&bytes[position]);
     store.bindings.push_back({entry.request_key, 0, entry.version, entry.content_hash});
