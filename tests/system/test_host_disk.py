@@ -129,6 +129,9 @@ def test_check_of_a_read_only_cascade_finds_a_lost_record():
     scenario = write_scenario('duration_ms = 1000\nevent = [{at_ms = 100, type = "trigger_record", target = "u01"}]')
     run_peerex("run", scenario, *INPROCESS, *SHORT_RECORDS, "--set", "plant.station_count=2", "--output", "run")
     with mount_privately("mount --bind run mount && mount -o remount,ro,bind mount") as mount:
+        # The report resolves each station's path, which then leads below the mount point in this namespace.
+        for station in ["s1", "s2"]:
+            Path("mount/stations", station).mkdir(parents=True)
         assert "Verdict: pass" in run_peerex("check", mount).stdout
         for path in Path("run/stations/s2/nodes").rglob("u01_s1_*.dat"):
             path.unlink()
