@@ -7,6 +7,7 @@
 #include "cli/plant_command.h"
 #include "cli/run_command.h"
 #include "cluster/takeover/run_placement.h"
+#include "config/text_input.h"
 #include "core/diagnostic.h"
 #include "core/error.h"
 #include "operator/distributed/plant_host.h"
@@ -71,7 +72,7 @@ class UpCommand : public PlantCommand {
 
   int run_on_plant(const PlantDirectory& directory) override {
     Scenario scenario = load_plant_scenario(directory);
-    if (!scenario_path_.empty() || !directory.has_state()) load_plugins(scenario, overrides_);
+    if (!uses_stored_scenario(directory)) load_plugins(scenario, overrides_);
     record_plugin_checksums(scenario);
     // A detached plant would hold its caller's pipes and locks until `down`.
     if (!is_foreground_) closefrom(STDERR_FILENO + 1);
@@ -127,14 +128,22 @@ class UpCommand : public PlantCommand {
     return WEXITSTATUS(status);
   }
 
+  /// The stored scenario has the earlier plant file's values, and would override those of a file that --set names.
+  [[nodiscard]] bool uses_stored_scenario(const PlantDirectory& directory) const {
+    return scenario_path_.empty() && directory.has_state() &&
+           std::ranges::none_of(overrides_, [](const std::string& assignment) {
+             return parse_override(assignment).contains("plant_file");
+           });
+  }
+
   [[nodiscard]] Scenario load_plant_scenario(const PlantDirectory& directory) const {
     std::vector<std::string> overrides = overrides_;
     overrides.emplace_back("duration_ms=inf");
     if (!scenario_path_.empty()) return load_scenario(scenario_path_, overrides);
     // The earlier scenario's generated traffic would overwrite the setpoints that clients have stored.
     overrides.insert(overrides.begin(), "operators.rate_per_s=0");
-    return directory.has_state() ? load_scenario(directory.get_scenario_path(), overrides)
-                                 : parse_scenario("", overrides);
+    return uses_stored_scenario(directory) ? load_scenario(directory.get_scenario_path(), overrides)
+                                           : parse_scenario("", overrides);
   }
 
   [[nodiscard]] RunOptions get_run_options(const Layout& layout) const {

@@ -52,3 +52,10 @@ def test_ended_replay_keeps_the_whole_grid_profile():
             plant.run_command("setpoint", "u01", value_pu)
         replay_text = Path("plant/replay.toml").read_text()
     assert "stopped_early" in replay_text and "7000000,49.8" in replay_text
+
+
+def test_up_reads_the_plant_file_that_set_names_again():
+    for deadline_us in [300, 350]:
+        write_scenario(f"timing.deadline_us = {deadline_us}", "plant.toml")
+        with start_plant(*SMALL_PLANT, "--set", "plant_file=plant.toml"):
+            assert f"deadline_us = {deadline_us}" in Path("plant/replay.toml").read_text()
