@@ -31,8 +31,9 @@ configure-tests:
 test: configure-tests
 	cmake --build --preset release --parallel $(JOBS)
 	ctest --preset release --parallel $(JOBS)
-	$(PYTHON) -m pytest -m 'not exclusive' --numprocesses $$(($(JOBS) / 4))
+	$(PYTHON) -m pytest -m 'not exclusive and not known_bug' --numprocesses $$(($(JOBS) / 4))
 	$(PYTHON) -m pytest -m exclusive
+	$(PYTHON) -m pytest -m known_bug --numprocesses $$(($(JOBS) / 4))
 
 sanitize: configure-tests
 	cmake --preset sanitize $(CMAKE_OPTIONS)
