@@ -142,6 +142,8 @@ class Simulation : SimulationControl {
     const bool predicts_control = policy.runs_steps_early && policy.predicts_control && is_bound_proven;
     const bool has_emulated_packets =
         plant_.prediction_end_ns <= segment_start_ns_ + plant_.control_window_ns || plant_.pairing_start_ns == kNever;
+    // They can be in transit for up to a cycle, which can span several segments.
+    if (has_emulated_packets) unpaired_until_ns_ = std::max(unpaired_until_ns_, segment_start_ns_ + plant_.cycle_ns);
     // An unscripted event starts at least a cycle after the end of a segment.
     plant_.prediction_end_ns =
         predicts_control ? std::min(injector_.get_event_limit_ns(), end_ns + plant_.cycle_ns) : -kNever;
@@ -153,9 +155,7 @@ class Simulation : SimulationControl {
     // The last packets before an event are not predicted, and the physics lets their publishers run two cycles ahead.
     const bool ends_predictions = plant_.prediction_end_ns < end_ns + plant_.control_window_ns;
     plant_.pairing_end_ns = ends_predictions ? end_ns - 2 * plant_.cycle_ns : end_ns;
-    plant_.pairing_start_ns =
-        pairs_steps ? std::max(unpaired_until_ns_, segment_start_ns_ + (has_emulated_packets ? plant_.cycle_ns : 0))
-                    : kNever;
+    plant_.pairing_start_ns = pairs_steps ? std::max(unpaired_until_ns_, segment_start_ns_) : kNever;
   }
 
   /// Returns false if a failed step interrupted the segment, whose end its event may then precede.
