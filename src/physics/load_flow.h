@@ -10,6 +10,7 @@ namespace peerex {
 
 /// Applies parameter_spread and returns the machines in the steady state in which no regulator has a control error.
 /// A machine with an open breaker is de-excited after a cold start, and in the mode kOff.
+/// With a closed breaker, a machine in the mode kOff starts at its generator.setpoint_pu.
 /// Throws InputError, naming the unit and parameter, if no such state exists.
 [[nodiscard]] std::vector<Generator> create_steady_generators(const Scenario& scenario, const GridEquivalent& grid,
                                                               std::span<const Setpoint> setpoints);
