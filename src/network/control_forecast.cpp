@@ -62,11 +62,11 @@ void ControlForecast::set_active_events(std::span<const Event* const> events) {
       impaired_flows_.push_back(hop.flow);
       if (condition.blocks_source(flows_[hop.flow].source)) {
         uncut_masks_[hop.flow] &= ~hop.subscriber_mask;
-      } else if (condition.noise != nullptr) {
+      } else if (!condition.noise_events.empty()) {
         has_noise_ = true;
         std::vector<NoisyHop>& hops = noisy_hops_[hop.flow];
         hops.insert(std::ranges::upper_bound(hops, hop.depth, {}, &Hop::depth),
-                    {hop, {condition.noise, derive_port_seed(seed_, lan_, port)}});
+                    {hop, {condition.noise_events, derive_port_seed(seed_, lan_, port)}});
       }
     }
   }

@@ -76,7 +76,7 @@ void EgressPorts::set_condition(PortId port, const PortCondition& condition, Tim
   PortDetail& detail = acquire_detail(port);
   const std::uint64_t port_seed = derive_port_seed(seed_, lan_, port);
   if (!detail.faults) detail.faults = std::make_unique<PortFaults>(network_, flows_, copies_, port_seed);
-  fast_path_.set_noise(port, {condition.noise, port_seed});
+  fast_path_.set_noise(port, {condition.noise_events, port_seed});
   detail.faults->set_condition(condition, now_ns);
   update_port_flags(port);
 }

@@ -36,9 +36,10 @@ LanCondition resolve_lan_condition(const LanTopology& topology, LanId lan, std::
     } else if (event->type == EventType::kIsolate || is_on_lan(EventType::kLinkDown)) {
       for (const PortId port : get_target_ports(topology, *event)) condition.ports[port].is_cut = true;
     } else if (is_on_lan(EventType::kLinkNoise)) {
-      for (const PortId port : get_target_ports(topology, *event)) condition.ports[port].noise = event;
+      for (const PortId port : get_target_ports(topology, *event)) condition.ports[port].noise_events.push_back(event);
     } else if (event->type == EventType::kBabble) {
-      condition.ports[get_up_port(event->target)].babbles[get_class_index(event->traffic_class)] = event;
+      const Event*& babble = condition.ports[get_up_port(event->target)].babbles[get_class_index(event->traffic_class)];
+      if (babble == nullptr || event->rate_mbit_s >= babble->rate_mbit_s) babble = event;
     } else if (is_on_lan(EventType::kSwitchReboot)) {
       condition.unpowered_devices.push_back(event->target);
       for (PortId port = 0; port < get_port_count(topology); ++port) {
@@ -72,6 +73,7 @@ std::uint64_t derive_port_seed(std::uint64_t run_seed, LanId lan, PortId port) {
 
 void PortFaults::set_condition(const PortCondition& condition, TimeNs now_ns) {
   condition_ = condition;
+  noise_.events = condition.noise_events;
   for (std::size_t class_index = 0; class_index < kTrafficClassCount; ++class_index) {
     Babble& babble = babbles_[class_index];
     const Event* event = condition.babbles[class_index];
@@ -92,17 +94,16 @@ bool PortFaults::is_frame_cut(const FrameProperties& frame) const {
 }
 
 bool PortFaults::apply_noise(TransitFrame& frame, TimeNs end_ns) {
-  const Event* noise = condition_.noise;
-  if (noise == nullptr) return true;
+  if (noise_.events.empty()) return true;
   // No two frames of a port end at the same instant.
   const bool is_published_control = frame.traffic_class == TrafficClass::kControl && !frame.is_copy;
   const FrameEnvelope& envelope = frame.packet->envelope;
-  const NoiseEffect effect = PortNoise{noise, seed_}.draw_effect(
+  const NoiseEffect effect = noise_.draw_effect(
       is_published_control ? get_control_frame_key(frame.publish_time_ns, envelope.flow) : end_ns, envelope.size);
   if (effect.is_lost) return false;
-  if (effect.is_duplicated && !frame.is_duplicate) {
+  if (effect.duplicating_event != nullptr && !frame.is_duplicate) {
     TransitFrame duplicate = frame;
-    duplicate.time_ns = end_ns + from_us(noise->duplicate_delay_us);
+    duplicate.time_ns = end_ns + from_us(effect.duplicating_event->duplicate_delay_us);
     duplicate.packet = copies_.copy_packet(*frame.packet);
     duplicate.record = nullptr;
     duplicate.is_copy = duplicate.is_duplicate = true;

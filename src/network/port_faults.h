@@ -18,7 +18,7 @@ struct PortCondition {
   bool is_cut = false;
   /// The frames of these nodes are lost.
   std::vector<NodeId> blocked_sources;
-  const Event* noise = nullptr;
+  std::vector<const Event*> noise_events;
   /// Indexed by traffic class.
   std::array<const Event*, kTrafficClassCount> babbles{};
 
@@ -34,7 +34,7 @@ struct LanCondition {
   std::vector<DeviceId> unpowered_devices;
 };
 
-/// `events` are in start order. Losses accumulate; of two link_noise or babble events the later one applies.
+/// `events` are in start order. Losses and noise accumulate; of two babble events in a class the faster one applies.
 [[nodiscard]] LanCondition resolve_lan_condition(const LanTopology& topology, LanId lan,
                                                  std::span<const Event* const> events);
 
@@ -44,25 +44,30 @@ struct LanCondition {
 /// What link_noise does to one frame on one port.
 struct NoiseEffect {
   bool is_lost = false;
-  bool is_duplicated = false;
+  /// The event that duplicates the frame, if any.
+  const Event* duplicating_event = nullptr;
   std::optional<std::uint16_t> corrupt_bit_index;
 
-  [[nodiscard]] bool is_empty() const { return !is_lost && !is_duplicated && !corrupt_bit_index; }
+  [[nodiscard]] bool is_empty() const { return !is_lost && duplicating_event == nullptr && !corrupt_bit_index; }
 };
 
 /// The link_noise of one port.
 struct PortNoise {
-  const Event* event = nullptr;
+  std::vector<const Event*> events;
   /// See derive_port_seed().
   std::uint64_t port_seed = 0;
 
-  /// Each frame_key has a random stream of its own.
+  /// Each frame_key has a random stream of its own. The events act independently, but a frame gets at most one
+  /// duplicate and one inverted bit.
   [[nodiscard]] NoiseEffect draw_effect(std::uint64_t frame_key, int payload_size) const {
     Random random(mix_bits(port_seed + frame_key));
-    if (random.draw_real() < event->loss_ratio) return {.is_lost = true};
-    NoiseEffect effect{.is_duplicated = random.draw_real() < event->duplicate_ratio};
-    if (random.draw_real() < event->corrupt_ratio && payload_size > 0)
-      effect.corrupt_bit_index = static_cast<std::uint16_t>(random.draw_integer(0, 8 * payload_size - 1));
+    NoiseEffect effect;
+    for (const Event* event : events) {
+      if (random.draw_real() < event->loss_ratio) return {.is_lost = true};
+      if (random.draw_real() < event->duplicate_ratio) effect.duplicating_event = event;
+      if (random.draw_real() < event->corrupt_ratio && payload_size > 0)
+        effect.corrupt_bit_index = static_cast<std::uint16_t>(random.draw_integer(0, 8 * payload_size - 1));
+    }
     return effect;
   }
 };
@@ -77,11 +82,11 @@ struct PortNoise {
 class PortFaults {
  public:
   PortFaults(const NetworkConfig& network, const FlowTable& flows, PacketCopies& copies, std::uint64_t seed)
-      : network_(network), flows_(flows), copies_(copies), seed_(seed) {}
+      : network_(network), flows_(flows), copies_(copies), noise_{.port_seed = seed} {}
 
   void set_condition(const PortCondition& condition, TimeNs now_ns);
   [[nodiscard]] bool blocks_frames() const { return condition_.is_cut || !condition_.blocked_sources.empty(); }
-  [[nodiscard]] bool is_impaired() const { return blocks_frames() || condition_.noise != nullptr; }
+  [[nodiscard]] bool is_impaired() const { return blocks_frames() || !noise_.events.empty(); }
 
   /// True if the port is cut or blocks the frame's source.
   [[nodiscard]] bool is_frame_cut(const FrameProperties& frame) const;
@@ -115,7 +120,7 @@ class PortFaults {
   const NetworkConfig& network_;
   const FlowTable& flows_;
   PacketCopies& copies_;
-  std::uint64_t seed_;
+  PortNoise noise_;
   TimeNs next_injection_time_ns_ = kNever;
   PortCondition condition_;
   std::multimap<TimeNs, TransitFrame> duplicates_;

@@ -85,7 +85,7 @@ void GridSchedule::update_circuit() {
   for (const ScheduledEvent& event : active_events_) {
     next_change_ns_ = std::min(next_change_ns_, event.end_ns);
     if (event.type == EventType::kGridFault) {
-      circuit_.shunt_admittance_pu = {0, -unit_count_ / std::max(event.value_pu, kMinFaultReactancePu)};
+      circuit_.shunt_admittance_pu += Phasor(0, -unit_count_ / std::max(event.value_pu, kMinFaultReactancePu));
     }
     if (event.type == EventType::kGridVoltage) voltage_event_ = event;
     if (event.type == EventType::kLoadRejection) rejected_units_.set(event.target);

@@ -113,6 +113,22 @@ TEST_F(LanFault, NoiseLosesCorruptsAndDuplicatesAtItsRatios) {
   }
 }
 
+TEST_F(LanFault, OverlappingNoiseEventsActIndependently) {
+  for (TimeNs index = 0; index < 4000; ++index) network.add_packet(index * 4000, {.destination = 1, .size = 125});
+  const auto deliveries = run_network({{.type = EventType::kLinkNoise, .loss_ratio = 0.5, .corrupt_ratio = 1},
+                                       {.type = EventType::kLinkNoise, .loss_ratio = 0.25}});
+  EXPECT_NEAR(std::ssize(deliveries), 4000 * 0.5 * 0.75, 120);
+  EXPECT_TRUE(std::ranges::all_of(deliveries, &Delivery::is_corrupt));
+}
+
+TEST_F(LanFault, SlowerBabbleDoesNotReplaceAnActiveOne) {
+  network.plant.network.shaping = false;
+  network.flows[0].max_frame_bytes = 125;
+  const auto deliveries = run_network({{.type = EventType::kBabble, .duration_ns = 35'000, .rate_mbit_s = 100},
+                                       {.type = EventType::kBabble, .duration_ns = 35'000, .rate_mbit_s = 1}});
+  EXPECT_THAT(get_arrival_times(deliveries, 1), ElementsAre(2000, 12'000, 22'000, 32'000));
+}
+
 TEST_F(LanFault, ReportsADelayedControlDuplicateUntilItIsDelivered) {
   network.add_packet(0, {.destination = 1, .size = 125});
   const std::vector<Event> events{

@@ -46,6 +46,30 @@ TEST(Station, StartsAtStoredSetpointsOfEveryMode) {
   EXPECT_NEAR(snapshots[3].measurement.voltage_pu, 1.02, 1e-4);
 }
 
+TEST(Station, UnitInModeOffWithAClosedBreakerStartsAtTheConfiguredVoltage) {
+  const std::vector<Setpoint> setpoints{{1, 0, ControlMode::kOff}, {1, 1.05, ControlMode::kOff}};
+  StationPhysics physics(parse_scenario("plant.unit_count = 2\nunit.u02.generator.setpoint_pu = 1.02"), 0, setpoints);
+  std::vector<UnitSnapshot> snapshots(2);
+  physics.step(std::vector<UnitFiring>(2), snapshots);
+  EXPECT_NEAR(snapshots[0].measurement.voltage_pu, 1, 1e-4);
+  EXPECT_NEAR(snapshots[1].measurement.voltage_pu, 1.02, 1e-4);
+}
+
+TEST(Station, OverlappingGridFaultsAreInParallel) {
+  const auto measure_voltage_pu = [](std::string_view events) {
+    StationPhysics physics(parse_scenario("plant.unit_count = 1"), 0, std::vector<Setpoint>{{1, 1}});
+    for (const Event& event : parse_scenario(fmt::format("event = [{}]", events)).events) physics.schedule_event(event);
+    std::vector<UnitSnapshot> snapshots(1);
+    for (int cycle = 0; cycle < 10; ++cycle) physics.step(std::vector<UnitFiring>(1), snapshots);
+    return snapshots[0].measurement.voltage_pu;
+  };
+  const double parallel_pu = measure_voltage_pu("{ at_ms = 2, type = 'grid_fault', reactance_pu = 0.08 }");
+  EXPECT_LT(parallel_pu, 0.8);
+  EXPECT_NEAR(measure_voltage_pu(R"({ at_ms = 2, type = 'grid_fault', reactance_pu = 0.1 },
+                                    { at_ms = 2, type = 'grid_fault', reactance_pu = 0.4 })"),
+              parallel_pu, 1e-6);
+}
+
 TEST(Station, TwinHasThePhaseAndDelayOfEachUnit) {
   for (const Trajectory& unit : run_direct_loop(std::string(kQuietPlant) + R"(
          plant.unit_count = 3

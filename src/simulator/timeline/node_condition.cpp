@@ -1,5 +1,7 @@
 #include "simulator/timeline/node_condition.h"
 
+#include <algorithm>
+
 namespace peerex {
 
 bool affects_node_condition(EventType type) {
@@ -24,7 +26,7 @@ NodeCondition get_node_condition(NodeId node, std::span<const Event* const> acti
         condition.is_babbling = true;
         break;
       case EventType::kSlow:
-        condition.output_delay_ns = from_us(event->delay_us);
+        condition.output_delay_ns = std::max(condition.output_delay_ns, from_us(event->delay_us));
         break;
       case EventType::kWrongOutput:
         condition.wrong_command = event->value_pu;
@@ -38,7 +40,8 @@ NodeCondition get_node_condition(NodeId node, std::span<const Event* const> acti
       case EventType::kDiskFault:
         condition.disk.is_full |= event->disk_fault_mode == DiskFaultMode::kFull;
         condition.disk.has_sync_error |= event->disk_fault_mode == DiskFaultMode::kSyncError;
-        if (event->disk_fault_mode == DiskFaultMode::kSlow) condition.disk.extra_delay_ns = from_us(event->delay_us);
+        if (event->disk_fault_mode == DiskFaultMode::kSlow)
+          condition.disk.extra_delay_ns = std::max(condition.disk.extra_delay_ns, from_us(event->delay_us));
         break;
       default:
         break;

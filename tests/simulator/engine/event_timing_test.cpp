@@ -1,5 +1,8 @@
+#include <fmt/core.h>
+
 #include <algorithm>
 
+#include "simulator/timeline/node_condition.h"
 #include "tests/support/plant_run.h"
 
 namespace peerex {
@@ -41,6 +44,31 @@ TEST(EventTiming, AnEventCountsFromItsAcknowledgement) {
   const auto replies = run.read_rows<ClientReply>("gateway2");
   ASSERT_EQ(replies.size(), 1);
   EXPECT_EQ(run.read_rows<EventRow>().back().time_ns, replies.front().time_ns + 250 * kMicrosecond);
+}
+
+TEST(EventTiming, AnEventJustBeforeTheEndOfASegmentDoesNotDeadlockTheRun) {
+  for (const double at_ms : {63.85, 63.9, 63.95, 63.99}) {
+    const PlantRun run(fmt::format(R"(
+      duration_ms = 100
+      plant.unit_count = 5
+      network.trunk_delay_us = 250
+      event = [{{ at_ms = {}, type = "pause", target = "u01.c1", duration_ms = 5 }}])",
+                                   at_ms));
+    EXPECT_TRUE(run.has_passed()) << at_ms;
+  }
+}
+
+TEST(NodeCondition, TheLongestOfOverlappingDelaysApplies) {
+  const Scenario scenario = parse_scenario(R"(event = [
+    { at_ms = 1, type = "slow", target = "u01.c1", delay_us = 900 },
+    { at_ms = 1, type = "disk_fault", target = "u01.c1", mode = "slow", delay_us = 700 },
+    { at_ms = 2, type = "slow", target = "u01.c1", delay_us = 1 },
+    { at_ms = 2, type = "disk_fault", target = "u01.c1", mode = "slow", delay_us = 1 }])");
+  std::vector<const Event*> events;
+  for (const Event& event : scenario.events) events.push_back(&event);
+  const NodeCondition condition = get_node_condition(events.front()->target, events);
+  EXPECT_EQ(condition.output_delay_ns, 900 * kMicrosecond);
+  EXPECT_EQ(condition.disk.extra_delay_ns, 700 * kMicrosecond);
 }
 
 TEST(OperatorTraffic, HasTheConfiguredRateAndSkew) {
