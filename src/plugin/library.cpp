@@ -1,6 +1,8 @@
 #include "plugin/library.h"
 
 #include <dlfcn.h>
+#include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -31,6 +33,14 @@ std::map<std::filesystem::path, PluginLibrary> libraries;
   throw InputError("regulator.plugin = \"{}\": {}", path.string(), cause);
 }
 
+/// Returns the path of a copy of `content` in memory. A mapping of the user's file would follow a later write to it.
+std::filesystem::path create_private_copy(std::string_view content) {
+  const FileDescriptor file(check_system_call(memfd_create("plugin", MFD_CLOEXEC), "memfd_create"));
+  write_all(file, std::as_bytes(std::span(content)));
+  // The descriptor stays open, because dlopen() would take the next library with the same path for this one.
+  return fmt::format("/proc/self/fd/{}", check_system_call(fcntl(file.get(), F_DUPFD_CLOEXEC, 0), "fcntl"));
+}
+
 void* open_library(const std::filesystem::path& path) {
   // A library that was linked with -ffast-math changes the floating-point mode of the whole process.
   std::fenv_t environment;
@@ -41,11 +51,11 @@ void* open_library(const std::filesystem::path& path) {
 }
 
 /// Runs the library's initialisers in a process of their own.
-void probe_library(const std::filesystem::path& path) {
+void probe_library(const std::filesystem::path& path, const std::filesystem::path& copy_path) {
   const pid_t process_id = check_system_call(fork(), "fork");
   if (process_id == 0) {
     alarm(kLoadTimeoutS);
-    open_library(path);
+    open_library(copy_path);
     _exit(kProbeSuccessStatus);
   }
   int status = 0;
@@ -60,9 +70,11 @@ void probe_library(const std::filesystem::path& path) {
 
 PluginLibrary load_library(const std::filesystem::path& path) {
   if (!std::filesystem::is_regular_file(path)) reject_library(path, "no such file");
-  std::string checksum = compute_checksum_text(read_file(path));
-  probe_library(path);
-  void* const handle = open_library(path);
+  const std::string content = read_file(path);
+  std::string checksum = compute_checksum_text(content);
+  const std::filesystem::path copy_path = create_private_copy(content);
+  probe_library(path, copy_path);
+  void* const handle = open_library(copy_path);
   if (handle == nullptr) reject_library(path, fmt::format("not a loadable shared library: {}", dlerror()));
   const auto find_symbol = [&](const char* name) {
     void* const address = dlsym(handle, name);

@@ -266,6 +266,20 @@ def test_a_scenario_file_alone_loads_no_library(command):
     assert not Path("loaded").exists()
 
 
+def test_overwriting_a_loaded_library_does_not_change_the_running_law():
+    build_plugin(FAULTY, CONDITION=1, FAULT=CRASH)
+    other_library = Path("law.so").read_bytes()
+    build_plugin(EXAMPLE)
+    library = Path("law.so").read_bytes()
+    with start_plant(write_scenario(PLANT), "--allow-plugins", "--jobs", 1) as plant:
+        Path("law.so").write_bytes(other_library)
+        plant.wait_for_time(plant.read_status()["plant_ms"] + 100)
+        plant.run_command("down")
+    Path("law.so").write_bytes(library)
+    digest = json.loads(Path("plant/report.json").read_text())["digest"]
+    assert digest in run_peerex("run", "plant/replay.toml", "--output", "replay").stdout
+
+
 def test_a_library_that_the_command_line_names_needs_no_other_consent():
     build_plugin(EXAMPLE)
     scenario = write_scenario("duration_ms = 200\nplant.unit_count = 1")
