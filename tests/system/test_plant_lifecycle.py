@@ -95,6 +95,8 @@ def test_download_skips_a_damaged_copy():
         plant.inject_fault("trigger_record", "u01")
         name = plant.wait_for_records("u01", 6)[0]["name"]
         plant.wait_for_time(plant.read_status()["plant_ms"] + 100)
+        # A running archive would repair the copies.
+        plant.wait_for_time(plant.inject_fault("pause", "archive*") + 100)
         first_copy, second_copy = sorted(plant.directory.glob(f"nodes/archive*/records/{name}.dat"))
         for damaged_copy, intact_copy in [(first_copy, second_copy), (second_copy, first_copy)]:
             content = intact_copy.read_bytes()

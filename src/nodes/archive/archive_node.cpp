@@ -3,6 +3,7 @@
 #include "nodes/archive/collector.h"
 #include "nodes/archive/repair_server.h"
 #include "nodes/archive/retention.h"
+#include "nodes/archive/scrubber.h"
 #include "nodes/records/trigger_announcer.h"
 
 namespace peerex {
@@ -31,7 +32,8 @@ class ArchiveNode final : public Node {
         store_(context, disk_, catalog_),
         exchange_(context.plant, core_.get_participant(), catalog_),
         collector_(context, core_.get_participant(), disk_, catalog_, store_, exchange_),
-        repair_server_(context.plant, core_.get_participant(), catalog_, disk_) {
+        repair_server_(context.plant, core_.get_participant(), catalog_, disk_),
+        scrubber_(layout_, catalog_, disk_) {
     for (const auto& [key, record] : catalog_.get_records()) {
       unreported_triggers_.insert({.unit = key.unit, .trigger_cycle = key.trigger_cycle});
       if (record.entry.stage == RecordStage::kLost && key.trigger_cycle < context.plant.timing.first_cycle)
@@ -46,9 +48,9 @@ class ArchiveNode final : public Node {
     receive_messages();
     collector_.step(completions);
     for (CatalogRecord* record : repair_server_.step(completions)) {
-      store_.discard_damaged_record(*record);
-      collector_.schedule_record(*record);
+      repair_record({record, FileDefect::kDamagedData});
     }
+    if (const auto finding = scrubber_.step(completions)) repair_record(*finding);
     catalog_.step(completions, disk_);
     report_records(output);
     if (disk_.is_unavailable() && ++disk_fault_step_count_ >= disk_timeout_scan_step_)
@@ -57,6 +59,29 @@ class ArchiveNode final : public Node {
   }
 
  private:
+  void repair_record(const Scrubber::Finding& finding) {
+    CatalogRecord& record = *finding.record;
+    if (finding.defect == FileDefect::kDamagedConfig) return store_.rewrite_config(record);
+    if (finding.defect == FileDefect::kUnreadableData) {
+      // The error may be temporary, so the file stays until a copy replaces it.
+      record.is_unreadable = true;
+    } else {
+      store_.discard_damaged_record(record);
+      damaged_keys_.insert(record.entry.key);
+      core_.set_alarm(Alarm::kStoreDamaged, node_, true);
+    }
+    collector_.schedule_record(record);
+  }
+
+  void forget_damage(const RecordKey& key) {
+    if (damaged_keys_.erase(key) != 0 && damaged_keys_.empty()) core_.set_alarm(Alarm::kStoreDamaged, node_, false);
+  }
+
+  /// The sensors that the unit had at `key`'s trigger, and still has.
+  [[nodiscard]] std::int64_t get_sensor_count(const RecordKey& key) const {
+    return std::min<std::int64_t>(store_.choose_settings(key).sensor_count, layout_.sensors_per_unit);
+  }
+
   void receive_messages() {
     const Participant& participant = core_.get_participant();
     Reader<TriggerList>(participant).for_each([this](const TriggerList& list, const MessageInfo& info) {
@@ -100,7 +125,8 @@ class ArchiveNode final : public Node {
 
   /// The records that a settled trigger lacks expired, possibly before any archive had an outcome.
   void queue_superseded_records(RecordKey key) {
-    for (key.sensor_index = 0; key.sensor_index < layout_.sensors_per_unit; ++key.sensor_index) {
+    const std::int64_t sensor_count = get_sensor_count(key);
+    for (key.sensor_index = 0; key.sensor_index < sensor_count; ++key.sensor_index) {
       if (catalog_.find_record(key) == nullptr) superseded_keys_.insert(key);
     }
   }
@@ -130,7 +156,8 @@ class ArchiveNode final : public Node {
   /// Expects `key`'s trigger of every sensor in its unit. Returns whether each of them has an outcome or has expired.
   bool expect_unit_records(RecordKey key) {
     bool is_settled = true;
-    for (key.sensor_index = 0; key.sensor_index < layout_.sensors_per_unit; ++key.sensor_index) {
+    const std::int64_t sensor_count = get_sensor_count(key);
+    for (key.sensor_index = 0; key.sensor_index < sensor_count; ++key.sensor_index) {
       const CatalogRecord* record = expect_record(key, RecordStage::kLost);
       is_settled &= record != nullptr ? record->has_synced_outcome() : !catalog_.is_full();
     }
@@ -141,7 +168,7 @@ class ArchiveNode final : public Node {
   CatalogRecord* expect_record(const RecordKey& key, RecordStage expected_stage) {
     if (CatalogRecord* record = catalog_.find_record(key)) return record;
     if (is_superseded(catalog_.get_records(), key, expected_stage, retention_count_)) return nullptr;
-    CatalogRecord* record = catalog_.add_record(key);
+    CatalogRecord* record = catalog_.add_record(key, store_.choose_settings(key));
     if (std::exchange(is_overflowing_, record == nullptr) != (record == nullptr)) {
       core_.set_alarm(Alarm::kCapacityExceeded, node_, is_overflowing_);
     }
@@ -175,6 +202,14 @@ class ArchiveNode final : public Node {
     CatalogRecord* record = expect_record(entry.key, entry.stage);
     if (record == nullptr) return;
     record->peer_entry = entry;
+    // The other archive learned of the trigger in an earlier run than this one did.
+    if (entry.settings.is_set() && entry.settings.first_cycle < record->entry.settings.first_cycle &&
+        record->entry.settings.first_cycle > entry.key.trigger_cycle && !record->is_busy) {
+      CatalogEntry own_entry = record->entry;
+      own_entry.settings = entry.settings;
+      catalog_.update_entry(*record, own_entry);
+      if (own_entry.rows.row_count > 0) store_.rewrite_config(*record);
+    }
     collector_.schedule_record(*record);
   }
 
@@ -231,6 +266,7 @@ class ArchiveNode final : public Node {
                                                         .sensor = sensor,
                                                         .stage = entry.stage,
                                                         .reason = entry.reason});
+    forget_damage(key);
     if (retention_count_ > 0) retention_keys_.push_back(key);
     // The alarm lasts until the sensor's newest lost record, or a later one, is complete.
     if (entry.stage == RecordStage::kLost && earlier_losses_.contains(key)) return;
@@ -250,6 +286,7 @@ class ArchiveNode final : public Node {
       store_.remove_files(key, RecordStage::kComplete);
       store_.remove_files(key, RecordStage::kLost);
       catalog_.erase_record(key);
+      forget_damage(key);
     }
   }
 
@@ -265,6 +302,9 @@ class ArchiveNode final : public Node {
   CatalogExchange exchange_;
   Collector collector_;
   RepairServer repair_server_;
+  Scrubber scrubber_;
+  /// The records whose damaged data files were discarded, and that have no new outcome yet.
+  std::set<RecordKey> damaged_keys_;
   bool is_overflowing_ = false;
   /// Not reset when the disk recovers: a nearly full disk passes each test write, and then fails again.
   std::int64_t disk_fault_step_count_ = 0;

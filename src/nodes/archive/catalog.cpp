@@ -1,32 +1,74 @@
 #include "nodes/archive/catalog.h"
 
+#include <algorithm>
+
 namespace peerex {
 namespace {
 
 constexpr CatalogEntry kEmptySlot{.version = 0};
 constexpr int kMaxWritesPerStep = 32;
 
+bool is_zero(ByteView bytes) {
+  return std::ranges::all_of(bytes, [](std::byte value) { return value == std::byte{0}; });
+}
+
+ByteView get_prefix(ByteView bytes, std::size_t size) { return bytes.first(std::min(bytes.size(), size)); }
+
+CatalogEntry get_stored_entry(const CatalogRecord* record) {
+  if (record == nullptr) return kEmptySlot;
+  CatalogEntry entry = record->entry;
+  entry.is_unconfirmed = entry.stage != RecordStage::kTriggered && record->revision == 0 ? 1 : 0;
+  return seal_entry(entry);
+}
+
 }  // namespace
 
 Catalog::Catalog(const Layout& layout, ByteView index_file, std::size_t capacity)
-    : slots_(std::min(index_file.size() / sizeof(CatalogEntry), capacity)), capacity_(capacity) {
+    : slots_(ceil_div(std::ssize(index_file), std::int64_t{sizeof(CatalogEntry)})), capacity_(capacity) {
+  std::vector<std::uint32_t> undecoded_slots;
   for (std::uint32_t slot_index = 0; slot_index < slots_.size(); ++slot_index) {
-    const ByteView bytes = index_file.subspan(slot_index * sizeof(CatalogEntry));
-    const auto entry = decode_entry(bytes, layout);
-    if (!entry) {
-      if (load_value<CatalogEntry>(bytes.data()) == kEmptySlot) free_slots_.push_back(slot_index);
-      continue;
+    const ByteView bytes = get_prefix(index_file.subspan(slot_index * sizeof(CatalogEntry)), sizeof(CatalogEntry));
+    if (const auto entry = decode_entry(bytes, layout)) {
+      load_entry(*entry, slot_index);
+    } else {
+      (is_zero(bytes) ? free_slots_ : undecoded_slots).push_back(slot_index);
     }
-    // A key has two slots if erasing the first one failed and the record returned.
-    if (const CatalogRecord* duplicate = find_record(entry->key)) {
-      if (!is_better_entry(*entry, duplicate->entry)) {
-        free_slots_.push_back(slot_index);
-        continue;
+  }
+  load_legacy_slots(layout, index_file, undecoded_slots);
+}
+
+void Catalog::load_entry(CatalogEntry entry, std::uint32_t slot_index) {
+  // A key has two slots if erasing the first one failed and the record returned.
+  if (const CatalogRecord* duplicate = find_record(entry.key)) {
+    if (!is_better_entry(entry, duplicate->entry)) {
+      free_slots_.push_back(slot_index);
+      return;
+    }
+    erase_record(entry.key);
+  }
+  if (std::exchange(entry.is_unconfirmed, 0) != 0) dirty_slots_.insert(slot_index);
+  slots_[slot_index] = &(records_[entry.key] = {.entry = seal_entry(entry), .slot_index = slot_index});
+  assign_revision(*slots_[slot_index]);
+}
+
+void Catalog::load_legacy_slots(const Layout& layout, ByteView index_file,
+                                std::span<const std::uint32_t> slot_indices) {
+  for (const std::uint32_t slot_index : slot_indices) {
+    bool is_migrated = true;
+    const ByteView slot = get_prefix(index_file.subspan(slot_index * sizeof(CatalogEntry)), sizeof(CatalogEntry));
+    for (std::size_t offset = 0; offset < slot.size(); offset += kLegacyEntryBytes) {
+      const ByteView bytes = get_prefix(slot.subspan(offset), kLegacyEntryBytes);
+      const auto entry = decode_legacy_entry(bytes, layout);
+      is_migrated &= entry || is_zero(bytes);
+      if (!entry) continue;
+      CatalogRecord* record = find_record(entry->key);
+      if (record == nullptr) {
+        update_entry(allocate_record(entry->key), *entry);
+      } else if (!record->entry.settings.is_set() && is_better_entry(*entry, record->entry)) {
+        update_entry(*record, *entry);
       }
-      erase_record(entry->key);
     }
-    slots_[slot_index] = &(records_[entry->key] = {.entry = *entry, .slot_index = slot_index});
-    assign_revision(*slots_[slot_index]);
+    if (is_migrated) migrated_slots_.push_back(slot_index);
   }
 }
 
@@ -37,14 +79,19 @@ void Catalog::step(std::span<const StorageCompletion> completions, RecordDisk& d
     CatalogRecord* record = slots_[slot_index];
     if (completion.status != StorageStatus::kOk) {
       dirty_slots_.insert(slot_index);
-    } else if (record != nullptr && record->revision == 0 && record->entry == entry) {
+    } else if (record != nullptr && record->revision == 0 && get_stored_entry(record) == entry) {
       assign_revision(*record);
+      if (entry.is_unconfirmed != 0) dirty_slots_.insert(slot_index);
     }
     pending_writes_.pop_front();
   }
+  if (!migrated_slots_.empty() && dirty_slots_.empty() && pending_writes_.empty()) {
+    dirty_slots_.insert(migrated_slots_.begin(), migrated_slots_.end());
+    std::ranges::copy(std::exchange(migrated_slots_, {}), std::back_inserter(free_slots_));
+  }
   for (int count = 0; count < kMaxWritesPerStep && !dirty_slots_.empty(); ++count) {
     const std::uint32_t slot_index = *dirty_slots_.begin();
-    const CatalogEntry& entry = slots_[slot_index] != nullptr ? slots_[slot_index]->entry : kEmptySlot;
+    const CatalogEntry entry = get_stored_entry(slots_[slot_index]);
     if (!disk.submit({.tag = make_tag(TagOwner::kCatalog),
                       .path = kIndexPath,
                       .offset = slot_index * sizeof entry,
@@ -61,8 +108,14 @@ CatalogRecord* Catalog::find_record(const RecordKey& key) {
   return position != records_.end() ? &position->second : nullptr;
 }
 
-CatalogRecord* Catalog::add_record(const RecordKey& key) {
+CatalogRecord* Catalog::add_record(const RecordKey& key, const RecordSettings& settings) {
   if (is_full()) return nullptr;
+  CatalogRecord& record = allocate_record(key);
+  update_entry(record, {.key = key, .settings = settings});
+  return &record;
+}
+
+CatalogRecord& Catalog::allocate_record(const RecordKey& key) {
   if (free_slots_.empty()) {
     free_slots_.push_back(slots_.size());
     slots_.push_back(nullptr);
@@ -71,11 +124,11 @@ CatalogRecord* Catalog::add_record(const RecordKey& key) {
   record.slot_index = free_slots_.back();
   free_slots_.pop_back();
   slots_[record.slot_index] = &record;
-  update_entry(record, {.key = key});
-  return &record;
+  return record;
 }
 
-void Catalog::update_entry(CatalogRecord& record, const CatalogEntry& entry) {
+void Catalog::update_entry(CatalogRecord& record, CatalogEntry entry) {
+  if (!entry.settings.is_set()) entry.settings = record.entry.settings;
   const CatalogEntry sealed_entry = seal_entry(entry);
   if (std::exchange(record.entry, sealed_entry) == sealed_entry) return;
   revisions_.erase(std::exchange(record.revision, 0));

@@ -14,7 +14,7 @@ inline constexpr std::size_t kMaxCatalogSize = 1 << 18;
 inline constexpr std::string_view kIndexPath = "index.bin";
 
 /// The high bits of an archive's storage tag name the component that submitted the request.
-enum class TagOwner : std::uint8_t { kCatalog, kStoreJob, kStoreRemoval, kRepairServer };
+enum class TagOwner : std::uint8_t { kCatalog, kStoreJob, kStoreRemoval, kRepairServer, kScrubber };
 [[nodiscard]] constexpr std::uint64_t make_tag(TagOwner owner, std::uint64_t number = 0) {
   return std::uint64_t{static_cast<std::uint8_t>(owner)} << 56 | number;
 }
@@ -33,6 +33,8 @@ struct CatalogRecord {
   bool is_sensor_unreachable = false;
   /// The sensor has offered the whole of a lost record, so it is asked before the other archive's loss is copied.
   bool is_offered_whole = false;
+  /// The data file gives read errors, so the other archive's copy is to replace it.
+  bool is_unreadable = false;
   /// The archive's count of steps with an unavailable disk when it learned of the record; kNever once it has reported
   /// the record as not archived.
   std::int64_t first_disk_fault_step = 0;
@@ -46,16 +48,17 @@ class Catalog {
  public:
   using RecordMap = std::map<RecordKey, CatalogRecord>;
 
-  /// A slot that does not decode is left as it is, unless it is empty.
+  /// A slot that does not decode is left as it is, unless it is empty. Entries of version 1 move to new slots.
   Catalog(const Layout& layout, ByteView index_file, std::size_t capacity = kMaxCatalogSize);
 
-  /// Writes changed entries, repeating failed writes.
+  /// Writes changed entries, repeating failed writes. An outcome is written twice; see CatalogEntry::is_unconfirmed.
   void step(std::span<const StorageCompletion> completions, RecordDisk& disk);
 
   [[nodiscard]] CatalogRecord* find_record(const RecordKey& key);
   /// Requires an unknown key. Returns nullptr if the catalog is full.
-  CatalogRecord* add_record(const RecordKey& key);
-  void update_entry(CatalogRecord& record, const CatalogEntry& entry);
+  CatalogRecord* add_record(const RecordKey& key, const RecordSettings& settings = {});
+  /// The record keeps its settings if `entry` has none.
+  void update_entry(CatalogRecord& record, CatalogEntry entry);
   void erase_record(const RecordKey& key);
 
   [[nodiscard]] bool is_full() const { return free_slots_.empty() && slots_.size() >= capacity_; }
@@ -64,6 +67,9 @@ class Catalog {
   [[nodiscard]] CatalogRecord* find_next_revision(std::uint64_t revision) const;
 
  private:
+  void load_entry(CatalogEntry entry, std::uint32_t slot_index);
+  void load_legacy_slots(const Layout& layout, ByteView index_file, std::span<const std::uint32_t> slot_indices);
+  CatalogRecord& allocate_record(const RecordKey& key);
   void assign_revision(CatalogRecord& record);
 
   RecordMap records_;
@@ -72,6 +78,8 @@ class Catalog {
   /// nullptr for a free or undecodable slot.
   std::vector<CatalogRecord*> slots_;
   std::vector<std::uint32_t> free_slots_;
+  /// Slots of version 1, which become free once their entries are synced in new slots.
+  std::vector<std::uint32_t> migrated_slots_;
   std::size_t capacity_;
   std::set<std::uint32_t> dirty_slots_;
   std::deque<std::pair<std::uint32_t, CatalogEntry>> pending_writes_;

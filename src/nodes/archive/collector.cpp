@@ -64,6 +64,10 @@ std::optional<Collector::Source> Collector::choose_source(const CatalogRecord& r
       (record.peer_entry->stage == RecordStage::kComplete || !record.is_offered_whole)) {
     return Source::kPeer;
   }
+  if (record.is_unreadable && exchange_.is_peer_reachable() && record.peer_entry &&
+      record.peer_entry->rows == record.entry.rows) {
+    return Source::kPeer;
+  }
   const bool is_pending = record.entry.stage == RecordStage::kTriggered;
   if (is_pending || (record.entry.is_final == 0 && !record.is_sensor_unreachable)) return Source::kSensor;
   return can_peer_improve ? std::optional(Source::kPeer) : std::nullopt;
@@ -169,6 +173,7 @@ void Collector::open_next_transfer(Channel& channel, Source source) {
 void Collector::open_transfer(Channel& channel, CatalogRecord& record, Source source) {
   record.is_busy = true;
   record.is_offered_whole = false;
+  record.is_unreadable = false;
   channel.was_sensor_served = source == Source::kSensor;
   channel.transfer = Transfer{.record = &record,
                               .key = record.entry.key,
@@ -268,7 +273,8 @@ void Collector::commit_transfer(Channel& channel) {
              .is_final = static_cast<std::uint8_t>(is_final),
              .key = transfer.key,
              .extent = channel.window.get_extent(),
-             .rows = rows};
+             .rows = rows,
+             .settings = transfer.record->entry.settings};
     if (channel.window.is_finished() && rows.valid_count == rows.row_count) {
       entry.stage = RecordStage::kComplete;
       entry.reason = RecordLossReason::kNone;

@@ -10,15 +10,17 @@ constexpr std::string_view kTemporaryDirectory = "incoming/";
 constexpr int kUnitsPerTemporarySubdirectory = 5;
 constexpr int kMaxSubmissionsPerStep = 8;
 
-bool has_intact_files(const BootContext& context, const std::vector<StoredFile>& files, const CatalogEntry& entry) {
-  const auto get_size = [&files](const std::string& path) {
-    const auto file = std::ranges::lower_bound(files, path, {}, &StoredFile::path);
-    return file != files.end() && file->path == path ? file->size : 0;
-  };
+std::uint64_t get_file_size(const std::vector<StoredFile>& files, const std::string& path) {
+  const auto file = std::ranges::lower_bound(files, path, {}, &StoredFile::path);
+  return file != files.end() && file->path == path ? file->size : 0;
+}
+
+bool has_intact_data(const BootContext& context, const std::vector<StoredFile>& files, const CatalogEntry& entry) {
   const std::string path = get_stored_path(context.plant.layout, entry.key, entry.stage);
   const std::size_t data_size = entry.rows.row_count * sizeof(ComtradeRow);
-  if (get_size(path + ".cfg") == 0) return false;
-  if (entry.is_final != 0) return get_size(path + ".dat") >= data_size;
+  // discard_damaged_record() removes the configuration file, possibly before the index changes.
+  if (get_file_size(files, path + ".cfg") == 0) return false;
+  if (entry.is_final != 0) return get_file_size(files, path + ".dat") >= data_size;
   // These rows can still become part of a complete record, and an interrupted job may have replaced them.
   const auto data = context.disk.read_file(path + ".dat");
   return data && data->size() >= data_size && compute_crc32c(std::span(*data).first(data_size)) == entry.rows.crc32c;
@@ -38,10 +40,56 @@ RecordStore::RecordStore(const BootContext& context, RecordDisk& disk, Catalog& 
     if (file.path.starts_with(kTemporaryDirectory)) queued_removals_.push_back(file.path);
   }
   for (auto& [key, record] : catalog.get_records()) {
-    if (record.entry.rows.row_count > 0 && !has_intact_files(context, files, record.entry)) {
+    if (record.entry.rows.row_count == 0) continue;
+    if (!has_intact_data(context, files, record.entry)) {
       discard_damaged_record(record);
+    } else if (!record.entry.settings.is_set()) {
+      migrate_settings(context.disk, record);
+    } else if (get_file_size(files, get_stored_path(plant_.layout, key, record.entry.stage) + ".cfg") !=
+               format_entry_config(record.entry).size()) {
+      rewrite_config(record);
     }
   }
+  for (auto& [key, record] : catalog.get_records()) {
+    CatalogEntry entry = record.entry;
+    if (entry.settings.sensor_count != 0) continue;
+    if (!entry.settings.is_set()) entry.settings = choose_settings(key);
+    entry.settings.sensor_count = count_trigger_sensors(key);
+    catalog.update_entry(record, entry);
+  }
+}
+
+void RecordStore::migrate_settings(const BootDisk& disk, CatalogRecord& record) {
+  CatalogEntry entry = record.entry;
+  const std::vector<std::byte> config = disk.read_file(get_stored_path(plant_.layout, entry.key, entry.stage) + ".cfg")
+                                            .value_or(std::vector<std::byte>());
+  const auto settings = parse_comtrade_config({reinterpret_cast<const char*>(config.data()), config.size()}, entry.key,
+                                              entry.extent, from_us(plant_.timing.cycle_us));
+  if (!settings) return discard_damaged_record(record);
+  entry.settings = *settings;
+  catalog_.update_entry(record, entry);
+}
+
+int RecordStore::count_trigger_sensors(RecordKey key) const {
+  key.sensor_index = plant_.layout.sensors_per_unit - 1;
+  while (catalog_.find_record(key) == nullptr) --key.sensor_index;
+  return key.sensor_index + 1;
+}
+
+RecordSettings RecordStore::choose_settings(RecordKey key) const {
+  for (key.sensor_index = 0; key.sensor_index < plant_.layout.sensors_per_unit; ++key.sensor_index) {
+    const CatalogRecord* record = catalog_.find_record(key);
+    if (record != nullptr && record->entry.settings.is_set()) return record->entry.settings;
+  }
+  return get_record_settings(plant_, key.unit);
+}
+
+void RecordStore::rewrite_config(CatalogRecord& record) {
+  const CatalogEntry& entry = record.entry;
+  record.is_busy = true;
+  const JobId job_id = next_job_id_++;
+  jobs_[job_id] = {.data_path = get_stored_path(plant_.layout, entry.key, entry.stage) + ".dat", .has_new_rows = true};
+  commit_job(job_id, entry);
 }
 
 std::vector<RecordStore::Result> RecordStore::step(std::span<const StorageCompletion> completions) {
@@ -145,8 +193,7 @@ bool RecordStore::submit_phase(JobId job_id, Job& job) {
 
   bool is_submitted = false;
   if (job.phase == Phase::kSync) {
-    const std::string config = format_comtrade_config(plant_, entry.key, entry.extent, entry.rows.row_count,
-                                                      entry.stage != RecordStage::kComplete);
+    const std::string config = format_entry_config(entry);
     is_submitted = submit_request(job_id, job, {.path = job.data_path}) &&
                    submit_request(job_id, job, {.path = config_path, .data = std::as_bytes(std::span(config))});
   } else {

@@ -18,7 +18,8 @@ class RecordStore {
     std::optional<CatalogEntry> entry;
   };
 
-  /// Removes temporary files, and resets the entries of `catalog` whose files are missing or damaged.
+  /// Removes temporary files, gives the entries of version 1 their settings, and resets the entries of `catalog` whose
+  /// data files are missing or damaged.
   RecordStore(const BootContext& context, RecordDisk& disk, Catalog& catalog);
 
   /// Returns the committed jobs that ended in this step.
@@ -31,6 +32,12 @@ class RecordStore {
   [[nodiscard]] bool has_failed(JobId job_id) const { return jobs_.at(job_id).status != StorageStatus::kOk; }
   void commit_job(JobId job_id, const CatalogEntry& entry);
   void abort_job(JobId job_id);
+
+  /// Returns the settings of another record of the same unit and trigger, or else the plant's present ones.
+  [[nodiscard]] RecordSettings choose_settings(RecordKey key) const;
+  /// Starts a job that writes the configuration file again from the entry. Requires a record with rows that is not
+  /// busy.
+  void rewrite_config(CatalogRecord& record);
 
   void remove_files(const RecordKey& key, RecordStage stage);
   /// Makes the record pending again. What is left of its data file stays, without a configuration file.
@@ -53,6 +60,9 @@ class RecordStore {
     bool has_partial_files = false;
   };
 
+  /// Takes the settings from the configuration file, and discards the record if that is missing or damaged.
+  void migrate_settings(const BootDisk& disk, CatalogRecord& record);
+  [[nodiscard]] int count_trigger_sensors(RecordKey key) const;
   void complete_request(JobId job_id, Job& job, StorageStatus status, std::vector<Result>& results);
   [[nodiscard]] bool submit_phase(JobId job_id, Job& job);
   [[nodiscard]] bool submit_request(JobId job_id, Job& job, StorageRequest request);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "nodes/records/record.h"
@@ -16,13 +17,36 @@ struct ComtradeRow {
 };
 static_assert(sizeof(ComtradeRow) == 24);
 
+/// The values of the plant file that a record's configuration file depends on, as they were at the trigger.
+struct RecordSettings {
+  double frequency_hz = 0;
+  /// The value of one count of a stator channel; 0 if the channel is in per unit.
+  double voltage_scale_kv = 0;
+  double current_scale_ka = 0;
+  TimeNs cycle_ns = 0;
+  TimeNs phase_ns = 0;
+  /// Of the run that the values come from. It is after the trigger if no archive knew the trigger in its own run.
+  Cycle first_cycle = 0;
+  std::int64_t sensor_count = 0;
+
+  bool operator==(const RecordSettings&) const = default;
+  [[nodiscard]] bool is_set() const { return cycle_ns != 0; }
+};
+
+[[nodiscard]] RecordSettings get_record_settings(const PlantConfig& plant, UnitId unit);
+
 /// Fills one row for each WaveformSample of `samples`. `first_row_index` counts from 0 at the record's start.
 void encode_comtrade_rows(ByteView samples, std::uint32_t first_row_index, std::uint32_t sample_rate_hz,
                           ComtradeRow* rows);
 
 /// Returns the configuration file, in the 2013 layout, of a data file that holds the first `row_count` samples of
 /// `extent`. Cycle 0 begins at 00:00 UTC on 1 January 1970. The device id of a partial record ends in " PARTIAL".
-[[nodiscard]] std::string format_comtrade_config(const PlantConfig& plant, const RecordKey& key,
+[[nodiscard]] std::string format_comtrade_config(const RecordSettings& settings, const RecordKey& key,
                                                  const RecordExtent& extent, std::uint32_t row_count, bool is_partial);
+
+/// Returns the settings from which format_comtrade_config() produces `text`, or nullopt if there are none. Their
+/// first_cycle is the trigger's, and their sensor_count is 0. Accepts any text.
+[[nodiscard]] std::optional<RecordSettings> parse_comtrade_config(std::string_view text, const RecordKey& key,
+                                                                  const RecordExtent& extent, TimeNs cycle_ns);
 
 }  // namespace peerex

@@ -26,7 +26,7 @@ std::optional<std::string> read_existing_file(const fs::path& path) try {
 
 RecordCache::RecordCache(const PlantDirectory& directory, const Layout& layout, const Placement& placement, HostId self,
                          HostCalls& calls)
-    : directory_(directory), layout_(layout), self_(self), calls_(calls) {
+    : directory_(directory), layout_(get_widest_layout(layout)), self_(self), calls_(calls) {
   for (int index = 0; index < layout.archive_count; ++index) {
     const NodeId node = layout.get_node(NodeRole::kArchive, kNoUnit, index);
     archives_.push_back({placement.node_hosts[0][node], PlantDirectory("").get_node_directory(layout, node)});

@@ -38,7 +38,8 @@ class RecordCache {
   FetchResult fetch_file(HostId host, const std::filesystem::path& path);
 
   const PlantDirectory& directory_;
-  const Layout& layout_;
+  /// See get_widest_layout().
+  Layout layout_;
   HostId self_;
   HostCalls& calls_;
   std::vector<Archive> archives_;

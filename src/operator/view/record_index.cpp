@@ -13,12 +13,25 @@ std::optional<std::string> try_read_file(const std::filesystem::path& path) try 
   return std::nullopt;
 }
 
+/// An outcome that may not be durable yet is listed as pending.
+RecordStage get_listed_stage(const CatalogEntry& entry) {
+  return entry.is_unconfirmed != 0 ? RecordStage::kTriggered : entry.stage;
+}
+
+/// An entry of version 1 has no settings, so its file is used if that is well formed.
+std::optional<std::string> read_config(const CatalogEntry& entry, const std::string& path, TimeNs cycle_ns) {
+  if (entry.settings.is_set()) return format_entry_config(entry);
+  std::optional<std::string> text = try_read_file(path);
+  return text && parse_comtrade_config(*text, entry.key, entry.extent, cycle_ns) ? text : std::nullopt;
+}
+
 }  // namespace
 
-RecordIndex::RecordIndex(const PlantDirectory& directory, const PlantConfig& plant) : plant_(plant) {
+RecordIndex::RecordIndex(const PlantDirectory& directory, const PlantConfig& plant)
+    : plant_(plant), layout_(get_widest_layout(plant.layout)) {
   const Layout& layout = plant.layout;
   const auto add_copies = [&](const std::filesystem::path& index_path, int archive_index) {
-    for (const CatalogEntry& entry : decode_entries(try_read_file(index_path).value_or(""), layout))
+    for (const CatalogEntry& entry : decode_entries(try_read_file(index_path).value_or(""), layout_))
       copies_.push_back({entry, archive_index});
   };
   for (int index = 0; index < layout.archive_count; ++index) {
@@ -29,8 +42,10 @@ RecordIndex::RecordIndex(const PlantDirectory& directory, const PlantConfig& pla
   add_copies(directory.get_unarchived_index_path(), 0);
   std::ranges::sort(copies_, {}, [](const Copy& copy) {
     const CatalogEntry& entry = copy.entry;
-    return std::tuple(-entry.key.trigger_cycle, entry.key, entry.stage != RecordStage::kComplete,
-                      entry.stage != RecordStage::kLost, entry.reason == RecordLossReason::kNotArchived);
+    const RecordStage stage = get_listed_stage(entry);
+    return std::tuple(-entry.key.trigger_cycle, entry.key, stage != RecordStage::kComplete, stage != RecordStage::kLost,
+                      entry.reason == RecordLossReason::kNotArchived,
+                      entry.settings.first_cycle > entry.key.trigger_cycle, !entry.settings.is_set());
   });
 }
 
@@ -43,14 +58,15 @@ nlohmann::json RecordIndex::list_records(std::optional<UnitId> unit, std::size_t
     if (std::exchange(previous_key, key) == key || key.unit != unit.value_or(key.unit)) continue;
     if (count++ < offset || records.size() == limit) continue;
     // As in the .cfg file: the unit's sampling instant, in whole microseconds.
+    const TimeNs phase_ns = entry.settings.is_set() ? entry.settings.phase_ns : get_unit_phase_ns(plant_, key.unit);
     const double trigger_us = static_cast<double>(key.trigger_cycle) * plant_.timing.cycle_us +
-                              std::round(to_us(get_unit_phase_ns(plant_, key.unit)));
+                              static_cast<double>(floor_div(phase_ns + kMicrosecond / 2, kMicrosecond));
     records.push_back({{"name", get_relative_path(key).filename()},
-                       {"node", plant_.layout.get_node_name(get_sensor_node(plant_.layout, key))},
+                       {"node", layout_.get_node_name(get_sensor_node(layout_, key))},
                        {"trigger_unix_ms", trigger_us / 1e3},
-                       {"state", get_name(entry.stage)},
-                       {"reason", get_name(entry.reason)},
-                       {"sample_count", entry.rows.valid_count}});
+                       {"state", get_name(get_listed_stage(entry))},
+                       {"reason", get_name(entry.is_unconfirmed != 0 ? RecordLossReason::kNone : entry.reason)},
+                       {"sample_count", entry.is_unconfirmed != 0 ? 0 : entry.rows.valid_count}});
   }
   return {{"records", std::move(records)}, {"total_count", count}};
 }
@@ -62,7 +78,7 @@ std::optional<std::string> RecordIndex::read_record_file(const std::filesystem::
     const std::filesystem::path relative_path = get_relative_path(entry.key);
     if (entry.stage != RecordStage::kComplete || relative_path.filename() != record_name) continue;
     const std::string path = archive_directories_[archive_index] / relative_path;
-    std::optional<std::string> configuration = try_read_file(path + ".cfg");
+    std::optional<std::string> configuration = read_config(entry, path + ".cfg", from_us(plant_.timing.cycle_us));
     std::optional<std::string> data = try_read_file(path + ".dat");
     if (configuration && data && compute_crc32c(std::as_bytes(std::span(*data))) == entry.rows.crc32c)
       return std::move(file_name.extension() == ".cfg" ? configuration : data);
@@ -71,7 +87,7 @@ std::optional<std::string> RecordIndex::read_record_file(const std::filesystem::
 }
 
 std::filesystem::path RecordIndex::get_relative_path(const RecordKey& key) const {
-  return get_stored_path(plant_.layout, key, RecordStage::kComplete);
+  return get_stored_path(layout_, key, RecordStage::kComplete);
 }
 
 }  // namespace peerex

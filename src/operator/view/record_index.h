@@ -17,7 +17,8 @@ class RecordIndex {
   /// Lists at most `limit` records from position `offset`, newest trigger first, each in its best state on any archive.
   [[nodiscard]] nlohmann::json list_records(std::optional<UnitId> unit, std::size_t offset, std::size_t limit) const;
 
-  /// Returns the file NAME.cfg or NAME.dat of a complete record, from an archive whose data matches its checksum.
+  /// Returns the file NAME.cfg or NAME.dat of a complete record, from an archive whose data matches its checksum. The
+  /// .cfg is generated from the index entry.
   [[nodiscard]] std::optional<std::string> read_record_file(const std::filesystem::path& file_name) const;
 
  private:
@@ -30,6 +31,8 @@ class RecordIndex {
   [[nodiscard]] std::filesystem::path get_relative_path(const RecordKey& key) const;
 
   const PlantConfig& plant_;
+  /// Includes the units and sensors that the plant may have had in an earlier run.
+  Layout layout_;
   std::vector<std::filesystem::path> archive_directories_;
   /// In listing order; of the copies of one record, the best comes first.
   std::vector<Copy> copies_;

@@ -16,16 +16,15 @@ void check_spool(ByteView file) {
 
 void check_index(ByteView file) {
   constexpr Layout kLayout{2, 4, 6, 8, 2, 2};
-  PlantConfig plant{.layout = kLayout, .timing = {.cycle_us = 1000}};
-  plant.units.resize(kLayout.unit_count);
   Catalog catalog(kLayout, file, 32);
   for (const auto& [key, record] : catalog.get_records()) {
     const CatalogEntry& entry = record.entry;
     check_invariant(
         is_valid(key, kLayout) && entry.rows.row_count <= kMaxRecordSampleCount && !is_better_entry(entry, entry),
         "a decoded entry is within its limits");
-    std::ignore = format_comtrade_config(plant, key, entry.extent, entry.rows.row_count, false);
+    std::ignore = format_entry_config(entry);
   }
+  std::ignore = parse_comtrade_config({reinterpret_cast<const char*>(file.data()), file.size()}, {}, {}, kMillisecond);
 }
 
 /// Gives each segment valid checksums, which a fuzzer would not find.

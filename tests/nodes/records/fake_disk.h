@@ -70,6 +70,8 @@ class FakeDisk final : public StorageQueue, public BootDisk {
   /// The request with this number, counted from 0, fails with kIoError.
   int failing_request_number = -1;
   int request_count = 0;
+  /// The requests other than reads.
+  int change_count = 0;
 
  private:
   /// So few that a dump also uses heap buffers.
@@ -88,6 +90,7 @@ class FakeDisk final : public StorageQueue, public BootDisk {
   StorageCompletion execute_request(const QueuedRequest& queued) {
     const StorageRequest& request = queued.request;
     const bool is_write = request.operation == StorageOperation::kWrite;
+    if (request.operation != StorageOperation::kRead) ++change_count;
     if (request_count++ == failing_request_number ||
         (fault == StorageStatus::kIoError && request.operation != StorageOperation::kRead)) {
       corrupt_unsynced_data(queued.path);

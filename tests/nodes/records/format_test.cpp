@@ -31,7 +31,8 @@ TEST(Comtrade, ConfigHasCrlfDayFirstDatesAndADeclaredRate) {
   const PlantConfig& plant = get_reference_plant();
   // 12:34:56.500 on 3 February 2027; u02 samples 25 µs into the cycle, and its next sample is 78.125 µs into it.
   const RecordKey key{.unit = 1, .sensor_index = 2, .trigger_cycle = 1'801'658'096'500};
-  EXPECT_EQ(format_comtrade_config(plant, key, RecordTiming(plant, 1).get_extent(1500), 38'400, false),
+  EXPECT_EQ(format_comtrade_config(get_record_settings(plant, 1), key, RecordTiming(plant, 1).get_extent(1500), 38'400,
+                                   false),
             "peerex,u02.s3,2013\r\n"
             "8,8A,0D\r\n"
             "1,Va,A,stator,pu,0.0001,0,0,-32767,32767,1,1,P\r\n"
@@ -51,7 +52,8 @@ TEST(Comtrade, ConfigHasCrlfDayFirstDatesAndADeclaredRate) {
 TEST(Comtrade, EveryCycleNumberGivesAWellFormedDate) {
   for (const Cycle trigger_cycle : {-(Cycle{1} << 52), Cycle{-1}, Cycle{1} << 32, Cycle{1} << 52}) {
     EXPECT_THAT(
-        format_comtrade_config(get_reference_plant(), {.trigger_cycle = trigger_cycle}, {}, 1, true),
+        format_comtrade_config(get_record_settings(get_reference_plant(), 0), {.trigger_cycle = trigger_cycle}, {}, 1,
+                               true),
         testing::ContainsRegex("\n([0-3][0-9]/[01][0-9]/[0-9]{4},[0-2][0-9](:[0-5][0-9]){2}\\.[0-9]{6}\r\n){2}"));
   }
 }

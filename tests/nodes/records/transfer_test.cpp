@@ -362,9 +362,9 @@ TEST(Retention, KeepsTheNewestRecordsAndNeverTradesACompleteOneForALostOne) {
                             "records/u01_s2_6000.dat"));
     EXPECT_NE(station.get_outcome(0, 1, 1000).stage, RecordStage::kLost) << "a deleted record is not a lost one";
     EXPECT_LE(station.get_archive(0).disk.files.at("index.bin").size(), 13 * sizeof(CatalogEntry));
-    const int request_count = station.get_archive(0).disk.request_count;
+    const int change_count = station.get_archive(0).disk.change_count;
     station.run_cycles(3000);
-    EXPECT_EQ(station.get_archive(0).disk.request_count, request_count) << "deleted records are not fetched again";
+    EXPECT_EQ(station.get_archive(0).disk.change_count, change_count) << "deleted records are not fetched again";
   }
 }
 

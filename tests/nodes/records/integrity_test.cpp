@@ -1,0 +1,182 @@
+#include <gmock/gmock.h>
+
+#include "nodes/archive/catalog.h"
+#include "tests/nodes/records/record_station.h"
+
+namespace peerex {
+namespace {
+
+using TestNode = RecordStation::TestNode;
+
+constexpr Cycle kTriggerCycle = 200;
+/// Longer than one pass of the scrubber over three records, and a repair.
+constexpr Cycle kScrubCycleCount = 1500;
+constexpr const char* kConfigPath = "records/u01_s2_200.cfg";
+constexpr const char* kDataPath = "records/u01_s2_200.dat";
+
+class IntegrityTest : public testing::Test {
+ protected:
+  IntegrityTest() {
+    station_.run_cycles(kTriggerCycle);
+    station_.close_trigger_contact();
+  }
+
+  void finish_dump() {
+    ASSERT_TRUE(station_.run_until_all(RecordStage::kComplete));
+    station_.run_cycles(300);
+    expected_files_ = list_record_files(archive1_);
+  }
+
+  static FakeDisk::Files list_record_files(const TestNode& archive) {
+    FakeDisk::Files files = archive.disk.files;
+    files.erase(std::string(kIndexPath));
+    return files;
+  }
+
+  std::vector<CatalogEntry> read_index(const TestNode& archive) const {
+    const std::vector<std::byte> file = archive.disk.read_file(kIndexPath).value_or(std::vector<std::byte>());
+    return decode_entries({reinterpret_cast<const char*>(file.data()), file.size()}, station_.plant.layout);
+  }
+
+  /// Rewrites the archive's index in version 1.
+  void downgrade_index(TestNode& archive) const {
+    std::vector<std::byte> file;
+    for (CatalogEntry entry : read_index(archive)) {
+      entry.version = 1;
+      entry.entry_crc = compute_crc32c(get_bytes(entry).first(kLegacyEntryBytes).subspan(sizeof entry.entry_crc));
+      std::ranges::copy(get_bytes(entry).first(kLegacyEntryBytes), std::back_inserter(file));
+    }
+    archive.disk.files.at(std::string(kIndexPath)) = file;
+  }
+
+  void restart_with_other_ratings() {
+    station_.plant.frequency_hz = 60;
+    station_.plant.units[0].generator.rating_mva = 150;
+    station_.restart_plant(station_.cycle + 1);
+  }
+
+  RecordStation station_{{"generator.rating_mva=100", "generator.rated_voltage_kv=13.8"}};
+  TestNode& archive1_ = station_.get_archive(0);
+  TestNode& archive2_ = station_.get_archive(1);
+  FakeDisk::Files expected_files_;
+};
+
+TEST_F(IntegrityTest, AnOutcomeIsConfirmedOnlyAfterItsFirstWriteIsSynced) {
+  std::map<RecordKey, std::vector<bool>> confirmations;
+  for (int count = 0; count < 1000; ++count) {
+    station_.run_cycles(1);
+    for (const CatalogEntry& entry : read_index(archive1_)) {
+      if (entry.stage == RecordStage::kComplete) confirmations[entry.key].push_back(entry.is_unconfirmed == 0);
+    }
+  }
+  ASSERT_EQ(confirmations.size(), 3);
+  for (const auto& [key, states] : confirmations) EXPECT_TRUE(!states.front() && states.back());
+}
+
+TEST_F(IntegrityTest, AnUnconfirmedOutcomeIsConfirmedAfterAPowerLoss) {
+  const auto has_unconfirmed_entry = [&] {
+    return std::ranges::count(read_index(archive1_), 1U, &CatalogEntry::is_unconfirmed) > 0;
+  };
+  for (int count = 0; count < 1000 && !has_unconfirmed_entry(); ++count) station_.run_cycles(1);
+  ASSERT_TRUE(has_unconfirmed_entry());
+  RecordStation::crash_node(archive1_);
+  station_.boot_node(archive1_);
+  finish_dump();
+  EXPECT_FALSE(has_unconfirmed_entry());
+}
+
+TEST_F(IntegrityTest, ATruncatedConfigIsRewrittenAtBootWithoutTheOtherArchive) {
+  finish_dump();
+  for (TestNode* archive : {&archive1_, &archive2_}) RecordStation::crash_node(*archive);
+  archive1_.disk.files.at(kConfigPath).pop_back();
+  station_.boot_node(archive1_);
+  station_.run_cycles(90);
+  EXPECT_TRUE(list_record_files(archive1_) == expected_files_);
+}
+
+TEST_F(IntegrityTest, TheScrubberRepairsAFlippedBitInEitherFile) {
+  finish_dump();
+  for (const char* path : {kConfigPath, kDataPath}) {
+    archive1_.disk.files.at(path)[50] ^= std::byte{1};
+    bool has_raised_alarm = false;
+    for (int count = 0; count < kScrubCycleCount; ++count) {
+      station_.run_cycles(1);
+      has_raised_alarm |= archive1_.alarms.contains({Alarm::kStoreDamaged, archive1_.id});
+    }
+    EXPECT_TRUE(list_record_files(archive1_) == expected_files_) << path;
+    EXPECT_EQ(has_raised_alarm, path == kDataPath);
+    EXPECT_FALSE(archive1_.alarms.contains({Alarm::kStoreDamaged, archive1_.id}));
+  }
+  EXPECT_EQ(station_.lost_report_count, 0);
+}
+
+TEST_F(IntegrityTest, AReadErrorDiscardsNoRecord) {
+  finish_dump();
+  RecordStation::crash_node(archive2_);
+  for (int count = 0; count < kScrubCycleCount; ++count) {
+    archive1_.disk.failing_request_number = archive1_.disk.request_count;
+    station_.run_cycles(1);
+  }
+  EXPECT_TRUE(archive1_.alarms.contains({Alarm::kDiskError, archive1_.id}));
+  EXPECT_TRUE(list_record_files(archive1_) == expected_files_);
+  EXPECT_EQ(station_.lost_report_count, 0);
+}
+
+TEST_F(IntegrityTest, ARepairKeepsTheSettingsOfTheTrigger) {
+  finish_dump();
+  restart_with_other_ratings();
+  station_.restart_with_empty_disk(archive1_);
+  station_.run_cycles(kScrubCycleCount);
+  EXPECT_TRUE(list_record_files(archive1_) == expected_files_);
+}
+
+TEST_F(IntegrityTest, ASpooledRecordKeepsTheSettingsOfTheTrigger) {
+  station_.run_cycles(50);
+  for (TestNode* archive : {&archive1_, &archive2_}) RecordStation::crash_node(*archive);
+  station_.run_cycles(500);
+  restart_with_other_ratings();
+  finish_dump();
+  const std::vector<std::byte>& config = expected_files_.at(kConfigPath);
+  EXPECT_THAT(std::string(reinterpret_cast<const char*>(config.data()), config.size()),
+              testing::HasSubstr("\r\n50\r\n"));
+}
+
+TEST_F(IntegrityTest, AnIndexOfVersion1IsMigratedWhereverAPowerLossInterruptsThat) {
+  finish_dump();
+  restart_with_other_ratings();
+  for (int cycle_count = 0; cycle_count < 60; cycle_count += 5) {
+    RecordStation::crash_node(archive1_);
+    downgrade_index(archive1_);
+    station_.boot_node(archive1_);
+    station_.run_cycles(cycle_count);
+    RecordStation::crash_node(archive1_);
+    station_.boot_node(archive1_);
+    station_.run_cycles(100);
+    const std::vector<CatalogEntry> entries = read_index(archive1_);
+    ASSERT_EQ(entries.size(), 3);
+    for (const CatalogEntry& entry : entries) {
+      EXPECT_EQ(entry.stage, RecordStage::kComplete);
+      EXPECT_EQ(entry.settings.frequency_hz, 50);
+      EXPECT_EQ(entry.settings.sensor_count, 3);
+    }
+  }
+  station_.restart_with_empty_disk(archive2_);
+  station_.run_cycles(kScrubCycleCount);
+  for (TestNode* archive : {&archive1_, &archive2_}) EXPECT_TRUE(list_record_files(*archive) == expected_files_);
+}
+
+TEST(ComtradeConfig, ParsesForEveryPhaseAndRefusesEveryPrefix) {
+  const RecordKey key{.unit = 1, .trigger_cycle = 1'801'658'096'999};
+  const RecordExtent extent{0, 999'921'875, 10, 12'800};
+  RecordSettings settings{.frequency_hz = 60, .voltage_scale_kv = 1e-3 / 3, .cycle_ns = kMillisecond};
+  std::string text;
+  for (; settings.phase_ns < kMillisecond; settings.phase_ns += 997) {
+    text = format_comtrade_config(settings, key, extent, 10, false);
+    ASSERT_TRUE(parse_comtrade_config(text, key, extent, kMillisecond)) << text;
+  }
+  for (std::size_t size = 0; size < text.size(); ++size)
+    EXPECT_FALSE(parse_comtrade_config(text.substr(0, size), key, extent, kMillisecond)) << size;
+}
+
+}  // namespace
+}  // namespace peerex

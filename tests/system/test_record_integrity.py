@@ -1,0 +1,106 @@
+"""What clients get of a record after a power loss, damage to its files, or a change of the plant file."""
+
+import os
+import tarfile
+from pathlib import Path
+
+from program import wait_until
+from running_plant import OPENER, SHORT_RECORDS, SMALL_PLANT, TIMEOUT_S, start_plant
+
+RATINGS = ["--set", "generator.rating_mva=100", "--set", "generator.rated_voltage_kv=13.8"]
+OTHER_PLANT = ["--set", "generator.rating_mva=150", "--set", "generator.rated_voltage_kv=15",
+               "--set", "plant.unit_count=3", "--jobs", 1]
+
+
+def list_records(plant):
+    return plant.fetch_json("records")["records"]
+
+
+def download_files(plant, names):
+    return {name: OPENER.open(plant.get_url(f"records/{name}"), timeout=TIMEOUT_S).read() for name in names}
+
+
+def read_stored_files(archive="archive1"):
+    return {path.name: path.read_bytes() for path in Path("plant/nodes", archive, "records").iterdir()}
+
+
+def advance_time(plant, duration_ms):
+    plant.wait_for_time(plant.read_status()["plant_ms"] + duration_ms)
+
+
+def store_records():
+    """Returns the list of u02's six records and their files, and leaves the plant stopped."""
+    with start_plant(*SMALL_PLANT, *SHORT_RECORDS, *RATINGS) as plant:
+        plant.inject_fault("trigger_record", "u02")
+        plant.wait_for_records("u02", 6)
+        advance_time(plant, 500)
+        records = list_records(plant)
+        plant.run_command("down")
+    return records, read_stored_files()
+
+
+def check_repair_in_another_plant(records, files):
+    with start_plant(*OTHER_PLANT, "--speed", 10) as plant:
+        plant.wait_for_time(200)
+        assert list_records(plant) == records
+        plant.inject_fault("crash", "archive1", "disk=empty", "duration_ms=50")
+        advance_time(plant, 1500)
+        assert list_records(plant) == records
+        assert download_files(plant, files) == files
+    assert read_stored_files() == files
+
+
+def test_listed_outcome_survives_a_power_loss():
+    # The slow disks keep each write unsynced for 400 ms, and the sensor has its record only in memory.
+    with start_plant(*SMALL_PLANT, *SHORT_RECORDS) as plant:
+        plant.inject_fault("disk_fault", "u01.s1", "mode=full")
+        plant.inject_fault("disk_fault", "archive*", "mode=slow", "delay_us=400000")
+        plant.inject_fault("trigger_record", "u01")
+
+        def get_state():
+            return next((record["state"] for record in list_records(plant) if record["node"] == "u01.s1"), None)
+
+        wait_until(lambda: get_state() == "complete", TIMEOUT_S)
+        fault = {"type": "crash", "target": ["u01.*", "archive*"], "duration_ms": 20}
+        assert plant.send_request("faults", fault)[0] == 200
+        advance_time(plant, 100)
+        assert wait_until(lambda: {get_state()} & {"complete", "lost"}, TIMEOUT_S) == {"complete"}
+
+
+def test_damaged_files_are_never_served_and_are_repaired():
+    _, files = store_records()
+    paths = sorted(Path("plant/nodes/archive1/records").iterdir())
+    os.truncate(paths[0], 100)
+    paths[2].write_bytes(files[paths[2].name].replace(b"\r\n50\r\n", b"\r\n60\r\n"))
+    paths[5].write_bytes(files[paths[5].name][::-1])
+    with start_plant("--jobs", 1, "--speed", 10) as plant:
+        assert download_files(plant, files) == files
+        plant.wait_for_time(3000)
+        assert "store_damaged" in {alarm["alarm"] for alarm in plant.fetch_json("alarms")["log"]}
+        assert plant.fetch_json("alarms")["active"] == []
+    assert read_stored_files() == files
+
+
+def test_record_is_unchanged_by_another_plant_file():
+    check_repair_in_another_plant(*store_records())
+
+
+def test_record_with_an_index_of_version_1_is_unchanged_by_another_plant_file():
+    # Release e01da04 wrote this directory, with two units and RATINGS.
+    with tarfile.open(Path(__file__).with_name("record_index_version_1.tar.xz")) as archive:
+        archive.extractall()
+    files = read_stored_files()
+    with start_plant(*OTHER_PLANT) as plant:
+        records = plant.wait_for_records("u02", 6)
+        plant.run_command("down")
+    check_repair_in_another_plant(records, files)
+
+
+def test_records_are_unchanged_by_other_sensor_and_unit_counts():
+    records, files = store_records()
+    for override in ["plant.sensors_per_unit=8", "plant.sensors_per_unit=4", "plant.unit_count=1"]:
+        with start_plant("--set", override, "--jobs", 1, "--speed", 10) as plant:
+            plant.wait_for_time(2000)
+            assert list_records(plant) == records
+            assert download_files(plant, files) == files
+            plant.run_command("down")
