@@ -46,8 +46,10 @@ void EventFileWriter::write_changes() {
 }
 
 void EventFileWriter::remove_file() const {
-  remove(path_);
-  if (!checksum_path_.empty()) remove(checksum_path_);
+  // A log that a failing disk keeps has only events that ended before the retained history. It needs its checksum.
+  std::error_code error;
+  remove(path_, error);
+  if (!error && !checksum_path_.empty()) remove(checksum_path_, error);
 }
 
 void EventFileWriter::write_text(std::size_t offset, std::size_t size) const {

@@ -16,6 +16,15 @@ namespace {
 
 /// A block has about 4 KiB, and a write of that size costs mostly its system call.
 constexpr std::size_t kMinBatchBytes = 128 << 10;
+constexpr std::chrono::milliseconds kRetryInterval{100};
+
+/// Copies a range of a file in memory to the same offset of `destination`.
+void copy_range(const FileDescriptor& source, const FileDescriptor& destination, std::uint64_t offset,
+                std::size_t size) {
+  std::vector<std::byte> bytes(size);
+  check_system_call(pread(source.get(), bytes.data(), size, static_cast<off_t>(offset)), "pread");
+  write_at(destination, offset, bytes, "write a history segment");
+}
 
 }  // namespace
 
@@ -71,9 +80,12 @@ void SegmentWriter::write_block(BlockEntry entry, ByteView block) {
   }
   write_or_move_to_memory([&] {
     write_at(*file_, entry.offset, block, "write a history segment");
-    if (is_in_memory_) return;
-    write_at(*index_log_, log_offset, get_bytes(make_index_record(entry, closed_until_ns_)), "write a history index");
+    const IndexRecord record = make_index_record(entry, closed_until_ns_);
+    if (is_in_memory_) return unstored_segments_.back().records.push_back(record);
+    write_at(*index_log_, log_offset, get_bytes(record), "write a history index");
+    stored_block_count_ = index_.size();
   });
+  retry_unstored_segments();
 }
 
 void SegmentWriter::write_batch() {
@@ -85,6 +97,7 @@ void SegmentWriter::open_segment() {
   constexpr int kFlags = O_RDWR | O_CREAT | O_TRUNC;
   file_name_ = fmt::format("main-{:06}.segment", segment_count_++);
   is_in_memory_ = false;
+  stored_block_count_ = 0;
   write_or_move_to_memory([this] {
     if (is_in_memory_) return;
     file_ = std::make_shared<FileDescriptor>(open_file(directory_ / file_name_, kFlags));
@@ -100,11 +113,42 @@ void SegmentWriter::write_or_move_to_memory(const std::function<void()>& write) 
   if (write_error_.empty()) write_error_ = error.what();
   const auto memory_file = create_memory_file();
   if (file_) write_all(*memory_file, std::as_bytes(std::span<const char>(read_file(directory_ / file_name_))));
-  remove_files(file_name_);
+  unstored_segments_.push_back({file_name_, memory_file, {}, stored_block_count_});
+  retry_time_ = std::chrono::steady_clock::now() + kRetryInterval;
   file_ = memory_file;
   index_log_.reset();
   is_in_memory_ = true;
   write();
+}
+
+void SegmentWriter::retry_unstored_segments() try {
+  if (unstored_segments_.empty() || std::chrono::steady_clock::now() < retry_time_) return;
+  for (; !unstored_segments_.empty(); unstored_segments_.pop_front()) store_segment(unstored_segments_.front());
+  write_error_.clear();
+} catch (const std::system_error&) {
+  retry_time_ = std::chrono::steady_clock::now() + kRetryInterval;
+}
+
+void SegmentWriter::store_segment(UnstoredSegment& segment) {
+  const std::filesystem::path path = directory_ / segment.file_name;
+  const int flags = O_RDWR | O_CREAT | (segment.stored_block_count == 0 ? O_TRUNC : 0);
+  const auto file = std::make_shared<FileDescriptor>(open_file(path, flags));
+  const auto index_log = std::make_shared<FileDescriptor>(open_file(get_index_log_path(path), flags));
+  for (; !segment.records.empty(); segment.records.pop_front(), ++segment.stored_block_count) {
+    const IndexRecord& record = segment.records.front();
+    copy_range(*segment.memory_file, *file, record.entry.offset, record.entry.size);
+    write_at(*index_log, segment.stored_block_count * sizeof record, get_bytes(record), "write a history index");
+  }
+  const auto closed = std::ranges::find(closed_segments_, segment.memory_file, &ClosedSegment::memory_file);
+  if (closed != closed_segments_.end()) {
+    copy_range(*segment.memory_file, *file, closed->info.index_offset, closed->size - closed->info.index_offset);
+    closed->memory_file.reset();
+    return;
+  }
+  file_ = file;
+  index_log_ = index_log;
+  stored_block_count_ = segment.stored_block_count;
+  is_in_memory_ = false;
 }
 
 void SegmentWriter::close_segment() {
@@ -138,13 +182,12 @@ void SegmentWriter::apply_retention() {
   while (exceeds_retention() && closed_segments_.front().last_time_ns < deletion_limit_ns_) {
     const ClosedSegment& oldest = closed_segments_.front();
     remove_files(oldest.info.file_name);
+    if (oldest.memory_file) unstored_segments_.pop_front();
     retained_from_ns_ = std::max(retained_from_ns_, oldest.last_time_ns + 1);
     closed_bytes_ -= oldest.size;
     closed_segments_.pop_front();
   }
-  const auto is_in_memory = [](const ClosedSegment& segment) { return segment.memory_file != nullptr; };
-  if (!write_error_.empty() && !is_in_memory_ && std::ranges::none_of(closed_segments_, is_in_memory))
-    write_error_.clear();
+  if (unstored_segments_.empty()) write_error_.clear();
 }
 
 void SegmentWriter::remove_files(const std::string& file_name) const {
@@ -173,14 +216,10 @@ std::vector<RecoveredSegment> SegmentWriter::open_segments(TimeNs start_ns) cons
 
 std::vector<SegmentInfo> SegmentWriter::finish() {
   close_segment();
+  for (; !unstored_segments_.empty(); unstored_segments_.pop_front()) store_segment(unstored_segments_.front());
   std::vector<SegmentInfo> segments;
-  for (const ClosedSegment& segment : closed_segments_) {
-    segments.push_back(segment.info);
-    if (!segment.memory_file) continue;
-    const std::string content = read_file(fmt::format("/proc/self/fd/{}", segment.memory_file->get()));
-    write_at(open_file(directory_ / segment.info.file_name, O_WRONLY | O_CREAT | O_TRUNC), 0,
-             std::as_bytes(std::span(content)), "write a history segment");
-  }
+  segments.reserve(closed_segments_.size());
+  for (const ClosedSegment& segment : closed_segments_) segments.push_back(segment.info);
   return segments;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <deque>
 #include <memory>
 #include <mutex>
@@ -95,11 +96,24 @@ class SegmentWriter {
     std::shared_ptr<const FileDescriptor> memory_file;
   };
 
+  /// A segment that is in memory. Its first blocks may be on the disk too.
+  struct UnstoredSegment {
+    std::string file_name;
+    std::shared_ptr<const FileDescriptor> memory_file;
+    /// Of the blocks that are not on the disk, in the order of their offsets.
+    std::deque<IndexRecord> records;
+    std::uint64_t stored_block_count = 0;
+  };
+
   void open_segment();
   void close_segment();
   void write_batch();
-  /// If `write` fails in a recoverable history, moves the open segment to memory and calls it again.
+  /// If `write` fails in a recoverable history, copies the open segment to memory and calls it again. The blocks that
+  /// are on the disk stay there.
   void write_or_move_to_memory(const std::function<void()>& write);
+  /// Writes the segments that are in memory to the disk, oldest first, until a write fails.
+  void retry_unstored_segments();
+  void store_segment(UnstoredSegment& segment);
   [[nodiscard]] bool exceeds_retention() const;
   void apply_retention();
   void remove_files(const std::string& file_name) const;
@@ -121,6 +135,10 @@ class SegmentWriter {
   TimeNs retained_from_ns_ = 0;
   TimeNs deletion_limit_ns_ = kNever;
   bool is_in_memory_ = false;
+  /// Of the open segment.
+  std::uint64_t stored_block_count_ = 0;
+  std::deque<UnstoredSegment> unstored_segments_;
+  std::chrono::steady_clock::time_point retry_time_;
   std::string write_error_;
 };
 

@@ -27,6 +27,17 @@ std::optional<TimeInterval> find_missing_interval(const RecoveredHistory& histor
   return std::nullopt;
 }
 
+/// Returns a time that the run has certainly reached. One damaged time cannot produce rows of consecutive cycles.
+TimeNs find_reached_time_ns(const RecoveredHistory& history, TimeNs cycle_ns) {
+  TimeNs time_ns = std::max(history.window.start_ns, history.written_end_ns);
+  for (const BlockEntry& entry : history.segments.back().index) {
+    const auto interval_count = static_cast<std::int64_t>(entry.row_count) - 1;
+    if (interval_count > 0 && entry.last_time_ns - entry.first_time_ns == interval_count * cycle_ns)
+      time_ns = std::max(time_ns, entry.last_time_ns);
+  }
+  return time_ns;
+}
+
 }  // namespace
 
 StoredRun::StoredRun(const std::filesystem::path& run_directory, UnfinishedRun policy)
@@ -117,7 +128,7 @@ void StoredRun::recover_run() try {
   validate_window(history.window);
   // No checksum covers the buffered times, and a reader's work is proportional to the window. Every cycle has a row.
   const TimeNs cycle_ns = from_us(get_plant().timing.cycle_us);
-  if (end_ns - history.row_count * cycle_ns > std::max(start_ns, history.written_end_ns)) {
+  if (end_ns - history.row_count * cycle_ns > find_reached_time_ns(history, cycle_ns)) {
     throw EvidenceError(
         "{} has a damaged time: {} rows cannot cover {:.3f} to {:.3f} ms. Without that file the other rows can be read",
         get_row_buffer_path(directory_).string(), history.row_count, to_ms(start_ns), to_ms(end_ns));
