@@ -2,6 +2,7 @@
 
 #include "cli/plant_command.h"
 #include "operator/plant/control_socket.h"
+#include "operator/plant/exit_report.h"
 
 namespace peerex {
 namespace {
@@ -22,9 +23,11 @@ class DownCommand : public PlantCommand {
     directory.wait_until_stopped();
     std::string log = read_log();
     if (log.starts_with(earlier_log)) log.erase(0, earlier_log.size());
+    const std::optional<ExitReport> report = receive_exit_report(connection.get());
+    if (report && log.find("Verdict: ") == std::string::npos) log += report->message;
     fmt::print("{}The {} in {} has stopped.\n", log, exists(directory.get_host_path()) ? "host" : "plant",
                directory.get_path().string());
-    const int exit_status = directory.read_state().exit_status;
+    const int exit_status = report ? report->exit_status : directory.read_state().exit_status;
     if (log.empty())
       fmt::print("It ended with exit status {}; the output of `up --foreground` has its verdict.\n", exit_status);
     return exit_status;

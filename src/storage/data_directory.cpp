@@ -10,6 +10,7 @@
 #include "core/error.h"
 #include "core/file.h"
 #include "core/parallel_tasks.h"
+#include "storage/unreadable_files.h"
 
 namespace peerex {
 
@@ -34,19 +35,34 @@ DataDirectory::DataDirectory(const HostEnvironment& environment, NodeId node)
 
 std::vector<StoredFile> DataDirectory::list_files() const {
   std::vector<StoredFile> files;
-  if (!fs::exists(path_)) return files;
-  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(path_)) {
-    if (entry.is_regular_file()) files.push_back({entry.path().lexically_relative(path_), entry.file_size()});
-  }
+  add_files(path_, files);
   std::ranges::sort(files, {}, &StoredFile::path);
   return files;
 }
 
+void DataDirectory::add_files(const fs::path& path, std::vector<StoredFile>& files) const {
+  std::vector<fs::path> children;
+  try_read(path, [&] {
+    const fs::file_status status = fs::status(path);
+    if (is_regular_file(status)) files.push_back({path.lexically_relative(path_), file_size(path)});
+    if (is_directory(status)) children = std::vector<fs::path>(fs::directory_iterator(path), {});
+  });
+  for (const fs::path& child : children) add_files(child, files);
+}
+
 std::optional<std::vector<std::byte>> DataDirectory::read_file(std::string_view path) const {
-  if (!fs::is_regular_file(path_ / path)) return std::nullopt;
-  const std::string content = peerex::read_file(path_ / path);
-  const ByteView bytes = std::as_bytes(std::span(content));
-  return std::vector(bytes.begin(), bytes.end());
+  std::optional<std::vector<std::byte>> file;
+  try_read(path_ / path, [&] {
+    if (!fs::is_regular_file(path_ / path)) return;
+    const std::string content = peerex::read_file(path_ / path);
+    const ByteView bytes = std::as_bytes(std::span(content));
+    file.emplace(bytes.begin(), bytes.end());
+  });
+  return file;
+}
+
+void DataDirectory::try_read(const fs::path& path, const std::function<void()>& read) const {
+  has_unreadable_file_ |= !read_or_quarantine(path_.parent_path().parent_path(), path, read);
 }
 
 void DataDirectory::replace_content(const InitialFiles& files) const {

@@ -7,7 +7,7 @@
 
 namespace peerex {
 
-/// The files of one node. Functions throw std::system_error on failure.
+/// The files of one node. Functions throw std::system_error on failure, except as read_or_quarantine() describes.
 class DataDirectory final : public BootDisk {
  public:
   DataDirectory(const HostEnvironment& environment, NodeId node);
@@ -15,6 +15,7 @@ class DataDirectory final : public BootDisk {
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
   [[nodiscard]] std::vector<StoredFile> list_files() const override;
   [[nodiscard]] std::optional<std::vector<std::byte>> read_file(std::string_view path) const override;
+  [[nodiscard]] bool has_unreadable_file() const override { return has_unreadable_file_; }
   /// Deletes every file, writes `files` and syncs.
   void replace_content(const InitialFiles& files) const;
   /// Creates the directory and `files` without a sync.
@@ -22,7 +23,11 @@ class DataDirectory final : public BootDisk {
   void sync_files(const InitialFiles& files) const;
 
  private:
+  void add_files(const std::filesystem::path& path, std::vector<StoredFile>& files) const;
+  void try_read(const std::filesystem::path& path, const std::function<void()>& read) const;
+
   std::filesystem::path path_;
+  mutable bool has_unreadable_file_ = false;
 };
 
 /// Creates each missing data directory with its node's initial files, synced. An existing directory is left unchanged.

@@ -4,6 +4,7 @@
 
 #include <bit>
 
+#include "core/diagnostic.h"
 #include "storage/node_disk.h"
 
 namespace peerex {
@@ -62,8 +63,13 @@ void DiskService::cut_power(NodeId node, TimeNs time_ns, DiskState disk) {
   node_disk.roll_back(time_ns);
   if (disk == DiskState::kKept) return;
   const bool is_old = disk == DiskState::kOld;
-  DataDirectory(environment_, node)
-      .replace_content(is_old ? environment_.get_initial_files(environment_.plant, node) : InitialFiles());
+  const DataDirectory directory(environment_, node);
+  try {
+    directory.replace_content(is_old ? environment_.get_initial_files(environment_.plant, node) : InitialFiles());
+  } catch (const std::system_error& error) {
+    print_diagnostic("cannot replace {}, so its node restarts with what is left there: {}\n",
+                     directory.get_path().string(), error.what());
+  }
 }
 
 void DiskService::run_thread() {

@@ -33,7 +33,9 @@ class ArchiveNode final : public Node {
         exchange_(context.plant, core_.get_participant(), catalog_),
         collector_(context, core_.get_participant(), disk_, catalog_, store_, exchange_),
         repair_server_(context.plant, core_.get_participant(), catalog_, disk_),
-        scrubber_(layout_, catalog_, disk_) {
+        scrubber_(layout_, catalog_, disk_),
+        has_unreadable_file_(context.disk.has_unreadable_file()) {
+    if (has_unreadable_file_) core_.set_alarm(Alarm::kStoreDamaged, node_, true);
     for (const auto& [key, record] : catalog_.get_records()) {
       unreported_triggers_.insert({.unit = key.unit, .trigger_cycle = key.trigger_cycle});
       if (record.entry.stage == RecordStage::kLost && key.trigger_cycle < context.plant.timing.first_cycle)
@@ -74,7 +76,8 @@ class ArchiveNode final : public Node {
   }
 
   void forget_damage(const RecordKey& key) {
-    if (damaged_keys_.erase(key) != 0 && damaged_keys_.empty()) core_.set_alarm(Alarm::kStoreDamaged, node_, false);
+    if (damaged_keys_.erase(key) != 0 && damaged_keys_.empty())
+      core_.set_alarm(Alarm::kStoreDamaged, node_, has_unreadable_file_);
   }
 
   /// The sensors that the unit had at `key`'s trigger, and still has.
@@ -303,6 +306,7 @@ class ArchiveNode final : public Node {
   Collector collector_;
   RepairServer repair_server_;
   Scrubber scrubber_;
+  bool has_unreadable_file_;
   /// The records whose damaged data files were discarded, and that have no new outcome yet.
   std::set<RecordKey> damaged_keys_;
   bool is_overflowing_ = false;

@@ -18,7 +18,9 @@ GatewayNode::GatewayNode(const BootContext& context)
       core_(context),
       monitor_(context, core_),
       queues_(context.plant.layout.unit_count,
-              RequestQueue(context.plant, context.plant.layout.get_role_index(node_), incarnation_)) {}
+              RequestQueue(context.plant, context.plant.layout.get_role_index(node_), incarnation_)) {
+  if (context.disk.has_unreadable_file()) core_.set_alarm(Alarm::kStoreDamaged, context.node, true);
+}
 
 void GatewayNode::step(const StepInput& input, std::span<const StorageCompletion> completions, StepOutput& output) {
   // The free-running counter measures a pause even if the clock is stepped during it.

@@ -70,6 +70,8 @@ class BootDisk {
   /// Lists all files, recursively, sorted by path.
   [[nodiscard]] virtual std::vector<StoredFile> list_files() const = 0;
   [[nodiscard]] virtual std::optional<std::vector<std::byte>> read_file(std::string_view path) const = 0;
+  /// Returns whether those functions have omitted a file because it could not be read.
+  [[nodiscard]] virtual bool has_unreadable_file() const { return false; }
 };
 
 }  // namespace peerex

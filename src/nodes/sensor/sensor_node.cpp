@@ -24,7 +24,9 @@ class SensorNode final : public Node {
         core_(context),
         disk_(context, core_),
         uploader_(context, core_.get_participant(), recorder_),
-        recorder_(context, ring_, announcer_, disk_) {}
+        recorder_(context, ring_, announcer_, disk_) {
+    if (context.disk.has_unreadable_file()) core_.set_alarm(Alarm::kStoreDamaged, context.node, true);
+  }
 
   void step(const StepInput& input, std::span<const StorageCompletion> completions, StepOutput& output) override {
     const SensorReading& reading = *input.sensor_reading;

@@ -4,6 +4,7 @@
 
 #include "cluster/link/host_sockets.h"
 #include "core/error.h"
+#include "operator/plant/exit_report.h"
 
 namespace peerex {
 namespace {
@@ -97,6 +98,7 @@ void ControlRelay::serve_connection(FileDescriptor connection) {
 std::string ControlRelay::route_request(json request, FileDescriptor& connection) {
   const auto command = parse_enum<SimulatorCommand>(request.at("command").get<std::string>());
   if (command == SimulatorCommand::kStop) {
+    add_exit_listener(connection.get());
     callbacks_.stop_plant();
     return "{}";
   }

@@ -4,6 +4,7 @@
 #include "core/error.h"
 #include "history/checksum.h"
 #include "nodes/factory/factory.h"
+#include "operator/plant/exit_report.h"
 #include "operator/plant/token.h"
 #include "operator/runner/earlier_runs.h"
 #include "operator/runner/setpoint_stores.h"
@@ -115,10 +116,10 @@ json HostDirectory::read_stores(const PlantConfig& plant) const {
   return {{"setpoints", read_stored_setpoints(get_directory(), plant)}, {"defects", std::move(defects)}};
 }
 
-void HostDirectory::record_exit(int exit_status) {
+void HostDirectory::record_exit(int exit_status, std::string_view verdict_text) {
   state_.exit_status = exit_status;
   state_.has_finished = true;
-  get_directory().write_state(state_);
+  store_or_report_exit(get_directory(), state_, verdict_text);
 }
 
 std::string merge_stores(const json& stores, std::vector<Setpoint>& setpoints, Scenario& scenario) {

@@ -27,7 +27,7 @@ class HostDirectory {
   void create_initial_files(const PlantConfig& plant) const;
   /// Returns the stored "setpoints" of this host's controllers, and the "defects" of their stores.
   [[nodiscard]] nlohmann::json read_stores(const PlantConfig& plant) const;
-  void record_exit(int exit_status);
+  void record_exit(int exit_status, std::string_view verdict_text);
 
  private:
   /// Throws InputError if the directory belongs to another host, placement or kind of plant.

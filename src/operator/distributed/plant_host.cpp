@@ -378,8 +378,9 @@ int run_plant_host(HostDirectory& host, const RunOptions& options, std::size_t m
                               kMinDiskTimeoutNs + kTimeoutCount * host.get_placement().failure_timeout_ns);
   PlantHost plant_host(host, options, max_event_count, run);
   on_ready();
-  const int exit_status = get_exit_status(plant_host.run_tasks());
-  host.record_exit(exit_status);
+  const Verdict verdict = plant_host.run_tasks();
+  const int exit_status = get_exit_status(verdict);
+  host.record_exit(exit_status, fmt::format("Verdict: {}\n", get_name(verdict)));
   return exit_status;
 }
 

@@ -1,2 +1,3 @@
 peerex_add_module(operator_runner MODULES core config control history checker report simulator_timeline nodes_factory
-                                          simulator_runner operator_plant operator_service operator_gateway operator_view)
+                                          simulator_runner storage
+                                          operator_plant operator_service operator_gateway operator_view)

@@ -10,6 +10,7 @@
 #include "core/error.h"
 #include "operator/runner/store_migration.h"
 #include "operator/view/plant_json.h"
+#include "storage/unreadable_files.h"
 
 namespace peerex {
 namespace {
@@ -37,9 +38,17 @@ PlantIdentity read_plant_identity(const PlantDirectory& directory) try {
                    get_identity_path(directory).string(), error.what());
 }
 
+/// A store that cannot be read is then missing.
+std::vector<std::byte> read_store_file(const PlantDirectory& directory, const fs::path& path) {
+  std::vector<std::byte> file;
+  std::ignore = read_or_quarantine(directory.get_path(), path, [&] { file = read_optional_file(path); });
+  return file;
+}
+
 /// Returns the header of a store that the controller can use, in any format version, or the reason why it has none.
-tl::expected<StoreHeader, std::string> read_store_header(const fs::path& path, const StoreIdentity& identity) {
-  const std::vector<std::byte> file = read_optional_file(path);
+tl::expected<StoreHeader, std::string> read_store_header(const PlantDirectory& directory, const fs::path& path,
+                                                         const StoreIdentity& identity) {
+  const std::vector<std::byte> file = read_store_file(directory, path);
   if (const std::optional<LegacyStore> legacy = decode_legacy_store(file))
     return StoreHeader{.setpoint = legacy->setpoint};
   const std::optional<StoreContent> content = decode_store(file);
@@ -63,8 +72,8 @@ std::vector<Setpoint> read_stored_setpoints(const PlantDirectory& directory, con
     const UnitConfig& config = plant.units[unit];
     Setpoint& newest = setpoints.emplace_back(Setpoint{.value_pu = config.generator.setpoint_pu});
     for (int index = 0; index < int{kControllersPerUnit}; ++index) {
-      const auto header =
-          read_store_header(get_store_path(directory, plant.layout, unit, index), get_store_identity(plant, unit));
+      const auto header = read_store_header(directory, get_store_path(directory, plant.layout, unit, index),
+                                            get_store_identity(plant, unit));
       if (header && header->setpoint && header->setpoint->version >= newest.version) newest = *header->setpoint;
     }
     if (is_valid_setpoint(config.regulator, newest.mode, newest.value_pu)) continue;
@@ -82,7 +91,7 @@ std::int64_t find_plant_identifier(const PlantDirectory& directory, const Layout
   std::map<std::int64_t, int> counts;
   for (int unit = 0; unit < layout.unit_count; ++unit) {
     for (int index = 0; index < int{kControllersPerUnit}; ++index) {
-      if (const auto content = decode_store(read_optional_file(get_store_path(directory, layout, unit, index))))
+      if (const auto content = decode_store(read_store_file(directory, get_store_path(directory, layout, unit, index))))
         ++counts[static_cast<std::int64_t>(content->header.identity.plant)];
     }
   }
@@ -102,7 +111,7 @@ void record_plant_identity(const PlantDirectory& directory, const PlantConfig& p
 std::optional<std::string> find_store_defect(const PlantDirectory& directory, const PlantConfig& plant, UnitId unit,
                                              int controller_index) {
   const fs::path path = get_store_path(directory, plant.layout, unit, controller_index);
-  const auto header = read_store_header(path, get_store_identity(plant, unit));
+  const auto header = read_store_header(directory, path, get_store_identity(plant, unit));
   return header ? std::nullopt : std::optional(fmt::format("{} {}", path.string(), header.error()));
 }
 

@@ -5,6 +5,7 @@
 #include "config/names.h"
 #include "config/schedule.h"
 #include "core/error.h"
+#include "operator/plant/exit_report.h"
 #include "operator/plant/fault_request.h"
 
 namespace peerex {
@@ -114,6 +115,7 @@ std::string SimulatorService::handle_request(SimulationControl& control, const j
     }
     case SimulatorCommand::kStop:
       is_stop_requested_ = true;
+      add_exit_listener(socket.get());
       break;
     case SimulatorCommand::kFetchRecords:
       break;

@@ -1,0 +1,47 @@
+#include "operator/plant/exit_report.h"
+
+#include <fcntl.h>
+#include <sys/socket.h>
+
+#include <mutex>
+
+#include "core/diagnostic.h"
+#include "operator/plant/control_socket.h"
+
+namespace peerex {
+namespace {
+
+/// JSON escapes a byte with at most 6.
+constexpr std::size_t kMaxMessageBytes = kMaxControlPacketBytes / 8;
+
+std::mutex listeners_mutex;
+std::vector<FileDescriptor> listeners;
+
+}  // namespace
+
+void add_exit_listener(int connection) {
+  const std::scoped_lock lock(listeners_mutex);
+  listeners.emplace_back(fcntl(connection, F_DUPFD_CLOEXEC, 0));
+}
+
+void store_or_report_exit(const PlantDirectory& directory, const PlantState& state, std::string_view verdict_text) try {
+  directory.write_state(state);
+} catch (const std::system_error& error) {
+  const std::string cause = fmt::format("The exit status could not be stored: {}\n", error.what());
+  print_diagnostic("{}", cause);
+  const std::string message = fmt::format("{}{}", cause, verdict_text).substr(0, kMaxMessageBytes);
+  const std::string packet = format_json({{"exit_status", state.exit_status}, {"message", message}});
+  const std::scoped_lock lock(listeners_mutex);
+  for (const FileDescriptor& listener : listeners) send_control_packet(listener.get(), packet);
+}
+
+std::optional<ExitReport> receive_exit_report(int connection) {
+  while (true) {
+    const std::string packet = receive_control_packet(connection, MSG_DONTWAIT).value_or("");
+    if (packet.empty()) return std::nullopt;
+    const nlohmann::json reply = nlohmann::json::parse(packet);
+    if (reply.contains("exit_status")) return ExitReport{reply.at("exit_status"), reply.at("message")};
+  }
+}
+
+}  // namespace peerex

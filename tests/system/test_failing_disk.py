@@ -1,0 +1,107 @@
+"""A running plant on a disk that refuses every change, or that cannot read one file."""
+
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from program import run_peerex, wait_until
+from running_plant import SHORT_RECORDS, TIMEOUT_S, start_plant
+
+ONE_UNIT = ["--set", "plant.unit_count=1", "--jobs", 1, *SHORT_RECORDS]
+
+
+def preload_library(monkeypatch, name, variable):
+    """Returns the path of the file that controls the library's faults."""
+    subprocess.run(["cc", "-shared", "-fPIC", Path(__file__).with_name(f"{name}.c"), "-o", "faults.so"], check=True)
+    monkeypatch.setenv("LD_PRELOAD", str(Path("faults.so").resolve()))
+    monkeypatch.setenv(variable, str(Path("fault_control").resolve()))
+    return Path("fault_control")
+
+
+@pytest.fixture
+def failure_flag(monkeypatch):
+    return preload_library(monkeypatch, "failing_writes", "FAILURE_FLAG_FILE")
+
+
+def advance_time(plant, duration_ms):
+    plant.wait_for_time(plant.read_status()["plant_ms"] + duration_ms)
+
+
+def count_machine_rows(export):
+    return len(export.stdout.splitlines()[1:])
+
+
+@pytest.mark.parametrize("history_mib", [1, 256])
+def test_history_returns_to_the_disk_after_a_failure(failure_flag, history_mib):
+    with start_plant(*ONE_UNIT, "--speed", 5, "--history-mib", history_mib) as plant:
+        plant.wait_for_time(1500)
+        failure_flag.touch()
+        advance_time(plant, 4000)
+        assert plant.read_status()["history_error"]
+        failure_flag.unlink()
+        wait_until(lambda: not plant.read_status()["history_error"], TIMEOUT_S)
+        end_ms = int(plant.read_status()["plant_ms"]) - 10
+    export = run_peerex("export", "plant", "machines", "--from-ms", end_ms - 5000, "--to-ms", end_ms)
+    assert count_machine_rows(export) == 5000
+
+
+def test_kill_on_a_failing_disk_keeps_the_written_history(failure_flag):
+    with start_plant(*ONE_UNIT, "--speed", 100) as plant:
+        plant.wait_for_time(2000)
+        failure_flag.touch()
+        advance_time(plant, 60_000)
+    export = run_peerex("export", "plant", "machines", "--to-ms", 1000, expected_status=3)
+    assert count_machine_rows(export) == 1000
+    assert "Missing: rows between" in export.stderr
+
+
+def test_plant_survives_failed_deletions(failure_flag):
+    with start_plant(*ONE_UNIT, "--speed", 1000, "--max-events", 2, "--history-mib", 1) as plant:
+        for _ in range(5):
+            plant.run_command("setpoint", "u01", 1.0001)
+        failure_flag.touch()
+        plant.inject_fault("crash", "u01.s1", "disk=empty", "duration_ms=20")
+        advance_time(plant, 55_000)
+        assert plant.fetch_json("units/u01/setpoint")["value_pu"] == 1.0001
+
+
+@pytest.mark.parametrize("node, pattern", [("u01.c1", "setpoint.store"), ("archive1", "index.bin"),
+                                           ("gateway2", "alarms-*.events")])
+@pytest.mark.parametrize("restarts_plant", [False, True])
+def test_unreadable_file_affects_only_its_node(monkeypatch, node, pattern, restarts_plant):
+    inode_file = preload_library(monkeypatch, "failing_read", "BAD_INODE_FILE")
+
+    def make_unreadable():
+        inode_file.write_text(str(next(Path("plant/nodes", node).glob(pattern)).stat().st_ino))
+
+    def check_recovery(plant):
+        def list_subjects():
+            return {alarm["subject"] for alarm in plant.fetch_json("alarms")["log"]
+                    if alarm["alarm"] == "store_damaged"}
+
+        assert wait_until(list_subjects, TIMEOUT_S) == {node}
+        advance_time(plant, 1000)
+        assert plant.fetch_json("units/u01/setpoint")["value_pu"] == 1.002
+        assert len(list(Path("plant/nodes/archive1/records").glob("*.cfg"))) == 6
+        assert "Verdict: pass" in plant.run_command("down").stdout
+        kept_path = next(Path("plant/unreadable", node).glob(pattern + ".1"))
+        assert os.stat(kept_path).st_ino == int(inode_file.read_text())
+
+    with start_plant(*ONE_UNIT, "--speed", 5) as plant:
+        plant.run_command("setpoint", "u01", 1.002)
+        plant.inject_fault("trigger_record", "u01")
+        plant.wait_for_records("u01", 6)
+        plant.inject_fault("pause", "u01.b1", "duration_ms=50")
+        advance_time(plant, 2000)
+        if not restarts_plant:
+            plant.wait_for_time(plant.inject_fault("crash", node) + 10)
+            make_unreadable()
+            plant.run_command("clear")
+            check_recovery(plant)
+            return
+        plant.run_command("down")
+    make_unreadable()
+    with start_plant("--jobs", 1, "--speed", 5) as plant:
+        check_recovery(plant)
