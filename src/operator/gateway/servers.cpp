@@ -1,10 +1,10 @@
 #include "operator/gateway/servers.h"
 
-#include <fmt/core.h>
-
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/use_awaitable.hpp>
+
+#include "core/diagnostic.h"
 
 namespace peerex {
 namespace {
@@ -31,7 +31,7 @@ Awaitable<tcp::acceptor> open_acceptor(tcp::endpoint endpoint) {
       co_return acceptor;
     } catch (const boost::system::system_error& error) {
       if (is_first_attempt)
-        fmt::print(stderr, "peerex: cannot listen on port {}: {}; retrying\n", endpoint.port(), error.code().message());
+        print_diagnostic("peerex: cannot listen on port {}: {}; retrying\n", endpoint.port(), error.code().message());
     }
     co_await sleep_for(kRetryInterval);
   }
