@@ -92,7 +92,10 @@ class ReplyChecker {
     for (const RequestAttempt& attempt : evidence.station.attempts[evidence.unit]) {
       const auto [known, is_new] = known_keys.try_emplace(attempt.request.request_key);
       auto& [id_index, earlier_id_count] = known->second;
-      if (is_new || id_count - earlier_id_count > kRememberedRequestCount) {
+      const bool is_evicted = !is_new && id_count - earlier_id_count > kRememberedRequestCount;
+      if (is_evicted) evicted_attempts_.insert(&attempt);
+      // An id that names a version never counts as new.
+      if (is_new || (is_evicted && attempt.request.version_tag == 0)) {
         known->second = {attempts_by_id_.size(), id_count};
         attempts_by_id_.emplace_back();
         id_count += has_request_id(attempt.request.kind);
@@ -149,7 +152,10 @@ class ReplyChecker {
     const bool has_earlier_use =
         evidence_.station.plant.timing.first_cycle != 0 && (attempt.reply.reason == ReplyReason::kRequestIdExpired ||
                                                             attempt.reply.reason == ReplyReason::kRequestIdConflict);
-    const bool is_reused = has_earlier_use || (has_conflict && attempt.reply.reason == ReplyReason::kRequestIdConflict);
+    const bool has_expired =
+        evicted_attempts_.contains(&attempt) && attempt.reply.reason == ReplyReason::kRequestIdExpired;
+    const bool is_reused =
+        has_earlier_use || has_expired || (has_conflict && attempt.reply.reason == ReplyReason::kRequestIdConflict);
     if (attempt.is_acknowledged()) {
       check_acknowledgement(attempt, *first, is_valid);
     } else if (!is_valid || is_reused) {
@@ -352,7 +358,7 @@ class ReplyChecker {
   CheckMetrics& metrics_;
   PromiseLog& log_;
   IntervalSet double_losses_;
-  /// An id that is sent again after its eviction has another element.
+  /// An id without a version tag that is sent again after its eviction has another element.
   std::vector<IdAttempts> attempts_by_id_;
   /// For each proof, when the first attempt was sent that can have found its id lost.
   std::unordered_map<const RequestAttempt*, TimeNs> loss_times_ns_;
@@ -367,6 +373,7 @@ class ReplyChecker {
   std::uint64_t highest_version_ = 0;
   std::vector<IntervalSet> unable_to_sync_;
   AttemptSet refused_attempts_;
+  AttemptSet evicted_attempts_;
 };
 
 }  // namespace

@@ -44,7 +44,8 @@ struct ClientRequest {
   UnitId unit = 0;
   ControlMode mode = ControlMode::kVoltage;
   AttemptKind kind = AttemptKind::kRetriable;
-  std::uint32_t padding = 0;
+  /// parse_version_tag() of the request id.
+  std::uint32_t version_tag = 0;
 };
 
 enum class SetpointResult : std::uint8_t { kAcknowledged, kRefused, kUnknown };

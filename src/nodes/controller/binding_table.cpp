@@ -30,8 +30,7 @@ Binding BindingTable::find_binding(std::uint64_t request_key) const {
 }
 
 bool BindingTable::is_evicted(std::uint64_t version) const {
-  return slots_.size() == kCapacity &&
-         std::ranges::all_of(slots_, [&](const Binding& other) { return other.version > version; });
+  return slots_.size() == kCapacity && slots_[lowest_slot_].version > version;
 }
 
 std::optional<BindingTable::Slot> BindingTable::merge_binding(const Binding& binding) {
@@ -42,21 +41,29 @@ std::optional<BindingTable::Slot> BindingTable::merge_binding(const Binding& bin
     slot = slots_.size();
     append_slot({});
   } else {
-    slot = std::ranges::min_element(slots_, {}, &Binding::version) - slots_.begin();
+    slot = lowest_slot_;
   }
   assign_slot(*slot, binding);
+  find_lowest_slot();
   return slot;
 }
 
 void BindingTable::append_slot(const Binding& binding) {
   slots_.emplace_back();
   next_slots_.push_back(kNoSlot);
-  if (binding.version == 0) return;
-  if (const std::optional<Slot> other = find_slot(binding.request_key)) {
-    if (binding.ballot <= slots_[*other].ballot) return;
-    assign_slot(*other, {});
+  const std::optional<Slot> other = find_slot(binding.request_key);
+  if (binding.version != 0 && (!other || binding.ballot > slots_[*other].ballot)) {
+    if (other) assign_slot(*other, {});
+    assign_slot(slots_.size() - 1, binding);
   }
-  assign_slot(slots_.size() - 1, binding);
+  find_lowest_slot();
+}
+
+void BindingTable::find_lowest_slot() {
+  if (slots_.size() < kCapacity) return;
+  lowest_slot_ = std::ranges::min_element(slots_, {}, &Binding::version) - slots_.begin();
+  // A table that was read from disk or copied from peers shows no evictions, so its lowest version is the limit.
+  eviction_limit_ = std::max(eviction_limit_, slots_[lowest_slot_].version);
 }
 
 bool BindingTable::list_bindings(std::uint64_t first_key, std::uint64_t last_key, BindingTransfer::Items& items) const {

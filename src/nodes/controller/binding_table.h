@@ -8,7 +8,8 @@
 namespace peerex {
 
 /// The bindings with the highest versions. Each keeps its slot, which is its position in the store, until it is
-/// evicted. It allocates only in its constructor. Lookup is O(1) for hashed keys; an eviction is O(kCapacity).
+/// evicted. It allocates only in its constructor. Lookup is O(1) for hashed keys; a change of a full table is
+/// O(kCapacity).
 class BindingTable {
  public:
   static constexpr std::size_t kCapacity = 16'384;
@@ -21,6 +22,8 @@ class BindingTable {
   [[nodiscard]] Binding find_binding(std::uint64_t request_key) const;
   /// Returns whether the table is full of versions above `version`.
   [[nodiscard]] bool is_evicted(std::uint64_t version) const;
+  /// No binding with a higher version has been evicted. 0 until the table is full.
+  [[nodiscard]] std::uint64_t get_eviction_limit() const { return eviction_limit_; }
 
   /// Of two bindings of one key, keeps the one with the higher ballot. A new key replaces the lowest version in a full
   /// table. Returns the slot that changed. Requires a version other than 0.
@@ -45,6 +48,7 @@ class BindingTable {
   /// Returns the link to the bucket's first slot whose key is not below `key`.
   [[nodiscard]] Slot& find_link(std::uint64_t key);
   void assign_slot(Slot slot, const Binding& binding);
+  void find_lowest_slot();
 
   std::vector<Binding> slots_;
   /// Each bucket is a list in the order of the keys.
@@ -52,6 +56,9 @@ class BindingTable {
   std::vector<Slot> next_slots_;
   std::uint64_t digest_ = 0;
   std::uint64_t highest_version_ = 0;
+  /// Valid in a full table.
+  Slot lowest_slot_ = 0;
+  std::uint64_t eviction_limit_ = 0;
 };
 
 }  // namespace peerex

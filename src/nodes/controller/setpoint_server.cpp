@@ -1,5 +1,7 @@
 #include "nodes/controller/setpoint_server.h"
 
+#include "core/request_id.h"
+
 namespace peerex {
 namespace {
 
@@ -89,6 +91,7 @@ void SetpointServer::send_reply(const SetpointPoll& poll, const MessageInfo& inf
   if (!is_driving && !replica_->is_setpoint_required()) return;
 
   const Phase phase = bindings_->catch_up.get_phase();
+  const std::uint64_t eviction_limit = store_->get_bindings().get_eviction_limit();
   SetpointReply reply{.gateway_incarnation = info.incarnation,
                       .poll_number = poll.poll_number,
                       .setpoint = replica_->get_setpoint(),
@@ -96,7 +99,8 @@ void SetpointServer::send_reply(const SetpointPoll& poll, const MessageInfo& inf
                       .witnessed_version = replica_->get_witnessed_version(),
                       .bound_version = store_->get_bindings().get_highest_version(),
                       .is_caught_up = phase == Phase::kCaughtUp,
-                      .is_driving = is_driving};
+                      .is_driving = is_driving,
+                      .eviction_tag = eviction_limit != 0 ? make_version_tag(eviction_limit) : 0};
   SetpointReply::Items items;
   for (const Binding& proposal : decode_items<SetpointPoll>(info.tail)) {
     const std::optional<BindingVote> vote = bindings_->acceptor.get_vote(proposal.request_key, info.incarnation);

@@ -33,9 +33,8 @@ bool BindingProposer::can_propose() const {
 }
 
 void BindingProposer::propose_binding(std::uint64_t version, std::uint64_t content_hash) {
-  const bool is_bound = highest_binding_.version != 0;
-  proposal_.version = is_bound ? highest_binding_.version : version;
-  proposal_.content_hash = is_bound ? highest_binding_.content_hash : content_hash;
+  proposal_.version = is_bound() ? highest_binding_.version : version;
+  proposal_.content_hash = is_bound() ? highest_binding_.content_hash : content_hash;
 }
 
 }  // namespace peerex

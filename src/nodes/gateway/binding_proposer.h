@@ -19,6 +19,8 @@ class BindingProposer {
 
   /// Returns whether a quorum has promised, and propose_binding() has not been called.
   [[nodiscard]] bool can_propose() const;
+  /// Returns whether a vote has shown a binding.
+  [[nodiscard]] bool is_bound() const { return highest_binding_.version != 0; }
   /// Proposes the binding with the highest ballot in the votes; if there was none, the given one.
   void propose_binding(std::uint64_t version, std::uint64_t content_hash);
   /// The binding that a quorum has accepted in one ballot, which can be another attempt's.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "config/schedule.h"
+#include "core/request_id.h"
 
 namespace peerex {
 namespace {
@@ -59,6 +60,9 @@ void RequestQueue::add_reply(std::size_t controller_index, Cycle cycle, const Se
                              const SetpointReply::Items& items) {
   if (attempts_.empty()) return;
   replies_.add_reply(controller_index, cycle, reply);
+  if (reply.eviction_tag != 0)
+    eviction_limit_ =
+        std::max(eviction_limit_.value_or(0), expand_version_tag(reply.eviction_tag, reply.bound_version));
   for (std::size_t index = 0; index < items.size(); ++index) {
     const BindingVote vote{.binding = items[index].binding,
                            .promised_ballot = items[index].promised_ballot,
@@ -84,7 +88,10 @@ RequestQueue::Poll RequestQueue::advance_requests(std::int64_t now, Cycle clock_
     poll.header.write = attempt.setpoint;
     poll.header.write_cycle = attempt.write_cycle;
   }
-  if (attempts_.empty()) replies_.clear_replies();
+  if (attempts_.empty()) {
+    replies_.clear_replies();
+    eviction_limit_.reset();
+  }
   return poll;
 }
 
@@ -141,6 +148,8 @@ std::optional<ClientReply> RequestQueue::advance_attempt(Attempt& attempt, std::
     if (attempt.needs_binding()) {
       const std::uint64_t content_hash = hash_content(request.mode, request.value_pu);
       BindingProposer& proposer = find_round(request.request_key)->proposer;
+      if (proposer.can_propose() && !proposer.is_bound() && may_be_evicted(attempt))
+        return make_reply(request, 0, SetpointResult::kUnknown, ReplyReason::kRequestIdExpired);
       if (proposer.can_propose()) proposer.propose_binding(attempt.setpoint.version, content_hash);
       const std::optional<Binding>& chosen = proposer.get_chosen_binding();
       if (!chosen) return std::nullopt;
@@ -161,6 +170,12 @@ std::optional<ClientReply> RequestQueue::advance_attempt(Attempt& attempt, std::
     committed_time_ = now;
   }
   return make_reply(request, attempt.setpoint.version, SetpointResult::kAcknowledged, ReplyReason::kNone);
+}
+
+bool RequestQueue::may_be_evicted(const Attempt& attempt) const {
+  const ClientRequest& request = attempt.request;
+  return request.kind != AttemptKind::kOnly && request.version_tag != 0 && eviction_limit_ &&
+         expand_version_tag(request.version_tag, attempt.setpoint.version) <= *eviction_limit_;
 }
 
 std::uint64_t RequestQueue::assign_version(const ReplyHistory::Reading& reading) {

@@ -63,6 +63,8 @@ class RequestQueue {
   };
 
   [[nodiscard]] std::optional<ClientReply> advance_attempt(Attempt& attempt, std::int64_t now);
+  /// Returns whether an earlier attempt can have had a binding that the controllers have evicted.
+  [[nodiscard]] bool may_be_evicted(const Attempt& attempt) const;
   [[nodiscard]] std::uint64_t assign_version(const ReplyHistory::Reading& reading);
   void finish_attempts(std::int64_t now, std::vector<ClientReply>& results);
   void start_attempts(std::int64_t now, Cycle clock_cycle);
@@ -87,6 +89,8 @@ class RequestQueue {
   Setpoint committed_setpoint_;
   /// When a read last found committed_setpoint_.
   std::int64_t committed_time_ = 0;
+  /// The highest eviction limit in the replies to the present attempts.
+  std::optional<std::uint64_t> eviction_limit_;
   std::deque<Attempt> attempts_;
   StaticVector<Round, kMaxProposalsPerPoll> rounds_;
   ReplyHistory replies_;

@@ -107,7 +107,8 @@ struct SetpointReply {
   std::uint8_t accepted_mask = 0;
   std::uint8_t is_caught_up = 0;
   std::uint8_t is_driving = 0;
-  std::uint32_t padding = 0;
+  /// make_version_tag() of BindingTable::get_eviction_limit(), or 0 if there is none.
+  std::uint32_t eviction_tag = 0;
 };
 
 /// What a controller that has booted and its peers exchange. The key space has kKeyRangeCount equal ranges.

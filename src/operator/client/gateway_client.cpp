@@ -6,6 +6,7 @@
 #include <boost/beast/http.hpp>
 
 #include "core/error.h"
+#include "core/request_id.h"
 #include "core/setpoint.h"
 #include "operator/plant/control_socket.h"
 #include "operator/plant/token.h"
@@ -27,6 +28,14 @@ constexpr std::size_t kMaxResponseBytes = 128 << 20;
 
 [[noreturn]] void throw_rejection(const std::string& body) {
   throw InputError("{}", json::parse(body).at("error").get<std::string>());
+}
+
+/// Returns 0 if `status` has no setpoint of the unit.
+std::uint64_t find_version(const json& status, const std::string& unit_name) {
+  for (const json& unit : status.at("units")) {
+    if (unit.at("name") == unit_name && !unit.at("setpoint").is_null()) return unit["setpoint"].at("version");
+  }
+  return 0;
 }
 
 }  // namespace
@@ -68,7 +77,7 @@ std::string GatewayClient::fetch_body(const std::string& path) {
 json GatewayClient::write_setpoint(const std::string& unit_name, json request) {
   // This call makes all attempts of an id that it generates, so it can tell that none of them wrote anything.
   bool is_unwritten = !request.contains("request_id");
-  if (is_unwritten) request["request_id"] = generate_token();
+  if (is_unwritten) request["request_id"] = make_request_id(find_version(status_, unit_name), generate_token());
   json reason = get_name(ReplyReason::kTimeout);
   for (int attempt = 0; attempt < kSetpointAttemptCount; ++attempt, select_next_gateway()) {
     const auto response =

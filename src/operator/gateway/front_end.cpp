@@ -10,6 +10,7 @@
 #include "control/regulator.h"
 #include "core/error.h"
 #include "core/random.h"
+#include "core/request_id.h"
 #include "nodes/gateway/request_queue.h"
 #include "operator/plant/token.h"
 
@@ -64,10 +65,15 @@ void FrontEnd::spawn_task(Awaitable<void> task) {
 Awaitable<SetpointOutcome> FrontEnd::submit_setpoint(SetpointSubmission submission) {
   const auto& [unit, mode, value_pu, request_id, arrival_time, returns_request_id] = submission;
   const TimeNs start_ns = step_time_ns_;
-  SetpointOutcome outcome{.reply = {.result = SetpointResult::kRefused, .reason = ReplyReason::kInvalidValue},
-                          .request_id = request_id.empty() ? generate_token() : request_id,
-                          .reply_time_ns = start_ns};
-  if (is_valid_setpoint(model_.get_plant().units[unit].regulator, mode, value_pu)) {
+  const std::uint64_t known_version = model_.summarize_unit(unit).status.value_or(ControllerStatus{}).setpoint.version;
+  SetpointOutcome outcome{
+      .reply = {.result = SetpointResult::kRefused, .reason = ReplyReason::kInvalidValue},
+      .request_id = request_id.empty() ? make_request_id(known_version, generate_token()) : request_id,
+      .reply_time_ns = start_ns};
+  const bool is_valid = is_valid_setpoint(model_.get_plant().units[unit].regulator, mode, value_pu);
+  if (is_valid && options_.legacy_request_ids.is_expired(unit, derive_seed(0, outcome.request_id))) {
+    outcome.reply = {.result = SetpointResult::kUnknown, .reason = ReplyReason::kRequestIdExpired};
+  } else if (is_valid) {
     const AttemptKind generated_kind = returns_request_id ? AttemptKind::kOnly : AttemptKind::kAnonymous;
     const ClientRequest request{.value_pu = value_pu,
                                 .unit = unit,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "nodes/interface/node.h"
+#include "operator/plant/legacy_request_ids.h"
 #include "operator/plant/plant_directory.h"
 
 namespace peerex {
@@ -14,6 +15,7 @@ struct FrontEndOptions {
   std::uint64_t run_number = 0;
   std::string simulator_host;
   Cycle first_cycle = 0;
+  LegacyRequestIds legacy_request_ids;
 };
 
 /// Returns a gateway that also serves HTTP and Modbus TCP, on a thread of its process. Its steps produce exactly what

@@ -58,6 +58,7 @@ void restore_initial_state(const Scenario& scenario, RunOptions& options) {
   options.prepare_directory = [source, output, &scenario] {
     copy_state(source, output, fs::copy_options::none);
     migrate_stores(output, scenario.plant);
+    remove(output.get_request_ids_path());
     save_initial_state(output);
   };
 }

@@ -34,12 +34,6 @@ struct LegacyEntry {
   auto operator<=>(const LegacyEntry&) const = default;
 };
 
-/// The request id file is an array of these, oldest first, for all units.
-struct LegacyRequestId {
-  std::uint64_t request_key;
-  Cycle cycle;
-};
-
 std::optional<LegacyStore> decode_slot(ByteView file, std::size_t offset) {
   if (file.size() < offset + sizeof(LegacySlot)) return std::nullopt;
   const ByteView bytes = file.subspan(offset);
@@ -75,16 +69,34 @@ std::map<std::uint64_t, Binding> merge_tables(const std::map<fs::path, LegacySto
   return bindings;
 }
 
-/// An id that is older than a full table may have been evicted from it. Its retry stays `request_id_expired`.
-void add_expired_ids(ByteView id_file, const Layout& layout, std::map<std::uint64_t, Binding>& bindings) {
-  if (bindings.size() < kLegacyTableCapacity) return;
+std::map<fs::path, LegacyStore> read_legacy_stores(const PlantDirectory& directory, const Layout& layout, UnitId unit) {
+  std::map<fs::path, LegacyStore> stores;
+  for (int index = 0; index < int{kControllersPerUnit}; ++index) {
+    const fs::path path = get_store_path(directory, layout, unit, index);
+    if (const auto store = decode_legacy_store(read_optional_file(path))) stores.emplace(path, *store);
+  }
+  return stores;
+}
+
+std::int64_t count_versions_per_cycle(const Layout& layout) { return kVersionTicksPerCycle * layout.gateway_count; }
+
+/// Returns nullopt unless the table is full, because only then can it have evicted an id.
+std::optional<LegacyTable> describe_full_table(const std::map<std::uint64_t, Binding>& bindings, const Layout& layout) {
+  if (bindings.size() < kLegacyTableCapacity) return std::nullopt;
   const std::uint64_t oldest_version = std::ranges::min(std::views::values(bindings), {}, &Binding::version).version;
-  for (std::size_t count = id_file.size() / sizeof(LegacyRequestId);
-       count > 0 && bindings.size() < BindingTable::kCapacity; --count) {
-    const auto id = load_value<LegacyRequestId>(&id_file[(count - 1) * sizeof(LegacyRequestId)]);
-    const std::uint64_t version = std::max<Cycle>(id.cycle, 1) * kVersionTicksPerCycle * layout.gateway_count;
-    if (version < oldest_version)
-      bindings.emplace(id.request_key, Binding{id.request_key, 1, version, kExpiredContentHash});
+  const auto keys = std::views::keys(bindings);
+  return LegacyTable{ceil_div(static_cast<std::int64_t>(oldest_version), count_versions_per_cycle(layout)),
+                     {keys.begin(), keys.end()}};
+}
+
+/// Adds the newest expired ids, for the scripted requests that no gateway's front end sees.
+void add_expired_ids(std::span<const LegacyRequestId> ids, const Layout& layout,
+                     std::map<std::uint64_t, Binding>& bindings) {
+  const std::optional<LegacyTable> table = describe_full_table(bindings, layout);
+  for (auto id = ids.rbegin(); table && id != ids.rend() && bindings.size() < BindingTable::kCapacity; ++id) {
+    if (!table->is_expired(*id)) continue;
+    const std::uint64_t version = std::max<Cycle>(id->cycle, 1) * count_versions_per_cycle(layout);
+    bindings.emplace(id->request_key, Binding{id->request_key, 1, version, kExpiredContentHash});
   }
 }
 
@@ -111,16 +123,21 @@ std::vector<std::byte> read_optional_file(const fs::path& path) {
   return {bytes.begin(), bytes.end()};
 }
 
-void migrate_stores(const PlantDirectory& directory, const PlantConfig& plant) {
-  const std::vector<std::byte> id_file = read_optional_file(directory.get_request_ids_path());
+LegacyRequestIds index_legacy_request_ids(const PlantDirectory& directory, const PlantConfig& plant) {
+  LegacyRequestIds ids(directory);
   for (int unit = 0; unit < plant.layout.unit_count; ++unit) {
-    std::map<fs::path, LegacyStore> stores;
-    for (int index = 0; index < int{kControllersPerUnit}; ++index) {
-      const fs::path path = get_store_path(directory, plant.layout, unit, index);
-      if (const auto store = decode_legacy_store(read_optional_file(path))) stores.emplace(path, *store);
-    }
+    if (auto table = describe_full_table(merge_tables(read_legacy_stores(directory, plant.layout, unit)), plant.layout))
+      ids.add_table(directory, unit, std::move(*table));
+  }
+  return ids;
+}
+
+void migrate_stores(const PlantDirectory& directory, const PlantConfig& plant) {
+  const std::vector<LegacyRequestId> ids = read_legacy_request_ids(directory);
+  for (int unit = 0; unit < plant.layout.unit_count; ++unit) {
+    const std::map<fs::path, LegacyStore> stores = read_legacy_stores(directory, plant.layout, unit);
     std::map<std::uint64_t, Binding> bindings = merge_tables(stores);
-    add_expired_ids(id_file, plant.layout, bindings);
+    add_expired_ids(ids, plant.layout, bindings);
     const auto values = std::views::values(bindings);
     for (const auto& [path, store] : stores) {
       const std::vector<std::byte> file =
@@ -129,7 +146,6 @@ void migrate_stores(const PlantDirectory& directory, const PlantConfig& plant) {
       replace_file_durably(path, {reinterpret_cast<const char*>(file.data()), file.size()});
     }
   }
-  remove(directory.get_request_ids_path());
 }
 
 }  // namespace peerex

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "nodes/factory/factory.h"
-#include "operator/plant/plant_directory.h"
+#include "operator/plant/legacy_request_ids.h"
 
 namespace peerex {
 
@@ -22,8 +22,12 @@ struct LegacyStore {
 /// Returns no bytes if the file does not exist.
 [[nodiscard]] std::vector<std::byte> read_optional_file(const std::filesystem::path& path);
 
-/// Rewrites each store of format version 1 or 2 in the present format, with the request ids of its table and of the
-/// directory's request id file, and then deletes that file. It may be interrupted and repeated.
+/// Records the full request tables of format version 1 or 2, and returns the ids that have expired from them or from
+/// those of earlier calls. Call it before migrate_stores().
+[[nodiscard]] LegacyRequestIds index_legacy_request_ids(const PlantDirectory& directory, const PlantConfig& plant);
+
+/// Rewrites each store of format version 1 or 2 in the present format, with the request ids of its table and as many
+/// expired ones as fit. It may be interrupted and repeated.
 void migrate_stores(const PlantDirectory& directory, const PlantConfig& plant);
 
 }  // namespace peerex

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "core/random.h"
+#include "core/request_id.h"
 
 namespace peerex {
 
@@ -26,7 +27,7 @@ RequestRow SetpointClients::send_request(const Event& event, int client_index,
   if (awaited_request_ids_.contains(request_id)) awaited_attempts_.emplace(attempt_id, request_id);
 
   RequestRow row{.request = {attempt_id, derive_seed(0, request_id), event.value_pu, event.target, event.control_mode,
-                             get_attempt_kind(event)},
+                             get_attempt_kind(event), parse_version_tag(request_id)},
                  .gateway = event.gateway};
   request_id.copy(row.request_id.data(), row.request_id.size());
   for (int offset = 0; event.gateway == kNoNode && offset < layout.gateway_count; ++offset) {

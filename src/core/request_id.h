@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+// A unit keeps only the bindings with the highest versions. A generated request id names a version that the unit had
+// before the id was bound, so a gateway can tell whether the id's binding may have been evicted.
+
+namespace peerex {
+
+/// Bits 12 to 43 of a version, with the lowest of them set: 0 is no version. The resolution is finer than the span of
+/// a full binding table.
+using VersionTag = std::uint32_t;
+
+[[nodiscard]] VersionTag make_version_tag(std::uint64_t version);
+/// Returns the highest version with `tag` that is not far above `current_version`, rounded down to the resolution.
+/// Requires a tag other than 0.
+[[nodiscard]] std::uint64_t expand_version_tag(VersionTag tag, std::uint64_t current_version);
+
+/// Returns "px-VERSION-SUFFIX".
+[[nodiscard]] std::string make_request_id(std::uint64_t version, std::string_view unique_suffix);
+/// Returns 0 unless `request_id` has the form of make_request_id().
+[[nodiscard]] VersionTag parse_version_tag(std::string_view request_id);
+
+}  // namespace peerex
