@@ -77,6 +77,13 @@ void carry_record_copies(const UnitEvidence& evidence, CarriedEvidence& carried)
 
 }  // namespace
 
+const VoltageState* find_carried_voltage_state(const UnitEvidence& evidence) {
+  const CarriedEvidence* const carried = evidence.station.carried;
+  if (carried == nullptr || evidence.unit >= carried->voltage_states.size()) return nullptr;
+  const VoltageState& state = carried->voltage_states[evidence.unit];
+  return state.envelope.has_started ? &state : nullptr;
+}
+
 void carry_unit_evidence(const UnitEvidence& evidence, CarriedEvidence& carried) {
   carry_attempts(evidence, carried);
   carry_record_copies(evidence, carried);

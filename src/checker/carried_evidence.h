@@ -2,7 +2,9 @@
 
 #include <vector>
 
+#include "checker/oscillation_detector.h"
 #include "checker/request_log.h"
+#include "checker/setpoint_envelope.h"
 
 namespace peerex {
 
@@ -13,6 +15,25 @@ struct ArchiveReport {
   NodeId archive = kNoNode;
   TimeNs time_ns = 0;
   RecordObservation row;
+};
+
+/// What the judgement of a unit's voltage remembers of its rows. A ramp, a grid fault or a slow oscillation can outlast
+/// any lead-in, so the next check of a running plant continues from this state.
+struct VoltageState {
+  /// What is left of the largest excess that a limit caused, and the index of the last limit that acted.
+  struct LimitedExcess {
+    double excess_pu = 0;
+    std::size_t limit_index = 0;
+  };
+
+  SetpointEnvelope::State envelope;
+  /// See DisturbanceAllowance.
+  double fault_gain_pu = 0;
+  LimitedExcess below_setpoint;
+  LimitedExcess above_setpoint;
+  OscillationDetector voltage_oscillation;
+  OscillationDetector speed_oscillation;
+  OscillationDetector field_voltage_oscillation;
 };
 
 /// The rows up to the end of one check that can make a later row a breach, however much later it comes. The next check
@@ -45,7 +66,12 @@ struct CarriedEvidence {
   std::vector<LastFiring> firings;
   /// The complete copies of each unit's newest records, on disks that have not been lost since.
   std::vector<ArchiveReport> record_copies;
+  /// Indexed by UnitId. Empty in the findings of a release that did not store them.
+  std::vector<VoltageState> voltage_states;
 };
+
+/// Returns the state at the end of the previous check, or nullptr if that judged no row of the unit.
+[[nodiscard]] const VoltageState* find_carried_voltage_state(const UnitEvidence& evidence);
 
 /// Appends the unit's attempts and record copies to `carried`. O(n log n) in the unit's attempts.
 void carry_unit_evidence(const UnitEvidence& evidence, CarriedEvidence& carried);

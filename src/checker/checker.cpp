@@ -113,11 +113,12 @@ MachineTrace check_control_path(const UnitEvidence& evidence, UnitAssessment& as
 
 /// Continues check_control_path().
 UnitFindings check_unit(const UnitEvidence& evidence, const StationDisturbances& disturbances,
-                        UnitAssessment& assessment) {
+                        UnitAssessment& assessment, CarriedEvidence& carried) {
   const StationEvidence& station = evidence.station;
   check_setpoint(evidence, assessment);
   check_liveness(evidence, assessment);
   const VoltageFindings voltage = check_voltage(evidence, disturbances, assessment);
+  carried.voltage_states.push_back(voltage.final_state);
   UnitFindings findings{voltage.excursions, check_rejoin(evidence, assessment), check_records(evidence, assessment)};
   assessment.metrics.discovery_delivery_count =
       count_discovery_deliveries(station, get_unit_nodes(station.layout, evidence.unit));
@@ -171,6 +172,7 @@ std::shared_ptr<CarriedEvidence> merge_carried(const StationEvidence& station, s
     append_all(total->attempts, unit.attempts);
     append_all(total->firings, unit.firings);
     append_all(total->record_copies, unit.record_copies);
+    append_all(total->voltage_states, unit.voltage_states);
   }
   return total;
 }
@@ -202,9 +204,10 @@ CheckResult check_stored_run(const StoredRun& run, int job_count, const CarriedE
   std::vector<UnitFindings> findings(unit_count);
   run_parallel_tasks(unit_count, job_count, [&](std::size_t unit) {
     UnitAssessment assessment = std::move(result.units[unit]);
-    findings[unit] = check_unit(*units[unit], disturbances, assessment);
+    findings[unit] = check_unit(*units[unit], disturbances, assessment, next_carried[unit]);
     result.units[unit] = std::move(assessment);
   });
+  check_stability(station, disturbances, result.units);
   for (std::size_t index = 0; index < segment_count && !run.has_later_rows(); ++index)
     station.history.verify_segment(index, job_count);
 

@@ -55,8 +55,8 @@ class TraceBuilder {
     // The intervals of consecutive rows overlap, whatever the clock's error.
     const TimeInterval interval{time_ns, time_ns + cycle_ns_ + cycle_ns_ / 2};
     constexpr double kTolerance = 1e-3;
-    if (row.command > regulator_.vrmax - kTolerance || row.command < regulator_.vrmin + kTolerance)
-      trace_.saturated.add(interval);
+    if (row.command > regulator_.vrmax - kTolerance) trace_.at_vrmax.add(interval);
+    if (row.command < regulator_.vrmin + kTolerance) trace_.at_vrmin.add(interval);
     for (std::size_t index = 0; row.limiter_mask != 0 && index < kLimiterCount; ++index) {
       if ((row.limiter_mask >> index & 1U) != 0) trace_.limiting[index].add(interval);
     }

@@ -40,7 +40,8 @@ struct ControllerTrace {
   std::vector<FirstCommand> first_commands;
   /// When its commands came from each limiter, and when they were at regulator.vrmin or regulator.vrmax.
   std::array<IntervalSet, kLimiterCount> limiting;
-  IntervalSet saturated;
+  IntervalSet at_vrmin;
+  IntervalSet at_vrmax;
 };
 
 [[nodiscard]] ControllerTrace read_controller_trace(const StationEvidence& station, NodeId controller);

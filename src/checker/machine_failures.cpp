@@ -10,15 +10,19 @@ Breach make_breach(std::string_view clause_name, TimeInterval interval, bool is_
   return {{.name = clause_name, .is_irreparable = is_explained}, kNoNode, interval, is_explained};
 }
 
-bool is_islanded(const StationEvidence& station, TimeNs time_ns) {
+}  // namespace
+
+std::vector<LineConfig> list_lines_in_service(const StationEvidence& station, TimeNs time_ns) {
   std::vector<bool> is_tripped(station.plant.grid.lines.size());
   for (const auto& [event, interval] : station.faults.get_spans()) {
     if (event->type == EventType::kLineTrip && interval.contains(time_ns)) is_tripped[event->target] = true;
   }
-  return std::ranges::count(is_tripped, false) == 0;
+  std::vector<LineConfig> lines;
+  for (std::size_t index = 0; index < is_tripped.size(); ++index) {
+    if (!is_tripped[index]) lines.push_back(station.plant.grid.lines[index]);
+  }
+  return lines;
 }
-
-}  // namespace
 
 bool check_machine_failures(const UnitEvidence& evidence, const StationDisturbances& disturbances, PromiseLog& log) {
   const MachineTrace& trace = disturbances.traces[evidence.unit];
@@ -29,7 +33,7 @@ bool check_machine_failures(const UnitEvidence& evidence, const StationDisturban
     return make_breach(clause_name, interval, is_explained);
   };
   const auto describe_grid = [&](TimeInterval interval) {
-    return is_islanded(evidence.station, interval.start_ns) ? "; no line is in service" : "";
+    return list_lines_in_service(evidence.station, interval.start_ns).empty() ? "; no line is in service" : "";
   };
   for (const auto& [interval, slip_count] : trace.pole_slips) {
     log.add_breach(classify_failure(kLostSynchronismClause, interval), "lost synchronism, with {} pole slip{}{}",

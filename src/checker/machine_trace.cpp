@@ -213,7 +213,9 @@ double compute_twin_deviation_pct(const MachineObservation& row) {
 SetpointEnvelope make_setpoint_envelope(const UnitEvidence& evidence, const MachineTrace& trace) {
   const StationEvidence& station = evidence.station;
   const bool starts_settled = station.run.get_scenario().start == StartMode::kSteady && station.window.start_ns == 0;
-  return {station.plant.units[evidence.unit], evidence.cycle_ns, trace.setpoints, starts_settled};
+  const VoltageState* const earlier = find_carried_voltage_state(evidence);
+  return {station.plant.units[evidence.unit], evidence.cycle_ns, trace.setpoints, starts_settled,
+          earlier != nullptr ? &earlier->envelope : nullptr};
 }
 
 MachineTrace read_machine_trace(const UnitEvidence& evidence, std::vector<SetpointChange> setpoints,
@@ -252,6 +254,7 @@ MachineTrace read_machine_trace(const UnitEvidence& evidence, std::vector<Setpoi
     if (row.breaker_closed != 0) width_pu = std::max(width_pu, static_cast<float>(sample.width_pu));
   });
   if (next_cycle != evidence.find_next_cycle(station.window.end_ns)) throw_missing_row();
+  trace.is_finally_synchronised = previous && previous->breaker_closed != 0;
   // Without a twin, nothing shows when the effects of a fault have ended.
   for (const TimeInterval& interval : evidence.beyond_premise) {
     if (interval.end_ns > trace.twin_stop_ns)

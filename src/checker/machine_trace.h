@@ -27,6 +27,8 @@ struct MachineTrace {
   std::vector<SetpointChange> setpoints;
   /// The first row after each change of the generator breaker.
   std::vector<TimeNs> breaker_changes_ns;
+  /// The breaker is closed in the last row.
+  bool is_finally_synchronised = false;
   /// The first row with a trip, and its MachineObservation::trip_mask.
   TimeNs trip_ns = kNever;
   std::uint8_t trip_mask = 0;

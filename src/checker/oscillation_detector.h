@@ -1,6 +1,7 @@
 #pragma once
 
-#include <boost/circular_buffer.hpp>
+#include <algorithm>
+#include <array>
 #include <cmath>
 #include <optional>
 #include <utility>
@@ -9,7 +10,7 @@
 
 namespace peerex {
 
-/// Finds an oscillation that does not decay in a series of samples.
+/// Finds an oscillation that does not decay in a series of samples. Stored as bytes.
 class OscillationDetector {
  public:
   static constexpr TimeNs kMaxSwingNs = 2 * kSecond;
@@ -24,23 +25,25 @@ class OscillationDetector {
     if (advance >= 0) extreme_ = value;
     if (!(-advance > min_swing)) return std::nullopt;
     if (time_ns - std::exchange(turn_ns_, time_ns) > kMaxSwingNs) {
-      swings_.clear();
+      clear_swings();
     } else {
-      swings_.push_back(std::abs(extreme_ - previous_extreme_));
+      std::shift_left(swings_.begin(), swings_.end(), 1);
+      swings_.back() = std::abs(extreme_ - previous_extreme_);
+      swing_count_ = std::min(swing_count_ + 1, swings_.size());
     }
     previous_extreme_ = std::exchange(extreme_, value);
     direction_ = -direction_;
-    if (!swings_.full() || swings_.back() < kMaxRemainingRatio * swings_.front()) return std::nullopt;
+    if (swing_count_ < swings_.size() || swings_.back() < kMaxRemainingRatio * swings_.front()) return std::nullopt;
     return swings_.back();
   }
 
-  void clear_swings() { swings_.clear(); }
+  void clear_swings() { swing_count_ = 0; }
 
   /// Returns the last swing if the series is still in progress at `time_ns`, and its last one or two periods do not
   /// show that it decays.
   [[nodiscard]] std::optional<double> find_undecided_swing(TimeNs time_ns) const {
-    if (swings_.size() < 3 || time_ns - turn_ns_ > kMaxSwingNs) return std::nullopt;
-    const std::size_t period_count = swings_.size() < 5 ? 1 : 2;
+    if (swing_count_ < 3 || time_ns - turn_ns_ > kMaxSwingNs) return std::nullopt;
+    const std::size_t period_count = swing_count_ < 5 ? 1 : 2;
     const double earlier_swing = swings_[swings_.size() - 1 - 2 * period_count];
     if (swings_.back() < std::pow(kMaxRemainingRatio, period_count) * earlier_swing) return std::nullopt;
     return swings_.back();
@@ -55,7 +58,9 @@ class OscillationDetector {
   double extreme_ = 0;
   double previous_extreme_ = 0;
   TimeNs turn_ns_ = -kNever;
-  boost::circular_buffer<double> swings_{2 * kPeriodCount + 1};
+  /// The last swing_count_ elements are the series, with the newest at the back.
+  std::array<double, 2 * kPeriodCount + 1> swings_{};
+  std::size_t swing_count_ = 0;
 };
 
 }  // namespace peerex

@@ -64,7 +64,7 @@ double SetpointEnvelope::Range::compute_distance_pu(double value_pu) const {
 }
 
 SetpointEnvelope::SetpointEnvelope(const UnitConfig& config, TimeNs cycle_ns, std::span<const SetpointChange> changes,
-                                   bool starts_settled)
+                                   bool starts_settled, const State* earlier_state)
     : config_(config.regulator),
       cycle_s_(to_seconds(cycle_ns)),
       reactance_pu_(config.generator.transformer_x_pu + std::abs(config_.droop_pu)),
@@ -74,26 +74,30 @@ SetpointEnvelope::SetpointEnvelope(const UnitConfig& config, TimeNs cycle_ns, st
       de_excitation_decay_factor_(compute_decay_factor(cycle_ns, kDeExcitationTimeRatio * config.generator.tdo_p)),
       pending_changes_(changes.subspan(1)),
       setpoint_(changes.front().setpoint),
-      starts_settled_(starts_settled) {}
+      starts_settled_(starts_settled),
+      earlier_state_(earlier_state) {}
 
 EnvelopeSample SetpointEnvelope::add_row(TimeNs time_ns, const MachineObservation& row) {
   const double voltage_pu = compensate_voltage(row, config_.droop_pu);
   const bool is_closed = row.breaker_closed != 0;
-  if (!has_started_) start(row, voltage_pu);
+  if (earlier_state_ != nullptr && time_ns > earlier_state_->time_ns) state_ = *std::exchange(earlier_state_, nullptr);
+  state_.time_ns = time_ns;
+  if (!state_.has_started) start(row, voltage_pu);
   bool is_new = false;
   for (; !pending_changes_.empty() && pending_changes_.front().time_ns <= time_ns; is_new = true) {
     const Setpoint previous = std::exchange(setpoint_, pending_changes_.front().setpoint);
     pending_changes_ = pending_changes_.subspan(1);
     if (setpoint_.mode != previous.mode) change_mode(previous, row, voltage_pu);
   }
-  tracked_voltage_pu_ =
-      is_closed ? move_towards(tracked_voltage_pu_, voltage_pu, kVoltageTrackingPuS * cycle_s_) : voltage_pu;
-  tracked_field_current_pu_ += (row.field_current_pu - tracked_field_current_pu_) * cycle_s_ / kFieldTrackingTimeS;
-  change_width_pu_ *= decay_factor_;
+  state_.tracked_voltage_pu =
+      is_closed ? move_towards(state_.tracked_voltage_pu, voltage_pu, kVoltageTrackingPuS * cycle_s_) : voltage_pu;
+  state_.tracked_field_current_pu +=
+      (row.field_current_pu - state_.tracked_field_current_pu) * cycle_s_ / kFieldTrackingTimeS;
+  state_.change_width_pu *= decay_factor_;
 
   if (setpoint_.mode == ControlMode::kOff && !is_closed) return follow_de_excitation(voltage_pu);
-  const bool is_flashing = sequence_ == Sequence::kSoftStart && voltage_pu < config_.flashing_end_pu;
-  if (is_flashing) voltage_.restart(voltage_pu, voltage_pu);
+  const bool is_flashing = state_.sequence == Sequence::kSoftStart && voltage_pu < config_.flashing_end_pu;
+  if (is_flashing) state_.voltage.restart(voltage_pu, voltage_pu);
   const auto limit_to_range = [&](double target_pu) {
     return std::clamp(target_pu, config_.setpoint_min_pu, config_.setpoint_max_pu);
   };
@@ -107,7 +111,7 @@ EnvelopeSample SetpointEnvelope::add_row(TimeNs time_ns, const MachineObservatio
   } else if (setpoint_.mode == ControlMode::kOff) {
     // No value is requested, so any voltage that would be a valid setpoint is right.
     sample = follow_voltage(time_ns, row, voltage_pu, limit_to_range(voltage_pu));
-    sample.width_pu = change_width_pu_;
+    sample.width_pu = state_.change_width_pu;
   } else {
     sample = follow_reactive_power(time_ns, row, voltage_pu, is_new);
   }
@@ -119,19 +123,19 @@ std::pair<double, double> SetpointEnvelope::get_voltage_limits(const MachineObse
                                                                const EnvelopeSample& sample) const {
   if (sample.is_field_current_mode) return {std::nan(""), std::nan("")};
   const double voltage_pu = compensate_voltage(row, config_.droop_pu);
-  const double band_pu = voltage_.compute_distance_pu(voltage_pu) - sample.excess_pu;
+  const double band_pu = state_.voltage.compute_distance_pu(voltage_pu) - sample.excess_pu;
   const double droop_pu = voltage_pu - row.voltage_pu;
-  return {voltage_.low_pu - band_pu - droop_pu, voltage_.high_pu + band_pu - droop_pu};
+  return {state_.voltage.low_pu - band_pu - droop_pu, state_.voltage.high_pu + band_pu - droop_pu};
 }
 
 void SetpointEnvelope::start(const MachineObservation& row, double voltage_pu) {
-  has_started_ = true;
+  state_.has_started = true;
   const bool is_at_setpoint = setpoint_.mode == ControlMode::kVoltage &&
                               (starts_settled_ || std::abs(voltage_pu - setpoint_.value_pu) <= kVoltageBandPu);
-  tracked_voltage_pu_ = is_at_setpoint ? setpoint_.value_pu : voltage_pu;
-  tracked_field_current_pu_ = row.field_current_pu;
-  voltage_.restart(tracked_voltage_pu_, tracked_voltage_pu_);
-  field_current_.restart(row.field_current_pu, row.field_current_pu);
+  state_.tracked_voltage_pu = is_at_setpoint ? setpoint_.value_pu : voltage_pu;
+  state_.tracked_field_current_pu = row.field_current_pu;
+  state_.voltage.restart(state_.tracked_voltage_pu, state_.tracked_voltage_pu);
+  state_.field_current.restart(row.field_current_pu, row.field_current_pu);
   if (is_at_setpoint) return;
   const double target_pu = setpoint_.mode == ControlMode::kVoltage ? setpoint_.value_pu : 1;
   const bool is_de_excited = row.breaker_closed == 0 && voltage_pu < target_pu - kSoftStartThresholdPu;
@@ -139,22 +143,22 @@ void SetpointEnvelope::start(const MachineObservation& row, double voltage_pu) {
 }
 
 void SetpointEnvelope::change_mode(const Setpoint& previous, const MachineObservation& row, double voltage_pu) {
-  change_width_pu_ = std::max(change_width_pu_, voltage_.high_pu - voltage_.low_pu);
+  state_.change_width_pu = std::max(state_.change_width_pu, state_.voltage.high_pu - state_.voltage.low_pu);
   if (setpoint_.mode == ControlMode::kFieldCurrent) {
-    field_current_.restart(tracked_field_current_pu_, row.field_current_pu);
+    state_.field_current.restart(state_.tracked_field_current_pu, row.field_current_pu);
   } else if (previous.mode != ControlMode::kVoltage) {
-    voltage_.restart(tracked_voltage_pu_, voltage_pu);
-  } else if (sequence_ != Sequence::kNone) {
+    state_.voltage.restart(state_.tracked_voltage_pu, voltage_pu);
+  } else if (state_.sequence != Sequence::kNone) {
     // The regulator may have ended that sequence, and so be anywhere between the ramp and the setpoint.
-    voltage_.second_ramp_pu = previous.value_pu;
+    state_.voltage.second_ramp_pu = previous.value_pu;
   }
-  begin_sequence(std::max(sequence_, Sequence::kTransfer));
+  begin_sequence(std::max(state_.sequence, Sequence::kTransfer));
 }
 
 void SetpointEnvelope::begin_sequence(Sequence sequence) {
-  sequence_ = sequence;
-  lowest_target_pu_ = HUGE_VAL;
-  sequence_end_ns_ = kNever;
+  state_.sequence = sequence;
+  state_.lowest_target_pu = HUGE_VAL;
+  state_.sequence_end_ns = kNever;
 }
 
 double SetpointEnvelope::get_voltage_rate_pu_s(const MachineObservation& row) const {
@@ -162,34 +166,36 @@ double SetpointEnvelope::get_voltage_rate_pu_s(const MachineObservation& row) co
   if (rate_pu_s == 0) {
     rate_pu_s = config_.limiters.enabled && row.breaker_closed != 0 ? config_.limiters.step_ramp_pu_s : HUGE_VAL;
   }
-  const bool has_arrived = sequence_end_ns_ != kNever;
-  if (sequence_ == Sequence::kSoftStart && !has_arrived && voltage_.ramp_pu < lowest_target_pu_)
+  const bool has_arrived = state_.sequence_end_ns != kNever;
+  if (state_.sequence == Sequence::kSoftStart && !has_arrived && state_.voltage.ramp_pu < state_.lowest_target_pu)
     return config_.soft_start_ramp_pu_s;
   if (setpoint_.mode != ControlMode::kVoltage) return config_.transfer_ramp_pu_s;
-  if (sequence_ == Sequence::kSoftStart) return std::min(rate_pu_s, config_.soft_start_ramp_pu_s);
-  return sequence_ == Sequence::kTransfer ? std::min(rate_pu_s, config_.transfer_ramp_pu_s) : rate_pu_s;
+  if (state_.sequence == Sequence::kSoftStart) return std::min(rate_pu_s, config_.soft_start_ramp_pu_s);
+  return state_.sequence == Sequence::kTransfer ? std::min(rate_pu_s, config_.transfer_ramp_pu_s) : rate_pu_s;
 }
 
 void SetpointEnvelope::advance_voltage(TimeNs time_ns, const MachineObservation& row, double target_pu,
                                        double decay_factor) {
   // A NaN voltage is a breach, and must not stay in the envelope.
   if (std::isnan(target_pu)) return;
-  lowest_target_pu_ = std::min(lowest_target_pu_, target_pu);
-  voltage_.advance(target_pu, get_voltage_rate_pu_s(row) * cycle_s_, decay_factor);
-  if (sequence_ == Sequence::kNone || voltage_.ramp_pu != target_pu || voltage_.second_ramp_pu != target_pu) return;
-  sequence_end_ns_ = std::min(sequence_end_ns_, time_ns + kSequenceMarginNs);
-  if (time_ns >= sequence_end_ns_) sequence_ = Sequence::kNone;
+  state_.lowest_target_pu = std::min(state_.lowest_target_pu, target_pu);
+  state_.voltage.advance(target_pu, get_voltage_rate_pu_s(row) * cycle_s_, decay_factor);
+  if (state_.sequence == Sequence::kNone || state_.voltage.ramp_pu != target_pu ||
+      state_.voltage.second_ramp_pu != target_pu)
+    return;
+  state_.sequence_end_ns = std::min(state_.sequence_end_ns, time_ns + kSequenceMarginNs);
+  if (time_ns >= state_.sequence_end_ns) state_.sequence = Sequence::kNone;
 }
 
 EnvelopeSample SetpointEnvelope::follow_voltage(TimeNs time_ns, const MachineObservation& row, double voltage_pu,
                                                 double target_pu) {
   advance_voltage(time_ns, row, target_pu, decay_factor_);
   return {.quantity = {"voltage", voltage_pu, target_pu, kVoltageBandPu * target_pu},
-          .excess_pu = voltage_.compute_distance_pu(voltage_pu) - kVoltageBandPu,
-          .width_pu = voltage_.high_pu - voltage_.low_pu,
+          .excess_pu = state_.voltage.compute_distance_pu(voltage_pu) - kVoltageBandPu,
+          .width_pu = state_.voltage.high_pu - state_.voltage.low_pu,
           .decay_factor = decay_factor_,
           .voltage_error_pct = compute_error_pct(voltage_pu, target_pu),
-          .is_changing = voltage_.ramp_pu != target_pu};
+          .is_changing = state_.voltage.ramp_pu != target_pu};
 }
 
 EnvelopeSample SetpointEnvelope::follow_reactive_power(TimeNs time_ns, const MachineObservation& row, double voltage_pu,
@@ -199,29 +205,30 @@ EnvelopeSample SetpointEnvelope::follow_reactive_power(TimeNs time_ns, const Mac
     setpoint_pu = std::abs(row.active_power_pu) * std::sqrt(1 - setpoint_pu * setpoint_pu) / setpoint_pu;
   // The voltage that gives the requested reactive power at the present bus voltage.
   const double target_pu = voltage_pu + reactance_pu_ * (setpoint_pu - row.reactive_power_pu);
-  if (is_new) change_width_pu_ = std::max(change_width_pu_, std::abs(target_pu - voltage_pu));
+  if (is_new) state_.change_width_pu = std::max(state_.change_width_pu, std::abs(target_pu - voltage_pu));
   advance_voltage(time_ns, row, target_pu, reactive_decay_factor_);
   const bool is_beyond_range =
       (target_pu > config_.setpoint_max_pu && voltage_pu > config_.setpoint_max_pu - kVoltageBandPu) ||
       (target_pu < config_.setpoint_min_pu && voltage_pu < config_.setpoint_min_pu + kVoltageBandPu);
   return {.quantity = {"reactive power", row.reactive_power_pu, setpoint_pu, kReactivePowerBandPu},
-          .excess_pu = voltage_.compute_distance_pu(voltage_pu) - reactance_pu_ * kReactivePowerBandPu,
-          .width_pu = change_width_pu_,
+          .excess_pu = state_.voltage.compute_distance_pu(voltage_pu) - reactance_pu_ * kReactivePowerBandPu,
+          .width_pu = state_.change_width_pu,
           .decay_factor = reactive_decay_factor_,
           .voltage_error_pct = compute_error_pct(voltage_pu, target_pu),
-          .is_changing = voltage_.ramp_pu != target_pu,
+          .is_changing = state_.voltage.ramp_pu != target_pu,
           .is_beyond_setpoint_range = is_beyond_range};
 }
 
 EnvelopeSample SetpointEnvelope::follow_field_current(const MachineObservation& row, bool is_flashing) {
-  if (is_flashing) field_current_.restart(row.field_current_pu, row.field_current_pu);
-  field_current_.advance(setpoint_.value_pu, config_.field_ramp_pu_s * cycle_s_, decay_factor_);
-  const bool has_arrived = field_current_.ramp_pu == setpoint_.value_pu;
+  if (is_flashing) state_.field_current.restart(row.field_current_pu, row.field_current_pu);
+  state_.field_current.advance(setpoint_.value_pu, config_.field_ramp_pu_s * cycle_s_, decay_factor_);
+  const bool has_arrived = state_.field_current.ramp_pu == setpoint_.value_pu;
   if (has_arrived && !is_flashing) begin_sequence(Sequence::kTransfer);
   return {.quantity = {"field current", row.field_current_pu, setpoint_.value_pu, kFieldCurrentBandPu},
-          .excess_pu = (field_current_.compute_distance_pu(row.field_current_pu) - kFieldCurrentBandPu) /
+          .excess_pu = (state_.field_current.compute_distance_pu(row.field_current_pu) - kFieldCurrentBandPu) /
                        kFieldCurrentPerVoltage,
-          .width_pu = (field_current_.high_pu - field_current_.low_pu) / kFieldCurrentPerVoltage + change_width_pu_,
+          .width_pu = (state_.field_current.high_pu - state_.field_current.low_pu) / kFieldCurrentPerVoltage +
+                      state_.change_width_pu,
           .decay_factor = decay_factor_,
           .is_changing = !has_arrived,
           .is_field_current_mode = true};
@@ -229,8 +236,8 @@ EnvelopeSample SetpointEnvelope::follow_field_current(const MachineObservation& 
 
 EnvelopeSample SetpointEnvelope::follow_de_excitation(double voltage_pu) {
   begin_sequence(Sequence::kSoftStart);
-  voltage_.advance(0, HUGE_VAL, de_excitation_decay_factor_);
-  const double excess_pu = voltage_.compute_distance_pu(voltage_pu) - kVoltageBandPu;
+  state_.voltage.advance(0, HUGE_VAL, de_excitation_decay_factor_);
+  const double excess_pu = state_.voltage.compute_distance_pu(voltage_pu) - kVoltageBandPu;
   return {
       .quantity = {"voltage", voltage_pu, 0, kVoltageBandPu}, .excess_pu = excess_pu, .decay_factor = decay_factor_};
 }

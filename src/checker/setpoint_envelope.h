@@ -48,19 +48,6 @@ struct EnvelopeSample {
 /// measurements, and nothing from a regulator. docs/guarantees.md, "The envelope", defines it.
 class SetpointEnvelope {
  public:
-  /// `config` and `changes` outlive the envelope; `changes` is not empty. Unless `starts_settled`, the first row may
-  /// be on a ramp.
-  SetpointEnvelope(const UnitConfig& config, TimeNs cycle_ns, std::span<const SetpointChange> changes,
-                   bool starts_settled);
-
-  /// Takes consecutive rows.
-  EnvelopeSample add_row(TimeNs time_ns, const MachineObservation& row);
-  /// Returns the lowest and highest terminal voltage without an excess, or NaN in field-current mode. `sample` is the
-  /// result of the last add_row().
-  [[nodiscard]] std::pair<double, double> get_voltage_limits(const MachineObservation& row,
-                                                             const EnvelopeSample& sample) const;
-
- private:
   /// `ramp_pu` follows a target. `low_pu` and `high_pu` contain both, and relax towards the nearer one.
   struct Range {
     double ramp_pu = 0;
@@ -77,6 +64,39 @@ class SetpointEnvelope {
   /// The slower ramps that precede normal regulation.
   enum class Sequence : std::uint8_t { kNone, kTransfer, kSoftStart };
 
+  /// The envelope's memory of its rows. Stored as bytes.
+  struct State {
+    /// Of the last row.
+    TimeNs time_ns = -kNever;
+    bool has_started = false;
+    Sequence sequence = Sequence::kNone;
+    TimeNs sequence_end_ns = kNever;
+    /// Since the sequence began.
+    double lowest_target_pu = HUGE_VAL;
+    Range voltage;
+    Range field_current;
+    /// The values from which a transfer to the quantity starts.
+    double tracked_voltage_pu = 0;
+    double tracked_field_current_pu = 0;
+    /// The width in the modes whose target voltage follows the machine, so that an oscillation cannot excuse itself.
+    double change_width_pu = 0;
+  };
+
+  /// `config` and `changes` outlive the envelope; `changes` is not empty. Unless `starts_settled`, the first row may
+  /// be on a ramp. `earlier_state` is nullptr, or outlives the envelope and is the state of one that began with earlier
+  /// rows. It replaces the own state after its last row.
+  SetpointEnvelope(const UnitConfig& config, TimeNs cycle_ns, std::span<const SetpointChange> changes,
+                   bool starts_settled, const State* earlier_state = nullptr);
+
+  /// Takes consecutive rows.
+  EnvelopeSample add_row(TimeNs time_ns, const MachineObservation& row);
+  /// Returns the lowest and highest terminal voltage without an excess, or NaN in field-current mode. `sample` is the
+  /// result of the last add_row().
+  [[nodiscard]] std::pair<double, double> get_voltage_limits(const MachineObservation& row,
+                                                             const EnvelopeSample& sample) const;
+  [[nodiscard]] const State& get_state() const { return state_; }
+
+ private:
   void start(const MachineObservation& row, double voltage_pu);
   void change_mode(const Setpoint& previous, const MachineObservation& row, double voltage_pu);
   void begin_sequence(Sequence sequence);
@@ -97,18 +117,8 @@ class SetpointEnvelope {
   std::span<const SetpointChange> pending_changes_;
   Setpoint setpoint_;
   bool starts_settled_;
-  bool has_started_ = false;
-  Sequence sequence_ = Sequence::kNone;
-  TimeNs sequence_end_ns_ = kNever;
-  /// Since the sequence began.
-  double lowest_target_pu_ = HUGE_VAL;
-  Range voltage_;
-  Range field_current_;
-  /// The values from which a transfer to the quantity starts.
-  double tracked_voltage_pu_ = 0;
-  double tracked_field_current_pu_ = 0;
-  /// The width in the modes whose target voltage follows the machine, so that an oscillation cannot excuse itself.
-  double change_width_pu_ = 0;
+  const State* earlier_state_;
+  State state_;
 };
 
 /// Returns the factor by which an allowance with `time_constant_s` decays in one cycle.

@@ -59,6 +59,24 @@ bool has_profile_change(const Scenario& scenario, TimeNs time_ns) {
          kMinCausePu;
 }
 
+double compute_switching_size_pu(double voltage_change_pu, double power_change_pu) {
+  return std::abs(voltage_change_pu) + kPowerWeight * std::abs(power_change_pu);
+}
+
+/// Returns whether the rows of every unit, before and after a switching at `time_ns`, differ by less than kMinCausePu.
+bool is_negligible_switching(const StationEvidence& station, TimeNs time_ns) {
+  const TimeInterval interval{time_ns - station.cycle_ns, time_ns + station.cycle_ns};
+  if (interval.start_ns < station.window.start_ns || interval.end_ns > station.window.end_ns) return false;
+  return std::ranges::all_of(std::views::iota(0, int{station.layout.unit_count}), [&](int unit) {
+    std::vector<MachineObservation> rows;
+    visit_rows<MachineObservation>(station.history, unit, interval,
+                                   [&](TimeNs, const auto& row) { rows.push_back(row); });
+    return rows.size() > 1 &&
+           compute_switching_size_pu(rows.back().voltage_pu - rows.front().voltage_pu,
+                                     rows.back().active_power_pu - rows.front().active_power_pu) < kMinCausePu;
+  });
+}
+
 }  // namespace
 
 double SourceSegment::get_voltage_pu(TimeNs time_ns, double recorded_pu) const {
@@ -73,7 +91,15 @@ StationDisturbances::StationDisturbances(const StationEvidence& station, std::sp
       rating_ratios_(compute_rating_ratios(station.plant)),
       total_widths_pu_(traces.front().widths_pu.size()) {
   IntervalSet causes;
-  for (const EventSpan& span : station.faults.get_spans()) add_event(span, station.cycle_ns, causes);
+  IntervalSet negligible_causes;
+  const bool has_twin_failure =
+      std::ranges::any_of(traces, [](const MachineTrace& trace) { return !trace.twin_failures_ns.empty(); });
+  for (const EventSpan& span : station.faults.get_spans()) {
+    // Causes explain only the twin's failures. A load rejection always counts, through the change of its breaker.
+    const bool is_negligible =
+        has_twin_failure && is_grid_event(span.event->type) && is_negligible_switching(station, span.interval.start_ns);
+    add_event(span, station.cycle_ns, is_negligible ? negligible_causes : causes);
+  }
   if (const std::optional<CascadeStation>& cascade = station.run.get_scenario().station) {
     // Another station's machines respond in the next exchange.
     const TimeNs duration_ns = from_ms(station.plant.grid.exchange_interval_ms) + 2 * station.cycle_ns;
@@ -201,7 +227,7 @@ double DisturbanceAllowance::add_row(TimeNs time_ns, const MachineObservation& r
   if (is_switching) {
     // An event at time 0 precedes the first row, so its size cannot be measured.
     gain_pu += has_previous_row_
-                   ? std::abs(row.voltage_pu - voltage_pu_) + kPowerWeight * std::abs(row.active_power_pu - power_pu_)
+                   ? compute_switching_size_pu(row.voltage_pu - voltage_pu_, row.active_power_pu - power_pu_)
                    : kUnknownAllowancePu;
   }
   has_previous_row_ = true;

@@ -60,6 +60,9 @@ class DisturbanceAllowance {
   double add_row(TimeNs time_ns, const MachineObservation& row);
   /// Returns the last row's speed against the grid's frequency.
   [[nodiscard]] double get_slip_pu() const { return slip_pu_; }
+  /// What the allowance has gained since the present grid fault began, which can be before the first row.
+  [[nodiscard]] double get_fault_gain_pu() const { return fault_gain_pu_; }
+  void set_fault_gain_pu(double gain_pu) { fault_gain_pu_ = gain_pu; }
 
  private:
   /// The span of a quantity's recent values, whose ends relax towards its present value. A step or a ramp counts as in
@@ -76,7 +79,6 @@ class DisturbanceAllowance {
   double decay_factor_;
   double minimum_pu_;
   double allowance_pu_;
-  /// What the allowance has gained since the present grid fault began.
   double fault_gain_pu_ = 0;
   std::vector<Episode> failures_;
   std::size_t segment_index_ = 0;

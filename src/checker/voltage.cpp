@@ -18,6 +18,10 @@ constexpr double kOvershootRatio = 0.1;
 /// From peak to peak. Sensor noise causes swings of a tenth of these.
 constexpr double kMinVoltageSwingPu = 0.002;
 constexpr double kMinSpeedSwingPu = 0.0001;
+/// The same for the field voltage, in which 1 pu gives the rated voltage at no load.
+constexpr double kMinFieldVoltageSwingPu = 2;
+/// The swing of the field voltage with which a regulator of a high gain answers a disturbance of 1 pu.
+constexpr double kFieldVoltagePerVoltage = 400;
 /// A unit must have settled in this last part of the run.
 constexpr TimeNs kFinalIntervalNs = kSecond;
 /// Noise makes a limiter release its hold for single cycles.
@@ -30,31 +34,45 @@ double compute_overshoot_pu(double width_pu, double neighbours_pu) {
   return kOvershootRatio * (width_pu + std::min(neighbours_pu, 2 * width_pu));
 }
 
-struct LimitTimes {
+struct Limit {
   std::string_view description;
-  IntervalSet times;
+  /// On which sides of its setpoint the limit can hold a unit.
+  bool holds_below = false;
+  bool holds_above = false;
 };
 
-/// Returns when each limit acted in a healthy controller that was driving, or faults beyond the premise interrupted it.
-std::vector<LimitTimes> find_limit_times(const UnitEvidence& evidence) {
-  constexpr std::array<std::string_view, kLimiterCount> kDescriptions{
-      "over_excitation limiter", "under_excitation limiter", "volts_per_hertz limiter", "stator_current limiter"};
-  std::vector<LimitTimes> limits;
+/// The limiters in the order of Limiter, then regulator.vrmax and regulator.vrmin.
+constexpr std::array<Limit, kLimiterCount + 3> kLimits{{{"over_excitation limiter", true, false},
+                                                        {"under_excitation limiter", false, true},
+                                                        {"volts_per_hertz limiter", true, false},
+                                                        {"stator_current limiter", true, true},
+                                                        {"field ceiling", true, false},
+                                                        {"field ceiling", false, true},
+                                                        {"range of voltage setpoints", true, true}}};
+constexpr std::size_t kSetpointRangeIndex = kLimits.size() - 1;
+
+/// Returns when each limit before kSetpointRangeIndex acted in a healthy controller that was driving, or faults beyond
+/// the premise interrupted it.
+std::vector<IntervalSet> find_limit_times(const UnitEvidence& evidence) {
+  std::vector<IntervalSet> limits;
   for (std::size_t index = 0; index < kLimiterCount; ++index) {
-    IntervalSet& times = limits.emplace_back(kDescriptions[index]).times;
+    IntervalSet& times = limits.emplace_back();
     for (const ControllerTrace& trace : evidence.controllers)
       times |= (trace.limiting[index] - evidence.get_unhealthy(trace.node)).widen(0, kLimiterGapNs);
   }
-  IntervalSet& times = limits.emplace_back("field ceiling").times;
-  for (const ControllerTrace& trace : evidence.controllers) {
-    for (const TimeInterval& interval : trace.saturated - evidence.get_unhealthy(trace.node)) {
-      if (interval.get_duration_ns() >= kMinCeilingNs) times.add({interval.start_ns, interval.end_ns + kLimiterGapNs});
+  for (const auto saturated : {&ControllerTrace::at_vrmax, &ControllerTrace::at_vrmin}) {
+    IntervalSet& times = limits.emplace_back();
+    for (const ControllerTrace& trace : evidence.controllers) {
+      for (const TimeInterval& interval : trace.*saturated - evidence.get_unhealthy(trace.node)) {
+        if (interval.get_duration_ns() >= kMinCeilingNs)
+          times.add({interval.start_ns, interval.end_ns + kLimiterGapNs});
+      }
     }
   }
-  for (LimitTimes& limit : limits) {
+  for (IntervalSet& times : limits) {
     for (const TimeInterval& interruption : evidence.beyond_premise) {
-      if (limit.times.contains(interruption.start_ns))
-        limit.times.add({interruption.start_ns, interruption.end_ns + kLimiterGapNs});
+      if (times.contains(interruption.start_ns))
+        times.add({interruption.start_ns, interruption.end_ns + kLimiterGapNs});
     }
   }
   return limits;
@@ -73,25 +91,30 @@ class VoltageChecker {
         envelope_(make_setpoint_envelope(evidence, trace_)),
         allowance_(evidence.station, disturbances),
         limits_(find_limit_times(evidence)),
+        earlier_state_(find_carried_voltage_state(evidence)),
         metrics_(assessment.metrics),
         voltage_limits_(assessment.voltage_limits),
         log_(log) {}
 
   void add_row(TimeNs time_ns, const MachineObservation& row) {
+    if (earlier_state_ != nullptr && time_ns > earlier_state_->envelope.time_ns) {
+      state_ = *std::exchange(earlier_state_, nullptr);
+      allowance_.set_fault_gain_pu(state_.fault_gain_pu);
+    }
     const double grid_pu = allowance_.add_row(time_ns, row);
     if (time_ns < in_service_ns_) return;
     const EnvelopeSample sample = envelope_.add_row(time_ns, row);
-    const double deviation_pct = compute_twin_deviation_pct(row);
+    const double deviation_pct = row.twin_stopped == 0 ? compute_twin_deviation_pct(row) : 0;
     const auto get_name = [this] { return unit_name_; };
     if (sample.voltage_error_pct)
       raise_maximum(metrics_.max_voltage_error_pct, *sample.voltage_error_pct, time_ns, get_name);
-    if (row.twin_stopped != 0) {
-      // The band follows the twin's ramps and limiters, so it cannot be judged either.
+    if (row.twin_stopped != 0 && is_any_unit_displaced(time_ns)) {
+      // Only the twin shows how far such faults have moved the common bus, and for how long.
       add_voltage_limits(time_ns, row, sample, std::nan(""));
       return;
     }
     log_.add_checks(kChecksPerRow);
-    raise_maximum(metrics_.max_twin_deviation_pct, deviation_pct, time_ns, get_name);
+    if (row.twin_stopped == 0) raise_maximum(metrics_.max_twin_deviation_pct, deviation_pct, time_ns, get_name);
     if (row.breaker_closed != 0)
       raise_maximum(metrics_.max_speed_deviation_pct, 100 * std::abs(allowance_.get_slip_pu()), time_ns, get_name);
     const double neighbours_pu = disturbances_.get_neighbour_width_pu(evidence_.unit, time_ns);
@@ -112,7 +135,8 @@ class VoltageChecker {
     const bool is_beyond_band = sample.voltage_error_pct > kMaxErrorPct;
     const double excess_pu = sample.excess_pu - allowance_pu;
     log_.add_value("unexcused_error_pct", kMaxErrorPct + 100 * excess_pu, kMaxErrorPct);
-    limited_pu_ *= sample.decay_factor;
+    state_.below_setpoint.excess_pu *= sample.decay_factor;
+    state_.above_setpoint.excess_pu *= sample.decay_factor;
     if (excess_pu > 0) {
       add_band_breach(cycle, sample, excess_pu, deviation_pct);
     } else if (is_beyond_band && !is_failing(time_ns)) {
@@ -120,7 +144,8 @@ class VoltageChecker {
     }
     check_damping(cycle, row, grid_pu + sample.width_pu + neighbours_pu, deviation_pct);
     // A station does not know of the faults in the other stations of its cascade, which move its bus too.
-    const bool is_twin_judged = (is_beyond_band || !is_in_cascade_) && !disturbances_.twin_diverged.contains(time_ns);
+    const bool is_twin_judged =
+        row.twin_stopped == 0 && (is_beyond_band || !is_in_cascade_) && !disturbances_.twin_diverged.contains(time_ns);
     if (is_twin_judged) log_.add_value("twin_deviation_pct", deviation_pct, kMaxTwinDeviationPct);
     if (is_twin_judged && deviation_pct > kMaxTwinDeviationPct) {
       log_.add_breach({kTwinDeviation, kNoNode, cycle},
@@ -130,12 +155,18 @@ class VoltageChecker {
     if (time_ns >= evidence_.station.window.end_ns - kFinalIntervalNs) check_settling(time_ns, row, sample.quantity);
   }
 
+  [[nodiscard]] VoltageState get_state() const {
+    VoltageState state = state_;
+    state.envelope = envelope_.get_state();
+    state.fault_gain_pu = allowance_.get_fault_gain_pu();
+    return state;
+  }
+
   std::vector<Excursion> finish() && {
     if (unsettled_message_.empty()) check_final_swings();
     if (trace_.twin_stop_ns != kNever) {
-      log_.add_open_question(
-          fmt::format("{} by {:.0f} ms, and only trips, pole slips and overspeed are judged without it",
-                      kTwinStoppedText, to_ms(trace_.twin_stop_ns)));
+      log_.add_open_question(fmt::format("{} by {:.0f} ms, and the distance from it is not judged after that",
+                                         kTwinStoppedText, to_ms(trace_.twin_stop_ns)));
     } else if (!unsettled_message_.empty()) {
       log_.add_open_question(unsettled_message_);
     }
@@ -146,6 +177,21 @@ class VoltageChecker {
   [[nodiscard]] bool is_failing(TimeNs time_ns) const {
     return std::ranges::any_of(trace_.failures,
                                [&](const Episode& failure) { return failure.interval.contains(time_ns); });
+  }
+
+  [[nodiscard]] bool is_any_unit_displaced(TimeNs time_ns) const {
+    return std::ranges::any_of(disturbances_.traces,
+                               [&](const MachineTrace& trace) { return trace.displaced.contains(time_ns); });
+  }
+
+  /// Returns the index in kLimits of a limit that acts, and that can hold the unit on its side of the setpoint.
+  [[nodiscard]] std::optional<std::size_t> find_limit(TimeNs time_ns, const EnvelopeSample& sample,
+                                                      bool is_below) const {
+    for (std::size_t index = 0; index < limits_.size(); ++index) {
+      if ((is_below ? kLimits[index].holds_below : kLimits[index].holds_above) && limits_[index].contains(time_ns))
+        return index;
+    }
+    return sample.is_beyond_setpoint_range ? std::optional(kSetpointRangeIndex) : std::nullopt;
   }
 
   /// Returns nullopt unless faults beyond the premise explain a breach, and otherwise the end of its message.
@@ -178,21 +224,25 @@ class VoltageChecker {
   void add_band_breach(TimeInterval cycle, const EnvelopeSample& sample, double excess_pu, double deviation_pct) {
     const RegulatedQuantity& quantity = sample.quantity;
     const std::optional<std::string> fault_cause = find_fault_cause(cycle.start_ns, deviation_pct);
-    const auto limit =
-        std::ranges::find_if(limits_, [&](const LimitTimes& entry) { return entry.times.contains(cycle.start_ns); });
-    if (!fault_cause && std::isfinite(excess_pu) && (limit != limits_.end() || sample.is_beyond_setpoint_range)) {
-      limit_description_ = limit != limits_.end() ? limit->description : "range of voltage setpoints";
-      limited_pu_ = std::max(limited_pu_, excess_pu);
-    }
-    if (!fault_cause && excess_pu <= limited_pu_) {
+    const bool is_below = quantity.value_pu < quantity.setpoint_pu;
+    VoltageState::LimitedExcess& limited = is_below ? state_.below_setpoint : state_.above_setpoint;
+    const std::optional<std::size_t> limit_index = find_limit(cycle.start_ns, sample, is_below);
+    if (!fault_cause && std::isfinite(excess_pu) && limit_index)
+      limited = {std::max(limited.excess_pu, excess_pu), *limit_index};
+    if (!fault_cause && excess_pu <= limited.excess_pu) {
       log_.add_breach({kLimited, kNoNode, cycle, true}, "the {} holds the {} at {:.4f} pu; the setpoint is {:.4f} pu",
-                      limit_description_, quantity.name, quantity.value_pu, quantity.setpoint_pu);
+                      kLimits.at(limited.limit_index).description, quantity.name, quantity.value_pu,
+                      quantity.setpoint_pu);
       return;
     }
     log_.add_breach({kOutOfBand, kNoNode, cycle, fault_cause.has_value()},
                     "{} {:.4f} pu is further from the setpoint {:.4f} pu than the recent setpoint changes and grid "
-                    "events explain; the voltage is {:.3f}% from the twin's{}",
-                    quantity.name, quantity.value_pu, quantity.setpoint_pu, deviation_pct, fault_cause.value_or(""));
+                    "events explain{}{}",
+                    quantity.name, quantity.value_pu, quantity.setpoint_pu,
+                    cycle.start_ns < trace_.twin_stop_ns
+                        ? fmt::format("; the voltage is {:.3f}% from the twin's", deviation_pct)
+                        : "",
+                    fault_cause.value_or(""));
   }
 
   void add_excursion(TimeInterval cycle, double error_pct, double deviation_pct, bool is_grid_event) {
@@ -212,12 +262,14 @@ class VoltageChecker {
     const double slip_pu = allowance_.get_slip_pu();
     const bool is_too_fast = row.breaker_closed != 0 && !(std::abs(slip_pu) <= max_speed_pu);
     const std::optional<double> voltage_swing_pu =
-        voltage_oscillation_.add_sample(cycle.start_ns, row.voltage_pu, kMinVoltageSwingPu + 2 * allowance_pu);
+        state_.voltage_oscillation.add_sample(cycle.start_ns, row.voltage_pu, kMinVoltageSwingPu + 2 * allowance_pu);
     const double speed_pu = row.breaker_closed != 0 ? slip_pu : 0;
-    const std::optional<double> speed_swing_pu =
-        speed_oscillation_.add_sample(cycle.start_ns, speed_pu, kMinSpeedSwingPu + 2 * kSpeedPerVoltage * allowance_pu);
+    const std::optional<double> speed_swing_pu = state_.speed_oscillation.add_sample(
+        cycle.start_ns, speed_pu, kMinSpeedSwingPu + 2 * kSpeedPerVoltage * allowance_pu);
+    const std::optional<double> field_swing_pu = state_.field_voltage_oscillation.add_sample(
+        cycle.start_ns, row.field_voltage_pu, kMinFieldVoltageSwingPu + kFieldVoltagePerVoltage * allowance_pu);
     track_free_swings(cycle.start_ns, row.voltage_pu, speed_pu, allowance_pu);
-    if ((!is_too_fast && !voltage_swing_pu && !speed_swing_pu) || is_failing(cycle.start_ns)) return;
+    if ((!is_too_fast && !voltage_swing_pu && !speed_swing_pu && !field_swing_pu) || is_failing(cycle.start_ns)) return;
     const std::optional<std::string> fault_cause = find_fault_cause(cycle.start_ns, deviation_pct);
     // The swings of one oscillation form one violation.
     const bool is_continued = cycle.start_ns < last_swing_ns_ + OscillationDetector::kMaxSwingNs;
@@ -230,6 +282,10 @@ class VoltageChecker {
       log_.add_breach(breach,
                       "undamped oscillation: the speed is {:.3f}% from the grid's; its causes explain {:.3f}%{}",
                       100 * std::abs(slip_pu), 100 * max_speed_pu, fault_cause.value_or(""));
+    } else if (field_swing_pu && !voltage_swing_pu && !speed_swing_pu) {
+      log_.add_breach(breach,
+                      "undamped oscillation: the field voltage swings by {:.2f} pu and has not decayed in {} periods{}",
+                      *field_swing_pu, OscillationDetector::kPeriodCount, fault_cause.value_or(""));
     } else {
       log_.add_breach(breach, "undamped oscillation: the {} swings by {:.3f}% and has not decayed in {} periods{}",
                       voltage_swing_pu ? "voltage" : "speed",
@@ -250,9 +306,9 @@ class VoltageChecker {
 
   /// Describes an oscillation at the end of the run that check_damping() cannot judge yet.
   void check_final_swings() {
-    for (const auto& [name, detector] : {std::pair("voltage", &voltage_oscillation_),
+    for (const auto& [name, detector] : {std::pair("voltage", &state_.voltage_oscillation),
                                          {"voltage", &free_voltage_oscillation_},
-                                         {"speed", &speed_oscillation_},
+                                         {"speed", &state_.speed_oscillation},
                                          {"speed", &free_speed_oscillation_}}) {
       if (const std::optional<double> swing_pu = detector->find_undecided_swing(evidence_.station.window.end_ns)) {
         unsettled_message_ =
@@ -282,18 +338,17 @@ class VoltageChecker {
   bool is_in_cascade_;
   SetpointEnvelope envelope_;
   DisturbanceAllowance allowance_;
-  OscillationDetector voltage_oscillation_;
-  OscillationDetector speed_oscillation_;
+  /// get_state() fills in the members that envelope_ and allowance_ hold.
+  VoltageState state_;
   OscillationDetector free_voltage_oscillation_;
   OscillationDetector free_speed_oscillation_;
   double previous_allowance_pu_ = 0;
-  std::vector<LimitTimes> limits_;
+  std::vector<IntervalSet> limits_;
+  /// nullptr once it has replaced state_.
+  const VoltageState* earlier_state_;
   CheckMetrics& metrics_;
   std::vector<VoltageLimits>& voltage_limits_;
   PromiseLog& log_;
-  /// What is left of the largest excess that a limit caused, and the last limit that acted.
-  double limited_pu_ = 0;
-  std::string_view limit_description_;
   TimeNs last_swing_ns_ = -kNever;
   std::string unsettled_message_;
   bool is_quantity_unsettled_ = false;
@@ -330,7 +385,8 @@ VoltageFindings check_voltage(const UnitEvidence& evidence, const StationDisturb
   VoltageChecker checker(evidence, disturbances, assessment, log);
   visit_rows<MachineObservation>(evidence.station.history, evidence.unit, evidence.station.window,
                                  [&](TimeNs time_ns, const MachineObservation& row) { checker.add_row(time_ns, row); });
-  return {std::move(checker).finish(), is_settling(evidence, disturbances), has_explained_failure};
+  const VoltageState state = checker.get_state();
+  return {std::move(checker).finish(), is_settling(evidence, disturbances), has_explained_failure, state};
 }
 
 }  // namespace peerex

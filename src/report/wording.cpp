@@ -6,6 +6,7 @@
 #include <ranges>
 #include <set>
 
+#include "checker/checker.h"
 #include "history/run_info.h"
 
 #include "report/realtime_report.h"
@@ -244,6 +245,8 @@ std::vector<std::string> list_notes(const StoredRun& run, const CheckResult& res
   std::vector<std::string> beyond_premise;
   std::vector<std::string> out_of_service;
   std::vector<std::string> undisturbed;
+  const bool is_stability_shown =
+      result.get_promise(Promise::kVoltage).verdict == Verdict::kPass && can_probe_stability(run.get_plant());
   for (std::size_t index = 0; index < result.units.size(); ++index) {
     const UnitAssessment& unit = result.units[index];
     const std::string name = get_unit_name(index);
@@ -253,7 +256,7 @@ std::vector<std::string> list_notes(const StoredRun& run, const CheckResult& res
     if (unit.in_service_ns == kNever) out_of_service.push_back(name);
     // Only a swing that left the band, and then settled, shows that the machine is damped.
     const Maximum& speed = unit.metrics.max_speed_deviation_pct;
-    if (unit.get_promise(Promise::kVoltage).verdict == Verdict::kPass && !speed.node.empty() &&
+    if (!is_stability_shown && unit.get_promise(Promise::kVoltage).verdict == Verdict::kPass && !speed.node.empty() &&
         speed.value <= 100 * kSpeedBandPu) {
       undisturbed.push_back(name);
     }
@@ -266,7 +269,7 @@ std::vector<std::string> list_notes(const StoredRun& run, const CheckResult& res
   add_list_note(notes, "Never in service", out_of_service);
   add_list_note(notes, fmt::format("Stability not tested, because the rotor never swung by {}%", 100 * kSpeedBandPu),
                 undisturbed);
-  if (result.get_promise(Promise::kVoltage).verdict == Verdict::kPass &&
+  if (!is_stability_shown && result.get_promise(Promise::kVoltage).verdict == Verdict::kPass &&
       does_profile_vary_at_end(run.get_scenario(), result.duration_ns)) {
     notes.emplace_back("Stability not tested, because the grid profile varies until the end and excuses small swings");
   }

@@ -1,6 +1,7 @@
 """One unit's machine, setpoint in force and setpoint envelope, for each cycle."""
 
 import bisect
+import itertools
 import math
 from dataclasses import dataclass
 from typing import Any
@@ -33,7 +34,7 @@ class MachineSample:
     is_breaker_closed: bool
     is_within_premise: bool
     is_driven: bool
-    limit: str
+    limit: str = ""
     mode: str = "voltage"
     quantity: float = 0
     setpoint: float = 0
@@ -154,20 +155,24 @@ class SetpointEnvelope:
         self.version = version
 
 
-def list_limits(unit: UnitHistory, premise: Premise, settings: dict[str, Any]) -> dict[int, str]:
-    """Returns the name of the limit for each cycle in which one held a healthy controller, or had just done so."""
+def list_limits(unit: UnitHistory, premise: Premise, settings: dict[str, Any]) -> dict[tuple[int, bool], str]:
+    """Returns the name of the limit for each cycle in which one held a healthy controller, or had just done so. The
+    second part of a key is whether that limit can hold the unit below its setpoint, or above."""
     limits = {}
     for node, rows in unit.index_commands().items():
-        ceiling_cycle_count = 0
-        for cycle, row in rows.items():
-            is_saturated = not settings["vrmin"] + 1e-6 < float(row["command"]) < settings["vrmax"] - 1e-6
-            ceiling_cycle_count = ceiling_cycle_count + 1 if is_saturated else 0
-            names = [name for index, name in enumerate(LIMITER_NAMES) if int(row["limiter_mask"]) >> index & 1]
-            names += ["field_ceiling"] if ceiling_cycle_count >= CEILING_CYCLES else []
+        saturated_cycle_counts = {True: 0, False: 0}
+        for (cycle, row), is_below in itertools.product(rows.items(), (True, False)):
+            command = float(row["command"])
+            is_saturated = command >= settings["vrmax"] - 1e-6 if is_below else command <= settings["vrmin"] + 1e-6
+            saturated_cycle_counts[is_below] = saturated_cycle_counts[is_below] + 1 if is_saturated else 0
+            names = [name for index, name in enumerate(LIMITER_NAMES) if int(row["limiter_mask"]) >> index & 1
+                     and (name == "stator_current" or is_below != (name == "under_excitation"))]
+            names += ["field_ceiling"] if saturated_cycle_counts[is_below] >= CEILING_CYCLES else []
             time_us = unit.get_time_us(cycle)
             if names and node in premise.get_conditions(time_us, time_us).healthy_nodes:
-                limits[cycle] = names[0]
-    return {cycle + offset: name for cycle, name in limits.items() for offset in range(LIMITER_HOLD_CYCLES + 1)}
+                limits[cycle, is_below] = names[0]
+    return {(cycle + offset, is_below): name for (cycle, is_below), name in limits.items()
+            for offset in range(LIMITER_HOLD_CYCLES + 1)}
 
 
 def build_machine_trace(unit: UnitHistory, premise: Premise) -> MachineTrace:
@@ -192,10 +197,11 @@ def build_machine_trace(unit: UnitHistory, premise: Premise) -> MachineTrace:
             time_us, float(row["voltage_pu"]), float(row["twin_voltage_pu"]), float(row["active_power_pu"]),
             float(row["speed_deviation_pu"]), float(row["rotor_angle_rad"]), row["trip_mask"] != "0",
             row["twin_failed"] == "1", row["breaker_closed"] == "1", premise.holds_during(time_us, time_us),
-            cycle in driven_cycles, limits.get(cycle, ""))
+            cycle in driven_cycles)
         version = max(version, applied_versions.get(cycle, 0))
         if cycle >= service_cycles.start:
             envelope.update_sample(sample, row, version, *setpoints.get(version, ("voltage", settings["setpoint_pu"])))
+        sample.limit = limits.get((cycle, sample.quantity < sample.setpoint), "")
         if sample.mode in ("reactive_power", "power_factor") and (
                 min(sample.setpoint, sample.quantity + VOLTAGE_BAND) > settings["setpoint_max_pu"]
                 or max(sample.setpoint, sample.quantity - VOLTAGE_BAND) < settings["setpoint_min_pu"]):

@@ -140,11 +140,18 @@ class Station:
             if is_active(displacements, time_us - SECOND_US, time_us)
             for sample in self.traces[other].select_samples(time_us - SECOND_US, time_us + CYCLE_US))
 
+    def is_large_switching(self, event: Event) -> bool:
+        return event.start_us < CYCLE_US or any(
+            compute_range_pu(trace.select_samples(event.start_us - CYCLE_US, event.start_us + CYCLE_US)) >= 0.01
+            for trace in self.traces.values())
+
     def has_cause(self, time_us: float) -> bool:
         start_us = time_us - CAUSE_WINDOW_US
-        causes_us = [*self.grid_switchings_us, *(item.time_us for item in self.breaker_changes if not item.is_tripped)]
+        events = list(filter(self.is_large_switching, self.run.select_events("", "grid_fault", "line_trip")))
+        causes_us = [*(cause_us for event in events for cause_us in (event.start_us, event.end_us)),
+                     *(item.time_us for item in self.breaker_changes if not item.is_tripped)]
         return (any(start_us <= cause_us <= time_us for cause_us in causes_us)
-                or is_active(self.faults, start_us, time_us)
+                or is_active([event for event in events if event in self.faults], start_us, time_us)
                 or any(size_pu >= 0.01 and start_us - ramp_us <= change_us <= time_us
                        for change_us, ramp_us, size_pu in self.list_source_changes())
                 or any(sample.width >= 0.01 and sample.width >= previous.width * DECAY ** 0.5
@@ -193,7 +200,7 @@ def list_breaches(station: Station, trace: MachineTrace) -> Iterator[tuple[str, 
     """Returns the clause and the index of each breach by a sample."""
     excuses = station.compute_grid_excuses(trace)
     swings = SwingDetector(trace.samples[0])
-    limited_excess = 0.0
+    limited_excesses = {True: 0.0, False: 0.0}
     # A machine's failure is its finding, and never `pass`.
     end_us = min((failure.time_us for failure in station.failures if failure.unit == trace.name), default=math.inf)
     for index, sample in enumerate(trace.samples):
@@ -205,9 +212,11 @@ def list_breaches(station: Station, trace: MachineTrace) -> Iterator[tuple[str, 
         allowance = (5 * (grid_excuse + neighbour_width) if sample.mode == "field_current" else
                      grid_excuse + OVERSHOOT_RATIO * (sample.width + min(neighbour_width, 2 * sample.width)))
         excess = max(sample.low - sample.quantity, sample.quantity - sample.high) - sample.band - allowance
-        limited_excess = max(DECAY * limited_excess, excess if sample.limit else 0)
+        is_below = sample.quantity < sample.setpoint
+        limited_excesses = {side: max(DECAY * value, excess if sample.limit and side == is_below else 0)
+                            for side, value in limited_excesses.items()}
         if not excess <= 0:
-            yield "limited" if excess <= limited_excess else "out_of_band", index
+            yield "limited" if excess <= limited_excesses[is_below] else "out_of_band", index
         disturbance = grid_excuse + sample.width + neighbour_width
         if (swings.detect_oscillation(sample, 0.002 + 2 * disturbance)
                 or (sample.is_breaker_closed and abs(sample.speed_deviation_pu) > SPEED_BAND_PU + 0.1 * disturbance)):

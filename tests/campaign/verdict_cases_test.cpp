@@ -22,34 +22,34 @@ std::string write_run_reports(const PlantRun& run) {
   return format_summary(run.get_directory(), run.get_result(), 0, false);
 }
 
-TEST(Summary, SaysThatAnUndisturbedPlantsStabilityIsNotTested) {
-  // This is the unstable plant of small_growing_swing.toml.
-  const PlantRun unstable(R"(
-    duration_ms = 2000
-    plant.unit_count = 1
-    regulator.pss_enabled = false
-    grid.lines = [{r_pu = 0.02, x_pu = 0.4}])");
-  EXPECT_EQ(unstable.get_verdict(Promise::kVoltage), Verdict::kPass);
-  EXPECT_THAT(write_run_reports(unstable),
-              HasSubstr("Stability not tested, because the rotor never swung by 0.1%: u01"));
-
-  const PlantRun disturbed(R"(
-    duration_ms = 6000
-    plant.unit_count = 1
-    event = [{at_ms = 10, type = "grid_fault", reactance_pu = 0.1, duration_ms = 80}])");
-  EXPECT_EQ(disturbed.get_verdict(Promise::kVoltage), Verdict::kPass);
-  EXPECT_THAT(write_run_reports(disturbed), testing::Not(HasSubstr("Stability")));
+TEST(Stability, IsUndecidedForAnUnstablePlantThatNothingDisturbs) {
+  // Without its stabiliser, this is the unstable plant of small_growing_swing.toml.
+  for (const bool has_stabiliser : {false, true}) {
+    const PlantRun run(fmt::format(R"(
+      duration_ms = 2000
+      plant.unit_count = 1
+      regulator.pss_enabled = {}
+      grid.lines = [{{r_pu = 0.02, x_pu = 0.4}}])",
+                                   has_stabiliser));
+    const std::string summary = write_run_reports(run);
+    EXPECT_EQ(run.get_result().verdict, has_stabiliser ? Verdict::kPass : Verdict::kUndecided);
+    EXPECT_EQ(summary.find("u01: the final operating point is not stable") == std::string::npos, has_stabiliser);
+    EXPECT_THAT(summary, testing::Not(HasSubstr("Stability not tested")));
+  }
 }
 
-TEST(Summary, SaysThatAProfileWhichVariesUntilTheEndLeavesStabilityUntested) {
-  for (const int duration_ms : {10000, 10200}) {
-    const PlantRun run(fmt::format(R"(
-      duration_ms = {}
-      plant.unit_count = 1
-      grid_profile.csv = "time_ms,voltage_pu\n0,1\n100,1.002")",
-                                   duration_ms));
-    EXPECT_EQ(write_run_reports(run).find("the grid profile varies") != std::string::npos, duration_ms == 10000);
+TEST(Stability, IsUndecidedForASwingThatTheRunDoesNotShow) {
+  for (const char* name : {"unseen_growing_swing", "weakly_damped_swing"}) {
+    const PlantRun run(load_case(name));
+    EXPECT_EQ(run.get_result().verdict, Verdict::kUndecided) << name;
+    EXPECT_THAT(write_run_reports(run), HasSubstr("the final operating point is not stable")) << name;
   }
+}
+
+TEST(FieldVoltage, FailsIfItKeepsSwinging) {
+  const PlantRun run(load_case("field_voltage_swing"));
+  EXPECT_EQ(run.get_verdict(Promise::kVoltage), Verdict::kFail);
+  EXPECT_THAT(write_run_reports(run), HasSubstr("the field voltage swings"));
 }
 
 struct VoltageCase {

@@ -1,6 +1,8 @@
+#include "checker/carried_evidence.h"
 #include "checker/accumulation.h"
 #include "checker/findings_format.h"
-#include "tests/checker/expectations.h"
+#include "core/file.h"
+#include "tests/checker/machine_rows.h"
 
 // In each test the breach is at 45 s or later, and its other evidence is in the first second, which is two windows
 // back.
@@ -102,6 +104,46 @@ TEST(CarriedEvidence, FindsAnOldRecordThatAReturnedArchiveNeverCopies) {
   EXPECT_THAT(run.list_violations_of_windows(), ElementsAre("records not_replicated fail"));
   add_copies("archive2", 45'500);
   EXPECT_THAT(run.list_violations_of_windows(), IsEmpty());
+}
+
+TEST(CarriedEvidence, FindsALagBehindARampThatOutlastsTheLeadIn) {
+  for (const double rate_pu_s : {0.002, 0.0015}) {
+    LongRun run("regulator.ramp_pu_s = 0.002");
+    apply_setpoint(run, 0, {0, 1});
+    apply_setpoint(run, 500, {1, 1.08});
+    run.edit_rows<MachineObservation>("u01", 500, kEndMs, [&](TimeNs time_ns, MachineObservation& row) {
+      // The lag begins to exceed the envelope in the last window, whose lead-in starts in the middle of the ramp.
+      const double time_s = to_seconds(time_ns) - 0.5;
+      const double lag_pu = (0.002 - rate_pu_s) * std::min(time_s, 24.0);
+      row.voltage_pu = row.twin_voltage_pu = time_s < 46 ? 1 + 0.002 * std::min(time_s, 40.0) - lag_pu : 1.08;
+    });
+    const std::set<std::string> violations = run.list_violations_of_windows();
+    EXPECT_EQ(violations.contains("voltage out_of_band fail"), rate_pu_s < 0.002);
+    EXPECT_EQ(violations, list_violations(run.write_and_check()));
+  }
+}
+
+TEST(CarriedEvidence, FindsAnOscillationWhoseSwingsOutlastTheLeadIn) {
+  LongRun run;
+  run.edit_rows<MachineObservation>("u01", 22'000, 47'000, [](TimeNs time_ns, MachineObservation& row) {
+    row.voltage_pu = row.twin_voltage_pu = time_ns / from_ms(1900) % 2 == 0 ? 0.998 : 1.002;
+  });
+  EXPECT_THAT(run.list_violations_of_windows(), ElementsAre("voltage undamped_oscillation fail"));
+}
+
+TEST(CarriedEvidence, KeepsTheAllowanceOfAGridFaultThatOutlastsTheLeadIn) {
+  LongRun run("event = [{at_ms = 100, type = 'grid_fault', reactance_pu = 1, duration_ms = 46900}]");
+  set_voltage(run, 100, 47'000, 0.95);
+  EXPECT_THAT(run.list_violations_of_windows(), IsEmpty());
+}
+
+TEST(CarriedEvidence, IsReadFromFindingsWithoutVoltageStates) {
+  const CheckResult findings =
+      decode_findings(read_file(PEEREX_SOURCE_DIRECTORY "/tests/checker/findings_without_voltage_states.cbor"));
+  EXPECT_EQ(findings.verdict, Verdict::kPass);
+  ASSERT_NE(findings.carried, nullptr);
+  EXPECT_EQ(findings.carried->firings.size(), 8);
+  EXPECT_THAT(findings.carried->voltage_states, IsEmpty());
 }
 
 }  // namespace

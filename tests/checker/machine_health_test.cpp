@@ -19,6 +19,12 @@ void trip_unit(SyntheticRun& run, std::string_view unit, double time_ms) {
   });
 }
 
+/// Gives a switching at 50 ms its size.
+void step_active_power(SyntheticRun& run, float change_pu) {
+  run.edit_rows<MachineObservation>("u01", 50, kEndMs,
+                                    [&](MachineObservation& row) { row.active_power_pu = change_pu; });
+}
+
 void fail_twin(SyntheticRun& run, double time_ms) {
   run.edit_rows<MachineObservation>("u01", time_ms, time_ms + 1, [](MachineObservation& row) { row.twin_failed = 1; });
 }
@@ -52,6 +58,7 @@ TEST(MachineHealth, TripIsOutsideOnlyIfTheTwinFailsTooWithinFiveSecondsOfACause)
         std::tuple(5090, 100, "tripped outside"), std::tuple(5110, 100, "tripped fail"),
         std::tuple(100, 6000, "tripped fail")}) {
     const auto run = make_synchronised_run(kLineTrip, 5200);
+    step_active_power(*run, 0.1F);
     trip_unit(*run, "u01", trip_ms);
     fail_twin(*run, twin_ms);
     EXPECT_EQ(list_voltage_violations(*run), expected) << trip_ms;
@@ -198,6 +205,42 @@ TEST(Damping, FindsASmallSwingOfTheRotorThatDoesNotDecay) {
               static_cast<float>(amplitude * std::sin(2 * std::numbers::pi * to_ms(time_ns) / 100));
         });
     EXPECT_EQ(list_voltage_violations(*run), expected);
+  }
+}
+
+TEST(MachineHealth, SwitchingBelowOnePercentIsNoCauseOfATrip) {
+  for (const char* const events :
+       {kLineTrip, "event = [{at_ms = 50, type = 'grid_fault', reactance_pu = 100, duration_ms = 20}]"}) {
+    for (const auto& [change_pu, expected] :
+         {std::pair(0.049F, "tripped fail"), std::pair(0.051F, "tripped outside")}) {
+      const auto run = make_synchronised_run(events, 400);
+      step_active_power(*run, change_pu);
+      trip_unit(*run, "u01", 200);
+      fail_twin(*run, 200);
+      EXPECT_EQ(list_voltage_violations(*run), expected) << events;
+    }
+  }
+}
+
+TEST(MachineHealth, FieldVoltageMaySwingByTwoPerUnit) {
+  for (const auto& [swing_pu, expected] : {std::pair(1.99F, ""), std::pair(2.01F, "undamped_oscillation fail")}) {
+    const auto run = make_synchronised_run("", 400);
+    run->edit_rows<MachineObservation>("u01", 0, kEndMs, [swing = swing_pu](TimeNs time_ns, MachineObservation& row) {
+      row.field_voltage_pu = time_ns / from_ms(10) % 2 == 0 ? 0 : swing;
+    });
+    EXPECT_EQ(list_voltage_violations(*run), expected);
+  }
+}
+
+TEST(MachineHealth, StabilityIsJudgedOnTheLinesThatAreInServiceAtTheEnd) {
+  for (const auto& [duration_ms, expected] : {std::pair(100, Verdict::kPass), std::pair(1000, Verdict::kUndecided)}) {
+    const auto run =
+        make_synchronised_run(fmt::format("regulator.pss_enabled = false\n"
+                                          "grid.lines = [{{r_pu = 0.005, x_pu = 0.1}}, {{r_pu = 0.02, x_pu = 0.4}}]\n"
+                                          "event = [{{at_ms = 50, type = 'line_trip', line = 1, duration_ms = {}}}]",
+                                          duration_ms),
+                              400);
+    EXPECT_EQ(run->write_and_check().verdict, expected);
   }
 }
 

@@ -287,5 +287,34 @@ TEST(Voltage, HasNoVerdictIfARowIsMissing) {
   }
 }
 
+TEST(Voltage, IsLimitedOnlyOnTheSideOnWhichTheLimitHoldsIt) {
+  for (const double voltage_pu : {0.9, 1.1}) {
+    const auto get_expected = [&](bool holds_below) {
+      return holds_below == (voltage_pu < 1) ? "limited outside" : "out_of_band fail";
+    };
+    for (const double command : {-1, 1}) {
+      const auto run = make_synchronised_run("", 400);
+      set_voltage(*run, 160, 170, voltage_pu);
+      run->edit_rows<ControllerObservation>("u01.c1", 100, 200,
+                                            [&](ControllerObservation& row) { row.command = command; });
+      EXPECT_EQ(list_voltage_violations(*run), get_expected(command > 0)) << command;
+    }
+    for (const Limiter limiter : {Limiter::kOverExcitation, Limiter::kUnderExcitation, Limiter::kVoltsPerHertz}) {
+      const auto run = make_synchronised_run("", 400);
+      set_voltage(*run, 160, 170, voltage_pu);
+      set_limiter(*run, 100, 200, limiter);
+      EXPECT_EQ(list_voltage_violations(*run), get_expected(limiter != Limiter::kUnderExcitation)) << get_name(limiter);
+    }
+  }
+}
+
+TEST(Voltage, JudgesTheBandAfterAPluginHasStoppedTheTwin) {
+  const auto run = make_synchronised_run("", 400);
+  run->edit_rows<MachineObservation>("u01", 50, kEndMs, [](MachineObservation& row) { row.twin_stopped = 1; });
+  set_voltage(*run, 100, 110, 1, 0.9);
+  EXPECT_EQ(check_voltage_verdict(*run), Verdict::kUndecided);
+  expect_voltage_limit(*run, 200, 0.99, -1);
+}
+
 }  // namespace
 }  // namespace peerex

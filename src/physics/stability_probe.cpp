@@ -1,0 +1,178 @@
+#include "physics/stability_probe.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "control/regulator.h"
+#include "core/random.h"
+#include "physics/load_flow.h"
+
+namespace peerex {
+namespace {
+
+/// For this long the source's phase is shifted, which excites the swing against the grid, and each regulator's voltage
+/// has its own offset, which excites the voltage loops and the swings between units. The response stays linear.
+constexpr TimeNs kPulseNs = 200 * kMillisecond;
+constexpr double kPhaseShiftTurns = 2e-4;
+constexpr double kMaxVoltageOffsetPu = 5e-4;
+/// An amplitude is the range of the voltage in an interval, or this many times that of the speed if that is larger.
+constexpr TimeNs kIntervalNs = 3 * kSecond;
+constexpr double kSpeedWeight = 10;
+/// The response has decayed at this part of the first interval's amplitude, and has grown at this multiple.
+constexpr double kDecayedRatio = 2e-3;
+constexpr double kGrownRatio = 5;
+/// Otherwise the last kComparedIntervalCount intervals are compared with as many before them.
+constexpr int kMaxIntervalCount = 20;
+constexpr int kComparedIntervalCount = 5;
+/// A swing must lose a fifth in 10 reversals, which is a damping ratio of 0.7%. That leaves a margin for larger swings,
+/// which the governor's rate limit damps less. A response without reversals must only not grow.
+constexpr double kMaxRemainingRatio = 0.8;
+constexpr double kReversalCount = 10;
+/// Far above the rounding errors, and far below a response that has not decayed.
+constexpr double kMinReversalPu = 1e-8;
+
+struct ValueRange {
+  double low = HUGE_VAL;
+  double high = -HUGE_VAL;
+
+  void add_value(double value) {
+    low = std::min(low, value);
+    high = std::isnan(value) ? HUGE_VAL : std::max(high, value);
+  }
+};
+
+struct ReversalCounter {
+  int count = 0;
+  double direction = 1;
+  double extreme = -HUGE_VAL;
+
+  void add_value(double value) {
+    const double advance = direction * (value - extreme);
+    if (advance < -kMinReversalPu) {
+      ++count;
+      direction = -direction;
+    }
+    if (advance > 0 || advance < -kMinReversalPu) extreme = value;
+  }
+};
+
+/// Of one unit in one interval.
+struct Response {
+  double amplitude = 0;
+  /// Of the voltage.
+  int reversal_count = 0;
+};
+
+class ProbedStation {
+ public:
+  ProbedStation(const Scenario& scenario, std::span<const Setpoint> setpoints)
+      : cycle_ns_(from_us(scenario.plant.timing.cycle_us)),
+        grid_(GridSchedule(scenario).get_equivalent(0)),
+        generators_(create_steady_generators(scenario, grid_, setpoints)) {
+    double max_step_s = to_seconds(kMillisecond);
+    Random random(1);
+    for (std::size_t index = 0; index < generators_.size(); ++index) {
+      const Regulator regulator(scenario.plant, static_cast<UnitId>(index));
+      const Measurement measurement = measure_generator(index, 0);
+      units_.push_back({regulator, setpoints[index], regulator.make_initial_state(measurement, setpoints[index]),
+                        measurement, random.draw_real(0.2, 1) * (index % 2 == 0 ? 1 : -1) * kMaxVoltageOffsetPu});
+      max_step_s = std::min(max_step_s, generators_[index].get_max_step_s());
+    }
+    step_count_ = static_cast<int>(std::ceil(to_seconds(cycle_ns_) / max_step_s));
+  }
+
+  /// Advances by kIntervalNs, and returns each unit's response.
+  std::vector<Response> measure_responses() {
+    std::vector<ValueRange> voltages(units_.size());
+    std::vector<ValueRange> speeds(units_.size());
+    for (const TimeNs end_ns = time_ns_ + kIntervalNs; time_ns_ < end_ns; time_ns_ += cycle_ns_) {
+      advance_cycle();
+      for (std::size_t index = 0; index < units_.size(); ++index) {
+        const Measurement& measurement = units_[index].measurement;
+        voltages[index].add_value(measurement.voltage_pu);
+        speeds[index].add_value(measurement.is_breaker_closed() ? kSpeedWeight * measurement.speed_deviation_pu : 0);
+        units_[index].reversals.add_value(measurement.voltage_pu);
+      }
+    }
+    std::vector<Response> responses;
+    for (std::size_t index = 0; index < units_.size(); ++index) {
+      const double amplitude =
+          std::max(voltages[index].high - voltages[index].low, speeds[index].high - speeds[index].low);
+      responses.push_back(
+          {std::isnan(amplitude) ? HUGE_VAL : amplitude, std::exchange(units_[index].reversals.count, 0)});
+    }
+    return responses;
+  }
+
+ private:
+  struct Unit {
+    Regulator regulator;
+    Setpoint setpoint;
+    RegulatorState state;
+    /// At the start of the last cycle: a command fires one cycle after its sample.
+    Measurement measurement;
+    double voltage_offset_pu;
+    ReversalCounter reversals;
+  };
+
+  [[nodiscard]] Measurement measure_generator(std::size_t index, double fraction) const {
+    return generators_[index].get_output(fraction).get_measurement(generators_[index].is_breaker_closed());
+  }
+
+  void advance_cycle() {
+    const bool is_pulse = time_ns_ < kPulseNs;
+    for (std::size_t index = 0; index < units_.size(); ++index) {
+      Unit& unit = units_[index];
+      Measurement sample = std::exchange(unit.measurement, measure_generator(index, time_ns_ > 0 ? 1 : 0));
+      if (is_pulse) sample.voltage_pu += unit.voltage_offset_pu;
+      generators_[index].set_supply({.command = unit.regulator.step(sample, unit.setpoint, unit.state).command}, 0);
+    }
+    GridEquivalent grid = grid_;
+    if (is_pulse) grid.source_voltage_pu = multiply_phasors(grid.source_voltage_pu, make_unit_phasor(kPhaseShiftTurns));
+    for (int step = 0; step < step_count_; ++step)
+      advance_generators(generators_, grid, grid, to_seconds(cycle_ns_) / step_count_);
+  }
+
+  TimeNs cycle_ns_;
+  TimeNs time_ns_ = 0;
+  /// Of each cycle.
+  int step_count_ = 1;
+  GridEquivalent grid_;
+  std::vector<Generator> generators_;
+  std::vector<Unit> units_;
+};
+
+/// `largest` has the largest response of each of the kMaxIntervalCount intervals.
+bool is_damped(std::span<const Response> largest) {
+  const std::span<const Response> last = largest.last(kComparedIntervalCount);
+  const std::span<const Response> previous = largest.last(2 * kComparedIntervalCount).first(kComparedIntervalCount);
+  int reversal_count = 0;
+  for (const Response& response : last) reversal_count += response.reversal_count;
+  return std::ranges::max(last, {}, &Response::amplitude).amplitude <=
+         std::pow(kMaxRemainingRatio, reversal_count / kReversalCount) *
+             std::ranges::max(previous, {}, &Response::amplitude).amplitude;
+}
+
+}  // namespace
+
+std::vector<UnitId> find_unstable_units(const Scenario& scenario, std::span<const Setpoint> setpoints) {
+  ProbedStation station(scenario, setpoints);
+  std::vector<Response> responses;
+  std::vector<Response> largest;
+  bool has_grown = false;
+  while (!has_grown && std::ssize(largest) < kMaxIntervalCount) {
+    responses = station.measure_responses();
+    const double amplitude = largest.emplace_back(std::ranges::max(responses, {}, &Response::amplitude)).amplitude;
+    has_grown = std::isinf(amplitude) || amplitude > kGrownRatio * largest.front().amplitude;
+    if (!has_grown && amplitude <= kDecayedRatio * largest.front().amplitude) return {};
+  }
+  std::vector<UnitId> units;
+  if (!has_grown && is_damped(largest)) return units;
+  for (std::size_t index = 0; index < responses.size(); ++index) {
+    if (responses[index].amplitude >= largest.back().amplitude / 2) units.push_back(static_cast<UnitId>(index));
+  }
+  return units;
+}
+
+}  // namespace peerex
