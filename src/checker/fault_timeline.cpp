@@ -67,7 +67,7 @@ FaultTimeline::FaultTimeline(const StoredRun& run)
   for (std::size_t lan = 0; lan < kLanCount; ++lan) devices_[lan].resize(plant_->topology[lan].devices.size());
   if (run.get_scenario().start == StartMode::kCold) {
     equipment_faults_ = {{-kNever, 0}};
-    for (NodeFaults& node : nodes_) node.faulted = node.crashed = node.stopped = equipment_faults_;
+    for (NodeFaults& node : nodes_) node.faulted = node.impaired = node.crashed = node.stopped = equipment_faults_;
   }
   for (const EventSpan& span : spans_) {
     if (!is_equipment_fault(span.event->type)) continue;
@@ -95,6 +95,7 @@ void FaultTimeline::add_node_fault(const EventSpan& span) {
   // The outputs that a slow node delayed, and the writes that a slow disk did, are outstanding for delay_us longer.
   const TimeInterval effect{span.interval.start_ns, span.interval.end_ns + from_us(span.event->delay_us)};
   node.faulted.add(effect);
+  if (type != EventType::kIsolate) node.impaired.add(effect);
   equipment_faults_.add(effect);
   if (type == EventType::kSlow || type == EventType::kBabble) node.throttled.add(effect);
   if (type == EventType::kCrash) node.crashed.add(span.interval);

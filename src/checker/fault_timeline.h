@@ -30,6 +30,8 @@ struct NodeFaults {
   std::vector<EventSpan> timing_spans;
   /// A fault of any type. Here and in `crashed`, a cold start counts as a crash that ends at time 0.
   IntervalSet faulted;
+  /// `faulted` without `isolate`, which acts on the paths and leaves the node as it is.
+  IntervalSet impaired;
   IntervalSet crashed;
   /// Crashed or paused.
   IntervalSet stopped;

@@ -118,7 +118,7 @@ IntervalSet UnitEvidence::find_rejoin_opportunities(NodeId controller) const {
     has_driving_peer |=
         peer.commanding - faults.get_node(peer.node).faulted - faults.find_mutual_outages(peer.node, controller);
   }
-  return (has_driving_peer & find_reception(NodeRole::kSensor, controller)) - faults.get_node(controller).faulted;
+  return (has_driving_peer & find_reception(NodeRole::kSensor, controller)) - faults.get_node(controller).impaired;
 }
 
 Cycle UnitEvidence::get_rejoin_cycle_count(NodeId controller, TimeInterval gap) const {
@@ -272,7 +272,7 @@ IntervalSet UnitEvidence::find_unhealthy_controller(const ControllerTrace& trace
   // While a peer drives, the only way back is to match that peer, so one that is out of reach blocks the start.
   IntervalSet able_to_start = ~(obstructed | find_witness_shortages(*this));
   for (const ControllerTrace& peer : controllers) able_to_start = able_to_start - peer.commanding;
-  const IntervalSet able = find_rejoin_opportunities(trace.node) | able_to_start;
+  const IntervalSet able = (find_rejoin_opportunities(trace.node) - faulted) | able_to_start;
   for (const TimeInterval& gap : gaps) {
     // A controller that stops for no reason stays healthy: its silence never moves a violation outside the premise.
     // At the window's start, the last command before the window covers up to one cycle of the gap.

@@ -29,7 +29,8 @@ class UnitEvidence {
   [[nodiscard]] const IntervalSet& get_unhealthy(NodeId node) const;
   /// Returns when some healthy node of `role` in this unit, other than `receiver`, has a working path to it.
   [[nodiscard]] IntervalSet find_reception(NodeRole role, NodeId receiver) const;
-  /// Returns when no fault targets `controller`, it receives samples, and it can exchange frames with a driving peer.
+  /// Returns when no fault but `isolate` targets `controller`, it receives samples, and it can exchange frames with a
+  /// driving peer.
   [[nodiscard]] IntervalSet find_rejoin_opportunities(NodeId controller) const;
   /// Returns the time to rejoin for a controller that published no command in `gap`.
   [[nodiscard]] Cycle get_rejoin_cycle_count(NodeId controller, TimeInterval gap) const;

@@ -196,7 +196,8 @@ def check_rejoin_progress(unit: UnitHistory, premise: Premise) -> Iterator[Viola
                 and any(cycle in commands.get(peer, {}) for peer in reachable))
 
     for node, rows in commands.items():
-        faults, crashes = unit.run.select_events(node), unit.run.select_events(node, "crash")
+        faults = [event for event in unit.run.select_events(node) if event.type != "isolate"]
+        crashes = unit.run.select_events(node, "crash")
         for gap in group_consecutive(cycle for cycle in service_cycles if cycle not in rows):
             has_booted = (is_active(crashes, unit.get_time_us(gap.start - 1), unit.get_time_us(gap.stop))
                           or (unit.run.is_cold_start and gap.start == service_cycles.start))

@@ -49,6 +49,18 @@ TEST(Rejoin, CountsWhileOneDrivingPeerIsReachable) {
   expect_violations(run, {"rejoin slow_rejoin outside"});
 }
 
+TEST(Rejoin, CountsWhileTheControllerIsIsolatedFromOnlySomeNodes) {
+  for (const auto& [nodes, is_due] :
+       {std::pair("u01.s1", true), {"u01.c2", true}, {"u01.s*", false}, {"u01.c[234]", false}}) {
+    SyntheticRun run(
+        fmt::format("event = [{{at_ms = 50, type = 'pause', target = 'u01.c1', duration_ms = 10}}, "
+                    "{{at_ms = 55, type = 'isolate', target = 'u01.c1', from = '{}'}}]",
+                    nodes));
+    run.set_joining("u01.c1", 60, 400);
+    EXPECT_EQ(list_violations(run.write_and_check()).contains("rejoin slow_rejoin fail"), is_due) << nodes;
+  }
+}
+
 TEST(Health, KeepsAControllerThatStopsWithAFaultedPeerHealthy) {
   SyntheticRun run(kCrash);
   run.set_joining("u01.c1", 51, 58);
