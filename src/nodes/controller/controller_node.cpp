@@ -26,6 +26,12 @@ double find_fired_command(const PeerState& own_state, const ReplicaInput& input)
   return input.driving_peers.empty() ? kNan : input.driving_peers.front()->command;
 }
 
+/// Version 0 is no operator's setpoint but the plant file's, which can have changed since the store was written.
+std::optional<Setpoint> select_boot_setpoint(const SetpointStore& store, const UnitConfig& config) {
+  const std::optional<Setpoint>& stored = store.get_setpoint();
+  return stored && stored->version == 0 ? Setpoint{.value_pu = config.generator.setpoint_pu} : stored;
+}
+
 }  // namespace
 
 ControllerNode::ControllerNode(const BootContext& context)
@@ -38,7 +44,8 @@ ControllerNode::ControllerNode(const BootContext& context, const Layout& layout,
       alarms_(context),
       sensors_(context.plant, context.node),
       store_(get_store_identity(context.plant, unit), context.disk, context.storage),
-      replica_(Regulator(context.plant, unit, layout.get_node_name(context.node)), layout, store_.get_setpoint()),
+      replica_(Regulator(context.plant, unit, layout.get_node_name(context.node)), layout,
+               select_boot_setpoint(store_, context.plant.units[unit])),
       server_(context, core_, replica_, store_),
       triggers_(context, core_),
       core_(context),

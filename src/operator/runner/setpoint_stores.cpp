@@ -74,7 +74,7 @@ std::vector<Setpoint> read_stored_setpoints(const PlantDirectory& directory, con
     for (int index = 0; index < int{kControllersPerUnit}; ++index) {
       const auto header = read_store_header(directory, get_store_path(directory, plant.layout, unit, index),
                                             get_store_identity(plant, unit));
-      if (header && header->setpoint && header->setpoint->version >= newest.version) newest = *header->setpoint;
+      if (header && header->setpoint && header->setpoint->version > newest.version) newest = *header->setpoint;
     }
     if (is_valid_setpoint(config.regulator, newest.mode, newest.value_pu)) continue;
     throw InputError(
