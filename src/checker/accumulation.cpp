@@ -19,7 +19,7 @@ namespace peerex {
 namespace {
 
 constexpr TimeNs kLeadInNs = 20 * kSecond;
-/// A pending record extends the lead-in to its first sample, until its trigger is this old.
+/// A record that can still complete extends the lead-in to its first sample, until its trigger is this old.
 constexpr TimeNs kMaxLeadInNs = 120 * kSecond;
 /// Some node reports a trigger within this time.
 constexpr TimeNs kTriggerDelayNs = 5 * kSecond;
@@ -192,6 +192,36 @@ void add_unjudged_records(CheckResult& total) {
   }
 }
 
+/// Returns whether the record was reported lost for a reason after which it can still complete.
+bool is_provisional_loss(const RecordOutcome& record) {
+  return record.stage == RecordStage::kLost && (record.reason == get_name(RecordLossReason::kNotArchived) ||
+                                                record.reason == get_name(RecordLossReason::kSourceUnreachable));
+}
+
+/// Counts as complete each lost record that an archive has completed after its samples left the longest lead-in.
+void add_late_completions(CheckResult& total, const StoredRun& run, TimeInterval window) {
+  const Layout& layout = run.get_layout();
+  const auto get_key = [](const RecordOutcome& record) { return std::pair(record.trigger_cycle, record.sensor); };
+  const auto add_report = [&](TimeNs time_ns, const RecordObservation& row) {
+    const std::pair key(row.trigger_cycle, row.sensor);
+    const auto record = std::ranges::lower_bound(total.records, key, {}, get_key);
+    if (row.stage != RecordStage::kComplete || record == total.records.end() || get_key(*record) != key ||
+        !is_provisional_loss(*record)) {
+      return;
+    }
+    record->stage = RecordStage::kComplete;
+    record->reason.clear();
+    record->end_ns = time_ns;
+    record->sample_count = row.sample_count;
+    for (CheckMetrics* const metrics : {&total.metrics, &total.units.at(layout.get_unit(row.sensor)).metrics}) {
+      --metrics->records_lost;
+      ++metrics->records_complete;
+    }
+  };
+  for (const NodeId archive : get_role_nodes(layout, NodeRole::kArchive))
+    visit_rows<RecordObservation>(run.get_history(), archive, window, add_report);
+}
+
 }  // namespace
 
 TimeNs get_next_window_start_ns(const CheckResult& earlier, const PlantConfig& plant) {
@@ -199,7 +229,8 @@ TimeNs get_next_window_start_ns(const CheckResult& earlier, const PlantConfig& p
   const TimeNs pre_trigger_ns = plant.recorder.pre_trigger_ms * kMillisecond;
   TimeNs start_ns = earlier.duration_ns - std::max(kLeadInNs, pre_trigger_ns + kTriggerDelayNs);
   for (const RecordOutcome& record : earlier.records) {
-    if (record.stage == RecordStage::kTriggered && record.trigger_ns >= earlier.duration_ns - kMaxLeadInNs)
+    if ((record.stage == RecordStage::kTriggered || is_provisional_loss(record)) &&
+        record.trigger_ns >= earlier.duration_ns - kMaxLeadInNs)
       start_ns = std::min(start_ns, record.trigger_ns - pre_trigger_ns);
   }
   return std::max<TimeNs>(start_ns, 0);
@@ -222,6 +253,7 @@ CheckResult extend_result(const CheckResult& earlier, StoredRun& run, TimeInterv
   for (std::size_t unit = 0; unit < total.units.size(); ++unit)
     merge_unit(total.units[unit], lead_in.units[unit], current.units[unit], earlier.duration_ns);
   merge_lists(total, current);
+  add_late_completions(total, run, window);
   add_unjudged_records(total);
   total.carried = current.carried;
   total.digest = current.digest;
@@ -230,7 +262,21 @@ CheckResult extend_result(const CheckResult& earlier, StoredRun& run, TimeInterv
   total.recovery_message = current.recovery_message;
   return total;
 } catch (const EvidenceError& error) {
-  return make_no_verdict_result(error.what());
+  return make_failed_check_result(earlier, error.what());
+}
+
+CheckResult make_failed_check_result(const CheckResult& earlier, std::string error) {
+  if (earlier.verdict == Verdict::kNoVerdict) return earlier;
+  if (earlier.duration_ns > 0)
+    error += fmt::format("; the verdict up to {:.0f} ms was {}", to_ms(earlier.duration_ns), get_name(earlier.verdict));
+  for (const Promise promise : kPromises) {
+    const std::vector<Violation>& violations = earlier.get_promise(promise).violations;
+    const auto worst = std::ranges::max_element(violations, {}, &Violation::get_verdict);
+    if (worst == violations.end()) continue;
+    error += fmt::format("; {} was breached ({}) by {} at {:.0f} ms: {}", get_name(promise), worst->clause, worst->node,
+                         to_ms(worst->start_ns), worst->message);
+  }
+  return make_no_verdict_result(std::move(error));
 }
 
 bool has_provisional_failure(const CheckResult& result) {

@@ -18,6 +18,10 @@ namespace peerex {
 /// `window`, or a default one if `window` starts at 0. Missing or damaged evidence gives Verdict::kNoVerdict.
 [[nodiscard]] CheckResult extend_result(const CheckResult& earlier, StoredRun& run, TimeInterval window, int job_count);
 
+/// Returns the result of a check that could not extend `earlier`: Verdict::kNoVerdict, whose message has `error`, the
+/// earlier verdict, and the first of each promise's worst violations.
+[[nodiscard]] CheckResult make_failed_check_result(const CheckResult& earlier, std::string error);
+
 /// Returns whether `result` has a unit's first voltage failure so close to its end that a trip or a pole slip within
 /// the next kFailureWindowNs can still make it `outside`.
 [[nodiscard]] bool has_provisional_failure(const CheckResult& result);

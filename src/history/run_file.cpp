@@ -3,13 +3,22 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include "core/error.h"
+
 namespace peerex {
 
 std::optional<RunFile> RunFile::open_path(const std::filesystem::path& path) {
   std::error_code error;
-  const std::uintmax_t size = file_size(path, error);
-  if (error) return std::nullopt;
-  return RunFile(open_file(path, O_RDONLY), size);
+  if (!is_regular_file(path, error)) return std::nullopt;
+  // An archive can delete or replace the file at any time, so the size is that of the file that was opened.
+  try {
+    FileDescriptor file = open_file(path, O_RDONLY);
+    const auto size = check_system_call(lseek(file.get(), 0, SEEK_END), "cannot read " + path.string());
+    return RunFile(std::move(file), size);
+  } catch (const std::system_error& open_error) {
+    if (open_error.code() == std::errc::no_such_file_or_directory) return std::nullopt;
+    throw;
+  }
 }
 
 std::optional<ByteView> RunFile::read_range(std::uint64_t offset, std::span<std::byte> buffer) const {

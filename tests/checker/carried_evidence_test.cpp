@@ -14,6 +14,18 @@ using enum SetpointResult;
 
 constexpr int kDurationMs = 50'000;
 
+/// Checks the run as a running plant does, and stores the findings between the checks.
+CheckResult check_in_windows(SyntheticRun& synthetic_run, std::initializer_list<int> window_ends_ms) {
+  synthetic_run.write_run();
+  StoredRun run(synthetic_run.get_directory());
+  CheckResult result;
+  for (const int end_ms : window_ends_ms) {
+    const CheckResult earlier = decode_findings(encode_findings(result));
+    result = extend_result(earlier, run, {get_next_window_start_ns(earlier, run.get_plant()), from_ms(end_ms)}, 1);
+  }
+  return result;
+}
+
 struct LongRun : SyntheticRun {
   explicit LongRun(std::string_view scenario = "")
       : SyntheticRun(scenario, {fmt::format("duration_ms={}", kDurationMs), "plant.sensors_per_unit=3",
@@ -24,16 +36,8 @@ struct LongRun : SyntheticRun {
     set_target("", sent_ms + 3, version, value_pu);
   }
 
-  /// Checks the run as a running plant does, and stores the findings between the checks.
   std::set<std::string> list_violations_of_windows() {
-    write_run();
-    StoredRun run(get_directory());
-    CheckResult result;
-    for (const int end_ms : {22'000, 42'000, kDurationMs}) {
-      const CheckResult earlier = decode_findings(encode_findings(result));
-      result = extend_result(earlier, run, {get_next_window_start_ns(earlier, run.get_plant()), from_ms(end_ms)}, 1);
-    }
-    return list_violations(result);
+    return list_violations(check_in_windows(*this, {22'000, 42'000, kDurationMs}));
   }
 };
 
@@ -144,6 +148,36 @@ TEST(CarriedEvidence, IsReadFromFindingsWithoutVoltageStates) {
   ASSERT_NE(findings.carried, nullptr);
   EXPECT_EQ(findings.carried->firings.size(), 8);
   EXPECT_THAT(findings.carried->voltage_states, IsEmpty());
+}
+
+TEST(CarriedEvidence, CountsARecordThatCompletesLongAfterItsLoss) {
+  // The first completion is within the longest lead-in, and the second after it.
+  for (const int complete_ms : {45'000, 145'000}) {
+    SyntheticRun run("event = [{at_ms = 10, type = 'isolate', target = 'u01.s1', duration_ms = 44000}]",
+                     {"duration_ms=146000", "plant.sensors_per_unit=3", "plant.bridges_per_unit=2",
+                      "recorder.pre_trigger_ms=20", "recorder.post_trigger_ms=30"});
+    run.add_row("u01.c1", 101, RecordObservation{100});
+    run.add_lost_record("u01.s1", 100, 1200, RecordLossReason::kSourceUnreachable);
+    for (const char* const archive : {"archive1", "archive2"}) {
+      run.add_complete_record(archive, "u01.s1", 100, complete_ms);
+      for (const char* const sensor : {"u01.s2", "u01.s3"}) run.add_complete_record(archive, sensor, 100, 150);
+    }
+    const CheckResult result = check_in_windows(run, {42'000, 122'000, 146'000});
+    EXPECT_EQ(result.metrics.records_complete, 3);
+    EXPECT_EQ(result.units.at(0).metrics.records_lost, 0);
+    EXPECT_EQ(result.records.at(0).stage, RecordStage::kComplete);
+    if (complete_ms == 45'000) {
+      EXPECT_EQ(result.records.at(0).copy_count, 2);
+    }
+  }
+}
+
+TEST(CarriedEvidence, NamesAnEarlierBreachWhenACheckFails) {
+  LongRun run;
+  run.add_delivery_failure("u01.s1", "u01.c2", 100.05);
+  run.erase_rows<DeliverySummary>("u01", 45'000, 45'010);
+  expect_no_verdict(check_in_windows(run, {22'000, kDurationMs}),
+                    "the verdict up to 22000 ms was fail; deadline was breached (lost) by u01.c2 at 100 ms");
 }
 
 }  // namespace

@@ -4,7 +4,6 @@
 #include <unistd.h>
 
 #include "checker/accumulation.h"
-#include "checker/checker.h"
 #include "checker/findings_format.h"
 #include "checker/limits.h"
 #include "core/cpus.h"
@@ -85,14 +84,23 @@ std::packaged_task<CheckResult()> HistoryChecker::prepare_check(SimulationContro
           StoredRun run(options_.output_directory, std::move(rows), texts);
           return extend_result(findings_, run, window, std::max(options_.job_count / kCpusPerJob, 1));
         } catch (const std::runtime_error& error) {
-          return make_no_verdict_result(error.what());
+          return make_failed_check_result(findings_, error.what());
         }
       });
 } catch (const std::runtime_error& error) {
-  return std::packaged_task<CheckResult()>([result = make_no_verdict_result(error.what())] { return result; });
+  return std::packaged_task<CheckResult()>(
+      [result = make_failed_check_result(findings_, error.what())] { return result; });
 }
 
 void HistoryChecker::accept_result(CheckResult result) {
+  // The cause of a failed check can be transient. The findings stand meanwhile, and retention keeps the unchecked rows.
+  if (result.verdict == Verdict::kNoVerdict && findings_.verdict != Verdict::kNoVerdict &&
+      failure_count_++ < kMaxRepetitionCount) {
+    options_.on_warning(
+        fmt::format("a check of the history failed, and will be repeated: {}\n", result.evidence_error));
+    return;
+  }
+  failure_count_ = 0;
   // Later rows decide these findings, so a check that includes those rows replaces this one.
   if ((has_unconfirmed_defect(result) || has_provisional_failure(result)) &&
       repetition_count_++ < kMaxRepetitionCount) {

@@ -49,6 +49,8 @@ class HistoryChecker {
   std::set<std::string> suspected_defects_;
   /// How many results in a row were discarded.
   int repetition_count_ = 0;
+  /// How many checks in a row gave no verdict.
+  int failure_count_ = 0;
   bool has_reported_write_error_ = false;
   std::packaged_task<CheckResult()> final_check_;
   std::future<CheckResult> running_check_;
