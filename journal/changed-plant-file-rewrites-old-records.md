@@ -9,10 +9,11 @@ archive first learns of the trigger, and travel with the entry to the other arch
 the settings from each `.cfg`, writes the entry to a new slot, and clears the old slots when all are synced. Refusing the change in `up`
 was rejected, because adding units is documented use.
 
-**Not fixed.** A record that no archive knew of during its own run, and that a sensor uploads from its spool after a change of the plant
-file, gets the new values. The spool and the chunks carry no settings.
+Version 2 of the spool stores the settings too, and a sensor sends them with each offer of an earlier run's record. So they also
+survive if no archive knew the trigger. A spool of version 1 has none; its record then gets those of the run that uploads it.
 
-**Cost.** An entry has 128 bytes instead of 64, on disk and between the archives. Earlier releases cannot read a migrated index.
+**Cost.** An entry has 128 bytes instead of 64, on disk and between the archives. A spool header has 136 bytes instead of 80.
+Earlier releases can read neither.
 
 **Test:** both `..._unchanged_by_another_plant_file` tests in `tests/system/test_record_integrity.py`, and `IntegrityTest` in
 `tests/nodes/records/integrity_test.cpp`.

@@ -14,7 +14,7 @@ from program import PROGRAM, run_peerex, wait_until, write_scenario
 from test_distributed_plant import connect_clients
 
 TIMEOUT_S = 120
-SPOOL_HEADER_SIZE = 80
+SPOOL_HEADER_SIZE = 136
 SAMPLE_SIZE = 16
 
 

@@ -96,6 +96,15 @@ def test_record_with_an_index_of_version_1_is_unchanged_by_another_plant_file():
     check_repair_in_another_plant(records, files)
 
 
+def test_spool_of_version_1_is_uploaded():
+    # Release e01da04 wrote this directory, while both archives were down.
+    with tarfile.open(Path(__file__).with_name("spool_version_1.tar.xz")) as archive:
+        archive.extractall()
+    assert len(list(Path("plant/nodes").glob("u02.s?/spool*.bin"))) == 6
+    with start_plant("--jobs", 1) as plant:
+        assert [record["sample_count"] for record in plant.wait_for_records("u02", 6)] == [384] * 6
+
+
 def test_records_are_unchanged_by_other_sensor_and_unit_counts():
     records, files = store_records()
     for override in ["plant.sensors_per_unit=8", "plant.sensors_per_unit=4", "plant.unit_count=1"]:

@@ -99,7 +99,7 @@ class ArchiveNode final : public Node {
     });
     Reader<RecordChunk>(participant).for_each([this](const RecordChunk& chunk, const MessageInfo& info) {
       if (!is_valid(chunk.key, layout_) || get_sensor_node(layout_, chunk.key) != info.source) return;
-      if (chunk.kind == ChunkKind::kOffer) receive_offer(chunk, info.source);
+      if (chunk.kind == ChunkKind::kOffer) receive_offer(chunk, info.source, info.tail);
       collector_.receive_chunk(chunk, info.tail, false);
     });
     for_each_repair_message<RecordChunk>(participant, [this](const RecordChunk& chunk, const MessageInfo& info) {
@@ -182,13 +182,14 @@ class ArchiveNode final : public Node {
     return record;
   }
 
-  void receive_offer(const RecordChunk& offer, NodeId sensor) {
+  void receive_offer(const RecordChunk& offer, NodeId sensor, ByteView tail) {
     const bool has_gap = offer.reason != RecordLossReason::kNone;
     CatalogRecord* record = expect_record(offer.key, has_gap ? RecordStage::kLost : RecordStage::kComplete);
     if (record == nullptr) {
       if (!catalog_.is_full()) send_reply(sensor, offer.key, CreditKind::kRelease);
       return;
     }
+    if (tail.size() == sizeof(RecordSettings)) adopt_settings(*record, load_value<RecordSettings>(tail.data()));
     if (record->is_busy) return;
     // A sensor whose disk was replaced by an older one can have more than it had when the record was closed.
     if (offer.is_whole != 0 && record->entry.stage == RecordStage::kLost && record->entry.is_final != 0) {
@@ -205,15 +206,20 @@ class ArchiveNode final : public Node {
     CatalogRecord* record = expect_record(entry.key, entry.stage);
     if (record == nullptr) return;
     record->peer_entry = entry;
-    // The other archive learned of the trigger in an earlier run than this one did.
-    if (entry.settings.is_set() && entry.settings.first_cycle < record->entry.settings.first_cycle &&
-        record->entry.settings.first_cycle > entry.key.trigger_cycle && !record->is_busy) {
-      CatalogEntry own_entry = record->entry;
-      own_entry.settings = entry.settings;
-      catalog_.update_entry(*record, own_entry);
-      if (own_entry.rows.row_count > 0) store_.rewrite_config(*record);
-    }
+    adopt_settings(*record, entry.settings);
     collector_.schedule_record(*record);
+  }
+
+  /// Replaces settings that this archive took from a later run than the trigger's with those of an earlier one.
+  void adopt_settings(CatalogRecord& record, const RecordSettings& settings) {
+    CatalogEntry entry = record.entry;
+    if (entry.settings.first_cycle <= std::max(entry.key.trigger_cycle, settings.first_cycle) || !settings.is_set() ||
+        !is_valid(settings)) {
+      return;
+    }
+    entry.settings = settings;
+    catalog_.update_entry(record, entry);
+    if (entry.rows.row_count > 0 && !record.is_busy) store_.rewrite_config(record);
   }
 
   void send_reply(NodeId destination, const RecordKey& key, CreditKind kind) {

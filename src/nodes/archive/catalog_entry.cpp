@@ -31,7 +31,7 @@ std::optional<CatalogEntry> decode_entry(ByteView bytes, const Layout& layout) {
                                 entry.stage <= RecordStage::kLost && is_valid(entry.reason) &&
                                 is_valid(entry.key, layout) &&
                                 (is_valid(entry.extent) || entry.extent == RecordExtent{}) &&
-                                is_valid_counter(entry.settings.phase_ns) && entry.is_unconfirmed <= 1;
+                                is_valid(entry.settings) && entry.is_unconfirmed <= 1;
   const bool is_whole = rows.valid_count > 0 && rows.valid_count == entry.extent.sample_count;
   const bool is_consistent = rows.prefix_count <= rows.valid_count && rows.valid_count <= rows.row_count &&
                              rows.row_count <= entry.extent.sample_count &&

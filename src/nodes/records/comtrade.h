@@ -25,13 +25,19 @@ struct RecordSettings {
   double current_scale_ka = 0;
   TimeNs cycle_ns = 0;
   TimeNs phase_ns = 0;
-  /// Of the run that the values come from. It is after the trigger if no archive knew the trigger in its own run.
+  /// Of the run that the values come from. It is after the trigger while an archive lacks those of the trigger's run.
   Cycle first_cycle = 0;
   std::int64_t sensor_count = 0;
 
   bool operator==(const RecordSettings&) const = default;
   [[nodiscard]] bool is_set() const { return cycle_ns != 0; }
 };
+
+/// Also true for unset settings. False if a value is NaN.
+[[nodiscard]] inline bool is_valid(const RecordSettings& settings) {
+  return is_valid_counter(settings.phase_ns) && settings.frequency_hz >= 0 && settings.voltage_scale_kv >= 0 &&
+         settings.current_scale_ka >= 0;
+}
 
 [[nodiscard]] RecordSettings get_record_settings(const PlantConfig& plant, UnitId unit);
 

@@ -51,7 +51,7 @@ struct RecordCredit {
 
 enum class ChunkKind : std::uint8_t {
   kData,         ///< The tail holds the samples of chunk `chunk_index`.
-  kOffer,        ///< The source holds the record.
+  kOffer,        ///< The source holds the record. If that is of an earlier run, the tail has its RecordSettings.
   kUnavailable,  ///< The source has no sample of the record; `extent` is unset.
 };
 

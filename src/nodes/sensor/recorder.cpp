@@ -25,7 +25,8 @@ Recorder::Recorder(const BootContext& context, const SampleRing& ring, TriggerAn
       holdoff_cycles_(get_trigger_holdoff_cycles(context.plant)),
       // Capture ids serve as storage tags, so they stay below RecordDisk::kIgnoredTag.
       next_capture_id_(context.incarnation >> 1),
-      closed_triggers_(kMaxTriggerCount) {
+      closed_triggers_(kMaxTriggerCount),
+      settings_(get_record_settings(context.plant, context.plant.layout.get_unit(context.node))) {
   const std::size_t sample_capacity = timing_.get_max_sample_count(
       timing_.get_pre_trigger_cycles() + timing_.get_post_trigger_cycles() + 2 * holdoff_cycles_);
   for (std::size_t index = 0; index < kCaptureSlotCount; ++index) {
@@ -115,7 +116,8 @@ void Recorder::start_capture(Cycle trigger_cycle, bool is_provisional) {
                  .extent = extent,
                  .buffer_first_index = buffer.first_sample_index,
                  .buffer_sample_count = buffer.sample_count,
-                 .is_provisional = static_cast<std::uint8_t>(is_provisional)});
+                 .is_provisional = static_cast<std::uint8_t>(is_provisional),
+                 .settings = settings_});
   open_captures_.push_back(capture);
   append_pre_trigger(*capture);
 }

@@ -74,6 +74,7 @@ class Recorder {
   std::uint64_t next_capture_id_;
   boost::circular_buffer<ClosedTrigger> closed_triggers_;
   StaticVector<Capture, kCaptureSlotCount> slots_;
+  RecordSettings settings_;
 };
 
 }  // namespace peerex

@@ -3,14 +3,14 @@
 #include <optional>
 #include <vector>
 
-#include "nodes/records/record.h"
+#include "nodes/records/comtrade.h"
 
 // A spool file is a sequence of segments, each a SpoolHeader and its samples. Segments are only appended, so a power
 // loss cannot damage what was synced.
 
 namespace peerex {
 
-inline constexpr std::uint8_t kSpoolVersion = 1;
+inline constexpr std::uint8_t kSpoolVersion = 2;
 
 /// What a sensor must remember about one capture.
 struct CaptureInfo {
@@ -26,6 +26,8 @@ struct CaptureInfo {
   /// 1 while trigger_cycle is only proposed. The buffer then also covers every trigger that can replace it.
   std::uint8_t is_provisional = 0;
   std::array<std::uint8_t, 2> padding{};
+  /// Unset in a capture of version 1, whose headers end before this member.
+  RecordSettings settings;
 
   bool operator==(const CaptureInfo&) const = default;
   [[nodiscard]] std::int64_t get_buffer_end_index() const { return buffer_first_index + buffer_sample_count; }
@@ -45,7 +47,7 @@ struct SpoolHeader {
   std::uint64_t sample_offset = 0;
   CaptureInfo info;
 };
-static_assert(sizeof(SpoolHeader) == 80);
+static_assert(sizeof(SpoolHeader) == 136);
 
 /// Sets header_crc.
 [[nodiscard]] SpoolHeader seal_spool_header(SpoolHeader header);

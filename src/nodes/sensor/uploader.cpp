@@ -13,7 +13,8 @@ Uploader::Uploader(const BootContext& context, Participant& participant, Recorde
       sensor_index_(context.plant.layout.get_role_index(context.node)),
       first_archive_(context.plant.layout.get_node(NodeRole::kArchive, kNoUnit, 0)),
       chunk_scratch_(std::make_unique_for_overwrite<WaveformSample[]>(chunk_sample_count_)),
-      windows_(context.plant.layout.archive_count) {}
+      windows_(context.plant.layout.archive_count),
+      first_cycle_(context.plant.timing.first_cycle) {}
 
 void Uploader::step() {
   step_count_ = participant_.get_step() + step_offset_;
@@ -36,6 +37,8 @@ void Uploader::receive_credit(const RecordCredit& credit, NodeId archive) {
     if (Capture* capture = recorder_.request_capture(trigger_cycle)) {
       capture->get_upload_state().released_mask &= ~archive_bit;
       window.apply_credit(credit, step_count_);
+      // The archive needs the settings before it completes the record.
+      if (has_earlier_settings(*capture)) write_offer(*capture);
     } else {
       Writer<RecordChunk>(participant_)
           .write(
@@ -57,14 +60,23 @@ void Uploader::send_offer() {
   offer_step_ = (step_count_ / interval_steps + 1) * interval_steps;
   if (!is_due) return;
   const Capture& capture = *captures[offer_count_++ % captures.size()];
-  if (capture.get_info().is_provisional != 0) return;
+  if (capture.get_info().is_provisional == 0) write_offer(capture);
+}
 
+bool Uploader::has_earlier_settings(const Capture& capture) const {
+  const RecordSettings& settings = capture.get_info().settings;
+  return settings.is_set() && settings.first_cycle < first_cycle_;
+}
+
+void Uploader::write_offer(const Capture& capture) {
   RecordChunk offer = make_message(capture.get_info(), ChunkKind::kOffer);
   offer.is_whole = static_cast<std::uint8_t>(capture.is_filled() && offer.reason == RecordLossReason::kNone);
   for (std::size_t index = 0; index < windows_.size(); ++index) {
     if (windows_[index].is_open(step_count_)) offer.credited_mask |= 1U << index;
   }
-  Writer<RecordChunk>(participant_).write(offer);
+  Writer<RecordChunk>(participant_)
+      .write_with_tail(offer,
+                       has_earlier_settings(capture) ? ByteView(get_bytes(capture.get_info().settings)) : ByteView());
 }
 
 void Uploader::send_chunks() {

@@ -20,6 +20,8 @@ class Uploader {
   /// Returns false if no chunk of the window is due, or the shaper refused it.
   bool send_chunk(const SendWindow& window);
   void send_offer();
+  void write_offer(const Capture& capture);
+  [[nodiscard]] bool has_earlier_settings(const Capture& capture) const;
   [[nodiscard]] RecordChunk make_message(const CaptureInfo& info, ChunkKind kind) const;
 
   Participant& participant_;
@@ -37,6 +39,7 @@ class Uploader {
   NodeId first_archive_;
   std::unique_ptr<WaveformSample[]> chunk_scratch_;
   StaticVector<SendWindow, kMaxArchiveCount> windows_;
+  Cycle first_cycle_;
 };
 
 }  // namespace peerex

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "nodes/archive/catalog.h"
+#include "nodes/sensor/spool_format.h"
 #include "tests/nodes/records/record_station.h"
 
 namespace peerex {
@@ -47,6 +48,12 @@ class IntegrityTest : public testing::Test {
       std::ranges::copy(get_bytes(entry).first(kLegacyEntryBytes), std::back_inserter(file));
     }
     archive.disk.files.at(std::string(kIndexPath)) = file;
+  }
+
+  void expect_first_frequency() const {
+    const std::vector<std::byte>& config = expected_files_.at(kConfigPath);
+    EXPECT_THAT(std::string(reinterpret_cast<const char*>(config.data()), config.size()),
+                testing::HasSubstr("\r\n50\r\n"));
   }
 
   void restart_with_other_ratings() {
@@ -133,12 +140,40 @@ TEST_F(IntegrityTest, ARepairKeepsTheSettingsOfTheTrigger) {
 TEST_F(IntegrityTest, ASpooledRecordKeepsTheSettingsOfTheTrigger) {
   station_.run_cycles(50);
   for (TestNode* archive : {&archive1_, &archive2_}) RecordStation::crash_node(*archive);
+  // Only the second archive knows the trigger.
+  archive1_.disk.files.clear();
   station_.run_cycles(500);
   restart_with_other_ratings();
   finish_dump();
-  const std::vector<std::byte>& config = expected_files_.at(kConfigPath);
-  EXPECT_THAT(std::string(reinterpret_cast<const char*>(config.data()), config.size()),
-              testing::HasSubstr("\r\n50\r\n"));
+  expect_first_frequency();
+}
+
+TEST_F(IntegrityTest, ASpooledRecordThatNoArchiveKnewKeepsTheSettingsOfTheTrigger) {
+  for (TestNode* archive : {&archive1_, &archive2_}) RecordStation::crash_node(*archive);
+  station_.run_cycles(500);
+  restart_with_other_ratings();
+  finish_dump();
+  expect_first_frequency();
+}
+
+TEST_F(IntegrityTest, ASpoolOfVersion1IsUploaded) {
+  for (TestNode* archive : {&archive1_, &archive2_}) RecordStation::crash_node(*archive);
+  station_.run_cycles(500);
+  std::vector<std::byte>& file = station_.get_sensor(1).disk.files.begin()->second;
+  std::vector<std::byte> legacy_file;
+  for (ByteView unread = file; !unread.empty();) {
+    auto header = load_value<SpoolHeader>(unread.data());
+    header.version = 1;
+    header = seal_spool_header(header);
+    const ByteView samples = unread.subspan(sizeof header, header.sample_count * sizeof(WaveformSample));
+    std::ranges::copy(get_bytes(header).first(80), std::back_inserter(legacy_file));
+    std::ranges::copy(samples, std::back_inserter(legacy_file));
+    unread = unread.subspan(sizeof header + samples.size());
+  }
+  file = legacy_file;
+  station_.restart_plant(station_.cycle + 1);
+  finish_dump();
+  expect_first_frequency();
 }
 
 TEST_F(IntegrityTest, AnIndexOfVersion1IsMigratedWhereverAPowerLossInterruptsThat) {
