@@ -59,3 +59,12 @@ def test_up_reads_the_plant_file_that_set_names_again():
         write_scenario(f"timing.deadline_us = {deadline_us}", "plant.toml")
         with start_plant(*SMALL_PLANT, "--set", "plant_file=plant.toml"):
             assert f"deadline_us = {deadline_us}" in Path("plant/replay.toml").read_text()
+
+
+def test_generated_traffic_continues_from_the_stored_setpoint():
+    with start_plant(*SMALL_PLANT) as plant:
+        plant.run_command("setpoint", "u01", 1.03)
+    scenario = write_scenario('operators = { rate_per_s = 50, step_pu = 0.00001, target = "u01" }')
+    with start_plant(scenario, *SMALL_PLANT) as plant:
+        wait_until(lambda: plant.fetch_json("units/u01/setpoint")["value_pu"] != 1.03)
+        assert abs(plant.fetch_json("units/u01/setpoint")["value_pu"] - 1.03) < 0.005

@@ -22,12 +22,16 @@ export function confirmWrite(title, description) {
     const problem = "The token has only digits and the Latin letters a to f. Check the keyboard layout.";
     token.setCustomValidity(isValidToken(token.value) ? "" : problem);
   });
-  cancel.addEventListener("click", () => dialog.close());
+  const closeDialog = () => dialog.close();
+  cancel.addEventListener("click", closeDialog);
+  // Another page could neither name the target nor show the result.
+  addEventListener("hashchange", closeDialog);
   dialog.showModal();
   return new Promise((resolve) => {
     dialog.addEventListener("close", () => {
       const isConfirmed = dialog.returnValue === "yes";
       if (isConfirmed && token.value) storeToken(token.value);
+      removeEventListener("hashchange", closeDialog);
       dialog.remove();
       resolve(isConfirmed);
     });

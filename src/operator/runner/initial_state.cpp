@@ -35,7 +35,8 @@ void save_initial_state(const PlantDirectory& directory) {
 
 void select_initial_setpoints(std::vector<Setpoint> stored_setpoints, const Scenario& scenario, RunOptions& options) {
   std::vector<Setpoint>& setpoints = options.simulation.initial_setpoints;
-  setpoints = std::move(stored_setpoints);
+  setpoints = stored_setpoints;
+  options.simulation.stored_setpoints = std::move(stored_setpoints);
   try {
     const StationPhysics validated_operating_point(scenario, 0, setpoints);
   } catch (const InputError& error) {

@@ -70,8 +70,10 @@ json describe_regulation(const Regulation& regulation) {
 /// Adds the values in kV, MW, Mvar and kA that the machine's ratings allow.
 json describe_measurement(const Sample& sample, const GeneratorConfig& machine) {
   json measurement = describe_sample(sample);
-  const TerminalValues values_pu =
+  TerminalValues values_pu =
       compute_terminal_values_pu(sample.voltage_pu, sample.active_power_pu, sample.reactive_power_pu);
+  // An open breaker carries no stator current. For a de-excited machine, power over voltage is a ratio of noise.
+  if (sample.breaker_closed < 0.5) values_pu.back() = 0;
   for (std::size_t index = 0; const TerminalQuantity& quantity : list_terminal_quantities(machine)) {
     const auto value = static_cast<float>(values_pu[index++] * quantity.base);
     if (quantity.base > 0) measurement[quantity.key] = widen_float(value);

@@ -18,6 +18,12 @@ class EventInjector {
   EventInjector(SimulatedPlant& plant, NodeExecutor& executor, DeferredOutputs& deferred, ReplayLog& replay_log,
                 const std::vector<bool>& is_event_postponed);
 
+  /// Makes the operators' traffic continue from each unit's element of `setpoints`, which may be empty.
+  void follow_setpoints(std::span<const Setpoint> setpoints) {
+    for (UnitId unit = 0; const Setpoint& setpoint : setpoints)
+      operators_.follow_setpoint(unit++, setpoint.mode, setpoint.value_pu);
+  }
+
   /// Adds the scenario's event with this index to the timeline and the physics.
   void schedule_event(std::uint32_t event_index);
 

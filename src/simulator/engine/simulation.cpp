@@ -62,6 +62,7 @@ class Simulation : SimulationControl {
         pacer_(options.speed, plant_.cycle_ns),
         physics_task_(plant_),
         pool_(options.assignment.worker_cpus, std::chrono::nanoseconds(options.policy.max_spin_ns)) {
+    injector_.follow_setpoints(options.stored_setpoints);
     plant_.on_record_observation = options.on_record_observation;
     plant_.physics.set_observer(options.on_physics_step);
     for (DeliveryTracker& tracker : plant_.trackers) tracker.set_observer(options.on_deliveries);

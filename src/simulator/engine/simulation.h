@@ -53,6 +53,8 @@ struct SimulationOptions {
   double speed = 0;
   /// See StationPhysics.
   std::vector<Setpoint> initial_setpoints;
+  /// What the units' disks hold, even if it has no equilibrium; empty for a new plant.
+  std::vector<Setpoint> stored_setpoints;
   /// By index, the scenario's events that wait for schedule_postponed_event(). Until then the caller may replace, add
   /// or remove them, except for their request ids, awaited ids and failed requests, which are read at the start.
   std::vector<bool> is_event_postponed;
