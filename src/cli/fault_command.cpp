@@ -24,7 +24,7 @@ void print_faults(const json& reply) {
     fmt::print("{} {} ", fault["type"].get<std::string>(), target.empty() ? "grid" : target);
     if (fault["cancelled"]) {
       fmt::print("at {:.3f} ms is cancelled\n", start_ms);
-    } else if (fault["ends_after_start"]) {
+    } else if (fault.value("ends_after_start", false)) {
       fmt::print("at {:.3f} ms is too close to be withdrawn: it starts, and ends at once\n", start_ms);
     } else if (end_ms == start_ms) {
       fmt::print("at {:.3f} ms\n", start_ms);

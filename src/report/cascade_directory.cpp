@@ -1,6 +1,7 @@
 #include "checker/checker.h"
 #include "core/error.h"
 #include "core/file.h"
+#include "history/checksum.h"
 #include "report/cascade_report.h"
 #include "report/formats.h"
 #include "report/report.h"
@@ -24,6 +25,10 @@ StationSummary summarize_report(const std::string& report_text) {
   return summary;
 }
 
+std::string compute_replay_checksum(const std::filesystem::path& run_directory) {
+  return compute_checksum_text(read_file(run_directory / "replay.toml"));
+}
+
 /// A host that was lost has written no summaries.
 nlohmann::ordered_json read_summaries(const std::filesystem::path& run_directory, const PlantConfig& plant) {
   const std::filesystem::path path = run_directory / kSummariesPath;
@@ -37,6 +42,10 @@ nlohmann::ordered_json read_summaries(const std::filesystem::path& run_directory
     throw EvidenceError("{}: expected format_version {} and {} stations", path.string(), kSummaryFormatVersion,
                         plant.station_count);
   }
+  // Release 0.2.0 stored no checksum.
+  if (document.contains("replay_checksum") && document["replay_checksum"] != compute_replay_checksum(run_directory))
+    throw EvidenceError("{} does not match its checksum in {}", (run_directory / "replay.toml").string(),
+                        path.string());
   return document;
 }
 
@@ -76,8 +85,10 @@ StationSummary summarize_unjudged_station(const PlantConfig& plant, const std::s
 
 void write_station_summaries(const std::filesystem::path& run_directory, const std::vector<StationSummary>& summaries,
                              double wall_s) {
-  const nlohmann::ordered_json document{
-      {"format_version", kSummaryFormatVersion}, {"wall_s", wall_s}, {"stations", summaries}};
+  const nlohmann::ordered_json document{{"format_version", kSummaryFormatVersion},
+                                        {"wall_s", wall_s},
+                                        {"replay_checksum", compute_replay_checksum(run_directory)},
+                                        {"stations", summaries}};
   replace_file(run_directory / kSummariesPath, document.dump());
 }
 

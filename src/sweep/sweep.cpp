@@ -85,6 +85,7 @@ class Sweep {
     double run_bytes = 0;
     for (const PointOutline& outline : outlines) {
       point_checksums += outline.checksum;
+      checksums_[outline.point] = outline.checksum;
       run_bytes = std::max(run_bytes, outline.run_bytes);
     }
     if (!plan.is_bisection) {
@@ -113,6 +114,10 @@ class Sweep {
     tasks_.task_count = static_cast<int>(groups_.size());
   }
 
+  [[nodiscard]] Scenario load_unchanged_point(int point) const {
+    return load_member(options_.plan, {point, 0, checksums_.at(point)});
+  }
+
   void queue_bisection_points() {
     const int point_count = options_.plan.count_points();
     std::vector<PointOutline> outlines;
@@ -122,12 +127,15 @@ class Sweep {
         if (!queued_points_.insert(point).second) continue;
         try {
           outlines.push_back(outline_point(point, options_.plan.load_point(point)));
+          checksums_.emplace(point, outlines.back().checksum);
         } catch (const InputError& error) {
           result_.add_point(point, describe_missing_verdict(error.what()));
           run_.mark_finished(point);
         }
       }
     }
+    // The ends were loaded at the start, so they reveal an edit of the files since then.
+    for (const int point : {0, point_count - 1}) std::ignore = load_unchanged_point(point);
     if (!outlines.empty()) queue_points(outlines);
     expected_count_ =
         std::max(estimate_bisection_points(point_count), static_cast<int>(result_.points.size()) + unfinished_count_);
@@ -182,11 +190,13 @@ class Sweep {
     const std::string path = fmt::format("{}/{}.toml", get_scenario_directory_name(BatchKind::kSweep), point);
     const std::string assignments = fmt::to_string(fmt::join(options_.plan.list_assignments(point), ", "));
     run_.write_scenario_file(path, fmt::format("# Point {} of a sweep: {}\n{}", point, make_printable(assignments),
-                                               format_scenario(options_.plan.load_point(point))));
+                                               format_scenario(load_unchanged_point(point))));
     entry["scenario"] = path;
   }
 
   SweepOptions options_;
+  /// Of each point's scenario when it was first loaded.
+  std::map<int, std::string> checksums_;
   /// The shard's points; empty for a bisection.
   std::vector<PointOutline> outlines_;
   BatchRun run_;

@@ -126,6 +126,13 @@ def test_long_grid_fault_gives_one_digest_in_both_runtimes_and_passes():
     assert get_verdicts("run") == ["pass"] * 3
 
 
+def test_check_refuses_a_truncated_replay_file():
+    compute_inprocess_digest("scenario.toml")
+    path = Path("inprocess/replay.toml")
+    path.write_text(path.read_text().partition("[[event]]")[0])
+    assert "does not match its checksum" in run_peerex("check", "inprocess", expected_status=3).stderr
+
+
 def test_check_reads_each_local_station_again():
     compute_inprocess_digest("scenario.toml")
     report = read_report("inprocess")

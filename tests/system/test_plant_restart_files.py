@@ -68,3 +68,15 @@ def test_generated_traffic_continues_from_the_stored_setpoint():
     with start_plant(scenario, *SMALL_PLANT) as plant:
         wait_until(lambda: plant.fetch_json("units/u01/setpoint")["value_pu"] != 1.03)
         assert abs(plant.fetch_json("units/u01/setpoint")["value_pu"] - 1.03) < 0.005
+
+
+def test_second_up_runs_the_events_that_have_a_request_id():
+    for value_pu in [1.001, 1.002, 1.002]:
+        scenario = write_scenario(f"""event = [
+          {{ at_ms = 10, type = "setpoint", target = "u01", value_pu = 1.0005 }},
+          {{ at_ms = 60, type = "setpoint", target = "u01", value_pu = {value_pu}, request_id = "raise" }},
+          {{ at_ms = 5, type = "pause", target = "u01.c1", duration_ms = 5, after_acknowledgement = "raise" }}]""")
+        with start_plant(scenario, *SMALL_PLANT) as plant:
+            plant.wait_for_time(300)
+            assert plant.fetch_json("units/u01/setpoint")["value_pu"] == value_pu
+            assert "1 rejoined" in plant.run_command("down").stdout

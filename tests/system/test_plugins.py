@@ -280,6 +280,15 @@ def test_overwriting_a_loaded_library_does_not_change_the_running_law():
     assert digest in run_peerex("run", "plant/replay.toml", "--output", "replay").stdout
 
 
+def test_bisection_notices_an_edit_of_its_scenario():
+    build_plugin(FAULTY, CONDITION=AFTER_STEP, FAULT='rename("edited.toml", "scenario.toml")')
+    text = "duration_ms = 1000\n" + PLANT + STEP.replace("100", "900")
+    write_scenario("timing.stack_delay_us = 60\n" + text, "edited.toml")
+    result = run_peerex("sweep", write_scenario(text), "--bisect", "timing.deadline_us=10:330", "--jobs", 16,
+                        "--output", "out", expected_status=2)
+    assert "changed during the sweep" in result.stderr
+
+
 def test_a_library_that_the_command_line_names_needs_no_other_consent():
     build_plugin(EXAMPLE)
     scenario = write_scenario("duration_ms = 200\nplant.unit_count = 1")

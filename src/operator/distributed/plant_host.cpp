@@ -122,6 +122,7 @@ class PlantHost {
     log_message(fmt::format("run {} has its simulator on host {}", entry.number, front_end_.simulator_host));
     Scenario scenario = scenario_;
     scenario.plant.timing.first_cycle = entry.first_cycle;
+    if (entry.number > 1) rename_request_ids(scenario);
     if (takeover_.access_takeover(&Takeover::is_takeover)) {
       scenario.events.clear();
       scenario.operators.rate_per_s = 0;

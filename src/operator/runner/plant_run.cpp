@@ -5,6 +5,7 @@
 
 #include "config/schedule.h"
 #include "core/error.h"
+#include "core/random.h"
 #include "nodes/factory/factory.h"
 #include "operator/runner/earlier_runs.h"
 #include "operator/runner/initial_state.h"
@@ -63,6 +64,16 @@ void store_scenario(const PlantDirectory& directory, Scenario scenario) {
   const std::string text = format_scenario(scenario);
   if (!exists(directory.get_scenario_path()) || read_file(directory.get_scenario_path()) != text)
     replace_file_durably(directory.get_scenario_path(), text);
+}
+
+void rename_request_ids(Scenario& scenario) {
+  for (Event& event : scenario.events) {
+    for (std::string* const id : {&event.request_id, &event.after_acknowledgement}) {
+      if (id->empty()) continue;
+      const std::string suffix = fmt::format("@{:016x}", derive_seed(scenario.plant.timing.first_cycle, *id));
+      *id = (id->size() + suffix.size() <= kMaxRequestIdBytes ? *id : "") + suffix;
+    }
+  }
 }
 
 Cycle get_clock_cycle(const TimingConfig& timing) {

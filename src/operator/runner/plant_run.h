@@ -41,6 +41,8 @@ void validate_running_plant(const Scenario& scenario);
 [[nodiscard]] PlantState resume_directory(const PlantDirectory& directory, const Scenario& scenario);
 /// Stores the scenario without its events, for the next `up`.
 void store_scenario(const PlantDirectory& directory, Scenario scenario);
+/// Makes the events' request ids depend on timing.first_cycle. On used disks they would be retries of an earlier run.
+void rename_request_ids(Scenario& scenario);
 
 /// Returns the lowest first cycle that suits the calendar and the plant file.
 [[nodiscard]] Cycle get_clock_cycle(const TimingConfig& timing);

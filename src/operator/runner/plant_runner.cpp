@@ -81,6 +81,7 @@ void PlantRunner::prepare_run(RunOptions& options) {
   if (const std::string messages = add_lost_stores(directory, scenario_); !messages.empty())
     options.on_warning(messages);
   if (!exists(directory.get_path() / "nodes")) return;
+  rename_request_ids(scenario_);
   scenario_.initial_state = directory.get_path() / kInitialStateDirectory;
   options.prepare_directory = [this, warn = options.on_warning] {
     try {
