@@ -1,5 +1,6 @@
 """A running plant on a disk that refuses every change, or that cannot read one file."""
 
+import json
 import os
 import subprocess
 from pathlib import Path
@@ -67,6 +68,20 @@ def test_plant_survives_failed_deletions(failure_flag):
         assert plant.fetch_json("units/u01/setpoint")["value_pu"] == 1.0001
 
 
+def test_cycle_limit_is_stored_as_soon_as_the_disk_recovers(failure_flag):
+    def read_cycle_limit():
+        return json.loads(Path("plant/operator/plant.json").read_text())["cycle_limit"]
+
+    # The limit is extended after 5,000 cycles, and next after 10,000.
+    with start_plant(*ONE_UNIT, "--speed", 2) as plant:
+        failure_flag.touch()
+        first_limit = read_cycle_limit()
+        advance_time(plant, 5100)
+        failure_flag.unlink()
+        advance_time(plant, 10)
+    assert read_cycle_limit() > first_limit
+
+
 @pytest.mark.parametrize("node, pattern", [("u01.c1", "setpoint.store"), ("archive1", "index.bin"),
                                            ("gateway2", "alarms-*.events")])
 @pytest.mark.parametrize("restarts_plant", [False, True])
@@ -105,3 +120,11 @@ def test_unreadable_file_affects_only_its_node(monkeypatch, node, pattern, resta
     make_unreadable()
     with start_plant("--jobs", 1, "--speed", 5) as plant:
         check_recovery(plant)
+
+
+def test_down_prints_the_verdict_that_the_log_lacks(failure_flag):
+    with start_plant(*ONE_UNIT, "--speed", 5) as plant:
+        plant.wait_for_time(1500)
+        Path("plant/operator/log").unlink()
+        failure_flag.touch()
+        assert "Verdict: pass" in plant.run_command("down").stdout

@@ -2,11 +2,13 @@
 
 #include "config/schedule.h"
 #include "core/error.h"
+#include "operator/plant/exit_report.h"
 #include "operator/runner/earlier_runs.h"
 #include "operator/runner/initial_state.h"
 #include "operator/runner/setpoint_stores.h"
 #include "operator/runner/store_migration.h"
 #include "report/report.h"
+#include "report/wording.h"
 
 namespace peerex {
 namespace {
@@ -62,10 +64,12 @@ int PlantRunner::run_until_stopped(RunOptions options, const RunFunction& run, s
                                 },
                             .on_ready = std::move(on_ready),
                             .on_finish = [&](Cycle cycle) { state_.cycle_limit = cycle; }};
-  state_.exit_status =
-      get_exit_status(execute_plant_run(scenario_, options, max_event_count_, run, hooks).check.verdict);
+  const CheckResult result = execute_plant_run(scenario_, options, max_event_count_, run, hooks).check;
+  state_.exit_status = get_exit_status(result.verdict);
   state_.has_finished = true;
-  front_end_.directory.write_state(state_);
+  store_or_report_exit(
+      front_end_.directory, state_,
+      fmt::format("Verdict: {} ({})\n", get_name(result.verdict), make_printable(describe_verdict(result))));
   return state_.exit_status;
 }
 
@@ -96,8 +100,11 @@ void PlantRunner::prepare_run(RunOptions& options) {
 
 void PlantRunner::extend_cycle_limit(Cycle cycle) {
   if (cycle + kCycleLease / 2 < state_.cycle_limit) return;
-  state_.cycle_limit = cycle + kCycleLease;
-  front_end_.directory.write_state(state_);
+  PlantState state = state_;
+  state.cycle_limit = cycle + kCycleLease;
+  // If the write fails, the next cycle repeats it.
+  front_end_.directory.write_state(state);
+  state_ = state;
 }
 
 }  // namespace peerex
