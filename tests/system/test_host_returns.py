@@ -16,7 +16,7 @@ from background import (
     wait_for_fault,
     wait_for_marker,
 )
-from host_proxy import start_proxy
+from host_proxy import bind_port, start_proxy
 from program import wait_until, write_scenario
 
 RACK_SHARES = {"control": "stations = [1]", "rack1": "racks = [1]", "rack2": "racks = [2]"}
@@ -68,6 +68,23 @@ def test_host_with_the_disk_of_an_earlier_run_is_refused_and_the_others_finish()
             wait_for_exit(hosts["control"])
             wait_for_exit(hosts["rack2"])
     assert read_report("control")["verdict"] == "pass"
+
+
+def test_rack_that_returns_but_cannot_catch_up_does_not_block_the_run():
+    write_scenario(f"duration_ms = 1000\nplant.unit_count = 2\n{MARKER_EVENT}")
+    listener, udp_socket = bind_port()
+    with listener, udp_socket, start_proxy(RACK_SHARES) as proxy, proxy.start_hosts("--speed", 0.25) as hosts:
+        wait_for_marker("control")
+        kill_host(hosts["rack1"])
+        shutil.rmtree("rack1")
+        # An empty disk must read both other hosts, but this placement has a silent port for rack2.
+        placement = Path("rack1.toml").read_text().replace(
+            f"port = {proxy.sockets['rack2'].getsockname()[1]}\n", f"port = {listener.getsockname()[1]}\n")
+        arguments = ["--placement", write_scenario(placement, "cut.toml"), "--name", "rack1", "--output", "rack1"]
+        with start_peerex("host", "scenario.toml", *arguments, "--jobs", 1):
+            wait_until(Path("control/report.json").exists, 120)
+            wait_for_exit(hosts["control"])
+    assert read_report("control")["hosts"][0]["rejoin_count"] == 0
 
 
 def test_local_hosts_exit_with_the_verdict_of_the_host_that_recomputes():

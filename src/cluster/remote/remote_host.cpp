@@ -164,6 +164,19 @@ ProcessChange RemoteHost::poll_failed_node(NodeId node) {
   return reply ? reply->read_value<ProcessChange>() : ProcessChange::kKilled;
 }
 
+bool RemoteHost::probe_host() {
+  const HostSessionId session = FailureDetector(network_).find_live_session(channel_.get_peer());
+  if (session == kNoHostSession) return false;
+  if (std::exchange(probed_session_, session) != session)
+    channel_.send_message(session, get_bytes(RemoteCommand{RemoteAction::kConfirm}));
+  while (const std::optional<HostMessage> message = channel_.receive_message()) {
+    if (message->session != session) continue;
+    probed_session_ = kNoHostSession;
+    return true;
+  }
+  return false;
+}
+
 bool RemoteHost::join_run() {
   if (!is_served()) return false;
   session_ = FailureDetector(network_).find_live_session(channel_.get_peer());
@@ -175,7 +188,8 @@ bool RemoteHost::join_run() {
 
 std::vector<NodeId> RemoteHost::try_rejoin(TimeNs time_ns) {
   time_ns_ = time_ns;
-  if (session_ == kNoHostSession && join_run()) {
+  // In a continued run, the hosts report what they serve.
+  if (session_ == kNoHostSession && (run_ != nullptr || probe_host()) && join_run()) {
     for (const auto& [node, remote] : nodes_) {
       if (remote.unconfirmed_crash) send_command(*remote.unconfirmed_crash);
     }

@@ -79,6 +79,9 @@ class RemoteHost {
     StepOutput output;
   };
 
+  /// Returns whether the host has answered a probe in its present session, without waiting for more than a few
+  /// milliseconds. One that has not caught up with the hosts' agreement sends heartbeats, but executes no command.
+  [[nodiscard]] bool probe_host();
   /// Returns false if the host is absent. Adds the nodes whose data it has lost to emptied_nodes_.
   bool join_run();
   [[nodiscard]] bool is_served() const { return run_ == nullptr || run_->is_served_by(channel_.get_peer()); }
@@ -108,6 +111,7 @@ class RemoteHost {
   std::vector<int> node_workers_;
   std::vector<Worker> workers_;
   std::vector<NodeId> emptied_nodes_;
+  HostSessionId probed_session_ = kNoHostSession;
 
   /// Guards the members below while steps run.
   std::mutex mutex_;
