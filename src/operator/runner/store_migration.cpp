@@ -78,7 +78,9 @@ std::map<fs::path, LegacyStore> read_legacy_stores(const PlantDirectory& directo
   return stores;
 }
 
-std::int64_t count_versions_per_cycle(const Layout& layout) { return kVersionTicksPerCycle * layout.gateway_count; }
+std::int64_t count_versions_per_cycle(const Layout& layout) {
+  return std::int64_t{kVersionTicksPerCycle} * layout.gateway_count;
+}
 
 /// Returns nullopt unless the table is full, because only then can it have evicted an id.
 std::optional<LegacyTable> describe_full_table(const std::map<std::uint64_t, Binding>& bindings, const Layout& layout) {
