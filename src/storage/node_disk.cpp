@@ -175,7 +175,10 @@ std::uint32_t NodeDisk::execute_batch(std::uint32_t first_number, std::uint32_t 
 void NodeDisk::execute_transfers(Job& job) const {
   const fs::path path = directory_ / queue_.get_path(queue_.get_request(job.request_numbers.front()));
   const std::optional<std::system_error> failure = catch_error([&] {
-    FileDescriptor file = open_existing_file(path, O_RDWR);
+    const bool has_write = std::ranges::any_of(job.request_numbers, [&](std::uint32_t number) {
+      return queue_.get_request(number).operation == StorageOperation::kWrite;
+    });
+    FileDescriptor file = open_existing_file(path, has_write ? O_RDWR : O_RDONLY);
     bool needs_sync = false;
     bool needs_write_back = false;
     std::size_t synced_bytes = 0;
