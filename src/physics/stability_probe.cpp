@@ -146,7 +146,8 @@ class ProbedStation {
 /// `largest` has the largest response of each of the kMaxIntervalCount intervals.
 bool is_damped(std::span<const Response> largest) {
   const std::span<const Response> last = largest.last(kComparedIntervalCount);
-  const std::span<const Response> previous = largest.last(2 * kComparedIntervalCount).first(kComparedIntervalCount);
+  const std::span<const Response> previous =
+      largest.first(largest.size() - kComparedIntervalCount).last(kComparedIntervalCount);
   int reversal_count = 0;
   for (const Response& response : last) reversal_count += response.reversal_count;
   return std::ranges::max(last, {}, &Response::amplitude).amplitude <=
