@@ -111,18 +111,16 @@ TEST(CarriedEvidence, FindsAnOldRecordThatAReturnedArchiveNeverCopies) {
 }
 
 TEST(CarriedEvidence, FindsALagBehindARampThatOutlastsTheLeadIn) {
-  for (const double rate_pu_s : {0.002, 0.0015}) {
+  for (const double lag_pu : {0.012, 0.0143}) {
     LongRun run("regulator.ramp_pu_s = 0.002");
-    apply_setpoint(run, 0, {0, 1});
-    apply_setpoint(run, 500, {1, 1.08});
+    apply_setpoint(run, 500, {1, 1.096});
     run.edit_rows<MachineObservation>("u01", 500, kEndMs, [&](TimeNs time_ns, MachineObservation& row) {
-      // The lag begins to exceed the envelope in the last window, whose lead-in starts in the middle of the ramp.
+      // The lag builds up before the last window. The larger one exceeds the envelope near the ramp's end, at 48.5 s.
       const double time_s = to_seconds(time_ns) - 0.5;
-      const double lag_pu = (0.002 - rate_pu_s) * std::min(time_s, 24.0);
-      row.voltage_pu = row.twin_voltage_pu = time_s < 46 ? 1 + 0.002 * std::min(time_s, 40.0) - lag_pu : 1.08;
+      row.voltage_pu = row.twin_voltage_pu = 1 + 0.002 * time_s - lag_pu * std::min(time_s / 20, 1.0);
     });
     const std::set<std::string> violations = run.list_violations_of_windows();
-    EXPECT_EQ(violations.contains("voltage out_of_band fail"), rate_pu_s < 0.002);
+    EXPECT_EQ(violations.contains("voltage out_of_band fail"), lag_pu > 0.013);
     EXPECT_EQ(violations, list_violations(run.write_and_check()));
   }
 }
