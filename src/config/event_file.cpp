@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <limits>
 #include <set>
 #include <sstream>
 
@@ -160,7 +161,11 @@ class EventReader {
       table.reject("repeat_interval_ms",
                    fmt::format("the repetitions exceed the limit of {} ms", to_ms(kMaxScenarioTimeNs)));
     }
-    expanded_count_ += targets.size() * repeat_count * std::max<std::size_t>(event.from.size(), 1);
+    // The file's size limits the tables that do not expand, which are all that a replay.toml has.
+    const std::size_t count = targets.size() * repeat_count * std::max<std::size_t>(event.from.size(), 1);
+    std::vector<std::string> from_patterns;
+    if (!event.from.empty()) table("from", from_patterns);
+    if (count > std::max<std::size_t>(from_patterns.size(), 1)) expanded_count_ += count;
     if (expanded_count_ > kMaxEventCount) {
       table.reject(repeat_count > 1 ? "repeat_count" : "target",
                    fmt::format("targets and repetitions exceed the limit of {} events", kMaxEventCount));
@@ -275,7 +280,7 @@ void write_target(const Event& event, const PlantConfig& plant, TableWriter& wri
 
 std::vector<Event> read_events(TableReader& root, const PlantConfig& plant, StartMode start, TimeNs end_ns) {
   EventReader reader(plant, start, end_ns);
-  std::vector<TableReader> tables = root.get_tables("event", kMaxEventCount);
+  std::vector<TableReader> tables = root.get_tables("event", std::numeric_limits<std::size_t>::max());
   std::vector<Event> events;
   std::vector<TableReader*> event_tables;
   for (TableReader& table : tables) {

@@ -5,7 +5,8 @@
 
 namespace peerex {
 
-/// Counts events after the expansion of targets and repetitions, and an isolation once for each node in `from`.
+/// Counts events after the expansion of targets and repetitions, and an isolation once for each node in `from`. A
+/// table that names a single event and each node of `from` does not count.
 inline constexpr std::size_t kMaxEventCount = 250'000;
 
 /// Reads and expands the [[event]] tables of `root`. Rejects an event whose first occurrence is after `end_ns`.

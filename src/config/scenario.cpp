@@ -141,7 +141,7 @@ Scenario select_station(const Scenario& cascade, int station) {
 }
 
 Scenario load_scenario(const std::filesystem::path& path, std::span<const std::string> overrides) {
-  toml::table document = parse_document(read_input_file(path), path);
+  toml::table document = parse_document(read_input_file(path, kMaxScenarioBytes), path);
   if (document.empty())
     throw InputError("{}:1: the scenario is empty; expected duration_ms or a section", path.string());
   if (document.contains(kStationKey)) {

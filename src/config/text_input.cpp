@@ -61,14 +61,14 @@ std::string quote_link_name(const std::string& key) {
 
 }  // namespace
 
-std::string read_input_file(const std::filesystem::path& path) {
+std::string read_input_file(const std::filesystem::path& path, std::size_t max_bytes) {
   std::ifstream file(path, std::ios::binary);
   std::string content;
   std::array<char, 65536> buffer;
   while (file.read(buffer.data(), buffer.size()).gcount() > 0) {
     content.append(buffer.data(), file.gcount());
-    if (content.size() > kMaxInputBytes) {
-      throw InputError("{}: the file exceeds the limit of {} MiB", path.string(), kMaxInputBytes >> 20);
+    if (content.size() > max_bytes) {
+      throw InputError("{}: the file exceeds the limit of {} MiB", path.string(), max_bytes >> 20);
     }
   }
   if (!file.eof()) throw InputError("cannot read {}: {}", path.string(), std::strerror(errno));

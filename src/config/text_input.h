@@ -10,9 +10,11 @@
 namespace peerex {
 
 inline constexpr std::size_t kMaxInputBytes = std::size_t{32} << 20;
+/// A replay.toml has a table for each expanded event.
+inline constexpr std::size_t kMaxScenarioBytes = std::size_t{128} << 20;
 
-/// Reads a file or a pipe of at most kMaxInputBytes.
-[[nodiscard]] std::string read_input_file(const std::filesystem::path& path);
+/// Reads a file or a pipe of at most `max_bytes`.
+[[nodiscard]] std::string read_input_file(const std::filesystem::path& path, std::size_t max_bytes = kMaxInputBytes);
 
 /// Rejects UTF-16 and binary files.
 void check_text_encoding(std::string_view text, const std::string& source_name);

@@ -6,6 +6,8 @@
 #include <ranges>
 
 #include "config/table_writer.h"
+#include "config/text_input.h"
+#include "core/error.h"
 #include "history/writer.h"
 
 namespace peerex {
@@ -13,8 +15,9 @@ namespace {
 
 /// An event's duration is on a line of this width, so that a later one can overwrite it.
 constexpr std::size_t kDurationLineWidth = 40;
-/// Half of the largest scenario file.
 constexpr std::size_t kMaxAppendedBytes = std::size_t{16} << 20;
+/// For changed durations, and the events of failed processes and disks.
+constexpr std::size_t kReservedBytes = std::size_t{1} << 20;
 /// No event starts this many cycles before one that was appended earlier.
 constexpr Cycle kMaxDisorderCycleCount = 10;
 
@@ -36,6 +39,11 @@ ReplayLog::ReplayLog(const std::filesystem::path& run_directory, const Scenario&
   files_.at(0).scripted_count = event_count_;
   if (run_directory_.empty()) return;
   update_scenario_text();
+  const std::size_t max_size = kMaxScenarioBytes - kReservedBytes - (is_recoverable_ ? kMaxAppendedBytes : 0);
+  if (const std::size_t size = files_.at(0).scenario_size; size > max_size) {
+    throw InputError("with its events expanded, the scenario needs {} bytes in replay.toml; the limit is {} MiB", size,
+                     max_size >> 20);
+  }
   write_changes();
 }
 
@@ -49,9 +57,11 @@ void ReplayLog::append_event(const Event& event) {
     add_file(event_count_);
   }
   EventFile& file = files_.rbegin()->second;
-  Event without_duration = event;
-  without_duration.duration_ns = kNever;
-  file.writer.append_text(format_event(without_duration, scenario_.plant));
+  Event logged_event = event;
+  logged_event.duration_ns = kNever;
+  // A scenario may have no event after its end. One at its end has no effect either.
+  if (!scenario_.is_stopped_early) logged_event.start_ns = std::min(event.start_ns, scenario_.duration_ns);
+  file.writer.append_text(format_event(logged_event, scenario_.plant));
   file.events.push_back({file.writer.get_text().size() - file.scenario_size, event.start_ns + from_us(event.delay_us),
                          has_duration(event.type) ? event.duration_ns : 0});
   if (has_duration(event.type)) file.writer.append_text(format_duration_line(event.duration_ns) + '\n');

@@ -16,14 +16,16 @@ class HistoryWriter;
 class ReplayLog {
  public:
   /// `is_recoverable` is that of the run's HistoryOptions. With it, only finish() throws if a write fails.
-  /// With an empty `run_directory` nothing is written.
+  /// With an empty `run_directory` nothing is written. Throws InputError if replay.toml could exceed
+  /// kMaxScenarioBytes.
   ReplayLog(const std::filesystem::path& run_directory, const Scenario& scenario, bool is_recoverable = false);
 
   /// Starts another event log after every `max_event_count` appended events. replay.toml then ends at the first such
   /// time.
   void enable_rotation(std::size_t max_event_count) { max_event_count_ = max_event_count; }
 
-  /// The event's index is the number of earlier events, the scenario's included.
+  /// The event's index is the number of earlier events, the scenario's included. A start after the
+  /// scenario's duration is logged as that duration.
   void append_event(const Event& event);
   /// Sets the durations of events, by event index.
   void set_durations(const std::map<std::uint32_t, TimeNs>& durations_ns);

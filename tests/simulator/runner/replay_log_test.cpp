@@ -1,0 +1,57 @@
+#include "simulator/timeline/replay_log.h"
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include "config/text_input.h"
+#include "core/error.h"
+#include "core/temporary_directory.h"
+
+namespace peerex {
+namespace {
+
+constexpr std::size_t kCauseBytes = 4096;
+
+/// Logs `added_events` in a run of `scenario`, and loads its replay.toml.
+Scenario load_replay(const Scenario& scenario, const std::vector<Event>& added_events = {}) {
+  const TemporaryDirectory directory;
+  ReplayLog log(directory.get_path(), scenario);
+  for (const Event& event : added_events) log.append_event(event);
+  log.finish(scenario.duration_ns);
+  return load_scenario(directory.get_path() / "replay.toml");
+}
+
+Scenario make_crash_scenario(int crash_count) {
+  return parse_scenario(fmt::format(
+      "duration_ms = 40000\nevent = [{{ at_ms = 1, type = 'crash', target = 'u01.c1', cause = '{}', repeat_count = {}, "
+      "repeat_interval_ms = 1 }}]",
+      std::string(kCauseBytes, 'x'), crash_count));
+}
+
+TEST(ReplayLog, LoadsWhenAddedEventsExceedTheLimitOfExpandedEvents) {
+  const Scenario scenario = parse_scenario(R"(event = [
+    { at_ms = 1, type = "isolate", target = "archive1", from = "u*", repeat_count = 347, repeat_interval_ms = 1 }])");
+  const Scenario replay = load_replay(scenario, {scenario.events.front()});
+  ASSERT_EQ(replay.events.size(), 348);
+  EXPECT_EQ(replay.events.back().from, scenario.events.front().from);
+}
+
+TEST(ReplayLog, LoadsWhenItIsLargerThanOtherInputFiles) {
+  constexpr int kCrashCount = kMaxInputBytes / kCauseBytes;
+  EXPECT_EQ(load_replay(make_crash_scenario(kCrashCount)).events.size(), kCrashCount);
+}
+
+TEST(ReplayLog, RefusesAScenarioWhoseReplayWouldNotLoad) {
+  EXPECT_THAT([] { load_replay(make_crash_scenario(kMaxScenarioBytes / kCauseBytes)); },
+              testing::ThrowsMessage<InputError>(testing::HasSubstr("bytes in replay.toml; the limit is 127 MiB")));
+}
+
+TEST(ReplayLog, LogsAnEventAfterTheEndAtTheEnd) {
+  const Scenario scenario = parse_scenario("duration_ms = 500\nplant.unit_count = 1");
+  const Scenario replay = load_replay(scenario, {{.type = EventType::kCrash, .start_ns = 500 * kMillisecond + 26}});
+  ASSERT_EQ(replay.events.size(), 1);
+  EXPECT_EQ(replay.events.front().start_ns, replay.duration_ns);
+}
+
+}  // namespace
+}  // namespace peerex
