@@ -51,6 +51,19 @@ void sort_columns(SampleRows& rows) {
   }
 }
 
+using SortedCommands = StaticVector<const FiringCommand*, kControllersPerUnit>;
+
+auto get_sort_key(const FiringCommand* command) {
+  return std::tuple(command->value, command->setpoint.version, command->sample_cycle);
+}
+
+/// Of an even count, returns the middle command that is nearer to `reference_value`.
+const FiringCommand& select_median(const SortedCommands& commands, double reference_value) {
+  const FiringCommand& lower = *commands[(commands.size() - 1) / 2];
+  const FiringCommand& upper = *commands[commands.size() / 2];
+  return std::abs(lower.value - reference_value) < std::abs(upper.value - reference_value) ? lower : upper;
+}
+
 }  // namespace
 
 std::optional<SelectedMeasurement> select_measurement(const std::array<SensorSample, kMaxSensorsPerUnit>& samples,
@@ -121,23 +134,21 @@ RegulatorState select_state(std::span<const RegulatorState* const> states) {
 }
 
 const FiringCommand& select_command(std::span<const FiringCommand* const> commands, double last_value) {
-  const auto get_sort_key = [](const FiringCommand* command) {
-    return std::tuple(command->value, command->setpoint.version, command->sample_cycle);
-  };
   const auto is_identical = [&](const FiringCommand* command) {
     return command->cycle == commands.front()->cycle && get_sort_key(command) == get_sort_key(commands.front());
   };
   if (std::ranges::all_of(commands.subspan(1), is_identical)) return *commands.front();
 
   const Cycle newest_cycle = std::ranges::max(commands, {}, &FiringCommand::cycle)->cycle;
-  StaticVector<const FiringCommand*, kControllersPerUnit> sorted;
+  SortedCommands newest;
+  SortedCommands older;
   for (const FiringCommand* command : commands) {
-    if (command->cycle != newest_cycle) continue;
+    SortedCommands& sorted = command->cycle == newest_cycle ? newest : older;
     sorted.insert(std::ranges::upper_bound(sorted, get_sort_key(command), {}, get_sort_key), command);
   }
-  const FiringCommand& lower = *sorted[(sorted.size() - 1) / 2];
-  const FiringCommand& upper = *sorted[sorted.size() / 2];
-  return std::abs(lower.value - last_value) < std::abs(upper.value - last_value) ? lower : upper;
+  if (older.size() < 2) return select_median(newest, last_value);
+  const FiringCommand& older_median = select_median(older, last_value);
+  return newest.size() < older.size() ? older_median : select_median(newest, older_median.value);
 }
 
 }  // namespace peerex

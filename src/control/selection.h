@@ -74,7 +74,8 @@ struct CommandLimits {
 }
 
 /// Returns the median of those of 1 to kControllersPerUnit valid commands that have the newest cycle. Of an even
-/// count it takes the middle command that is nearer to `last_value`.
+/// count it takes the middle command that is nearer to `last_value`. No controller prevails by arriving a cycle before
+/// the others: two or three older commands outvote a single newest one, and two decide between two newest ones.
 [[nodiscard]] const FiringCommand& select_command(std::span<const FiringCommand* const> commands, double last_value);
 
 }  // namespace peerex

@@ -34,16 +34,27 @@ const Firing& CommandVoter::select_firing(const CommandSet& set) {
   const bool is_discovering = is_starting() && discovery_cycle_count_ <= kDiscoveryCycles;
   const bool has_agreement = candidate_count == 2 && candidates[0]->value == candidates[1]->value;
   if (has_agreement || candidate_count >= (is_discovering ? kQuorumSize : 1)) {
+    // A controller that is a cycle ahead of the others makes their commands out of order. If they outvote it, the
+    // bridge holds once, and their next commands are in order.
+    if (set.out_of_order_mask != 0 &&
+        std::popcount<unsigned>(firing_.heard_mask | set.out_of_order_mask) == kControllersPerUnit) {
+      for (candidate_count = 0; candidate_count < candidates.size(); ++candidate_count)
+        candidates[candidate_count] = &set.commands[candidate_count].get_value();
+    }
     const FiringCommand& selected = select_command({candidates.data(), candidate_count}, firing_.command);
-    limits_.last_applied_cycle = selected.cycle;
-    firing_.command_cycle = selected.cycle;
-    firing_.sample_cycle = selected.sample_cycle;
-    firing_.command = selected.value;
-    firing_.setpoint = selected.setpoint;
-    firing_.hold_reason = HoldReason::kNone;
+    if (selected.cycle > limits_.last_applied_cycle) apply_command(selected);
   }
   out_of_order_cycle_count_ = firing_.hold_reason == HoldReason::kOutOfOrder ? out_of_order_cycle_count_ + 1 : 0;
   return firing_;
+}
+
+void CommandVoter::apply_command(const FiringCommand& command) {
+  limits_.last_applied_cycle = command.cycle;
+  firing_.command_cycle = command.cycle;
+  firing_.sample_cycle = command.sample_cycle;
+  firing_.command = command.value;
+  firing_.setpoint = command.setpoint;
+  firing_.hold_reason = HoldReason::kNone;
 }
 
 Witness CommandVoter::make_witness() const {

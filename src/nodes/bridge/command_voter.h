@@ -12,9 +12,10 @@ namespace peerex {
 
 /// The commands of one cycle, by controller. It lives on the step's stack, which is in the cache when the node is not.
 struct CommandSet {
-  /// Those in Firing::heard_mask are valid.
+  /// Those in Firing::heard_mask are valid. The others in out_of_order_mask are valid but for their order.
   std::array<Uninitialised<FiringCommand>, kControllersPerUnit> commands;
   std::uint8_t invalid_value_mask = 0;
+  std::uint8_t out_of_order_mask = 0;
 };
 
 /// A bridge's decisions: which command to fire, and what to witness.
@@ -49,6 +50,7 @@ class CommandVoter {
   [[nodiscard]] double get_deviation(std::size_t controller_index, const CommandSet& set) const;
 
  private:
+  void apply_command(const FiringCommand& command);
   void record_target(const Setpoint& target);
   [[nodiscard]] bool is_target_current() const;
 
@@ -78,15 +80,18 @@ inline void CommandVoter::add_command(std::size_t controller_index, Cycle comman
   const unsigned controller_bit = 1U << controller_index;
   timely_mask_ |= controller_bit;
   record_target(command.target);
-  if (rejection == HoldReason::kInvalidValue) set.invalid_value_mask |= controller_bit;
-  if (rejection != HoldReason::kNone) return;
-  if ((firing_.heard_mask & controller_bit) != 0 && set.commands[controller_index].get_value().cycle > command_cycle)
+  if (rejection == HoldReason::kInvalidValue) {
+    set.invalid_value_mask |= controller_bit;
+    return;
+  }
+  if (((firing_.heard_mask | set.out_of_order_mask) & controller_bit) != 0 &&
+      set.commands[controller_index].get_value().cycle > command_cycle)
     return;
   // A copy of `candidate` would use wide loads, which stall after its narrow stores.
   set.commands[controller_index].construct_value([&] {
     return FiringCommand{command_cycle, command.sample_cycle, command.value, command.target};
   });
-  firing_.heard_mask |= controller_bit;
+  (rejection == HoldReason::kNone ? firing_.heard_mask : set.out_of_order_mask) |= controller_bit;
 }
 
 inline double CommandVoter::get_deviation(std::size_t controller_index, const CommandSet& set) const {

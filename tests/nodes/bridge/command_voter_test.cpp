@@ -51,6 +51,29 @@ TEST_F(CommandVoterTest, FirstFiringNeedsAQuorumWhenDiscoveryIsDelayed) {
   EXPECT_FALSE(run_cycles(56, 56).is_held());
 }
 
+TEST_F(CommandVoterTest, AWrongControllerThatIsACycleAheadOfOthersIsOutvoted) {
+  controller_count_ = kControllersPerUnit;
+  Cycle cycle = 0;
+  for (const std::size_t early_count : {1, 2, 3}) {
+    run_cycles(cycle + 1, cycle + 5);
+    cycle += 5;
+    int hold_count = 0;
+    for (int step = 0; step < 10; ++step) {
+      voter_.begin_cycle(++cycle);
+      CommandSet commands;
+      for (std::size_t index = 0; index < controller_count_; ++index) {
+        const Cycle command_cycle = index < early_count ? cycle : cycle - 1;
+        // Controller 0 repeats the last firing, which wins a tie unless the later commands decide it.
+        voter_.add_command(index, command_cycle, {command_cycle, index == 0 ? 0.3 : 0.5, {0, 1.0}}, commands);
+      }
+      const Firing firing = voter_.select_firing(commands);
+      hold_count += firing.is_held() ? 1 : 0;
+      EXPECT_TRUE(firing.is_held() || firing.command == 0.5) << early_count << " early, step " << step;
+    }
+    EXPECT_EQ(hold_count, early_count == 1 ? 1 : 0);
+  }
+}
+
 TEST_F(CommandVoterTest, HoldRepeatsTheLastCommand) {
   run_cycles(10, 10);
   const Firing firing = run_cycles(13, 13, 0, 2);
