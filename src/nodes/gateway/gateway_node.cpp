@@ -61,12 +61,15 @@ void GatewayNode::read_replies() {
 
 void GatewayNode::send_polls() {
   for (std::size_t unit = 0; unit < queues_.size(); ++unit) {
-    const bool is_poll_due = monitor_.get_version_tracker().is_poll_due(unit);
+    const NodeId confirming_node = monitor_.get_version_tracker().find_poll_destination(unit);
+    const bool is_poll_due = confirming_node != kNoNode;
     if (queues_[unit].is_empty() && !is_poll_due) continue;
     const auto [header, items] = queues_[unit].advance_requests(now_, core_.get_participant().get_cycle(), results_);
     if (queues_[unit].is_empty() && !is_poll_due) continue;
     Writer<SetpointPoll>(core_.get_participant())
-        .write_with_tail(header, encode_items(items), {.unit = static_cast<UnitId>(unit)});
+        .write_with_tail(
+            header, encode_items(items),
+            {.unit = static_cast<UnitId>(unit), .destination = queues_[unit].is_empty() ? confirming_node : kNoNode});
     monitor_.get_version_tracker().add_poll(unit, header);
   }
   monitor_.get_version_tracker().send_notices();

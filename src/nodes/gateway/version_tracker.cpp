@@ -1,5 +1,8 @@
 #include "nodes/gateway/version_tracker.h"
 
+#include "nodes/gateway/plant_view.h"
+#include "nodes/messages/confirmation_period.h"
+
 namespace peerex {
 namespace {
 
@@ -7,13 +10,12 @@ namespace {
 constexpr int kMaxLagCycles = 4;
 /// Less than the shortest grace period, so that a frame can be one cycle late.
 constexpr int kNoticePeriodCycles = 4;
-/// A confirmation lasts long enough for one poll to be lost.
-constexpr int kPollPeriodCycles = 2;
 
 }  // namespace
 
 VersionTracker::VersionTracker(const BootContext& context, Participant& participant)
     : participant_(participant),
+      layout_(context.plant.layout),
       peer_(get_peer_gateway(context.plant.layout, context.node)),
       has_peer_(peer_ != context.node),
       round_trip_cycles_(get_round_trip_cycles(context.plant.timing)),
@@ -26,7 +28,6 @@ bool VersionTracker::step(std::int64_t now) {
   const bool has_missed_notices = has_peer_ && !receive_notices();
   if (has_missed_notices) missed_write_end_time_ = now + kSetpointLifespanCycles + round_trip_cycles_;
   bool has_changed = find_overdue_writes();
-  is_poll_step_ = now % kPollPeriodCycles == 0;
   if (!has_missed_notices && !std::exchange(is_confirming_, false)) return has_changed;
 
   for (UnitVersions& versions : units_) {
@@ -73,6 +74,7 @@ bool VersionTracker::find_overdue_writes() {
 bool VersionTracker::add_status(UnitId unit, std::uint64_t version) {
   UnitVersions& versions = units_[unit];
   const bool was_unconfirmed = is_unconfirmed(versions);
+  versions.status_end_time = now_ + kStaleStatusCycles;
   versions.needs_confirmation &= now_ <= missed_write_end_time_;
   const bool is_newer = version > versions.reported_version;
   if (is_newer) versions.reported_version = version;
@@ -92,6 +94,15 @@ bool VersionTracker::add_reply(UnitId unit, Cycle cycle, const SetpointReply& re
   versions.confirmation_end_time =
       std::max(versions.confirmation_end_time, reply.poll_number + round_trip_cycles_ + 1 + kMaxLagCycles);
   return is_unconfirmed(versions) != was_unconfirmed;
+}
+
+NodeId VersionTracker::find_poll_destination(UnitId unit) const {
+  const UnitVersions& versions = units_[unit];
+  // A unit without a recent status is stale anyway, and the replies must not keep its statuses from arriving.
+  if (!versions.needs_confirmation || now_ % kConfirmationPeriodCycles != 0 || now_ > versions.status_end_time)
+    return kNoNode;
+  return layout_.get_node(NodeRole::kController, unit,
+                          static_cast<int>((now_ / kConfirmationPeriodCycles + unit) % kControllersPerUnit));
 }
 
 void VersionTracker::add_poll(UnitId unit, const SetpointPoll& poll) {

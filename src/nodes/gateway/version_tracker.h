@@ -37,8 +37,9 @@ class VersionTracker {
   /// `cycle` is that of the reply's frame. Returns whether a result of is_superseded() has changed.
   bool add_reply(UnitId unit, Cycle cycle, const SetpointReply& reply);
 
-  /// Returns whether the gateway must poll `unit` in this step, even without a request.
-  [[nodiscard]] bool is_poll_due(UnitId unit) const { return is_poll_step_ && units_[unit].needs_confirmation; }
+  /// Returns the controller of `unit` that the gateway must poll in this step, even without a request, or kNoNode. One
+  /// reply confirms a unit, so the controllers take turns.
+  [[nodiscard]] NodeId find_poll_destination(UnitId unit) const;
   /// Call it for each poll that this gateway sends, and then send_notices().
   void add_poll(UnitId unit, const SetpointPoll& poll);
   void send_notices();
@@ -56,6 +57,8 @@ class VersionTracker {
     bool needs_confirmation = false;
     /// Until this time, no version above reported_version has been acknowledged for 5 cycles.
     std::int64_t confirmation_end_time = -1;
+    /// After this time, the status of every controller is stale.
+    std::int64_t status_end_time = -1;
   };
 
   /// Returns whether every frame of notices that is due has arrived.
@@ -67,9 +70,9 @@ class VersionTracker {
   }
 
   Participant& participant_;
+  Layout layout_;
   NodeId peer_;
   bool has_peer_;
-  bool is_poll_step_ = false;
   /// False only if no unit needs confirmation.
   bool is_confirming_ = false;
   std::int64_t round_trip_cycles_;
