@@ -66,6 +66,30 @@ TEST(Analysis, SlowLinkIsNamedAndMakesTheOtherLanASinglePointOfFailure) {
   EXPECT_THAT(analysis.single_points_of_failure, Not(Contains(Field(&SinglePointOfFailure::name, "a.u01"))));
 }
 
+TEST(Analysis, CommandsMustArriveBeforeTheBridgesLatch) {
+  const TestNetwork network("plant.unit_count = 1\ntiming.deadline_us = 700\nlink.'b.rack[234]/up'.delay_us = 100");
+  const NetworkAnalysis analysis = analyze_network(network.plant, network.flows);
+  EXPECT_LT(analysis.get_latency_bound_us(), 700);
+  EXPECT_FALSE(analysis.is_accepted());
+  EXPECT_THAT(format_analysis_warning(analysis),
+              AllOf(HasSubstr("of 3 command flows exceeds the 98 µs until the bridges latch"),
+                    HasSubstr("link b.rack2/up"), Not(HasSubstr("LAN A"))));
+  EXPECT_THAT(analysis.single_points_of_failure, Contains(Field(&SinglePointOfFailure::name, "a.hall/up")));
+}
+
+TEST(Analysis, ReservesThePollingOfOneGateway) {
+  const auto get_spare_rate_mbit_s = [](int gateway_count) {
+    const TestNetwork network(
+        fmt::format("plant = {{ unit_count = 18, gateway_count = {} }}\nnetwork.topology = "
+                    "'unit-cells'\nlink.'?.hall/up'.rate_mbit_s = 60",
+                    gateway_count));
+    const BackgroundEstimates estimates = analyze_network(network.plant, network.flows).lans[0].background;
+    return estimates[static_cast<std::size_t>(BackgroundTask::kDump)].spare_rate_mbit_s;
+  };
+  // Each unit sends a reply of 146 bytes every 2 ms.
+  EXPECT_NEAR(get_spare_rate_mbit_s(1) - get_spare_rate_mbit_s(2), 18 * 146 * 8 / 2000.0, 0.5);
+}
+
 TEST(Analysis, OverloadAndPossibleOverflowHaveNoBound) {
   for (const char* text :
        {"link.'a.hall/up'.rate_mbit_s = 10", "network.queue_capacity_bytes = 2048\ntiming.stagger = false"}) {

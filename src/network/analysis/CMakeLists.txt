@@ -1,1 +1,1 @@
-peerex_add_module(network_analysis MODULES core config pubsub nodes_records network)
+peerex_add_module(network_analysis MODULES core config pubsub nodes_messages nodes_records network)

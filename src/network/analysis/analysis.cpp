@@ -21,12 +21,18 @@ void raise_bounds(BoundPair& maximum, const BoundPair& bounds) {
   maximum = {std::max(maximum.scheduled, bounds.scheduled), std::max(maximum.unscheduled, bounds.unscheduled)};
 }
 
+double get_latency_limit_us(const TimingConfig& timing, const Flow& flow) {
+  if (flow.topic != Topic::kCommand) return timing.deadline_us;
+  return std::min<double>(timing.deadline_us, compute_command_window_us(timing));
+}
+
 LanAnalysis analyze_lan(const PlantConfig& plant, const FlowTable& flows, LanId lan, const TrafficMap& map) {
   PortBounds bounds = compute_port_bounds(plant, flows, lan, map);
   LanAnalysis result{.ports = std::move(bounds.ports)};
   for (std::size_t index = 0; index < map.crossings.size(); ++index) {
     const PortCrossing& crossing = map.crossings[index];
-    if (!crossing.upstream_index) result.flows.push_back({crossing.flow});
+    if (!crossing.upstream_index)
+      result.flows.push_back({crossing.flow, get_latency_limit_us(plant.timing, flows[crossing.flow])});
     if (get_port_ends(plant.topology[lan], crossing.port).receiver >= plant.layout.get_node_count()) continue;
 
     const BoundPair& latency_us = bounds.latencies_us[index];
@@ -34,7 +40,7 @@ LanAnalysis analyze_lan(const PlantConfig& plant, const FlowTable& flows, LanId 
     if (latency_us.scheduled > flow.latency_us.scheduled) flow.worst_path = trace_path(map, index);
     raise_bounds(flow.latency_us, latency_us);
     raise_bounds(result.latency_us, latency_us);
-    if (latency_us.scheduled <= plant.timing.deadline_us) continue;
+    if (latency_us.scheduled <= flow.limit_us) continue;
     for (const PortId port : trace_path(map, index)) result.ports[port].is_on_late_path = true;
   }
   const auto bottleneck = std::ranges::max_element(result.ports, {}, [](const PortAnalysis& port) {
@@ -56,7 +62,7 @@ std::vector<FailureImpact> list_failure_impacts(const NetworkAnalysis& analysis,
   }
   std::vector<bool> is_late_on_other_lan(analysis.flows.size());
   for (const FlowAnalysis& flow : analysis.lans[1 - lan].flows) {
-    is_late_on_other_lan[flow.flow] = flow.latency_us.scheduled > analysis.plant.timing.deadline_us;
+    is_late_on_other_lan[flow.flow] = flow.is_late();
   }
 
   std::vector<FailureImpact> impacts;
@@ -98,6 +104,16 @@ std::vector<SinglePointOfFailure> list_single_points_of_failure(const NetworkAna
 }
 
 }  // namespace
+
+double compute_command_window_us(const TimingConfig& timing) {
+  return timing.cycle_us - timing.sensor_execution_us - timing.deadline_us - timing.controller_execution_us -
+         timing.bridge_execution_us - 2 * timing.clock_error_us;
+}
+
+bool NetworkAnalysis::is_deadline_met() const {
+  return std::ranges::none_of(
+      lans, [](const LanAnalysis& lan) { return std::ranges::any_of(lan.flows, &FlowAnalysis::is_late); });
+}
 
 bool NetworkAnalysis::is_accepted() const {
   return is_deadline_met() && std::ranges::all_of(lans, [](const LanAnalysis& lan) {

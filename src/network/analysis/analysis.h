@@ -43,16 +43,20 @@ struct PortAnalysis {
   double fixed_delay_us = 0;
   /// Of the queue that holds control frames.
   BoundPair backlog_bytes;
-  /// The port is on the path to a subscriber whose scheduled bound exceeds the deadline.
+  /// The port is on the path to a subscriber whose scheduled bound exceeds the flow's limit.
   bool is_on_late_path = false;
 };
 
 /// From the publish call to the delivery at the flow's slowest subscriber.
 struct FlowAnalysis {
   FlowId flow = 0;
+  /// timing.deadline_us; for a command at most compute_command_window_us().
+  double limit_us = 0;
   BoundPair latency_us;
   /// The ports on the way to the subscriber with the largest scheduled bound.
   std::vector<PortId> worst_path;
+
+  [[nodiscard]] bool is_late() const { return latency_us.scheduled > limit_us; }
 };
 
 /// A link or switch whose failure interrupts control flows on its LAN.
@@ -60,7 +64,7 @@ struct FailureImpact {
   std::string name;
   int control_flow_count = 0;
   int unit_count = 0;
-  /// The interrupted flows whose scheduled bound on the other LAN exceeds the deadline.
+  /// The interrupted flows whose scheduled bound on the other LAN exceeds their limit.
   int unprotected_flow_count = 0;
 };
 
@@ -112,10 +116,14 @@ struct NetworkAnalysis {
   [[nodiscard]] double get_latency_bound_us() const {
     return std::max(lans[0].latency_us.scheduled, lans[1].latency_us.scheduled);
   }
-  [[nodiscard]] bool is_deadline_met() const { return get_latency_bound_us() <= plant.timing.deadline_us; }
+  /// True if no flow is late on either LAN.
+  [[nodiscard]] bool is_deadline_met() const;
   /// True if each LAN by itself meets the deadline and the limit of every BackgroundTask.
   [[nodiscard]] bool is_accepted() const;
 };
+
+/// Returns the shortest time from the release of a command to the latch of the bridges that must fire it.
+[[nodiscard]] double compute_command_window_us(const TimingConfig& timing);
 
 [[nodiscard]] NetworkAnalysis analyze_network(const PlantConfig& plant, const FlowTable& flows);
 

@@ -152,6 +152,34 @@ std::string describe_late_port(const LanTopology& topology, PortId port, const P
                      format_time_bound(result.delay_us.scheduled), format_time_bound(result.fixed_delay_us));
 }
 
+std::string describe_late_flows(const NetworkAnalysis& analysis, LanId lan) {
+  const LanAnalysis& result = analysis.lans[lan];
+  const TimingConfig& timing = analysis.plant.timing;
+  int late_flow_count = 0;
+  int late_command_count = 0;
+  double command_bound_us = 0;
+  for (const FlowAnalysis& flow : result.flows) {
+    if (flow.latency_us.scheduled > timing.deadline_us) {
+      ++late_flow_count;
+    } else if (flow.is_late()) {
+      ++late_command_count;
+      command_bound_us = std::max(command_bound_us, flow.latency_us.scheduled);
+    }
+  }
+  std::string text;
+  if (late_command_count > 0) {
+    text = fmt::format(
+        "LAN {}: the scheduled bound ({}) of {} command flows exceeds the {:g} µs until the bridges latch, which is "
+        "timing.cycle_us less deadline_us, the three execution times and twice clock_error_us{}",
+        get_lan_letter(lan), format_time_bound(command_bound_us), late_command_count, compute_command_window_us(timing),
+        late_flow_count > 0 ? "\n" : "");
+  }
+  if (late_flow_count == 0) return text;
+  return text + fmt::format("LAN {}: the scheduled bound ({}) exceeds the {:g} µs deadline for {} of {} control flows",
+                            get_lan_letter(lan), format_time_bound(result.latency_us.scheduled), timing.deadline_us,
+                            late_flow_count, result.flows.size());
+}
+
 std::string format_lan_warning(const NetworkAnalysis& analysis, LanId lan) {
   const LanAnalysis& result = analysis.lans[lan];
   std::vector<PortId> late_ports;
@@ -164,13 +192,7 @@ std::string format_lan_warning(const NetworkAnalysis& analysis, LanId lan) {
     return std::pair(std::round(row.delay_us.scheduled + row.fixed_delay_us), row.utilisation_pct.front());
   });
 
-  const double deadline_us = analysis.plant.timing.deadline_us;
-  const auto late_flow_count = std::ranges::count_if(
-      result.flows, [&](const FlowAnalysis& flow) { return flow.latency_us.scheduled > deadline_us; });
-  std::string text = fmt::format(
-      "LAN {}: the scheduled bound ({}) exceeds the {:g} µs deadline for {} of {} control flows, on these links:\n",
-      get_lan_letter(lan), format_time_bound(result.latency_us.scheduled), deadline_us, late_flow_count,
-      result.flows.size());
+  std::string text = describe_late_flows(analysis, lan) + ", on these links:\n";
   for (const PortId port : std::span(late_ports).first(std::min(late_ports.size(), kMaxWarningPortCount))) {
     text += describe_late_port(analysis.plant.topology[lan], port, result.ports[port]);
   }

@@ -1,6 +1,8 @@
 #include "network/analysis/background_estimates.h"
 
 #include "config/record_time_limit.h"
+#include "nodes/messages/confirmation_period.h"
+#include "nodes/messages/setpoint_messages.h"
 #include "nodes/records/send_window.h"
 #include "pubsub/topic_table.h"
 
@@ -66,6 +68,8 @@ class BackgroundEstimator {
   /// triggers and credits.
   [[nodiscard]] double get_spare_rate_mbit_s(PortId port, TrafficClass traffic_class) const {
     double bytes_per_cycle = 0;
+    if (traffic_class > TrafficClass::kSetpoint)
+      bytes_per_cycle += get_confirmation_bytes(port) / kConfirmationPeriodCycles;
     if (traffic_class > TrafficClass::kStatus) {
       bytes_per_cycle += get_burst_bytes(port, Topic::kStatus) / kStatusPeriodCycles +
                          get_burst_bytes(port, Topic::kHeartbeat) / kHeartbeatPeriodCycles;
@@ -78,6 +82,16 @@ class BackgroundEstimator {
     const double rate_mbit_s = topology_.devices[get_port_ends(topology_, port).link].rate_mbit_s;
     return std::max(rate_mbit_s * (1 - ports_[port].utilisation_pct.front() / 100) - 8 * bytes_per_cycle / cycle_us_,
                     0.0);
+  }
+
+  /// Returns the polls and replies of one period while a gateway is down. Each involves one controller of its unit.
+  [[nodiscard]] double get_confirmation_bytes(PortId port) const {
+    if (plant_.layout.gateway_count == 1) return 0;
+    const bool is_to_node = get_port_ends(topology_, port).receiver < plant_.layout.get_node_count();
+    const double reply_count = get_flow_count(port, Topic::kSetpointReply) / kControllersPerUnit;
+    const double poll_count =
+        get_flow_count(port, Topic::kSetpointRequest) / (is_to_node ? double{kControllersPerUnit} : 1);
+    return reply_count * get_frame_bytes(sizeof(SetpointReply)) + poll_count * get_frame_bytes(sizeof(SetpointPoll));
   }
 
   /// Returns the credits of one round. A flow of credits serves a unit, but each goes to one sensor.
