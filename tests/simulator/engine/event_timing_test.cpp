@@ -65,6 +65,7 @@ TEST(NodeCondition, TheLongestOfOverlappingDelaysApplies) {
     { at_ms = 2, type = "slow", target = "u01.c1", delay_us = 1 },
     { at_ms = 2, type = "disk_fault", target = "u01.c1", mode = "slow", delay_us = 1 }])");
   std::vector<const Event*> events;
+  events.reserve(scenario.events.size());
   for (const Event& event : scenario.events) events.push_back(&event);
   const NodeCondition condition = get_node_condition(events.front()->target, events);
   EXPECT_EQ(condition.output_delay_ns, 900 * kMicrosecond);
