@@ -16,6 +16,9 @@ Heartbeats need no disk, so the host never counted as failed.
 then handle an ordinary loss of a host. A timeout on the other hosts was rejected: the hung host would rejoin at once
 and stall the plant again, and a slow simulator would be replaced.
 
+The first version started a thread for each probe. A model that tested it showed that a brief process limit then aborted
+a healthy host, so both threads are now permanent. No test in the project covers that.
+
 ## Cost
 
 One sync per second on each host. A host whose disk recovers after the timeout must be started again. `peerex host` has

@@ -30,6 +30,7 @@ its end.
 
 ## Cost
 
+One surviving and two rebooted hosts of five also wait for a fourth, as a model that tested this fix found.
 After all hosts were down, a plant of five needs four of them instead of three. A replacement with an empty directory
 counts.
 

@@ -22,6 +22,10 @@ setpoints there.
 The list of runs still begins at the previous `down`. No majority can record that all hosts have stopped one by one, and
 a list that began anew after a power loss would forget a breach.
 
+The first fix counted every run that a process had offered to serve. A model that tested it started the station's host
+last: the racks briefly served the dead run, and the events were dropped again. A run now counts only while its owner's
+process is heard (`Takeover.RestartOfAllHostsIsNoTakeoverIfTheOwnerBootsLast`).
+
 ## Cost
 
 A host that returns needs the same scenario file as the others, if that has events or `[operators]`.

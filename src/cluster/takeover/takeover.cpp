@@ -14,6 +14,12 @@ void Takeover::advance(TimeNs now_ns, HostSet live_hosts) {
 
   if (is_registered() && !needs_new_run() && !state_.runs.empty())
     has_seen_run_ |= owns_newest_run() || reports_.contains(state_.runs.back().owner);
+  // A booted host also serves a run whose owner has ended, until it finds that out.
+  if (first_run_ == 0 && served_run_ != 0 && served_run_ == state_.get_run_number()) {
+    const auto report = reports_.find(state_.runs.back().owner);
+    if (report != reports_.end() && report->second.boot_id == state_.runs.back().owner_boot_id)
+      first_run_ = served_run_;
+  }
   const std::uint64_t majority_run =
       needs_new_run() && options_.quorum.is_quorum(find_requesters()) ? state_.get_run_number() + 1 : 0;
   if (std::exchange(majority_run_, majority_run) != majority_run) majority_since_ns_ = now_ns;
@@ -82,11 +88,6 @@ bool Takeover::is_takeover() const {
 
 bool Takeover::have_peers_stopped() const {
   return std::ranges::all_of(reports_, [](const auto& entry) { return entry.second.has_stopped != 0; });
-}
-
-void Takeover::set_served_run(std::uint64_t number) {
-  served_run_ = number;
-  if (first_run_ == 0) first_run_ = number;
 }
 
 RunProgress& Takeover::begin_run() {

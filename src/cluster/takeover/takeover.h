@@ -16,7 +16,7 @@ struct HostReport {
   std::uint64_t abandoned_run = 0;
   /// The run for whose owner this process is ready to run its nodes, or 0.
   std::uint64_t served_run = 0;
-  /// The first run that this process has served or simulated, or 0.
+  /// The first run that this process has simulated, or served while it heard the owner; or 0.
   std::uint64_t first_run = 0;
   std::uint32_t can_simulate = 0;
   std::uint32_t has_stopped = 0;
@@ -100,7 +100,7 @@ class Takeover {
 
   void confirm_initial_files() { has_initial_files_ = true; }
   /// Call it when kServe begins, and with 0 when it has ended.
-  void set_served_run(std::uint64_t number);
+  void set_served_run(std::uint64_t number) { served_run_ = number; }
   /// Call it when kSimulate begins. Keep the result current until its has_finished is set.
   RunProgress& begin_run();
   [[nodiscard]] RunProgress& get_progress() { return progress_; }

@@ -25,10 +25,14 @@ void probe_disk(const std::filesystem::path& path) {
 
 [[noreturn]] void exit_process(const std::string& message) {
   // Standard error may be a file on the hung disk.
-  const std::future<ssize_t> output =
-      std::async(std::launch::async, write, STDERR_FILENO, message.data(), message.size());
-  output.wait_for(std::chrono::seconds(1));
-  _exit(get_exit_status(Verdict::kNoVerdict));
+  try {
+    const std::future<ssize_t> output =
+        std::async(std::launch::async, write, STDERR_FILENO, message.data(), message.size());
+    output.wait_for(std::chrono::seconds(1));
+    _exit(get_exit_status(Verdict::kNoVerdict));
+  } catch (const std::system_error&) {
+    _exit(get_exit_status(Verdict::kNoVerdict));
+  }
 }
 
 }  // namespace
@@ -36,19 +40,26 @@ void probe_disk(const std::filesystem::path& path) {
 DiskWatchdog::DiskWatchdog(std::filesystem::path probe_path, TimeNs timeout_ns)
     : probe_path_(std::move(probe_path)),
       timeout_ns_(timeout_ns),
-      thread_(std::bind_front(&DiskWatchdog::watch_disk, this)) {}
+      watch_thread_(std::bind_front(&DiskWatchdog::watch_disk, this)),
+      probe_thread_(std::bind_front(&DiskWatchdog::repeat_probes, this)) {}
 
-void DiskWatchdog::watch_disk(const std::stop_token& stop) const {
+void DiskWatchdog::repeat_probes(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
-    const std::future<void> probe = std::async(std::launch::async, probe_disk, probe_path_);
-    for (TimeNs waited_ns = 0; probe.wait_for(kPollInterval) != std::future_status::ready;) {
-      waited_ns += kPollInterval.count();
-      if (waited_ns < timeout_ns_) continue;
-      exit_process(fmt::format("peerex: this host stops, because a write to {} has not returned in {:.0f} ms\n",
-                               probe_path_.string(), to_ms(timeout_ns_)));
-    }
+    probe_age_ns_ = 0;
+    probe_disk(probe_path_);
+    probe_age_ns_ = -1;
     for (int count = 0; count < kPollsPerProbe && !stop.stop_requested(); ++count)
       std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+void DiskWatchdog::watch_disk(const std::stop_token& stop) {
+  for (; !stop.stop_requested(); std::this_thread::sleep_for(kPollInterval)) {
+    TimeNs age_ns = probe_age_ns_;
+    if (age_ns < 0 || !probe_age_ns_.compare_exchange_strong(age_ns, age_ns + kPollInterval.count())) continue;
+    if (age_ns < timeout_ns_) continue;
+    exit_process(fmt::format("peerex: this host stops, because a write to {} has not returned in {:.0f} ms\n",
+                             probe_path_.string(), to_ms(timeout_ns_)));
   }
 }
 

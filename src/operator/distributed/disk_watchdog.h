@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <thread>
 
@@ -15,11 +16,16 @@ class DiskWatchdog {
   DiskWatchdog(std::filesystem::path probe_path, TimeNs timeout_ns);
 
  private:
-  void watch_disk(const std::stop_token& stop) const;
+  void repeat_probes(const std::stop_token& stop);
+  void watch_disk(const std::stop_token& stop);
 
   std::filesystem::path probe_path_;
   TimeNs timeout_ns_;
-  std::jthread thread_;
+  /// How long the present probe has taken, or a negative value between two probes.
+  std::atomic<TimeNs> probe_age_ns_ = -1;
+  /// It outlives probe_thread_, whose end can wait for the disk.
+  std::jthread watch_thread_;
+  std::jthread probe_thread_;
 };
 
 }  // namespace peerex

@@ -159,6 +159,19 @@ TEST(Takeover, RunIsATakeoverOnlyIfAProcessOfAnEarlierRunLives) {
   EXPECT_EQ(hosts.get_run_count(), 3);
 }
 
+TEST(Takeover, RestartOfAllHostsIsNoTakeoverIfTheOwnerBootsLast) {
+  SimulatedHosts hosts(5, 1);
+  hosts.run_for(5 * kSecond);
+  hosts.kill_host(0);
+  hosts.run_for(10 * SimulatedHosts::kTickNs);
+  for (const HostId host : {1, 2, 3, 4}) hosts.boot_host(host, false);
+  hosts.run_for(3 * kSecond);
+  hosts.boot_host(0, false);
+  hosts.run_for(10 * kSecond);
+  ASSERT_EQ(hosts.get_run_count(), 2);
+  EXPECT_FALSE(hosts.get_takeover(hosts.get_newest_run().owner).is_takeover());
+}
+
 TEST(Takeover, RemembersABreachBeyondTheListedRuns) {
   SimulatedHosts hosts(4, 1);
   hosts.run_for(5 * kSecond);
