@@ -10,6 +10,7 @@
 #include "core/file.h"
 #include "core/parallel_tasks.h"
 #include "history/manifest.h"
+#include "history/run_origin.h"
 #include "report/control_traces.h"
 #include "report/formats.h"
 #include "report/wording.h"
@@ -67,10 +68,17 @@ void replace_reports(const std::filesystem::path& run_directory, const ReportTex
   write_report_texts(run_directory, texts);
 }
 
-/// The program that wrote an earlier history format made other checks, so only its digest can be confirmed.
+/// The version comes from the history, whose checksums cover it.
+bool is_run_of_other_release(const std::filesystem::path& run_directory) {
+  if (read_manifest(run_directory).format_version < kHistoryFormatVersion) return true;
+  auto details = nlohmann::json::parse(StoredRun(run_directory).read_details().summary);
+  return details["origin"]["version"] != make_run_origin("")["version"];
+}
+
+/// Another release made other checks, so only its digest can be confirmed.
 bool is_earlier_report(const std::filesystem::path& run_directory, nlohmann::json& report, const CheckResult& result) {
   return result.verdict != Verdict::kNoVerdict && report.is_object() && report["digest"] == result.digest &&
-         read_manifest(run_directory).format_version < kHistoryFormatVersion;
+         is_run_of_other_release(run_directory);
 }
 
 std::string format_first_violations(const PromiseResult& result) {

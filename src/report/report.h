@@ -16,7 +16,7 @@ struct SecondCheck {
   CheckResult result;
   /// The wall time of the run, or 0 if that is not known.
   double wall_s = 0;
-  /// The history has an earlier format, so only the digest and the verdict of report.json were compared.
+  /// Another release wrote the run, so only the digest and the verdict of report.json were compared.
   bool is_report_partly_compared = false;
   /// The report.json of `result`, which a read-only directory may not have. Empty for Verdict::kNoVerdict.
   std::string report_text;

@@ -194,3 +194,8 @@ def test_killed_run_with_history_format_version_2_exports_its_rows():
     shutil.unpack_archive(Path(__file__).parent / "killed_run_version_2.tar.xz")
     rows = export_rows("killed_run_version_2", "machines")
     assert [int(row["time_us"]) for row in rows] == list(range(0, 67_000, 1000))
+
+
+def test_passing_run_of_the_previous_release_passes_its_check():
+    shutil.unpack_archive(Path(__file__).parent / "run_of_release_0_2_0.tar.xz")
+    assert "only its digest and verdict were compared" in run_peerex("check", "run_of_release_0_2_0").stdout
