@@ -4,7 +4,8 @@ import struct
 import tarfile
 from pathlib import Path
 
-from running_plant import SMALL_PLANT, start_plant
+from program import wait_until
+from running_plant import SMALL_PLANT, TIMEOUT_S, start_plant
 
 SETPOINT_PATH = "units/u01/setpoint"
 ID_FORMAT = struct.Struct("<Qq")
@@ -36,3 +37,13 @@ def test_generated_ids_name_the_version_that_precedes_them():
         plant.run_command("setpoint", "u01", 1.003)
         plant.run_command("down")
         assert plant.export_table("setpoints")[-1]["request_id"].startswith(f"px-{second['version']}-")
+
+
+def test_command_names_the_current_version_of_a_unit_that_is_stale_at_the_first_gateway():
+    with start_plant(*SMALL_PLANT) as plant:
+        plant.inject_fault("isolate", "gateway1", "from=u01.*")
+        wait_until(lambda: [unit["stale"] for unit in plant.fetch_json("status")["units"]] == [True, False], TIMEOUT_S)
+        version = plant.send_request(SETPOINT_PATH, {"value_pu": 1.001}, gateway_index=1)[1]["version"]
+        plant.run_command("setpoint", "u01", 1.002)
+        plant.run_command("down")
+        assert plant.export_table("setpoints")[-1]["request_id"].startswith(f"px-{version}-")

@@ -38,6 +38,11 @@ std::uint64_t find_version(const json& status, const std::string& unit_name) {
   return 0;
 }
 
+bool is_unit_stale(const json& status, const std::string& unit_name) {
+  return std::ranges::any_of(status.at("units"),
+                             [&](const json& unit) { return unit.at("name") == unit_name && unit.at("stale"); });
+}
+
 }  // namespace
 
 std::string encode_url_component(std::string_view text) {
@@ -77,7 +82,19 @@ std::string GatewayClient::fetch_body(const std::string& path) {
 json GatewayClient::write_setpoint(const std::string& unit_name, json request) {
   // This call makes all attempts of an id that it generates, so it can tell that none of them wrote anything.
   bool is_unwritten = !request.contains("request_id");
-  if (is_unwritten) request["request_id"] = make_request_id(find_version(status_, unit_name), generate_token());
+  if (is_unwritten) {
+    // A stale version can be below the unit's eviction limit, and an id that names it would be expired at once.
+    std::uint64_t version = find_version(status_, unit_name);
+    if (is_unit_stale(status_, unit_name)) {
+      const int selected_index = gateway_index_;
+      for (select_next_gateway(); gateway_index_ != selected_index; select_next_gateway()) {
+        const std::optional<Response> response = send_request("status", kProbeTimeout);
+        if (response && response->status == 200)
+          version = std::max(version, find_version(json::parse(response->body), unit_name));
+      }
+    }
+    request["request_id"] = make_request_id(version, generate_token());
+  }
   json reason = get_name(ReplyReason::kTimeout);
   for (int attempt = 0; attempt < kSetpointAttemptCount; ++attempt, select_next_gateway()) {
     const auto response =
