@@ -29,6 +29,8 @@ struct MachineTrace {
   std::vector<TimeNs> breaker_changes_ns;
   /// The breaker is closed in the last row.
   bool is_finally_synchronised = false;
+  /// compensate_voltage() of the last row.
+  double final_voltage_pu = 0;
   /// The first row with a trip, and its MachineObservation::trip_mask.
   TimeNs trip_ns = kNever;
   std::uint8_t trip_mask = 0;

@@ -29,19 +29,18 @@ double move_towards(double value, double target, double max_change) {
   return std::clamp(target, value - max_change, value + max_change);
 }
 
-/// Returns |V + j droop_pu I|.
-double compensate_voltage(const MachineObservation& row, double droop_pu) {
-  if (droop_pu == 0) return row.voltage_pu;
-  const double factor = droop_pu / std::max(row.voltage_pu, kMinDivisorPu);
-  return std::hypot(row.voltage_pu + factor * row.reactive_power_pu, factor * row.active_power_pu);
-}
-
 double compute_error_pct(double voltage_pu, double target_pu) {
   const double error_pct = 100 * std::abs(voltage_pu - target_pu) / std::max(target_pu, kMinDivisorPu);
   return std::isnan(error_pct) ? HUGE_VAL : error_pct;
 }
 
 }  // namespace
+
+double compensate_voltage(const MachineObservation& row, double droop_pu) {
+  if (droop_pu == 0) return row.voltage_pu;
+  const double factor = droop_pu / std::max(row.voltage_pu, kMinDivisorPu);
+  return std::hypot(row.voltage_pu + factor * row.reactive_power_pu, factor * row.active_power_pu);
+}
 
 double compute_decay_factor(TimeNs cycle_ns, double time_constant_s) {
   return std::exp(-to_seconds(cycle_ns) / time_constant_s);

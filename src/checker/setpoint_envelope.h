@@ -124,4 +124,7 @@ class SetpointEnvelope {
 /// Returns the factor by which an allowance with `time_constant_s` decays in one cycle.
 [[nodiscard]] double compute_decay_factor(TimeNs cycle_ns, double time_constant_s);
 
+/// Returns |V + j droop_pu I|.
+[[nodiscard]] double compensate_voltage(const MachineObservation& row, double droop_pu);
+
 }  // namespace peerex

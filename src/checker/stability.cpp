@@ -45,7 +45,13 @@ void check_stability(const StationEvidence& station, const StationDisturbances& 
     units[unit].verdict = std::max(units[unit].verdict, Verdict::kUndecided);
   };
   std::vector<Setpoint> setpoints;
-  for (const MachineTrace& trace : disturbances.traces) setpoints.push_back(trace.setpoints.back().setpoint);
+  setpoints.reserve(disturbances.traces.size());
+  for (const MachineTrace& trace : disturbances.traces) {
+    Setpoint& setpoint = setpoints.emplace_back(trace.setpoints.back().setpoint);
+    // With the breaker closed, kOff holds the voltage that it found.
+    if (setpoint.mode == ControlMode::kOff && trace.is_finally_synchronised)
+      setpoint = {.value_pu = trace.final_voltage_pu};
+  }
   Scenario scenario = make_final_scenario(station, disturbances);
   // The load flow needs a line, even if no machine is connected to it.
   if (std::ranges::none_of(disturbances.traces, &MachineTrace::is_finally_synchronised))

@@ -38,6 +38,20 @@ TEST(Stability, IsUndecidedForAnUnstablePlantThatNothingDisturbs) {
   }
 }
 
+TEST(Stability, IsTestedAtTheVoltageThatModeOffHolds) {
+  // The unit is stable at 1.08 pu, and not at 0.97 pu.
+  const PlantRun run(std::string(R"(
+    duration_ms = 18000
+    plant.unit_count = 1
+    regulator = {pss_enabled = false, ramp_pu_s = 0.01}
+    grid = {lines = [{r_pu = 0.02, x_pu = 0.4}], fluctuation_pu = 0}
+    generator.setpoint_pu = 1.08
+    event = [{at_ms = 100, type = "setpoint", target = "u01", value_pu = 0.97},
+             {at_ms = 15000, type = "setpoint", target = "u01", value_pu = 0, mode = "off"}])"));
+  EXPECT_EQ(run.get_result().verdict, Verdict::kUndecided);
+  EXPECT_THAT(write_run_reports(run), HasSubstr("the final operating point is not stable"));
+}
+
 TEST(Stability, IsUndecidedForASwingThatTheRunDoesNotShow) {
   for (const char* name : {"unseen_growing_swing", "weakly_damped_swing"}) {
     const PlantRun run(load_case(name));
