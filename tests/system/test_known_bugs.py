@@ -33,6 +33,8 @@ def test_bug_does_not_show(name, loads_plugin):
     scripts = [path for directory in SEARCH_DIRECTORIES if (path := directory / name / "reproduce.py").exists()]
     if not scripts:
         pytest.skip(f"none of {SEARCH_DIRECTORIES} has the reproducer")
+    if "PEEREX_OLD" in scripts[0].read_text() and "PEEREX_OLD" not in os.environ:
+        pytest.skip("PEEREX_OLD must name a build of commit f4528c2")
     program = Path("peerex").resolve() if loads_plugin else PROGRAM
     if loads_plugin:
         program.write_text(PLUGIN_WRAPPER.format(program=shlex.quote(str(PROGRAM))))
