@@ -23,6 +23,7 @@ class ArchiveNode final : public Node {
   explicit ArchiveNode(const BootContext& context)
       : layout_(context.plant.layout),
         node_(context.node),
+        first_cycle_(context.plant.timing.first_cycle),
         retention_count_(context.plant.recorder.retention_count),
         holdoff_cycles_(get_trigger_holdoff_cycles(context.plant)),
         post_trigger_cycles_(get_post_trigger_cycles(context.plant)),
@@ -38,8 +39,7 @@ class ArchiveNode final : public Node {
     if (has_unreadable_file_) core_.set_alarm(Alarm::kStoreDamaged, node_, true);
     for (const auto& [key, record] : catalog_.get_records()) {
       unreported_triggers_.insert({.unit = key.unit, .trigger_cycle = key.trigger_cycle});
-      if (record.entry.stage == RecordStage::kLost && key.trigger_cycle < context.plant.timing.first_cycle)
-        earlier_losses_.insert(key);
+      if (record.entry.stage == RecordStage::kLost) earlier_losses_.insert(key);
     }
   }
 
@@ -63,12 +63,15 @@ class ArchiveNode final : public Node {
  private:
   void repair_record(const Scrubber::Finding& finding) {
     CatalogRecord& record = *finding.record;
+    if (finding.defect == FileDefect::kNone) return forget_damage(record.entry.key);
     if (finding.defect == FileDefect::kDamagedConfig) return store_.rewrite_config(record);
-    if (finding.defect == FileDefect::kUnreadableData) {
-      // The error may be temporary, so the file stays until a copy replaces it.
-      record.is_unreadable = true;
-    } else {
+    if (finding.defect == FileDefect::kDamagedData) {
       store_.discard_damaged_record(record);
+    } else {
+      // The error or absence may be temporary, so the entry stays and a copy replaces the file.
+      record.is_unreadable = true;
+    }
+    if (finding.defect != FileDefect::kUnreadableData) {
       damaged_keys_.insert(record.entry.key);
       core_.set_alarm(Alarm::kStoreDamaged, node_, true);
     }
@@ -206,6 +209,7 @@ class ArchiveNode final : public Node {
     CatalogRecord* record = expect_record(entry.key, entry.stage);
     if (record == nullptr) return;
     record->peer_entry = entry;
+    if (entry.stage == RecordStage::kLost && !record->has_synced_outcome()) earlier_losses_.insert(entry.key);
     adopt_settings(*record, entry.settings);
     collector_.schedule_record(*record);
   }
@@ -278,7 +282,8 @@ class ArchiveNode final : public Node {
     forget_damage(key);
     if (retention_count_ > 0) retention_keys_.push_back(key);
     // The alarm lasts until the sensor's newest lost record, or a later one, is complete.
-    if (entry.stage == RecordStage::kLost && earlier_losses_.contains(key)) return;
+    if (entry.stage == RecordStage::kComplete) earlier_losses_.erase(key);
+    if (earlier_losses_.contains(key) && (key.trigger_cycle < first_cycle_ || has_newer_complete_record(key))) return;
     if (entry.stage == RecordStage::kLost) {
       Cycle& lost_cycle = newest_lost_cycles_.try_emplace(sensor, kNoCycle).first->second;
       lost_cycle = std::max(lost_cycle, key.trigger_cycle);
@@ -289,18 +294,25 @@ class ArchiveNode final : public Node {
     }
   }
 
+  /// Returns whether either archive has a complete record of `key`'s sensor with a later trigger.
+  [[nodiscard]] bool has_newer_complete_record(const RecordKey& key) {
+    return is_superseded(catalog_.get_records(), key, RecordStage::kComplete, 1);
+  }
+
   void delete_expired_records(const RecordKey& sensor_key) {
     for (const RecordKey& key : list_expired_records(catalog_.get_records(), sensor_key, retention_count_)) {
       if (!catalog_.find_record(key)->has_synced_outcome()) superseded_keys_.insert(key);
       store_.remove_files(key, RecordStage::kComplete);
       store_.remove_files(key, RecordStage::kLost);
       catalog_.erase_record(key);
+      earlier_losses_.erase(key);
       forget_damage(key);
     }
   }
 
   const Layout& layout_;
   NodeId node_;
+  Cycle first_cycle_;
   int retention_count_;
   Cycle holdoff_cycles_;
   Cycle post_trigger_cycles_;
@@ -313,7 +325,7 @@ class ArchiveNode final : public Node {
   RepairServer repair_server_;
   Scrubber scrubber_;
   bool has_unreadable_file_;
-  /// The records whose damaged data files were discarded, and that have no new outcome yet.
+  /// The records whose data files are missing, or were discarded and have no new outcome yet.
   std::set<RecordKey> damaged_keys_;
   bool is_overflowing_ = false;
   /// Not reset when the disk recovers: a nearly full disk passes each test write, and then fails again.
@@ -323,7 +335,7 @@ class ArchiveNode final : public Node {
   std::set<RecordKey> unreported_triggers_;
   /// Expired records whose loss is still to be reported.
   std::set<RecordKey> superseded_keys_;
-  /// The records that an earlier run of the plant reported lost. They raise no alarm again.
+  /// The losses that an earlier incarnation or the other archive reported first. An alarm that ended stays ended.
   std::set<RecordKey> earlier_losses_;
   std::uint64_t reported_revision_ = 0;
   /// Records whose outcomes may have made older ones expire.

@@ -85,11 +85,10 @@ RecordSettings RecordStore::choose_settings(RecordKey key) const {
 }
 
 void RecordStore::rewrite_config(CatalogRecord& record) {
-  const CatalogEntry& entry = record.entry;
   record.is_busy = true;
   const JobId job_id = next_job_id_++;
-  jobs_[job_id] = {.data_path = get_stored_path(plant_.layout, entry.key, entry.stage) + ".dat", .has_new_rows = true};
-  commit_job(job_id, entry);
+  jobs_[job_id] = {.has_new_rows = true};
+  commit_job(job_id, record.entry);
 }
 
 std::vector<RecordStore::Result> RecordStore::step(std::span<const StorageCompletion> completions) {
@@ -171,7 +170,7 @@ void RecordStore::complete_request(JobId job_id, Job& job, StorageStatus status,
   if (job.status != StorageStatus::kOk && (job.phase == Phase::kSync || job.status == StorageStatus::kNotFound)) {
     // A failed sync leaves the content of the new rows unknown, so they are fetched again. A missing file also
     // invalidates the rows that the catalog lists.
-    const bool is_file_missing = job.status == StorageStatus::kNotFound;
+    const bool is_file_missing = job.status == StorageStatus::kNotFound && !job.data_path.empty();
     results.push_back(
         {job.entry.key, is_file_missing ? std::optional(CatalogEntry{.key = job.entry.key}) : std::nullopt});
     abort_job(job_id);
@@ -189,12 +188,13 @@ bool RecordStore::submit_phase(JobId job_id, Job& job) {
   const CatalogEntry& entry = job.entry;
   const std::string config_path = get_temporary_path(job_id, ".cfg");
   const std::string final_path = get_stored_path(plant_.layout, entry.key, entry.stage);
-  if (job.phase == Phase::kRenameData && job.data_path == final_path + ".dat") job.phase = Phase::kRenameConfig;
+  if (job.phase == Phase::kRenameData && (job.data_path.empty() || job.data_path == final_path + ".dat"))
+    job.phase = Phase::kRenameConfig;
 
   bool is_submitted = false;
   if (job.phase == Phase::kSync) {
     const std::string config = format_entry_config(entry);
-    is_submitted = submit_request(job_id, job, {.path = job.data_path}) &&
+    is_submitted = (job.data_path.empty() || submit_request(job_id, job, {.path = job.data_path})) &&
                    submit_request(job_id, job, {.path = config_path, .data = std::as_bytes(std::span(config))});
   } else {
     const bool is_data = job.phase == Phase::kRenameData;

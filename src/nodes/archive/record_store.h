@@ -50,6 +50,7 @@ class RecordStore {
 
   struct Job {
     CatalogEntry entry;
+    /// Empty if the job writes only the configuration file.
     std::string data_path;
     Phase phase = Phase::kReceive;
     /// The first failure in this phase; kReceive and kSync count as one.

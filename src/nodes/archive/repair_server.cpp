@@ -36,7 +36,9 @@ void RepairServer::receive_credit(const RecordCredit& credit) {
   if (const auto session = std::ranges::find(sessions_, entry, &Session::entry); session != sessions_.end()) {
     sessions_.splice(sessions_.end(), sessions_, session);
   } else {
-    if (record->is_busy) return;
+    // Two archives that are both replacing an unreadable copy must not wait for each other.
+    const bool has_same_rows = record->peer_entry && record->peer_entry->rows == entry.rows;
+    if (record->is_busy && !has_same_rows) return;
     // The peer does not say when a transfer ends, so finished sessions stay until they expire or are evicted.
     if (sessions_.size() == 2 * get_max_repair_transfer_count(plant_.recorder)) sessions_.pop_front();
     sessions_.push_back({.entry = entry});
@@ -73,10 +75,10 @@ CatalogRecord* RepairServer::complete_read(const StorageCompletion& completion) 
   }
   sessions_.erase(session);
   write_repair_message(participant_, RecordChunk{.key = entry.key, .kind = ChunkKind::kUnavailable});
-  // An I/O error may be temporary, and a file that a job has replaced meanwhile is not damaged.
+  // An I/O error or a missing file may be temporary, and a file that a job has replaced meanwhile is not damaged.
   CatalogRecord* record = catalog_.find_record(entry.key);
   const bool is_unchanged = record != nullptr && !record->is_busy && record->entry == entry;
-  return is_unchanged && completion.status != StorageStatus::kIoError ? record : nullptr;
+  return is_unchanged && completion.status == StorageStatus::kOk ? record : nullptr;
 }
 
 void RepairServer::send_chunks(Session& session) {

@@ -21,6 +21,7 @@ std::optional<Scrubber::Finding> Scrubber::step(std::span<const StorageCompletio
     CatalogRecord* const record = find_unchanged_record();
     is_checking_ = record != nullptr;
     const std::optional<FileDefect> defect = is_checking_ ? complete_read(*completion) : std::nullopt;
+    if (defect) is_checking_ = false;
     return defect ? std::optional(Finding{record, *defect}) : std::nullopt;
   }
   if (++idle_step_count_ < kReadIntervalSteps) return std::nullopt;
@@ -37,6 +38,7 @@ bool Scrubber::select_next_record() {
     const CatalogRecord& record = (next != records.end() ? next : records.begin())->second;
     entry_ = record.entry;
     if (entry_.rows.row_count == 0 || record.is_busy || !record.has_synced_outcome()) continue;
+    config_defect_.reset();
     offset_ = 0;
     crc32c_ = 0;
     return true;
@@ -54,7 +56,7 @@ std::uint64_t Scrubber::get_remaining_data_bytes() const {
 }
 
 void Scrubber::submit_read() {
-  const bool is_data = get_remaining_data_bytes() > 0;
+  const bool is_data = config_defect_.has_value();
   is_read_pending_ =
       disk_.submit({.tag = kReadTag,
                     .operation = StorageOperation::kRead,
@@ -65,20 +67,19 @@ void Scrubber::submit_read() {
 }
 
 std::optional<FileDefect> Scrubber::complete_read(const StorageCompletion& completion) {
-  is_checking_ = false;
-  if (get_remaining_data_bytes() == 0) {
+  if (!config_defect_) {
     const std::string config = format_entry_config(entry_);
     const bool is_intact = std::ranges::equal(completion.data, std::as_bytes(std::span(config)));
-    return is_intact ? std::nullopt : std::optional(FileDefect::kDamagedConfig);
+    config_defect_ = is_intact ? FileDefect::kNone : FileDefect::kDamagedConfig;
+    return std::nullopt;
   }
-  if (completion.status == StorageStatus::kNotFound) return FileDefect::kDamagedData;
+  if (completion.status == StorageStatus::kNotFound) return FileDefect::kMissingData;
   if (completion.status != StorageStatus::kOk) return FileDefect::kUnreadableData;
   if (completion.data.size() != std::min(get_remaining_data_bytes(), kMaxReadBytes)) return FileDefect::kDamagedData;
   crc32c_ = compute_crc32c(completion.data, crc32c_);
   offset_ += completion.data.size();
-  if (get_remaining_data_bytes() == 0 && crc32c_ != entry_.rows.crc32c) return FileDefect::kDamagedData;
-  is_checking_ = true;
-  return std::nullopt;
+  if (get_remaining_data_bytes() > 0) return std::nullopt;
+  return crc32c_ == entry_.rows.crc32c ? config_defect_ : FileDefect::kDamagedData;
 }
 
 }  // namespace peerex

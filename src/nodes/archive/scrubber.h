@@ -4,7 +4,7 @@
 
 namespace peerex {
 
-enum class FileDefect : std::uint8_t { kDamagedData, kUnreadableData, kDamagedConfig };
+enum class FileDefect : std::uint8_t { kNone, kDamagedData, kMissingData, kUnreadableData, kDamagedConfig };
 
 /// Reads the files of all stored records in turn, without end, and compares them with their entries. It reads at most
 /// 256 KiB in 100 steps.
@@ -19,6 +19,7 @@ class Scrubber {
   Scrubber(const Layout& layout, Catalog& catalog, RecordDisk& disk)
       : layout_(layout), catalog_(catalog), disk_(disk) {}
 
+  /// Returns a finding when the check of a record ends.
   [[nodiscard]] std::optional<Finding> step(std::span<const StorageCompletion> completions);
 
  private:
@@ -38,7 +39,9 @@ class Scrubber {
   bool is_checking_ = false;
   /// Of the record that is being checked, or was checked last.
   CatalogEntry entry_;
-  /// How much of the data file has been read, and its checksum. The configuration file is read after it.
+  /// Unset until the configuration file has been read. Its defect counts only if the data file is intact afterwards.
+  std::optional<FileDefect> config_defect_;
+  /// How much of the data file has been read, and its checksum.
   std::uint64_t offset_ = 0;
   std::uint32_t crc32c_ = 0;
 };

@@ -129,6 +129,70 @@ TEST_F(IntegrityTest, AReadErrorDiscardsNoRecord) {
   EXPECT_EQ(station_.lost_report_count, 0);
 }
 
+TEST_F(IntegrityTest, TemporarilyMissingFilesRaiseAnAlarmAndDiscardNoRecord) {
+  finish_dump();
+  const std::vector<CatalogEntry> expected_entries = read_index(archive1_);
+  // The files vanish before the scrubber's first read of a record, and between its two reads.
+  for (const Cycle delay_cycles : {0, 50, 100}) {
+    station_.run_cycles(delay_cycles);
+    for (TestNode* archive : {&archive1_, &archive2_}) {
+      for (const auto& [path, content] : expected_files_) archive->disk.files.erase(path);
+    }
+    station_.run_cycles(kScrubCycleCount);
+    for (TestNode* archive : {&archive1_, &archive2_}) {
+      EXPECT_TRUE(archive->alarms.contains({Alarm::kStoreDamaged, archive->id}));
+      EXPECT_TRUE(list_record_files(*archive).empty());
+      archive->disk.files.insert(expected_files_.begin(), expected_files_.end());
+    }
+    station_.run_cycles(kScrubCycleCount);
+    EXPECT_FALSE(archive1_.alarms.contains({Alarm::kStoreDamaged, archive1_.id}));
+  }
+  EXPECT_TRUE(read_index(archive1_) == expected_entries);
+  for (TestNode* archive : {&archive1_, &archive2_}) EXPECT_TRUE(list_record_files(*archive) == expected_files_);
+  EXPECT_EQ(station_.lost_report_count, 0);
+}
+
+TEST_F(IntegrityTest, AMissingDataFileIsFetchedFromTheOtherArchive) {
+  finish_dump();
+  for (const char* path : {kConfigPath, kDataPath}) archive1_.disk.files.erase(path);
+  station_.run_cycles(2 * kScrubCycleCount);
+  EXPECT_TRUE(list_record_files(archive1_) == expected_files_);
+  EXPECT_FALSE(archive1_.alarms.contains({Alarm::kStoreDamaged, archive1_.id}));
+  EXPECT_EQ(station_.lost_report_count, 0);
+}
+
+TEST_F(IntegrityTest, ACopiedLossOfAnEarlierRunRaisesNoAlarm) {
+  TestNode& sensor = station_.get_sensor(0);
+  station_.run_cycles(100);
+  station_.restart_with_empty_disk(sensor);
+  station_.run_cycles(kScrubCycleCount);
+  ASSERT_TRUE(archive1_.alarms.contains({Alarm::kRecordLost, sensor.id}));
+  station_.restart_plant(station_.cycle + 1);
+  station_.restart_with_empty_disk(archive1_);
+  station_.run_cycles(kScrubCycleCount);
+  ASSERT_EQ(station_.get_outcome(0, 0, kTriggerCycle).stage, RecordStage::kLost);
+  EXPECT_FALSE(archive1_.alarms.contains({Alarm::kRecordLost, sensor.id}));
+}
+
+TEST(RecordLostAlarm, StaysEndedAfterABootWhateverTheOrderOfTheIndex) {
+  RecordStation station;
+  TestNode& archive = station.get_archive(0);
+  TestNode& sensor = station.get_sensor(0);
+  station.close_trigger_contact();
+  station.run_cycles(100);
+  station.restart_with_empty_disk(sensor);
+  station.run_cycles(1000);
+  ASSERT_TRUE(archive.alarms.contains({Alarm::kRecordLost, sensor.id}));
+  station.close_trigger_contact();
+  station.run_cycles(1000);
+  RecordStation::crash_node(archive);
+  std::vector<std::byte>& index = archive.disk.files.at(std::string(kIndexPath));
+  std::ranges::rotate(index, index.begin() + std::ssize(index) / 2);
+  station.boot_node(archive);
+  station.run_cycles(100);
+  EXPECT_FALSE(archive.alarms.contains({Alarm::kRecordLost, sensor.id}));
+}
+
 TEST_F(IntegrityTest, ARepairKeepsTheSettingsOfTheTrigger) {
   finish_dump();
   restart_with_other_ratings();
