@@ -238,11 +238,12 @@ TimeNs get_next_window_start_ns(const CheckResult& earlier, const PlantConfig& p
 
 TimeNs get_first_row_time_ns(TimeNs window_start_ns) { return std::max<TimeNs>(window_start_ns - kRowMarginNs, 0); }
 
-CheckResult extend_result(const CheckResult& earlier, StoredRun& run, TimeInterval window, int job_count) try {
+CheckResult extend_result(const CheckResult& earlier, StoredRun& run, TimeInterval window, int job_count,
+                          std::span<const StabilityResult> stability_results) try {
   if (earlier.verdict == Verdict::kNoVerdict) return earlier;
   const auto check_until = [&](TimeNs end_ns) {
     run.select_window({window.start_ns, end_ns});
-    return check_stored_run(run, job_count, earlier.carried.get());
+    return check_stored_run(run, job_count, earlier.carried.get(), stability_results);
   };
   CheckResult current = check_until(window.end_ns);
   if (window.start_ns == 0) return current;
@@ -256,6 +257,9 @@ CheckResult extend_result(const CheckResult& earlier, StoredRun& run, TimeInterv
   add_late_completions(total, run, window);
   add_unjudged_records(total);
   total.carried = current.carried;
+  total.plugin_stability_results = current.plugin_stability_results;
+  std::ranges::copy(lead_in.plugin_stability_results, std::back_inserter(total.plugin_stability_results));
+  total.is_stability_untested = current.is_stability_untested;
   total.digest = current.digest;
   total.duration_ns = current.duration_ns;
   total.recovery = current.recovery;
@@ -287,7 +291,8 @@ bool has_provisional_failure(const CheckResult& result) {
   });
 }
 
-CheckResult extend_stored_findings(StoredRun& run, std::string_view findings, int job_count) {
+CheckResult extend_stored_findings(StoredRun& run, std::string_view findings, int job_count,
+                                   std::span<const StabilityResult> stability_results) {
   CheckResult earlier = decode_findings(findings);
   if (earlier.verdict == Verdict::kNoVerdict) return earlier;
   const TimeInterval window{run.get_window().start_ns + kRowMarginNs, run.get_window().end_ns};
@@ -296,7 +301,7 @@ CheckResult extend_stored_findings(StoredRun& run, std::string_view findings, in
     throw EvidenceError("the stored findings, which end at {} ns, do not fit the retained history",
                         earlier.duration_ns);
   }
-  return extend_result(earlier, run, window, job_count);
+  return extend_result(earlier, run, window, job_count, stability_results);
 }
 
 }  // namespace peerex

@@ -16,7 +16,8 @@ namespace peerex {
 
 /// Returns the result for the time from 0 to the end of `window`. `earlier` is the result up to some instant in
 /// `window`, or a default one if `window` starts at 0. Missing or damaged evidence gives Verdict::kNoVerdict.
-[[nodiscard]] CheckResult extend_result(const CheckResult& earlier, StoredRun& run, TimeInterval window, int job_count);
+[[nodiscard]] CheckResult extend_result(const CheckResult& earlier, StoredRun& run, TimeInterval window, int job_count,
+                                        std::span<const StabilityResult> stability_results = {});
 
 /// Returns the result of a check that could not extend `earlier`: Verdict::kNoVerdict, whose message has `error`, the
 /// earlier verdict, and the first of each promise's worst violations.
@@ -27,6 +28,7 @@ namespace peerex {
 [[nodiscard]] bool has_provisional_failure(const CheckResult& result);
 
 /// Judges a finished run whose retained rows continue its stored findings. Throws EvidenceError.
-[[nodiscard]] CheckResult extend_stored_findings(StoredRun& run, std::string_view findings, int job_count);
+[[nodiscard]] CheckResult extend_stored_findings(StoredRun& run, std::string_view findings, int job_count,
+                                                 std::span<const StabilityResult> stability_results);
 
 }  // namespace peerex

@@ -3,6 +3,7 @@
 #include "checker/accumulation.h"
 #include "checker/bridge_checkers.h"
 #include "checker/metric_table.h"
+#include "checker/stability.h"
 #include "core/parallel_tasks.h"
 
 namespace peerex {
@@ -179,7 +180,8 @@ std::shared_ptr<CarriedEvidence> merge_carried(const StationEvidence& station, s
 
 }  // namespace
 
-CheckResult check_stored_run(const StoredRun& run, int job_count, const CarriedEvidence* carried) {
+CheckResult check_stored_run(const StoredRun& run, int job_count, const CarriedEvidence* carried,
+                             std::span<const StabilityResult> stability_results) {
   const StationEvidence station(run, carried);
   const std::size_t unit_count = station.layout.unit_count;
   const std::size_t segment_count = station.history.get_segment_count();
@@ -200,14 +202,16 @@ CheckResult check_stored_run(const StoredRun& run, int job_count, const CarriedE
     result.units[unit] = std::move(assessment);
   });
 
-  const StationDisturbances disturbances(station, machines);
+  StabilityChecker stability(station, stability_results);
+  const StationDisturbances disturbances(station, machines,
+                                         std::bind_front(&StabilityChecker::is_unstable_at, &stability));
   std::vector<UnitFindings> findings(unit_count);
   run_parallel_tasks(unit_count, job_count, [&](std::size_t unit) {
     UnitAssessment assessment = std::move(result.units[unit]);
     findings[unit] = check_unit(*units[unit], disturbances, assessment, next_carried[unit]);
     result.units[unit] = std::move(assessment);
   });
-  check_stability(station, disturbances, result.units);
+  stability.check_final_stability(disturbances, result);
   for (std::size_t index = 0; index < segment_count && !run.has_later_rows(); ++index)
     station.history.verify_segment(index, job_count);
 
@@ -234,13 +238,15 @@ CheckResult make_no_verdict_result(std::string evidence_error) {
   return result;
 }
 
-CheckResult check_run(const std::filesystem::path& run_directory, int job_count) {
+CheckResult check_run(const std::filesystem::path& run_directory, int job_count,
+                      std::span<const StabilityResult> stability_results) {
   try {
     StoredRun run(run_directory);
     // The report quotes the details, so they are evidence too.
     std::ignore = run.read_details();
     const std::string findings = run.read_findings();
-    return findings.empty() ? check_stored_run(run, job_count) : extend_stored_findings(run, findings, job_count);
+    return findings.empty() ? check_stored_run(run, job_count, nullptr, stability_results)
+                            : extend_stored_findings(run, findings, job_count, stability_results);
   } catch (const EvidenceError& error) {
     return make_no_verdict_result(error.what());
   }

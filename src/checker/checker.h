@@ -1,25 +1,25 @@
 #pragma once
 
 #include <filesystem>
+#include <span>
 
 #include "checker/result.h"
 
 namespace peerex {
 
 class StoredRun;
-struct PlantConfig;
 
 /// Judges a finished run from its replay.toml, history and record files, on up to `job_count` threads. It writes
 /// nothing, and the result does not depend on `job_count`. Missing or damaged evidence gives Verdict::kNoVerdict.
-[[nodiscard]] CheckResult check_run(const std::filesystem::path& run_directory, int job_count);
+/// It loads no plug-in. Unless the plant's are loaded, `stability_results` must be the run's own
+/// plugin_stability_results.
+[[nodiscard]] CheckResult check_run(const std::filesystem::path& run_directory, int job_count,
+                                    std::span<const StabilityResult> stability_results = {});
 
 /// Judges the window of `run`. `carried` is from a check that ended within that window. Throws EvidenceError.
 [[nodiscard]] CheckResult check_stored_run(const StoredRun& run, int job_count,
-                                           const CarriedEvidence* carried = nullptr);
-
-/// Returns whether a `pass` of the plant's `voltage` includes the stability of its final operating point. The checker
-/// runs no plug-in.
-[[nodiscard]] bool can_probe_stability(const PlantConfig& plant);
+                                           const CarriedEvidence* carried = nullptr,
+                                           std::span<const StabilityResult> stability_results = {});
 
 [[nodiscard]] CheckResult make_no_verdict_result(std::string evidence_error);
 

@@ -32,8 +32,13 @@ bool check_machine_failures(const UnitEvidence& evidence, const StationDisturban
     has_explained_failure |= is_explained;
     return make_breach(clause_name, interval, is_explained);
   };
+  const auto describe_stability = [&](TimeNs time_ns) {
+    return disturbances.unstable_before_cause.contains(time_ns) ? "; the station was unstable before the disturbance"
+                                                                : "";
+  };
   const auto describe_grid = [&](TimeInterval interval) {
-    return list_lines_in_service(evidence.station, interval.start_ns).empty() ? "; no line is in service" : "";
+    return list_lines_in_service(evidence.station, interval.start_ns).empty() ? "; no line is in service"
+                                                                              : describe_stability(interval.start_ns);
   };
   for (const auto& [interval, slip_count] : trace.pole_slips) {
     log.add_breach(classify_failure(kLostSynchronismClause, interval), "lost synchronism, with {} pole slip{}{}",
@@ -45,8 +50,8 @@ bool check_machine_failures(const UnitEvidence& evidence, const StationDisturban
                    100 * speed_pu, 100 * kOverspeedPu, describe_grid(interval));
   }
   if (trace.trip_mask != 0) {
-    log.add_breach(classify_failure(kTrippedClause, {trace.trip_ns, kNever}), "tripped by the {} protection",
-                   get_name(static_cast<Trip>(std::countr_zero(trace.trip_mask))));
+    log.add_breach(classify_failure(kTrippedClause, {trace.trip_ns, kNever}), "tripped by the {} protection{}",
+                   get_name(static_cast<Trip>(std::countr_zero(trace.trip_mask))), describe_stability(trace.trip_ns));
   }
   return has_explained_failure;
 }

@@ -255,9 +255,6 @@ MachineTrace read_machine_trace(const UnitEvidence& evidence, std::vector<Setpoi
     if (row.breaker_closed != 0) width_pu = std::max(width_pu, static_cast<float>(sample.width_pu));
   });
   if (next_cycle != evidence.find_next_cycle(station.window.end_ns)) throw_missing_row();
-  trace.is_finally_synchronised = previous && previous->breaker_closed != 0;
-  if (previous)
-    trace.final_voltage_pu = compensate_voltage(*previous, station.plant.units[evidence.unit].regulator.droop_pu);
   // Without a twin, nothing shows when the effects of a fault have ended.
   for (const TimeInterval& interval : evidence.beyond_premise) {
     if (interval.end_ns > trace.twin_stop_ns)

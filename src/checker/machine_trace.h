@@ -27,10 +27,6 @@ struct MachineTrace {
   std::vector<SetpointChange> setpoints;
   /// The first row after each change of the generator breaker.
   std::vector<TimeNs> breaker_changes_ns;
-  /// The breaker is closed in the last row.
-  bool is_finally_synchronised = false;
-  /// compensate_voltage() of the last row.
-  double final_voltage_pu = 0;
   /// The first row with a trip, and its MachineObservation::trip_mask.
   TimeNs trip_ns = kNever;
   std::uint8_t trip_mask = 0;

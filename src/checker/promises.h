@@ -24,10 +24,6 @@ VoltageFindings check_voltage(const UnitEvidence& evidence, const StationDisturb
 [[nodiscard]] std::vector<LineConfig> list_lines_in_service(const StationEvidence& station, TimeNs time_ns);
 /// Logs the unit's trip, pole slips and overspeeds. Returns whether one of them is `outside`.
 bool check_machine_failures(const UnitEvidence& evidence, const StationDisturbances& disturbances, PromiseLog& log);
-/// If every unit has settled and none has failed, adds an open question to those that are unstable at the final
-/// operating point.
-void check_stability(const StationEvidence& station, const StationDisturbances& disturbances,
-                     std::span<UnitAssessment> units);
 void check_setpoint(const UnitEvidence& evidence, UnitAssessment& assessment);
 std::vector<RejoinInterval> check_rejoin(const UnitEvidence& evidence, UnitAssessment& assessment);
 std::vector<RecordOutcome> check_records(const UnitEvidence& evidence, UnitAssessment& assessment);

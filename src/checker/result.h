@@ -52,8 +52,11 @@ struct Violation {
   [[nodiscard]] Verdict get_verdict() const { return is_within_premise ? Verdict::kFail : Verdict::kOutside; }
 };
 
-/// Begins the message of an OpenQuestion that a longer run would not answer.
+/// Each begins the message of an OpenQuestion that a longer run would not answer.
 inline constexpr std::string_view kTwinStoppedText = "a plug-in stopped the twin";
+inline constexpr std::string_view kUnstableText = "the final operating point is not stable";
+inline constexpr std::string_view kNoEquilibriumText = "the final setpoints and grid have no equilibrium";
+inline constexpr std::string_view kProbePluginFailedText = "a plug-in failed in the stability test";
 
 /// Something that the end of the run, or of its twin, left to be judged.
 struct OpenQuestion {
@@ -237,6 +240,16 @@ struct RecordOutcome {
   std::vector<std::string> copy_defects;
 };
 
+/// The response of a model of the station to a small disturbance of the operating point at `time_ns`.
+struct StabilityResult {
+  TimeNs time_ns = 0;
+  /// The units that swing most, if the response grows or is hardly damped.
+  std::vector<UnitId> unstable_units;
+  bool has_grown = false;
+  /// Why the response is unknown, or empty.
+  std::string error;
+};
+
 struct CarriedEvidence;
 
 struct CheckResult : Assessment {
@@ -253,6 +266,10 @@ struct CheckResult : Assessment {
   std::vector<Excursion> excursions;
   std::vector<RejoinInterval> rejoins;
   std::vector<RecordOutcome> records;
+  /// Empty unless the plant has a plug-in.
+  std::vector<StabilityResult> plugin_stability_results;
+  /// The final operating point needs a test, but its plug-in is not loaded and the run stored no result.
+  bool is_stability_untested = false;
   /// nullptr unless the plant ran beyond the judged window.
   std::shared_ptr<const CarriedEvidence> carried;
 };

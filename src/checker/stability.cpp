@@ -1,4 +1,6 @@
-#include "checker/checker.h"
+#include "checker/stability.h"
+
+#include "checker/limits.h"
 #include "checker/promises.h"
 #include "core/error.h"
 #include "physics/stability_probe.h"
@@ -6,68 +8,106 @@
 namespace peerex {
 namespace {
 
-/// Returns the station with the lines, the source voltage and the breakers of the window's end, and nothing that
-/// varies.
-Scenario make_final_scenario(const StationEvidence& station, const StationDisturbances& disturbances) {
-  const TimeNs time_ns = station.window.end_ns - 1;
+/// Returns the unit's last row up to `time_ns`, or the first row of the window.
+MachineObservation read_machine_row(const StationEvidence& station, std::size_t unit, TimeNs time_ns) {
+  const TimeNs start_ns = std::max(time_ns + 1 - station.cycle_ns, station.window.start_ns);
+  MachineObservation result;
+  visit_rows<MachineObservation>(station.history, static_cast<UnitId>(unit), {start_ns, start_ns + station.cycle_ns},
+                                 [&](TimeNs, const MachineObservation& row) { result = row; });
+  return result;
+}
+
+/// Probes the station with the setpoints, lines, source voltage and breakers of `time_ns`, and nothing that varies.
+StabilityResult probe_operating_point(const StationEvidence& station, const StationDisturbances& disturbances,
+                                      TimeNs time_ns) try {
   Scenario scenario{.seed = station.run.get_scenario().seed, .plant = station.plant};
   GridConfig& grid = scenario.plant.grid;
   const auto next_segment =
       std::ranges::upper_bound(disturbances.source_segments, time_ns, {}, &SourceSegment::start_ns);
-  grid.voltage_pu =
-      std::prev(next_segment)
-          ->get_voltage_pu(time_ns, GridSourceCursor(station.run.get_scenario()).read_source(time_ns).voltage_pu);
+  const GridSource recorded = GridSourceCursor(station.run.get_scenario()).read_source(std::max<TimeNs>(time_ns, 0));
+  grid.voltage_pu = std::prev(next_segment)->get_voltage_pu(time_ns, recorded.voltage_pu);
   grid.fluctuation_pu = 0;
-  grid.lines = list_lines_in_service(station, time_ns);
+  if (grid.initial_speed_deviation_pu) grid.initial_speed_deviation_pu = 0;
+  std::vector<Setpoint> setpoints;
+  bool is_any_synchronised = false;
   for (std::size_t unit = 0; unit < disturbances.traces.size(); ++unit) {
+    const MachineObservation row = read_machine_row(station, unit, time_ns);
     UnitConfig& config = scenario.plant.units[unit];
-    config.generator.breaker_closed = disturbances.traces[unit].is_finally_synchronised;
+    config.generator.breaker_closed = row.breaker_closed != 0;
+    is_any_synchronised |= config.generator.breaker_closed;
     // No limiter keeps a unit from its setpoint, and one that heats up would disturb the response.
     config.regulator.limiters.enabled = false;
+    const std::vector<SetpointChange>& changes = disturbances.traces[unit].setpoints;
+    const auto next_change =
+        std::ranges::upper_bound(changes.begin() + 1, changes.end(), time_ns, {}, &SetpointChange::time_ns);
+    Setpoint& setpoint = setpoints.emplace_back(std::prev(next_change)->setpoint);
+    // With the breaker closed, kOff holds the voltage that it found.
+    if (setpoint.mode == ControlMode::kOff && config.generator.breaker_closed)
+      setpoint = {.value_pu = compensate_voltage(row, config.regulator.droop_pu)};
   }
-  return scenario;
+  // The load flow needs a line, even if no machine is connected to it.
+  if (is_any_synchronised) grid.lines = list_lines_in_service(station, time_ns);
+  const ProbeResult result = probe_stability(scenario, setpoints);
+  if (result.plugin_failure != PluginFailure::kNone) {
+    return {.time_ns = time_ns,
+            .error = fmt::format("{}: it {}", kProbePluginFailedText, describe_plugin_failure(result.plugin_failure))};
+  }
+  return {.time_ns = time_ns, .unstable_units = result.unstable_units, .has_grown = result.has_grown};
+} catch (const InputError& error) {
+  return {.time_ns = time_ns, .error = fmt::format("{}: {}", kNoEquilibriumText, error.what())};
 }
 
 }  // namespace
 
-void check_stability(const StationEvidence& station, const StationDisturbances& disturbances,
-                     std::span<UnitAssessment> units) {
+std::optional<StabilityResult> StabilityChecker::test_operating_point(const StationDisturbances& disturbances,
+                                                                      TimeNs time_ns) {
+  if (!has_plugin(station_.plant)) return probe_operating_point(station_, disturbances, time_ns);
+  if (can_probe_stability(station_.plant))
+    return plugin_results_.emplace_back(probe_operating_point(station_, disturbances, time_ns));
+  const auto stored = std::ranges::find(stored_results_, time_ns, &StabilityResult::time_ns);
+  if (stored == stored_results_.end()) return std::nullopt;
+  return plugin_results_.emplace_back(*stored);
+}
+
+bool StabilityChecker::is_unstable_at(const StationDisturbances& disturbances, TimeNs time_ns) {
+  if (station_.window.start_ns > 0 && time_ns < station_.window.start_ns) return false;
+  for (std::size_t unit = 0; unit < disturbances.traces.size(); ++unit) {
+    // The model has no limiters, so it does not describe a unit that one has been holding off its setpoint.
+    if (read_machine_row(station_, unit, time_ns).twin_limiter_mask != 0 &&
+        read_machine_row(station_, unit, time_ns - kFailureWindowNs).twin_limiter_mask != 0)
+      return false;
+  }
+  const std::optional<StabilityResult> result = test_operating_point(disturbances, time_ns);
+  return result && result->has_grown;
+}
+
+void StabilityChecker::check_final_stability(const StationDisturbances& disturbances, CheckResult& result) {
   // The verdicts so far do not decide this: those of a running plant's window include its lead-in.
   const auto has_settled = [](const UnitAssessment& unit) {
     return unit.in_service_ns != kNever && unit.get_promise(Promise::kVoltage).open_questions.empty();
   };
   const auto has_failed = [](const MachineTrace& trace) { return trace.trip_mask != 0 || !trace.failures.empty(); };
-  if (!can_probe_stability(station.plant) || !std::ranges::all_of(units, has_settled) ||
-      std::ranges::any_of(disturbances.traces, has_failed))
-    return;
+  std::optional<StabilityResult> stability;
+  if (std::ranges::all_of(result.units, has_settled) && std::ranges::none_of(disturbances.traces, has_failed)) {
+    stability = test_operating_point(disturbances, station_.window.end_ns - 1);
+    result.is_stability_untested = !stability;
+  }
+  result.plugin_stability_results = plugin_results_;
+  if (!stability) return;
   const auto add_open_question = [&](UnitId unit, std::string message) {
-    PromiseLog(station, unit, units[unit].get_promise(Promise::kVoltage)).add_open_question(std::move(message));
-    units[unit].verdict = std::max(units[unit].verdict, Verdict::kUndecided);
+    UnitAssessment& assessment = result.units[unit];
+    PromiseLog(station_, unit, assessment.get_promise(Promise::kVoltage)).add_open_question(std::move(message));
+    assessment.verdict = std::max(assessment.verdict, Verdict::kUndecided);
   };
-  std::vector<Setpoint> setpoints;
-  setpoints.reserve(disturbances.traces.size());
-  for (const MachineTrace& trace : disturbances.traces) {
-    Setpoint& setpoint = setpoints.emplace_back(trace.setpoints.back().setpoint);
-    // With the breaker closed, kOff holds the voltage that it found.
-    if (setpoint.mode == ControlMode::kOff && trace.is_finally_synchronised)
-      setpoint = {.value_pu = trace.final_voltage_pu};
+  if (!stability->error.empty()) add_open_question(0, stability->error);
+  for (const UnitId unit : stability->unstable_units) {
+    if (unit >= result.units.size())
+      throw EvidenceError("plugin_stability in report.json has unit index {}, but unit_count is {}", unit,
+                          result.units.size());
+    add_open_question(
+        unit,
+        fmt::format("{}: the response to a small disturbance grows, or has a damping ratio below 0.7%", kUnstableText));
   }
-  Scenario scenario = make_final_scenario(station, disturbances);
-  // The load flow needs a line, even if no machine is connected to it.
-  if (std::ranges::none_of(disturbances.traces, &MachineTrace::is_finally_synchronised))
-    scenario.plant.grid.lines = station.plant.grid.lines;
-  try {
-    for (const UnitId unit : find_unstable_units(scenario, setpoints))
-      add_open_question(unit,
-                        "the final operating point is not stable: the response to a small disturbance grows, or has a "
-                        "damping ratio below 0.7%");
-  } catch (const InputError& error) {
-    add_open_question(0, fmt::format("the final setpoints and grid have no equilibrium: {}", error.what()));
-  }
-}
-
-bool can_probe_stability(const PlantConfig& plant) {
-  return std::ranges::all_of(plant.units, [](const UnitConfig& unit) { return unit.regulator.plugin.empty(); });
 }
 
 }  // namespace peerex

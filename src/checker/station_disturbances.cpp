@@ -84,7 +84,8 @@ double SourceSegment::get_voltage_pu(TimeNs time_ns, double recorded_pu) const {
   return std::lerp(origin_pu, *value_pu, to_ms(time_ns - ramp.start_ns) / to_ms(ramp.get_duration_ns()));
 }
 
-StationDisturbances::StationDisturbances(const StationEvidence& station, std::span<const MachineTrace> machine_traces)
+StationDisturbances::StationDisturbances(const StationEvidence& station, std::span<const MachineTrace> machine_traces,
+                                         const InstabilityPredicate& is_unstable_at)
     : traces(machine_traces),
       source_segments(list_source_segments(station)),
       start_ns_(station.window.start_ns),
@@ -115,10 +116,12 @@ StationDisturbances::StationDisturbances(const StationEvidence& station, std::sp
       causes.add({segment.start_ns, std::max(segment.start_ns, segment.ramp.end_ns) + 1});
   }
   IntervalSet profile_causes;
+  TimeNs first_twin_failure_ns = kNever;
   for (std::size_t unit = 0; unit < traces.size(); ++unit) {
     const MachineTrace& trace = traces[unit];
     for (const TimeNs time_ns : trace.twin_failures_ns) {
       if (has_profile_change(station.run.get_scenario(), time_ns)) profile_causes.add({time_ns, time_ns + 1});
+      first_twin_failure_ns = std::min(first_twin_failure_ns, time_ns);
     }
     // Each unit samples at its own phase of the cycle.
     for (const TimeNs time_ns : trace.breaker_changes_ns) {
@@ -133,7 +136,17 @@ StationDisturbances::StationDisturbances(const StationEvidence& station, std::sp
         total_widths_pu_, trace.widths_pu, total_widths_pu_.begin(),
         [&](double total_pu, double width_pu) { return total_pu + rating_ratios_[unit] * width_pu; });
   }
-  explain_failures(causes.widen(0, kFailureWindowNs) | profile_causes);
+  causes = causes.widen(0, kFailureWindowNs) | profile_causes;
+  // The twin has the plant's control law, so it also shares a failure that needs no cause.
+  if (causes.contains(first_twin_failure_ns)) {
+    const TimeInterval cause = causes.find_next(first_twin_failure_ns);
+    const TimeNs profile_start_ns =
+        profile_causes.contains(first_twin_failure_ns) ? first_twin_failure_ns - kFailureWindowNs : kNever;
+    // Each unit samples at its own phase, so a cause can show one row earlier.
+    if (is_unstable_at(*this, std::min(cause.start_ns, profile_start_ns) - station.cycle_ns - 1))
+      unstable_before_cause.add(cause);
+  }
+  explain_failures(causes - unstable_before_cause);
 }
 
 void StationDisturbances::add_event(const EventSpan& span, TimeNs switching_duration_ns, IntervalSet& causes) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <span>
 
 #include "checker/machine_trace.h"
@@ -20,8 +21,12 @@ struct SourceSegment {
 
 /// What the grid and the machines did to the bus that all units share.
 struct StationDisturbances {
+  /// Returns whether the operating point at a time is unstable. It may read `traces` and `source_segments`.
+  using InstabilityPredicate = std::function<bool(const StationDisturbances&, TimeNs)>;
+
   /// `machine_traces` is indexed by UnitId and outlives this object.
-  StationDisturbances(const StationEvidence& station, std::span<const MachineTrace> machine_traces);
+  StationDisturbances(const StationEvidence& station, std::span<const MachineTrace> machine_traces,
+                      const InstabilityPredicate& is_unstable_at);
 
   /// Returns whether faults beyond the premise, or a disturbance that the twin does not survive either, caused the
   /// trip, pole slip or overspeed of `unit` at `time_ns`.
@@ -38,6 +43,8 @@ struct StationDisturbances {
   std::vector<SourceSegment> source_segments;
   /// When the twin's station is in another state than the plant's, for a reason that is judged by itself.
   IntervalSet twin_diverged;
+  /// When a disturbance explains no failure, because the operating point before it was unstable.
+  IntervalSet unstable_before_cause;
 
  private:
   void add_event(const EventSpan& span, TimeNs switching_duration_ns, IntervalSet& causes);

@@ -10,6 +10,8 @@
 namespace peerex {
 namespace {
 
+constexpr double kTrialResetRatio = 0.99;
+
 std::string get_twin_name(UnitId unit) { return "the twin of " + get_unit_name(unit); }
 
 PluginTwins::Job compute_job(const Regulator& regulator, PluginTwins::Job job) {
@@ -63,17 +65,34 @@ void PluginTwins::run_jobs() {
   }
 }
 
-void PluginTwins::execute_jobs() const {
-  for (const auto& [unit, library, regulator] : twins_) {
-    if (!jobs_[unit].is_pending) continue;
-    // A failure must leave the job as it was.
-    const Job job = compute_job(regulator, jobs_[unit]);
-    const Job repetition = compute_job(regulator, jobs_[unit]);
-    if (!std::ranges::equal(get_bytes(job.state), get_bytes(repetition.state)) ||
-        !std::ranges::equal(get_bytes(job.output.command), get_bytes(repetition.output.command))) {
-      report_plugin_failure(library, get_twin_name(unit), PluginFailure::kStaticState);
+void PluginTwins::execute_jobs() {
+  for (Twin& twin : twins_) {
+    const Job input = jobs_[twin.unit];
+    if (!input.is_pending) continue;
+    const auto verify_result = [&](const Job& arguments, const Job& expected) {
+      const Job repetition = compute_job(twin.regulator, arguments);
+      if (!std::ranges::equal(get_bytes(expected.state), get_bytes(repetition.state)) ||
+          !std::ranges::equal(get_bytes(expected.output.command), get_bytes(repetition.output.command))) {
+        report_plugin_failure(twin.library, get_twin_name(twin.unit), PluginFailure::kStaticState);
+      }
+    };
+    if (twin.previous_step) verify_result(twin.previous_step->first, twin.previous_step->second);
+    const Job result = compute_job(twin.regulator, input);
+    if (input.is_start) {
+      verify_result(input, result);
+      // The repetition of this step follows a reset at another operating point, and those of the other units.
+      Job trial = result;
+      trial.is_start = false;
+      twin.previous_step = {trial, compute_job(twin.regulator, trial)};
+      Job other_start = input;
+      other_start.measurement.voltage_pu *= kTrialResetRatio;
+      other_start.measurement.field_current_pu *= kTrialResetRatio * kTrialResetRatio;
+      compute_job(twin.regulator, other_start);
+    } else {
+      twin.previous_step = {input, result};
     }
-    jobs_[unit] = job;
+    // A failure must leave the job as it was.
+    jobs_[twin.unit] = result;
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "control/regulator.h"
@@ -13,8 +14,9 @@ namespace peerex {
 /// The twin's regulators of the units that have a plug-in. They run in a child process, so that a plug-in's failure
 /// cannot end the simulator, and all in one exchange for each cycle (journal/regulator-plugins.md).
 ///
-/// Each job is computed twice, to find a plug-in with static variables. That, or a unit's second failure, stops all
-/// twins, whose states and outputs then no longer change. After a first failure the job is repeated in a new child.
+/// Each job is computed twice, with the other units' jobs between, to find a plug-in with static variables. That, or a
+/// unit's second failure, stops all twins, whose states and outputs then no longer change. After a first failure the
+/// job is repeated in a new child.
 class PluginTwins {
  public:
   struct Job {
@@ -44,11 +46,13 @@ class PluginTwins {
     UnitId unit;
     const PluginLibrary& library;
     Regulator regulator;
+    /// In the child: the arguments and the result of the latest step.
+    std::optional<std::pair<Job, Job>> previous_step;
   };
 
   void submit_job(UnitId unit, bool is_start, const Measurement& measurement, const Setpoint& setpoint);
   /// Runs in the child.
-  void execute_jobs() const;
+  void execute_jobs();
 
   std::vector<Twin> twins_;
   std::vector<PluginFailure> failures_;

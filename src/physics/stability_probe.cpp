@@ -1,12 +1,19 @@
 #include "physics/stability_probe.h"
 
+#include <fmt/format.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <cmath>
 #include <utility>
 
 #include "control/regulator.h"
 #include "core/random.h"
+#include "core/shared_memory.h"
 #include "physics/load_flow.h"
+#include "plugin/child_worker.h"
+#include "plugin/failure_log.h"
+#include "plugin/library.h"
 
 namespace peerex {
 namespace {
@@ -22,6 +29,8 @@ constexpr double kSpeedWeight = 10;
 /// The response has decayed at this part of the first interval's amplitude, and has grown at this multiple.
 constexpr double kDecayedRatio = 2e-3;
 constexpr double kGrownRatio = 5;
+/// 200 times the disturbance. A response that reaches the field ceiling in the first interval cannot grow further.
+constexpr double kGrownAmplitudePu = 0.1;
 /// Otherwise the last kComparedIntervalCount intervals are compared with as many before them.
 constexpr int kMaxIntervalCount = 20;
 constexpr int kComparedIntervalCount = 5;
@@ -66,17 +75,21 @@ struct Response {
 
 class ProbedStation {
  public:
-  ProbedStation(const Scenario& scenario, std::span<const Setpoint> setpoints)
+  /// Calls no plug-in.
+  ProbedStation(const Scenario& scenario, std::span<const Setpoint> setpoints, std::string_view owner_name)
       : cycle_ns_(from_us(scenario.plant.timing.cycle_us)),
         grid_(GridSchedule(scenario).get_equivalent(0)),
         generators_(create_steady_generators(scenario, grid_, setpoints)) {
     double max_step_s = to_seconds(kMillisecond);
     Random random(1);
     for (std::size_t index = 0; index < generators_.size(); ++index) {
-      const Regulator regulator(scenario.plant, static_cast<UnitId>(index));
+      const Regulator regulator(scenario.plant, static_cast<UnitId>(index), owner_name);
       const Measurement measurement = measure_generator(index, 0);
-      units_.push_back({regulator, setpoints[index], regulator.make_initial_state(measurement, setpoints[index]),
-                        measurement, random.draw_real(0.2, 1) * (index % 2 == 0 ? 1 : -1) * kMaxVoltageOffsetPu});
+      units_.push_back({regulator,
+                        setpoints[index],
+                        {},
+                        measurement,
+                        random.draw_real(0.2, 1) * (index % 2 == 0 ? 1 : -1) * kMaxVoltageOffsetPu});
       max_step_s = std::min(max_step_s, generators_[index].get_max_step_s());
     }
     step_count_ = static_cast<int>(std::ceil(to_seconds(cycle_ns_) / max_step_s));
@@ -124,6 +137,7 @@ class ProbedStation {
     const bool is_pulse = time_ns_ < kPulseNs;
     for (std::size_t index = 0; index < units_.size(); ++index) {
       Unit& unit = units_[index];
+      if (time_ns_ == 0) unit.state = unit.regulator.make_initial_state(unit.measurement, unit.setpoint);
       Measurement sample = std::exchange(unit.measurement, measure_generator(index, time_ns_ > 0 ? 1 : 0));
       if (is_pulse) sample.voltage_pu += unit.voltage_offset_pu;
       generators_[index].set_supply({.command = unit.regulator.step(sample, unit.setpoint, unit.state).command}, 0);
@@ -155,25 +169,63 @@ bool is_damped(std::span<const Response> largest) {
              std::ranges::max(previous, {}, &Response::amplitude).amplitude;
 }
 
-}  // namespace
-
-std::vector<UnitId> find_unstable_units(const Scenario& scenario, std::span<const Setpoint> setpoints) {
-  ProbedStation station(scenario, setpoints);
+ProbeResult measure_stability(ProbedStation& station) {
   std::vector<Response> responses;
   std::vector<Response> largest;
   bool has_grown = false;
   while (!has_grown && std::ssize(largest) < kMaxIntervalCount) {
     responses = station.measure_responses();
     const double amplitude = largest.emplace_back(std::ranges::max(responses, {}, &Response::amplitude)).amplitude;
-    has_grown = std::isinf(amplitude) || amplitude > kGrownRatio * largest.front().amplitude;
+    has_grown = amplitude > kGrownAmplitudePu || amplitude > kGrownRatio * largest.front().amplitude;
     if (!has_grown && amplitude <= kDecayedRatio * largest.front().amplitude) return {};
   }
   std::vector<UnitId> units;
-  if (!has_grown && is_damped(largest)) return units;
+  if (!has_grown && is_damped(largest)) return {};
   for (std::size_t index = 0; index < responses.size(); ++index) {
     if (responses[index].amplitude >= largest.back().amplitude / 2) units.push_back(static_cast<UnitId>(index));
   }
-  return units;
+  return {.unstable_units = std::move(units), .has_grown = has_grown};
+}
+
+/// Leaves the parent's `station` unchanged.
+ProbeResult measure_stability_in_child(ProbedStation& station, std::size_t unit_count, std::string_view owner_name) {
+  // One flag for each unstable unit, and then has_grown.
+  const SharedMemory memory(unit_count + 1);
+  const std::span flags(memory.get_pointer<bool>(), unit_count + 1);
+  ChildWorker worker("peerex:probe", [&] {
+    const ProbeResult result = measure_stability(station);
+    for (const UnitId unit : result.unstable_units) flags[unit] = true;
+    flags.back() = result.has_grown;
+  });
+  for (bool is_retry = false; !worker.run_work(); is_retry = true) {
+    const PluginFailure failure = take_plugin_failure(owner_name).failure;
+    if (is_retry) return {.plugin_failure = failure == PluginFailure::kNone ? PluginFailure::kProcessEnded : failure};
+  }
+  ProbeResult result{.has_grown = flags.back()};
+  for (std::size_t index = 0; index < unit_count; ++index) {
+    if (flags[index]) result.unstable_units.push_back(static_cast<UnitId>(index));
+  }
+  return result;
+}
+
+}  // namespace
+
+bool has_plugin(const PlantConfig& plant) {
+  return std::ranges::any_of(plant.units, [](const UnitConfig& unit) { return !unit.regulator.plugin.empty(); });
+}
+
+bool can_probe_stability(const PlantConfig& plant) {
+  return std::ranges::all_of(plant.units, [](const UnitConfig& unit) {
+    return unit.regulator.plugin.empty() || is_plugin_loaded(unit.regulator.plugin);
+  });
+}
+
+ProbeResult probe_stability(const Scenario& scenario, std::span<const Setpoint> setpoints) {
+  // The threads of a campaign share the failure log.
+  const std::string owner_name = fmt::format("stability test {}", gettid());
+  ProbedStation station(scenario, setpoints, owner_name);
+  return has_plugin(scenario.plant) ? measure_stability_in_child(station, setpoints.size(), owner_name)
+                                    : measure_stability(station);
 }
 
 }  // namespace peerex

@@ -4,13 +4,26 @@
 #include <vector>
 
 #include "config/scenario.h"
+#include "core/plugin_failure.h"
 #include "core/setpoint.h"
 
 namespace peerex {
 
+struct ProbeResult {
+  /// The units that swing most, if the response grows or is hardly damped.
+  std::vector<UnitId> unstable_units;
+  bool has_grown = false;
+  /// Unless it is kNone, the response is unknown.
+  PluginFailure plugin_failure = PluginFailure::kNone;
+};
+
+[[nodiscard]] bool has_plugin(const PlantConfig& plant);
+/// Returns whether all plug-ins of `plant` are loaded.
+[[nodiscard]] bool can_probe_stability(const PlantConfig& plant);
+
 /// Disturbs a station of ideal regulators slightly, in the equilibrium of `setpoints` on the constant grid of
-/// `scenario`, and returns the units that swing most if the response grows or is hardly damped. The events are ignored.
-/// Requires that no unit has a plug-in. Throws InputError if there is no equilibrium.
-[[nodiscard]] std::vector<UnitId> find_unstable_units(const Scenario& scenario, std::span<const Setpoint> setpoints);
+/// `scenario`. The events are ignored. Plug-ins run in a child process. Requires can_probe_stability(). Throws
+/// InputError if there is no equilibrium.
+[[nodiscard]] ProbeResult probe_stability(const Scenario& scenario, std::span<const Setpoint> setpoints);
 
 }  // namespace peerex

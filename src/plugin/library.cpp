@@ -158,6 +158,8 @@ std::string list_loaded_checksums() {
   return checksums;
 }
 
+bool is_plugin_loaded(const std::filesystem::path& path) { return libraries.contains(path); }
+
 const PluginLibrary& get_plugin(const std::filesystem::path& path) {
   const auto entry = libraries.find(path);
   if (entry == libraries.end())

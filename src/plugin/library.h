@@ -35,6 +35,8 @@ void record_plugin_checksums(Scenario& scenario);
 /// Returns the checksums of all loaded libraries.
 [[nodiscard]] std::string list_loaded_checksums();
 
+[[nodiscard]] bool is_plugin_loaded(const std::filesystem::path& path);
+
 /// Never loads: throws InputError unless load_plugins() has loaded `path`.
 [[nodiscard]] const PluginLibrary& get_plugin(const std::filesystem::path& path);
 

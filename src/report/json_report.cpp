@@ -5,6 +5,7 @@
 #include "report/formats.h"
 #include "report/machine_report.h"
 #include "report/realtime_report.h"
+#include "report/stability_results.h"
 #include "report/wording.h"
 
 namespace peerex {
@@ -138,6 +139,7 @@ std::string format_json_report(const StoredRun* run, const CheckResult& result, 
   if (run != nullptr) {
     add_lists(*run, result, report);
     report["notes"] = list_notes(*run, result);
+    add_stability_results(result, report);
     add_machine_members(*run, report);
     add_realtime_members(*run, result, report);
     add_new_members(Json::parse(details.summary), report);

@@ -17,7 +17,7 @@ std::string format_outcome(Promise promise, const CheckResult& result) {
   }
   if (outcome.verdict == Verdict::kUndecided) {
     return fmt::format(R"(<error type="undecided" message="{}{}"/>)", escape_markup(describe_open_questions(outcome)),
-                       is_twin_stopped(outcome) ? "" : "; run longer");
+                       find_permanent_cause(outcome).empty() ? "; run longer" : "");
   }
   std::string lines;
   for (const Violation& violation : outcome.violations) lines += escape_markup(describe_violation(violation)) + "\n";

@@ -34,7 +34,9 @@ constexpr auto kTermMeanings = std::to_array<std::pair<std::string_view, std::st
     {"pass", "Every check of the promise held."},
     {"fail", "The promise was breached within the premise."},
     {"outside", "The promise was breached, but by faults beyond the premise or by a physical limit of the plant."},
-    {"undecided", "The run ended before the promise could be judged, so run longer; or a plug-in stopped the twin."},
+    {"undecided",
+     "The run ended before the promise could be judged, so run longer; or the final operating point is not stable, so "
+     "change the tuning; or a plug-in failed."},
     {"not_exercised", "The run gave the promise nothing to check."},
     {"no_verdict", "Evidence is missing or damaged."},
 });

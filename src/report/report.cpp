@@ -13,6 +13,7 @@
 #include "history/run_origin.h"
 #include "report/control_traces.h"
 #include "report/formats.h"
+#include "report/stability_results.h"
 #include "report/wording.h"
 
 namespace peerex {
@@ -141,7 +142,7 @@ void write_reports(const std::filesystem::path& run_directory, const CheckResult
 SecondCheck check_run_again(const std::filesystem::path& run_directory, int job_count) {
   const std::filesystem::path first_path = find_first_report(run_directory);
   auto stored = nlohmann::json::parse(exists(first_path) ? read_file(first_path) : "", nullptr, false);
-  SecondCheck check{check_run(run_directory, job_count)};
+  SecondCheck check{check_run(run_directory, job_count, read_stability_results(stored))};
   if (stored.is_object() && stored["wall_s"].is_number()) check.wall_s = stored["wall_s"];
   if (get_exit_status(check.result.verdict) == 0 && is_earlier_report(run_directory, stored, check.result) &&
       stored["verdict"] == get_name(check.result.verdict)) {

@@ -6,7 +6,6 @@
 #include <ranges>
 #include <set>
 
-#include "checker/checker.h"
 #include "history/run_info.h"
 
 #include "report/realtime_report.h"
@@ -87,6 +86,8 @@ std::vector<std::string> list_twin_plugin_failures(const CheckResult& result) {
   return descriptions;
 }
 
+bool is_twin_stopped(const PromiseResult& result) { return find_permanent_cause(result) == kTwinStoppedText; }
+
 std::string describe_promises(const CheckResult& result) {
   const auto list_promises = [&](Verdict verdict) {
     std::vector<std::string_view> names;
@@ -108,21 +109,16 @@ std::string describe_promises(const CheckResult& result) {
                           : "breached beyond the premise or at a physical limit: ") +
            list_promises(Verdict::kOutside);
   }
-  if (result.verdict == Verdict::kUndecided && is_twin_stopped(result.get_promise(Promise::kVoltage)))
+  const PromiseResult& voltage = result.get_promise(Promise::kVoltage);
+  if (result.verdict == Verdict::kUndecided && is_twin_stopped(voltage))
     return fmt::format("{}; not judged to the end: {}", kTwinStoppedText, list_promises(Verdict::kUndecided));
+  if (const std::string_view cause = find_permanent_cause(voltage);
+      result.verdict == Verdict::kUndecided && !cause.empty())
+    return fmt::format("{}; undecided: {}", cause, list_promises(Verdict::kUndecided));
   if (result.verdict == Verdict::kUndecided)
     return fmt::format("the run ended before {} could be judged; run longer", list_promises(Verdict::kUndecided));
   const std::string not_exercised = list_promises(Verdict::kNotExercised);
   return not_exercised.empty() ? "all eight promises held" : "no promise was breached; not exercised: " + not_exercised;
-}
-
-/// Returns whether the profile leaves the machines less than 10 s in which their own swings can show.
-bool does_profile_vary_at_end(const Scenario& scenario, TimeNs end_ns) {
-  if (!scenario.grid_profile) return false;
-  const auto rows = scenario.grid_profile->select_rows(std::max<TimeNs>(end_ns - 10 * kSecond, 0), end_ns);
-  return std::ranges::any_of(rows, [&](const GridProfileRow& row) {
-    return row.voltage_pu != rows.front().voltage_pu || row.frequency_hz != rows.front().frequency_hz;
-  });
 }
 
 }  // namespace
@@ -149,10 +145,12 @@ std::vector<std::string> list_machine_findings(const CheckResult& result) {
   return findings;
 }
 
-bool is_twin_stopped(const PromiseResult& result) {
-  return std::ranges::any_of(result.open_questions, [](const OpenQuestion& question) {
-    return question.message.starts_with(kTwinStoppedText);
-  });
+std::string_view find_permanent_cause(const PromiseResult& result) {
+  for (const std::string_view cause : {kTwinStoppedText, kUnstableText, kNoEquilibriumText, kProbePluginFailedText}) {
+    const auto has_cause = [&](const OpenQuestion& question) { return question.message.starts_with(cause); };
+    if (std::ranges::any_of(result.open_questions, has_cause)) return cause;
+  }
+  return {};
 }
 
 std::string describe_open_questions(const PromiseResult& result) {
@@ -244,9 +242,6 @@ std::vector<std::string> list_notes(const StoredRun& run, const CheckResult& res
                 list_twin_plugin_failures(result));
   std::vector<std::string> beyond_premise;
   std::vector<std::string> out_of_service;
-  std::vector<std::string> undisturbed;
-  const bool is_stability_shown =
-      result.get_promise(Promise::kVoltage).verdict == Verdict::kPass && can_probe_stability(run.get_plant());
   for (std::size_t index = 0; index < result.units.size(); ++index) {
     const UnitAssessment& unit = result.units[index];
     const std::string name = get_unit_name(index);
@@ -254,12 +249,6 @@ std::vector<std::string> list_notes(const StoredRun& run, const CheckResult& res
       beyond_premise.push_back(fmt::format("{} {}", name, describe_interval(interval.start_ns, interval.end_ns)));
     }
     if (unit.in_service_ns == kNever) out_of_service.push_back(name);
-    // Only a swing that left the band, and then settled, shows that the machine is damped.
-    const Maximum& speed = unit.metrics.max_speed_deviation_pct;
-    if (!is_stability_shown && unit.get_promise(Promise::kVoltage).verdict == Verdict::kPass && !speed.node.empty() &&
-        speed.value <= 100 * kSpeedBandPu) {
-      undisturbed.push_back(name);
-    }
   }
   std::vector<std::string> lost_records;
   for (const RecordOutcome& record : result.records) {
@@ -267,12 +256,9 @@ std::vector<std::string> list_notes(const StoredRun& run, const CheckResult& res
     lost_records.push_back(fmt::format("{} ({})", run.get_layout().get_node_name(record.sensor), record.reason));
   }
   add_list_note(notes, "Never in service", out_of_service);
-  add_list_note(notes, fmt::format("Stability not tested, because the rotor never swung by {}%", 100 * kSpeedBandPu),
-                undisturbed);
-  if (!is_stability_shown && result.get_promise(Promise::kVoltage).verdict == Verdict::kPass &&
-      does_profile_vary_at_end(run.get_scenario(), result.duration_ns)) {
-    notes.emplace_back("Stability not tested, because the grid profile varies until the end and excuses small swings");
-  }
+  if (result.is_stability_untested)
+    notes.emplace_back(
+        "Stability not tested, because the run stored no result for its plug-in; repeat it from replay.toml");
   add_list_note(notes, "Faults beyond the premise", beyond_premise);
   add_list_note(notes, "Lost records", lost_records);
   if (result.recovery == Recovery::kNotRecovered)

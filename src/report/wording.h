@@ -16,8 +16,8 @@ namespace peerex {
 [[nodiscard]] std::vector<std::string> list_machine_findings(const CheckResult& result);
 /// Returns the first open question and the number of the others, or an empty string.
 [[nodiscard]] std::string describe_open_questions(const PromiseResult& result);
-/// Returns whether the promise has a question that is open because a plug-in stopped the twin.
-[[nodiscard]] bool is_twin_stopped(const PromiseResult& result);
+/// Returns the cause of an open question that a longer run would not answer, or an empty string.
+[[nodiscard]] std::string_view find_permanent_cause(const PromiseResult& result);
 /// Returns the size, runtime, clock and speed of the run.
 [[nodiscard]] std::string describe_run(const StoredRun& run, double wall_s);
 /// Returns the figures that belong to a promise.

@@ -35,6 +35,8 @@ TEST(Stability, IsUndecidedForAnUnstablePlantThatNothingDisturbs) {
     EXPECT_EQ(run.get_result().verdict, has_stabiliser ? Verdict::kPass : Verdict::kUndecided);
     EXPECT_EQ(summary.find("u01: the final operating point is not stable") == std::string::npos, has_stabiliser);
     EXPECT_THAT(summary, testing::Not(HasSubstr("Stability not tested")));
+    EXPECT_EQ(summary.find("undecided (the final operating point is not stable") == std::string::npos, has_stabiliser);
+    EXPECT_THAT(summary + read_file(run.get_directory() / "junit.xml"), testing::Not(HasSubstr("run longer")));
   }
 }
 

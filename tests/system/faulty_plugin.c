@@ -18,6 +18,9 @@
 #ifndef ON_LOAD
 #define ON_LOAD
 #endif
+#ifndef ON_RESET
+#define ON_RESET
+#endif
 #ifndef CONDITION
 #define CONDITION 0
 #endif
@@ -27,6 +30,7 @@
 
 const uint32_t peerex_regulator_version = VERSION;
 const uint32_t peerex_regulator_state_count = STATE_COUNT;
+double static_value;
 
 __attribute__((constructor)) static void handle_load(void) { ON_LOAD; }
 
@@ -38,7 +42,10 @@ int is_process(const char* expected_name) {
 
 int overflow_stack(int depth) { return depth < 0 ? 0 : 1 + overflow_stack(depth + 1); }
 
-void peerex_regulator_reset(const peerex_regulator_input* input, double command, double* state) { state[0] = command; }
+void peerex_regulator_reset(const peerex_regulator_input* input, double command, double* state) {
+  state[0] = command;
+  ON_RESET;
+}
 
 double peerex_regulator_step(const peerex_regulator_input* input, double* state) {
   if (CONDITION) {
