@@ -46,7 +46,7 @@ bool has_reached_peers(const UnitEvidence& evidence, NodeId holder, TimeInterval
 
 /// Returns when the controller's bindings were lost: from each loss of its disk until it has certainly copied them from
 /// two peers.
-IntervalSet find_lost_bindings(const UnitEvidence& evidence, NodeId node) {
+IntervalSet find_lost_bindings(const UnitEvidence& evidence, NodeId node, bool is_lost_at_start = false) {
   const FaultTimeline& faults = evidence.station.faults;
   std::vector<IntervalSet> contacts;
   for (const NodeId peer : evidence.get_nodes(NodeRole::kController)) {
@@ -55,6 +55,7 @@ IntervalSet find_lost_bindings(const UnitEvidence& evidence, NodeId node) {
   const IntervalSet copying = find_overlaps(contacts, 2) & find_working_times(faults, node);
   const DurationIndex copies(copying, compute_copy_time_ns(evidence));
   IntervalSet lost;
+  if (is_lost_at_start) lost.add({0, copies.find_end(0)});
   for (const auto& [event, interval] : faults.get_node(node).spans) {
     if (event->disk != DiskState::kKept) lost.add({interval.start_ns, copies.find_end(interval.end_ns)});
   }
@@ -68,7 +69,45 @@ std::vector<IntervalSet> list_lost_bindings(const UnitEvidence& evidence) {
   return lost;
 }
 
+bool has_lost_disk(const UnitEvidence& evidence, NodeId node, TimeInterval interval) {
+  return std::ranges::any_of(evidence.station.faults.get_node(node).spans, [&](const EventSpan& span) {
+    return span.event->disk != DiskState::kKept && span.interval.end_ns > interval.start_ns &&
+           span.interval.start_ns < interval.end_ns;
+  });
+}
+
+/// Returns whether a controller has driven with the plant file's setpoint in `interval`, after it got an old disk.
+bool has_started_as_new(const UnitEvidence& evidence, const ControllerTrace& trace, TimeInterval interval) {
+  return std::ranges::any_of(evidence.station.faults.get_node(trace.node).spans, [&](const EventSpan& loss) {
+    return loss.event->disk == DiskState::kOld &&
+           std::ranges::any_of(trace.driving_spans, [&](const DrivingSpan& span) {
+             return span.setpoint.version == 0 && span.start_ns < interval.end_ns &&
+                    span.end_ns > std::max(loss.interval.end_ns, interval.start_ns);
+           });
+  });
+}
+
 }  // namespace
+
+IntervalSet find_incomplete_tables(const UnitEvidence& evidence) {
+  const FaultTimeline& faults = evidence.station.faults;
+  std::vector<IntervalSet> lost;
+  for (const ControllerTrace& trace : evidence.controllers) {
+    const bool has_missed_start = evidence.station.window.start_ns <= 0 &&
+                                  evidence.station.plant.timing.first_cycle == 0 &&
+                                  (trace.driving_spans.empty() || trace.driving_spans.front().setpoint.version != 0);
+    lost.push_back(find_lost_bindings(evidence, trace.node, has_missed_start));
+  }
+  const IntervalSet double_losses = find_overlaps(lost, 2);
+  if (double_losses.empty()) return {};
+  IntervalSet contacts = ~IntervalSet{};
+  for (const NodeId node : evidence.get_nodes(NodeRole::kController))
+    contacts = contacts & find_working_times(faults, node) & find_reachable_times(evidence, node);
+  const DurationIndex copies(contacts, 2 * compute_copy_time_ns(evidence));
+  IntervalSet incomplete;
+  for (const TimeInterval& loss : double_losses) incomplete.add({loss.start_ns, copies.find_end(loss.end_ns)});
+  return incomplete;
+}
 
 IntervalSet find_double_losses(const UnitEvidence& evidence) { return find_overlaps(list_lost_bindings(evidence), 2); }
 
@@ -136,6 +175,13 @@ bool is_request_id_lost(const UnitEvidence& evidence, const RequestAttempt& proo
   const TimeInterval interval{proof.sent_ns, attempt.replied_ns};
   if (!find_overlaps(lost, 2).overlaps(interval)) return false;
 
+  const bool may_pass_for_new = std::ranges::any_of(evidence.controllers, [&](const ControllerTrace& trace) {
+    return has_started_as_new(evidence, trace, interval);
+  });
+  const auto is_lost = [&](NodeId node) { return has_lost_disk(evidence, node, interval); };
+  // The binding was on three disks.
+  if (!may_pass_for_new && std::ranges::count_if(evidence.get_nodes(NodeRole::kController), is_lost) < 3) return false;
+
   // A controller that has booted waits for each peer that answers in time.
   const FaultTimeline& faults = evidence.station.faults;
   IntervalSet delayed;
@@ -150,6 +196,9 @@ bool is_request_id_lost(const UnitEvidence& evidence, const RequestAttempt& proo
     const IntervalSet receiving =
         trace.commanding - own.faulted_or_rejoining - faults.find_outages(proof.gateway, trace.node);
     const bool has_binding = receiving.covers({proof.sent_ns, proof.replied_ns});
+    if (has_binding && !may_pass_for_new && !is_lost(trace.node) &&
+        !own.get_intervals(EventType::kDiskFault).overlaps({proof.sent_ns, proof.replied_ns}))
+      return false;
     if (has_binding && has_reached_peers(evidence, trace.node, {proof.sent_ns, attempt.sent_ns}, attempt.replied_ns))
       return false;
     if (!(copying - answering).empty()) continue;

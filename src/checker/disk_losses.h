@@ -7,6 +7,10 @@ namespace peerex {
 /// Returns when two controllers lack their bindings because their disks were lost.
 [[nodiscard]] IntervalSet find_double_losses(const UnitEvidence& evidence);
 
+/// Returns the time from each double loss until all four controllers have copied each other's bindings. A controller
+/// that missed all of a new plant's first setpoint cannot tell its store from an old one, and counts as lost too.
+[[nodiscard]] IntervalSet find_incomplete_tables(const UnitEvidence& evidence);
+
 /// Returns when the archive loses the disk on which it made the report, or kNever.
 [[nodiscard]] TimeNs find_wipe_time(const FaultTimeline& faults, const ArchiveReport& report);
 
@@ -23,7 +27,8 @@ namespace peerex {
 [[nodiscard]] bool is_kept_by_bridges(const UnitEvidence& evidence, const RequestAttempt& acknowledged, TimeNs time_ns);
 
 /// Returns whether, between `proof` and `attempt`, a second disk was lost before the first one's bindings were copied,
-/// and no controller that has the binding could answer its peers meanwhile. The reply to `proof` showed that a quorum
+/// and either no disk kept the binding, or the unit took old disks for a new plant's while no controller that has the
+/// binding could answer its peers. The reply to `proof` showed that a quorum
 /// had synced the binding of the request id.
 [[nodiscard]] bool is_request_id_lost(const UnitEvidence& evidence, const RequestAttempt& proof,
                                       const RequestAttempt& attempt);

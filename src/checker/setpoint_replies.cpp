@@ -4,9 +4,11 @@
 #include <map>
 #include <unordered_map>
 
+#include "checker/binding_evictions.h"
 #include "checker/disk_losses.h"
 #include "checker/limits.h"
 #include "config/schedule.h"
+#include "core/request_id.h"
 
 namespace peerex {
 namespace {
@@ -22,9 +24,11 @@ constexpr int kQuorumSize = 3;
 constexpr Cycle kReplyCycleCount = 100;
 /// For each gateway.
 constexpr std::uint64_t kVersionsPerCycle = 16;
+constexpr double kMinMagnitudePu = 1e-6;
 
 bool is_valid_request(const RegulatorConfig& regulator, const ClientRequest& request) {
   const double value_pu = request.value_pu;
+  if (request.mode != ControlMode::kOff && value_pu != 0 && std::abs(value_pu) < kMinMagnitudePu) return false;
   switch (request.mode) {
     case ControlMode::kVoltage:
       return value_pu >= regulator.setpoint_min_pu && value_pu <= regulator.setpoint_max_pu;
@@ -85,21 +89,23 @@ class ReplyChecker {
         faults_(evidence.station.faults),
         metrics_(metrics),
         log_(log),
-        double_losses_(find_double_losses(evidence)) {
-    // For each key: its element of attempts_by_id_, and the count of ids before it.
-    std::unordered_map<std::uint64_t, std::pair<std::size_t, std::size_t>> known_keys;
-    std::size_t id_count = 0;
+        double_losses_(find_double_losses(evidence)),
+        incomplete_tables_(find_incomplete_tables(evidence)),
+        evictions_(evidence) {
+    // The elements of attempts_by_id_: the latest of each key, and the one in which a key got a version.
+    std::unordered_map<std::uint64_t, std::size_t> latest_indices;
+    std::map<std::pair<std::uint64_t, std::uint64_t>, std::size_t> indices_by_version;
     for (const RequestAttempt& attempt : evidence.station.attempts[evidence.unit]) {
-      const auto [known, is_new] = known_keys.try_emplace(attempt.request.request_key);
-      auto& [id_index, earlier_id_count] = known->second;
-      const bool is_evicted = !is_new && id_count - earlier_id_count > kRememberedRequestCount;
-      if (is_evicted) evicted_attempts_.insert(&attempt);
-      // An id that names a version never counts as new.
-      if (is_new || (is_evicted && attempt.request.version_tag == 0)) {
-        known->second = {attempts_by_id_.size(), id_count};
-        attempts_by_id_.emplace_back();
-        id_count += has_request_id(attempt.request.kind);
+      const std::uint64_t key = attempt.request.request_key;
+      const auto [latest, is_new] = latest_indices.try_emplace(key, attempts_by_id_.size());
+      std::size_t id_index = latest->second;
+      if (attempt.reply.version != 0) {
+        const auto [versioned, is_new_version] = indices_by_version.try_emplace({key, attempt.reply.version}, id_index);
+        if (!is_new && is_new_version && may_count_as_new(attempt, attempts_by_id_[id_index]))
+          latest->second = versioned->second = attempts_by_id_.size();
+        id_index = versioned->second;
       }
+      if (id_index == attempts_by_id_.size()) attempts_by_id_.emplace_back();
       id_indices_[&attempt] = id_index;
       attempts_by_id_[id_index].add_attempt(attempt);
       if (attempt.is_acknowledged()) acknowledgements_.push_back(&attempt);
@@ -140,6 +146,9 @@ class ReplyChecker {
       const auto end = std::ranges::lower_bound(acknowledgements, attempt.sent_ns, {}, &RequestAttempt::sent_ns);
       if (end == acknowledgements.begin()) continue;
       was_acknowledged = true;
+      // After its eviction, an attempt with an unknown result can have bound the id to the other value.
+      if (has_conflict && attempt.reply.reason == ReplyReason::kRequestIdConflict && may_count_as_new(attempt, id))
+        break;
       // The first leaves the controllers the most time to copy the id, and the last the least time to lose it.
       check_retry(attempt, *acknowledgements.front());
       if (end - 1 != acknowledgements.begin()) check_retry(attempt, **(end - 1));
@@ -152,8 +161,7 @@ class ReplyChecker {
     const bool has_earlier_use =
         evidence_.station.plant.timing.first_cycle != 0 && (attempt.reply.reason == ReplyReason::kRequestIdExpired ||
                                                             attempt.reply.reason == ReplyReason::kRequestIdConflict);
-    const bool has_expired =
-        evicted_attempts_.contains(&attempt) && attempt.reply.reason == ReplyReason::kRequestIdExpired;
+    const bool has_expired = attempt.reply.reason == ReplyReason::kRequestIdExpired && may_expire(attempt, id, group);
     const bool is_reused =
         has_earlier_use || has_expired || (has_conflict && attempt.reply.reason == ReplyReason::kRequestIdConflict);
     if (attempt.is_acknowledged()) {
@@ -181,6 +189,38 @@ class ReplyChecker {
 
   [[nodiscard]] const IdAttempts& get_attempts_of_id(const RequestAttempt& attempt) const {
     return attempts_by_id_[id_indices_.at(&attempt)];
+  }
+
+  [[nodiscard]] bool may_be_evicted(const RequestAttempt& attempt, const IdAttempts& id) const {
+    return evictions_.can_evict_in_interval({id.attempts.front()->sent_ns, attempt.replied_ns});
+  }
+
+  [[nodiscard]] bool may_count_as_new(const RequestAttempt& attempt, const IdAttempts& id) const {
+    const ClientRequest& request = attempt.request;
+    const bool can_expire =
+        request.kind == AttemptKind::kRetry || (may_be_retry(request.kind) && request.version_tag != 0);
+    return !can_expire && may_be_evicted(attempt, id);
+  }
+
+  [[nodiscard]] bool may_expire(const RequestAttempt& attempt, const IdAttempts& id, const RequestGroup& group) {
+    const std::uint32_t tag = attempt.request.version_tag;
+    if (attempt.request.kind != AttemptKind::kRetry) {
+      return may_be_retry(attempt.request.kind) && tag != 0 &&
+             evictions_.can_evict_version(expand_version_tag(tag, evictions_.get_highest_version()),
+                                          attempt.replied_ns);
+    }
+    for (const auto& [version, acknowledgements] : group.acknowledgements) {
+      const RequestAttempt& proof = *acknowledgements.front();
+      if (proof.replied_ns < attempt.sent_ns && !may_be_evicted(attempt, id) && !was_request_id_lost(proof, attempt))
+        return false;
+    }
+    // Any three answers include two of these controllers, so their median is the version that the id names.
+    return std::ranges::count_if(evidence_.controllers, [&](const ControllerTrace& trace) {
+             const auto span =
+                 std::ranges::lower_bound(trace.driving_spans, attempt.replied_ns, {}, &DrivingSpan::end_ns);
+             return span != trace.driving_spans.end() && span->start_ns <= attempt.sent_ns &&
+                    hash_version(span->setpoint.version) == tag;
+           }) < kQuorumSize;
   }
 
   void count_result(const RequestAttempt& attempt) {
@@ -281,7 +321,7 @@ class ReplyChecker {
     }
     // The first attempt in the history can be a retry of one that precedes it.
     const bool may_precede_history =
-        first.request.kind == AttemptKind::kRetriable &&
+        has_request_id(first.request.kind) && first.request.kind != AttemptKind::kOnly &&
         (attempt.reply.version <= get_initial_version() || is_of_earlier_run(attempt.reply.version));
     if (may_precede_history) return;
 
@@ -346,7 +386,9 @@ class ReplyChecker {
     }
     if (healthy_count < kQuorumSize) return;
     Breach breach = make_breach(kNotAcknowledged, attempt);
-    breach.is_beyond_premise |= able_count < kQuorumSize;
+    breach.is_beyond_premise |=
+        able_count < kQuorumSize || (may_be_retry(attempt.request.kind) && able_count < int{kControllersPerUnit} &&
+                                     incomplete_tables_.overlaps(interval));
     log_.add_breach(
         breach, "the result of the valid request_id {} was {} ({}) although {} controllers were healthy and reachable",
         attempt.request_id, get_name(attempt.reply.result),
@@ -358,7 +400,9 @@ class ReplyChecker {
   CheckMetrics& metrics_;
   PromiseLog& log_;
   IntervalSet double_losses_;
-  /// An id without a version tag that is sent again after its eviction has another element.
+  IntervalSet incomplete_tables_;
+  BindingEvictions evictions_;
+  /// An id that counted as new after its eviction has another element.
   std::vector<IdAttempts> attempts_by_id_;
   /// For each proof, when the first attempt was sent that can have found its id lost.
   std::unordered_map<const RequestAttempt*, TimeNs> loss_times_ns_;
@@ -373,7 +417,6 @@ class ReplyChecker {
   std::uint64_t highest_version_ = 0;
   std::vector<IntervalSet> unable_to_sync_;
   AttemptSet refused_attempts_;
-  AttemptSet evicted_attempts_;
 };
 
 }  // namespace

@@ -28,7 +28,7 @@ class SetpointCommand : public PlantCommand {
     const std::string reason = outcome["reason"];
     if (outcome["result"] == "unknown" && reason == get_name(ReplyReason::kRequestIdExpired)) {
       throw std::runtime_error(fmt::format(
-          "unknown ({}): the id was used too long ago to tell its result; check the unit's setpoint, and use a new id",
+          "unknown ({}): the request can no longer be repeated safely; check the unit's setpoint, and use a new id",
           reason));
     }
     if (outcome["result"] == "unknown") {

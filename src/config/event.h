@@ -61,8 +61,10 @@ constexpr auto get_enum_names(SensorFaultMode) { return make_names("gain", "froz
 
 /// Whether a client may send its request id again. kListed: only if another event of the scenario has it.
 /// kImpossible: the client does not learn its request id, as with Modbus.
-enum class RetryPolicy : std::uint8_t { kListed, kNone, kPossible, kImpossible };
-constexpr auto get_enum_names(RetryPolicy) { return make_names("listed", "none", "possible", "impossible"); }
+enum class RetryPolicy : std::uint8_t { kListed, kNone, kPossible, kImpossible, kFirst, kRetry };
+constexpr auto get_enum_names(RetryPolicy) {
+  return make_names("listed", "none", "possible", "impossible", "first", "retry");
+}
 
 inline constexpr std::size_t kMaxRequestIdBytes = 64;
 

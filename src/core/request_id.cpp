@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <charconv>
+#include <optional>
 
 namespace peerex {
 namespace {
@@ -11,6 +12,13 @@ constexpr std::string_view kPrefix = "px-";
 constexpr int kTagShift = 12;
 /// A tagged version can exceed the current one, as that of an unacknowledged write does, by up to 2^32.
 constexpr std::uint64_t kMaxTagLead = std::uint64_t{1} << (32 - kTagShift);
+
+std::optional<std::uint64_t> parse_version(std::string_view request_id) {
+  if (!request_id.starts_with(kPrefix)) return std::nullopt;
+  std::uint64_t version = 0;
+  const auto [end, error] = std::from_chars(request_id.begin() + kPrefix.size(), request_id.end(), version);
+  return error == std::errc() && end != request_id.end() && *end == '-' ? std::optional(version) : std::nullopt;
+}
 
 }  // namespace
 
@@ -28,10 +36,24 @@ std::string make_request_id(std::uint64_t version, std::string_view unique_suffi
 }
 
 VersionTag parse_version_tag(std::string_view request_id) {
-  if (!request_id.starts_with(kPrefix)) return 0;
-  std::uint64_t version = 0;
-  const auto [end, error] = std::from_chars(request_id.begin() + kPrefix.size(), request_id.end(), version);
-  return error == std::errc() && end != request_id.end() && *end == '-' ? make_version_tag(version) : 0;
+  const std::optional<std::uint64_t> version = parse_version(request_id);
+  return version ? make_version_tag(*version) : 0;
+}
+
+std::uint32_t hash_version(std::uint64_t version) { return version % UINT32_MAX + 1; }
+
+std::uint32_t parse_version_hash(std::string_view request_id) {
+  const std::optional<std::uint64_t> version = parse_version(request_id);
+  return version ? hash_version(*version) : 0;
+}
+
+std::string make_gateway_request_id(std::uint64_t version, std::string_view unique_suffix) {
+  return make_request_id(version, fmt::format("gateway-{}", unique_suffix));
+}
+
+bool is_gateway_request_id(std::string_view request_id) {
+  const std::optional<std::uint64_t> version = parse_version(request_id);
+  return version && request_id.starts_with(make_gateway_request_id(*version, ""));
 }
 
 }  // namespace peerex

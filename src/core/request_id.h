@@ -23,4 +23,13 @@ using VersionTag = std::uint32_t;
 /// Returns 0 unless `request_id` has the form of make_request_id().
 [[nodiscard]] VersionTag parse_version_tag(std::string_view request_id);
 
+/// Returns a value other than 0, which is equal for two versions only if they differ by a multiple of 2^32 - 1.
+[[nodiscard]] std::uint32_t hash_version(std::uint64_t version);
+/// Returns hash_version() of the version that `request_id` names, or 0 if it names none.
+[[nodiscard]] std::uint32_t parse_version_hash(std::string_view request_id);
+
+/// Returns "px-VERSION-gateway-SUFFIX". A client learns such an id from a reply, so a request that has one is a retry.
+[[nodiscard]] std::string make_gateway_request_id(std::uint64_t version, std::string_view unique_suffix);
+[[nodiscard]] bool is_gateway_request_id(std::string_view request_id);
+
 }  // namespace peerex

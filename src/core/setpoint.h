@@ -30,9 +30,16 @@ enum class AttemptKind : std::uint8_t {
   kOnly = 2,       ///< No other attempt with this request id is sent before this one's reply, or after its refusal.
   kAnonymous = 3,  ///< The client knows no request id, so there is no other attempt.
   kRead = 4,       ///< The attempt changes nothing: it asks for the setpoint in force.
+  kFirst = 5,      ///< No earlier attempt with this request id has written anything. Retries may follow.
+  kRetry = 6,      ///< An earlier attempt has ended, and this one must not replace a setpoint that is newer than that.
 };
 
-[[nodiscard]] constexpr bool has_request_id(AttemptKind kind) { return kind <= AttemptKind::kOnly; }
+[[nodiscard]] constexpr bool has_request_id(AttemptKind kind) {
+  return kind != AttemptKind::kAnonymous && kind != AttemptKind::kRead;
+}
+[[nodiscard]] constexpr bool may_be_retry(AttemptKind kind) {
+  return kind < AttemptKind::kOnly || kind == AttemptKind::kRetry;
+}
 
 /// One attempt of a client to change a setpoint.
 struct ClientRequest {
@@ -44,7 +51,7 @@ struct ClientRequest {
   UnitId unit = 0;
   ControlMode mode = ControlMode::kVoltage;
   AttemptKind kind = AttemptKind::kRetriable;
-  /// parse_version_tag() of the request id.
+  /// parse_version_tag() of the request id; for AttemptKind::kRetry, parse_version_hash().
   std::uint32_t version_tag = 0;
 };
 

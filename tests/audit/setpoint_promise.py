@@ -70,6 +70,8 @@ class RunningMaximum:
 
 def is_valid_value(unit: UnitHistory, attempt: Attempt) -> bool:
     settings, value_pu = unit.run.get_unit_settings(unit.name), attempt.value_pu
+    if attempt.mode != "off" and 0 < abs(value_pu) < 1e-6:
+        return False
     return bool({"voltage": settings["setpoint_min_pu"] <= value_pu <= settings["setpoint_max_pu"],
                  "field_current": 0 <= value_pu <= settings["field_setpoint_max_pu"],
                  "reactive_power": abs(value_pu) <= settings["reactive_setpoint_max_pu"],

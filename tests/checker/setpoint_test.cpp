@@ -172,22 +172,21 @@ TEST(Setpoint, AllowsConcurrentAttemptsNoSecondVersion) {
   expect_violations(run, {"setpoint retry_changed_version fail"});
 }
 
-TEST(Setpoint, ForgetsNoRequestIdOnceTheFourthControllerHasReturnedAndSentIt) {
-  for (const auto& [retry_ms, expected] :
-       {std::pair(310, "setpoint setpoint_erased outside"), std::pair(350, "setpoint retry_changed_version fail")}) {
+TEST(Setpoint, ForgetsNoRequestIdThatAReturnedFourthControllerHas) {
+  for (const int retry_ms : {310, 350}) {
     SyntheticRun run(R"(event = [{at_ms = 200, type = 'crash', target = 'u01.c[123]', disk = 'old', duration_ms = 10},
                                  {at_ms = 205, type = 'isolate', target = 'u01.c4', from = 'u01.c[123]', duration_ms = 50}])",
                      {"timing.background_poll_us=350"});
     add_applied_request(run, "first", 100, 1.001, 7);
     add_applied_request(run, "first", retry_ms, 1.001, 9);
-    expect_violations(run, {expected});
+    expect_violations(run, {"setpoint retry_changed_version fail"});
   }
 }
 
 TEST(Setpoint, LetsAnIdThatWasEnteredAnewReturnOnlyToItsFirstVersion) {
   for (const std::uint64_t version : {7, 8, 11}) {
     SyntheticRun run(R"(event = [{at_ms = 130, type = 'crash', target = 'u01.c[123]', disk = 'old', duration_ms = 5},
-                                 {at_ms = 130, type = 'pause', target = 'u01.c4', duration_ms = 50}])",
+                                 {at_ms = 130, type = 'crash', target = 'u01.c4', disk = 'old', duration_ms = 50}])",
                      {"timing.background_poll_us=350"});
     add_applied_request(run, "first", 100, 1.001, 7);
     add_applied_request(run, "first", 160, 1.001, 9);
@@ -199,15 +198,15 @@ TEST(Setpoint, LetsAnIdThatWasEnteredAnewReturnOnlyToItsFirstVersion) {
   }
 }
 
-TEST(Setpoint, ForgetsARequestIdOnlyIfTheFourthControllerCannotSendIt) {
+TEST(Setpoint, ForgetsARequestIdOnlyIfTheFourthControllerLosesItToo) {
   for (const auto& [fault, expected] :
        {std::pair("at_ms = 200, type = 'isolate', from = 'gateway*'", "setpoint retry_changed_version fail"),
         // The copy takes 30 cycles, eight polls and two syncs from 205 ms.
         std::pair("at_ms = 254, type = 'pause'", "setpoint retry_changed_version fail"),
-        std::pair("at_ms = 252, type = 'pause'", "setpoint setpoint_erased outside"),
-        std::pair("at_ms = 210, type = 'pause', duration_ms = 85", "setpoint setpoint_erased outside"),
-        std::pair("at_ms = 210, type = 'pause'", "setpoint setpoint_erased outside"),
-        std::pair("at_ms = 200, type = 'isolate', direction = 'out'", "setpoint setpoint_erased outside"),
+        std::pair("at_ms = 252, type = 'pause'", "setpoint retry_changed_version fail"),
+        std::pair("at_ms = 210, type = 'pause', duration_ms = 85", "setpoint retry_changed_version fail"),
+        std::pair("at_ms = 210, type = 'pause'", "setpoint retry_changed_version fail"),
+        std::pair("at_ms = 200, type = 'isolate', direction = 'out'", "setpoint retry_changed_version fail"),
         std::pair("at_ms = 210, type = 'crash', disk = 'old', duration_ms = 5", "setpoint setpoint_erased outside")}) {
     SCOPED_TRACE(fault);
     SyntheticRun run(fmt::format(
@@ -235,7 +234,7 @@ TEST(Setpoint, ExtendsARefusalToEveryAttemptOfTheRequest) {
 
 TEST(Setpoint, ReportsARefusedReuseThatIsAppliedAfterTheIdWasErased) {
   SyntheticRun run(R"(event = [{at_ms = 200, type = 'crash', target = 'u01.c[123]', disk = 'old', duration_ms = 5},
-                               {at_ms = 210, type = 'pause', target = 'u01.c4'}])");
+                               {at_ms = 210, type = 'crash', target = 'u01.c4', disk = 'old', duration_ms = 5}])");
   add_applied_request(run, "first", 100, 1.001, 7);
   run.add_request("first", 150, 1.002, kRefused, 0);
   run.edit_rows<ClientReply>("gateway1", 150, 160,
@@ -255,12 +254,12 @@ TEST(Setpoint, AllowsRefusingAReusedIdButNotARetry) {
   EXPECT_TRUE(expect_violations(run, {"setpoint retry_refused outside"}).has_safety_violation());
 }
 
-TEST(Setpoint, ForgetsARequestIdWithTwoStoresWhileTheOthersAreUnavailable) {
+TEST(Setpoint, ForgetsNoRequestIdWithTwoStoresWhileTheOthersAreUnavailable) {
   SyntheticRun run(R"(event = [{at_ms = 200, type = 'crash', target = 'u01.c[12]', disk = 'old', duration_ms = 5},
                                {at_ms = 210, type = 'pause', target = 'u01.c[34]', duration_ms = 150}])");
   add_applied_request(run, "first", 100, 1.001, 7);
   add_applied_request(run, "first", 300, 1.001, 8);
-  expect_violations(run, {"setpoint setpoint_erased outside"});
+  EXPECT_TRUE(expect_violations(run, {"setpoint retry_changed_version outside"}).has_safety_violation());
 }
 
 TEST(Setpoint, NeverRefusesARetryOfARequestWithAnUnknownResult) {
@@ -323,6 +322,43 @@ TEST(Setpoint, HasNoVerdictForAReplyWithoutARequest) {
   add_applied_request(run, "first", 100, 1.001, 7);
   run.erase_rows<RequestRow>("", 0, 400);
   expect_no_verdict(run.write_and_check(), "attempt_id");
+}
+
+TEST(Setpoint, RequiresTheRefusalOfAMagnitudeBelowTheMinimum) {
+  for (const SetpointResult result : {kRefused, kAcknowledged}) {
+    SyntheticRun run;
+    run.add_request("tiny", 390, 1e-7, result, result == kRefused ? 0 : 7);
+    run.edit_rows<RequestRow>("", 0, 400, [](RequestRow& row) { row.request.mode = ControlMode::kReactivePower; });
+    if (result == kRefused) {
+      expect_violations(run, {});
+    } else {
+      expect_violations(run, {"setpoint invalid_acknowledged fail"});
+    }
+  }
+}
+
+TEST(Setpoint, PermitsASecondVersionOnlyAfterEnoughBoundIdsAndNeverRequiresOne) {
+  for (const bool are_bound : {false, true}) {
+    for (const std::uint64_t retry_version : {7, 30'000}) {
+      SyntheticRun run;
+      add_applied_request(run, "first", 50, 1.001, 7);
+      for (int index = 0; index < 16'400; ++index) {
+        run.add_request(std::to_string(index), 100 + 1e-4 * index, are_bound ? 1.002 : 9,
+                        are_bound ? kAcknowledged : kRefused, are_bound ? 101 + index : 0);
+      }
+      run.edit_rows<ClientReply>("gateway1", 100, 120, [](ClientReply& reply) {
+        if (reply.result == kRefused) reply.reason = ReplyReason::kInvalidValue;
+      });
+      if (are_bound) run.set_target("", 103, 16'500, 1.002);
+      run.add_request("first", 200, 1.001, kAcknowledged, retry_version);
+      if (retry_version != 7) run.set_target("", 203, retry_version, 1.001);
+      if (are_bound || retry_version == 7) {
+        expect_violations(run, {});
+      } else {
+        expect_violations(run, {"setpoint retry_changed_version fail"});
+      }
+    }
+  }
 }
 
 // A checker that reads all attempts of an id for each of them, or for each pair, does not finish this test.

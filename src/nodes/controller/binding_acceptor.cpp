@@ -28,9 +28,12 @@ std::optional<BindingVote> BindingAcceptor::get_vote(std::uint64_t request_key,
   if (store_->get_synced_epoch() != store_->get_epoch()) return std::nullopt;
   const Promise promise = find_promise(request_key);
   const Binding binding = store_->get_bindings().find_binding(request_key);
+  // minimum_ballot_ rises with the other gateway's requests, and would overtake a next round that is just above it.
+  const bool is_unknown = std::ranges::count(promises_, request_key, &Promise::request_key) == 0;
+  const Ballot ballot = is_unknown && minimum_ballot_ != 0 ? highest_ballot_ : promise.ballot;
   return BindingVote{
       .binding = binding,
-      .promised_ballot = std::max(promise.ballot, make_ballot(store_->get_epoch(), 0)),
+      .promised_ballot = std::max(ballot, make_ballot(store_->get_epoch(), 0)),
       .is_promised = promise.gateway_incarnation == gateway_incarnation,
       .is_accepted = binding.ballot == promise.accepted_ballot && store_->is_binding_synced(request_key)};
 }
@@ -41,6 +44,7 @@ BindingAcceptor::Promise BindingAcceptor::find_promise(std::uint64_t request_key
 }
 
 void BindingAcceptor::store_promise(const Promise& promise) {
+  highest_ballot_ = std::max(highest_ballot_, promise.ballot);
   auto entry = std::ranges::find(promises_, promise.request_key, &Promise::request_key);
   if (entry == promises_.end() && promises_.size() < promises_.capacity()) {
     promises_.push_back(promise);

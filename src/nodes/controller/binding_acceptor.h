@@ -33,6 +33,8 @@ class BindingAcceptor {
   SetpointStore* store_;
   /// Promised for every key, to nobody. It covers the evicted promises.
   Ballot minimum_ballot_ = 0;
+  /// Of any promise.
+  Ballot highest_ballot_ = 0;
   StaticVector<Promise, kMaxProposalsPerPoll * kMaxGatewayCount * 4> promises_;
 };
 

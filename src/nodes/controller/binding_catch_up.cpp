@@ -38,7 +38,11 @@ void BindingCatchUp::handle_page(std::size_t source_index, const Page& page) {
 
   source.last_page_cycle = cycle_count_;
   source.was_caught_up &= header.is_caught_up != 0;
-  if (header.kind == Kind::kEqualTable) source.copied_ranges.set();
+  source.was_complete &= header.is_complete != 0;
+  if (header.kind == Kind::kEqualTable && !source.copied_ranges.all()) {
+    source.copied_ranges.set();
+    store_->set_sync_barrier();
+  }
   const std::uint64_t first_key = header.first_keys[source_index];
   const std::size_t range = first_key / kKeysPerRange;
   if (source.copied_ranges[range] || first_key != source.next_keys[range]) return;
@@ -47,6 +51,7 @@ void BindingCatchUp::handle_page(std::size_t source_index, const Page& page) {
     source.next_keys[range] = binding.request_key + 1;
   }
   source.copied_ranges[range] = header.kind == Kind::kLastPage;
+  if (source.copied_ranges.all()) store_->set_sync_barrier();
 }
 
 void BindingCatchUp::choose_epoch() {
@@ -72,15 +77,40 @@ bool BindingCatchUp::has_enough_copies() const {
   return caught_up_count >= kSourceCount || (copy_count >= kSourceCount && !is_waiting);
 }
 
+bool BindingCatchUp::are_copies_complete() const {
+  int copy_count = 0;
+  int complete_count = 0;
+  for (const Source& source : sources_) {
+    copy_count += source.copied_ranges.all();
+    complete_count += source.copied_ranges.all() && source.was_complete;
+  }
+  return complete_count >= kSourceCount || copy_count == kControllersPerUnit - 1;
+}
+
+std::uint8_t BindingCatchUp::get_pending_mask() const {
+  if (phase_ == Phase::kCaughtUp) return 0;
+  unsigned pending_mask = 0;
+  unsigned silent_mask = 0;
+  for (std::size_t index = 0; index < sources_.size(); ++index) {
+    if (index == controller_index_ || sources_[index].copied_ranges.all()) continue;
+    pending_mask |= 1U << index;
+    silent_mask |= static_cast<unsigned>(is_silent(sources_[index])) << index;
+  }
+  return std::has_single_bit(silent_mask) ? pending_mask & ~silent_mask : pending_mask;
+}
+
 std::optional<BindingTransfer> BindingCatchUp::advance_cycle() {
   ++cycle_count_;
-  if (phase_ == Phase::kCopying && has_enough_copies() && store_->are_bindings_synced()) phase_ = Phase::kCaughtUp;
+  if (store_->has_passed_sync_barrier()) {
+    if (phase_ == Phase::kCopying && has_enough_copies()) phase_ = Phase::kCaughtUp;
+    if (are_copies_complete()) store_->mark_complete();
+  }
 
   // The ranges take turns, so that one page of each is in flight.
   const std::size_t range = cycle_count_ % kRangeCount;
   BindingTransfer query{
       .incarnation = incarnation_, .epoch = epoch_, .table_digest = store_->get_bindings().get_digest()};
-  is_finished_ = phase_ == Phase::kCaughtUp;
+  is_finished_ = phase_ == Phase::kCaughtUp && store_->is_complete();
   const int period_cycles = phase_ == Phase::kCaughtUp ? kSilentQueryPeriodCycles : kUnansweredQueryPeriodCycles;
   for (std::size_t index = 0; index < sources_.size(); ++index) {
     const Source& source = sources_[index];
@@ -101,7 +131,8 @@ std::optional<BindingCatchUp::Page> BindingCatchUp::answer_query(const BindingTr
              .epoch = store_->get_synced_epoch(),
              .first_keys = query.first_keys,
              .kind = Kind::kEqualTable,
-             .is_caught_up = phase_ == Phase::kCaughtUp},
+             .is_caught_up = phase_ == Phase::kCaughtUp,
+             .is_complete = store_->is_complete()},
             {}};
   const BindingTable& table = store_->get_bindings();
   if (query.epoch == 0) {

@@ -23,6 +23,8 @@ class BindingCatchUp {
   BindingCatchUp(SetpointStore& store, std::size_t controller_index, std::uint64_t incarnation, int timeout_cycles);
 
   [[nodiscard]] Phase get_phase() const { return phase_; }
+  /// Bit k: the controller has not caught up, and waits for the table of peer k.
+  [[nodiscard]] std::uint8_t get_pending_mask() const;
   /// Returns whether advance_cycle() has nothing left to do.
   [[nodiscard]] bool is_finished() const { return is_finished_; }
 
@@ -40,13 +42,16 @@ class BindingCatchUp {
     std::array<std::uint64_t, kRangeCount> next_keys{};
     std::bitset<kRangeCount> copied_ranges;
     bool has_sent_epoch = false;
-    /// In all its pages.
+    /// These hold for all its pages.
     bool was_caught_up = true;
+    bool was_complete = true;
     std::int64_t last_page_cycle = 0;
   };
 
   void choose_epoch();
   [[nodiscard]] bool has_enough_copies() const;
+  /// Returns whether the copies include each chosen binding that any disk still has.
+  [[nodiscard]] bool are_copies_complete() const;
   [[nodiscard]] bool is_silent(const Source& source) const {
     return cycle_count_ - source.last_page_cycle > timeout_cycles_;
   }

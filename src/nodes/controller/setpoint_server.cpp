@@ -21,7 +21,8 @@ SetpointServer::SetpointServer(const BootContext& context, NodeCore& core, Repli
       config_(&context.plant.units[context.plant.layout.get_unit(node_)].regulator),
       bindings_(std::make_unique<Bindings>(Bindings{{store, std::size_t{node_} - first_controller_, context.incarnation,
                                                      get_catch_up_timeout_cycles(context.plant.timing)},
-                                                    BindingAcceptor(store)})) {}
+                                                    BindingAcceptor(store),
+                                                    EpochRateLimiter(context.plant.timing)})) {}
 
 void SetpointServer::serve_frames() {
   const Participant& participant = core_->get_participant();
@@ -47,7 +48,12 @@ void SetpointServer::handle_transfer(const BindingTransfer& transfer, const Mess
   if (source_index >= kControllersPerUnit) return;
   if (transfer.kind != BindingTransfer::Kind::kQuery) {
     bindings_->catch_up.handle_page(source_index, {transfer, decode_items<BindingTransfer>(info.tail)});
-  } else if (const auto page = bindings_->catch_up.answer_query(transfer)) {
+    return;
+  }
+  const Cycle cycle = core_->get_participant().get_cycle();
+  if (transfer.epoch == 0 && bindings_->epoch_limiter.must_defer_query(source_index, cycle)) return;
+  if (transfer.epoch > store_->get_epoch()) bindings_->epoch_limiter.record_new_epoch(source_index, cycle);
+  if (const auto page = bindings_->catch_up.answer_query(transfer)) {
     Writer<BindingTransfer>(core_->get_participant())
         .write_with_tail(page->header, encode_items(page->items), {.destination = info.source});
   }
@@ -67,8 +73,10 @@ void SetpointServer::advance_recovery() {
 void SetpointServer::apply_poll(const SetpointPoll& poll, const MessageInfo& info) {
   apply_write(poll);
   if (bindings_->catch_up.get_phase() == Phase::kReadingEpochs) return;
-  for (const Binding& proposal : decode_items<SetpointPoll>(info.tail))
+  for (const Binding& proposal : decode_items<SetpointPoll>(info.tail)) {
     bindings_->acceptor.handle_proposal(proposal, info.incarnation);
+    bindings_->epoch_limiter.record_proposal(core_->get_participant().get_cycle());
+  }
 }
 
 void SetpointServer::apply_write(const SetpointPoll& poll) {
@@ -98,7 +106,8 @@ void SetpointServer::send_reply(const SetpointPoll& poll, const MessageInfo& inf
                       .synced_version = is_driving ? store_->get_synced_version() : 0,
                       .witnessed_version = replica_->get_witnessed_version(),
                       .bound_version = store_->get_bindings().get_highest_version(),
-                      .is_caught_up = phase == Phase::kCaughtUp,
+                      .is_complete = store_->is_complete(),
+                      .pending_mask = bindings_->catch_up.get_pending_mask(),
                       .is_driving = is_driving,
                       .eviction_tag = eviction_limit != 0 ? make_version_tag(eviction_limit) : 0};
   SetpointReply::Items items;

@@ -3,6 +3,7 @@
 #include "nodes/common/node_core.h"
 #include "nodes/controller/binding_acceptor.h"
 #include "nodes/controller/binding_catch_up.h"
+#include "nodes/controller/epoch_rate_limiter.h"
 #include "nodes/controller/replica.h"
 
 namespace peerex {
@@ -21,6 +22,7 @@ class SetpointServer {
   struct Bindings {
     BindingCatchUp catch_up;
     BindingAcceptor acceptor;
+    EpochRateLimiter epoch_limiter;
   };
 
   void handle_transfer(const BindingTransfer& transfer, const MessageInfo& info);

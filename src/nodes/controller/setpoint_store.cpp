@@ -10,7 +10,7 @@ enum RequestTag : std::uint8_t { kHeaderTag, kHeaderCopyTag, kRecordTag, kRename
 }  // namespace
 
 SetpointStore::SetpointStore(const StoreIdentity& identity, const BootDisk& disk, StorageQueue& storage)
-    : header_{.identity = identity}, storage_(&storage) {
+    : header_{.identity = identity, .table_state = TableState::kIncomplete}, storage_(&storage) {
   records_->changed_slots.reserve(BindingTable::kCapacity);
   const auto file = disk.read_file(kSetpointStorePath);
   const std::optional<StoreContent> content = file ? decode_store(*file) : std::nullopt;
@@ -19,6 +19,9 @@ SetpointStore::SetpointStore(const StoreIdentity& identity, const BootDisk& disk
   must_rename_file_ = file && !is_usable;
   if (!is_usable) return;
   header_ = content->header;
+  if (is_complete() && header_.epoch == 0 && content->bindings.empty() && header_.setpoint &&
+      header_.setpoint->version == 0)
+    header_.table_state = TableState::kNew;
   for (const Binding& binding : content->bindings) {
     if (binding.version == 0) mark_changed(records_->table.get_slots().size());
     records_->table.append_slot(binding);
@@ -47,6 +50,15 @@ bool SetpointStore::is_binding_synced(std::uint64_t request_key) const {
   return slot && !records_->is_changed[*slot] && std::ranges::count(records_->submitted_slots, *slot) == 0;
 }
 
+void SetpointStore::set_sync_barrier() {
+  records_->is_before_barrier = records_->is_changed;
+  records_->barrier_write_count = records_->submitted_slots.size();
+}
+
+bool SetpointStore::has_passed_sync_barrier() const {
+  return records_->barrier_write_count == 0 && records_->is_before_barrier.none();
+}
+
 void SetpointStore::mark_changed(BindingTable::Slot slot) {
   if (records_->is_changed[slot]) return;
   records_->is_changed[slot] = true;
@@ -73,6 +85,10 @@ void SetpointStore::update_requests(std::span<const StorageCompletion> completio
       records_->submitted_slots.erase(records_->submitted_slots.begin());
       --unsynced_record_count_;
       if (has_failed) mark_changed(slot);
+      if (records_->barrier_write_count > 0) {
+        --records_->barrier_write_count;
+        if (has_failed) records_->is_before_barrier[slot] = true;
+      }
     } else if (completion.tag == kRenameTag) {
       must_rename_file_ = has_failed;
     }
@@ -120,6 +136,8 @@ void SetpointStore::submit_changes() {
     records.changed_slots.pop_back();
     records.is_changed[slot] = false;
     records.submitted_slots.push_back(slot);
+    if (records.is_before_barrier[slot]) records.barrier_write_count = records.submitted_slots.size();
+    records.is_before_barrier[slot] = false;
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <bitset>
 #include <memory>
+#include <utility>
 
 #include "nodes/controller/store_format.h"
 #include "nodes/interface/storage.h"
@@ -21,6 +22,8 @@ class SetpointStore {
   [[nodiscard]] const std::optional<Setpoint>& get_setpoint() const { return header_.setpoint; }
   /// The version may be lower than the previous one.
   void set_setpoint(const Setpoint& setpoint) {
+    if (header_.table_state == TableState::kNew && setpoint.version == 0) [[unlikely]]
+      mark_complete();
     const bool is_new = !header_.setpoint || header_.setpoint->version != setpoint.version;
     if (is_new || (synced_version_ != setpoint.version && !is_header_submitted_)) [[unlikely]]
       change_setpoint(setpoint);
@@ -39,6 +42,15 @@ class SetpointStore {
   /// Returns whether a power loss would keep the table's binding of `request_key`. Requires that it has one.
   [[nodiscard]] bool is_binding_synced(std::uint64_t request_key) const;
   [[nodiscard]] bool are_bindings_synced() const { return unsynced_record_count_ == 0; }
+  /// Begins a wait for the sync of the present bindings, which later changes do not prolong.
+  void set_sync_barrier();
+  [[nodiscard]] bool has_passed_sync_barrier() const;
+
+  /// Returns false if the table can lack a binding that this controller has accepted.
+  [[nodiscard]] bool is_complete() const { return header_.table_state == TableState::kComplete; }
+  void mark_complete() {
+    is_header_changed_ |= std::exchange(header_.table_state, TableState::kComplete) != TableState::kComplete;
+  }
 
   /// Call it once at the start of each step.
   void handle_completions(std::span<const StorageCompletion> completions) {
@@ -65,6 +77,9 @@ class SetpointStore {
     /// In the order of submission.
     StaticVector<BindingTable::Slot, 64> submitted_slots;
     StoreHeader submitted_header;
+    /// What the sync barrier waits for: these slots of is_changed, and this many of the first submitted_slots.
+    std::bitset<BindingTable::kCapacity> is_before_barrier;
+    std::size_t barrier_write_count = 0;
   };
 
   void change_setpoint(const Setpoint& setpoint);

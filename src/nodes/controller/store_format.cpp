@@ -20,7 +20,8 @@ struct HeaderLayout {
   StoreIdentity identity;
   std::uint64_t epoch = 0;
   std::uint32_t record_count = 0;
-  std::uint32_t padding = 0;
+  TableState table_state = TableState::kComplete;
+  std::array<std::uint8_t, 3> padding{};
 };
 
 struct RecordLayout {
@@ -53,8 +54,12 @@ std::optional<StoreHeader> decode_header(ByteView file, std::size_t offset) {
       !is_well_formed(layout->setpoint)) {
     return std::nullopt;
   }
-  return StoreHeader{layout->identity, layout->generation, layout->epoch, layout->record_count,
-                     layout->has_setpoint != 0 ? std::optional(layout->setpoint) : std::nullopt};
+  return StoreHeader{layout->identity,
+                     layout->generation,
+                     layout->epoch,
+                     layout->record_count,
+                     layout->has_setpoint != 0 ? std::optional(layout->setpoint) : std::nullopt,
+                     layout->table_state};
 }
 
 }  // namespace
@@ -65,7 +70,8 @@ EncodedHeader encode_header(const StoreHeader& header) {
                                                    .setpoint = header.setpoint.value_or(Setpoint{}),
                                                    .identity = header.identity,
                                                    .epoch = header.epoch,
-                                                   .record_count = header.record_count});
+                                                   .record_count = header.record_count,
+                                                   .table_state = header.table_state});
 }
 
 EncodedRecord encode_record(const Binding& binding) {
@@ -89,14 +95,17 @@ std::optional<StoreContent> decode_store(ByteView file) {
       !first || (second && second->generation > first->generation) ? second : first;
   if (!newest) return std::nullopt;
 
-  StoreContent content{.header = *newest, .is_damaged = !first || !second};
+  StoreContent content{.header = *newest};
+  bool has_lost_records = false;
   for (std::size_t slot = 0; slot < BindingTable::kCapacity && get_record_offset(slot) < file.size(); ++slot) {
     const auto record = decode_layout<RecordLayout>(file, get_record_offset(slot));
     content.bindings.push_back(record ? record->binding : Binding{});
     // Beyond record_count, a power loss can leave a gap before a later record.
-    content.is_damaged |= !record && slot < newest->record_count;
+    has_lost_records |= !record && slot < newest->record_count;
   }
-  content.is_damaged |= content.bindings.size() < newest->record_count;
+  has_lost_records |= content.bindings.size() < newest->record_count;
+  content.is_damaged = has_lost_records || !first || !second;
+  if (has_lost_records) content.header.table_state = TableState::kIncomplete;
   return content;
 }
 

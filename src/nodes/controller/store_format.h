@@ -30,6 +30,12 @@ struct StoreIdentity {
   return {static_cast<std::uint64_t>(plant.identifier), unit};
 }
 
+enum class TableState : std::uint8_t {
+  kComplete,
+  kIncomplete,  ///< Bindings were lost, and too few peers' tables have been copied since.
+  kNew,         ///< The file was that of a new plant, which is complete only if the unit has had no setpoint.
+};
+
 struct StoreHeader {
   StoreIdentity identity;
   /// Counts the header's successful writes.
@@ -38,6 +44,7 @@ struct StoreHeader {
   /// The file has at least this many records.
   std::uint32_t record_count = 0;
   std::optional<Setpoint> setpoint;
+  TableState table_state = TableState::kComplete;
 };
 
 struct StoreContent {

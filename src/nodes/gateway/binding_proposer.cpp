@@ -14,22 +14,26 @@ void BindingProposer::add_vote(std::size_t controller_index, const BindingVote& 
     is_epoch_outdated_ = has_proposed;
     if (has_proposed) return;
     proposal_.ballot = make_ballot(get_epoch(vote.promised_ballot), get_round(proposal_.ballot));
-    promised_mask_ = caught_up_mask_ = 0;
+    promised_mask_ = complete_mask_ = 0;
   }
   if (vote.binding.ballot > highest_binding_.ballot) highest_binding_ = vote.binding;
   if (vote.promised_ballot == proposal_.ballot && vote.is_promised) {
     promised_mask_ |= 1U << controller_index;
-    caught_up_mask_ |= static_cast<unsigned>(vote.is_caught_up) << controller_index;
+    complete_mask_ |= static_cast<unsigned>(vote.is_complete) << controller_index;
+    pending_masks_[controller_index] = vote.pending_mask;
   } else {
     is_preempted_ |= vote.promised_ballot >= proposal_.ballot;
   }
 }
 
-bool BindingProposer::can_propose() const {
-  // Two quorums share two controllers, of which only one may have lost the binding with its disk.
-  const int promise_count = std::popcount(promised_mask_);
-  return proposal_.version == 0 && promise_count >= kQuorumSize &&
-         (std::popcount(caught_up_mask_) >= kQuorumSize - 1 || promise_count == kControllersPerUnit);
+bool BindingProposer::are_promises_conclusive() const {
+  if (std::popcount(promised_mask_) == kControllersPerUnit) return true;
+  // A copy adds nothing to the promises if its source has promised too.
+  int caught_up_count = 0;
+  for (std::size_t index = 0; index < kControllersPerUnit; ++index)
+    caught_up_count += (promised_mask_ >> index & 1U) != 0 && (pending_masks_[index] & ~promised_mask_) == 0;
+  // Of any two controllers, one is in the quorum that accepted a chosen binding.
+  return caught_up_count >= kQuorumSize - 1 && std::popcount(complete_mask_) >= kQuorumSize - 1;
 }
 
 void BindingProposer::propose_binding(std::uint64_t version, std::uint64_t content_hash) {

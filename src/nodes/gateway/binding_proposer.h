@@ -17,10 +17,14 @@ class BindingProposer {
   [[nodiscard]] const Binding& get_proposal() const { return proposal_; }
   void add_vote(std::size_t controller_index, const BindingVote& vote);
 
+  [[nodiscard]] bool has_quorum() const { return std::popcount(promised_mask_) >= kQuorumSize; }
   /// Returns whether a quorum has promised, and propose_binding() has not been called.
-  [[nodiscard]] bool can_propose() const;
+  [[nodiscard]] bool can_propose() const { return proposal_.version == 0 && has_quorum(); }
+  /// Returns whether the promises show a chosen binding even after the loss of several disks, if any disk still has it.
+  [[nodiscard]] bool are_promises_conclusive() const;
   /// Returns whether a vote has shown a binding.
   [[nodiscard]] bool is_bound() const { return highest_binding_.version != 0; }
+  [[nodiscard]] const Binding& get_highest_binding() const { return highest_binding_; }
   /// Proposes the binding with the highest ballot in the votes; if there was none, the given one.
   void propose_binding(std::uint64_t version, std::uint64_t content_hash);
   /// The binding that a quorum has accepted in one ballot, which can be another attempt's.
@@ -38,9 +42,11 @@ class BindingProposer {
   std::optional<Binding> chosen_;
   /// By controller: the highest ballot that it has accepted.
   std::array<Ballot, kControllersPerUnit> accepted_ballots_{};
-  /// By controller: it has promised proposal_.ballot, and it was also caught up.
+  /// By controller: it has promised proposal_.ballot, and its table was also complete.
   unsigned promised_mask_ = 0;
-  unsigned caught_up_mask_ = 0;
+  unsigned complete_mask_ = 0;
+  /// By controller: BindingVote::pending_mask of its latest promise.
+  std::array<std::uint8_t, kControllersPerUnit> pending_masks_{};
   bool is_preempted_ = false;
   bool is_epoch_outdated_ = false;
 };

@@ -1,6 +1,7 @@
 #include "nodes/gateway/request_queue.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "config/schedule.h"
 #include "core/request_id.h"
@@ -33,7 +34,14 @@ std::uint64_t get_next_number(std::uint64_t last, Cycle cycle, std::uint64_t tic
   return std::max(last / step + 1, std::clamp(cycle, Cycle{0}, max_cycle) * ticks_per_cycle) * step;
 }
 
+/// Returns by how much a sync outlasts the one that the constant terms of the timeouts cover.
+int get_excess_sync_cycles(const TimingConfig& timing) { return std::max(get_sync_cycles(timing) - 2, 0); }
+
 }  // namespace
+
+bool may_have_been_valid(const ClientRequest& request, const TimingConfig& timing) {
+  return timing.first_cycle != 0 && may_be_retry(request.kind) && std::isfinite(request.value_pu);
+}
 
 ClientReply make_unwritten_reply(const ClientRequest& request, ReplyReason reason) {
   const bool is_only = request.kind == AttemptKind::kOnly || request.kind == AttemptKind::kAnonymous;
@@ -45,14 +53,15 @@ RequestQueue::RequestQueue(const PlantConfig& plant, int gateway_index, std::uin
       gateway_index_(gateway_index),
       incarnation_(incarnation),
       first_cycle_(plant.timing.first_cycle - kWarmUpCycleCount),
-      timeout_cycles_(32 + 4 * get_round_trip_cycles(plant.timing)),
-      binding_timeout_cycles_(16 + 12 * get_round_trip_cycles(plant.timing)),
-      backoff_cycles_(2 * get_round_trip_cycles(plant.timing) + 2 +
-                      ceil_div(from_us(plant.timing.disk_sync_us), from_us(plant.timing.cycle_us))) {}
+      timeout_cycles_(32 + 4 * get_round_trip_cycles(plant.timing) + 2 * get_excess_sync_cycles(plant.timing)),
+      binding_timeout_cycles_(16 + 12 * get_round_trip_cycles(plant.timing) + 6 * get_excess_sync_cycles(plant.timing)),
+      // The sync of a header can wait for that of the previous one.
+      write_timeout_cycles_(kSetpointLifespanCycles + Cycle{2} * get_excess_sync_cycles(plant.timing)),
+      backoff_cycles_(2 * get_round_trip_cycles(plant.timing) + 2 + get_sync_cycles(plant.timing)) {}
 
-bool RequestQueue::add_request(const ClientRequest& request, std::int64_t now) {
+bool RequestQueue::add_request(const ClientRequest& request, std::int64_t now, bool is_valid) {
   if (attempts_.size() == kCapacity) return false;
-  attempts_.push_back({.request = request, .deadline = now + timeout_cycles_});
+  attempts_.push_back({.request = request, .deadline = now + timeout_cycles_, .is_valid = is_valid});
   return true;
 }
 
@@ -68,7 +77,8 @@ void RequestQueue::add_reply(std::size_t controller_index, Cycle cycle, const Se
                            .promised_ballot = items[index].promised_ballot,
                            .is_promised = (reply.promised_mask >> index & 1U) != 0,
                            .is_accepted = (reply.accepted_mask >> index & 1U) != 0,
-                           .is_caught_up = reply.is_caught_up != 0};
+                           .is_complete = reply.is_complete != 0,
+                           .pending_mask = reply.pending_mask};
     last_round_ = std::max(last_round_, get_round(vote.promised_ballot));
     if (Round* round = find_round(vote.binding.request_key)) round->proposer.add_vote(controller_index, vote);
   }
@@ -100,7 +110,9 @@ void RequestQueue::finish_attempts(std::int64_t now, std::vector<ClientReply>& r
   for (auto attempt = attempts_.begin(); attempt != attempts_.end();) {
     // Waiting behind requests that make progress is no reason for a timeout.
     if (attempt->phase <= Phase::kReading && has_progress) attempt->deadline = now + timeout_cycles_;
+    const bool was_writing = attempt->phase == Phase::kWriting;
     const std::optional<ClientReply> result = advance_attempt(*attempt, now);
+    has_progress |= has_request_id(attempt->request.kind) && !was_writing && attempt->phase == Phase::kWriting;
     if (result) {
       has_progress |= result->result == SetpointResult::kAcknowledged;
       results.push_back(*result);
@@ -146,18 +158,16 @@ std::optional<ClientReply> RequestQueue::advance_attempt(Attempt& attempt, std::
           is_read ? reading->setpoint : Setpoint{assign_version(*reading), request.value_pu, request.mode};
     }
     if (attempt.needs_binding()) {
-      const std::uint64_t content_hash = hash_content(request.mode, request.value_pu);
       BindingProposer& proposer = find_round(request.request_key)->proposer;
-      if (proposer.can_propose() && !proposer.is_bound() && may_be_evicted(attempt))
-        return make_reply(request, 0, SetpointResult::kUnknown, ReplyReason::kRequestIdExpired);
-      if (proposer.can_propose()) proposer.propose_binding(attempt.setpoint.version, content_hash);
+      if (const auto result = propose_binding(attempt, reading->setpoint.version, proposer)) return result;
       const std::optional<Binding>& chosen = proposer.get_chosen_binding();
-      if (!chosen) return std::nullopt;
-      if (chosen->content_hash != content_hash) return make_conflict_reply(request, *chosen);
+      if (!chosen || !attempt.is_valid) return std::nullopt;
+      if (chosen->content_hash != hash_content(request.mode, request.value_pu))
+        return make_conflict_reply(request, *chosen);
       attempt.setpoint.version = chosen->version;
     }
     attempt.phase = Phase::kWriting;
-    attempt.deadline = reading->oldest_poll_number + kSetpointLifespanCycles;
+    attempt.deadline = reading->oldest_poll_number + write_timeout_cycles_;
     // A read writes nothing, which could revive a version whose lifespan has ended.
     if (!is_read) attempt.write_cycle = reading->cycle;
   }
@@ -172,9 +182,28 @@ std::optional<ClientReply> RequestQueue::advance_attempt(Attempt& attempt, std::
   return make_reply(request, attempt.setpoint.version, SetpointResult::kAcknowledged, ReplyReason::kNone);
 }
 
-bool RequestQueue::may_be_evicted(const Attempt& attempt) const {
+std::optional<ClientReply> RequestQueue::propose_binding(const Attempt& attempt, std::uint64_t unit_version,
+                                                         BindingProposer& proposer) const {
   const ClientRequest& request = attempt.request;
-  return request.kind != AttemptKind::kOnly && request.version_tag != 0 && eviction_limit_ &&
+  if (!proposer.has_quorum() || (may_be_retry(request.kind) && !proposer.are_promises_conclusive()))
+    return std::nullopt;
+  const ClientReply expired_reply = make_reply(request, 0, SetpointResult::kUnknown, ReplyReason::kRequestIdExpired);
+  const std::uint64_t content_hash = hash_content(request.mode, request.value_pu);
+  if (!attempt.is_valid) {
+    const std::uint64_t bound_hash = proposer.get_highest_binding().content_hash;
+    if (proposer.is_bound() && (bound_hash == content_hash || bound_hash == kExpiredContentHash)) return expired_reply;
+    return make_reply(request, 0, SetpointResult::kRefused, ReplyReason::kInvalidValue);
+  }
+  if (!proposer.can_propose()) return std::nullopt;
+  if (!proposer.is_bound() && is_expired(attempt, unit_version)) return expired_reply;
+  proposer.propose_binding(attempt.setpoint.version, content_hash);
+  return std::nullopt;
+}
+
+bool RequestQueue::is_expired(const Attempt& attempt, std::uint64_t unit_version) const {
+  const ClientRequest& request = attempt.request;
+  if (request.kind == AttemptKind::kRetry) return request.version_tag != hash_version(unit_version);
+  return may_be_retry(request.kind) && request.version_tag != 0 && eviction_limit_ &&
          expand_version_tag(request.version_tag, attempt.setpoint.version) <= *eviction_limit_;
 }
 

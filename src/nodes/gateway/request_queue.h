@@ -23,8 +23,8 @@ class RequestQueue {
   RequestQueue(const PlantConfig& plant, int gateway_index, std::uint64_t incarnation);
 
   [[nodiscard]] bool is_empty() const { return attempts_.empty(); }
-  /// Returns false if the queue is full.
-  [[nodiscard]] bool add_request(const ClientRequest& request, std::int64_t now);
+  /// Returns false if the queue is full. Unless `is_valid`, the request only looks up the binding of its id.
+  [[nodiscard]] bool add_request(const ClientRequest& request, std::int64_t now, bool is_valid = true);
   /// `cycle` is that of the reply's frame.
   void add_reply(std::size_t controller_index, Cycle cycle, const SetpointReply& reply,
                  const SetpointReply::Items& items);
@@ -42,6 +42,7 @@ class RequestQueue {
     ClientRequest request;
     /// The last value of `now` at which the present phase can succeed.
     std::int64_t deadline = 0;
+    bool is_valid = true;
     Phase phase = Phase::kQueued;
     std::int64_t first_poll_number = 0;
     /// From kBinding on. A chosen binding replaces its version.
@@ -63,8 +64,11 @@ class RequestQueue {
   };
 
   [[nodiscard]] std::optional<ClientReply> advance_attempt(Attempt& attempt, std::int64_t now);
-  /// Returns whether an earlier attempt can have had a binding that the controllers have evicted.
-  [[nodiscard]] bool may_be_evicted(const Attempt& attempt) const;
+  /// Proposes a binding once the promises permit it. Returns the attempt's result if it must not get one.
+  [[nodiscard]] std::optional<ClientReply> propose_binding(const Attempt& attempt, std::uint64_t unit_version,
+                                                           BindingProposer& proposer) const;
+  /// Returns whether a new version for the attempt could replace a setpoint that is newer than an earlier attempt.
+  [[nodiscard]] bool is_expired(const Attempt& attempt, std::uint64_t unit_version) const;
   [[nodiscard]] std::uint64_t assign_version(const ReplyHistory::Reading& reading);
   void finish_attempts(std::int64_t now, std::vector<ClientReply>& results);
   void start_attempts(std::int64_t now, Cycle clock_cycle);
@@ -81,6 +85,8 @@ class RequestQueue {
   std::int64_t timeout_cycles_;
   /// Covers the catch-up of controllers that have booted, a round that another gateway preempts, and the next round.
   std::int64_t binding_timeout_cycles_;
+  /// Counts from the poll of the write's quorum read.
+  std::int64_t write_timeout_cycles_;
   /// A preempted round waits this long, in which the other attempt can finish.
   std::int64_t backoff_cycles_;
   std::uint64_t last_version_ = 0;
@@ -95,6 +101,9 @@ class RequestQueue {
   StaticVector<Round, kMaxProposalsPerPoll> rounds_;
   ReplyHistory replies_;
 };
+
+/// Returns whether an earlier run, with other limits, can have applied an attempt of `request`.
+[[nodiscard]] bool may_have_been_valid(const ClientRequest& request, const TimingConfig& timing);
 
 /// Returns the result of a request for which this attempt wrote nothing. It is kRefused only if no other attempt can
 /// be applied through the other gateway.

@@ -24,6 +24,10 @@ inline constexpr std::size_t kMaxBindingsPerPage = 10;
   return static_cast<int>(2 * ceil_div(hop_ns, from_us(timing.cycle_us)));
 }
 
+[[nodiscard]] inline int get_sync_cycles(const TimingConfig& timing) {
+  return static_cast<int>(ceil_div(from_us(timing.disk_sync_us), from_us(timing.cycle_us)));
+}
+
 /// Orders the proposals for one request id: by the controllers' epoch, and then by the gateway's round.
 using Ballot = std::uint64_t;
 inline constexpr int kRoundBitCount = 40;
@@ -79,7 +83,10 @@ struct BindingVote {
   bool is_promised = false;
   /// `binding` was accepted from a gateway, not copied from a peer, and is synced.
   bool is_accepted = false;
-  bool is_caught_up = false;
+  /// SetpointStore::is_complete().
+  bool is_complete = false;
+  /// BindingCatchUp::get_pending_mask().
+  std::uint8_t pending_mask = 0;
 };
 
 /// A controller's answer to one poll.
@@ -105,7 +112,8 @@ struct SetpointReply {
   std::uint64_t bound_version = 0;
   std::uint8_t promised_mask = 0;
   std::uint8_t accepted_mask = 0;
-  std::uint8_t is_caught_up = 0;
+  std::uint8_t is_complete : 4 = 0;
+  std::uint8_t pending_mask : kControllersPerUnit = 0;
   std::uint8_t is_driving = 0;
   /// make_version_tag() of BindingTable::get_eviction_limit(), or 0 if there is none.
   std::uint32_t eviction_tag = 0;
@@ -140,7 +148,9 @@ struct BindingTransfer {
   /// Queries only. Bit k: controller k must answer.
   std::uint8_t source_mask = 0;
   std::uint8_t is_caught_up = 0;
-  std::array<std::uint8_t, 5> padding{};
+  /// SetpointStore::is_complete().
+  std::uint8_t is_complete = 0;
+  std::array<std::uint8_t, 4> padding{};
 };
 
 /// Decodes the whole items in `tail`, up to the capacity of Message::Items.

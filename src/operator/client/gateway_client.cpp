@@ -94,9 +94,13 @@ json GatewayClient::write_setpoint(const std::string& unit_name, json request) {
       }
     }
     request["request_id"] = make_request_id(version, generate_token());
+    request["attempt"] = "first";
+  } else if (parse_version_tag(request["request_id"].get<std::string>()) != 0) {
+    request["attempt"] = "retry";
   }
   json reason = get_name(ReplyReason::kTimeout);
   for (int attempt = 0; attempt < kSetpointAttemptCount; ++attempt, select_next_gateway()) {
+    if (!is_unwritten && request.value("attempt", "") == "first") request.erase("attempt");
     const auto response =
         send_request("units/" + encode_url_component(unit_name) + "/setpoint", kRequestTimeout, format_json(request));
     is_unwritten &= response.has_value();

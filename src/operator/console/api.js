@@ -116,24 +116,25 @@ export async function postJson(path, body, origin = selectedOrigin) {
 /**
  * While the result is unknown, repeats the request with the same id through the next gateway.
  * @param {string} unitName @param {string} mode @param {number} valuePu
+ * @param {number} version The unit's current version, by which a gateway recognises an attempt that arrives too late.
  * @returns {Promise<{result?: string, reason?: string, error?: string}>}
  */
-export async function writeSetpoint(unitName, mode, valuePu) {
-  const requestId = `console-${crypto.getRandomValues(new BigUint64Array(2)).join("-")}`;
+export async function writeSetpoint(unitName, mode, valuePu, version) {
+  const requestId = `px-${version}-${crypto.getRandomValues(new BigUint64Array(2)).join("-")}`;
   let origin = selectedOrigin;
+  /** @type {(string | undefined)[]} */
   const reasons = [];
+  // No other client has requestId, and an attempt with one of these reasons wrote nothing.
+  const isUnwritten = () => reasons.every((reason) => reason === "no_quorum" || reason === "overloaded");
   for (let attempt = 0; attempt < SETPOINT_ATTEMPT_COUNT; attempt++, origin = getNextOrigin(origin)) {
     const reply = await postJson(
       `units/${unitName}/setpoint`,
-      { mode, value_pu: valuePu, request_id: requestId },
+      { mode, value_pu: valuePu, request_id: requestId, ...(isUnwritten() && { attempt: "first" }) },
       origin,
     );
     if (reply && (attempt === 0 ? reply.result !== "unknown" : reply.result === "acknowledged")) return reply;
     reasons.push(reply?.reason);
   }
-  // No other client has requestId, and an attempt with one of these reasons wrote nothing.
-  if (reasons.every((reason) => reason === "no_quorum" || reason === "overloaded")) {
-    return { result: "refused", reason: reasons[0] };
-  }
+  if (isUnwritten()) return { result: "refused", reason: reasons[0] };
   return { result: "unknown", reason: reasons.find(Boolean) };
 }

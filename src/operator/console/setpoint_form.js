@@ -68,7 +68,7 @@ export function createSetpointForm(unitName) {
     submit.disabled = true;
     output.className = "";
     output.value = "Waiting for the controllers…";
-    const reply = await writeSetpoint(unitName, request.mode, request.value_pu);
+    const reply = await writeSetpoint(unitName, request.mode, request.value_pu, unit?.setpoint?.version ?? 0);
     submit.disabled = false;
     if (reply.result === "acknowledged") {
       output.className = note ? "warning" : "";

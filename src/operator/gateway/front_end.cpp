@@ -27,7 +27,15 @@ constexpr std::chrono::milliseconds kTelemetryPollInterval{500};
 
 RetryPolicy get_retry_policy(AttemptKind kind) {
   if (!has_request_id(kind)) return RetryPolicy::kImpossible;
+  if (kind == AttemptKind::kFirst) return RetryPolicy::kFirst;
+  if (kind == AttemptKind::kRetry) return RetryPolicy::kRetry;
   return kind == AttemptKind::kOnly ? RetryPolicy::kNone : RetryPolicy::kPossible;
+}
+
+AttemptKind get_attempt_kind(const SetpointSubmission& submission) {
+  if (submission.request_id.empty())
+    return submission.returns_request_id ? AttemptKind::kOnly : AttemptKind::kAnonymous;
+  return is_gateway_request_id(submission.request_id) ? AttemptKind::kRetry : submission.declared_kind;
 }
 
 }  // namespace
@@ -63,22 +71,19 @@ void FrontEnd::spawn_task(Awaitable<void> task) {
 }
 
 Awaitable<SetpointOutcome> FrontEnd::submit_setpoint(SetpointSubmission submission) {
-  const auto& [unit, mode, value_pu, request_id, arrival_time, returns_request_id] = submission;
+  const auto& [unit, mode, value_pu, request_id, arrival_time, returns_request_id, declared_kind] = submission;
   const TimeNs start_ns = step_time_ns_;
   const std::uint64_t known_version = model_.summarize_unit(unit).status.value_or(ControllerStatus{}).setpoint.version;
   SetpointOutcome outcome{
       .reply = {.result = SetpointResult::kRefused, .reason = ReplyReason::kInvalidValue},
-      .request_id = request_id.empty() ? make_request_id(known_version, generate_token()) : request_id,
+      .request_id = request_id.empty() ? make_gateway_request_id(known_version, generate_token()) : request_id,
       .reply_time_ns = start_ns};
   const bool is_valid = is_valid_setpoint(model_.get_plant().units[unit].regulator, mode, value_pu);
-  if (is_valid && options_.legacy_request_ids.is_expired(unit, derive_seed(0, outcome.request_id))) {
+  const ClientRequest request{.value_pu = value_pu, .unit = unit, .mode = mode, .kind = get_attempt_kind(submission)};
+  const bool needs_controllers = is_valid || may_have_been_valid(request, model_.get_plant().timing);
+  if (needs_controllers && options_.legacy_request_ids.is_expired(unit, derive_seed(0, outcome.request_id))) {
     outcome.reply = {.result = SetpointResult::kUnknown, .reason = ReplyReason::kRequestIdExpired};
-  } else if (is_valid) {
-    const AttemptKind generated_kind = returns_request_id ? AttemptKind::kOnly : AttemptKind::kAnonymous;
-    const ClientRequest request{.value_pu = value_pu,
-                                .unit = unit,
-                                .mode = mode,
-                                .kind = request_id.empty() ? generated_kind : AttemptKind::kRetriable};
+  } else if (needs_controllers) {
     const auto pending = co_await execute_request(request, outcome.request_id, arrival_time);
     outcome.reply = *pending->reply;
     outcome.reply_time_ns = pending->reply_time_ns.value_or(step_time_ns_);

@@ -46,6 +46,8 @@ struct SetpointSubmission {
   WallTime arrival_time;
   /// The reply tells the client the id that is generated for it, which it may then send again.
   bool returns_request_id = false;
+  /// What the client declares of `request_id`: AttemptKind::kRetriable, kFirst or kRetry.
+  AttemptKind declared_kind = AttemptKind::kRetriable;
 };
 
 struct SetpointOutcome {

@@ -137,8 +137,13 @@ SetpointSubmission parse_submission(UnitId unit, const json& body, WallTime arri
       submission.mode = *mode;
     } else if (key == "request_id") {
       submission.request_id = parse_request_id(value);
+    } else if (key == "attempt") {
+      if (value != "first" && value != "retry")
+        throw InputError("attempt: expected first or retry, got {}", value.dump());
+      if (!body.contains("request_id")) throw InputError("attempt requires a request_id");
+      submission.declared_kind = value == "first" ? AttemptKind::kFirst : AttemptKind::kRetry;
     } else {
-      throw InputError("unknown key \"{}\"; expected value_pu, mode or request_id", key);
+      throw InputError("unknown key \"{}\"; expected value_pu, mode, request_id or attempt", key);
     }
   }
   if (!body.contains("value_pu")) throw InputError("value_pu is required");
@@ -158,8 +163,9 @@ HttpResponse make_setpoint_response(const PlantConfig& plant, const SetpointSubm
   body["reason"] = get_name(reply.reason);
   if (reply.result == SetpointResult::kUnknown) {
     body["error"] = reply.reason == ReplyReason::kRequestIdExpired
-                        ? "request_id was used too long ago to tell its result; check the unit, and use a new id"
-                        : "the setpoint may or may not take effect; repeat the request with the same request_id";
+                        ? "the request can no longer be repeated safely; check the unit, and use a new request_id"
+                        : "the setpoint may or may not take effect; repeat the request with the same request_id and "
+                          "\"attempt\": \"retry\"";
     return make_json_response(body, HttpStatus::gateway_timeout);
   }
   if (reply.reason == ReplyReason::kInvalidValue) {

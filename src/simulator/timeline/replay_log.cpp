@@ -35,6 +35,10 @@ ReplayLog::ReplayLog(const std::filesystem::path& run_directory, const Scenario&
       event_count_(scenario.events.size()) {
   // The run has its own copy, so that its directory can be moved.
   if (!scenario_.initial_state.empty()) scenario_.initial_state = kInitialStateDirectory;
+  for (std::size_t index = 0; index < scenario_.events.size(); ++index) {
+    const Event& event = scenario_.events[index];
+    if (!event.request_id.empty()) request_event_indices_.emplace(std::pair(event.request_id, event.target), index);
+  }
   add_file(0);
   files_.at(0).scripted_count = event_count_;
   if (run_directory_.empty()) return;
@@ -47,7 +51,17 @@ ReplayLog::ReplayLog(const std::filesystem::path& run_directory, const Scenario&
   write_changes();
 }
 
+void ReplayLog::resolve_listed_retry_policy(const Event& event) {
+  const auto [first, end] = request_event_indices_.equal_range({event.request_id, event.target});
+  if (first == end || std::next(first) != end) return;
+  RetryPolicy& policy = scenario_.events[first->second].retry_policy;
+  if (policy != RetryPolicy::kListed) return;
+  policy = RetryPolicy::kNone;
+  update_scenario_text();
+}
+
 void ReplayLog::append_event(const Event& event) {
+  resolve_listed_retry_policy(event);
   const EventFile& newest = files_.rbegin()->second;
   if (is_recoverable_ && (newest.events.size() >= max_event_count_ ||
                           newest.writer.get_text().size() >= newest.scenario_size + kMaxAppendedBytes)) {

@@ -56,6 +56,8 @@ class ReplayLog {
   };
 
   void add_file(std::uint32_t first_index);
+  /// The run has resolved RetryPolicy::kListed without the appended `event`, and so must its replay.
+  void resolve_listed_retry_policy(const Event& event);
   void end_replay(TimeNs duration_ns);
   void update_scenario_text();
   void write_changes();
@@ -67,6 +69,8 @@ class ReplayLog {
   std::uint32_t event_count_;
   std::uint64_t change_count_ = 0;
   bool has_rotated_ = false;
+  /// By request id and unit: the indices of the scenario's events.
+  std::multimap<std::pair<std::string, UnitId>, std::size_t> request_event_indices_;
   /// By the index of their first event.
   std::map<std::uint32_t, EventFile> files_;
 };

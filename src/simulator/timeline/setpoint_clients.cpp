@@ -26,9 +26,11 @@ RequestRow SetpointClients::send_request(const Event& event, int client_index,
       event.request_id.empty() ? fmt::format("auto-{}-{}", cycle, attempt_id) : event.request_id;
   if (awaited_request_ids_.contains(request_id)) awaited_attempts_.emplace(attempt_id, request_id);
 
-  RequestRow row{.request = {attempt_id, derive_seed(0, request_id), event.value_pu, event.target, event.control_mode,
-                             get_attempt_kind(event), parse_version_tag(request_id)},
-                 .gateway = event.gateway};
+  const AttemptKind kind = get_attempt_kind(event);
+  RequestRow row{
+      .request = {attempt_id, derive_seed(0, request_id), event.value_pu, event.target, event.control_mode, kind,
+                  kind == AttemptKind::kRetry ? parse_version_hash(request_id) : parse_version_tag(request_id)},
+      .gateway = event.gateway};
   request_id.copy(row.request_id.data(), row.request_id.size());
   for (int offset = 0; event.gateway == kNoNode && offset < layout.gateway_count; ++offset) {
     row.gateway = layout.get_node(NodeRole::kGateway, kNoUnit, (client_index + offset) % layout.gateway_count);
@@ -42,6 +44,8 @@ AttemptKind SetpointClients::get_attempt_kind(const Event& event) const {
   if (event.is_read) return AttemptKind::kRead;
   if (event.retry_policy == RetryPolicy::kPossible) return AttemptKind::kRetriable;
   if (event.request_id.empty() || event.retry_policy == RetryPolicy::kImpossible) return AttemptKind::kAnonymous;
+  if (event.retry_policy == RetryPolicy::kFirst) return AttemptKind::kFirst;
+  if (event.retry_policy == RetryPolicy::kRetry) return AttemptKind::kRetry;
   if (event.retry_policy == RetryPolicy::kNone) return AttemptKind::kOnly;
   const auto found = listed_attempt_counts_.find({event.request_id, event.target});
   return found != listed_attempt_counts_.end() && found->second > 1 ? AttemptKind::kRetriable : AttemptKind::kOnly;

@@ -59,7 +59,7 @@ class Gateway {
       items.push_back({vote->binding, vote->promised_ballot});
       reply.promised_mask = vote->is_promised;
       reply.accepted_mask = vote->is_accepted;
-      reply.is_caught_up = vote->is_caught_up;
+      reply.is_complete = vote->is_complete;
     }
     queue_.add_reply(controller_index, 0, reply, items);
   }
@@ -277,7 +277,7 @@ class Unit {
     std::optional<BindingVote> vote = controllers_[index]->acceptor.get_vote(kRequestKey, kGatewayIncarnation);
     if (!vote) return;
     // The model does not wait for controllers that have caught up, which matters only if disks are lost together.
-    vote->is_caught_up = true;
+    vote->is_complete = true;
     get_proposer(attempt).add_vote(index, *vote);
     get_gateway(attempt).add_reply(index, make_reply(index), vote);
   }

@@ -1,0 +1,23 @@
+# The retry of an unknown result replaced a newer setpoint (partly open)
+
+**Found by** a model that tested the setpoint promises.
+
+**Symptom.** An isolated gateway answered `unknown`. Another setpoint was acknowledged. The retry through the other gateway, which
+the manual called safe, replaced it.
+
+**Cause.** An id without a binding got a new, highest version. Nothing in a request tied a retry to the time of its first attempt.
+
+**Fix.** An attempt can be declared a retry. If its id has no binding, it gets a version only while the unit still has the version
+that the id names, and is otherwise `request_id_expired`. An id that a gateway generated is always such a retry, and so is a
+generated id that is given to `peerex setpoint --request-id`. Other clients send `"attempt": "retry"`. The attempts within one
+call of `peerex setpoint` or of the console stay unconditional: the user has no result yet, so every setpoint meanwhile is
+concurrent with theirs.
+
+**What cannot be fixed.** The undeclared retry of a client's own id, which the reproducer sends. Only the isolated gateway knows
+of the first attempt. Every other node receives exactly what it would if there had been none, and in that case it must acknowledge
+the request. The manual now says so.
+
+**Cost.** One optional field in the HTTP request, and two more values of an event's `retries`.
+
+**Test.** `RequestIds.DeclaredRetry*` in `tests/control_protocol/request_id_test.cpp`, and
+`tests/system/test_expired_request_ids.py`.

@@ -1,0 +1,65 @@
+#include "checker/binding_evictions.h"
+
+#include <map>
+
+#include "checker/limits.h"
+
+namespace peerex {
+namespace {
+
+template <typename Value>
+std::int64_t count_below(const std::vector<Value>& sorted_values, Value limit) {
+  return std::ranges::lower_bound(sorted_values, limit) - sorted_values.begin();
+}
+
+/// Returns when `gateway` has no path to two controllers, and so cannot get the promises that precede a binding.
+IntervalSet find_quorum_outages(const UnitEvidence& evidence, NodeId gateway) {
+  std::vector<IntervalSet> outages;
+  for (const NodeId node : evidence.get_nodes(NodeRole::kController))
+    outages.push_back(evidence.station.faults.find_mutual_outages(node, gateway));
+  return find_overlaps(outages, 2);
+}
+
+}  // namespace
+
+BindingEvictions::BindingEvictions(const UnitEvidence& evidence) {
+  const std::vector<RequestAttempt>& attempts = evidence.station.attempts[evidence.unit];
+  if (attempts.size() < kRememberedRequestCount) return;
+  std::map<NodeId, IntervalSet> quorum_outages;
+  std::map<std::pair<std::uint64_t, std::uint64_t>, TimeInterval> intervals_by_key_and_version;
+  for (const RequestAttempt& attempt : attempts) {
+    const auto [outages, is_new] = quorum_outages.try_emplace(attempt.gateway);
+    if (is_new) outages->second = find_quorum_outages(evidence, attempt.gateway);
+    const TimeInterval interval{attempt.sent_ns, attempt.replied_ns};
+    const ReplyReason reason = attempt.reply.reason;
+    const bool is_unbound = reason == ReplyReason::kInvalidValue || reason == ReplyReason::kOverloaded ||
+                            (reason == ReplyReason::kNoQuorum && outages->second.covers(interval));
+    // An unbound id that was carried from an earlier check has displaced a bound one there.
+    if (!has_request_id(attempt.request.kind) || (is_unbound && attempt.sent_ns >= evidence.station.window.start_ns))
+      continue;
+    TimeInterval& total =
+        intervals_by_key_and_version.try_emplace({attempt.request.request_key, attempt.reply.version}, interval)
+            .first->second;
+    if (attempt.reply.version == 0) total.end_ns = std::max(total.end_ns, interval.end_ns);
+  }
+  for (const auto& [key_and_version, interval] : intervals_by_key_and_version) {
+    start_times_ns_.push_back(interval.start_ns);
+    end_times_ns_.push_back(interval.end_ns);
+    if (key_and_version.second != 0) versions_.push_back(key_and_version.second);
+  }
+  std::ranges::sort(start_times_ns_);
+  std::ranges::sort(end_times_ns_);
+  std::ranges::sort(versions_);
+}
+
+bool BindingEvictions::can_evict_in_interval(TimeInterval interval) const {
+  return count_below(start_times_ns_, interval.end_ns) - count_below(end_times_ns_, interval.start_ns) >
+         std::int64_t{kRememberedRequestCount};
+}
+
+bool BindingEvictions::can_evict_version(std::uint64_t version, TimeNs time_ns) const {
+  return count_below(start_times_ns_, time_ns) - count_below(versions_, version) >=
+         std::int64_t{kRememberedRequestCount};
+}
+
+}  // namespace peerex

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "checker/unit_evidence.h"
+
+namespace peerex {
+
+/// Bounds the number of request ids that a unit's controllers can have bound. Each query is O(log n).
+class BindingEvictions {
+ public:
+  explicit BindingEvictions(const UnitEvidence& evidence);
+
+  /// Returns whether enough ids can have been bound in `interval` to evict one that was bound at its start.
+  [[nodiscard]] bool can_evict_in_interval(TimeInterval interval) const;
+  /// Returns whether, by `time_ns`, a table can have been full of versions of at least `version`.
+  [[nodiscard]] bool can_evict_version(std::uint64_t version, TimeNs time_ns) const;
+  [[nodiscard]] std::uint64_t get_highest_version() const { return versions_.empty() ? 0 : versions_.back(); }
+
+ private:
+  /// Each is sorted, and has one element for each binding that may have been made; versions_ only for the known ones.
+  std::vector<TimeNs> start_times_ns_;
+  std::vector<TimeNs> end_times_ns_;
+  std::vector<std::uint64_t> versions_;
+};
+
+}  // namespace peerex
