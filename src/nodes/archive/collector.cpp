@@ -43,9 +43,9 @@ Collector::Collector(const BootContext& context, Participant& participant, const
                             : std::numeric_limits<float>::infinity()),
       max_flushes_per_step_(get_max_flushes_per_step(context.plant)),
       max_repair_count_(get_max_repair_transfer_count(context.plant.recorder)) {
-  const int sensor_count = layout_.unit_count * layout_.sensors_per_unit;
-  channels_.reserve(sensor_count);
-  for (int index = 0; index < sensor_count; ++index) {
+  const int channel_count = 2 * layout_.unit_count * layout_.sensors_per_unit;
+  channels_.reserve(channel_count);
+  for (int index = 0; index < channel_count; ++index) {
     channels_.push_back(
         {.window = ReceiveWindow(store.get_buffer_pool(), get_chunk_sample_count(context.plant.network))});
   }
@@ -54,6 +54,10 @@ Collector::Collector(const BootContext& context, Participant& participant, const
 
 Collector::Channel& Collector::get_channel(const RecordKey& key) {
   return channels_[key.unit * layout_.sensors_per_unit + key.sensor_index];
+}
+
+Collector::Channel& Collector::get_spare_channel(const Channel& channel) {
+  return channels_[channels_.size() / 2 + (&channel - channels_.data())];
 }
 
 std::optional<Collector::Source> Collector::choose_source(const CatalogRecord& record) const {
@@ -81,7 +85,9 @@ void Collector::schedule_record(const CatalogRecord& record) {
 }
 
 void Collector::receive_chunk(const RecordChunk& chunk, ByteView samples, bool is_from_peer) {
-  Channel& channel = get_channel(chunk.key);
+  Channel& spare_channel = get_spare_channel(get_channel(chunk.key));
+  const bool is_spare = is_from_peer && spare_channel.transfer && spare_channel.transfer->key == chunk.key;
+  Channel& channel = is_spare ? spare_channel : get_channel(chunk.key);
   if (chunk.kind == ChunkKind::kData && !is_from_peer) channel.last_data_step = step_count_;
   if (!channel.transfer) return;
   Transfer& transfer = *channel.transfer;
@@ -138,6 +144,16 @@ void Collector::start_round() {
     open_channel(*channel, repair_count < max_repair_count_);
     if (is_repairing(*channel)) ++repair_count;
   }
+  for (Channel& channel : std::span(channels_).first(channels_.size() / 2)) {
+    const bool is_sensor_silent =
+        channel.transfer && channel.transfer->deadline_step - step_count_ < kSourceTimeoutSteps - kOfferIntervalSteps;
+    if (!(is_sensor_silent || is_repairing(channel)) || repair_count >= max_repair_count_ || disk_.is_failing())
+      continue;
+    Channel& spare_channel = get_spare_channel(channel);
+    if (spare_channel.transfer) continue;
+    open_next_transfer(spare_channel, channel.queues, Source::kPeer);
+    if (spare_channel.transfer) ++repair_count;
+  }
   int sender_count = 0;
   round_step_ = kNever;
   for (Channel& channel : channels_) {
@@ -157,13 +173,14 @@ void Collector::open_channel(Channel& channel, bool may_repair) {
   const bool has_repairs = !channel.queues[static_cast<std::size_t>(Source::kPeer)].empty();
   if (std::exchange(channel.was_sensor_served, false) && has_repairs)
     channel.repair_priority_end_step = step_count_ + kRepairPrioritySteps;
-  if (may_repair && step_count_ < channel.repair_priority_end_step) open_next_transfer(channel, Source::kPeer);
-  open_next_transfer(channel, Source::kSensor);
-  if (may_repair) open_next_transfer(channel, Source::kPeer);
+  if (may_repair && step_count_ < channel.repair_priority_end_step)
+    open_next_transfer(channel, channel.queues, Source::kPeer);
+  open_next_transfer(channel, channel.queues, Source::kSensor);
+  if (may_repair) open_next_transfer(channel, channel.queues, Source::kPeer);
 }
 
-void Collector::open_next_transfer(Channel& channel, Source source) {
-  std::set<RecordKey>& queue = channel.queues[static_cast<std::size_t>(source)];
+void Collector::open_next_transfer(Channel& channel, RecordQueues& queues, Source source) {
+  std::set<RecordKey>& queue = queues[static_cast<std::size_t>(source)];
   while (!channel.transfer && !queue.empty()) {
     CatalogRecord* record = catalog_.find_record(queue.extract(queue.begin()).value());
     if (record != nullptr && choose_source(*record) == source) open_transfer(channel, *record, source);

@@ -42,6 +42,9 @@ class Collector {
     CatalogEntry expected_entry;
   };
 
+  /// Indexed by Source.
+  using RecordQueues = std::array<std::set<RecordKey>, 2>;
+
   /// The records of one sensor that are waiting or in transfer.
   struct Channel {
     ReceiveWindow window;
@@ -53,15 +56,16 @@ class Collector {
     /// Until this step, repairs come before the sensor's records.
     std::int64_t repair_priority_end_step = 0;
     std::optional<Transfer> transfer;
-    /// Indexed by Source.
-    std::array<std::set<RecordKey>, 2> queues;
+    RecordQueues queues;
   };
 
   [[nodiscard]] Channel& get_channel(const RecordKey& key);
+  /// Returns the channel that takes the repairs of `channel` while that repairs or waits for a silent sensor.
+  [[nodiscard]] Channel& get_spare_channel(const Channel& channel);
   [[nodiscard]] std::optional<Source> choose_source(const CatalogRecord& record) const;
   void start_round();
   void open_channel(Channel& channel, bool may_repair);
-  void open_next_transfer(Channel& channel, Source source);
+  void open_next_transfer(Channel& channel, RecordQueues& queues, Source source);
   void open_transfer(Channel& channel, CatalogRecord& record, Source source);
   void send_credit(Channel& channel);
   void end_transfer(Channel& channel, Ending ending);

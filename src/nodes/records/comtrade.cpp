@@ -129,12 +129,13 @@ std::optional<RecordSettings> parse_comtrade_config(std::string_view text, const
                           .cycle_ns = cycle_ns,
                           .first_cycle = key.trigger_cycle};
   const TimeNs fraction_ns = parse_number<std::uint32_t>(get_field(lines[kTriggerLine], 1, '.')) * kMicrosecond;
-  const TimeNs rounded_phase_ns = floor_mod(fraction_ns - floor_mod(key.trigger_cycle, kSecond) * cycle_ns, kSecond);
+  const TimeNs rounded_phase_ns =
+      floor_mod(fraction_ns - floor_mod(key.trigger_cycle, kSecond) * cycle_ns + kMicrosecond, kSecond) - kMicrosecond;
   const auto row_count = parse_number<std::uint32_t>(get_field(lines[kRateLine], 1));
   const bool is_partial = lines[0].find(" PARTIAL") != std::string::npos;
   // Each timestamp is rounded to microseconds, so the first sample's depends on the phase's lost digits.
   for (const TimeNs offset_ns : {TimeNs{0}, -kMicrosecond / 2, kMicrosecond / 2 - 1}) {
-    settings.phase_ns = rounded_phase_ns + offset_ns;
+    settings.phase_ns = std::max<TimeNs>(rounded_phase_ns + offset_ns, 0);
     if (format_comtrade_config(settings, key, extent, row_count, is_partial) == text) return settings;
   }
   return std::nullopt;

@@ -193,6 +193,16 @@ TEST(RecordLostAlarm, StaysEndedAfterABootWhateverTheOrderOfTheIndex) {
   EXPECT_FALSE(archive.alarms.contains({Alarm::kRecordLost, sensor.id}));
 }
 
+TEST_F(IntegrityTest, ARepairDoesNotWaitForTheTimeoutOfASilentSensor) {
+  finish_dump();
+  RecordStation::crash_node(station_.get_sensor(0));
+  station_.close_trigger_contact();
+  station_.run_cycles(50);
+  station_.restart_with_empty_disk(archive1_);
+  station_.run_cycles(600);
+  EXPECT_EQ(station_.get_outcome(0, 0, kTriggerCycle).stage, RecordStage::kComplete);
+}
+
 TEST_F(IntegrityTest, ARepairKeepsTheSettingsOfTheTrigger) {
   finish_dump();
   restart_with_other_ratings();
@@ -262,6 +272,18 @@ TEST_F(IntegrityTest, AnIndexOfVersion1IsMigratedWhereverAPowerLossInterruptsTha
   station_.restart_with_empty_disk(archive2_);
   station_.run_cycles(kScrubCycleCount);
   for (TestNode* archive : {&archive1_, &archive2_}) EXPECT_TRUE(list_record_files(*archive) == expected_files_);
+}
+
+TEST(ComtradeConfig, ParsesForACycleThatIsNoWholeNumberOfMicroseconds) {
+  const RecordExtent extent{0, 999'921'875, 10, 12'800};
+  for (const TimeNs phase_ns : {0, 300, 34'722}) {
+    const RecordSettings settings{.frequency_hz = 60, .cycle_ns = 1'388'889, .phase_ns = phase_ns};
+    for (Cycle offset = 0; offset < 1000; ++offset) {
+      const RecordKey key{.trigger_cycle = 1'301'658'096'000 + offset};
+      const std::string text = format_comtrade_config(settings, key, extent, 10, false);
+      ASSERT_TRUE(parse_comtrade_config(text, key, extent, settings.cycle_ns)) << text;
+    }
+  }
 }
 
 TEST(ComtradeConfig, ParsesForEveryPhaseAndRefusesEveryPrefix) {
