@@ -125,7 +125,7 @@ UnitFindings check_unit(const UnitEvidence& evidence, const StationDisturbances&
       count_discovery_deliveries(station, get_unit_nodes(station.layout, evidence.unit));
   finish_assessment(assessment);
 
-  const IntervalSet beyond_premise = evidence.beyond_premise & IntervalSet{station.window};
+  const IntervalSet beyond_premise = evidence.find_excess_faults() & IntervalSet{station.window};
   assessment.beyond_premise.assign(beyond_premise.begin(), beyond_premise.end());
   const TimeNs end_ns = station.window.end_ns;
   if (!station.faults.get_equipment_faults().overlaps({end_ns - kRecoveryCycleCount * station.cycle_ns, end_ns})) {

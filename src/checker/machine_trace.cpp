@@ -43,12 +43,7 @@ IntervalSet find_setpoint_absences(const UnitEvidence& evidence, std::span<const
 
 /// Returns when faults kept the unit beyond the premise, or had erased the setpoint in force from its controllers.
 IntervalSet find_control_losses(const UnitEvidence& evidence, std::span<const SetpointChange> setpoints) {
-  // Every node is unhealthy until it has booted, but a cold start is no fault.
-  const TimeInterval first = evidence.beyond_premise.find_next(-kNever);
-  const IntervalSet start_up = first.start_ns == -kNever
-                                   ? IntervalSet{first} - (evidence.unable_to_start & IntervalSet{{0, kNever}})
-                                   : IntervalSet{};
-  IntervalSet losses = evidence.beyond_premise - start_up;
+  IntervalSet losses = evidence.find_excess_faults();
   if (losses.empty()) return losses;
   for (const TimeInterval& absence : find_setpoint_absences(evidence, setpoints)) {
     const bool is_driven = std::ranges::any_of(evidence.controllers, [&](const ControllerTrace& controller) {
@@ -71,7 +66,8 @@ Episode& extend_episodes(std::vector<Episode>& episodes, TimeInterval interval, 
 class DisplacementTracker {
  public:
   DisplacementTracker(const UnitEvidence& evidence, MachineTrace& trace)
-      : cycle_ns_(evidence.cycle_ns),
+      : plant_(evidence.station.plant),
+        cycle_ns_(evidence.cycle_ns),
         control_losses_(find_control_losses(evidence, trace.setpoints)),
         limits_(control_losses_.widen(0, kMaxDisplacementNs)),
         trace_(trace) {
@@ -92,7 +88,7 @@ class DisplacementTracker {
     const auto follows_loss = [&](TimeNs delay_ns) {
       return control_losses_.overlaps({time_ns - delay_ns, time_ns + 1});
     };
-    const double deviation_pct = compute_twin_deviation_pct(row);
+    const double deviation_pct = compute_twin_deviation_pct(row, plant_);
     const bool is_onset = follows_loss(kOnsetNs) && deviation_pct > kTargetDeviationPct;
     if (is_onset) trace_.diverged.add({time_ns, limits_.find_next(time_ns).end_ns});
     // A swinging voltage passes through the twin's without having settled.
@@ -124,6 +120,7 @@ class DisplacementTracker {
     return ramp_cycle_count_ >= kMinRampCycleCount;
   }
 
+  const PlantConfig& plant_;
   TimeNs cycle_ns_;
   IntervalSet control_losses_;
   IntervalSet limits_;
@@ -205,8 +202,11 @@ std::vector<SetpointChange> SetpointCollector::list_changes(const UnitConfig& co
   return changes;
 }
 
-double compute_twin_deviation_pct(const MachineObservation& row) {
-  const double base_pu = std::max(row.reference_pu, std::clamp(row.twin_voltage_pu, kMinBasePu, kLowestSetpointPu));
+double compute_twin_deviation_pct(const MachineObservation& row, const PlantConfig& plant) {
+  // One wrong sensor biases the median by a part of the noise, so no controller resolves a smaller distance.
+  const double min_base_pu =
+      std::clamp(100 * plant.sensor.noise_rms_pu / kMaxTwinDeviationPct, kMinBasePu, kLowestSetpointPu);
+  const double base_pu = std::max(row.reference_pu, std::clamp(row.twin_voltage_pu, min_base_pu, kLowestSetpointPu));
   const double deviation_pct = 100 * std::abs(row.voltage_pu - row.twin_voltage_pu) / base_pu;
   return std::isnan(deviation_pct) ? std::numeric_limits<double>::infinity() : deviation_pct;
 }
@@ -240,8 +240,9 @@ MachineTrace read_machine_trace(const UnitEvidence& evidence, std::vector<Setpoi
     if (!previous) previous = row;
     if (row.breaker_closed != previous->breaker_closed) trace.breaker_changes_ns.push_back(time_ns);
     const bool has_failed = detect_failure(cycle, *previous, row, grid.read_source(time_ns).speed_deviation_pu, trace);
-    if (has_twin_failures ? row.twin_failed > previous->twin_failed
-                          : has_failed && compute_twin_deviation_pct(row) <= kSharedFailureDeviationPct) {
+    if (has_twin_failures
+            ? row.twin_failed > previous->twin_failed
+            : has_failed && compute_twin_deviation_pct(row, station.plant) <= kSharedFailureDeviationPct) {
       trace.twin_failures_ns.push_back(time_ns);
     }
     if (row.twin_stopped != 0 || row.twin_plugin_failure != 0) add_plugin_failure(time_ns, row, trace);

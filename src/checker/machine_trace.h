@@ -79,6 +79,6 @@ class SetpointCollector {
                                               TimeNs in_service_ns);
 [[nodiscard]] SetpointEnvelope make_setpoint_envelope(const UnitEvidence& evidence, const MachineTrace& trace);
 /// Returns the distance of the voltage from the twin's, in %. NaN counts as infinite.
-[[nodiscard]] double compute_twin_deviation_pct(const MachineObservation& row);
+[[nodiscard]] double compute_twin_deviation_pct(const MachineObservation& row, const PlantConfig& plant);
 
 }  // namespace peerex

@@ -94,8 +94,13 @@ EnvelopeSample SetpointEnvelope::add_row(TimeNs time_ns, const MachineObservatio
       (row.field_current_pu - state_.tracked_field_current_pu) * cycle_s_ / kFieldTrackingTimeS;
   state_.change_width_pu *= decay_factor_;
 
-  if (setpoint_.mode == ControlMode::kOff && !is_closed) return follow_de_excitation(voltage_pu);
-  const bool is_flashing = state_.sequence == Sequence::kSoftStart && voltage_pu < config_.flashing_end_pu;
+  if (setpoint_.mode == ControlMode::kOff && !is_closed) {
+    // De-excitation is an order and no disturbance, so there is no earlier operating point to return to.
+    state_.tracked_field_current_pu = row.field_current_pu;
+    return follow_de_excitation(voltage_pu);
+  }
+  const bool is_flashing = state_.sequence == Sequence::kSoftStart &&
+                           voltage_pu < config_.get_flashing_ratio(setpoint_) * config_.flashing_end_pu;
   if (is_flashing) state_.voltage.restart(voltage_pu, voltage_pu);
   const auto limit_to_range = [&](double target_pu) {
     return std::clamp(target_pu, config_.setpoint_min_pu, config_.setpoint_max_pu);
@@ -222,7 +227,11 @@ EnvelopeSample SetpointEnvelope::follow_field_current(const MachineObservation& 
   if (is_flashing) state_.field_current.restart(row.field_current_pu, row.field_current_pu);
   state_.field_current.advance(setpoint_.value_pu, config_.field_ramp_pu_s * cycle_s_, decay_factor_);
   const bool has_arrived = state_.field_current.ramp_pu == setpoint_.value_pu;
-  if (has_arrived && !is_flashing) begin_sequence(Sequence::kTransfer);
+  if (row.breaker_closed == 0 && config_.get_flashing_ratio(setpoint_) < 1) {
+    begin_sequence(Sequence::kSoftStart);
+  } else if (has_arrived && !is_flashing) {
+    begin_sequence(Sequence::kTransfer);
+  }
   return {.quantity = {"field current", row.field_current_pu, setpoint_.value_pu, kFieldCurrentBandPu},
           .excess_pu = (state_.field_current.compute_distance_pu(row.field_current_pu) - kFieldCurrentBandPu) /
                        kFieldCurrentPerVoltage,

@@ -63,6 +63,12 @@ double compute_switching_size_pu(double voltage_change_pu, double power_change_p
   return std::abs(voltage_change_pu) + kPowerWeight * std::abs(power_change_pu);
 }
 
+/// Returns the dip of the terminal voltage once the damper currents have decayed. The machine and the fault form a
+/// voltage divider, in which the machine's reactance grows by `transient_ratio`.
+double compute_transient_dip_pu(double subtransient_dip_pu, double transient_ratio) {
+  return transient_ratio * subtransient_dip_pu / (1 + (transient_ratio - 1) * subtransient_dip_pu);
+}
+
 /// Returns whether the rows of every unit, before and after a switching at `time_ns`, differ by less than kMinCausePu.
 bool is_negligible_switching(const StationEvidence& station, TimeNs time_ns) {
   const TimeInterval interval{time_ns - station.cycle_ns, time_ns + station.cycle_ns};
@@ -203,8 +209,11 @@ double StationDisturbances::get_neighbour_width_pu(UnitId unit, TimeNs time_ns) 
          static_cast<double>(traces.size());
 }
 
-DisturbanceAllowance::DisturbanceAllowance(const StationEvidence& station, const StationDisturbances& disturbances)
+DisturbanceAllowance::DisturbanceAllowance(const StationEvidence& station, const StationDisturbances& disturbances,
+                                           UnitId unit)
     : disturbances_(disturbances),
+      droop_pu_(station.plant.units[unit].regulator.droop_pu),
+      transient_ratio_(station.plant.units[unit].generator.xd_p / station.plant.units[unit].generator.xd_pp),
       decay_factor_(compute_decay_factor(station.cycle_ns, kDecayTimeS)),
       minimum_pu_(
           station.plant.grid.fluctuation_period_ms < kMinRejectedPeriodMs ? 2 * station.plant.grid.fluctuation_pu : 0),
@@ -237,20 +246,28 @@ double DisturbanceAllowance::add_row(TimeNs time_ns, const MachineObservation& r
       speed_span_.add_change(source.speed_deviation_pu - source_.speed_deviation_pu, decay_factor_) / kSpeedPerVoltage;
   const bool is_switching = disturbances_.switchings.contains(time_ns);
   double gain_pu = is_event_change ? std::abs(source_change_pu) : 0;
-  if (is_switching) {
+  const double compensated_voltage_pu = compensate_voltage(row, droop_pu_);
+  double transient_dip_pu = 0;
+  if (is_switching && has_previous_row_) {
+    const double step_pu =
+        std::max(std::abs(row.voltage_pu - voltage_pu_), std::abs(compensated_voltage_pu - compensated_voltage_pu_));
+    gain_pu += compute_switching_size_pu(step_pu, row.active_power_pu - power_pu_);
+    transient_dip_pu = compute_transient_dip_pu(step_pu, transient_ratio_);
+  } else if (is_switching) {
     // An event at time 0 precedes the first row, so its size cannot be measured.
-    gain_pu += has_previous_row_
-                   ? compute_switching_size_pu(row.voltage_pu - voltage_pu_, row.active_power_pu - power_pu_)
-                   : kUnknownAllowancePu;
+    gain_pu += kUnknownAllowancePu;
   }
   has_previous_row_ = true;
   voltage_pu_ = row.voltage_pu;
+  compensated_voltage_pu_ = compensated_voltage_pu;
   power_pu_ = row.active_power_pu;
   slip_pu_ = row.speed_deviation_pu - source.speed_deviation_pu;
   source_ = source;
   if (std::isnan(gain_pu)) gain_pu = 0;
 
-  fault_gain_pu_ = disturbances_.grid_faults.contains(time_ns) ? fault_gain_pu_ + (is_switching ? gain_pu : 0) : 0;
+  fault_gain_pu_ = disturbances_.grid_faults.contains(time_ns)
+                       ? fault_gain_pu_ + (is_switching ? std::max(gain_pu, transient_dip_pu) : 0)
+                       : 0;
   allowance_pu_ = std::max({allowance_pu_ * decay_factor_ + gain_pu, fault_gain_pu_, minimum_pu_});
   for (const Episode& failure : failures_) {
     if (failure.interval.contains(time_ns)) allowance_pu_ = std::max(allowance_pu_, failure.max_value);

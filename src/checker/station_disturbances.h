@@ -60,8 +60,8 @@ struct StationDisturbances {
 /// The allowance G of docs/guarantees.md: it gains the size of each disturbance of one unit, and decays.
 class DisturbanceAllowance {
  public:
-  /// Both arguments outlive this object.
-  DisturbanceAllowance(const StationEvidence& station, const StationDisturbances& disturbances);
+  /// `station` and `disturbances` outlive this object.
+  DisturbanceAllowance(const StationEvidence& station, const StationDisturbances& disturbances, UnitId unit);
 
   /// Takes consecutive rows. Returns the allowance for this one, in pu of terminal voltage.
   double add_row(TimeNs time_ns, const MachineObservation& row);
@@ -83,6 +83,9 @@ class DisturbanceAllowance {
   };
 
   const StationDisturbances& disturbances_;
+  double droop_pu_;
+  /// generator.xd_p over xd_pp.
+  double transient_ratio_;
   double decay_factor_;
   double minimum_pu_;
   double allowance_pu_;
@@ -91,6 +94,7 @@ class DisturbanceAllowance {
   std::size_t segment_index_ = 0;
   bool has_previous_row_ = false;
   double voltage_pu_ = 0;
+  double compensated_voltage_pu_ = 0;
   double power_pu_ = 0;
   double slip_pu_ = 0;
   GridSourceCursor source_cursor_;

@@ -11,6 +11,8 @@ namespace {
 constexpr Cycle kStoreStepCount = 2;
 /// At 1.25 times the rate, a bucket gains the tokens for a second frame in 4 cycles, after the first frame's cycle.
 constexpr Cycle kBurstRefillCycleCount = 5;
+/// A bridge begins a new order after this many cycles of commands that are out of order.
+constexpr Cycle kMaxOutOfOrderCycleCount = 100;
 /// A controller stops driving at most this long after the fault that causes it.
 constexpr Cycle kStopDelayCycleCount = 5;
 
@@ -72,6 +74,21 @@ IntervalSet find_witness_shortages(const UnitEvidence& evidence) {
   return find_overlaps(policed, 2);
 }
 
+/// Returns by how many cycles the newest command that `node` has applied is ahead of `time_ns`. That takes a clock
+/// error that the sensors and controllers share. `order` makes a bridge refuse their commands for so long.
+Cycle count_cycles_ahead(const UnitEvidence& evidence, NodeId node, TimeNs time_ns) {
+  const StationEvidence& station = evidence.station;
+  const TimeInterval recent{time_ns - kMaxOutOfOrderCycleCount * evidence.cycle_ns, time_ns};
+  if (station.layout.get_role(node) != NodeRole::kBridge ||
+      !station.faults.get_node(node).get_intervals(EventType::kClockError).overlaps(recent))
+    return 0;
+  const Cycle true_cycle = evidence.find_next_cycle(time_ns);
+  Cycle newest_cycle = true_cycle;
+  visit_rows<Firing>(station.history, node, recent,
+                     [&](TimeNs, const Firing& row) { newest_cycle = std::max(true_cycle, row.command_cycle); });
+  return std::min(newest_cycle - true_cycle, kMaxOutOfOrderCycleCount);
+}
+
 }  // namespace
 
 UnitEvidence::UnitEvidence(const StationEvidence& station_evidence, UnitId unit_id)
@@ -100,6 +117,12 @@ UnitEvidence::UnitEvidence(const StationEvidence& station_evidence, UnitId unit_
 const IntervalSet& UnitEvidence::get_unhealthy(NodeId node) const {
   const auto index = static_cast<std::size_t>(node - first_node_);
   return index < unhealthy_.size() ? unhealthy_[index] : station.faults.get_node(node).faulted_or_rejoining;
+}
+
+IntervalSet UnitEvidence::find_excess_faults() const {
+  const TimeInterval first = beyond_premise.find_next(-kNever);
+  if (first.start_ns != -kNever) return beyond_premise;
+  return beyond_premise - (IntervalSet{first} - (unable_to_start & IntervalSet{{0, kNever}}));
 }
 
 IntervalSet UnitEvidence::find_reception(NodeRole role, NodeId receiver) const {
@@ -229,7 +252,9 @@ IntervalSet UnitEvidence::find_unhealthy_field_node(NodeId node) const {
          fault.end_ns});
     const TimeInterval rejoin_window{
         fault.end_ns + (affects_next_step.overlaps({fault.end_ns - cycle_ns, fault.end_ns}) ? cycle_ns : 0),
-        fault.end_ns + (has_restarted ? kRestartCycleCount : kResumeCycleCount) * cycle_ns};
+        fault.end_ns +
+            (has_restarted ? kRestartCycleCount : kResumeCycleCount + count_cycles_ahead(*this, node, fault.end_ns)) *
+                cycle_ns};
     unhealthy.add({fault.start_ns, find_rejoin_time(node, rejoin_window)});
   }
   return unhealthy;

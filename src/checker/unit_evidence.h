@@ -41,6 +41,9 @@ class UnitEvidence {
   /// Returns whether, at some time in `interval` at which no controller drove, lost disks had left a quorum that can
   /// start without knowing the acknowledged `version`.
   [[nodiscard]] bool is_erased(std::uint64_t version, TimeInterval interval) const;
+  /// Returns beyond_premise without a cold start, which is no fault although every node is unhealthy until it has
+  /// booted.
+  [[nodiscard]] IntervalSet find_excess_faults() const;
 
   const StationEvidence& station;
   UnitId unit;

@@ -1,6 +1,7 @@
 #include "checker/limits.h"
 #include "checker/oscillation_detector.h"
 #include "checker/promises.h"
+#include "history/run_info.h"
 
 namespace peerex {
 namespace {
@@ -22,6 +23,8 @@ constexpr double kMinSpeedSwingPu = 0.0001;
 constexpr double kMinFieldVoltageSwingPu = 2;
 /// The swing of the field voltage with which a regulator of a high gain answers a disturbance of 1 pu.
 constexpr double kFieldVoltagePerVoltage = 400;
+/// Below this part of the variance of the voltage, the twin does not share a swing.
+constexpr double kSteadyTwinVarianceRatio = 1.0 / 16;
 /// A unit must have settled in this last part of the run.
 constexpr TimeNs kFinalIntervalNs = kSecond;
 /// Noise makes a limiter release its hold for single cycles.
@@ -69,7 +72,11 @@ std::vector<IntervalSet> find_limit_times(const UnitEvidence& evidence) {
       }
     }
   }
+  const TimeNs first_row_ns = evidence.get_cycle_start_ns(evidence.find_next_cycle(evidence.station.window.start_ns));
   for (IntervalSet& times : limits) {
+    // The machine's first row precedes the controllers' first, which shows the limit that acts on that sample.
+    if (const TimeInterval first_cycle{first_row_ns, first_row_ns + evidence.cycle_ns}; times.overlaps(first_cycle))
+      times.add(first_cycle);
     for (const TimeInterval& interruption : evidence.beyond_premise) {
       if (times.contains(interruption.start_ns))
         times.add({interruption.start_ns, interruption.end_ns + kLimiterGapNs});
@@ -77,6 +84,21 @@ std::vector<IntervalSet> find_limit_times(const UnitEvidence& evidence) {
   }
   return limits;
 }
+
+/// The variance of a quantity's recent values, weighted exponentially.
+struct RecentVariance {
+  double mean = std::nan("");
+  double variance = 0;
+
+  void add_value(double value, double decay_factor) {
+    // The floor keeps a decaying variance out of the subnormal range, where arithmetic is slow.
+    constexpr double kMinVariance = 1e-30;
+    if (std::isnan(mean)) mean = value;
+    const double difference = value - mean;
+    mean += (1 - decay_factor) * difference;
+    variance = std::max(kMinVariance, decay_factor * variance + (1 - decay_factor) * difference * difference);
+  }
+};
 
 class VoltageChecker {
  public:
@@ -89,7 +111,7 @@ class VoltageChecker {
         in_service_ns_(assessment.in_service_ns),
         is_in_cascade_(evidence.station.run.get_scenario().station.has_value()),
         envelope_(make_setpoint_envelope(evidence, trace_)),
-        allowance_(evidence.station, disturbances),
+        allowance_(evidence.station, disturbances, evidence.unit),
         limits_(find_limit_times(evidence)),
         earlier_state_(find_carried_voltage_state(evidence)),
         metrics_(assessment.metrics),
@@ -104,7 +126,7 @@ class VoltageChecker {
     const double grid_pu = allowance_.add_row(time_ns, row);
     if (time_ns < in_service_ns_) return;
     const EnvelopeSample sample = envelope_.add_row(time_ns, row);
-    const double deviation_pct = row.twin_stopped == 0 ? compute_twin_deviation_pct(row) : 0;
+    const double deviation_pct = row.twin_stopped == 0 ? compute_twin_deviation_pct(row, evidence_.station.plant) : 0;
     const auto get_name = [this] { return unit_name_; };
     if (sample.voltage_error_pct)
       raise_maximum(metrics_.max_voltage_error_pct, *sample.voltage_error_pct, time_ns, get_name);
@@ -142,6 +164,8 @@ class VoltageChecker {
     } else if (is_beyond_band && !is_failing(time_ns)) {
       add_excursion(cycle, *sample.voltage_error_pct, deviation_pct, grid_pu >= sample.width_pu);
     }
+    voltage_variance_.add_value(row.voltage_pu, sample.decay_factor);
+    twin_variance_.add_value(row.twin_voltage_pu, sample.decay_factor);
     check_damping(cycle, row, grid_pu + sample.width_pu + neighbours_pu, deviation_pct);
     // A station does not know of the faults in the other stations of its cascade, which move its bus too.
     const bool is_twin_judged =
@@ -149,8 +173,8 @@ class VoltageChecker {
     if (is_twin_judged) log_.add_value("twin_deviation_pct", deviation_pct, kMaxTwinDeviationPct);
     if (is_twin_judged && deviation_pct > kMaxTwinDeviationPct) {
       log_.add_breach({kTwinDeviation, kNoNode, cycle},
-                      "voltage {:.4f} pu is {:.3f}% from the twin's {:.4f} pu; the limit is {}%", row.voltage_pu,
-                      deviation_pct, row.twin_voltage_pu, kMaxTwinDeviationPct);
+                      "voltage {:.4f} pu is {:.3f}% from the twin's {:.4f} pu; the limit is {}%{}", row.voltage_pu,
+                      deviation_pct, row.twin_voltage_pu, kMaxTwinDeviationPct, describe_noise(time_ns));
     }
     if (time_ns >= evidence_.station.window.end_ns - kFinalIntervalNs) check_settling(time_ns, row, sample.quantity);
   }
@@ -182,6 +206,19 @@ class VoltageChecker {
   [[nodiscard]] bool is_any_unit_displaced(TimeNs time_ns) const {
     return std::ranges::any_of(disturbances_.traces,
                                [&](const MachineTrace& trace) { return trace.displaced.contains(time_ns); });
+  }
+
+  /// Returns the end of a message about a difference from the twin, which is empty unless only noise can explain it.
+  [[nodiscard]] std::string describe_noise(TimeNs time_ns) const {
+    const StationEvidence& station = evidence_.station;
+    const double noise_pu = station.plant.sensor.noise_rms_pu;
+    if (noise_pu == 0 || is_in_cascade_ || station.run.get_info().runtime == "realtime" ||
+        station.faults.get_equipment_faults().overlaps(
+            {std::max(time_ns - kControlLossSettlingNs, in_service_ns_), time_ns + 1}))
+      return {};
+    return fmt::format(
+        "; no equipment has failed, but the regulator amplifies sensor.noise_rms_pu = {}, which the twin lacks",
+        noise_pu);
   }
 
   /// Returns the index in kLimits of a limit that acts, and that can hold the unit on its side of the setpoint.
@@ -278,19 +315,21 @@ class VoltageChecker {
                         {is_continued ? last_swing_ns_ : cycle.start_ns, cycle.end_ns},
                         fault_cause.has_value()};
     last_swing_ns_ = cycle.start_ns;
+    const bool is_twin_steady = twin_variance_.variance < kSteadyTwinVarianceRatio * voltage_variance_.variance;
+    const std::string cause = fault_cause.value_or(is_twin_steady ? describe_noise(cycle.start_ns) : "");
     if (is_too_fast) {
       log_.add_breach(breach,
                       "undamped oscillation: the speed is {:.3f}% from the grid's; its causes explain {:.3f}%{}",
-                      100 * std::abs(slip_pu), 100 * max_speed_pu, fault_cause.value_or(""));
+                      100 * std::abs(slip_pu), 100 * max_speed_pu, cause);
     } else if (field_swing_pu && !voltage_swing_pu && !speed_swing_pu) {
       log_.add_breach(breach,
                       "undamped oscillation: the field voltage swings by {:.2f} pu and has not decayed in {} periods{}",
-                      *field_swing_pu, OscillationDetector::kPeriodCount, fault_cause.value_or(""));
+                      *field_swing_pu, OscillationDetector::kPeriodCount, cause);
     } else {
       log_.add_breach(breach, "undamped oscillation: the {} swings by {:.3f}% and has not decayed in {} periods{}",
                       voltage_swing_pu ? "voltage" : "speed",
                       100 * voltage_swing_pu.value_or(speed_swing_pu.value_or(0)), OscillationDetector::kPeriodCount,
-                      fault_cause.value_or(""));
+                      cause);
     }
   }
 
@@ -342,6 +381,8 @@ class VoltageChecker {
   VoltageState state_;
   OscillationDetector free_voltage_oscillation_;
   OscillationDetector free_speed_oscillation_;
+  RecentVariance voltage_variance_;
+  RecentVariance twin_variance_;
   double previous_allowance_pu_ = 0;
   std::vector<IntervalSet> limits_;
   /// nullptr once it has replaced state_.

@@ -16,9 +16,9 @@ namespace peerex {
 namespace {
 
 constexpr std::string_view kAddedFunctionsNotice =
-    "the units have the reference plant's limiters (over- and under-excitation, V/Hz, stator current, setpoint step) "
-    "and protection, which are not from the .dyr file; to compare with PSS/E, set limiters_enabled and "
-    "protection_enabled to false";
+    "the units have the reference plant's limiters (over- and under-excitation, V/Hz, stator current, setpoint step), "
+    "protection and sensor noise, which are not from the .dyr file; to compare with PSS/E, set limiters_enabled and "
+    "protection_enabled to false, and sensor.noise_rms_pu to 0";
 
 // Both list prefixes of PSS/E's model names.
 constexpr auto kRotatingExciters =

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <filesystem>
 
 #include "config/fields.h"
 #include "core/enum_names.h"
+#include "core/setpoint.h"
 
 namespace peerex {
 
@@ -227,6 +229,14 @@ struct RegulatorSettings {
   /// Seeded relative variation of the commutating impedance between a unit's bridges.
   double bridge_impedance_spread = 0.1;
   LimiterConfig limiters;
+
+  /// Returns the part of flashing_end_pu up to which the field is flashed. That stays below a field-current setpoint.
+  [[nodiscard]] double get_flashing_ratio(const Setpoint& setpoint) const {
+    constexpr double kMaxSetpointRatio = 0.8;
+    if (setpoint.mode == ControlMode::kFieldCurrent)
+      return std::min(kMaxSetpointRatio * setpoint.value_pu / flashing_end_pu, 1.0);
+    return setpoint.mode == ControlMode::kOff ? 0 : 1;
+  }
 };
 
 inline constexpr std::size_t kPluginParameterCount = 8;

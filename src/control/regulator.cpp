@@ -33,6 +33,8 @@ constexpr double kWholeSoftStartRamp = kSoftStartRamp + 10;
 /// The field-current reference tracks slowly, so that it still holds the operating point from before a failure of the
 /// voltage measurement.
 constexpr double kFieldTrackingTimeS = 1;
+/// The field-current loop keeps its gain down to this supply. A lower limit would amplify the noise further.
+constexpr double kMinScheduledSupplyPu = 0.1;
 /// On the grid, the voltage reference tracks at most this fast, so that a transfer does not keep the voltage of a
 /// fault.
 constexpr double kVoltageTrackingPuS = 0.1;
@@ -104,7 +106,10 @@ Regulator::Regulator(const UnitConfig& unit, double cycle_s, std::string_view ow
       limiters_(unit, cycle_s),
       stabiliser_(unit.regulator.stabiliser, unit.generator, cycle_s),
       saturation_(unit.generator),
-      has_independent_supply_(unit.regulator.has_independent_supply()) {
+      has_independent_supply_(unit.regulator.has_independent_supply()),
+      // ESST1A divides its output by the supply.
+      does_gain_follow_supply_(!has_independent_supply_ &&
+                               (config_.model != ExciterModel::kEsst1a || !unit.regulator.plugin.empty())) {
   if (!exciter_) return;
   // The state has one size for all models, so the exciter takes the components that the stabiliser leaves free.
   exciter_indices_.push_back(kIntegratorIndex);
@@ -255,8 +260,8 @@ RegulatorOutput Regulator::step(const Measurement& sample, const Setpoint& setpo
     stabiliser_pu = run_stabiliser(measurement, state);
   }
   if (is_de_exciting(measurement, setpoint)) return run_sequence(measurement, Limiter::kDeExcitation, state);
-  if (has_voltage && has_ramp(state, kSoftStartRamp) && voltage_pu < config_.flashing_end_pu &&
-      !measurement.is_breaker_closed()) {
+  if (has_voltage && has_ramp(state, kSoftStartRamp) &&
+      voltage_pu < config_.get_flashing_ratio(setpoint) * config_.flashing_end_pu && !measurement.is_breaker_closed()) {
     return run_sequence(measurement, Limiter::kFieldFlashing, state);
   }
 
@@ -380,7 +385,9 @@ ControlError Regulator::regulate_field_current(const Measurement& measurement, c
   double& reference_pu = state[kFieldReferenceIndex];
   if (setpoint.mode == ControlMode::kFieldCurrent) {
     reference_pu = limit_rate(reference_pu, setpoint.value_pu, config_.field_ramp_pu_s * cycle_s_);
-    const bool is_soft_start = has_ramp(state, kSoftStartRamp) && reference_pu != setpoint.value_pu;
+    // After a setpoint near or below the flashing level, the next one needs field flashing again.
+    const bool is_soft_start = (has_ramp(state, kSoftStartRamp) && reference_pu != setpoint.value_pu) ||
+                               (!measurement.is_breaker_closed() && config_.get_flashing_ratio(setpoint) < 1);
     state[kRampIndex] = is_soft_start ? kWholeSoftStartRamp : kTransferRamp;
   }
   double target_pu = reference_pu;
@@ -394,8 +401,11 @@ ControlError Regulator::regulate_field_current(const Measurement& measurement, c
     target_pu = std::min(reference_pu,
                          get_no_load_current_pu(voltage_pu / (1 + std::max(measurement.speed_deviation_pu, 0.0))));
   }
-  return limiters_.step(measurement, config_.field_current_gain * (target_pu - measurement.field_current_pu),
-                        get_limiter_state(state));
+  double gain = config_.field_current_gain;
+  // Off the grid, the supply of the bridges, and with it the loop's gain, is proportional to the field current.
+  if (setpoint.mode == ControlMode::kFieldCurrent && !measurement.is_breaker_closed() && does_gain_follow_supply_)
+    gain /= std::clamp(measurement.field_current_pu, kMinScheduledSupplyPu, 1.0);
+  return limiters_.step(measurement, gain * (target_pu - measurement.field_current_pu), get_limiter_state(state));
 }
 
 double Regulator::run_pi_controller(double error_pu, RegulatorState& state) const {

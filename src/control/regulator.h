@@ -67,6 +67,7 @@ class Regulator {
                                              const RegulatorState& state) const;
   /// Returns the terminal voltage that, with droop compensation at the measured load, equals `reference_pu`.
   [[nodiscard]] double remove_compensation(const Measurement& measurement, double reference_pu) const;
+  [[nodiscard]] const RegulatorSettings& get_config() const { return config_; }
 
  private:
   [[nodiscard]] double compensate_voltage(const Measurement& measurement) const;
@@ -110,6 +111,7 @@ class Regulator {
   Stabiliser stabiliser_;
   Saturation saturation_;
   bool has_independent_supply_;
+  bool does_gain_follow_supply_;
   /// Where the exciter's components are in RegulatorState.
   StaticVector<std::uint8_t, kMaxExciterStateSize> exciter_indices_;
 };

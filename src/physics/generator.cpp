@@ -112,7 +112,7 @@ void Generator::update_sources(std::span<Generator> generators) {
   double field_voltage_pu =
       supply_.command * get_ceiling_voltage_pu(supply_pu, kc_ * supply_.loading_factor * output.field_current_pu);
   if (output.field_current_pu < 0) field_voltage_pu = std::max(field_voltage_pu, discharge_voltage_pu);
-  if (voltage_pu < flashing_end_pu_ && supply_.is_flashing_enabled && !is_breaker_closed()) {
+  if (voltage_pu < supply_.flashing_ratio * flashing_end_pu_ && !is_breaker_closed()) {
     field_voltage_pu = std::max(field_voltage_pu, flashing_voltage_pu_);
   }
   return field_voltage_pu + supply_.series_voltage_pu;
@@ -192,7 +192,7 @@ void Generator::set_supply(const FieldSupply& supply, double elapsed_s) {
   supply_.command = supply.command;
   supply_.loading_factor = supply.loading_factor;
   supply_.series_voltage_pu = supply.series_voltage_pu;
-  supply_.is_flashing_enabled = supply.is_flashing_enabled;
+  supply_.flashing_ratio = supply.flashing_ratio;
   supply_.is_field_breaker_open = supply.is_field_breaker_open;
   const double field_voltage_pu = compute_field_voltage_pu(end_output_);
   const double flux_change = rate_scale_.field_flux * (field_voltage_pu - end_output_.field_voltage_pu) * elapsed_s;

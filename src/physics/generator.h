@@ -17,8 +17,9 @@ struct FieldSupply {
   double loading_factor = 1;
   /// An ideal source in series with the rectifier, for tests against other exciter models.
   double series_voltage_pu = 0;
-  /// The flashing source conducts while the generator breaker is open and the voltage is below flashing_end_pu.
-  bool is_flashing_enabled = false;
+  /// The flashing source conducts while the generator breaker is open and the voltage is below this part of
+  /// flashing_end_pu.
+  double flashing_ratio = 0;
   /// The field discharges through its resistor.
   bool is_field_breaker_open = false;
 };

@@ -25,13 +25,16 @@ struct Instruments {
   Measurement measurement;
   /// The rotor angle, which wraps at half a turn, has done so since the previous sample.
   bool has_slipped_pole = false;
+  /// The breaker has opened since the previous sample. The next one reports that, even if it has closed again.
+  bool has_breaker_opened = false;
 
   void sample_generator(const Generator& generator, double fraction) {
     const double previous_angle_turns = output.rotor_angle_turns;
     output = generator.get_output(fraction);
-    has_slipped_pole = measurement.is_breaker_closed() && generator.is_breaker_closed() &&
-                       std::abs(output.rotor_angle_turns - previous_angle_turns) > 0.5;
-    measurement = output.get_measurement(generator.is_breaker_closed());
+    const bool is_closed = !std::exchange(has_breaker_opened, false) && generator.is_breaker_closed();
+    has_slipped_pole =
+        measurement.is_breaker_closed() && is_closed && std::abs(output.rotor_angle_turns - previous_angle_turns) > 0.5;
+    measurement = output.get_measurement(is_closed);
   }
 
   [[nodiscard]] bool is_tripped() const { return protection.get_trip_mask() != 0; }
@@ -282,7 +285,7 @@ class StationPhysics::Implementation {
   }
 
   void set_supply(const Unit& unit, Generator& generator, const Instruments& instruments, FieldSupply supply) {
-    supply.is_flashing_enabled = unit.setpoint.mode != ControlMode::kOff;
+    supply.flashing_ratio = unit.twin_regulator.get_config().get_flashing_ratio(unit.setpoint);
     supply.is_field_breaker_open = instruments.is_tripped();
     if (instruments.is_tripped() && generator.is_breaker_closed()) {
       generator.open_breaker();
@@ -300,14 +303,17 @@ class StationPhysics::Implementation {
   void update_breakers(const Grids& grids) {
     awaits_synchronisation_ = false;
     for (std::size_t index = 0; index < units_.size(); ++index) {
-      const Unit& unit = units_[index];
+      Unit& unit = units_[index];
       const bool is_closing_requested =
           unit.is_normally_closed && !schedule_.is_load_rejected(static_cast<UnitId>(index));
       // The twin's voltage decides for both breakers, so that noise cannot make them close in different cycles.
       const bool is_excited = unit.twin.measurement.voltage_pu >= unit.min_synchronising_voltage_pu;
-      const auto update_breaker = [&](std::span<Generator> generators, const Instruments& instruments,
+      const auto update_breaker = [&](std::span<Generator> generators, Instruments& instruments,
                                       const GridEquivalent& grid) {
-        if (!is_closing_requested || instruments.is_tripped()) return generators[index].open_breaker();
+        if (!is_closing_requested || instruments.is_tripped()) {
+          instruments.has_breaker_opened |= generators[index].is_breaker_closed();
+          return generators[index].open_breaker();
+        }
         if (generators[index].is_breaker_closed()) return;
         if (is_excited) return generators[index].close_breaker(solve_bus(grid, generators));
         awaits_synchronisation_ = true;
@@ -371,7 +377,7 @@ class StationPhysics::Implementation {
       unit.plant.sample_generator(generators_[index], fraction);
       unit.twin.sample_generator(twin_generators_[index], fraction);
       unit.grid_phase_turns = grid_phase_turns_ + fraction * phase_change_turns;
-      if (!generators_[index].is_breaker_closed())
+      if (!unit.plant.measurement.is_breaker_closed())
         unit.bus_voltage_pu = get_magnitude(bus_voltages_pu[0] + fraction * (bus_voltages_pu[1] - bus_voltages_pu[0]));
       unit.plant.protection.step(unit.plant.output, cycle_s_);
       unit.twin.protection.step(unit.twin.output, cycle_s_);

@@ -1,0 +1,81 @@
+"""Healthy plants in unusual operation pass, and a breach names its true cause."""
+
+import json
+from pathlib import Path
+
+import pytest
+from program import SOURCE_DIRECTORY, run_peerex, write_scenario
+from running_plant import start_plant
+
+UNLOADED = "generator.breaker_closed = false\n"
+
+
+def make_setpoint(at_ms: int, value_pu: float, mode: str) -> str:
+    return f'{{at_ms = {at_ms}, type = "setpoint", target = "u01", value_pu = {value_pu}, mode = "{mode}"}}'
+
+
+def run_unit(duration_ms: int, settings: str, events: list[str], expected_status: int = 0) -> str:
+    """Returns the summary."""
+    scenario = write_scenario(
+        f"duration_ms = {duration_ms}\nplant.unit_count = 1\n{settings}\nevent = [{', '.join(events)}]\n")
+    return run_peerex("run", scenario, "--output", "run", "--runtime", "inprocess", "--jobs", 1,
+                      expected_status=expected_status).stdout
+
+
+@pytest.mark.parametrize("droop_pu, power_pu, fault_ms, expected_verdict", [
+    (-0.05, 0.4, 100, "pass"), (0, 0, 100, "pass"), (0, 0, 3000, "outside")])
+def test_short_circuit_excuses_its_transient_dip_and_no_more(droop_pu, power_pu, fault_ms, expected_verdict):
+    fault = f'{{at_ms = 1000, type = "grid_fault", reactance_pu = 0.001, duration_ms = {fault_ms}}}'
+    summary = run_unit(15000, f"regulator.droop_pu = {droop_pu}\ngenerator.active_power_pu = {power_pu}", [fault],
+                       int(expected_verdict != "pass"))
+    assert f"Verdict: {expected_verdict}" in summary
+
+
+@pytest.mark.parametrize("at_ms, value_pu", [(1100, 1.1), (12000, 0.5), (12000, 0.05), (12000, 0)])
+def test_field_current_setpoint_is_reached_during_and_after_de_excitation(at_ms, value_pu):
+    run_unit(25000, UNLOADED, [make_setpoint(100, 0, "off"), make_setpoint(at_ms, value_pu, "field_current")])
+
+
+def test_soft_start_follows_a_field_current_below_the_flashing_level():
+    run_unit(35000, UNLOADED, [make_setpoint(100, 0.05, "field_current"), make_setpoint(20000, 1, "voltage")])
+
+
+def test_one_wrong_sensor_of_three_does_not_fail_a_shutdown():
+    run_unit(15000, "seed = 6\nplant.sensors_per_unit = 3\nregulator.kp = 8\nsensor.noise_rms_pu = 0.001\n" + UNLOADED,
+             ['{at_ms = 50, type = "sensor_fault", target = "u01.s1", mode = "gain", gain = 0.9}',
+              make_setpoint(100, 0, "off")])
+
+
+def test_load_rejection_between_two_samples_is_measured():
+    summary = run_unit(25000, "", ['{at_ms = 1000.4, type = "load_rejection", target = "u01", duration_ms = 0.3}'])
+    assert "6 complete" in summary
+
+
+def test_step_of_all_clocks_is_beyond_the_premise_until_the_bridges_can_fire():
+    step = '{at_ms = 100, type = "clock_error", target = "*", offset_us = 60000, duration_ms = 500}'
+    run_unit(3000, "", [step])
+    assert json.loads(Path("run/report.json").read_text())["recovery"] == "recovered"
+
+
+@pytest.mark.parametrize("events", [[], ['{at_ms = 0, type = "crash", target = "u01.s[12]", duration_ms = 50}']])
+def test_cold_start_is_no_fault(events):
+    assert ("Faults beyond the premise" in run_unit(1000, 'start = "cold"', events)) == bool(events)
+
+
+def test_oscillation_names_sensor_noise_only_if_the_twin_is_steady():
+    summary = run_unit(3000, "regulator = {kpr = 150, ta = 0, tr = 0}\nsensor.noise_rms_pu = 0.004", [], 1)
+    assert "sensor.noise_rms_pu" in next(line for line in summary.splitlines() if line.startswith("Undamped"))
+    summary = run_peerex("run", SOURCE_DIRECTORY / "tests/campaign/verdict_cases/small_growing_swing.toml", "--output",
+                         "unstable", "--runtime", "inprocess", expected_status=1).stdout
+    assert "Undamped" in summary and "noise" not in summary
+
+
+def test_limiter_explains_the_first_row_of_a_restart():
+    with start_plant("--set", "plant.unit_count=2", "--speed", 10, "--jobs", 1) as plant:
+        plant.run_command("setpoint", "u02", 1.03)
+        plant.run_command("setpoint", "u01", 0.9)
+        plant.wait_for_time(plant.read_status()["plant_ms"] + 8000)
+        plant.run_command("down", expected_status=1)
+    with start_plant() as plant:
+        plant.wait_for_time(100)
+        assert "Verdict: outside" in plant.run_command("down", expected_status=1).stdout
