@@ -83,7 +83,7 @@ class RecordChecker {
     return outcome;
   }
 
-  /// Counts the complete records whose only copies are on hosts that have failed.
+  /// Counts the complete records whose only copies are on hosts that have failed, or were removed after the run.
   [[nodiscard]] int get_unchecked_count() const { return unchecked_count_; }
 
   /// Judges a record whose samples precede the window, and which an archive may still have to copy.
@@ -138,9 +138,14 @@ class RecordChecker {
       const std::string path =
           fmt::format("{}/{}", directory, get_record_path(station_.layout, record.sensor, record.trigger_cycle));
       const auto has_file = [&](const char* extension) { return station_.run.open_node_file(path + extension); };
-      // The newer records for which retention deleted the files can follow the window.
-      const bool may_have_expired = station_.run.has_later_rows() && station_.plant.recorder.retention_count > 0;
-      if ((record.is_expired || may_have_expired) && !(has_file(".cfg") && has_file(".dat"))) continue;
+      if (!has_file(".cfg") || !has_file(".dat")) {
+        // The newer records for which retention deleted the files can follow the window, or the run.
+        const bool has_later_changes = station_.run.has_later_changes(directory);
+        const bool may_have_expired =
+            (station_.run.has_later_rows() || has_later_changes) && station_.plant.recorder.retention_count > 0;
+        has_unavailable_copy |= has_later_changes && !may_have_expired;
+        if (record.is_expired || may_have_expired || has_later_changes) continue;
+      }
       if (const std::optional<std::string> defect = content.find_copy_defect(path)) {
         outcome.copy_defects.push_back(fmt::format("{} was reported complete, but {}", path, *defect));
         log_.add_breach(make_breach(kFalseComplete, record, {copy->time_ns, station_.window.end_ns}), "{}",
@@ -406,8 +411,9 @@ std::vector<RecordOutcome> check_records(const UnitEvidence& evidence, UnitAsses
     log.add_open_question(fmt::format("{} record{} still pending", count, count == 1 ? " is" : "s are"));
   if (const int count = checker.get_unchecked_count(); count > 0) {
     log.add_open_question(
-        fmt::format("the files of {} record{} are only on a host that has failed, and are not checked", count,
-                    count == 1 ? "" : "s"));
+        fmt::format("the files of {} record{} are only on a host that has failed, or were removed after the run, and "
+                    "are not checked",
+                    count, count == 1 ? "" : "s"));
   }
   return outcomes;
 }

@@ -4,6 +4,7 @@
 
 #include "core/error.h"
 #include "history/manifest.h"
+#include "history/unavailable_files.h"
 
 namespace peerex {
 namespace {
@@ -84,6 +85,12 @@ std::optional<RunFile> StoredRun::open_node_file(const std::filesystem::path& pa
   if (!find_file_) return RunFile::open_path(directory_ / path);
   const std::optional<ByteView> content = find_file_(path.native());
   return content ? std::optional(RunFile(*content)) : std::nullopt;
+}
+
+bool StoredRun::has_later_changes(const std::filesystem::path& data_directory) const {
+  std::error_code no_link;
+  return open_node_file(get_later_changes_notice_path(data_directory)) ||
+         (!find_file_ && read_symlink(directory_ / "nodes", no_link) == kEarlierRunNodesTarget);
 }
 
 void StoredRun::parse_event_files(const EventFileTexts& texts) {

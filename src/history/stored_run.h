@@ -36,6 +36,9 @@ class StoredRun {
   [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
   /// `path` is relative to the run directory. Returns nullopt if the file does not exist.
   [[nodiscard]] std::optional<RunFile> open_node_file(const std::filesystem::path& path) const;
+  /// Returns whether the node's files can have changed after the history ends. `data_directory` is relative to the run
+  /// directory.
+  [[nodiscard]] bool has_later_changes(const std::filesystem::path& data_directory) const;
   /// A recovered run has rows and a scenario, but no digest or details, and supports no verdict.
   [[nodiscard]] bool is_recovered() const { return is_recovered_; }
   /// For each damaged file of a recovered run, a message with its path, the cause and what is missing.

@@ -10,4 +10,13 @@ namespace peerex {
   return data_directory / "unavailable.txt";
 }
 
+/// This file is in the copy of an archive's data directory if its host had left the run when the copy was made. The
+/// history then need not explain why a record's files are missing.
+[[nodiscard]] inline std::filesystem::path get_later_changes_notice_path(const std::filesystem::path& data_directory) {
+  return data_directory / "later_changes.txt";
+}
+
+/// `nodes` of a running plant's earlier run is a symbolic link with this target, which later runs have changed.
+inline constexpr const char* kEarlierRunNodesTarget = "../../nodes";
+
 }  // namespace peerex

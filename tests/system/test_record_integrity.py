@@ -4,7 +4,7 @@ import os
 import tarfile
 from pathlib import Path
 
-from program import wait_until
+from program import run_peerex, wait_until
 from running_plant import OPENER, SHORT_RECORDS, SMALL_PLANT, TIMEOUT_S, start_plant
 
 RATINGS = ["--set", "generator.rating_mva=100", "--set", "generator.rated_voltage_kv=13.8"]
@@ -113,3 +113,20 @@ def test_records_are_unchanged_by_other_sensor_and_unit_counts():
             assert list_records(plant) == records
             assert download_files(plant, files) == files
             plant.run_command("down")
+
+
+def test_check_of_the_previous_run_passes_after_retention_has_deleted_its_records():
+    for _ in range(2):
+        with start_plant(*SMALL_PLANT, *SHORT_RECORDS, "--set", "recorder.retention_count=1", "--speed", 10) as plant:
+            plant.wait_for_time(plant.inject_fault("trigger_record", "u02") + 1500)
+            plant.run_command("down")
+    assert len(read_stored_files()) == 12
+    run_peerex("check", "plant/operator/previous")
+
+
+def test_unarchived_records_outlive_a_run_without_their_unit():
+    for unit_count, record_count in ((2, 6), (1, 12)):
+        with start_plant("--set", f"plant.unit_count={unit_count}", *SHORT_RECORDS, "--speed", 10) as plant:
+            plant.inject_fault("crash", "archive*")
+            plant.wait_for_time(plant.inject_fault("trigger_record", f"u0{unit_count}") + 2500)
+            assert [record["reason"] for record in list_records(plant)] == ["not_archived"] * record_count

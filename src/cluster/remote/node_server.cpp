@@ -18,7 +18,8 @@ class NodeServer {
         nodes_(get_run_placement(network, run).list_nodes(station, network.get_own_id())),
         flows_(build_flow_table(plant)),
         environment_{plant, flows_, options.output_directory, options.create_node ? options.create_node : create_node,
-                     get_initial_files} {}
+                     get_initial_files},
+        disks_(environment_, run != nullptr) {}
 
   void serve_commands() {
     while (!has_exited_ && !options_.stop.stop_requested()) {
@@ -119,10 +120,11 @@ class NodeServer {
       assignment_ = StepService::assign_workers(environment_.plant.layout, nodes_, node_workers, options_.job_count);
       open_run(command.argument, command.action == RemoteAction::kCreateRun);
     }
-    steps_.emplace(environment_.plant, nodes_, assignment_, get_executor(), executor_mutex_);
+    steps_.emplace(environment_.plant, nodes_, assignment_, get_executor(), executor_mutex_, disks_);
     for (const NodeId node : nodes_) {
       const bool has_disk = run_ == nullptr || environment_.plant.layout.get_role(node) != NodeRole::kBridge;
-      if (has_disk && !exists(DataDirectory(environment_, node).get_path())) append_bytes(reply_, get_bytes(node));
+      const bool is_missing = has_disk && !exists(DataDirectory(environment_, node).get_path());
+      append_bytes(reply_, get_bytes(JoinedDisk{disks_.read_write_count(node), node, is_missing}));
     }
   }
 
@@ -157,6 +159,7 @@ class NodeServer {
   std::vector<NodeId> nodes_;
   FlowTable flows_;
   HostEnvironment environment_;
+  DiskReporter disks_;
   std::optional<std::uint64_t> run_id_;
   FileDescriptor directory_lock_;
   ProcessStatistics statistics_;

@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "cluster/membership/failure_detector.h"
+#include "cluster/remote/disk_reporter.h"
 #include "core/diagnostic.h"
 #include "core/padded_text.h"
 #include "executor/interface/step_codec.h"
@@ -18,10 +19,11 @@ constexpr std::chrono::nanoseconds kFailureCheckInterval{kReceiveTimeoutNs};
 
 }  // namespace
 
-RemoteHost::RemoteHost(HostNetwork& network, int station, HostId host, const PlantConfig& plant,
+RemoteHost::RemoteHost(HostNetwork& network, int station, HostId host, const HostEnvironment& environment,
                        const WorkerAssignment& assignment, const ContinuedRun* run, std::stop_token stop)
     : network_(network),
-      layout_(plant.layout),
+      layout_(environment.plant.layout),
+      disk_errors_(environment.disk_errors),
       run_(run),
       channel_(network, station, host, run),
       stop_(std::move(stop)),
@@ -29,7 +31,7 @@ RemoteHost::RemoteHost(HostNetwork& network, int station, HostId host, const Pla
   const std::vector<NodeId> nodes = get_run_placement(network, run).list_nodes(station, host);
   for (const NodeId node : nodes) {
     node_workers_.push_back(assignment.node_workers[node]);
-    workers_[node_workers_.back()].buffer.resize(get_max_step_message_size(plant));
+    workers_[node_workers_.back()].buffer.resize(get_max_step_message_size(environment.plant));
   }
   for (const NodeId node : nodes) nodes_.try_emplace(node);
   if (run != nullptr) {
@@ -53,6 +55,8 @@ void RemoteHost::start_node(NodeId node, std::uint64_t incarnation) {
 }
 
 void RemoteHost::crash_node(NodeId node, TimeNs time_ns, DiskState disk) {
+  if (disk == DiskState::kOld && std::exchange(nodes_.at(node).has_old_disk, false)) disk = DiskState::kKept;
+  if (disk != DiskState::kKept) nodes_.at(node).write_count = 0;
   const RemoteCommand command{
       .action = RemoteAction::kCrash, .node = node, .disk = disk, .argument = static_cast<std::uint64_t>(time_ns)};
   RemoteNode& remote = nodes_.at(node);
@@ -154,6 +158,21 @@ void RemoteHost::deliver_outputs(Worker& worker, ByteStreamReader reply, StepSin
     }
     sink.handle_failure(request, entry.failure);
   }
+  accept_disk_reports(reply);
+}
+
+void RemoteHost::accept_disk_reports(ByteStreamReader reports) {
+  while (!reports.get_remaining_bytes().empty()) {
+    const auto report =
+        ByteStreamReader(reports.read_bytes(reports.read_value<StepEntry>().size)).read_value<DiskReport>();
+    if (report.status == StorageStatus::kOk) {
+      const std::lock_guard lock(mutex_);
+      nodes_.at(report.node).write_count = report.write_count;
+    } else if (disk_errors_ != nullptr) {
+      disk_errors_->add_failure(report.node, {report.completion_ns, report.request_number}, report.status,
+                                format_host_error(std::as_bytes(std::span(report.cause))));
+    }
+  }
 }
 
 ProcessChange RemoteHost::poll_failed_node(NodeId node) {
@@ -182,11 +201,21 @@ bool RemoteHost::join_run() {
   session_ = FailureDetector(network_).find_live_session(channel_.get_peer());
   std::optional<ByteStreamReader> reply =
       call_host({.action = RemoteAction::kRejoinRun, .argument = run_id_}, std::as_bytes(std::span(node_workers_)));
-  while (reply && !reply->get_remaining_bytes().empty()) emptied_nodes_.push_back(reply->read_value<NodeId>());
+  while (reply && !reply->get_remaining_bytes().empty()) {
+    const auto disk = reply->read_value<JoinedDisk>();
+    RemoteNode& remote = nodes_.at(disk.node);
+    const bool is_old = disk.write_count < std::exchange(remote.write_count, disk.write_count);
+    if (disk.is_missing != 0) {
+      lost_disks_[disk.node] = DiskState::kEmpty;
+    } else if (is_old) {
+      lost_disks_[disk.node] = DiskState::kOld;
+      remote.has_old_disk = true;
+    }
+  }
   return reply.has_value();
 }
 
-std::vector<NodeId> RemoteHost::try_rejoin(TimeNs time_ns) {
+std::map<NodeId, DiskState> RemoteHost::try_rejoin(TimeNs time_ns) {
   time_ns_ = time_ns;
   // In a continued run, the hosts report what they serve.
   if (session_ == kNoHostSession && (run_ != nullptr || probe_host()) && join_run()) {
@@ -195,9 +224,9 @@ std::vector<NodeId> RemoteHost::try_rejoin(TimeNs time_ns) {
     }
     ++rejoin_count_;
     print_diagnostic("peerex: host {} rejoined at plant time {:.0f} ms{}\n", channel_.get_peer_name(), to_ms(time_ns),
-                     emptied_nodes_.empty() ? "" : " with an empty disk");
+                     lost_disks_.empty() ? "" : fmt::format(" with an {} disk", get_name(lost_disks_.begin()->second)));
   }
-  return std::exchange(emptied_nodes_, {});
+  return std::exchange(lost_disks_, {});
 }
 
 std::optional<ProcessStatistics> RemoteHost::finish_run() {

@@ -19,7 +19,7 @@ class RemoteHost {
  public:
   /// Without `run`, throws if the host fails before it has created its part of the run. After `stop`, each wait for a
   /// reply throws.
-  RemoteHost(HostNetwork& network, int station, HostId host, const PlantConfig& plant,
+  RemoteHost(HostNetwork& network, int station, HostId host, const HostEnvironment& environment,
              const WorkerAssignment& assignment, const ContinuedRun* run, std::stop_token stop);
   /// Tells the host to end its nodes.
   ~RemoteHost();
@@ -36,8 +36,8 @@ class RemoteHost {
   /// Returns false if the outputs are still missing after `timeout_ns`.
   [[nodiscard]] bool collect_steps(int worker_index, StepSink& sink, TimeNs timeout_ns);
 
-  /// Lets a failed host rejoin if it is back, and then returns the nodes whose data it has lost.
-  [[nodiscard]] std::vector<NodeId> try_rejoin(TimeNs time_ns);
+  /// Lets a failed host rejoin if it is back, and then returns the nodes whose data it has lost, wholly or in part.
+  [[nodiscard]] std::map<NodeId, DiskState> try_rejoin(TimeNs time_ns);
   [[nodiscard]] bool has_failed() const { return session_ == kNoHostSession; }
   /// Returns whether the host has failed at any time since the previous call. Thread-safe.
   [[nodiscard]] bool take_failure() { return has_new_failure_.exchange(false) || has_failed(); }
@@ -60,6 +60,10 @@ class RemoteHost {
     NodeState state = NodeState::kOnHost;
     /// Stands for all crashes since the last reply, which confirms every command before it.
     std::optional<RemoteCommand> unconfirmed_crash;
+    /// See DiskReporter.
+    std::uint64_t write_count = 0;
+    /// The next crash with DiskState::kOld only records what the host has already done.
+    bool has_old_disk = false;
   };
 
   using Clock = std::chrono::steady_clock;
@@ -82,7 +86,7 @@ class RemoteHost {
   /// Returns whether the host has answered a probe in its present session, without waiting for more than a few
   /// milliseconds. One that has not caught up with the hosts' agreement sends heartbeats, but executes no command.
   [[nodiscard]] bool probe_host();
-  /// Returns false if the host is absent. Adds the nodes whose data it has lost to emptied_nodes_.
+  /// Returns false if the host is absent. Adds the nodes whose data it has lost to lost_disks_.
   bool join_run();
   [[nodiscard]] bool is_served() const { return run_ == nullptr || run_->is_served_by(channel_.get_peer()); }
   /// Moves the requests of nodes that are not on the host to `failed_requests`, and returns the session of the others.
@@ -91,6 +95,7 @@ class RemoteHost {
   /// reports such a defect, and prints it.
   [[nodiscard]] bool report_node_defect(ByteStreamReader reply) const;
   void deliver_outputs(Worker& worker, ByteStreamReader reply, StepSink& sink);
+  void accept_disk_reports(ByteStreamReader reports);
   void send_command(const RemoteCommand& command);
   /// Returns nullopt if the host has failed. The result is valid until the next call.
   [[nodiscard]] std::optional<ByteStreamReader> call_host(const RemoteCommand& command, ByteView content = {});
@@ -103,6 +108,8 @@ class RemoteHost {
 
   HostNetwork& network_;
   Layout layout_;
+  /// May be null.
+  DiskErrorLog* disk_errors_;
   const ContinuedRun* run_;
   RemoteChannel channel_;
   std::stop_token stop_;
@@ -110,7 +117,7 @@ class RemoteHost {
   /// For each of the host's nodes.
   std::vector<int> node_workers_;
   std::vector<Worker> workers_;
-  std::vector<NodeId> emptied_nodes_;
+  std::map<NodeId, DiskState> lost_disks_;
   HostSessionId probed_session_ = kNoHostSession;
 
   /// Guards the members below while steps run.

@@ -98,7 +98,7 @@ std::unique_ptr<NodeExecutor> RemoteNodes::create_executor(const HostEnvironment
   std::vector<RemoteHost*> remotes;
   std::vector<RemoteHost*> node_hosts(assignment.node_workers.size());
   for (auto& [host, remote] : hosts_) {
-    remote = std::make_unique<RemoteHost>(network_, station_, host, environment.plant, assignment, run_, stop_);
+    remote = std::make_unique<RemoteHost>(network_, station_, host, environment, assignment, run_, stop_);
     remotes.push_back(remote.get());
     for (const NodeId node : get_run_placement(network_, run_).list_nodes(station_, host)) {
       node_hosts[node] = remote.get();
@@ -122,9 +122,8 @@ std::vector<HostId> RemoteNodes::take_failed_hosts() {
 void RemoteNodes::rejoin_hosts(SimulationControl& control) {
   for (const auto& [host, remote] : hosts_) {
     // The checker and replay.toml learn of a lost disk from a second crash, which overlaps the first.
-    for (const NodeId node : remote->try_rejoin(control.get_time_ns())) {
-      control.inject_event(
-          {.type = EventType::kCrash, .duration_ns = 2 * kMillisecond, .target = node, .disk = DiskState::kEmpty});
+    for (const auto& [node, disk] : remote->try_rejoin(control.get_time_ns())) {
+      control.inject_event({.type = EventType::kCrash, .duration_ns = 2 * kMillisecond, .target = node, .disk = disk});
     }
   }
 }

@@ -4,7 +4,7 @@
 #include <shared_mutex>
 #include <thread>
 
-#include "cluster/remote/remote_protocol.h"
+#include "cluster/remote/disk_reporter.h"
 
 namespace peerex {
 
@@ -19,8 +19,13 @@ class StepService {
   /// `executor` has `assignment`. A thread holds `executor_mutex`, shared, while it runs steps.
   /// The arguments outlive the object.
   StepService(const PlantConfig& plant, std::span<const NodeId> nodes, const WorkerAssignment& assignment,
-              NodeExecutor& executor, std::shared_mutex& executor_mutex)
-      : plant_(plant), nodes_(nodes), assignment_(assignment), executor_(executor), executor_mutex_(executor_mutex) {}
+              NodeExecutor& executor, std::shared_mutex& executor_mutex, DiskReporter& disks)
+      : plant_(plant),
+        nodes_(nodes),
+        assignment_(assignment),
+        executor_(executor),
+        executor_mutex_(executor_mutex),
+        disks_(disks) {}
 
   void add_connection(std::unique_ptr<TlsConnection> connection);
   /// Rethrows the first error of a thread.
@@ -34,6 +39,7 @@ class StepService {
   const WorkerAssignment& assignment_;
   NodeExecutor& executor_;
   std::shared_mutex& executor_mutex_;
+  DiskReporter& disks_;
   std::mutex error_mutex_;
   std::exception_ptr error_;
   std::list<std::jthread> threads_;

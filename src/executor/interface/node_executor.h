@@ -17,6 +17,15 @@ class DiskErrorLog;
 class MemoryDisk;
 class RemoteSteps;
 
+struct FileWrite {
+  std::uint64_t offset = 0;
+  ByteView data;
+};
+
+/// Called on a disk's thread before it executes a node's writes to one file, whose path is relative to the data
+/// directory. The writes wait for it, and the disk holds the result until it has executed them.
+using WriteHook = std::function<std::shared_ptr<void>(NodeId, std::string_view path, std::span<const FileWrite>)>;
+
 /// What every node host of a run shares. The referenced objects outlive the hosts.
 struct HostEnvironment {
   const PlantConfig& plant;
@@ -34,6 +43,8 @@ struct HostEnvironment {
   /// a trigger. It is off because it lengthens the start-up by as much; turn it on for a paced run
   /// (journal/paced-lag.md).
   bool populates_record_queues = false;
+  /// Optional.
+  WriteHook before_writes{};
 };
 
 /// The effect of the active disk_fault events on the storage requests of a step.

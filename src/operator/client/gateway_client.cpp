@@ -70,12 +70,24 @@ GatewayClient::GatewayClient(const PlantDirectory& directory) : directory_(direc
 }
 
 std::string GatewayClient::fetch_body(const std::string& path) {
+  std::string server_error;
+  json partial_list;
   for (int attempt = 0; attempt < endpoints_.gateway_count; ++attempt, select_next_gateway()) {
     std::optional<Response> response = send_request(path, kRequestTimeout);
-    if (!response || response->status >= 500) continue;
+    if (!response) continue;
+    if (response->status >= 500) {
+      server_error = json::parse(response->body).at("error");
+      continue;
+    }
     if (response->status != 200) throw_rejection(response->body);
-    return std::move(response->body);
+    json list = path.starts_with("records?") ? json::parse(response->body) : json();
+    if (!list.contains("unavailable_sources")) return std::move(response->body);
+    // The next gateway may reach more of them.
+    if (partial_list.is_null() || list["unavailable_sources"].size() < partial_list["unavailable_sources"].size())
+      partial_list = std::move(list);
   }
+  if (!partial_list.is_null()) return partial_list.dump();
+  if (!server_error.empty()) throw std::runtime_error(server_error);
   throw_unreachable();
 }
 

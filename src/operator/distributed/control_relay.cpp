@@ -17,9 +17,14 @@ constexpr TimeNs kRequestTimeoutNs = 5 * kSecond;
 constexpr TimeNs kReplyTimeoutNs = 30 * kSecond;
 constexpr std::size_t kMaxQueuedConnectionCount = 512;
 
+/// For a failure that is not the request's fault.
+std::string format_unavailable_reply(std::string_view message) {
+  return format_json({{"error", message}, {"is_unavailable", true}});
+}
+
 /// A forked node can hold a copy of the socket, so closing it is not enough.
 void send_error(const FileDescriptor& connection, std::string_view message) {
-  send_control_packet(connection.get(), format_json({{"error", message}}));
+  send_control_packet(connection.get(), format_unavailable_reply(message));
 }
 
 void wait_for_input(const FileDescriptor& socket, TimeNs timeout_ns) {
@@ -86,8 +91,10 @@ void ControlRelay::serve_connection(FileDescriptor connection) {
   std::string reply;
   try {
     reply = route_request(json::parse(receive_control_packet(connection.get(), MSG_PEEK).value_or("")), connection);
-  } catch (const std::exception& error) {
+  } catch (const InputError& error) {
     reply = format_json({{"error", error.what()}});
+  } catch (const std::exception& error) {
+    reply = format_unavailable_reply(error.what());
   }
   if (reply.empty()) return;
   // Closing a socket with an unread request would discard the reply.
@@ -105,7 +112,7 @@ std::string ControlRelay::route_request(json request, FileDescriptor& connection
   const std::optional<Simulator> simulator = callbacks_.find_simulator();
   if (!simulator) throw std::runtime_error("no host simulates the plant now; see operator/log");
   if (command == SimulatorCommand::kFetchRecords)
-    return format_json({{"is_complete", callbacks_.fetch_records(request.at("name"), simulator->host)}});
+    return format_json(callbacks_.fetch_records(request.at("name"), simulator->host));
   if (simulator->host == network_.get_own_id()) {
     queue_.add_connection(simulator->run_number, std::exchange(connection, {}));
     return {};

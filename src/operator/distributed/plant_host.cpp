@@ -64,8 +64,9 @@ class PlantHost {
                              .identifier = find_plant_identifier(directory_, scenario_.plant.layout),
                              .get_clock_cycle = [&] { return get_clock_cycle(host_.get_scenario().plant.timing); },
                              .on_state = std::bind_front(&PlantHost::store_runs, this)}),
-        records_(directory_, scenario_.plant.layout, placement_, self_, calls_),
         spools_(directory_, scenario_.plant.layout, placement_, calls_),
+        spool_sender_(scenario_.plant.layout, spools_),
+        records_(directory_, scenario_.plant.layout, placement_, self_, calls_, spool_sender_),
         calls_(network_, std::bind_front(&PlantHost::handle_call, this)),
         relay_(host.get_control_listener(), network_, calls_, queue_,
                {.find_simulator = std::bind_front(&PlantHost::find_simulator, this),
@@ -152,15 +153,22 @@ class PlantHost {
     takeover_.access_takeover([](Takeover& takeover) { takeover.set_served_run(0); });
   }
 
-  /// The first live candidates hold the replicas, and form a majority with the simulator's host.
+  /// The first hosts of list_replica_hosts() hold the replicas, and form a majority with the simulator's host.
+  [[nodiscard]] std::size_t get_replica_count() const { return placement_.hosts.size() / 2; }
+
+  std::vector<HostId> list_replica_hosts(HostId owner) {
+    const HostSet live_hosts = takeover_.access_takeover(&Takeover::get_live_hosts).set(self_).reset(owner);
+    std::vector<HostId> hosts = candidates_;
+    std::erase_if(hosts, [&](HostId host) { return !live_hosts[host]; });
+    return hosts;
+  }
+
   void replicate_spools(const ContinuedRun& run, const std::stop_token& stop) try {
     const HostId owner = run.placement.station_hosts[0];
     for (; !stop.stop_requested(); std::this_thread::sleep_for(kReplicationInterval)) {
-      const HostSet live_hosts = takeover_.access_takeover(&Takeover::get_live_hosts).reset(owner);
-      const auto position = std::ranges::find(candidates_, self_);
-      const std::size_t rank =
-          std::count_if(candidates_.begin(), position, [&](HostId host) { return live_hosts[host]; });
-      const bool adds_replicas = position != candidates_.end() && rank < placement_.hosts.size() / 2;
+      const std::vector<HostId> hosts = list_replica_hosts(owner);
+      const std::size_t rank = std::ranges::find(hosts, self_) - hosts.begin();
+      const bool adds_replicas = rank < std::min(hosts.size(), get_replica_count());
       try_write(options_, [&] { spools_.update_replicas(owner, run.number, adds_replicas); });
     }
   } catch (const std::exception& error) {
@@ -176,6 +184,11 @@ class PlantHost {
     if (run.number > 1) scenario.initial_state = directory_.get_path() / kInitialStateDirectory;
     select_initial_setpoints(collect_stores(scenario, run), scenario, options);
     collect_spools(run);
+    if (candidates_.size() > 1) {
+      spool_sender_.set_run({{run.number, scenario.plant.timing.first_cycle,
+                              std::bind_front(&PlantHost::list_replica_hosts, this, self_), get_replica_count()}});
+      options.before_writes = std::bind_front(&SpoolSender::send_segment, &spool_sender_);
+    }
 
     const auto run_on_hosts = [&](const Scenario& run_scenario, RunOptions run_options) {
       RemoteNodes remote_nodes(network_, 0, run_options, &run);
@@ -188,6 +201,7 @@ class PlantHost {
     queue_.set_run(run.number);
     const PlantRunResult result =
         execute_plant_run(scenario, options, max_event_count_, run_on_hosts, make_hooks(state));
+    spool_sender_.set_run(std::nullopt);
     std::fflush(stdout);
     record_findings(result.check, true, result.has_unchecked_end);
   }
@@ -195,6 +209,10 @@ class PlantHost {
   void record_majority_cycle(const RemoteNodes& remote_nodes) {
     HostSet hosts;
     for (std::size_t host = 0; host < placement_.hosts.size(); ++host) hosts[host] = !remote_nodes.has_failed(host);
+    if (hosts != joined_hosts_) {
+      const std::scoped_lock lock(joined_hosts_mutex_);
+      joined_hosts_ = hosts;
+    }
     if (get_quorum_rule(placement_).is_quorum(hosts))
       majority_cycle_ = takeover_.access_takeover([](Takeover& takeover) { return takeover.get_progress().cycle; });
   }
@@ -222,10 +240,31 @@ class PlantHost {
   }
 
   void collect_spools(const ContinuedRun& run) {
+    std::vector<HostId> hosts;
+    for (std::size_t host = 0; host < placement_.hosts.size(); ++host) {
+      if (run.is_served_by(host)) hosts.push_back(host);
+    }
+    try_write(options_, [&] { spools_.collect_spools(hosts, run.number, [&] { return records_.count_copies(); }); });
+  }
+
+  /// Returns whether the history of run `run_number`, which this host simulates, has all changes of the host's disk.
+  bool is_in_run(std::uint64_t run_number, HostId host) {
+    const json reply = calls_.call_host(host, {{"call", "get_run_number"}}, timeout_ns_).value_or(0);
+    const std::scoped_lock lock(joined_hosts_mutex_);
+    return joined_hosts_[host] && reply == run_number;
+  }
+
+  void fetch_checked_records(const RunEntry& run, Cycle window_cycle) {
+    const auto is_current = std::bind_front(&PlantHost::is_in_run, this, run.number);
+    const auto is_replaced = [&](const Takeover& takeover) {
+      return !has_task(takeover, HostTask::kSimulate, run.number) && !is_stop_agreed(takeover) && !is_leaving();
+    };
+    // A host that was frozen or cut off may still be opening its connections again.
+    const auto deadline = std::chrono::steady_clock::now() + std::chrono::nanoseconds(timeout_ns_);
     try_write(options_, [&] {
-      spools_.collect_own_replicas();
-      for (std::size_t host = 0; host < placement_.hosts.size(); ++host) {
-        if (run.is_served_by(host)) spools_.collect_spools(host, run.number);
+      while (!records_.fetch_for_checker(run.first_cycle, window_cycle, is_current) &&
+             takeover_.access_takeover(is_replaced) && std::chrono::steady_clock::now() < deadline) {
+        std::this_thread::sleep_for(kReplicationInterval);
       }
     });
   }
@@ -249,10 +288,7 @@ class PlantHost {
                                                                                    : std::optional(majority_cycle_);
                 },
             .triggers = {state.triggers, std::bind_front(&PlantHost::store_triggers, this, run.number)},
-            .checks = {.fetch_records =
-                           [this, cycle = run.first_cycle] {
-                             try_write(options_, [&] { records_.fetch_for_checker(cycle); });
-                           },
+            .checks = {.fetch_records = std::bind_front(&PlantHost::fetch_checked_records, this, run),
                        .on_findings = [this](const CheckResult& result) { record_findings(result, false, false); }}};
   }
 
@@ -267,14 +303,15 @@ class PlantHost {
     return is_owner && has_lease;
   }
 
-  void store_triggers(std::uint64_t run_number, const std::vector<Trigger>& triggers) {
+  void store_triggers(std::uint64_t run_number, std::vector<Trigger> triggers) {
+    std::ranges::sort(triggers);
     bool is_stored = false;
     takeover_.wait_until(
         [&](Takeover& takeover) {
           takeover.get_progress().triggers = triggers;
-          is_stored = std::ranges::all_of(triggers, [&](const Trigger& trigger) {
-            return std::ranges::count(takeover.get_state().triggers, trigger) > 0;
-          });
+          std::vector<Trigger> stored_triggers = takeover.get_state().triggers;
+          std::ranges::sort(stored_triggers);
+          is_stored = std::ranges::includes(stored_triggers, triggers);
           return is_stored || !has_task(takeover, HostTask::kSimulate, run_number);
         },
         timeout_ns_);
@@ -297,6 +334,8 @@ class PlantHost {
   json handle_call(const json& call) {
     if (call.at("call") == "call_simulator") return queue_.serve_call(call);
     if (call.at("call") == "read_file") return records_.serve_file(call);
+    if (call.at("call") == "get_run_number")
+      return takeover_.access_takeover([](const Takeover& takeover) { return takeover.get_state().get_run_number(); });
     // A list of spools makes the other hosts remove their other replicas, so it must be complete. They also do not copy
     // during the warm-up, for which the clients wait.
     const bool is_simulating = takeover_.access_takeover([&](Takeover& takeover) {
@@ -306,7 +345,8 @@ class PlantHost {
     });
     if (!is_simulating && !is_served_by(self_, call.at("run")))
       throw std::runtime_error("this host is not in that run");
-    return call.at("call") == "access_spools" ? spools_.serve_call(call) : host_.read_stores(scenario_.plant);
+    if (call.at("call") == "access_spools") return spools_.serve_call(call, spool_sender_.list_pending_replicas());
+    return host_.read_stores(scenario_.plant);
   }
 
   std::optional<ControlRelay::Simulator> find_simulator() {
@@ -360,12 +400,16 @@ class PlantHost {
   std::string wait_message_;
   /// The last cycle that this host simulated together with a majority.
   Cycle majority_cycle_ = 0;
+  /// The hosts that took part in the newest simulated cycle. Only the simulator's thread reads it without the mutex.
+  HostSet joined_hosts_;
+  std::mutex joined_hosts_mutex_;
 
   HostNetwork network_;
   TakeoverService takeover_;
   SimulatorQueue queue_;
-  RecordCache records_;
   SpoolReplication spools_;
+  SpoolSender spool_sender_;
+  RecordCache records_;
   HostCalls calls_;
   ControlRelay relay_;
 };

@@ -22,51 +22,102 @@ std::optional<std::string> read_existing_file(const fs::path& path) try {
   return std::nullopt;
 }
 
+json make_read_call(const fs::path& path, const std::string& copy_checksum) {
+  return {{"call", "read_file"}, {"path", path.string()}, {"checksum", copy_checksum}};
+}
+
 }  // namespace
 
 RecordCache::RecordCache(const PlantDirectory& directory, const Layout& layout, const Placement& placement, HostId self,
-                         HostCalls& calls)
-    : directory_(directory), layout_(get_widest_layout(layout)), self_(self), calls_(calls) {
+                         HostCalls& calls, const SpoolSender& spool_sender)
+    : directory_(directory),
+      plant_layout_(layout),
+      layout_(get_widest_layout(layout)),
+      self_(self),
+      calls_(calls),
+      spool_sender_(spool_sender) {
   for (int index = 0; index < layout.archive_count; ++index) {
     const NodeId node = layout.get_node(NodeRole::kArchive, kNoUnit, index);
     archives_.push_back({placement.node_hosts[0][node], PlantDirectory("").get_node_directory(layout, node)});
   }
 }
 
-bool RecordCache::fetch_for_gateway(const std::string& name, HostId owner) {
-  bool has_all_archives = true;
+json RecordCache::fetch_for_gateway(const std::string& name, HostId owner) {
+  const auto has_name = [&](const std::string& other, Cycle, bool) { return other == name; };
+  std::vector<std::string> sources;
   for (const Archive& archive : archives_) {
-    if (archive.host != self_)
-      has_all_archives &= fetch_archive(archive, [&](const std::string& other, Cycle) { return other == name; });
+    if ((archive.host == self_ ? copy_local_index(archive) : fetch_archive(archive, has_name)) == FetchResult::kFailed)
+      sources.push_back(archive.path.filename());
   }
-  if (owner != self_) fetch_file(owner, PlantDirectory("").get_unarchived_index_path());
-  return has_all_archives;
+  const std::size_t archive_count = archives_.size() - sources.size();
+  if (owner != self_ && fetch_file(owner, PlantDirectory("").get_unarchived_index_path(),
+                                   directory_.get_unarchived_index_path()) == FetchResult::kFailed) {
+    sources.emplace_back("simulator");
+  }
+  if (sources.empty()) return json::object();
+  return {{"unavailable_sources", sources}, {"available_archive_count", archive_count}};
 }
 
-void RecordCache::fetch_for_checker(Cycle first_cycle) {
+bool RecordCache::fetch_for_checker(Cycle first_cycle, Cycle compared_cycle,
+                                    const std::function<bool(HostId)>& is_in_run) {
+  const auto is_selected = [&](const std::string&, Cycle cycle, bool has_copy) {
+    return cycle >= (has_copy ? compared_cycle : first_cycle);
+  };
+  bool has_failed = false;
   for (const Archive& archive : archives_) {
     if (archive.host == self_) continue;
-    const fs::path notice_path = get_unavailable_notice_path(directory_.get_path() / archive.path);
-    create_directories(notice_path.parent_path());
-    replace_file(notice_path, fmt::format("the records of {} could not be copied from its host\n",
-                                          archive.path.filename().string()));
-    if (fetch_archive(archive, [&](const std::string&, Cycle cycle) { return cycle >= first_cycle; }))
-      remove(notice_path);
+    const fs::path local_path = directory_.get_path() / archive.path;
+    const std::string name = archive.path.filename();
+    create_durable_directories(local_path / "records");
+    replace_file(get_unavailable_notice_path(local_path),
+                 fmt::format("the records of {} could not be copied from its host\n", name));
+    const FetchResult result = fetch_archive(archive, is_selected);
+    has_failed |= result == FetchResult::kFailed;
+    if (result == FetchResult::kCopied) {
+      if (is_in_run(archive.host)) {
+        remove(get_later_changes_notice_path(local_path));
+      } else {
+        replace_file(get_later_changes_notice_path(local_path),
+                     fmt::format("the host of {} had left the run when its records were copied\n", name));
+      }
+      sync_directory(local_path / "records");
+      remove(get_unavailable_notice_path(local_path));
+    }
+    sync_directory(local_path);
   }
+  return !has_failed;
 }
 
-bool RecordCache::fetch_archive(const Archive& archive, const RecordFilter& is_selected) {
-  if (fetch_file(archive.host, archive.path / kIndexPath) != FetchResult::kCopied) return false;
+SpoolReplication::CopyCounts RecordCache::count_copies() {
+  SpoolReplication::CopyCounts counts;
+  for (const Archive& archive : archives_) {
+    const json reply = calls_.call_host(archive.host, make_read_call(archive.path / kIndexPath, ""), kFetchTimeoutNs)
+                           .value_or(json::object());
+    for (const CatalogEntry& entry : decode_entries(reply.value("content", ""), plant_layout_)) {
+      if (entry.stage == RecordStage::kComplete)
+        ++counts[{get_sensor_node(plant_layout_, entry.key), entry.key.trigger_cycle}];
+    }
+  }
+  return counts;
+}
+
+RecordCache::FetchResult RecordCache::fetch_archive(const Archive& archive, const RecordFilter& is_selected) try {
   const fs::path local_path = directory_.get_path() / archive.path;
+  const auto fetch_archive_file = [&](const fs::path& path) {
+    return fetch_file(archive.host, archive.path / path, local_path / path);
+  };
+  const FetchResult index_result = fetch_archive_file(kIndexPath);
+  if (index_result == FetchResult::kFailed) return index_result;
   std::unique_lock lock(mutex_);
   std::set<std::string> complete_names;
-  std::vector<fs::path> missing_paths;
-  for (const CatalogEntry& entry : decode_entries(read_file(local_path / kIndexPath), layout_)) {
+  std::vector<fs::path> selected_paths;
+  for (const CatalogEntry& entry : decode_entries(read_existing_file(local_path / kIndexPath).value_or(""), layout_)) {
     if (entry.stage != RecordStage::kComplete) continue;
     const std::string path = get_stored_path(layout_, entry.key, entry.stage);
-    if (!is_selected(*complete_names.insert(fs::path(path).filename()).first, entry.key.trigger_cycle)) continue;
+    const std::string& name = *complete_names.insert(fs::path(path).filename()).first;
     for (const char* extension : {".dat", ".cfg"}) {
-      if (!exists(local_path / (path + extension))) missing_paths.push_back(archive.path / (path + extension));
+      if (is_selected(name, entry.key.trigger_cycle, exists(local_path / (path + extension))))
+        selected_paths.emplace_back(path + extension);
     }
   }
   // The copies follow the archive's retention.
@@ -75,24 +126,48 @@ bool RecordCache::fetch_archive(const Archive& archive, const RecordFilter& is_s
     if (!complete_names.contains(path.stem())) remove(path);
   }
   lock.unlock();
-  return std::ranges::none_of(
-      missing_paths, [&](const fs::path& path) { return fetch_file(archive.host, path) == FetchResult::kNoReply; });
+  const auto fails = [&](const fs::path& path) { return fetch_archive_file(path) == FetchResult::kFailed; };
+  return std::ranges::any_of(selected_paths, fails) ? FetchResult::kFailed : index_result;
+} catch (const std::system_error&) {
+  return FetchResult::kFailed;
 }
 
-RecordCache::FetchResult RecordCache::fetch_file(HostId host, const fs::path& path) {
-  const fs::path local_path = directory_.get_path() / path;
+RecordCache::FetchResult RecordCache::copy_local_index(const Archive& archive) {
+  const fs::path path = directory_.get_listed_index_path(archive.path.filename());
+  if (spool_sender_.has_run()) return fetch_file(self_, archive.path / kIndexPath, path);
+  std::error_code error;
+  return exists(path, error) && !remove(path, error) && error ? FetchResult::kFailed : FetchResult::kCopied;
+}
+
+RecordCache::FetchResult RecordCache::fetch_file(HostId host, const fs::path& path, const fs::path& local_path) try {
   const std::optional<std::string> copy = read_existing_file(local_path);
-  const std::optional<json> reply = calls_.call_host(
-      host, {{"call", "read_file"}, {"path", path.string()}, {"checksum", copy ? compute_checksum_text(*copy) : ""}},
-      kFetchTimeoutNs);
-  if (!reply) return FetchResult::kNoReply;
-  if (!reply->at("exists")) return FetchResult::kMissing;
+  const std::optional<json> reply =
+      calls_.call_host(host, make_read_call(path, copy ? compute_checksum_text(*copy) : ""), kFetchTimeoutNs);
+  if (!reply) return FetchResult::kFailed;
+  const std::scoped_lock lock(mutex_);
+  if (!reply->at("exists")) {
+    if (copy) remove(local_path);
+    return FetchResult::kMissing;
+  }
   if (reply->contains("content")) {
-    const std::scoped_lock lock(mutex_);
     create_directories(local_path.parent_path());
     replace_file(local_path, reply->at("content").get_ref<const std::string&>());
   }
   return FetchResult::kCopied;
+} catch (const std::system_error&) {
+  return FetchResult::kFailed;
+}
+
+std::string RecordCache::mark_unreplicated_records(std::string_view index) const {
+  std::string content;
+  for (CatalogEntry entry : decode_entries(index, layout_)) {
+    if (entry.stage == RecordStage::kComplete && spool_sender_.is_unreplicated(entry.key)) {
+      entry.is_unconfirmed = 1;
+      entry = seal_entry(entry);
+    }
+    content.append(reinterpret_cast<const char*>(&entry), sizeof entry);
+  }
+  return content;
 }
 
 json RecordCache::serve_file(const json& request) const {
@@ -104,6 +179,8 @@ json RecordCache::serve_file(const json& request) const {
   if (path != PlantDirectory("").get_unarchived_index_path() && std::ranges::none_of(archives_, has_path))
     throw InputError("{} is not a file of an archive on this host", path.string());
   std::optional<std::string> content = read_existing_file(directory_.get_path() / path);
+  if (content && path.filename() == kIndexPath && spool_sender_.has_run())
+    content = mark_unreplicated_records(*content);
   json reply{{"exists", content.has_value()}};
   if (content && compute_checksum_text(*content) != request.at("checksum").get<std::string>())
     reply["content"] = std::move(*content);

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "cluster/takeover/host_calls.h"
-#include "operator/plant/plant_directory.h"
+#include "operator/distributed/spool_sender.h"
 
 namespace peerex {
 
@@ -11,21 +10,24 @@ class RecordCache {
  public:
   /// The arguments outlive the cache. `calls` need not be constructed yet.
   RecordCache(const PlantDirectory& directory, const Layout& layout, const Placement& placement, HostId self,
-              HostCalls& calls);
+              HostCalls& calls, const SpoolSender& spool_sender);
 
   /// Copies each archive's index, the list of unarchived records from `owner`, and the complete record `name` unless
-  /// that is empty. Returns false if an archive's host did not answer.
-  bool fetch_for_gateway(const std::string& name, HostId owner);
-  /// Copies the complete records whose trigger is at `first_cycle` or later, and marks each archive for which that
-  /// fails.
-  void fetch_for_checker(Cycle first_cycle);
+  /// that is empty. Returns the reply to SimulatorCommand::kFetchRecords.
+  [[nodiscard]] nlohmann::json fetch_for_gateway(const std::string& name, HostId owner);
+  /// Copies the complete records whose trigger is at `first_cycle` or later, and compares the existing copies from
+  /// `compared_cycle` on with their originals. Marks each archive for which that fails, and each whose host is then not
+  /// `is_in_run`. Returns false if a copy has failed. Throws std::system_error.
+  bool fetch_for_checker(Cycle first_cycle, Cycle compared_cycle, const std::function<bool(HostId)>& is_in_run);
+  /// Counts only the archives whose hosts answer.
+  [[nodiscard]] SpoolReplication::CopyCounts count_copies();
 
   /// Answers another host's "read_file". Throws unless the file is a record or an index of this host.
   [[nodiscard]] nlohmann::json serve_file(const nlohmann::json& request) const;
 
  private:
-  using RecordFilter = std::function<bool(const std::string& name, Cycle trigger_cycle)>;
-  enum class FetchResult : std::uint8_t { kCopied, kMissing, kNoReply };
+  using RecordFilter = std::function<bool(const std::string& name, Cycle trigger_cycle, bool has_copy)>;
+  enum class FetchResult : std::uint8_t { kCopied, kMissing, kFailed };
 
   struct Archive {
     HostId host = 0;
@@ -33,15 +35,22 @@ class RecordCache {
     std::filesystem::path path;
   };
 
-  /// Returns false if the archive's host did not answer or has no index.
-  bool fetch_archive(const Archive& archive, const RecordFilter& is_selected);
-  FetchResult fetch_file(HostId host, const std::filesystem::path& path);
+  /// Returns kMissing if the archive has no index. An error of this host's disk gives kFailed.
+  FetchResult fetch_archive(const Archive& archive, const RecordFilter& is_selected);
+  /// Updates the index that this host's gateway lists for an archive on this host.
+  FetchResult copy_local_index(const Archive& archive);
+  /// Removes the copy if the file is missing. An error of this host's disk gives kFailed.
+  FetchResult fetch_file(HostId host, const std::filesystem::path& path, const std::filesystem::path& local_path);
+  /// Returns `index` with each complete record unconfirmed that would be lost with this host, sensor and all.
+  [[nodiscard]] std::string mark_unreplicated_records(std::string_view index) const;
 
   const PlantDirectory& directory_;
+  const Layout& plant_layout_;
   /// See get_widest_layout().
   Layout layout_;
   HostId self_;
   HostCalls& calls_;
+  const SpoolSender& spool_sender_;
   std::vector<Archive> archives_;
   /// Serialises the changes of files.
   std::mutex mutex_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "cluster/takeover/host_calls.h"
 #include "nodes/sensor/spool_format.h"
@@ -16,6 +17,10 @@ struct SpoolFile {
   int slot_index = kReplica;
   std::uint64_t capture_id = 0;
   std::uintmax_t size = 0;
+  /// Of the first segment, where it may be only proposed.
+  Cycle trigger_cycle = 0;
+
+  [[nodiscard]] SpoolFile get_replica() const { return {.sensor = sensor, .capture_id = capture_id}; }
 };
 
 struct SpoolList {
@@ -28,22 +33,31 @@ struct SpoolList {
 /// keep replicas of those files. The next run's host collects every spool and replica into its sensors' slots.
 class SpoolReplication {
  public:
+  /// For a sensor and a trigger's cycle, the number of archives that have the complete record.
+  using CopyCounts = std::map<std::pair<NodeId, Cycle>, int>;
+
   /// `placement` is the file's. The arguments outlive the object. `calls` need not be constructed yet.
   SpoolReplication(const PlantDirectory& directory, const Layout& layout, const Placement& placement, HostCalls& calls);
 
   /// Copies what `owner` has spooled in run `run_number` if `adds_replicas`, and removes the replicas of what its
   /// sensors have freed. Throws std::system_error if a write fails.
   void update_replicas(HostId owner, std::uint64_t run_number, bool adds_replicas);
-  // While the two collect_ functions run, this host's sensors must not. A file stays where it is if a call fails or its
-  // sensor has no free slot. They throw std::system_error.
+  /// Stores `segment`, which follows the first `offset` bytes of this host's `file`, in the replica on `host`. Returns
+  /// whether that is durable. Thread-safe.
+  [[nodiscard]] bool send_segment(HostId host, std::uint64_t run_number, const SpoolFile& file, std::size_t offset,
+                                  const std::string& segment) const;
+  /// Fills the slots of this host's sensors, which must not be running, from its replicas and the files of `hosts`.
+  /// Those serve run `run_number`; they then remove their spools, and treat their replicas as those of this run. A file
+  /// stays where it is if a call fails or select_captures() omits it. Throws std::system_error.
+  void collect_spools(const std::vector<HostId>& hosts, std::uint64_t run_number,
+                      const std::function<CopyCounts()>& count_copies) const;
+  /// Answers the call "access_spools". A simulator's host must not answer before it has collected. A list includes
+  /// `pending_replicas`. Thread-safe.
+  [[nodiscard]] nlohmann::json serve_call(const nlohmann::json& call, const std::vector<SpoolFile>& pending_replicas);
 
-  /// Moves this host's replicas into its sensors' slots.
-  void collect_own_replicas() const;
-  /// Copies the files of `host`, which serves run `run_number`, into the slots. That host then removes its spools, and
-  /// treats its replicas as those of this run.
-  void collect_spools(HostId host, std::uint64_t run_number) const;
-  /// Answers the call "access_spools". A simulator's host must not answer before it has collected. Thread-safe.
-  [[nodiscard]] nlohmann::json serve_call(const nlohmann::json& call);
+  [[nodiscard]] bool has_sensor(NodeId node) const { return std::ranges::count(sensors_, node) > 0; }
+  /// Returns nullopt unless the node's file `name` is a spool that follows the simulator.
+  [[nodiscard]] std::optional<SpoolFile> parse_spool_name(NodeId node, std::string_view name) const;
 
  private:
   /// How a replica relates to the simulator's spool of the same capture.
@@ -53,14 +67,41 @@ class SpoolReplication {
     kPrefix,     ///< Its bytes begin the spool.
     kBetter,     ///< It has samples that the spool lacks.
   };
-  using ReplicaStates = std::map<std::filesystem::path, ReplicaState>;
+  /// By capture id.
+  using ReplicaStates = std::map<std::uint64_t, ReplicaState>;
+  /// A sensor and a capture id.
+  using CaptureKey = std::pair<NodeId, std::uint64_t>;
 
-  /// Requires mutex_.
-  [[nodiscard]] ReplicaStates& get_replica_states(std::uint64_t run_number);
+  struct SensorReplicas {
+    /// Guards the other members and the replicas' files.
+    std::mutex mutex;
+    std::uint64_t run_number = 0;
+    /// Of that run. Only a replica that is kCollected or kPrefix goes with its spool. Any other may be the only copy,
+    /// and stays until a run has collected it.
+    ReplicaStates states;
+
+    [[nodiscard]] ReplicaStates& get_states(std::uint64_t current_run_number);
+  };
+
+  /// Selects as many captures of each sensor as it has slots: those that the fewest archives have, and then the newest.
+  /// A host that was absent can hold files that their sensor has long freed.
+  [[nodiscard]] static std::set<CaptureKey> select_captures(const std::vector<std::vector<SpoolFile>>& lists,
+                                                            const std::function<CopyCounts()>& count_copies);
+  /// Turns a spool of this host into a replica.
+  void free_slot(const SpoolFile& slot) const;
+  void collect_own_replicas(const std::vector<SpoolFile>& files) const;
+  void collect_remote_files(HostId host, std::uint64_t run_number, const std::vector<SpoolFile>& files) const;
   [[nodiscard]] std::optional<nlohmann::json> call_host(HostId host, std::uint64_t run_number,
                                                         nlohmann::json call) const;
   /// Returns false if `owner` did not reply.
-  bool update_replica(HostId owner, std::uint64_t run_number, const SpoolFile& source, ReplicaState& state) const;
+  bool update_replica(HostId owner, std::uint64_t run_number, const SpoolFile& source);
+  /// Returns false if the replica lacks the segments before that of `call`.
+  bool append_segment(const nlohmann::json& call);
+  /// Replaces what follows the first `offset` bytes of `stored_content`, the replica of `source`, unless that loses
+  /// samples. Returns false if `suffix` has no valid segment.
+  bool store_replica(const SpoolFile& source, const std::string& stored_content, std::size_t offset,
+                     const std::string& suffix, ReplicaState& state) const;
+  [[nodiscard]] std::string read_replica(const SpoolFile& source) const;
   /// Gives `slot` the content of `source` on `host` if that has more samples. Returns false if `host` did not reply.
   bool collect_spool(HostId host, std::uint64_t run_number, const SpoolFile& source, const SpoolFile& slot) const;
   /// Returns the bytes of `source` on `host` from `offset` on, or nullopt without a reply.
@@ -72,8 +113,8 @@ class SpoolReplication {
   [[nodiscard]] std::optional<SpoolFile> find_slot(const SpoolFile& file) const;
   /// `file` is a result of inspect_file().
   [[nodiscard]] SpoolContent read_spool(const SpoolFile& file) const;
-  /// Sets the capture_id and size of `file`. The size is 0 if it is absent or has no valid header. Returns nullopt if
-  /// it cannot be read.
+  /// Sets the capture_id, trigger_cycle and size of `file`. The size is 0 if it is absent or has no valid header.
+  /// Returns nullopt if it cannot be read.
   [[nodiscard]] std::optional<SpoolFile> inspect_file(SpoolFile file) const;
   [[nodiscard]] std::filesystem::path get_path(const SpoolFile& file) const;
 
@@ -81,12 +122,10 @@ class SpoolReplication {
   const Layout& layout_;
   HostCalls& calls_;
   std::vector<NodeId> sensors_;
-  /// Guards the members below it.
-  std::mutex mutex_;
-  std::uint64_t replicated_run_ = 0;
-  /// Of that run. Only a replica that is kCollected or kPrefix goes with its spool. Any other may be the only copy, and
-  /// stays until a run has collected it.
-  ReplicaStates replica_states_;
+  /// Its keys are constant.
+  std::map<NodeId, SensorReplicas> replicas_;
+  /// Only one whole spool is sent at a time, so that it fits into a session's send queue.
+  mutable std::mutex resend_mutex_;
 };
 
 }  // namespace peerex

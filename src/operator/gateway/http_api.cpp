@@ -72,12 +72,11 @@ std::size_t parse_count(std::string_view key, std::string_view text) {
 }
 
 /// In a plant on several hosts, copies the archives' indices here, and the record `name` unless that is empty.
-/// Returns false if an archive's host did not answer.
-Awaitable<bool> fetch_records(FrontEnd& front_end, std::string name) {
-  if (front_end.get_options().run_number == 0) co_return true;
+/// Returns `unavailable_sources` and `available_archive_count`, or an empty object if every copy is current.
+Awaitable<json> fetch_records(FrontEnd& front_end, std::string name) {
+  if (front_end.get_options().run_number == 0) co_return json::object();
   json arguments{{"name", name}};
-  const json reply = co_await front_end.call_simulator(SimulatorCommand::kFetchRecords, std::move(arguments));
-  co_return reply.at("is_complete").get<bool>();
+  co_return co_await front_end.call_simulator(SimulatorCommand::kFetchRecords, std::move(arguments));
 }
 
 Awaitable<HttpResponse> list_records(const HttpCall& call) {
@@ -87,19 +86,24 @@ Awaitable<HttpResponse> list_records(const HttpCall& call) {
   const std::size_t offset = query.contains("offset") ? parse_count("offset", query.at("offset")) : 0;
   const std::size_t limit = query.contains("limit") ? parse_count("limit", query.at("limit")) : kMaxRecordPageSize;
   if (limit > kMaxRecordPageSize) throw InputError("limit: expected at most {}, got {}", kMaxRecordPageSize, limit);
-  std::ignore = co_await fetch_records(front_end, std::string());
+  const json failures = co_await fetch_records(front_end, std::string());
   const RecordIndex index(front_end.get_options().directory, front_end.get_model().get_plant());
-  co_return make_json_response(index.list_records(unit, offset, limit));
+  json page = index.list_records(unit, offset, limit);
+  page.update(failures);
+  co_return make_json_response(page);
 }
 
 Awaitable<HttpResponse> download_record(const HttpCall& call) {
   const std::string& file_name = call.argument;
-  const bool has_all_archives = co_await fetch_records(call.front_end, std::filesystem::path(file_name).stem());
+  const json failures = co_await fetch_records(call.front_end, std::filesystem::path(file_name).stem());
   const RecordIndex index(call.front_end.get_options().directory, call.front_end.get_model().get_plant());
   std::optional<std::string> content = index.read_record_file(file_name);
-  if (!content && !has_all_archives) {
-    throw HttpError(HttpStatus::service_unavailable,
-                    fmt::format("an archive's host does not answer, and no other has \"{}\"", file_name));
+  const int archive_count = call.front_end.get_model().get_plant().layout.archive_count;
+  if (!content && failures.value("available_archive_count", archive_count) < archive_count) {
+    throw HttpError(
+        HttpStatus::service_unavailable,
+        fmt::format("this gateway's host cannot copy from {}, and no other archive has \"{}\"",
+                    fmt::join(failures["unavailable_sources"].get<std::vector<std::string>>(), ", "), file_name));
   }
   if (!content)
     throw HttpError(HttpStatus::not_found, fmt::format("no archive has a complete, intact copy of \"{}\"", file_name));

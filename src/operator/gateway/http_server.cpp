@@ -1,5 +1,6 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
+#include <netinet/tcp.h>
 
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/use_awaitable.hpp>
@@ -22,7 +23,10 @@ constexpr std::size_t kMaxHeaderBytes = 16'384;
 constexpr std::size_t kMaxBodyBytes = 4096;
 /// From the end of the previous response to the end of the request.
 constexpr std::chrono::seconds kRequestTimeout{5};
+/// Without progress of a response.
 constexpr std::chrono::seconds kResponseTimeout{30};
+/// With megabytes in its send buffer, a socket would show a slow client's progress too late.
+constexpr int kMaxUnsentBytes = 65'536;
 constexpr std::chrono::seconds kLingerTimeout{1};
 
 /// Returns the origins of the plant's consoles as this client names them. Refuses a Host that is a DNS name, because
@@ -137,6 +141,18 @@ Awaitable<void> close_gracefully(boost::beast::tcp_stream& stream) {
     co_await stream.async_read_some(asio::buffer(discarded), asio::redirect_error(asio::use_awaitable, error));
 }
 
+/// A connection counts as idle only since the client last accepted data.
+Awaitable<void> write_response(ClientConnection& connection, const HttpResponse& response) {
+  setsockopt(connection.stream.socket().native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentBytes,
+             sizeof kMaxUnsentBytes);
+  http::response_serializer<HttpResponse::body_type> serializer(response);
+  while (!serializer.is_done()) {
+    connection.stream.expires_after(kResponseTimeout);
+    co_await http::async_write_some(connection.stream, serializer, asio::use_awaitable);
+    connection.idle_since = std::chrono::steady_clock::now();
+  }
+}
+
 Awaitable<bool> serve_http_request(FrontEnd& front_end, ClientConnection& connection, std::string& receive_buffer) {
   boost::beast::tcp_stream& stream = connection.stream;
   http::request_parser<http::string_body> parser;
@@ -171,8 +187,7 @@ Awaitable<bool> serve_http_request(FrontEnd& front_end, ClientConnection& connec
   response.keep_alive(!error && parser.get().keep_alive());
   response.prepare_payload();
   if (parser.get().method() == http::verb::head) response.body().clear();
-  stream.expires_after(kResponseTimeout);
-  co_await http::async_write(stream, response, asio::use_awaitable);
+  co_await write_response(connection, response);
   if (!response.keep_alive()) co_await close_gracefully(stream);
   co_return response.keep_alive();
 }

@@ -43,7 +43,8 @@ struct EchoFrameHeader {
 /// Connects with the socket type flags `flags`, and sends a request. Throws std::system_error.
 [[nodiscard]] FileDescriptor send_simulator_request(const PlantDirectory& directory, SimulatorCommand command,
                                                     nlohmann::json arguments = {}, int flags = 0);
-/// Throws InputError if the simulator refused the request, and std::runtime_error if `packet` is empty.
+/// Throws InputError if the simulator refused the request, and std::runtime_error if `packet` is empty or the simulator
+/// was unavailable.
 nlohmann::json parse_simulator_reply(std::string_view packet);
 /// Waits for the reply on a blocking connection, and parses it.
 nlohmann::json receive_simulator_reply(int connection);

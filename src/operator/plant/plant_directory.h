@@ -42,6 +42,10 @@ class PlantDirectory {
   [[nodiscard]] std::filesystem::path get_unarchived_index_path() const {
     return get_state_directory() / "unarchived.bin";
   }
+  /// If this file exists, a gateway lists it in place of the archive's own index; see RecordCache.
+  [[nodiscard]] std::filesystem::path get_listed_index_path(const std::string& archive_name) const {
+    return get_state_directory() / (archive_name + "_index.bin");
+  }
   [[nodiscard]] std::filesystem::path get_state_directory() const { return path_ / "operator"; }
   [[nodiscard]] std::filesystem::path get_node_directory(const Layout& layout, NodeId node) const {
     return path_ / "nodes" / layout.get_node_name(node);

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include "config/scenario.h"
+#include "history/unavailable_files.h"
 
 namespace peerex {
 namespace {
@@ -35,7 +36,7 @@ void keep_previous_run(const PlantDirectory& directory, bool moves_log) {
   rotate_directories(destination);
   create_directory(destination);
   // `check` and `export` find the record files through this link.
-  create_directory_symlink("../../nodes", destination / "nodes");
+  create_directory_symlink(kEarlierRunNodesTarget, destination / "nodes");
   // The original marks the directory as a run until the next run replaces it.
   create_hard_link(source / "replay.toml", destination / "replay.toml");
   for (const std::filesystem::path& path :

@@ -1,5 +1,6 @@
 #include "operator/runner/history_checker.h"
 
+#include <malloc.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -53,15 +54,18 @@ void HistoryChecker::advance(SimulationControl& control) {
       std::async(std::launch::async, [this, check = prepare_check(control, time_ns - kRowDelayNs)]() mutable {
         set_allowed_cpus(cpus_);
         setpriority(PRIO_PROCESS, gettid(), kCheckNiceValue);
-        if (hooks_.fetch_records) hooks_.fetch_records();
-        check();
-        return check.get_future().get();
+        fetch_records(get_next_window_start_ns(findings_, plant_));
+        std::future<CheckResult> result = check.get_future();
+        std::exchange(check, {})();
+        // The next check's thread may get another malloc arena, and could not reuse what this one has freed.
+        malloc_trim(0);
+        return result.get();
       });
 }
 
 void HistoryChecker::finish(SimulationControl& control, TimeNs end_ns) {
   running_check_ = {};
-  if (hooks_.fetch_records) hooks_.fetch_records();
+  fetch_records(control.get_history().get_retention_state().retained_from_ns);
   final_check_ = prepare_check(control, std::max(end_ns, findings_.duration_ns));
   HistoryWriter& history = control.get_history();
   history.limit_deletion(0);
@@ -90,6 +94,11 @@ std::packaged_task<CheckResult()> HistoryChecker::prepare_check(SimulationContro
 } catch (const std::runtime_error& error) {
   return std::packaged_task<CheckResult()>(
       [result = make_failed_check_result(findings_, error.what())] { return result; });
+}
+
+void HistoryChecker::fetch_records(TimeNs start_ns) const {
+  if (hooks_.fetch_records)
+    hooks_.fetch_records(plant_.timing.first_cycle + std::max<TimeNs>(start_ns, 0) / from_us(plant_.timing.cycle_us));
 }
 
 void HistoryChecker::accept_result(CheckResult result) {

@@ -11,8 +11,8 @@ namespace peerex {
 
 /// For a run whose history is lost with its host. Both are optional.
 struct CheckHooks {
-  /// Brings the record files up to date. Called before each check, on any thread.
-  std::function<void()> fetch_records;
+  /// Brings the record files up to date. Called before each check, on any thread, with the first cycle that it reads.
+  std::function<void(Cycle)> fetch_records;
   /// Receives the findings of each check. If it is set, the checks do not wait until retention needs them.
   std::function<void(const CheckResult&)> on_findings;
 };
@@ -34,6 +34,7 @@ class HistoryChecker {
 
  private:
   [[nodiscard]] std::packaged_task<CheckResult()> prepare_check(SimulationControl& control, TimeNs end_ns) const;
+  void fetch_records(TimeNs start_ns) const;
   void accept_result(CheckResult result);
   [[nodiscard]] bool has_unconfirmed_defect(const CheckResult& result);
 

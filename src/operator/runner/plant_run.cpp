@@ -134,7 +134,7 @@ PlantRunResult execute_plant_run(const Scenario& scenario, RunOptions options, s
 
   SimulationOptions& simulation = options.simulation;
   simulation.on_record_observation = [&](const RecordObservation& observation) {
-    unarchived_index.add_observation(observation);
+    if (unarchived_index.add_observation(observation)) triggers.add_unarchived_trigger(observation);
     triggers.add_observation(observation);
   };
   simulation.on_physics_step = std::bind_front(&PlantTrends::add_physics_step, &service.get_trends());

@@ -4,10 +4,12 @@
 #include <cstring>
 
 #include "nodes/records/record.h"
+#include "operator/service/unarchived_index.h"
 
 namespace peerex {
 namespace {
 
+/// The file starts with this many slots, and grows by as many.
 constexpr std::size_t kSlotCount = 1024;
 constexpr std::uint16_t kJournalFormatVersion = 1;
 constexpr std::size_t kMaxAcceptedCycleCount = 64;
@@ -21,10 +23,11 @@ TriggerJournal::TriggerJournal(const PlantDirectory& directory, const PlantConfi
     : path_(directory.get_state_directory() / "triggers.bin"),
       plant_(plant),
       replication_(replication),
-      accepted_cycles_(plant.layout.unit_count),
-      slots_(kSlotCount) {
+      accepted_cycles_(plant.layout.unit_count) {
   const std::string content = exists(path_) ? read_file(path_) : "";
-  std::memcpy(static_cast<void*>(slots_.data()), content.data(), std::min(content.size(), kSlotCount * sizeof(Slot)));
+  const std::size_t stored_count = content.size() / sizeof(Slot);
+  slots_.resize(std::max({kSlotCount, stored_count, replication.initial_triggers.size()}));
+  std::memcpy(static_cast<void*>(slots_.data()), content.data(), stored_count * sizeof(Slot));
   std::ranges::transform(replication.initial_triggers, slots_.begin(), make_slot);
 }
 
@@ -34,15 +37,14 @@ TriggerJournal::Slot TriggerJournal::make_slot(const Trigger& trigger) {
   return slot;
 }
 
-bool TriggerJournal::is_used(const Slot& slot) const {
-  return slot.unit < plant_.layout.unit_count && slot == make_slot({slot.unit, slot.trigger_cycle});
-}
+bool TriggerJournal::is_used(const Slot& slot) { return slot == make_slot({slot.unit, slot.trigger_cycle}); }
 
 std::vector<RecordObservation> TriggerJournal::list_unarchived_records() const {
   const std::scoped_lock lock(mutex_);
   std::vector<RecordObservation> reports;
   for (const Slot& slot : slots_) {
-    for (std::uint16_t index = 0; is_used(slot) && index < plant_.layout.sensors_per_unit; ++index) {
+    if (!is_used(slot) || slot.unit >= plant_.layout.unit_count) continue;
+    for (std::uint16_t index = 0; index < plant_.layout.sensors_per_unit; ++index) {
       reports.push_back(
           make_loss_report(plant_.layout, {slot.unit, index, 0, slot.trigger_cycle}, RecordLossReason::kNotArchived));
     }
@@ -71,12 +73,24 @@ bool TriggerJournal::add_trigger(UnitId unit, Cycle cycle) {
   const auto accepted = accepted_cycles_[unit].lower_bound(cycle - holdoff_cycles);
   if (accepted == accepted_cycles_[unit].end() || *accepted > cycle + holdoff_cycles + kDetectionCycleCount)
     return false;
-  const Slot slot = make_slot({unit, *accepted});
-  if (std::ranges::find(slots_, slot) != slots_.end()) return true;
-  *std::ranges::min_element(
-      slots_, {}, [this](const Slot& other) { return is_used(other) ? other.trigger_cycle : kNoCycle; }) = slot;
-  has_changed_ = true;
+  insert_trigger({unit, *accepted});
   return true;
+}
+
+void TriggerJournal::add_unarchived_trigger(const RecordObservation& report) {
+  const std::scoped_lock lock(mutex_);
+  if (replication_.store_triggers) insert_trigger({report.unit, report.trigger_cycle});
+}
+
+void TriggerJournal::insert_trigger(const Trigger& trigger) {
+  const Slot slot = make_slot(trigger);
+  if (std::ranges::find(slots_, slot) != slots_.end()) return;
+  const auto get_cycle = [](const Slot& other) { return is_used(other) ? other.trigger_cycle : kNoCycle; };
+  auto destination = std::ranges::min_element(slots_, {}, get_cycle);
+  if (is_used(*destination) && slots_.size() * plant_.layout.sensors_per_unit < UnarchivedIndex::kMaxRecordCount)
+    destination = slots_.insert(slots_.end(), kSlotCount, {});
+  *destination = slot;
+  has_changed_ = true;
 }
 
 void TriggerJournal::write_changes() {

@@ -32,6 +32,8 @@ class TriggerJournal {
   void add_observation(const RecordObservation& observation);
   /// Adds the unit's trigger that covers an event in `cycle`. Returns false if no node has accepted one yet.
   [[nodiscard]] bool add_trigger(UnitId unit, Cycle cycle);
+  /// Adds the trigger of a not_archived report if the journal is replicated, because UnarchivedIndex is not.
+  void add_unarchived_trigger(const RecordObservation& report);
   /// Makes the added triggers durable, also on a full disk. Throws std::system_error.
   void write_changes();
 
@@ -47,7 +49,9 @@ class TriggerJournal {
   };
 
   [[nodiscard]] static Slot make_slot(const Trigger& trigger);
-  [[nodiscard]] bool is_used(const Slot& slot) const;
+  [[nodiscard]] static bool is_used(const Slot& slot);
+  /// Evicts the oldest trigger only if the journal has all that UnarchivedIndex can list. Requires mutex_.
+  void insert_trigger(const Trigger& trigger);
 
   std::filesystem::path path_;
   const PlantConfig& plant_;

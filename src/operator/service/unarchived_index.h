@@ -17,16 +17,19 @@ class UnarchivedIndex {
   /// Loads the records of earlier runs.
   UnarchivedIndex(const PlantDirectory& directory, const Layout& layout);
 
-  void add_observation(const RecordObservation& observation);
+  /// Returns whether it has added a record.
+  bool add_observation(const RecordObservation& observation);
   /// Replaces the file if it is out of date. Throws std::system_error.
   void write_changes();
 
  private:
-  /// Pairs of a trigger cycle and a sensor.
+  /// Pairs of a trigger cycle and a sensor of widest_layout_.
   using RecordSet = std::set<std::pair<Cycle, NodeId>>;
 
   std::filesystem::path path_;
   Layout layout_;
+  /// Includes the sensors that only an earlier plant file had.
+  Layout widest_layout_;
   std::mutex mutex_;
   RecordSet unarchived_records_;
   /// A node that reaches no archive also reports records that already have an outcome.

@@ -37,7 +37,9 @@ RecordIndex::RecordIndex(const PlantDirectory& directory, const PlantConfig& pla
   for (int index = 0; index < layout.archive_count; ++index) {
     archive_directories_.push_back(
         directory.get_node_directory(layout, layout.get_node(NodeRole::kArchive, kNoUnit, index)));
-    add_copies(archive_directories_.back() / kIndexPath, index);
+    const std::filesystem::path listed_path = directory.get_listed_index_path(archive_directories_.back().filename());
+    std::error_code error;
+    add_copies(exists(listed_path, error) ? listed_path : archive_directories_.back() / kIndexPath, index);
   }
   add_copies(directory.get_unarchived_index_path(), 0);
   std::ranges::sort(copies_, {}, [](const Copy& copy) {

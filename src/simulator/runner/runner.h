@@ -36,6 +36,8 @@ struct RunOptions {
   std::function<void()> prepare_directory;
   /// Optional; selects the nodes that get no directory here, because they run on other machines.
   std::function<bool(NodeId)> is_remote_node;
+  /// Optional; see HostEnvironment.
+  WriteHook before_writes;
   /// Optional; called before the history is finished.
   std::function<void(RunInfo&)> edit_run_info;
   /// Optional; receives the result while the nodes and the replaced run are still being removed.

@@ -1,0 +1,212 @@
+"""`peerex up --placement`: records survive the loss of a host, and their list and their check tell the truth."""
+
+import json
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+from background import read_replay_events
+from distributed_plant import SHARES, prepare_hosts, read_runs, remove_directory
+from program import run_peerex, wait_until, write_scenario
+from test_distributed_host_faults import TIMEOUT_S, list_states, read_spools, stop_plant, wait_for_run, write_spools
+
+SPOOL_SLOT_COUNT = 8
+# 150 ms at 12.8 kHz.
+RECORD_SIZE = 1920 * 16
+
+
+@pytest.fixture
+def hosts():
+    with prepare_hosts(SHARES, uses_proxy=False) as prepared_hosts:
+        yield prepared_hosts
+
+
+def advance_plant(load, duration_ms):
+    end_ms = load.wait_for_document("status")["plant_ms"] + duration_ms
+    wait_until(lambda: load.wait_for_document("status")["plant_ms"] > end_ms, TIMEOUT_S)
+
+
+def inject_fault(*arguments):
+    run_peerex("fault", *arguments, "--directory", "b")
+
+
+def list_record_files():
+    return set(Path().glob("[cd]/nodes/archive?/records/*.cfg"))
+
+
+def archive_record():
+    earlier_files = list_record_files()
+    inject_fault("trigger_record", "u01")
+    wait_until(lambda: len(list_record_files() - earlier_files) == 12, TIMEOUT_S)
+
+
+def spool_records(load, trigger_count):
+    inject_fault("crash", "archive*")
+    for _ in range(trigger_count):
+        inject_fault("trigger_record", "u01")
+        advance_plant(load, 200)
+
+
+def count_whole_spools(directory):
+    return sum(len(content) >= RECORD_SIZE for content in read_spools(directory).values())
+
+
+def test_spool_is_on_two_other_hosts_before_its_sensor_has_written_it(hosts):
+    hosts.start_hosts(*SHARES)
+    wait_for_run(hosts)
+    inject_fault("crash", "archive*")
+    for record_count in (6, 12, 18, 24):
+        inject_fault("trigger_record", "u01")
+        wait_until(lambda: count_whole_spools("a/nodes") == record_count, TIMEOUT_S)
+        assert [count_whole_spools(f"{name}/operator/spools") for name in "bc"] == [record_count] * 2
+
+
+@pytest.mark.parametrize("location", ["b/operator/spools", "b/nodes"])
+def test_files_of_archived_records_do_not_displace_a_new_spool(hosts, location):
+    hosts.start_hosts(*SHARES)
+    load = wait_for_run(hosts)
+    spool_records(load, SPOOL_SLOT_COUNT)
+    wait_until(lambda: count_whole_spools("b/operator/spools") == 6 * SPOOL_SLOT_COUNT, TIMEOUT_S)
+    stale_files = read_spools("a/nodes" if location == "b/nodes" else location)
+    run_peerex("clear", "--directory", "b")
+    wait_until(lambda: not list(Path().glob("?/operator/spools/*/*.bin")), TIMEOUT_S)
+    spool_records(load, 1)
+    wait_until(lambda: count_whole_spools("b/operator/spools") == 6, TIMEOUT_S)
+    write_spools(location, stale_files)
+    hosts.kill_host("a")
+    wait_for_run(hosts, 2, 1000)
+    assert list_states(load) == ["complete"] * 6 * (SPOOL_SLOT_COUNT + 1)
+
+
+def test_record_that_only_the_simulator_host_has_is_not_listed_as_complete():
+    shares = {**SHARES, "a": 'stations = [1]\nracks = [1]\nnodes = ["gateway1", "archive1"]', "d": "racks = [4]"}
+    with prepare_hosts(shares, uses_proxy=False) as hosts:
+        hosts.start_hosts(*shares)
+        load = wait_for_run(hosts)
+        inject_fault("pause", "archive2")
+        inject_fault("disk_fault", "u01.s1", "mode=full")
+        inject_fault("trigger_record", "u01")
+        advance_plant(load, 1000)
+        assert len(list(Path("a/nodes/archive1/records").glob("*.cfg"))) == 6
+        local_records = json.loads(run_peerex("records", "--json", "--directory", "a").stdout)
+        assert list_states(load) == [record["state"] for record in local_records] == ["pending"] + ["complete"] * 5
+        run_peerex("clear", "u01.s1", "--directory", "b")
+        wait_until(lambda: list_states(load) == ["complete"] * 6, TIMEOUT_S)
+        hosts.kill_host("a", loses_disk=True)
+        wait_until(lambda: len(list_record_files()) == 6, TIMEOUT_S)
+
+
+def test_takeover_keeps_over_1024_triggers_that_no_archive_has(hosts):
+    # The hold-off is half of post_trigger_ms.
+    hosts.scenario_arguments = [
+        write_scenario('event = [{at_ms = 1, type = "crash", target = "archive*"},' + ",".join(
+            f'{{at_ms = {100 + 8 * index}, type = "trigger_record", target = "u*"}}' for index in range(520)) + "]"),
+        "--set", "recorder.post_trigger_ms=10"]
+    hosts.start_hosts(*SHARES)
+    load = wait_for_run(hosts)
+    wait_until(lambda: len(load.list_records(1)) == 520 * 12, TIMEOUT_S)
+    names = load.list_records(1).keys()
+    Path("b/operator/unarchived.bin").unlink()
+    hosts.kill_host("a")
+    wait_for_run(hosts, 2)
+    assert load.list_records(1).keys() == names
+
+
+def test_list_names_the_archives_that_do_not_answer():
+    shares = {**SHARES, "c": "racks = [3]", "d": 'racks = [4]\nnodes = ["archive1", "archive2"]'}
+    with prepare_hosts(shares, uses_proxy=False) as hosts:
+        hosts.start_hosts(*shares)
+        load = wait_for_run(hosts)
+        assert run_peerex("records", "--directory", "b").stderr == ""
+        result = run_peerex("records", "--download", "u01_s1_5", "--directory", "b", expected_status=2)
+        assert "no archive has a complete, intact copy" in result.stderr
+        hosts.kill_host("d")
+        wait_until(lambda: "host d failed" in Path("a.log").read_text(), TIMEOUT_S)
+        assert load.wait_for_document("records")["unavailable_sources"] == ["archive1", "archive2"]
+        assert "archive1, archive2" in run_peerex("records", "--directory", "b", expected_status=3).stderr
+        result = run_peerex("records", "--download", "u01_s1_5", "--directory", "b", expected_status=3)
+        assert "archive1, archive2" in result.stderr
+
+
+def test_records_command_avoids_a_gateway_that_cannot_store_copies(hosts):
+    hosts.start_hosts(*SHARES)
+    load = wait_for_run(hosts)
+    archive_record()
+    wait_until(lambda: list_states(load) == ["complete"] * 6, TIMEOUT_S)
+    for name in ("archive1", "archive2"):
+        shutil.rmtree(Path("a/nodes", name), ignore_errors=True)
+        Path("a/nodes", name).touch()
+    result = run_peerex("records", "--json", "--directory", "b")
+    assert (len(json.loads(result.stdout)), result.stderr) == (6, "")
+    run_peerex("records", "--download", json.loads(result.stdout)[0]["name"], "--directory", "b")
+
+
+def test_check_reads_the_archives_files_and_not_earlier_copies(hosts):
+    hosts.start_hosts(*SHARES)
+    load = wait_for_run(hosts)
+    archive_record()
+    advance_plant(load, 200)
+    paths = [path.with_suffix(".dat") for path in list_record_files() if "_s1_" in path.name]
+    run_peerex("records", "--download", paths[0].stem, "--directory", "a")
+    # A running archive would find the damage itself.
+    inject_fault("pause", "archive*")
+    advance_plant(load, 20)
+    for path in paths:
+        path.write_bytes(bytes(path.stat().st_size))
+    stop_plant(hosts)
+    assert [interval["verdict"] for interval in read_runs("b")[0]["intervals"]] == ["fail"]
+
+
+def test_retention_in_the_next_run_is_no_breach_of_a_frozen_simulator(hosts):
+    hosts.scenario_arguments = ["--set", "recorder.retention_count=1"]
+    hosts.start_hosts(*SHARES)
+    load = wait_for_run(hosts)
+    archive_record()
+    advance_plant(load, 200)
+    first_files = list_record_files()
+    hosts.signal_host("a", signal.SIGSTOP)
+    wait_for_run(hosts, 2)
+    archive_record()
+    wait_until(lambda: not first_files & list_record_files(), TIMEOUT_S)
+    hosts.signal_host("a", signal.SIGCONT)
+    wait_until(lambda: read_runs("b")[0]["has_finished"], TIMEOUT_S)
+    assert read_runs("b")[0]["intervals"][0]["verdict"] == "pass"
+
+
+def test_old_disk_of_an_archive_is_an_event_and_keeps_its_records(hosts):
+    hosts.start_hosts(*SHARES)
+    load = wait_for_run(hosts)
+    archive_record()
+    advance_plant(load, 300)
+    shutil.copytree("d/nodes/archive1", "backup")
+    archive_record()
+    advance_plant(load, 300)
+    # Nothing can repair archive1.
+    inject_fault("pause", "archive2")
+    for uses_backup in (False, True):
+        hosts.kill_host("d")
+        if uses_backup:
+            wait_until(lambda: remove_directory("d/nodes/archive1"))
+            Path("backup").rename("d/nodes/archive1")
+        hosts.start_hosts("d")
+        wait_until(lambda: Path("a.log").read_text().count("host d rejoined") > uses_backup, TIMEOUT_S)
+        advance_plant(load, 300)
+    wait_until(lambda: "with an old disk" in Path("a.log").read_text(), TIMEOUT_S)
+    advance_plant(load, 300)
+    stop_plant(hosts)
+    assert [event["target"] for event in read_replay_events("a") if event.get("disk") == "old"] == ["archive1"]
+    assert len(list_record_files()) == 18
+    assert json.loads(Path("a/report.json").read_text())["promises"]["records"]["verdict"] == "pass"
+
+
+def test_disk_error_of_an_archive_on_another_host_is_an_event(hosts):
+    hosts.start_hosts(*SHARES)
+    load = wait_for_run(hosts)
+    shutil.rmtree("d/nodes/archive1/incoming", ignore_errors=True)
+    Path("d/nodes/archive1/incoming").touch()
+    inject_fault("trigger_record", "u01")
+    advance_plant(load, 1000)
+    stop_plant(hosts)
+    assert {event["target"] for event in read_replay_events("a") if event["type"] == "disk_fault"} == {"archive1"}
+    assert "the host's disk failed for archive1: host d: " in Path("a.log").read_text()
