@@ -177,14 +177,15 @@ void test_load_rejection(ProcedureContext& context, Experiment& experiment) {
 void test_stabiliser(ProcedureContext& context, Experiment& experiment) {
   constexpr double kPulseEndS = kStimulusS + 0.4;
   // The voltage loop's own transient must decay before the rotor's swings are measured.
-  constexpr double kRingDownStartS = kPulseEndS + 0.5;
+  constexpr double kTransientS = 0.5;
   experiment.add_setpoint(kStimulusS, experiment.get_generator().setpoint_pu + 0.05);
   experiment.add_setpoint(kPulseEndS, experiment.get_generator().setpoint_pu);
   const auto run_pulse = [&](const std::string& variant, bool is_enabled) {
     experiment.get_regulator().stabiliser.enabled = is_enabled;
     const Trace trace =
         context.run_variant(variant, experiment, 6, is_enabled ? VoltagePromise::kJudged : VoltagePromise::kNotJudged);
-    const Oscillation oscillation = measure_oscillation(trace.get_values(kSpeed, kRingDownStartS), trace.interval_s);
+    const Oscillation oscillation =
+        measure_oscillation(trace.get_values(kSpeed, kPulseEndS), trace.interval_s, kTransientS);
     context.add_figure({.name = variant + "_frequency_hz",
                         .value = oscillation.frequency_hz,
                         .label = fmt::format("Frequency, stabiliser {} (Hz)", variant)});
@@ -289,6 +290,10 @@ void test_mode_transfer(ProcedureContext& context, Experiment& experiment) {
   // Each mode responds differently to noise, which would hide the bump.
   experiment.scenario.plant.sensor.noise_rms_pu = 0;
   experiment.set_load(0.8, 0.2);
+  // The setpoints of that load must be valid, whatever range the unit allows in service.
+  RegulatorConfig& regulator = experiment.get_regulator();
+  regulator.power_factor_min = std::min(regulator.power_factor_min, 0.9);
+  regulator.reactive_setpoint_max_pu = std::max(regulator.reactive_setpoint_max_pu, 0.3);
   const MachineObservation point = experiment.solve_operating_point();
   const Trace baseline = context.run_variant("baseline", experiment, 5);
   experiment.add_setpoint(1, point.field_current_pu, ControlMode::kFieldCurrent);

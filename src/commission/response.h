@@ -27,9 +27,11 @@ struct Oscillation {
   double frequency_hz = 0;
 };
 
-/// Measures a free oscillation below 3 Hz by the logarithmic decrement of its first swings. An offset and a linear
-/// trend do not affect the result.
-[[nodiscard]] Oscillation measure_oscillation(std::span<const double> values, double interval_s);
+/// Measures a free oscillation below 3 Hz by the logarithmic decrement of its first swings after `transient_s`. An
+/// offset and a linear trend do not affect the result. If the response settles in fewer than three swings, its
+/// rebound gives the damping ratio.
+[[nodiscard]] Oscillation measure_oscillation(std::span<const double> response, double interval_s,
+                                              double transient_s = 0);
 
 /// Returns the largest absolute difference between corresponding values.
 [[nodiscard]] double measure_max_difference(std::span<const double> first, std::span<const double> second);

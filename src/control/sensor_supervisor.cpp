@@ -1,5 +1,6 @@
 #include "control/sensor_supervisor.h"
 
+#include <bit>
 #include <limits>
 
 // The reasons for these rules and values are in journal/lost-voltage-sensing.md.
@@ -21,6 +22,8 @@ constexpr double kErrorIntegralPuS = 0.01;
 /// The error that a sensor is charged with at most, and if other sensors agree with the estimate.
 constexpr double kMaxErrorPu = 1;
 constexpr double kRecoveryTimeS = 0.02;
+/// Evidence against a sensor expires in this time, so that the bursts of an intermittent fault add up.
+constexpr double kEvidenceLifetimeS = 2;
 
 constexpr std::uint8_t kFrozenCycleCount = 30;
 /// With less noise than this, a healthy voltage can keep its float value while the field current changes a little.
@@ -64,6 +67,14 @@ void SensorSupervisor::update(std::span<const SensorSample> samples, const Selec
   const bool is_contradicted = std::abs(median_pu - estimate_pu) > kEstimateToleranceFactor * tolerance_pu_;
   if (near_mask != valid_mask || is_contradicted || has_progress_ || implausible_mask_ != 0) {
     update_plausibility(samples, valid_mask, selected.measurement, estimate_pu);
+    update_probation(samples.size());
+  }
+}
+
+void SensorSupervisor::update_probation(std::size_t sensor_count) {
+  if (std::cmp_less(2 * std::popcount(implausible_mask_), sensor_count)) return;
+  for (std::size_t index = 0; index < sensor_count; ++index) {
+    if (has_bit(implausible_mask_, index)) states_[index].probation = 1;
   }
 }
 
@@ -120,17 +131,22 @@ void SensorSupervisor::update_plausibility(std::span<const SensorSample> samples
 
     const bool is_implausible = has_bit(implausible_mask_, index);
     float& progress = states_[index].progress;
+    float& probation = states_[index].probation;
     if (is_implausible) {
       progress = has_recovered(reading, references) ? progress + static_cast<float>(cycle_s_ / kRecoveryTimeS) : 0;
     } else if (!std::isnan(estimate_pu)) {
       const double error_pu = compute_error_pu(reading, references, 1);
-      progress = error_pu > 0 ? progress + static_cast<float>(error_pu * cycle_s_ / kErrorIntegralPuS) : 0;
+      const auto expiry = static_cast<float>(cycle_s_ / kEvidenceLifetimeS);
+      probation = std::max(probation - expiry, 0.0F);
+      progress = error_pu > 0 ? progress + static_cast<float>(error_pu * cycle_s_ / kErrorIntegralPuS)
+                              : std::max(progress - expiry, 0.0F);
+      if (error_pu > 0 && probation > 0) progress = 1;
     }
     if (progress >= 1) {
       progress = 0;
       assign_bit(implausible_mask_, index, !is_implausible);
     }
-    has_progress_ |= progress > 0;
+    has_progress_ |= progress > 0 || probation > 0;
 
     // A wrong majority does not outvote a sensor that both estimates prefer.
     if (has_bit(outvoted_mask_, index) &&

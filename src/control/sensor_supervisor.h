@@ -32,6 +32,9 @@ class SensorSupervisor {
     std::uint8_t unchanged_cycle_count = 0;
     /// Rises from 0 while the evidence contradicts the sensor's bit in implausible_mask_, which changes at 1.
     float progress = 0;
+    /// Above 0, one wrong sample excludes the sensor. It falls from 1 after an exclusion that the median could not
+    /// outvote.
+    float probation = 0;
   };
 
   /// What one cycle's measurements say of the true voltage. Each is NaN if it is unknown.
@@ -44,6 +47,7 @@ class SensorSupervisor {
     bool is_nearest_shared;
   };
 
+  void update_probation(std::size_t sensor_count);
   [[nodiscard]] bool update_frozen_count(const SampleValues& values, SensorState& state) const;
   [[nodiscard]] References find_references(std::span<const SensorSample> samples, std::uint8_t candidate_mask,
                                            double median_pu, double estimate_pu) const;

@@ -58,6 +58,18 @@ TEST(LostSensing, HealthySensorsAreFollowedAndNotBlamed) {
   }
 }
 
+TEST(LostSensing, IntermittentFaultHasTheLimitsOfASteadyOne) {
+  for (const auto& [target, limit_pu] : {std::pair{"u01.s[1-3]", 0.01}, {"u01.s*", 0.05}}) {
+    for (const auto& [burst_ms, interval_ms] : {std::pair{8, 20}, {2, 30}, {50, 100}}) {
+      const std::string fault =
+          fmt::format("{}, repeat_count = {}, repeat_interval_ms = {}", kZeroVoltage, 1800 / interval_ms, interval_ms);
+      const UnitRun run(2000, {make_event(100, "sensor_fault", target, burst_ms, fault)});
+      EXPECT_THAT(run.get_alarm_changes("u01.c1", Alarm::kSensorRejected), testing::Contains("+u01.s1"));
+      EXPECT_LT(get_max_voltage_error_pu(run), limit_pu) << target << ", " << burst_ms << " ms";
+    }
+  }
+}
+
 TEST(LostSensing, IsDetectedInEveryMode) {
   for (const char* setpoint : {"mode = 'field_current', value_pu = 1.45", "mode = 'reactive_power', value_pu = 0.1",
                                "mode = 'power_factor', value_pu = 0.99"}) {

@@ -81,3 +81,17 @@ def test_default_bias_is_that_of_the_plant_file():
                    expected_status=1)
         overshoots_pct.append(read_figure("no_load_step", "overshoot_pct"))
     assert abs(overshoots_pct[0] - overshoots_pct[1]) < 0.1
+
+
+def test_swing_that_ends_at_once_has_a_high_damping_ratio():
+    procedure = "stabiliser_inter_unit_mode"
+    run_peerex("commission", write_scenario("plant.unit_count = 1\nregulator.pss_ks1 = 30\n"), "--procedure", procedure,
+               "--output", "damped")
+    figures = json.loads(Path("damped/commission.json").read_text())["procedures"][procedure]["figures"]
+    assert figures["on_damping_ratio"]["value"] > 0.5
+    assert figures["on_frequency_hz"]["value"] is None
+
+
+def test_mode_transfer_does_not_depend_on_the_setpoint_limits():
+    scenario = write_scenario("regulator = {power_factor_min = 0.98, reactive_setpoint_max_pu = 0.1}\n")
+    run_peerex("commission", scenario, "--procedure", "mode_transfer", "--output", "narrow")

@@ -25,9 +25,13 @@ std::optional<SelectedMeasurement> SensorInputs::read_measurement(NodeCore& core
     // The message precedes its tail. `sample` was stored in overlapping parts, so loading it would stall.
     std::memcpy(samples_[index].values.data(), info.tail.data() - sizeof sample, sizeof sample);
   });
-  std::optional<SelectedMeasurement> selected = select_measurement(samples_, cycle, supervisor_.get_excluded_mask());
+  const std::uint8_t excluded_mask = get_excluded_mask();
+  std::optional<SelectedMeasurement> selected = select_measurement(samples_, cycle, excluded_mask);
   if (!selected) return selected;
   supervisor_.update(std::span(samples_).first(sensor_count_), *selected, fired_command_);
+  // The sample that excludes a sensor must not reach the regulator, or each burst of an intermittent fault would.
+  if ((get_excluded_mask() & ~excluded_mask) != 0)
+    selected = select_measurement(samples_, cycle, excluded_mask | get_excluded_mask()).value_or(*selected);
   update_alarms(*selected, core);
   return selected;
 }
