@@ -155,12 +155,17 @@ bool detect_failure(TimeInterval cycle, const MachineObservation& previous, cons
   return has_begun;
 }
 
-std::vector<Episode> measure_failures(const UnitEvidence& evidence, const MachineTrace& trace) {
+IntervalSet find_failure_times(const UnitEvidence& evidence, const MachineTrace& trace) {
   IntervalSet failures;
   for (const auto* const episodes : {&trace.pole_slips, &trace.overspeeds}) {
     for (const Episode& episode : *episodes) failures.add(episode.interval);
   }
   if (trace.trip_mask != 0) failures.add({trace.trip_ns, trace.trip_ns + evidence.cycle_ns});
+  return failures;
+}
+
+std::vector<Episode> measure_failures(const UnitEvidence& evidence, const MachineTrace& trace,
+                                      const IntervalSet& failures) {
   const TimeInterval untripped{evidence.station.window.start_ns,
                                std::min(trace.trip_ns + evidence.cycle_ns, evidence.station.window.end_ns)};
   std::vector<Episode> episodes;
@@ -246,6 +251,7 @@ MachineTrace read_machine_trace(const UnitEvidence& evidence, std::vector<Setpoi
       trace.twin_failures_ns.push_back(time_ns);
     }
     if (row.twin_stopped != 0 || row.twin_plugin_failure != 0) add_plugin_failure(time_ns, row, trace);
+    if (row.remote_failed != 0) trace.remote_failure_times.add(cycle);
     previous = row;
     displacement.add_row(time_ns, row);
     if (time_ns < in_service_ns || row.trip_mask != 0) return;
@@ -261,7 +267,8 @@ MachineTrace read_machine_trace(const UnitEvidence& evidence, std::vector<Setpoi
     if (interval.end_ns > trace.twin_stop_ns)
       trace.displaced.add({std::max(interval.start_ns, trace.twin_stop_ns), kNever});
   }
-  trace.failures = measure_failures(evidence, trace);
+  trace.failures = measure_failures(evidence, trace, find_failure_times(evidence, trace));
+  trace.remote_failures = measure_failures(evidence, trace, trace.remote_failure_times);
   return trace;
 }
 

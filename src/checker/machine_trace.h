@@ -37,6 +37,9 @@ struct MachineTrace {
   /// Within kFailureWindowNs of the three above. The value is the range of the voltage plus kPowerWeight times that of
   /// the active power, and a trip ends the episode.
   std::vector<Episode> failures;
+  /// The rows with MachineObservation::remote_failed, and this unit's episodes around them, as in `failures`.
+  IntervalSet remote_failure_times;
+  std::vector<Episode> remote_failures;
   /// When the twin tripped or slipped a pole.
   std::vector<TimeNs> twin_failures_ns;
   /// The first row with MachineObservation::twin_stopped.

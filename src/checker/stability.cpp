@@ -8,6 +8,8 @@
 namespace peerex {
 namespace {
 
+constexpr double kOpenLineReactancePu = 1e6;
+
 /// Returns the unit's last row up to `time_ns`, or the first row of the window.
 MachineObservation read_machine_row(const StationEvidence& station, std::size_t unit, TimeNs time_ns) {
   const TimeNs start_ns = std::max(time_ns + 1 - station.cycle_ns, station.window.start_ns);
@@ -45,8 +47,9 @@ StabilityResult probe_operating_point(const StationEvidence& station, const Stat
     if (setpoint.mode == ControlMode::kOff && config.generator.breaker_closed)
       setpoint = {.value_pu = compensate_voltage(row, config.regulator.droop_pu)};
   }
-  // The load flow needs a line, even if no machine is connected to it.
+  // The load flow needs a line, even if no machine is connected to it, or the station is an island.
   if (is_any_synchronised) grid.lines = list_lines_in_service(station, time_ns);
+  if (grid.lines.empty()) grid.lines = {{.x_pu = kOpenLineReactancePu}};
   const ProbeResult result = probe_stability(scenario, setpoints);
   if (result.plugin_failure != PluginFailure::kNone) {
     return {.time_ns = time_ns,
@@ -99,6 +102,12 @@ void StabilityChecker::check_final_stability(const StationDisturbances& disturba
     PromiseLog(station_, unit, assessment.get_promise(Promise::kVoltage)).add_open_question(std::move(message));
     assessment.verdict = std::max(assessment.verdict, Verdict::kUndecided);
   };
+  for (std::size_t unit = 0; unit < result.units.size(); ++unit) {
+    if (read_machine_row(station_, unit, stability->time_ns).breaker_closed == 0 &&
+        !is_unloaded_speed_stable(station_.plant.units[unit]))
+      add_open_question(static_cast<UnitId>(unit),
+                        fmt::format("{}: with the breaker open, the governor keeps the speed swinging", kUnstableText));
+  }
   if (!stability->error.empty()) add_open_question(0, stability->error);
   for (const UnitId unit : stability->unstable_units) {
     if (unit >= result.units.size())

@@ -134,9 +134,10 @@ StationDisturbances::StationDisturbances(const StationEvidence& station, std::sp
       switchings.add({time_ns - station.cycle_ns + 1, time_ns + station.cycle_ns});
       if (time_ns < trace.trip_ns) causes.add({time_ns, time_ns + 1});
     }
-    causes |= trace.large_setpoint_changes;
+    causes |= trace.large_setpoint_changes | trace.remote_failure_times;
     twin_diverged |= trace.diverged | trace.displaced;
     if (!trace.failures.empty()) twin_diverged.add({trace.failures.front().interval.start_ns, kNever});
+    if (!trace.remote_failures.empty()) twin_diverged.add({trace.remote_failures.front().interval.start_ns, kNever});
     if (!trace.twin_failures_ns.empty()) twin_diverged.add({trace.twin_failures_ns.front() - kFailureWindowNs, kNever});
     std::ranges::transform(
         total_widths_pu_, trace.widths_pu, total_widths_pu_.begin(),
@@ -218,6 +219,7 @@ DisturbanceAllowance::DisturbanceAllowance(const StationEvidence& station, const
       minimum_pu_(
           station.plant.grid.fluctuation_period_ms < kMinRejectedPeriodMs ? 2 * station.plant.grid.fluctuation_pu : 0),
       allowance_pu_(station.window.start_ns > 0 ? kUnknownAllowancePu : 0),
+      failures_(disturbances.traces[unit].remote_failures),
       source_cursor_(station.run.get_scenario()) {
   for (const MachineTrace& trace : disturbances.traces)
     failures_.insert(failures_.end(), trace.failures.begin(), trace.failures.end());

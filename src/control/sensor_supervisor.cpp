@@ -24,6 +24,8 @@ constexpr double kMaxErrorPu = 1;
 constexpr double kRecoveryTimeS = 0.02;
 /// Evidence against a sensor expires in this time, so that the bursts of an intermittent fault add up.
 constexpr double kEvidenceLifetimeS = 2;
+/// The last estimate stays valid for this long while the command passes through 0.
+constexpr double kMaxEstimateAgeS = 0.01;
 
 constexpr std::uint8_t kFrozenCycleCount = 30;
 /// With less noise than this, a healthy voltage can keep its float value while the field current changes a little.
@@ -63,12 +65,21 @@ void SensorSupervisor::update(std::span<const SensorSample> samples, const Selec
   const std::uint8_t blameless_mask = near_mask == 0 ? selected.sensor_mask : near_mask;
   outvoted_mask_ = (outvoted_mask_ | far_mask) & ~blameless_mask;
 
-  const double estimate_pu = estimator_.estimate_voltage_pu(selected.measurement, command);
+  const double estimate_pu = update_estimate(selected.measurement, command);
   const bool is_contradicted = std::abs(median_pu - estimate_pu) > kEstimateToleranceFactor * tolerance_pu_;
   if (near_mask != valid_mask || is_contradicted || has_progress_ || implausible_mask_ != 0) {
     update_plausibility(samples, valid_mask, selected.measurement, estimate_pu);
     update_probation(samples.size());
   }
+}
+
+double SensorSupervisor::update_estimate(const Measurement& median, double command) {
+  estimate_age_s_ += cycle_s_;
+  if (!(std::abs(command) < VoltageEstimator::kMinCommand && estimate_age_s_ <= kMaxEstimateAgeS)) {
+    last_estimate_pu_ = estimator_.estimate_voltage_pu(median, command);
+    estimate_age_s_ = 0;
+  }
+  return last_estimate_pu_;
 }
 
 void SensorSupervisor::update_probation(std::size_t sensor_count) {

@@ -47,6 +47,7 @@ class SensorSupervisor {
     bool is_nearest_shared;
   };
 
+  [[nodiscard]] double update_estimate(const Measurement& median, double command);
   void update_probation(std::size_t sensor_count);
   [[nodiscard]] bool update_frozen_count(const SampleValues& values, SensorState& state) const;
   [[nodiscard]] References find_references(std::span<const SensorSample> samples, std::uint8_t candidate_mask,
@@ -64,6 +65,8 @@ class SensorSupervisor {
   float min_field_change_pu_;
   double tolerance_pu_;
   double cycle_s_;
+  double last_estimate_pu_ = 0;
+  double estimate_age_s_ = HUGE_VAL;
   std::array<SensorState, kMaxSensorsPerUnit> states_;
   VoltageEstimator estimator_;
 };

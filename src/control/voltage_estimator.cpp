@@ -5,8 +5,6 @@
 namespace peerex {
 namespace {
 
-/// The division by a smaller command would amplify the noise of the field voltage.
-constexpr double kMinCommand = 0.01;
 /// Below this voltage, the powers are too small to give the stator current.
 constexpr double kMinVoltagePu = 0.05;
 constexpr double kMinFieldCurrentPu = 0.05;

@@ -8,6 +8,9 @@ namespace peerex {
 /// The first is wrong while a bridge holds or does not fire, and the second while damper currents flow.
 class VoltageEstimator {
  public:
+  /// The division by a smaller command would amplify the noise of the field voltage.
+  static constexpr double kMinCommand = 0.01;
+
   explicit VoltageEstimator(const UnitConfig& unit);
 
   /// Returns the terminal voltage at which `command` gives the measured field voltage. Returns NaN if `command` is NaN

@@ -60,7 +60,8 @@ struct MachineObservation {
   std::uint8_t twin_stopped : 1 = 0;
   /// The latest PluginFailure in this unit's twin.
   std::uint8_t twin_plugin_failure : 4 = 0;
-  std::uint8_t padding : 1 = 0;
+  /// This cycle's exchange reported a new trip or pole slip in another station of the cascade.
+  std::uint8_t remote_failed : 1 = 0;
 };
 
 }  // namespace peerex

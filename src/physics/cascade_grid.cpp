@@ -24,9 +24,16 @@ CascadeGrid::CascadeGrid(const Scenario& scenario, std::span<const std::vector<G
   }
 }
 
-void CascadeGrid::begin_cycle(TimeNs time_ns, std::span<const Generator> plant, std::span<const Generator> twin) {
+void CascadeGrid::begin_cycle(TimeNs time_ns, std::span<const Generator> plant, std::span<const Generator> twin,
+                              std::int64_t failure_count) {
   if (time_ns % interval_ns_ != 0 || time_ns >= end_ns_) return;
-  exchange_({{combine_machines(plant), combine_machines(twin)}, time_ns}, injections_);
+  exchange_({{combine_machines(plant), combine_machines(twin)}, time_ns, failure_count}, injections_);
+}
+
+std::int64_t CascadeGrid::count_remote_failures() const {
+  std::int64_t count = 0;
+  for (const StationInjection& injection : injections_) count += injection.failure_count;
+  return count - injections_[station_].failure_count;
 }
 
 TimeNs CascadeGrid::apply_changes(TimeNs time_ns) {

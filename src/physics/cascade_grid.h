@@ -16,6 +16,8 @@ struct StationInjection {
   /// Indexed by MachineSet.
   std::array<MachineEquivalent, 2> machines;
   TimeNs time_ns = 0;
+  /// The trips and pole slips of the plant's machines so far.
+  std::int64_t failure_count = 0;
 };
 
 /// Publishes the station's injection of exchange k, for k = 0, 1, ... in turn. For k > 0 it then waits for exchange
@@ -34,7 +36,10 @@ class CascadeGrid {
 
   void set_exchange(InjectionExchange exchange) { exchange_ = std::move(exchange); }
   /// Must be called at the start of each cycle from time 0. Blocks if an exchange is due.
-  void begin_cycle(TimeNs time_ns, std::span<const Generator> plant, std::span<const Generator> twin);
+  void begin_cycle(TimeNs time_ns, std::span<const Generator> plant, std::span<const Generator> twin,
+                   std::int64_t failure_count);
+  /// Returns the sum of StationInjection::failure_count over the other stations.
+  [[nodiscard]] std::int64_t count_remote_failures() const;
 
   /// Applies the other stations' changes up to `time_ns`, and returns the time of the next one, or kNever.
   TimeNs apply_changes(TimeNs time_ns);

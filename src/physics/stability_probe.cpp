@@ -228,4 +228,29 @@ ProbeResult probe_stability(const Scenario& scenario, std::span<const Setpoint> 
                                     : measure_stability(station);
 }
 
+bool is_unloaded_speed_stable(const UnitConfig& unit) {
+  // This swing can take minutes, and does not depend on the excitation.
+  constexpr double kStepS = 0.01;
+  constexpr int kStepsPerInterval = 30'000;
+  constexpr int kIntervalCount = 4;
+  constexpr double kInitialSpeedPu = 0.01;
+  constexpr double kSettledRangePu = 1e-4;
+  if (!unit.governor.enabled) return true;
+  HydroGovernor governor(unit.governor, unit.generator.breaker_closed ? unit.generator.active_power_pu : 0, 0);
+  double speed_pu = kInitialSpeedPu;
+  double previous_range_pu = 0;
+  double range_pu = 0;
+  for (int interval = 0; interval < kIntervalCount; ++interval) {
+    ValueRange speeds;
+    for (int step = 0; step < kStepsPerInterval; ++step) {
+      const double torque_pu = governor.step(speed_pu, false, kStepS) / (1 + speed_pu) - unit.generator.d * speed_pu;
+      speed_pu += kStepS * torque_pu / (2 * unit.generator.h);
+      speeds.add_value(speed_pu);
+    }
+    previous_range_pu = std::exchange(range_pu, speeds.high - speeds.low);
+    if (range_pu < kSettledRangePu) return true;
+  }
+  return range_pu < kMaxRemainingRatio * previous_range_pu;
+}
+
 }  // namespace peerex

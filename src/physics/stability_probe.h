@@ -26,4 +26,7 @@ struct ProbeResult {
 /// InputError if there is no equilibrium.
 [[nodiscard]] ProbeResult probe_stability(const Scenario& scenario, std::span<const Setpoint> setpoints);
 
+/// Returns whether the governor settles the speed of `unit` with the breaker open, after a rejection of its load.
+[[nodiscard]] bool is_unloaded_speed_stable(const UnitConfig& unit);
+
 }  // namespace peerex

@@ -161,9 +161,12 @@ class StationPhysics::Implementation {
       apply_firing(index, firings[index]);
     }
     if (plugin_twins_) finish_plugin_twins();
+    const std::int64_t remote_failure_count = cascade_ ? cascade_->count_remote_failures() : 0;
     if (time_ns_ >= 0) integrate_cycle();
+    const bool has_remote_failure = cascade_ && cascade_->count_remote_failures() > remote_failure_count;
     for (std::size_t index = 0; index < units_.size(); ++index) {
       write_snapshot(units_[index], time_ns_ + units_[index].phase_ns, snapshots[index]);
+      snapshots[index].machine.remote_failed = has_remote_failure;
       if (!plugin_twins_) continue;
       snapshots[index].machine.twin_stopped = plugin_twins_->is_stopped();
       snapshots[index].machine.twin_plugin_failure = static_cast<std::uint8_t>(plugin_twins_->get_failure(index));
@@ -326,7 +329,7 @@ class StationPhysics::Implementation {
   /// Splits the cycle at every event, so that no integration step spans a discontinuity.
   void integrate_cycle() {
     const TimeNs cycle_end_ns = time_ns_ + cycle_ns_;
-    if (cascade_) cascade_->begin_cycle(time_ns_, generators_, twin_generators_);
+    if (cascade_) cascade_->begin_cycle(time_ns_, generators_, twin_generators_, failure_count_);
     for (TimeNs start_ns = time_ns_; start_ns < cycle_end_ns;) {
       const bool has_change = schedule_.get_next_change_ns() <= start_ns;
       while (schedule_.get_next_change_ns() <= start_ns) schedule_.apply_next_change();
@@ -379,7 +382,9 @@ class StationPhysics::Implementation {
       unit.grid_phase_turns = grid_phase_turns_ + fraction * phase_change_turns;
       if (!unit.plant.measurement.is_breaker_closed())
         unit.bus_voltage_pu = get_magnitude(bus_voltages_pu[0] + fraction * (bus_voltages_pu[1] - bus_voltages_pu[0]));
+      const bool was_tripped = unit.plant.is_tripped();
       unit.plant.protection.step(unit.plant.output, cycle_s_);
+      if (unit.plant.has_slipped_pole || unit.plant.is_tripped() != was_tripped) ++failure_count_;
       unit.twin.protection.step(unit.twin.output, cycle_s_);
     }
   }
@@ -393,6 +398,8 @@ class StationPhysics::Implementation {
   /// A load rejection has ended for a machine that is still de-excited.
   bool awaits_synchronisation_ = false;
   bool has_breaker_tripped_ = false;
+  /// See StationInjection.
+  std::int64_t failure_count_ = 0;
   /// The plant's grid at the end of the last integration step.
   GridEquivalent last_grid_;
   double frequency_hz_;

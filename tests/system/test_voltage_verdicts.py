@@ -79,3 +79,29 @@ def test_limiter_explains_the_first_row_of_a_restart():
     with start_plant() as plant:
         plant.wait_for_time(100)
         assert "Verdict: outside" in plant.run_command("down", expected_status=1).stdout
+
+
+@pytest.mark.parametrize("tuning, is_stable", [("temporary_droop_pu = 0.1, tr = 0.5", False),
+                                               ("temporary_droop_pu = 0.8, tr = 12", True)])
+def test_governor_must_settle_the_speed_after_a_load_rejection(tuning, is_stable):
+    governor = f"governor = {{enabled = true, tw = 3, tg = 1, qnl = 0.3, droop_pu = 0.02, {tuning}}}"
+    summary = run_unit(80000, f"generator.active_power_pu = 0.3\n{governor}",
+                       ['{at_ms = 1000, type = "load_rejection", target = "u01"}'], 0 if is_stable else 3)
+    assert ("the governor keeps the speed swinging" in summary) != is_stable
+
+
+def test_unloaded_island_passes():
+    run_unit(5000, "generator.active_power_pu = 0",
+             [f'{{at_ms = 1000, type = "line_trip", line = {line}}}' for line in (1, 2)])
+
+
+def test_distance_from_the_twin_names_sensor_noise():
+    summary = run_unit(10000, "regulator = {pss_ks1 = 40, kpr = 1}\nsensor.noise_rms_pu = 0.005", [], 1)
+    violations = json.loads(Path("run/report.json").read_text())["promises"]["voltage"]["violations"]
+    messages = [violation["message"] for violation in violations if violation["clause"] == "twin_deviation"]
+    assert messages and all("sensor.noise_rms_pu" in message for message in messages), summary
+
+
+def test_station_is_not_blamed_for_a_pole_slip_in_another():
+    fault = '{at_ms = 1000, type = "grid_fault", target = "s2", reactance_pu = 0.001, duration_ms = 500}'
+    assert "Verdict: outside" in run_unit(9000, "plant.station_count = 2", [fault], 1)
