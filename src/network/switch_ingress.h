@@ -87,7 +87,8 @@ class SwitchIngress {
 
   /// Returns the frame's eligibility time at the switch of `hop`: the first instant at which it conforms to its token
   /// bucket and follows every earlier frame of its shaper group (same ingress port and class). Returns kNever, and only
-  /// counts a drop, if that wait exceeds the maximum residence time.
+  /// counts a drop, if that wait exceeds the maximum residence time. It also returns kNever for an eliminated
+  /// duplicate.
   TimeNs shape_frame(PortId port, const FrameProperties& frame, const RouteHop& hop, TimeNs time_ns);
 
   /// Returns the index of the child to which the switch of a down arrival forwards its unicast frame, or kNoHop.
@@ -153,8 +154,10 @@ class SwitchIngress {
 
 [[gnu::always_inline]] inline TimeNs SwitchIngress::shape_frame(PortId port, const FrameProperties& frame,
                                                                 const RouteHop& hop, TimeNs time_ns) {
-  // Duplicates exist to test the receivers, and must not take the tokens of the originals.
-  if (frame.is_duplicate) return time_ns;
+  // Duplicates must not take the tokens of the originals.
+  // Those of control frames are eliminated, as by the sequence recovery of IEEE 802.1CB. Otherwise the duplicates of
+  // successive links would add up in the control queues.
+  if (frame.is_duplicate) return has_policing_ && frame.traffic_class == TrafficClass::kControl ? kNever : time_ns;
   MeterBucket& bucket = frame.shaper_buckets[hop.switch_index];
   const ShaperClass& shapers = shaper_classes_[get_class_index(frame.traffic_class)];
   TimeNs eligibility_time_ns =

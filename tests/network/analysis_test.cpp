@@ -20,6 +20,11 @@ TEST(PeriodicQueue, CountsOnlyTheWindowsThatCanOverlap) {
   EXPECT_DOUBLE_EQ(queue.find_max_backlog(), 30);
 }
 
+TEST(PeriodicQueue, BacklogIncludesEveryPeriodOfALongBlocking) {
+  EXPECT_DOUBLE_EQ(PeriodicQueue({{0, 0, 800}}, {{kUnbounded, 1}}, 1000, 3000).find_max_backlog(), 4 * 800);
+  EXPECT_DOUBLE_EQ(PeriodicQueue({{0, 0, 800}}, {{kUnbounded, 1}}, 1000, 900).find_max_backlog(), 2 * 800 - 100);
+}
+
 TEST(PeriodicQueue, CountsEveryRepetitionOfAWindowLongerThanThePeriod) {
   PeriodicQueue queue({{0, 2000, 10}}, {{kUnbounded, 1}}, 1000, 0);
   EXPECT_DOUBLE_EQ(queue.find_latest_departure(2000), 2030);

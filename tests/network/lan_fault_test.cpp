@@ -96,7 +96,14 @@ TEST_F(LanFault, CrashDiscardsFramesThatTheSourceShaperHolds) {
   EXPECT_THAT(get_arrival_times(run_network({{EventType::kCrash, 1000, 1000}}), 2), ElementsAre(602'000));
 }
 
+TEST_F(LanFault, SwitchEliminatesControlDuplicatesExceptThoseOfTheLastLink) {
+  network.plant.network.shaping = true;
+  EXPECT_THAT(list_connections({{.type = EventType::kLinkNoise, .duplicate_ratio = 1}}),
+              UnorderedElementsAre("0>1", "0>2", "1>0", "1>0", "1>2", "2>0", "2>0", "2>1"));
+}
+
 TEST_F(LanFault, NoiseLosesCorruptsAndDuplicatesAtItsRatios) {
+  network.plant.network.policing = false;
   for (TimeNs index = 0; index < 4000; ++index) network.add_packet(index * 4000, {.destination = 1, .size = 125});
   const auto deliveries = run_network({{.type = EventType::kLinkNoise,
                                         .loss_ratio = 0.25,
@@ -130,6 +137,7 @@ TEST_F(LanFault, SlowerBabbleDoesNotReplaceAnActiveOne) {
 }
 
 TEST_F(LanFault, ReportsADelayedControlDuplicateUntilItIsDelivered) {
+  network.plant.network.policing = false;
   network.add_packet(0, {.destination = 1, .size = 125});
   const std::vector<Event> events{
       {.type = EventType::kLinkNoise, .duration_ns = kMillisecond, .duplicate_ratio = 1, .duplicate_delay_us = 3000}};

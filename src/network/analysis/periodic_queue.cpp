@@ -119,7 +119,12 @@ double PeriodicQueue::find_max_backlog() const {
     double work_us = 0;
     scan_intervals(end_us, [&](double interval_us, const ArrivalWindow& window, double frame_count) {
       work_us += frame_count * window.work_us;
-      max_backlog_us = std::max(max_backlog_us, work_us - std::max(0.0, interval_us - blocking_us_));
+      // Of the intervals that are longer by whole periods, the two whose lengths enclose blocking_us_ hold the most.
+      const double blocked_periods = std::max(0.0, (blocking_us_ - interval_us) / period_us_);
+      for (const double period_count : {std::floor(blocked_periods), std::ceil(blocked_periods)}) {
+        const double service_us = std::max(0.0, interval_us + period_count * period_us_ - blocking_us_);
+        max_backlog_us = std::max(max_backlog_us, work_us + period_count * period_work_us_ - service_us);
+      }
     });
   }
   return max_backlog_us;

@@ -75,13 +75,15 @@ class PortBoundSolver {
     return 100 * get_wire_time_us(crossing.port, flow.max_frame_bytes) / flow.period_cycles / plant_.timing.cycle_us;
   }
 
-  /// Each noisy link from a flow's source up to the port adds duplicates of the original frames only.
+  /// Each noisy link from a flow's source up to the port adds duplicates of the original frames only, unless the
+  /// switches eliminate them.
   [[nodiscard]] DuplicateLimits compute_duplicate_limits(PortId port, double control_pct) const {
     if (control_pct == 0) return {};
     double all_duplicates_pct = 0;
     for (const std::size_t index : map_.ports[port].crossing_indices) {
       for (std::optional link_index = index; link_index; link_index = map_.crossings[*link_index].upstream_index) {
         all_duplicates_pct += get_load_pct(index);
+        if (network_.has_policing()) break;
       }
     }
     const double spare_pct = std::max(100 - control_pct, 0.0);
