@@ -91,6 +91,10 @@ Topology read_topology(TableReader& root, const PlantConfig& plant) {
     table.set_path("switch." + config.name);
     for (const Target node : node_names.read_targets(table, "nodes")) config.nodes.push_back(node.index);
     table.read_section(config);
+    for (const char* key : {"rate_mbit_s", "delay_us"}) {
+      if (config.uplink.empty() && table.contains(key))
+        table.reject(key, fmt::format("the switch has no uplink; node_{} sets the links of its nodes", key));
+    }
   }
   auto topology = build_topology(switches, plant.layout);
   if (topology) return std::move(*topology);

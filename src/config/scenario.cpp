@@ -9,6 +9,7 @@
 #include "config/plant_file.h"
 #include "config/table_writer.h"
 #include "config/text_input.h"
+#include "config/topology_builder.h"
 #include "core/error.h"
 #include "core/random.h"
 
@@ -77,7 +78,20 @@ std::map<int, TimeNs> read_station_losses(TableReader& root, int station_count, 
   return losses_ns;
 }
 
-Scenario read_scenario(toml::table document, const std::filesystem::path& directory,
+/// Release 0.2.0 accepted and stored the delays that a custom topology ignores, so `text` may have them if it holds the
+/// plant exactly as format_plant() writes it.
+void reject_unused_delays(TableReader& root, const toml::table& reference, const PlantConfig& plant,
+                          std::string_view text) {
+  if (parse_enum<TopologyKind>(plant.network.topology) != TopologyKind::kCustom) return;
+  for (const auto& [key, delay_us] : {std::pair{"network.trunk_delay_us", plant.network.trunk_delay_us},
+                                      {"network.room_link_delay_us", plant.network.room_link_delay_us}}) {
+    root.check_relation(
+        reference.at_path(key).value<double>() == delay_us || text.find(format_plant(plant)) != std::string_view::npos,
+        {key}, "a custom topology sets delay_us and node_delay_us in [[switch]] instead");
+  }
+}
+
+Scenario read_scenario(toml::table document, std::string_view text, const std::filesystem::path& directory,
                        std::span<const std::string> overrides) {
   TimeNs file_duration_ns = kDefaultDurationNs;
   TableReader({&document, 1}).read_time_ms("duration_ms", file_duration_ns, kMillisecond);
@@ -104,6 +118,7 @@ Scenario read_scenario(toml::table document, const std::filesystem::path& direct
   root("stopped_early", scenario.is_stopped_early);
   root("plugin_checksums", scenario.plugin_checksums);
   scenario.plant = read_plant(root);
+  reject_unused_delays(root, documents[0], scenario.plant, text);
   read_grid_profile(root, scenario);
   scenario.operators = read_operators(root.get_table("operators"), scenario.plant.layout);
   // An override may shorten the run, but an event beyond the file's own duration is a mistake.
@@ -141,7 +156,8 @@ Scenario select_station(const Scenario& cascade, int station) {
 }
 
 Scenario load_scenario(const std::filesystem::path& path, std::span<const std::string> overrides) {
-  toml::table document = parse_document(read_input_file(path, kMaxScenarioBytes), path);
+  const std::string text = read_input_file(path, kMaxScenarioBytes);
+  toml::table document = parse_document(text, path);
   if (document.empty())
     throw InputError("{}:1: the scenario is empty; expected duration_ms or a section", path.string());
   if (document.contains(kStationKey)) {
@@ -149,7 +165,7 @@ Scenario load_scenario(const std::filesystem::path& path, std::span<const std::s
         "{}: {} marks one station's part of a cascade, which cannot run alone; use the cascade's replay.toml",
         path.string(), kStationKey);
   }
-  Scenario scenario = read_scenario(std::move(document), path.parent_path(), overrides);
+  Scenario scenario = read_scenario(std::move(document), text, path.parent_path(), overrides);
   scenario.source_path = path.string();
   return scenario;
 }
@@ -159,7 +175,7 @@ Scenario parse_scenario(std::string_view text, std::span<const std::string> over
   int station_number = 0;
   TableReader({&document, 1})(kStationKey, station_number, Range{1, kMaxStationCount});
   document.erase(kStationKey);
-  Scenario scenario = read_scenario(std::move(document), {}, overrides);
+  Scenario scenario = read_scenario(std::move(document), text, {}, overrides);
   if (station_number == 0) return scenario;
   if (station_number > scenario.plant.station_count) throw InputError("{} exceeds plant.station_count", kStationKey);
   return select_station(scenario, station_number - 1);

@@ -122,5 +122,18 @@ TEST(Validation, RefusesInvalidTopologiesByName) {
   expect_refusal("[[switch]];name = 'room'", R"(require topology = "custom")");
 }
 
+TEST(Validation, RefusesKeysThatACustomTopologyDoesNotUse) {
+  expect_topology_refusal("nodes = '*';delay_us = 9", "switch.room.delay_us = 9: the switch has no uplink");
+  expect_topology_refusal("nodes = '*';rate_mbit_s = 9", "switch.room.rate_mbit_s = 9: the switch has no uplink");
+  for (const std::string key : {"network.trunk_delay_us", "network.room_link_delay_us"})
+    expect_refusal(key + " = 9;network.topology = 'custom';[[switch]];name = 'room';nodes = '*'", key + " = 9");
+}
+
+TEST(Validation, AcceptsAStoredPlantWithAnUnusedDelay) {
+  Scenario scenario = parse_scenario("network.topology = 'custom'\n[[switch]]\nname = 'room'\nnodes = '*'");
+  scenario.plant.network.trunk_delay_us = 9;
+  EXPECT_EQ(parse_scenario(format_scenario(scenario)).plant.network.trunk_delay_us, 9);
+}
+
 }  // namespace
 }  // namespace peerex
