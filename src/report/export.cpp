@@ -162,8 +162,7 @@ class TableExporter {
             throw EvidenceError("the alarm of {} at {:.3f} ms has an invalid type or subject",
                                 layout_.get_node_name(observer), to_ms(change.time_ns));
           }
-          const NodeId subject = change.row.subject;
-          if (matches_node(observer) || (subject < layout_.get_node_count() && matches_node(subject)))
+          if (matches_node(observer) || matches_device(change.row.lan, change.row.subject))
             changes.emplace_back(change, observer);
         }
       }
@@ -228,8 +227,13 @@ class TableExporter {
   [[nodiscard]] bool matches_event(const Event& event) const {
     if (!filter_.unit && !filter_.node) return true;
     if (!is_equipment_fault(event.type)) return event.type >= EventType::kLoadRejection && matches_unit(event.target);
-    if (event.target < layout_.get_node_count()) return matches_node(event.target);
-    const std::string& switch_name = run_.get_plant().topology[event.lan].devices[event.target].name;
+    return matches_device(event.lan, event.target);
+  }
+
+  /// Requires a unit or node filter. A unit's switch, which also stands for its uplink, belongs to the unit.
+  [[nodiscard]] bool matches_device(LanId lan, DeviceId device) const {
+    if (device < layout_.get_node_count()) return matches_node(device);
+    const std::string& switch_name = run_.get_plant().topology[lan].devices[device].name;
     return !filter_.node && switch_name.ends_with("." + get_unit_name(*filter_.unit));
   }
 

@@ -280,3 +280,11 @@ def test_dead_trunk_carries_no_load(event):
                for port in lan_a["load"]["ports"] if port["port"] == "a.hall>a.room")
     [row] = [row for row in lan_a["ports"] if (row["port"], row["class"]) == ("a.hall>a.room", "record")]
     assert row["byte_count"] == 0 < row["drops"]["fault"]
+
+
+def test_alarms_of_a_unit_include_its_uplink():
+    run_scenario("""duration_ms = 200
+        plant.unit_count = 2
+        event = [{at_ms = 10, type = "link_down", target = "a.u01/up"}]""")
+    for unit in ["u01", "u02"]:
+        assert ("a.u01/up,link_down" in run_peerex("export", "run", "alarms", "--unit", unit).stdout) == (unit == "u01")
