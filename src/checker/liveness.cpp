@@ -49,6 +49,8 @@ bool is_declaration_justified(const StationEvidence& station, const Observabilit
   // Returns the last `cycle_count` cycles in which the observer ran.
   const auto get_preceding = [&](Cycle cycle_count) {
     TimeInterval preceding{time_ns - cycle_count * station.cycle_ns, time_ns + 1};
+    // The history stamps every alarm of the warm-up with time 0.
+    if (time_ns == 0) preceding.start_ns = -(kWarmUpCycleCount + cycle_count) * station.cycle_ns;
     for (auto pause = pauses_end; pause != view.pauses.begin() && (--pause)->end_ns > preceding.start_ns;)
       preceding.start_ns -= pause->get_duration_ns();
     return IntervalSet{preceding} - station.faults.get_node(view.observer).stopped;

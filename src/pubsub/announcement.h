@@ -21,15 +21,24 @@ struct WriterAnnouncement {
 };
 static_assert(sizeof(WriterAnnouncement) == 12);
 
-/// Returns the node's bit in a set of 64 that stands for any number of nodes. The nodes of a unit have different bits.
-[[nodiscard]] constexpr std::uint64_t get_node_bit(NodeId node) { return std::uint64_t{1} << node % 64; }
+/// A node set holds nodes of one block of this many consecutive numbers: a bit for each, and above those the block's
+/// index.
+inline constexpr int kNodeSetBlockSize = 48;
+
+[[nodiscard]] constexpr std::uint64_t make_node_set(NodeId node) {
+  return std::uint64_t{node} / kNodeSetBlockSize << kNodeSetBlockSize | std::uint64_t{1} << node % kNodeSetBlockSize;
+}
+
+[[nodiscard]] constexpr bool is_in_same_block(std::uint64_t node_set, NodeId node) {
+  return (node_set ^ make_node_set(node)) >> kNodeSetBlockSize == 0;
+}
 
 /// One WriterAnnouncement for each of the sender's topics follows it.
 struct Announcement {
   static constexpr Topic kTopic = Topic::kAnnouncement;
 
-  /// In a query, the incarnation that the sender holds for the destination. In a reply, get_node_bit() of each
-  /// neighbour whose query it answers. In a join, 0.
+  /// In a query, the incarnation that the sender holds for the destination. In a reply, the node set of the neighbours
+  /// whose queries it answers, as far as they are in the block of the first. In a join, 0.
   std::uint64_t argument = 0;
   /// An incarnation of the sender's node that a query showed to be older than the sender, or 0.
   std::uint64_t superseded_incarnation = 0;
@@ -40,7 +49,8 @@ struct Announcement {
   std::array<std::uint8_t, 3> padding{};
 
   [[nodiscard]] bool answers_query_of(NodeId node) const {
-    return kind == AnnouncementKind::kReply && (argument & get_node_bit(node)) != 0;
+    return kind == AnnouncementKind::kReply && is_in_same_block(argument, node) &&
+           (argument | make_node_set(node)) == argument;
   }
 };
 

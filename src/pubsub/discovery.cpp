@@ -170,7 +170,8 @@ void Discovery::queue_reply(std::size_t index, const Announcement& request, LanI
 }
 
 void Discovery::queue_probe_reply(NodeId sender) {
-  probe_sender_bits_ = (probe_senders_.empty() ? 0 : probe_sender_bits_) | get_node_bit(sender);
+  if (probe_senders_.empty()) probe_sender_bits_ = make_node_set(sender);
+  if (is_in_same_block(probe_sender_bits_, sender)) probe_sender_bits_ |= make_node_set(sender);
   if (probe_senders_.size() <= kMaxUnicastsPerStep && std::ranges::count(probe_senders_, sender) == 0) {
     probe_senders_.push_back(sender);
   }
@@ -182,7 +183,7 @@ void Discovery::answer_probes() {
     if (send_multicast(groups_[0], {.argument = probe_sender_bits_}, kBothLans)) probe_senders_.clear();
     return;
   }
-  while (!probe_senders_.empty() && send_announcement({.argument = get_node_bit(probe_senders_.back())}, groups_[0],
+  while (!probe_senders_.empty() && send_announcement({.argument = make_node_set(probe_senders_.back())}, groups_[0],
                                                       probe_senders_.back(), kBothLans)) {
     probe_senders_.pop_back();
   }

@@ -125,7 +125,7 @@ class Discovery {
   std::array<std::uint16_t, kLanCount> missing_node_counts_{};
   /// The neighbours whose queries are unanswered. A full list is answered by one multicast.
   StaticVector<NodeId, kMaxUnicastsPerStep + 1> probe_senders_;
-  /// get_node_bit() of each of them, and of those that the list could not hold.
+  /// Their node set, which includes those that the list could not hold.
   std::uint64_t probe_sender_bits_ = 0;
   /// For each LAN, the step at which this node booted or found that the LAN had come back.
   std::array<StepIndex, kLanCount> listening_steps_{};

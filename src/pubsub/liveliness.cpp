@@ -1,6 +1,7 @@
 #include "pubsub/liveliness.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace peerex {
 namespace {
@@ -10,6 +11,9 @@ constexpr int kMaxProbesPerRound = 12;
 constexpr int kTimelyProbeCount = 4;
 /// A probe counts against a suspect only if the observer heard another node this recently.
 constexpr int kMaxReferenceAgeCycles = 4;
+/// The paths behind a link all return within one status period. A much longer series is that of a flapping link.
+constexpr int kMaxSeriesCycles = 3 * kStatusPeriodCycles;
+constexpr int kMaxSeriesGapCycles = kStatusPeriodCycles;
 constexpr int kPathPollCycles = 8;
 constexpr int kAgeLimitIntervalCycles = 5000;
 static_assert(2 * StepStamp::kMaxAgeCycles + kAgeLimitIntervalCycles <= UINT16_MAX);
@@ -46,14 +50,16 @@ void LivelinessMonitor::restore_neighbour(std::size_t index, StepIndex step) {
   }
   // A path that is known to be down stays down until a frame arrives on it.
   if (neighbour.down_paths == 0) renew_lease(activity, step);
-  if (activity.state != NeighbourState::kAlive) record_restoration(step);
+  if (activity.state != NeighbourState::kAlive) record_restoration(step, /*is_node=*/true);
   activity.state = NeighbourState::kAlive;
   neighbour.probe_count = 0;
 }
 
-void LivelinessMonitor::record_restoration(StepIndex step) {
-  if (restoration_step_ == step) mass_restoration_step_ = step;
-  restoration_step_ = step;
+void LivelinessMonitor::record_restoration(StepIndex step, bool is_node) {
+  if (is_node && std::exchange(node_restoration_step_, step) == step) mass_restoration_step_ = step;
+  if (std::exchange(restoration_step_, step) != step) return;
+  if (step - std::exchange(series_last_step_, step) > kMaxSeriesGapCycles) series_first_step_ = step;
+  if (step - series_first_step_ <= kMaxSeriesCycles) mass_restoration_step_ = step;
 }
 
 void LivelinessMonitor::record_reply(std::size_t index) {
@@ -187,7 +193,7 @@ inline void LivelinessMonitor::check_paths(std::size_t index, StepIndex step) {
   const StepIndex lag_cycles = receptions[0].get_age_cycles(step) - receptions[1].get_age_cycles(step);
   const LanMask down_paths =
       (lag_cycles >= neighbour.lease_cycles ? 0b01 : 0) | (-lag_cycles >= neighbour.lease_cycles ? 0b10 : 0);
-  if ((neighbour.down_paths & ~down_paths) != 0) record_restoration(step);
+  if ((neighbour.down_paths & ~down_paths) != 0) record_restoration(step, /*is_node=*/false);
   if (down_paths != neighbour.down_paths) set_down_paths(index, down_paths);
 }
 

@@ -43,14 +43,14 @@ class LivelinessMonitor {
   void set_isolated(bool is_isolated, StepIndex step);
   void probe_suspects(StepIndex step, bool is_reference_heard);
   void probe_reference();
-  void record_restoration(StepIndex step);
+  void record_restoration(StepIndex step, bool is_node);
   void check_paths(std::size_t index, StepIndex step);
   void set_down_paths(std::size_t index, LanMask down_paths);
 
   NeighbourTable& neighbours_;
   /// The last step in which a suspected or dead node was heard again or a path came back.
   StepIndex restoration_step_ = 0;
-  /// The last step with two or more of those.
+  /// The last step with two or more of those; see record_restoration().
   StepIndex mass_restoration_step_ = 0;
   StepIndex age_limit_step_ = 0;
   /// The supervised neighbours have indices below it.
@@ -62,6 +62,11 @@ class LivelinessMonitor {
   Discovery& discovery_;
   AlarmSink& alarms_;
   StepIndex irregular_step_ = 0;
+  /// As restoration_step_, for nodes only.
+  StepIndex node_restoration_step_ = 0;
+  /// The first and last step of the latest series of steps with several restorations.
+  StepIndex series_first_step_ = 0;
+  StepIndex series_last_step_ = 0;
   /// The supervised neighbours, gateways and archives: a frame from one shows that the observer is not isolated.
   std::vector<std::uint16_t> reference_indices_;
   std::size_t reference_cursor_ = 0;
