@@ -1,14 +1,12 @@
-# A gateway that restarts with its clock 200 ms ahead shows no working node, and raises no alarm
+# A gateway that booted with a fast clock showed every node as stale
 
-**Priority:** 3. **Kind:** regression (a56d0a0). The previous release, e01da04, does not have it.
-journal/slow-controller-old-values-shown-current.md admits the staleness as a cost; docs/operating.md does not mention it.
-**Promise:** ALM-7 (values 175 cycles old are `stale`; these are under 50 cycles old).
-**Trigger:** `fault clock_error gateway1 offset_us=200000`, then `fault crash gateway1 duration_ms=50`.
-**Expected:** the same view as before the restart, or as gateway 2's: 4 controllers, 6 sensors, 8 bridges.
-**Observed:** 3 s later gateway 1 still shows the unit `stale`, with 0 driving controllers, 0 valid sensors and 0 firing
-bridges. It has no active alarm, so nothing names the cause. 2 of 2, and once with 1 s; `--control` and e01da04 pass.
-**Cause (from reading):** `PlantMonitor::step` (src/nodes/gateway/plant_monitor.cpp) initialises `clock_offset_` from the
-gateway's own clock, and `find_publication_time` changes it only if a sender agrees with that clock within 16 cycles.
-
-**Found by** a model that tested the running system. **State:** open; no fix has been tried.
-**Test:** `tests/known_bugs/p3/gateway-booted-with-fast-clock-stays-stale/reproduce.py`, expected to fail.
+- **Found by** a model that tested the running system.
+- **Symptom.** With its clock 200 ms ahead, a restarted gateway counted no working node.
+- **Cause.** The age of a status used an offset that started from the gateway's own clock, and changed only if a sender agreed with
+  that clock.
+- **Fix.** Only controllers confirm the clock. After 100 cycles without that, the gateway polls each controller whose status arrives.
+  The reply's cycle minus the poll's time bounds the offset from above whatever the delays, and the median of those bounds is used.
+  Trusting the senders' cycles alone would show a unit of slow nodes as current.
+- **Cost.** One poll for each controller's status while the clocks disagree.
+- **Test.** `Staleness.GatewayThatBootsWithAFastClockCountsEveryNode`. `SlowNodesAreNotMistakenForAFastClockOfTheGateway` guards the
+  other side.

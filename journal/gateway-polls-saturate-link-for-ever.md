@@ -9,6 +9,6 @@
   load from the rate of the lower classes.
 - **Rejected.** A longer period would break the promise of 5 cycles or make units stale. A fixed share of each link would make most
   units of a plant with a thin link stale while a gateway is down.
-- **Cost.** While a gateway is down, a unit with two silent controllers can be `stale` in some cycles. `analyze` requires 0.6 Mbit/s more
+- **Cost.** `analyze` requires 0.6 Mbit/s more
   for each unit between the controllers and the gateways.
 - **Tests.** `ConfirmationPolls.DoNotStarveTheSetpointsOfAThinGatewayLink` and `Analysis.ReservesThePollingOfOneGateway`.

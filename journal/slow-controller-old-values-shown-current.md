@@ -12,8 +12,7 @@ free-running counter, and follows a step of its own clock only once a sender's c
 nothing. Silence, which decides whether a node's alarms count, is still measured from arrival. The front end also gets a view
 every 100 cycles, because 50 ms of wall time can exceed the limit of 175 cycles in a fast plant.
 
-**Cost.** A node whose clock is over 175 cycles behind is stale, and so is every node for a gateway that boots with its clock that
-far ahead.
+**Cost.** A node whose clock is over 175 cycles behind is stale.
 
 **Test.** `tests/nodes/gateway/staleness_test.cpp`, `SlowControllerDoesNotSupplyTheUnitsValues`.
 `StepOfTheGatewaysClockDoesNotAgeTheStatuses` guards the offset.

@@ -38,6 +38,7 @@ class EchoCommand : public PlantCommand {
       const auto header = load_value<EchoFrameHeader>(packet.data());
       if (header.skipped_count > 0)
         print_diagnostic("peerex: skipped {} messages; narrow them with --node\n", header.skipped_count);
+      if (header.size == 0) return;
       fmt::print("{}\n", describe_frame(layout, header.time_ns, packet.subspan(sizeof header, header.size)).dump());
       packet = packet.subspan(sizeof header + header.size);
       if (remaining_count_) --*remaining_count_;

@@ -81,8 +81,14 @@ void print_alarms(const json& document, const std::string& unit_name) {
     const std::string type = alarm["alarm"];
     if (!alarm["cause"].is_null() || !alarm["switch"].is_null()) {
       const std::string link = format_field(alarm, alarm["cause"].is_null() ? "/subject" : "/cause");
-      const std::string& cause = link_switches.contains(link) ? link_switches[link] : link;
-      ++consequence_counts[fmt::format("{} because {} is down", type, cause)];
+      // A plant of release 0.2.0 sends no `causes`.
+      auto causes = alarm.value("causes", std::vector<std::string>());
+      if (causes.empty()) causes = {link};
+      for (std::string& cause : causes) {
+        if (link_switches.contains(cause)) cause = link_switches[cause];
+      }
+      ++consequence_counts[fmt::format("{} because {} {} down", type, fmt::join(causes, " and "),
+                                       causes.size() == 1 ? "is" : "are")];
     } else if (++type_counts[type] <= kMaxPrintedAlarmCount) {
       fmt::print("alarm: {} {}{}{}, since {:.3f} s\n", type, format_field(alarm, "/subject"),
                  type == "path_down" ? "/" + format_field(alarm, "/lan") : "",
@@ -105,7 +111,7 @@ class StatusCommand : public PlantCommand {
   }
 
   int run_on_plant(const PlantDirectory& directory) override {
-    GatewayClient client(directory);
+    GatewayClient client(directory, unit_name_);
     const json& status = client.get_status();
     const json unit = unit_name_.empty() ? json() : client.fetch_json("units/" + encode_url_component(unit_name_));
     if (is_json_) {

@@ -36,7 +36,10 @@ inline void Participant::record_reception(NeighbourActivity& activity, std::size
 inline void Participant::accept_unexpired_frame(const ReceivedFrame& frame) {
   const HeaderView header(frame.get_payload());
   const Topic topic = header.get_topic();
-  if (is_expired(lifespans_cycles_[static_cast<std::size_t>(topic)], header.get_cycle(), get_cycle())) return;
+  if (is_expired(lifespans_cycles_[static_cast<std::size_t>(topic)], header.get_cycle(), get_cycle())) [[unlikely]] {
+    expired_topics_ |= get_topic_bit(topic);
+    return;
+  }
   if (accepted_count_ == inline_frames_.size()) [[unlikely]] {
     accepted_frames_ = overflow_frames_->data();
     std::ranges::copy(inline_frames_, accepted_frames_);

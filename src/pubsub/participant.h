@@ -41,7 +41,7 @@ class Participant {
   /// Processes `received`, which may hold any bytes. Both it and `outgoing` stay valid until end_step().
   void begin_step(Cycle cycle, std::span<const ReceivedFrame> received, FrameBatch& outgoing) {
     publisher_.begin_step(cycle, outgoing);
-    accepted_topics_ = 0;
+    accepted_topics_ = expired_topics_ = 0;
     if (announcement_count_ != 0) [[unlikely]] {
       // A round of announcements lasts many steps.
       discovery_.prefetch_records(received);
@@ -66,6 +66,9 @@ class Participant {
   [[nodiscard]] std::span<const AcceptedFrame> get_accepted_frames(Topic topic) const {
     return {accepted_frames_, (accepted_topics_ & get_topic_bit(topic)) != 0 ? accepted_count_ : 0U};
   }
+
+  /// Returns whether this step discarded a new frame of `topic` because its cycle was outside the lifespan.
+  [[nodiscard]] bool has_expired_frame(Topic topic) const { return (expired_topics_ & get_topic_bit(topic)) != 0; }
 
   [[nodiscard]] ByteView get_payload(AcceptedFrame frame) const { return received_frames_[frame.index].get_payload(); }
 
@@ -113,6 +116,7 @@ class Participant {
   std::uint16_t received_count_ = 0;
   std::uint16_t accepted_count_ = 0;
   TopicMask accepted_topics_ = 0;
+  TopicMask expired_topics_ = 0;
   std::uint16_t announcement_count_ = 0;
   LanMask down_lans_ = 0;
   std::array<std::uint16_t, kTopicCount> lifespans_cycles_{};

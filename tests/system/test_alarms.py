@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 from browser import open_console
-from program import wait_until
+from program import PROGRAM, wait_until, write_scenario
 from running_plant import SHORT_RECORDS, SMALL_PLANT, TIMEOUT_S, start_plant
 
 VOLTAGE_OUT_OF_BAND_BIT = 11
@@ -178,3 +178,44 @@ def test_modbus_connection_outlasts_an_hour_without_requests(monkeypatch):
         incomplete.sendall(b"\0")
         assert incomplete.recv(64) == b""
         assert read_mode(idle) == reply
+
+
+def test_status_asks_the_gateway_that_hears_the_unit():
+    with start_plant(*SMALL_PLANT) as plant:
+        plant.inject_fault("isolate", "gateway1", "from=u01.*")
+        plant.inject_fault("isolate", "gateway2", "from=u02.*")
+        plant.wait_for_time(plant.inject_fault("load_rejection", "u01") + 500)
+        output = plant.run_command("status", "u01").stdout
+        assert "from gateway2" in output and "alarm: breaker_open u01" in output
+        assert "from gateway1" in plant.run_command("status", "u02").stdout
+
+
+def test_down_keeps_every_alarm_change_that_was_served():
+    def read_changes(plant):
+        return {line.rpartition(",")[0] for line in plant.run_curl("alarms/events")[1].splitlines()[1:]}
+
+    scenario = write_scenario('event = [{at_ms = 1, type = "load_rejection", target = "u01"},'
+                              '{at_ms = 4, type = "load_rejection", target = "u02"}]')
+    with start_plant(scenario, *SMALL_PLANT, "--speed", 0.02) as plant:
+        wait_until(lambda: len(read_changes(plant)) >= 12, TIMEOUT_S)
+        served_changes = read_changes(plant)
+        subprocess.run([PROGRAM, "down", "--directory", plant.directory], capture_output=True)
+    with start_plant("--jobs", 1) as plant:
+        assert served_changes <= read_changes(plant)
+
+
+@pytest.mark.parametrize("is_read_after_down", [False, True])
+def test_echo_reports_the_last_skipped_messages(is_read_after_down):
+    with start_plant(*SMALL_PLANT) as plant, open("errors", "w") as errors:
+        command = [PROGRAM, "echo", "sample", "--directory", plant.directory]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=errors, bufsize=0) as echo:
+            assert echo.stdout.read(1)
+            plant.wait_for_time(plant.read_status()["plant_ms"] + 1000)
+            plant.wait_for_time(plant.inject_fault("crash", "u*.s*") + 10)
+            if is_read_after_down:
+                subprocess.run([PROGRAM, "down", "--directory", plant.directory], capture_output=True)
+            with subprocess.Popen(["cat"], stdin=echo.stdout, stdout=subprocess.DEVNULL):
+                try:
+                    wait_until(lambda: "peerex: skipped" in Path("errors").read_text())
+                finally:
+                    echo.kill()

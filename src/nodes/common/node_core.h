@@ -53,16 +53,19 @@ class NodeCore {
   /// Sets one condition for each of the lowest `bit_count` bits of `mask`, with the bit's index as its detail.
   void set_alarm_mask(Alarm alarm, NodeId subject, unsigned mask, std::size_t bit_count);
 
-  /// Raises deadline_missed if this step received a message of the control topic `topic` after the latch of its cycle.
+  /// Raises deadline_missed if this step received a message of the control topic `topic` after the latch of its cycle,
+  /// or outside its lifespan.
   void check_deadline(Topic topic, const StepInput& input) {
-    bool has_message = false;
-    bool is_late = false;
+    // A single expired message is the last output of a node that has been paused, and node_dead has reported that.
+    const bool has_expired_message = participant_.has_expired_frame(topic);
+    bool is_late = std::exchange(had_expired_message_, has_expired_message) && has_expired_message;
+    bool has_message = is_late;
     for (const AcceptedFrame& frame : participant_.get_accepted_frames(topic)) {
       if (frame.topic != topic) continue;
       has_message = true;
       is_late |= HeaderView(participant_.get_payload(frame)).get_cycle() < input.cycle;
     }
-    // Without a message the condition stays, because messages that are very late expire.
+    // Without a message the condition stays, because the messages may be on their way.
     if (has_message && is_late != is_deadline_missed_) [[unlikely]] {
       set_deadline_missed(is_late, input);
     }
@@ -89,6 +92,7 @@ class NodeCore {
   TimeNs latch_time_ns_ = 0;
   bool has_unsent_alarms_ = false;
   bool is_deadline_missed_ = false;
+  bool had_expired_message_ = false;
   NodeId node_;
   Participant participant_;
   StepIndex periodic_status_step_;

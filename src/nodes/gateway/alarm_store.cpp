@@ -11,10 +11,12 @@ namespace {
 constexpr std::uint32_t kFormatVersion = 1;
 constexpr std::uint64_t kWriteTag = 0xa1a2;
 constexpr std::size_t kSlotsPerBlock = 256;
-/// Half of a gateway's storage queue.
-constexpr std::size_t kMaxBatchBlockCount = 40;
-/// The changes of this interval share one sync of each file.
+/// These leave room in a gateway's storage queue of 256 requests and 1 MiB, so no request is rejected.
+constexpr std::size_t kMaxPendingWriteCount = 240;
+constexpr std::size_t kMaxPendingSlotCount = 72 * kSlotsPerBlock;
+/// Lets the writes of successive steps share a sync.
 constexpr TimeNs kWriteBackNs = 50 * kMillisecond;
+constexpr TimeNs kWriteTimeoutNs = 100 * kMillisecond;
 
 struct StoredSlot {
   AlarmLogEntry entry;
@@ -68,45 +70,67 @@ bool AlarmStore::is_valid_entry(const AlarmLogEntry& entry) const {
 
 void AlarmStore::add_entry(const AlarmLogEntry& entry) {
   if (!is_valid_entry(entry)) return;
-  if (const auto slot = log_.add_entry(entry))
-    changed_blocks_.emplace(AlarmLog::get_section(entry), *slot / kSlotsPerBlock);
+  if (const auto slot = log_.add_entry(entry)) mark_changed(AlarmLog::get_section(entry), {*slot, *slot});
+}
+
+void AlarmStore::mark_changed(std::size_t section, SlotRange slots) {
+  SlotRange& range = changed_blocks_.try_emplace({section, slots.first / kSlotsPerBlock}, slots).first->second;
+  range = {std::min(range.first, slots.first), std::max(range.last, slots.last)};
 }
 
 void AlarmStore::write_changes(std::span<const StorageCompletion> completions, NodeCore& core) {
   for (const StorageCompletion& completion : completions) {
-    if (completion.tag != kWriteTag) continue;
-    --pending_count_;
-    has_batch_failed_ |= completion.status != StorageStatus::kOk;
+    if (completion.tag == kWriteTag) handle_completion(completion.status);
   }
-  if (pending_count_ != 0) return;
-  if (!batch_.empty()) {
-    core.set_alarm(Alarm::kDiskError, node_, has_batch_failed_);
-    if (std::exchange(has_batch_failed_, false)) changed_blocks_.insert(batch_.begin(), batch_.end());
-    batch_.clear();
-  }
-  while (!changed_blocks_.empty() && batch_.size() < kMaxBatchBlockCount)
-    batch_.push_back(changed_blocks_.extract(changed_blocks_.begin()).value());
-  for (std::size_t index = 0; index < batch_.size(); ++index) {
-    const bool has_later_write = index + 1 < batch_.size() && batch_[index + 1].first == batch_[index].first;
-    if (write_block(batch_[index], has_later_write)) {
-      ++pending_count_;
-    } else {
-      has_batch_failed_ = true;
-    }
+  const StepIndex step = core.get_participant().get_step();
+  const bool is_overdue = !pending_writes_.empty() &&
+                          (step - pending_writes_.front().step) * from_us(plant_.timing.cycle_us) > kWriteTimeoutNs;
+  if (const bool has_error = is_disk_failing_ || is_overdue; std::exchange(has_error_, has_error) != has_error)
+    core.set_alarm(Alarm::kDiskError, node_, has_error);
+  // A failing disk gets one batch at a time.
+  if (!changed_blocks_.empty() && (!is_disk_failing_ || pending_writes_.empty())) submit_batch(step);
+}
+
+void AlarmStore::handle_completion(StorageStatus status) {
+  has_batch_failed_ |= status != StorageStatus::kOk;
+  if (!pending_writes_[completed_count_++].ends_batch) return;
+  is_disk_failing_ = std::exchange(has_batch_failed_, false);
+  for (; completed_count_ != 0; --completed_count_, pending_writes_.pop_front()) {
+    if (is_disk_failing_) mark_changed(pending_writes_.front().section, pending_writes_.front().slots);
   }
 }
 
-bool AlarmStore::write_block(const Block& block, bool defers_sync) {
-  const std::size_t first_slot = block.second * kSlotsPerBlock;
-  const std::span<const AlarmLogEntry> entries = log_.get_slots(block.first).subspan(first_slot);
+void AlarmStore::submit_batch(StepIndex step) {
+  std::size_t slot_count = 0;
+  for (const PendingWrite& write : pending_writes_) slot_count += write.slots.get_size();
+  std::vector<PendingWrite> batch;
+  while (!changed_blocks_.empty() && pending_writes_.size() + batch.size() < kMaxPendingWriteCount &&
+         slot_count < kMaxPendingSlotCount) {
+    const auto block = changed_blocks_.extract(changed_blocks_.begin());
+    batch.push_back({block.key().first, block.mapped(), step});
+    slot_count += block.mapped().get_size();
+  }
+  for (std::size_t index = 0; index < batch.size(); ++index) {
+    const bool has_later_write = index + 1 < batch.size() && batch[index + 1].section == batch[index].section;
+    if (!submit_write(batch[index].section, batch[index].slots, has_later_write)) {
+      is_disk_failing_ = true;
+      for (const PendingWrite& write : batch) mark_changed(write.section, write.slots);
+      break;
+    }
+    pending_writes_.push_back(batch[index]);
+  }
+  if (!pending_writes_.empty()) pending_writes_.back().ends_batch = true;
+}
+
+bool AlarmStore::submit_write(std::size_t section, SlotRange range, bool defers_sync) {
   StaticVector<StoredSlot, kSlotsPerBlock> slots;
-  for (const AlarmLogEntry& entry : entries.first(std::min(entries.size(), kSlotsPerBlock))) {
+  for (const AlarmLogEntry& entry : log_.get_slots(section).subspan(range.first, range.get_size())) {
     StoredSlot& slot = slots.emplace_back(StoredSlot{entry});
     slot.checksum = slot.compute_checksum();
   }
   return storage_.submit({.tag = kWriteTag,
-                          .path = paths_[block.first],
-                          .offset = first_slot * sizeof(StoredSlot),
+                          .path = paths_[section],
+                          .offset = range.first * sizeof(StoredSlot),
                           .data = std::as_bytes(std::span(slots.data(), slots.size())),
                           .write_back_ns = kWriteBackNs,
                           .defers_sync = defers_sync});

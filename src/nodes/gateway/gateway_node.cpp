@@ -54,7 +54,7 @@ void GatewayNode::read_replies() {
   const Layout& layout = plant_->layout;
   Reader<SetpointReply>(core_.get_participant()).for_each([&](const SetpointReply& reply, const MessageInfo& info) {
     if (reply.gateway_incarnation != incarnation_ || layout.get_role(info.source) != NodeRole::kController) return;
-    monitor_.add_reply(layout.get_unit(info.source), info.cycle, reply);
+    monitor_.add_reply(info.source, info.cycle, reply);
     queues_[layout.get_unit(info.source)].add_reply(layout.get_role_index(info.source), info.cycle, reply,
                                                     decode_items<SetpointReply>(info.tail));
   });
@@ -62,7 +62,7 @@ void GatewayNode::read_replies() {
 
 void GatewayNode::send_polls() {
   for (std::size_t unit = 0; unit < queues_.size(); ++unit) {
-    const NodeId confirming_node = monitor_.get_version_tracker().find_poll_destination(unit);
+    const NodeId confirming_node = monitor_.get_version_tracker().select_poll_destination(unit);
     const bool is_poll_due = confirming_node != kNoNode;
     if (queues_[unit].is_empty() && !is_poll_due) continue;
     const auto [header, items] = queues_[unit].advance_requests(now_, core_.get_participant().get_cycle(), results_);

@@ -55,7 +55,7 @@ void PlantMonitor::receive_status(const MessageInfo& info) {
   if (info.tail.size() != sizeof(ControllerStatus) || layout_.get_role(info.source) != NodeRole::kController) return;
   const auto status = load_value<ControllerStatus>(info.tail.data());
   const std::uint64_t version = status.setpoint.version;
-  if (versions_.add_status(layout_.get_unit(info.source), version)) ++view_revision_;
+  if (versions_.add_status(info.source, version)) ++view_revision_;
   if (status.state != ControllerState::kDriving) return;
   DrivenVersion& driven = driven_versions_[layout_.get_unit(info.source)];
   // A driving controller has every acknowledged version, so one that it lacks for a whole lifespan has been dropped.
@@ -65,9 +65,29 @@ void PlantMonitor::receive_status(const MessageInfo& info) {
 
 std::int64_t PlantMonitor::find_publication_time(const MessageInfo& info) {
   const Cycle cycle = core_.get_participant().get_cycle();
-  if (info.cycle >= cycle - kMaxClockDifferenceCycles && info.cycle <= cycle + kMaxClockDifferenceCycles)
-    clock_offset_ = cycle - now_;
+  if (layout_.get_role(info.source) == NodeRole::kController) {
+    if (info.cycle >= cycle - kMaxClockDifferenceCycles && info.cycle <= cycle + kMaxClockDifferenceCycles) {
+      clock_offset_ = cycle - now_;
+      clock_agreement_time_ = now_;
+      measured_offsets_.clear();
+    }
+    is_measuring_offset_ = now_ - clock_agreement_time_ > kStatusWaitCycles;
+    if (is_measuring_offset_) versions_.request_poll(info.source);
+  }
   return std::min(now_, info.cycle - *clock_offset_);
+}
+
+void PlantMonitor::add_reply(NodeId controller, Cycle cycle, const SetpointReply& reply) {
+  if (versions_.add_reply(controller, cycle, reply)) ++view_revision_;
+  if (!is_measuring_offset_) return;
+  // The reply was published after its poll, whatever delayed either of them.
+  measured_offsets_[controller] = cycle - reply.poll_number;
+  std::vector<Cycle> offsets;
+  offsets.reserve(measured_offsets_.size());
+  for (const auto& [node, offset] : measured_offsets_) offsets.push_back(offset);
+  const auto median = offsets.begin() + std::ssize(offsets) / 2;
+  std::ranges::nth_element(offsets, median);
+  clock_offset_ = *median;
 }
 
 void PlantMonitor::check_links() {

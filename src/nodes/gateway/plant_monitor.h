@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "nodes/gateway/link_monitor.h"
 #include "nodes/gateway/plant_view.h"
 #include "nodes/gateway/version_tracker.h"
@@ -16,9 +18,7 @@ class PlantMonitor {
   void step(std::int64_t now, std::span<const StorageCompletion> completions);
 
   /// `cycle` is that of the reply's frame.
-  void add_reply(UnitId unit, Cycle cycle, const SetpointReply& reply) {
-    if (versions_.add_reply(unit, cycle, reply)) ++view_revision_;
-  }
+  void add_reply(NodeId controller, Cycle cycle, const SetpointReply& reply);
   [[nodiscard]] VersionTracker& get_version_tracker() { return versions_; }
 
   /// Builds the view as of the latest step. Call it between steps.
@@ -61,8 +61,14 @@ class PlantMonitor {
   std::vector<std::int64_t> arrival_times_;
   /// For each node, now_ when it published the status in statuses_.
   std::vector<std::int64_t> publication_times_;
-  /// The plant's cycle minus now_. It follows a step of the gateway's clock only once another node's clock agrees.
+  /// The plant's cycle minus now_. It follows a step of the gateway's clock only once a controller's clock agrees.
   std::optional<Cycle> clock_offset_;
+  /// now_ when a controller's status last agreed with the gateway's clock.
+  std::int64_t clock_agreement_time_ = 0;
+  /// Either every controller's statuses are delayed or the gateway's clock is wrong. Only a round trip tells which.
+  bool is_measuring_offset_ = false;
+  /// For each controller that has replied during the measurement, an upper bound of its cycle minus now_.
+  std::map<NodeId, Cycle> measured_offsets_;
   /// Indexed by UnitId.
   std::vector<DrivenVersion> driven_versions_;
   VersionTracker versions_;

@@ -22,6 +22,35 @@ std::vector<RoleView<Status>> build_role_views(const Layout& layout, NodeRole ro
 
 }  // namespace
 
+RoleView<ControllerStatus> summarize_controllers(std::span<const RoleView<ControllerStatus>> controllers,
+                                                 const std::function<bool(NodeId)>& is_stale,
+                                                 std::span<const NodeView> nodes) {
+  using Controller = RoleView<ControllerStatus>;
+  const auto get_state_rank = [&](const Controller& controller) {
+    return std::tuple(controller.status.has_value(), !is_stale(controller.node),
+                      controller.status && controller.status->state == ControllerState::kDriving);
+  };
+  const Controller& first = *std::ranges::max_element(controllers, {}, get_state_rank);
+  if (!first.status) return first;
+  std::vector<Controller> candidates;
+  std::ranges::copy_if(controllers, std::back_inserter(candidates), [&](const Controller& controller) {
+    return get_state_rank(controller) == get_state_rank(first);
+  });
+
+  // Controllers that use the same sensors measure the same, so this follows the bridges' vote.
+  const auto get_sensor_mask = [](const Controller& controller) { return controller.status->sensor_mask; };
+  Controller summary = std::ranges::max(candidates, {}, [&](const Controller& controller) {
+    const std::uint8_t mask = get_sensor_mask(controller);
+    return std::tuple(std::ranges::count(candidates, mask, get_sensor_mask), std::popcount(mask),
+                      -nodes[controller.node].age_cycles.value_or(0));
+  });
+  for (const Controller& controller : candidates) {
+    if (controller.status->setpoint.version > summary.status->setpoint.version)
+      summary.status->setpoint = controller.status->setpoint;
+  }
+  return summary;
+}
+
 PlantView build_plant_view(const Layout& layout, std::span<const ReceivedStatus> statuses) {
   PlantView plant;
   for (const auto& [status, age_cycles, may_be_superseded, delay_cycles] : statuses) {
@@ -30,19 +59,14 @@ PlantView build_plant_view(const Layout& layout, std::span<const ReceivedStatus>
     node = {age_cycles, status->uptime_cycles, may_be_superseded, delay_cycles};
   }
 
-  const auto get_rank = [&plant](const RoleView<ControllerStatus>& controller) {
-    const NodeView& node = plant.nodes[controller.node];
-    const ControllerStatus status = controller.status.value_or(ControllerStatus{});
-    return std::tuple(controller.status.has_value(), !node.is_stale(), status.state == ControllerState::kDriving,
-                      status.setpoint.version, -node.age_cycles.value_or(0));
-  };
   for (int index = 0; index < layout.unit_count; ++index) {
     const auto unit = static_cast<UnitId>(index);
     UnitView& view = plant.units.emplace_back();
     view.controllers = build_role_views<ControllerStatus>(layout, NodeRole::kController, unit, statuses);
     view.sensors = build_role_views<Sample>(layout, NodeRole::kSensor, unit, statuses);
     view.bridges = build_role_views<BridgeStatus>(layout, NodeRole::kBridge, unit, statuses);
-    view.summary = std::ranges::max(view.controllers, {}, get_rank);
+    view.summary = summarize_controllers(
+        view.controllers, [&](NodeId node) { return plant.nodes[node].is_stale(); }, plant.nodes);
   }
   return plant;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -37,8 +38,7 @@ struct RoleView {
 };
 
 struct UnitView {
-  /// The unit's setpoint, measurements and limiters: the status of the controller that ranks highest by not being
-  /// stale, by driving, by version and by age.
+  /// The unit's setpoint, measurements and limiters; see summarize_controllers().
   RoleView<ControllerStatus> summary;
   std::vector<RoleView<ControllerStatus>> controllers;
   std::vector<RoleView<Sample>> sensors;
@@ -64,6 +64,12 @@ struct ReceivedStatus {
   bool may_be_superseded = false;
   std::int64_t delay_cycles = 0;
 };
+
+/// Returns the status of the controller that ranks highest by not being stale, by driving, by the number of its equals
+/// that use the same sensors, by the number of those sensors and by age. It has the highest setpoint of those equals.
+[[nodiscard]] RoleView<ControllerStatus> summarize_controllers(std::span<const RoleView<ControllerStatus>> controllers,
+                                                               const std::function<bool(NodeId)>& is_stale,
+                                                               std::span<const NodeView> nodes);
 
 /// `statuses` is indexed by NodeId. O(node count).
 [[nodiscard]] PlantView build_plant_view(const Layout& layout, std::span<const ReceivedStatus> statuses);

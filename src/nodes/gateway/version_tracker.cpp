@@ -1,5 +1,7 @@
 #include "nodes/gateway/version_tracker.h"
 
+#include <bit>
+
 #include "nodes/gateway/plant_view.h"
 #include "nodes/messages/confirmation_period.h"
 
@@ -19,6 +21,7 @@ VersionTracker::VersionTracker(const BootContext& context, Participant& particip
       peer_(get_peer_gateway(context.plant.layout, context.node)),
       has_peer_(peer_ != context.node),
       round_trip_cycles_(get_round_trip_cycles(context.plant.timing)),
+      reply_timeout_cycles_(round_trip_cycles_ + 2 + kMaxLagCycles - kConfirmationPeriodCycles),
       // A notice takes half a round trip, and the acknowledgement of its write at least a whole one.
       grace_cycles_(round_trip_cycles_ / 2 + kMaxLagCycles),
       units_(context.plant.layout.unit_count) {}
@@ -71,19 +74,24 @@ bool VersionTracker::find_overdue_writes() {
   return has_overdue_write;
 }
 
-bool VersionTracker::add_status(UnitId unit, std::uint64_t version) {
-  UnitVersions& versions = units_[unit];
+bool VersionTracker::add_status(NodeId controller, std::uint64_t version) {
+  UnitVersions& versions = units_[layout_.get_unit(controller)];
   const bool was_unconfirmed = is_unconfirmed(versions);
   versions.status_end_time = now_ + kStaleStatusCycles;
   versions.needs_confirmation &= now_ <= missed_write_end_time_;
+  if (versions.needs_confirmation && is_reply_overdue(versions, layout_.get_role_index(controller)))
+    request_poll(controller);
   const bool is_newer = version > versions.reported_version;
   if (is_newer) versions.reported_version = version;
   return is_newer || is_unconfirmed(versions) != was_unconfirmed;
 }
 
-bool VersionTracker::add_reply(UnitId unit, Cycle cycle, const SetpointReply& reply) {
+bool VersionTracker::add_reply(NodeId controller, Cycle cycle, const SetpointReply& reply) {
   if (reply.is_driving == 0) return false;
+  const UnitId unit = layout_.get_unit(controller);
   UnitVersions& versions = units_[unit];
+  if (reply.poll_number >= now_ - reply_timeout_cycles_)
+    versions.unanswered_poll_times[layout_.get_role_index(controller)].reset();
   if (reply.setpoint.version > versions.reported_version) {
     recent_writes_.emplace_back(now_ + kMaxLagCycles, WriteNotice{reply.setpoint.version, cycle, unit});
     return false;
@@ -96,13 +104,30 @@ bool VersionTracker::add_reply(UnitId unit, Cycle cycle, const SetpointReply& re
   return is_unconfirmed(versions) != was_unconfirmed;
 }
 
-NodeId VersionTracker::find_poll_destination(UnitId unit) const {
-  const UnitVersions& versions = units_[unit];
+bool VersionTracker::is_reply_overdue(const UnitVersions& versions, int controller_index) const {
+  return now_ - versions.unanswered_poll_times[controller_index].value_or(now_) >= reply_timeout_cycles_;
+}
+
+NodeId VersionTracker::select_poll_destination(UnitId unit) {
+  UnitVersions& versions = units_[unit];
   // A unit without a recent status is stale anyway, and the replies must not keep its statuses from arriving.
-  if (!versions.needs_confirmation || now_ % kConfirmationPeriodCycles != 0 || now_ > versions.status_end_time)
-    return kNoNode;
-  return layout_.get_node(NodeRole::kController, unit,
-                          static_cast<int>((now_ / kConfirmationPeriodCycles + unit) % kControllersPerUnit));
+  const bool is_due =
+      versions.needs_confirmation && now_ % kConfirmationPeriodCycles == 0 && now_ <= versions.status_end_time;
+  if (!is_due && versions.requested_poll_mask == 0) return kNoNode;
+  int index = std::countr_zero(versions.requested_poll_mask);
+  if (is_due) {
+    index = static_cast<int>((now_ / kConfirmationPeriodCycles + unit) % kControllersPerUnit);
+    for (std::size_t skipped_count = 0; skipped_count < kControllersPerUnit && is_reply_overdue(versions, index);
+         ++skipped_count)
+      index = (index + 1) % int{kControllersPerUnit};
+    if (!versions.unanswered_poll_times[index]) versions.unanswered_poll_times[index] = now_;
+  }
+  versions.requested_poll_mask &= ~(1U << index);
+  return layout_.get_node(NodeRole::kController, unit, index);
+}
+
+void VersionTracker::request_poll(NodeId controller) {
+  units_[layout_.get_unit(controller)].requested_poll_mask |= 1U << layout_.get_role_index(controller);
 }
 
 void VersionTracker::add_poll(UnitId unit, const SetpointPoll& poll) {

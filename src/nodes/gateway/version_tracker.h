@@ -32,14 +32,16 @@ class VersionTracker {
   /// is_superseded() may have changed.
   bool step(std::int64_t now);
   /// Returns whether a result of is_superseded() has changed, or `version` is higher than in any earlier status of
-  /// `unit`.
-  bool add_status(UnitId unit, std::uint64_t version);
+  /// the controller's unit.
+  bool add_status(NodeId controller, std::uint64_t version);
   /// `cycle` is that of the reply's frame. Returns whether a result of is_superseded() has changed.
-  bool add_reply(UnitId unit, Cycle cycle, const SetpointReply& reply);
+  bool add_reply(NodeId controller, Cycle cycle, const SetpointReply& reply);
 
   /// Returns the controller of `unit` that the gateway must poll in this step, even without a request, or kNoNode. One
-  /// reply confirms a unit, so the controllers take turns.
-  [[nodiscard]] NodeId find_poll_destination(UnitId unit) const;
+  /// reply confirms a unit, so the controllers that answer in time take turns. Call it once for each unit in each step.
+  [[nodiscard]] NodeId select_poll_destination(UnitId unit);
+  /// Schedules one poll of `controller` outside its turn.
+  void request_poll(NodeId controller);
   /// Call it for each poll that this gateway sends, and then send_notices().
   void add_poll(UnitId unit, const SetpointPoll& poll);
   void send_notices();
@@ -59,12 +61,17 @@ class VersionTracker {
     std::int64_t confirmation_end_time = -1;
     /// After this time, the status of every controller is stale.
     std::int64_t status_end_time = -1;
+    /// For each controller, the time of the first poll since its last timely confirmation.
+    std::array<std::optional<std::int64_t>, kControllersPerUnit> unanswered_poll_times;
+    /// The controllers of request_poll().
+    unsigned requested_poll_mask = 0;
   };
 
   /// Returns whether every frame of notices that is due has arrived.
   bool receive_notices();
   /// Returns whether a write has become overdue: it may be acknowledged, and no status has shown it.
   bool find_overdue_writes();
+  [[nodiscard]] bool is_reply_overdue(const UnitVersions& versions, int controller_index) const;
   [[nodiscard]] bool is_unconfirmed(const UnitVersions& versions) const {
     return versions.needs_confirmation && now_ > versions.confirmation_end_time;
   }
@@ -76,6 +83,8 @@ class VersionTracker {
   /// False only if no unit needs confirmation.
   bool is_confirming_ = false;
   std::int64_t round_trip_cycles_;
+  /// A later reply leaves a gap after the confirmation of the previous poll.
+  std::int64_t reply_timeout_cycles_;
   std::int64_t grace_cycles_;
   std::int64_t now_ = 0;
   std::int64_t next_send_time_ = 0;

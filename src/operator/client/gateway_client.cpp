@@ -54,16 +54,29 @@ std::string encode_url_component(std::string_view text) {
   return encoded;
 }
 
-GatewayClient::GatewayClient(const PlantDirectory& directory) : directory_(directory) {
+GatewayClient::GatewayClient(const PlantDirectory& directory, const std::string& unit_name) : directory_(directory) {
   directory.require_running();
   endpoints_ = directory.read_state().endpoints;
   int selected_index = 0;
+  std::optional<std::pair<int, int>> max_rank;
   for (; gateway_index_ < endpoints_.gateway_count; ++gateway_index_) {
     const std::optional<Response> response = send_request("status", kProbeTimeout);
     if (!response || response->status != 200) continue;
-    status_ = json::parse(response->body);
+    json status = json::parse(response->body);
+    int stale_unit_count = 0;
+    int node_count = 0;
+    for (const json& unit : status.at("units")) {
+      if (!unit_name.empty() && unit.at("name") != unit_name) continue;
+      stale_unit_count += unit.at("stale") ? 1 : 0;
+      for (const char* key : {"driving_controller_count", "valid_sensor_count", "firing_bridge_count"})
+        node_count += unit.value(key, 0);
+    }
+    const std::pair rank(-stale_unit_count, node_count);
+    if (rank <= max_rank) continue;
+    max_rank = rank;
+    status_ = std::move(status);
     selected_index = gateway_index_;
-    if (!status_.at("stale")) break;
+    if (stale_unit_count == 0 && !status_.value("alarms_stale", false)) break;
   }
   if (status_.is_null()) throw_unreachable();
   gateway_index_ = selected_index;

@@ -14,8 +14,9 @@ namespace peerex {
 /// Its functions throw InputError if a gateway rejects the request, and std::runtime_error if none answers.
 class GatewayClient {
  public:
-  /// Selects the first gateway that answers, preferring one that hears the units.
-  explicit GatewayClient(const PlantDirectory& directory);
+  /// Selects the first gateway that answers, preferring one that hears `unit_name` or, if that is empty, the most
+  /// units.
+  explicit GatewayClient(const PlantDirectory& directory, const std::string& unit_name = "");
 
   /// The selected gateway's status document, from the construction.
   [[nodiscard]] const nlohmann::json& get_status() const { return status_; }

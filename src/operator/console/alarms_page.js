@@ -97,10 +97,11 @@ function groupFloods(entries, getKind, isSameFlood) {
 export function groupActiveAlarms(alarms) {
   /** @type {Map<string, Record<string, number>>} */
   const consequences = new Map();
-  for (const { alarm, cause } of alarms) {
-    if (!cause) continue;
-    const counts = consequences.get(cause) ?? {};
-    consequences.set(cause, { ...counts, [alarm]: (counts[alarm] ?? 0) + 1 });
+  for (const { alarm, causes: links } of alarms) {
+    for (const link of links) {
+      const counts = consequences.get(link) ?? {};
+      consequences.set(link, { ...counts, [alarm]: (counts[alarm] ?? 0) + 1 });
+    }
   }
   const causes = alarms.filter(({ cause }) => !cause);
   const entries = sortAlarms(causes.map((alarm) => ({ ...alarm, consequences: consequences.get(alarm.subject) })));

@@ -25,8 +25,8 @@ function getDeviationPct({ regulation }) {
 
 /** Names the link if one explains all of them. @param {import("./types").ActiveAlarm[]} alarms */
 function formatDeviceAlarms(alarms) {
-  const [{ cause }] = alarms;
-  if (cause && alarms.every((alarm) => alarm.cause === cause)) return `${cause} down`;
+  const [{ cause, causes }] = alarms;
+  if (cause && alarms.every((alarm) => alarm.cause === cause)) return `${causes.join(" and ")} down`;
   return `${alarms.length} device alarm${alarms.length > 1 ? "s" : ""}`;
 }
 

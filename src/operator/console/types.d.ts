@@ -99,6 +99,7 @@ export interface ActiveAlarm extends Alarm {
   since_ms: number;
   observers: string[];
   cause: string | null;
+  causes: string[];
   switch: string | null;
 }
 export interface AlarmChange extends Alarm {

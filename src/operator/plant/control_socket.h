@@ -32,6 +32,7 @@ struct EchoFrameHeader {
   TimeNs time_ns = 0;
   /// Frames that were discarded before this one because the client read too slowly.
   std::uint32_t skipped_count = 0;
+  /// 0 in a header that ends its packet and only reports `skipped_count`.
   std::uint32_t size = 0;
 };
 

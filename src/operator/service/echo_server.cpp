@@ -1,9 +1,33 @@
 #include "operator/service/echo_server.h"
 
+#include <sys/socket.h>
+
 #include "operator/plant/control_socket.h"
 #include "pubsub/wire.h"
 
 namespace peerex {
+
+EchoServer::~EchoServer() {
+  for (Client& client : clients_) {
+    // The kernel doubles this value, which makes room for one more packet in a full buffer.
+    int buffer_bytes = 0;
+    socklen_t option_size = sizeof buffer_bytes;
+    getsockopt(client.connection.get(), SOL_SOCKET, SO_SNDBUF, &buffer_bytes, &option_size);
+    setsockopt(client.connection.get(), SOL_SOCKET, SO_SNDBUF, &buffer_bytes, option_size);
+    send_packet(client);
+  }
+}
+
+void EchoServer::send_packet(Client& client) {
+  const std::size_t frame_bytes = client.packet.size();
+  if (client.skipped_count != 0) {
+    const EchoFrameHeader trailer{.skipped_count = client.skipped_count};
+    client.packet.append(reinterpret_cast<const char*>(&trailer), sizeof trailer);
+  }
+  const bool is_sent = !client.packet.empty() && send_control_packet(client.connection.get(), client.packet);
+  client.packet.resize(is_sent ? 0 : frame_bytes);
+  if (is_sent) client.skipped_count = 0;
+}
 
 void EchoServer::add_client(SimulationControl& control, FileDescriptor connection, Filter filter) {
   clients_.push_back({std::move(connection), std::move(filter)});
@@ -11,9 +35,7 @@ void EchoServer::add_client(SimulationControl& control, FileDescriptor connectio
 }
 
 void EchoServer::send_frames(SimulationControl& control) {
-  for (Client& client : clients_) {
-    if (!client.packet.empty() && send_control_packet(client.connection.get(), client.packet)) client.packet.clear();
-  }
+  for (Client& client : clients_) send_packet(client);
   const auto closed = std::ranges::find_if(
       clients_, [](const Client& client) { return receive_control_packet(client.connection.get()).has_value(); });
   if (closed == clients_.end()) return;
@@ -39,7 +61,8 @@ void EchoServer::collect_frame(LanId lan, NodeId source, const Delivery& deliver
     const Filter& filter = client.filter;
     if (filter.lan != lan || filter.topic != HeaderView(payload).get_topic() || !filter.sources.contains(source))
       continue;
-    if (client.packet.size() + sizeof(EchoFrameHeader) + payload.size() > kMaxControlPacketBytes) {
+    // The second header is the trailer of send_packet().
+    if (client.packet.size() + 2 * sizeof(EchoFrameHeader) + payload.size() > kMaxControlPacketBytes) {
       ++client.skipped_count;
       continue;
     }

@@ -18,6 +18,12 @@ class EchoServer {
     std::set<NodeId> sources;
   };
 
+  EchoServer() = default;
+  EchoServer(const EchoServer&) = delete;
+  EchoServer& operator=(const EchoServer&) = delete;
+  /// Sends each client its last frames and skipped count, even if it is not reading.
+  ~EchoServer();
+
   [[nodiscard]] bool is_full() const { return clients_.size() == kMaxClientCount; }
   void add_client(SimulationControl& control, FileDescriptor connection, Filter filter);
   /// Sends the collected frames, and removes the clients that have disconnected.
@@ -32,6 +38,7 @@ class EchoServer {
     std::uint32_t skipped_count = 0;
   };
 
+  static void send_packet(Client& client);
   void install_taps(SimulationControl& control);
   void collect_frame(LanId lan, NodeId source, const Delivery& delivery);
 

@@ -62,15 +62,15 @@ json find_failed_switch(const PlantModel& model, const AlarmKey& key) {
 
 json describe_alarms(const PlantModel& model) {
   const PlantConfig& plant = model.get_plant();
-  json alarms{{"stale", model.is_view_stale() || model.get_view().is_interrupted},
-              {"active", json::array()},
-              {"log", json::array()}};
+  json alarms{{"stale", model.are_alarms_stale()}, {"active", json::array()}, {"log", json::array()}};
   for (const auto& [key, group] : model.get_alarms()) {
     json& row = alarms["active"].emplace_back(describe_key(plant, key));
     row["since_ms"] = to_ms(group.since_ns);
     row["observers"] = plant.layout.get_node_names(group.observers);
     row["switch"] = find_failed_switch(model, key);
     row["cause"] = group.cause ? json(get_subject_name(plant, make_change(*group.cause))) : json();
+    row["causes"] = json::array();
+    for (const AlarmKey& cause : group.causes) row["causes"].push_back(get_subject_name(plant, make_change(cause)));
   }
   std::size_t path_row_count = 0;
   for (const AlarmRow& row : std::views::reverse(model.get_alarm_rows())) {

@@ -59,8 +59,15 @@ class LinkWindow {
         candidate_rows_.push_back(row);
       }
     }
-    const auto cause = find_cause(plant, candidate_keys_, make_alarm_key(plant.layout, entry.change), entry.observer);
-    return cause ? candidate_rows_[std::ranges::find(candidate_keys_, *cause) - candidate_keys_.begin()] : nullptr;
+    // Of two links, the one whose change is nearer in time has caused a death or ended it.
+    AlarmRow* nearest = nullptr;
+    for (const AlarmKey& cause :
+         list_causes(plant, candidate_keys_, make_alarm_key(plant.layout, entry.change), entry.observer)) {
+      AlarmRow* const row = candidate_rows_[std::ranges::find(candidate_keys_, cause) - candidate_keys_.begin()];
+      if (nearest == nullptr || std::abs(row->time_ns - entry.time_ns) < std::abs(nearest->time_ns - entry.time_ns))
+        nearest = row;
+    }
+    return nearest;
   }
 
  private:
@@ -115,17 +122,19 @@ AlarmKey make_alarm_key(const Layout& layout, const AlarmChange& change) {
   return {change.alarm, subject, change.lan, change.detail};
 }
 
-std::optional<AlarmKey> find_cause(const PlantConfig& plant, std::span<const AlarmKey> down_links, const AlarmKey& key,
-                                   NodeId observer) {
-  const auto find_link = [&](LanId lan) -> std::optional<AlarmKey> {
+std::vector<AlarmKey> list_causes(const PlantConfig& plant, std::span<const AlarmKey> down_links, const AlarmKey& key,
+                                  NodeId observer) {
+  std::vector<AlarmKey> causes;
+  for (LanId lan = 0; lan < LanId{kLanCount}; ++lan) {
+    if (key.alarm != Alarm::kNodeDead && (key.alarm != Alarm::kPathDown || key.lan != lan)) continue;
     const auto link = std::ranges::find_if(down_links, [&](const AlarmKey& candidate) {
       return candidate.lan == lan && is_behind(plant.topology[lan], observer, candidate.subject) !=
                                          is_behind(plant.topology[lan], key.subject, candidate.subject);
     });
-    return link == down_links.end() ? std::nullopt : std::optional(*link);
-  };
-  if (key.alarm == Alarm::kPathDown) return find_link(key.lan);
-  return key.alarm == Alarm::kNodeDead && find_link(1) ? find_link(0) : std::nullopt;
+    if (link == down_links.end()) return {};
+    causes.push_back(*link);
+  }
+  return causes;
 }
 
 std::vector<AlarmRow> build_alarm_rows(const PlantConfig& plant, std::span<const AlarmLogEntry> entries) {

@@ -21,10 +21,10 @@ struct AlarmKey {
 
 [[nodiscard]] AlarmKey make_alarm_key(const Layout& layout, const AlarmChange& change);
 
-/// Returns the element of `down_links` that cuts `observer` off from the subject of its path_down or node_dead alarm.
-/// A death needs such a link on both LANs.
-[[nodiscard]] std::optional<AlarmKey> find_cause(const PlantConfig& plant, std::span<const AlarmKey> down_links,
-                                                 const AlarmKey& key, NodeId observer);
+/// Returns the elements of `down_links` that cut `observer` off from the subject of its path_down or node_dead alarm:
+/// none, or one for a path, or one of each LAN for a death.
+[[nodiscard]] std::vector<AlarmKey> list_causes(const PlantConfig& plant, std::span<const AlarmKey> down_links,
+                                                const AlarmKey& key, NodeId observer);
 
 /// One change of a condition, with the time at which its first observer detected it.
 struct AlarmRow {

@@ -22,7 +22,20 @@ void PlantModel::update_view(PlantView view, TimeNs time_ns, std::chrono::steady
   time_ns_ = time_ns;
   wall_time_ = wall_time;
   update_alarms();
+  replace_dead_summaries();
   expire_acknowledgements();
+}
+
+void PlantModel::replace_dead_summaries() {
+  for (UnitView& unit : view_.units) {
+    if (!unit.summary.status || !is_declared_dead(unit.summary.node)) continue;
+    const auto summary =
+        summarize_controllers(unit.controllers, std::bind_front(&PlantModel::is_node_stale, this), view_.nodes);
+    if (summary.status->state == ControllerState::kDriving &&
+        summary.status->setpoint.version >= unit.summary.status->setpoint.version) {
+      unit.summary = summary;
+    }
+  }
 }
 
 void PlantModel::expire_acknowledgements() {
@@ -60,6 +73,21 @@ void PlantModel::add_acknowledgement(UnitId unit, const Setpoint& setpoint) {
 
 bool PlantModel::is_node_stale(NodeId node) const {
   return view_.nodes[node].is_stale() || is_view_stale() || is_declared_dead(node);
+}
+
+bool PlantModel::are_alarms_stale() const {
+  if (is_view_stale() || view_.is_interrupted) return true;
+  for (NodeId node = 0; node < static_cast<NodeId>(view_.nodes.size()); ++node) {
+    if (!view_.nodes[node].is_silent()) continue;
+    // The cut that hides a unit's node from this gateway can hide it from the other services too.
+    const UnitId unit = plant_.layout.get_unit(node);
+    const auto confirms_death = [&](NodeId observer) {
+      return unit == kNoUnit ? observer != gateway_ : plant_.layout.get_unit(observer) == unit;
+    };
+    const auto death = alarms_.find({Alarm::kNodeDead, node, 0});
+    if (death == alarms_.end() || std::ranges::none_of(death->second.observers, confirms_death)) return true;
+  }
+  return false;
 }
 
 bool PlantModel::is_declared_dead(NodeId node) const {
@@ -107,8 +135,10 @@ bool PlantModel::is_overruled(NodeId observer, Alarm alarm) const {
            !view_.nodes[controller.node].is_silent();
   };
   return std::ranges::any_of(unit.controllers, is_driving) &&
-         std::ranges::none_of(unit.controllers,
-                              [&](const auto& peer) { return peer.node == observer && is_driving(peer); });
+         std::ranges::none_of(unit.controllers, [&](const auto& peer) {
+           return peer.node == observer && is_driving(peer) &&
+                  (!is_driving(unit.summary) || peer.status->sensor_mask == unit.summary.status->sensor_mask);
+         });
 }
 
 void PlantModel::update_alarms() {
@@ -152,9 +182,11 @@ void PlantModel::find_causes() {
   }
   for (auto& [key, group] : alarms_) {
     for (const NodeId observer : group.observers) {
-      group.cause = find_cause(plant_, down_links, key, observer);
-      if (!group.cause) break;
+      group.causes = list_causes(plant_, down_links, key, observer);
+      if (group.causes.empty()) break;
     }
+    if (!group.causes.empty())
+      group.cause = std::ranges::max(group.causes, {}, [&](const AlarmKey& link) { return alarms_.at(link).since_ns; });
   }
 }
 

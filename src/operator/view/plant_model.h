@@ -14,7 +14,9 @@ struct AlarmGroup {
   /// When the first of `observers` detected the condition.
   TimeNs since_ns = kNever;
   std::vector<NodeId> observers;
-  /// The link_down alarm that explains every observer's report.
+  /// The link_down alarms that explain the observers' reports, if each is explained. A death has one for each LAN.
+  std::vector<AlarmKey> causes;
+  /// The newest of `causes`.
   std::optional<AlarmKey> cause;
 };
 
@@ -59,6 +61,8 @@ class PlantModel {
   [[nodiscard]] bool is_view_stale() const;
   /// A status is also stale if its node has been declared dead since.
   [[nodiscard]] bool is_node_stale(NodeId node) const;
+  /// Returns whether a node can have an active alarm that get_alarms() lacks.
+  [[nodiscard]] bool are_alarms_stale() const;
   [[nodiscard]] UnitSummary summarize_unit(UnitId unit) const;
 
  private:
@@ -73,13 +77,16 @@ class PlantModel {
     std::int64_t first_view_step = kNever;
   };
 
+  /// Gives a unit the values of a driving peer if the controller that supplied them has since been declared dead.
+  void replace_dead_summaries();
   /// Drops the acknowledgements that a later status of a driving controller supersedes, even with a lower version.
   void expire_acknowledgements();
   /// Returns whether the node has been declared dead since its latest status.
   [[nodiscard]] bool is_declared_dead(NodeId node) const;
   /// Returns whether every node of the role and unit of `node` is silent.
   [[nodiscard]] bool is_role_silent(NodeId node) const;
-  /// A controller that does not drive keeps its alarms about the machine. They count only while no peer drives.
+  /// A controller that does not drive keeps its alarms about the machine. They count only while no peer drives. Nor do
+  /// those of a controller count that uses other sensors than the majority.
   [[nodiscard]] bool is_overruled(NodeId observer, Alarm alarm) const;
   void update_alarms();
   /// A node that dies during an outage never clears its path alarms, which would then have no cause.

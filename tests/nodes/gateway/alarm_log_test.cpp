@@ -4,6 +4,7 @@
 #include <fstream>
 #include <random>
 
+#include "operator/view/alarm_documents.h"
 #include "tests/nodes/gateway/monitored_run.h"
 
 namespace peerex {
@@ -87,6 +88,24 @@ TEST_P(AlarmLogTest, FullDiskIsAlarmedAndWrittenLater) {
                  "plant.gateway_count = 1");
   EXPECT_THAT(run.list_rows(Alarm::kDiskError), ElementsAre("+disk_error gateway1", "-disk_error gateway1"));
   EXPECT_TRUE(run.matches_history(1000));
+}
+
+TEST_P(AlarmLogTest, StalledDiskIsAlarmed) {
+  const MonitoredRun run = run_events(1200, R"(
+    {at_ms = 5, type = "disk_fault", target = "gateway2", mode = "slow", delay_us = 500000, duration_ms = 300},
+    {at_ms = 10, type = "crash", target = "u01.c2", duration_ms = 30})");
+  EXPECT_THAT(run.list_rows(Alarm::kDiskError), ElementsAre("+disk_error gateway2", "-disk_error gateway2"));
+}
+
+TEST_P(AlarmLogTest, DeathsNameBothTrunksAndAreLoggedUnderTheLaterCut) {
+  const MonitoredRun run = run_events(1200, R"(
+    {at_ms = 10, type = "link_down", target = "a.hall/up"}, {at_ms = 700, type = "link_down", target = "b.hall/up"})");
+  nlohmann::json alarms = describe_alarms(run.get_model());
+  ASSERT_EQ(alarms["active"][0]["alarm"], "node_dead");
+  EXPECT_EQ(alarms["active"][0]["cause"], "b.hall/up");
+  EXPECT_EQ(alarms["active"][0]["causes"], nlohmann::json::array({"a.hall/up", "b.hall/up"}));
+  for (const nlohmann::json& row : alarms["log"])
+    EXPECT_EQ(row["consequences"].contains("node_dead"), row["subject"] == "b.hall/up") << row;
 }
 
 TEST_P(AlarmLogTest, OnlyTheCutLinkIsNamed) {

@@ -1,3 +1,4 @@
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include "tests/nodes/gateway/monitored_run.h"
@@ -109,6 +110,18 @@ TEST(MachineAlarms, LateControlMessagesRaiseDeadlineMissed) {
     event = [{at_ms = 100, type = "slow", target = "u02.s3", delay_us = 500, duration_ms = 20},
              {at_ms = 100, type = "pause", target = ["u01.c1", "u01.b1"], duration_ms = 3}])");
   EXPECT_THAT(run.list_rows(Alarm::kDeadlineMissed), ElementsAre("+deadline_missed u02", "-deadline_missed u02"));
+}
+
+TEST(MachineAlarms, ExpiredControlMessagesRaiseDeadlineMissed) {
+  for (const std::string_view fault : {R"("slow", delay_us = 5000)", R"("slow", delay_us = 100000)",
+                                       R"("clock_error", offset_us = -10000)", R"("clock_error", offset_us = 10000)"}) {
+    const MonitoredRun run(fmt::format(R"(
+      duration_ms = 1300
+      plant.unit_count = 2
+      event = [{{at_ms = 10, target = ["u01.c1", "u02.s1"], type = {}}}])",
+                                       fault));
+    EXPECT_THAT(run.list_active(), testing::IsSupersetOf({"deadline_missed u01", "deadline_missed u02"})) << fault;
+  }
 }
 
 }  // namespace

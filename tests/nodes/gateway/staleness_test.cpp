@@ -124,5 +124,62 @@ TEST(Staleness, AlarmsAreStaleUntilARestartedGatewayHasFetchedThem) {
   EXPECT_GT(current_count, 100);
 }
 
+TEST(Staleness, GatewayThatBootsWithAFastClockCountsEveryNode) {
+  for (const std::string_view target : {"gateway1", "gateway?"}) {
+    const std::string events = fmt::format(R"(
+        {{at_ms = 10, type = "clock_error", target = "{}", offset_us = 200000}},
+        {{at_ms = 20, type = "crash", target = "gateway1", duration_ms = 50}})",
+                                           target);
+    const auto has_every_node = [](const UnitSummary& summary) {
+      return summary.driving_controller_count + summary.valid_sensor_count + summary.firing_bridge_count == 18;
+    };
+    EXPECT_GE(count_current_steps(600, 800, events, has_every_node), 400) << target;
+  }
+}
+
+TEST(Staleness, SlowNodesAreNotMistakenForAFastClockOfTheGateway) {
+  constexpr std::string_view kEvents = R"(
+      {at_ms = 10, type = "slow", target = ["u01.*", "archive?", "gateway2"], delay_us = 200000},
+      {at_ms = 20, type = "crash", target = "gateway1", duration_ms = 50})";
+  EXPECT_EQ(count_current_steps(100, 1500, kEvents, [](const UnitSummary&) { return true; }), 0);
+}
+
+TEST(Staleness, CrashOfAControllerLeavesTheUnitCurrent) {
+  for (std::size_t number = 1; number < kControllersPerUnit; ++number) {
+    const std::string event = fmt::format(
+        R"({{at_ms = 1, type = "crash", target = "u01.c4"}},
+        {{at_ms = 100, type = "crash", target = "u01.c{}", duration_ms = 60, repeat_count = 12, repeat_interval_ms = 157}})",
+        number);
+    EXPECT_EQ(count_current_steps(100, 2000, event, [](const UnitSummary&) { return true; }), 1901) << number;
+  }
+}
+
+TEST(UnitSummary, ControllerThatHearsOnlyAFaultySensorIsOutvoted) {
+  for (const std::string_view mode : {R"("nan")", R"("gain", gain = 1.2)"}) {
+    const std::string events = fmt::format(R"({}
+        {{at_ms = 10, type = "isolate", target = "u01.c1", from = "u01.s[2-6]"}},
+        {{at_ms = 20, type = "sensor_fault", target = "u01.s1", mode = {}}})",
+                                           kWrite, mode);
+    const auto is_correct = [](const UnitSummary& summary) {
+      constexpr unsigned kMachineAlarmMask =
+          1U << static_cast<unsigned>(Alarm::kVoltageOutOfBand) | 1U << static_cast<unsigned>(Alarm::kLimiterActive);
+      return summary.regulation.mode == ControlMode::kVoltage && std::abs(summary.regulation.measured - 1) < 0.01 &&
+             (summary.alarm_mask & kMachineAlarmMask) == 0;
+    };
+    EXPECT_EQ(count_current_steps(80, 500, events, is_correct), 421);
+  }
+}
+
+TEST(Staleness, AlarmsAreStaleWhileANodeThatMayRunIsNotHeard) {
+  for (const auto& [fault, is_stale] :
+       {std::pair{R"("isolate", target = "gateway1", from = "u01.*")", true},
+        {R"("isolate", target = "gateway1", from = "u01.s*")", true},
+        {R"("pause", target = ["u01.c1", "u01.s1", "u01.b1", "archive1", "gateway2"])", false}}) {
+    const MonitoredRun run(
+        fmt::format("duration_ms = 600\nplant.unit_count = 2\nevent = [{{at_ms = 10, type = {}}}]", fault));
+    EXPECT_EQ(describe_alarms(run.get_model())["stale"], is_stale) << fault;
+  }
+}
+
 }  // namespace
 }  // namespace peerex
