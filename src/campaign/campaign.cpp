@@ -54,8 +54,9 @@ class Campaign {
     const nlohmann::json origin = make_run_origin(options_.definition.scenario_path);
     run_schedules();
     shrink_failures();
-    return run_.finish_batch(true,
-                             [&](const BatchDocument& document) { return format_campaign_html(document, origin); });
+    return run_.finish_batch(true, [&](const BatchDocument& document) {
+      return format_campaign_html(document, origin, {}, user_plant_ ? &user_plant_->scenario : nullptr);
+    });
   }
 
  private:

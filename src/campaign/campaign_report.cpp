@@ -11,6 +11,8 @@
 namespace peerex {
 namespace {
 
+constexpr std::string_view kMaximaHeading = "Worst of the runs within the premise that did not fail";
+
 /// Lists the entries of a table whose keys start with `prefix`, without the prefix.
 std::string format_counts(const CampaignResult& result, const std::string& table, const std::string& prefix) {
   if (!result.counts.contains(table)) return "";
@@ -36,6 +38,8 @@ PageTable make_total_coverage(const CampaignResult& result) {
   for (const auto& [title, table, prefix] : {std::tuple{"Faults on", "circumstances", "on_"},
                                              {"Faults during", "circumstances", "during_"},
                                              {"Runs", "totals", "runs_"},
+                                             {"Verdicts", "verdicts", ""},
+                                             {"Machines", "machines", ""},
                                              {"Setpoints", "totals", "setpoints_"},
                                              {"Records", "totals", "records_"}}) {
     totals.rows.push_back({{title}, format_counts(result, table, prefix)});
@@ -89,7 +93,7 @@ void add_failure_section(const CampaignResult& result, HtmlPage& page) {
 std::string format_campaign_summary(const BatchDocument& document, const std::filesystem::path& output_directory) {
   const CampaignResult result = CampaignResult::parse_json(document.results);
   std::string text = format_coverage(result);
-  if (!result.maxima.empty()) text += "\nWorst of the runs that passed within the premise\n";
+  if (!result.maxima.empty()) text += fmt::format("\n{}\n", kMaximaHeading);
   for (const auto& [name, maximum] : result.maxima)
     text += fmt::format("  {:<28}{:>9.4g}  run {}\n", name, maximum.value, maximum.run_index);
   for (const auto& [cause, count] : result.failure_counts) {
@@ -105,7 +109,7 @@ std::string format_campaign_summary(const BatchDocument& document, const std::fi
 }
 
 std::string format_campaign_html(const BatchDocument& document, const nlohmann::json& origin,
-                                 const std::vector<std::string>& gaps) {
+                                 const std::vector<std::string>& gaps, const Scenario* user_plant) {
   const CampaignResult result = CampaignResult::parse_json(document.results);
   const CampaignDefinition& definition = result.definition;
   HtmlPage page("peerex campaign report");
@@ -115,7 +119,15 @@ std::string format_campaign_html(const BatchDocument& document, const nlohmann::
   add_origin_line(origin, page);
   page.add_paragraph(
       "Each run has a seeded random schedule of faults. A run fails if it breaches a promise within "
-      "the premise or a safety clause beyond it, does not recover, or has no verdict.");
+      "the premise or a safety clause beyond it, is found not to recover, or has no verdict. Voltage and its recovery "
+      "fail no run whose plant is made unhealthy on purpose, "
+      "and a run can end before its recovery can be judged.");
+  if (const std::string verdicts = format_counts(result, "verdicts", ""); !verdicts.empty()) {
+    page.add_paragraph(
+        fmt::format("A run that did not fail has not always passed. The runs' own verdicts: {}. Under Coverage, "
+                    "Machines counts the units by their state and their verdict for voltage.",
+                    verdicts));
+  }
   add_failure_section(result, page);
 
   if (!result.maxima.empty()) {
@@ -124,7 +136,7 @@ std::string format_campaign_html(const BatchDocument& document, const nlohmann::
       maxima.rows.push_back(
           {format_identifier(name), fmt::format("{:.5g}", maximum.value), std::to_string(maximum.run_index)});
     }
-    page.add_heading("Worst of the runs that passed within the premise");
+    page.add_heading(kMaximaHeading);
     page.add_table(maxima);
   }
   page.add_heading("Coverage");
@@ -135,10 +147,15 @@ std::string format_campaign_html(const BatchDocument& document, const nlohmann::
                      {{{"--seed"}, std::to_string(definition.seed)},
                       {{"--first-run"}, std::to_string(definition.first_run_index)},
                       {{"--runs"}, std::to_string(definition.run_count)}}};
+  if (!definition.scenario_path.empty())
+    settings.rows.insert(settings.rows.begin(), {{"SCENARIO"}, definition.scenario_path.string()});
   if (document.shard.count > 1) settings.rows.push_back({{"--shard"}, document.shard.format_text()});
   for (const std::string& override_text : definition.overrides) settings.rows.push_back({{"--set"}, override_text});
-  page.add_heading("Settings");
-  page.add_paragraph("These options of peerex campaign repeat every run.");
+  if (user_plant != nullptr) add_settings_section(*user_plant, page);
+  page.add_heading(user_plant != nullptr ? "Options" : "Settings");
+  page.add_paragraph(
+      "These options of peerex campaign repeat every run, from the same directory and with unchanged input files. A "
+      "file that names a plug-in also needs --allow-plugins.");
   page.add_table(settings);
   add_terms_section(page);
   return page.render_html();

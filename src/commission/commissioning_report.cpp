@@ -32,7 +32,7 @@ PageTable make_figure_table(const ProcedureResult& procedure) {
   return table;
 }
 
-/// Returns why the procedure did not pass, or an empty string if it did.
+/// Returns why the procedure did not pass, and each run whose own report has another verdict.
 std::string describe_findings(const ProcedureResult& procedure) {
   const ProcedureVerdict verdict = procedure.get_verdict();
   if (verdict == ProcedureVerdict::kDisabled) return fmt::format("Not tested: {} is false", procedure.disabling_key);
@@ -44,6 +44,10 @@ std::string describe_findings(const ProcedureResult& procedure) {
         fmt::format("{} is {}, and must be {}", get_label(figure), format_value(figure), format_limit(figure)));
   }
   for (const ProcedureRun& run : procedure.runs) {
+    if (run.report_verdict != run.verdict) {
+      findings.push_back(fmt::format("The report of runs/{} says {} for voltage, which this procedure does not judge",
+                                     run.name, get_name(run.report_verdict)));
+    }
     if (run.verdict == Verdict::kPass) continue;
     findings.push_back(fmt::format("runs/{} has the verdict {}{}{}", run.name, get_name(run.verdict),
                                    run.promise_names.empty() ? "" : " for ", fmt::join(run.promise_names, ", ")));
@@ -99,8 +103,11 @@ std::string format_commissioning_html(const CommissioningResult& result) {
   add_origin_line(result.origin, page);
   page.add_table(summary);
   page.add_paragraph(
-      "Every run uses the unit's sensors, controllers and bridges, and both LANs. It must also keep the promises at "
-      "the end of this report. Figures and plots show the machine's true values, and limits are red. Test steps bypass "
+      "Every run uses the unit's sensors, controllers and bridges, and both LANs. Each must also keep the promises at "
+      "the end of this report, with one exception: the limiter runs, and the runs with the stabiliser switched off for "
+      "comparison, are meant to leave the voltage band. Their procedures do not judge the voltage promise, so their "
+      "own reports can have another verdict. Figures and plots show the machine's true values, and limits are red. "
+      "Test steps bypass "
       "the setpoint ramp. As on site, each limiter's limit is moved next to the operating point, which tests its loop "
       "and not its setting. A bump is the largest difference in voltage from the same run without the event.");
   for (const ProcedureResult& procedure : result.procedures) {

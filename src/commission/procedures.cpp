@@ -36,13 +36,15 @@ enum class VoltagePromise : std::uint8_t { kJudged, kNotJudged };
 
 ProcedureRun judge_run(const Trace& trace, VoltagePromise voltage_promise) {
   ProcedureRun run{trace.name};
-  if (trace.assessment.verdict == Verdict::kNoVerdict) return {trace.name, Verdict::kNoVerdict};
+  if (trace.assessment.verdict == Verdict::kNoVerdict)
+    return {trace.name, Verdict::kNoVerdict, {}, Verdict::kNoVerdict};
   for (const Promise promise : kPromises) {
     const Verdict verdict = trace.assessment.get_promise(promise).verdict;
     if (promise == Promise::kVoltage && voltage_promise == VoltagePromise::kNotJudged) continue;
     if (verdict > run.verdict) run = {trace.name, verdict};
     if (verdict == run.verdict) run.promise_names.push_back(get_name(promise));
   }
+  run.report_verdict = trace.assessment.verdict;
   return run;
 }
 

@@ -29,6 +29,8 @@ struct ProcedureRun {
   /// The worst verdict of the promises that the procedure judges, and the promises that have it.
   Verdict verdict = Verdict::kPass;
   std::vector<std::string_view> promise_names;
+  /// The verdict in the run's own report, which always judges the voltage promise.
+  Verdict report_verdict = Verdict::kPass;
 };
 
 enum class ProcedureVerdict : std::uint8_t {

@@ -72,21 +72,6 @@ Stabiliser::State get_stabiliser_state(RegulatorState& state) {
   return std::span(state).last<Stabiliser::kStateSize>();
 }
 
-/// Returns 0 unless the mode regulates reactive power and the breaker is closed.
-double get_reactive_power_error_pu(const Measurement& measurement, const Setpoint& setpoint) {
-  if (!measurement.is_breaker_closed()) return 0;
-  if (setpoint.mode == ControlMode::kReactivePower) return setpoint.value_pu - measurement.reactive_power_pu;
-  if (setpoint.mode != ControlMode::kPowerFactor) return 0;
-  const double tangent = std::sqrt(1 - setpoint.value_pu * setpoint.value_pu) / setpoint.value_pu;
-  return std::abs(measurement.active_power_pu) * tangent - measurement.reactive_power_pu;
-}
-
-/// Returns j * droop_pu * current, relative to the terminal voltage.
-std::complex<double> get_droop_voltage_pu(const Measurement& measurement, double droop_pu) {
-  return std::complex(measurement.reactive_power_pu, measurement.active_power_pu) *
-         (droop_pu / std::max(measurement.voltage_pu, kMinDivisorPu));
-}
-
 }  // namespace
 
 Regulator::Regulator(const PlantConfig& plant, UnitId unit, std::string_view owner_name) try
@@ -419,6 +404,19 @@ double Regulator::run_pi_controller(double error_pu, RegulatorState& state) cons
     integrator += config_.kir * cycle_s_ * error_pu;
   }
   return std::clamp(output_filter_.step(command, state[kOutputFilterIndex]), config_.vrmin, config_.vrmax);
+}
+
+double get_reactive_power_error_pu(const Measurement& measurement, const Setpoint& setpoint) {
+  if (!measurement.is_breaker_closed()) return 0;
+  if (setpoint.mode == ControlMode::kReactivePower) return setpoint.value_pu - measurement.reactive_power_pu;
+  if (setpoint.mode != ControlMode::kPowerFactor) return 0;
+  const double tangent = std::sqrt(1 - setpoint.value_pu * setpoint.value_pu) / setpoint.value_pu;
+  return std::abs(measurement.active_power_pu) * tangent - measurement.reactive_power_pu;
+}
+
+std::complex<double> get_droop_voltage_pu(const Measurement& measurement, double droop_pu) {
+  return std::complex(measurement.reactive_power_pu, measurement.active_power_pu) *
+         (droop_pu / std::max(measurement.voltage_pu, kMinDivisorPu));
 }
 
 bool is_valid_setpoint(const RegulatorConfig& config, ControlMode mode, double value_pu) {

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cmath>
+#include <complex>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -121,6 +122,11 @@ class Regulator {
 [[nodiscard]] inline bool is_de_exciting(const Measurement& measurement, const Setpoint& setpoint) {
   return setpoint.mode == ControlMode::kOff && !measurement.is_breaker_closed();
 }
+
+/// Returns 0 unless the mode regulates reactive power and the breaker is closed.
+[[nodiscard]] double get_reactive_power_error_pu(const Measurement& measurement, const Setpoint& setpoint);
+/// Returns j * droop_pu * current, relative to the terminal voltage.
+[[nodiscard]] std::complex<double> get_droop_voltage_pu(const Measurement& measurement, double droop_pu);
 
 /// A smaller magnitude, other than 0, is no operator's value. It is what a float in the wrong word order decodes to.
 inline constexpr double kMinSetpointMagnitudePu = 1e-6;

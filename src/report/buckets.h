@@ -22,6 +22,9 @@ class Buckets {
 
   [[nodiscard]] std::size_t get_count() const { return count_; }
   [[nodiscard]] std::size_t get_index(TimeNs time_ns) const { return (time_ns - start_ns_) / width_ns_; }
+  [[nodiscard]] TimeNs get_start_ns(std::size_t index) const {
+    return start_ns_ + static_cast<TimeNs>(index) * width_ns_;
+  }
   [[nodiscard]] std::vector<double> make_empty_values() const { return std::vector(count_, kNoValue); }
   [[nodiscard]] std::vector<double> make_times_ms(TimeNs offset_ns) const {
     std::vector<double> times_ms(count_);

@@ -56,11 +56,13 @@ Chart make_latency_chart(const StoredRun& run, std::span<const UnitId> units, Ti
               .x_values = buckets.make_times_ms(0),
               .series = {{"first copy", empty}, {"LAN A", empty, true}, {"LAN B", empty, true}}};
   std::vector unit_series(units.size(), chart.series);
+  std::vector unit_losses(units.size(), std::vector<bool>(buckets.get_count()));
   run_parallel_tasks(units.size(), job_count, [&](std::size_t index) {
     visit_rows<DeliverySummary>(
         run.get_history(), units[index], window, [&](TimeNs time_ns, const DeliverySummary& row) {
           const std::array latencies_ns{row.max_latency_ns, row.max_lan_latency_ns[0], row.max_lan_latency_ns[1]};
           const std::size_t bucket = buckets.get_index(time_ns);
+          if (row.delivered_count < row.expected_count) unit_losses[index][bucket] = true;
           for (std::size_t series = 0; series < latencies_ns.size(); ++series) {
             double& maximum_us = unit_series[index][series].values[bucket];
             if (latencies_ns[series] > 0 && !(maximum_us >= to_us(latencies_ns[series])))
@@ -75,6 +77,13 @@ Chart make_latency_chart(const StoredRun& run, std::span<const UnitId> units, Ti
                              [](double left, double right) { return std::fmax(left, right); });
     }
   }
+  IntervalSet losses;
+  for (std::size_t bucket = 0; bucket < buckets.get_count(); ++bucket) {
+    if (std::ranges::any_of(unit_losses, [&](const std::vector<bool>& has_loss) { return has_loss[bucket]; }))
+      losses.add({buckets.get_start_ns(bucket), buckets.get_start_ns(bucket + 1)});
+  }
+  for (const TimeInterval& loss : losses)
+    chart.bands.push_back({to_ms(loss.start_ns), to_ms(loss.end_ns), Severity::kWarning});
   chart.add_limit("deadline", run.get_plant().timing.deadline_us);
   return chart;
 }

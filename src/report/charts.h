@@ -11,7 +11,8 @@ namespace peerex {
 /// Terminal voltage, the twin's voltage, the reference and the limits of the voltage promise.
 [[nodiscard]] Chart make_voltage_chart(const StoredRun& run, const CheckResult& result, UnitId unit,
                                        TimeInterval window);
-/// The worst control latency of `units`, to the first copy and on each LAN, and the deadline.
+/// The worst control latency of `units`, to the first copy and on each LAN, and the deadline. A lost message has no
+/// latency, so bands mark the losses.
 [[nodiscard]] Chart make_latency_chart(const StoredRun& run, std::span<const UnitId> units, TimeInterval window,
                                        int job_count);
 /// Each controller's published commands and, dashed, the shadow commands of `highlighted_node` if it is a controller,

@@ -136,7 +136,13 @@ void add_latency_section(const StoredRun& run, int job_count, HtmlPage& page) {
   std::vector<UnitId> units(run.get_layout().unit_count);
   std::iota(units.begin(), units.end(), 0);
   page.add_heading("Network");
-  page.add_chart(make_latency_chart(run, units, run.get_window(), job_count));
+  const Chart chart = make_latency_chart(run, units, run.get_window(), job_count);
+  if (!chart.bands.empty()) {
+    page.add_paragraph(
+        "Amber marks where a control message reached a subscriber on neither LAN, also if that subscriber was down. "
+        "The lines have only the messages that arrived, so they can fall there.");
+  }
+  page.add_chart(chart);
 }
 
 std::string quote_shell_word(const std::string& word) {

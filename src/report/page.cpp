@@ -65,8 +65,10 @@ void HtmlPage::add_definitions(std::span<const std::pair<std::string_view, std::
 
 void HtmlPage::add_table(const PageTable& table) {
   body_ += "<div class=\"table\"><table><thead><tr>";
+  // A long key, such as a sweep's, wraps at its dots.
   for (const std::string& heading : table.headings)
-    body_ += fmt::format("<th><button>{}</button></th>", escape_markup(heading));
+    body_ +=
+        fmt::format("<th><button>{}</button></th>", boost::replace_all_copy(escape_markup(heading), ".", ".<wbr>"));
   body_ += "</tr></thead><tbody>\n";
   for (const std::vector<TableCell>& row : table.rows) {
     body_ += "<tr>";

@@ -16,6 +16,8 @@ const LIMIT_COLOR = "#b3261e";
 const MAX_MARKED_POINT_COUNT = 200;
 /** Fits between the margins of A4 and Letter paper. */
 const PRINT_WIDTH_PX = 690;
+/** A table's font size on paper over that on the screen, as in page.css. */
+const PRINT_FONT_RATIO = 10 / 14;
 
 /** @param {Element} figure */
 function drawChart(figure) {
@@ -69,6 +71,17 @@ function scaleChartsForPaper() {
   }
 }
 
+// A table of 8 or more columns can be wider than the paper even if every cell wraps, and paper does not scroll.
+function scaleTablesForPaper() {
+  for (const table of document.querySelectorAll("table")) {
+    if (!table.querySelector("th:nth-child(8)")) continue;
+    table.style.width = "min-content";
+    const scale = Math.min(1, PRINT_WIDTH_PX / (PRINT_FONT_RATIO * table.offsetWidth));
+    table.style.width = "";
+    table.style.setProperty("--print-scale", String(scale));
+  }
+}
+
 /** @param {HTMLTableCellElement} heading */
 function sortTable(heading) {
   const table = heading.closest("table");
@@ -88,6 +101,7 @@ function drawVisibleCharts() {
 }
 
 window.addEventListener("beforeprint", scaleChartsForPaper);
+window.addEventListener("beforeprint", scaleTablesForPaper);
 document.addEventListener("toggle", drawVisibleCharts, true);
 document.querySelectorAll("th").forEach((heading) => heading.addEventListener("click", () => sortTable(heading)));
 drawVisibleCharts();

@@ -56,6 +56,13 @@ Chart make_load_chart(const json& port, double interval_ms) {
   return chart;
 }
 
+/// Returns the peak of the total load over the link rate, or 0 if the history has no rate.
+double compute_peak_utilization(const json& port) {
+  const Chart chart = make_load_chart(port, 1);
+  const std::vector<double>& totals = std::ranges::find(chart.series, "total", &ChartSeries::name)->values;
+  return totals.empty() ? 0 : std::ranges::max(totals) / port.value("rate_mbit_s", HUGE_VAL);
+}
+
 PageTable make_port_table(const json& ports) {
   std::vector<std::pair<std::array<std::uint64_t, 3>, const json*>> ranking;
   for (const json& port : ports)
@@ -82,13 +89,16 @@ void add_lan_section(std::string_view name, std::string_view lan_json, HtmlPage&
   const std::string shared_port = lan.value("peak_shared_record_port", "");
   const auto main_port =
       std::ranges::max_element(loads, {}, [&](const json& port) { return port.at("port") == shared_port; });
+  // A slow link can be saturated although it carries fewer bytes.
+  const auto peak_port = std::ranges::max_element(loads, {}, compute_peak_utilization);
+  if (peak_port != main_port) page.add_chart(make_load_chart(*peak_port, interval_ms));
   if (main_port != loads.end()) page.add_chart(make_load_chart(*main_port, interval_ms));
   for (const json& violation : lan.value("/bound_check/violations"_json_pointer, json::array())) {
     page.add_banner("Bound exceeded", format_value(violation), Severity::kWarning);
   }
   page.begin_details(fmt::format("{}: more ports, and their statistics", name));
   for (const json& port : loads) {
-    if (&port != &*main_port) page.add_chart(make_load_chart(port, interval_ms));
+    if (&port != &*main_port && &port != &*peak_port) page.add_chart(make_load_chart(port, interval_ms));
   }
   const PageTable table = make_port_table(lan.at("ports"));
   page.add_paragraph(fmt::format("The {} queues with the most drops and the largest backlogs. report.json has all {}.",

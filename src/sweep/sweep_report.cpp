@@ -80,18 +80,23 @@ std::vector<std::string> list_conclusions(const SweepResult& result) {
   std::vector<std::string> lines = result.plan.is_bisection ? describe_bisection(result) : std::vector<std::string>();
   std::set<std::string> digests;
   IndexSet warned_points;
+  std::vector<std::string> warned_values;
   for (const auto& [point, entry] : result.points) {
     digests.insert(entry.at("digest"));
-    if (get_side(get_json_verdict(entry)) == VerdictSide::kPassing && !entry.at("warnings").empty())
-      warned_points.add_index(point);
+    if (get_side(get_json_verdict(entry)) != VerdictSide::kPassing || entry.at("warnings").empty()) continue;
+    warned_points.add_index(point);
+    if (result.plan.is_bisection) warned_values.push_back(result.plan.axes.front().values[point]);
   }
   if (result.points.size() > 1 && digests.size() == 1 && !digests.contains(""))
     lines.emplace_back("All points have the same digest: the varied values changed nothing in the plant's history.");
   if (warned_points.count_indices() > 0) {
     const int point = warned_points.find_ranked_index(0);
-    lines.push_back(fmt::format("These points pass with a warning: {}. At {}: {}", warned_points.format_text(),
-                                format_assignments(result, point),
-                                result.points.at(point).at("warnings").front().get<std::string>()));
+    // The other sentences about a bisection name values, among which a point's index would read as one.
+    const bool is_bisection = result.plan.is_bisection;
+    lines.push_back(fmt::format(
+        "{} pass with a warning: {}. At {}: {}", is_bisection ? "These values" : "The points with these numbers",
+        is_bisection ? fmt::to_string(fmt::join(warned_values, ", ")) : warned_points.format_text(),
+        format_assignments(result, point), result.points.at(point).at("warnings").front().get<std::string>()));
   }
   return lines;
 }

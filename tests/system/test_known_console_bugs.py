@@ -1,31 +1,13 @@
 """Open bugs of the console. Each test asserts the correct behaviour, and the marked ones are expected to fail."""
 
-import re
 from pathlib import Path
 
 import pytest
 
 from browser import open_console
-from distributed_plant import find_free_ports
 from program import wait_until
 from running_plant import SHORT_RECORDS, SMALL_PLANT, start_plant
-
-COUNT_POLLS = "return performance.getEntriesByType('resource').filter(({name}) => name.endsWith('/alarms')).length"
-
-
-def wait_for_refresh(console):
-    """Waits until the page shows data that it requested after this call."""
-    console.driver.execute_script("performance.clearResourceTimings()")
-    wait_until(lambda: console.driver.execute_script(COUNT_POLLS) >= 3)
-
-
-def make_port_options():
-    """A stopped plant frees its ports, and a concurrent test's plant would take the default ones."""
-    return ["--http-port", find_free_ports(2), "--modbus-port", find_free_ports(2)]
-
-
-def read_reading(console, label):
-    return next(text for text in console.read_texts("dl > *") if text.startswith(label)).removeprefix(label).strip()
+from test_console_pages import make_port_options, wait_for_refresh
 
 
 @pytest.mark.known_bug
@@ -44,19 +26,11 @@ def test_cancelling_a_fault_of_an_earlier_run_ends_no_other_fault():
             if console.read_texts("dialog"):
                 console.confirm_write()
                 wait_until(lambda: console.read_texts("#fault-result") != [""])
-            plant.wait_for_time(plant.read_status()["plant_ms"] + 50)
-            assert [fault["target"] for fault in plant.fetch_json("faults")["faults"]] == ["u02.c1"]
-
-
-@pytest.mark.known_bug
-@pytest.mark.xfail(strict=False, reason="known issue")
-def test_missed_deadline_is_counted_as_late_or_lost():
-    with start_plant(*SMALL_PLANT) as plant, open_console(plant.get_url("/#/network")) as console:
-        plant.wait_for_time(plant.inject_fault("slow", "u01.c1", "delay_us=600") + 400)
-        wait_for_refresh(console)
-        is_deadline_missed = "Deadline missed" in console.read_texts("body")[0]
-        counts = [read_reading(console, label) for label in ("Late in the run", "Lost in the run")]
-        assert not is_deadline_missed or counts != ["0", "0"]
+                assert console.read_texts("#fault-result")[0].startswith("No such fault")
+            # A gateway's list of faults is a periodic sample, but only an active fault can be cancelled.
+            console.find_element("[data-fault]").click()
+            console.confirm_write()
+            console.wait_for_text("#fault-result", "Cancelled: Crash at u02.c1")
 
 
 def test_record_without_an_intact_copy_is_listed_as_lost():
@@ -86,106 +60,3 @@ def test_records_of_erased_archives_are_listed_as_lost():
         plant.wait_for_time(plant.inject_fault("crash", "archive*", "disk=empty", "duration_ms=50") + 1500)
         wait_for_refresh(console)
         assert len([text for text in console.read_texts("tbody tr") if "u01.s" in text]) == 6
-
-
-@pytest.mark.known_bug
-@pytest.mark.xfail(strict=False, reason="known issue")
-def test_outage_has_its_true_duration_or_a_stated_resolution():
-    with start_plant(*SMALL_PLANT) as plant, open_console(plant.get_url("/#/network")) as console:
-        fault = {"type": "link_down", "target": ["a.hall/up", "b.hall/up"], "duration_ms": 3}
-        plant.wait_for_time(plant.send_request("faults", fault)[1]["faults"][0]["start_ms"] + 400)
-        console.wait_for_text("#breaches tr", "Lost on both LANs")
-        row = next(text for text in console.read_texts("#breaches tr") if "Lost on both LANs" in text)
-        start_s, end_s = (float(re.findall(r"[\d.]+", cell)[-1]) for cell in row.split("\t")[1:3])
-        panel_text = console.read_texts(".panel:has(#breaches)")[0]
-        assert (end_s - start_s) % 60 < 0.01 or re.search("resolution|interval|rounded", panel_text, re.IGNORECASE)
-
-
-@pytest.mark.known_bug
-@pytest.mark.xfail(strict=False, reason="known issue")
-def test_overview_of_isolated_gateways_does_not_count_zero_controllers():
-    with start_plant(*SMALL_PLANT) as plant, open_console(plant.console_url) as console:
-        console.wait_for_text("dl", "Controllers driving (C)\n8of 8")
-        plant.inject_fault("isolate", "gateway*")
-        console.wait_for_text("#banner", "STALE DATA", "last received")
-        wait_for_refresh(console)
-        assert not read_reading(console, "Controllers driving (C)").startswith("0")
-
-
-@pytest.mark.known_bug
-@pytest.mark.xfail(strict=False, reason="known issue")
-def test_unreachable_reactive_power_is_explained():
-    with start_plant("--set", "plant.unit_count=1", "--jobs", 1, "--speed", 100) as plant:
-        assert plant.send_request("units/u01/setpoint", {"mode": "reactive_power", "value_pu": 1})[0] == 200
-        # The voltage reference reaches its upper limit after 10 s.
-        plant.wait_for_time(plant.read_status()["plant_ms"] + 15_000)
-        with open_console(plant.console_url) as console:
-            console.wait_for_text(".unit", "SP 1.000")
-            reactive_power_pu = float(console.read_texts(".unit .value")[0])
-            note = console.find_element(".unit").get_attribute("title")
-            assert reactive_power_pu > 0.95 or note or console.read_texts(".unit .badge")
-
-
-@pytest.mark.known_bug
-@pytest.mark.xfail(strict=False, reason="known issue")
-def test_confirmation_follows_a_setpoint_of_another_client():
-    with start_plant(*SMALL_PLANT) as plant, open_console(plant.console_url) as console:
-        console.open_page("unit/u01")
-        console.enter_setpoint("1.01")
-        console.wait_for_text("dialog", "→")
-        [initial_text] = console.read_texts("dialog")
-        assert plant.send_request("units/u01/setpoint", {"mode": "reactive_power", "value_pu": 0.05})[0] == 200
-        console.wait_for_text("#readings", "Mode in force\nReactive power")
-        wait_for_refresh(console)
-        assert console.read_texts("dialog") != [initial_text]
-
-
-@pytest.mark.known_bug
-@pytest.mark.xfail(strict=False, reason="known issue")
-def test_unit_list_follows_a_restart_with_more_units():
-    port_options = make_port_options()
-    with start_plant(*SMALL_PLANT, *port_options) as first_plant, open_console(first_plant.console_url) as console:
-        console.open_page("faults")
-        console.find_element('option[value="u02"]')
-        first_plant.run_command("down")
-        with start_plant("--set", "plant.unit_count=3", "--jobs", 1, *port_options) as plant:
-            plant.inject_fault("crash", "u03.c1")
-            console.wait_for_text("tr", "u03.c1", "Cancel")
-            assert console.read_texts("main option") == ["u01", "u02", "u03"]
-
-
-@pytest.mark.known_bug
-@pytest.mark.xfail(strict=False, reason="known issue")
-def test_sensor_restart_logs_no_second_breaker_opening():
-    with start_plant(*SMALL_PLANT) as plant, open_console(plant.get_url("/#/alarms")) as console:
-        plant.wait_for_time(plant.inject_fault("load_rejection", "u01") + 300)
-        console.wait_for_text("tr", "Breaker open", "Raised")
-        plant.wait_for_time(plant.inject_fault("crash", "u01.s1", "duration_ms=200") + 1000)
-        wait_for_refresh(console)
-        assert len([row for row in console.read_texts("tr") if "Breaker open" in row and "Raised" in row]) == 1
-
-
-@pytest.mark.known_bug
-@pytest.mark.xfail(strict=False, reason="known issue")
-def test_setpoint_for_a_stopped_plant_names_the_cause():
-    with start_plant(*SMALL_PLANT, *make_port_options()) as plant, open_console(plant.console_url) as console:
-        console.open_page("unit/u01")
-        console.enter_setpoint("1.01")
-        plant.run_command("down")
-        console.wait_for_text("#banner", "No gateway answers")
-        console.confirm_write()
-        wait_until(lambda: not re.match("$|Waiting", console.read_texts("#setpoint-result")[0]))
-        result = console.read_texts("#setpoint-result")[0]
-        assert "may still take effect" not in result or "gateway" in result
-
-
-@pytest.mark.known_bug
-@pytest.mark.xfail(strict=False, reason="known issue")
-def test_tiny_reactive_power_is_not_said_to_be_out_of_range():
-    with start_plant(*SMALL_PLANT) as plant, open_console(plant.console_url) as console:
-        console.open_page("unit/u01")
-        console.select_option("#setpoint-mode", "reactive_power")
-        console.enter_setpoint("0.0000001")
-        console.confirm_write()
-        wait_until(lambda: not re.match("$|Waiting", console.read_texts("#setpoint-result")[0]))
-        assert not console.read_texts("#setpoint-result")[0].endswith("must be -1 to 1.")

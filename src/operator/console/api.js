@@ -124,6 +124,7 @@ export async function writeSetpoint(unitName, mode, valuePu, version) {
   let origin = selectedOrigin;
   /** @type {(string | undefined)[]} */
   const reasons = [];
+  let hasReply = false;
   // No other client has requestId, and an attempt with one of these reasons wrote nothing.
   const isUnwritten = () => reasons.every((reason) => reason === "no_quorum" || reason === "overloaded");
   for (let attempt = 0; attempt < SETPOINT_ATTEMPT_COUNT; attempt++, origin = getNextOrigin(origin)) {
@@ -134,7 +135,8 @@ export async function writeSetpoint(unitName, mode, valuePu, version) {
     );
     if (reply && (attempt === 0 ? reply.result !== "unknown" : reply.result === "acknowledged")) return reply;
     reasons.push(reply?.reason);
+    hasReply ||= reply !== null;
   }
   if (isUnwritten()) return { result: "refused", reason: reasons[0] };
-  return { result: "unknown", reason: reasons.find(Boolean) };
+  return { result: "unknown", reason: hasReply ? reasons.find(Boolean) : "no_response" };
 }

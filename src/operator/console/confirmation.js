@@ -3,7 +3,7 @@ import { createBlock, createElement, createLabel } from "./dom.js";
 
 /**
  * Asks the operator to confirm a write, and for the token if the console has none.
- * @param {string} title @param {string} description
+ * @param {string} title @param {Node | string} description
  * @returns {Promise<boolean>}
  */
 export function confirmWrite(title, description) {

@@ -24,6 +24,16 @@ export const createSpan = (className, ...children) => createElement("span", { cl
 /** @param {string} text @param {HTMLElement} control */
 export const createLabel = (text, control) => createElement("label", {}, text, control);
 
+/**
+ * Keeps the options after the first `fixedCount` equal to the units, which a restart of the plant can change.
+ * @param {HTMLSelectElement} select @param {{name: string}[]} units @param {string} selectedName
+ */
+export function updateUnitOptions(select, units, selectedName, fixedCount = 0) {
+  if (select.length === fixedCount + units.length) return;
+  select.length = fixedCount;
+  select.append(...units.map(({ name }) => new Option(name, name, false, name === selectedName)));
+}
+
 /** @param {string} title @param {Content[]} children */
 export function createPanel(title, ...children) {
   return createElement("section", { class: "panel" }, createElement("h2", {}, title), ...children);

@@ -1,6 +1,15 @@
 import { fetchJson, postJson, requireUnit } from "./api.js";
 import { confirmWrite } from "./confirmation.js";
-import { createBlock, createElement, createLabel, createPanel, createRow, createTable, patchChildren } from "./dom.js";
+import {
+  createBlock,
+  createElement,
+  createLabel,
+  createPanel,
+  createRow,
+  createTable,
+  patchChildren,
+  updateUnitOptions,
+} from "./dom.js";
 import { formatCount, formatName, formatPlantTime, formatSentence } from "./format.js";
 
 /** @typedef {{type: string, target?: string, duration_ms?: number, [key: string]: unknown}} FaultEvent */
@@ -69,7 +78,9 @@ async function cancelFaults(faults, output) {
   const description =
     describeFault(faults[0]) + (faults.length > 1 ? ", and the others that were injected with it" : "");
   if (!(await confirmWrite("Cancel this fault?", description))) return;
-  await sendFaultRequest(`faults/${faults[0].id}/cancel`, {}, output, (reply) =>
+  // Ids restart at 1 in each run, and the plant can restart while the dialog is open.
+  const { id, type, target, start_ms } = faults[0];
+  await sendFaultRequest(`faults/${id}/cancel`, { expected: { type, target, start_ms } }, output, (reply) =>
     reply.faults.some((fault) => fault.ends_after_start)
       ? `Too close to be withdrawn, so it starts and ends at once: ${description}`
       : `Cancelled: ${description}`,
@@ -128,8 +139,7 @@ export function createFaultsPage(unitName) {
     elements: [createBlock("columns", createPanel("Inject a fault into the simulation", controls), active)],
     async update(status) {
       if (unitName) requireUnit(status, unitName);
-      if (unit.length === 0)
-        unit.append(...status.units.map(({ name }) => new Option(name, name, false, name === unitName)));
+      updateUnitOptions(unit, status.units, unitName);
       /** @type {import("./types").Faults} */
       const { faults, total_count } = await fetchJson("faults");
       listedFaults = faults;

@@ -1,7 +1,7 @@
 // The trend of control latency, and the intervals in which control messages were late or lost.
 
 import { createBlock, createElement, createPanel, createRow, createTable, patchChildren } from "./dom.js";
-import { formatMicroseconds, formatPlantTime } from "./format.js";
+import { formatCount, formatMicroseconds, formatPlantTime } from "./format.js";
 import { createTrendChart, getIntervalTimeMs } from "./trend_chart.js";
 
 /** @typedef {import("./types").Trend} Trend */
@@ -72,11 +72,12 @@ export function createLatencyTrend() {
   chart.element.append(createElement("p", { class: "muted" }, caption));
   const list = createBlock("short");
   list.id = "breaches";
+  const resolution = createElement("p", { class: "muted" });
   return {
     element: createBlock(
       "columns sidebar wide",
       chart.element,
-      createPanel("Late and lost messages in this span", list),
+      createPanel("Late and lost messages in this span", list, resolution),
     ),
 
     /** @param {number} deadlineUs */
@@ -94,7 +95,8 @@ export function createLatencyTrend() {
         underlayCallback: makeSpanPainter(spans),
       });
       const rows = [...spans].reverse().sort((first, second) => second.endMs - first.endMs);
-      patchChildren(list, createTable(["Condition", "From", "To"], rows.map(createSpanRow), "None."));
+      patchChildren(list, createTable(["Condition", "Not before", "Not after"], rows.map(createSpanRow), "None."));
+      resolution.textContent = `Times have a resolution of ${formatCount(trend.interval_ms)} ms. A row can stand for several shorter events.`;
     },
   };
 }

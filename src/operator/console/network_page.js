@@ -15,6 +15,8 @@ import { createLatencyTrend } from "./latency_trend.js";
 const TRAFFIC_CLASSES = ["control", "setpoint", "status", "discovery", "record"];
 const HIGH_LOAD_RATIO = 0.9;
 const MAX_NAMED_LINK_COUNT = 12;
+const DELIVERY_CAPTION =
+  "Latency, late and lost cover the network only, from the moment of sending. They leave out what a slow or paused node sends late or never, and losses to or from a crashed or isolated node. These can still raise a deadline alarm.";
 
 /** @param {import("./types").Port} port */
 const getTotalLoad = (port) => Object.values(port.load_mbit_s).reduce((sum, load) => sum + load);
@@ -61,8 +63,9 @@ function createDeliveryReadings(deliveries) {
 const isFailing = (deliveries, deadlineUs) =>
   deliveries.recent_lost_count > 0 || (deliveries.recent_control_latency_us ?? Infinity) > deadlineUs;
 
-/** @param {import("./types").Network} network */
-function createDeliverySummary({ first_copy, deadline_us, interval_ms }) {
+/** @param {import("./types").Network} network @param {import("./types").ActiveAlarm[]} alarms */
+function createDeliverySummary({ first_copy, deadline_us, interval_ms }, alarms) {
+  const alarmCount = alarms.filter(({ alarm }) => alarm === "deadline_missed").length;
   const readings = createElement(
     "dl",
     {},
@@ -70,9 +73,10 @@ function createDeliverySummary({ first_copy, deadline_us, interval_ms }) {
     createReading("Deadline", formatMicroseconds(deadline_us), "µs"),
     createReading("Late in the run", formatCount(first_copy.late_count)),
     createReading("Lost in the run", formatCount(first_copy.lost_count)),
+    createReading("Deadline alarms", formatCount(alarmCount)),
   );
   const title = `Control messages, by the first copy on either LAN. "Now" is the last ${formatNumber(interval_ms, 0)} ms`;
-  const panel = createPanel(title, readings);
+  const panel = createPanel(title, readings, createElement("p", { class: "muted" }, DELIVERY_CAPTION));
   panel.classList.toggle("high", isFailing(first_copy, deadline_us));
   return panel;
 }
@@ -114,10 +118,10 @@ export function createNetworkPage() {
   const trend = createLatencyTrend();
   return {
     elements: [total, summaries, trend.element, ports],
-    async update() {
+    async update(_status, alarms) {
       /** @type {import("./types").Network} */
       const network = await fetchJson("network");
-      patchChildren(total, createDeliverySummary(network));
+      patchChildren(total, createDeliverySummary(network, alarms.active));
       patchChildren(summaries, ...network.lans.map((lan) => createLanSummary(lan, network.deadline_us)));
       patchChildren(ports, ...network.lans.map(createPortPanel));
       await trend.update(network.deadline_us);

@@ -60,6 +60,9 @@ function listNodeCounts(unit, status) {
   ];
 }
 
+/** A gateway that is cut off hears no node. @param {UnitSummary} unit @param {number} count */
+const isCountUnknown = (unit, count) => unit.stale && count === 0;
+
 /** The band covers the middle half of the bar. @param {number | null} deviationPct */
 function createDeviationBar(deviationPct) {
   if (deviationPct === null) return createBlock("deviation empty");
@@ -81,7 +84,11 @@ function createUnitTile(unit, status, alarms) {
     .map((name) => `${QUANTITIES[name].symbol} ${formatNumber(measurement?.[QUANTITIES[name].key], 2)}`);
   const badges = createUnitBadges(unit, alarms);
   const counts = listNodeCounts(unit, status).map(([role, count, total]) =>
-    createElement(count < total ? "b" : "span", { class: count < total ? "" : "muted" }, `${role} ${count}/${total}`),
+    createElement(
+      count < total ? "b" : "span",
+      { class: count < total ? "" : "muted" },
+      `${role} ${isCountUnknown(unit, count) ? "–" : count}/${total}`,
+    ),
   );
   const ratedValues = listRatedValues(measurement)
     .slice(0, 2)
@@ -115,24 +122,32 @@ function createUnitTile(unit, status, alarms) {
   );
 }
 
+/** @param {string} label @param {number} count @param {number} totalCount @param {number} unknownCount */
+function createCountReading(label, count, totalCount, unknownCount) {
+  const suffix = unknownCount > 0 ? `, ${unknownCount} unknown` : "";
+  return createReading(label, unknownCount === totalCount ? "–" : String(count), `of ${totalCount}${suffix}`);
+}
+
 /** @param {PlantStatus} status @param {import("./types").Alarm[]} alarms */
 function createPlantReadings(status, alarms) {
   /** @param {string} label @param {(unit: UnitSummary) => boolean | null} isCounted Returns null if it is unknown. */
   const countUnits = (label, isCounted) => {
     const results = status.units.map((unit) => (unit.stale ? null : isCounted(unit)));
     const unknownCount = results.filter((result) => result === null).length;
-    const count = unknownCount === results.length ? "–" : String(results.filter(Boolean).length);
-    return createReading(label, count, `of ${results.length}${unknownCount > 0 ? `, ${unknownCount} unknown` : ""}`);
+    return createCountReading(label, results.filter(Boolean).length, results.length, unknownCount);
   };
   /** @param {string} label @param {number} roleIndex */
   const countNodes = (label, roleIndex) => {
     const counts = status.units.map((unit) => listNodeCounts(unit, status)[roleIndex]);
-    return createReading(
+    const unknownUnitCount = status.units.filter((unit, index) => isCountUnknown(unit, counts[index][1])).length;
+    return createCountReading(
       label,
-      String(counts.reduce((sum, [, count]) => sum + count, 0)),
-      `of ${counts.length * counts[0][2]}`,
+      counts.reduce((sum, [, count]) => sum + count, 0),
+      counts.length * counts[0][2],
+      unknownUnitCount * counts[0][2],
     );
   };
+  const nodeCount = status.station_nodes.length;
   const currentCount = status.station_nodes.filter((node) => !node.stale).length;
   return [
     countUnits("Units on line", isBreakerClosed),
@@ -143,7 +158,7 @@ function createPlantReadings(status, alarms) {
         !filterAlarms(alarms, unit.name).some(({ lan }) => lan),
     ),
     ...["Controllers driving (C)", "Sensors valid (S)", "Bridges firing (B)"].map(countNodes),
-    createReading("Gateways and archives", String(currentCount), `of ${status.station_nodes.length}`),
+    createCountReading("Gateways and archives", currentCount, nodeCount, status.stale ? nodeCount - currentCount : 0),
   ];
 }
 

@@ -1,5 +1,14 @@
 import { fetchJson, getApiUrl, requireUnit } from "./api.js";
-import { createBlock, createElement, createLabel, createRow, createSpan, createTable, patchChildren } from "./dom.js";
+import {
+  createBlock,
+  createElement,
+  createLabel,
+  createRow,
+  createSpan,
+  createTable,
+  patchChildren,
+  updateUnitOptions,
+} from "./dom.js";
 import { formatName } from "./format.js";
 
 const PAGE_SIZE = 240;
@@ -60,8 +69,7 @@ export function createRecordsPage(unitName) {
     elements: [createBlock("row", heading, createLabel("Unit", unit), range, newer, older), notice, table],
     async update(status) {
       if (unitName) requireUnit(status, unitName);
-      if (unit.length === 1)
-        unit.append(...status.units.map(({ name }) => new Option(name, name, false, name === unitName)));
+      updateUnitOptions(unit, status.units, unitName, 1);
       const requestedOffset = offset;
       /** @type {{records: import("./types").RecordSummary[], total_count: number, unavailable_sources?: string[]}} */
       const { records, total_count, unavailable_sources = [] } = await fetchJson(

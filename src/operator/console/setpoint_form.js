@@ -14,12 +14,18 @@ const CAUSES = {
 };
 
 /** @param {{result?: string, reason?: string, error?: string}} reply @param {string} allowedText */
-function describeFailure({ result, reason = "", error }, allowedText) {
+function describeFailure({ result, reason = "", error = "" }, allowedText) {
+  // The browser does not tell a refused connection from a lost response.
+  if (reason === "no_response") {
+    return "Unknown: no gateway answered. The plant is stopped or unreachable, and the setpoint takes effect only if a gateway received it. Check the unit's setpoint before you send it again.";
+  }
   if (result === "unknown") {
     return `Unknown: the setpoint may still take effect. ${CAUSES[reason] ?? ""} Check the unit's setpoint before you send it again.`;
   }
   if (!result) return `Refused: ${error}`;
-  const cause = reason === "invalid_value" ? `The value must be ${allowedText}.` : (CAUSES[reason] ?? "");
+  // The gateway's error ends with this clause if the value is within the limits, but implausibly small.
+  const exclusion = /, but .*/.exec(error)?.[0] ?? "";
+  const cause = reason === "invalid_value" ? `The value must be ${allowedText}${exclusion}.` : (CAUSES[reason] ?? "");
   return `Refused: the setpoint is unchanged. ${cause}`;
 }
 
@@ -39,6 +45,8 @@ export function createSetpointForm(unitName) {
   const submit = createElement("button", { id: "setpoint-submit", class: "primary" }, "Send setpoint…");
   const output = createElement("output", { id: "setpoint-result" });
   const valueTitle = createSpan("");
+  // Another client can change the setpoint while the confirmation shows it.
+  const currentSetpoint = createSpan("", "Unknown");
   const valueLabel = createElement("label", {}, valueTitle, value);
   const form = createElement("form", { class: "stack" }, createLabel("Mode", mode), valueLabel, limits, submit, output);
   /** @type {import("./types").UnitStatus | undefined} */
@@ -63,8 +71,8 @@ export function createSetpointForm(unitName) {
     const request = { mode: mode.value, value_pu: value.disabled ? 0 : Number(value.value.replace(",", ".")) };
     const note = request.mode === "off" && unit && isBreakerClosed(unit) !== false ? ` ${OFF_NOTE}` : "";
     const newText = `${formatSetpoint(request)}.${note}`;
-    const currentText = unit?.setpoint ? formatSetpoint(unit.setpoint) : "Unknown";
-    if (!(await confirmWrite(`Change the setpoint of ${unitName}?`, `${currentText} → ${newText}`))) return;
+    const description = createSpan("", currentSetpoint, ` → ${newText}`);
+    if (!(await confirmWrite(`Change the setpoint of ${unitName}?`, description))) return;
     submit.disabled = true;
     output.className = "";
     output.value = "Waiting for the controllers…";
@@ -85,9 +93,11 @@ export function createSetpointForm(unitName) {
     /** @param {import("./types").UnitStatus} unitStatus */
     update(unitStatus) {
       unit = unitStatus;
-      if (mode.length > 0) return;
-      mode.append(...Object.keys(unit.setpoint_limits).map((name) => new Option(formatName(name), name)));
-      mode.value = unit.setpoint?.mode ?? "voltage";
+      currentSetpoint.textContent = unit.setpoint ? formatSetpoint(unit.setpoint) : "Unknown";
+      if (mode.length === 0) {
+        mode.append(...Object.keys(unit.setpoint_limits).map((name) => new Option(formatName(name), name)));
+        mode.value = unit.setpoint?.mode ?? "voltage";
+      }
       showModeFields();
     },
   };

@@ -24,13 +24,18 @@ class RowList {
       latest->second = rows.size();
       rows.push_back({entry.first_cycle, entry.time_ns, key, entry.change.active != 0});
     }
-    rows[latest->second].observers.push_back(entry.observer);
+    std::vector<NodeId>& observers = rows[latest->second].observers;
+    if (std::ranges::count(observers, entry.observer) == 0) observers.push_back(entry.observer);
   }
 
   std::vector<AlarmRow> rows;
 
  private:
   [[nodiscard]] bool is_same_change(const AlarmRow& row, const AlarmLogEntry& entry) const {
+    // A sensor that restarts reports the position of a contact again, although it has not changed.
+    const bool is_contact = row.key.alarm == Alarm::kBreakerOpen || row.key.alarm == Alarm::kUnitTripped ||
+                            row.key.alarm == Alarm::kLostSynchronism;
+    if (is_contact && row.is_active && entry.change.active != 0) return true;
     return row.is_active == (entry.change.active != 0) && entry.time_ns - row.time_ns <= spread_ns_ &&
            std::ranges::count(row.observers, entry.observer) == 0;
   }

@@ -82,8 +82,10 @@ json describe_measurement(const Sample& sample, const GeneratorConfig& machine) 
 }
 
 json describe_unit_summary(const PlantModel& model, UnitId unit) {
-  const UnitSummary summary = model.summarize_unit(unit);
+  UnitSummary summary = model.summarize_unit(unit);
   const std::optional<ControllerStatus>& status = summary.status;
+  if (status && summary.regulation.note.empty())
+    summary.regulation.note = describe_reference_limit(*status, model.get_plant().units[unit].regulator);
   return {{"name", get_unit_name(unit)},
           {"stale", summary.is_stale},
           {"age_ms", describe_age(model, model.get_view().units[unit].summary.node)},

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "control/regulator.h"
 #include "core/machine_observation.h"
 
 namespace peerex {
@@ -9,6 +10,9 @@ namespace {
 
 /// Below this apparent power, the ratio of the two powers is noise.
 constexpr float kMinLoadPu = 0.02F;
+/// These exceed the sensors' noise and the steady error of the voltage loop.
+constexpr double kReactivePowerTolerancePu = 0.02;
+constexpr double kVoltageTolerancePu = 0.003;
 
 Regulation make_regulation(const Sample& sample, std::optional<ControlMode> mode, double target,
                            std::string_view note) {
@@ -49,6 +53,22 @@ Regulation find_regulation(const ControllerStatus& status, bool is_tripped) {
   if (is_breaker_open && (mode == ControlMode::kReactivePower || mode == ControlMode::kPowerFactor))
     return make_substitute(ControlMode::kVoltage, "The breaker is open; rated voltage is held");
   return make_regulation(sample, mode, status.setpoint.value_pu, "");
+}
+
+std::string_view describe_reference_limit(const ControllerStatus& status, const RegulatorConfig& config) {
+  const Sample& sample = status.measurement;
+  const Setpoint& setpoint = status.setpoint;
+  const Measurement measurement{.voltage_pu = sample.voltage_pu,
+                                .active_power_pu = sample.active_power_pu,
+                                .reactive_power_pu = sample.reactive_power_pu,
+                                .breaker_closed = sample.breaker_closed};
+  const double error_pu = get_reactive_power_error_pu(measurement, setpoint);
+  const double voltage_pu = std::abs(measurement.voltage_pu + get_droop_voltage_pu(measurement, config.droop_pu));
+  if (error_pu > kReactivePowerTolerancePu && voltage_pu > config.setpoint_max_pu - kVoltageTolerancePu)
+    return "The upper voltage limit, setpoint_max_pu, keeps the unit from its setpoint";
+  if (error_pu < -kReactivePowerTolerancePu && voltage_pu < config.setpoint_min_pu + kVoltageTolerancePu)
+    return "The lower voltage limit, setpoint_min_pu, keeps the unit from its setpoint";
+  return "";
 }
 
 }  // namespace peerex

@@ -3,6 +3,7 @@
 #include <optional>
 #include <string_view>
 
+#include "config/plant.h"
 #include "nodes/messages/status_details.h"
 
 namespace peerex {
@@ -30,5 +31,9 @@ struct Regulation {
 [[nodiscard]] float compute_power_factor(const Sample& sample);
 
 [[nodiscard]] Regulation find_regulation(const ControllerStatus& status, bool is_tripped);
+
+/// Reactive power and power factor are regulated through the voltage reference, which stays within the limits of a
+/// voltage setpoint. Returns a note if such a limit keeps the unit from its setpoint, or else an empty string.
+[[nodiscard]] std::string_view describe_reference_limit(const ControllerStatus& status, const RegulatorConfig& config);
 
 }  // namespace peerex

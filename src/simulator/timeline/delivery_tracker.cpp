@@ -131,7 +131,6 @@ DeliveryTotals DeliveryTracker::count_deliveries(std::span<const Message> messag
   std::array<TimeNs, kLanCount + 1> max_latencies_ns{};
   std::array<bool, kLanCount + 1> has_latency{};
   for (const auto& [publish_time_ns, route, is_sender_babbling, records] : messages) {
-    if (is_sender_babbling) continue;
     totals.expected_count += route.subscriber_count;
     const bool is_peer_state = route.source < kControllersPerUnit && route.first_node < kControllersPerUnit;
     for (std::size_t slot = 0; slot < kSlotCount; ++slot) {
