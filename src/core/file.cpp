@@ -6,6 +6,7 @@
 #include <array>
 
 #include "core/error.h"
+#include "core/file_replacement.h"
 
 namespace peerex {
 
@@ -46,14 +47,28 @@ std::string read_file(const std::filesystem::path& path) {
   return content;
 }
 
-void replace_file(const std::filesystem::path& path, std::string_view content, unsigned mode) {
-  const std::filesystem::path temporary_path = path.string() + ".tmp";
+namespace {
+
+std::filesystem::path get_temporary_path(const std::filesystem::path& path) { return path.string() + ".tmp"; }
+
+}  // namespace
+
+FileDescriptor create_replacement_file(const std::filesystem::path& path, unsigned mode) {
+  const std::filesystem::path temporary_path = get_temporary_path(path);
   // A file that an earlier process left behind would keep its own mode.
   std::filesystem::remove(temporary_path);
-  const FileDescriptor file = open_file(temporary_path, O_WRONLY | O_CREAT | O_EXCL, mode);
+  return open_file(temporary_path, O_WRONLY | O_CREAT | O_EXCL, mode);
+}
+
+void commit_replacement_file(const std::filesystem::path& path, const FileDescriptor& file, std::string_view content) {
+  const std::filesystem::path temporary_path = get_temporary_path(path);
   write_all(file, std::as_bytes(std::span(content)));
   check_system_call(fdatasync(file.get()), "cannot sync " + temporary_path.string());
   std::filesystem::rename(temporary_path, path);
+}
+
+void replace_file(const std::filesystem::path& path, std::string_view content, unsigned mode) {
+  commit_replacement_file(path, create_replacement_file(path, mode), content);
 }
 
 void replace_file_durably(const std::filesystem::path& path, std::string_view content) {

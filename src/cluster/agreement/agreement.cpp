@@ -11,7 +11,7 @@ constexpr int kMaxBackoffExponent = 6;
 
 Agreement::Agreement(AgreementOptions options, std::optional<AcceptorState> stored_state, TimeNs now_ns)
     : options_(std::move(options)),
-      has_stored_state_(stored_state.has_value()),
+      has_stored_state_(stored_state.has_value() && !options_.policy.is_stored_state_copy),
       state_(std::move(stored_state).value_or(AcceptorState())),
       boot_ns_(now_ns),
       random_(options_.incarnation),
@@ -138,11 +138,22 @@ void Agreement::advance_phase(TimeNs now_ns) {
 
 bool Agreement::is_catch_up_complete(TimeNs now_ns) const {
   const QuorumRule& quorum = options_.quorum;
-  if (responders_ == quorum.get_all_hosts() || !quorum.is_quorum(quorum.get_all_hosts() & ~confirmed_hosts_))
-    return true;
+  if (responders_ == quorum.get_all_hosts() || has_read_every_quorum()) return true;
   if (!has_stored_state_ || now_ns - boot_ns_ < options_.catch_up_timeout_ns) return false;
-  const bool trusts_disks = options_.policy.trusts_booted_quorum || responders_.count() + 1 == quorum.host_count;
-  return quorum.is_quorum(HostSet(trusts_disks ? confirmed_hosts_ : caught_up_hosts_).set(options_.self));
+  const HostSet stored_hosts = HostSet(confirmed_hosts_).set(options_.self);
+  const bool trusts_disks =
+      options_.policy.trusts_booted_quorum || caught_up_hosts_.any() || stored_hosts.count() + 1 == quorum.host_count;
+  return trusts_disks && quorum.is_quorum(stored_hosts);
+}
+
+bool Agreement::has_read_every_quorum() const {
+  const QuorumRule& quorum = options_.quorum;
+  const HostSet unread_hosts = quorum.get_all_hosts() & ~confirmed_hosts_;
+  // Any one of the peers that have just booted may have the old disk.
+  for (std::size_t host = 0; host < quorum.host_count && !options_.policy.trusts_booted_quorum; ++host) {
+    if (!caught_up_hosts_[host] && quorum.is_quorum(HostSet(unread_hosts).set(host))) return false;
+  }
+  return !quorum.is_quorum(unread_hosts);
 }
 
 void Agreement::complete_phase(TimeNs now_ns) {

@@ -44,7 +44,7 @@ struct AgreementMessage {
   HostIncarnation requester = 0;
   std::uint64_t poll_number = 0;
   bool is_reply = false;
-  /// The sender has caught up, or had a stored state at its boot.
+  /// The sender has caught up, or had a stored state at its boot that was no copy.
   bool has_stored_state = false;
   bool has_caught_up = false;
 };
@@ -59,6 +59,8 @@ struct AgreementPolicy {
   /// Whether a quorum of hosts that have all just booted may resume while two or more hosts are absent. If one of its
   /// disks is old, the decisions that only the absent hosts know are then lost.
   bool trusts_booted_quorum = true;
+  /// This host's stored state may be old. It is merged like any other, but counts as an empty disk in each catch-up.
+  bool is_stored_state_copy = false;
 };
 
 struct AgreementOptions {
@@ -117,6 +119,8 @@ class Agreement {
   /// Takes every step that the replies so far allow.
   void advance_phase(TimeNs now_ns);
   [[nodiscard]] bool is_catch_up_complete(TimeNs now_ns) const;
+  /// Returns whether every quorum contains a peer whose stored state this host has merged since its boot.
+  [[nodiscard]] bool has_read_every_quorum() const;
   void complete_phase(TimeNs now_ns);
   void start_phase(Phase phase, TimeNs now_ns);
   void start_poll(TimeNs now_ns);

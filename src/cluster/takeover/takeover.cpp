@@ -5,6 +5,15 @@
 
 namespace peerex {
 
+void Takeover::add_report(HostId sender, const HostReport& report) {
+  reports_[sender] = report;
+  is_stopped_by_peer_ |= report.stop_request_age_ns > 0 && report.stop_request_age_ns <= now_ns_ - boot_ns_;
+}
+
+void Takeover::request_stop() {
+  if (!has_stopped() && !stop_request_ns_) stop_request_ns_ = now_ns_;
+}
+
 void Takeover::advance(TimeNs now_ns, HostSet live_hosts) {
   now_ns_ = now_ns;
   live_hosts_ = live_hosts;
@@ -31,6 +40,7 @@ HostReport Takeover::make_report() const {
           .abandoned_run = abandoned_run_,
           .served_run = served_run_,
           .first_run = first_run_,
+          .stop_request_age_ns = has_stopped() ? now_ns_ - stop_request_ns_.value_or(now_ns_) : 0,
           .can_simulate = can_simulate(),
           .has_stopped = has_stopped()};
 }
@@ -41,12 +51,14 @@ std::optional<ClusterState> Takeover::make_proposal(Cycle clock_cycle) const {
     if (next.hosts.empty()) next.identifier = options_.identifier;
     next.hosts.resize(options_.quorum.host_count);
     next.hosts[options_.self] = {options_.boot_id, next.stop_count};
+    // A request from before a power loss must not stop the new processes. A requester that lives repeats it.
+    next.is_stop_requested = false;
     return next;
   }
   merge_progress(next);
   if (!has_stopped()) {
     next.hosts[options_.self].has_initial_files = has_initial_files_;
-    next.is_stop_requested |= is_stop_requested_;
+    next.is_stop_requested |= stop_request_ns_.has_value();
     const bool has_run_ended =
         next.runs.empty() || next.runs.back().has_finished || majority_run_ == next.get_run_number() + 1;
     if (next.is_stop_requested && has_run_ended) {
@@ -60,11 +72,11 @@ std::optional<ClusterState> Takeover::make_proposal(Cycle clock_cycle) const {
 }
 
 HostTask Takeover::get_task() const {
-  if (!is_registered()) return HostTask::kWait;
   if (has_stopped()) return HostTask::kExit;
+  if (!is_registered()) return HostTask::kWait;
   // The first run waits for this process's confirmation, so no later disk can look like that of a new plant.
   if (state_.runs.empty()) return has_initial_files_ ? HostTask::kWait : HostTask::kCreateFiles;
-  if (needs_new_run()) return HostTask::kWait;
+  if (needs_new_run() && !is_waiting_for_owner()) return HostTask::kWait;
   if (!owns_newest_run()) return HostTask::kServe;
   return state_.is_stop_requested ? HostTask::kWait : HostTask::kSimulate;
 }
@@ -87,6 +99,8 @@ bool Takeover::is_takeover() const {
 }
 
 bool Takeover::have_peers_stopped() const {
+  const bool has_all_reports = reports_.size() + 1 == options_.quorum.host_count;
+  if (!has_all_reports && stop_request_ns_ && now_ns_ < *stop_request_ns_ + kConnectTimeoutNs) return false;
   return std::ranges::all_of(reports_, [](const auto& entry) { return entry.second.has_stopped != 0; });
 }
 
@@ -101,7 +115,7 @@ bool Takeover::is_registered() const {
 }
 
 bool Takeover::has_stopped() const {
-  return is_registered() && state_.stop_count > state_.hosts[options_.self].stop_count;
+  return is_stopped_by_peer_ || (is_registered() && state_.stop_count > state_.hosts[options_.self].stop_count);
 }
 
 bool Takeover::owns_newest_run() const {
@@ -122,6 +136,12 @@ bool Takeover::needs_new_run() const {
   const auto report = reports_.find(run.owner);
   return report != reports_.end() &&
          is_ended(report->second.boot_id, report->second.abandoned_run, report->second.requested_run <= run.number);
+}
+
+bool Takeover::is_waiting_for_owner() const {
+  const RunEntry& run = state_.runs.back();
+  return served_run_ == run.number && !run.has_finished && !live_hosts_.test(run.owner) &&
+         (options_.candidates.size() == 1 || options_.quorum.is_quorum(live_hosts_));
 }
 
 bool Takeover::can_simulate() const {

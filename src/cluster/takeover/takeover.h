@@ -18,6 +18,8 @@ struct HostReport {
   std::uint64_t served_run = 0;
   /// The first run that this process has simulated, or served while it heard the owner; or 0.
   std::uint64_t first_run = 0;
+  /// The time since this process was asked to stop the plant, once that stop is complete; or 0.
+  TimeNs stop_request_age_ns = 0;
   std::uint32_t can_simulate = 0;
   std::uint32_t has_stopped = 0;
 
@@ -60,6 +62,8 @@ class Takeover {
   static constexpr Cycle kCycleMargin = 256;
   /// A process that has seen no run in progress waits this long for every host, so that none starts as failed.
   static constexpr TimeNs kStartTimeoutNs = 30 * kSecond;
+  /// A process that has just started connects to its peers within this time.
+  static constexpr TimeNs kConnectTimeoutNs = kSecond;
 
   struct Options {
     HostId self = 0;
@@ -73,10 +77,10 @@ class Takeover {
     std::int64_t identifier = 0;
   };
 
-  Takeover(Options options, TimeNs now_ns) : options_(std::move(options)), boot_ns_(now_ns) {}
+  Takeover(Options options, TimeNs now_ns) : options_(std::move(options)), boot_ns_(now_ns), now_ns_(now_ns) {}
 
   void set_agreed_state(ClusterState state) { state_ = std::move(state); }
-  void add_report(HostId sender, const HostReport& report) { reports_[sender] = report; }
+  void add_report(HostId sender, const HostReport& report);
   /// Call it often. `live_hosts` are this host and those that the failure detector hears.
   void advance(TimeNs now_ns, HostSet live_hosts);
 
@@ -95,7 +99,7 @@ class Takeover {
   /// Returns whether the newest run is a takeover: no `down` precedes it, and a live process has had a part in an
   /// earlier run. Otherwise the hosts have been started anew.
   [[nodiscard]] bool is_takeover() const;
-  /// Returns whether each live peer has learned of the stop.
+  /// Returns whether each live peer has learned of the stop, and no other can still be connecting.
   [[nodiscard]] bool have_peers_stopped() const;
 
   void confirm_initial_files() { has_initial_files_ = true; }
@@ -108,7 +112,7 @@ class Takeover {
   void abandon_run() { abandoned_run_ = std::max(abandoned_run_, progress_.number); }
   /// Makes this process start no more runs.
   void withdraw_candidacy() { is_withdrawn_ = true; }
-  void request_stop() { is_stop_requested_ = true; }
+  void request_stop();
 
  private:
   /// A state with this process's boot id was agreed after its boot, whatever its disk and its peers remember.
@@ -116,6 +120,9 @@ class Takeover {
   [[nodiscard]] bool has_stopped() const;
   [[nodiscard]] bool owns_newest_run() const;
   [[nodiscard]] bool needs_new_run() const;
+  /// Returns whether this host keeps its nodes for an owner that it does not hear. The owner may have been stalled, and
+  /// then continues its run unless a majority has agreed on the next.
+  [[nodiscard]] bool is_waiting_for_owner() const;
   [[nodiscard]] bool can_simulate() const;
   /// Returns this host, and the peers that request the next run.
   [[nodiscard]] HostSet find_requesters() const;
@@ -125,7 +132,7 @@ class Takeover {
 
   Options options_;
   TimeNs boot_ns_;
-  TimeNs now_ns_ = 0;
+  TimeNs now_ns_;
   ClusterState state_;
   HostSet live_hosts_;
   /// The newest of each live peer.
@@ -141,7 +148,9 @@ class Takeover {
   std::uint64_t first_run_ = 0;
   bool has_initial_files_ = false;
   bool is_withdrawn_ = false;
-  bool is_stop_requested_ = false;
+  std::optional<TimeNs> stop_request_ns_;
+  /// A peer has completed a stop that was requested after this process's boot.
+  bool is_stopped_by_peer_ = false;
 };
 
 }  // namespace peerex

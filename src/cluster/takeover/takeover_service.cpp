@@ -25,7 +25,8 @@ TakeoverService::TakeoverService(HostNetwork& network, Options options)
                   .mismatch_message = fmt::format("{} belongs to another plant than that of a majority of the hosts; "
                                                   "start this host with its own --directory, or with an empty one",
                                                   options_.state_path.string()),
-                  .trusts_booted_quorum = false}),
+                  .trusts_booted_quorum = false,
+                  .is_stored_state_copy = file_.is_copy()}),
       takeover_({network.get_own_id(), get_quorum_rule(network.get_placement()), options_.candidates,
                  network.get_placement().failure_timeout_ns, agreement_.get_incarnation(), options_.identifier},
                 read_monotonic_clock_ns()),

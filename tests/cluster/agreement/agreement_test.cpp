@@ -251,6 +251,38 @@ TEST(Agreement, BootedQuorumResumesWithoutAnyOneHost) {
   }
 }
 
+TEST(Agreement, RebootedHostsResumeIfTheyFormAQuorumWithASurvivor) {
+  for (const HostId host_count : {5, 6, 7, 8}) {
+    AgreementCluster cluster(host_count, 1, kSecond, {.trusts_booted_quorum = false});
+    cluster.run_for(kSecond);
+    for (HostId host = 1; host < host_count; ++host) cluster.stop_host(host);
+    for (HostId host = 1; 2 * host < host_count; ++host) cluster.boot_host(host, Disk::kKept);
+    cluster.propose_value(1);
+    cluster.run_for(5 * kSecond);
+    EXPECT_EQ(cluster.get_version(0), 1) << host_count;
+  }
+}
+
+TEST(Agreement, BootedHostsDoNotCatchUpFromTheOldDiskOfTheTieBreaker) {
+  for (const HostId host_count : {6, 8}) {
+    AgreementCluster cluster(host_count, 1, kSecond, {.trusts_booted_quorum = false});
+    cluster.run_for(kSecond);
+    const std::vector<AcceptorState> snapshot = cluster.get_disk(0);
+    for (HostId host = 1; host < host_count; host += 2) cluster.stop_host(host);
+    cluster.propose_value(0);
+    cluster.run_for(kSecond);
+    ASSERT_EQ(cluster.get_version(2), 1);
+
+    for (HostId host = 0; host < host_count; host += 2) cluster.stop_host(host);
+    cluster.run_for(kSecond);
+    cluster.get_disk(0) = snapshot;
+    cluster.boot_host(0, Disk::kKept);
+    for (HostId host = 1; host < host_count; host += 2) cluster.boot_host(host, Disk::kKept);
+    cluster.propose_value(1);
+    EXPECT_NO_THROW(cluster.run_for(10 * kSecond)) << host_count;
+  }
+}
+
 TEST(Agreement, ForeignStateIsNeverMergedAndOnlyAQuorumOfItEndsAHost) {
   for (const std::uint64_t foreign_version : {1, 5, 9}) {
     AcceptorState disk{{5, "own"}};

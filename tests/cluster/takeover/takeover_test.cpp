@@ -145,6 +145,43 @@ TEST(Takeover, StopsEveryHostWithOrWithoutTheOwner) {
   }
 }
 
+TEST(Takeover, StopThatAPowerLossInterruptsDoesNotStopTheNewProcesses) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    SimulatedHosts hosts(5, seed);
+    hosts.run_for(5 * kSecond);
+    hosts.get_takeover(3).request_stop();
+    while (!hosts.get_takeover(3).get_state().is_stop_requested) hosts.run_for(SimulatedHosts::kTickNs);
+    // Host 4 survives with every other seed.
+    for (HostId host = 0; host < 4 + seed % 2; ++host) hosts.boot_host(host, false);
+    hosts.run_for(10 * kSecond);
+    EXPECT_TRUE(hosts.wait_for_acknowledgement(kTakeoverLimitNs)) << seed;
+    EXPECT_EQ(hosts.get_takeover(0).get_state().stop_count, 0) << seed;
+  }
+}
+
+TEST(Takeover, StopReachesTheHostsThatBootedBeforeItsRequestAndNoOthers) {
+  SimulatedHosts hosts(5, 1);
+  hosts.run_for(5 * kSecond);
+  cut_off_hosts(hosts, 0b10000, 5, false);
+  hosts.boot_host(4, false);
+  hosts.run_for(100 * kMillisecond);
+  hosts.get_takeover(1).request_stop();
+  hosts.run_for(5 * kSecond);
+  hosts.cut_links.clear();
+  hosts.boot_host(3, false);
+  hosts.run_for(5 * kSecond);
+  EXPECT_EQ(hosts.get_takeover(4).get_task(), HostTask::kExit);
+  EXPECT_EQ(hosts.get_takeover(3).get_task(), HostTask::kWait);
+}
+
+TEST(Takeover, HostsKeepTheirNodesForASilentOwnerUntilTheNextRunIsAgreed) {
+  SimulatedHosts hosts(5, 1);
+  hosts.run_for(5 * kSecond);
+  hosts.frozen_hosts.set(0);
+  for (; hosts.get_run_count() == 1; hosts.run_for(SimulatedHosts::kTickNs))
+    ASSERT_EQ(hosts.get_takeover(4).get_task(), HostTask::kServe);
+}
+
 TEST(Takeover, RunIsATakeoverOnlyIfAProcessOfAnEarlierRunLives) {
   SimulatedHosts hosts(5, 1);
   const auto is_takeover = [&] {
