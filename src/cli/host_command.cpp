@@ -4,6 +4,7 @@
 #include "cluster/launch/default_placement.h"
 #include "cluster/launch/local_hosts.h"
 #include "cluster/launch/slurm_allocation.h"
+#include "cluster/recovery/resumable_directory.h"
 #include "core/cpus.h"
 #include "core/error.h"
 #include "executor/realtime/realtime.h"
@@ -21,9 +22,9 @@ std::string describe_run(const Scenario& scenario, Runtime runtime) {
 }
 
 int run_host(const Placement& placement, HostId host, const Scenario& scenario, const RunOptions& options,
-             int node_host_status = 0) {
+             int node_host_status = 0, const std::function<bool(HostId)>& has_exited = {}) {
   const std::string description = describe_run(scenario, options.runtime);
-  HostNetwork network(placement, host, description);
+  HostNetwork network(placement, host, description, has_exited);
   if (options.runtime != Runtime::kRealtime)
     return run_stations(scenario, options, &network, description, node_host_status);
   validate_realtime_placement(placement, scenario.plant.layout);
@@ -88,9 +89,15 @@ class HostCommand : public Subcommand {
     placement.key = generate_key();
     const std::set<HostId> simulator_hosts(placement.station_hosts.begin(), placement.station_hosts.end());
     const FileDescriptor lock = lock_output_directory(options.output_directory);
-    return run_local_hosts(placement, options.output_directory, kBadInputStatus, [&](HostId host) {
+    std::vector<std::filesystem::path> directories;
+    directories.reserve(placement.hosts.size());
+    for (const HostAddress& host : placement.hosts) directories.push_back(options.output_directory / host.name);
+    for (const HostId host : simulator_hosts) {
+      if (options.existing_run != ExistingRun::kReplace) reopen_finished_hosts(directories[host], directories);
+    }
+    return run_local_hosts(placement, options.output_directory, kBadInputStatus, [&](HostId host, const auto& has_exited) {
       RunOptions share = options;
-      share.output_directory /= placement.hosts[host].name;
+      share.output_directory = directories[host];
       // The simulators divide the CPUs. The other hosts pin nothing, and so use those that are idle.
       share.job_count = 1;
       if (const auto entry = simulator_hosts.find(host); entry != simulator_hosts.end()) {
@@ -98,7 +105,7 @@ class HostCommand : public Subcommand {
         share.job_count = std::max(options.job_count / static_cast<int>(simulator_hosts.size()), 1);
       }
       try {
-        return run_host(placement, host, scenario, share, kNodeHostStatus);
+        return run_host(placement, host, scenario, share, kNodeHostStatus, has_exited);
       } catch (const std::exception& error) {
         return report_error(error);
       }

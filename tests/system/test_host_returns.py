@@ -4,8 +4,10 @@ import os
 import re
 import shutil
 import signal
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pytest
 from background import (
     MARKER_EVENT,
     compute_inprocess_digest,
@@ -17,9 +19,10 @@ from background import (
     wait_for_marker,
 )
 from host_proxy import bind_port, start_proxy
-from program import wait_until, write_scenario
+from program import run_peerex, wait_until, write_scenario
 
 RACK_SHARES = {"control": "stations = [1]", "rack1": "racks = [1]", "rack2": "racks = [2]"}
+SHORT_SCENARIO = "duration_ms = 300\nplant.unit_count = 1\n"
 
 
 def test_archive_host_that_returns_between_two_callbacks_is_recomputed():
@@ -100,3 +103,80 @@ def test_local_hosts_exit_with_the_verdict_of_the_host_that_recomputes():
         wait_until(lambda: "recomputes" in Path("run/host3.log").read_text())
         os.kill(int(process_ids["host2"]), signal.SIGCONT)
         assert "Verdict: fail" in wait_for_exit(launcher, expected_status=1)
+
+
+@pytest.mark.parametrize("runtime", ["lockstep", "realtime"])
+def test_host_with_an_empty_disk_and_no_peer_exits_after_the_shutdown_timeout(runtime):
+    write_scenario(SHORT_SCENARIO)
+    with start_proxy(RACK_SHARES) as proxy:
+        with proxy.start_host("rack1", "--runtime", runtime, settings="shutdown_timeout_ms = 1000") as rack:
+            assert "shutdown_timeout_ms" in wait_for_exit(rack, expected_status=3)
+
+
+def test_host_with_another_key_exits_with_2_and_the_majority_waits_for_it():
+    write_scenario(SHORT_SCENARIO)
+    run_peerex("keygen", "other.key")
+    settings = "shutdown_timeout_ms = 3000\nkey_file = 'other.key'"
+    with start_proxy(RACK_SHARES) as proxy, proxy.start_hosts(names=["control", "rack1"]) as hosts:
+        while "waiting for host rack2" not in hosts["control"].stdout.readline():
+            assert hosts["control"].poll() is None
+        with proxy.start_host("rack2", settings=settings) as rack:
+            assert "are the keys equal?" in wait_for_exit(rack, expected_status=2)
+        with proxy.start_host("rack2"):
+            wait_for_exit(hosts["control"])
+
+
+def test_hosts_with_different_failure_timeouts_refuse_each_other():
+    write_scenario(SHORT_SCENARIO)
+    with start_proxy({"control": "stations = [1]", "rack1": "racks = [1]"}) as proxy:
+        with proxy.start_host("control") as control, proxy.start_host("rack1", settings="failure_timeout_ms = 2000"):
+            assert "has a different" in wait_for_exit(control, expected_status=2)
+
+
+def test_majority_resumes_if_both_timeouts_are_equal():
+    write_scenario(f"duration_ms = 1500\nplant.unit_count = 2\n{MARKER_EVENT}")
+    settings = "failure_timeout_ms = 2000\nshutdown_timeout_ms = 2000"
+    with start_proxy({"control": "stations = [1]", "rack1": "racks = [1]"}) as proxy:
+        with proxy.start_hosts("--speed", 0.1) as hosts:
+            wait_for_marker("control")
+            for process in hosts.values():
+                kill_host(process)
+        with proxy.start_host("control", settings=settings) as control:
+            wait_for_exit(control)
+
+
+def test_hosts_run_a_series_of_seeds_without_a_barrier():
+    write_scenario(SHORT_SCENARIO)
+    with start_proxy(RACK_SHARES) as proxy, ThreadPoolExecutor(len(RACK_SHARES)) as pool:
+        def run_series(name):
+            for seed in range(1, 16):
+                with proxy.start_host(name, "--seed", seed, "--force", settings="shutdown_timeout_ms = 30000") as host:
+                    wait_for_exit(host)
+
+        list(pool.map(run_series, RACK_SHARES))
+
+
+def test_local_hosts_exit_if_one_ends_before_the_start():
+    write_scenario(SHORT_SCENARIO)
+    # The launcher starts host3 only once this FIFO has a reader.
+    Path("run").mkdir()
+    os.mkfifo("run/host3.log")
+    with start_peerex("host", "scenario.toml", "--local", 3, "--output", "run", "--jobs", 1) as launcher:
+        match = wait_until(lambda: re.search(r"host2 is process (\d+)", launcher.stdout.readline()))
+        os.kill(int(match[1]), signal.SIGKILL)
+        with open("run/host3.log"):
+            Path("run/host3.log").unlink()
+            Path("run/host3.log").touch()
+            assert "host host2 has ended before the start" in wait_for_exit(launcher, expected_status=3)
+
+
+def test_local_cascade_resumes_if_only_its_racks_had_finished():
+    write_scenario(f"{SHORT_SCENARIO}plant.station_count = 2\n")
+    arguments = ["host", "scenario.toml", "--local", 4, "--output", "run", "--jobs", 2]
+    run_peerex(*arguments)
+    for name in ("host1", "host2"):
+        Path("run", name, "recovery/finished").unlink()
+        Path("run", name, "report.json").unlink()
+    run_peerex(*arguments)
+    assert read_report("run/host1")["verdict"] == "pass"
+    assert "already holds a run" in run_peerex(*arguments, expected_status=2).stderr

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <csignal>
 #include <map>
 
@@ -12,6 +13,7 @@
 #include "core/error.h"
 #include "core/file.h"
 #include "core/parent_link.h"
+#include "core/shared_value.h"
 
 namespace peerex {
 namespace {
@@ -45,7 +47,9 @@ std::vector<HostAddress> make_loopback_addresses(std::size_t count) {
 }
 
 int run_local_hosts(const Placement& placement, const std::filesystem::path& log_directory, int bad_input_status,
-                    const std::function<int(HostId)>& run_host) {
+                    const HostFunction& run_host) {
+  const auto exited_hosts = make_process_shared<std::array<std::atomic<bool>, kMaxHostCount>>();
+  const auto has_exited = [&](HostId host) { return (*exited_hosts)[host].load(); };
   const HostId first_host = placement.station_hosts.front();
   const auto get_log_path = [&](HostId host) { return log_directory / (placement.hosts[host].name + ".log"); };
   std::map<pid_t, HostId> running_hosts;
@@ -53,29 +57,33 @@ int run_local_hosts(const Placement& placement, const std::filesystem::path& log
   for (std::size_t host = 0; host < placement.hosts.size(); ++host) {
     const FileDescriptor log =
         host == first_host ? FileDescriptor() : open_file(get_log_path(host), O_WRONLY | O_CREAT | O_TRUNC);
-    const pid_t process_id = start_host(log, [&] { return run_host(host); });
+    const pid_t process_id = start_host(log, [&] { return run_host(host, has_exited); });
     print_diagnostic("peerex: host {} is process {}\n", placement.hosts[host].name, process_id);
     running_hosts[process_id] = host;
     preferred_hosts.push_back(host);
   }
 
   std::map<HostId, int> statuses;
+  std::vector<HostId> exit_order;
   while (!running_hosts.empty()) {
     int status = 0;
     const auto ended = running_hosts.extract(check_system_call<pid_t>(TEMP_FAILURE_RETRY(wait(&status)), "wait"));
-    if (ended.empty() || !WIFEXITED(status)) continue;
+    if (ended.empty()) continue;
+    (*exited_hosts)[ended.mapped()] = true;
+    if (!WIFEXITED(status) || WEXITSTATUS(status) == kNodeHostStatus) continue;
+    exit_order.push_back(ended.mapped());
     statuses[ended.mapped()] = WEXITSTATUS(status);
     if (WEXITSTATUS(status) != bad_input_status) continue;
     preferred_hosts.insert(preferred_hosts.begin(), ended.mapped());
     for (const auto& [process_id, host] : running_hosts) kill(process_id, SIGKILL);
   }
   std::erase_if(preferred_hosts,
-                [&](HostId host) { return !statuses.contains(host) || statuses[host] == kNodeHostStatus; });
+                [&](HostId host) { return !statuses.contains(host); });
   if (preferred_hosts.empty()) throw std::runtime_error("every host with the run's verdict was killed");
   // A host that has ended with an error has no verdict, but another may have recomputed its station.
   const auto decisive_host =
       std::ranges::find_if(preferred_hosts, [&](HostId host) { return statuses[host] <= bad_input_status; });
-  const HostId host = decisive_host != preferred_hosts.end() ? *decisive_host : preferred_hosts.front();
+  const HostId host = decisive_host != preferred_hosts.end() ? *decisive_host : exit_order.front();
   std::FILE* const stream = statuses[host] == bad_input_status ? stderr : stdout;
   if (host != first_host) fmt::print(stream, "Host {}:\n{}", placement.hosts[host].name, read_file(get_log_path(host)));
   return statuses[host];

@@ -12,13 +12,16 @@ inline constexpr int kNodeHostStatus = 100;
 /// Returns `count` ports of a loopback address that only this process uses.
 [[nodiscard]] std::vector<HostAddress> make_loopback_addresses(std::size_t count);
 
+/// Runs one host. `has_exited` tells whether another host's process has ended.
+using HostFunction = std::function<int(HostId host, const std::function<bool(HostId)>& has_exited)>;
+
 /// Forks a process for each host, which exits with the result of `run_host`, and waits for them. Requires a process
 /// without threads. The host of station 1 keeps the terminal, and each other one writes to `log_directory`/NAME.log.
 ///
 /// Returns the status of the first host, in the order of the stations and then of the names, that has a verdict of
-/// `pass` or a breach; or else of the first that was not killed and has not returned kNodeHostStatus. Throws if there
+/// `pass` or a breach; or else of the earliest to exit with an error. Throws if there
 /// is none. A host that exits with `bad_input_status` ends all, because the others would wait for it.
 [[nodiscard]] int run_local_hosts(const Placement& placement, const std::filesystem::path& log_directory,
-                                  int bad_input_status, const std::function<int(HostId)>& run_host);
+                                  int bad_input_status, const HostFunction& run_host);
 
 }  // namespace peerex

@@ -23,6 +23,8 @@ using Role = TlsConnection::Role;
 constexpr std::chrono::nanoseconds kPollInterval{2 * kMillisecond};
 /// The time for which a host stays after a mismatch, so that every other host learns of it too.
 constexpr std::chrono::milliseconds kMismatchDelay{200};
+/// A running peer may be about to learn that its run has ended, so its mismatch counts only once it has lasted this long.
+constexpr TimeNs kMinRunningMismatchNs = kSecond;
 constexpr std::size_t kMaxStreamMessageCount = 16'384;
 constexpr std::size_t kMaxIncomingHandshakeCount = 256;
 constexpr int kMaxDatagramsPerUpdate = 64;
@@ -31,9 +33,10 @@ constexpr int kMaxAcceptsPerUpdate = 8;
 /// A hash of what the hosts of a run must agree on.
 using RunFingerprint = std::array<unsigned char, 16>;
 
-/// Covers `run_description` and the placement's assignments, but not its addresses, which can differ between hosts.
+/// Covers `run_description` and the placement, except its addresses and shutdown timeout, which concern only one host.
 RunFingerprint compute_run_fingerprint(const Placement& placement, std::string_view run_description) {
-  const std::string text = fmt::format("{}{}{}", placement.station_hosts, placement.node_hosts, run_description);
+  std::string text = fmt::format("{}{}{}{}", placement.failure_timeout_ns, placement.station_hosts, placement.node_hosts, run_description);
+  for (const HostAddress& host : placement.hosts) text += ' ' + host.name;
   RunFingerprint fingerprint{};
   crypto_generichash(fingerprint.data(), fingerprint.size(), reinterpret_cast<const unsigned char*>(text.data()),
                      text.size(), nullptr, 0);
@@ -47,7 +50,8 @@ struct Hello {
   HostId receiver = 0;
   /// The stream of a dedicated connection.
   HostStreamId stream = 0;
-  std::uint64_t is_dedicated = 0;
+  std::uint32_t is_dedicated = 0;
+  HostPhase phase = HostPhase::kStarting;
   /// From the client, that of its session or 0. From the server, that of the session that the connection now serves.
   std::uint64_t session_token = 0;
 };
@@ -131,6 +135,7 @@ class HostNetwork::Endpoint {
     for (std::size_t peer = 0; peer < links_.size(); ++peer) {
       if (peer == self_) continue;
       links_[peer].update_timers(heartbeat_interval_ns_);
+      if (links_[peer].get_status().silence_ns > timeout_ns || sockets_.get_address(peer) == INADDR_ANY) sockets_.refresh_address(peer);
       const auto is_with_peer = [&](const Handshake& handshake) { return handshake.server == peer; };
       if (peer < self_ || links_[peer].is_connected() || std::ranges::any_of(handshakes_, is_with_peer)) continue;
       handshakes_.push_back({connect_to_peer(make_hello(peer)), peer});
@@ -138,7 +143,7 @@ class HostNetwork::Endpoint {
   }
 
   [[nodiscard]] Hello make_hello(HostId peer) const {
-    return {fingerprint_, self_, peer, 0, 0, links_[peer].get_session_token()};
+    return {fingerprint_, self_, peer, 0, 0, phase_, links_[peer].get_session_token()};
   }
 
   /// Does not require mutex_.
@@ -184,16 +189,25 @@ class HostNetwork::Endpoint {
     handshakes_.remove_if([](const Handshake& entry) { return !entry.connection || !entry.connection->is_open(); });
   }
 
+  void record_mismatch(const Hello& hello) {
+    const TimeNs now_ns = read_monotonic_clock_ns();
+    const TimeNs duration_ns = now_ns - first_mismatch_ns_.try_emplace(hello.sender, now_ns).first->second;
+    has_mismatch_[hello.sender] = hello.phase == HostPhase::kStarting || (hello.phase == HostPhase::kRunning && duration_ns >= kMinRunningMismatchNs);
+  }
+
   void handle_hello(const Hello& hello, Handshake& handshake) {
     if (hello.receiver != self_ || hello.sender == self_ || hello.sender >= links_.size()) return;
     PeerLink& link = links_[hello.sender];
     Hello reply = make_hello(hello.sender);
     if (hello.fingerprint != fingerprint_) {
-      has_mismatch_[hello.sender] = true;
+      record_mismatch(hello);
       if (!handshake.server) handshake.connection->send_message(get_bytes(reply));
       return;
     }
     has_mismatch_[hello.sender] = false;
+    first_mismatch_ns_.erase(hello.sender);
+    // The peer may have returned with another address, to which the datagrams must go.
+    if (hello.is_dedicated == 0) sockets_.refresh_address(hello.sender);
     if (handshake.server) {
       return link.adopt_connection(std::move(handshake.connection), Role::kClient, hello.session_token);
     }
@@ -201,6 +215,7 @@ class HostNetwork::Endpoint {
     const bool is_same_session = hello.session_token != 0 && hello.session_token == link.get_session_token();
     // A second process with the peer's name must not displace a live one.
     if (!is_same_session && (hello.is_dedicated != 0 || link.is_connected())) return;
+    if (!is_same_session && std::max(phase_, hello.phase) == HostPhase::kFinishing) return;
     if (!is_same_session) reply.session_token = std::uint64_t{randombytes_random()} << 32 | randombytes_random() | 1;
     handshake.connection->send_message(get_bytes(reply));
     if (hello.is_dedicated == 0) {
@@ -243,6 +258,8 @@ class HostNetwork::Endpoint {
   std::mutex mutex_;
   std::deque<PeerLink> links_;
   std::vector<bool> has_mismatch_;
+  std::map<HostId, TimeNs> first_mismatch_ns_;
+  HostPhase phase_ = HostPhase::kStarting;
   bool has_failed_handshake_ = false;
   std::list<Handshake> handshakes_;
   std::map<HostStreamId, Stream> streams_;
@@ -250,9 +267,10 @@ class HostNetwork::Endpoint {
   std::jthread thread_;
 };
 
-HostNetwork::HostNetwork(Placement placement, HostId self, std::string_view run_description)
+HostNetwork::HostNetwork(Placement placement, HostId self, std::string_view run_description, std::function<bool(HostId)> has_exited)
     : placement_(std::move(placement)),
       self_(self),
+      has_exited_(std::move(has_exited)),
       endpoint_(std::make_unique<Endpoint>(placement_, self, run_description)) {}
 
 HostNetwork::~HostNetwork() = default;
@@ -261,6 +279,7 @@ HostStatus HostNetwork::get_status(HostId peer) const {
   const Lock lock(endpoint_->mutex_);
   HostStatus status = endpoint_->links_[peer].get_status();
   status.has_mismatch = endpoint_->has_mismatch_[peer];
+  status.address = endpoint_->sockets_.get_address(peer);
   return status;
 }
 
@@ -269,10 +288,21 @@ RejectedDatagramCounts HostNetwork::get_rejected_counts() const {
   return endpoint_->rejected_;
 }
 
+void HostNetwork::set_phase(HostPhase phase) {
+  const Lock lock(endpoint_->mutex_);
+  endpoint_->phase_ = phase;
+}
+
 HostSessionId HostNetwork::wait_for_session(HostId peer) {
-  for (TimeNs report_ns = read_monotonic_clock_ns() + kSecond;; std::this_thread::sleep_for(kPollInterval)) {
+  const TimeNs start_ns = read_monotonic_clock_ns();
+  for (TimeNs report_ns = start_ns + kSecond;; std::this_thread::sleep_for(kPollInterval)) {
     if (const HostSessionId session = get_status(peer).session) return session;
     check_run_description(peer);
+    check_peer_exit(peer);
+    if (read_monotonic_clock_ns() - start_ns > placement_.shutdown_timeout_ns) {
+      check_authentication();
+      throw std::runtime_error(fmt::format("host {} has not answered for shutdown_timeout_ms", placement_.hosts[peer].name));
+    }
     if (read_monotonic_clock_ns() < report_ns) continue;
     report_ns += kWaitReportIntervalNs;
     report_missing_host(peer);
@@ -285,8 +315,22 @@ void HostNetwork::check_run_description(HostId peer) const {
   throw InputError("host {} has a different scenario, runtime, placement or executable", placement_.hosts[peer].name);
 }
 
+void HostNetwork::check_peer_exit(HostId peer) const {
+  if (!has_exited_ || !has_exited_(peer)) return;
+  throw std::runtime_error(fmt::format("host {} has ended before the start of the run", placement_.hosts[peer].name));
+}
+
+void HostNetwork::check_authentication() const {
+  if (const Lock lock(endpoint_->mutex_); !endpoint_->has_failed_handshake_) return;
+  throw InputError("the run has not started in shutdown_timeout_ms, and connections fail authentication: are the keys equal?");
+}
+
 void HostNetwork::report_missing_host(HostId peer) const {
   const HostAddress& host = placement_.hosts[peer];
+  if (get_status(peer).address == INADDR_ANY) {
+    print_diagnostic("peerex: waiting for host {}: cannot resolve address \"{}\"\n", host.name, host.address);
+    return;
+  }
   Lock lock(endpoint_->mutex_);
   const bool has_failed_handshake = endpoint_->has_failed_handshake_;
   lock.unlock();

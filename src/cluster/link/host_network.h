@@ -28,6 +28,13 @@ enum class HostProtocol : std::uint16_t {
 using HostSessionId = std::uint32_t;
 inline constexpr HostSessionId kNoHostSession = 0;
 
+/// How far a host is with its run, which tells a peer with another run whether to wait for it.
+enum class HostPhase : std::uint32_t {
+  kStarting,
+  kRunning,
+  kFinishing,  ///< It starts no session, because a peer without one already belongs to the next run.
+};
+
 struct HostStatus {
   HostSessionId session = kNoHostSession;
   /// Time since the peer's last valid packet, not counting time in which this process was stalled itself.
@@ -38,6 +45,8 @@ struct HostStatus {
   ClockSample clock;
   /// Without dedicated connections.
   TrafficCounts traffic;
+  /// See HostSockets::get_address().
+  std::uint32_t address = 0;
 
   /// Returns whether datagrams have arrived in both directions in this session.
   [[nodiscard]] bool has_passed_datagrams() const { return clock.round_trip_ns != kNever; }
@@ -75,9 +84,10 @@ class HostNetwork {
   static constexpr std::size_t kMaxMessageSize = StreamMultiplexer::kMaxQueuedBytes;
   static constexpr TimeNs kWaitReportIntervalNs = 5 * kSecond;
 
-  /// Hosts connect only if their `run_description` and their placements' assignments are equal. Binds to loopback if
-  /// every host's address is a loopback address. Throws InputError if an address or the port is unusable.
-  HostNetwork(Placement placement, HostId self, std::string_view run_description);
+  /// Hosts connect only if their `run_description` and their placements' names, assignments and failure timeouts are
+  /// equal. Binds to loopback if every host's address is a loopback address. Throws InputError if an address or the port
+  /// is unusable. A launcher that restarts no host passes `has_exited`.
+  HostNetwork(Placement placement, HostId self, std::string_view run_description, std::function<bool(HostId)> has_exited = {});
   ~HostNetwork();
 
   [[nodiscard]] const Placement& get_placement() const { return placement_; }
@@ -85,12 +95,17 @@ class HostNetwork {
   [[nodiscard]] HostStatus get_status(HostId peer) const;
   [[nodiscard]] RejectedDatagramCounts get_rejected_counts() const;
 
-  /// Waits without limit, and names the peer on standard error every few seconds.
-  /// Throws InputError if the peer runs something else.
+  void set_phase(HostPhase phase);
+
+  /// Names the peer on standard error every few seconds. Throws InputError if the peer runs something else, and
+  /// otherwise after its exit or the shutdown timeout.
   HostSessionId wait_for_session(HostId peer);
-  /// The two parts of wait_for_session(), for a caller that waits for several peers.
+  /// The parts of wait_for_session(), for a caller that waits for several peers.
   void check_run_description(HostId peer) const;
+  void check_peer_exit(HostId peer) const;
   void report_missing_host(HostId peer) const;
+  /// Throws InputError if a connection has failed authentication. Anybody can cause that, so call it only after a timeout.
+  void check_authentication() const;
   /// Discards the session's unacknowledged messages and starts a new handshake, unless the session has already ended.
   void end_session(HostId peer, HostSessionId session);
 
@@ -115,6 +130,7 @@ class HostNetwork {
 
   Placement placement_;
   HostId self_;
+  std::function<bool(HostId)> has_exited_;
   std::unique_ptr<Endpoint> endpoint_;
 };
 

@@ -5,8 +5,10 @@
 #include <netinet/tcp.h>
 
 #include <algorithm>
+#include <atomic>
 #include <chrono>
 #include <limits>
+#include <thread>
 
 #include "core/error.h"
 
@@ -33,10 +35,12 @@ int get_connection_timeout_ms(const Placement& placement) {
   return static_cast<int>(std::min<TimeNs>(timeout_ns / kMillisecond, std::numeric_limits<int>::max()));
 }
 
-sockaddr_in resolve_address(const HostAddress& host) {
+/// Unless `is_required`, a name that does not resolve gives INADDR_ANY.
+in_addr_t resolve_address(const HostAddress& host, bool is_required) {
   const addrinfo hints{.ai_family = AF_INET, .ai_socktype = SOCK_DGRAM};
   addrinfo* results = nullptr;
   if (const int code = getaddrinfo(host.address.c_str(), std::to_string(host.port).c_str(), &hints, &results)) {
+    if (!is_required) return INADDR_ANY;
     throw InputError("host {}: cannot resolve address \"{}\": {}", host.name, host.address, gai_strerror(code));
   }
   const sockaddr_in address = *reinterpret_cast<const sockaddr_in*>(results->ai_addr);
@@ -45,7 +49,13 @@ sockaddr_in resolve_address(const HostAddress& host) {
   if (number == INADDR_ANY || number >= INADDR_UNSPEC_GROUP) {
     throw InputError("host {}: address \"{}\" is not a unicast address", host.name, host.address);
   }
-  return address;
+  return address.sin_addr.s_addr;
+}
+
+/// Returns whether `address` has the syntax of a host name, and so can resolve differently later.
+bool is_dns_name(std::string_view address) {
+  const auto is_allowed = [](unsigned char character) { return std::isalnum(character) != 0 || character == '-' || character == '_' || character == '.'; };
+  return std::ranges::all_of(address, is_allowed) && address.find_first_not_of("0123456789.") != std::string_view::npos;
 }
 
 const sockaddr* to_generic(const sockaddr_in& address) { return reinterpret_cast<const sockaddr*>(&address); }
@@ -68,10 +78,25 @@ FileDescriptor create_tcp_socket() {
 
 }  // namespace
 
-std::string resolve_host(const HostAddress& host) {
-  const sockaddr_in address = resolve_address(host);
+struct HostSockets::ResolvedHost {
+  HostAddress host;
+  std::atomic<in_addr_t> address = INADDR_ANY;
+  std::atomic<bool> is_resolving = false;
+};
+
+std::string resolve_host(const HostAddress& host) { return format_address(resolve_address(host, true)); }
+
+in_addr_t try_resolve_host(const HostAddress& host) try {
+  return resolve_address(host, false);
+} catch (const InputError&) {
+  return INADDR_ANY;
+}
+
+bool is_loopback_address(in_addr_t address) { return ntohl(address) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET; }
+
+std::string format_address(in_addr_t address) {
   std::array<char, INET_ADDRSTRLEN> text{};
-  return inet_ntop(AF_INET, &address.sin_addr, text.data(), text.size());
+  return inet_ntop(AF_INET, &address, text.data(), text.size());
 }
 
 TimeNs read_monotonic_clock_ns() {
@@ -87,10 +112,15 @@ HostSockets::HostSockets(const Placement& placement, HostId self)
     : connection_timeout_ms_(get_connection_timeout_ms(placement)),
       listener_(create_tcp_socket()),
       datagram_socket_(check_system_call(socket(AF_INET, SOCK_DGRAM | kSocketFlags, 0), "socket")) {
-  for (const HostAddress& host : placement.hosts) addresses_.push_back(resolve_address(host));
-  sockaddr_in own_address = addresses_[self];
-  for (const sockaddr_in& address : addresses_) {
-    if (ntohl(address.sin_addr.s_addr) >> IN_CLASSA_NSHIFT != IN_LOOPBACKNET) own_address.sin_addr.s_addr = INADDR_ANY;
+  for (const HostAddress& host : placement.hosts) {
+    const in_addr_t address = resolve_address(host, hosts_.size() == self || !is_dns_name(host.address));
+    ResolvedHost& entry = *hosts_.emplace_back(std::make_shared<ResolvedHost>());
+    entry.host = host;
+    entry.address = address;
+  }
+  sockaddr_in own_address = find_socket_address(self).value();
+  for (const auto& entry : hosts_) {
+    if (!is_loopback_address(entry->address)) own_address.sin_addr.s_addr = INADDR_ANY;
   }
   set_option(datagram_socket_, SOL_SOCKET, SO_RCVBUF, kDatagramBufferSize);
   const auto check_binding = [&](int result, std::string_view protocol) {
@@ -106,13 +136,36 @@ HostSockets::HostSockets(const Placement& placement, HostId self)
 // A forked child may still have the listener.
 HostSockets::~HostSockets() { shutdown(listener_.get(), SHUT_RDWR); }
 
+in_addr_t HostSockets::get_address(HostId host) const { return hosts_[host]->address; }
+
+void HostSockets::refresh_address(HostId host) const {
+  const std::shared_ptr<ResolvedHost>& entry = hosts_[host];
+  if (!is_dns_name(entry->host.address) || entry->is_resolving.exchange(true)) return;
+  try {
+    // getaddrinfo() cannot be cancelled, and must delay neither the heartbeats nor the exit.
+    std::thread([entry] {
+      if (const in_addr_t address = try_resolve_host(entry->host); address != INADDR_ANY) entry->address = address;
+      std::this_thread::sleep_for(std::chrono::seconds(1));
+      entry->is_resolving = false;
+    }).detach();
+  } catch (const std::system_error&) {
+    entry->is_resolving = false;
+  }
+}
+
+std::optional<sockaddr_in> HostSockets::find_socket_address(HostId host) const {
+  const in_addr_t address = get_address(host);
+  if (address == INADDR_ANY) return std::nullopt;
+  return sockaddr_in{AF_INET, htons(hosts_[host]->host.port), {address}};
+}
+
 FileDescriptor HostSockets::connect_to_host(HostId host) const {
   FileDescriptor result = create_tcp_socket();
   set_option(result, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(result, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIntervalS);
   set_option(result, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalS);
   set_option(result, IPPROTO_TCP, TCP_USER_TIMEOUT, connection_timeout_ms_);
-  std::ignore = connect(result.get(), to_generic(addresses_[host]), sizeof(sockaddr_in));
+  if (const auto address = find_socket_address(host)) std::ignore = connect(result.get(), to_generic(*address), sizeof(sockaddr_in));
   return result;
 }
 
@@ -122,7 +175,7 @@ std::optional<FileDescriptor> HostSockets::accept_connection() const {
 }
 
 void HostSockets::send_datagram(HostId host, ByteView datagram) const {
-  sendto(datagram_socket_.get(), datagram.data(), datagram.size(), 0, to_generic(addresses_[host]),
+  if (const auto address = find_socket_address(host)) sendto(datagram_socket_.get(), datagram.data(), datagram.size(), 0, to_generic(*address),
          sizeof(sockaddr_in));
 }
 

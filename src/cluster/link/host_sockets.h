@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 #include <poll.h>
 
+#include <memory>
 #include <optional>
 
 #include "cluster/link/placement.h"
@@ -17,15 +18,25 @@ void wait_for_events(std::span<pollfd> requests, TimeNs timeout_ns);
 /// Returns the host's IPv4 address in dotted form. Throws InputError if it has no unicast address.
 [[nodiscard]] std::string resolve_host(const HostAddress& host);
 
+/// Returns the host's IPv4 address in network byte order, or INADDR_ANY if it has no unicast address.
+[[nodiscard]] in_addr_t try_resolve_host(const HostAddress& host);
+/// Returns the dotted form of an address in network byte order.
+[[nodiscard]] std::string format_address(in_addr_t address);
+[[nodiscard]] bool is_loopback_address(in_addr_t address);
+
 /// A host's TCP and UDP port, and the addresses of all hosts. Every socket is non-blocking. Thread-safe.
 class HostSockets {
  public:
   /// Binds to loopback if every host's address is a loopback address.
-  /// Throws InputError if an address or the port is unusable.
+  /// Throws InputError if an address or the port is unusable. The name of another host need not resolve yet.
   HostSockets(const Placement& placement, HostId self);
   HostSockets(HostSockets&&) = delete;
   ~HostSockets();
 
+  /// Returns the host's IPv4 address in network byte order, or INADDR_ANY if its name has never resolved.
+  [[nodiscard]] in_addr_t get_address(HostId host) const;
+  /// Resolves the host's name again on another thread, at most once a second. A failure keeps the last address.
+  void refresh_address(HostId host) const;
   /// Starts to connect. A failure shows in the first read. The kernel probes an idle connection, and closes one whose
   /// data or probes stay unacknowledged for well over the failure timeout.
   [[nodiscard]] FileDescriptor connect_to_host(HostId host) const;
@@ -40,7 +51,12 @@ class HostSockets {
   }
 
  private:
-  std::vector<sockaddr_in> addresses_;
+  struct ResolvedHost;
+
+  [[nodiscard]] std::optional<sockaddr_in> find_socket_address(HostId host) const;
+
+  /// A resolver's thread can outlive this object.
+  std::vector<std::shared_ptr<ResolvedHost>> hosts_;
   int connection_timeout_ms_;
   FileDescriptor listener_;
   FileDescriptor datagram_socket_;

@@ -76,7 +76,7 @@ class HostRun final : RunActions {
       if (status) apply_decision(*status);
       const std::optional<RunState>& state = coordinator_->get_state();
       if (state && state->has_ended() && (!status || (live_hosts & ~status->current_hosts).none())) return *state;
-      if (status) check_other_hosts(live_hosts, status->has_caught_up);
+      if (status) check_other_hosts(live_hosts, *status);
       check_node_server();
       propose_state(coordinator_->plan_state(live_hosts, read_monotonic_clock_ns()), !status || status->has_caught_up);
     }
@@ -134,6 +134,7 @@ class HostRun final : RunActions {
       print_diagnostic("peerex: {} recomputes station {} in one process\n", describe_host(assignment.host),
                        get_station_name(station));
     }
+    if (network_ != nullptr) network_->set_phase(state.has_ended() ? HostPhase::kFinishing : HostPhase::kRunning);
     update_node_server(state, !previous);
     coordinator_->set_state(std::move(state));
   }
@@ -149,10 +150,12 @@ class HostRun final : RunActions {
   }
 
   /// Reports whom the run is waiting for, and gives up after the shutdown timeout without a quorum.
-  void check_other_hosts(const HostSet& live_hosts, bool has_caught_up) {
+  void check_other_hosts(const HostSet& live_hosts, const AgreementStatus& status) {
     const TimeNs now_ns = read_monotonic_clock_ns();
     const bool has_started = coordinator_->get_state().has_value();
-    if (has_started && has_caught_up && get_quorum_rule(placement_).is_quorum(live_hosts)) {
+    const bool is_new_run = status.decision.version == 0;
+    const bool has_quorum = get_quorum_rule(placement_).is_quorum(live_hosts);
+    if (has_started && status.has_caught_up && has_quorum) {
       wait_start_ns_ = now_ns;
       next_report_ns_ = now_ns + kSecond;
       return;
@@ -162,10 +165,13 @@ class HostRun final : RunActions {
     for (std::size_t host = 0; host < placement_.hosts.size(); ++host) {
       if (live_hosts[host]) continue;
       if (!has_started) network_->check_run_description(host);
+      if (is_new_run) network_->check_peer_exit(host);
       if (is_report_due) network_->report_missing_host(host);
     }
-    const bool is_resumed = directory_.get_stored_state() && directory_.get_stored_state()->decision.version > 0;
-    if ((has_started || is_resumed) && now_ns - wait_start_ns_ > placement_.shutdown_timeout_ns) {
+    // A quorum waits without limit for the other hosts of a new run. Its catch-up can take the failure timeout.
+    if (is_new_run && has_quorum) wait_start_ns_ = now_ns;
+    if (now_ns - wait_start_ns_ - (has_quorum ? placement_.failure_timeout_ns : 0) > placement_.shutdown_timeout_ns) {
+      if (is_new_run) network_->check_authentication();
       throw std::runtime_error(
           "no majority of the hosts has answered for shutdown_timeout_ms. If they have not finished the run, start "
           "them and this host again with the same commands");

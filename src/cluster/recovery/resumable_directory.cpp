@@ -14,6 +14,12 @@ constexpr std::chrono::seconds kLockTimeout{3};
 
 std::string format_run_id(std::uint64_t run_id) { return fmt::format("{:016x}\n", run_id); }
 
+/// Returns an empty string if no run has started in `directory`.
+std::string read_run_id(const std::filesystem::path& directory) {
+  const std::filesystem::path id_path = directory / kRecoveryDirectory / kRunIdName;
+  return exists(id_path) ? read_file(id_path) : "";
+}
+
 }  // namespace
 
 ResumableDirectory::ResumableDirectory(std::filesystem::path path, const Scenario& scenario, ExistingRun policy,
@@ -27,13 +33,13 @@ ResumableDirectory::ResumableDirectory(std::filesystem::path path, const Scenari
   if (stored_state_) return;
   check_run_directory(path_, policy);
   if (!is_finished) return;
+  is_replaced_ = true;
   remove(agreement_file_.path);
   remove(path_ / kRecoveryDirectory / kFinishedName);
 }
 
 bool ResumableDirectory::holds_run(std::uint64_t run_id) const {
-  const std::filesystem::path id_path = path_ / kRecoveryDirectory / kRunIdName;
-  return exists(id_path) && read_file(id_path) == format_run_id(run_id);
+  return !is_replaced_ && read_run_id(path_) == format_run_id(run_id);
 }
 
 void ResumableDirectory::prepare_run(std::uint64_t run_id) {
@@ -45,6 +51,7 @@ void ResumableDirectory::prepare_run(std::uint64_t run_id) {
   create_durable_directories(id_path.parent_path());
   sync_directory(path_);
   replace_file_durably(id_path, format_run_id(run_id));
+  is_replaced_ = false;
 }
 
 void ResumableDirectory::keep_interrupted_execution(int station) const {
@@ -65,6 +72,14 @@ void ResumableDirectory::mark_finished() {
   delete_replaced_run(path_);
   sync_directory(path_);
   replace_file_durably(path_ / kRecoveryDirectory / kFinishedName, "");
+}
+
+void reopen_finished_hosts(const std::filesystem::path& station_directory, std::span<const std::filesystem::path> host_directories) {
+  const std::string run_id = read_run_id(station_directory);
+  if (run_id.empty() || exists(station_directory / kRecoveryDirectory / kFinishedName)) return;
+  for (const std::filesystem::path& directory : host_directories) {
+    if (read_run_id(directory) == run_id) remove(directory / kRecoveryDirectory / kFinishedName);
+  }
 }
 
 }  // namespace peerex

@@ -32,8 +32,13 @@ class ResumableDirectory {
   const Scenario& scenario_;
   AgreementFile agreement_file_;
   std::optional<AcceptorState> stored_state_;
+  /// The directory's run had finished, and is to be replaced.
+  bool is_replaced_ = false;
   FileDescriptor lock_;
   std::future<void> deletion_;
 };
+
+/// Lets the hosts that have finished a run resume it, if it is unfinished in `station_directory`.
+void reopen_finished_hosts(const std::filesystem::path& station_directory, std::span<const std::filesystem::path> host_directories);
 
 }  // namespace peerex

@@ -123,6 +123,7 @@ void RunCoordinator::send_status(TimeNs now_ns) {
   RunMessage message = make_message();
   PeerStatus& status = message.status = {.incarnation = options_.incarnation, .idle_ns = idle_ns_};
   logs_.describe_content(status);
+  status.settled_stations = list_settled_stations(status.result_executions);
   // A host that has just booted has not had the time to hear the others.
   for (std::size_t host = 0; host < options_.quorum.host_count; ++host) {
     if (!live_hosts_[host] && now_ns - boot_ns_ >= options_.failure_timeout_ns) status.failed_hosts.push_back(host);
@@ -189,13 +190,25 @@ std::optional<RunCoordinator::SharedChange> RunCoordinator::plan_end() const {
   // Each station's records are on its host, so that host must have outlived the last station.
   const std::vector<int>& result_executions = statuses_.at(options_.self).result_executions;
   for (int station = 0; station < std::ssize(state_->assignments); ++station) {
-    const StationAssignment& assignment = state_->assignments[station];
-    const auto status = statuses_.find(assignment.host);
-    if (!logs_.has_ended(station, *state_) || !live_hosts_[assignment.host] || status == statuses_.end() ||
-        status->second.incarnation != assignment.incarnation || status->second.result_executions != result_executions)
-      return std::nullopt;
+    // Unless a quorum has lost that host, each quorum has a member that hears it.
+    const auto confirms_station = [&](const auto& entry) {
+      return live_hosts_[entry.first] && entry.second.result_executions == result_executions && std::ranges::count(entry.second.settled_stations, station) > 0;
+    };
+    if (!logs_.has_ended(station, *state_) || std::ranges::none_of(statuses_, confirms_station)) return std::nullopt;
   }
   return SharedChange{{state_->run_id, state_->assignments, logs_.verify_results()}, get_rank_delay_ns()};
+}
+
+std::vector<int> RunCoordinator::list_settled_stations(const std::vector<int>& result_executions) const {
+  std::vector<int> stations;
+  for (int station = 0; state_ && station < std::ssize(state_->assignments); ++station) {
+    const StationAssignment& assignment = state_->assignments[station];
+    const auto status = statuses_.find(assignment.host);
+    if (logs_.has_ended(station, *state_) && live_hosts_[assignment.host] && status != statuses_.end() &&
+        status->second.incarnation == assignment.incarnation && (assignment.host == options_.self || status->second.result_executions == result_executions))
+      stations.push_back(station);
+  }
+  return stations;
 }
 
 bool RunCoordinator::has_quorum_lost(HostId host) const {

@@ -87,6 +87,8 @@ class RunCoordinator {
   [[nodiscard]] std::optional<SharedChange> plan_start() const;
   [[nodiscard]] std::optional<SharedChange> plan_adoption() const;
   [[nodiscard]] std::optional<SharedChange> plan_end() const;
+  /// See PeerStatus::settled_stations.
+  [[nodiscard]] std::vector<int> list_settled_stations(const std::vector<int>& result_executions) const;
   [[nodiscard]] bool has_quorum_lost(HostId host) const;
   /// Orders the live hosts by their number of stations and then by falling idle time, and returns this host's delay.
   [[nodiscard]] TimeNs get_rank_delay_ns() const;

@@ -57,6 +57,8 @@ struct PeerStatus {
   std::vector<int> result_executions;
   /// How long the host's executions have waited for other stations. The fastest machine has the highest.
   TimeNs idle_ns = 0;
+  /// The stations whose host this host hears, with the same `result_executions`.
+  std::vector<int> settled_stations;
 
   bool operator==(const PeerStatus&) const = default;
 };

@@ -91,6 +91,11 @@ std::uint64_t Takeover::get_served_run(HostId host) const {
   return report == reports_.end() ? 0 : report->second.served_run;
 }
 
+std::uint64_t Takeover::get_active_run() const {
+  const std::uint64_t number = state_.get_run_number();
+  return (served_run_ == number || progress_.number == number) && !needs_new_run() ? number : 0;
+}
+
 bool Takeover::is_takeover() const {
   if (state_.runs.size() < 2 || state_.runs.end()[-2].stop_count != state_.runs.back().stop_count) return false;
   const auto is_earlier = [&](std::uint64_t number) { return number != 0 && number < state_.get_run_number(); };

@@ -95,6 +95,8 @@ class Takeover {
   [[nodiscard]] bool has_cycle_lease() const;
   /// Returns the run that a live host, or this one, last said that it serves; or 0.
   [[nodiscard]] std::uint64_t get_served_run(HostId host) const;
+  /// Returns the newest run if this process has begun its part in it and does not want it replaced; or 0.
+  [[nodiscard]] std::uint64_t get_active_run() const;
   [[nodiscard]] const HostSet& get_live_hosts() const { return live_hosts_; }
   /// Returns whether the newest run is a takeover: no `down` precedes it, and a live process has had a part in an
   /// earlier run. Otherwise the hosts have been started anew.

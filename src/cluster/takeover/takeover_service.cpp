@@ -11,6 +11,13 @@ namespace {
 constexpr HostStreamId kReportStream = make_stream_id(HostProtocol::kTakeover);
 constexpr TimeNs kUpdateIntervalNs = 5 * kMillisecond;
 constexpr int kReportsPerTimeout = 10;
+constexpr TimeNs kMaxReportIntervalNs = ViewLease::kMaxGrantNs / kReportsPerTimeout;
+
+struct ReportDatagram {
+  HostReport report;
+  LeaseMessage lease;
+  std::uint64_t listen_address = 0;
+};
 
 }  // namespace
 
@@ -30,6 +37,7 @@ TakeoverService::TakeoverService(HostNetwork& network, Options options)
       takeover_({network.get_own_id(), get_quorum_rule(network.get_placement()), options_.candidates,
                  network.get_placement().failure_timeout_ns, agreement_.get_incarnation(), options_.identifier},
                 read_monotonic_clock_ns()),
+      lease_(network.get_own_id(), get_quorum_rule(network.get_placement()), network.get_placement().failure_timeout_ns),
       thread_(std::bind_front(&TakeoverService::run_thread, this)) {}
 
 bool TakeoverService::wait_until(const std::function<bool(Takeover&)>& is_satisfied, TimeNs timeout_ns) {
@@ -38,6 +46,23 @@ bool TakeoverService::wait_until(const std::function<bool(Takeover&)>& is_satisf
       change_.wait_for(lock, std::chrono::nanoseconds(timeout_ns), [&] { return error_ || is_satisfied(takeover_); });
   if (error_) std::rethrow_exception(error_);
   return result;
+}
+
+void TakeoverService::revoke_lease(HostId peer, std::uint64_t run_number) {
+  std::unique_lock lock(mutex_);
+  const TimeNs end_ns = lease_.revoke_grants(peer, run_number);
+  lock.unlock();
+  std::this_thread::sleep_for(std::chrono::nanoseconds(end_ns - read_monotonic_clock_ns()));
+}
+
+void TakeoverService::resume_lease(HostId peer) {
+  const std::scoped_lock lock(mutex_);
+  lease_.resume_grants(peer);
+}
+
+std::map<HostId, std::uint32_t> TakeoverService::get_listen_addresses() {
+  const std::scoped_lock lock(mutex_);
+  return listen_addresses_;
 }
 
 void TakeoverService::run_thread(const std::stop_token& stop) try {
@@ -63,25 +88,40 @@ void TakeoverService::update_takeover(const Decision& decision, TimeNs now_ns) {
 
   std::unique_lock lock(mutex_);
   if (state) takeover_.set_agreed_state(*state);
-  while (const std::optional<HostMessage> message = network_.receive_message(kReportStream, 0))
-    takeover_.add_report(message->sender, load_value<HostReport>(message->content.data()));
+  receive_reports();
   takeover_.advance(now_ns, live_hosts);
-  const HostReport report = takeover_.make_report();
+  const std::uint64_t active_run = takeover_.get_active_run();
+  if (std::exchange(active_runs_[network_.get_own_id()], active_run) != active_run) next_report_ns_ = 0;
+  lease_.set_run(active_run, active_run == 0 ? 0 : takeover_.get_state().runs.back().owner);
+  options_.on_lease(lease_.get_end_ns());
+  send_reports(now_ns);
   const std::optional<ClusterState> proposal = takeover_.make_proposal(options_.get_clock_cycle());
   lock.unlock();
   change_.notify_all();
 
-  send_report(report, now_ns);
   update_proposal(proposal, now_ns);
   if (state) options_.on_state(*state);
 }
 
-void TakeoverService::send_report(const HostReport& report, TimeNs now_ns) {
+void TakeoverService::receive_reports() {
+  while (const std::optional<HostMessage> message = network_.receive_message(kReportStream, 0)) {
+    const auto [report, lease, listen_address] = load_value<ReportDatagram>(message->content.data());
+    takeover_.add_report(message->sender, report);
+    lease_.add_message(message->sender, lease, read_monotonic_clock_ns());
+    listen_addresses_[message->sender] = listen_address;
+    if (std::exchange(active_runs_[message->sender], lease.run_number) != lease.run_number) next_report_ns_ = 0;
+  }
+}
+
+void TakeoverService::send_reports(TimeNs now_ns) {
+  const HostReport report = takeover_.make_report();
   if (std::exchange(sent_report_, report) == report && now_ns < next_report_ns_) return;
   const Placement& placement = network_.get_placement();
-  next_report_ns_ = now_ns + placement.failure_timeout_ns / kReportsPerTimeout;
-  for (std::size_t host = 0; host < placement.hosts.size(); ++host)
-    network_.send_datagram(host, kReportStream, get_bytes(report));
+  next_report_ns_ = now_ns + std::min(placement.failure_timeout_ns / kReportsPerTimeout, kMaxReportIntervalNs);
+  for (std::size_t host = 0; host < placement.hosts.size(); ++host) {
+    const ReportDatagram datagram{report, lease_.make_message(host, now_ns), options_.listen_address};
+    network_.send_datagram(host, kReportStream, get_bytes(datagram));
+  }
 }
 
 void TakeoverService::update_proposal(const std::optional<ClusterState>& proposal, TimeNs now_ns) {

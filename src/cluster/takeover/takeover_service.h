@@ -2,6 +2,7 @@
 
 #include "cluster/agreement/agreement_service.h"
 #include "cluster/takeover/takeover.h"
+#include "cluster/takeover/view_lease.h"
 
 namespace peerex {
 
@@ -16,6 +17,10 @@ class TakeoverService {
     std::function<Cycle()> get_clock_cycle;
     /// Called on the service's thread with each newly agreed state.
     std::function<void(const ClusterState&)> on_state;
+    /// Receives ViewLease::get_end_ns() on the service's thread.
+    std::function<void(TimeNs)> on_lease = [](TimeNs) {};
+    /// The address that this host's gateways were told to listen on, or 0.
+    std::uint32_t listen_address = 0;
   };
 
   /// `network` outlives the object.
@@ -32,10 +37,18 @@ class TakeoverService {
   /// Returns false if is_satisfied(Takeover&) is still false after `timeout_ns`.
   bool wait_until(const std::function<bool(Takeover&)>& is_satisfied, TimeNs timeout_ns = 3600 * kSecond);
 
+  /// Ends the view lease of `peer` in a run that this host owns, and returns once it has expired.
+  void revoke_lease(HostId peer, std::uint64_t run_number);
+  void resume_lease(HostId peer);
+  /// Returns Options::listen_address of each peer that has been heard.
+  [[nodiscard]] std::map<HostId, std::uint32_t> get_listen_addresses();
+
  private:
   void run_thread(const std::stop_token& stop);
   void update_takeover(const Decision& decision, TimeNs now_ns);
-  void send_report(const HostReport& report, TimeNs now_ns);
+  /// Both require mutex_.
+  void receive_reports();
+  void send_reports(TimeNs now_ns);
   void update_proposal(const std::optional<ClusterState>& proposal, TimeNs now_ns);
 
   HostNetwork& network_;
@@ -46,6 +59,8 @@ class TakeoverService {
   std::mutex mutex_;
   std::condition_variable change_;
   Takeover takeover_;
+  ViewLease lease_;
+  std::map<HostId, std::uint32_t> listen_addresses_;
   std::exception_ptr error_;
 
   // Only the thread uses these.
@@ -54,6 +69,8 @@ class TakeoverService {
   std::optional<TimeNs> proposal_ns_;
   HostReport sent_report_;
   TimeNs next_report_ns_ = 0;
+  /// The last LeaseMessage::run_number of each host, this one included. A change is answered at once.
+  std::map<HostId, std::uint64_t> active_runs_;
   std::jthread thread_;
 };
 

@@ -33,6 +33,7 @@ class NodeShare {
         network_.wait_for_session(station_host_);
       }
     }
+    network_.set_phase(HostPhase::kFinishing);
   }
 
  private:
@@ -47,6 +48,7 @@ class NodeShare {
         claim_node_directories(context_.environment, nodes_, options_.existing_run, command.run_id, command.is_new_run);
     host_ = std::make_unique<LocalHost>(context_);
     relay_.emplace(network_, context_);
+    network_.set_phase(HostPhase::kRunning);
   }
 
   void execute_command(const ClockCommand& command) { station_clock_ = command; }

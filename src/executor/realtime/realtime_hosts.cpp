@@ -15,9 +15,11 @@ RealtimeHosts::RealtimeHosts(RealtimeContext& context, HostNetwork* network)
     remote_hosts_[id].session = network->wait_for_session(id);
     send_command(id, JoinCommand{run_id_});
   }
+  network->set_phase(HostPhase::kRunning);
 }
 
 RealtimeHosts::~RealtimeHosts() {
+  if (network_ != nullptr) network_->set_phase(HostPhase::kFinishing);
   for (const auto& [id, host] : remote_hosts_) send_command(id, ExitCommand{std::uncaught_exceptions() == 0});
   if (network_ != nullptr) network_->flush_messages();
 }

@@ -1,5 +1,7 @@
 #include "operator/distributed/host_directory.h"
 
+#include <arpa/inet.h>
+
 #include "cluster/link/host_sockets.h"
 #include "core/error.h"
 #include "history/checksum.h"
@@ -52,13 +54,36 @@ void HostDirectory::reserve_ports(const PlantRunnerOptions& options) {
                .http_port = options.http_port.value_or(endpoints.http_port),
                .modbus_port = options.modbus_port.value_or(endpoints.modbus_port),
                .gateway_count = layout.gateway_count};
+  if (const std::filesystem::path path = get_directory().get_host_path(); exists(path))
+    json::parse(read_file(path)).value("listen_addresses", json::array()).get_to(listen_addresses_);
+  listen_addresses_[self_] = options.address ? inet_addr(options.address->c_str()) : INADDR_ANY;
+  // No connection to this address succeeds. It stands for a name that does not resolve.
+  endpoints.gateway_addresses.assign(layout.gateway_count, format_address(INADDR_BROADCAST));
   for (int index = 0; index < layout.gateway_count; ++index) {
-    const HostId host = placement_.node_hosts[0][layout.get_node(NodeRole::kGateway, kNoUnit, index)];
-    endpoints.gateway_addresses.push_back(resolve_host(placement_.hosts[host]));
+    const HostId host = get_gateway_host(index);
+    std::ignore = update_gateway_addresses(host, listen_addresses_[host], try_resolve_host(placement_.hosts[host]));
     if (host != self_) continue;
     for (const int port : {endpoints.http_port, endpoints.modbus_port})
       std::ignore = ports_.reserve_ports({.address = endpoints.address, .gateway_count = 1}, port + index, false);
   }
+}
+
+HostId HostDirectory::get_gateway_host(int index) const {
+  return placement_.node_hosts[0][scenario_.plant.layout.get_node(NodeRole::kGateway, kNoUnit, index)];
+}
+
+bool HostDirectory::update_gateway_addresses(HostId host, std::uint32_t listen_address, std::uint32_t host_address) {
+  // The loopback address of another machine would send the token to whatever listens on this one.
+  const bool is_reachable = host == self_ || !is_loopback_address(listen_address) || is_loopback_address(host_address);
+  const std::uint32_t address = listen_address != INADDR_ANY && is_reachable ? listen_address : host_address;
+  bool has_changed = false;
+  for (int index = 0; index < state_.endpoints.gateway_count && address != INADDR_ANY; ++index) {
+    if (get_gateway_host(index) != host) continue;
+    listen_addresses_[host] = listen_address;
+    const std::string text = format_address(address);
+    has_changed |= std::exchange(state_.endpoints.gateway_addresses[index], text) != text;
+  }
+  return has_changed;
 }
 
 void HostDirectory::record_host() const {
@@ -67,6 +92,7 @@ void HostDirectory::record_host() const {
   const json host{{"format_version", 1},
                   {"name", placement_.hosts[self_].name},
                   {"assignment_checksum", compute_checksum_text(assignment.dump())},
+                  {"listen_addresses", listen_addresses_},
                   {"gateway_addresses", state_.endpoints.gateway_addresses}};
   const std::filesystem::path path = get_directory().get_host_path();
   const json stored = exists(path) ? json::parse(read_file(path)) : host;

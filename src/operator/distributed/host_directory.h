@@ -22,6 +22,14 @@ class HostDirectory {
   [[nodiscard]] const FileDescriptor& get_control_listener() const { return control_listener_; }
   /// Returns what all hosts must have in common.
   [[nodiscard]] std::string describe_plant() const;
+  /// Returns the address of --address in network byte order, or 0 if it is absent or 0.0.0.0.
+  [[nodiscard]] std::uint32_t get_listen_address() const { return listen_addresses_.at(self_); }
+  /// Takes a peer's get_listen_address() and the address that its name has now, for the commands and for the gateways
+  /// that start later. Returns whether a gateway's address has changed, so that record_host() is due.
+  [[nodiscard]] bool update_gateway_addresses(HostId host, std::uint32_t listen_address, std::uint32_t host_address);
+  [[nodiscard]] const GatewayEndpoints& get_endpoints() const { return state_.endpoints; }
+  /// Writes host.json. Throws InputError if the directory belongs to another host, placement or kind of plant.
+  void record_host() const;
 
   /// Gives this host's nodes the disks of a new plant.
   void create_initial_files(const PlantConfig& plant) const;
@@ -30,9 +38,8 @@ class HostDirectory {
   void record_exit(int exit_status, std::string_view verdict_text);
 
  private:
-  /// Throws InputError if the directory belongs to another host, placement or kind of plant.
-  void record_host() const;
   void reserve_ports(const PlantRunnerOptions& options);
+  [[nodiscard]] HostId get_gateway_host(int index) const;
 
   Scenario scenario_;
   Placement placement_;
@@ -40,6 +47,8 @@ class HostDirectory {
   FrontEndOptions front_end_;
   FileDescriptor lock_;
   PlantState state_;
+  /// Of this host and those with a gateway, as far as they are known.
+  std::map<HostId, std::uint32_t> listen_addresses_;
   PortReservations ports_;
   FileDescriptor control_listener_;
 };

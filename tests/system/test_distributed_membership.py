@@ -1,0 +1,108 @@
+"""`peerex up --placement` with a host that is frozen, cut off, restored from a copy or has another address."""
+
+import json
+import shutil
+import signal
+import urllib.request
+from pathlib import Path
+
+import pytest
+from distributed_plant import SHARES, prepare_hosts, read_runs
+from program import run_peerex, wait_until
+from test_distributed_host_faults import TIMEOUT_S, stop_plant, wait_for_run
+
+THREE_HOSTS = {"a": "stations = [1]", "b": 'racks = [1, 2]\nnodes = ["gateway*"]', "c": "racks = [3, 4]"}
+
+
+def fetch_status(address, port, headers=None):
+    """Returns None if the gateway does not answer with 200."""
+    request = urllib.request.Request(f"http://{address}:{port}/api/v1/status", headers=headers or {})
+    try:
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=TIMEOUT_S) as response:
+            return json.load(response)
+    except OSError:
+        return None
+
+
+def read_current_setpoint(hosts):
+    """Returns u01's setpoint on gateway1, or None if it is stale or the gateway is down."""
+    status = fetch_status("127.0.0.2", hosts.http_port)
+    return status["units"][0]["setpoint"]["value_pu"] if status and not status["units"][0]["stale"] else None
+
+
+def test_simulator_that_was_frozen_without_a_takeover_continues_undisturbed():
+    with prepare_hosts(THREE_HOSTS, uses_proxy=False) as hosts:
+        hosts.start_hosts(*THREE_HOSTS)
+        load = wait_for_run(hosts)
+        hosts.signal_host("a", signal.SIGSTOP)
+        # Each returns once its host has declared host a failed.
+        for name in "bc":
+            run_peerex("clear", "--directory", name, expected_status=3)
+        status = load.wait_for_document("status")
+        assert status["stale"]
+        hosts.signal_host("a", signal.SIGCONT)
+        wait_for_run(hosts, 1, status["plant_ms"] + 300)
+        assert "Verdict since `up`: pass" in run_peerex("down", "--directory", "b").stdout
+
+
+def test_gateway_that_is_cut_off_is_stale_before_the_plant_continues():
+    shares = {**SHARES, "a": "stations = [1]\nracks = [1]", "e": 'nodes = ["gateway1"]'}
+    with prepare_hosts(shares) as hosts:
+        hosts.start_hosts(*shares)
+        wait_until(lambda: read_current_setpoint(hosts), TIMEOUT_S)
+        # The gateway's own process keeps running.
+        hosts.processes["e"].send_signal(signal.SIGSTOP)
+        wait_until(lambda: "host e failed" in Path("a.log").read_text(), TIMEOUT_S)
+        run_peerex("clear", "--directory", "a")
+        assert read_current_setpoint(hosts) is None
+
+
+def test_gateway_of_a_thawed_simulator_never_shows_a_replaced_setpoint():
+    with prepare_hosts(SHARES, uses_proxy=False) as hosts:
+        hosts.start_hosts(*SHARES)
+        wait_for_run(hosts)
+        hosts.signal_host("a", signal.SIGSTOP)
+        wait_until(lambda: len(read_runs("b")) > 1 or "host a failed" in "".join(
+            Path(f"{name}.log").read_text() for name in SHARES), TIMEOUT_S)
+        wait_until(lambda: (status := fetch_status("127.0.0.3", hosts.http_port + 1)) and not status["stale"]
+                   and status["run"]["number"] == len(read_runs("b")) and status["plant_ms"] > 300, TIMEOUT_S)
+        run_peerex("setpoint", "u01", 1.002, "--directory", "b")
+        hosts.signal_host("a", signal.SIGCONT)
+        assert wait_until(lambda: read_current_setpoint(hosts), TIMEOUT_S) == 1.002
+
+
+@pytest.mark.parametrize("is_restored", [True, False])
+def test_old_copy_of_a_directory_does_not_count_towards_a_majority(is_restored):
+    with prepare_hosts(THREE_HOSTS, uses_proxy=False) as hosts:
+        hosts.start_hosts(*THREE_HOSTS)
+        wait_for_run(hosts)
+        stop_plant(hosts)
+        agreement_path = Path("a/operator/agreement.bin")
+        if is_restored:
+            shutil.copy2(agreement_path, "backup.bin")
+            Path("backup.bin").rename(agreement_path)
+        agreement = agreement_path.read_bytes()
+        Path("a.log").unlink()
+        hosts.start_hosts("a", "b")
+        if is_restored:
+            wait_until(lambda: "waiting for host c" in Path("a.log").read_text(), TIMEOUT_S)
+            assert agreement_path.read_bytes() == agreement
+        else:
+            wait_until(lambda: agreement_path.read_bytes() != agreement, TIMEOUT_S)
+        hosts.start_hosts("c")
+        wait_for_run(hosts, 2)
+
+
+def test_commands_and_consoles_reach_gateways_on_their_own_addresses():
+    addresses = ["127.0.1.1", "127.0.1.2"]
+    with prepare_hosts(SHARES, uses_proxy=False) as hosts:
+        hosts.start_hosts("c", "d")
+        for name, address in zip("ab", addresses):
+            hosts.scenario_arguments = ["--address", address]
+            hosts.start_hosts(name)
+        status = wait_until(lambda: fetch_status(addresses[0], hosts.http_port), TIMEOUT_S)
+        assert status["http_addresses"] == addresses
+        assert f"Console: http://{addresses[0]}:" in Path("a.log").read_text()
+        for name in SHARES:
+            wait_until(lambda: "has its simulator" in Path(f"{name}.log").read_text(), TIMEOUT_S)
+            run_peerex("status", "--directory", name)
