@@ -88,28 +88,29 @@ class HostCommand : public Subcommand {
         place_hosts(scenario.plant, make_loopback_addresses(*local_host_count_), LauncherSettings::kAddressesAndKey);
     placement.key = generate_key();
     const std::set<HostId> simulator_hosts(placement.station_hosts.begin(), placement.station_hosts.end());
-    const FileDescriptor lock = lock_output_directory(options.output_directory);
+    const FileDescriptor lock = lock_output_directory(options.output_directory, ResumableDirectory::kLockTimeout);
     std::vector<std::filesystem::path> directories;
     directories.reserve(placement.hosts.size());
     for (const HostAddress& host : placement.hosts) directories.push_back(options.output_directory / host.name);
     for (const HostId host : simulator_hosts) {
       if (options.existing_run != ExistingRun::kReplace) reopen_finished_hosts(directories[host], directories);
     }
-    return run_local_hosts(placement, options.output_directory, kBadInputStatus, [&](HostId host, const auto& has_exited) {
-      RunOptions share = options;
-      share.output_directory = directories[host];
-      // The simulators divide the CPUs. The other hosts pin nothing, and so use those that are idle.
-      share.job_count = 1;
-      if (const auto entry = simulator_hosts.find(host); entry != simulator_hosts.end()) {
-        restrict_cpus(std::distance(simulator_hosts.begin(), entry), simulator_hosts.size());
-        share.job_count = std::max(options.job_count / static_cast<int>(simulator_hosts.size()), 1);
-      }
-      try {
-        return run_host(placement, host, scenario, share, kNodeHostStatus, has_exited);
-      } catch (const std::exception& error) {
-        return report_error(error);
-      }
-    });
+    return run_local_hosts(
+        placement, options.output_directory, kBadInputStatus, [&](HostId host, const auto& has_exited) {
+          RunOptions share = options;
+          share.output_directory = directories[host];
+          // The simulators divide the CPUs. The other hosts pin nothing, and so use those that are idle.
+          share.job_count = 1;
+          if (const auto entry = simulator_hosts.find(host); entry != simulator_hosts.end()) {
+            restrict_cpus(std::distance(simulator_hosts.begin(), entry), simulator_hosts.size());
+            share.job_count = std::max(options.job_count / static_cast<int>(simulator_hosts.size()), 1);
+          }
+          try {
+            return run_host(placement, host, scenario, share, kNodeHostStatus, has_exited);
+          } catch (const std::exception& error) {
+            return report_error(error);
+          }
+        });
   }
 
   RunArguments arguments_;

@@ -180,3 +180,16 @@ def test_local_cascade_resumes_if_only_its_racks_had_finished():
     run_peerex(*arguments)
     assert read_report("run/host1")["verdict"] == "pass"
     assert "already holds a run" in run_peerex(*arguments, expected_status=2).stderr
+
+
+def test_local_hosts_give_the_verdict_at_once_if_one_resumes_after_the_end():
+    write_scenario(f"duration_ms = 1500\nplant.unit_count = 2\n{MARKER_EVENT}")
+    arguments = ["--local", 3, "--output", "run", "--jobs", 1, "--speed", 0.1]
+    with start_peerex("host", "scenario.toml", *arguments) as launcher:
+        process_id = int(re.search(r"host1 is process (\d+)", launcher.stdout.readline())[1])
+        wait_for_marker("run/host1")
+        os.kill(process_id, signal.SIGSTOP)
+        wait_until(lambda: len(list(Path("run").glob("*/recovery/finished"))) == 2)
+        wait_until(lambda: all(Path(f"run/host{number}.log").read_text().count("erdict") for number in (2, 3)))
+        os.kill(process_id, signal.SIGCONT)
+        assert launcher.wait(60) == 0

@@ -64,9 +64,11 @@ HostSet Agreement::find_current_hosts() const {
 }
 
 bool Agreement::is_foreign(const Decision& decision) const {
-  const auto& read_identifier = options_.policy.read_identifier;
-  return read_identifier && decision.version > 0 && state_.decision.version > 0 && decision != state_.decision &&
-         read_identifier(decision.value) != read_identifier(state_.decision.value);
+  const AgreementPolicy& policy = options_.policy;
+  if (!policy.read_identifier || decision.version == 0 || state_.decision.version == 0 || decision == state_.decision)
+    return false;
+  return policy.read_identifier(decision.value) != policy.read_identifier(state_.decision.value) ||
+         (policy.have_diverged && policy.have_diverged(decision.value, state_.decision.value));
 }
 
 void Agreement::receive_foreign_message(HostId sender, const AgreementMessage& message, TimeNs now_ns) {

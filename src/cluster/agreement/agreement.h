@@ -54,6 +54,9 @@ struct AgreementPolicy {
   /// Returns the identifier of the plant or run of a decided value, which all later values repeat. If it is null, all
   /// values belong together.
   std::function<std::uint64_t(std::string_view value)> read_identifier;
+  /// Returns whether neither of two decided values with one identifier can follow the other, as after a restore of
+  /// several hosts. They are then treated like values with different identifiers. May be null.
+  std::function<bool(std::string_view, std::string_view)> have_diverged;
   /// The message of the InputError for a host whose identifier differs from that of a quorum.
   std::string mismatch_message;
   /// Whether a quorum of hosts that have all just booted may resume while two or more hosts are absent. If one of its

@@ -77,8 +77,7 @@ int run_local_hosts(const Placement& placement, const std::filesystem::path& log
     preferred_hosts.insert(preferred_hosts.begin(), ended.mapped());
     for (const auto& [process_id, host] : running_hosts) kill(process_id, SIGKILL);
   }
-  std::erase_if(preferred_hosts,
-                [&](HostId host) { return !statuses.contains(host); });
+  std::erase_if(preferred_hosts, [&](HostId host) { return !statuses.contains(host); });
   if (preferred_hosts.empty()) throw std::runtime_error("every host with the run's verdict was killed");
   // A host that has ended with an error has no verdict, but another may have recomputed its station.
   const auto decisive_host =

@@ -23,7 +23,8 @@ using Role = TlsConnection::Role;
 constexpr std::chrono::nanoseconds kPollInterval{2 * kMillisecond};
 /// The time for which a host stays after a mismatch, so that every other host learns of it too.
 constexpr std::chrono::milliseconds kMismatchDelay{200};
-/// A running peer may be about to learn that its run has ended, so its mismatch counts only once it has lasted this long.
+/// A running peer may be about to learn that its run has ended, so its mismatch counts only once it has lasted this
+/// long.
 constexpr TimeNs kMinRunningMismatchNs = kSecond;
 constexpr std::size_t kMaxStreamMessageCount = 16'384;
 constexpr std::size_t kMaxIncomingHandshakeCount = 256;
@@ -35,7 +36,8 @@ using RunFingerprint = std::array<unsigned char, 16>;
 
 /// Covers `run_description` and the placement, except its addresses and shutdown timeout, which concern only one host.
 RunFingerprint compute_run_fingerprint(const Placement& placement, std::string_view run_description) {
-  std::string text = fmt::format("{}{}{}{}", placement.failure_timeout_ns, placement.station_hosts, placement.node_hosts, run_description);
+  std::string text = fmt::format("{}{}{}{}", placement.failure_timeout_ns, placement.station_hosts,
+                                 placement.node_hosts, run_description);
   for (const HostAddress& host : placement.hosts) text += ' ' + host.name;
   RunFingerprint fingerprint{};
   crypto_generichash(fingerprint.data(), fingerprint.size(), reinterpret_cast<const unsigned char*>(text.data()),
@@ -135,7 +137,8 @@ class HostNetwork::Endpoint {
     for (std::size_t peer = 0; peer < links_.size(); ++peer) {
       if (peer == self_) continue;
       links_[peer].update_timers(heartbeat_interval_ns_);
-      if (links_[peer].get_status().silence_ns > timeout_ns || sockets_.get_address(peer) == INADDR_ANY) sockets_.refresh_address(peer);
+      if (links_[peer].get_status().silence_ns > timeout_ns || sockets_.get_address(peer) == INADDR_ANY)
+        sockets_.refresh_address(peer);
       const auto is_with_peer = [&](const Handshake& handshake) { return handshake.server == peer; };
       if (peer < self_ || links_[peer].is_connected() || std::ranges::any_of(handshakes_, is_with_peer)) continue;
       handshakes_.push_back({connect_to_peer(make_hello(peer)), peer});
@@ -192,7 +195,8 @@ class HostNetwork::Endpoint {
   void record_mismatch(const Hello& hello) {
     const TimeNs now_ns = read_monotonic_clock_ns();
     const TimeNs duration_ns = now_ns - first_mismatch_ns_.try_emplace(hello.sender, now_ns).first->second;
-    has_mismatch_[hello.sender] = hello.phase == HostPhase::kStarting || (hello.phase == HostPhase::kRunning && duration_ns >= kMinRunningMismatchNs);
+    has_mismatch_[hello.sender] = hello.phase == HostPhase::kStarting ||
+                                  (hello.phase == HostPhase::kRunning && duration_ns >= kMinRunningMismatchNs);
   }
 
   void handle_hello(const Hello& hello, Handshake& handshake) {
@@ -267,7 +271,8 @@ class HostNetwork::Endpoint {
   std::jthread thread_;
 };
 
-HostNetwork::HostNetwork(Placement placement, HostId self, std::string_view run_description, std::function<bool(HostId)> has_exited)
+HostNetwork::HostNetwork(Placement placement, HostId self, std::string_view run_description,
+                         std::function<bool(HostId)> has_exited)
     : placement_(std::move(placement)),
       self_(self),
       has_exited_(std::move(has_exited)),
@@ -301,7 +306,8 @@ HostSessionId HostNetwork::wait_for_session(HostId peer) {
     check_peer_exit(peer);
     if (read_monotonic_clock_ns() - start_ns > placement_.shutdown_timeout_ns) {
       check_authentication();
-      throw std::runtime_error(fmt::format("host {} has not answered for shutdown_timeout_ms", placement_.hosts[peer].name));
+      throw std::runtime_error(
+          fmt::format("host {} has not answered for shutdown_timeout_ms", placement_.hosts[peer].name));
     }
     if (read_monotonic_clock_ns() < report_ns) continue;
     report_ns += kWaitReportIntervalNs;
@@ -316,13 +322,14 @@ void HostNetwork::check_run_description(HostId peer) const {
 }
 
 void HostNetwork::check_peer_exit(HostId peer) const {
-  if (!has_exited_ || !has_exited_(peer)) return;
+  if (!has_peer_exited(peer)) return;
   throw std::runtime_error(fmt::format("host {} has ended before the start of the run", placement_.hosts[peer].name));
 }
 
 void HostNetwork::check_authentication() const {
   if (const Lock lock(endpoint_->mutex_); !endpoint_->has_failed_handshake_) return;
-  throw InputError("the run has not started in shutdown_timeout_ms, and connections fail authentication: are the keys equal?");
+  throw InputError(
+      "the run has not started in shutdown_timeout_ms, and connections fail authentication: are the keys equal?");
 }
 
 void HostNetwork::report_missing_host(HostId peer) const {
@@ -378,7 +385,10 @@ void HostNetwork::flush_messages() {
 }
 
 std::unique_ptr<TlsConnection> HostNetwork::open_connection(HostId peer, HostSessionId session, HostStreamId stream) {
-  for (std::unique_ptr<TlsConnection> connection;;) {
+  std::unique_ptr<TlsConnection> connection;
+  // However long this process was stalled, one interval counts.
+  for (TimeNs wait_ns = 0; wait_ns < endpoint_->sockets_.get_connection_timeout_ns();
+       wait_ns += endpoint_->heartbeat_interval_ns_) {
     Lock lock(endpoint_->mutex_);
     const PeerLink& link = endpoint_->links_[peer];
     if (!link.has_session(session) || link.get_status().silence_ns > placement_.failure_timeout_ns) return nullptr;
@@ -392,6 +402,7 @@ std::unique_ptr<TlsConnection> HostNetwork::open_connection(HostId peer, HostSes
     connection.reset();
     std::this_thread::sleep_for(std::chrono::nanoseconds(endpoint_->heartbeat_interval_ns_));
   }
+  return nullptr;
 }
 
 std::optional<AcceptedConnection> HostNetwork::accept_connection(HostStreamId stream, TimeNs timeout_ns) {

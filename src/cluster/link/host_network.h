@@ -85,9 +85,10 @@ class HostNetwork {
   static constexpr TimeNs kWaitReportIntervalNs = 5 * kSecond;
 
   /// Hosts connect only if their `run_description` and their placements' names, assignments and failure timeouts are
-  /// equal. Binds to loopback if every host's address is a loopback address. Throws InputError if an address or the port
-  /// is unusable. A launcher that restarts no host passes `has_exited`.
-  HostNetwork(Placement placement, HostId self, std::string_view run_description, std::function<bool(HostId)> has_exited = {});
+  /// equal. Binds to loopback if every host's address is a loopback address. Throws InputError if an address or the
+  /// port is unusable. A launcher that restarts no host passes `has_exited`.
+  HostNetwork(Placement placement, HostId self, std::string_view run_description,
+              std::function<bool(HostId)> has_exited = {});
   ~HostNetwork();
 
   [[nodiscard]] const Placement& get_placement() const { return placement_; }
@@ -103,8 +104,11 @@ class HostNetwork {
   /// The parts of wait_for_session(), for a caller that waits for several peers.
   void check_run_description(HostId peer) const;
   void check_peer_exit(HostId peer) const;
+  /// Returns whether the launcher knows that the peer has ended for good.
+  [[nodiscard]] bool has_peer_exited(HostId peer) const { return has_exited_ && has_exited_(peer); }
   void report_missing_host(HostId peer) const;
-  /// Throws InputError if a connection has failed authentication. Anybody can cause that, so call it only after a timeout.
+  /// Throws InputError if a connection has failed authentication. Anybody can cause that, so call it only after a
+  /// timeout.
   void check_authentication() const;
   /// Discards the session's unacknowledged messages and starts a new handshake, unless the session has already ended.
   void end_session(HostId peer, HostSessionId session);
@@ -120,7 +124,8 @@ class HostNetwork {
   void flush_messages();
 
   /// Opens a dedicated connection, for round trips without a hand-over to another thread. Returns null if the session
-  /// has ended, or the peer is silent for the failure timeout. Unlike a session, the connection can break.
+  /// has ended, the peer is silent for the failure timeout, or no attempt succeeds in the connection timeout. Unlike a
+  /// session, the connection can break.
   [[nodiscard]] std::unique_ptr<TlsConnection> open_connection(HostId peer, HostSessionId session, HostStreamId stream);
   /// Returns the oldest connection that a peer has opened for `stream`, or nullopt after `timeout_ns`.
   [[nodiscard]] std::optional<AcceptedConnection> accept_connection(HostStreamId stream, TimeNs timeout_ns);

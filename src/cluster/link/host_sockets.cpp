@@ -28,6 +28,7 @@ constexpr int kMinRetransmissionTimeoutUs = 20'000;
 constexpr int kMaxAcknowledgementDelayUs = 8'000;
 /// The shortest that Linux allows.
 constexpr int kKeepaliveIntervalS = 1;
+constexpr TimeNs kBindTimeoutNs = 3 * kSecond;
 
 /// Retransmissions back off, so a connection needs up to twice the length of an outage to recover from it.
 int get_connection_timeout_ms(const Placement& placement) {
@@ -54,11 +55,22 @@ in_addr_t resolve_address(const HostAddress& host, bool is_required) {
 
 /// Returns whether `address` has the syntax of a host name, and so can resolve differently later.
 bool is_dns_name(std::string_view address) {
-  const auto is_allowed = [](unsigned char character) { return std::isalnum(character) != 0 || character == '-' || character == '_' || character == '.'; };
+  const auto is_allowed = [](unsigned char character) {
+    return std::isalnum(character) != 0 || character == '-' || character == '_' || character == '.';
+  };
   return std::ranges::all_of(address, is_allowed) && address.find_first_not_of("0123456789.") != std::string_view::npos;
 }
 
 const sockaddr* to_generic(const sockaddr_in& address) { return reinterpret_cast<const sockaddr*>(&address); }
+
+/// Returns the result of bind(2). The children of a killed host hold its port until they have ended too.
+int bind_when_free(const FileDescriptor& socket, const sockaddr_in& address) {
+  const TimeNs end_ns = read_monotonic_clock_ns() + kBindTimeoutNs;
+  for (;; std::this_thread::sleep_for(std::chrono::milliseconds(10))) {
+    const int result = bind(socket.get(), to_generic(address), sizeof address);
+    if (result == 0 || errno != EADDRINUSE || read_monotonic_clock_ns() > end_ns) return result;
+  }
+}
 
 void set_option(const FileDescriptor& socket, int level, int name, int value) {
   setsockopt(socket.get(), level, name, &value, sizeof value);
@@ -128,8 +140,8 @@ HostSockets::HostSockets(const Placement& placement, HostId self)
     const HostAddress& host = placement.hosts[self];
     throw InputError("host {}: cannot bind {} port {}: {}", host.name, protocol, host.port, std::strerror(errno));
   };
-  check_binding(bind(datagram_socket_.get(), to_generic(own_address), sizeof own_address), "UDP");
-  check_binding(bind(listener_.get(), to_generic(own_address), sizeof own_address), "TCP");
+  check_binding(bind_when_free(datagram_socket_, own_address), "UDP");
+  check_binding(bind_when_free(listener_, own_address), "TCP");
   check_binding(listen(listener_.get(), SOMAXCONN), "TCP");
 }
 
@@ -165,7 +177,8 @@ FileDescriptor HostSockets::connect_to_host(HostId host) const {
   set_option(result, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIntervalS);
   set_option(result, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalS);
   set_option(result, IPPROTO_TCP, TCP_USER_TIMEOUT, connection_timeout_ms_);
-  if (const auto address = find_socket_address(host)) std::ignore = connect(result.get(), to_generic(*address), sizeof(sockaddr_in));
+  if (const auto address = find_socket_address(host))
+    std::ignore = connect(result.get(), to_generic(*address), sizeof(sockaddr_in));
   return result;
 }
 
@@ -175,8 +188,8 @@ std::optional<FileDescriptor> HostSockets::accept_connection() const {
 }
 
 void HostSockets::send_datagram(HostId host, ByteView datagram) const {
-  if (const auto address = find_socket_address(host)) sendto(datagram_socket_.get(), datagram.data(), datagram.size(), 0, to_generic(*address),
-         sizeof(sockaddr_in));
+  if (const auto address = find_socket_address(host))
+    sendto(datagram_socket_.get(), datagram.data(), datagram.size(), 0, to_generic(*address), sizeof(sockaddr_in));
 }
 
 std::optional<ByteView> HostSockets::receive_datagram(std::span<std::byte> buffer) const {

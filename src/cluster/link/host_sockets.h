@@ -40,6 +40,7 @@ class HostSockets {
   /// Starts to connect. A failure shows in the first read. The kernel probes an idle connection, and closes one whose
   /// data or probes stay unacknowledged for well over the failure timeout.
   [[nodiscard]] FileDescriptor connect_to_host(HostId host) const;
+  [[nodiscard]] TimeNs get_connection_timeout_ns() const { return connection_timeout_ms_ * kMillisecond; }
   [[nodiscard]] std::optional<FileDescriptor> accept_connection() const;
   /// A failure is a lost datagram.
   void send_datagram(HostId host, ByteView datagram) const;

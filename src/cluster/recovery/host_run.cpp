@@ -162,16 +162,22 @@ class HostRun final : RunActions {
     }
     const bool is_report_due = now_ns >= next_report_ns_;
     if (is_report_due) next_report_ns_ = now_ns + HostNetwork::kWaitReportIntervalNs;
+    HostSet remaining_hosts = live_hosts;
     for (std::size_t host = 0; host < placement_.hosts.size(); ++host) {
       if (live_hosts[host]) continue;
+      remaining_hosts[host] = !network_->has_peer_exited(host);
       if (!has_started) network_->check_run_description(host);
       if (is_new_run) network_->check_peer_exit(host);
       if (is_report_due) network_->report_missing_host(host);
     }
+    if (!get_quorum_rule(placement_).is_quorum(remaining_hosts))
+      throw std::runtime_error(
+          "no majority of the hosts is left. If they have not finished the run, repeat the command");
     // A quorum waits without limit for the other hosts of a new run. Its catch-up can take the failure timeout.
-    if (is_new_run && has_quorum) wait_start_ns_ = now_ns;
     if (now_ns - wait_start_ns_ - (has_quorum ? placement_.failure_timeout_ns : 0) > placement_.shutdown_timeout_ns) {
       if (is_new_run) network_->check_authentication();
+      wait_start_ns_ = now_ns;
+      if (is_new_run && has_quorum) return;
       throw std::runtime_error(
           "no majority of the hosts has answered for shutdown_timeout_ms. If they have not finished the run, start "
           "them and this host again with the same commands");

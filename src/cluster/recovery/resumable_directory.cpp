@@ -9,8 +9,6 @@ namespace {
 
 constexpr std::string_view kRunIdName = "run_id";
 constexpr std::string_view kFinishedName = "finished";
-/// The children of a killed host hold its lock until they have ended too.
-constexpr std::chrono::seconds kLockTimeout{3};
 
 std::string format_run_id(std::uint64_t run_id) { return fmt::format("{:016x}\n", run_id); }
 
@@ -74,7 +72,8 @@ void ResumableDirectory::mark_finished() {
   replace_file_durably(path_ / kRecoveryDirectory / kFinishedName, "");
 }
 
-void reopen_finished_hosts(const std::filesystem::path& station_directory, std::span<const std::filesystem::path> host_directories) {
+void reopen_finished_hosts(const std::filesystem::path& station_directory,
+                           std::span<const std::filesystem::path> host_directories) {
   const std::string run_id = read_run_id(station_directory);
   if (run_id.empty() || exists(station_directory / kRecoveryDirectory / kFinishedName)) return;
   for (const std::filesystem::path& directory : host_directories) {

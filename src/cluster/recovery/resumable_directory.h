@@ -11,6 +11,9 @@ namespace peerex {
 /// Locks one host's output directory for a run that may be interrupted and resumed; see docs/recovery.md.
 class ResumableDirectory {
  public:
+  /// The children of a killed host hold its lock until they have ended too.
+  static constexpr std::chrono::seconds kLockTimeout{3};
+
   /// An unfinished run with the same `subject` is resumed, unless `policy` is kReplace. Any other run follows `policy`,
   /// but is deleted only by prepare_run(). Throws InputError if the directory cannot be used.
   ResumableDirectory(std::filesystem::path path, const Scenario& scenario, ExistingRun policy, std::string subject);
@@ -39,6 +42,7 @@ class ResumableDirectory {
 };
 
 /// Lets the hosts that have finished a run resume it, if it is unfinished in `station_directory`.
-void reopen_finished_hosts(const std::filesystem::path& station_directory, std::span<const std::filesystem::path> host_directories);
+void reopen_finished_hosts(const std::filesystem::path& station_directory,
+                           std::span<const std::filesystem::path> host_directories);
 
 }  // namespace peerex

@@ -192,7 +192,8 @@ std::optional<RunCoordinator::SharedChange> RunCoordinator::plan_end() const {
   for (int station = 0; station < std::ssize(state_->assignments); ++station) {
     // Unless a quorum has lost that host, each quorum has a member that hears it.
     const auto confirms_station = [&](const auto& entry) {
-      return live_hosts_[entry.first] && entry.second.result_executions == result_executions && std::ranges::count(entry.second.settled_stations, station) > 0;
+      return live_hosts_[entry.first] && entry.second.result_executions == result_executions &&
+             std::ranges::count(entry.second.settled_stations, station) > 0;
     };
     if (!logs_.has_ended(station, *state_) || std::ranges::none_of(statuses_, confirms_station)) return std::nullopt;
   }
@@ -205,7 +206,8 @@ std::vector<int> RunCoordinator::list_settled_stations(const std::vector<int>& r
     const StationAssignment& assignment = state_->assignments[station];
     const auto status = statuses_.find(assignment.host);
     if (logs_.has_ended(station, *state_) && live_hosts_[assignment.host] && status != statuses_.end() &&
-        status->second.incarnation == assignment.incarnation && (assignment.host == options_.self || status->second.result_executions == result_executions))
+        status->second.incarnation == assignment.incarnation &&
+        (assignment.host == options_.self || status->second.result_executions == result_executions))
       stations.push_back(station);
   }
   return stations;

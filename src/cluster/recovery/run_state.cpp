@@ -9,7 +9,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExchangePrefix, count, checksum)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StationResult, execution, failure, summary, exchange_count, round_count,
                                    used_exchanges)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunState, run_id, assignments, results)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PeerStatus, incarnation, failed_hosts, exchange_counts, result_executions, idle_ns, settled_stations)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PeerStatus, incarnation, failed_hosts, exchange_counts, result_executions, idle_ns,
+                                   settled_stations)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExchangeBatch, station, first_index, exchanges)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunMessage, run_id, status, requests_data, batches, results)
 

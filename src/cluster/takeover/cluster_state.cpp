@@ -27,6 +27,14 @@ Verdict combine_verdicts(Verdict first, Verdict second) {
   return std::ranges::max(first, second, {}, get_precedence);
 }
 
+bool have_states_diverged(std::string_view first, std::string_view second) {
+  const std::vector<RunEntry> runs = decode_cluster_state(first).runs;
+  return std::ranges::any_of(decode_cluster_state(second).runs, [&](const RunEntry& run) {
+    const auto other = std::ranges::find(runs, run.number, &RunEntry::number);
+    return other != runs.end() && other->owner_boot_id != run.owner_boot_id;
+  });
+}
+
 std::string encode_cluster_state(const ClusterState& state) {
   nlohmann::json document = state;
   document["format_version"] = kFormatVersion;

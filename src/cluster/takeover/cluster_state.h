@@ -66,6 +66,9 @@ struct ClusterState {
 /// Returns the verdict of two intervals. Missing evidence in one does not hide a breach in the other.
 [[nodiscard]] Verdict combine_verdicts(Verdict first, Verdict second);
 
+/// Returns whether two encoded states have different runs with one number.
+[[nodiscard]] bool have_states_diverged(std::string_view first, std::string_view second);
+
 [[nodiscard]] std::string encode_cluster_state(const ClusterState& state);
 /// No bytes are a new plant. Throws InputError if they have another format.
 [[nodiscard]] ClusterState decode_cluster_state(std::string_view bytes);

@@ -29,7 +29,9 @@ TakeoverService::TakeoverService(HostNetwork& network, Options options)
                  {.read_identifier = [](std::string_view value) -> std::uint64_t {
                     return decode_cluster_state(value).identifier;
                   },
-                  .mismatch_message = fmt::format("{} belongs to another plant than that of a majority of the hosts; "
+                  .have_diverged = have_states_diverged,
+                  .mismatch_message = fmt::format("{} belongs to another plant than that of a majority of the hosts, "
+                                                  "or they were restored from a backup without it; "
                                                   "start this host with its own --directory, or with an empty one",
                                                   options_.state_path.string()),
                   .trusts_booted_quorum = false,
@@ -37,7 +39,8 @@ TakeoverService::TakeoverService(HostNetwork& network, Options options)
       takeover_({network.get_own_id(), get_quorum_rule(network.get_placement()), options_.candidates,
                  network.get_placement().failure_timeout_ns, agreement_.get_incarnation(), options_.identifier},
                 read_monotonic_clock_ns()),
-      lease_(network.get_own_id(), get_quorum_rule(network.get_placement()), network.get_placement().failure_timeout_ns),
+      lease_(network.get_own_id(), get_quorum_rule(network.get_placement()),
+             network.get_placement().failure_timeout_ns),
       thread_(std::bind_front(&TakeoverService::run_thread, this)) {}
 
 bool TakeoverService::wait_until(const std::function<bool(Takeover&)>& is_satisfied, TimeNs timeout_ns) {

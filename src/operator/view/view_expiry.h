@@ -8,8 +8,8 @@
 
 namespace peerex {
 
-/// Call it once, before the gateways are forked. Returns a thread-safe function that sets the monotonic time until which
-/// their views may count as current.
+/// Call it once, before the gateways are forked. Returns a thread-safe function that sets the monotonic time until
+/// which their views may count as current.
 [[nodiscard]] std::function<void(TimeNs)> share_view_expiry();
 
 /// Returns false if share_view_expiry() was not called.

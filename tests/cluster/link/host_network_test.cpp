@@ -152,6 +152,13 @@ TEST_F(HostNetworkTest, HostWithAnotherKeyGetsNoSession) {
   }
 }
 
+TEST_F(HostNetworkTest, HostsConnectWhileTheNameOfAThirdDoesNotResolve) {
+  // A label of over 63 characters fails without a query.
+  placement_.hosts.push_back({"third", std::string(64, 'x') + ".invalid", 17452});
+  connect_hosts();
+  EXPECT_EQ(hosts_[0]->get_status(2).address, 0);
+}
+
 TEST_F(HostNetworkTest, HostsOfDifferentRunsRefuseEachOther) {
   start_host(0);
   start_host(1, "another run");

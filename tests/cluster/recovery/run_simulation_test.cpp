@@ -219,11 +219,13 @@ class ModelCluster {
   HostSet frozen_hosts;
   /// No message passes between these two sets.
   std::array<HostSet, 2> sides;
+  /// Nor between the two hosts of this set.
+  HostSet cut_pair;
 
  private:
   [[nodiscard]] bool can_reach(HostId sender, HostId receiver) const {
     return hosts_[receiver] && !frozen_hosts[receiver] && !(sides[0][sender] && sides[1][receiver]) &&
-           !(sides[1][sender] && sides[0][receiver]);
+           !(sides[1][sender] && sides[0][receiver]) && !(cut_pair[sender] && cut_pair[receiver]);
   }
 
   HostSet detect_live_hosts(HostId observer) {
@@ -345,6 +347,14 @@ TEST(RunSimulation, FastestOfEqualSurvivorsAdopts) {
     cluster.stop_host(0);
     EXPECT_EQ(cluster.run_to_end().value().assignments[0].host, expected_host);
   }
+}
+
+TEST(RunSimulation, RunEndsAlthoughNoHostHearsEveryStation) {
+  ModelCluster cluster(1, 4, {0, 1, 2, 3});
+  cluster.run_for(100 * kMillisecond);
+  cluster.sides = {0b0001, 0b0010};
+  cluster.cut_pair = 0b1100;
+  expect_reference_results(cluster.run_to_end().value());
 }
 
 TEST(RunSimulation, BrokenPathBetweenTwoHostsMovesNoStation) {

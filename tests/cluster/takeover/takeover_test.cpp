@@ -152,7 +152,7 @@ TEST(Takeover, StopThatAPowerLossInterruptsDoesNotStopTheNewProcesses) {
     hosts.get_takeover(3).request_stop();
     while (!hosts.get_takeover(3).get_state().is_stop_requested) hosts.run_for(SimulatedHosts::kTickNs);
     // Host 4 survives with every other seed.
-    for (HostId host = 0; host < 4 + seed % 2; ++host) hosts.boot_host(host, false);
+    for (std::size_t host = 0; host < 4 + seed % 2; ++host) hosts.boot_host(host, false);
     hosts.run_for(10 * kSecond);
     EXPECT_TRUE(hosts.wait_for_acknowledgement(kTakeoverLimitNs)) << seed;
     EXPECT_EQ(hosts.get_takeover(0).get_state().stop_count, 0) << seed;
