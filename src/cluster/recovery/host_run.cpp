@@ -10,6 +10,7 @@
 #include "cluster/recovery/run_outcome.h"
 #include "cluster/remote/node_server.h"
 #include "core/diagnostic.h"
+#include "core/disk_watchdog.h"
 #include "core/error.h"
 #include "history/checksum.h"
 
@@ -19,6 +20,7 @@ namespace {
 constexpr TimeNs kPollTimeoutNs = 10 * kMillisecond;
 /// How often one host recomputes a station whose simulator has failed on it.
 constexpr int kMaxRetryCount = 2;
+constexpr int kProbesPerDiskTimeout = 15;
 constexpr HostStreamId kRunStream = make_stream_id(HostProtocol::kCascade);
 
 Placement make_single_host_placement(const PlantConfig& plant) {
@@ -299,6 +301,12 @@ HostOutcome run_host_share(const Scenario& scenario, const RunOptions& options, 
   // An unusable directory must be refused before the other hosts count on this one.
   ResumableDirectory directory(options.output_directory, scenario, options.existing_run,
                                compute_subject(placement, self, host_options.run_description));
+  // The other hosts can finish the run without this one. No client waits, so a slow disk gets the long timeout.
+  std::optional<DiskWatchdog> watchdog;
+  if (placement.hosts.size() > 1) {
+    const TimeNs timeout_ns = std::max(placement.shutdown_timeout_ns, DiskWatchdog::get_min_timeout_ns(placement.failure_timeout_ns));
+    watchdog.emplace(options.output_directory / ".", timeout_ns / kProbesPerDiskTimeout, timeout_ns);
+  }
   RunOptions claimed_options = options;
   claimed_options.existing_run = ExistingRun::kClaimed;
 

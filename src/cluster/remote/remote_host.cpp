@@ -275,6 +275,7 @@ std::optional<ByteStreamReader> RemoteHost::call_host(const RemoteCommand& comma
   has_unconfirmed_command_ = false;
   if (command.action != RemoteAction::kRejoinRun) {
     for (auto& [node, remote] : nodes_) remote.unconfirmed_crash.reset();
+    if (run_ != nullptr) run_->on_host_confirmed(channel_.get_peer());
   }
   return open_reply(reply_);
 }
@@ -316,6 +317,8 @@ void RemoteHost::finish_wait(HostSessionId session, Clock::time_point start_time
   print_diagnostic(
       "peerex: host {} failed at plant time {:.0f} ms after a wait of {:.0f} ms; its nodes count as crashed\n",
       channel_.get_peer_name(), to_ms(time_ns_), wait_ms);
+  const auto is_gateway = [&](const auto& entry) { return layout_.get_role(entry.first) == NodeRole::kGateway; };
+  if (run_ != nullptr && std::ranges::any_of(nodes_, is_gateway)) run_->on_gateway_host_failed(channel_.get_peer());
 }
 
 nlohmann::json RemoteHost::describe_host() const {

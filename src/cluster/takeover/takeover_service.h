@@ -18,7 +18,7 @@ class TakeoverService {
     /// Called on the service's thread with each newly agreed state.
     std::function<void(const ClusterState&)> on_state;
     /// Receives ViewLease::get_end_ns() on the service's thread.
-    std::function<void(TimeNs)> on_lease = [](TimeNs) {};
+    std::function<void(TimeNs)> on_lease;
     /// The address that this host's gateways were told to listen on, or 0.
     std::uint32_t listen_address = 0;
   };

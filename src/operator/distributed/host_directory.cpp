@@ -86,14 +86,20 @@ bool HostDirectory::update_gateway_addresses(HostId host, std::uint32_t listen_a
   return has_changed;
 }
 
-void HostDirectory::record_host() const {
+json HostDirectory::describe_host() const {
   json assignment{placement_.station_hosts, placement_.node_hosts};
   for (const HostAddress& host : placement_.hosts) assignment.push_back(host.name);
-  const json host{{"format_version", 1},
+  return {{"format_version", 1},
                   {"name", placement_.hosts[self_].name},
                   {"assignment_checksum", compute_checksum_text(assignment.dump())},
                   {"listen_addresses", listen_addresses_},
                   {"gateway_addresses", state_.endpoints.gateway_addresses}};
+}
+
+void HostDirectory::store_host_file() const { replace_file_durably(get_directory().get_host_path(), describe_host().dump(1) + '\n'); }
+
+void HostDirectory::record_host() const {
+  const json host = describe_host();
   const std::filesystem::path path = get_directory().get_host_path();
   const json stored = exists(path) ? json::parse(read_file(path)) : host;
   if (stored.at("name") != host["name"]) {
@@ -106,7 +112,7 @@ void HostDirectory::record_host() const {
         "addresses, ports and timeouts can change",
         get_directory().get_path().string());
   }
-  replace_file_durably(path, host.dump(1) + '\n');
+  store_host_file();
 }
 
 std::string HostDirectory::describe_plant() const {

@@ -25,11 +25,10 @@ class HostDirectory {
   /// Returns the address of --address in network byte order, or 0 if it is absent or 0.0.0.0.
   [[nodiscard]] std::uint32_t get_listen_address() const { return listen_addresses_.at(self_); }
   /// Takes a peer's get_listen_address() and the address that its name has now, for the commands and for the gateways
-  /// that start later. Returns whether a gateway's address has changed, so that record_host() is due.
+  /// that start later. Returns whether a gateway's address has changed, so that store_host_file() is due.
   [[nodiscard]] bool update_gateway_addresses(HostId host, std::uint32_t listen_address, std::uint32_t host_address);
   [[nodiscard]] const GatewayEndpoints& get_endpoints() const { return state_.endpoints; }
-  /// Writes host.json. Throws InputError if the directory belongs to another host, placement or kind of plant.
-  void record_host() const;
+  void store_host_file() const;
 
   /// Gives this host's nodes the disks of a new plant.
   void create_initial_files(const PlantConfig& plant) const;
@@ -38,6 +37,9 @@ class HostDirectory {
   void record_exit(int exit_status, std::string_view verdict_text);
 
  private:
+  [[nodiscard]] nlohmann::json describe_host() const;
+  /// Throws InputError if the directory belongs to another host, placement or kind of plant.
+  void record_host() const;
   void reserve_ports(const PlantRunnerOptions& options);
   [[nodiscard]] HostId get_gateway_host(int index) const;
 

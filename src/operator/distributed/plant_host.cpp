@@ -10,7 +10,8 @@
 #include "core/cpus.h"
 #include "core/diagnostic.h"
 #include "operator/distributed/control_relay.h"
-#include "operator/distributed/disk_watchdog.h"
+#include "core/disk_watchdog.h"
+#include "operator/view/view_expiry.h"
 #include "operator/distributed/record_cache.h"
 #include "operator/distributed/run_summary.h"
 #include "operator/distributed/spool_replication.h"
@@ -26,11 +27,10 @@ using nlohmann::json;
 
 constexpr TimeNs kSignalPollIntervalNs = 50 * kMillisecond;
 constexpr std::chrono::milliseconds kReplicationInterval{100};
+constexpr std::chrono::milliseconds kAddressUpdateInterval{50};
 constexpr int kPollsPerWaitReport = 100;
 /// How many failure timeouts a host waits for an agreement or for a live peer, before it continues without.
 constexpr int kTimeoutCount = 3;
-/// A disk counts as hung after this long and kTimeoutCount failure timeouts. A busy one can need seconds for a sync.
-constexpr TimeNs kMinDiskTimeoutNs = 12 * kSecond;
 
 bool has_task(const Takeover& takeover, HostTask task, std::uint64_t run_number) {
   return takeover.get_task() == task && takeover.get_state().get_run_number() == run_number;
@@ -63,7 +63,9 @@ class PlantHost {
                              .candidates = candidates_,
                              .identifier = find_plant_identifier(directory_, scenario_.plant.layout),
                              .get_clock_cycle = [&] { return get_clock_cycle(host_.get_scenario().plant.timing); },
-                             .on_state = std::bind_front(&PlantHost::store_runs, this)}),
+                             .on_state = std::bind_front(&PlantHost::store_runs, this),
+ .on_lease = share_view_expiry(),
+ .listen_address = host.get_listen_address()}),
         spools_(directory_, scenario_.plant.layout, placement_, calls_),
         spool_sender_(scenario_.plant.layout, spools_),
         records_(directory_, scenario_.plant.layout, placement_, self_, calls_, spool_sender_),
@@ -76,6 +78,9 @@ class PlantHost {
   }
 
   Verdict run_tasks() {
+    std::jthread address_updater([this](const std::stop_token& stop) {
+      for (; !stop.stop_requested(); std::this_thread::sleep_for(kAddressUpdateInterval)) std::ignore = update_gateway_addresses();
+    });
     for (int poll_count = 1; !is_leaving(); ++poll_count) {
       const auto is_assigned = [](const Takeover& takeover) { return takeover.get_task() != HostTask::kWait; };
       if (takeover_.wait_until(is_assigned, kSignalPollIntervalNs)) {
@@ -86,6 +91,7 @@ class PlantHost {
       }
     }
     takeover_.access_takeover(&Takeover::withdraw_candidacy);
+    address_updater = {};
     // The others need this host's vote until they have the last verdict, or know of the stop.
     takeover_.wait_until(
         [](const Takeover& takeover) {
@@ -117,6 +123,7 @@ class PlantHost {
     }
 
     const RunEntry& entry = state.runs.back();
+    front_end_.endpoints = update_gateway_addresses();
     front_end_.run_number = entry.number;
     front_end_.simulator_host = placement_.hosts[entry.owner].name;
     front_end_.first_cycle = entry.first_cycle;
@@ -137,6 +144,17 @@ class PlantHost {
     task == HostTask::kServe ? serve_run(scenario, run) : simulate_run(scenario, run, state);
     set_allowed_cpus(cpus);
     return true;
+  }
+
+  /// Thread-safe. Returns the gateways' present endpoints.
+  GatewayEndpoints update_gateway_addresses() {
+    const std::scoped_lock lock(address_mutex_);
+    for (const auto& [host, address] : takeover_.get_listen_addresses()) {
+      if (!host_.update_gateway_addresses(host, address, network_.get_status(host).address)) continue;
+      log_message(fmt::format("the gateways are now at {}", fmt::join(host_.get_endpoints().gateway_addresses, ", ")));
+      try_write(options_, [&] { host_.store_host_file(); });
+    }
+    return host_.get_endpoints();
   }
 
   bool is_served_by(HostId host, std::uint64_t number) {
@@ -398,6 +416,8 @@ class PlantHost {
   std::vector<HostId> candidates_;
   std::atomic<bool> is_stopped_alone_ = false;
   std::string wait_message_;
+  /// Guards the endpoints of host_.
+  std::mutex address_mutex_;
   /// The last cycle that this host simulated together with a majority.
   Cycle majority_cycle_ = 0;
   /// The hosts that took part in the newest simulated cycle. Only the simulator's thread reads it without the mutex.
@@ -420,7 +440,7 @@ int run_plant_host(HostDirectory& host, const RunOptions& options, std::size_t m
                    const std::function<void()>& on_ready) {
   install_stop_handlers();
   const DiskWatchdog watchdog(host.get_directory().get_state_directory() / "disk_probe",
-                              kMinDiskTimeoutNs + kTimeoutCount * host.get_placement().failure_timeout_ns);
+                              kSecond, DiskWatchdog::get_min_timeout_ns(host.get_placement().failure_timeout_ns));
   PlantHost plant_host(host, options, max_event_count, run);
   on_ready();
   const Verdict verdict = plant_host.run_tasks();

@@ -1,23 +1,28 @@
-#include "operator/distributed/disk_watchdog.h"
+#include "core/disk_watchdog.h"
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <functional>
 #include <future>
 
 #include "core/file.h"
-#include "report/report.h"
 
 namespace peerex {
 namespace {
 
 constexpr std::chrono::nanoseconds kPollInterval{50 * kMillisecond};
-constexpr int kPollsPerProbe = 20;
+constexpr int kExitStatus = 3;
 
 /// Only a hang matters. A disk that returns errors is handled where each write fails.
 void probe_disk(const std::filesystem::path& path) {
+  if (const FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)); directory.get() >= 0) {
+    futimens(directory.get(), nullptr);
+    fsync(directory.get());
+    return;
+  }
   const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666));
   std::ignore = write(file.get(), "\n", 1);
   fdatasync(file.get());
@@ -29,16 +34,17 @@ void probe_disk(const std::filesystem::path& path) {
     const std::future<ssize_t> output =
         std::async(std::launch::async, write, STDERR_FILENO, message.data(), message.size());
     output.wait_for(std::chrono::seconds(1));
-    _exit(get_exit_status(Verdict::kNoVerdict));
+    _exit(kExitStatus);
   } catch (const std::system_error&) {
-    _exit(get_exit_status(Verdict::kNoVerdict));
+    _exit(kExitStatus);
   }
 }
 
 }  // namespace
 
-DiskWatchdog::DiskWatchdog(std::filesystem::path probe_path, TimeNs timeout_ns)
+DiskWatchdog::DiskWatchdog(std::filesystem::path probe_path, TimeNs interval_ns, TimeNs timeout_ns)
     : probe_path_(std::move(probe_path)),
+      interval_ns_(interval_ns),
       timeout_ns_(timeout_ns),
       watch_thread_(std::bind_front(&DiskWatchdog::watch_disk, this)),
       probe_thread_(std::bind_front(&DiskWatchdog::repeat_probes, this)) {}
@@ -48,7 +54,7 @@ void DiskWatchdog::repeat_probes(const std::stop_token& stop) {
     probe_age_ns_ = 0;
     probe_disk(probe_path_);
     probe_age_ns_ = -1;
-    for (int count = 0; count < kPollsPerProbe && !stop.stop_requested(); ++count)
+    for (TimeNs wait_ns = 0; wait_ns < interval_ns_ && !stop.stop_requested(); wait_ns += kPollInterval.count())
       std::this_thread::sleep_for(kPollInterval);
   }
 }
