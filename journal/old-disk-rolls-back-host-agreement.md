@@ -28,6 +28,8 @@ must also wait in the two cases above, and the second is the promise to survive 
 `peerex host` keeps the earlier rule. It confirms nothing to a client, and compares the checksums of all exchanges at
 its end.
 
+`returned-majority-never-resumes.md` and `old-disk-rolls-back-six-hosts.md` revise these rules and their cost.
+
 ## Cost
 
 One surviving and two rebooted hosts of five also wait for a fourth, as a model that tested this fix found.

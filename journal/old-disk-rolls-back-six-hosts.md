@@ -1,21 +1,34 @@
-# With six hosts, one old disk still rolls the agreement back, outside the admitted limit
+# With six hosts, one old disk still rolled the agreement back
 
-**Priority:** 2 (confirmed data lost, after several faults). **Previous release:** has it too; 9b2b7f2 is incomplete.
-**Promise:** HOST-14, "A confirmed trigger is never forgotten". journal/old-disk-rolls-back-host-agreement.md and the Limits
-of docs/distributed-plant.md admit the loss only if the other hosts "were cut off rather than down", or with "at most four
-hosts". The manual also says that a later start "needs a majority that lacks at most one host".
-**Trigger:** six hosts, none ever cut off. rack2, rack3 and store are down while control, rack1 and rack4 (a majority by
-the tie rule) confirm a trigger. All lose power. control boots from a backup, with rack2, rack3 and store.
-**Expected:** the four wait, because two hosts are absent.
-**Observed:** they start a run. With all hosts back, none of the trigger's 6 records is listed, not even as lost. 4 of 4.
-If control keeps its directory (`--control`), all 6 are listed.
-**Cause:** `Agreement::is_catch_up_complete` (src/cluster/agreement/agreement.cpp). The journal's argument omits that the
-first rule counts the old disks of *other* hosts. rack2 hears control (old), rack3 and store. The remainder, itself with
-rack1 and rack4, is a half without the station's host and no quorum, so rack2 has caught up at once; likewise rack3 and
-store. After the timeout control counts them as "already voting", although they have only just booted, and adds its own
-disk. By reading, this holds for every even number of hosts.
-**Also, by reading:** with five hosts, an empty replacement counts for "all hosts but one". One old disk and one empty
-replacement then lose a decision that the absent host has intact.
+Found by a model that tested runs on several hosts.
 
-**Found by** a model that tested the running system. **State:** open; no fix has been tried.
-**Test:** `tests/known_bugs/p2/old-disk-rolls-back-six-hosts/reproduce.py`, expected to fail.
+## Symptom
+
+The station's host booted from a backup with the three hosts that had missed a trigger. They started a run, and the trigger
+vanished.
+
+## Cause
+
+A host distrusted only its own disk. Its peers caught up from that disk, and it then caught up from them.
+
+## Fix
+
+- A host catches up before the timeout only if its sources meet every quorum without any one that has just booted. An empty
+  disk no longer counts towards "all hosts but one".
+- `agreement.bin` holds its own creation time, or its inode number if the file system records none. A file that was restored
+  from a copy has another, and counts as an empty disk. That protects every number of hosts.
+
+A snapshot of the whole file system keeps both numbers. With three hosts, let A and B decide while C is down, and roll A
+back while B is absent. A and C then see the same files and messages as if B had been lost before the decision, which the
+plant promises to survive. No rule can tell the two apart, so the manual keeps that limit. The same holds for a file of
+release 0.2.0, which has no identity.
+
+## Cost
+
+A host with a copied directory counts only after its catch-up. If all directories were moved to other disks, all hosts must
+start once. After a power loss of all, an absent host and an empty disk together wait for a replacement of the absent host.
+
+## Test
+
+`Agreement.BootedHostsDoNotCatchUpFromTheOldDiskOfTheTieBreaker`, and
+`test_old_copy_of_a_directory_does_not_count_towards_a_majority` in `tests/system/test_distributed_membership.py`.

@@ -102,6 +102,8 @@ def test_commands_and_consoles_reach_gateways_on_their_own_addresses():
             hosts.start_hosts(name)
         status = wait_until(lambda: fetch_status(addresses[0], hosts.http_port), TIMEOUT_S)
         assert status["http_addresses"] == addresses
+        tunnel_headers = {"Host": f"localhost:{hosts.http_port}", "Origin": f"http://localhost:{hosts.http_port + 1}"}
+        assert fetch_status(addresses[0], hosts.http_port, tunnel_headers)
         assert f"Console: http://{addresses[0]}:" in Path("a.log").read_text()
         for name in SHARES:
             wait_until(lambda: "has its simulator" in Path(f"{name}.log").read_text(), TIMEOUT_S)

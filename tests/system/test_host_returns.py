@@ -4,6 +4,7 @@ import os
 import re
 import shutil
 import signal
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -193,3 +194,26 @@ def test_local_hosts_give_the_verdict_at_once_if_one_resumes_after_the_end():
         wait_until(lambda: all(Path(f"run/host{number}.log").read_text().count("erdict") for number in (2, 3)))
         os.kill(process_id, signal.SIGCONT)
         assert launcher.wait(60) == 0
+
+
+def test_host_with_a_hung_disk_exits_and_the_others_finish(monkeypatch):
+    write_scenario(f"duration_ms = 600\nplant.unit_count = 2\n{MARKER_EVENT}")
+    subprocess.run(["cc", "-shared", "-fPIC", Path(__file__).with_name("hung_sync.c"), "-o", "sync.so"], check=True)
+    with start_proxy(RACK_SHARES) as proxy, proxy.start_hosts("--speed", 0.1, names=["control", "rack2"]) as hosts:
+        monkeypatch.setenv("LD_PRELOAD", str(Path("sync.so").resolve()))
+        monkeypatch.setenv("HUNG_SYNC_MARKER", str(Path("hung").resolve()))
+        with proxy.start_host("rack1", settings="shutdown_timeout_ms = 15000") as rack:
+            wait_for_marker("control")
+            Path("hung").touch()
+            assert rack.wait(60) == 3
+        wait_for_exit(hosts["control"])
+
+
+def test_local_hosts_wait_for_the_lock_of_an_interrupted_launcher():
+    write_scenario(f"duration_ms = 1500\nplant.unit_count = 2\n{MARKER_EVENT}")
+    arguments = ["host", "scenario.toml", "--local", 3, "--output", "run", "--jobs", 1]
+    with start_peerex(*arguments, "--speed", 0.1) as launcher:
+        wait_for_marker("run/host1")
+        launcher.terminate()
+        launcher.wait()
+        run_peerex(*arguments)

@@ -304,7 +304,8 @@ HostOutcome run_host_share(const Scenario& scenario, const RunOptions& options, 
   // The other hosts can finish the run without this one. No client waits, so a slow disk gets the long timeout.
   std::optional<DiskWatchdog> watchdog;
   if (placement.hosts.size() > 1) {
-    const TimeNs timeout_ns = std::max(placement.shutdown_timeout_ns, DiskWatchdog::get_min_timeout_ns(placement.failure_timeout_ns));
+    const TimeNs timeout_ns =
+        std::max(placement.shutdown_timeout_ns, DiskWatchdog::get_min_timeout_ns(placement.failure_timeout_ns));
     watchdog.emplace(options.output_directory / ".", timeout_ns / kProbesPerDiskTimeout, timeout_ns);
   }
   RunOptions claimed_options = options;

@@ -218,7 +218,8 @@ bool RemoteHost::join_run() {
 std::map<NodeId, DiskState> RemoteHost::try_rejoin(TimeNs time_ns) {
   time_ns_ = time_ns;
   // In a continued run, the hosts report what they serve.
-  if (session_ == kNoHostSession && (run_ != nullptr || probe_host()) && join_run()) {
+  if (session_ == kNoHostSession && backoff_.allows_rejoin(Clock::now()) && (run_ != nullptr || probe_host()) &&
+      join_run()) {
     for (const auto& [node, remote] : nodes_) {
       if (remote.unconfirmed_crash) send_command(*remote.unconfirmed_crash);
     }
@@ -306,6 +307,10 @@ void RemoteHost::finish_wait(HostSessionId session, Clock::time_point start_time
   max_wait_ms_ = std::max(max_wait_ms_, wait_ms);
   // Another worker may have found the failure first.
   if (has_reply || session != session_) return;
+  // A silent host fails after one failure timeout.
+  if (wait_ms > to_ms(2 * network_.get_placement().failure_timeout_ns + 2 * kSecond) &&
+      !FailureDetector(network_).has_failed(channel_.get_peer(), session))
+    backoff_.record_stall(Clock::now());
   network_.end_session(channel_.get_peer(), session_.exchange(kNoHostSession));
   for (auto& [node, remote] : nodes_) {
     if (remote.state == NodeState::kOnHost) remote.state = NodeState::kLost;

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <stop_token>
 
+#include "cluster/remote/rejoin_backoff.h"
 #include "cluster/remote/remote_protocol.h"
 #include "cluster/remote/step_connection.h"
 #include "executor/process/process_executor.h"
@@ -132,6 +133,7 @@ class RemoteHost {
   double max_wait_ms_ = 0;
   int failure_count_ = 0;
   int rejoin_count_ = 0;
+  RejoinBackoff backoff_;
   std::vector<std::byte> reply_;
 };
 

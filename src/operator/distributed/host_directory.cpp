@@ -90,13 +90,15 @@ json HostDirectory::describe_host() const {
   json assignment{placement_.station_hosts, placement_.node_hosts};
   for (const HostAddress& host : placement_.hosts) assignment.push_back(host.name);
   return {{"format_version", 1},
-                  {"name", placement_.hosts[self_].name},
-                  {"assignment_checksum", compute_checksum_text(assignment.dump())},
-                  {"listen_addresses", listen_addresses_},
-                  {"gateway_addresses", state_.endpoints.gateway_addresses}};
+          {"name", placement_.hosts[self_].name},
+          {"assignment_checksum", compute_checksum_text(assignment.dump())},
+          {"listen_addresses", listen_addresses_},
+          {"gateway_addresses", state_.endpoints.gateway_addresses}};
 }
 
-void HostDirectory::store_host_file() const { replace_file_durably(get_directory().get_host_path(), describe_host().dump(1) + '\n'); }
+void HostDirectory::store_host_file() const {
+  replace_file_durably(get_directory().get_host_path(), describe_host().dump(1) + '\n');
+}
 
 void HostDirectory::record_host() const {
   const json host = describe_host();

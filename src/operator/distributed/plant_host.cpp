@@ -9,15 +9,15 @@
 #include "cluster/takeover/takeover_service.h"
 #include "core/cpus.h"
 #include "core/diagnostic.h"
-#include "operator/distributed/control_relay.h"
 #include "core/disk_watchdog.h"
-#include "operator/view/view_expiry.h"
+#include "operator/distributed/control_relay.h"
 #include "operator/distributed/record_cache.h"
 #include "operator/distributed/run_summary.h"
 #include "operator/distributed/spool_replication.h"
 #include "operator/runner/earlier_runs.h"
 #include "operator/runner/initial_state.h"
 #include "operator/runner/setpoint_stores.h"
+#include "operator/view/view_expiry.h"
 #include "report/report.h"
 
 namespace peerex {
@@ -27,7 +27,7 @@ using nlohmann::json;
 
 constexpr TimeNs kSignalPollIntervalNs = 50 * kMillisecond;
 constexpr std::chrono::milliseconds kReplicationInterval{100};
-constexpr std::chrono::milliseconds kAddressUpdateInterval{50};
+constexpr std::chrono::milliseconds kPeerPollInterval{50};
 constexpr int kPollsPerWaitReport = 100;
 /// How many failure timeouts a host waits for an agreement or for a live peer, before it continues without.
 constexpr int kTimeoutCount = 3;
@@ -64,8 +64,8 @@ class PlantHost {
                              .identifier = find_plant_identifier(directory_, scenario_.plant.layout),
                              .get_clock_cycle = [&] { return get_clock_cycle(host_.get_scenario().plant.timing); },
                              .on_state = std::bind_front(&PlantHost::store_runs, this),
- .on_lease = share_view_expiry(),
- .listen_address = host.get_listen_address()}),
+                             .on_lease = share_view_expiry(),
+                             .listen_address = host.get_listen_address()}),
         spools_(directory_, scenario_.plant.layout, placement_, calls_),
         spool_sender_(scenario_.plant.layout, spools_),
         records_(directory_, scenario_.plant.layout, placement_, self_, calls_, spool_sender_),
@@ -78,20 +78,13 @@ class PlantHost {
   }
 
   Verdict run_tasks() {
-    std::jthread address_updater([this](const std::stop_token& stop) {
-      for (; !stop.stop_requested(); std::this_thread::sleep_for(kAddressUpdateInterval)) std::ignore = update_gateway_addresses();
-    });
-    for (int poll_count = 1; !is_leaving(); ++poll_count) {
+    std::jthread peer_monitor(std::bind_front(&PlantHost::monitor_peers, this));
+    while (!is_leaving()) {
       const auto is_assigned = [](const Takeover& takeover) { return takeover.get_task() != HostTask::kWait; };
-      if (takeover_.wait_until(is_assigned, kSignalPollIntervalNs)) {
-        if (!run_task()) break;
-        poll_count = 0;
-      } else if (poll_count % kPollsPerWaitReport == 0) {
-        report_wait();
-      }
+      if (takeover_.wait_until(is_assigned, kSignalPollIntervalNs) && !run_task()) break;
     }
     takeover_.access_takeover(&Takeover::withdraw_candidacy);
-    address_updater = {};
+    peer_monitor = {};
     // The others need this host's vote until they have the last verdict, or know of the stop.
     takeover_.wait_until(
         [](const Takeover& takeover) {
@@ -138,12 +131,29 @@ class PlantHost {
     const ContinuedRun run{
         .placement = make_run_placement(placement_, scenario.plant.layout, entry.owner),
         .number = entry.number,
-        .is_served_by = [this, number = entry.number](HostId host) { return is_served_by(host, number); }};
+        .is_served_by = [this, number = entry.number](HostId host) { return is_served_by(host, number); },
+        .on_gateway_host_failed = [this, number = entry.number](HostId host) { takeover_.revoke_lease(host, number); },
+        .on_host_confirmed = std::bind_front(&TakeoverService::resume_lease, &takeover_)};
     create_durable_directories(directory_.get_path() / "nodes");
     const std::vector<int> cpus = get_allowed_cpus();
     task == HostTask::kServe ? serve_run(scenario, run) : simulate_run(scenario, run, state);
     set_allowed_cpus(cpus);
     return true;
+  }
+
+  void monitor_peers(const std::stop_token& stop) try {
+    for (int poll_count = 1; !stop.stop_requested(); ++poll_count) {
+      update_gateway_addresses();
+      if (takeover_.access_takeover(&Takeover::get_active_run) != 0) {
+        poll_count = 0;
+      } else if (poll_count % kPollsPerWaitReport == 0) {
+        report_wait();
+      }
+      std::this_thread::sleep_for(kPeerPollInterval);
+    }
+  } catch (const std::exception&) {
+    // The error is that of takeover_, which the main thread reports.
+    return;
   }
 
   /// Thread-safe. Returns the gateways' present endpoints.
@@ -439,8 +449,8 @@ class PlantHost {
 int run_plant_host(HostDirectory& host, const RunOptions& options, std::size_t max_event_count, const RunFunction& run,
                    const std::function<void()>& on_ready) {
   install_stop_handlers();
-  const DiskWatchdog watchdog(host.get_directory().get_state_directory() / "disk_probe",
-                              kSecond, DiskWatchdog::get_min_timeout_ns(host.get_placement().failure_timeout_ns));
+  const DiskWatchdog watchdog(host.get_directory().get_state_directory() / "disk_probe", kSecond,
+                              DiskWatchdog::get_min_timeout_ns(host.get_placement().failure_timeout_ns));
   PlantHost plant_host(host, options, max_event_count, run);
   on_ready();
   const Verdict verdict = plant_host.run_tasks();

@@ -42,8 +42,11 @@ std::vector<std::string> list_console_origins(const GatewayEndpoints& endpoints,
   }
   std::vector origins{fmt::format("http://{}", host)};
   for (int index = 0; index < endpoints.gateway_count; ++index) {
-    const std::string& gateway_host = endpoints.gateway_addresses.empty() ? name : endpoints.get_address(index);
-    origins.push_back(fmt::format("http://{}:{}", gateway_host, endpoints.http_port + index));
+    const bool has_placement = !endpoints.gateway_addresses.empty();
+    const int port = endpoints.http_port + index;
+    // A tunnel gives every gateway the same local name.
+    if (!has_placement || error || address.is_loopback()) origins.push_back(fmt::format("http://{}:{}", name, port));
+    if (has_placement) origins.push_back(fmt::format("http://{}:{}", endpoints.get_address(index), port));
   }
   return origins;
 }

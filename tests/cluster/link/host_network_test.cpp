@@ -1,5 +1,6 @@
 #include "cluster/link/host_network.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 #include <linux/filter.h>
 #include <sys/socket.h>
@@ -157,6 +158,19 @@ TEST_F(HostNetworkTest, HostsConnectWhileTheNameOfAThirdDoesNotResolve) {
   placement_.hosts.push_back({"third", std::string(64, 'x') + ".invalid", 17452});
   connect_hosts();
   EXPECT_EQ(hosts_[0]->get_status(2).address, 0);
+}
+
+TEST_F(HostNetworkTest, OpeningAConnectionEndsIfThePeerAcceptsNone) {
+  placement_.failure_timeout_ns = kSecond;
+  connect_hosts();
+  for (int descriptor = 0; descriptor < 256; ++descriptor) {
+    int is_listener = 0;
+    socklen_t size = sizeof is_listener;
+    getsockopt(descriptor, SOL_SOCKET, SO_ACCEPTCONN, &is_listener, &size);
+    // An inherited descriptor lacks FD_CLOEXEC.
+    if (is_listener != 0 && (fcntl(descriptor, F_GETFD) & FD_CLOEXEC) != 0) shutdown(descriptor, SHUT_RDWR);
+  }
+  EXPECT_EQ(hosts_[0]->open_connection(1, 1, 5), nullptr);
 }
 
 TEST_F(HostNetworkTest, HostsOfDifferentRunsRefuseEachOther) {

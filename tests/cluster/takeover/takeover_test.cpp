@@ -182,6 +182,16 @@ TEST(Takeover, HostsKeepTheirNodesForASilentOwnerUntilTheNextRunIsAgreed) {
     ASSERT_EQ(hosts.get_takeover(4).get_task(), HostTask::kServe);
 }
 
+TEST(Takeover, StatesWithDifferentOwnersOfOneRunHaveDiverged) {
+  ClusterState state{.runs = {{.number = 1, .owner_boot_id = 5}}};
+  const std::string ancestor = encode_cluster_state(state);
+  state.runs.push_back({.number = 2, .owner_boot_id = 7});
+  const std::string branch = encode_cluster_state(state);
+  state.runs.back().owner_boot_id = 9;
+  EXPECT_FALSE(have_states_diverged(ancestor, branch));
+  EXPECT_TRUE(have_states_diverged(encode_cluster_state(state), branch));
+}
+
 TEST(Takeover, RunIsATakeoverOnlyIfAProcessOfAnEarlierRunLives) {
   SimulatedHosts hosts(5, 1);
   const auto is_takeover = [&] {
