@@ -12,8 +12,7 @@ Every address was resolved once, and any failure was fatal.
 
 ## Fix
 
-Another host's name may fail, and a separate thread resolves it again while that host is silent. The reproducer then showed
-that a killed host's children still hold its port for a moment, so `bind` is retried for 3 s.
+Another host's name may fail, and a separate thread resolves it again while that host is silent.
 
 ## Cost
 

@@ -28,7 +28,6 @@ constexpr int kMinRetransmissionTimeoutUs = 20'000;
 constexpr int kMaxAcknowledgementDelayUs = 8'000;
 /// The shortest that Linux allows.
 constexpr int kKeepaliveIntervalS = 1;
-constexpr TimeNs kBindTimeoutNs = 3 * kSecond;
 
 /// Retransmissions back off, so a connection needs up to twice the length of an outage to recover from it.
 int get_connection_timeout_ms(const Placement& placement) {
@@ -62,15 +61,6 @@ bool is_dns_name(std::string_view address) {
 }
 
 const sockaddr* to_generic(const sockaddr_in& address) { return reinterpret_cast<const sockaddr*>(&address); }
-
-/// Returns the result of bind(2). The children of a killed host hold its port until they have ended too.
-int bind_when_free(const FileDescriptor& socket, const sockaddr_in& address) {
-  const TimeNs end_ns = read_monotonic_clock_ns() + kBindTimeoutNs;
-  for (;; std::this_thread::sleep_for(std::chrono::milliseconds(10))) {
-    const int result = bind(socket.get(), to_generic(address), sizeof address);
-    if (result == 0 || errno != EADDRINUSE || read_monotonic_clock_ns() > end_ns) return result;
-  }
-}
 
 void set_option(const FileDescriptor& socket, int level, int name, int value) {
   setsockopt(socket.get(), level, name, &value, sizeof value);
@@ -131,7 +121,10 @@ HostSockets::HostSockets(const Placement& placement, HostId self)
     entry.address = address;
   }
   sockaddr_in own_address = find_socket_address(self).value();
+  const bool has_resolved_peer =
+      std::ranges::count_if(hosts_, [](const auto& entry) { return entry->address != INADDR_ANY; }) > 1;
   for (const auto& entry : hosts_) {
+    if (entry->address == INADDR_ANY && has_resolved_peer) continue;
     if (!is_loopback_address(entry->address)) own_address.sin_addr.s_addr = INADDR_ANY;
   }
   set_option(datagram_socket_, SOL_SOCKET, SO_RCVBUF, kDatagramBufferSize);
@@ -140,8 +133,8 @@ HostSockets::HostSockets(const Placement& placement, HostId self)
     const HostAddress& host = placement.hosts[self];
     throw InputError("host {}: cannot bind {} port {}: {}", host.name, protocol, host.port, std::strerror(errno));
   };
-  check_binding(bind_when_free(datagram_socket_, own_address), "UDP");
-  check_binding(bind_when_free(listener_, own_address), "TCP");
+  check_binding(bind(datagram_socket_.get(), to_generic(own_address), sizeof own_address), "UDP");
+  check_binding(bind(listener_.get(), to_generic(own_address), sizeof own_address), "TCP");
   check_binding(listen(listener_.get(), SOMAXCONN), "TCP");
 }
 

@@ -146,7 +146,7 @@ bool Takeover::needs_new_run() const {
 bool Takeover::is_waiting_for_owner() const {
   const RunEntry& run = state_.runs.back();
   return served_run_ == run.number && !run.has_finished && !live_hosts_.test(run.owner) &&
-         (options_.candidates.size() == 1 || options_.quorum.is_quorum(live_hosts_));
+         (!options_.has_gateway || options_.candidates.size() == 1 || options_.quorum.is_quorum(live_hosts_));
 }
 
 bool Takeover::can_simulate() const {

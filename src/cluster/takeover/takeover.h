@@ -75,6 +75,8 @@ class Takeover {
     std::uint64_t boot_id = 0;
     /// Random; used if the plant is new.
     std::int64_t identifier = 0;
+    /// A gateway must stop in a minority. Other nodes wait, so that the owner can roll their disks back to their crash.
+    bool has_gateway = true;
   };
 
   Takeover(Options options, TimeNs now_ns) : options_(std::move(options)), boot_ns_(now_ns), now_ns_(now_ns) {}

@@ -21,6 +21,7 @@ class TakeoverService {
     std::function<void(TimeNs)> on_lease;
     /// The address that this host's gateways were told to listen on, or 0.
     std::uint32_t listen_address = 0;
+    bool has_gateway = true;
   };
 
   /// `network` outlives the object.

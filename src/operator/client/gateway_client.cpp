@@ -26,8 +26,10 @@ constexpr std::size_t kMaxResponseBytes = 128 << 20;
 
 [[noreturn]] void throw_unreachable() { throw std::runtime_error("the plant is running, but no gateway answers"); }
 
-[[noreturn]] void throw_rejection(const std::string& body) {
-  throw InputError("{}", json::parse(body).at("error").get<std::string>());
+[[noreturn]] void throw_rejection(unsigned status, const std::string& body) {
+  const std::string message = json::parse(body).at("error");
+  if (status >= 500) throw std::runtime_error(message);
+  throw InputError("{}", message);
 }
 
 /// Returns 0 if `status` has no setpoint of the unit.
@@ -92,7 +94,7 @@ std::string GatewayClient::fetch_body(const std::string& path) {
       server_error = json::parse(response->body).at("error");
       continue;
     }
-    if (response->status != 200) throw_rejection(response->body);
+    if (response->status != 200) throw_rejection(response->status, response->body);
     json list = path.starts_with("records?") ? json::parse(response->body) : json();
     if (!list.contains("unavailable_sources")) return std::move(response->body);
     // The next gateway may reach more of them.
@@ -131,7 +133,7 @@ json GatewayClient::write_setpoint(const std::string& unit_name, json request) {
     is_unwritten &= response.has_value();
     if (!response) continue;
     json outcome = json::parse(response->body);
-    if (!outcome.contains("result")) throw_rejection(response->body);
+    if (!outcome.contains("result")) throw_rejection(response->status, response->body);
     if (outcome["result"] != "unknown") return outcome;
     reason = outcome.at("reason");
     is_unwritten &= reason == get_name(ReplyReason::kNoQuorum) || reason == get_name(ReplyReason::kOverloaded);

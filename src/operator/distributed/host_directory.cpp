@@ -68,6 +68,11 @@ void HostDirectory::reserve_ports(const PlantRunnerOptions& options) {
   }
 }
 
+bool HostDirectory::has_gateway() const {
+  return std::ranges::any_of(placement_.list_nodes(0, self_),
+                             [&](NodeId node) { return scenario_.plant.layout.get_role(node) == NodeRole::kGateway; });
+}
+
 HostId HostDirectory::get_gateway_host(int index) const {
   return placement_.node_hosts[0][scenario_.plant.layout.get_node(NodeRole::kGateway, kNoUnit, index)];
 }

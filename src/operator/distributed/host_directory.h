@@ -22,6 +22,7 @@ class HostDirectory {
   [[nodiscard]] const FileDescriptor& get_control_listener() const { return control_listener_; }
   /// Returns what all hosts must have in common.
   [[nodiscard]] std::string describe_plant() const;
+  [[nodiscard]] bool has_gateway() const;
   /// Returns the address of --address in network byte order, or 0 if it is absent or 0.0.0.0.
   [[nodiscard]] std::uint32_t get_listen_address() const { return listen_addresses_.at(self_); }
   /// Takes a peer's get_listen_address() and the address that its name has now, for the commands and for the gateways

@@ -2,6 +2,7 @@
 
 #include "config/alarm_names.h"
 #include "operator/view/resume_clock.h"
+#include "operator/view/view_expiry.h"
 
 namespace peerex {
 namespace {
@@ -64,7 +65,8 @@ const std::vector<AlarmRow>& PlantModel::get_alarm_rows() const {
 }
 
 bool PlantModel::is_view_stale() const {
-  return wall_time_ < get_resume_time() || std::chrono::steady_clock::now() > wall_time_ + kMaxViewAge;
+  return has_view_expired() || wall_time_ < get_resume_time() ||
+         std::chrono::steady_clock::now() > wall_time_ + kMaxViewAge;
 }
 
 void PlantModel::add_acknowledgement(UnitId unit, const Setpoint& setpoint) {

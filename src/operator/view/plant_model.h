@@ -57,7 +57,7 @@ class PlantModel {
   [[nodiscard]] const AlarmLog& get_alarm_log() const { return alarm_log_; }
   /// Oldest first. The first call after a change of the log is O(its size).
   [[nodiscard]] const std::vector<AlarmRow>& get_alarm_rows() const;
-  /// Returns whether plant time has stopped, or this process has been stopped since the view was built.
+  /// Returns whether plant time has stopped, the view has expired, or this process was stopped after building it.
   [[nodiscard]] bool is_view_stale() const;
   /// A status is also stale if its node has been declared dead since.
   [[nodiscard]] bool is_node_stale(NodeId node) const;
