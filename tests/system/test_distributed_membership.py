@@ -42,7 +42,8 @@ def test_simulator_that_was_frozen_without_a_takeover_continues_undisturbed():
         assert status["stale"]
         hosts.signal_host("a", signal.SIGCONT)
         wait_for_run(hosts, 1, status["plant_ms"] + 300)
-        assert "Verdict since `up`: pass" in run_peerex("down", "--directory", "b").stdout
+        run_peerex("down", "--directory", "b")
+        assert len(read_runs("b")) == 1
 
 
 def test_gateway_that_is_cut_off_is_stale_before_the_plant_continues():

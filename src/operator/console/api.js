@@ -71,6 +71,10 @@ export async function fetchStatus() {
     // Through a tunnel with another port number, the plant's ports mean nothing on this host.
     if (status.http_ports.includes(Number(location.port))) {
       origins = listGatewayAddresses(status).map((address) => `http://${address}`);
+      // A tunnel of all HTTP ports gives every gateway the page's own host name.
+      if (/^(localhost$|127\.)/.test(location.hostname)) {
+        origins.push(...status.http_ports.map((port) => `http://${location.hostname}:${port}`));
+      }
     }
     if (!status.stale) break;
   }
