@@ -12,7 +12,8 @@ Each rack ended its nodes on its own suspicion.
 
 ## Fix
 
-A host keeps its nodes for a silent simulator until the next run is agreed, as long as it hears a majority or the placement
+A host keeps its nodes for a silent simulator until the next run is agreed, as long as it hears a majority, has no gateway,
+or the placement
 has no takeover.
 
 ## Cost
