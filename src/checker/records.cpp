@@ -86,11 +86,16 @@ class RecordChecker {
   /// Counts the complete records whose only copies are on hosts that have failed, or were removed after the run.
   [[nodiscard]] int get_unchecked_count() const { return unchecked_count_; }
 
-  /// Judges a record whose samples precede the window, and which an archive may still have to copy.
+  /// Judges a record whose samples precede the window, and which has only now completed, or which an archive may still
+  /// have to copy.
   void check_earlier_record(const RecordEvidence& record) {
     const ArchiveReport* const source =
         find_report(record, [&](const ArchiveReport& report) { return is_kept_copy(report); });
     if (source == nullptr || record.is_expired) return;
+    if (!find_carried_checksums(evidence_, record.sensor, record.trigger_cycle).empty()) {
+      RecordOutcome outcome;
+      return check_copies(record, *source, outcome);
+    }
     for (const NodeId archive : get_role_nodes(station_.layout, NodeRole::kArchive)) {
       const ArchiveReport* const copy = find_kept_copy(record, archive);
       if (copy == nullptr || copy->time_ns > station_.window.start_ns) check_replication(record, *source, archive);
@@ -376,12 +381,7 @@ std::vector<RecordOutcome> check_records(const UnitEvidence& evidence, UnitAsses
   for (const auto& [trigger_cycle, knowledge] : triggers) {
     // The history has no checksums for the records of an earlier run.
     if (trigger_cycle < station.plant.timing.first_cycle) continue;
-    const TimeNs trigger_ns = evidence.get_cycle_start_ns(trigger_cycle);
-    const auto round_to_cycles = [&](int duration_ms) {
-      return duration_ms * kMillisecond / evidence.cycle_ns * evidence.cycle_ns;
-    };
-    const TimeInterval capture{std::max<TimeNs>(trigger_ns - round_to_cycles(station.plant.recorder.pre_trigger_ms), 0),
-                               trigger_ns + round_to_cycles(station.plant.recorder.post_trigger_ms)};
+    const TimeInterval capture = get_capture_interval(evidence, trigger_cycle);
     const TimeNs time_limit_ns = compute_time_limit_ns(station, triggers, trigger_cycle);
     for (const NodeId sensor : evidence.get_nodes(NodeRole::kSensor)) {
       RecordEvidence record{sensor,        trigger_cycle, capture,
