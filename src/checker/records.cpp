@@ -2,6 +2,7 @@
 
 #include "checker/disk_losses.h"
 #include "checker/promises.h"
+#include "checker/record_backlog.h"
 #include "checker/record_content.h"
 #include "checker/record_triggers.h"
 #include "config/record_time_limit.h"
@@ -240,11 +241,30 @@ class RecordChecker {
     return found == opportunities.end() ? std::nullopt : std::optional(*found);
   }
 
-  /// As find_overrun(), for intervals that are judged.
-  std::optional<TimeInterval> judge_delays(const IntervalSet& opportunities, TimeNs limit_ns) {
-    for (const TimeInterval& interval : opportunities)
+  struct Overrun {
+    TimeInterval interval;
+    TimeNs limit_ns = 0;
+  };
+
+  /// Returns the time that the limit allows for the older records which `archive` had to fetch within `interval`.
+  [[nodiscard]] TimeNs compute_backlog_time_ns(const RecordEvidence& record, NodeId archive, TimeInterval interval) const {
+    const TimeNs trigger_ns = evidence_.get_cycle_start_ns(record.trigger_cycle);
+    const RecordBacklog backlog = count_stored_backlog(evidence_, archive, record.sensor, interval,
+                                                       {trigger_ns - kCompetitionNs, trigger_ns + kCompetitionNs});
+    return compute_transfer_time_limit_ns(station_.plant, backlog.sensor_record_count,
+                                          backlog.station_record_count / station_.layout.sensors_per_unit);
+  }
+
+  /// Returns the first interval of `opportunities` in which `archive` exceeded the record's time limit.
+  std::optional<Overrun> judge_delays(const RecordEvidence& record, NodeId archive, const IntervalSet& opportunities) {
+    std::optional<Overrun> overrun;
+    for (const TimeInterval& interval : opportunities) {
+      TimeNs limit_ns = record.time_limit_ns;
+      if (interval.get_duration_ns() > limit_ns) limit_ns += compute_backlog_time_ns(record, archive, interval);
       log_.add_value("record_delay_ms", to_ms(interval.get_duration_ns()), to_ms(limit_ns));
-    return find_overrun(opportunities, limit_ns);
+      if (!overrun && interval.get_duration_ns() > limit_ns) overrun = Overrun{interval, limit_ns};
+    }
+    return overrun;
   }
 
   /// Returns when an archive first synced an outcome, or the end of the run.
@@ -266,12 +286,12 @@ class RecordChecker {
       }
       const IntervalSet able = (fault_free & knows_trigger) - evidence_.get_unhealthy(archive) -
                                faults_.find_mutual_outages(record.sensor, archive);
-      if (const auto overrun = judge_delays(able, record.time_limit_ns)) {
-        log_.add_breach(make_breach(kStalled, record, *overrun),
+      if (const auto overrun = judge_delays(record, archive, able)) {
+        log_.add_breach(make_breach(kStalled, record, overrun->interval),
                         "the record of trigger_cycle {} stayed pending for {:.0f} ms in which {} could end it; the "
                         "limit is {:.0f} ms",
-                        record.trigger_cycle, to_ms(overrun->get_duration_ns()), evidence_.get_node_name(archive),
-                        to_ms(record.time_limit_ns));
+                        record.trigger_cycle, to_ms(overrun->interval.get_duration_ns()), evidence_.get_node_name(archive),
+                        to_ms(overrun->limit_ns));
         return;
       }
     }
@@ -334,12 +354,12 @@ class RecordChecker {
     const IntervalSet able = IntervalSet{uncopied} - has_copy - evidence_.get_unhealthy(archive) -
                              evidence_.get_unhealthy(source.archive) -
                              faults_.find_mutual_outages(source.archive, archive);
-    if (const auto overrun = judge_delays(able, record.time_limit_ns)) {
+    if (const auto overrun = judge_delays(record, archive, able)) {
       log_.add_breach(
-          make_breach(kNotReplicated, record, *overrun),
+          make_breach(kNotReplicated, record, overrun->interval),
           "{} lacked the record of trigger_cycle {} for {:.0f} ms in which it could copy it; the limit is {:.0f} ms",
-          evidence_.get_node_name(archive), record.trigger_cycle, to_ms(overrun->get_duration_ns()),
-          to_ms(record.time_limit_ns));
+          evidence_.get_node_name(archive), record.trigger_cycle, to_ms(overrun->interval.get_duration_ns()),
+          to_ms(overrun->limit_ns));
     }
   }
 
