@@ -9,5 +9,8 @@
 **Cause:** `compare_source` (src/report/comparison.cpp) skips the bus stream because it "follows from the machines". That stream
 exists precisely for open breakers, where it does not (docs/formats.md, History).
 
-**Found by** a model that tested the running system. **State:** open; no fix has been tried.
-**Test:** `tests/known_bugs/p3/compare-misses-bus-voltage-difference/reproduce.py`, expected to fail.
+**Found by** a model that tested the running system.
+
+**Fix:** The bus stream is compared if both runs have one.
+
+**Test:** `test_bus_voltages_are_compared_while_the_breaker_is_open` in `tests/system/test_compare.py`.

@@ -10,5 +10,9 @@ The new `status` also shows `-` as every unit's mode and setpoint. With the old 
 **Cause:** the reply gained `cancelled` and `id`, but `kControlProtocolVersion` (src/operator/plant/control_socket.h:27) is still 1.
 `print_faults` (src/cli/fault_command.cpp) reads the missing member after the simulator has acted.
 
-**Found by** a model that tested the running system. **State:** open; no fix has been tried.
-**Test:** `tests/known_bugs/p3/new-fault-command-fails-on-old-plant/reproduce.py`, expected to fail.
+**Found by** a model that tested the running system.
+
+**Fix:** The command accepts a reply without `cancelled` and `id`. A new protocol version was rejected, because `down` could then
+not stop the old plant. `status` is unchanged, and shows `-` for those values.
+
+**Test:** `test_fault_accepts_the_reply_of_an_earlier_release` in `tests/system/test_fault_cancellation.py`.

@@ -8,5 +8,10 @@
 **Cause:** f2a922a loads the copy `/proc/self/fd/N` (src/plugin/library.cpp), so `$ORIGIN` is `/proc/self/fd`.
 The script needs `cc`, and the project's root as its working directory or in `PEEREX_SOURCE`.
 
-**Found by** a model that tested the running system. **State:** open; no fix has been tried.
-**Test:** `tests/known_bugs/p3/plugin-with-origin-rpath-no-longer-loads/reproduce.py`, expected to fail.
+**Found by** a model that tested the running system.
+
+**Fix:** A library that contains `$ORIGIN` is copied to a temporary file in its own directory, which is unlinked after loading. If
+that directory is not writable the file itself is loaded, as in the previous release, and is then not protected against being
+overwritten.
+
+**Test:** `test_library_finds_its_dependency_through_origin` in `tests/system/test_plugins.py`.

@@ -10,5 +10,10 @@ exactly the header's cells. A header `Frequency（Hz）` with full-width parenth
 refuses any column of digits after a column of integers; `matches_name()` takes all non-ASCII punctuation but U+2000 to U+203F and U+00A0 for letters.
 These are deliberate trade-offs against misreading, so documenting them may be enough.
 
-**Found by** a model that tested the running system. **State:** open; no fix has been tried.
-**Test:** `tests/known_bugs/p3/valid-profiles-are-now-refused/reproduce.py`, expected to fail.
+**Found by** a model that tested the running system.
+
+**Fix:** A column whose name ends in alarm, flag, quality, status or trip resembles nothing. Full-width brackets are punctuation.
+Zeros, and OPC's good code 192 in a quality column, are not taken for decimals. Any other cell of digits after a whole value stays
+refused, because `1,49,98` can mean 49.98; the message now says to write one value with a decimal point.
+
+**Test:** `ProfileCsv.IgnoresFlagsAndOtherQuantities` in `tests/config/grid_profile_test.cpp`.

@@ -11,6 +11,15 @@ namespace {
 
 namespace fs = std::filesystem;
 
+/// A job that was lost before its first checkpoint leaves a directory without a document. Its shard is missing.
+bool is_unstarted_shard(const fs::path& directory) {
+  std::error_code error;
+  const auto lacks_document = [&](BatchKind kind) {
+    return !exists(get_document_path(directory, kind), error) && !error;
+  };
+  return is_directory(directory, error) && lacks_document(BatchKind::kCampaign) && lacks_document(BatchKind::kSweep);
+}
+
 StoredShard read_shard(const fs::path& directory, const fs::path& output_directory) {
   std::error_code error;
   if (equivalent(directory, output_directory, error))
@@ -53,7 +62,9 @@ void validate_file(const StoredShard& shard, const fs::path& path) {
 ShardMerge::ShardMerge(const std::vector<fs::path>& directories, const fs::path& output_directory) {
   std::vector<std::string> errors;
   std::vector<StoredShard> candidates;
+  const bool has_results = !std::ranges::all_of(directories, is_unstarted_shard);
   for (const fs::path& directory : directories) {
+    if (has_results && is_unstarted_shard(directory)) continue;
     try {
       candidates.push_back(read_shard(directory, output_directory));
     } catch (const InputError& error) {

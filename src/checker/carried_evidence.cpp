@@ -5,6 +5,8 @@
 
 #include "checker/disk_losses.h"
 #include "checker/limits.h"
+#include "checker/record_content.h"
+#include "checker/record_triggers.h"
 
 namespace peerex {
 namespace {
@@ -75,7 +77,49 @@ void carry_record_copies(const UnitEvidence& evidence, CarriedEvidence& carried)
   });
 }
 
+bool is_final_outcome(const RecordObservation& row) {
+  return row.stage != RecordStage::kTriggered && row.reason != RecordLossReason::kNotArchived &&
+         row.reason != RecordLossReason::kSourceUnreachable;
+}
+
+void carry_record_checksums(const UnitEvidence& evidence, CarriedEvidence& carried) {
+  const StationEvidence& station = evidence.station;
+  std::map<NodeId, std::set<Cycle>> open_cycles;
+  for (const auto& [trigger_cycle, knowledge] : read_triggers(evidence)) {
+    if (trigger_cycle < station.plant.timing.first_cycle) continue;
+    for (const NodeId sensor : evidence.get_nodes(NodeRole::kSensor)) open_cycles[sensor].insert(trigger_cycle);
+  }
+  if (station.carried != nullptr) {
+    for (const CarriedEvidence::RecordChecksum& checksum : station.carried->record_checksums) {
+      if (station.layout.get_unit(checksum.sensor) == evidence.unit)
+        open_cycles[checksum.sensor].insert(checksum.trigger_cycle);
+    }
+  }
+  for (const ArchiveReport& report : station.archive_reports[evidence.unit]) {
+    if (is_final_outcome(report.row)) open_cycles[report.row.sensor].erase(report.row.trigger_cycle);
+  }
+  for (const auto& [sensor, cycles] : open_cycles) {
+    // A full spool keeps its oldest records.
+    std::size_t record_count = 0;
+    for (const Cycle cycle : cycles) {
+      if (record_count++ == kMaxTriggerCount) break;
+      for (const WaveformChecksum& block : summarise_checksums(evidence, sensor, cycle))
+        carried.record_checksums.push_back({.trigger_cycle = cycle, .sensor = sensor, .block = block});
+    }
+  }
+}
+
 }  // namespace
+
+std::vector<WaveformChecksum> find_carried_checksums(const UnitEvidence& evidence, NodeId sensor, Cycle trigger_cycle) {
+  std::vector<WaveformChecksum> blocks;
+  if (evidence.station.carried == nullptr) return blocks;
+  const auto& checksums = evidence.station.carried->record_checksums;
+  const std::pair key(sensor, trigger_cycle);
+  auto checksum = std::ranges::lower_bound(checksums, key, {}, &CarriedEvidence::RecordChecksum::get_key);
+  for (; checksum != checksums.end() && checksum->get_key() == key; ++checksum) blocks.push_back(checksum->block);
+  return blocks;
+}
 
 const VoltageState* find_carried_voltage_state(const UnitEvidence& evidence) {
   const CarriedEvidence* const carried = evidence.station.carried;
@@ -87,6 +131,7 @@ const VoltageState* find_carried_voltage_state(const UnitEvidence& evidence) {
 void carry_unit_evidence(const UnitEvidence& evidence, CarriedEvidence& carried) {
   carry_attempts(evidence, carried);
   carry_record_copies(evidence, carried);
+  carry_record_checksums(evidence, carried);
 }
 
 }  // namespace peerex

@@ -57,6 +57,15 @@ struct CarriedEvidence {
     NodeId bridge = kNoNode;
     Firing firing;
   };
+  /// A range of the samples of one record.
+  struct RecordChecksum {
+    Cycle trigger_cycle = 0;
+    NodeId sensor = kNoNode;
+    std::array<std::uint8_t, 6> padding{};
+    WaveformChecksum block;
+
+    [[nodiscard]] std::pair<NodeId, Cycle> get_key() const { return {sensor, trigger_cycle}; }
+  };
 
   /// node_dead and bridge_holding.
   std::vector<ActiveAlarm> alarms;
@@ -68,7 +77,13 @@ struct CarriedEvidence {
   std::vector<ArchiveReport> record_copies;
   /// Indexed by UnitId. Empty in the findings of a release that did not store them.
   std::vector<VoltageState> voltage_states;
+  /// Of the records that can still complete, sorted by key. Empty in the findings of a release that did not store them.
+  std::vector<RecordChecksum> record_checksums;
 };
+
+/// Returns the record's entries of CarriedEvidence::record_checksums, in the order of its samples.
+[[nodiscard]] std::vector<WaveformChecksum> find_carried_checksums(const UnitEvidence& evidence, NodeId sensor,
+                                                                   Cycle trigger_cycle);
 
 /// Returns the state at the end of the previous check, or nullptr if that judged no row of the unit.
 [[nodiscard]] const VoltageState* find_carried_voltage_state(const UnitEvidence& evidence);

@@ -173,8 +173,10 @@ std::shared_ptr<CarriedEvidence> merge_carried(const StationEvidence& station, s
     append_all(total->attempts, unit.attempts);
     append_all(total->firings, unit.firings);
     append_all(total->record_copies, unit.record_copies);
+    append_all(total->record_checksums, unit.record_checksums);
     append_all(total->voltage_states, unit.voltage_states);
   }
+  std::ranges::stable_sort(total->record_checksums, {}, &CarriedEvidence::RecordChecksum::get_key);
   return total;
 }
 

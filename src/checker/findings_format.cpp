@@ -14,7 +14,7 @@ constexpr int kFindingsFormatVersion = 1;
 
 static_assert(sizeof(CarriedEvidence::ActiveAlarm) == 24 && sizeof(CarriedEvidence::Attempt) == 80 &&
                   sizeof(CarriedEvidence::LastFiring) == 80 && sizeof(ArchiveReport) == 48 &&
-                  sizeof(VoltageState) == 568,
+                  sizeof(CarriedEvidence::RecordChecksum) == 32 && sizeof(VoltageState) == 568,
               "kFindingsFormatVersion must change too");
 
 /// Calls visit(name, elements) for each list.
@@ -24,6 +24,7 @@ void visit_lists(auto& carried, auto visit) {
   visit("firings", carried.firings);
   visit("record_copies", carried.record_copies);
   visit("voltage_states", carried.voltage_states);
+  visit("record_checksums", carried.record_checksums);
 }
 
 }  // namespace
@@ -82,7 +83,9 @@ CheckResult decode_findings(std::string_view bytes) try {
   if (!document.contains("carried")) return result;
   CarriedEvidence carried;
   visit_lists(carried, [&]<typename Element>(const char* name, std::vector<Element>& elements) {
-    if (std::is_same_v<Element, VoltageState> && !document.at("carried").contains(name)) return;
+    constexpr bool kIsOptional =
+        std::is_same_v<Element, VoltageState> || std::is_same_v<Element, CarriedEvidence::RecordChecksum>;
+    if (kIsOptional && !document.at("carried").contains(name)) return;
     const auto& list = document.at("carried").at(name).get_binary();
     elements.resize(list.size() / sizeof(Element));
     if (!elements.empty()) std::memcpy(elements.data(), list.data(), std::span(elements).size_bytes());

@@ -3,6 +3,8 @@
 #include <cmath>
 #include <limits>
 
+#include "history/run_info.h"
+
 namespace peerex {
 namespace {
 
@@ -19,15 +21,18 @@ void PublishedCommands::load_interval(TimeInterval interval) {
   std::array<double, kControllersPerUnit> no_commands{};
   no_commands.fill(std::numeric_limits<double>::quiet_NaN());
   commands_.assign(end_cycle - first_cycle_, no_commands);
+  has_rows_.assign(commands_.size(), {});
   superseded_commands_.clear();
   for (std::size_t index = 0; index < evidence_.controllers.size(); ++index) {
-    visit_rows<ControllerObservation>(
-        evidence_.station.history, evidence_.controllers[index].node, widened,
-        [&](TimeNs, const ControllerObservation& row) {
-          if (row.command_published == 0 || row.cycle < first_cycle_ || row.cycle >= end_cycle) return;
-          const double earlier = std::exchange(commands_[row.cycle - first_cycle_][index], row.command);
-          if (!std::isnan(earlier)) superseded_commands_.emplace(row.cycle, earlier);
-        });
+    visit_rows<ControllerObservation>(evidence_.station.history, evidence_.controllers[index].node, widened,
+                                      [&](TimeNs, const ControllerObservation& row) {
+                                        if (row.cycle < first_cycle_ || row.cycle >= end_cycle) return;
+                                        has_rows_[row.cycle - first_cycle_][index] = true;
+                                        if (row.command_published == 0) return;
+                                        const double earlier =
+                                            std::exchange(commands_[row.cycle - first_cycle_][index], row.command);
+                                        if (!std::isnan(earlier)) superseded_commands_.emplace(row.cycle, earlier);
+                                      });
   }
 }
 
@@ -37,8 +42,19 @@ bool PublishedCommands::contains(Cycle cycle, double command) const {
   if (std::ranges::find(published, command) != published.end()) return true;
   for (std::size_t index = 0; index < evidence_.controllers.size(); ++index) {
     if (!std::isnan(published[index]) && is_injected(evidence_.controllers[index].node, cycle, command)) return true;
+    if (!has_rows_[cycle - first_cycle_][index] && std::isfinite(command) &&
+        is_host_lost(evidence_.controllers[index].node, cycle))
+      return true;
   }
   return !std::isnan(command) && superseded_commands_.contains({cycle, command});
+}
+
+bool PublishedCommands::is_host_lost(NodeId controller, Cycle cycle) const {
+  if (evidence_.station.run.get_info().runtime != "realtime") return false;
+  return std::ranges::any_of(evidence_.station.faults.get_node(controller).spans, [&](const EventSpan& span) {
+    return span.event->type == EventType::kIsolate && span.event->from.empty() &&
+           span.interval.contains(evidence_.get_cycle_start_ns(cycle));
+  });
 }
 
 bool PublishedCommands::is_injected(NodeId controller, Cycle cycle, double command) const {

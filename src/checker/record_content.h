@@ -7,6 +7,14 @@
 
 namespace peerex {
 
+/// Returns the plant time that a record of the trigger must cover.
+[[nodiscard]] TimeInterval get_capture_interval(const UnitEvidence& evidence, Cycle trigger_cycle);
+
+/// Returns the checksums that a RecordContent needs once the record's rows are deleted. It joins the blocks that every
+/// valid range of the record contains.
+[[nodiscard]] std::vector<WaveformChecksum> summarise_checksums(const UnitEvidence& evidence, NodeId sensor,
+                                                                Cycle trigger_cycle);
+
 /// What a complete record must contain, according to the checksums that the simulator took at the sensor's converter.
 class RecordContent {
  public:

@@ -90,31 +90,35 @@ std::optional<std::string> find_configuration_defect(std::span<const std::string
 
 std::optional<std::string> find_data_defect(const RunFile& file, std::span<const WaveformChecksum> blocks,
                                             double ticks_per_sample) {
-  thread_local std::vector<DataRow> rows(kBlocksPerRead * kMaxWaveformSamplesPerCycle);
+  thread_local std::vector<DataRow> buffer(kBlocksPerRead * kMaxWaveformSamplesPerCycle);
+  std::span<const DataRow> rows;
   std::uint32_t sample_index = 0;
-  while (!blocks.empty()) {
-    const auto batch = blocks.first(std::min(blocks.size(), kBlocksPerRead));
-    blocks = blocks.subspan(batch.size());
-    std::size_t byte_count = 0;
-    for (const WaveformChecksum& block : batch) byte_count += block.sample_count * sizeof(DataRow);
-    const std::optional<ByteView> bytes =
-        file.read_range(sample_index * sizeof(DataRow), std::as_writable_bytes(std::span(rows)).first(byte_count));
-    if (!bytes) return "the .dat file cannot be read";
-
-    const auto* row = reinterpret_cast<const DataRow*>(bytes->data());
-    for (const WaveformChecksum& block : batch) {
+  for (const WaveformChecksum& block : blocks) {
+    const std::uint32_t end_index = sample_index + block.sample_count;
+    std::uint32_t crc32c = 0;
+    bool has_valid_headers = true;
+    while (sample_index != end_index) {
+      if (rows.empty()) {
+        const std::size_t row_count = std::min(buffer.size(), file.get_size() / sizeof(DataRow) - sample_index);
+        const std::optional<ByteView> bytes =
+            file.read_range(sample_index * sizeof(DataRow), std::as_writable_bytes(std::span(buffer).first(row_count)));
+        if (!bytes) return "the .dat file cannot be read";
+        rows = {reinterpret_cast<const DataRow*>(bytes->data()), row_count};
+      }
       std::array<WaveformSample, kMaxWaveformSamplesPerCycle> samples;
-      bool has_valid_headers = true;
-      for (std::size_t index = 0; index < block.sample_count; ++index, ++row, ++sample_index) {
-        samples[index] = row->sample;
-        has_valid_headers &= row->sample_number == sample_index + 1;
-        has_valid_headers &= std::abs(row->timestamp - sample_index * ticks_per_sample) < 1;
+      const auto count = std::min<std::size_t>({samples.size(), rows.size(), end_index - sample_index});
+      for (std::size_t index = 0; index < count; ++index, ++sample_index) {
+        const DataRow& row = rows[index];
+        samples[index] = row.sample;
+        has_valid_headers &= row.sample_number == sample_index + 1;
+        has_valid_headers &= std::abs(row.timestamp - sample_index * ticks_per_sample) < 1;
       }
-      if (!has_valid_headers ||
-          compute_crc32c(std::as_bytes(std::span(samples.data(), block.sample_count))) != block.crc32c) {
-        return fmt::format("rows {} to {} of the .dat file differ from what the converter sampled",
-                           sample_index - block.sample_count + 1, sample_index);
-      }
+      rows = rows.subspan(count);
+      crc32c = compute_crc32c(std::as_bytes(std::span(samples.data(), count)), crc32c);
+    }
+    if (!has_valid_headers || crc32c != block.crc32c) {
+      return fmt::format("rows {} to {} of the .dat file differ from what the converter sampled",
+                         sample_index - block.sample_count + 1, sample_index);
     }
   }
   return std::nullopt;
@@ -125,11 +129,7 @@ std::optional<std::string> find_data_defect(const RunFile& file, std::span<const
 std::optional<std::string> find_record_defect(const StoredRun& run, const std::string& base_path,
                                               const ExpectedRecord& expected) {
   std::uint64_t sample_count = 0;
-  for (const WaveformChecksum& block : expected.blocks) {
-    if (block.sample_count > kMaxWaveformSamplesPerCycle)
-      return fmt::format("a block has {} samples", block.sample_count);
-    sample_count += block.sample_count;
-  }
+  for (const WaveformChecksum& block : expected.blocks) sample_count += block.sample_count;
   const std::optional<RunFile> configuration_file = run.open_node_file(base_path + ".cfg");
   const std::optional<RunFile> data_file = run.open_node_file(base_path + ".dat");
   if (!configuration_file || configuration_file->get_size() > kMaxConfigurationBytes) {

@@ -2,6 +2,7 @@
 
 #include "checker/disk_losses.h"
 #include "checker/promises.h"
+#include "checker/record_backlog.h"
 #include "checker/record_content.h"
 #include "checker/record_triggers.h"
 #include "config/record_time_limit.h"
@@ -86,11 +87,16 @@ class RecordChecker {
   /// Counts the complete records whose only copies are on hosts that have failed, or were removed after the run.
   [[nodiscard]] int get_unchecked_count() const { return unchecked_count_; }
 
-  /// Judges a record whose samples precede the window, and which an archive may still have to copy.
+  /// Judges a record whose samples precede the window, and which has only now completed, or which an archive may still
+  /// have to copy.
   void check_earlier_record(const RecordEvidence& record) {
     const ArchiveReport* const source =
         find_report(record, [&](const ArchiveReport& report) { return is_kept_copy(report); });
     if (source == nullptr || record.is_expired) return;
+    if (!find_carried_checksums(evidence_, record.sensor, record.trigger_cycle).empty()) {
+      RecordOutcome outcome;
+      return check_copies(record, *source, outcome);
+    }
     for (const NodeId archive : get_role_nodes(station_.layout, NodeRole::kArchive)) {
       const ArchiveReport* const copy = find_kept_copy(record, archive);
       if (copy == nullptr || copy->time_ns > station_.window.start_ns) check_replication(record, *source, archive);
@@ -235,11 +241,31 @@ class RecordChecker {
     return found == opportunities.end() ? std::nullopt : std::optional(*found);
   }
 
-  /// As find_overrun(), for intervals that are judged.
-  std::optional<TimeInterval> judge_delays(const IntervalSet& opportunities, TimeNs limit_ns) {
-    for (const TimeInterval& interval : opportunities)
+  struct Overrun {
+    TimeInterval interval;
+    TimeNs limit_ns = 0;
+  };
+
+  /// Returns the time that the limit allows for the older records which `archive` had to fetch within `interval`.
+  [[nodiscard]] TimeNs compute_backlog_time_ns(const RecordEvidence& record, NodeId archive,
+                                               TimeInterval interval) const {
+    const TimeNs trigger_ns = evidence_.get_cycle_start_ns(record.trigger_cycle);
+    const RecordBacklog backlog = count_stored_backlog(evidence_, archive, record.sensor, interval,
+                                                       {trigger_ns - kCompetitionNs, trigger_ns + kCompetitionNs});
+    return compute_transfer_time_limit_ns(station_.plant, backlog.sensor_record_count,
+                                          backlog.station_record_count / station_.layout.sensors_per_unit);
+  }
+
+  /// Returns the first interval of `opportunities` in which `archive` exceeded the record's time limit.
+  std::optional<Overrun> judge_delays(const RecordEvidence& record, NodeId archive, const IntervalSet& opportunities) {
+    std::optional<Overrun> overrun;
+    for (const TimeInterval& interval : opportunities) {
+      TimeNs limit_ns = record.time_limit_ns;
+      if (interval.get_duration_ns() > limit_ns) limit_ns += compute_backlog_time_ns(record, archive, interval);
       log_.add_value("record_delay_ms", to_ms(interval.get_duration_ns()), to_ms(limit_ns));
-    return find_overrun(opportunities, limit_ns);
+      if (!overrun && interval.get_duration_ns() > limit_ns) overrun = Overrun{interval, limit_ns};
+    }
+    return overrun;
   }
 
   /// Returns when an archive first synced an outcome, or the end of the run.
@@ -261,12 +287,12 @@ class RecordChecker {
       }
       const IntervalSet able = (fault_free & knows_trigger) - evidence_.get_unhealthy(archive) -
                                faults_.find_mutual_outages(record.sensor, archive);
-      if (const auto overrun = judge_delays(able, record.time_limit_ns)) {
-        log_.add_breach(make_breach(kStalled, record, *overrun),
+      if (const auto overrun = judge_delays(record, archive, able)) {
+        log_.add_breach(make_breach(kStalled, record, overrun->interval),
                         "the record of trigger_cycle {} stayed pending for {:.0f} ms in which {} could end it; the "
                         "limit is {:.0f} ms",
-                        record.trigger_cycle, to_ms(overrun->get_duration_ns()), evidence_.get_node_name(archive),
-                        to_ms(record.time_limit_ns));
+                        record.trigger_cycle, to_ms(overrun->interval.get_duration_ns()),
+                        evidence_.get_node_name(archive), to_ms(overrun->limit_ns));
         return;
       }
     }
@@ -329,12 +355,12 @@ class RecordChecker {
     const IntervalSet able = IntervalSet{uncopied} - has_copy - evidence_.get_unhealthy(archive) -
                              evidence_.get_unhealthy(source.archive) -
                              faults_.find_mutual_outages(source.archive, archive);
-    if (const auto overrun = judge_delays(able, record.time_limit_ns)) {
+    if (const auto overrun = judge_delays(record, archive, able)) {
       log_.add_breach(
-          make_breach(kNotReplicated, record, *overrun),
+          make_breach(kNotReplicated, record, overrun->interval),
           "{} lacked the record of trigger_cycle {} for {:.0f} ms in which it could copy it; the limit is {:.0f} ms",
-          evidence_.get_node_name(archive), record.trigger_cycle, to_ms(overrun->get_duration_ns()),
-          to_ms(record.time_limit_ns));
+          evidence_.get_node_name(archive), record.trigger_cycle, to_ms(overrun->interval.get_duration_ns()),
+          to_ms(overrun->limit_ns));
     }
   }
 
@@ -376,12 +402,7 @@ std::vector<RecordOutcome> check_records(const UnitEvidence& evidence, UnitAsses
   for (const auto& [trigger_cycle, knowledge] : triggers) {
     // The history has no checksums for the records of an earlier run.
     if (trigger_cycle < station.plant.timing.first_cycle) continue;
-    const TimeNs trigger_ns = evidence.get_cycle_start_ns(trigger_cycle);
-    const auto round_to_cycles = [&](int duration_ms) {
-      return duration_ms * kMillisecond / evidence.cycle_ns * evidence.cycle_ns;
-    };
-    const TimeInterval capture{std::max<TimeNs>(trigger_ns - round_to_cycles(station.plant.recorder.pre_trigger_ms), 0),
-                               trigger_ns + round_to_cycles(station.plant.recorder.post_trigger_ms)};
+    const TimeInterval capture = get_capture_interval(evidence, trigger_cycle);
     const TimeNs time_limit_ns = compute_time_limit_ns(station, triggers, trigger_cycle);
     for (const NodeId sensor : evidence.get_nodes(NodeRole::kSensor)) {
       RecordEvidence record{sensor,        trigger_cycle, capture,

@@ -8,6 +8,20 @@ namespace {
 constexpr Clause kCommandWhileJoining{"command_while_joining", true};
 constexpr Clause kStateMismatch{"state_mismatch", true};
 constexpr Clause kSlowRejoin{"slow_rejoin"};
+/// An excluded sensor counts again once it has been right for this long.
+constexpr TimeNs kSensorRecoveryNs = 20 * kMillisecond;
+
+/// Returns when several sensors have just been wrong, which is beyond the premise, and `controller` hears no other.
+IntervalSet find_voltage_shortages(const UnitEvidence& evidence, NodeId controller) {
+  const FaultTimeline& faults = evidence.station.faults;
+  std::vector<IntervalSet> excluded;
+  IntervalSet has_voltage;
+  for (const NodeId sensor : evidence.get_nodes(NodeRole::kSensor)) {
+    excluded.push_back(faults.get_node(sensor).get_intervals(EventType::kSensorFault).widen(0, kSensorRecoveryNs));
+    has_voltage |= ~(excluded.back() | evidence.get_unhealthy(sensor) | faults.find_outages(sensor, controller));
+  }
+  return find_overlaps(excluded, 2) - has_voltage;
+}
 
 class RejoinChecker {
  public:
@@ -52,9 +66,9 @@ class RejoinChecker {
                     [&] { return evidence_.get_node_name(trace.node); });
       if (has_rejoined) rejoins.push_back({trace.node, attempt.start_ns, attempt.end_ns, limit == kRestartCycleCount});
       if (cycle_count <= limit) continue;
-      const bool had_time_within_premise =
-          std::ranges::any_of(IntervalSet{attempt} - evidence_.unable_to_start,
-                              [&](const TimeInterval& part) { return part.get_duration_ns() > limit * cycle_ns_; });
+      const bool had_time_within_premise = std::ranges::any_of(
+          IntervalSet{attempt} - evidence_.unable_to_start - find_voltage_shortages(evidence_, trace.node),
+          [&](const TimeInterval& part) { return part.get_duration_ns() > limit * cycle_ns_; });
       log_.add_breach({kSlowRejoin, trace.node, attempt, !had_time_within_premise},
                       "could reach a driving peer for {} cycles and published no command; the limit is {}", cycle_count,
                       limit);

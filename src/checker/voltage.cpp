@@ -172,9 +172,11 @@ class VoltageChecker {
         row.twin_stopped == 0 && (is_beyond_band || !is_in_cascade_) && !disturbances_.twin_diverged.contains(time_ns);
     if (is_twin_judged) log_.add_value("twin_deviation_pct", deviation_pct, kMaxTwinDeviationPct);
     if (is_twin_judged && deviation_pct > kMaxTwinDeviationPct) {
+      // After a switching, the cycle in which the sensors first show it separates the plant from the twin too.
       log_.add_breach({kTwinDeviation, kNoNode, cycle},
                       "voltage {:.4f} pu is {:.3f}% from the twin's {:.4f} pu; the limit is {}%{}", row.voltage_pu,
-                      deviation_pct, row.twin_voltage_pu, kMaxTwinDeviationPct, describe_noise(time_ns));
+                      deviation_pct, row.twin_voltage_pu, kMaxTwinDeviationPct,
+                      grid_pu < kMinCausePu ? describe_noise(time_ns) : "");
     }
     if (time_ns >= evidence_.station.window.end_ns - kFinalIntervalNs) check_settling(time_ns, row, sample.quantity);
   }

@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <fmt/core.h>
 
 #include "cli/plant_command.h"
@@ -17,10 +18,15 @@ class DownCommand : public PlantCommand {
       return state.exit_status;
     }
     directory.require_running();
-    const auto read_log = [&] { return exists(directory.get_log_path()) ? read_file(directory.get_log_path()) : ""; };
+    // The descriptor follows the log when the next `up` moves it.
+    const FileDescriptor log_file(open(directory.get_log_path().c_str(), O_RDONLY | O_CLOEXEC));
+    const auto read_log = [&] {
+      return log_file.get() < 0 ? "" : read_file(fmt::format("/proc/self/fd/{}", log_file.get()));
+    };
     const std::string earlier_log = read_log();
+    const FileDescriptor run_handle = directory.open_run_handle();
     const FileDescriptor connection = send_simulator_request(directory, SimulatorCommand::kStop);
-    directory.wait_until_stopped();
+    directory.wait_until_stopped(run_handle);
     std::string log = read_log();
     if (log.starts_with(earlier_log)) log.erase(0, earlier_log.size());
     const std::optional<ExitReport> report = receive_exit_report(connection.get());

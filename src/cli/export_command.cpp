@@ -27,10 +27,10 @@ class ExportCommand : public Subcommand {
     require_run_directory(run_directory_);
     const StoredRun run(run_directory_, UnfinishedRun::kRecover);
     if (run.is_recovered()) {
-      print_diagnostic(
-          "peerex: the run did not finish; its rows end at {:.3f} ms, and no checksum covers the last {} of "
-          "each node or unit\n",
-          to_ms(run.get_window().end_ns), kMaxBlockRowCount);
+      print_diagnostic("peerex: the run did not finish; its rows end at {:.3f} ms{}\n", to_ms(run.get_window().end_ns),
+                       run.has_unchecked_rows()
+                           ? fmt::format(", and no checksum covers the last {} of each node or unit", kMaxBlockRowCount)
+                           : "");
     }
     print_messages(run.get_damage());
     const std::vector<std::string> warnings =

@@ -22,7 +22,7 @@ void print_faults(const json& reply) {
     const double start_ms = fault["start_ms"];
     const json& end_ms = fault["end_ms"];
     fmt::print("{} {} ", fault["type"].get<std::string>(), target.empty() ? "grid" : target);
-    if (fault["cancelled"]) {
+    if (fault.value("cancelled", false)) {
       fmt::print("at {:.3f} ms is cancelled\n", start_ms);
     } else if (fault.value("ends_after_start", false)) {
       fmt::print("at {:.3f} ms is too close to be withdrawn: it starts, and ends at once\n", start_ms);
@@ -51,7 +51,8 @@ class FaultCommand : public PlantCommand {
     const json reply = receive_simulator_reply(
         send_simulator_request(directory, SimulatorCommand::kFault, {{"event", make_event()}}).get());
     print_faults(reply);
-    if (type_ != get_name(EventType::kTriggerRecord))
+    // A plant that an earlier release started replies without `id` and `cancelled`.
+    if (reply.contains("id") && type_ != get_name(EventType::kTriggerRecord))
       fmt::print("`peerex clear --id {}` ends or cancels this.\n", reply["id"].dump());
     return 0;
   }

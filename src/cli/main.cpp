@@ -54,13 +54,29 @@ std::string validate_range(Range range, const std::string& text) {
   return fmt::format("expected a number from {} to {}, got {}", range.minimum, range.maximum, text);
 }
 
+/// CLI11 reads "[...]" as a list and removes the brackets, which a glob needs. A final null character prevents that.
+/// Returns the arguments in the reverse order that CLI::App::parse() expects.
+std::vector<std::string> escape_arguments(int argument_count, char** arguments) {
+  std::vector<std::string> texts;
+  for (int index = argument_count - 1; index > 0; --index) {
+    std::string& text = texts.emplace_back(arguments[index]);
+    if (text.starts_with('[') && text.ends_with(']')) text += '\0';
+  }
+  return texts;
+}
+
+std::string unescape_argument(std::string text) {
+  if (text.ends_with('\0')) text.pop_back();
+  return text;
+}
+
 void add_options(CLI::App& parser, Subcommand& command) {
   std::vector<Option> options;
   command.add_options(options);
   for (const Option& option : options) {
     CLI::Option* bound_option =
         std::visit([&](auto* destination) { return bind_option(parser, option, destination); }, option.destination);
-    bound_option->required(option.is_required);
+    bound_option->required(option.is_required)->transform(unescape_argument);
     // An unset shell variable must not become 0 or the default.
     bound_option->check([](const std::string& text) { return text.empty() ? "the value is empty" : ""; });
     if (std::holds_alternative<double*>(option.destination)) bound_option->check(CLI::Number.description(""));
@@ -97,7 +113,7 @@ int run_program(int argument_count, char** arguments) {
     if (entry.description.empty()) command_parser->group("");
   }
   try {
-    parser.parse(argument_count, arguments);
+    parser.parse(escape_arguments(argument_count, arguments));
   } catch (const CLI::ParseError& error) {
     return parser.exit(error) == 0 ? 0 : kBadInputStatus;
   }

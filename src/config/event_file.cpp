@@ -217,7 +217,8 @@ class EventReader {
       for (const Target node : target_names_.at(TargetKind::kNode).read_targets(table, "from"))
         event.from.push_back(node.index);
     }
-    if (!event.cause.empty()) event.failed_requests = read_failed_requests(table);
+    if (event.type == EventType::kDiskFault && !event.cause.empty())
+      event.failed_requests = read_failed_requests(table);
     if (event.type == EventType::kSetpoint) {
       table("retries", event.retry_policy);
       table("read", event.is_read);

@@ -25,6 +25,8 @@ constexpr std::size_t kMaxRowCount = 1'000'000;
 constexpr std::size_t kMaxRowBytes = 65'536;
 constexpr std::size_t kMaxErrorValueBytes = 256;
 constexpr unsigned char kLatin1NoBreakSpace = 0xa0;
+/// The code that a historian stores with a valid OPC DA sample.
+constexpr std::string_view kOpcGoodQuality = "192";
 /// The header is one of this many first lines.
 constexpr int kMaxHeaderLineNumber = 100;
 /// About three years. Unix time in seconds or milliseconds exceeds it.
@@ -109,6 +111,7 @@ class CsvReader {
 bool matches_name(std::string cell, std::string_view name) {
   // UTF-8's dashes, quotes and spaces from U+2000 to U+203F have three bytes and this prefix.
   for (std::size_t index = 0; (index = cell.find("\xe2\x80", index)) != std::string::npos;) cell.erase(index, 3);
+  for (const char* const mark : {"（", "）", "［", "］", "【", "】", "＿", "\u3000"}) boost::erase_all(cell, mark);
   std::erase_if(cell,
                 [](unsigned char byte) { return byte < 0x80 ? std::isalnum(byte) == 0 : byte == kLatin1NoBreakSpace; });
   return boost::iequals(cell, boost::erase_all_copy(std::string(name), "_"));
@@ -116,6 +119,20 @@ bool matches_name(std::string cell, std::string_view name) {
 
 /// Returns the unit in which a column's name ends.
 std::string_view get_unit(std::string_view name) { return name.substr(name.rfind('_') + 1); }
+
+/// Returns whether the column `cell` can hold the quantity of the column `name`, with another unit or spelling.
+bool resembles_name(const std::string& cell, std::string_view name) {
+  static const std::regex kFlagName("(alarm|flag|quality|status|trip)[^a-z]*$", std::regex::icase);
+  // Such as "U (pu)", "vm_pu" and "V_bus [kV]".
+  static const std::regex kVoltageSymbol(
+      R"((^|[^a-z])[uv][gmnst1]?[^a-z0-9]*(bus|grid|hv|mag|pcc|rms)?[^a-z0-9]*(p\.?u|kv)($|[^a-z]))",
+      std::regex::icase);
+  const bool is_short = cell.size() < kMaxErrorValueBytes;
+  if (is_short && std::regex_search(cell, kFlagName)) return false;
+  const bool has_unit =
+      get_unit(name) == "hz" ? boost::icontains(cell, "hz") : is_short && std::regex_search(cell, kVoltageSymbol);
+  return has_unit || boost::icontains(cell, name.substr(0, 4)) || is_misspelling(cell, name);
+}
 
 /// Returns whether one of `marks` precedes each group of three digits but the first, as in "1,000,000".
 bool has_thousands_groups(std::string_view digits, std::string_view marks) {
@@ -243,8 +260,7 @@ class ProfileParser {
     }
     // Other columns are ignored, which must not hide one with another unit or spelling.
     for (const std::string& cell : header_) {
-      const bool has_unit = get_unit(name) == "hz" && boost::icontains(cell, "hz");
-      if (!boost::icontains(cell, name.substr(0, 4)) && !has_unit && !is_misspelling(cell, name)) continue;
+      if (!resembles_name(cell, name)) continue;
       reject(fmt::format("column \"{}\": expected the name {} and its unit; otherwise remove the column",
                          abbreviate_text(cell), name));
     }
@@ -324,7 +340,10 @@ class ProfileParser {
 
   /// Returns whether a cell of an ignored column has only digits, in a file whose values have no decimal mark.
   [[nodiscard]] bool can_be_decimals(std::size_t index) const {
-    return !decimal_mark_ && reader_.get_separator() == ',' && index != time_index_ && !get_cell(index).empty() &&
+    // Zeros give the same value in both readings.
+    if (get_cell(index).find_first_not_of('0') == std::string_view::npos) return false;
+    if (get_cell(index) == kOpcGoodQuality && boost::icontains(header_[index], "quality")) return false;
+    return !decimal_mark_ && reader_.get_separator() == ',' && index != time_index_ &&
            std::ranges::count(columns_, index, &Column::index) == 0 && boost::all(get_cell(index), boost::is_digit());
   }
 
@@ -344,7 +363,9 @@ class ProfileParser {
     for (const auto& [name, member, range, index] : columns_) {
       if (get_cell(index).empty()) continue;
       if (can_be_decimals(index + 1))
-        reject_cell(index, "the next cell can be its decimals; a decimal comma requires semicolons between cells");
+        reject_cell(index,
+                    "the next cell can be its decimals; a decimal comma requires semicolons between cells, and whole "
+                    "values require one with a decimal point, such as 50.0");
       row.*member = round_value(parse_number_cell(index, name));
       if (row.*member >= range.minimum && row.*member <= range.maximum) continue;
       reject_cell(index, fmt::format("out of range; expected {:g} to {:g}{}", range.minimum, range.maximum,

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <set>
 #include <vector>
 
 #include "config/layout.h"
@@ -153,6 +155,10 @@ struct PlantConfig {
   GridConfig grid;
   /// Indexed by UnitId.
   std::vector<UnitConfig> units;
+  /// What a further unit would get. With own_unit_keys it lets format_plant() keep the input's two levels apart.
+  UnitConfig common_unit;
+  /// The dotted keys that each unit's own tables set.
+  std::map<std::size_t, std::set<std::string>> own_unit_keys;
 
   /// The keys of [plant].
   template <typename Visitor>

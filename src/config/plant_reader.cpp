@@ -45,6 +45,28 @@ void check_unit(const TableReader& tables, const UnitConfig& config, UnitId unit
                    error->message);
 }
 
+/// Sets common_unit and own_unit_keys. A glob that also matches a further unit counts as plant-wide.
+void read_unit_levels(TableReader& root, PlantConfig& plant) {
+  visit_unit_sections(plant.common_unit, root);
+  if (!root.contains("unit")) return;
+  Layout larger_layout = plant.layout;
+  ++larger_layout.unit_count;
+  // Each value is applied to its units in ascending order, so the further unit is the last.
+  std::vector<std::size_t> matched_units;
+  apply_named_tables(root.get_table("unit"), NameTable::list_units(larger_layout), [&](TableReader table, Target unit) {
+    const std::vector<std::string> keys = table.list_dotted_keys();
+    if (unit.index < plant.layout.unit_count) {
+      if (!matched_units.empty() && unit.index <= matched_units.back()) matched_units.clear();
+      plant.own_unit_keys[matched_units.emplace_back(unit.index)].insert(keys.begin(), keys.end());
+      return;
+    }
+    visit_unit_sections(plant.common_unit, table);
+    for (const std::size_t index : std::exchange(matched_units, {})) {
+      for (const std::string& key : keys) plant.own_unit_keys[index].erase(key);
+    }
+  });
+}
+
 std::vector<UnitConfig> read_units(TableReader& root, const Layout& layout) {
   UnitConfig common;
   visit_unit_sections(common, root);
@@ -150,6 +172,7 @@ PlantConfig read_plant(TableReader& root) {
   plant.visit_sections(root);
   check_plant(root, plant);
   plant.units = read_units(root, plant.layout);
+  read_unit_levels(root, plant);
   plant.topology = read_topology(root, plant);
   apply_named_tables(root.get_table("link"), NameTable::list_links(plant.topology),
                      [&](TableReader table, Target link) {

@@ -38,19 +38,26 @@ TableWriter write_link(Device device) {
   return writer;
 }
 
-/// The most frequent configuration becomes the plant-wide sections, and the other units override it.
-std::string format_units(const std::vector<UnitConfig>& units, const UnitConfig& reference) {
+const UnitConfig& find_most_frequent_unit(const std::vector<UnitConfig>& units) {
   std::vector<std::string> texts(units.size());
-  std::ranges::transform(units, texts.begin(), [defaults = write_unit(reference)](const UnitConfig& unit) {
-    return format_difference(write_unit(unit), defaults);
-  });
+  std::ranges::transform(units, texts.begin(), [](const UnitConfig& unit) { return write_unit(unit).format_table(); });
   const auto most_frequent =
       std::ranges::max_element(texts, {}, [&](const std::string& text) { return std::ranges::count(texts, text); });
-  const TableWriter common = write_unit(units[most_frequent - texts.begin()]);
-  std::string text = *most_frequent;
-  for (std::size_t unit = 0; unit < units.size(); ++unit) {
-    if (texts[unit] == *most_frequent) continue;
-    text += format_difference(write_unit(units[unit]), common, "unit." + get_unit_name(unit));
+  return units[most_frequent - texts.begin()];
+}
+
+/// A unit's own keys stay in its table, so that --set has the same effect as on the input. If the input has no such
+/// table, the most frequent configuration becomes the plant-wide sections.
+std::string format_units(const PlantConfig& plant, const UnitConfig& reference) {
+  const TableWriter common =
+      write_unit(plant.own_unit_keys.empty() ? find_most_frequent_unit(plant.units) : plant.common_unit);
+  std::string text = format_difference(common, write_unit(reference));
+  for (std::size_t unit = 0; unit < plant.units.size(); ++unit) {
+    TableWriter inherited = common;
+    if (const auto entry = plant.own_unit_keys.find(unit); entry != plant.own_unit_keys.end()) {
+      for (const std::string& key : entry->second) inherited.remove_key(key);
+    }
+    text += format_difference(write_unit(plant.units[unit]), inherited, "unit." + get_unit_name(unit));
   }
   return text;
 }
@@ -85,7 +92,7 @@ std::string format_topology(const PlantConfig& plant) {
 std::string format_plant(const PlantConfig& plant) {
   static const PlantConfig reference = read_reference_plant();
   return format_difference(write_sections(plant), write_sections(reference)) +
-         format_units(plant.units, reference.units.front()) + format_topology(plant);
+         format_units(plant, reference.units.front()) + format_topology(plant);
 }
 
 }  // namespace peerex

@@ -7,6 +7,10 @@ namespace peerex {
 /// Returns the samples of one sensor's record, without any header.
 [[nodiscard]] double get_record_mbit(const RecorderConfig& recorder);
 
+/// Returns the part of compute_record_time_limit_ns() that is proportional to the counts.
+[[nodiscard]] TimeNs compute_transfer_time_limit_ns(const PlantConfig& plant, std::int64_t unit_trigger_count,
+                                                    std::int64_t station_trigger_count);
+
 /// Returns the time after its post-trigger interval within which a record must end (docs/guarantees.md). The counts
 /// are the triggers that compete with it in its unit, and in all units of the station.
 [[nodiscard]] TimeNs compute_record_time_limit_ns(const PlantConfig& plant, std::int64_t unit_trigger_count,

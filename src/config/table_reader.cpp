@@ -179,6 +179,19 @@ std::vector<TableReader> TableReader::get_tables(std::string_view key, std::size
   return readers;
 }
 
+std::vector<std::string> TableReader::list_dotted_keys() {
+  std::vector<std::string> keys;
+  for (const std::string& key : get_keys()) {
+    if (std::ranges::none_of(layers_, [&](const Layer& layer) { return (*layer.table)[key].is_table(); })) {
+      if (contains(key)) keys.push_back(key);
+      continue;
+    }
+    for (const std::string& suffix : get_table(key).list_dotted_keys())
+      keys.push_back(fmt::format("{}.{}", key, suffix));
+  }
+  return keys;
+}
+
 void TableReader::add_overrides(const TableReader& overrides) {
   layers_.insert(layers_.end(), overrides.layers_.begin(), overrides.layers_.end());
 }

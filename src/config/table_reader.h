@@ -78,6 +78,8 @@ class TableReader {
   void add_overrides(const TableReader& overrides);
   /// Returns the keys in the order of their last definitions.
   [[nodiscard]] std::vector<std::string> get_keys() const;
+  /// Returns the dotted path of each value in this table and its sub-tables.
+  [[nodiscard]] std::vector<std::string> list_dotted_keys();
   /// Splits the sub-tables `keys` into one reader for each value in effect, in the order of the values' definitions.
   /// Each is paired with the index in `keys` of its sub-table.
   [[nodiscard]] std::vector<std::pair<std::size_t, TableReader>> split_values(std::span<const std::string> keys);

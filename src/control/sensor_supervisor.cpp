@@ -152,6 +152,7 @@ void SensorSupervisor::update_plausibility(std::span<const SensorSample> samples
       progress = error_pu > 0 ? progress + static_cast<float>(error_pu * cycle_s_ / kErrorIntegralPuS)
                               : std::max(progress - expiry, 0.0F);
       if (error_pu > 0 && probation > 0) progress = 1;
+      assign_bit(intermittent_mask_, index, probation > 0 && (error_pu > 0 || has_bit(intermittent_mask_, index)));
     }
     if (progress >= 1) {
       progress = 0;

@@ -20,8 +20,10 @@ class SensorSupervisor {
 
   /// Bit k: the voltage and powers of sensor k must not be used.
   [[nodiscard]] std::uint8_t get_excluded_mask() const { return frozen_mask_ | implausible_mask_; }
-  /// Bit k: sensor k is excluded, invalid or outvoted.
-  [[nodiscard]] std::uint8_t get_rejected_mask() const { return get_excluded_mask() | outvoted_mask_; }
+  /// Bit k: sensor k is excluded, invalid, outvoted or intermittent.
+  [[nodiscard]] std::uint8_t get_rejected_mask() const {
+    return get_excluded_mask() | outvoted_mask_ | intermittent_mask_;
+  }
 
  private:
   struct SensorState {
@@ -61,6 +63,8 @@ class SensorSupervisor {
   std::uint8_t frozen_mask_ = 0;
   std::uint8_t implausible_mask_ = 0;
   std::uint8_t outvoted_mask_ = 0;
+  /// The sensors that were excluded again during their present probation.
+  std::uint8_t intermittent_mask_ = 0;
   bool has_progress_ = false;
   float min_field_change_pu_;
   double tolerance_pu_;

@@ -52,13 +52,15 @@ std::optional<std::string> BufferRecovery::add_buffers(ByteView& buffers) {
     const ByteView lanes = buffers.first(size).subspan(sizeof header);
     if (header.stream_count == 0 || !is_consistent(header, lanes)) return "has a damaged buffer header";
     for (std::size_t lane = 0; lane < header.stream_count; ++lane)
-      add_lane(header.streams[lane], gather_rows(lanes.subspan(lane * row_size), row_size));
+      add_lane(
+          header.streams[lane], gather_rows(lanes.subspan(lane * row_size), row_size),
+          header.format_version >= kRowChecksumFormatVersion ? std::optional(header.row_crc32cs[lane]) : std::nullopt);
     buffers = buffers.subspan(size);
     offset += size;
   }
 }
 
-void BufferRecovery::add_lane(StreamId stream, ByteView rows) {
+void BufferRecovery::add_lane(StreamId stream, ByteView rows, std::optional<std::uint32_t> expected_crc32c) {
   const std::size_t row_size = get_row_size(stream);
   Lane& lane = lanes_.emplace_back(Lane{{.stream = stream}});
   std::size_t used_size = 0;
@@ -71,7 +73,12 @@ void BufferRecovery::add_lane(StreamId stream, ByteView rows) {
       lane.stray_time_ns = time_ns;
     }
   }
-  if (used_size == 0) return;
+  if (used_size != 0 && expected_crc32c && compute_crc32c(rows.first(used_size)) != expected_crc32c) {
+    // The writer may have died between its last row and the checksum, before append() returned.
+    used_size -= row_size;
+    lane.is_altered = compute_crc32c(rows.first(used_size)) != expected_crc32c;
+  }
+  if (used_size == 0 || lane.is_altered) return;
   const ByteView block = encode_block(rows.first(used_size), row_size);
   lane.entry = describe_block(stream, rows.first(used_size), block);
   lane.entry.offset = std::exchange(file_size_, file_size_ + block.size());
@@ -85,7 +92,11 @@ bool BufferRecovery::has_block(std::uint64_t checksum) const {
 RecoveredSegment BufferRecovery::make_segment(const std::map<StreamId, BlockEntry>& last_entries) {
   RecoveredSegment segment{path_.parent_path().filename() / path_.filename(), file_};
   int damaged_count = 0;
-  for (const auto& [entry, stray_time_ns] : lanes_) {
+  for (const auto& [entry, stray_time_ns, is_altered] : lanes_) {
+    if (is_altered) {
+      ++damaged_count;
+      continue;
+    }
     const BlockEntry last_entry = last_entries.contains(entry.stream) ? last_entries.at(entry.stream) : BlockEntry();
     // The writer may have died between writing these rows as a block and marking all of them unused.
     if (entry.row_count == 0 ? stray_time_ns == last_entry.last_time_ns && last_entry.row_count != 0
@@ -96,8 +107,10 @@ RecoveredSegment BufferRecovery::make_segment(const std::map<StreamId, BlockEntr
     if (entry.row_count != 0 && is_ascending) segment.index.push_back(entry);
   }
   if (damaged_count != 0) {
-    damage_.push_back(fmt::format("{} has times out of order. Missing: up to {} newest rows of {} streams",
-                                  path_.string(), kMaxBlockRowCount, damaged_count));
+    damage_.push_back(
+        fmt::format("{} has times out of order, or rows that do not match their checksum. Missing: up to {} newest "
+                    "rows of {} streams",
+                    path_.string(), kMaxBlockRowCount, damaged_count));
   }
   return segment;
 }

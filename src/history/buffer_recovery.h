@@ -25,11 +25,14 @@ class BufferRecovery {
     BlockEntry entry;
     /// Of the last row after those that is not marked as unused.
     std::optional<TimeNs> stray_time_ns;
+    /// The rows do not match their checksum, so `entry` has none.
+    bool is_altered = false;
   };
 
   /// Returns why `buffers` could not be read to their end, and leaves the unread part in them.
   [[nodiscard]] std::optional<std::string> add_buffers(ByteView& buffers);
-  void add_lane(StreamId stream, ByteView rows);
+  /// `expected_crc32c` is nullopt in a format version that has none.
+  void add_lane(StreamId stream, ByteView rows, std::optional<std::uint32_t> expected_crc32c);
 
   std::filesystem::path path_;
   std::vector<std::string>& damage_;

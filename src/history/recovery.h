@@ -23,14 +23,18 @@ struct RowBufferHeader {
   std::array<StreamId, kBufferLaneCount> inverted_streams{};
   /// In the file's first header, the size of the initialised buffers.
   std::uint64_t initialised_size = 0;
-  /// Aligns the rows to a cache line.
-  std::array<std::byte, 16> padding{};
+  /// The CRC-32C of each lane's used rows, from kRowChecksumFormatVersion on. It is stored after each row.
+  std::array<std::uint32_t, kBufferLaneCount> row_crc32cs{};
 
   /// Includes the header.
   [[nodiscard]] static constexpr std::size_t get_buffer_size(std::size_t row_size) {
     return sizeof(RowBufferHeader) + kBufferLaneCount * kMaxBlockRowCount * row_size;
   }
 };
+
+static_assert(sizeof(RowBufferHeader) == 64);
+
+inline constexpr std::uint32_t kRowChecksumFormatVersion = 3;
 
 /// Fills the unused rows of the buffer file, which therefore have a negative time.
 inline constexpr std::byte kUnusedRowByte{0xff};

@@ -27,6 +27,8 @@ class RowBuffers {
     std::byte* spare_rows;
     /// The stream in the first lane of the same buffer.
     StreamId first_stream;
+    /// Its element of RowBufferHeader::row_crc32cs.
+    std::uint32_t* crc32c;
   };
 
   /// Thread-safe; at most one call for each stream. Up to 64 threads get buffers of their own.

@@ -118,6 +118,7 @@ const Event* StoredRun::find_event(std::uint32_t event_index) const {
 void StoredRun::recover_run() try {
   RecoveredHistory history = recover_history(directory_);
   damage_ = history.damage;
+  has_unchecked_rows_ = history.format_version < kRowChecksumFormatVersion;
   std::map<std::uint32_t, std::filesystem::path> paths = list_event_logs(directory_);
   paths[0] = get_event_file_path(directory_, 0);
   EventFileTexts texts;
@@ -133,7 +134,8 @@ void StoredRun::recover_run() try {
   const auto [start_ns, end_ns] = history.window;
   manifest_->run.duration_ns = end_ns;
   validate_window(history.window);
-  // No checksum covers the buffered times, and a reader's work is proportional to the window. Every cycle has a row.
+  // Old formats have no checksum of these times, and a reader's work is proportional to the window. Every cycle has a
+  // row.
   const TimeNs cycle_ns = from_us(get_plant().timing.cycle_us);
   if (end_ns - history.row_count * cycle_ns > find_reached_time_ns(history, cycle_ns)) {
     throw EvidenceError(

@@ -41,6 +41,8 @@ class StoredRun {
   [[nodiscard]] bool has_later_changes(const std::filesystem::path& data_directory) const;
   /// A recovered run has rows and a scenario, but no digest or details, and supports no verdict.
   [[nodiscard]] bool is_recovered() const { return is_recovered_; }
+  /// A recovered run of an earlier release has no checksum of its buffered rows.
+  [[nodiscard]] bool has_unchecked_rows() const { return has_unchecked_rows_; }
   /// For each damaged file of a recovered run, a message with its path, the cause and what is missing.
   [[nodiscard]] const std::vector<std::string>& get_damage() const { return damage_; }
   [[nodiscard]] const Scenario& get_scenario() const { return scenario_; }
@@ -80,6 +82,7 @@ class StoredRun {
 
   std::filesystem::path directory_;
   bool is_recovered_;
+  bool has_unchecked_rows_ = false;
   std::vector<std::string> damage_;
   std::unique_ptr<HistoryManifest> manifest_;
   Scenario scenario_;

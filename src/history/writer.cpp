@@ -67,6 +67,7 @@ class HistoryWriter::Implementation {
       streams_[stream] = std::make_unique<Stream>();
       const RowBuffers::Lane lane = buffers_.allocate_lane(stream);
       streams_[stream]->rows = lane.rows;
+      streams_[stream]->crc32c = lane.crc32c;
       streams_[stream]->spare_rows = lane.spare_rows;
       streams_[stream]->hasher.add_bytes(get_bytes(stream));
       row_count = get_first_block_row_count(lane.first_stream);
@@ -117,6 +118,7 @@ class HistoryWriter::Implementation {
     restart_event_segments();
   }
 
+  [[nodiscard]] std::uint32_t* get_lane_crc32c(StreamId stream) const { return streams_[stream]->crc32c; }
   [[nodiscard]] SegmentWriter& get_segments() { return segments_; }
 
   void start_flush_thread() {
@@ -133,6 +135,7 @@ class HistoryWriter::Implementation {
     std::byte* rows = nullptr;
     /// The flush thread may be reading these.
     std::byte* spare_rows = nullptr;
+    std::uint32_t* crc32c = nullptr;
     std::future<void> flush;
     StreamHasher hasher;
 
@@ -166,6 +169,7 @@ class HistoryWriter::Implementation {
       store_rows(stream, rows);
     }
     buffers_.mark_unused(lane, get_row_size(stream));
+    if (buffers_.has_file()) *streams_[stream]->crc32c = 0;
   }
 
   void store_rows(StreamId stream, ByteView rows) {
@@ -200,11 +204,15 @@ HistoryWriter::HistoryWriter(const std::filesystem::path& run_directory, const L
                              const HistoryOptions& options)
     : source_count_(layout.get_node_count()),
       cursors_(source_count_ * kRowTypeCount),
+      lane_crc32cs_(options.is_recoverable ? cursors_.size() : 0),
       implementation_(std::make_unique<Implementation>(run_directory, layout, options)) {}
 
 HistoryWriter::~HistoryWriter() = default;
 
-void HistoryWriter::start_block(StreamId stream) { implementation_->start_block(stream, get_cursor(stream)); }
+void HistoryWriter::start_block(StreamId stream) {
+  implementation_->start_block(stream, get_cursor(stream));
+  if (!lane_crc32cs_.empty()) lane_crc32cs_[stream] = implementation_->get_lane_crc32c(stream);
+}
 
 void HistoryWriter::start_flush_thread() { implementation_->start_flush_thread(); }
 

@@ -63,6 +63,9 @@ class HistoryWriter {
     // The time marks the row as used, so recovery never sees half a row.
     std::atomic_signal_fence(std::memory_order_release);
     std::memcpy(destination, &time_ns, sizeof time_ns);
+    if (lane_crc32cs_.empty()) return;
+    std::atomic_signal_fence(std::memory_order_release);
+    *lane_crc32cs_[stream] = compute_crc32c({destination, sizeof(Timed<Row>)}, *lane_crc32cs_[stream]);
   }
 
   /// Starts loading the memory that the next append() to this stream writes. Only for the thread that appends.
@@ -118,6 +121,8 @@ class HistoryWriter {
 
   std::size_t source_count_;
   std::vector<Cursor> cursors_;
+  /// By stream; see RowBuffers::Lane. Empty unless the history is recoverable.
+  std::vector<std::uint32_t*> lane_crc32cs_;
   std::unique_ptr<Implementation> implementation_;
 };
 

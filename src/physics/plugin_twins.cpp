@@ -11,6 +11,8 @@ namespace peerex {
 namespace {
 
 constexpr double kTrialResetRatio = 0.99;
+/// A process that ends more often in one step is ended by its plug-in.
+constexpr int kMaxKillsPerStep = 3;
 
 std::string get_twin_name(UnitId unit) { return "the twin of " + get_unit_name(unit); }
 
@@ -54,11 +56,17 @@ void PluginTwins::submit_job(UnitId unit, bool is_start, const Measurement& meas
 }
 
 void PluginTwins::run_jobs() {
+  const std::vector<Job> submitted_jobs(jobs_.begin(), jobs_.end());
+  int kill_count = 0;
   while (!is_stopped_ && std::ranges::any_of(jobs_, &Job::is_pending) && !worker_.run_work()) {
     const auto job = std::ranges::find(jobs_, true, &Job::is_pending);
-    if (job == jobs_.end()) return;
-    const auto unit = static_cast<UnitId>(job - jobs_.begin());
+    const UnitId unit = job == jobs_.end() ? twins_.back().unit : static_cast<UnitId>(job - jobs_.begin());
     const PluginFailure failure = take_plugin_failure(get_twin_name(unit)).failure;
+    if (failure == PluginFailure::kNone && ++kill_count <= kMaxKillsPerStep) {
+      // A kill from outside is no event, so it must leave no trace in the history. It can have torn a result.
+      std::ranges::copy(submitted_jobs, jobs_.begin());
+      continue;
+    }
     // A new process would start with new static variables, and so hide that they had changed.
     is_stopped_ = failures_[unit] != PluginFailure::kNone || failure == PluginFailure::kStaticState;
     failures_[unit] = failure == PluginFailure::kNone ? PluginFailure::kProcessEnded : failure;

@@ -29,7 +29,8 @@ constexpr double kSpeedWeight = 10;
 /// The response has decayed at this part of the first interval's amplitude, and has grown at this multiple.
 constexpr double kDecayedRatio = 2e-3;
 constexpr double kGrownRatio = 5;
-/// 200 times the disturbance. A response that reaches the field ceiling in the first interval cannot grow further.
+/// At least ten times the disturbance. A response that reaches the field ceiling in the first interval cannot grow
+/// further.
 constexpr double kGrownAmplitudePu = 0.1;
 /// Otherwise the last kComparedIntervalCount intervals are compared with as many before them.
 constexpr int kMaxIntervalCount = 20;
@@ -40,6 +41,17 @@ constexpr double kMaxRemainingRatio = 0.8;
 constexpr double kReversalCount = 10;
 /// Far above the rounding errors, and far below a response that has not decayed.
 constexpr double kMinReversalPu = 1e-8;
+
+struct ProbeSize {
+  /// Of the pulse.
+  double scale = 1;
+  /// A response has also decayed if its last interval has at most this amplitude.
+  double min_amplitude_pu = 0;
+};
+
+/// A plug-in need not be linear. Its pulse exceeds a deadband, and a response has decayed once it is below the swings
+/// that the promise counts, like the limit cycle of a quantised command.
+constexpr ProbeSize kPluginProbeSize{.scale = 20, .min_amplitude_pu = 0.001};
 
 struct ValueRange {
   double low = HUGE_VAL;
@@ -77,7 +89,8 @@ class ProbedStation {
  public:
   /// Calls no plug-in.
   ProbedStation(const Scenario& scenario, std::span<const Setpoint> setpoints, std::string_view owner_name)
-      : cycle_ns_(from_us(scenario.plant.timing.cycle_us)),
+      : size_(has_plugin(scenario.plant) ? kPluginProbeSize : ProbeSize{}),
+        cycle_ns_(from_us(scenario.plant.timing.cycle_us)),
         grid_(GridSchedule(scenario).get_equivalent(0)),
         generators_(create_steady_generators(scenario, grid_, setpoints)) {
     double max_step_s = to_seconds(kMillisecond);
@@ -89,11 +102,13 @@ class ProbedStation {
                         setpoints[index],
                         {},
                         measurement,
-                        random.draw_real(0.2, 1) * (index % 2 == 0 ? 1 : -1) * kMaxVoltageOffsetPu});
+                        random.draw_real(0.2, 1) * (index % 2 == 0 ? 1 : -1) * size_.scale * kMaxVoltageOffsetPu});
       max_step_s = std::min(max_step_s, generators_[index].get_max_step_s());
     }
     step_count_ = static_cast<int>(std::ceil(to_seconds(cycle_ns_) / max_step_s));
   }
+
+  [[nodiscard]] const ProbeSize& get_size() const { return size_; }
 
   /// Advances by kIntervalNs, and returns each unit's response.
   std::vector<Response> measure_responses() {
@@ -143,11 +158,14 @@ class ProbedStation {
       generators_[index].set_supply({.command = unit.regulator.step(sample, unit.setpoint, unit.state).command}, 0);
     }
     GridEquivalent grid = grid_;
-    if (is_pulse) grid.source_voltage_pu = multiply_phasors(grid.source_voltage_pu, make_unit_phasor(kPhaseShiftTurns));
+    if (is_pulse)
+      grid.source_voltage_pu =
+          multiply_phasors(grid.source_voltage_pu, make_unit_phasor(size_.scale * kPhaseShiftTurns));
     for (int step = 0; step < step_count_; ++step)
       advance_generators(generators_, grid, grid, to_seconds(cycle_ns_) / step_count_);
   }
 
+  ProbeSize size_;
   TimeNs cycle_ns_;
   TimeNs time_ns_ = 0;
   /// Of each cycle.
@@ -180,7 +198,7 @@ ProbeResult measure_stability(ProbedStation& station) {
     if (!has_grown && amplitude <= kDecayedRatio * largest.front().amplitude) return {};
   }
   std::vector<UnitId> units;
-  if (!has_grown && is_damped(largest)) return {};
+  if (!has_grown && (largest.back().amplitude <= station.get_size().min_amplitude_pu || is_damped(largest))) return {};
   for (std::size_t index = 0; index < responses.size(); ++index) {
     if (responses[index].amplitude >= largest.back().amplitude / 2) units.push_back(static_cast<UnitId>(index));
   }

@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "core/error.h"
+#include "core/parent_link.h"
 #include "plugin/guarded_call.h"
 
 namespace peerex {
@@ -34,8 +35,11 @@ void ChildWorker::start_child() {
   check_system_call(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets.data()), "socketpair");
   socket_ = FileDescriptor(sockets[0]);
   const FileDescriptor child_socket(sockets[1]);
+  const pid_t parent_id = getpid();
   process_id_ = check_system_call(fork(), "cannot start a process for plug-ins");
-  if (process_id_ == 0) serve_requests(child_socket.get());
+  if (process_id_ != 0) return;
+  link_to_parent(parent_id);
+  serve_requests(child_socket.get());
 }
 
 void ChildWorker::stop_child() {
@@ -47,7 +51,7 @@ void ChildWorker::stop_child() {
 
 void ChildWorker::serve_requests(int socket) const noexcept {
   prctl(PR_SET_NAME, process_name_.c_str());
-  // The child ends when the parent's socket closes, however the parent ends.
+  // The child ends with its parent, however the parent ends.
   for (const int signal : {SIGINT, SIGTERM, SIGHUP}) std::signal(signal, SIG_IGN);
   discard_inherited_watchdog();
   // The parent's locks and sockets must not stay open here.

@@ -41,6 +41,34 @@ std::filesystem::path create_private_copy(std::string_view content) {
   return fmt::format("/proc/self/fd/{}", check_system_call(fcntl(file.get(), F_DUPFD_CLOEXEC, 0), "fcntl"));
 }
 
+/// The file that is loaded in place of the library `path`. $ORIGIN expands to that file's directory, so a library that
+/// uses it is copied within its own directory, or is loaded itself if that is not writable.
+class LibraryCopy {
+ public:
+  LibraryCopy(const std::filesystem::path& path, std::string_view content) : path_(path) {
+    if (content.find("$ORIGIN") == std::string_view::npos && content.find("${ORIGIN}") == std::string_view::npos) {
+      path_ = create_private_copy(content);
+      return;
+    }
+    std::string name = path.parent_path() / ".peerex-plugin-XXXXXX";
+    const FileDescriptor file(mkostemp(name.data(), O_CLOEXEC));
+    if (file.get() < 0) return;
+    temporary_path_ = name;
+    if (write(file.get(), content.data(), content.size()) == std::ssize(content)) path_ = name;
+  }
+  LibraryCopy(const LibraryCopy&) = delete;
+  LibraryCopy& operator=(const LibraryCopy&) = delete;
+  ~LibraryCopy() {
+    if (!temporary_path_.empty()) unlink(temporary_path_.c_str());
+  }
+
+  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+
+ private:
+  std::filesystem::path path_;
+  std::filesystem::path temporary_path_;
+};
+
 void* open_library(const std::filesystem::path& path) {
   // A library that was linked with -ffast-math changes the floating-point mode of the whole process.
   std::fenv_t environment;
@@ -72,9 +100,9 @@ PluginLibrary load_library(const std::filesystem::path& path) {
   if (!std::filesystem::is_regular_file(path)) reject_library(path, "no such file");
   const std::string content = read_file(path);
   std::string checksum = compute_checksum_text(content);
-  const std::filesystem::path copy_path = create_private_copy(content);
-  probe_library(path, copy_path);
-  void* const handle = open_library(copy_path);
+  const LibraryCopy copy(path, content);
+  probe_library(path, copy.get_path());
+  void* const handle = open_library(copy.get_path());
   if (handle == nullptr) reject_library(path, fmt::format("not a loadable shared library: {}", dlerror()));
   const auto find_symbol = [&](const char* name) {
     void* const address = dlsym(handle, name);

@@ -51,7 +51,18 @@ void find_first_difference(const StoredRun& first, const StoredRun& second, int 
   } while (left != nullptr && right != nullptr &&
            std::memcmp(get_bytes(*left).data(), get_bytes(*right).data(), sizeof *left) == 0);
   const TimeNs time_ns = std::min(left != nullptr ? left->time_ns : kNever, right != nullptr ? right->time_ns : kNever);
-  if (time_ns != kNever) add_difference(comparison, {time_ns, get_stream_id<Row>(source)});
+  if (time_ns == kNever) return;
+  if (left == nullptr || right == nullptr) {
+    // A node whose clock is early stamps a row just before the start of a cycle that the shorter run did not reach.
+    const TimeNs end_ns = (left == nullptr ? first : second).get_window().end_ns;
+    const bool is_shorter = end_ns < (left == nullptr ? second : first).get_window().end_ns;
+    if (is_shorter && time_ns >= end_ns - from_us(first.get_plant().timing.clock_error_us)) return;
+  }
+  add_difference(comparison, {time_ns, get_stream_id<Row>(source)});
+}
+
+bool has_machine_rows(const StoredRun& run, int source, TimeInterval window) {
+  return RowCursor<MachineObservation>(run.get_history(), source, window).read_next() != nullptr;
 }
 
 /// Returns the largest difference in `member` between rows of the two runs that have the same key.
@@ -76,8 +87,11 @@ RunComparison compare_source(const StoredRun& first, const StoredRun& second, in
   const bool have_snapshots = first.has_regulator_snapshots() && second.has_regulator_snapshots();
   const bool is_unit = source < first.get_layout().unit_count;
   boost::mp11::mp_for_each<RowTypes>([&]<typename Row>(const Row&) {
-    // The rows of get_bus_source() follow from the machines, and older histories lack them.
-    if (std::is_same_v<Row, MachineObservation> && !is_unit) return;
+    // Older histories lack the rows of get_bus_source(). A breaker that is open in only one run shows in its unit's
+    // rows.
+    if (std::is_same_v<Row, MachineObservation> && !is_unit &&
+        !(has_machine_rows(first, source, window) && has_machine_rows(second, source, window)))
+      return;
     if (have_snapshots || !std::is_same_v<Row, RegulatorSnapshot>)
       find_first_difference<Row>(first, second, source, comparison);
   });
@@ -113,7 +127,9 @@ std::string format_first_difference(const StoredRun& first, const StoredRun& sec
   std::string source_name = "the station";
   if (type.source_kind == SourceKind::kNode)
     source_name = first.get_layout().get_node_name(filter.node.emplace(source));
-  if (type.source_kind == SourceKind::kUnit) source_name = get_unit_name(filter.unit.emplace(source));
+  // The remainder maps get_bus_source() to its unit.
+  if (type.source_kind == SourceKind::kUnit)
+    source_name = get_unit_name(filter.unit.emplace(source % first.get_layout().unit_count));
   std::string text = fmt::format("First difference: {}, in the {} of {}\n",
                                  describe_interval(difference.time_ns, difference.time_ns), type.name, source_name);
   if (!type.table) return text;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <span>
@@ -24,7 +25,12 @@ class DiskErrorLog {
   /// Returns one event, without a start time, for each node and status of the failures since the last call.
   [[nodiscard]] std::vector<Event> take_events();
 
+  /// Records that a request failed for lack of a file descriptor. Call it before add_failure().
+  void mark_open_file_limit() { has_reached_open_file_limit_ = true; }
+  [[nodiscard]] bool has_reached_open_file_limit() const { return has_reached_open_file_limit_; }
+
  private:
+  std::atomic<bool> has_reached_open_file_limit_ = false;
   std::map<std::pair<NodeId, FailedRequest>, StorageStatus> replayed_statuses_;
   std::mutex mutex_;
   std::map<std::pair<NodeId, StorageStatus>, Event> events_;

@@ -110,6 +110,8 @@ void NodeDisk::roll_back(TimeNs time_ns) {
     if (!is_request_before(undo_log_.back().request_number, kept_count))
       catch_error([&] { restore_file(undo_log_.back()); });
   }
+  // The caller may delete these directories next.
+  std::ignore = sync_directories(std::exchange(unsynced_directories_, {}));
   queue_.counters->reset_counts();
 }
 
@@ -165,7 +167,12 @@ std::uint32_t NodeDisk::execute_batch(std::uint32_t first_number, std::uint32_t 
   }
   std::ranges::sort(undo_log_.begin() + old_record_count, undo_log_.end(), is_request_before,
                     &UndoRecord::request_number);
+  if (!changed_directories.empty()) changed_directories.merge(std::exchange(unsynced_directories_, {}));
   if (const auto error = sync_directories(changed_directories)) {
+    // Like an injected failure, it changes no file.
+    for (; std::ssize(undo_log_) > old_record_count; undo_log_.pop_back())
+      catch_error([&] { restore_file(undo_log_.back()); });
+    if (error->code().value() != ENOENT) unsynced_directories_ = std::move(changed_directories);
     for (std::uint32_t number = first_number; number != next_number; ++number) {
       if (queue_.get_request(number).status == StorageStatus::kOk) fail_request(number, *error);
     }
@@ -234,6 +241,7 @@ void NodeDisk::fail_request(std::uint32_t number, const std::system_error& error
   }
   request.status = code == ENOSPC || code == EDQUOT ? StorageStatus::kNoSpace : StorageStatus::kIoError;
   if (errors_ == nullptr) return;
+  if (code == EMFILE || code == ENFILE) errors_->mark_open_file_limit();
   errors_->add_failure(node_, {request.completion_ns, number}, request.status,
                        fmt::format("{}: {}", queue_.get_path(request), error.what()));
 }
@@ -290,10 +298,20 @@ std::optional<std::system_error> NodeDisk::sync_directories(const std::set<fs::p
 }
 
 void NodeDisk::restore_file(const UndoRecord& record) {
-  if (!record.renamed_from.empty()) {
-    fs::rename(record.path, record.renamed_from);
-    sync_directory(record.renamed_from.parent_path());
+  const bool is_rename = !record.renamed_from.empty();
+  if (is_rename) fs::rename(record.path, record.renamed_from);
+  try {
+    restore_content(record);
+  } catch (const std::system_error&) {
+    // The rename keeps its effect, so that record.path is a whole file.
+    if (is_rename) fs::rename(record.renamed_from, record.path);
+    throw;
   }
+  if (is_rename) sync_directory(record.renamed_from.parent_path());
+  sync_directory(record.path.parent_path());
+}
+
+void NodeDisk::restore_content(const UndoRecord& record) {
   if (record.file_size) {
     const FileDescriptor file = open_file(record.path, O_WRONLY | O_CREAT);
     write_at(file, record.offset, std::as_bytes(std::span(record.overwritten_bytes)));
@@ -305,7 +323,6 @@ void NodeDisk::restore_file(const UndoRecord& record) {
   } else {
     fs::remove(record.path);
   }
-  sync_directory(record.path.parent_path());
 }
 
 }  // namespace peerex

@@ -67,6 +67,7 @@ class NodeDisk {
   /// A failure of the real disk reaches the node as an injected one does.
   void fail_request(std::uint32_t number, const std::system_error& error) const;
   static void restore_file(const UndoRecord& record);
+  static void restore_content(const UndoRecord& record);
 
   std::mutex mutex_;
   std::filesystem::path directory_;
@@ -78,6 +79,8 @@ class NodeDisk {
   WriteBackQueue& write_back_;
   ParallelFor run_in_parallel_;
   std::size_t populated_buffer_bytes_ = 0;
+  /// Of a batch whose directory sync failed. The subdirectories that it created remain, so a retry syncs these too.
+  std::set<std::filesystem::path> unsynced_directories_;
   /// In request order.
   std::deque<UndoRecord> undo_log_;
 };

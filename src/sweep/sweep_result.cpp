@@ -1,5 +1,6 @@
 #include "sweep/sweep_result.h"
 
+#include "plugin/library.h"
 #include "sweep/point_result.h"
 
 namespace peerex {
@@ -42,7 +43,10 @@ BatchJson& SweepResult::add_point(int point, const BatchJson& result) {
     ++axis;
   }
   entry.update(result);
-  entry["command"] = plan.format_command(point, result.at("digest"));
+  // `merge` has no such option, and takes it from the command that the shard stored.
+  const std::string option = " --allow-plugins";
+  const bool allows_plugins = are_all_plugins_allowed || result.value("command", "").ends_with(option);
+  entry["command"] = plan.format_command(point, result.at("digest")) + (allows_plugins ? option : "");
   return entry;
 }
 

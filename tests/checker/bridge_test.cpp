@@ -109,6 +109,21 @@ TEST(Order, IsASafetyBreachBeyondThePremiseForACommandThatNobodyPublished) {
   EXPECT_TRUE(expect_violations(run, {"order unpublished_command outside"}).has_safety_violation());
 }
 
+TEST(Order, AcceptsACommandWhoseRowWasLostWithItsRealtimeHost) {
+  for (const auto& [runtime, is_row_lost, is_breach] :
+       {std::tuple("realtime", true, false), {"realtime", false, true}, {"lockstep", true, true}}) {
+    SyntheticRun run("event = [{at_ms = 397, type = 'isolate', target = 'u01.c1'}]");
+    run.set_runtime(runtime);
+    if (is_row_lost) run.erase_rows<ControllerObservation>("u01.c1", 398, 400);
+    run.edit_rows<Firing>("u01.b1", 399, 400, [](Firing& row) { row.command = 0.26; });
+    if (is_breach) {
+      expect_violations(run, {"order unpublished_command fail"});
+    } else {
+      expect_violations(run, {});
+    }
+  }
+}
+
 TEST(Order, FailsForAValueThatNoControllerPublishedInThatCycle) {
   // The run is longer than one slice of published commands.
   SyntheticRun run("", {"duration_ms=16400", "plant.bridges_per_unit=2"});

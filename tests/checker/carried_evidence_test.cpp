@@ -170,6 +170,23 @@ TEST(CarriedEvidence, CountsARecordThatCompletesLongAfterItsLoss) {
   }
 }
 
+TEST(CarriedEvidence, VerifiesTheFilesOfARecordThatCompletesAfterTheLongestLeadIn) {
+  SyntheticRun run("event = [{at_ms = 10, type = 'isolate', target = 'u01.s1', duration_ms = 44000}]",
+                   {"duration_ms=126000", "plant.sensors_per_unit=3", "plant.bridges_per_unit=2",
+                    "recorder.pre_trigger_ms=20", "recorder.post_trigger_ms=30"});
+  run.add_lost_record("u01.s1", 100, 1200, RecordLossReason::kSourceUnreachable);
+  run.add_complete_record("archive1", "u01.s1", 100, 125'000);
+  const auto has_false_completion = [&] {
+    return list_violations(check_in_windows(run, {122'000, 124'000, 126'000})).contains("records false_complete fail");
+  };
+  EXPECT_FALSE(has_false_completion());
+  const std::filesystem::path path = run.get_directory() / "nodes/archive1/records/u01_s1_100.dat";
+  std::string data = read_file(path);
+  data[24 * 300 + 10] ^= 1;
+  replace_file(path, data);
+  EXPECT_TRUE(has_false_completion());
+}
+
 TEST(CarriedEvidence, NamesAnEarlierBreachWhenACheckFails) {
   LongRun run;
   run.add_delivery_failure("u01.s1", "u01.c2", 100.05);

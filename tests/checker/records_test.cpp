@@ -198,6 +198,27 @@ TEST(Records, RequiresTheRepairOfAWipedArchive) {
   EXPECT_EQ(expect_violations(run, {}).records.at(0).copy_count, 2);
 }
 
+TEST(Records, AllowsForABacklogOnlyIfTheArchiveHadToFetchIt) {
+  for (const double first_report_ms : {50, 1000}) {
+    TriggeredRun run("", 2400);
+    for (const char* const sensor : kSensors) run.add_complete_record("archive1", sensor, kTriggerCycle, 150);
+    // Records of an earlier run. A report before 150 ms shows that archive2 already had them.
+    for (const double time_ms : {first_report_ms, 1500.0}) {
+      for (Cycle cycle = -100'000; cycle < -50'000; cycle += 1000)
+        run.add_row("archive2", time_ms,
+                    RecordObservation{cycle, 0, 640, 0, run.get_id("u01.s1"), RecordStage::kComplete});
+    }
+    for (const char* const sensor : {"u01.s2", "u01.s3"})
+      run.add_complete_record("archive2", sensor, kTriggerCycle, 1600);
+    run.add_complete_record("archive2", "u01.s1", kTriggerCycle, 2300);
+    if (first_report_ms < 150) {
+      expect_violations(run, {"records not_replicated fail"});
+    } else {
+      expect_violations(run, {});
+    }
+  }
+}
+
 TEST(Records, ShowsARecordAsLostOnceEveryCopyIsWiped) {
   TriggeredRun run("event = [{at_ms = 200, type = 'crash', target = 'archive*', disk = 'old'}]");
   run.add_all_copies();

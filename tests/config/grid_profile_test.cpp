@@ -72,6 +72,20 @@ TEST(ProfileCsv, RefusesAmbiguousInputWithItsLine) {
   }
 }
 
+TEST(ProfileCsv, IgnoresFlagsAndOtherQuantities) {
+  for (const char* const text :
+       {"time_ms,frequency_hz,undervoltage_alarm\n0,50.0,1\n", "time_ms,frequency_hz,quality\n0,50,192\n",
+        "time_ms,frequency_hz,error\n0,50,0\n", "time_ms,Frequency（Hz）\n0,50\n",
+        "time_ms,frequency_hz,P (pu),u01_pu,valve_pu\n0,50.0,1,1,1\n"}) {
+    EXPECT_EQ(normalise_csv(text), "time_ms,frequency_hz\n0,50\n") << text;
+  }
+}
+
+TEST(ProfileCsv, RefusesAVoltageColumnThatIsNamedByItsSymbol) {
+  for (const std::string name : {"U (pu)", "V_pu", "vm_pu", "V_bus [kV]", "Ut [p.u.]"})
+    EXPECT_THROW(normalise_csv("time_ms,frequency_hz," + name + "\n0,50.0,0.2\n"), InputError) << name;
+}
+
 TEST(ProfileCsv, ReadsRowsThatBeginWithAnErrorValueOrAQuotedNumberSign) {
   for (const std::string note : {"#N/A", "#NV", "#DIV/0!", "#NAME?", "#¡VALOR!", "#####", "\"#2\""}) {
     EXPECT_EQ(normalise_csv("note,time_ms,frequency_hz\n" + note + ",0,49.2\n#a,5,48\n\"# b, c\",,\nd,9,50\n"),

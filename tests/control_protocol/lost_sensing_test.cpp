@@ -60,7 +60,7 @@ TEST(LostSensing, HealthySensorsAreFollowedAndNotBlamed) {
 
 TEST(LostSensing, IntermittentFaultHasTheLimitsOfASteadyOne) {
   for (const auto& [target, limit_pu] : {std::pair{"u01.s[1-3]", 0.01}, {"u01.s*", 0.05}}) {
-    for (const auto& [burst_ms, interval_ms] : {std::pair{8, 20}, {2, 30}, {50, 100}}) {
+    for (const auto& [burst_ms, interval_ms] : {std::pair{8, 20}, {2, 30}, {1, 28}, {50, 100}}) {
       const std::string fault =
           fmt::format("{}, repeat_count = {}, repeat_interval_ms = {}", kZeroVoltage, 1800 / interval_ms, interval_ms);
       const UnitRun run(2000, {make_event(100, "sensor_fault", target, burst_ms, fault)});

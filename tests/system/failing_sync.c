@@ -7,12 +7,16 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#ifndef PATH_PART
+#define PATH_PART ".dat"
+#endif
+
 int fdatasync(int descriptor) {
   static atomic_flag has_failed = ATOMIC_FLAG_INIT;
   char link[64];
   char path[4096] = {0};
   snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
-  if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/archive1/") && strstr(path, ".dat") &&
+  if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/archive1/") && strstr(path, PATH_PART) &&
       !atomic_flag_test_and_set(&has_failed)) {
     errno = EIO;
     return -1;

@@ -182,7 +182,7 @@ def test_modbus_connection_outlasts_an_hour_without_requests(monkeypatch):
 
 def test_status_asks_the_gateway_that_hears_the_unit():
     with start_plant(*SMALL_PLANT) as plant:
-        plant.inject_fault("isolate", "gateway1", "from=u01.*")
+        plant.inject_fault("isolate", "gateway1", "from=u01.[sb]*")
         plant.inject_fault("isolate", "gateway2", "from=u02.*")
         plant.wait_for_time(plant.inject_fault("load_rejection", "u01") + 500)
         output = plant.run_command("status", "u01").stdout

@@ -3,14 +3,18 @@
 import json
 import shutil
 import signal
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from background import read_replay_events
 from distributed_plant import SHARES, prepare_hosts, read_runs, remove_directory
 from program import run_peerex, wait_until, write_scenario
+from running_plant import OPENER
 from test_distributed_host_faults import TIMEOUT_S, list_states, read_spools, stop_plant, wait_for_run, write_spools
 
+SHARES_WITH_ONE_ARCHIVE_HOST = {**SHARES, "c": "racks = [3]", "d": 'racks = [4]\nnodes = ["archive1", "archive2"]'}
 SPOOL_SLOT_COUNT = 8
 # 150 ms at 12.8 kHz.
 RECORD_SIZE = 1920 * 16
@@ -114,9 +118,8 @@ def test_takeover_keeps_over_1024_triggers_that_no_archive_has(hosts):
 
 
 def test_list_names_the_archives_that_do_not_answer():
-    shares = {**SHARES, "c": "racks = [3]", "d": 'racks = [4]\nnodes = ["archive1", "archive2"]'}
-    with prepare_hosts(shares, uses_proxy=False) as hosts:
-        hosts.start_hosts(*shares)
+    with prepare_hosts(SHARES_WITH_ONE_ARCHIVE_HOST, uses_proxy=False) as hosts:
+        hosts.start_hosts(*SHARES)
         load = wait_for_run(hosts)
         assert run_peerex("records", "--directory", "b").stderr == ""
         result = run_peerex("records", "--download", "u01_s1_5", "--directory", "b", expected_status=2)
@@ -210,3 +213,35 @@ def test_disk_error_of_an_archive_on_another_host_is_an_event(hosts):
     stop_plant(hosts)
     assert {event["target"] for event in read_replay_events("a") if event["type"] == "disk_fault"} == {"archive1"}
     assert "the host's disk failed for archive1: host d: " in Path("a.log").read_text()
+
+
+def test_old_copy_of_an_index_does_not_list_expired_records(hosts):
+    hosts.scenario_arguments = ["--set", "recorder.retention_count=1"]
+    hosts.start_hosts(*SHARES)
+    load = wait_for_run(hosts)
+    archive_record()
+    first_names = load.list_records(1).keys()
+    hosts.kill_host("d")
+    advance_plant(load, 200)
+    inject_fault("trigger_record", "u01")
+    advance_plant(load, 1500)
+    assert list_states(load) == ["complete"] * 6 and not first_names & load.list_records(1).keys()
+
+
+def test_parallel_downloads_from_slow_archives_all_succeed(monkeypatch):
+    subprocess.run(["cc", "-shared", "-fPIC", Path(__file__).with_name("slow_record_open.c"), "-o", "open.so"],
+                   check=True)
+    with prepare_hosts(SHARES_WITH_ONE_ARCHIVE_HOST, uses_proxy=False) as hosts:
+        hosts.start_hosts(*"abc")
+        with monkeypatch.context() as patch:
+            patch.setenv("LD_PRELOAD", str(Path("open.so").resolve()))
+            patch.setenv("SLOW_OPEN_MARKER", str(Path("slow").resolve()))
+            hosts.start_hosts("d")
+        load = wait_for_run(hosts)
+        archive_record()
+        wait_until(lambda: list_states(load) == ["complete"] * 6, TIMEOUT_S)
+        inject_fault("pause", "archive*")
+        Path("slow").touch()
+        urls = [f"http://127.0.0.3:{hosts.http_port + 1}/api/v1/records/{name}.dat" for name in load.list_records(1)]
+        with ThreadPoolExecutor(36) as pool:
+            assert set(pool.map(lambda url: len(OPENER.open(url, timeout=TIMEOUT_S).read()), urls * 6)) == {1920 * 24}

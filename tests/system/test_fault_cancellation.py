@@ -1,8 +1,13 @@
 """`clear` ends the faults that it names, and says what became of each."""
 
+import fcntl
+import os
 import re
+import socket
+from pathlib import Path
 
-from program import write_scenario
+from background import start_peerex, wait_for_exit
+from program import wait_until, write_scenario
 from running_plant import SMALL_PLANT, start_plant
 
 ISOLATION = '[[event]]\nat_ms = 20\ntype = "isolate"\ntarget = "u01.c1"\nfrom = "{}"\n'
@@ -35,3 +40,41 @@ def test_clear_ends_a_fault_that_was_just_injected():
         plant.run_command("clear")
         plant.wait_for_time(reply["faults"][0]["start_ms"] + 3)
         assert plant.fetch_json("faults")["total_count"] == 0
+
+
+def test_glob_in_brackets_selects_its_targets():
+    with start_plant(*SMALL_PLANT) as plant:
+        assert plant.run_command("fault", "switch_reboot", "[a].rack[12]").stdout.count("switch_reboot") == 2
+
+
+def test_only_a_disk_fault_accepts_failed_requests():
+    with start_plant(*SMALL_PLANT) as plant:
+        result = plant.run_command("fault", "crash", "u01.b1", "cause=test", 'failed_requests=["1@5"]',
+                                   expected_status=2)
+    assert "failed_requests" in result.stderr
+
+
+def test_fault_that_follows_an_acknowledgement_is_listed_and_ends_by_id():
+    scenario = write_scenario("""event = [
+      { at_ms = 10, type = "setpoint", target = "u01", value_pu = 1.001, request_id = "raise" },
+      { at_ms = 5, type = "pause", target = "u01.c1", after_acknowledgement = "raise" }]""")
+    with start_plant(scenario, *SMALL_PLANT) as plant:
+        [fault] = wait_until(lambda: plant.fetch_json("faults")["faults"], 30)
+        assert "pause u01.c1" in plant.run_command("clear", "--id", fault["id"]).stdout
+        wait_until(lambda: not plant.fetch_json("faults")["faults"])
+
+
+def test_fault_accepts_the_reply_of_an_earlier_release():
+    Path("plant/operator").mkdir(parents=True)
+    Path("plant/operator/plant.json").touch()
+    lock = os.open("plant/operator", os.O_RDONLY)
+    fcntl.flock(lock, fcntl.LOCK_EX)
+    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as listener:
+        listener.bind("plant/operator/control.socket")
+        listener.listen()
+        listener.settimeout(60)
+        with start_peerex("fault", "crash", "u01.c1", "--directory", "plant") as command, listener.accept()[0] as peer:
+            peer.recv(65536)
+            peer.send(b'{"faults":[{"type":"crash","target":"u01.c1","start_ms":5,"end_ms":null}],"total_count":1}')
+            assert wait_for_exit(command) == "crash u01.c1 from 5.000 ms until `peerex clear`\n"
+    os.close(lock)

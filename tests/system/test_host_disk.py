@@ -185,3 +185,25 @@ def test_force_deletes_the_replaced_run_and_one_that_a_killed_run_left():
     Path("run/.replaced-run/0/older.dat").touch()
     run_peerex(*arguments)
     assert set(Path("run").rglob("*")) == expected_paths
+
+
+def test_every_restart_on_a_full_disk_ends_with_a_verdict():
+    with mount_privately("mount -t tmpfs -o size=64m tmpfs mount") as mount:
+        for _ in range(5):
+            with start_plant_on(mount, *SMALL_PLANT, "--speed", 100) as plant:
+                plant.wait_for_time(500)
+                assert "Verdict: " in plant.run_command("down").stdout
+                assert "Verdict: " in (plant.directory / "operator/log").read_text()
+            fill_disk(mount)
+
+
+def test_failed_directory_sync_is_undone_as_in_the_replay(monkeypatch):
+    source = Path(__file__).with_name("failing_sync.c")
+    subprocess.run(["cc", "-shared", "-fPIC", "-Dfdatasync=fsync", '-DPATH_PART="/records"', source, "-o", "sync.so"],
+                   check=True)
+    scenario = write_scenario('duration_ms = 4000\nevent = [{at_ms = 100, type = "trigger_record", target = "u01"}]')
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(Path("sync.so").resolve()))
+        output = run_peerex("run", scenario, *SMALL_PLANT, *SHORT_RECORDS, "--output", "run")
+    assert "Errors of the host's disk: archive1" in output.stdout
+    assert read_report("run")["digest"] in run_peerex("run", "run/replay.toml", "--output", "replay").stdout

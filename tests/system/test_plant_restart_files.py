@@ -1,9 +1,14 @@
 """What `up` and `check` do to the files of a plant's directory."""
 
+import os
 import re
+import signal
+import struct
 import subprocess
+import tomllib
 from pathlib import Path
 
+from background import is_process_alive, read_report, start_peerex
 from program import PROGRAM, run_peerex, wait_until, write_scenario
 from running_plant import SMALL_PLANT, start_plant
 
@@ -80,3 +85,60 @@ def test_second_up_runs_the_events_that_have_a_request_id():
             plant.wait_for_time(300)
             assert plant.fetch_json("units/u01/setpoint")["value_pu"] == value_pu
             assert "1 rejoined" in plant.run_command("down").stdout
+
+
+def test_down_returns_its_own_verdict_if_the_next_run_has_started():
+    with start_plant(*SMALL_PLANT) as plant:
+        plant.wait_for_time(100)
+        # strace stops `down` as soon as it has sent its request.
+        with start_peerex("-o", "trace", "-e", "inject=sendto:signal=STOP", PROGRAM, "down", "--directory", "plant",
+                          program=Path("strace")) as down:
+            wait_until(lambda: not is_process_alive(plant.process_id))
+            with start_plant("--jobs", 1):
+                os.killpg(down.pid, signal.SIGCONT)
+                assert "Verdict: pass" in down.communicate(timeout=30)[0]
+        assert down.returncode == 0
+
+
+def test_up_completes_an_interrupted_move_of_the_previous_run():
+    run_plant_once()
+    previous = Path("plant/operator/previous")
+    previous.mkdir()
+    (previous / "nodes").symlink_to("../../nodes")
+    (previous / "replay.toml").hardlink_to("plant/replay.toml")
+    Path("plant/report.json").rename(previous / "report.json")
+    run_plant_once()
+    assert not Path("plant/operator/previous.2").exists()
+    run_peerex("check", previous)
+
+
+def test_replay_starts_from_a_node_directory_that_is_a_link():
+    with start_plant(*SMALL_PLANT) as plant:
+        plant.run_command("setpoint", "u01", 1.001)
+    Path("plant/nodes/u01.c1").rename("moved")
+    Path("plant/nodes/u01.c1").symlink_to(Path("moved").resolve())
+    run_plant_once()
+    assert read_report("plant")["digest"] in run_peerex("run", "plant/replay.toml", "--output", "replay").stdout
+
+
+def test_set_has_the_same_effect_on_a_stored_scenario_as_on_its_source():
+    source = write_scenario("""plant.unit_count = 2
+        generator.h = 4
+        unit."u*".generator.active_power_pu = 0.5
+        unit.u01.generator = { setpoint_pu = 1.03, h = 4 }""")
+    stored = write_scenario(run_peerex("show", source).stdout, "stored.toml")
+    for path in [source, stored]:
+        plant = tomllib.loads(run_peerex("show", path, "--set", "plant.unit_count=3", "--set", "generator.h=5").stdout)
+        assert plant["generator"] == {"h": 5, "active_power_pu": 0.5}
+        assert plant["unit"] == {"u01": {"generator": {"setpoint_pu": 1.03, "h": 4}}}
+
+
+def test_export_of_a_killed_plant_detects_an_altered_value():
+    with start_plant(*SMALL_PLANT) as plant:
+        plant.run_command("setpoint", "u01", 1.0123)
+        plant.wait_for_time(plant.read_status()["plant_ms"] + 100)
+    assert "1.0123" in run_peerex("export", "plant", "setpoints").stdout
+    path = Path("plant/history/unfinished/buffers")
+    path.write_bytes(path.read_bytes().replace(struct.pack("<d", 1.0123), struct.pack("<d", 1.0748)))
+    result = run_peerex("export", "plant", "setpoints", expected_status=3)
+    assert "1.0748" not in result.stdout and "unfinished/buffers" in result.stderr

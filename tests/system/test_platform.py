@@ -1,5 +1,6 @@
 """What the program inherits from its host, and what it must ask of the kernel."""
 
+import bisect
 import os
 import platform
 import re
@@ -155,3 +156,13 @@ def test_failed_directory_sync_is_named(error, cause, arguments, expected_status
     result = subprocess.run(list(map(str, command)), capture_output=True, text=True, timeout=120)
     assert result.returncode == expected_status, result.stdout + result.stderr
     assert "cannot sync the directory" in result.stderr and cause in result.stderr
+
+
+@pytest.mark.exclusive
+def test_realtime_gives_no_verdict_if_a_thread_of_its_monitor_is_refused():
+    limits = range(25, 1000)
+    index = bisect.bisect(
+        limits, False, key=lambda limit: "Raise the" not in run_with_process_limit("realtime", limit).stderr)
+    for limit in limits[index - 4:index]:
+        result = run_with_process_limit("realtime", limit)
+        assert "Raise the" not in result.stderr or (result.returncode == 3 and "Digest" not in result.stdout)

@@ -10,6 +10,8 @@ ONE_UNIT = "plant.unit_count = 1\n"
 WRONG_SIGN = "return state[0] - 10 * input->error_pu"
 SINGLE_PRECISION = ("const float error = input->error_pu + input->stabiliser_pu;"
                     "state[0] = (float)state[0] + 0.01f * error; return 10 * error + (float)state[0]")
+TEN_BIT_COMMAND = ("const double error = input->error_pu + input->stabiliser_pu;"
+                   "state[0] += 0.01 * error; return round(512 * (10 * error + state[0])) / 512")
 
 
 def run_and_check(text: str, expected_status: int) -> str:
@@ -31,8 +33,16 @@ def test_undisturbed_plant_passes_only_if_it_is_stable(has_stabiliser):
     assert "Stability not tested" not in summary
 
 
-def test_rounding_to_single_precision_is_no_instability():
-    build_plugin(FAULTY, CONDITION=1, FAULT=SINGLE_PRECISION)
+def test_deadband_hides_no_instability():
+    build_plugin(FAULTY, CONDITION="fabs(input->error_pu) < 0.001", FAULT="return state[0]")
+    summary = run_and_check(ONE_UNIT + "duration_ms = 500\nregulator.pss_enabled = false\n"
+                            "grid.lines = [{r_pu = 0.02, x_pu = 0.5}]", 3)
+    assert "the final operating point is not stable" in summary
+
+
+@pytest.mark.parametrize("statements", [SINGLE_PRECISION, TEN_BIT_COMMAND], ids=["float", "ten_bits"])
+def test_rounding_is_no_instability(statements):
+    build_plugin(FAULTY, CONDITION=1, FAULT=statements)
     run_and_check(ONE_UNIT + "duration_ms = 500", 0)
 
 

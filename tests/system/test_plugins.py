@@ -2,14 +2,19 @@
 
 import csv
 import json
+import os
+import shlex
+import signal
 import subprocess
+from contextlib import suppress
 from pathlib import Path
 
 import program
 import pytest
+from background import MARKER_EVENT, is_process_alive, start_peerex, wait_for_marker
 from host_proxy import start_proxy
 from program import SOURCE_DIRECTORY, write_scenario
-from running_plant import start_plant
+from running_plant import extract_group, start_plant
 
 EXAMPLE = SOURCE_DIRECTORY / "examples/pid_regulator.c"
 FAULTY = SOURCE_DIRECTORY / "tests/system/faulty_plugin.c"
@@ -294,3 +299,81 @@ def test_a_library_that_the_command_line_names_needs_no_other_consent():
     scenario = write_scenario("duration_ms = 200\nplant.unit_count = 1")
     program.run_peerex("run", scenario, "--output", "run", "--set", "regulator.plugin=law.so")
     program.run_peerex("sweep", scenario, "--output", "sweep", "--vary", "regulator.plugin=law.so,./law.so")
+
+
+def test_library_finds_its_dependency_through_origin():
+    Path("lib").mkdir()
+    helper = write_scenario("void call_helper(void) {}", "helper.c")
+    subprocess.run(["cc", "-shared", "-fPIC", helper, "-o", "lib/libhelper.so"], check=True)
+    subprocess.run(["cc", "-shared", "-fPIC", f"-I{SOURCE_DIRECTORY}/include", EXAMPLE, "-o", "law.so", "-lm", "-Llib",
+                    "-Wl,--no-as-needed,-rpath,$ORIGIN/lib", "-lhelper"], check=True)
+    with start_plant(write_scenario(PLANT), "--allow-plugins", "--jobs", 1) as plant:
+        Path("law.so").write_bytes(b"")
+        plant.wait_for_time(plant.read_status()["plant_ms"] + 100)
+        plant.run_command("down")
+    assert not list(Path().glob(".peerex*"))
+
+
+def test_command_of_a_sweep_point_loads_the_plugin_of_the_scenario():
+    build_plugin(EXAMPLE)
+    run_peerex("sweep", write_scenario("duration_ms = 200\n" + PLANT), "--vary", "seed=1,2", "--output", "sweep")
+    run_peerex("merge", "sweep", "--output", "merged")
+    for directory in ["sweep", "merged"]:
+        point = json.loads(Path(directory, "sweep.json").read_text())["points"][0]
+        assert point["digest"] in program.run_peerex(*shlex.split(point["command"])[1:], "--force").stdout
+
+
+def find_twin_process(parent_id: int) -> int | None:
+    for path in Path(f"/proc/{parent_id}/task").iterdir():
+        with suppress(FileNotFoundError, ProcessLookupError):
+            for child in (path / "children").read_text().split():
+                if Path(f"/proc/{child}/comm").read_text() == "peerex:twin\n":
+                    return int(child)
+    return None
+
+
+def test_killing_the_twin_changes_neither_verdict_nor_digest():
+    build_plugin(EXAMPLE)
+    with start_plant(write_scenario(PLANT), "--allow-plugins", "--jobs", 1, directory="run") as plant:
+        for _ in range(3):
+            plant.wait_for_time(plant.read_status()["plant_ms"] + 100)
+            process_id = program.wait_until(lambda: find_twin_process(plant.process_id))
+            os.kill(process_id, signal.SIGKILL)
+            program.wait_until(lambda: not Path(f"/proc/{process_id}").exists())
+        plant.run_command("down")
+    assert read_report()["digest"] in run_peerex("run", "run/replay.toml", "--output", "replay").stdout
+
+
+def test_stopped_twin_ends_with_the_launcher():
+    build_plugin(EXAMPLE)
+    command = [program.PROGRAM, "run", write_scenario("duration_ms = 600000\n" + PLANT + MARKER_EVENT),
+               "--allow-plugins", "--output", "run", "--speed", "0.2"]
+    # In a process group of its own, the orphaned twin would get SIGCONT from the kernel.
+    with subprocess.Popen(command) as launcher:
+        try:
+            wait_for_marker("run")
+            process_id = program.wait_until(lambda: find_twin_process(launcher.pid))
+            os.kill(process_id, signal.SIGSTOP)
+        finally:
+            launcher.kill()
+    try:
+        program.wait_until(lambda: not is_process_alive(process_id), 30)
+    except AssertionError:
+        os.kill(process_id, signal.SIGKILL)
+        raise
+
+
+def test_station_is_recomputed_after_a_plugin_has_crashed_in_a_controller():
+    build_plugin(FAULTY, CONDITION="input->voltage_pu < 0.5", FAULT="abort()")
+    scenario = write_scenario("duration_ms = 3000\n" + PLANT + """event = [
+      { at_ms = 200, type = "sensor_fault", target = "u01.s1", mode = "gain", gain = 0, duration_ms = 100 },
+      { at_ms = 200, type = "isolate", target = "u01.c4", from = "u01.s[2-6]", duration_ms = 100 },
+      { at_ms = 1000, type = "crash", target = "u02.b8" }]""")
+    with start_peerex("host", scenario, "--local", 3, "--output", "hosts", "--jobs", 1, "--speed", 0.5,
+                      "--allow-plugins") as launcher:
+        line = next(line for line in launcher.stdout if "host host1 is process" in line)
+        wait_for_marker("hosts/host1")
+        os.kill(int(extract_group(r"is process (\d+)", line)), signal.SIGKILL)
+        launcher.communicate(timeout=600)
+    [report] = [json.loads(path.read_text()) for path in Path("hosts").glob("*/report.json")]
+    assert report["verdict"] == "pass" and "recomputation" in report

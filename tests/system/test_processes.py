@@ -118,3 +118,26 @@ def test_unscripted_faults_are_reported_and_replayable(transport):
     assert ",crash,u01.c1,1" in run_peerex("export", "run", "events").stdout
     assert "u01.b3" in Path("run/report.html").read_text()
     assert compute_inprocess_digest("run/replay.toml") == read_report("run")["digest"]
+
+
+def test_scripted_crash_ends_a_stop_from_outside():
+    crash = '[[event]]\nat_ms = 1500\ntype = "crash"\ntarget = "u01.c1"\nduration_ms = 200\n'
+    scenario = write_scenario(write_two_units(2200).read_text() + crash)
+    with start_peerex("run", scenario, "--output", "run", "--speed", 0.3) as launcher:
+        os.kill(wait_for_marker("run")["u01.c1"], signal.SIGSTOP)
+        assert "1 rejoined" in wait_for_exit(launcher)
+    assert [event["type"] for event in read_replay_events("run") if event["target"] == "u01.c1"] == ["crash", "pause"]
+    assert compute_inprocess_digest("run/replay.toml") == read_report("run")["digest"]
+
+
+def test_low_limit_of_open_files_is_named_or_leaves_the_digest_unchanged():
+    scenario = write_scenario("""duration_ms = 1500
+        plant.unit_count = 1
+        recorder = { pre_trigger_ms = 50, post_trigger_ms = 100 }
+        event = [{ at_ms = 100, type = "trigger_record", target = "u01" }]""")
+    digest = compute_inprocess_digest(scenario)
+    for limit in range(28, 46, 2):
+        with start_peerex("run", scenario, "--output", f"run{limit}", "--jobs", 2,
+                          preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limit))) as launcher:
+            output = launcher.communicate(timeout=600)[0]
+        assert digest in output or (launcher.returncode == 3 and "open files" in output and "Digest" not in output)

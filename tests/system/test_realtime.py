@@ -220,3 +220,14 @@ def test_unsupported_option_is_refused(arguments):
     scenario = write_scenario("duration_ms = 10\n")
     result = run_peerex("run", scenario, "--output", "run", "--runtime", "realtime", *arguments, expected_status=2)
     assert arguments[0] in result.stderr and not Path("run").exists()
+
+
+@pytest.mark.exclusive
+def test_stop_during_the_warm_up_gives_a_valid_replay():
+    write_scenario("duration_ms = 50\nplant.unit_count = 1")
+    with start_realtime(0.025) as launcher:
+        process_id = wait_until(lambda: read_process_table("run"))["u01.b1"]
+        os.kill(process_id, signal.SIGSTOP)
+        wait_for_fault("run", "u01.b1")
+        os.kill(process_id, signal.SIGCONT)
+        wait_for_safe_report(launcher)

@@ -4,7 +4,7 @@ import os
 import tarfile
 from pathlib import Path
 
-from program import run_peerex, wait_until
+from program import run_peerex, wait_until, write_scenario
 from running_plant import OPENER, SHORT_RECORDS, SMALL_PLANT, TIMEOUT_S, start_plant
 
 RATINGS = ["--set", "generator.rating_mva=100", "--set", "generator.rated_voltage_kv=13.8"]
@@ -130,3 +130,13 @@ def test_unarchived_records_outlive_a_run_without_their_unit():
             plant.inject_fault("crash", "archive*")
             plant.wait_for_time(plant.inject_fault("trigger_record", f"u0{unit_count}") + 2500)
             assert [record["reason"] for record in list_records(plant)] == ["not_archived"] * record_count
+
+
+def test_dump_to_distant_archives_meets_its_time_limit():
+    scenario = write_scenario("""
+        duration_ms = 7000
+        plant.unit_count = 2
+        recorder = {dump_rate_mbit_s = 5, pre_trigger_ms = 100, post_trigger_ms = 900}
+        link."archive?/?".delay_us = 30000
+        event = [{at_ms = 600, type = "trigger_record", target = "u*"}]""")
+    assert "12 complete" in run_peerex("run", scenario, "--runtime", "inprocess", "--output", "run").stdout

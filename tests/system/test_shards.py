@@ -160,3 +160,11 @@ def test_the_job_array_of_the_manual_runs_under_slurm():
         wait_until(lambda: subprocess.check_output(["squeue", "--noheader"], env=environment) == b"", 600)
     document = read_document("result")
     assert document["verdict"] == "pass" and document["batch"]["finished_tasks"] == [[0, 5]]
+
+
+def test_directory_of_a_shard_that_never_started_counts_as_missing():
+    shards = run_shards(PASSING_SWEEP, (1,), 2)
+    Path("shard2").mkdir()
+    result = run_peerex("merge", *shards, "shard2", "--output", "merged", expected_status=3)
+    assert "shard 2/2 is missing" in result.stderr
+    assert "neither" in run_peerex("merge", "shard2", "--output", "other", expected_status=2).stderr

@@ -33,7 +33,8 @@ class StationRun {
     if (start_.execution > 0) {
       const std::string text = read_file(get_logged_events_path(options.output_directory, context_.station));
       std::ranges::copy(parse_events(text, scenario.plant), std::back_inserter(scenario.events));
-      options.runtime = Runtime::kInprocess;
+      // In one process, a plug-in's failure in a controller would end the simulator.
+      if (scenario.plugin_checksums.empty()) options.runtime = Runtime::kInprocess;
       options.simulation.speed = 0;
     }
     add_hooks(options);

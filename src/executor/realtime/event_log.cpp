@@ -4,6 +4,7 @@ namespace peerex {
 
 EventLog::EventLog(const RealtimeContext& context)
     : max_unread_ns_(context.cycle_ns - from_us(context.scenario.plant.timing.deadline_us)),
+      duration_ns_(context.scenario.duration_ns),
       replay_log_(context.environment.run_directory, context.scenario),
       entries_(context.scenario.events.size()),
       stops_(context.scenario.plant.layout.get_node_count()),
@@ -19,7 +20,8 @@ void EventLog::start_event(std::size_t event_index, const Event& event, TimeNs t
 }
 
 std::size_t EventLog::start_unscripted_event(Event event) {
-  event.start_ns = std::max<TimeNs>(event.start_ns, 0);
+  // The processes also run before 0 and after the end, but replay.toml accepts no event there.
+  event.start_ns = std::clamp<TimeNs>(event.start_ns, 0, duration_ns_);
   replay_log_.append_event(event);
   entries_.push_back({.unscripted_start_ns = event.start_ns});
   start_event(entries_.size() - 1, event, event.start_ns);
@@ -30,7 +32,8 @@ void EventLog::end_event(std::size_t event_index, TimeNs time_ns) {
   Entry& entry = entries_[event_index];
   entry.interval.end_ns = std::max(time_ns, entry.interval.start_ns + kMicrosecond);
   if (entry.unscripted_start_ns)
-    replay_log_.set_durations({{event_index, entry.interval.end_ns - *entry.unscripted_start_ns}});
+    replay_log_.set_durations(
+        {{event_index, std::max(entry.interval.end_ns - *entry.unscripted_start_ns, kMicrosecond)}});
 }
 
 void EventLog::account_for_step(NodeId node, const StepRecord& step) {

@@ -36,6 +36,7 @@ class EventLog {
   };
 
   TimeNs max_unread_ns_;
+  TimeNs duration_ns_;
   ReplayLog replay_log_;
   std::vector<Entry> entries_;
   /// For each node, the indices of the crashes and pauses that had not ended by its last step.

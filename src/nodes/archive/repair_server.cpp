@@ -43,7 +43,7 @@ void RepairServer::receive_credit(const RecordCredit& credit) {
     if (sessions_.size() == 2 * get_max_repair_transfer_count(plant_.recorder)) sessions_.pop_front();
     sessions_.push_back({.entry = entry});
   }
-  sessions_.back().window.apply_credit(credit, step_count_);
+  sessions_.back().window.apply_credit(credit, step_count_, retransmission_timeout_steps_);
   if (!sessions_.back().read_tag) submit_read(sessions_.back());
 }
 

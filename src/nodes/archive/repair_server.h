@@ -40,6 +40,8 @@ class RepairServer {
   Participant& participant_;
   Catalog& catalog_;
   RecordDisk& disk_;
+  std::int64_t retransmission_timeout_steps_ =
+      compute_retransmission_timeout_steps(plant_, plant_.layout.get_node(NodeRole::kArchive, kNoUnit, 0));
   std::int64_t step_count_ = 0;
   std::uint64_t next_read_tag_ = make_tag(TagOwner::kRepairServer);
   /// In the order of their latest credits.

@@ -8,9 +8,34 @@ namespace {
 /// Outlasts a lost credit in the largest station, whose credit round takes 99 steps.
 constexpr std::int64_t kCreditLifetimeSteps = 250;
 
+/// Returns the sum of the link delays on the path between two nodes.
+TimeNs compute_path_delay_ns(const LanTopology& lan, NodeId first, NodeId second) {
+  TimeNs up_ns = 0;
+  for (DeviceId up = first; up != kNoDevice; up = lan.devices[up].parent) {
+    TimeNs down_ns = 0;
+    for (DeviceId down = second; down != kNoDevice; down = lan.devices[down].parent) {
+      if (down == up) return up_ns + down_ns;
+      down_ns += lan.devices[down].delay_ns;
+    }
+    up_ns += lan.devices[up].delay_ns;
+  }
+  return 0;
+}
+
 }  // namespace
 
-void SendWindow::apply_credit(const RecordCredit& credit, std::int64_t step) {
+std::int64_t compute_retransmission_timeout_steps(const PlantConfig& plant, NodeId source) {
+  TimeNs delay_ns = 0;
+  for (const LanTopology& lan : plant.topology) {
+    for (int index = 0; index < plant.layout.archive_count; ++index) {
+      const NodeId archive = plant.layout.get_node(NodeRole::kArchive, kNoUnit, index);
+      delay_ns = std::max(delay_ns, compute_path_delay_ns(lan, source, archive));
+    }
+  }
+  return kRetransmissionTimeoutSteps + 2 * delay_ns / from_us(plant.timing.cycle_us);
+}
+
+void SendWindow::apply_credit(const RecordCredit& credit, std::int64_t step, std::int64_t timeout_steps) {
   if (credit.first_chunk > kMaxRecordSampleCount || !(credit.chunks_per_cycle > 0)) return;
   // A window that moved back, because the archive starts again, gives a large unsigned difference.
   const std::uint32_t shift = credit.first_chunk - credit_.first_chunk;
@@ -19,7 +44,7 @@ void SendWindow::apply_credit(const RecordCredit& credit, std::int64_t step) {
   for (std::uint64_t remaining = sent_mask_; remaining != 0; remaining &= remaining - 1) {
     const int offset = std::countr_zero(remaining);
     const auto age = static_cast<std::uint16_t>(step - sent_steps_[(credit.first_chunk + offset) % kWindowChunkCount]);
-    if (age >= kRetransmissionTimeoutSteps) sent_mask_ &= ~(std::uint64_t{1} << offset);
+    if (age >= timeout_steps) sent_mask_ &= ~(std::uint64_t{1} << offset);
   }
   credit_ = credit;
   expiry_step_ = step + kCreditLifetimeSteps;

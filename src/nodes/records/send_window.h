@@ -18,6 +18,10 @@ inline constexpr int kMaxCreditsPerStep = 8;
 /// The most that an archive sends of one record.
 inline constexpr float kMaxRepairChunksPerCycle = 3;
 
+/// Returns kRetransmissionTimeoutSteps plus the whole cycles of the longest round trip over the links between `source`
+/// and an archive.
+[[nodiscard]] std::int64_t compute_retransmission_timeout_steps(const PlantConfig& plant, NodeId source);
+
 /// Refills a token bucket for one step. Less than one token carries over, so an idle source cannot send a burst.
 [[nodiscard]] inline float add_chunk_tokens(float tokens, float chunks_per_cycle) {
   return std::min(tokens, 0.999F) + chunks_per_cycle;
@@ -33,8 +37,8 @@ inline constexpr float kMaxRepairChunksPerCycle = 3;
 /// `step` counts the node's own steps, so a clock error has no effect.
 class SendWindow {
  public:
-  /// Chunks that the credit still lacks a retransmission timeout after they were sent become due again.
-  void apply_credit(const RecordCredit& credit, std::int64_t step);
+  /// Chunks that the credit still lacks `timeout_steps` after they were sent become due again.
+  void apply_credit(const RecordCredit& credit, std::int64_t step, std::int64_t timeout_steps);
   void close() { expiry_step_ = 0; }
 
   /// Returns the lowest due chunk below `end_chunk`.

@@ -14,6 +14,7 @@ Uploader::Uploader(const BootContext& context, Participant& participant, Recorde
       first_archive_(context.plant.layout.get_node(NodeRole::kArchive, kNoUnit, 0)),
       chunk_scratch_(std::make_unique_for_overwrite<WaveformSample[]>(chunk_sample_count_)),
       windows_(context.plant.layout.archive_count),
+      retransmission_timeout_steps_(compute_retransmission_timeout_steps(context.plant, context.node)),
       first_cycle_(context.plant.timing.first_cycle) {}
 
 void Uploader::step() {
@@ -36,7 +37,7 @@ void Uploader::receive_credit(const RecordCredit& credit, NodeId archive) {
   if (credit.kind == CreditKind::kGrant) {
     if (Capture* capture = recorder_.request_capture(trigger_cycle)) {
       capture->get_upload_state().released_mask &= ~archive_bit;
-      window.apply_credit(credit, step_count_);
+      window.apply_credit(credit, step_count_, retransmission_timeout_steps_);
       // The archive needs the settings before it completes the record.
       if (has_earlier_settings(*capture)) write_offer(*capture);
     } else {

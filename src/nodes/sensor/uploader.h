@@ -39,6 +39,7 @@ class Uploader {
   NodeId first_archive_;
   std::unique_ptr<WaveformSample[]> chunk_scratch_;
   StaticVector<SendWindow, kMaxArchiveCount> windows_;
+  std::int64_t retransmission_timeout_steps_;
   Cycle first_cycle_;
 };
 

@@ -8,6 +8,7 @@
 #include <boost/lockfree/spsc_queue.hpp>
 #include <stop_token>
 
+#include "operator/gateway/coroutine_mutex.h"
 #include "operator/gateway/serving_gateway.h"
 #include "operator/plant/control_socket.h"
 #include "operator/view/metrics.h"
@@ -85,6 +86,7 @@ class FrontEnd {
   [[nodiscard]] Awaitable<SetpointOutcome> submit_setpoint(SetpointSubmission submission);
   /// Reads the setpoint in force from a quorum of controllers, by the same path. Returns nullopt if none answers.
   [[nodiscard]] Awaitable<std::optional<Setpoint>> read_setpoint(UnitId unit, WallTime arrival_time);
+  [[nodiscard]] CoroutineMutex& get_record_copy_mutex() { return record_copy_mutex_; }
   /// Throws as send_simulator_request() and receive_simulator_reply() do.
   [[nodiscard]] Awaitable<nlohmann::json> call_simulator(SimulatorCommand command, nlohmann::json arguments);
 
@@ -119,6 +121,7 @@ class FrontEnd {
   boost::asio::posix::stream_descriptor report_signal_;
   /// At most one for each connection.
   std::vector<std::shared_ptr<PendingRequest>> pending_requests_;
+  CoroutineMutex record_copy_mutex_;
 };
 
 [[nodiscard]] Awaitable<void> sleep_for(std::chrono::milliseconds duration);

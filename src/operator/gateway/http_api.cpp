@@ -75,6 +75,9 @@ std::size_t parse_count(std::string_view key, std::string_view text) {
 /// Returns `unavailable_sources` and `available_archive_count`, or an empty object if every copy is current.
 Awaitable<json> fetch_records(FrontEnd& front_end, std::string name) {
   if (front_end.get_options().run_number == 0) co_return json::object();
+  // Concurrent copies of records would share the link, and all exceed their timeouts.
+  std::shared_ptr<void> lock;
+  if (!name.empty()) lock = co_await front_end.get_record_copy_mutex().acquire_lock();
   json arguments{{"name", name}};
   co_return co_await front_end.call_simulator(SimulatorCommand::kFetchRecords, std::move(arguments));
 }
@@ -87,7 +90,8 @@ Awaitable<HttpResponse> list_records(const HttpCall& call) {
   const std::size_t limit = query.contains("limit") ? parse_count("limit", query.at("limit")) : kMaxRecordPageSize;
   if (limit > kMaxRecordPageSize) throw InputError("limit: expected at most {}, got {}", kMaxRecordPageSize, limit);
   const json failures = co_await fetch_records(front_end, std::string());
-  const RecordIndex index(front_end.get_options().directory, front_end.get_model().get_plant());
+  const RecordIndex index(front_end.get_options().directory, front_end.get_model().get_plant(),
+                          failures.value("unavailable_sources", std::vector<std::string>()));
   json page = index.list_records(unit, offset, limit);
   page.update(failures);
   co_return make_json_response(page);

@@ -14,7 +14,7 @@ namespace {
 /// Names the socket through a descriptor of its directory, because sun_path holds only 107 bytes.
 struct SocketAddress {
   explicit SocketAddress(const PlantDirectory& plant) : directory(open_file(plant.get_state_directory(), O_PATH)) {
-    fmt::format_to(address.sun_path, "/proc/self/fd/{}/control.socket", directory.get());
+    fmt::format_to(address.sun_path, "/proc/self/fd/{}/{}", directory.get(), kControlSocketName);
   }
 
   [[nodiscard]] const sockaddr* get_pointer() const { return reinterpret_cast<const sockaddr*>(&address); }

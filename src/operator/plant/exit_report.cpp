@@ -24,12 +24,18 @@ void add_exit_listener(int connection) {
   listeners.emplace_back(fcntl(connection, F_DUPFD_CLOEXEC, 0));
 }
 
-void store_or_report_exit(const PlantDirectory& directory, const PlantState& state, std::string_view verdict_text) try {
-  directory.write_state(state);
-} catch (const std::system_error& error) {
-  const std::string cause = fmt::format("The exit status could not be stored: {}\n", error.what());
-  print_diagnostic("{}", cause);
-  const std::string message = fmt::format("{}{}", cause, verdict_text).substr(0, kMaxMessageBytes);
+void store_or_report_exit(const PlantDirectory& directory, const PlantState& state, std::string_view verdict_text) {
+  std::string message;
+  try {
+    directory.write_state(state);
+    // A full disk can have kept the verdict out of the log.
+    if (exists(directory.get_log_path())) message = verdict_text;
+  } catch (const std::system_error& error) {
+    message = fmt::format("The exit status could not be stored: {}\n", error.what());
+    print_diagnostic("{}", message);
+    message += verdict_text;
+  }
+  message = message.substr(0, kMaxMessageBytes);
   const std::string packet = format_json({{"exit_status", state.exit_status}, {"message", message}});
   const std::scoped_lock lock(listeners_mutex);
   for (const FileDescriptor& listener : listeners) send_control_packet(listener.get(), packet);

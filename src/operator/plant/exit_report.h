@@ -5,7 +5,8 @@
 
 #include "operator/plant/plant_directory.h"
 
-// If a plant cannot store its exit status, `peerex down` gets it over the connection of its stop request.
+// `peerex down` gets the exit status over the connection of its stop request, because the plant may be unable to store
+// it, and the next run overwrites it.
 
 namespace peerex {
 
@@ -17,8 +18,8 @@ struct ExitReport {
 /// Keeps a duplicate of a stop request's connection until the process exits. Thread-safe.
 void add_exit_listener(int connection);
 
-/// Writes the `state` of a plant that has finished. If that fails, sends its exit status and `verdict_text` to the
-/// listeners.
+/// Writes the `state` of a plant that has finished, and sends its exit status to the listeners. They also get
+/// `verdict_text` if the write fails or the plant has a log.
 void store_or_report_exit(const PlantDirectory& directory, const PlantState& state, std::string_view verdict_text);
 
 /// Returns the report that a plant, which has exited, left on the connection of a stop request.

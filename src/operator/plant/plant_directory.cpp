@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <boost/algorithm/string/trim.hpp>
@@ -65,8 +66,15 @@ void PlantDirectory::require_running() const {
   throw InputError("no plant is running in {}; start one with `peerex up`, or pass --directory", path_.string());
 }
 
-void PlantDirectory::wait_until_stopped() const {
-  check_system_call(flock(open_file(get_state_directory(), O_RDONLY).get(), LOCK_SH), "flock");
+FileDescriptor PlantDirectory::open_run_handle() const {
+  return open_file(get_state_directory() / kControlSocketName, O_PATH);
+}
+
+void PlantDirectory::wait_until_stopped(const FileDescriptor& run_handle) const {
+  // The next `up` can take the lock at once. It then unlinks this run's control socket.
+  struct stat status {};
+  while (is_running() && check_system_call(fstat(run_handle.get(), &status), "fstat") == 0 && status.st_nlink > 0)
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
 }
 
 void PlantDirectory::sync_files() const {

@@ -9,6 +9,9 @@
 
 namespace peerex {
 
+/// In the state directory.
+inline constexpr std::string_view kControlSocketName = "control.socket";
+
 /// The content of plant.json.
 struct PlantState {
   GatewayEndpoints endpoints;
@@ -57,7 +60,9 @@ class PlantDirectory {
   [[nodiscard]] bool is_running() const;
   /// Throws InputError unless the plant is running.
   void require_running() const;
-  void wait_until_stopped() const;
+  /// Identifies the present run for wait_until_stopped(), which does not wait for a later one.
+  [[nodiscard]] FileDescriptor open_run_handle() const;
+  void wait_until_stopped(const FileDescriptor& run_handle) const;
   /// Syncs what a killed run has left in the page cache, because a node treats whatever it reads at boot as durable.
   void sync_files() const;
 

@@ -9,8 +9,9 @@ namespace peerex {
 /// Moves the history and reports of the directory's run to operator/previous, and deletes the oldest such run.
 void keep_previous_run(const PlantDirectory& directory, bool moves_log);
 
-/// Holds, if the disk has it, the space that the next start needs for its directories and its log.
+/// Holds, if the disk has it, the space that the next starts need for their directories and logs.
 void reserve_start_space(const PlantDirectory& directory);
+/// Frees the share of one start.
 void release_start_space(const PlantDirectory& directory);
 
 }  // namespace peerex

@@ -129,6 +129,10 @@ bool HistoryChecker::has_unconfirmed_defect(const CheckResult& result) {
   std::set<std::string> defects;
   for (const RecordOutcome& record : result.records)
     defects.insert(record.copy_defects.begin(), record.copy_defects.end());
+  // A record that has completed after its rows were deleted has only its violations.
+  for (const Violation& violation : result.get_promise(Promise::kRecords).violations) {
+    if (violation.clause == "false_complete") defects.insert(violation.message);
+  }
   const bool is_confirmed = std::ranges::includes(suspected_defects_, defects);
   suspected_defects_ = std::move(defects);
   return !is_confirmed;

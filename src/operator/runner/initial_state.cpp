@@ -16,7 +16,8 @@ void copy_state(const PlantDirectory& source, const PlantDirectory& destination,
   create_directories(destination.get_state_directory());
   if (exists(source.get_request_ids_path()))
     copy_file(source.get_request_ids_path(), destination.get_request_ids_path(), fs::copy_options::overwrite_existing);
-  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(source.get_path() / "nodes")) {
+  for (const fs::directory_entry& entry :
+       fs::recursive_directory_iterator(source.get_path() / "nodes", fs::directory_options::follow_directory_symlink)) {
     const fs::path path = destination.get_path() / entry.path().lexically_relative(source.get_path());
     if (entry.is_directory()) {
       create_directories(path);

@@ -32,6 +32,7 @@ PlantRunner::PlantRunner(const PlantDirectory& directory, Scenario scenario, con
   scenario_.plant.identifier = find_plant_identifier(directory, scenario_.plant.layout);
   // Limits that exclude a stored setpoint are refused before they replace the stored scenario.
   std::ignore = read_stored_setpoints(directory, scenario_.plant);
+  release_start_space(directory);
   LegacyRequestIds legacy_request_ids = index_legacy_request_ids(directory, scenario_.plant);
   migrate_stores(directory, scenario_.plant);
   state_.exit_status = PlantState().exit_status;
@@ -43,7 +44,6 @@ PlantRunner::PlantRunner(const PlantDirectory& directory, Scenario scenario, con
       ports_.reserve_ports(endpoints, options.http_port.value_or(endpoints.http_port), !options.http_port);
   endpoints.modbus_port =
       ports_.reserve_ports(endpoints, options.modbus_port.value_or(endpoints.modbus_port), !options.modbus_port);
-  release_start_space(directory);
   front_end_ = {directory, endpoints, directory.load_token(), options.allow_modbus_writes};
   front_end_.legacy_request_ids = std::move(legacy_request_ids);
   control_listener_ = open_control_listener(directory);

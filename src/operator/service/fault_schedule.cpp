@@ -25,6 +25,13 @@ auto get_event_key(const Event& event) {
   return std::tuple(event.type, event.target, event.lan, event.start_ns, event.duration_ns);
 }
 
+/// Returns the text of `event` without the keys that determine its start.
+std::string format_effect(Event event, const PlantConfig& plant) {
+  event.start_ns = 0;
+  event.after_acknowledgement.clear();
+  return format_event(event, plant);
+}
+
 /// The faults that a kClear request selects.
 struct FaultFilter {
   explicit FaultFilter(const json& request)
@@ -64,7 +71,25 @@ FaultSchedule::FaultSchedule(const Scenario& scenario) : plant_(scenario.plant) 
   for (const Event& event : scenario.events) {
     if (event.after_acknowledgement.empty() && event.type != EventType::kSetpoint)
       faults_.push_back({event, next_id_++, Stage::kScripted});
+    if (!event.after_acknowledgement.empty() && has_duration(event.type))
+      conditional_events_.insert(format_effect(event, plant_));
   }
+}
+
+void FaultSchedule::add_conditional_faults(SimulationControl& control) {
+  if (conditional_events_.empty()) return;
+  // This visits the active events, and ends none.
+  control.end_events([&](const Event& event) {
+    const auto entry = conditional_events_.find(format_effect(event, plant_));
+    const auto is_this_event = [&](const Fault& fault) {
+      return get_event_key(fault.event) == get_event_key(event) && format_effect(fault.event, plant_) == *entry;
+    };
+    if (entry != conditional_events_.end() && std::ranges::none_of(faults_, is_this_event)) {
+      conditional_events_.erase(entry);
+      faults_.push_back({event, next_id_++, Stage::kScripted});
+    }
+    return false;
+  });
 }
 
 void FaultSchedule::advance(SimulationControl& control) {
@@ -151,7 +176,9 @@ std::vector<FaultSchedule::Fault> FaultSchedule::end_faults(SimulationControl& c
   return faults;
 }
 
-json FaultSchedule::list_faults(TimeNs time_ns) {
+json FaultSchedule::list_faults(SimulationControl& control) {
+  const TimeNs time_ns = control.get_time_ns();
+  add_conditional_faults(control);
   std::erase_if(faults_, [time_ns](const Fault& fault) {
     return fault.event.start_ns < time_ns && get_end_time_ns(fault.event) <= time_ns;
   });

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "simulator/engine/simulation.h"
 
@@ -20,7 +21,7 @@ class FaultSchedule {
   nlohmann::json add_faults(SimulationControl& control, std::vector<Event> events);
   /// Ends or cancels the faults that a kClear request selects, and returns their description.
   nlohmann::json clear_faults(SimulationControl& control, const nlohmann::json& request);
-  [[nodiscard]] nlohmann::json list_faults(TimeNs time_ns);
+  [[nodiscard]] nlohmann::json list_faults(SimulationControl& control);
 
  private:
   enum class Stage : std::uint8_t {
@@ -40,12 +41,16 @@ class FaultSchedule {
     Stage stage = Stage::kScheduled;
   };
 
+  /// Moves those of conditional_events_ that have started to faults_.
+  void add_conditional_faults(SimulationControl& control);
   /// Ends the active faults that are marked kCancelled, and the other active events that are selected.
   std::vector<Fault> end_faults(SimulationControl& control, const std::function<bool(const Event&)>& is_selected);
   [[nodiscard]] nlohmann::json describe_faults(std::span<const Fault> faults, TimeNs time_ns) const;
 
   const PlantConfig& plant_;
   std::vector<Fault> faults_;
+  /// The scenario's faults with after_acknowledgement, as text without their start.
+  std::multiset<std::string> conditional_events_;
   std::int64_t next_id_ = 1;
   /// advance() has nothing to do before this time.
   TimeNs next_change_ns_ = kNever;

@@ -184,7 +184,7 @@ void SimulatorService::update_telemetry(SimulationControl& control) {
   telemetry_ = format_json({{"speed", to_seconds(interval_ns) / wall_interval.count()},
                             {"history_error", control.get_history().get_write_error()},
                             {"network", std::move(network)},
-                            {"faults", faults_.list_faults(time_ns)}});
+                            {"faults", faults_.list_faults(control)}});
 }
 
 }  // namespace peerex

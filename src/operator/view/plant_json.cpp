@@ -141,6 +141,7 @@ json describe_plant_status(const PlantModel& model) {
   const Layout& layout = model.get_plant().layout;
   json status{{"gateway", layout.get_node_name(model.get_gateway())},
               {"alarm_count", model.get_alarms().size()},
+              {"alarms_stale", model.are_alarms_stale()},
               {"controllers_per_unit", layout.controllers_per_unit},
               {"sensors_per_unit", layout.sensors_per_unit},
               {"bridges_per_unit", layout.bridges_per_unit}};

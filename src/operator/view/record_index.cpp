@@ -27,7 +27,8 @@ std::optional<std::string> read_config(const CatalogEntry& entry, const std::str
 
 }  // namespace
 
-RecordIndex::RecordIndex(const PlantDirectory& directory, const PlantConfig& plant)
+RecordIndex::RecordIndex(const PlantDirectory& directory, const PlantConfig& plant,
+                         const std::vector<std::string>& outdated_archives)
     : plant_(plant), layout_(get_widest_layout(plant.layout)) {
   const Layout& layout = plant.layout;
   const auto add_copies = [&](const std::filesystem::path& index_path, int archive_index) {
@@ -41,7 +42,7 @@ RecordIndex::RecordIndex(const PlantDirectory& directory, const PlantConfig& pla
     std::error_code error;
     add_copies(exists(listed_path, error) ? listed_path : archive_directories_.back() / kIndexPath, index);
   }
-  add_copies(directory.get_unarchived_index_path(), 0);
+  add_copies(directory.get_unarchived_index_path(), -1);
   std::ranges::sort(copies_, {}, [](const Copy& copy) {
     const CatalogEntry& entry = copy.entry;
     const RecordStage stage = get_listed_stage(entry);
@@ -49,6 +50,28 @@ RecordIndex::RecordIndex(const PlantDirectory& directory, const PlantConfig& pla
                       entry.reason == RecordLossReason::kNotArchived,
                       entry.settings.first_cycle > entry.key.trigger_cycle, !entry.settings.is_set());
   });
+  if (plant.recorder.retention_count > 0 && !outdated_archives.empty()) remove_expired_copies(outdated_archives);
+}
+
+void RecordIndex::remove_expired_copies(const std::vector<std::string>& outdated_archives) {
+  std::map<NodeId, int> complete_counts;
+  std::map<NodeId, int> outcome_counts;
+  std::optional<RecordKey> previous_key;
+  bool is_expired = false;
+  for (const Copy& copy : std::exchange(copies_, {})) {
+    if (std::exchange(previous_key, copy.entry.key) != copy.entry.key) {
+      const NodeId sensor = get_sensor_node(layout_, copy.entry.key);
+      const RecordStage stage = get_listed_stage(copy.entry);
+      is_expired = (stage == RecordStage::kComplete ? complete_counts : outcome_counts)[sensor] >=
+                   plant_.recorder.retention_count;
+      complete_counts[sensor] += stage == RecordStage::kComplete ? 1 : 0;
+      outcome_counts[sensor] += stage != RecordStage::kTriggered && copy.archive_index >= 0 ? 1 : 0;
+    }
+    if (!is_expired || copy.archive_index < 0 ||
+        std::ranges::count(outdated_archives, archive_directories_[copy.archive_index].filename().string()) == 0) {
+      copies_.push_back(copy);
+    }
+  }
 }
 
 nlohmann::json RecordIndex::list_records(std::optional<UnitId> unit, std::size_t offset, std::size_t limit) const {
@@ -78,7 +101,7 @@ std::optional<std::string> RecordIndex::read_record_file(const std::filesystem::
   const std::filesystem::path record_name = file_name.stem();
   for (const auto& [entry, archive_index] : copies_) {
     const std::filesystem::path relative_path = get_relative_path(entry.key);
-    if (entry.stage != RecordStage::kComplete || relative_path.filename() != record_name) continue;
+    if (entry.stage != RecordStage::kComplete || archive_index < 0 || relative_path.filename() != record_name) continue;
     const std::string path = archive_directories_[archive_index] / relative_path;
     std::optional<std::string> configuration = read_config(entry, path + ".cfg", from_us(plant_.timing.cycle_us));
     std::optional<std::string> data = try_read_file(path + ".dat");

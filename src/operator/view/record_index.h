@@ -11,8 +11,9 @@ namespace peerex {
 /// only reads.
 class RecordIndex {
  public:
-  /// `plant` outlives the index.
-  RecordIndex(const PlantDirectory& directory, const PlantConfig& plant);
+  /// `plant` outlives the index. `outdated_archives` names those of whose index this host has only an old copy.
+  RecordIndex(const PlantDirectory& directory, const PlantConfig& plant,
+              const std::vector<std::string>& outdated_archives = {});
 
   /// Lists at most `limit` records from position `offset`, newest trigger first, each in its best state on any archive.
   [[nodiscard]] nlohmann::json list_records(std::optional<UnitId> unit, std::size_t offset, std::size_t limit) const;
@@ -24,10 +25,12 @@ class RecordIndex {
  private:
   struct Copy {
     CatalogEntry entry;
-    /// Meaningful for a complete record.
+    /// -1 in the index of unarchived records.
     int archive_index;
   };
 
+  /// Applies the archives' retention rule to old copies of their indices.
+  void remove_expired_copies(const std::vector<std::string>& outdated_archives);
   [[nodiscard]] std::filesystem::path get_relative_path(const RecordKey& key) const;
 
   const PlantConfig& plant_;

@@ -125,7 +125,9 @@ void EventInjector::update_node(const EventTimeline::Transition& transition, con
   } else if (previous.is_crashed && !condition.is_crashed) {
     node.inbox.discard_before(now_ns);
     boot_node(id);
-    if (condition.is_paused && !process_faults_.contains(id)) executor_.set_paused(id, true);
+    const bool has_observed_pause = std::ranges::any_of(
+        observed_pauses_, [&](std::uint32_t index) { return timeline_.get_events().at(index).target == id; });
+    if (condition.is_paused && !process_faults_.contains(id) && !has_observed_pause) executor_.set_paused(id, true);
   } else if (previous.is_paused != condition.is_paused && !condition.is_crashed && !is_observed_pause) {
     executor_.set_paused(id, condition.is_paused);
   }
@@ -269,7 +271,9 @@ void EventInjector::add_process_fault(NodeId node, ProcessChange change) {
 
 void EventInjector::poll_process_faults() {
   for (auto& [node, fault] : process_faults_) {
-    const ProcessChange change = executor_.poll_failed_node(node);
+    // A crash event has ended the stopped process, and with it the pause.
+    const bool is_replaced = fault.change == ProcessChange::kStopped && plant_.nodes[node].condition.is_crashed;
+    const ProcessChange change = is_replaced ? ProcessChange::kContinued : executor_.poll_failed_node(node);
     const TimeNs start_ns = timeline_.get_events().at(fault.event_index).start_ns;
     if (change == fault.change || start_ns >= plant_.segment_end_ns) continue;
     const TimeNs end_ns = find_injection_time_ns();

@@ -34,6 +34,10 @@ nlohmann::json describe_pacing(double speed, const DurationHistogram& lags) {
 std::vector<Event> take_disk_faults(DiskErrorLog& errors, const Scenario& scenario, const RunOptions& options,
                                     std::set<NodeId>& reported_nodes) {
   std::vector<Event> events = errors.take_events();
+  // A scenario's result must not depend on this limit. A running plant keeps regulating, and reports the error.
+  if (errors.has_reached_open_file_limit() && !options.history.is_recoverable)
+    throw std::runtime_error(
+        "the limit of open files (ulimit -n) is too low for the nodes' files; raise it, or use --transport udp");
   for (Event& event : events) {
     if (scenario.station) event.stations = StationSet().set(scenario.station->index);
     if (!reported_nodes.insert(event.target).second) continue;

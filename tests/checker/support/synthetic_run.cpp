@@ -210,7 +210,7 @@ std::string SyntheticRun::write_run(const HistoryOptions& options, std::string_v
       }
     });
   }
-  return writer.finish({"inprocess", "plant", scenario_.duration_ns, 1, nlohmann::json::parse(details_json)});
+  return writer.finish({runtime_, "plant", scenario_.duration_ns, 1, nlohmann::json::parse(details_json)});
 }
 
 CheckResult SyntheticRun::write_and_check() {

@@ -68,6 +68,7 @@ class SyntheticRun {
 
   /// Writes the run directory and returns the digest. `details_json` becomes RunInfo::details.
   std::string write_run(const HistoryOptions& options = {}, std::string_view details_json = "{}");
+  void set_runtime(std::string runtime) { runtime_ = std::move(runtime); }
   [[nodiscard]] CheckResult write_and_check();
 
  private:
@@ -85,6 +86,7 @@ class SyntheticRun {
 
   TemporaryDirectory directory_;
   Scenario scenario_;
+  std::string runtime_ = "inprocess";
   boost::mp11::mp_rename<boost::mp11::mp_transform<Streams, RowTypes>, std::tuple> streams_;
 };
 

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "checker/promises.h"
+
+namespace peerex {
+
+struct RecordBacklog {
+  std::int64_t sensor_record_count = 0;
+  std::int64_t station_record_count = 0;
+};
+
+/// Counts the records that were triggered before `interval` and outside `excluded_triggers`, that `archive` lacked at
+/// the start of `interval`, and that it stored within it. Later triggers do not count, so they cannot excuse a record
+/// that they starve.
+[[nodiscard]] RecordBacklog count_stored_backlog(const UnitEvidence& evidence, NodeId archive, NodeId sensor,
+                                                 TimeInterval interval, TimeInterval excluded_triggers);
+
+}  // namespace peerex
