@@ -3,12 +3,17 @@
 #include "checker/limits.h"
 #include "checker/promises.h"
 #include "core/error.h"
+#include "physics/phasor.h"
 #include "physics/stability_probe.h"
 
 namespace peerex {
 namespace {
 
 constexpr double kOpenLineReactancePu = 1e6;
+/// Through lines of a lower total admittance, the probe's phase shift hardly reaches the rotors.
+constexpr double kMinProbedAdmittancePu = 1.0 / 300;
+/// An island's rotors must not be on course to slip a pole within this time.
+constexpr double kIslandHorizonS = 1200;
 
 /// Returns the unit's last row up to `time_ns`, or the first row of the window.
 MachineObservation read_machine_row(const StationEvidence& station, std::size_t unit, TimeNs time_ns) {
@@ -60,6 +65,41 @@ StabilityResult probe_operating_point(const StationEvidence& station, const Stat
   return {.time_ns = time_ns, .error = fmt::format("{}: {}", kNoEquilibriumText, error.what())};
 }
 
+/// Returns the open questions about the speed of the units that the grid does not hold at `time_ns`, which
+/// probe_operating_point() does not excite.
+std::vector<std::pair<UnitId, std::string>> check_free_speeds(const StationEvidence& station, TimeNs time_ns) {
+  const std::vector<LineConfig> lines = list_lines_in_service(station, time_ns);
+  const GridSource source = GridSourceCursor(station.run.get_scenario()).read_source(time_ns);
+  std::vector<std::pair<UnitId, std::string>> questions;
+  std::vector<UnitId> connected_units;
+  for (UnitId unit = 0; unit < station.layout.unit_count; ++unit) {
+    const MachineObservation row = read_machine_row(station, unit, time_ns);
+    if (row.breaker_closed == 0) {
+      if (!is_unloaded_speed_stable(station.plant, {&unit, 1})) {
+        questions.emplace_back(
+            unit, fmt::format("{}: with the breaker open, the governor keeps the speed swinging", kUnstableText));
+      }
+      continue;
+    }
+    connected_units.push_back(unit);
+    const double slip_hz = (row.speed_deviation_pu - source.speed_deviation_pu) * station.plant.frequency_hz;
+    if (lines.empty() && std::abs(row.rotor_angle_rad / kRadiansPerTurn + slip_hz * kIslandHorizonS) > 0.5) {
+      questions.emplace_back(
+          unit, fmt::format("no line is in service, and the rotor drifts by {:.2g} Hz towards a pole slip", slip_hz));
+    }
+  }
+  double admittance_pu = 0;
+  for (const LineConfig& line : lines) admittance_pu += 1 / get_magnitude({line.r_pu, line.x_pu});
+  if (admittance_pu >= kMinProbedAdmittancePu || is_unloaded_speed_stable(station.plant, connected_units))
+    return questions;
+  for (const UnitId unit : connected_units) {
+    if (!station.plant.units[unit].governor.enabled) continue;
+    questions.emplace(questions.begin(), unit,
+                      fmt::format("{}: in an island, the governor keeps the speed swinging", kUnstableText));
+  }
+  return questions;
+}
+
 }  // namespace
 
 std::optional<StabilityResult> StabilityChecker::test_operating_point(const StationDisturbances& disturbances,
@@ -102,12 +142,8 @@ void StabilityChecker::check_final_stability(const StationDisturbances& disturba
     PromiseLog(station_, unit, assessment.get_promise(Promise::kVoltage)).add_open_question(std::move(message));
     assessment.verdict = std::max(assessment.verdict, Verdict::kUndecided);
   };
-  for (std::size_t unit = 0; unit < result.units.size(); ++unit) {
-    if (read_machine_row(station_, unit, stability->time_ns).breaker_closed == 0 &&
-        !is_unloaded_speed_stable(station_.plant.units[unit]))
-      add_open_question(static_cast<UnitId>(unit),
-                        fmt::format("{}: with the breaker open, the governor keeps the speed swinging", kUnstableText));
-  }
+  for (auto& [unit, message] : check_free_speeds(station_, stability->time_ns))
+    add_open_question(unit, std::move(message));
   if (!stability->error.empty()) add_open_question(0, stability->error);
   for (const UnitId unit : stability->unstable_units) {
     if (unit >= result.units.size())

@@ -246,23 +246,39 @@ ProbeResult probe_stability(const Scenario& scenario, std::span<const Setpoint> 
                                     : measure_stability(station);
 }
 
-bool is_unloaded_speed_stable(const UnitConfig& unit) {
+bool is_unloaded_speed_stable(const PlantConfig& plant, std::span<const UnitId> units) {
   // This swing can take minutes, and does not depend on the excitation.
   constexpr double kStepS = 0.01;
   constexpr int kStepsPerInterval = 30'000;
   constexpr int kIntervalCount = 4;
   constexpr double kInitialSpeedPu = 0.01;
   constexpr double kSettledRangePu = 1e-4;
-  if (!unit.governor.enabled) return true;
-  HydroGovernor governor(unit.governor, unit.generator.breaker_closed ? unit.generator.active_power_pu : 0, 0);
+  const std::vector<double> rating_ratios = compute_rating_ratios(plant);
+  // Each with its unit's rating ratio.
+  std::vector<std::pair<HydroGovernor, double>> governors;
+  double inertia_s = 0;
+  double damping_pu = 0;
+  for (const UnitId unit : units) {
+    const GeneratorConfig& machine = plant.units[unit].generator;
+    const GovernorConfig& governor = plant.units[unit].governor;
+    inertia_s += rating_ratios[unit] * 2 * machine.h;
+    damping_pu += rating_ratios[unit] * machine.d;
+    if (governor.enabled) {
+      governors.emplace_back(HydroGovernor(governor, machine.breaker_closed ? machine.active_power_pu : 0, 0),
+                             rating_ratios[unit]);
+    }
+  }
+  if (governors.empty()) return true;
   double speed_pu = kInitialSpeedPu;
   double previous_range_pu = 0;
   double range_pu = 0;
   for (int interval = 0; interval < kIntervalCount; ++interval) {
     ValueRange speeds;
     for (int step = 0; step < kStepsPerInterval; ++step) {
-      const double torque_pu = governor.step(speed_pu, false, kStepS) / (1 + speed_pu) - unit.generator.d * speed_pu;
-      speed_pu += kStepS * torque_pu / (2 * unit.generator.h);
+      double power_pu = 0;
+      for (auto& [governor, rating_ratio] : governors)
+        power_pu += rating_ratio * governor.step(speed_pu, false, kStepS);
+      speed_pu += kStepS * (power_pu / (1 + speed_pu) - damping_pu * speed_pu) / inertia_s;
       speeds.add_value(speed_pu);
     }
     previous_range_pu = std::exchange(range_pu, speeds.high - speeds.low);

@@ -26,7 +26,8 @@ struct ProbeResult {
 /// InputError if there is no equilibrium.
 [[nodiscard]] ProbeResult probe_stability(const Scenario& scenario, std::span<const Setpoint> setpoints);
 
-/// Returns whether the governor settles the speed of `unit` with the breaker open, after a rejection of its load.
-[[nodiscard]] bool is_unloaded_speed_stable(const UnitConfig& unit);
+/// Returns whether the governors of `units`, which turn at one speed apart from the grid, settle that speed after a
+/// rejection of their load.
+[[nodiscard]] bool is_unloaded_speed_stable(const PlantConfig& plant, std::span<const UnitId> units);
 
 }  // namespace peerex

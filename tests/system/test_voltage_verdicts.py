@@ -8,6 +8,13 @@ from program import SOURCE_DIRECTORY, run_peerex, write_scenario
 from running_plant import start_plant
 
 UNLOADED = "generator.breaker_closed = false\n"
+ISLAND_EVENTS = [f'{{at_ms = 1100, type = "line_trip", line = {line}}}' for line in (1, 2)]
+STABLE_TUNING = "temporary_droop_pu = 0.8, tr = 12"
+UNSTABLE_TUNING = "temporary_droop_pu = 0.1, tr = 0.5"
+
+
+def make_governor(tuning: str) -> str:
+    return f"governor = {{enabled = true, tw = 3, tg = 1, qnl = 0.3, droop_pu = 0.02, {tuning}}}"
 
 
 def make_setpoint(at_ms: int, value_pu: float, mode: str) -> str:
@@ -81,18 +88,28 @@ def test_limiter_explains_the_first_row_of_a_restart():
         assert "Verdict: outside" in plant.run_command("down", expected_status=1).stdout
 
 
-@pytest.mark.parametrize("tuning, is_stable", [("temporary_droop_pu = 0.1, tr = 0.5", False),
-                                               ("temporary_droop_pu = 0.8, tr = 12", True)])
+@pytest.mark.parametrize("tuning, is_stable", [(UNSTABLE_TUNING, False), (STABLE_TUNING, True)])
 def test_governor_must_settle_the_speed_after_a_load_rejection(tuning, is_stable):
-    governor = f"governor = {{enabled = true, tw = 3, tg = 1, qnl = 0.3, droop_pu = 0.02, {tuning}}}"
-    summary = run_unit(80000, f"generator.active_power_pu = 0.3\n{governor}",
+    summary = run_unit(80000, f"generator.active_power_pu = 0.3\n{make_governor(tuning)}",
                        ['{at_ms = 1000, type = "load_rejection", target = "u01"}'], 0 if is_stable else 3)
     assert ("the governor keeps the speed swinging" in summary) != is_stable
 
 
 def test_unloaded_island_passes():
-    run_unit(5000, "generator.active_power_pu = 0",
-             [f'{{at_ms = 1000, type = "line_trip", line = {line}}}' for line in (1, 2)])
+    run_unit(5000, "generator.active_power_pu = 0", ISLAND_EVENTS)
+
+
+@pytest.mark.parametrize("grid, events", [("", ISLAND_EVENTS), ("grid.lines = [{x_pu = 10000}]", [])])
+@pytest.mark.parametrize("tuning, is_stable", [(UNSTABLE_TUNING, False), (STABLE_TUNING, True)])
+def test_governor_must_settle_the_speed_of_an_island(grid, events, tuning, is_stable):
+    summary = run_unit(5000, f"generator.active_power_pu = 0\n{grid}\n{make_governor(tuning)}", events,
+                       0 if is_stable else 3)
+    assert ("in an island, the governor keeps the speed swinging" in summary) != is_stable
+
+
+def test_island_that_drifts_towards_a_pole_slip_is_undecided():
+    fault = '{at_ms = 1000, type = "grid_fault", reactance_pu = 0.1, duration_ms = 50}'
+    assert "towards a pole slip" in run_unit(12000, "generator.active_power_pu = 0", [fault, *ISLAND_EVENTS], 3)
 
 
 def test_distance_from_the_twin_names_sensor_noise():
