@@ -16,19 +16,26 @@ A host distrusted only its own disk. Its peers caught up from that disk, and it 
 - A host catches up before the timeout only if its sources meet every quorum without any one that has just booted. An empty
   disk no longer counts towards "all hosts but one".
 - `agreement.bin` holds its own creation time, or its inode number if the file system records none. A file that was restored
-  from a copy has another, and counts as an empty disk. That protects every number of hosts.
+  from a copy has another, and counts as an empty disk. That protects every number of hosts. A file of release 0.2.0 has
+  no identity, and counts as a copy.
+- Only a host itself changes its boot id in the agreed state. If a peer's newer state has one that its disk lacks, the disk is
+  old, and counts as empty. That detects a snapshot from before any start that an answering host knows.
 
 A snapshot of the whole file system keeps both numbers. With three hosts, let A and B decide while C is down, and roll A
 back while B is absent. A and C then see the same files and messages as if B had been lost before the decision, which the
-plant promises to survive. No rule can tell the two apart, so the manual keeps that limit. The same holds for a file of
-release 0.2.0, which has no identity.
+plant promises to survive. No rule can tell the two apart, so the manual keeps that limit.
+
+A second model checked this argument. It holds only while C's state is consistent with A's snapshot, and it never held for files of
+release 0.2.0, which show that they lack an identity; the last two rules above follow from that. The rest could be avoided only if a
+rebooted host never counted before all others had answered, so that the plant would not survive one lost host and one reboot.
 
 ## Cost
 
-A host with a copied directory counts only after its catch-up. If all directories were moved to other disks, all hosts must
-start once. After a power loss of all, an absent host and an empty disk together wait for a replacement of the absent host.
+A host with a copied directory counts only after its catch-up. If all directories were moved to other disks, or written by release
+0.2.0, all hosts must start once; an empty directory can stand in for a lost one. After a power loss of all, an absent host and an empty disk together wait for a replacement of the absent host.
 
 ## Test
 
 `Agreement.BootedHostsDoNotCatchUpFromTheOldDiskOfTheTieBreaker`, and
 `test_old_copy_of_a_directory_does_not_count_towards_a_majority` in `tests/system/test_distributed_membership.py`.
+`tests/system/test_distributed_rollback.py` has the directories of 0.2.0, the detectable snapshot, and the other as an expected failure.

@@ -36,6 +36,7 @@ void Agreement::receive_message(HostId sender, const AgreementMessage& message, 
   if (is_foreign(message.state.decision)) return receive_foreign_message(sender, message, now_ns);
   foreign_hosts_.reset(sender);
   peer_versions_[sender] = message.state.decision.version;
+  if (!has_caught_up() && has_forgotten_incarnation(message.state.decision)) has_stored_state_ = false;
   // A host with an empty disk stores nothing before it has caught up, or its next boot would trust a partial state.
   if (merge_state(message.state) && has_stored_state_) options_.store_state(state_);
   if (has_caught_up() && phase_ != Phase::kIdle && state_.promised_ballot != ballot_) {
@@ -67,8 +68,20 @@ bool Agreement::is_foreign(const Decision& decision) const {
   const AgreementPolicy& policy = options_.policy;
   if (!policy.read_identifier || decision.version == 0 || state_.decision.version == 0 || decision == state_.decision)
     return false;
+  const auto cannot_follow = [&](const Decision& earlier, const Decision& later) {
+    return earlier.version <= later.version && policy.have_diverged && policy.have_diverged(earlier.value, later.value);
+  };
   return policy.read_identifier(decision.value) != policy.read_identifier(state_.decision.value) ||
-         (policy.have_diverged && policy.have_diverged(decision.value, state_.decision.value));
+         cannot_follow(decision, state_.decision) || cannot_follow(state_.decision, decision);
+}
+
+bool Agreement::has_forgotten_incarnation(const Decision& decision) const {
+  const auto& read_incarnation = options_.policy.read_own_incarnation;
+  if (!read_incarnation || decision.version <= state_.decision.version) return false;
+  // A proposer stores its value before it sends it, but can crash before it learns the decision.
+  const HostIncarnation incarnation = read_incarnation(decision.value);
+  return incarnation != read_incarnation(state_.decision.value) &&
+         incarnation != read_incarnation(state_.accepted_value);
 }
 
 void Agreement::receive_foreign_message(HostId sender, const AgreementMessage& message, TimeNs now_ns) {
@@ -104,7 +117,7 @@ bool Agreement::merge_state(const AcceptorState& other) {
 void Agreement::count_reply(HostId sender, const AgreementMessage& reply) {
   if (phase_ == Phase::kCatchingUp) {
     responders_.set(sender);
-    if (reply.has_stored_state) confirmed_hosts_.set(sender);
+    confirmed_hosts_[sender] = reply.has_stored_state;
     if (reply.has_caught_up) caught_up_hosts_.set(sender);
     return;
   }

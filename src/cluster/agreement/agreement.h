@@ -44,7 +44,7 @@ struct AgreementMessage {
   HostIncarnation requester = 0;
   std::uint64_t poll_number = 0;
   bool is_reply = false;
-  /// The sender has caught up, or had a stored state at its boot that was no copy.
+  /// The sender has caught up, or had a stored state at its boot that is not known to be a copy or old.
   bool has_stored_state = false;
   bool has_caught_up = false;
 };
@@ -54,9 +54,12 @@ struct AgreementPolicy {
   /// Returns the identifier of the plant or run of a decided value, which all later values repeat. If it is null, all
   /// values belong together.
   std::function<std::uint64_t(std::string_view value)> read_identifier;
-  /// Returns whether neither of two decided values with one identifier can follow the other, as after a restore of
+  /// Returns whether the value `later` cannot follow `earlier`, whose version is not higher, as after a rollback of
   /// several hosts. They are then treated like values with different identifiers. May be null.
-  std::function<bool(std::string_view, std::string_view)> have_diverged;
+  std::function<bool(std::string_view earlier, std::string_view later)> have_diverged;
+  /// Returns the incarnation of this host that `value` records, or 0. Only this host proposes to change it, so one that
+  /// its stored state lacks shows that state to be old. `value` may be empty. May be null.
+  std::function<HostIncarnation(std::string_view value)> read_own_incarnation;
   /// The message of the InputError for a host whose identifier differs from that of a quorum.
   std::string mismatch_message;
   /// Whether a quorum of hosts that have all just booted may resume while two or more hosts are absent. If one of its
@@ -115,6 +118,7 @@ class Agreement {
   enum class Phase : std::uint8_t { kCatchingUp, kIdle, kPreparing, kAccepting };
 
   [[nodiscard]] bool is_foreign(const Decision& decision) const;
+  [[nodiscard]] bool has_forgotten_incarnation(const Decision& decision) const;
   void receive_foreign_message(HostId sender, const AgreementMessage& message, TimeNs now_ns);
   /// Returns whether state_ has changed.
   bool merge_state(const AcceptorState& other);

@@ -57,9 +57,9 @@ std::optional<AcceptorState> AgreementFile::load_state() const {
 
 bool AgreementFile::is_copy() const {
   const std::optional<nlohmann::json> document = load_document(*this);
-  // Release 0.2.0 stored no identity.
-  return document && document->contains("file_identity") &&
-         document->at("file_identity") != read_file_identity(open_file(path, O_RDONLY));
+  // Release 0.2.0 stored no identity, so each of its files may be a copy.
+  return document && (!document->contains("file_identity") ||
+                      document->at("file_identity") != read_file_identity(open_file(path, O_RDONLY)));
 }
 
 void AgreementFile::store_state(const AcceptorState& state) const {

@@ -19,8 +19,8 @@ struct AgreementFile {
   /// Returns nullopt if the file is absent or damaged, so that the host catches up as with an empty disk.
   /// Throws InputError if a later release wrote it.
   [[nodiscard]] std::optional<AcceptorState> load_state() const;
-  /// Returns whether the state was stored in another file than the present one, as after a restore from a backup.
-  /// A snapshot of the whole file system is not detected. Throws like load_state().
+  /// Returns whether the state may have been stored in another file than the present one, as after a restore from
+  /// a backup. A snapshot of the whole file system is not detected. Throws like load_state().
   [[nodiscard]] bool is_copy() const;
   /// Creates the directory. The state is durable on return.
   void store_state(const AcceptorState& state) const;

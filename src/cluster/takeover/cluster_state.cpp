@@ -27,9 +27,14 @@ Verdict combine_verdicts(Verdict first, Verdict second) {
   return std::ranges::max(first, second, {}, get_precedence);
 }
 
-bool have_states_diverged(std::string_view first, std::string_view second) {
-  const std::vector<RunEntry> runs = decode_cluster_state(first).runs;
-  return std::ranges::any_of(decode_cluster_state(second).runs, [&](const RunEntry& run) {
+bool have_states_diverged(std::string_view earlier, std::string_view later) {
+  const std::vector<RunEntry> runs = decode_cluster_state(earlier).runs;
+  const ClusterState later_state = decode_cluster_state(later);
+  if (runs.empty()) return false;
+  if (later_state.get_run_number() < runs.back().number) return true;
+  return std::ranges::any_of(later_state.runs, [&](const RunEntry& run) {
+    // First cycles follow the wall clock, so this also separates branches that list no run number in common.
+    if (run.number > runs.back().number) return run.first_cycle < runs.back().first_cycle;
     const auto other = std::ranges::find(runs, run.number, &RunEntry::number);
     return other != runs.end() && other->owner_boot_id != run.owner_boot_id;
   });

@@ -66,8 +66,8 @@ struct ClusterState {
 /// Returns the verdict of two intervals. Missing evidence in one does not hide a breach in the other.
 [[nodiscard]] Verdict combine_verdicts(Verdict first, Verdict second);
 
-/// Returns whether two encoded states have different runs with one number.
-[[nodiscard]] bool have_states_diverged(std::string_view first, std::string_view second);
+/// Returns whether no sequence of proposals leads from the encoded state `earlier` to `later`, judged by their runs.
+[[nodiscard]] bool have_states_diverged(std::string_view earlier, std::string_view later);
 
 [[nodiscard]] std::string encode_cluster_state(const ClusterState& state);
 /// No bytes are a new plant. Throws InputError if they have another format.

@@ -19,6 +19,11 @@ struct ReportDatagram {
   std::uint64_t listen_address = 0;
 };
 
+HostIncarnation read_boot_id(HostId host, std::string_view encoded_state) {
+  const std::vector<HostEntry> hosts = decode_cluster_state(encoded_state).hosts;
+  return host < hosts.size() ? hosts[host].boot_id : 0;
+}
+
 }  // namespace
 
 TakeoverService::TakeoverService(HostNetwork& network, Options options)
@@ -30,6 +35,7 @@ TakeoverService::TakeoverService(HostNetwork& network, Options options)
                     return decode_cluster_state(value).identifier;
                   },
                   .have_diverged = have_states_diverged,
+                  .read_own_incarnation = std::bind_front(read_boot_id, network.get_own_id()),
                   .mismatch_message = fmt::format("{} belongs to another plant than that of a majority of the hosts, "
                                                   "or they were restored from a backup without it; "
                                                   "start this host with its own --directory, or with an empty one",

@@ -283,6 +283,25 @@ TEST(Agreement, BootedHostsDoNotCatchUpFromTheOldDiskOfTheTieBreaker) {
   }
 }
 
+TEST(Agreement, StoredStateDoesNotCountIfAPeerKnowsALaterIncarnationOfItsHost) {
+  const auto has_caught_up_with = [](const std::string& accepted_value, const std::string& peer_value) {
+    const auto read_incarnation = [](std::string_view value) { return std::hash<std::string_view>()(value); };
+    AcceptorState disk{{5, "first boot"}};
+    disk.accepted_value = accepted_value;
+    Agreement agreement({.quorum = {3, 0},
+                         .incarnation = 7,
+                         .store_state = [](const AcceptorState&) {},
+                         .send_message = [](HostId, const AgreementMessage&) {},
+                         .policy = {.read_own_incarnation = read_incarnation}},
+                        disk, 0);
+    agreement.receive_message(1, {{{6, peer_value}}, 10, 7, 1, true, true, true}, 2 * kSecond);
+    return agreement.has_caught_up();
+  };
+  EXPECT_TRUE(has_caught_up_with("", "first boot"));
+  EXPECT_TRUE(has_caught_up_with("second boot", "second boot"));
+  EXPECT_FALSE(has_caught_up_with("", "second boot"));
+}
+
 TEST(Agreement, ForeignStateIsNeverMergedAndOnlyAQuorumOfItEndsAHost) {
   for (const std::uint64_t foreign_version : {1, 5, 9}) {
     AcceptorState disk{{5, "own"}};

@@ -192,6 +192,15 @@ TEST(Takeover, StatesWithDifferentOwnersOfOneRunHaveDiverged) {
   EXPECT_TRUE(have_states_diverged(encode_cluster_state(state), branch));
 }
 
+TEST(Takeover, LaterStateHasDivergedIfItLacksARunOrStartsOneEarlier) {
+  const auto encode_run = [](std::uint64_t number, Cycle first_cycle) {
+    return encode_cluster_state({.runs = {{.number = number, .first_cycle = first_cycle}}});
+  };
+  EXPECT_TRUE(have_states_diverged(encode_run(2, 2000), encode_run(1, 1000)));
+  EXPECT_TRUE(have_states_diverged(encode_run(2, 2000), encode_run(100, 1500)));
+  EXPECT_FALSE(have_states_diverged(encode_run(2, 2000), encode_run(100, 3000)));
+}
+
 TEST(Takeover, RunIsATakeoverOnlyIfAProcessOfAnEarlierRunLives) {
   SimulatedHosts hosts(5, 1);
   const auto is_takeover = [&] {
