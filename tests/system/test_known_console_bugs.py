@@ -47,8 +47,6 @@ def test_record_without_an_intact_copy_is_listed_as_lost():
         wait_until(lambda: any(f"{record['node']}\tLost" in row for row in console.read_texts("tbody tr")))
 
 
-@pytest.mark.known_bug
-@pytest.mark.xfail(strict=False, reason="known issue")
 def test_records_of_erased_archives_are_listed_as_lost():
     with start_plant(*SMALL_PLANT, *SHORT_RECORDS) as plant:
         plant.inject_fault("trigger_record", "u01")

@@ -132,6 +132,21 @@ def test_unarchived_records_outlive_a_run_without_their_unit():
             assert [record["reason"] for record in list_records(plant)] == ["not_archived"] * record_count
 
 
+def test_only_the_records_that_no_archive_has_after_a_lost_disk_are_listed_as_lost():
+    store_records()
+    with start_plant("--set", "recorder.retention_count=1", "--speed", 10) as plant:
+        plant.wait_for_time(plant.inject_fault("trigger_record", "u02") + 1500)
+        names = [record["name"] for record in list_records(plant)]
+        plant.run_command("down")
+    with start_plant("--speed", 10) as plant:
+        plant.wait_for_time(300)
+        for target, reason in (("archive1", ""), ("archive2", ""), ("archive*", "disk_error")):
+            plant.wait_for_time(plant.inject_fault("crash", target, "disk=empty", "duration_ms=50") + 1500)
+            assert [(record["name"], record["reason"]) for record in list_records(plant)] == [
+                (name, reason) for name in names]
+    assert len(names) == 6
+
+
 def test_dump_to_distant_archives_meets_its_time_limit():
     scenario = write_scenario("""
         duration_ms = 7000

@@ -117,9 +117,10 @@ PlantRunResult execute_plant_run(const Scenario& scenario, RunOptions options, s
   const auto get_cycle = [&](TimeNs time_ns) {
     return plant.timing.first_cycle + ceil_div(time_ns, from_us(plant.timing.cycle_us));
   };
-  UnarchivedIndex unarchived_index(directory, plant.layout);
+  UnarchivedIndex unarchived_index(directory, plant);
   TriggerJournal triggers(directory, plant, hooks.triggers);
-  for (const RecordObservation& report : triggers.list_unarchived_records()) unarchived_index.add_observation(report);
+  for (const RecordObservation& report : triggers.list_unarchived_records())
+    unarchived_index.add_observation(kNoNode, report);
   const auto write_record_files = [&] {
     try_write(options, [&] { triggers.write_changes(); });
     try_write(options, [&] { unarchived_index.write_changes(); });
@@ -133,9 +134,13 @@ PlantRunResult execute_plant_run(const Scenario& scenario, RunOptions options, s
   bool is_cut_off = false;
 
   SimulationOptions& simulation = options.simulation;
-  simulation.on_record_observation = [&](const RecordObservation& observation) {
-    if (unarchived_index.add_observation(observation)) triggers.add_unarchived_trigger(observation);
+  simulation.on_record_observation = [&](NodeId reporter, const RecordObservation& observation) {
+    if (unarchived_index.add_observation(reporter, observation)) triggers.add_unarchived_trigger(observation);
     triggers.add_observation(observation);
+  };
+  simulation.on_disk_loss = [&](NodeId node) {
+    for (const RecordObservation& report : unarchived_index.add_erased_records(node))
+      triggers.add_unarchived_trigger(report);
   };
   simulation.on_physics_step = std::bind_front(&PlantTrends::add_physics_step, &service.get_trends());
   simulation.on_deliveries = std::bind_front(&PlantTrends::add_deliveries, &service.get_trends());

@@ -118,6 +118,7 @@ void EventInjector::update_node(const EventTimeline::Transition& transition, con
 
   if (event.type == EventType::kCrash && transition.is_start) {
     executor_.crash_node(id, now_ns, event.disk);
+    if (event.disk != DiskState::kKept && plant_.on_disk_loss) plant_.on_disk_loss(id);
     std::erase_if(deferred_.evidence, is_own);
     std::erase_if(deferred_.frames, is_own);
     node.client_requests.clear();

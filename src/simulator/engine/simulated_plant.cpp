@@ -54,7 +54,7 @@ void SimulatedPlant::apply_evidence(const StepEvidence& evidence) {
   if (evidence.firing) physics.add_firing(node.unit, node.role_index, evidence.release_ns, *evidence.firing);
   for (const StepEvidence::Notification& notification : evidence.notifications) {
     const auto* const observation = std::get_if<RecordObservation>(&notification);
-    if (observation != nullptr && on_record_observation) on_record_observation(*observation);
+    if (observation != nullptr && on_record_observation) on_record_observation(evidence.node, *observation);
   }
 }
 

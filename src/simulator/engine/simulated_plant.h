@@ -99,7 +99,8 @@ struct SimulatedPlant {
   std::vector<DeliveryTracker> trackers;
   std::vector<Topic> flow_topics;
   /// As in SimulationOptions.
-  std::function<void(const RecordObservation&)> on_record_observation;
+  std::function<void(NodeId, const RecordObservation&)> on_record_observation;
+  std::function<void(NodeId)> on_disk_loss;
   PhysicsCoupling physics;
 };
 

@@ -64,6 +64,7 @@ class Simulation : SimulationControl {
         pool_(options.assignment.worker_cpus, std::chrono::nanoseconds(options.policy.max_spin_ns)) {
     injector_.follow_setpoints(options.stored_setpoints);
     plant_.on_record_observation = options.on_record_observation;
+    plant_.on_disk_loss = options.on_disk_loss;
     plant_.physics.set_observer(options.on_physics_step);
     for (DeliveryTracker& tracker : plant_.trackers) tracker.set_observer(options.on_deliveries);
     nodes_started_.get();
