@@ -7,6 +7,8 @@ import signal
 import socket
 import struct
 import subprocess
+from contextlib import suppress
+from http.client import HTTPException
 from pathlib import Path
 
 import pytest
@@ -219,3 +221,26 @@ def test_echo_reports_the_last_skipped_messages(is_read_after_down):
                     wait_until(lambda: "peerex: skipped" in Path("errors").read_text())
                 finally:
                     echo.kill()
+
+
+def test_log_of_an_erased_gateway_is_stale_until_it_has_copied_its_peer():
+    with start_plant(*SMALL_PLANT) as plant:
+        plant.wait_for_time(plant.inject_fault("crash", "u01.c1", "duration_ms=50") + 300)
+        plant.wait_for_time(plant.inject_fault("crash", "u01.*", "duration_ms=5") + 300)
+        first_row = plant.fetch_json("alarms")["log"][-1]
+        plant.inject_fault("crash", "gateway2")
+        end_ms = plant.inject_fault("crash", "gateway1", "disk=empty", "duration_ms=5") + 600
+
+        def has_reached_end():
+            with suppress(OSError, HTTPException):
+                return plant.fetch_json("status")["plant_ms"] > end_ms
+
+        wait_until(has_reached_end, TIMEOUT_S)
+        alarms = plant.fetch_json("alarms")
+        assert first_row not in alarms["log"] and alarms["stale"]
+        wait_until(lambda: not plant.fetch_json("alarms")["active_stale"])
+        with open_console(plant.get_url("/#/alarms")) as console:
+            console.wait_for_text("main", "Alarm log (may be incomplete)")
+        plant.run_command("clear")
+        wait_until(lambda: not plant.fetch_json("alarms")["stale"])
+        assert first_row in plant.fetch_json("alarms")["log"]

@@ -78,3 +78,20 @@ def test_fault_accepts_the_reply_of_an_earlier_release():
             peer.send(b'{"faults":[{"type":"crash","target":"u01.c1","start_ms":5,"end_ms":null}],"total_count":1}')
             assert wait_for_exit(command) == "crash u01.c1 from 5.000 ms until `peerex clear`\n"
     os.close(lock)
+
+
+def test_cancellation_for_another_run_ends_nothing():
+    with start_plant(*SMALL_PLANT) as plant:
+        _, reply = plant.send_request("faults", {"type": "crash", "target": "u01.c1", "at_ms": 9_000_000})
+        path = f"faults/{reply['id']}/cancel"
+        assert plant.send_request(path, {"first_cycle": reply["first_cycle"] - 1})[0] == 400
+        assert plant.send_request(path, {"first_cycle": reply["first_cycle"]})[1]["faults"][0]["cancelled"]
+
+
+def test_future_events_of_the_scenario_do_not_count_against_requests():
+    scenario = write_scenario("""duration_ms = 9000000
+        event = [{ at_ms = 8000000, type = "pause", target = "u01.b?", duration_ms = 1, repeat_count = 2100, \
+                   repeat_interval_ms = 10 }]""")
+    with start_plant(scenario, *SMALL_PLANT) as plant:
+        assert wait_until(lambda: plant.send_request("faults")[1].get("total_count")) > 16_384
+        plant.inject_fault("pause", "u01.c1", "duration_ms=5")

@@ -15,7 +15,7 @@ from pathlib import Path
 import pytest
 
 from background import compute_inprocess_digest, read_replay_events, read_report
-from program import wait_until
+from program import wait_until, write_scenario
 from running_plant import SMALL_PLANT, start_plant
 
 SETPOINT = "units/u01/setpoint"
@@ -48,6 +48,8 @@ def test_invalid_http_requests_are_refused(unchanged_plant):
         (SETPOINT, '{"mode": "reactive_power"}', 400, "value_pu is required"),
         (SETPOINT, '{"value_pu": 1, "mode": "volt"}', 400, "expected one of voltage"),
         (SETPOINT, '{"value_pu": 1, "request_id": "a\\nb"}', 400, "printable"),
+        (SETPOINT + "?mode=field_current", '{"value_pu": 1}', 400, "no query"),
+        ("faults?duration_ms=5", '{"type": "pause", "target": "u01.c1"}', 400, "no query"),
         (SETPOINT, "@large.json", 413, "exceeds 4096 bytes"),
         ("units/u03/setpoint", '{"value_pu": 1}', 404, "u01 to u02"),
         ("faults", '{"type": "pause", "target": "u09.c1"}', 400, "did you mean"),
@@ -71,6 +73,23 @@ def test_http_checks_token_host_and_origin(unchanged_plant):
             assert plant.run_curl(path, "--data", body, "--header", header)[0] == expected_status, header
     assert plant.run_curl("status", "--header", "Host: plant.example")[0] == 403
     assert plant.run_curl("status", "--header", "Host: localhost:9000", "--header", "Authorization:")[0] == 200
+
+
+def test_http_accepts_an_ipv6_host_and_an_absolute_target(unchanged_plant):
+    for host, expected_status in [("[::1]", 200), ("[::1]:9000", 200), ("[2001:db8::1]", 403), ("[::1", 403)]:
+        assert unchanged_plant.run_curl("status", "--header", f"Host: {host}")[0] == expected_status, host
+    for target, expected_status in [("http://localhost/api/v1/status", 200), ("HTTP://127.0.0.1:9000", 200),
+                                    ("http://localhost?a", 200), ("http://plant.example/", 403), ("http://", 403)]:
+        assert unchanged_plant.run_curl("status", "--request-target", target)[0] == expected_status, target
+
+
+def test_network_document_counts_the_ports_that_it_omits():
+    switches = "".join(f'[[switch]]\nname = "spare{index}"\nuplink = "root"\n' for index in range(130))
+    scenario = write_scenario(f'network.topology = "custom"\n[[switch]]\nname = "root"\nnodes = "*"\n{switches}')
+    with start_plant(scenario, *SMALL_PLANT) as plant:
+        wait_until(lambda: plant.send_request("network")[0] == 200)
+        lan = plant.fetch_json("network")["lans"][0]
+    assert (len(lan["ports"]), lan["port_count"]) == (256, 2 * (130 + 4))
 
 
 def test_http_responses_have_a_date_and_wrong_methods_get_405(unchanged_plant):

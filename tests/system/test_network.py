@@ -265,6 +265,12 @@ def test_empty_capture_window_is_refused(arguments, message):
     assert message in result.stderr and not Path("run").exists()
 
 
+def test_two_spellings_of_one_captured_link_are_refused():
+    result = run_peerex("run", write_scenario("duration_ms = 10"), "--output", "run", "--capture", "u01.c3/a",
+                        "--capture", "u01.c[3]/a", expected_status=2)
+    assert "name the same link" in result.stderr
+
+
 @pytest.mark.parametrize("event", ['type = "link_down", target = "a.hall/up"',
                                    'type = "switch_reboot", target = "a.room"'])
 def test_dead_trunk_carries_no_load(event):

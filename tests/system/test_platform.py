@@ -18,11 +18,24 @@ from program import PROGRAM, run_peerex, wait_until, write_scenario
 from running_plant import SMALL_PLANT, RunningPlant, start_plant
 
 
-def run_in_network_namespace(setup_command):
-    """Runs a small plant over UDP, and returns the finished process."""
+def require_network_namespace():
+    """Returns the command prefix that creates one."""
     unshare = ["unshare", "--net", "--map-root-user"]
     if subprocess.run([*unshare, "true"]).returncode != 0:
         pytest.skip("this user cannot create a network namespace")
+    return unshare
+
+
+def test_console_on_port_80_may_use_the_other_gateway():
+    script = """ip link set lo up && "$@" up --directory plant --http-port 80 --set plant.unit_count=1 || exit
+        curl --fail --silent --noproxy '*' --header 'Origin: http://127.0.0.1' http://127.0.0.1:81/api/v1/status
+        status=$?; "$@" down --directory plant; exit $status"""
+    subprocess.run([*require_network_namespace(), "sh", "-c", script, "sh", PROGRAM], check=True, timeout=300)
+
+
+def run_in_network_namespace(setup_command):
+    """Runs a small plant over UDP, and returns the finished process."""
+    unshare = require_network_namespace()
     arguments = [PROGRAM, "run", write_scenario("duration_ms = 5"), *SMALL_PLANT, "--transport=udp", "--output=run"]
     command = [*unshare, "sh", "-c", f'{setup_command} && exec "$@"', "sh", *map(str, arguments)]
     return subprocess.run(command, capture_output=True, text=True, timeout=60)

@@ -153,6 +153,7 @@ PlantView PlantMonitor::get_plant_view() const {
     if (node == node_) continue;
     view.is_interrupted |= is_status_awaited(node) || is_fetching_alarms(view, node) ||
                            (!view.nodes[node].is_silent() && !alarms_.has_caught_up_log(node));
+    view.lacks_peer_log |= layout_.get_role(node) == NodeRole::kGateway && !alarms_.has_caught_up_log(node);
   }
   for (std::size_t unit = 0; unit < view.units.size(); ++unit)
     view.units[unit].is_uncertain = is_setpoint_uncertain(view, unit) || is_unit_incomplete(view, unit);

@@ -55,6 +55,8 @@ struct PlantView {
   std::vector<UnitView> units;
   /// The gateway has booted, been paused or been cut off, and may still lack alarms from that time.
   bool is_interrupted = true;
+  /// Since then it has not copied the other gateway's alarm log, which can hold the only copy of an entry.
+  bool lacks_peer_log = false;
 };
 
 struct ReceivedStatus {

@@ -151,8 +151,8 @@ function formatChangeTime(change) {
   return `Earlier run, ${new Date(change.unix_ms).toISOString().replace("T", " ").replace("Z", " UTC")}`;
 }
 
-/** @param {AlarmChange[]} log */
-export function createAlarmLog(log) {
+/** @param {AlarmChange[]} log @param {boolean} isStale */
+export function createAlarmLog(log, isStale) {
   const changes = groupFloods(
     log,
     (change) => `${formatCondition(change)} ${change.active}`,
@@ -167,7 +167,7 @@ export function createAlarmLog(log) {
     ]),
   );
   const headings = ["Plant time", "Subject", "Condition", "Change", "Reported by"];
-  return createPanel("Alarm log", createTable(headings, rows, "No changes."));
+  return createPanel(isStale ? "Alarm log (may be incomplete)" : "Alarm log", createTable(headings, rows, "No changes."));
 }
 
 /** @returns {import("./types").Page} */
@@ -180,8 +180,8 @@ export function createAlarmsPage() {
       download.href = getApiUrl("alarms/events");
       const headings = ["Priority", "Since", "Subject", "Condition", "Reported by"];
       const rows = groupActiveAlarms(alarms.active).map(createActiveRow);
-      const table = createTable(headings, rows, alarms.stale ? "The alarms are not known." : "No active alarms.");
-      patchChildren(root, createPanel(`Active alarms (${alarms.active.length})`, table), createAlarmLog(alarms.log));
+      const table = createTable(headings, rows, alarms.active_stale ? "The alarms are not known." : "No active alarms.");
+      patchChildren(root, createPanel(`Active alarms (${alarms.active.length})`, table), createAlarmLog(alarms.log, alarms.stale));
     },
   };
 }

@@ -69,11 +69,11 @@ export async function fetchStatus() {
     status = reply;
     selectedOrigin = origin;
     // Through a tunnel with another port number, the plant's ports mean nothing on this host.
-    if (status.http_ports.includes(Number(location.port))) {
-      origins = listGatewayAddresses(status).map((address) => `http://${address}`);
+    if (status.http_ports.includes(Number(location.port || 80))) {
+      origins = listGatewayAddresses(status).map((address) => new URL(`http://${address}`).origin);
       // A tunnel of all HTTP ports gives every gateway the page's own host name.
       if (/^(localhost$|127\.)/.test(location.hostname)) {
-        origins.push(...status.http_ports.map((port) => `http://${location.hostname}:${port}`));
+        origins.push(...status.http_ports.map((port) => new URL(`http://${location.hostname}:${port}`).origin));
       }
     }
     if (!status.stale) break;

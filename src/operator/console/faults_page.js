@@ -73,14 +73,14 @@ async function injectFault(title, event, output) {
   );
 }
 
-/** @param {import("./types").Fault[]} faults Those of one request. @param {HTMLOutputElement} output */
-async function cancelFaults(faults, output) {
+/** @param {import("./types").Faults} listing @param {number} id @param {HTMLOutputElement} output */
+async function cancelFaults(listing, id, output) {
+  const faults = listing.faults.filter((fault) => fault.id === id);
   const description =
     describeFault(faults[0]) + (faults.length > 1 ? ", and the others that were injected with it" : "");
   if (!(await confirmWrite("Cancel this fault?", description))) return;
   // Ids restart at 1 in each run, and the plant can restart while the dialog is open.
-  const { id, type, target, start_ms } = faults[0];
-  await sendFaultRequest(`faults/${id}/cancel`, { expected: { type, target, start_ms } }, output, (reply) =>
+  await sendFaultRequest(`faults/${id}/cancel`, { first_cycle: listing.first_cycle }, output, (reply) =>
     reply.faults.some((fault) => fault.ends_after_start)
       ? `Too close to be withdrawn, so it starts and ends at once: ${description}`
       : `Cancelled: ${description}`,
@@ -125,24 +125,19 @@ export function createFaultsPage(unitName) {
   const rows = Object.entries(FAULTS).map(([title, event]) => createFaultRow(title, event, unitName || "u01", output));
   const table = createTable(["Fault", "Target", "Duration (plant ms)", ""], rows);
   const controls = createBlock("stack", createBlock("row", createLabel("Unit", unit)), table, output);
-  /** @type {import("./types").Fault[]} */
-  let listedFaults = [];
+  /** @type {import("./types").Faults} */
+  let listing = { faults: [], total_count: 0, first_cycle: 0 };
   active.addEventListener("click", ({ target }) => {
     const id = /** @type {HTMLElement} */ (target).dataset.fault;
-    if (id)
-      cancelFaults(
-        listedFaults.filter((fault) => fault.id === Number(id)),
-        output,
-      );
+    if (id) cancelFaults(listing, Number(id), output);
   });
   return {
     elements: [createBlock("columns", createPanel("Inject a fault into the simulation", controls), active)],
     async update(status) {
       if (unitName) requireUnit(status, unitName);
       updateUnitOptions(unit, status.units, unitName);
-      /** @type {import("./types").Faults} */
-      const { faults, total_count } = await fetchJson("faults");
-      listedFaults = faults;
+      listing = await fetchJson("faults");
+      const { faults, total_count } = listing;
       const headings = ["Fault", "Target", "Start", "End", ""];
       const faultTable = createTable(headings, faults.map(createActiveFaultRow), "No fault is active or scheduled.");
       const count = total_count > faults.length ? `the first ${faults.length} of ${total_count}` : total_count;

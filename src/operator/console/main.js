@@ -82,7 +82,7 @@ async function refreshHeader() {
     notices.push(createBlock("warning", text));
   }
   patchChildren(getElement("failover"), ...notices);
-  if (alarms && !alarms.stale && !status?.stale) {
+  if (alarms && !alarms.active_stale && !status?.stale) {
     showAlarmBanner(alarms.active);
   } else {
     const cause = alarms ? "No gateway has a current status of any unit" : "No gateway answers";

@@ -105,8 +105,9 @@ function createPortPanel(lan) {
     createElement("span", { class: "key", "data-class": name }, formatName(name)),
   );
   const table = createTable(["Port", "Share of the link rate", "Mbit/s", "Dropped frames"], rows);
+  const omission = lan.port_count > rows.length ? ` (the first ${rows.length} of ${lan.port_count} ports)` : "";
   return createPanel(
-    `Link load on LAN ${lan.name.toUpperCase()}`,
+    `Link load on LAN ${lan.name.toUpperCase()}${omission}`,
     createBlock("stack", createSpan("row muted", ...keys), table),
   );
 }

@@ -112,7 +112,9 @@ export interface AlarmChange extends Alarm {
   consequences: Record<string, number>;
 }
 export interface Alarms {
+  /** `active` or `log` may be incomplete. */
   stale: boolean;
+  active_stale: boolean;
   active: ActiveAlarm[];
   log: AlarmChange[];
 }
@@ -136,6 +138,7 @@ export interface Deliveries {
 export interface Lan extends Deliveries {
   name: string;
   ports: Port[];
+  port_count: number;
   down_links: string[];
   down_link_count: number;
 }
@@ -160,6 +163,8 @@ export interface Fault {
 export interface Faults {
   faults: Fault[];
   total_count: number;
+  /** Identifies the run, within which the ids are unique. */
+  first_cycle: number;
 }
 
 export interface RecordSummary {

@@ -146,7 +146,7 @@ export function createUnitPage(unitName) {
         createBlock(
           "stack",
           createNodePanel("Bridges", unit.bridges, BRIDGE_COLUMNS, alarms),
-          createAlarmLog(filterAlarms(plantAlarms.log, unitName)),
+          createAlarmLog(filterAlarms(plantAlarms.log, unitName), plantAlarms.stale),
         ),
       );
       form.update(unit);

@@ -233,11 +233,10 @@ Awaitable<HttpResponse> inject_fault(const HttpCall& call) {
 Awaitable<HttpResponse> cancel_fault(const HttpCall& call) {
   check_request_age(call);
   json arguments{{"id", parse_count("id", call.argument)}};
-  if (const json body = json::parse(call.request.body(), nullptr, false); body.contains("expected")) {
-    const json& expected = body["expected"];
-    if (!expected.is_object() || !std::ranges::all_of(expected, &json::is_primitive))
-      throw InputError("expected: must be an object with members of a listed fault, such as type, target and start_ms");
-    arguments["expected"] = expected;
+  if (const json body = json::parse(call.request.body(), nullptr, false); body.contains("first_cycle")) {
+    if (!body["first_cycle"].is_number_integer())
+      throw InputError("first_cycle: expected the whole number that GET /api/v1/faults returned");
+    arguments["first_cycle"] = body["first_cycle"];
   }
   return forward_to_simulator(call.front_end, SimulatorCommand::kClear, std::move(arguments));
 }

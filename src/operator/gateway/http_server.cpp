@@ -19,6 +19,7 @@ namespace {
 namespace asio = boost::asio;
 namespace http = boost::beast::http;
 
+constexpr int kDefaultHttpPort = 80;
 constexpr std::size_t kMaxHeaderBytes = 16'384;
 constexpr std::size_t kMaxBodyBytes = 4096;
 /// From the end of the previous response to the end of the request.
@@ -29,12 +30,19 @@ constexpr std::chrono::seconds kResponseTimeout{30};
 constexpr int kMaxUnsentBytes = 65'536;
 constexpr std::chrono::seconds kLingerTimeout{1};
 
+/// Browsers omit the default port from an origin.
+std::string format_origin(std::string_view name, int port) {
+  return port == kDefaultHttpPort ? fmt::format("http://{}", name) : fmt::format("http://{}:{}", name, port);
+}
+
 /// Returns the origins of the plant's consoles as this client names them. Refuses a Host that is a DNS name, because
 /// a foreign site can resolve its own name to this address.
 std::vector<std::string> list_console_origins(const GatewayEndpoints& endpoints, std::string_view host) {
-  const std::string name(host.substr(0, host.find(':')));
+  // An IPv6 address, as of a tunnel's local end, is in brackets.
+  const bool is_ipv6 = host.starts_with('[') && host.find(']') != std::string_view::npos;
+  const std::string name(host.substr(0, is_ipv6 ? host.find(']') + 1 : host.find(':')));
   boost::system::error_code error;
-  const asio::ip::address_v4 address = asio::ip::make_address_v4(name, error);
+  const asio::ip::address address = asio::ip::make_address(is_ipv6 ? name.substr(1, name.size() - 2) : name, error);
   const bool is_local_only = asio::ip::make_address_v4(endpoints.address).is_loopback();
   if (!boost::beast::iequals(name, "localhost") && (error || (is_local_only && !address.is_loopback()))) {
     throw HttpError(HttpStatus::forbidden,
@@ -45,8 +53,8 @@ std::vector<std::string> list_console_origins(const GatewayEndpoints& endpoints,
     const bool has_placement = !endpoints.gateway_addresses.empty();
     const int port = endpoints.http_port + index;
     // A tunnel gives every gateway the same local name.
-    if (!has_placement || error || address.is_loopback()) origins.push_back(fmt::format("http://{}:{}", name, port));
-    if (has_placement) origins.push_back(fmt::format("http://{}:{}", endpoints.get_address(index), port));
+    if (!has_placement || error || address.is_loopback()) origins.push_back(format_origin(name, port));
+    if (has_placement) origins.push_back(format_origin(endpoints.get_address(index), port));
   }
   return origins;
 }
@@ -64,6 +72,16 @@ void check_origin(const GatewayEndpoints& endpoints, const HttpRequest& request,
     throw HttpError(HttpStatus::forbidden, fmt::format("Origin \"{}\" is not a console of this plant", origin));
   headers.set(http::field::access_control_allow_origin, origin);
   headers.set(http::field::access_control_allow_headers, "Authorization, Content-Type");
+}
+
+/// The authority of a target such as "http://localhost/metrics" replaces Host (RFC 9112, section 3.2.2).
+void convert_to_origin_form(HttpRequest& request) {
+  constexpr std::string_view kScheme = "http://";
+  const std::string target(request.target());
+  if (!boost::beast::iequals(target.substr(0, kScheme.size()), kScheme)) return;
+  const std::size_t path_index = std::min(target.find_first_of("/?", kScheme.size()), target.size());
+  request.set(http::field::host, target.substr(kScheme.size(), path_index - kScheme.size()));
+  request.target((target[path_index] == '/' ? "" : "/") + target.substr(path_index));
 }
 
 void check_token(const std::string& token, const HttpRequest& request) {
@@ -116,7 +134,10 @@ Awaitable<HttpResponse> dispatch_request(FrontEnd& front_end, const HttpRequest&
     if (routes.empty()) throw HttpError(HttpStatus::not_found, message);
     throw HttpError(HttpStatus::method_not_allowed, message + "; the path allows " + format_allowed_methods(routes));
   }
-  if (method != http::verb::get) check_token(front_end.get_options().token, request);
+  if (method != http::verb::get) {
+    check_token(front_end.get_options().token, request);
+    std::ignore = target.parse_query({});
+  }
   const HttpCall call{front_end, request, target, *target.match_path(route->pattern), arrival_time};
   co_return co_await route->handle_call(call);
 }
@@ -179,6 +200,7 @@ Awaitable<bool> serve_http_request(FrontEnd& front_end, ClientConnection& connec
   } else {
     connection.idle_since = WallTime::max();
     const WallTime arrival_time = connection.arrival_clock.get_arrival_time(buffer.size());
+    convert_to_origin_form(parser.get());
     response = co_await handle_request(front_end, parser.get(), arrival_time, headers);
     connection.idle_since = std::chrono::steady_clock::now();
     response.version(parser.get().version());

@@ -73,6 +73,8 @@ std::optional<std::string> HttpTarget::match_path(std::string_view pattern) cons
 
 std::map<std::string, std::string> HttpTarget::parse_query(std::initializer_list<std::string_view> allowed_keys) const {
   for (const auto& [key, value] : parameters_) {
+    if (allowed_keys.size() == 0)
+      throw InputError("unknown parameter \"{}\"; this request takes its arguments in the body, and no query", key);
     if (std::ranges::count(allowed_keys, key) == 0)
       throw InputError("unknown parameter \"{}\"; expected {}", key, fmt::join(allowed_keys, ", "));
   }

@@ -112,8 +112,9 @@ void FaultSchedule::advance(SimulationControl& control) {
 
 json FaultSchedule::add_faults(SimulationControl& control, std::vector<Event> events) {
   const TimeNs time_ns = control.get_time_ns();
-  if (faults_.size() + events.size() > kMaxOpenEventCount)
-    throw InputError("more than {} events would be active or scheduled", kMaxOpenEventCount);
+  const std::size_t scripted_count = std::ranges::count(faults_, Stage::kScripted, &Fault::stage);
+  if (faults_.size() - scripted_count + events.size() > kMaxOpenEventCount)
+    throw InputError("more than {} events of requests would be active or scheduled", kMaxOpenEventCount);
   for (Event& event : events) {
     event.start_ns += time_ns;
     if (event.start_ns <= kMaxScenarioTimeNs) continue;
@@ -129,6 +130,8 @@ json FaultSchedule::add_faults(SimulationControl& control, std::vector<Event> ev
 }
 
 json FaultSchedule::clear_faults(SimulationControl& control, const json& request) {
+  if (request.contains("first_cycle") && request["first_cycle"] != plant_.timing.first_cycle)
+    throw InputError("no such fault: it belongs to another run of the plant; nothing was cancelled");
   const FaultFilter filter(request);
   const TimeNs time_ns = control.get_time_ns();
   std::vector<Fault> unstarted_faults;
@@ -198,7 +201,8 @@ json FaultSchedule::describe_faults(std::span<const Fault> faults, TimeNs time_n
                             {"cancelled", stage == Stage::kWithdrawn},
                             {"ends_after_start", stage == Stage::kCancelled}});
   }
-  return {{"faults", std::move(descriptions)}, {"total_count", faults.size()}};
+  return {
+      {"faults", std::move(descriptions)}, {"total_count", faults.size()}, {"first_cycle", plant_.timing.first_cycle}};
 }
 
 }  // namespace peerex

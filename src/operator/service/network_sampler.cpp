@@ -56,6 +56,7 @@ nlohmann::json NetworkSampler::take_sample(const LanCounters& counters, TimeNs i
   }
   nlohmann::json sample = describe_down_links(counters);
   sample["ports"] = std::move(rows);
+  sample["port_count"] = ports.size();
   return sample;
 }
 

@@ -62,7 +62,10 @@ json find_failed_switch(const PlantModel& model, const AlarmKey& key) {
 
 json describe_alarms(const PlantModel& model) {
   const PlantConfig& plant = model.get_plant();
-  json alarms{{"stale", model.are_alarms_stale()}, {"active", json::array()}, {"log", json::array()}};
+  json alarms{{"stale", model.is_alarm_log_stale()},
+              {"active_stale", model.are_alarms_stale()},
+              {"active", json::array()},
+              {"log", json::array()}};
   for (const auto& [key, group] : model.get_alarms()) {
     json& row = alarms["active"].emplace_back(describe_key(plant, key));
     row["since_ms"] = to_ms(group.since_ns);

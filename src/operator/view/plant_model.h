@@ -63,6 +63,8 @@ class PlantModel {
   [[nodiscard]] bool is_node_stale(NodeId node) const;
   /// Returns whether a node can have an active alarm that get_alarms() lacks.
   [[nodiscard]] bool are_alarms_stale() const;
+  /// Returns whether a node or the other gateway can have an entry that get_alarm_log() lacks.
+  [[nodiscard]] bool is_alarm_log_stale() const { return view_.lacks_peer_log || are_alarms_stale(); }
   [[nodiscard]] UnitSummary summarize_unit(UnitId unit) const;
 
  private:

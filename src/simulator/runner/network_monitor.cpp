@@ -1,6 +1,7 @@
 #include "simulator/runner/network_monitor.h"
 
 #include <algorithm>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -19,8 +20,12 @@ CaptureWindow get_capture_window(const RunOptions& options) {
 }  // namespace
 
 void validate_captures(const Scenario& scenario, const RunOptions& options) {
+  std::map<Target, std::string> link_names;
   for (const std::string& link_name : options.captured_links) {
-    std::ignore = find_link(scenario.plant.topology, link_name);
+    const std::string& first_name =
+        link_names.try_emplace(find_link(scenario.plant.topology, link_name), link_name).first->second;
+    if (first_name != link_name)
+      throw InputError("--capture \"{}\" and \"{}\" name the same link; pass only one", first_name, link_name);
   }
   if (!options.capture_from_ms && !options.capture_to_ms) return;
   if (options.captured_links.empty()) throw InputError("--capture-from-ms and --capture-to-ms require --capture");
