@@ -4,6 +4,7 @@
 #include "checker/promises.h"
 #include "checker/record_backlog.h"
 #include "checker/record_content.h"
+#include "checker/record_retention.h"
 #include "checker/record_triggers.h"
 #include "config/record_time_limit.h"
 #include "history/unavailable_files.h"
@@ -42,7 +43,11 @@ struct RecordEvidence {
 class RecordChecker {
  public:
   RecordChecker(const UnitEvidence& evidence, PromiseLog& log)
-      : evidence_(evidence), station_(evidence.station), faults_(station_.faults), log_(log) {}
+      : evidence_(evidence),
+        station_(evidence.station),
+        faults_(station_.faults),
+        log_(log),
+        retention_(station_.run) {}
 
   RecordOutcome check_record(const RecordEvidence& record) {
     log_.add_checks(1);
@@ -147,10 +152,12 @@ class RecordChecker {
       if (!has_file(".cfg") || !has_file(".dat")) {
         // The newer records for which retention deleted the files can follow the window, or the run.
         const bool has_later_changes = station_.run.has_later_changes(directory);
-        const bool may_have_expired =
-            (station_.run.has_later_rows() || has_later_changes) && station_.plant.recorder.retention_count > 0;
-        has_unavailable_copy |= has_later_changes && !may_have_expired;
-        if (record.is_expired || may_have_expired || has_later_changes) continue;
+        if (record.is_expired ||
+            ((station_.run.has_later_rows() || has_later_changes) && retention_.has_expired(path))) {
+          continue;
+        }
+        has_unavailable_copy |= has_later_changes;
+        if (has_later_changes) continue;
       }
       if (const std::optional<std::string> defect = content.find_copy_defect(path)) {
         outcome.copy_defects.push_back(fmt::format("{} was reported complete, but {}", path, *defect));
@@ -368,6 +375,7 @@ class RecordChecker {
   const StationEvidence& station_;
   const FaultTimeline& faults_;
   PromiseLog& log_;
+  RetentionEvidence retention_;
   int unchecked_count_ = 0;
 };
 

@@ -187,6 +187,22 @@ TEST(CarriedEvidence, VerifiesTheFilesOfARecordThatCompletesAfterTheLongestLeadI
   EXPECT_TRUE(has_false_completion());
 }
 
+TEST(CarriedEvidence, ExcusesAMissingFileOnlyIfTheArchiveHasTheNewerRecords) {
+  LongRun run("recorder.retention_count = 2");
+  const auto add_copies = [&](Cycle trigger_cycle) {
+    for (const char* const sensor : {"u01.s1", "u01.s2", "u01.s3"}) {
+      for (const char* const archive : {"archive1", "archive2"})
+        run.add_complete_record(archive, sensor, trigger_cycle, static_cast<double>(trigger_cycle) + 50);
+    }
+  };
+  add_copies(100);
+  std::filesystem::remove(run.get_directory() / "nodes/archive1/records/u01_s1_100.dat");
+  add_copies(30'000);
+  EXPECT_THAT(list_violations(check_in_windows(run, {22'000})), ElementsAre("records false_complete fail"));
+  add_copies(31'000);
+  EXPECT_THAT(list_violations(check_in_windows(run, {22'000})), IsEmpty());
+}
+
 TEST(CarriedEvidence, NamesAnEarlierBreachWhenACheckFails) {
   LongRun run;
   run.add_delivery_failure("u01.s1", "u01.c2", 100.05);

@@ -124,6 +124,19 @@ def test_check_of_the_previous_run_passes_after_retention_has_deleted_its_record
     run_peerex("check", "plant/operator/previous")
 
 
+def test_check_of_the_previous_run_excuses_no_record_that_retention_keeps():
+    # The second run gives each of the first run's records one newer record, which expires none.
+    for _ in range(2):
+        with start_plant(*SMALL_PLANT, *SHORT_RECORDS, "--set", "recorder.retention_count=2", "--speed", 10) as plant:
+            plant.wait_for_time(plant.inject_fault("trigger_record", "u02") + 1500)
+            name = list_records(plant)[-1]["name"]
+            plant.run_command("down")
+    run_peerex("check", "plant/operator/previous")
+    for path in Path("plant/nodes").glob(f"archive?/records/{name}.*"):
+        path.unlink()
+    assert "1 record" in run_peerex("check", "plant/operator/previous", expected_status=3).stdout
+
+
 def test_unarchived_records_outlive_a_run_without_their_unit():
     for unit_count, record_count in ((2, 6), (1, 12)):
         with start_plant("--set", f"plant.unit_count={unit_count}", *SHORT_RECORDS, "--speed", 10) as plant:

@@ -14,6 +14,7 @@ namespace fs = std::filesystem;
 using nlohmann::json;
 
 constexpr TimeNs kFetchTimeoutNs = 4 * kSecond;
+constexpr int kMaxPassCount = 4;
 
 std::optional<std::string> read_existing_file(const fs::path& path) try {
   return read_file(path);
@@ -101,7 +102,8 @@ SpoolReplication::CopyCounts RecordCache::count_copies() {
   return counts;
 }
 
-RecordCache::FetchResult RecordCache::fetch_archive(const Archive& archive, const RecordFilter& is_selected) try {
+RecordCache::FetchResult RecordCache::fetch_archive(const Archive& archive, const RecordFilter& is_selected,
+                                                    int pass_index) try {
   const fs::path local_path = directory_.get_path() / archive.path;
   const auto fetch_archive_file = [&](const fs::path& path) {
     return fetch_file(archive.host, archive.path / path, local_path / path);
@@ -116,7 +118,8 @@ RecordCache::FetchResult RecordCache::fetch_archive(const Archive& archive, cons
     const std::string path = get_stored_path(layout_, entry.key, entry.stage);
     const std::string& name = *complete_names.insert(fs::path(path).filename()).first;
     for (const char* extension : {".dat", ".cfg"}) {
-      if (is_selected(name, entry.key.trigger_cycle, exists(local_path / (path + extension))))
+      const bool has_copy = exists(local_path / (path + extension));
+      if ((pass_index == 0 || !has_copy) && is_selected(name, entry.key.trigger_cycle, has_copy))
         selected_paths.emplace_back(path + extension);
     }
   }
@@ -126,8 +129,15 @@ RecordCache::FetchResult RecordCache::fetch_archive(const Archive& archive, cons
     if (!complete_names.contains(path.stem())) remove(path);
   }
   lock.unlock();
-  const auto fails = [&](const fs::path& path) { return fetch_archive_file(path) == FetchResult::kFailed; };
-  return std::ranges::any_of(selected_paths, fails) ? FetchResult::kFailed : index_result;
+  bool has_missing_file = false;
+  for (const fs::path& path : selected_paths) {
+    const FetchResult result = fetch_archive_file(path);
+    if (result == FetchResult::kFailed) return result;
+    has_missing_file |= result == FetchResult::kMissing;
+  }
+  // Retention may have replaced the file by a record that the index did not list yet.
+  return has_missing_file && pass_index + 1 < kMaxPassCount ? fetch_archive(archive, is_selected, pass_index + 1)
+                                                            : index_result;
 } catch (const std::system_error&) {
   return FetchResult::kFailed;
 }

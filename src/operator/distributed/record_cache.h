@@ -35,8 +35,9 @@ class RecordCache {
     std::filesystem::path path;
   };
 
-  /// Returns kMissing if the archive has no index. An error of this host's disk gives kFailed.
-  FetchResult fetch_archive(const Archive& archive, const RecordFilter& is_selected);
+  /// Returns kMissing if the archive has no index. An error of this host's disk gives kFailed. A pass after the first
+  /// copies only the files that have no copy.
+  FetchResult fetch_archive(const Archive& archive, const RecordFilter& is_selected, int pass_index = 0);
   /// Updates the index that this host's gateway lists for an archive on this host.
   FetchResult copy_local_index(const Archive& archive);
   /// Removes the copy if the file is missing. An error of this host's disk gives kFailed.
