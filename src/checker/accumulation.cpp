@@ -35,6 +35,21 @@ void keep_newest(std::vector<Element>& elements) {
   if (elements.size() > kMaxListSize) elements.erase(elements.begin(), elements.end() - kMaxListSize);
 }
 
+bool is_machine_failure(const Violation& violation) {
+  return violation.clause == kLostSynchronismClause || violation.clause == kOverspeedClause ||
+         violation.clause == kTrippedClause;
+}
+
+/// The message of a machine failure has a count or a maximum over its whole interval, which `continuation` extends.
+void update_message(Violation& known, const Violation& continuation) {
+  constexpr std::string_view kPartialPrefix = "in its first ";
+  if (continuation.start_ns <= known.start_ns) {
+    known.message = continuation.message;
+  } else if (!known.message.starts_with(kPartialPrefix)) {
+    known.message = fmt::format("{}{:.0f} ms: {}", kPartialPrefix, to_ms(known.end_ns - known.start_ns), known.message);
+  }
+}
+
 class PromiseMerger {
  public:
   PromiseMerger(PromiseResult& total, const PromiseResult& lead_in) : total_(total), lead_in_(lead_in) {
@@ -88,6 +103,7 @@ class PromiseMerger {
       Violation& known = total_.violations[index];
       const bool is_same_file = violation.clause != kRecordFileClause || known.message == violation.message;
       if (known.end_ns < violation.start_ns || known.start_ns > violation.end_ns || !is_same_file) continue;
+      if (violation.end_ns > known.end_ns && is_machine_failure(violation)) update_message(known, violation);
       known.end_ns = std::max(known.end_ns, violation.end_ns);
       known.breach_count += new_count;
       return;
@@ -149,6 +165,10 @@ void merge_unit(UnitAssessment& total, const UnitAssessment& lead_in, const Unit
   total.voltage_limits = current.voltage_limits;
   total.recovery = current.recovery;
   total.recovery_message = current.recovery_message;
+  const bool has_explained_failure = std::ranges::any_of(
+      total.get_promise(Promise::kVoltage).violations,
+      [](const Violation& violation) { return is_machine_failure(violation) && !violation.is_within_premise; });
+  if (has_explained_failure) total.recovery = std::max(total.recovery, Recovery::kNotJudged);
 }
 
 void merge_lists(CheckResult& total, const CheckResult& current) {
@@ -262,7 +282,7 @@ CheckResult extend_result(const CheckResult& earlier, StoredRun& run, TimeInterv
   total.is_stability_untested = current.is_stability_untested;
   total.digest = current.digest;
   total.duration_ns = current.duration_ns;
-  total.recovery = current.recovery;
+  total.recovery = std::ranges::max_element(total.units, {}, &UnitAssessment::recovery)->recovery;
   total.recovery_message = current.recovery_message;
   return total;
 } catch (const EvidenceError& error) {

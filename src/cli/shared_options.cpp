@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sched.h>
+#include <unistd.h>
 
 #include "core/cpus.h"
 #include "core/error.h"
@@ -38,9 +39,13 @@ Option make_jobs_option(int& job_count) {
 }
 
 void create_output_file(const std::filesystem::path& path, std::string_view content) {
+  FileDescriptor file;
   try {
-    write_all(open_file(path, O_WRONLY | O_CREAT | O_EXCL), std::as_bytes(std::span(content)));
+    file = open_file(path, O_WRONLY | O_CREAT | O_EXCL);
+    write_at(file, 0, std::as_bytes(std::span(content)), "cannot write " + path.string());
   } catch (const std::system_error& error) {
+    // A truncated file could be taken for a whole one, and O_EXCL would refuse the next attempt.
+    if (file.get() >= 0) unlink(path.c_str());
     throw InputError("{}", error.what());
   }
 }

@@ -297,7 +297,9 @@ class ProfileParser {
 
   [[nodiscard]] bool is_unit_row() const {
     const auto has_unit = [this](std::size_t index, std::string_view name) {
-      return matches_name(std::string(get_cell(index)), get_unit(name));
+      const std::string cell(get_cell(index));
+      // A per-unit quantity has no dimension, which recorders write as a dash or leave empty.
+      return matches_name(cell, get_unit(name)) || (get_unit(name) == "pu" && matches_name(cell, ""));
     };
     return (time_format_ == TimeFormat::kTimestamp || has_unit(time_index_, get_time_name())) &&
            std::ranges::all_of(columns_, [&](const Column& column) { return has_unit(column.index, column.name); });

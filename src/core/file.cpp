@@ -76,6 +76,10 @@ void replace_file_durably(const std::filesystem::path& path, std::string_view co
   sync_directory(path.parent_path());
 }
 
+void sync_file(const std::filesystem::path& path) {
+  check_system_call(fdatasync(open_file(path, O_RDONLY).get()), "cannot sync " + path.string());
+}
+
 void sync_directory(const std::filesystem::path& path) {
   if (fsync(open_file(path, O_RDONLY | O_DIRECTORY).get()) == 0) return;
   const int error_number = errno;

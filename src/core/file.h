@@ -40,6 +40,7 @@ void write_at(const FileDescriptor& file, std::uint64_t offset, ByteView bytes, 
 void replace_file(const std::filesystem::path& path, std::string_view content, unsigned mode = 0666);
 /// As replace_file(), but the new content survives a power loss. `path` has a directory part.
 void replace_file_durably(const std::filesystem::path& path, std::string_view content);
+void sync_file(const std::filesystem::path& path);
 /// Makes the creations, renames and removals in the directory durable.
 void sync_directory(const std::filesystem::path& path);
 /// Creates `path` and its missing ancestors, and syncs the entry of each new one.

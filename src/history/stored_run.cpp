@@ -15,6 +15,15 @@ void validate_window(TimeInterval window) {
                       window.end_ns);
 }
 
+/// Returns the size of an event file's `text` without the events that a power loss has cut or filled with NUL bytes.
+std::size_t find_intact_size(std::string_view text) {
+  const std::size_t written_size = std::min(text.find('\0'), text.size());
+  if (written_size == text.size() && text.ends_with('\n')) return written_size;
+  // The last event before the damage can lack some of its keys.
+  const std::size_t event_offset = text.substr(0, written_size).rfind("\n[[event]]");
+  return event_offset == std::string_view::npos ? written_size : event_offset;
+}
+
 /// Finds a segment that was deleted together with its index log: a machine has a row in every cycle.
 std::optional<TimeInterval> find_missing_interval(const RecoveredHistory& history, TimeNs cycle_ns) {
   TimeNs covered_ns = history.window.start_ns;
@@ -127,7 +136,11 @@ void StoredRun::recover_run() try {
     if (history.format_version > 1 || exists(get_event_checksum_path(directory_, first_index))) {
       if (const auto message = find_event_file_damage(directory_, first_index)) damage_.push_back(*message);
     }
-    texts[first_index] = read_file(path);
+    std::string& text = texts[first_index] = read_file(path);
+    if (const std::size_t size = find_intact_size(text); size < text.size()) {
+      damage_.push_back(fmt::format("{} is incomplete. Missing: its events from byte {} on", path.string(), size));
+      text.resize(size);
+    }
   }
   parse_event_files(texts);
   window_ = history.window;

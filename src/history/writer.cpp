@@ -43,6 +43,17 @@ struct MemorySegment {
   std::uint64_t size = 0;
 };
 
+/// Makes a finished history durable, so that no verdict outlasts its evidence in a power loss.
+void sync_evidence(const std::filesystem::path& run_directory) {
+  const std::filesystem::path history_directory = get_history_directory(run_directory);
+  sync_file(get_event_file_path(run_directory, 0));
+  for (const auto& entry : std::filesystem::directory_iterator(history_directory)) {
+    if (entry.is_regular_file()) sync_file(entry);
+  }
+  sync_directory(history_directory);
+  sync_directory(run_directory);
+}
+
 }  // namespace
 
 class HistoryWriter::Implementation {
@@ -256,6 +267,7 @@ std::string HistoryWriter::finish(RunInfo info, int job_count) {
                       }},
                      job_count);
   write_manifest(run_directory, manifest);
+  sync_evidence(run_directory);
   remove_recovery_files(run_directory);
   return manifest.content.digest.format_text();
 }

@@ -19,6 +19,7 @@ TEST(ProfileCsv, SpellingsOfOneFileGiveOneProfile) {
            "Export of \"Bus 1\n\n\"frequency_hz\"\t note\tvoltage_pu\ttime_s\n50\t\"a\tb\nc\"\t1\t0\n49.9\t\t1.02\t2\n"
            "# a comment\n\t\t\t2\n",
            "time_s;voltage_pu;frequency_hz\n[s];p.u.;Hz\n0 s;1 pu;50Hz\n1 s;1,01;49,95 Hz\n2;1,02;49,9\n",
+           "time_ms,voltage_pu,frequency_hz\nms,-,Hz\n0,1,50\n2000,1.02,49.9\n",
            ",time_ms,voltage_pu,frequency_hz,\n0,\"2,000\",+1.02,4.99E+01,\n1,\"1,000\",1.01,49.95,\n2,0,1,50,\n",
            "time_ms,voltage_pu,frequency_hz\n0,1,\n0,,50\n1000,1.01\ntime_ms,voltage_pu,frequency_hz\n2000,1.02,49.9\n",
            "timestamp,voltage_pu,frequency_hz\n2026-03-29 "

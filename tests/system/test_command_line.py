@@ -1,9 +1,10 @@
 """Exit statuses, shared options and the commands that only read or write scenario files."""
 
+import subprocess
 from pathlib import Path
 
 import pytest
-from program import MISSION, run_peerex, write_scenario
+from program import MISSION, PROGRAM, run_peerex, write_scenario
 
 
 def test_version_names_the_program():
@@ -57,6 +58,14 @@ def test_error_in_the_plant_file_names_that_file():
 def test_init_writes_a_valid_scenario():
     run_peerex("init")
     assert "[[event]]" in run_peerex("show", "scenario.toml").stdout
+
+
+def test_failed_write_leaves_no_truncated_file():
+    script = 'trap "" XFSZ; ulimit -f 0; exec "$0" init'
+    result = subprocess.run(["sh", "-c", script, PROGRAM], capture_output=True, text=True)
+    assert result.returncode == 2 and not Path("scenario.toml").exists()
+    assert "cannot write scenario.toml" in result.stderr
+    run_peerex("init")
 
 
 def test_init_does_not_overwrite():

@@ -1,4 +1,4 @@
-"""A record file that a check cannot open."""
+"""A check that cannot open a record file or start its thread."""
 
 import subprocess
 from pathlib import Path
@@ -10,11 +10,15 @@ from running_plant import SHORT_RECORDS, SMALL_PLANT, start_plant
 TRIGGER = 'event = [{at_ms = 100, type = "trigger_record", target = "u01"}]'
 
 
-def preload_failing_open(patch, *options):
+def preload_library(patch, source_name, *options):
     subprocess.run(["cc", "-shared", "-fPIC", f'-DARMED_PATH="{Path("armed").resolve()}"', *options,
-                    Path(__file__).with_name("failing_record_open.c"), "-o", "open.so"], check=True)
+                    Path(__file__).with_name(source_name), "-o", "preload.so"], check=True)
+    patch.setenv("LD_PRELOAD", str(Path("preload.so").resolve()))
+
+
+def preload_failing_open(patch, *options):
+    preload_library(patch, "failing_record_open.c", *options)
     Path("armed").touch()
-    patch.setenv("LD_PRELOAD", str(Path("open.so").resolve()))
 
 
 def test_file_that_is_deleted_while_it_is_opened_is_missing(monkeypatch):
@@ -32,3 +36,13 @@ def test_running_plant_repeats_a_check_that_a_read_error_ended(monkeypatch):
         plant.run_command("down")
     assert "a check of the history failed, and will be repeated" in Path("plant/operator/log").read_text()
     assert read_report("plant")["metrics"]["records_complete"] == 6
+
+
+def test_running_plant_postpones_a_check_whose_thread_is_refused(monkeypatch):
+    preload_library(monkeypatch, "refused_thread.c")
+    with start_plant(*SMALL_PLANT, "--history-mib", 1, "--speed", 1000) as plant:
+        plant.wait_for_time(1000)
+        Path("armed").touch()
+        plant.wait_for_time(45_000)
+        plant.run_command("down")
+    assert "a check of the history is postponed" in Path("plant/operator/log").read_text()

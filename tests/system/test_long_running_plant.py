@@ -120,3 +120,17 @@ def test_killed_plant_exports_its_event_logs_and_replays_up_to_the_first():
     assert [row["target"] for row in plant.export_table("events")[::2]] == [f"u01.s{index}" for index in range(1, 6)]
     run_peerex("run", "plant/replay.toml", "--runtime", "inprocess", "--output", "replay")
     assert [event["target"] for event in read_report("replay")["events"]] == ["u01.s1", "u01.s2"]
+
+
+def test_pole_slip_whose_start_is_deleted_is_reported_truly():
+    scenario = write_scenario("""event = [{at_ms = 500, type = "grid_fault", reactance_pu = 0.001, duration_ms = 300},
+                                          {at_ms = 35000, type = "load_rejection", target = "u01"}]""")
+    with start_plant(scenario, "--set", "plant.unit_count=1", "--jobs", 1, *SHORT_HISTORY) as plant:
+        plant.wait_for_time(80_000)
+        plant.run_command("down", expected_status=1)
+    run_peerex("run", "plant/replay.toml", "--runtime", "inprocess", "--jobs", 1, "--output", "run", expected_status=1)
+    report, replay_report = read_report("plant"), read_report("run")
+    assert report["recovery"] == replay_report["recovery"] == "not_judged"
+    slip, replay_slip = (each["promises"]["voltage"]["violations"][0] for each in (report, replay_report))
+    assert slip["clause"] == "lost_synchronism"
+    assert slip["message"] == replay_slip["message"] or slip["message"].startswith("in its first ")

@@ -1,5 +1,6 @@
 """What `up` and `check` do to the files of a plant's directory."""
 
+import fcntl
 import os
 import re
 import signal
@@ -142,3 +143,35 @@ def test_export_of_a_killed_plant_detects_an_altered_value():
     path.write_bytes(path.read_bytes().replace(struct.pack("<d", 1.0123), struct.pack("<d", 1.0748)))
     result = run_peerex("export", "plant", "setpoints", expected_status=3)
     assert "1.0748" not in result.stdout and "unfinished/buffers" in result.stderr
+
+
+def test_lock_of_another_process_on_the_state_file_does_not_stop_the_plant():
+    with start_plant(*SMALL_PLANT, "--speed", 1000) as plant, open("plant/operator/plant.json") as state_file:
+        fcntl.flock(state_file, fcntl.LOCK_SH)
+        state_text = state_file.read()
+        wait_until(lambda: Path(state_file.name).read_text() != state_text, timeout_s=120)
+        plant.run_command("down")
+
+
+def test_down_syncs_the_history_before_it_stores_the_verdict():
+    command = ["up", "--foreground", "--directory", "plant", *map(str, SMALL_PLANT)]
+    with subprocess.Popen(["strace", "-y", "-o", "trace", "-e", "fsync,fdatasync", PROGRAM, *command],
+                          stdout=subprocess.PIPE, text=True) as process:
+        wait_until(lambda: "is running" in process.stdout.readline())
+        run_peerex("down", "--directory", "plant")
+    trace = Path("trace").read_text().rpartition("plant.json>")[0]
+    paths = [Path("plant/replay.toml"), Path("plant/history"), *Path("plant/history").iterdir()]
+    assert [path for path in paths if f"{path}>" not in trace] == []
+
+
+def test_export_of_a_killed_plant_survives_an_unwritten_end_of_its_events():
+    with start_plant(*SMALL_PLANT) as plant:
+        for node in ["u01.c2", "u02.c2"]:
+            plant.wait_for_time(plant.inject_fault("pause", node) + 100)
+    rows = run_peerex("export", "plant", "machines").stdout
+    content = Path("plant/replay.toml").read_bytes()
+    written_size = content.rindex(b"u02.c2")
+    for tail in [bytes(len(content) - written_size), b""]:
+        Path("plant/replay.toml").write_bytes(content[:written_size] + tail)
+        export = run_peerex("export", "plant", "machines", expected_status=3)
+        assert export.stdout == rows and "replay.toml is incomplete" in export.stderr

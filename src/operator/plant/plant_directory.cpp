@@ -26,13 +26,22 @@ constexpr std::size_t kMinTokenBytes = 16;
 /// The node processes of a killed plant hold the lock until the last has exited.
 constexpr std::chrono::seconds kLockTimeout{3};
 
+/// Reads until two results are equal, because a read can overlap overwrite_file(). A lock would let any reader of the
+/// file stop the plant.
+std::string read_overwritten_file(const std::filesystem::path& path) {
+  std::string content = read_file(path);
+  while (true) {
+    const std::string previous_content = std::exchange(content, read_file(path));
+    if (content == previous_content) return content;
+  }
+}
+
 }  // namespace
 
 void overwrite_file(const std::filesystem::path& path, ByteView content) {
   if (!exists(path) || file_size(path) != content.size())
     return replace_file_durably(path, {reinterpret_cast<const char*>(content.data()), content.size()});
   const FileDescriptor file = open_file(path, O_WRONLY);
-  check_system_call(flock(file.get(), LOCK_EX), "flock");
   write_at(file, 0, content, "cannot write " + path.string());
   check_system_call(fdatasync(file.get()), "cannot sync " + path.string());
 }
@@ -85,9 +94,7 @@ bool PlantDirectory::has_state() const { return exists(get_state_path()); }
 
 PlantState PlantDirectory::read_state() const try {
   if (!has_state()) throw InputError("directory {} holds no plant; pass --directory", path_.string());
-  const FileDescriptor lock = open_file(get_state_path(), O_RDONLY);
-  check_system_call(flock(lock.get(), LOCK_SH), "flock");
-  const auto state = nlohmann::json::parse(read_file(get_state_path()));
+  const auto state = nlohmann::json::parse(read_overwritten_file(get_state_path()));
   if (state.at("format_version") != kStateFormatVersion) {
     throw InputError("{}: expected format_version {}, got {}", get_state_path().string(), kStateFormatVersion,
                      state["format_version"].dump());

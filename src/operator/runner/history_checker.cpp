@@ -8,6 +8,7 @@
 #include "checker/findings_format.h"
 #include "checker/limits.h"
 #include "core/cpus.h"
+#include "core/error_description.h"
 #include "history/manifest.h"
 #include "report/wording.h"
 #include "simulator/timeline/replay_log.h"
@@ -50,17 +51,25 @@ void HistoryChecker::advance(SimulationControl& control) {
   if (!(retention.is_blocked || hooks_.on_findings) || time_ns < next_check_ns_) return;
 
   next_check_ns_ = time_ns + kMinCheckIntervalNs;
-  running_check_ =
-      std::async(std::launch::async, [this, check = prepare_check(control, time_ns - kRowDelayNs)]() mutable {
-        set_allowed_cpus(cpus_);
-        setpriority(PRIO_PROCESS, gettid(), kCheckNiceValue);
-        fetch_records(get_next_window_start_ns(findings_, plant_));
-        std::future<CheckResult> result = check.get_future();
-        std::exchange(check, {})();
-        // The next check's thread may get another malloc arena, and could not reuse what this one has freed.
-        malloc_trim(0);
-        return result.get();
-      });
+  try {
+    start_check(control, time_ns - kRowDelayNs);
+  } catch (const std::system_error& error) {
+    // Retention keeps the unchecked rows meanwhile.
+    options_.on_warning(fmt::format("a check of the history is postponed: {}\n", describe_error(error)));
+  }
+}
+
+void HistoryChecker::start_check(SimulationControl& control, TimeNs end_ns) {
+  running_check_ = std::async(std::launch::async, [this, check = prepare_check(control, end_ns)]() mutable {
+    set_allowed_cpus(cpus_);
+    setpriority(PRIO_PROCESS, gettid(), kCheckNiceValue);
+    fetch_records(get_next_window_start_ns(findings_, plant_));
+    std::future<CheckResult> result = check.get_future();
+    std::exchange(check, {})();
+    // The next check's thread may get another malloc arena, and could not reuse what this one has freed.
+    malloc_trim(0);
+    return result.get();
+  });
 }
 
 void HistoryChecker::finish(SimulationControl& control, TimeNs end_ns) {

@@ -33,6 +33,8 @@ class HistoryChecker {
   [[nodiscard]] std::optional<CheckResult> check_unstored_run();
 
  private:
+  /// Throws std::system_error if the system refuses a thread.
+  void start_check(SimulationControl& control, TimeNs end_ns);
   [[nodiscard]] std::packaged_task<CheckResult()> prepare_check(SimulationControl& control, TimeNs end_ns) const;
   void fetch_records(TimeNs start_ns) const;
   void accept_result(CheckResult result);
