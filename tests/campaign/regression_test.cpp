@@ -14,13 +14,12 @@ std::set<std::string> list_scenario_names() {
   return names;
 }
 
-/// Returns the text of the file's "# expect: " comments.
-std::vector<std::string> read_expectations(const std::string& path) {
-  constexpr std::string_view kPrefix = "# expect: ";
+/// Returns the text after `prefix` of each line that begins with it.
+std::vector<std::string> read_expectations(const std::string& path, std::string_view prefix) {
   std::vector<std::string> expectations;
   std::ifstream file(path);
   for (std::string line; std::getline(file, line);) {
-    if (line.starts_with(kPrefix)) expectations.push_back(line.substr(kPrefix.size()));
+    if (line.starts_with(prefix)) expectations.push_back(line.substr(prefix.size()));
   }
   return expectations;
 }
@@ -31,9 +30,13 @@ TEST_P(RegressionScenario, ReachesItsSituationAndBreachesNothingThatMustHold) {
   const std::string path = fmt::format("{}/{}.toml", kRegressionDirectory, GetParam());
   const PlantRun run(load_scenario(path), {.on_warning = [](const std::string& line) { ADD_FAILURE() << line; }});
   EXPECT_TRUE(run.is_safe());
+  if (const Verdict verdict = run.get_result().verdict; verdict != Verdict::kPass) {
+    EXPECT_EQ(read_expectations(path, "# verdict: "), std::vector{std::string(get_name(verdict))})
+        << path << " does not pass, and has no such \"# verdict: \" comment";
+  }
   EXPECT_NE(run.get_result().recovery, Recovery::kNotRecovered) << run.get_result().recovery_message;
 
-  const std::vector<std::string> expectations = read_expectations(path);
+  const std::vector<std::string> expectations = read_expectations(path, "# expect: ");
   EXPECT_FALSE(expectations.empty()) << path << " needs an \"# expect: \" comment; see history_expectation.h";
   for (const std::string& expectation : expectations) EXPECT_TRUE(check_history_expectation(run, expectation));
 }

@@ -9,6 +9,7 @@ import pytest
 
 from background import read_replay_events, read_report
 from browser import open_console
+from namespaces import require_namespace
 from program import PROGRAM, run_peerex, wait_until, write_scenario
 from running_plant import SHORT_RECORDS, SMALL_PLANT, TIMEOUT_S, RunningPlant
 
@@ -19,8 +20,7 @@ INPROCESS = [*SMALL_PLANT, "--runtime", "inprocess"]
 @contextmanager
 def mount_privately(command):
     """Runs `command`, which mounts on ./mount, in a new namespace, and yields the path through which it is visible."""
-    if subprocess.run([*UNSHARE, "true"]).returncode != 0:
-        pytest.skip("mount namespaces are not available")
+    require_namespace(UNSHARE)
     Path("mount").mkdir()
     arguments = [*UNSHARE, "sh", "-c", f"{command} && echo mounted && exec cat"]
     with subprocess.Popen(arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as holder:

@@ -14,6 +14,7 @@ from pathlib import Path
 import pytest
 
 from background import compute_inprocess_digest, read_report, start_peerex, wait_for_exit
+from namespaces import require_namespace
 from program import PROGRAM, run_peerex, wait_until, write_scenario
 from running_plant import SMALL_PLANT, RunningPlant, start_plant
 
@@ -21,8 +22,7 @@ from running_plant import SMALL_PLANT, RunningPlant, start_plant
 def require_network_namespace():
     """Returns the command prefix that creates one."""
     unshare = ["unshare", "--net", "--map-root-user"]
-    if subprocess.run([*unshare, "true"]).returncode != 0:
-        pytest.skip("this user cannot create a network namespace")
+    require_namespace(unshare)
     return unshare
 
 
@@ -133,8 +133,7 @@ def run_with_process_limit(runtime, limit):
     # The limit does not bind root. In a new user namespace it counts only the processes of this test.
     command = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"] if os.geteuid() == 0 else []
     command += ["unshare", "--user"]
-    if subprocess.run([*command, "true"]).returncode != 0:
-        pytest.skip("this user cannot create a user namespace")
+    require_namespace(command)
     with tempfile.TemporaryDirectory() as directory:
         Path(directory).chmod(0o777)
         shutil.copy(PROGRAM, f"{directory}/peerex")
