@@ -12,8 +12,9 @@ The host ended its nodes as soon as it lost the simulator, which completed write
 
 ## Fix
 
-A host keeps its nodes until the simulator returns or the next run is agreed, so the crash rolls its disks back too. The fix
-is partial: a gateway's host that is cut off from the majority must stop its gateway, and still ends all its nodes to do so.
+A host keeps its nodes until the simulator returns or the next run is agreed, so the crash rolls its disks back too. A first fix
+left out the host of a gateway, which must stop in a minority. That host now kills only the gateway's process, and keeps its
+disk service.
 
 ## Cost
 
@@ -21,4 +22,4 @@ None.
 
 ## Test
 
-`tests/known_bugs/p3/replay-differs-after-partition/reproduce.py` passes. No test shows the remaining case.
+`test_replay_has_the_digest_of_a_run_whose_gateway_and_archive_were_cut_off` in `tests/system/test_distributed_membership.py`.

@@ -22,17 +22,18 @@ std::string describe_run(const Scenario& scenario, Runtime runtime) {
 }
 
 int run_host(const Placement& placement, HostId host, const Scenario& scenario, const RunOptions& options,
-             int node_host_status = 0, const std::function<bool(HostId)>& has_exited = {}) {
+             const std::function<bool(HostId)>& has_exited = {}) {
+  const bool is_local_host = has_exited != nullptr;
   const std::string description = describe_run(scenario, options.runtime);
   HostNetwork network(placement, host, description, has_exited);
   if (options.runtime != Runtime::kRealtime)
-    return run_stations(scenario, options, &network, description, node_host_status);
+    return run_stations(scenario, options, &network, description, is_local_host);
   validate_realtime_placement(placement, scenario.plant.layout);
   const HostId station_host = placement.station_hosts.front();
   if (host == station_host) return run_and_report(scenario, options, &network);
   serve_realtime_nodes(scenario, options, network);
   fmt::print("The run has ended. Its verdict is on host {}.\n", placement.hosts[station_host].name);
-  return node_host_status;
+  return is_local_host ? encode_node_host_status(std::nullopt) : 0;
 }
 
 class HostCommand : public Subcommand {
@@ -106,7 +107,7 @@ class HostCommand : public Subcommand {
             share.job_count = std::max(options.job_count / static_cast<int>(simulator_hosts.size()), 1);
           }
           try {
-            return run_host(placement, host, scenario, share, kNodeHostStatus, has_exited);
+            return run_host(placement, host, scenario, share, has_exited);
           } catch (const std::exception& error) {
             return report_error(error);
           }

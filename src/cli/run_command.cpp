@@ -5,6 +5,7 @@
 #include <chrono>
 
 #include "cli/progress_bar.h"
+#include "cluster/launch/local_hosts.h"
 #include "cluster/recovery/host_run.h"
 #include "core/error.h"
 #include "executor/realtime/realtime.h"
@@ -105,14 +106,14 @@ RunOptions RunArguments::get_run_options() const {
 }
 
 int run_stations(const Scenario& scenario, const RunOptions& options, HostNetwork* network,
-                 const std::string& run_description, int node_host_status) {
+                 const std::string& run_description, bool is_local_host) {
   std::optional<ProgressBar> progress(std::in_place, to_ms(scenario.duration_ns), "plant ms");
   const HostOutcome outcome = run_host_share(scenario, options,
                                              {network, run_description, isatty(STDOUT_FILENO) != 0,
                                               [&](TimeNs time_ns) { progress->set_progress(to_ms(time_ns)); }});
   progress.reset();
   fmt::print("{}", outcome.summary);
-  return outcome.has_verdict ? outcome.exit_status : node_host_status;
+  return outcome.has_verdict || !is_local_host ? outcome.exit_status : encode_node_host_status(outcome.verdict_status);
 }
 
 int run_and_report(const Scenario& scenario, const RunOptions& options, HostNetwork* network) {

@@ -31,8 +31,8 @@ class RunArguments {
 [[nodiscard]] CheckResult run_and_report_result(const Scenario& scenario, const RunOptions& options,
                                                 HostNetwork* network = nullptr);
 /// Like run_and_report(), for one host's share of a run in plant time, or without `network` for a whole cascade. See
-/// run_host_share(). A host that had only nodes returns `node_host_status`.
+/// run_host_share(). A host that had only nodes returns 0, or if `is_local_host` is set, encode_node_host_status().
 [[nodiscard]] int run_stations(const Scenario& scenario, const RunOptions& options, HostNetwork* network = nullptr,
-                               const std::string& run_description = {}, int node_host_status = 0);
+                               const std::string& run_description = {}, bool is_local_host = false);
 
 }  // namespace peerex

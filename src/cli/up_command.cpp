@@ -21,8 +21,11 @@ constexpr int kSegmentsPerRetention = 8;
 constexpr std::uint64_t kMinSegmentBytesPerUnit = 128 << 10;
 constexpr off_t kReservedLogBytes = 256 << 10;
 
-void print_addresses(const FrontEndOptions& options, std::string_view subject, pid_t process_id) {
-  const GatewayEndpoints& endpoints = options.endpoints;
+void print_addresses(const FrontEndOptions& options, std::string_view subject, pid_t process_id,
+                     bool are_addresses_known) {
+  // The process of a host stores the addresses that it learns from the others.
+  const GatewayEndpoints endpoints =
+      options.endpoints.gateway_addresses.empty() ? options.endpoints : options.directory.read_state().endpoints;
   fmt::print("{} is running in {} as process {}; `peerex down` stops it.\n", subject,
              options.directory.get_path().string(), process_id);
   for (int index = 0; index < endpoints.gateway_count; ++index)
@@ -31,6 +34,11 @@ void print_addresses(const FrontEndOptions& options, std::string_view subject, p
     fmt::print("gateway{}: {}api/v1/status, Modbus TCP {}:{} ({})\n", index + 1, endpoints.format_url(index),
                endpoints.get_address(index), endpoints.modbus_port + index,
                options.allow_modbus_writes ? "writable" : "read-only");
+  }
+  if (!are_addresses_known) {
+    fmt::print(
+        "The host of a gateway has not answered yet. If it has --address, this host logs that address once they "
+        "connect.\n");
   }
   std::fflush(stdout);
 }
@@ -82,8 +90,9 @@ class UpCommand : public PlantCommand {
     const RunFunction run = [](const auto&... arguments) { return run_and_report_result(arguments...); };
     if (placement_path_.empty()) {
       PlantRunner runner(directory, std::move(scenario), plant_);
-      return start_process(runner.get_front_end_options(), "The plant",
-                           [&](const auto& on_ready) { return runner.run_until_stopped(options, run, on_ready); });
+      return start_process(runner.get_front_end_options(), "The plant", [&](const auto& on_ready) {
+        return runner.run_until_stopped(options, run, [&] { on_ready(true); });
+      });
     }
     const Placement placement = load_placement(placement_path_, scenario.plant);
     HostDirectory host(directory, scenario, placement, placement.find_host(host_name_), plant_);
@@ -99,8 +108,8 @@ class UpCommand : public PlantCommand {
 
   /// Calls run_plant(on_ready), in a detached process unless --foreground is set.
   [[nodiscard]] int start_process(const FrontEndOptions& front_end, std::string_view subject,
-                                  const std::function<int(const std::function<void()>&)>& run_plant) const {
-    if (is_foreground_) return run_plant([&] { print_addresses(front_end, subject, getpid()); });
+                                  const std::function<int(const ReadyFunction&)>& run_plant) const {
+    if (is_foreground_) return run_plant(std::bind_front(print_addresses, front_end, subject, getpid()));
     const PlantDirectory& directory = front_end.directory;
 
     const FileDescriptor log = open_file(directory.get_log_path(), O_WRONLY | O_CREAT | O_APPEND);
@@ -111,14 +120,14 @@ class UpCommand : public PlantCommand {
     const FileDescriptor ready_reader(descriptors[0]);
     FileDescriptor ready_writer(descriptors[1]);
     const pid_t process_id = check_system_call(fork(), "fork");
-    char ready_byte = 0;
     if (process_id == 0) {
       detach_from_terminal(log);
-      return run_plant([&] { std::ignore = write(ready_writer.get(), &ready_byte, 1); });
+      return run_plant(
+          [&](bool are_addresses_known) { std::ignore = write(ready_writer.get(), &are_addresses_known, 1); });
     }
     ready_writer = {};
-    if (TEMP_FAILURE_RETRY(read(ready_reader.get(), &ready_byte, 1)) == 1) {
-      print_addresses(front_end, subject, process_id);
+    if (bool are_addresses_known = false; TEMP_FAILURE_RETRY(read(ready_reader.get(), &are_addresses_known, 1)) == 1) {
+      print_addresses(front_end, subject, process_id, are_addresses_known);
       return 0;
     }
     int status = 0;

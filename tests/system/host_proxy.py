@@ -40,6 +40,8 @@ class Proxy(threading.Thread):
         self.fault_ratio = 0.0
         self.is_cut = False
         self.drops_all_datagrams = False
+        # This host receives no datagrams, but its connections work.
+        self.udp_blocked_host = ""
         # This host can send datagrams but receives none. Its connections stall, as they do without acknowledgements.
         self.unreachable_host = ""
         self.stop_event = threading.Event()
@@ -62,7 +64,8 @@ class Proxy(threading.Thread):
     def forward_datagram(self, udp_socket: socket.socket) -> None:
         datagram = (udp_socket.recv(65536), ("127.0.0.2", udp_socket.getsockname()[1]))
         self.max_datagram_size = max(self.max_datagram_size, len(datagram[0]))
-        if self.is_cut or self.drops_all_datagrams or udp_socket is self.sockets.get(self.unreachable_host):
+        blocked_sockets = [self.sockets.get(name) for name in (self.unreachable_host, self.udp_blocked_host)]
+        if self.is_cut or self.drops_all_datagrams or udp_socket in blocked_sockets:
             return
         fault = self.generator.choice(["drop", "delay", "repeat"]) if self.generator.random() < self.fault_ratio else ""
         # A short lockstep run has only a few datagrams, its heartbeats.

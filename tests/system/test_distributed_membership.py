@@ -3,12 +3,14 @@
 import json
 import shutil
 import signal
+import subprocess
 import urllib.request
 from pathlib import Path
 
 import pytest
+from background import read_report
 from distributed_plant import SHARES, prepare_hosts, read_runs
-from program import run_peerex, wait_until
+from program import PROGRAM, run_peerex, wait_until
 from test_distributed_host_faults import TIMEOUT_S, stop_plant, wait_for_run
 
 THREE_HOSTS = {"a": "stations = [1]", "b": 'racks = [1, 2]\nnodes = ["gateway*"]', "c": "racks = [3, 4]"}
@@ -105,7 +107,54 @@ def test_commands_and_consoles_reach_gateways_on_their_own_addresses():
         assert status["http_addresses"] == addresses
         tunnel_headers = {"Host": f"localhost:{hosts.http_port}", "Origin": f"http://localhost:{hosts.http_port + 1}"}
         assert fetch_status(addresses[0], hosts.http_port, tunnel_headers)
-        assert f"Console: http://{addresses[0]}:" in Path("a.log").read_text()
+        wait_until(lambda: f"Console: http://{addresses[0]}:" in Path("a.log").read_text(), TIMEOUT_S)
         for name in SHARES:
             wait_until(lambda: "has its simulator" in Path(f"{name}.log").read_text(), TIMEOUT_S)
             run_peerex("status", "--directory", name)
+
+
+def test_first_up_prints_another_hosts_address_or_says_that_it_is_unknown():
+    with prepare_hosts(SHARES, uses_proxy=False) as hosts:
+        for name, address in zip("ab", ["127.0.1.1", "127.0.1.2"]):
+            hosts.scenario_arguments = ["--address", address]
+            hosts.start_hosts(name)
+            wait_until(lambda: "gateway2: http" in Path(f"{name}.log").read_text(), TIMEOUT_S)
+        assert "has not answered yet" in Path("a.log").read_text()
+        output = Path("b.log").read_text()
+        assert "Console: http://127.0.1.1:" in output or "has not answered yet" in output
+
+
+def test_host_that_receives_no_datagrams_says_so_and_gives_up_its_run():
+    with prepare_hosts(SHARES) as hosts:
+        hosts.start_hosts(*SHARES)
+        wait_until(lambda: read_current_setpoint(hosts), TIMEOUT_S)
+        hosts.proxy.udp_blocked_host = "a"
+        wait_until(lambda: "host b counts as failed: its TCP connection works" in Path("a.log").read_text(), 60)
+        wait_until(lambda: (status := fetch_status("127.0.0.2", hosts.http_port + 1)) and not status["stale"]
+                   and status["run"]["simulator_host"] != "a", TIMEOUT_S)
+        hosts.proxy.udp_blocked_host = ""
+        wait_until(lambda: read_current_setpoint(hosts), TIMEOUT_S)
+
+
+def test_replay_has_the_digest_of_a_run_whose_gateway_and_archive_were_cut_off():
+    shares = {**SHARES, "b": "racks = [2]", "d": 'racks = [4]\nnodes = ["archive1", "gateway2"]'}
+    with prepare_hosts(shares) as hosts:
+        def wait_for_plant_ms(duration_ms):
+            end_ms = fetch_status("127.0.0.2", hosts.http_port)["plant_ms"] + duration_ms
+            wait_until(lambda: fetch_status("127.0.0.2", hosts.http_port)["plant_ms"] > end_ms, TIMEOUT_S)
+
+        hosts.start_hosts(*shares)
+        wait_until(lambda: read_current_setpoint(hosts), TIMEOUT_S)
+        for _ in range(3):
+            run_peerex("fault", "trigger_record", "u0*", "repeat_count=8", "repeat_interval_ms=60", "--directory", "a")
+            wait_for_plant_ms(200)
+            failure_count = Path("a.log").read_text().count("host d failed")
+            hosts.proxy.unreachable_host = "d"
+            wait_until(lambda: Path("a.log").read_text().count("host d failed") > failure_count, TIMEOUT_S)
+            wait_until(lambda: not fetch_status("127.0.0.2", hosts.http_port + 1), TIMEOUT_S)
+            hosts.proxy.unreachable_host = ""
+            wait_until(lambda: fetch_status("127.0.0.2", hosts.http_port + 1), TIMEOUT_S)
+            wait_for_plant_ms(500)
+        stop_plant(hosts)
+    subprocess.run([PROGRAM, "run", "a/replay.toml", "--output", "replay", "--runtime", "inprocess", "--jobs", "1"])
+    assert read_report("replay")["digest"] == read_report("a")["digest"]

@@ -1,5 +1,6 @@
 """`peerex host` with a host that returns at once or with another run's disk, and the exit status of `--local`."""
 
+import fcntl
 import os
 import re
 import shutil
@@ -20,7 +21,7 @@ from background import (
     wait_for_marker,
 )
 from host_proxy import bind_port, start_proxy
-from program import run_peerex, wait_until, write_scenario
+from program import PROGRAM, run_peerex, wait_until, write_scenario
 
 RACK_SHARES = {"control": "stations = [1]", "rack1": "racks = [1]", "rack2": "racks = [2]"}
 SHORT_SCENARIO = "duration_ms = 300\nplant.unit_count = 1\n"
@@ -104,6 +105,23 @@ def test_local_hosts_exit_with_the_verdict_of_the_host_that_recomputes():
         wait_until(lambda: "recomputes" in Path("run/host3.log").read_text())
         os.kill(int(process_ids["host2"]), signal.SIGCONT)
         assert "Verdict: fail" in wait_for_exit(launcher, expected_status=1)
+
+
+@pytest.mark.parametrize("settings, exit_status", [("", 0), ("network.trunk_delay_us = 380", 1)])
+def test_local_hosts_exit_with_the_verdict_if_its_host_is_killed_after_the_run(settings, exit_status):
+    write_scenario(f"duration_ms = 300\nplant.unit_count = 2\n{settings}\n")
+    # The station's host cannot exit before it has printed its summary to this full pipe.
+    reader, writer = os.pipe()
+    os.write(writer, bytes(fcntl.fcntl(writer, fcntl.F_GETPIPE_SZ)))
+    command = [PROGRAM, "host", "scenario.toml", "--local", "3", "--output", "run", "--jobs", "1"]
+    with subprocess.Popen(command, stdout=writer, stderr=subprocess.PIPE, text=True) as launcher:
+        os.close(writer)
+        with open(reader, "rb") as output:
+            process_id = int(re.search(r"host1 is process (\d+)", launcher.stderr.readline())[1])
+            wait_until(lambda: len(list(Path("run").glob("*/recovery/finished"))) == 3, 120)
+            os.kill(process_id, signal.SIGKILL)
+            output.read()
+    assert launcher.returncode == exit_status
 
 
 @pytest.mark.parametrize("runtime", ["lockstep", "realtime"])

@@ -20,6 +20,7 @@ namespace {
 
 /// Below Linux's ephemeral ports, and apart from the default port of a real host on this machine.
 constexpr int kFirstPort = 27'450;
+constexpr int kNodeHostStatus = 100;
 
 /// Returns the process id. The child writes to `log` unless that is closed.
 pid_t start_host(const FileDescriptor& log, const std::function<int()>& run_host) {
@@ -36,6 +37,10 @@ pid_t start_host(const FileDescriptor& log, const std::function<int()>& run_host
 }
 
 }  // namespace
+
+int encode_node_host_status(std::optional<int> verdict_status) {
+  return verdict_status ? kNodeHostStatus + 1 + *verdict_status : kNodeHostStatus;
+}
 
 std::vector<HostAddress> make_loopback_addresses(std::size_t count) {
   // A process id has at most 22 bits.
@@ -65,12 +70,15 @@ int run_local_hosts(const Placement& placement, const std::filesystem::path& log
 
   std::map<HostId, int> statuses;
   std::vector<HostId> exit_order;
+  std::optional<int> verdict_status;
   while (!running_hosts.empty()) {
     int status = 0;
     const auto ended = running_hosts.extract(check_system_call<pid_t>(TEMP_FAILURE_RETRY(wait(&status)), "wait"));
     if (ended.empty()) continue;
     (*exited_hosts)[ended.mapped()] = true;
-    if (!WIFEXITED(status) || WEXITSTATUS(status) == kNodeHostStatus) continue;
+    if (!WIFEXITED(status)) continue;
+    if (WEXITSTATUS(status) > kNodeHostStatus) verdict_status = WEXITSTATUS(status) - kNodeHostStatus - 1;
+    if (WEXITSTATUS(status) >= kNodeHostStatus) continue;
     exit_order.push_back(ended.mapped());
     statuses[ended.mapped()] = WEXITSTATUS(status);
     if (WEXITSTATUS(status) != bad_input_status) continue;
@@ -78,10 +86,17 @@ int run_local_hosts(const Placement& placement, const std::filesystem::path& log
     for (const auto& [process_id, host] : running_hosts) kill(process_id, SIGKILL);
   }
   std::erase_if(preferred_hosts, [&](HostId host) { return !statuses.contains(host); });
-  if (preferred_hosts.empty()) throw std::runtime_error("every host with the run's verdict was killed");
   // A host that has ended with an error has no verdict, but another may have recomputed its station.
   const auto decisive_host =
       std::ranges::find_if(preferred_hosts, [&](HostId host) { return statuses[host] <= bad_input_status; });
+  const auto has_verdict_status = [&](HostId host) { return statuses[host] == verdict_status; };
+  if (decisive_host == preferred_hosts.end() && verdict_status &&
+      std::ranges::none_of(exit_order, has_verdict_status)) {
+    fmt::print("The host with the reports ended abnormally after the run. Its verdict has exit status {}.\n",
+               *verdict_status);
+    return *verdict_status;
+  }
+  if (preferred_hosts.empty()) throw std::runtime_error("every host with the run's verdict was killed");
   const HostId host = decisive_host != preferred_hosts.end() ? *decisive_host : exit_order.front();
   std::FILE* const stream = statuses[host] == bad_input_status ? stderr : stdout;
   if (host != first_host) fmt::print(stream, "Host {}:\n{}", placement.hosts[host].name, read_file(get_log_path(host)));

@@ -39,6 +39,8 @@ struct HostStatus {
   HostSessionId session = kNoHostSession;
   /// Time since the peer's last valid packet, not counting time in which this process was stalled itself.
   TimeNs silence_ns = 0;
+  /// No datagram of the peer has arrived although its connection has been open for three connection timeouts.
+  bool are_datagrams_blocked = false;
   /// The peer's last attempt to connect had another run description or placement.
   bool has_mismatch = false;
   /// Between the hosts' std::chrono::steady_clock, which is CLOCK_MONOTONIC.

@@ -91,6 +91,8 @@ std::optional<DatagramCipher::Rejection> PeerLink::receive_datagram(ByteView dat
   DatagramCipher::Buffer buffer;
   const auto payload = cipher_->decrypt_datagram(datagram, buffer);
   if (!payload) return payload.error();
+  datagram_silence_ns_ = 0;
+  status_.are_datagrams_blocked = false;
   ByteStreamReader reader(*payload);
   const bool is_first_sample = status_.clock.round_trip_ns == kNever;
   clock_.add_timestamps(reader.read_value<PacketTimestamps>(), read_monotonic_clock_ns());
@@ -149,6 +151,8 @@ void PeerLink::update_timers(TimeNs elapsed_ns) {
   // Silence of a connection that is not being read means nothing, unless the heartbeats have stopped too.
   connection_silence_ns_ = is_input_blocked_ && connection_ ? status_.silence_ns : connection_silence_ns_ + elapsed_ns;
   if (connection_silence_ns_ > connection_timeout_ns_) close_connection();
+  if (connection_) datagram_silence_ns_ += elapsed_ns;
+  status_.are_datagrams_blocked = datagram_silence_ns_ > kMaxConnectionTimeoutCount * connection_timeout_ns_;
   // Each packet can preempt a worker, so any chunk counts as a keepalive and any datagram as a heartbeat.
   chunk_age_ns_ += elapsed_ns;
   if (chunk_age_ns_ >= kMaxChunkIntervalNs) multiplexer_->request_acknowledgement();

@@ -66,6 +66,8 @@ class PeerLink {
 
   std::unique_ptr<TlsConnection> connection_;
   TimeNs connection_silence_ns_ = 0;
+  /// The time for which a connection has been open since the last datagram.
+  TimeNs datagram_silence_ns_ = 0;
   bool is_input_blocked_ = false;
   /// The time since this end last sent a chunk.
   TimeNs chunk_age_ns_ = 0;

@@ -11,6 +11,8 @@ struct HostOutcome {
   std::string summary;
   /// False on a host that had only nodes, whose exit_status is 0 whatever the verdict.
   bool has_verdict = true;
+  /// On such a host in a run of one station, the exit status of the verdict.
+  std::optional<int> verdict_status;
 };
 
 struct HostRunOptions {

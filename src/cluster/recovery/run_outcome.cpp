@@ -84,10 +84,11 @@ HostOutcome report_outcome(const OutcomeContext& context, const RunState& state)
                                  : fmt::format("the run failed on host {}: {}", host_name, result.failure));
   }
   const std::string location = fmt::format("The run has ended. Its verdict is on host {}.\n", host_name);
-  if (!has_station) return {0, location, false};
+  if (is_cascade) return {0, location, false};
   const StationSummary summary = decode_summary(result);
-  return {get_exit_status(parse_enum<Verdict>(summary.at("verdict").get<std::string>()).value()),
-          summary.at("text").get<std::string>() + (host == context.self ? "" : location)};
+  const int exit_status = get_exit_status(parse_enum<Verdict>(summary.at("verdict").get<std::string>()).value());
+  if (!has_station) return {0, location, false, exit_status};
+  return {exit_status, summary.at("text").get<std::string>() + (host == context.self ? "" : location)};
 }
 
 }  // namespace peerex

@@ -29,7 +29,9 @@ class NodeServer {
   }
 
   void serve_continued_run() {
-    while (run_->is_served_by(network_.get_own_id())) {
+    for (bool had_gateways = true; run_->is_served_by(network_.get_own_id());) {
+      const bool may_run_gateways = run_->may_run_gateways();
+      if (std::exchange(had_gateways, may_run_gateways) && !may_run_gateways) stop_gateways();
       const std::optional<HostMessage> message = channel_.receive_message();
       if (message && is_of_continued_run(*message)) handle_message(*message);
       accept_connections();
@@ -38,6 +40,16 @@ class NodeServer {
   }
 
  private:
+  /// Ends the session, so that a simulator that returns first crashes all nodes, which rolls their disks back.
+  void stop_gateways() {
+    if (!executor_) return;
+    steps_.reset();
+    network_.end_session(channel_.get_peer(), std::exchange(step_session_, kNoHostSession));
+    for (const NodeId node : nodes_) {
+      if (environment_.plant.layout.get_role(node) == NodeRole::kGateway) executor_->kill_process(node);
+    }
+  }
+
   /// The stream can still hold commands for other runs, or for an earlier server of this one.
   [[nodiscard]] bool is_of_continued_run(const HostMessage& message) const {
     const auto command = ByteStreamReader(message.content).read_value<RemoteCommand>();

@@ -22,6 +22,8 @@ struct ContinuedRun {
   std::uint64_t number = 0;
   /// Returns whether a host, which may be this one, is ready to run its nodes in this run. Thread-safe.
   std::function<bool(HostId)> is_served_by;
+  /// Returns false on a host of nodes while it is cut off from the majority.
+  std::function<bool()> may_run_gateways;
   /// Called on the simulator's host, on any thread, before the run continues without a gateway's host. May block.
   std::function<void(HostId)> on_gateway_host_failed;
   /// Called once a host has executed all commands so far, so that it has no node from before a failure.

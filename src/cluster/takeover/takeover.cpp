@@ -143,9 +143,14 @@ bool Takeover::needs_new_run() const {
          is_ended(report->second.boot_id, report->second.abandoned_run, report->second.requested_run <= run.number);
 }
 
-bool Takeover::is_waiting_for_owner() const {
+bool Takeover::has_lost_owner() const {
+  if (!is_registered() || has_stopped() || state_.runs.empty()) return false;
   const RunEntry& run = state_.runs.back();
-  return served_run_ == run.number && !run.has_finished && !live_hosts_.test(run.owner) &&
+  return served_run_ == run.number && !run.has_finished && !live_hosts_.test(run.owner);
+}
+
+bool Takeover::is_waiting_for_owner() const {
+  return has_lost_owner() &&
          (!options_.has_gateway || options_.candidates.size() == 1 || options_.quorum.is_quorum(live_hosts_));
 }
 

@@ -75,7 +75,7 @@ class Takeover {
     std::uint64_t boot_id = 0;
     /// Random; used if the plant is new.
     std::int64_t identifier = 0;
-    /// A gateway must stop in a minority. Other nodes wait, so that the owner can roll their disks back to their crash.
+    /// A gateway must stop in a minority, so its host's task then becomes kWait; see has_lost_owner().
     bool has_gateway = true;
   };
 
@@ -103,6 +103,9 @@ class Takeover {
   /// Returns whether the newest run is a takeover: no `down` precedes it, and a live process has had a part in an
   /// earlier run. Otherwise the hosts have been started anew.
   [[nodiscard]] bool is_takeover() const;
+  /// Returns whether this host serves the newest run, which has not finished, but does not hear its owner. Its nodes
+  /// must then stay even without HostTask::kServe, so that an owner that returns can roll their disks back.
+  [[nodiscard]] bool has_lost_owner() const;
   /// Returns whether each live peer has learned of the stop, and no other can still be connecting.
   [[nodiscard]] bool have_peers_stopped() const;
 

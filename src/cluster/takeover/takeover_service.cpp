@@ -93,8 +93,11 @@ void TakeoverService::update_takeover(const Decision& decision, TimeNs now_ns) {
     proposal_ns_.reset();
   }
   HostSet live_hosts;
-  for (std::size_t host = 0; host < network_.get_placement().hosts.size(); ++host)
-    live_hosts[host] = host == network_.get_own_id() || FailureDetector(network_).is_heard(host);
+  for (std::size_t host = 0; host < network_.get_placement().hosts.size(); ++host) {
+    // Reports and leases are datagrams, so a host that is heard only through its connection cannot take part.
+    live_hosts[host] = host == network_.get_own_id() ||
+                       (FailureDetector(network_).is_heard(host) && !network_.get_status(host).are_datagrams_blocked);
+  }
 
   std::unique_lock lock(mutex_);
   if (state) takeover_.set_agreed_state(*state);

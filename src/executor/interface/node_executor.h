@@ -93,6 +93,8 @@ class NodeExecutor {
   /// Cuts the power of a running, paused or already dead node: undoes the storage requests that complete after
   /// time_ns, and then applies `disk`.
   virtual void crash_node(NodeId node, TimeNs time_ns, DiskState disk) = 0;
+  /// Ends the node's process, if it has one of its own, and leaves its disk to a later crash_node().
+  virtual void kill_process(NodeId /*node*/) {}
   virtual void set_paused(NodeId node, bool is_paused) = 0;
 
   /// Runs the requested steps. A node has one request, or two adjacent ones that together have no more frames than one

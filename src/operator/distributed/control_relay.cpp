@@ -17,11 +17,6 @@ constexpr TimeNs kRequestTimeoutNs = 5 * kSecond;
 constexpr TimeNs kReplyTimeoutNs = 30 * kSecond;
 constexpr std::size_t kMaxQueuedConnectionCount = 512;
 
-/// For a failure that is not the request's fault.
-std::string format_unavailable_reply(std::string_view message) {
-  return format_json({{"error", message}, {"is_unavailable", true}});
-}
-
 /// A forked node can hold a copy of the socket, so closing it is not enough.
 void send_error(const FileDescriptor& connection, std::string_view message) {
   send_control_packet(connection.get(), format_unavailable_reply(message));
@@ -113,20 +108,26 @@ std::string ControlRelay::route_request(json request, FileDescriptor& connection
   if (!simulator) throw std::runtime_error("no host simulates the plant now; see operator/log");
   if (command == SimulatorCommand::kFetchRecords)
     return format_json(callbacks_.fetch_records(request.at("name"), simulator->host));
+  // A gateway of an ended run can still be alive, as on a host that was frozen.
+  if (request.value("run", simulator->run_number) != simulator->run_number)
+    throw std::runtime_error("this gateway's run has ended; nothing was changed");
   if (simulator->host == network_.get_own_id()) {
     queue_.add_connection(simulator->run_number, std::exchange(connection, {}));
     return {};
   }
   const std::string& host_name = network_.get_placement().hosts[simulator->host].name;
   if (command == SimulatorCommand::kEcho) throw InputError("run `peerex echo` on the simulator's host, {}", host_name);
-  if (command == SimulatorCommand::kSetpoint)
-    request["expiry_time"] = calls_.convert_time_ns(simulator->host, request.at("expiry_time")).value_or(0);
+  const TimeNs expiry_ns = request.value("expiry_time", TimeNs{0});
+  if (expiry_ns != 0) request["expiry_time"] = calls_.convert_time_ns(simulator->host, expiry_ns).value_or(0);
   const std::optional<json> reply = calls_.call_host(
       simulator->host, {{"call", "call_simulator"}, {"run", simulator->run_number}, {"packet", format_json(request)}},
       kReplyTimeoutNs);
-  if (!reply || reply->get_ref<const std::string&>().empty())
-    throw std::runtime_error(fmt::format("the simulator on host {} did not reply", host_name));
-  return *reply;
+  if (reply && !reply->get_ref<const std::string&>().empty()) return *reply;
+  const bool may_take_effect = command && changes_faults(*command);
+  // A host that was only stalled executes the request until it expires, which must precede the client's error.
+  if (may_take_effect) std::this_thread::sleep_for(std::chrono::nanoseconds(expiry_ns - read_monotonic_clock_ns()));
+  throw std::runtime_error(fmt::format("the simulator on host {} did not reply{}", host_name,
+                                       may_take_effect ? "; the request may or may not take effect" : ""));
 }
 
 }  // namespace peerex

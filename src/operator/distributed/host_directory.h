@@ -23,6 +23,7 @@ class HostDirectory {
   /// Returns what all hosts must have in common.
   [[nodiscard]] std::string describe_plant() const;
   [[nodiscard]] bool has_gateway() const;
+  [[nodiscard]] HostId get_gateway_host(int index) const;
   /// Returns the address of --address in network byte order, or 0 if it is absent or 0.0.0.0.
   [[nodiscard]] std::uint32_t get_listen_address() const { return listen_addresses_.at(self_); }
   /// Takes a peer's get_listen_address() and the address that its name has now, for the commands and for the gateways
@@ -42,7 +43,6 @@ class HostDirectory {
   /// Throws InputError if the directory belongs to another host, placement or kind of plant.
   void record_host() const;
   void reserve_ports(const PlantRunnerOptions& options);
-  [[nodiscard]] HostId get_gateway_host(int index) const;
 
   Scenario scenario_;
   Placement placement_;

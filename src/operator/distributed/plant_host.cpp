@@ -78,8 +78,8 @@ class PlantHost {
     set_running_plant_options(front_end_, scenario_.plant.timing, options_);
   }
 
-  Verdict run_tasks() {
-    std::jthread peer_monitor(std::bind_front(&PlantHost::monitor_peers, this));
+  Verdict run_tasks(const ReadyFunction& on_ready) {
+    std::jthread peer_monitor(std::bind_front(&PlantHost::monitor_peers, this, on_ready));
     while (!is_leaving()) {
       const auto is_assigned = [](const Takeover& takeover) { return takeover.get_task() != HostTask::kWait; };
       if (takeover_.wait_until(is_assigned, kSignalPollIntervalNs) && !run_task()) break;
@@ -133,6 +133,7 @@ class PlantHost {
         .placement = make_run_placement(placement_, scenario.plant.layout, entry.owner),
         .number = entry.number,
         .is_served_by = [this, number = entry.number](HostId host) { return is_served_by(host, number); },
+        .may_run_gateways = [this] { return takeover_.access_takeover(&Takeover::get_task) == HostTask::kServe; },
         .on_gateway_host_failed = [this, number = entry.number](HostId host) { takeover_.revoke_lease(host, number); },
         .on_host_confirmed = std::bind_front(&TakeoverService::resume_lease, &takeover_)};
     create_durable_directories(directory_.get_path() / "nodes");
@@ -142,9 +143,43 @@ class PlantHost {
     return true;
   }
 
-  void monitor_peers(const std::stop_token& stop) try {
+  /// Returns whether the host of each gateway has reported its address within Takeover::kConnectTimeoutNs.
+  bool wait_for_gateway_addresses(const std::stop_token& stop) {
+    const auto are_known = [this] {
+      const std::map<HostId, std::uint32_t> addresses = takeover_.get_listen_addresses();
+      for (int index = 0; index < scenario_.plant.layout.gateway_count; ++index) {
+        if (const HostId host = host_.get_gateway_host(index); host != self_ && !addresses.contains(host)) return false;
+      }
+      return true;
+    };
+    const auto deadline = std::chrono::steady_clock::now() + std::chrono::nanoseconds(Takeover::kConnectTimeoutNs);
+    while (!are_known()) {
+      if (stop.stop_requested() || std::chrono::steady_clock::now() > deadline) return false;
+      std::this_thread::sleep_for(kPeerPollInterval);
+    }
+    return true;
+  }
+
+  void report_blocked_datagrams(HostSet& reported_hosts) const {
+    for (std::size_t host = 0; host < placement_.hosts.size(); ++host) {
+      const bool is_blocked = network_.get_status(host).are_datagrams_blocked;
+      if (is_blocked && !reported_hosts[host]) {
+        log_message(
+            fmt::format("host {} counts as failed: its TCP connection works, but no datagram reaches UDP port {}",
+                        placement_.hosts[host].name, placement_.hosts[self_].port));
+      }
+      reported_hosts[host] = is_blocked;
+    }
+  }
+
+  void monitor_peers(const ReadyFunction& on_ready, const std::stop_token& stop) try {
+    const bool are_addresses_known = wait_for_gateway_addresses(stop);
+    update_gateway_addresses();
+    on_ready(are_addresses_known);
+    HostSet blocked_hosts;
     for (int poll_count = 1; !stop.stop_requested(); ++poll_count) {
       update_gateway_addresses();
+      report_blocked_datagrams(blocked_hosts);
       if (takeover_.access_takeover(&Takeover::get_active_run) != 0) {
         poll_count = 0;
       } else if (poll_count % kPollsPerWaitReport == 0) {
@@ -171,7 +206,8 @@ class PlantHost {
   bool is_served_by(HostId host, std::uint64_t number) {
     return takeover_.access_takeover([&](const Takeover& takeover) {
       return takeover.get_served_run(host) == number &&
-             (host != self_ || (has_task(takeover, HostTask::kServe, number) && !is_leaving()));
+             (host != self_ ||
+              ((has_task(takeover, HostTask::kServe, number) || takeover.has_lost_owner()) && !is_leaving()));
     });
   }
 
@@ -448,13 +484,12 @@ class PlantHost {
 }  // namespace
 
 int run_plant_host(HostDirectory& host, const RunOptions& options, std::size_t max_event_count, const RunFunction& run,
-                   const std::function<void()>& on_ready) {
+                   const ReadyFunction& on_ready) {
   install_stop_handlers();
   const DiskWatchdog watchdog(host.get_directory().get_state_directory() / "disk_probe", kSecond,
                               DiskWatchdog::get_min_timeout_ns(host.get_placement().failure_timeout_ns));
   PlantHost plant_host(host, options, max_event_count, run);
-  on_ready();
-  const Verdict verdict = plant_host.run_tasks();
+  const Verdict verdict = plant_host.run_tasks(on_ready);
   const int exit_status = get_exit_status(verdict);
   host.record_exit(exit_status, fmt::format("Verdict: {}\n", get_name(verdict)));
   return exit_status;

@@ -139,6 +139,9 @@ Awaitable<ClientReply> FrontEnd::forward_request(std::shared_ptr<PendingRequest>
 }
 
 Awaitable<nlohmann::json> FrontEnd::call_simulator(SimulatorCommand command, nlohmann::json arguments) {
+  if (options_.run_number != 0) arguments["run"] = options_.run_number;
+  if (changes_faults(command))
+    arguments["expiry_time"] = (std::chrono::steady_clock::now() + kSimulatorTimeout).time_since_epoch().count();
   const FileDescriptor connection =
       send_simulator_request(options_.directory, command, std::move(arguments), SOCK_NONBLOCK);
   const auto descriptor =

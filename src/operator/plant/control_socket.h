@@ -60,4 +60,14 @@ bool send_control_packet(int connection, std::string_view packet);
   return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
+/// Returns the reply for a failure that is not the request's fault.
+[[nodiscard]] inline std::string format_unavailable_reply(std::string_view message) {
+  return format_json({{"error", message}, {"is_unavailable", true}});
+}
+
+/// Returns whether `command` injects or ends faults. A gateway gives such a request an "expiry_time".
+[[nodiscard]] constexpr bool changes_faults(SimulatorCommand command) {
+  return command == SimulatorCommand::kFault || command == SimulatorCommand::kClear;
+}
+
 }  // namespace peerex

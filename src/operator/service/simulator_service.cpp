@@ -25,6 +25,10 @@ void send_error(int socket, std::string_view message) {
   send_control_packet(socket, format_json({{"error", message}}));
 }
 
+bool has_expired(const json& request) {
+  return std::chrono::steady_clock::now().time_since_epoch().count() > request.value("expiry_time", kNever);
+}
+
 }  // namespace
 
 SimulatorService::SimulatorService(const Scenario& scenario, const ConnectionSource& accept_connection,
@@ -70,7 +74,8 @@ bool SimulatorService::confirm_triggers(TriggerRequest& request, TimeNs time_ns)
     triggers_.write_changes();
     send_control_packet(request.socket.get(), request.reply);
   } catch (const std::system_error& error) {
-    send_error(request.socket.get(), fmt::format("the trigger was accepted but is not durable: {}", error.what()));
+    const std::string message = fmt::format("the trigger was accepted but is not durable: {}", error.what());
+    send_control_packet(request.socket.get(), format_unavailable_reply(message));
   }
   return true;
 }
@@ -94,6 +99,8 @@ std::string SimulatorService::handle_request(SimulationControl& control, const j
   const auto command = parse_enum<SimulatorCommand>(request.at("command").get<std::string>());
   if (!command || request.at("version") != kControlProtocolVersion)
     throw InputError("the plant was started by another version of peerex");
+  if (changes_faults(*command) && has_expired(request))
+    return format_unavailable_reply("the request expired before the simulator read it; nothing was changed");
   switch (*command) {
     case SimulatorCommand::kSetpoint:
       return format_json(inject_setpoint(control, request));
@@ -124,7 +131,7 @@ std::string SimulatorService::handle_request(SimulationControl& control, const j
 }
 
 json SimulatorService::inject_setpoint(SimulationControl& control, const json& request) {
-  const bool is_expired = Clock::now().time_since_epoch().count() > request.at("expiry_time").get<Clock::rep>();
+  const bool is_expired = has_expired(request);
   if (!is_expired) {
     control.inject_event({.type = EventType::kSetpoint,
                           .target = request.at("unit"),
