@@ -10,4 +10,4 @@ The reason is physical: no finite rate copies an unbounded backlog in a fixed ti
 Faster repairs alone made the reproducer pass, but 100 triggers still failed.
 
 **Cost.** None at run time. **Tests:** `Records.AllowsForABacklogOnlyIfTheArchiveHadToFetchIt` has both sides of the rule, and
-`test_the_time_limit_allows_for_the_backlog_of_a_replaced_disk` runs the plant.
+`test_the_time_limit_allows_for_the_backlog_of_a_replaced_disk` runs the plant, and fails on 0.2.0.

@@ -21,6 +21,7 @@ TimeNs from_seconds(double time_s) { return from_ms(time_s * 1e3); }
 Experiment::Experiment(const Scenario& source, UnitId unit) {
   scenario.seed = source.seed;
   scenario.source_path = source.source_path;
+  scenario.plugin_checksums = source.plugin_checksums;
   scenario.operators.units = {0};
   PlantConfig& plant = scenario.plant = source.plant;
   plant.station_count = plant.layout.unit_count = 1;

@@ -15,14 +15,14 @@ std::string_view get_reference_plant_text();
 
 namespace {
 
-/// Calls apply(table, target) for each target that the name of a sub-table of `parent` matches.
+/// Calls visit(table, targets) with the targets that the name of each sub-table of `parent` matches.
 /// The values of globs come first, each at the position of its own definition, so that an exact name overrides them.
 template <typename Function>
-void apply_named_tables(TableReader parent, NameTable names, const Function& apply) {
+void visit_named_tables(TableReader parent, NameTable names, const Function& visit) {
   const auto apply_table = [&](const std::string& pattern, const TableReader& table) {
     const auto targets = names.match_pattern(pattern);
     if (!targets) parent.reject(pattern, targets.error());
-    for (const Target target : *targets) apply(table, target);
+    visit(table, *targets);
   };
   std::vector<std::string> patterns = parent.get_keys();
   const auto first_name = std::stable_partition(patterns.begin(), patterns.end(), is_glob);
@@ -31,6 +31,14 @@ void apply_named_tables(TableReader parent, NameTable names, const Function& app
   for (const std::string& glob : globs) apply_table(glob, parent.get_table(glob));
   for (const auto& [index, table] : parent.split_values(globs)) apply_table(globs[index], table);
   for (const std::string& name : std::span(first_name, patterns.end())) apply_table(name, parent.get_table(name));
+}
+
+/// Calls apply(table, target) for each target of visit_named_tables().
+template <typename Function>
+void apply_named_tables(TableReader parent, NameTable names, const Function& apply) {
+  visit_named_tables(std::move(parent), std::move(names), [&](const TableReader& table, const auto& targets) {
+    for (const Target target : targets) apply(table, target);
+  });
 }
 
 /// `tables` holds the plant-wide sections under the unit's own.
@@ -45,26 +53,26 @@ void check_unit(const TableReader& tables, const UnitConfig& config, UnitId unit
                    error->message);
 }
 
-/// Sets common_unit and own_unit_keys. A glob that also matches a further unit counts as plant-wide.
+/// Sets common_unit and own_unit_keys. A glob that matches every unit and a further one counts as plant-wide.
 void read_unit_levels(TableReader& root, PlantConfig& plant) {
   visit_unit_sections(plant.common_unit, root);
   if (!root.contains("unit")) return;
   Layout larger_layout = plant.layout;
   ++larger_layout.unit_count;
-  // Each value is applied to its units in ascending order, so the further unit is the last.
-  std::vector<std::size_t> matched_units;
-  apply_named_tables(root.get_table("unit"), NameTable::list_units(larger_layout), [&](TableReader table, Target unit) {
+  const auto add_table = [&](TableReader table, const auto& units) {
     const std::vector<std::string> keys = table.list_dotted_keys();
-    if (unit.index < plant.layout.unit_count) {
-      if (!matched_units.empty() && unit.index <= matched_units.back()) matched_units.clear();
-      plant.own_unit_keys[matched_units.emplace_back(unit.index)].insert(keys.begin(), keys.end());
-      return;
+    const bool is_plant_wide = std::ssize(units) == larger_layout.unit_count;
+    if (is_plant_wide) visit_unit_sections(plant.common_unit, table);
+    for (const Target unit : units) {
+      if (unit.index == plant.layout.unit_count) continue;
+      if (is_plant_wide) {
+        for (const std::string& key : keys) plant.own_unit_keys[unit.index].erase(key);
+      } else {
+        plant.own_unit_keys[unit.index].insert(keys.begin(), keys.end());
+      }
     }
-    visit_unit_sections(plant.common_unit, table);
-    for (const std::size_t index : std::exchange(matched_units, {})) {
-      for (const std::string& key : keys) plant.own_unit_keys[index].erase(key);
-    }
-  });
+  };
+  visit_named_tables(root.get_table("unit"), NameTable::list_units(larger_layout), add_table);
 }
 
 std::vector<UnitConfig> read_units(TableReader& root, const Layout& layout) {

@@ -13,6 +13,25 @@ constexpr double kSensorRateMbitS = 20;
 /// What docs/records.md allows a sensor to send.
 constexpr double kSensorFramesPerCycle = 2;
 
+double get_sensor_rate_mbit_s(const PlantConfig& plant) {
+  return std::min(kSensorRateMbitS,
+                  kSensorFramesPerCycle * 8 * plant.network.max_payload_bytes / plant.timing.cycle_us);
+}
+
+/// `sensor_time_s_per_mbit` is the time that one sensor needs, for each Mbit in the size of a record.
+TimeNs compute_limit_ns(const PlantConfig& plant, double sensor_time_s_per_mbit, std::int64_t station_trigger_count) {
+  double station_rate_mbit_s = plant.recorder.dump_rate_mbit_s;
+  for (const LanTopology& lan : plant.topology) {
+    for (const Device& device : lan.devices) {
+      if (device.parent != kNoDevice) station_rate_mbit_s = std::min(station_rate_mbit_s, device.rate_mbit_s);
+    }
+  }
+  const auto record_count = static_cast<double>(station_trigger_count * plant.layout.sensors_per_unit);
+  const double transfer_s =
+      get_record_mbit(plant.recorder) * std::max(sensor_time_s_per_mbit, record_count / station_rate_mbit_s);
+  return from_ms(1e3 * kTransferFactor * transfer_s);
+}
+
 }  // namespace
 
 double get_record_mbit(const RecorderConfig& recorder) {
@@ -21,25 +40,17 @@ double get_record_mbit(const RecorderConfig& recorder) {
 
 TimeNs compute_transfer_time_limit_ns(const PlantConfig& plant, std::int64_t unit_trigger_count,
                                       std::int64_t station_trigger_count) {
-  double station_rate_mbit_s = plant.recorder.dump_rate_mbit_s;
-  for (const LanTopology& lan : plant.topology) {
-    for (const Device& device : lan.devices) {
-      if (device.parent != kNoDevice) station_rate_mbit_s = std::min(station_rate_mbit_s, device.rate_mbit_s);
-    }
-  }
-  const double sensor_rate_mbit_s =
-      std::min(kSensorRateMbitS, kSensorFramesPerCycle * 8 * plant.network.max_payload_bytes / plant.timing.cycle_us);
-  const double transfer_s =
-      get_record_mbit(plant.recorder) *
-      std::max(static_cast<double>(unit_trigger_count) / sensor_rate_mbit_s,
-               static_cast<double>(station_trigger_count * plant.layout.sensors_per_unit) / station_rate_mbit_s);
-  return from_ms(1e3 * kTransferFactor * transfer_s);
+  return compute_limit_ns(plant, static_cast<double>(unit_trigger_count) / get_sensor_rate_mbit_s(plant),
+                          station_trigger_count);
 }
 
 TimeNs compute_record_time_limit_ns(const PlantConfig& plant, std::int64_t unit_trigger_count,
                                     std::int64_t station_trigger_count) {
+  // The record itself is owed kSensorRateMbitS. It waits for the others as long as its sensor needs to send them.
+  const auto other_count = static_cast<double>(std::max<std::int64_t>(unit_trigger_count - 1, 0));
   return kTimeoutCycleCount * from_us(plant.timing.cycle_us) +
-         compute_transfer_time_limit_ns(plant, unit_trigger_count, station_trigger_count);
+         compute_limit_ns(plant, 1 / kSensorRateMbitS + other_count / get_sensor_rate_mbit_s(plant),
+                          station_trigger_count);
 }
 
 }  // namespace peerex

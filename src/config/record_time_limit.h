@@ -7,7 +7,7 @@ namespace peerex {
 /// Returns the samples of one sensor's record, without any header.
 [[nodiscard]] double get_record_mbit(const RecorderConfig& recorder);
 
-/// Returns the part of compute_record_time_limit_ns() that is proportional to the counts.
+/// Returns the time that the limit allows for these records to be sent before another one.
 [[nodiscard]] TimeNs compute_transfer_time_limit_ns(const PlantConfig& plant, std::int64_t unit_trigger_count,
                                                     std::int64_t station_trigger_count);
 

@@ -40,6 +40,20 @@ void add_difference(RunComparison& comparison, FirstDifference difference) {
 }
 
 template <typename Row>
+bool are_rows_equal(const StoredRun&, const Timed<Row>& left, const StoredRun&, const Timed<Row>& right) {
+  return std::memcmp(get_bytes(left).data(), get_bytes(right).data(), sizeof left) == 0;
+}
+
+/// Compares what the table of events shows. An event's index is only its position in the scenario.
+bool are_rows_equal(const StoredRun& first, const Timed<EventRow>& left, const StoredRun& second,
+                    const Timed<EventRow>& right) {
+  const Event* const left_event = first.find_event(left.row.event_index);
+  const Event* const right_event = second.find_event(right.row.event_index);
+  return left.time_ns == right.time_ns && left.row.active == right.row.active && left_event != nullptr &&
+         right_event != nullptr && left_event->type == right_event->type && left_event->target == right_event->target;
+}
+
+template <typename Row>
 void find_first_difference(const StoredRun& first, const StoredRun& second, int source, RunComparison& comparison) {
   RowCursor<Row> first_rows(first.get_history(), source, comparison.window);
   RowCursor<Row> second_rows(second.get_history(), source, comparison.window);
@@ -48,10 +62,15 @@ void find_first_difference(const StoredRun& first, const StoredRun& second, int 
   do {
     left = first_rows.read_next();
     right = second_rows.read_next();
-  } while (left != nullptr && right != nullptr &&
-           std::memcmp(get_bytes(*left).data(), get_bytes(*right).data(), sizeof *left) == 0);
+  } while (left != nullptr && right != nullptr && are_rows_equal(first, *left, second, *right));
   const TimeNs time_ns = std::min(left != nullptr ? left->time_ns : kNever, right != nullptr ? right->time_ns : kNever);
   if (time_ns == kNever) return;
+  // These rows have the time at which their cycle starts, and the end of the shorter run cuts its last cycle.
+  if ((std::is_same_v<Row, DeliverySummary> || std::is_same_v<Row, DeliveryFailure>)&&first.get_window().end_ns !=
+          second.get_window().end_ns &&
+      time_ns > comparison.window.end_ns - from_us(first.get_plant().timing.cycle_us)) {
+    return;
+  }
   if (left == nullptr || right == nullptr) {
     // A node whose clock is early stamps a row just before the start of a cycle that the shorter run did not reach.
     const TimeNs end_ns = (left == nullptr ? first : second).get_window().end_ns;

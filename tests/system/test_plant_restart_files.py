@@ -3,15 +3,17 @@
 import fcntl
 import os
 import re
+import shutil
 import signal
 import struct
 import subprocess
+import tempfile
 import tomllib
 from pathlib import Path
 
 from background import is_process_alive, read_report, start_peerex
 from program import PROGRAM, run_peerex, wait_until, write_scenario
-from running_plant import SMALL_PLANT, start_plant
+from running_plant import SHORT_RECORDS, SMALL_PLANT, start_plant
 
 
 def run_plant_once() -> None:
@@ -175,3 +177,22 @@ def test_export_of_a_killed_plant_survives_an_unwritten_end_of_its_events():
         Path("plant/replay.toml").write_bytes(content[:written_size] + tail)
         export = run_peerex("export", "plant", "machines", expected_status=3)
         assert export.stdout == rows and "replay.toml is incomplete" in export.stderr
+
+
+def test_glob_of_some_units_is_not_stored_as_plant_wide():
+    source = write_scenario('plant.unit_count = 4\nunit."u?[13579]".generator.setpoint_pu = 1.01')
+    stored = write_scenario(run_peerex("show", source).stdout, "stored.toml")
+    plant = tomllib.loads(run_peerex("show", stored, "--set", "generator.setpoint_pu=0.99").stdout)
+    assert plant["generator"] == {"setpoint_pu": 0.99}
+    assert plant["unit"] == {name: {"generator": {"setpoint_pu": 1.01}} for name in ["u01", "u03"]}
+
+
+def test_replay_starts_from_an_archive_on_another_file_system():
+    with start_plant(*SMALL_PLANT, *SHORT_RECORDS) as plant:
+        plant.inject_fault("trigger_record", "u01", "at_ms=100")
+        plant.wait_for_records("u01", 6)
+        plant.run_command("down")
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as other_directory:
+        Path("plant/nodes/archive1").symlink_to(shutil.move("plant/nodes/archive1", other_directory))
+        run_plant_once()
+    assert read_report("plant")["digest"] in run_peerex("run", "plant/replay.toml", "--output", "replay").stdout

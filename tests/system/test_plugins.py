@@ -175,6 +175,14 @@ def test_commissioning_has_no_verdict_after_a_failure_in_the_twin():
     assert "in the twin, plug-in" in result.stderr
 
 
+def test_replay_of_a_commissioning_run_refuses_a_changed_plugin():
+    build_plugin(EXAMPLE)
+    run_peerex("commission", write_scenario(PLANT), "--unit", "u01", "--procedure", "on_load_step", "--output", "out")
+    build_plugin(FAULTY, CONDITION=0, FAULT=CRASH)
+    result = run_peerex("run", next(Path("out").rglob("replay.toml")), "--output", "run", expected_status=2)
+    assert "the library has changed" in result.stderr
+
+
 def test_rounding_mode_of_a_plugin_does_not_reach_the_simulator():
     digests = set()
     for fault in ["return state[0]", "fesetround(FE_UPWARD); return state[0]"]:

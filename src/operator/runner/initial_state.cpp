@@ -11,8 +11,15 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kNewDisksHint = "delete this key to start from new disks";
 
-/// `record_options` apply to the complete records, which no node ever modifies.
-void copy_state(const PlantDirectory& source, const PlantDirectory& destination, fs::copy_options record_options) {
+/// Makes a hard link, or a copy if the two paths are on different file systems.
+void link_or_copy_file(const fs::path& source, const fs::path& destination) {
+  std::error_code error;
+  create_hard_link(source, destination, error);
+  if (error) copy_file(source, destination);
+}
+
+/// `links_records` applies to the complete records, which no node ever modifies.
+void copy_state(const PlantDirectory& source, const PlantDirectory& destination, bool links_records) {
   create_directories(destination.get_state_directory());
   if (exists(source.get_request_ids_path()))
     copy_file(source.get_request_ids_path(), destination.get_request_ids_path(), fs::copy_options::overwrite_existing);
@@ -21,8 +28,10 @@ void copy_state(const PlantDirectory& source, const PlantDirectory& destination,
     const fs::path path = destination.get_path() / entry.path().lexically_relative(source.get_path());
     if (entry.is_directory()) {
       create_directories(path);
+    } else if (entry.is_regular_file() && links_records && path.parent_path().filename() == "records") {
+      link_or_copy_file(entry.path(), path);
     } else if (entry.is_regular_file()) {
-      copy(entry.path(), path, path.parent_path().filename() == "records" ? record_options : fs::copy_options::none);
+      copy_file(entry.path(), path);
     }
   }
 }
@@ -30,8 +39,7 @@ void copy_state(const PlantDirectory& source, const PlantDirectory& destination,
 }  // namespace
 
 void save_initial_state(const PlantDirectory& directory) {
-  copy_state(directory, PlantDirectory(directory.get_path() / kInitialStateDirectory),
-             fs::copy_options::create_hard_links);
+  copy_state(directory, PlantDirectory(directory.get_path() / kInitialStateDirectory), true);
 }
 
 void select_initial_setpoints(std::vector<Setpoint> stored_setpoints, const Scenario& scenario, RunOptions& options) {
@@ -58,7 +66,7 @@ void restore_initial_state(const Scenario& scenario, RunOptions& options) {
                      source.get_path().string());
   select_initial_setpoints(read_stored_setpoints(source, scenario.plant), scenario, options);
   options.prepare_directory = [source, output, &scenario] {
-    copy_state(source, output, fs::copy_options::none);
+    copy_state(source, output, false);
     migrate_stores(output, scenario.plant);
     remove(output.get_request_ids_path());
     save_initial_state(output);
