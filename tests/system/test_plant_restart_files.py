@@ -196,3 +196,10 @@ def test_replay_starts_from_an_archive_on_another_file_system():
         Path("plant/nodes/archive1").symlink_to(shutil.move("plant/nodes/archive1", other_directory))
         run_plant_once()
     assert read_report("plant")["digest"] in run_peerex("run", "plant/replay.toml", "--output", "replay").stdout
+
+
+def test_up_refuses_a_first_cycle_that_leaves_no_range_for_later_runs():
+    with start_peerex("up", "--foreground", "--directory", "plant", *SMALL_PLANT,
+                      "--set", f"timing.first_cycle={10**15}") as launcher:
+        assert "timing.first_cycle" in launcher.stdout.readline()
+        assert launcher.wait() == 2

@@ -20,6 +20,8 @@ namespace {
 
 /// The reports of all units about one trigger then cost one or two writes.
 constexpr Cycle kUnarchivedIndexPeriodCycles = 250;
+/// Leaves centuries of cycles below the range of timing.first_cycle, which each replay.toml must keep.
+constexpr Cycle kMaxFirstCycle = 900'000'000'000'000;
 
 std::atomic<bool> is_signalled = false;
 
@@ -48,6 +50,11 @@ void validate_running_plant(const Scenario& scenario) {
   reject_initial_state(scenario);
   if (scenario.plant.station_count != 1)
     throw InputError("plant.station_count = {}: a running plant has one station", scenario.plant.station_count);
+  if (scenario.plant.timing.first_cycle > kMaxFirstCycle) {
+    throw InputError(
+        "timing.first_cycle = {}: the limit for a running plant is {}, because each later run starts higher",
+        scenario.plant.timing.first_cycle, kMaxFirstCycle);
+  }
   const StationPhysics validated_operating_point(scenario, 0);
 }
 
