@@ -84,6 +84,7 @@ double SensorSupervisor::update_estimate(const Measurement& median, double comma
 
 void SensorSupervisor::update_probation(std::size_t sensor_count) {
   if (std::cmp_less(2 * std::popcount(implausible_mask_), sensor_count)) return;
+  is_probation_adopted_ = false;
   for (std::size_t index = 0; index < sensor_count; ++index) {
     if (has_bit(implausible_mask_, index)) states_[index].probation = 1;
   }
@@ -96,6 +97,12 @@ void SensorSupervisor::adopt_excluded_mask(std::uint8_t excluded_mask) {
       states_[index].progress = 0;
     }
   }
+}
+
+void SensorSupervisor::adopt_probation() {
+  if (has_own_probation()) return;
+  for (SensorState& state : states_) state.probation = 1;
+  has_progress_ = is_probation_adopted_ = true;
 }
 
 bool SensorSupervisor::update_frozen_count(const SampleValues& values, SensorState& state) const {
@@ -132,7 +139,7 @@ SensorSupervisor::References SensorSupervisor::find_references(std::span<const S
 void SensorSupervisor::update_plausibility(std::span<const SensorSample> samples, std::uint8_t valid_mask,
                                            const Measurement& median, double estimate_pu) {
   const References references = find_references(samples, valid_mask & ~frozen_mask_, median.voltage_pu, estimate_pu);
-  has_progress_ = false;
+  has_progress_ = has_probation_ = false;
   for (std::size_t index = 0; index < samples.size(); ++index) {
     if (!has_bit(valid_mask, index)) continue;
     Measurement reading = median;
@@ -159,6 +166,7 @@ void SensorSupervisor::update_plausibility(std::span<const SensorSample> samples
       assign_bit(implausible_mask_, index, !is_implausible);
     }
     has_progress_ |= progress > 0 || probation > 0;
+    has_probation_ |= probation > 0;
 
     // A wrong majority does not outvote a sensor that both estimates prefer.
     if (has_bit(outvoted_mask_, index) &&

@@ -17,6 +17,10 @@ class SensorSupervisor {
   /// Replaces the verdicts with another supervisor's get_excluded_mask(). Inputs that this one found frozen stay
   /// excluded.
   void adopt_excluded_mask(std::uint8_t excluded_mask);
+  /// Puts every sensor on probation, for another supervisor's has_own_probation().
+  void adopt_probation();
+  /// An adopted probation does not count, so that successive joiners cannot prolong one.
+  [[nodiscard]] bool has_own_probation() const { return has_probation_ && !is_probation_adopted_; }
 
   /// Bit k: the voltage and powers of sensor k must not be used.
   [[nodiscard]] std::uint8_t get_excluded_mask() const { return frozen_mask_ | implausible_mask_; }
@@ -66,6 +70,8 @@ class SensorSupervisor {
   /// The sensors that were excluded again during their present probation.
   std::uint8_t intermittent_mask_ = 0;
   bool has_progress_ = false;
+  bool has_probation_ = false;
+  bool is_probation_adopted_ = false;
   float min_field_change_pu_;
   double tolerance_pu_;
   double cycle_s_;

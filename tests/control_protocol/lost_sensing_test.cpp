@@ -70,6 +70,17 @@ TEST(LostSensing, IntermittentFaultHasTheLimitsOfASteadyOne) {
   }
 }
 
+TEST(LostSensing, RestartedControllersAdoptTheProbationOfIntermittentSensors) {
+  const std::string fault = fmt::format("{}, repeat_count = 2, repeat_interval_ms = 1500", kZeroVoltage);
+  std::vector events{make_event(100, "sensor_fault", "u01.s[1-4]", 20, fault)};
+  for (const int index : {1, 2, 3, 4})
+    events.push_back(make_event(200 * index, "crash", fmt::format("u01.c{}", index), 5));
+  const UnitRun run(1700, events);
+  // From the first sample of the second burst, only u01.s5 and u01.s6 count.
+  const auto rows = run.read_rows<ControllerObservation>("u01.c1", {from_ms(1601), from_ms(1602)});
+  EXPECT_EQ(rows.at(0).row.sensor_mask, 0b110000);
+}
+
 TEST(LostSensing, IsDetectedInEveryMode) {
   for (const char* setpoint : {"mode = 'field_current', value_pu = 1.45", "mode = 'reactive_power', value_pu = 0.1",
                                "mode = 'power_factor', value_pu = 0.99"}) {
@@ -106,6 +117,17 @@ TEST(LostSensing, PausedControllerRejoinsInTimeWhateverItMissed) {
                             make_event(from_ms, "pause", "u01.c4", to_ms - from_ms)});
     EXPECT_EQ(run.get_verdict(Promise::kRejoin), Verdict::kPass);
     EXPECT_LT(get_max_voltage_error_pu(run), 0.02);
+  }
+}
+
+TEST(LostSensing, JoinerMatchesPeersThatHearOtherSensorsDespiteAHighNoiseGain) {
+  constexpr const char* kStabiliser =
+      "regulator = {pss_model = 'IEEEST', ieeest_input = 'speed', ieeest_ks = 10, ieeest_t1 = 0.3, ieeest_t2 = 0.05, "
+      "ieeest_t4 = 0}";
+  for (const char* receivers : {"from = ['u01.c2']", "from = ['u01.c1', 'u01.c3', 'u01.c4']"}) {
+    const UnitRun run(500, {make_event(200, "isolate", "u01.s6", 0, receivers), make_event(300, "pause", "u01.c2", 50)},
+                      kStabiliser);
+    EXPECT_EQ(run.get_verdict(Promise::kRejoin), Verdict::kPass) << receivers;
   }
 }
 

@@ -26,14 +26,16 @@ StateList list_states(const ReplicaInput::PeerStates& peers, const PeerState* ow
 void adopt_regulator_state(const StateList& states, PeerState& result) {
   const Cycle newest_cycle = std::ranges::max(states, {}, &PeerState::regulator_cycle)->regulator_cycle;
   StaticVector<const RegulatorState*, kControllersPerUnit> newest_states;
-  StaticVector<const RegulatorState*, kControllersPerUnit> voted_states;
+  StaticVector<std::size_t, kControllersPerUnit> sensor_ranks;
   for (const PeerState* state : states) {
     if (state->regulator_cycle != newest_cycle) continue;
     newest_states.push_back(&state->regulator);
-    if (state->has_sensor_vote) voted_states.push_back(&state->regulator);
+    sensor_ranks.push_back(state->has_sensor_vote ? kMaxSensorsPerUnit + 1 : state->sample_count);
   }
-  // Two states have no majority, and their mean would follow a bad sensor that one of them could not outvote.
-  if (newest_states.size() == 2 && voted_states.size() == 1) newest_states = voted_states;
+  // Two states have no majority, and their mean would follow a bad sensor that one of them could not outvote. If
+  // neither could, the one that hears more sensors counts, which is the one that a joiner can match.
+  if (newest_states.size() == 2 && sensor_ranks[0] != sensor_ranks[1])
+    newest_states[0] = newest_states[1] = newest_states[sensor_ranks[0] > sensor_ranks[1] ? 0 : 1];
   result.regulator = select_state({newest_states.data(), newest_states.size()});
   result.regulator_cycle = newest_cycle;
 }
@@ -143,6 +145,7 @@ std::optional<RegulatorOutput> Replica::regulate(const ReplicaInput& input) {
   if (!state_.is_driving() && !joining_->shadow) {
     // An adopted median can be the mean of two floats.
     round_state(state_.regulator, cycle_);
+    state_.missing_sensor_mask = 0;
     return std::nullopt;
   }
   const RegulatorOutput output =
@@ -151,6 +154,8 @@ std::optional<RegulatorOutput> Replica::regulate(const ReplicaInput& input) {
   state_.has_sensor_vote = input.sensor_count >= kMinVotingSampleCount;
   state_.sample_count = input.sample_count;
   state_.excluded_sensor_mask = input.excluded_sensor_mask;
+  state_.missing_sensor_mask = input.missing_sensor_mask;
+  state_.has_sensor_probation = input.has_sensor_probation;
   state_.regulator_cycle = cycle_;
   return output;
 }

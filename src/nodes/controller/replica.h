@@ -20,6 +20,8 @@ struct ReplicaInput {
   /// See PeerState.
   std::uint8_t sample_count = 0;
   std::uint8_t excluded_sensor_mask = 0;
+  std::uint8_t missing_sensor_mask = 0;
+  bool has_sensor_probation = false;
   /// The measurement includes samples of the previous cycle.
   bool has_old_samples = false;
   /// The peers' states, and the witness (or nullptr), of the previous cycle.

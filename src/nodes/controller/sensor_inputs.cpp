@@ -1,15 +1,24 @@
 #include "nodes/controller/sensor_inputs.h"
 
+#include <algorithm>
+#include <bit>
 #include <cmath>
 
 #include "nodes/messages/sample.h"
 
 namespace peerex {
+namespace {
+
+/// In multiples of sensor.noise_rms_pu, the distance between the medians of two sets of right sensors.
+constexpr double kMaxNoiseFactor = 4;
+
+}  // namespace
 
 SensorInputs::SensorInputs(const PlantConfig& plant, NodeId controller)
     : controller_(controller),
       first_sensor_(plant.layout.get_node(NodeRole::kSensor, plant.layout.get_unit(controller), 0)),
       sensor_count_(plant.layout.sensors_per_unit),
+      max_noise_pu_(kMaxNoiseFactor * plant.sensor.noise_rms_pu),
       supervisor_(plant.units[plant.layout.get_unit(controller)], plant.sensor.noise_rms_pu,
                   to_seconds(from_us(plant.timing.cycle_us))) {}
 
@@ -34,6 +43,29 @@ std::optional<SelectedMeasurement> SensorInputs::read_measurement(NodeCore& core
     selected = select_measurement(samples_, cycle, excluded_mask | get_excluded_mask()).value_or(*selected);
   update_alarms(*selected, core);
   return selected;
+}
+
+std::uint8_t SensorInputs::get_missing_mask(const SelectedMeasurement& selected) const {
+  if (selected.sample_count == sensor_count_) return 0;
+  std::uint8_t missing_mask = 0;
+  for (std::size_t index = 0; index < sensor_count_; ++index) {
+    if (samples_[index].cycle < selected.oldest_sample_cycle) missing_mask |= 1U << index;
+  }
+  return missing_mask;
+}
+
+void SensorInputs::omit_sensors(std::uint8_t omitted_mask, Cycle cycle, SelectedMeasurement& selected) const {
+  std::array<SensorSample, kMaxSensorsPerUnit> samples = samples_;
+  for (std::size_t index = 0; index < sensor_count_; ++index) {
+    if ((omitted_mask >> index & 1U) != 0) samples[index].cycle = kNoCycle;
+  }
+  const std::optional<SelectedMeasurement> shared = select_measurement(samples, cycle, get_excluded_mask());
+  if (!shared || shared->oldest_sample_cycle < selected.oldest_sample_cycle) return;
+  using Values = std::array<double, sizeof(Measurement) / sizeof(double)>;
+  const auto is_near = [&](double left, double right) { return std::abs(left - right) <= max_noise_pu_; };
+  if (std::ranges::equal(std::bit_cast<Values>(shared->measurement), std::bit_cast<Values>(selected.measurement),
+                         is_near))
+    selected.measurement = shared->measurement;
 }
 
 void SensorInputs::update_alarms(const SelectedMeasurement& selected, NodeCore& core) {

@@ -4,6 +4,7 @@
 
 #include "control/sensor_supervisor.h"
 #include "nodes/common/node_core.h"
+#include "nodes/messages/control_messages.h"
 
 namespace peerex {
 
@@ -19,8 +20,16 @@ class SensorInputs {
   void set_fired_command(double command) { fired_command_ = command; }
   /// Call it before read_measurement() with a driving peer's get_excluded_mask(). A joining controller may have missed
   /// the evidence, and could not match its peers until it had collected its own.
-  void adopt_excluded_mask(std::uint8_t excluded_mask) { supervisor_.adopt_excluded_mask(excluded_mask); }
+  void adopt_verdicts(const PeerState& peer) {
+    supervisor_.adopt_excluded_mask(peer.excluded_sensor_mask);
+    if (peer.has_sensor_probation) supervisor_.adopt_probation();
+  }
+  [[nodiscard]] bool has_own_probation() const { return supervisor_.has_own_probation(); }
   [[nodiscard]] std::uint8_t get_excluded_mask() const { return supervisor_.get_excluded_mask(); }
+  /// Bit k: `selected`, the last result of read_measurement(), has no sample of sensor k.
+  [[nodiscard]] std::uint8_t get_missing_mask(const SelectedMeasurement& selected) const;
+  /// Repeats the selection of `cycle` without the sensors in `omitted_mask`, unless that changes it by more than noise.
+  void omit_sensors(std::uint8_t omitted_mask, Cycle cycle, SelectedMeasurement& selected) const;
 
  private:
   void update_alarms(const SelectedMeasurement& selected, NodeCore& core);
@@ -30,6 +39,7 @@ class SensorInputs {
   bool is_voltage_lost_ = false;
   std::uint8_t rejected_mask_ = 0;
   std::size_t sensor_count_;
+  double max_noise_pu_;
   double fired_command_ = std::numeric_limits<double>::quiet_NaN();
   std::array<SensorSample, kMaxSensorsPerUnit> samples_;
   SensorSupervisor supervisor_;

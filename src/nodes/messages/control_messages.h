@@ -41,6 +41,10 @@ struct PeerState {
   std::uint8_t sample_count = 0;
   /// Bit k: the controller excludes sensor k in its next step.
   std::uint8_t excluded_sensor_mask = 0;
+  /// Bit k: the step had no sample of sensor k. 0 for a joiner that follows no peer.
+  std::uint8_t missing_sensor_mask = 0;
+  /// See SensorSupervisor::has_own_probation().
+  bool has_sensor_probation = false;
   /// While joining: the setpoint that the controller last drove with or read from its store.
   Setpoint target;
   double command = 0;

@@ -12,11 +12,14 @@ namespace peerex {
 struct PeerStateMessage {
   static constexpr Topic kTopic = Topic::kPeerState;
 
-  ControllerState state = ControllerState::kJoining;
-  SetpointOrigin origin : 3 = SetpointOrigin::kNone;
+  ControllerState state : 4 = ControllerState::kJoining;
+  std::uint8_t missing_sensor_mask_low : 4 = 0;
+  SetpointOrigin origin : 2 = SetpointOrigin::kNone;
+  bool has_sensor_probation : 1 = false;
   bool has_sensor_vote : 1 = false;
   std::uint8_t sample_count : 4 = 0;
-  ControlMode mode = ControlMode::kVoltage;
+  ControlMode mode : 4 = ControlMode::kVoltage;
+  std::uint8_t missing_sensor_mask_high : 4 = 0;
   std::uint8_t excluded_sensor_mask = 0;
   float command = 0;
   std::uint64_t setpoint_version = 0;
@@ -40,10 +43,13 @@ template <typename Target, typename Source>
 /// a tolerance, and never apply it.
 [[nodiscard]] inline PeerStateMessage encode_peer_state(const PeerState& state) {
   return PeerStateMessage{.state = state.state,
+                          .missing_sensor_mask_low = static_cast<std::uint8_t>(state.missing_sensor_mask & 0xfU),
                           .origin = state.origin,
+                          .has_sensor_probation = state.has_sensor_probation,
                           .has_sensor_vote = state.has_sensor_vote,
                           .sample_count = state.sample_count,
                           .mode = state.target.mode,
+                          .missing_sensor_mask_high = static_cast<std::uint8_t>(state.missing_sensor_mask >> 4U),
                           .excluded_sensor_mask = state.excluded_sensor_mask,
                           .command = static_cast<float>(state.command),
                           .setpoint_version = state.target.version,
@@ -59,6 +65,9 @@ template <typename Target, typename Source>
           .has_sensor_vote = message.has_sensor_vote,
           .sample_count = message.sample_count,
           .excluded_sensor_mask = message.excluded_sensor_mask,
+          .missing_sensor_mask =
+              static_cast<std::uint8_t>(message.missing_sensor_mask_high << 4U | message.missing_sensor_mask_low),
+          .has_sensor_probation = message.has_sensor_probation,
           .target = {message.setpoint_version, message.setpoint_pu, message.mode, {0, 0, 0, 0, 0, 0, 0}},
           .command = message.command,
           .regulator_cycle = message.regulator_cycle,

@@ -8,13 +8,21 @@ namespace {
 
 constexpr TimeNs kMaxToleranceNs = 50 * kMicrosecond;
 
+TimeNs compute_tolerance_ns(const PlantConfig& plant) {
+  const TimeNs cycle_ns = from_us(plant.timing.cycle_us);
+  const TimeNs gap_ns = cycle_ns - get_unit_phase_ns(plant, static_cast<UnitId>(plant.layout.unit_count - 1));
+  return std::max(std::min(cycle_ns / plant.layout.unit_count / 2, kMaxToleranceNs),
+                  std::min(gap_ns / 2, from_us(plant.timing.clock_error_us)));
+}
+
 }  // namespace
 
 PhysicsCoupling::PhysicsCoupling(const Scenario& scenario, TimeNs start_ns, std::span<const Setpoint> initial_setpoints,
                                  HistoryWriter& history)
     : history_(history),
       cycle_ns_(from_us(scenario.plant.timing.cycle_us)),
-      tolerance_ns_(std::min(cycle_ns_ / scenario.plant.layout.unit_count / 2, kMaxToleranceNs)),
+      tolerance_ns_(compute_tolerance_ns(scenario.plant)),
+      max_tolerance_ns_(std::max(tolerance_ns_, from_us(scenario.plant.timing.clock_error_us))),
       snapshots_(kRingSize * scenario.plant.units.size()),
       firings_(snapshots_.size()),
       unit_firings_(scenario.plant.units.size()),

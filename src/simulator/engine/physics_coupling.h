@@ -15,8 +15,8 @@ using PhysicsObserver = std::function<void(UnitId, const UnitSnapshot&, const Un
 /// Connects nodes, which act at the instants of their own clocks, to the fixed steps of the physics.
 ///
 /// A firing takes effect at the unit's first nominal instant that is not more than a tolerance before it, and a sensor
-/// reads the last nominal instant that is not more than that tolerance after it. The tolerance is at most half the
-/// distance between two units' phases, so every firing that a step needs precedes every reading of its result.
+/// reads the last nominal instant that is not more than a tolerance after it. The tolerances cover
+/// timing.clock_error_us, as far as every firing that a step needs still precedes every reading of its result.
 class PhysicsCoupling {  // NOLINT(clang-analyzer-optin.performance.Padding): it prevents false sharing.
  public:
   /// `history` outlives the coupling.
@@ -29,7 +29,8 @@ class PhysicsCoupling {  // NOLINT(clang-analyzer-optin.performance.Padding): it
 
   /// A sensor or bridge that latches at latch_ns reads the last step that starts by the result.
   [[nodiscard]] TimeNs get_reading_time_ns(NodeRole role, UnitId unit, TimeNs latch_ns) const {
-    return latch_ns - phases_ns_[unit] + (role == NodeRole::kSensor ? tolerance_ns_ : 0);
+    return latch_ns - phases_ns_[unit] +
+           (role == NodeRole::kSensor ? get_tolerance_ns(phases_ns_[unit] + tolerance_ns_) : 0);
   }
 
   /// Requires get_reading_time_ns() < get_next_step_time_ns().
@@ -81,8 +82,12 @@ class PhysicsCoupling {  // NOLINT(clang-analyzer-optin.performance.Padding): it
     Setpoint setpoint;
   };
 
+  /// `margin_ns` is the distance between a nominal instant and the boundary that tolerance_ns_ defines.
+  [[nodiscard]] TimeNs get_tolerance_ns(TimeNs margin_ns) const { return std::min(margin_ns, max_tolerance_ns_); }
+
   [[nodiscard]] std::int64_t get_firing_step(UnitId unit, TimeNs time_ns) const {
-    return floor_div(time_ns - phases_ns_[unit] - tolerance_ns_, cycle_ns_) + 1;
+    const TimeNs phase_ns = phases_ns_[unit];
+    return floor_div(time_ns - phase_ns - get_tolerance_ns(cycle_ns_ - phase_ns - tolerance_ns_), cycle_ns_) + 1;
   }
 
   [[nodiscard]] std::size_t get_ring_index(std::int64_t step) const {
@@ -91,7 +96,9 @@ class PhysicsCoupling {  // NOLINT(clang-analyzer-optin.performance.Padding): it
 
   HistoryWriter& history_;
   TimeNs cycle_ns_;
+  /// This long before a step starts, its firings end and the readings of its result begin.
   TimeNs tolerance_ns_;
+  TimeNs max_tolerance_ns_;
   std::vector<TimeNs> phases_ns_;
   std::vector<UnitSnapshot> snapshots_;
   std::vector<std::array<FiringSlot, kMaxBridgesPerUnit>> firings_;
