@@ -115,6 +115,18 @@ def test_records_are_unchanged_by_other_sensor_and_unit_counts():
             plant.run_command("down")
 
 
+def test_more_sensors_add_no_record_to_a_trigger_that_no_archive_knew():
+    with start_plant(*SMALL_PLANT, *SHORT_RECORDS, "--speed", 10) as plant:
+        plant.inject_fault("crash", "archive*")
+        plant.wait_for_time(plant.inject_fault("trigger_record", "u02") + 500)
+    for _ in range(2):
+        with start_plant("--set", "plant.sensors_per_unit=8", "--jobs", 1, "--speed", 10) as plant:
+            plant.wait_for_time(2000)
+            assert [record["state"] for record in list_records(plant)] == ["complete"] * 6
+            assert plant.fetch_json("alarms")["active"] == []
+            plant.run_command("down")
+
+
 def test_check_of_the_previous_run_passes_after_retention_has_deleted_its_records():
     for _ in range(2):
         with start_plant(*SMALL_PLANT, *SHORT_RECORDS, "--set", "recorder.retention_count=1", "--speed", 10) as plant:

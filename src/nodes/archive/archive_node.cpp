@@ -36,11 +36,16 @@ class ArchiveNode final : public Node {
         repair_server_(context.plant, core_.get_participant(), catalog_, disk_),
         scrubber_(layout_, catalog_, disk_),
         has_unreadable_file_(context.disk.has_unreadable_file()) {
-    if (has_unreadable_file_) core_.set_alarm(Alarm::kStoreDamaged, node_, true);
     for (const auto& [key, record] : catalog_.get_records()) {
       unreported_triggers_.insert({.unit = key.unit, .trigger_cycle = key.trigger_cycle});
       if (record.entry.stage == RecordStage::kLost) earlier_losses_.insert(key);
+      // A power loss can interrupt the deletion of an expired record.
+      if (record.was_damaged && !is_superseded(catalog_.get_records(), key, RecordStage::kComplete, retention_count_))
+        damaged_keys_.insert(key);
+      boot_revision_ = std::max(boot_revision_, record.revision);
     }
+    reported_revision_ = boot_revision_;
+    if (has_unreadable_file_ || !damaged_keys_.empty()) core_.set_alarm(Alarm::kStoreDamaged, node_, true);
   }
 
   void step(const StepInput& input, std::span<const StorageCompletion> completions, StepOutput& output) override {
@@ -129,10 +134,10 @@ class ArchiveNode final : public Node {
     }
   }
 
-  /// The records that a settled trigger lacks expired, possibly before any archive had an outcome.
+  /// The records that a settled trigger lacks expired, possibly before any archive had an outcome, or their sensors
+  /// were added later. The report replaces any not_archived one.
   void queue_superseded_records(RecordKey key) {
-    const std::int64_t sensor_count = get_sensor_count(key);
-    for (key.sensor_index = 0; key.sensor_index < sensor_count; ++key.sensor_index) {
+    for (key.sensor_index = 0; key.sensor_index < layout_.sensors_per_unit; ++key.sensor_index) {
       if (catalog_.find_record(key) == nullptr) superseded_keys_.insert(key);
     }
   }
@@ -163,11 +168,26 @@ class ArchiveNode final : public Node {
   bool expect_unit_records(RecordKey key) {
     bool is_settled = true;
     const std::int64_t sensor_count = get_sensor_count(key);
+    // An archive that has an outcome expected all the trigger's records, and an earlier run may have retained only one.
+    const bool may_have_expired = key.trigger_cycle < first_cycle_ && has_trigger_outcome(key);
     for (key.sensor_index = 0; key.sensor_index < sensor_count; ++key.sensor_index) {
+      if (may_have_expired && catalog_.find_record(key) == nullptr &&
+          is_superseded(catalog_.get_records(), key, RecordStage::kLost, 1)) {
+        continue;
+      }
       const CatalogRecord* record = expect_record(key, RecordStage::kLost);
       is_settled &= record != nullptr ? record->has_synced_outcome() : !catalog_.is_full();
     }
     return is_settled;
+  }
+
+  /// Returns whether either archive has an outcome of `key`'s trigger for any sensor.
+  [[nodiscard]] bool has_trigger_outcome(RecordKey key) {
+    for (key.sensor_index = 0; key.sensor_index < layout_.sensors_per_unit; ++key.sensor_index) {
+      const CatalogRecord* record = catalog_.find_record(key);
+      if (record != nullptr && get_known_stage(*record) != RecordStage::kTriggered) return true;
+    }
+    return false;
   }
 
   /// Returns nullptr if the record is unknown and the catalog is full, or the record would expire in `expected_stage`.
@@ -202,7 +222,7 @@ class ArchiveNode final : public Node {
     if (record->entry.is_final != 0 && record->has_synced_outcome())
       send_reply(sensor, offer.key, CreditKind::kRelease);
     record->is_sensor_unreachable = false;
-    collector_.schedule_record(*record);
+    collector_.schedule_offered_record(*record);
   }
 
   void receive_peer_entry(const CatalogEntry& entry) {
@@ -245,15 +265,27 @@ class ArchiveNode final : public Node {
       output.notifications.emplace_back(make_loss_report(layout_, key, RecordLossReason::kSuperseded));
     }
     while (output.notifications.size() < end_size) {
-      const CatalogRecord* record = catalog_.find_next_revision(reported_revision_);
+      const CatalogRecord* record = take_unreported_record();
       if (record == nullptr) {
-        // Only now has every outcome been reported that the retention rule may delete.
+        // Only now has every outcome been reported that may be deleted.
         for (const RecordKey& key : std::exchange(retention_keys_, {})) delete_expired_records(key);
+        for (const RecordKey& key : std::exchange(earlier_run_keys_, {})) delete_records_of_later_sensors(key);
         return;
       }
-      reported_revision_ = record->revision;
-      if (record->has_synced_outcome()) report_outcome(record->entry, output);
+      if (record->has_synced_outcome() && !record->is_config_missing) report_outcome(record->entry, output);
     }
+  }
+
+  /// New entries come before those that were loaded at boot, which can take thousands of steps.
+  [[nodiscard]] const CatalogRecord* take_unreported_record() {
+    if (const CatalogRecord* record = catalog_.find_next_revision(reported_revision_)) {
+      reported_revision_ = record->revision;
+      return record;
+    }
+    if (reported_boot_revision_ >= boot_revision_) return nullptr;
+    const CatalogRecord* record = catalog_.find_next_revision(reported_boot_revision_);
+    reported_boot_revision_ = record != nullptr ? record->revision : boot_revision_;
+    return reported_boot_revision_ <= boot_revision_ ? record : nullptr;
   }
 
   /// The unit's nodes report these records too, but this archive may be the last node that knows their trigger.
@@ -281,6 +313,8 @@ class ArchiveNode final : public Node {
                                                         .reason = entry.reason});
     forget_damage(key);
     if (retention_count_ > 0) retention_keys_.push_back(key);
+    if (key.trigger_cycle < first_cycle_ && get_sensor_count(key) < layout_.sensors_per_unit)
+      earlier_run_keys_.push_back(key);
     // The alarm lasts until the sensor's newest lost record, or a later one, is complete.
     if (entry.stage == RecordStage::kComplete) earlier_losses_.erase(key);
     if (earlier_losses_.contains(key) && (key.trigger_cycle < first_cycle_ || has_newer_complete_record(key))) return;
@@ -288,10 +322,17 @@ class ArchiveNode final : public Node {
       Cycle& lost_cycle = newest_lost_cycles_.try_emplace(sensor, kNoCycle).first->second;
       lost_cycle = std::max(lost_cycle, key.trigger_cycle);
       core_.set_alarm(Alarm::kRecordLost, sensor, true);
-    } else if (newest_lost_cycles_.contains(sensor) && newest_lost_cycles_[sensor] <= key.trigger_cycle) {
-      newest_lost_cycles_.erase(sensor);
-      core_.set_alarm(Alarm::kRecordLost, sensor, false);
+    } else {
+      end_loss_alarm(key);
     }
+  }
+
+  /// Has no effect if `key`'s sensor has lost a newer record.
+  void end_loss_alarm(const RecordKey& key) {
+    const NodeId sensor = get_sensor_node(layout_, key);
+    if (!newest_lost_cycles_.contains(sensor) || newest_lost_cycles_[sensor] > key.trigger_cycle) return;
+    newest_lost_cycles_.erase(sensor);
+    core_.set_alarm(Alarm::kRecordLost, sensor, false);
   }
 
   /// Returns whether either archive has a complete record of `key`'s sensor with a later trigger.
@@ -307,6 +348,21 @@ class ArchiveNode final : public Node {
       catalog_.erase_record(key);
       earlier_losses_.erase(key);
       forget_damage(key);
+    }
+  }
+
+  /// Until a sensor has offered the settings of the trigger's run, an archive expects a record of each present sensor.
+  void delete_records_of_later_sensors(RecordKey key) {
+    const RecordSettings settings = store_.choose_settings(key);
+    if (settings.first_cycle > key.trigger_cycle) return;
+    for (key.sensor_index = settings.sensor_count; key.sensor_index < layout_.sensors_per_unit; ++key.sensor_index) {
+      const CatalogRecord* record = catalog_.find_record(key);
+      if (record == nullptr || record->is_busy || !record->has_synced_outcome() || record->entry.rows.row_count > 0)
+        continue;
+      catalog_.erase_record(key);
+      earlier_losses_.erase(key);
+      superseded_keys_.insert(key);
+      end_loss_alarm(key);
     }
   }
 
@@ -337,7 +393,12 @@ class ArchiveNode final : public Node {
   std::set<RecordKey> superseded_keys_;
   /// The losses that an earlier incarnation or the other archive reported first. An alarm that ended stays ended.
   std::set<RecordKey> earlier_losses_;
+  /// The last revision of the entries that were loaded at boot, and the last of those that has been reported.
+  std::uint64_t boot_revision_ = 0;
+  std::uint64_t reported_boot_revision_ = 0;
   std::uint64_t reported_revision_ = 0;
+  /// Records of triggers that had fewer sensors than the present plant.
+  std::vector<RecordKey> earlier_run_keys_;
   /// Records whose outcomes may have made older ones expire.
   std::vector<RecordKey> retention_keys_;
   std::map<NodeId, Cycle> newest_lost_cycles_;

@@ -143,6 +143,10 @@ void Catalog::erase_record(const RecordKey& key) {
   dirty_slots_.insert(record.slot_index);
 }
 
+void Catalog::renew_revision(CatalogRecord& record) {
+  if (revisions_.erase(record.revision) != 0) assign_revision(record);
+}
+
 CatalogRecord* Catalog::find_next_revision(std::uint64_t revision) const {
   if (revision >= last_revision_) return nullptr;
   const auto position = revisions_.upper_bound(revision);

@@ -35,12 +35,22 @@ struct CatalogRecord {
   bool is_offered_whole = false;
   /// The data file gives read errors, so the other archive's copy is to replace it.
   bool is_unreadable = false;
+  /// This incarnation has discarded the complete record because of its data file.
+  bool was_damaged = false;
+  /// The outcome is not reported until the configuration file has been written again.
+  bool is_config_missing = false;
   /// The archive's count of steps with an unavailable disk when it learned of the record; kNever once it has reported
   /// the record as not archived.
   std::int64_t first_disk_fault_step = 0;
 
   [[nodiscard]] bool has_synced_outcome() const { return revision != 0 && entry.stage != RecordStage::kTriggered; }
 };
+
+/// Returns the record's own stage, or the other archive's while it is pending.
+[[nodiscard]] inline RecordStage get_known_stage(const CatalogRecord& record) {
+  const bool is_pending = record.entry.stage == RecordStage::kTriggered;
+  return is_pending && record.peer_entry ? record.peer_entry->stage : record.entry.stage;
+}
 
 /// All the records that an archive knows of, and the index file that stores them. The file is an array of entries,
 /// each rewritten in place; an entry never spans two sectors. Pointers to records stay valid until erase_record().
@@ -60,6 +70,8 @@ class Catalog {
   /// The record keeps its settings if `entry` has none.
   void update_entry(CatalogRecord& record, CatalogEntry entry);
   void erase_record(const RecordKey& key);
+  /// Gives a synced record the newest revision.
+  void renew_revision(CatalogRecord& record);
 
   [[nodiscard]] bool is_full() const { return free_slots_.empty() && slots_.size() >= capacity_; }
   [[nodiscard]] RecordMap& get_records() { return records_; }

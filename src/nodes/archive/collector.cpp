@@ -10,6 +10,8 @@ namespace {
 /// Units detect a grid fault a few cycles apart. A round among only the first would grant them too large a share.
 constexpr std::int64_t kFirstRoundDelaySteps = 5;
 constexpr std::int64_t kRecentDataSteps = 30;
+/// After a boot, the records that sensors offer wait this long for the peer's catalog.
+constexpr std::int64_t kCatchUpTimeoutSteps = 300;
 /// How long the repairs that waited for one record of a sensor may start before its next one.
 constexpr std::int64_t kRepairPrioritySteps = 200;
 
@@ -49,7 +51,11 @@ Collector::Collector(const BootContext& context, Participant& participant, const
     channels_.push_back(
         {.window = ReceiveWindow(store.get_buffer_pool(), get_chunk_sample_count(context.plant.network))});
   }
-  for (const auto& [key, record] : catalog_.get_records()) schedule_record(record);
+  for (auto& [key, record] : catalog_.get_records()) {
+    // A sensor offers each record that it holds. Asking it for all the others would delay its new ones.
+    record.is_sensor_unreachable = record.entry.reason == RecordLossReason::kSourceUnreachable;
+    schedule_record(record);
+  }
 }
 
 Collector::Channel& Collector::get_channel(const RecordKey& key) {
@@ -84,6 +90,11 @@ void Collector::schedule_record(const CatalogRecord& record) {
   if (round_step_ == kNever) round_step_ = step_count_ + kFirstRoundDelaySteps;
 }
 
+void Collector::schedule_offered_record(const CatalogRecord& record) {
+  if (!exchange_.has_caught_up()) get_channel(record.entry.key).offered_keys.insert(record.entry.key);
+  schedule_record(record);
+}
+
 void Collector::receive_chunk(const RecordChunk& chunk, ByteView samples, bool is_from_peer) {
   Channel& spare_channel = get_spare_channel(get_channel(chunk.key));
   const bool is_spare = is_from_peer && spare_channel.transfer && spare_channel.transfer->key == chunk.key;
@@ -115,13 +126,15 @@ void Collector::step(std::span<const StorageCompletion> completions) {
     CatalogRecord& record = *catalog_.find_record(result.key);
     record.is_busy = false;
     if (result.entry) catalog_.update_entry(record, *result.entry);
+    if (result.entry && std::exchange(record.is_config_missing, false)) catalog_.renew_revision(record);
     schedule_record(record);
   }
   if (std::exchange(was_peer_reachable_, exchange_.is_peer_reachable()) != exchange_.is_peer_reachable()) {
     for (const auto& [key, record] : catalog_.get_records()) schedule_record(record);
   }
   flush_channels();
-  if (round_.empty() && step_count_ >= round_step_ && exchange_.has_caught_up()) start_round();
+  if (round_.empty() && step_count_ >= round_step_ && (exchange_.has_caught_up() || step_count_ > kCatchUpTimeoutSteps))
+    start_round();
   for (int count = 0; count < kMaxCreditsPerStep && !round_.empty(); ++count, round_.pop_back()) {
     if (round_.back()->transfer) send_credit(*round_.back());
   }
@@ -150,7 +163,7 @@ void Collector::start_round() {
     if (!(is_sensor_silent || is_repairing(channel)) || repair_count >= max_repair_count_ || disk_.is_failing())
       continue;
     Channel& spare_channel = get_spare_channel(channel);
-    if (spare_channel.transfer) continue;
+    if (spare_channel.transfer || !exchange_.has_caught_up()) continue;
     open_next_transfer(spare_channel, channel.queues, Source::kPeer);
     if (spare_channel.transfer) ++repair_count;
   }
@@ -168,6 +181,7 @@ void Collector::start_round() {
 }
 
 void Collector::open_channel(Channel& channel, bool may_repair) {
+  if (!exchange_.has_caught_up()) return open_first_transfer(channel, channel.offered_keys, Source::kSensor);
   // Sensors come first, because they may hold the only copy. But while records overlap, the sensor always has another
   // one, so the repairs get an interval after each.
   const bool has_repairs = !channel.queues[static_cast<std::size_t>(Source::kPeer)].empty();
@@ -180,7 +194,10 @@ void Collector::open_channel(Channel& channel, bool may_repair) {
 }
 
 void Collector::open_next_transfer(Channel& channel, RecordQueues& queues, Source source) {
-  std::set<RecordKey>& queue = queues[static_cast<std::size_t>(source)];
+  open_first_transfer(channel, queues[static_cast<std::size_t>(source)], source);
+}
+
+void Collector::open_first_transfer(Channel& channel, std::set<RecordKey>& queue, Source source) {
   while (!channel.transfer && !queue.empty()) {
     CatalogRecord* record = catalog_.find_record(queue.extract(queue.begin()).value());
     if (record != nullptr && choose_source(*record) == source) open_transfer(channel, *record, source);
@@ -302,6 +319,9 @@ void Collector::commit_transfer(Channel& channel) {
     end_transfer(channel, Ending::kUnavailable);
     return;
   }
+  // A sensor that has restarted does not know that it had delivered the record.
+  if (transfer.record->was_damaged && entry.reason == RecordLossReason::kSourceRestarted)
+    entry.reason = RecordLossReason::kDiskError;
   store_.commit_job(transfer.job_id, entry);
   channel.transfer.reset();
 }

@@ -20,6 +20,8 @@ class Collector {
 
   /// Queues the record if a source can improve it. Call it whenever its entry or the knowledge of its sources changes.
   void schedule_record(const CatalogRecord& record);
+  /// As schedule_record(), for a record that its sensor has just offered.
+  void schedule_offered_record(const CatalogRecord& record);
   /// Requires a valid key.
   void receive_chunk(const RecordChunk& chunk, ByteView samples, bool is_from_peer);
   void step(std::span<const StorageCompletion> completions);
@@ -57,6 +59,9 @@ class Collector {
     std::int64_t repair_priority_end_step = 0;
     std::optional<Transfer> transfer;
     RecordQueues queues;
+    /// Only these are fetched while a long catalog of the peer is read. A sensor would report any other record lost,
+    /// although the peer may have it.
+    std::set<RecordKey> offered_keys;
   };
 
   [[nodiscard]] Channel& get_channel(const RecordKey& key);
@@ -66,6 +71,7 @@ class Collector {
   void start_round();
   void open_channel(Channel& channel, bool may_repair);
   void open_next_transfer(Channel& channel, RecordQueues& queues, Source source);
+  void open_first_transfer(Channel& channel, std::set<RecordKey>& queue, Source source);
   void open_transfer(Channel& channel, CatalogRecord& record, Source source);
   void send_credit(Channel& channel);
   void end_transfer(Channel& channel, Ending ending);

@@ -19,9 +19,9 @@ bool has_intact_data(const BootContext& context, const std::vector<StoredFile>& 
   const std::string path = get_stored_path(context.plant.layout, entry.key, entry.stage);
   const std::size_t data_size = entry.rows.row_count * sizeof(ComtradeRow);
   // discard_damaged_record() removes the configuration file, possibly before the index changes.
-  if (get_file_size(files, path + ".cfg") == 0) return false;
-  if (entry.is_final != 0) return get_file_size(files, path + ".dat") >= data_size;
-  // These rows can still become part of a complete record, and an interrupted job may have replaced them.
+  if (entry.is_final != 0 && get_file_size(files, path + ".cfg") > 0)
+    return get_file_size(files, path + ".dat") >= data_size;
+  // Rows that are not final can still become part of a complete record, and an interrupted job may have replaced them.
   const auto data = context.disk.read_file(path + ".dat");
   return data && data->size() >= data_size && compute_crc32c(std::span(*data).first(data_size)) == entry.rows.crc32c;
 }
@@ -39,14 +39,19 @@ RecordStore::RecordStore(const BootContext& context, RecordDisk& disk, Catalog& 
   for (const StoredFile& file : files) {
     if (file.path.starts_with(kTemporaryDirectory)) queued_removals_.push_back(file.path);
   }
+  std::vector<CatalogRecord*> unparsed_records;
   for (auto& [key, record] : catalog.get_records()) {
     if (record.entry.rows.row_count == 0) continue;
     if (!has_intact_data(context, files, record.entry)) {
       discard_damaged_record(record);
-    } else if (!record.entry.settings.is_set()) {
-      migrate_settings(context.disk, record);
-    } else if (get_file_size(files, get_stored_path(plant_.layout, key, record.entry.stage) + ".cfg") !=
-               format_entry_config(record.entry).size()) {
+      continue;
+    }
+    const std::uint64_t config_size =
+        get_file_size(files, get_stored_path(plant_.layout, key, record.entry.stage) + ".cfg");
+    record.is_config_missing = config_size == 0;
+    if (!record.entry.settings.is_set()) {
+      if (!migrate_settings(context.disk, record)) unparsed_records.push_back(&record);
+    } else if (config_size != format_entry_config(record.entry).size()) {
       rewrite_config(record);
     }
   }
@@ -57,17 +62,19 @@ RecordStore::RecordStore(const BootContext& context, RecordDisk& disk, Catalog& 
     entry.settings.sensor_count = count_trigger_sensors(key);
     catalog.update_entry(record, entry);
   }
+  for (CatalogRecord* record : unparsed_records) rewrite_config(*record);
 }
 
-void RecordStore::migrate_settings(const BootDisk& disk, CatalogRecord& record) {
+bool RecordStore::migrate_settings(const BootDisk& disk, CatalogRecord& record) {
   CatalogEntry entry = record.entry;
   const std::vector<std::byte> config = disk.read_file(get_stored_path(plant_.layout, entry.key, entry.stage) + ".cfg")
                                             .value_or(std::vector<std::byte>());
   const auto settings = parse_comtrade_config({reinterpret_cast<const char*>(config.data()), config.size()}, entry.key,
                                               entry.extent, from_us(plant_.timing.cycle_us));
-  if (!settings) return discard_damaged_record(record);
+  if (!settings) return false;
   entry.settings = *settings;
   catalog_.update_entry(record, entry);
+  return true;
 }
 
 int RecordStore::count_trigger_sensors(RecordKey key) const {
@@ -77,11 +84,15 @@ int RecordStore::count_trigger_sensors(RecordKey key) const {
 }
 
 RecordSettings RecordStore::choose_settings(RecordKey key) const {
+  const RecordSettings* earliest = nullptr;
   for (key.sensor_index = 0; key.sensor_index < plant_.layout.sensors_per_unit; ++key.sensor_index) {
     const CatalogRecord* record = catalog_.find_record(key);
-    if (record != nullptr && record->entry.settings.is_set()) return record->entry.settings;
+    if (record == nullptr || !record->entry.settings.is_set()) continue;
+    const RecordSettings& settings = record->entry.settings;
+    if (settings.first_cycle <= key.trigger_cycle) return settings;
+    if (earliest == nullptr || settings.first_cycle < earliest->first_cycle) earliest = &settings;
   }
-  return get_record_settings(plant_, key.unit);
+  return earliest != nullptr ? *earliest : get_record_settings(plant_, key.unit);
 }
 
 void RecordStore::rewrite_config(CatalogRecord& record) {
@@ -226,6 +237,7 @@ void RecordStore::remove_files(const RecordKey& key, RecordStage stage) {
 }
 
 void RecordStore::discard_damaged_record(CatalogRecord& record) {
+  record.was_damaged |= record.entry.stage == RecordStage::kComplete;
   queued_removals_.push_back(get_stored_path(plant_.layout, record.entry.key, record.entry.stage) + ".cfg");
   catalog_.update_entry(record, {.key = record.entry.key});
 }

@@ -33,7 +33,7 @@ class RecordStore {
   void commit_job(JobId job_id, const CatalogEntry& entry);
   void abort_job(JobId job_id);
 
-  /// Returns the settings of another record of the same unit and trigger, or else the plant's present ones.
+  /// Returns the earliest settings among the records of the same unit and trigger, or else the plant's present ones.
   [[nodiscard]] RecordSettings choose_settings(RecordKey key) const;
   /// Starts a job that writes the configuration file again from the entry. Requires a record with rows that is not
   /// busy.
@@ -61,8 +61,8 @@ class RecordStore {
     bool has_partial_files = false;
   };
 
-  /// Takes the settings from the configuration file, and discards the record if that is missing or damaged.
-  void migrate_settings(const BootDisk& disk, CatalogRecord& record);
+  /// Takes the settings from the configuration file. Returns false if that is missing or damaged.
+  [[nodiscard]] bool migrate_settings(const BootDisk& disk, CatalogRecord& record);
   [[nodiscard]] int count_trigger_sensors(RecordKey key) const;
   void complete_request(JobId job_id, Job& job, StorageStatus status, std::vector<Result>& results);
   [[nodiscard]] bool submit_phase(JobId job_id, Job& job);

@@ -42,11 +42,9 @@ bool is_superseded(const Catalog::RecordMap& records, const RecordKey& key, Reco
   if (retention_count == 0) return false;
   OutcomeCounts newer;
   const auto end = records.lower_bound({key.unit, key.sensor_index, 0, -kNoCycle});
-  for (auto position = records.upper_bound(key); position != end; ++position) {
-    const CatalogRecord& record = position->second;
-    const bool is_pending = record.entry.stage == RecordStage::kTriggered;
-    newer.add_stage(is_pending && record.peer_entry ? record.peer_entry->stage : record.entry.stage);
-  }
+  for (auto position = records.upper_bound(key); position != end && !newer.expires(expected_stage, retention_count);
+       ++position)
+    newer.add_stage(get_known_stage(position->second));
   return newer.expires(expected_stage, retention_count);
 }
 

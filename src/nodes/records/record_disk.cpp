@@ -43,18 +43,20 @@ void RecordDisk::remove_file(std::string_view path) {
 void RecordDisk::step(std::span<const StorageCompletion> completions) {
   pending_request_count_ -= static_cast<int>(completions.size());
   steps_without_completion_ = completions.empty() && pending_request_count_ > 0 ? steps_without_completion_ + 1 : 0;
-  const bool was_failing = is_failing_;
+  const bool had_alarm = has_alarm();
+  is_stalled_ |= steps_without_completion_ > stall_timeout_steps_;
   for (const StorageCompletion& completion : completions) {
     if (completion.tag == kProbeTag) {
       is_probe_pending_ = false;
       is_failing_ = completion.status != StorageStatus::kOk;
+      is_stalled_ = std::exchange(steps_since_probe_, 0) > stall_timeout_steps_;
       if (!is_failing_) remove_file(kProbePath);
     } else if (completion.status == StorageStatus::kNoSpace || completion.status == StorageStatus::kIoError) {
       is_failing_ = true;
     }
   }
-  if (is_failing_ != was_failing) core_.set_alarm(Alarm::kDiskError, node_, is_failing_);
-  if (is_failing_ && !is_probe_pending_ && ++steps_since_probe_ >= kProbeIntervalSteps) {
+  if (has_alarm() != had_alarm) core_.set_alarm(Alarm::kDiskError, node_, has_alarm());
+  if (has_alarm() && ++steps_since_probe_ >= kProbeIntervalSteps && !is_probe_pending_) {
     steps_since_probe_ = 0;
     is_probe_pending_ = submit_to_queue({.tag = kProbeTag, .path = kProbePath, .data = kProbeData});
   }

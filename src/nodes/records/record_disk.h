@@ -5,7 +5,8 @@
 namespace peerex {
 
 /// The storage queue of a sensor or archive. After a failed request it raises disk_error and refuses writes and
-/// renames until a periodic test write succeeds, so its users need no retry timers of their own.
+/// renames until a periodic test write succeeds, so its users need no retry timers of their own. A stalled disk raises
+/// the same alarm until a test write completes in time, but refuses nothing.
 class RecordDisk {
  public:
   /// The tag of a request whose submitter ignores the result. Other tags of users are below it.
@@ -13,7 +14,7 @@ class RecordDisk {
 
   RecordDisk(const BootContext& context, NodeCore& core);
 
-  /// Call it before submit() in each step that has completions or finds the disk failing.
+  /// Call it before submit() in each step that submits a request, or in which is_idle() is false.
   void step(std::span<const StorageCompletion> completions);
 
   /// Returns false if the caller must try again in a later step. Sets the request's write-back interval.
@@ -23,16 +24,20 @@ class RecordDisk {
   void remove_file(std::string_view path);
 
   [[nodiscard]] bool is_failing() const { return is_failing_; }
-  /// Returns whether the disk is failing, or has long completed no pending request. Requires step() in every step.
+  [[nodiscard]] bool is_idle() const { return pending_request_count_ == 0 && !has_alarm(); }
+  /// Returns whether the disk is failing, or has long completed no pending request.
   [[nodiscard]] bool is_unavailable() const;
 
  private:
   [[nodiscard]] bool submit_to_queue(const StorageRequest& request);
+  [[nodiscard]] bool has_alarm() const { return is_failing_ || is_stalled_; }
 
   bool is_failing_ = false;
+  bool is_stalled_ = false;
   bool is_probe_pending_ = false;
   NodeId node_;
-  int steps_since_probe_ = 0;
+  /// Since the test write was submitted if it is pending, and otherwise since it completed.
+  std::int64_t steps_since_probe_ = 0;
   int pending_request_count_ = 0;
   std::int64_t steps_without_completion_ = 0;
   TimeNs write_back_ns_;

@@ -70,10 +70,10 @@ class SensorNode final : public Node {
     if (std::exchange(is_disk_failing_, disk_.is_failing()) && !is_disk_failing_) recorder_.remove_closed_spools();
     recorder_.spool_captures(completions);
     uploader_.step();
-    is_transferring_ = is_disk_failing_ || !recorder_.get_open_captures().empty();
+    is_transferring_ = !disk_.is_idle() || !recorder_.get_open_captures().empty();
   }
 
-  /// A capture may be open, or the disk is failing. Otherwise a step touches no member after core_.
+  /// A capture may be open, or the disk is not idle. Otherwise a step touches no member after core_.
   bool is_transferring_ = true;
   bool is_disk_failing_ = false;
   ContactDetector contact_detector_;

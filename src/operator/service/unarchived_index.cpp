@@ -27,7 +27,9 @@ bool UnarchivedIndex::add_observation(NodeId reporter, const RecordObservation& 
   bool is_added = false;
   const std::scoped_lock lock(mutex_);
   if (observation.reason != RecordLossReason::kNotArchived) {
-    settled_records_[record] |= observation.reason == RecordLossReason::kSuperseded ? 0 : get_archive_mask(reporter);
+    unsigned& mask = settled_records_[record];
+    mask = observation.reason == RecordLossReason::kSuperseded ? mask & ~get_archive_mask(reporter)
+                                                               : mask | get_archive_mask(reporter);
     has_changed_ |= unarchived_records_.erase(record) != 0;
   } else if (!settled_records_.contains(record)) {
     is_added = unarchived_records_.emplace(record, observation.reason).second;

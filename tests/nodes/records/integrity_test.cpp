@@ -274,6 +274,68 @@ TEST_F(IntegrityTest, AnIndexOfVersion1IsMigratedWhereverAPowerLossInterruptsTha
   for (TestNode* archive : {&archive1_, &archive2_}) EXPECT_TRUE(list_record_files(*archive) == expected_files_);
 }
 
+TEST_F(IntegrityTest, AnIntactDataFileOutlivesTheLossOfEveryConfigFile) {
+  finish_dump();
+  for (const bool is_version_1 : {false, true}) {
+    for (TestNode* archive : {&archive1_, &archive2_}) {
+      RecordStation::crash_node(*archive);
+      if (is_version_1) downgrade_index(*archive);
+      archive->disk.files.erase("records/u01_s1_200.cfg");
+      archive->disk.files.at(kConfigPath)[0] ^= std::byte{1};
+    }
+    // With version 1, only the third record has the ratings.
+    restart_with_other_ratings();
+    station_.run_cycles(kScrubCycleCount);
+    for (TestNode* archive : {&archive1_, &archive2_}) EXPECT_TRUE(list_record_files(*archive) == expected_files_);
+  }
+  EXPECT_EQ(station_.lost_report_count, 0);
+}
+
+TEST_F(IntegrityTest, ADataFileThatIsDamagedBetweenRunsRaisesAnAlarmAndIsLostAsDiskError) {
+  finish_dump();
+  for (TestNode* archive : {&archive1_, &archive2_}) {
+    RecordStation::crash_node(*archive);
+    archive->disk.files.at(kDataPath).pop_back();
+  }
+  station_.boot_node(archive1_);
+  station_.run_cycles(2);
+  EXPECT_TRUE(archive1_.alarms.contains({Alarm::kStoreDamaged, archive1_.id}));
+  station_.restart_plant(station_.cycle + 1);
+  station_.run_cycles(kScrubCycleCount);
+  for (const int archive : {0, 1})
+    EXPECT_EQ(station_.get_outcome(archive, 1, kTriggerCycle).reason, RecordLossReason::kDiskError);
+}
+
+TEST_F(IntegrityTest, AStalledDiskRaisesAnAlarmUntilItCompletesARequest) {
+  const std::array nodes{&archive1_, &station_.get_sensor(0)};
+  for (TestNode* node : nodes) node->disk.extra_delay_cycles = 2000;
+  station_.run_cycles(1000);
+  for (TestNode* node : nodes) {
+    EXPECT_TRUE(node->alarms.contains({Alarm::kDiskError, node->id}));
+    node->disk.extra_delay_cycles = 0;
+  }
+  station_.run_cycles(2500);
+  for (TestNode* node : nodes) EXPECT_FALSE(node->alarms.contains({Alarm::kDiskError, node->id}));
+}
+
+TEST_F(IntegrityTest, AHigherRetentionCountListsNoDeletedRecordAsLost) {
+  station_.plant.recorder.retention_count = 1;
+  station_.run_cycles(1000);
+  station_.restart_plant(station_.cycle + 1);
+  station_.run_cycles(kTriggerCycle);
+  station_.close_trigger_contact();
+  // The first sensor loses its second record, and so keeps its first.
+  station_.run_cycles(100);
+  station_.restart_with_empty_disk(station_.get_sensor(0));
+  station_.run_cycles(kScrubCycleCount);
+  ASSERT_EQ(read_index(archive1_).size(), 4);
+  station_.plant.recorder.retention_count = 0;
+  station_.restart_plant(station_.cycle + 1);
+  station_.restart_with_empty_disk(archive2_);
+  station_.run_cycles(kScrubCycleCount);
+  for (TestNode* archive : {&archive1_, &archive2_}) EXPECT_EQ(read_index(*archive).size(), 4);
+}
+
 TEST(ComtradeConfig, ParsesForACycleThatIsNoWholeNumberOfMicroseconds) {
   const RecordExtent extent{0, 999'921'875, 10, 12'800};
   for (const TimeNs phase_ns : {0, 300, 34'722}) {

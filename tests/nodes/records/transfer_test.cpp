@@ -310,11 +310,47 @@ TEST(Transfer, ALargeCatalogDelaysNoRecordAfterARestart) {
   EXPECT_EQ(station->get_outcome(0, 0, trigger_cycle).stage, RecordStage::kComplete);
 }
 
+/// Restarts the plant with `count` lost records of the first trigger cycles in each index, for each sensor.
+void restart_with_lost_records(RecordStation& station, Cycle count, RecordLossReason reason) {
+  const bool is_final = reason != RecordLossReason::kSourceUnreachable;
+  std::vector<std::byte> index;
+  for (Cycle cycle = 0; cycle < count; ++cycle) {
+    for (std::uint16_t sensor_index = 0; sensor_index < 3; ++sensor_index) {
+      const CatalogEntry entry = seal_entry({.stage = RecordStage::kLost,
+                                             .reason = reason,
+                                             .is_final = static_cast<std::uint8_t>(is_final),
+                                             .key = {0, sensor_index, 0, cycle},
+                                             .settings = get_record_settings(station.plant, 0)});
+      std::ranges::copy(get_bytes(entry), std::back_inserter(index));
+    }
+  }
+  station.restart_plant(count);
+  station.run_cycles(200);
+  for (const int archive : {0, 1}) {
+    RecordStation::crash_node(station.get_archive(archive));
+    station.get_archive(archive).disk.files["index.bin"] = index;
+    station.boot_node(station.get_archive(archive));
+  }
+}
+
+TEST(Transfer, NeitherAHugeCatalogNorUnreachableRecordsDelayANewRecordAfterARestart) {
+  for (const auto& [count, reason] : {std::pair(Cycle{30'000}, RecordLossReason::kSampleGap),
+                                      std::pair(Cycle{300}, RecordLossReason::kSourceUnreachable)}) {
+    RecordStation station({"network.max_payload_bytes=512"});
+    restart_with_lost_records(station, count, reason);
+    const Cycle trigger_cycle = station.close_trigger_contact();
+    station.run_cycles(800);
+    EXPECT_EQ(station.get_outcome(0, 0, trigger_cycle).stage, RecordStage::kComplete) << count;
+  }
+}
+
 TEST(Transfer, AnArchiveThatStillReadsTheOthersCatalogKeepsTriggersFromExpiring) {
   const auto station = restart_with_large_catalogs();
   station->route_frame = [&](const RecordStation::Frame& frame, const TestNode& receiver) {
     const bool is_between_archives =
         receiver.role == NodeRole::kArchive && station->nodes.at(frame.get_header().source).role == NodeRole::kArchive;
+    // The archives would fetch a record that a sensor offers.
+    if (frame.get_header().topic == Topic::kRecordChunk) return std::vector<Cycle>();
     return std::vector<Cycle>{is_between_archives ? 120 : 1};
   };
   const Cycle trigger_cycle = station->close_trigger_contact();
