@@ -20,5 +20,5 @@ None.
 
 ## Test
 
-`test_majority_resumes_if_both_timeouts_are_equal` in `tests/system/test_host_returns.py`. The bug was a race, and
-this test passed in its one run on the earlier program. A separate script with three hosts and four trials showed the bug and the fix.
+`test_majority_resumes_if_both_timeouts_are_equal` in `tests/system/test_host_returns.py`. The bug was a race, so the
+test delays the start of the catch-up by 100 ms. It then failed on release 0.2.0 in 3 of 3 runs.

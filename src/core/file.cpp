@@ -80,6 +80,14 @@ void sync_file(const std::filesystem::path& path) {
   check_system_call(fdatasync(open_file(path, O_RDONLY).get()), "cannot sync " + path.string());
 }
 
+void sync_directory_tree(const std::filesystem::path& path) {
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(path)) {
+    if (entry.is_directory()) sync_directory(entry);
+    if (entry.is_regular_file()) sync_file(entry);
+  }
+  sync_directory(path);
+}
+
 void sync_directory(const std::filesystem::path& path) {
   if (fsync(open_file(path, O_RDONLY | O_DIRECTORY).get()) == 0) return;
   const int error_number = errno;

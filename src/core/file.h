@@ -43,6 +43,8 @@ void replace_file_durably(const std::filesystem::path& path, std::string_view co
 void sync_file(const std::filesystem::path& path);
 /// Makes the creations, renames and removals in the directory durable.
 void sync_directory(const std::filesystem::path& path);
+/// Syncs the directory and all files and directories below it.
+void sync_directory_tree(const std::filesystem::path& path);
 /// Creates `path` and its missing ancestors, and syncs the entry of each new one.
 void create_durable_directories(const std::filesystem::path& path);
 

@@ -30,6 +30,13 @@ def write_scenario(text: str, name: str = "scenario.toml") -> Path:
     return path
 
 
+def build_library(source_name: str) -> str:
+    """Compiles a C file of this directory in the test's directory, and returns the library's path for LD_PRELOAD."""
+    path = Path(source_name).with_suffix(".so").resolve()
+    subprocess.run(["cc", "-shared", "-fPIC", Path(__file__).with_name(source_name), "-o", path], check=True)
+    return str(path)
+
+
 def wait_until(get_value: Callable[[], Value | None], timeout_s: float = 60) -> Value:
     """Polls get_value and returns its first true result."""
     deadline = time.monotonic() + timeout_s

@@ -21,7 +21,7 @@ from background import (
     wait_for_marker,
 )
 from host_proxy import bind_port, start_proxy
-from program import PROGRAM, run_peerex, wait_until, write_scenario
+from program import PROGRAM, build_library, run_peerex, wait_until, write_scenario
 
 RACK_SHARES = {"control": "stations = [1]", "rack1": "racks = [1]", "rack2": "racks = [2]"}
 SHORT_SCENARIO = "duration_ms = 300\nplant.unit_count = 1\n"
@@ -152,7 +152,7 @@ def test_hosts_with_different_failure_timeouts_refuse_each_other():
             assert "has a different" in wait_for_exit(control, expected_status=2)
 
 
-def test_majority_resumes_if_both_timeouts_are_equal():
+def test_majority_resumes_if_both_timeouts_are_equal(monkeypatch):
     write_scenario(f"duration_ms = 1500\nplant.unit_count = 2\n{MARKER_EVENT}")
     settings = "failure_timeout_ms = 2000\nshutdown_timeout_ms = 2000"
     with start_proxy({"control": "stations = [1]", "rack1": "racks = [1]"}) as proxy:
@@ -160,6 +160,8 @@ def test_majority_resumes_if_both_timeouts_are_equal():
             wait_for_marker("control")
             for process in hosts.values():
                 kill_host(process)
+        # The shutdown timeout then starts before that of the catch-up, instead of racing with it.
+        monkeypatch.setenv("LD_PRELOAD", build_library("slow_random.c"))
         with proxy.start_host("control", settings=settings) as control:
             wait_for_exit(control)
 

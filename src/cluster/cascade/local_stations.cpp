@@ -145,7 +145,7 @@ std::string LocalStations::find_process_failure(int station) {
   supervisor_->check_server(station);
   const ChildState state = supervisor_->get_state(station);
   if (state == ChildState::kKilled) return "its simulator was killed";
-  if (state == ChildState::kFailed) return "its simulator failed";
+  if (state == ChildState::kFailed || state == ChildState::kForkFailed) return "its simulator failed";
   Clock::time_point& running_time = stations_[station].running_time;
   const Clock::time_point now = Clock::now();
   if (state == ChildState::kRunning) running_time = now;

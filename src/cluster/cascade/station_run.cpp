@@ -45,6 +45,7 @@ class StationRun {
     const double wall_s = get_elapsed_s(start_.run_start_ns);
     write_reports(options.output_directory, result, wall_s, options.job_count);
     sync_directory(options.output_directory);
+    if (is_cascade_) sync_directory(options.output_directory.parent_path());
     send_output(OutputType::kFinished, format_summary(options.output_directory, result, wall_s, context_.use_color));
   } catch (const InputError& error) {
     send_output(OutputType::kInvalidInput, error.what());
@@ -52,6 +53,8 @@ class StationRun {
     send_output(OutputType::kFailed, error.what());
   } catch (const NodeProcessError& error) {
     send_output(OutputType::kFailed, error.what());
+  } catch (const std::system_error& error) {
+    send_output(OutputType::kHostError, describe_error(error));
   } catch (const std::exception& error) {
     send_output(OutputType::kInterrupted, describe_error(error));
   }

@@ -7,13 +7,14 @@
 
 namespace peerex {
 
-/// The first byte of a packet from a simulator. The last four end the execution.
+/// The first byte of a packet from a simulator. The last five end the execution.
 enum class OutputType : std::uint8_t {
   kProgress,      ///< A plant time.
   kExchange,      ///< A StationInjection.
   kEvents,        ///< The station's replay.toml has changed. The simulator waits for the confirmation.
   kFinished,      ///< The terminal summary. The reports are written.
   kInterrupted,   ///< The cause, which another execution need not meet.
+  kHostError,     ///< As kInterrupted, for a failed system call, which another host need not meet.
   kFailed,        ///< The cause, which every execution would meet.
   kInvalidInput,  ///< As kFailed, for an InputError.
 };

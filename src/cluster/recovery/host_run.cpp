@@ -74,7 +74,7 @@ class HostRun final : RunActions {
       const std::optional<AgreementStatus> status = agreement_ ? std::optional(agreement_->get_status()) : std::nullopt;
       const std::scoped_lock lock(mutex_);
       if (receiver_error_) std::rethrow_exception(receiver_error_);
-      for (const StationOutput& output : outputs) handle_output(output);
+      for (const StationOutput& output : outputs) handle_output(output, live_hosts);
       if (status) apply_decision(*status);
       const std::optional<RunState>& state = coordinator_->get_state();
       if (state && state->has_ended() && (!status || (live_hosts & ~status->current_hosts).none())) return *state;
@@ -210,7 +210,7 @@ class HostRun final : RunActions {
       node_server_result_.get();
   }
 
-  void handle_output(const StationOutput& output) {
+  void handle_output(const StationOutput& output, const HostSet& live_hosts) {
     const int station = output.station;
     switch (output.type) {
       case OutputType::kProgress:
@@ -223,6 +223,13 @@ class HostRun final : RunActions {
       case OutputType::kFinished:
         return coordinator_->finish_execution(
             station, "", encode_summary(scenario_, options_.output_directory, station, output.payload));
+      case OutputType::kHostError:
+        if (interruption_counts_[station] == kMaxRetryCount &&
+            get_quorum_rule(placement_).is_quorum(HostSet(live_hosts).reset(self_))) {
+          throw std::runtime_error(
+              fmt::format("{}; this host leaves station {} to the others", output.payload, get_station_name(station)));
+        }
+        [[fallthrough]];
       case OutputType::kInterrupted:
         if (++interruption_counts_[station] > kMaxRetryCount) break;
         print_diagnostic("peerex: station {} was interrupted: {}\n", get_station_name(station), output.payload);

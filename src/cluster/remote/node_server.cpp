@@ -199,6 +199,8 @@ FileDescriptor claim_node_directories(const HostEnvironment& environment, std::s
   for (const NodeId node : nodes) {
     if (is_new_run) DataDirectory(environment, node).replace_content(get_initial_files(environment.plant, node));
   }
+  // The nodes take what they read as durable, but a killed process may have left it in the page cache.
+  if (!is_new_run) sync_directory_tree(id_path.parent_path());
   replace_file_durably(id_path, id_text);
   sync_directory(environment.run_directory);
   return lock;

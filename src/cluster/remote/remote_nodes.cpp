@@ -137,9 +137,12 @@ void RemoteNodes::finish_run(RunInfo& info) {
   }
   for (const auto& [node, path] : remote_archive_paths_) {
     const HostId host = network_.get_placement().node_hosts[station_][node];
-    if (hosts_.at(host)->copy_files(node, path)) continue;
-    throw std::runtime_error(fmt::format("host {} has failed with the files of {}",
-                                         network_.get_placement().hosts[host].name, path.filename().string()));
+    create_durable_directories(path);
+    if (!hosts_.at(host)->copy_files(node, path)) {
+      throw std::runtime_error(fmt::format("host {} has failed with the files of {}",
+                                           network_.get_placement().hosts[host].name, path.filename().string()));
+    }
+    sync_directory_tree(path);
   }
   info.process_count = statistics_.process_count;
   nlohmann::json& transport = info.details["transport"];

@@ -33,8 +33,9 @@ enum class ChildState : std::uint8_t {
   kAbsent,  ///< Never started, or ended by kill_child().
   kRunning,
   kStopped,
-  kKilled,  ///< By a signal from outside, or by its plug-in's failure.
-  kFailed,  ///< By its own error, or because fork() failed. The cause is on standard error.
+  kKilled,      ///< By a signal from outside, or by its plug-in's failure.
+  kFailed,      ///< By its own error. The cause is on standard error.
+  kForkFailed,  ///< The cause is on standard error.
 };
 
 /// In shared memory.

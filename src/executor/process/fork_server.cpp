@@ -111,7 +111,8 @@ class ForkServer {
     if (process_id == 0) run_child(index, argument, server_id);
     if (process_id < 0)
       return report_failure(index,
-                            describe_error(std::system_error(errno, std::generic_category(), "cannot start: fork")));
+                            describe_error(std::system_error(errno, std::generic_category(), "cannot start: fork")),
+                            ChildState::kForkFailed);
     set_process_id(index, process_id);
   }
 
@@ -179,9 +180,9 @@ class ForkServer {
     }
   }
 
-  void report_failure(std::size_t index, std::string_view cause) {
+  void report_failure(std::size_t index, std::string_view cause, ChildState state = ChildState::kFailed) {
     print_diagnostic("peerex: process {} {}\n", options_.children[index].name, cause);
-    statuses_[index].state = ChildState::kFailed;
+    statuses_[index].state = state;
   }
 
   void set_process_id(std::size_t index, pid_t process_id) {

@@ -70,10 +70,13 @@ class WorkerDriver final : public ReplyHandler {
 
  private:
   void report_failure(Activation activation, ChildState state) {
-    if (state == ChildState::kFailed) {
-      throw NodeProcessError(fmt::format("the process of node {} failed at plant time {:.3f} ms",
-                                         layout_.get_node_name(activation.front().node),
-                                         to_ms(activation.front().true_time_ns)));
+    if (state == ChildState::kFailed || state == ChildState::kForkFailed) {
+      const std::string message =
+          fmt::format("the process of node {} failed at plant time {:.3f} ms",
+                      layout_.get_node_name(activation.front().node), to_ms(activation.front().true_time_ns));
+      // A refused fork() is a fault of this host, which the other hosts of a run survive.
+      if (state == ChildState::kForkFailed) throw std::runtime_error(message);
+      throw NodeProcessError(message);
     }
     for (const StepRequest& request : activation)
       sink_->handle_failure(request, state == ChildState::kStopped ? ProcessChange::kStopped : ProcessChange::kKilled);

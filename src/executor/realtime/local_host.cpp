@@ -85,7 +85,7 @@ ByteView LocalHost::collect_report() {
   for (ProcessIndex process = 0; process < child_count; ++process) {
     ChildState state = supervisor_->get_state(process);
     if (state == ChildState::kStopped && is_paused_[process]) state = ChildState::kRunning;
-    if (state == ChildState::kFailed ||
+    if (state == ChildState::kFailed || state == ChildState::kForkFailed ||
         (state == ChildState::kKilled && process == context_.processes.get_physics_process())) {
       throw std::runtime_error(fmt::format("process {} has ended", context_.processes.get_process_name(process)));
     }
