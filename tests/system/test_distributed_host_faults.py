@@ -187,3 +187,11 @@ def test_host_with_a_hung_disk_stops_and_the_plant_continues(hosts, monkeypatch,
     assert "operator/disk_probe has not returned" in Path(f"{name}.log").read_text()
     wait_until(lambda: load.read_setpoint(1, "u01"), TIMEOUT_S)
     run_peerex("setpoint", "u01", 1.002, "--directory", "b")
+
+
+def test_clear_does_not_end_the_crashes_of_a_failed_host(hosts):
+    hosts.start_hosts(*SHARES)
+    wait_for_run(hosts)
+    hosts.kill_host("c")
+    wait_until(lambda: read_replay_events("a"), TIMEOUT_S)
+    assert "no active fault" in run_peerex("clear", "--directory", "b", expected_status=2).stderr

@@ -11,9 +11,9 @@ from pathlib import Path
 
 import program
 import pytest
-from background import MARKER_EVENT, is_process_alive, start_peerex, wait_for_marker
+from background import MARKER_EVENT, is_process_alive, read_process_table, start_peerex, wait_for_exit, wait_for_marker
 from host_proxy import start_proxy
-from program import SOURCE_DIRECTORY, write_scenario
+from program import SOURCE_DIRECTORY, wait_until, write_scenario
 from running_plant import extract_group, start_plant
 
 EXAMPLE = SOURCE_DIRECTORY / "examples/pid_regulator.c"
@@ -385,3 +385,21 @@ def test_station_is_recomputed_after_a_plugin_has_crashed_in_a_controller():
         launcher.communicate(timeout=600)
     [report] = [json.loads(path.read_text()) for path in Path("hosts").glob("*/report.json")]
     assert report["verdict"] == "pass" and "recomputation" in report
+
+
+def test_recomputation_is_repeated_if_one_of_its_nodes_is_killed():
+    build_plugin(EXAMPLE)
+    scenario = write_scenario("""duration_ms = 4000
+        plant = {unit_count = 1, station_count = 2}
+        regulator.plugin = "law.so"
+        event = [{at_ms = 3000, type = "crash", target = "s1.u01.b8"}]""")
+
+    def read_nodes():
+        return read_process_table("run/stations/s1")
+
+    with start_peerex("run", scenario, "--output", "run", "--jobs", 1, "--speed", 1, "--allow-plugins") as launcher:
+        wait_until(lambda: "u01.s5" in read_nodes() and "u01.b8" not in read_nodes(), timeout_s=300)
+        os.kill(read_process_table("run")["s1"], signal.SIGKILL)
+        wait_until(lambda: "u01.b8" in read_nodes())
+        os.kill(read_nodes()["u01.s5"], signal.SIGKILL)
+        wait_for_exit(launcher)

@@ -68,7 +68,15 @@ void RunCoordinator::publish_exchange(int station, std::string exchange) {
 }
 
 void RunCoordinator::log_events(int station, std::string events) {
-  executions_.at(station).unconfirmed_events = std::move(events);
+  Execution& execution = executions_.at(station);
+  // The other stations have used exchanges of an earlier execution, which never met these events.
+  const bool repeats_exchanges = execution.published_count < std::ssize(logs_.get_exchanges(station));
+  if (repeats_exchanges && events != state_->assignments[station].events &&
+      discard_counts_[station]++ < kMaxDiscardCount) {
+    actions_.stop_execution(station);
+    return abandon_execution(station);
+  }
+  execution.unconfirmed_events = std::move(events);
   update_executions();
 }
 

@@ -54,13 +54,17 @@ class RunCoordinator {
 
   /// Ends the execution with a failure if an earlier one has published something else. `exchange` is not empty.
   void publish_exchange(int station, std::string exchange);
-  /// `events` replaces those of the assignment. The execution must wait for confirm_events().
+  /// `events` replaces those of the assignment. The execution must wait for confirm_events(). One that is still
+  /// repeating the exchanges of an earlier execution is abandoned instead, up to kMaxDiscardCount times.
   void log_events(int station, std::string events);
   void finish_execution(int station, std::string failure, std::string summary);
   /// The execution has ended without a result, so the station must be recomputed.
   void abandon_execution(int station) { executions_.erase(station); }
 
  private:
+  /// A lasting cause, such as a full disk, gives every execution new events.
+  static constexpr int kMaxDiscardCount = 3;
+
   struct Execution {
     int number = 0;
     std::int64_t published_count = 0;
@@ -109,6 +113,8 @@ class RunCoordinator {
   std::map<int, Execution> executions_;
   /// By station, the last execution that was started here.
   std::vector<int> started_executions_;
+  /// By station, how often log_events() has met an execution that repeats exchanges.
+  std::map<int, int> discard_counts_;
 
   HostSet live_hosts_;
   /// The newest of each host, this one included.

@@ -177,7 +177,8 @@ void RemoteHost::accept_disk_reports(ByteStreamReader reports) {
 
 ProcessChange RemoteHost::poll_failed_node(NodeId node) {
   const NodeState state = nodes_.at(node).state;
-  if (state == NodeState::kRestartable && session_ != kNoHostSession) return ProcessChange::kContinued;
+  if (session_ == kNoHostSession) return ProcessChange::kHostFailed;
+  if (state == NodeState::kRestartable) return ProcessChange::kContinued;
   if (state != NodeState::kOnHost) return ProcessChange::kKilled;
   std::optional<ByteStreamReader> reply = call_host({RemoteAction::kPoll, node});
   return reply ? reply->read_value<ProcessChange>() : ProcessChange::kKilled;

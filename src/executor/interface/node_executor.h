@@ -66,7 +66,7 @@ struct StepRequest {
 inline constexpr std::size_t kMaxStepsPerActivation = 2;
 
 /// An unscripted change of a node's process.
-enum class ProcessChange : std::uint8_t { kKilled, kStopped, kContinued };
+enum class ProcessChange : std::uint8_t { kKilled, kStopped, kContinued, kHostFailed };
 
 /// Receives exactly one call for each request, in any order, on the thread that called run_steps().
 class StepSink {
@@ -109,7 +109,7 @@ class NodeExecutor {
   [[nodiscard]] virtual bool finish_run() { return false; }
 
   /// Returns the present state of a node whose step failed: kContinued once a stopped process runs again, or once a
-  /// killed node may be restarted.
+  /// killed node may be restarted. kHostFailed is kKilled for a node that cannot restart before its host returns.
   [[nodiscard]] virtual ProcessChange poll_failed_node(NodeId node) = 0;
 
   /// Returns the CPU time of the node's process on this machine, or 0 if it has none.

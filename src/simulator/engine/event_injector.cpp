@@ -236,10 +236,16 @@ std::vector<Event> EventInjector::end_events(const std::function<bool(const Even
   const TimeNs end_ns = find_injection_time_ns();
   std::vector<Event> ended_events;
   std::map<std::uint32_t, TimeNs> durations_ns;
+  const auto waits_for_host = [this](std::uint32_t event_index, NodeId node) {
+    const auto fault = process_faults_.find(node);
+    return fault != process_faults_.end() && fault->second.event_index == event_index &&
+           executor_.poll_failed_node(node) == ProcessChange::kHostFailed;
+  };
   for (const auto& [event_index, event] : timeline_.get_events()) {
     const bool has_started = event.after_acknowledgement.empty() && event.start_ns < plant_.segment_end_ns;
     const bool ends_later = event.duration_ns > end_ns - event.start_ns;
-    if (!has_started || !ends_later || observed_pauses_.contains(event_index) || !is_selected(event)) continue;
+    if (!has_started || !ends_later || observed_pauses_.contains(event_index)) continue;
+    if (waits_for_host(event_index, event.target) || !is_selected(event)) continue;
     plant_.physics.get_physics().end_event(event, end_ns);
     timeline_.end_event(event_index, end_ns);
     durations_ns[event_index] = event.duration_ns;
@@ -274,7 +280,8 @@ void EventInjector::poll_process_faults() {
   for (auto& [node, fault] : process_faults_) {
     // A crash event has ended the stopped process, and with it the pause.
     const bool is_replaced = fault.change == ProcessChange::kStopped && plant_.nodes[node].condition.is_crashed;
-    const ProcessChange change = is_replaced ? ProcessChange::kContinued : executor_.poll_failed_node(node);
+    ProcessChange change = is_replaced ? ProcessChange::kContinued : executor_.poll_failed_node(node);
+    if (change == ProcessChange::kHostFailed) change = ProcessChange::kKilled;
     const TimeNs start_ns = timeline_.get_events().at(fault.event_index).start_ns;
     if (change == fault.change || start_ns >= plant_.segment_end_ns) continue;
     const TimeNs end_ns = find_injection_time_ns();
