@@ -1,6 +1,7 @@
 """`peerex up --placement`: records survive the loss of a host, and their list and their check tell the truth."""
 
 import json
+import os
 import shutil
 import signal
 import subprocess
@@ -15,6 +16,8 @@ from running_plant import OPENER
 from test_distributed_host_faults import TIMEOUT_S, list_states, read_spools, stop_plant, wait_for_run, write_spools
 
 SHARES_WITH_ONE_ARCHIVE_HOST = {**SHARES, "c": "racks = [3]", "d": 'racks = [4]\nnodes = ["archive1", "archive2"]'}
+SHARES_WITH_ARCHIVE_ON_SIMULATOR = {
+    **SHARES, "a": 'stations = [1]\nracks = [1]\nnodes = ["gateway1", "archive1"]', "d": "racks = [4]"}
 SPOOL_SLOT_COUNT = 8
 # 150 ms at 12.8 kHz.
 RECORD_SIZE = 1920 * 16
@@ -84,9 +87,8 @@ def test_files_of_archived_records_do_not_displace_a_new_spool(hosts, location):
 
 
 def test_record_that_only_the_simulator_host_has_is_not_listed_as_complete():
-    shares = {**SHARES, "a": 'stations = [1]\nracks = [1]\nnodes = ["gateway1", "archive1"]', "d": "racks = [4]"}
-    with prepare_hosts(shares, uses_proxy=False) as hosts:
-        hosts.start_hosts(*shares)
+    with prepare_hosts(SHARES_WITH_ARCHIVE_ON_SIMULATOR, uses_proxy=False) as hosts:
+        hosts.start_hosts(*SHARES_WITH_ARCHIVE_ON_SIMULATOR)
         load = wait_for_run(hosts)
         inject_fault("pause", "archive2")
         inject_fault("disk_fault", "u01.s1", "mode=full")
@@ -99,6 +101,26 @@ def test_record_that_only_the_simulator_host_has_is_not_listed_as_complete():
         wait_until(lambda: list_states(load) == ["complete"] * 6, TIMEOUT_S)
         hosts.kill_host("a", loses_disk=True)
         wait_until(lambda: len(list_record_files()) == 6, TIMEOUT_S)
+
+
+def test_replica_of_a_newer_spool_does_not_confirm_an_older_record():
+    with prepare_hosts(SHARES_WITH_ARCHIVE_ON_SIMULATOR, uses_proxy=False) as hosts:
+        hosts.start_hosts(*SHARES_WITH_ARCHIVE_ON_SIMULATOR)
+        load = wait_for_run(hosts)
+        inject_fault("pause", "archive2")
+        inject_fault("disk_fault", "u01.s1", "mode=full")
+        inject_fault("trigger_record", "u01")
+        advance_plant(load, 1000)
+        # The sensor forgets the record that it could not spool.
+        inject_fault("crash", "u01.s1")
+        run_peerex("clear", "u01.s1", "--directory", "b")
+        advance_plant(load, 300)
+        inject_fault("trigger_record", "u01")
+        advance_plant(load, 1000)
+        assert len(list(Path("a/nodes/archive1/records").glob("*.cfg"))) == 12
+        assert sorted(list_states(load)) == ["complete"] * 11 + ["pending"]
+        run_peerex("clear", "archive2", "--directory", "b")
+        wait_until(lambda: list_states(load) == ["complete"] * 12, TIMEOUT_S)
 
 
 def test_takeover_keeps_over_1024_triggers_that_no_archive_has(hosts):
@@ -226,6 +248,43 @@ def test_old_copy_of_an_index_does_not_list_expired_records(hosts):
     inject_fault("trigger_record", "u01")
     advance_plant(load, 1500)
     assert list_states(load) == ["complete"] * 6 and not first_names & load.list_records(1).keys()
+
+
+def test_old_list_of_unarchived_records_does_not_bring_back_expired_records(hosts):
+    hosts.scenario_arguments = ["--set", "recorder.retention_count=1"]
+    hosts.start_hosts(*SHARES)
+    load = wait_for_run(hosts)
+    spool_records(load, 1)
+    path = Path("a/operator/unarchived.bin")
+    wait_until(lambda: path.exists() and path.stat().st_size == 6 * 128, TIMEOUT_S)
+    old_content = path.read_bytes()
+    run_peerex("clear", "--directory", "b")
+    wait_until(lambda: list_states(load) == ["complete"] * 6 and path.stat().st_size == 0, TIMEOUT_S)
+    archive_record()
+    advance_plant(load, 300)
+    # A host that simulated an earlier run has such a file when it takes over again.
+    path.write_bytes(old_content)
+    assert list_states(load) == ["complete"] * 6
+
+
+def test_late_reply_does_not_replace_a_newer_copy_of_an_index(hosts):
+    hosts.start_hosts(*SHARES)
+    load = wait_for_run(hosts)
+    inject_fault("pause", "archive2")
+    inject_fault("trigger_record", "u01")
+    advance_plant(load, 1000)
+    inject_fault("pause", "archive1")
+    advance_plant(load, 100)
+    index_path = Path("d/nodes/archive1/index.bin")
+    index_path.rename("index.bin")
+    os.mkfifo(index_path)
+    with ThreadPoolExecutor(1) as pool:
+        late_states = pool.submit(list_states, load)
+        # The first listing reads an empty index, which ends when the pipe is closed.
+        with index_path.open("wb"):
+            Path("index.bin").rename(index_path)
+            assert list_states(load) == ["complete"] * 6
+        assert late_states.result() == ["complete"] * 6
 
 
 def test_parallel_downloads_from_slow_archives_all_succeed(monkeypatch):

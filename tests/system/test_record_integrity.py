@@ -4,6 +4,7 @@ import os
 import tarfile
 from pathlib import Path
 
+import pytest
 from program import run_peerex, wait_until, write_scenario
 from running_plant import OPENER, SHORT_RECORDS, SMALL_PLANT, TIMEOUT_S, start_plant
 
@@ -147,6 +148,17 @@ def test_check_of_the_previous_run_excuses_no_record_that_retention_keeps():
     for path in Path("plant/nodes").glob(f"archive?/records/{name}.*"):
         path.unlink()
     assert "1 record" in run_peerex("check", "plant/operator/previous", expected_status=3).stdout
+
+
+@pytest.mark.parametrize("fault", ["isolate", "crash"])
+def test_expired_record_does_not_return_from_the_index_of_a_failed_archive(fault):
+    scenario = write_scenario(f"""
+        recorder.retention_count = 1
+        event = [{{at_ms = 500, type = "trigger_record", target = "u01", repeat_count = 2, repeat_interval_ms = 2000}},
+                 {{at_ms = 570, type = "{fault}", target = "archive1"}}]""")
+    with start_plant(scenario, *SMALL_PLANT, *SHORT_RECORDS, "--speed", 10) as plant:
+        plant.wait_for_time(3000)
+        assert [record["state"] for record in list_records(plant)] == ["complete"] * 6
 
 
 def test_unarchived_records_outlive_a_run_without_their_unit():

@@ -1,22 +1,6 @@
 #include "nodes/archive/retention.h"
 
 namespace peerex {
-namespace {
-
-struct OutcomeCounts {
-  int complete_count = 0;
-  int outcome_count = 0;
-
-  void add_stage(RecordStage stage) {
-    complete_count += stage == RecordStage::kComplete ? 1 : 0;
-    outcome_count += stage != RecordStage::kTriggered ? 1 : 0;
-  }
-  [[nodiscard]] bool expires(RecordStage stage, int retention_count) const {
-    return (stage == RecordStage::kLost ? outcome_count : complete_count) >= retention_count;
-  }
-};
-
-}  // namespace
 
 std::vector<RecordKey> list_expired_records(const Catalog::RecordMap& records, const RecordKey& key,
                                             int retention_count) {

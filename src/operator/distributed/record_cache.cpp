@@ -150,20 +150,22 @@ RecordCache::FetchResult RecordCache::copy_local_index(const Archive& archive) {
 }
 
 RecordCache::FetchResult RecordCache::fetch_file(HostId host, const fs::path& path, const fs::path& local_path) try {
+  const std::uint64_t fetch_number = ++fetch_count_;
   const std::optional<std::string> copy = read_existing_file(local_path);
   const std::optional<json> reply =
       calls_.call_host(host, make_read_call(path, copy ? compute_checksum_text(*copy) : ""), kFetchTimeoutNs);
   if (!reply) return FetchResult::kFailed;
   const std::scoped_lock lock(mutex_);
-  if (!reply->at("exists")) {
-    if (copy) remove(local_path);
-    return FetchResult::kMissing;
-  }
+  const FetchResult result = reply->at("exists") ? FetchResult::kCopied : FetchResult::kMissing;
+  const bool is_index = local_path.extension() == ".bin";
+  if (is_index && index_fetch_numbers_[local_path] > fetch_number) return result;
+  if (result == FetchResult::kMissing && copy) remove(local_path);
   if (reply->contains("content")) {
     create_directories(local_path.parent_path());
     replace_file(local_path, reply->at("content").get_ref<const std::string&>());
   }
-  return FetchResult::kCopied;
+  if (is_index) index_fetch_numbers_[local_path] = fetch_number;
+  return result;
 } catch (const std::system_error&) {
   return FetchResult::kFailed;
 }

@@ -53,8 +53,11 @@ class RecordCache {
   HostCalls& calls_;
   const SpoolSender& spool_sender_;
   std::vector<Archive> archives_;
-  /// Serialises the changes of files.
+  std::atomic<std::uint64_t> fetch_count_ = 0;
+  /// Serialises the changes of files, and guards the member below it.
   std::mutex mutex_;
+  /// For each copy of an index, the fetch that last updated it. The reply to an earlier one is out of date.
+  std::map<std::filesystem::path, std::uint64_t> index_fetch_numbers_;
 };
 
 }  // namespace peerex

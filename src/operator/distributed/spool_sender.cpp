@@ -55,7 +55,9 @@ std::shared_ptr<void> SpoolSender::send_segment(NodeId node, std::string_view pa
   lock.lock();
   if (replica_count > 0 && header.info.is_provisional == 0 &&
       header.sample_offset + header.sample_count == header.info.buffer_sample_count) {
-    replicated_cycles_[node] = std::max(replicated_cycles_[node], header.info.trigger_cycle);
+    std::set<Cycle>& cycles = replicated_cycles_[node];
+    cycles.insert(header.info.trigger_cycle);
+    if (cycles.size() > kMaxReplicatedCycleCount) cycles.erase(cycles.begin());
   }
   return {nullptr, [this, pending](void*) {
             const std::scoped_lock pending_lock(mutex_);
@@ -73,8 +75,10 @@ bool SpoolSender::is_unreplicated(const RecordKey& key) const {
   if (!run_ || key.trigger_cycle < run_->first_cycle) return false;
   const NodeId sensor = get_sensor_node(layout_, key);
   const auto replicated = replicated_cycles_.find(sensor);
-  return spools_.has_sensor(sensor) &&
-         (replicated == replicated_cycles_.end() || replicated->second < key.trigger_cycle);
+  if (replicated == replicated_cycles_.end()) return spools_.has_sensor(sensor);
+  const std::set<Cycle>& cycles = replicated->second;
+  return !cycles.contains(key.trigger_cycle) &&
+         (cycles.size() < kMaxReplicatedCycleCount || key.trigger_cycle > *cycles.begin());
 }
 
 }  // namespace peerex

@@ -2,6 +2,7 @@
 
 #include <list>
 #include <semaphore>
+#include <set>
 
 #include "executor/interface/node_executor.h"
 #include "nodes/records/record.h"
@@ -39,6 +40,8 @@ class SpoolSender {
  private:
   /// Segments have at most 1 MiB of samples, and those in flight must fit into a session's send queue.
   static constexpr int kMaxSegmentCount = 16;
+  /// A record that is older than this many replicated ones of its sensor counts as replicated.
+  static constexpr std::size_t kMaxReplicatedCycleCount = 1024;
 
   const Layout& layout_;
   const SpoolReplication& spools_;
@@ -47,8 +50,8 @@ class SpoolSender {
   mutable std::mutex mutex_;
   std::optional<Run> run_;
   std::list<SpoolFile> pending_replicas_;
-  /// For each sensor, the newest trigger whose whole spool another host has stored. A sensor spools in trigger order.
-  std::map<NodeId, Cycle> replicated_cycles_;
+  /// For each sensor, the newest triggers whose whole spools another host has stored.
+  std::map<NodeId, std::set<Cycle>> replicated_cycles_;
 };
 
 }  // namespace peerex

@@ -90,8 +90,7 @@ Awaitable<HttpResponse> list_records(const HttpCall& call) {
   const std::size_t limit = query.contains("limit") ? parse_count("limit", query.at("limit")) : kMaxRecordPageSize;
   if (limit > kMaxRecordPageSize) throw InputError("limit: expected at most {}, got {}", kMaxRecordPageSize, limit);
   const json failures = co_await fetch_records(front_end, std::string());
-  const RecordIndex index(front_end.get_options().directory, front_end.get_model().get_plant(),
-                          failures.value("unavailable_sources", std::vector<std::string>()));
+  const RecordIndex index(front_end.get_options().directory, front_end.get_model().get_plant());
   json page = index.list_records(unit, offset, limit);
   page.update(failures);
   co_return make_json_response(page);

@@ -1,7 +1,7 @@
 #include "operator/view/record_index.h"
 
 #include "config/schedule.h"
-#include "nodes/archive/catalog.h"
+#include "nodes/archive/retention.h"
 
 namespace peerex {
 namespace {
@@ -27,8 +27,7 @@ std::optional<std::string> read_config(const CatalogEntry& entry, const std::str
 
 }  // namespace
 
-RecordIndex::RecordIndex(const PlantDirectory& directory, const PlantConfig& plant,
-                         const std::vector<std::string>& outdated_archives)
+RecordIndex::RecordIndex(const PlantDirectory& directory, const PlantConfig& plant)
     : plant_(plant), layout_(get_widest_layout(plant.layout)) {
   const Layout& layout = plant.layout;
   const auto add_copies = [&](const std::filesystem::path& index_path, int archive_index) {
@@ -50,37 +49,37 @@ RecordIndex::RecordIndex(const PlantDirectory& directory, const PlantConfig& pla
                       entry.reason == RecordLossReason::kNotArchived,
                       entry.settings.first_cycle > entry.key.trigger_cycle, !entry.settings.is_set());
   });
-  if (plant.recorder.retention_count > 0 && !outdated_archives.empty()) remove_expired_copies(outdated_archives);
 }
 
-void RecordIndex::remove_expired_copies(const std::vector<std::string>& outdated_archives) {
-  std::map<NodeId, int> complete_counts;
-  std::map<NodeId, int> outcome_counts;
-  std::optional<RecordKey> previous_key;
-  bool is_expired = false;
-  for (const Copy& copy : std::exchange(copies_, {})) {
-    if (std::exchange(previous_key, copy.entry.key) != copy.entry.key) {
-      const NodeId sensor = get_sensor_node(layout_, copy.entry.key);
-      const RecordStage stage = get_listed_stage(copy.entry);
-      is_expired = (stage == RecordStage::kComplete ? complete_counts : outcome_counts)[sensor] >=
-                   plant_.recorder.retention_count;
-      complete_counts[sensor] += stage == RecordStage::kComplete ? 1 : 0;
-      outcome_counts[sensor] += stage != RecordStage::kTriggered && copy.archive_index >= 0 ? 1 : 0;
+std::vector<const CatalogEntry*> RecordIndex::list_retained_entries() const {
+  const int retention_count = plant_.recorder.retention_count;
+  std::vector<std::array<OutcomeCounts, kMaxArchiveCount>> newer_counts(layout_.get_node_count());
+  std::vector<const CatalogEntry*> entries;
+  for (auto copy = copies_.begin(); copy != copies_.end();) {
+    const CatalogEntry& best = copy->entry;
+    auto& counts = newer_counts[get_sensor_node(layout_, best.key)];
+    std::array<bool, kMaxArchiveCount> has_copy{};
+    for (; copy != copies_.end() && copy->entry.key == best.key; ++copy) {
+      if (copy->archive_index >= 0 && !std::exchange(has_copy[copy->archive_index], true))
+        counts[copy->archive_index].add_stage(copy->entry.stage);
     }
-    if (!is_expired || copy.archive_index < 0 ||
-        std::ranges::count(outdated_archives, archive_directories_[copy.archive_index].filename().string()) == 0) {
-      copies_.push_back(copy);
-    }
+    // The archive that has deleted a pending record may have had it as lost.
+    const RecordStage stage = best.stage == RecordStage::kComplete ? best.stage : RecordStage::kLost;
+    bool is_expired = false;
+    for (std::size_t index = 0; index < kMaxArchiveCount && retention_count > 0; ++index)
+      is_expired |= !has_copy[index] && counts[index].expires(stage, retention_count);
+    if (!is_expired) entries.push_back(&best);
   }
+  return entries;
 }
 
 nlohmann::json RecordIndex::list_records(std::optional<UnitId> unit, std::size_t offset, std::size_t limit) const {
   nlohmann::json records = nlohmann::json::array();
   std::size_t count = 0;
-  std::optional<RecordKey> previous_key;
-  for (const auto& [entry, archive_index] : copies_) {
+  for (const CatalogEntry* const retained_entry : list_retained_entries()) {
+    const CatalogEntry& entry = *retained_entry;
     const RecordKey& key = entry.key;
-    if (std::exchange(previous_key, key) == key || key.unit != unit.value_or(key.unit)) continue;
+    if (key.unit != unit.value_or(key.unit)) continue;
     if (count++ < offset || records.size() == limit) continue;
     // As in the .cfg file: the unit's sampling instant, in whole microseconds.
     const TimeNs phase_ns = entry.settings.is_set() ? entry.settings.phase_ns : get_unit_phase_ns(plant_, key.unit);

@@ -11,11 +11,11 @@ namespace peerex {
 /// only reads.
 class RecordIndex {
  public:
-  /// `plant` outlives the index. `outdated_archives` names those of whose index this host has only an old copy.
-  RecordIndex(const PlantDirectory& directory, const PlantConfig& plant,
-              const std::vector<std::string>& outdated_archives = {});
+  /// `plant` outlives the index.
+  RecordIndex(const PlantDirectory& directory, const PlantConfig& plant);
 
   /// Lists at most `limit` records from position `offset`, newest trigger first, each in its best state on any archive.
+  /// Omits those that an archive has deleted for retention.
   [[nodiscard]] nlohmann::json list_records(std::optional<UnitId> unit, std::size_t offset, std::size_t limit) const;
 
   /// Returns the file NAME.cfg or NAME.dat of a complete record, from an archive whose data matches its checksum. The
@@ -29,8 +29,9 @@ class RecordIndex {
     int archive_index;
   };
 
-  /// Applies the archives' retention rule to old copies of their indices.
-  void remove_expired_copies(const std::vector<std::string>& outdated_archives);
+  /// Returns the best copy of each record, unless an archive lacks the record and has the newer ones that expire it.
+  /// The index of a failed archive, and an old index of unarchived records, still have such a record.
+  [[nodiscard]] std::vector<const CatalogEntry*> list_retained_entries() const;
   [[nodiscard]] std::filesystem::path get_relative_path(const RecordKey& key) const;
 
   const PlantConfig& plant_;
