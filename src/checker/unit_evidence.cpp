@@ -290,6 +290,14 @@ IntervalSet UnitEvidence::find_unhealthy_controller(const ControllerTrace& trace
   IntervalSet unhealthy = faulted | faults.throttled.widen(0, cycle_ns) |
                           (faults.get_intervals(EventType::kClockError).widen(0, cycle_ns) &
                            faults.throttled.widen(0, kBurstRefillCycleCount * cycle_ns));
+  for (const TimeInterval& error : faults.get_intervals(EventType::kClockError)) {
+    // A clock that was ahead has already spent the next cycle's step.
+    if (error.end_ns >= station.window.end_ns) continue;
+    const TimeInterval next_cycle{error.end_ns, error.end_ns + cycle_ns};
+    if (!find_first_time<ControllerObservation>(station.history, trace.node, next_cycle,
+                                                [](const auto&) { return true; }))
+      unhealthy.add(next_cycle);
+  }
   const IntervalSet gaps = find_command_gaps(trace);
   if (gaps.empty()) return unhealthy;
 

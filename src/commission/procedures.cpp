@@ -220,7 +220,8 @@ void test_limiter(ProcedureContext& context, Experiment& experiment, const Trace
   limiters.enabled = true;
   set_limit(limiters, limit_pu);
   experiment.add_setpoint(kStimulusS, experiment.get_generator().setpoint_pu + step_pu);
-  const Trace trace = context.run_variant("", experiment, 12, VoltagePromise::kNotJudged);
+  constexpr double kDurationS = 12;
+  const Trace trace = context.run_variant("", experiment, kDurationS, VoltagePromise::kNotJudged);
   const std::vector<double> values = trace.get_values(quantity, kStimulusS);
   constexpr double kTolerancePu = 0.005;
   context.add_figure({.name = "limit_pu", .value = limit_pu, .label = "Limit during the test (pu)"});
@@ -228,7 +229,9 @@ void test_limiter(ProcedureContext& context, Experiment& experiment, const Trace
                       .value = step_pu > 0 ? std::ranges::max(values) : std::ranges::min(values),
                       .label = "Extreme value (pu)"});
   context.add_figure({"settling_time_s", measure_settling_time_s(values, trace.interval_s, limit_pu, kTolerancePu)});
-  context.add_figure({"final_error_pu", std::abs(values.back() - limit_pu), kTolerancePu});
+  // An oscillating limiter passes through its limit, so one sample does not show that it has settled.
+  const auto [low_pu, high_pu] = std::ranges::minmax(trace.get_values(quantity, kDurationS - 1));
+  context.add_figure({"final_error_pu", std::max(high_pu - limit_pu, limit_pu - low_pu), kTolerancePu});
   context.plot_quantity(quantity, trace);
   context.plot_limit("limit", limit_pu);
 }

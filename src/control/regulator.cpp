@@ -44,6 +44,9 @@ constexpr double kSoftStartLeakS = 0.05;
 constexpr double kSoftStartSettlingS = 0.2;
 /// An unloaded machine that a regulator without state finds this far below its reference gets a soft start.
 constexpr double kSoftStartThresholdPu = 0.1;
+/// A low field-current setpoint can rest on the flashing source. The regulator's own threshold is lower by up to this
+/// much, so that noise does not restart the sequence there.
+constexpr double kFlashingNoiseMarginPu = 0.004;
 /// Keeps the rounding errors of the reference from shortening a transfer, which would speed it up.
 constexpr double kRoundingMarginPu = 1e-5;
 /// The field voltage of de-excitation relative to that at vrmin. The margin covers the loss of one of two bridges.
@@ -245,9 +248,10 @@ RegulatorOutput Regulator::step(const Measurement& sample, const Setpoint& setpo
     stabiliser_pu = run_stabiliser(measurement, state);
   }
   if (is_de_exciting(measurement, setpoint)) return run_sequence(measurement, Limiter::kDeExcitation, state);
-  if (has_voltage && has_ramp(state, kSoftStartRamp) &&
-      voltage_pu < config_.get_flashing_ratio(setpoint) * config_.flashing_end_pu && !measurement.is_breaker_closed()) {
-    return run_sequence(measurement, Limiter::kFieldFlashing, state);
+  if (has_voltage && has_ramp(state, kSoftStartRamp) && !measurement.is_breaker_closed()) {
+    const double ratio = config_.get_flashing_ratio(setpoint);
+    if (voltage_pu < ratio * config_.flashing_end_pu - (1 - ratio) * kFlashingNoiseMarginPu)
+      return run_sequence(measurement, Limiter::kFieldFlashing, state);
   }
 
   if (setpoint.mode != ControlMode::kVoltage) state[kRampIndex] = std::max(state[kRampIndex], kTransferRamp);

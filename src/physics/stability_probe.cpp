@@ -5,9 +5,12 @@
 
 #include <algorithm>
 #include <cmath>
+#include <optional>
 #include <utility>
 
+#include "config/names.h"
 #include "control/regulator.h"
+#include "core/error.h"
 #include "core/random.h"
 #include "core/shared_memory.h"
 #include "physics/load_flow.h"
@@ -41,6 +44,8 @@ constexpr double kMaxRemainingRatio = 0.8;
 constexpr double kReversalCount = 10;
 /// Far above the rounding errors, and far below a response that has not decayed.
 constexpr double kMinReversalPu = 1e-8;
+/// The band of the voltage promise.
+constexpr double kMaxDriftPu = 0.01;
 
 struct ProbeSize {
   /// Of the pulse.
@@ -102,6 +107,7 @@ class ProbedStation {
                         setpoints[index],
                         {},
                         measurement,
+                        measurement.voltage_pu,
                         random.draw_real(0.2, 1) * (index % 2 == 0 ? 1 : -1) * size_.scale * kMaxVoltageOffsetPu});
       max_step_s = std::min(max_step_s, generators_[index].get_max_step_s());
     }
@@ -133,6 +139,15 @@ class ProbedStation {
     return responses;
   }
 
+  /// Returns the first unit whose voltage has left that of the load flow, which knows no limit inside an exciter.
+  [[nodiscard]] std::optional<UnitId> find_drifted_unit() const {
+    const auto found = std::ranges::find_if(units_, [](const Unit& unit) {
+      return unit.setpoint.mode != ControlMode::kFieldCurrent &&
+             std::abs(unit.measurement.voltage_pu - unit.initial_voltage_pu) > kMaxDriftPu;
+    });
+    return found == units_.end() ? std::nullopt : std::optional(static_cast<UnitId>(found - units_.begin()));
+  }
+
  private:
   struct Unit {
     Regulator regulator;
@@ -140,6 +155,7 @@ class ProbedStation {
     RegulatorState state;
     /// At the start of the last cycle: a command fires one cycle after its sample.
     Measurement measurement;
+    double initial_voltage_pu;
     double voltage_offset_pu;
     ReversalCounter reversals;
   };
@@ -213,6 +229,8 @@ ProbeResult measure_stability_in_child(ProbedStation& station, std::size_t unit_
   ChildWorker worker("peerex:probe", [&] {
     const ProbeResult result = measure_stability(station);
     for (const UnitId unit : result.unstable_units) flags[unit] = true;
+    if (const std::optional<UnitId> unit = station.find_drifted_unit(); unit && result.unstable_units.empty())
+      flags[*unit] = true;
     flags.back() = result.has_grown;
   });
   for (bool is_retry = false; !worker.run_work(); is_retry = true) {
@@ -242,8 +260,12 @@ ProbeResult probe_stability(const Scenario& scenario, std::span<const Setpoint> 
   // The threads of a campaign share the failure log.
   const std::string owner_name = fmt::format("stability test {}", gettid());
   ProbedStation station(scenario, setpoints, owner_name);
-  return has_plugin(scenario.plant) ? measure_stability_in_child(station, setpoints.size(), owner_name)
-                                    : measure_stability(station);
+  if (has_plugin(scenario.plant)) return measure_stability_in_child(station, setpoints.size(), owner_name);
+  ProbeResult result = measure_stability(station);
+  if (const std::optional<UnitId> unit = station.find_drifted_unit(); unit && result.unstable_units.empty()) {
+    throw InputError("{}: the voltage drifts by more than {} pu, as when regulator.vamax, vamin, vimax or vimin limits the exciter", get_unit_name(*unit), kMaxDriftPu);
+  }
+  return result;
 }
 
 bool is_unloaded_speed_stable(const PlantConfig& plant, std::span<const UnitId> units) {

@@ -50,6 +50,12 @@ def test_badly_tuned_unit_fails():
     assert read_figure("no_load_step", "overshoot_pct") < 15
 
 
+def test_limiter_that_oscillates_through_its_limit_fails():
+    scenario = write_scenario("plant.unit_count = 1\nregulator = { kpr = 400, tr = 0.05, ta = 0.05 }")
+    run_peerex("commission", scenario, "--output", "out", "--procedure", "under_excitation_limiter", expected_status=1)
+    assert read_figure("under_excitation_limiter", "final_error_pu") > 0.005
+
+
 def test_procedure_that_the_unit_cannot_perform_fails_with_its_cause():
     scenario = write_scenario("regulator.kp = 1.7")
     result = run_peerex("commission", scenario, "--output", "out", "--procedure", "load_rejection", expected_status=1)

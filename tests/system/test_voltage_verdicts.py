@@ -43,6 +43,16 @@ def test_field_current_setpoint_is_reached_during_and_after_de_excitation(at_ms,
     run_unit(25000, UNLOADED, [make_setpoint(100, 0, "off"), make_setpoint(at_ms, value_pu, "field_current")])
 
 
+@pytest.mark.parametrize("model, value_pu", [("SEXS", 0), ("ESST4B", 0.009)])
+def test_noise_does_not_restart_field_flashing_at_a_low_field_current(model, value_pu):
+    run_unit(35000, f'plant.sensors_per_unit = 3\nregulator.model = "{model}"\n{UNLOADED}',
+             [make_setpoint(100, value_pu, "field_current")])
+
+
+def test_short_run_does_not_pass_an_exciter_that_cannot_hold_the_setpoint():
+    assert "the voltage drifts" in run_unit(1000, 'regulator = {model = "ESST1A", vamax = 1.38}', [], 3)
+
+
 def test_soft_start_follows_a_field_current_below_the_flashing_level():
     run_unit(35000, UNLOADED, [make_setpoint(100, 0.05, "field_current"), make_setpoint(20000, 1, "voltage")])
 
