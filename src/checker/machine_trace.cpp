@@ -19,6 +19,7 @@ constexpr TimeNs kOnsetNs = kSecond;
 /// A unit that lost time on a rate-limited ramp, or the state of a thermal limiter, differs from its twin for this
 /// long.
 constexpr TimeNs kMaxDisplacementNs = 60 * kSecond;
+constexpr unsigned kThermalLimiterMask = get_mask(Limiter::kOverExcitation) | get_mask(Limiter::kStatorCurrent);
 /// A reference that moves this fast in this many consecutive cycles is on a ramp.
 constexpr double kMinRampPuS = 0.0009;
 constexpr Cycle kMinRampCycleCount = 100;
@@ -74,6 +75,7 @@ class DisplacementTracker {
     // The effect of a loss before the window is unknown.
     IntervalSet stateless = control_losses_;
     for (const ControllerTrace& controller : evidence.controllers) stateless = stateless - controller.commanding;
+    first_state_loss_ns_ = stateless.find_next(-kNever).start_ns;
     trace_.diverged = stateless.widen(0, kMaxDisplacementNs);
     if (limits_.contains(evidence.station.window.start_ns))
       settled_ns_ = evidence.station.window.start_ns + kSettlingNs;
@@ -84,6 +86,10 @@ class DisplacementTracker {
     const double change_pu = std::abs(row.twin_reference_pu - std::exchange(reference_pu_, row.twin_reference_pu));
     const bool is_on_ramp = detect_ramp(row, change_pu);
     if (is_on_ramp) trace_.last_ramp_ns = time_ns;
+    // The heat that the controllers forgot shows only when the twin's limiter acts, which can be many minutes later.
+    if (time_ns >= first_state_loss_ns_ && (row.twin_limiter_mask & kThermalLimiterMask) != 0 &&
+        compute_twin_deviation_pct(row, plant_) > kTargetDeviationPct)
+      trace_.diverged.add({time_ns, time_ns + kControlLossSettlingNs});
     if (!limits_.contains(time_ns)) return;
     const auto follows_loss = [&](TimeNs delay_ns) {
       return control_losses_.overlaps({time_ns - delay_ns, time_ns + 1});
@@ -125,6 +131,7 @@ class DisplacementTracker {
   IntervalSet control_losses_;
   IntervalSet limits_;
   MachineTrace& trace_;
+  TimeNs first_state_loss_ns_ = kNever;
   double reference_pu_ = 0;
   Cycle ramp_cycle_count_ = 0;
   double ramp_distance_pu_ = 0;

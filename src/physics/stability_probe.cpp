@@ -263,7 +263,9 @@ ProbeResult probe_stability(const Scenario& scenario, std::span<const Setpoint> 
   if (has_plugin(scenario.plant)) return measure_stability_in_child(station, setpoints.size(), owner_name);
   ProbeResult result = measure_stability(station);
   if (const std::optional<UnitId> unit = station.find_drifted_unit(); unit && result.unstable_units.empty()) {
-    throw InputError("{}: the voltage drifts by more than {} pu, as when regulator.vamax, vamin, vimax or vimin limits the exciter", get_unit_name(*unit), kMaxDriftPu);
+    throw InputError(
+        "{}: the voltage drifts by more than {} pu, as when regulator.vamax, vamin, vimax or vimin limits the exciter",
+        get_unit_name(*unit), kMaxDriftPu);
   }
   return result;
 }

@@ -53,6 +53,14 @@ def test_short_run_does_not_pass_an_exciter_that_cannot_hold_the_setpoint():
     assert "the voltage drifts" in run_unit(1000, 'regulator = {model = "ESST1A", vamax = 1.38}', [], 3)
 
 
+def test_heat_that_a_restart_of_all_controllers_lost_does_not_fail_the_twin_much_later():
+    run_unit(95000, "regulator = {oel_limit_pu = 1.3, oel_peak_time_s = 6}",
+             ['{at_ms = 15000, type = "crash", target = "u01.c*", duration_ms = 20}'], 1)
+    report = json.loads(Path("run/report.json").read_text())
+    assert report["metrics"]["max_twin_deviation_pct"] > 0.2
+    assert report["promises"]["voltage"]["verdict"] == "pass"
+
+
 def test_soft_start_follows_a_field_current_below_the_flashing_level():
     run_unit(35000, UNLOADED, [make_setpoint(100, 0.05, "field_current"), make_setpoint(20000, 1, "voltage")])
 

@@ -1,0 +1,9 @@
+# Minutes after a restart of all controllers, `twin_deviation` failed
+
+- **Found by** a model that tried a limit admitted in `stateless-restart.md`.
+- **Symptom:** all four controllers of an overloaded unit crashed at 30 s. At 144 s the verdict was `fail`, and blamed sensor noise.
+- **Cause:** the controllers had forgotten 30 s of the field winding's heat, so the twin's limiter acted first. The checker excused the lost state for only 60 s.
+- **Fix:** after such a loss the twin is not compared while one of its thermal limiters separates it from the unit, and for 15 s more. The envelope is judged as before.
+- **Left:** the winding is overloaded for longer. No node has the lost heat.
+- **Cost:** none.
+- **Test:** `test_heat_that_a_restart_of_all_controllers_lost_does_not_fail_the_twin_much_later`.
