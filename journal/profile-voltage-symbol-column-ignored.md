@@ -12,4 +12,7 @@
 
 **Fix:** A column with the symbol U or V and the unit pu or kV resembles `voltage_pu`, and is refused with the expected name.
 
+A model that tested the operator's tools later noticed that `Spannung (pu)` was ignored too. Any column in kV, and the word for voltage in
+several languages, now counts as well. A name in yet another language is still ignored.
+
 **Test:** `ProfileCsv.RefusesAVoltageColumnThatIsNamedByItsSymbol` in `tests/config/grid_profile_test.cpp`.

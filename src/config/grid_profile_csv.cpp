@@ -127,10 +127,15 @@ bool resembles_name(const std::string& cell, std::string_view name) {
   static const std::regex kVoltageSymbol(
       R"((^|[^a-z])[uv][gmnst1]?[^a-z0-9]*(bus|grid|hv|mag|pcc|rms)?[^a-z0-9]*(p\.?u|kv)($|[^a-z]))",
       std::regex::icase);
+  // Any column in kV, and the usual words for voltage in other languages.
+  static const std::regex kVoltageName(
+      "(^|[^a-z])kv($|[^a-z])|spannung|spanning|spenning|spänning|(^|[^a-z])tens(io|ió|ão)|电压|電圧",
+      std::regex::icase);
   const bool is_short = cell.size() < kMaxErrorValueBytes;
   if (is_short && std::regex_search(cell, kFlagName)) return false;
-  const bool has_unit =
-      get_unit(name) == "hz" ? boost::icontains(cell, "hz") : is_short && std::regex_search(cell, kVoltageSymbol);
+  const bool has_unit = get_unit(name) == "hz" ? boost::icontains(cell, "hz")
+                                               : is_short && (std::regex_search(cell, kVoltageSymbol) ||
+                                                              std::regex_search(cell, kVoltageName));
   return has_unit || boost::icontains(cell, name.substr(0, 4)) || is_misspelling(cell, name);
 }
 

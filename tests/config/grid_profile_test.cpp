@@ -77,13 +77,15 @@ TEST(ProfileCsv, IgnoresFlagsAndOtherQuantities) {
   for (const char* const text :
        {"time_ms,frequency_hz,undervoltage_alarm\n0,50.0,1\n", "time_ms,frequency_hz,quality\n0,50,192\n",
         "time_ms,frequency_hz,error\n0,50,0\n", "time_ms,Frequency（Hz）\n0,50\n",
-        "time_ms,frequency_hz,P (pu),u01_pu,valve_pu\n0,50.0,1,1,1\n"}) {
+        "time_ms,frequency_hz,P (pu),u01_pu,valve_pu\n0,50.0,1,1,1\n",
+        "time_ms,frequency_hz,S (kVA),extension\n0,50.0,1,1\n"}) {
     EXPECT_EQ(normalise_csv(text), "time_ms,frequency_hz\n0,50\n") << text;
   }
 }
 
 TEST(ProfileCsv, RefusesAVoltageColumnThatIsNamedByItsSymbol) {
-  for (const std::string name : {"U (pu)", "V_pu", "vm_pu", "V_bus [kV]", "Ut [p.u.]"})
+  for (const std::string name :
+       {"U (pu)", "V_pu", "vm_pu", "V_bus [kV]", "Ut [p.u.]", "Spannung (pu)", "Tensión (pu)", "Bus 7 (kV)"})
     EXPECT_THROW(normalise_csv("time_ms,frequency_hz," + name + "\n0,50.0,0.2\n"), InputError) << name;
 }
 
