@@ -1,5 +1,6 @@
 #include "checker/record_backlog.h"
 
+#include <map>
 #include <set>
 
 #include "checker/disk_losses.h"
@@ -11,7 +12,7 @@ RecordBacklog count_stored_backlog(const UnitEvidence& evidence, NodeId archive,
   RecordBacklog backlog;
   for (const auto& reports : evidence.station.archive_reports) {
     std::set<std::pair<NodeId, Cycle>> held_records;
-    std::set<std::pair<NodeId, Cycle>> stored_records;
+    std::map<std::pair<NodeId, Cycle>, TimeNs> stored_records;
     for (const ArchiveReport& report : reports) {
       const TimeNs trigger_ns = evidence.get_cycle_start_ns(report.row.trigger_cycle);
       const bool is_excluded = trigger_ns >= excluded_triggers.start_ns && trigger_ns < excluded_triggers.end_ns;
@@ -21,11 +22,12 @@ RecordBacklog count_stored_backlog(const UnitEvidence& evidence, NodeId archive,
         if (find_wipe_time(evidence.station.faults, report) > interval.start_ns)
           held_records.emplace(report.row.sensor, report.row.trigger_cycle);
       } else if (report.time_ns <= interval.end_ns) {
-        stored_records.emplace(report.row.sensor, report.row.trigger_cycle);
+        stored_records[{report.row.sensor, report.row.trigger_cycle}] = report.time_ns;
       }
     }
-    for (const auto& record : stored_records) {
+    for (const auto& [record, time_ns] : stored_records) {
       if (held_records.contains(record)) continue;
+      backlog.duration_ns = std::max(backlog.duration_ns, time_ns - interval.start_ns);
       ++backlog.station_record_count;
       if (record.first == sensor) ++backlog.sensor_record_count;
     }

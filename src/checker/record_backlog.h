@@ -7,6 +7,8 @@ namespace peerex {
 struct RecordBacklog {
   std::int64_t sensor_record_count = 0;
   std::int64_t station_record_count = 0;
+  /// From the start of the interval until the last of them was stored.
+  TimeNs duration_ns = 0;
 };
 
 /// Counts the records that were triggered before `interval` and outside `excluded_triggers`, that `archive` lacked at

@@ -25,6 +25,8 @@ constexpr TimeNs kCompetitionNs = 30 * kSecond;
 constexpr TimeNs kRingReserveNs = kSecond;
 /// An archive notices a disk fault only when a write has failed.
 constexpr Cycle kDiskFaultDetectionCycleCount = 500;
+/// Of a backlog, only the records in a sensor's spool precede a record that no archive has. Repairs give way to it.
+constexpr std::int64_t kSpoolRecordCount = 8;
 
 /// One sensor's record of one trigger.
 struct RecordEvidence {
@@ -254,21 +256,27 @@ class RecordChecker {
   };
 
   /// Returns the time that the limit allows for the older records which `archive` had to fetch within `interval`.
-  [[nodiscard]] TimeNs compute_backlog_time_ns(const RecordEvidence& record, NodeId archive,
-                                               TimeInterval interval) const {
+  /// At most `max_count` of each sensor's count.
+  [[nodiscard]] TimeNs compute_backlog_time_ns(const RecordEvidence& record, NodeId archive, TimeInterval interval,
+                                               std::int64_t max_count) const {
     const TimeNs trigger_ns = evidence_.get_cycle_start_ns(record.trigger_cycle);
     const RecordBacklog backlog = count_stored_backlog(evidence_, archive, record.sensor, interval,
                                                        {trigger_ns - kCompetitionNs, trigger_ns + kCompetitionNs});
-    return compute_transfer_time_limit_ns(station_.plant, backlog.sensor_record_count,
-                                          backlog.station_record_count / station_.layout.sensors_per_unit);
+    const std::int64_t station_trigger_count = std::min(backlog.station_record_count / station_.layout.sensors_per_unit,
+                                                        max_count * station_.layout.unit_count);
+    return std::min(backlog.duration_ns,
+                    compute_transfer_time_limit_ns(station_.plant, std::min(backlog.sensor_record_count, max_count),
+                                                   station_trigger_count));
   }
 
   /// Returns the first interval of `opportunities` in which `archive` exceeded the record's time limit.
-  std::optional<Overrun> judge_delays(const RecordEvidence& record, NodeId archive, const IntervalSet& opportunities) {
+  std::optional<Overrun> judge_delays(const RecordEvidence& record, NodeId archive, const IntervalSet& opportunities,
+                                      std::int64_t max_backlog_count = std::numeric_limits<std::int32_t>::max()) {
     std::optional<Overrun> overrun;
     for (const TimeInterval& interval : opportunities) {
       TimeNs limit_ns = record.time_limit_ns;
-      if (interval.get_duration_ns() > limit_ns) limit_ns += compute_backlog_time_ns(record, archive, interval);
+      if (interval.get_duration_ns() > limit_ns)
+        limit_ns += compute_backlog_time_ns(record, archive, interval, max_backlog_count);
       log_.add_value("record_delay_ms", to_ms(interval.get_duration_ns()), to_ms(limit_ns));
       if (!overrun && interval.get_duration_ns() > limit_ns) overrun = Overrun{interval, limit_ns};
     }
@@ -294,7 +302,7 @@ class RecordChecker {
       }
       const IntervalSet able = (fault_free & knows_trigger) - evidence_.get_unhealthy(archive) -
                                faults_.find_mutual_outages(record.sensor, archive);
-      if (const auto overrun = judge_delays(record, archive, able)) {
+      if (const auto overrun = judge_delays(record, archive, able, kSpoolRecordCount)) {
         log_.add_breach(make_breach(kStalled, record, overrun->interval),
                         "the record of trigger_cycle {} stayed pending for {:.0f} ms in which {} could end it; the "
                         "limit is {:.0f} ms",

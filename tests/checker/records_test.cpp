@@ -25,6 +25,12 @@ struct TriggeredRun : SyntheticRun {
     }
   }
 
+  /// Reports 50 complete records of u01.s1 from an earlier run.
+  void add_earlier_records(std::string_view archive, double time_ms) {
+    for (Cycle cycle = -100'000; cycle < -50'000; cycle += 1000)
+      add_row(archive, time_ms, RecordObservation{cycle, 0, 640, 0, get_id("u01.s1"), RecordStage::kComplete});
+  }
+
   void add_not_archived_reports(double time_ms) {
     for (const char* const sensor : kSensors) {
       add_row("u01.c1", time_ms,
@@ -202,12 +208,8 @@ TEST(Records, AllowsForABacklogOnlyIfTheArchiveHadToFetchIt) {
   for (const double first_report_ms : {50, 1000}) {
     TriggeredRun run("", 2400);
     for (const char* const sensor : kSensors) run.add_complete_record("archive1", sensor, kTriggerCycle, 150);
-    // Records of an earlier run. A report before 150 ms shows that archive2 already had them.
-    for (const double time_ms : {first_report_ms, 1500.0}) {
-      for (Cycle cycle = -100'000; cycle < -50'000; cycle += 1000)
-        run.add_row("archive2", time_ms,
-                    RecordObservation{cycle, 0, 640, 0, run.get_id("u01.s1"), RecordStage::kComplete});
-    }
+    // A report before 150 ms shows that archive2 already had these records.
+    for (const double time_ms : {first_report_ms, 1500.0}) run.add_earlier_records("archive2", time_ms);
     for (const char* const sensor : {"u01.s2", "u01.s3"})
       run.add_complete_record("archive2", sensor, kTriggerCycle, 1600);
     run.add_complete_record("archive2", "u01.s1", kTriggerCycle, 2300);
@@ -217,6 +219,25 @@ TEST(Records, AllowsForABacklogOnlyIfTheArchiveHadToFetchIt) {
       expect_violations(run, {});
     }
   }
+}
+
+TEST(Records, AllowsForABacklogOnlyUntilItsLastRecordIsStored) {
+  TriggeredRun run("", 2400);
+  for (const char* const sensor : kSensors) run.add_complete_record("archive1", sensor, kTriggerCycle, 150);
+  run.add_earlier_records("archive2", 200);
+  for (const char* const sensor : kSensors)
+    run.add_complete_record("archive2", sensor, kTriggerCycle, sensor == kSensors[0] ? 2300 : 250);
+  expect_violations(run, {"records not_replicated fail"});
+}
+
+TEST(Records, AllowsNoRepairsToDelayARecordThatOnlyItsSensorHas) {
+  TriggeredRun run("", 2400);
+  for (const char* const archive : {"archive1", "archive2"}) {
+    for (const char* const sensor : {"u01.s2", "u01.s3"}) run.add_complete_record(archive, sensor, kTriggerCycle, 150);
+    run.add_earlier_records(archive, 1500);
+    run.add_complete_record(archive, "u01.s1", kTriggerCycle, 2300);
+  }
+  expect_violations(run, {"records stalled fail"});
 }
 
 TEST(Records, ShowsARecordAsLostOnceEveryCopyIsWiped) {
