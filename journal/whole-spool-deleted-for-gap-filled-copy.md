@@ -24,3 +24,7 @@ unless the slot has every sample.
 ## Test
 
 `test_whole_spool_replaces_a_copy_that_was_padded_to_its_size` in `tests/system/test_distributed_host_faults.py`.
+
+A kill alone no longer leaves a whole spool without a copy, because each write waits for its replicas. The situation still arises when no
+other host can store the last segment. A trial that made those writes fail, and then killed the simulator's host, lost 6 of 6 records with
+0.2.0 and none with the fix. The test builds that state from the files, and asserts that the padded copies are no shorter than the whole spools.
