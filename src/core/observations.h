@@ -111,7 +111,9 @@ struct AlarmChange {
   LanId lan = 0;
   /// The Limiter of kLimiterActive, or the Trip of kUnitTripped.
   std::uint8_t detail = 0;
-  std::array<std::uint8_t, 2> padding{};
+  /// In the gateways' log only: the observer found the condition in its first step, so it may be older.
+  std::uint8_t is_initial = 0;
+  std::uint8_t padding = 0;
 };
 
 enum class RecordStage : std::uint8_t { kTriggered, kComplete, kLost };

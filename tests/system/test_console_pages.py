@@ -146,3 +146,52 @@ def test_sensor_restart_logs_no_second_breaker_opening():
         plant.wait_for_time(plant.inject_fault("crash", "u01.s1", "duration_ms=200") + 1000)
         wait_for_refresh(console)
         assert len([row for row in console.read_texts("tr") if "Breaker open" in row and "Raised" in row]) == 1
+
+
+def test_unit_without_power_hides_neither_the_other_units_nor_their_alarms():
+    with start_plant(*SMALL_PLANT) as plant, open_console(plant.console_url) as console:
+        plant.inject_fault("load_rejection", "u01")
+        plant.wait_for_time(plant.inject_fault("crash", "u02.*") + 400)
+        wait_for_refresh(console)
+        [banner] = console.read_texts("#banner")
+        assert "u01: Breaker open" in banner and "may be incomplete" in banner
+        assert console.read_texts(".disconnected") == []
+
+
+def test_console_and_status_use_the_gateway_that_hears_more():
+    with start_plant(*SMALL_PLANT) as plant, open_console(plant.console_url) as console:
+        for nodes in ["archive1", "u02.*"]:
+            plant.wait_for_time(plant.inject_fault("isolate", "gateway1", f"from={nodes}") + 400)
+            assert plant.read_status()["gateway"] == "gateway2"
+            console.wait_for_text("#connection", "gateway2")
+            plant.run_command("clear")
+            console.wait_for_text("#connection", "gateway1")
+
+
+def test_unit_with_an_outvoted_controller_has_no_full_redundancy():
+    with start_plant(*SMALL_PLANT) as plant, open_console(plant.console_url) as console:
+        plant.inject_fault("wrong_output", "u01.c1", "value_pu=0.9")
+        console.wait_for_text("#banner", "outvoted")
+        wait_for_refresh(console)
+        assert read_reading(console, "Units with full redundancy").startswith("1")
+
+
+def test_setpoint_retry_skips_the_addresses_that_a_tunnel_cannot_reach():
+    # The page gets the statuses of a plant on several hosts, and no attempt at gateway2 has a result.
+    script = """
+        const send = window.fetch;
+        window.fetch = async (url, options) => {
+          if (url.includes("host.invalid")) throw new TypeError("unreachable");
+          if (options?.method === "POST" && url.startsWith(location.origin)) throw new TypeError("lost");
+          const response = await send(url, options);
+          if (!url.endsWith("/status")) return response;
+          return Response.json({ ...(await response.json()), http_addresses: ["a.host.invalid", "b.host.invalid"] });
+        };
+        return import("./api.js").then(async (api) => {
+          await api.fetchStatus();
+          api.storeToken(arguments[0]);
+          return api.writeSetpoint("u01", "voltage", 1.001, 0);
+        });"""
+    with start_plant(*SMALL_PLANT) as plant, open_console(plant.get_url("/", 1)) as console:
+        console.wait_for_text("#connection", "gateway2")
+        assert console.driver.execute_script(script, plant.token)["result"] == "acknowledged"

@@ -113,6 +113,27 @@ def test_commands_and_consoles_reach_gateways_on_their_own_addresses():
             run_peerex("status", "--directory", name)
 
 
+def test_gateway_lists_the_new_address_of_a_host_that_has_returned():
+    with prepare_hosts(SHARES, uses_proxy=False) as hosts:
+        hosts.start_hosts("c", "d")
+        for name, address in zip("ab", ["127.0.1.1", "127.0.1.2"]):
+            hosts.scenario_arguments = ["--address", address]
+            hosts.start_hosts(name)
+
+        def read_status():
+            return fetch_status("127.0.1.1", hosts.http_port) or {"stale": True, "station_nodes": []}
+
+        def is_gateway2_stale():
+            return next((node["stale"] for node in read_status()["station_nodes"] if node["name"] == "gateway2"), None)
+
+        wait_until(lambda: not read_status()["stale"] and is_gateway2_stale() is False, TIMEOUT_S)
+        hosts.kill_host("b")
+        wait_until(is_gateway2_stale, TIMEOUT_S)
+        hosts.scenario_arguments = ["--address", "127.0.1.3"]
+        hosts.start_hosts("b")
+        wait_until(lambda: read_status().get("http_addresses") == ["127.0.1.1", "127.0.1.3"])
+
+
 def test_first_up_prints_another_hosts_address_or_says_that_it_is_unknown():
     with prepare_hosts(SHARES, uses_proxy=False) as hosts:
         for name, address in zip("ab", ["127.0.1.1", "127.0.1.2"]):

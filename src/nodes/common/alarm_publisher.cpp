@@ -26,7 +26,8 @@ AlarmPublisher::AlarmPublisher(const BootContext& context, Participant& particip
 }
 
 void AlarmPublisher::add_change(TimeNs latch_time_ns, const AlarmChange& change) {
-  const AlarmEvent event{latch_time_ns + execution_ns_, event_count_++, change};
+  AlarmEvent event{latch_time_ns + execution_ns_, event_count_++, change};
+  event.change.is_initial = participant_.get_step() == 0;
   recent_events_.push_back(event);
   if (change.active != 0) {
     active_events_.push_back(event);

@@ -10,21 +10,6 @@ constexpr StepIndex kInnerLinkDelayCycles = kStatusPeriodCycles + 20;
 /// The path alarms with a long lease clear up to one period after those with a short one.
 constexpr StepIndex kMaskingCycles = StepIndex{2} * kHeartbeatPeriodCycles;
 
-/// Returns the nodes whose paths are no evidence: they report nothing, or nothing is reported about them.
-std::vector<bool> find_unreachable_nodes(const AlarmCollector& collector, const std::vector<bool>& is_silent) {
-  std::vector<bool> is_unreachable = is_silent;
-  for (std::size_t observer = 0; observer < is_silent.size(); ++observer) {
-    if (is_silent[observer]) continue;
-    const ObserverAlarms& alarms = collector.get_alarms(observer);
-    if (!alarms.is_complete) is_unreachable[observer] = true;
-    for (const AlarmEvent& event : alarms.active_events) {
-      if (event.change.alarm == Alarm::kNodeDead || event.change.alarm == Alarm::kObserverIsolated)
-        is_unreachable[event.change.subject] = true;
-    }
-  }
-  return is_unreachable;
-}
-
 }  // namespace
 
 bool is_behind(const LanTopology& lan, DeviceId device, DeviceId ancestor) {
@@ -54,6 +39,9 @@ LinkMonitor::LinkMonitor(const BootContext& context) : plant_(context.plant), no
   paths_.erase(duplicates.begin(), duplicates.end());
   for (int observer = 0; observer < plant_.layout.get_node_count(); ++observer)
     observer_paths_.emplace_back(std::ranges::equal_range(paths_, observer, {}, &Path::observer));
+  shortest_leases_cycles_.resize(plant_.layout.get_node_count(), kInfiniteCycles);
+  for (const Path& path : paths_)
+    shortest_leases_cycles_[path.subject] = std::min(shortest_leases_cycles_[path.subject], path.lease_cycles);
 
   for (LanId lan = 0; lan < LanId{kLanCount}; ++lan) {
     const std::vector<Device>& devices = plant_.topology[lan].devices;
@@ -86,6 +74,41 @@ void LinkMonitor::update_alarms(const AlarmCollector& collector, const std::vect
   for (LanId lan = 0; lan < LanId{kLanCount}; ++lan) report_links(lan, failed_links_[lan], core);
 }
 
+std::vector<bool> LinkMonitor::find_unreachable_nodes(const AlarmCollector& collector,
+                                                      const std::vector<bool>& is_silent) const {
+  std::vector<bool> is_unreachable = is_silent;
+  std::vector<const Path*> dead_paths;
+  for (std::size_t observer = 0; observer < is_silent.size(); ++observer) {
+    if (is_silent[observer]) continue;
+    const ObserverAlarms& alarms = collector.get_alarms(observer);
+    if (!alarms.is_complete) is_unreachable[observer] = true;
+    for (const auto& [time_ns, sequence, change] : alarms.active_events) {
+      if (change.alarm == Alarm::kObserverIsolated) is_unreachable[change.subject] = true;
+      if (change.alarm != Alarm::kNodeDead || is_silent[change.subject]) continue;
+      if (const Path* path = find_path(observer, change.subject)) dead_paths.push_back(path);
+    }
+  }
+  if (dead_paths.empty()) return is_unreachable;
+
+  // For each subject: of the heard observers with its shortest lease, those that declare it dead minus the others.
+  std::vector<int> vote_margins(is_silent.size());
+  const auto add_votes = [&](const Path& path, int count) {
+    if (!is_silent[path.observer] && path.lease_cycles == shortest_leases_cycles_[path.subject])
+      vote_margins[path.subject] += count;
+  };
+  for (const Path& path : paths_) add_votes(path, -1);
+  for (const Path* path : dead_paths) add_votes(*path, 2);
+  // One observer that is cut off on both LANs must not discard the evidence about all of its subjects.
+  for (const Path* path : dead_paths)
+    is_unreachable[vote_margins[path->subject] >= 0 ? path->subject : path->observer] = true;
+  return is_unreachable;
+}
+
+const LinkMonitor::Path* LinkMonitor::find_path(NodeId observer, NodeId subject) const {
+  const auto path = std::ranges::lower_bound(observer_paths_[observer], subject, {}, &Path::subject);
+  return path == observer_paths_[observer].end() || path->subject != subject ? nullptr : &*path;
+}
+
 void LinkMonitor::count_paths(LanId lan, const AlarmCollector& collector, const std::vector<bool>& is_unreachable) {
   for (Link& link : links_[lan]) {
     for (PortCount& port : link.ports) port.down_count = 0;
@@ -104,8 +127,8 @@ void LinkMonitor::count_paths(LanId lan, const AlarmCollector& collector, const 
   for (NodeId observer = 0; observer < static_cast<NodeId>(is_unreachable.size()); ++observer) {
     for (const AlarmEvent& event : collector.get_alarms(observer).active_events) {
       if (event.change.alarm != Alarm::kPathDown || event.change.lan != lan) continue;
-      const auto path = std::ranges::lower_bound(observer_paths_[observer], event.change.subject, {}, &Path::subject);
-      if (path == observer_paths_[observer].end() || path->subject != event.change.subject) continue;
+      const Path* const path = find_path(observer, event.change.subject);
+      if (path == nullptr) continue;
       count_path(*path, &PortCount::down_count);
       has_down_path = true;
     }

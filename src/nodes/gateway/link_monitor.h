@@ -53,6 +53,11 @@ class LinkMonitor {
 
   template <typename Visitor>
   void visit_ports(LanId lan, const Path& path, Visitor visit);
+  /// Returns the nodes whose paths are no evidence: they report nothing, or nothing is reported about them.
+  [[nodiscard]] std::vector<bool> find_unreachable_nodes(const AlarmCollector& collector,
+                                                         const std::vector<bool>& is_silent) const;
+  /// Returns nullptr unless `observer` supervises `subject`.
+  [[nodiscard]] const Path* find_path(NodeId observer, NodeId subject) const;
   void count_paths(LanId lan, const AlarmCollector& collector, const std::vector<bool>& is_unreachable);
   [[nodiscard]] std::vector<bool> find_failed_links(LanId lan, const std::vector<bool>& is_silent) const;
   void report_links(LanId lan, const std::vector<bool>& has_failed, NodeCore& core);
@@ -63,6 +68,8 @@ class LinkMonitor {
   std::vector<Path> paths_;
   /// The paths of each observer.
   std::vector<std::span<const Path>> observer_paths_;
+  /// Indexed by the subject.
+  std::vector<std::uint16_t> shortest_leases_cycles_;
   /// Indexed by LanId and DeviceId.
   std::array<std::vector<Link>, kLanCount> links_;
   std::uint64_t counted_revision_ = 0;

@@ -60,7 +60,7 @@ GatewayClient::GatewayClient(const PlantDirectory& directory, const std::string&
   directory.require_running();
   endpoints_ = directory.read_state().endpoints;
   int selected_index = 0;
-  std::optional<std::pair<int, int>> max_rank;
+  std::optional<std::tuple<int, bool, int>> max_rank;
   for (; gateway_index_ < endpoints_.gateway_count; ++gateway_index_) {
     const std::optional<Response> response = send_request("status", kProbeTimeout);
     if (!response || response->status != 200) continue;
@@ -73,12 +73,13 @@ GatewayClient::GatewayClient(const PlantDirectory& directory, const std::string&
       for (const char* key : {"driving_controller_count", "valid_sensor_count", "firing_bridge_count"})
         node_count += unit.value(key, 0);
     }
-    const std::pair rank(-stale_unit_count, node_count);
+    const bool are_alarms_current = !status.value("alarms_stale", false);
+    const std::tuple rank(-stale_unit_count, are_alarms_current, node_count);
     if (rank <= max_rank) continue;
     max_rank = rank;
     status_ = std::move(status);
     selected_index = gateway_index_;
-    if (stale_unit_count == 0 && !status_.value("alarms_stale", false)) break;
+    if (stale_unit_count == 0 && are_alarms_current) break;
   }
   if (status_.is_null()) throw_unreachable();
   gateway_index_ = selected_index;

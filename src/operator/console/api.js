@@ -12,9 +12,6 @@ let origins = [location.origin];
 let selectedOrigin = location.origin;
 let nextProbeTimeMs = 0;
 
-/** @param {string} origin */
-const getNextOrigin = (origin) => origins[(origins.indexOf(origin) + 1) % origins.length];
-
 /** The address names a page, unit or record that does not exist. */
 export class NotFoundError extends Error {}
 
@@ -48,11 +45,39 @@ async function fetchGatewayStatus(origin) {
   }
 }
 
-/** Returns to the page's own gateway once it has current data. No poll waits for this, as a paused one never answers. */
-async function probeOwnGateway() {
-  if (performance.now() < nextProbeTimeMs) return;
+/** Returns 0 if everything is current. A stale unit weighs more than stale alarms. @param {PlantStatus} status */
+const computeStaleness = (status) => 2 * status.units.filter((unit) => unit.stale).length + Number(status.alarms_stale);
+
+/**
+ * Returns the first origin of another gateway that answers, with its status, or null. With a tunnel a gateway has
+ * several origins, which share its port.
+ * @param {string} currentOrigin
+ */
+function findOtherGateway(currentOrigin) {
+  const candidates = origins.filter((origin) => new URL(origin).port !== new URL(currentOrigin).port);
+  const probes = candidates.map(async (origin) => {
+    const status = await fetchGatewayStatus(origin);
+    if (!status) throw new Error(`${origin} did not answer`);
+    return { origin, status };
+  });
+  return Promise.any(probes).catch(() => null);
+}
+
+/**
+ * Selects the other gateway if it is less stale than the selected one, or as current and the page's own. No poll waits
+ * for this, as a paused one never answers.
+ * @param {PlantStatus} status That of the selected gateway.
+ */
+async function probeOtherGateway(status) {
+  const isOwn = selectedOrigin === location.origin;
+  const staleness = computeStaleness(status);
+  if ((isOwn && staleness === 0) || performance.now() < nextProbeTimeMs) return;
   nextProbeTimeMs = performance.now() + STATUS_TIMEOUT_MS;
-  if ((await fetchGatewayStatus(location.origin))?.stale === false) selectedOrigin = location.origin;
+  const other = await findOtherGateway(selectedOrigin);
+  if (!other || other.status.stale) return;
+  const isOtherOwn = new URL(other.origin).port === location.port;
+  if (computeStaleness(other.status) < staleness + Number(isOtherOwn))
+    selectedOrigin = isOtherOwn ? location.origin : other.origin;
 }
 
 /**
@@ -60,7 +85,6 @@ async function probeOwnGateway() {
  * answers.
  */
 export async function fetchStatus() {
-  if (selectedOrigin !== location.origin) probeOwnGateway();
   /** @type {PlantStatus | null} */
   let status = null;
   for (const origin of new Set([selectedOrigin, ...origins])) {
@@ -78,6 +102,7 @@ export async function fetchStatus() {
     }
     if (!status.stale) break;
   }
+  if (status) probeOtherGateway(status);
   return status;
 }
 
@@ -118,7 +143,7 @@ export async function postJson(path, body, origin = selectedOrigin) {
 }
 
 /**
- * While the result is unknown, repeats the request with the same id through the next gateway.
+ * While the result is unknown, repeats the request with the same id through the other gateway, if that answers.
  * @param {string} unitName @param {string} mode @param {number} valuePu
  * @param {number} version The unit's current version, by which a gateway recognises an attempt that arrives too late.
  * @returns {Promise<{result?: string, reason?: string, error?: string}>}
@@ -131,7 +156,8 @@ export async function writeSetpoint(unitName, mode, valuePu, version) {
   let hasReply = false;
   // No other client has requestId, and an attempt with one of these reasons wrote nothing.
   const isUnwritten = () => reasons.every((reason) => reason === "no_quorum" || reason === "overloaded");
-  for (let attempt = 0; attempt < SETPOINT_ATTEMPT_COUNT; attempt++, origin = getNextOrigin(origin)) {
+  for (let attempt = 0; attempt < SETPOINT_ATTEMPT_COUNT; attempt++) {
+    if (attempt > 0) origin = (await findOtherGateway(origin))?.origin ?? origin;
     const reply = await postJson(
       `units/${unitName}/setpoint`,
       { mode, value_pu: valuePu, request_id: requestId, ...(isUnwritten() && { attempt: "first" }) },

@@ -28,6 +28,6 @@ export function createConnectionReadings(status) {
 export function createFailoverNotices(status, origin) {
   if (origin === location.origin) return [];
   const address = new URL(origin).host;
-  const text = `The gateway at ${location.host} gives no current data, so this page uses ${status.gateway}. Instead of reloading, open `;
+  const text = `The gateway at ${location.host} lacks current data, so this page uses ${status.gateway}. Instead of reloading, open `;
   return [createElement("div", { class: "warning" }, text, createConsoleLink(address, `http://${address}/`))];
 }

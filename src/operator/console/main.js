@@ -42,13 +42,14 @@ function showBanner(className, title, detail) {
   document.body.classList.toggle("disconnected", className === "stale");
 }
 
-/** @param {import("./types").ActiveAlarm[]} alarms */
-function showAlarmBanner(alarms) {
+/** @param {import("./types").Alarms} document */
+function showAlarmBanner({ active: alarms, active_stale }) {
   const conditions = groupActiveAlarms(alarms)
     .slice(0, BANNER_ALARM_COUNT)
     .map((alarm) => `${alarm.subject}: ${formatCondition(alarm)}`);
-  const title = `${alarms.length || "No"} active alarm${alarms.length === 1 ? "" : "s"}`;
-  showBanner(getSeverity(alarms) || "muted", title, conditions.join(" · "));
+  const count = `${alarms.length || "No"} active alarm${alarms.length === 1 ? "" : "s"}`;
+  const title = active_stale ? `${count} known; the list may be incomplete` : count;
+  showBanner(getSeverity(alarms) || (active_stale ? "warning" : "muted"), title, conditions.join(" · "));
 }
 
 /** @param {string} message @returns {Page} */
@@ -82,8 +83,8 @@ async function refreshHeader() {
     notices.push(createBlock("warning", text));
   }
   patchChildren(getElement("failover"), ...notices);
-  if (alarms && !alarms.active_stale && !status?.stale) {
-    showAlarmBanner(alarms.active);
+  if (alarms && !status?.stale) {
+    showAlarmBanner(alarms);
   } else {
     const cause = alarms ? "No gateway has a current status of any unit" : "No gateway answers";
     showBanner("stale", "STALE DATA", `${cause}. Any values shown are the last received.`);

@@ -16,6 +16,8 @@ import {
 const VOLTAGE_BAND_PCT = 1;
 /** The unit's status shows these conditions too. */
 const STATE_ALARMS = ["breaker_open", "limiter_active"];
+/** With one of these, a node that counts as driving or valid does not contribute. */
+const UNUSED_NODE_ALARMS = ["peer_outvoted", "deadline_missed"];
 
 /** Returns null unless the unit regulates a known voltage. @param {UnitSummary} unit */
 function getDeviationPct({ regulation }) {
@@ -155,7 +157,7 @@ function createPlantReadings(status, alarms) {
       "Units with full redundancy",
       (unit) =>
         listNodeCounts(unit, status).every(([, count, total]) => count === total) &&
-        !filterAlarms(alarms, unit.name).some(({ lan }) => lan),
+        !filterAlarms(alarms, unit.name).some(({ alarm, lan }) => lan || UNUSED_NODE_ALARMS.includes(alarm)),
     ),
     ...["Controllers driving (C)", "Sensors valid (S)", "Bridges firing (B)"].map(countNodes),
     createCountReading("Gateways and archives", currentCount, nodeCount, status.stale ? nodeCount - currentCount : 0),

@@ -75,6 +75,7 @@ export interface UnitStatus extends UnitSummary {
 export interface PlantStatus {
   gateway: string;
   stale: boolean;
+  alarms_stale: boolean;
   plant_ms: number;
   speed: number | null;
   http_ports: number[];

@@ -51,6 +51,7 @@ FrontEnd::FrontEnd(const PlantConfig& plant, NodeId gateway, const FrontEndOptio
       report_signal_(context_, check_system_call(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")) {
   spawn_task(receive_reports());
   spawn_task(poll_telemetry());
+  if (options.run_number != 0) spawn_task(poll_gateway_addresses());
 }
 
 bool FrontEnd::post_report(StepReport report) {
@@ -175,6 +176,18 @@ Awaitable<void> FrontEnd::poll_telemetry() {
       telemetry_.clear();
     }
     co_await sleep_for(kTelemetryPollInterval);
+  }
+}
+
+Awaitable<void> FrontEnd::poll_gateway_addresses() {
+  while (true) {
+    co_await sleep_for(kTelemetryPollInterval);
+    try {
+      options_.endpoints.gateway_addresses = options_.directory.read_state().endpoints.gateway_addresses;
+    } catch (const std::runtime_error&) {
+      // The addresses that were read last stay in use.
+      continue;
+    }
   }
 }
 

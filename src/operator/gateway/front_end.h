@@ -108,9 +108,11 @@ class FrontEnd {
                                                        nlohmann::json arguments);
   [[nodiscard]] Awaitable<void> receive_reports();
   [[nodiscard]] Awaitable<void> poll_telemetry();
+  [[nodiscard]] Awaitable<void> poll_gateway_addresses();
   void apply_report(StepReport& report);
 
-  const FrontEndOptions& options_;
+  /// A copy, whose gateway_addresses follow a host that returns with another address.
+  FrontEndOptions options_;
   std::atomic<TimeNs> step_time_ns_ = 0;
   boost::lockfree::spsc_queue<std::shared_ptr<StepReport>, boost::lockfree::capacity<4096>> reports_;
   PlantModel model_;

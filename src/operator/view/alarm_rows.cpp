@@ -35,7 +35,7 @@ class RowList {
     // A sensor that restarts reports the position of a contact again, although it has not changed.
     const bool is_contact = row.key.alarm == Alarm::kBreakerOpen || row.key.alarm == Alarm::kUnitTripped ||
                             row.key.alarm == Alarm::kLostSynchronism;
-    if (is_contact && row.is_active && entry.change.active != 0) return true;
+    if (is_contact && row.is_active && entry.change.is_initial != 0) return true;
     return row.is_active == (entry.change.active != 0) && entry.time_ns - row.time_ns <= spread_ns_ &&
            std::ranges::count(row.observers, entry.observer) == 0;
   }

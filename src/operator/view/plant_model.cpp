@@ -77,19 +77,29 @@ bool PlantModel::is_node_stale(NodeId node) const {
   return view_.nodes[node].is_stale() || is_view_stale() || is_declared_dead(node);
 }
 
+bool PlantModel::is_node_hidden(NodeId node) const {
+  if (!view_.nodes[node].is_silent()) return false;
+  // The cut that hides a unit's node from this gateway can hide it from the other services too.
+  const UnitId unit = plant_.layout.get_unit(node);
+  const auto confirms_death = [&](NodeId observer) {
+    return unit == kNoUnit ? observer != gateway_ : plant_.layout.get_unit(observer) == unit;
+  };
+  const auto death = alarms_.find({Alarm::kNodeDead, node, 0});
+  return death == alarms_.end() || std::ranges::none_of(death->second.observers, confirms_death);
+}
+
 bool PlantModel::are_alarms_stale() const {
   if (is_view_stale() || view_.is_interrupted) return true;
   for (NodeId node = 0; node < static_cast<NodeId>(view_.nodes.size()); ++node) {
-    if (!view_.nodes[node].is_silent()) continue;
-    // The cut that hides a unit's node from this gateway can hide it from the other services too.
-    const UnitId unit = plant_.layout.get_unit(node);
-    const auto confirms_death = [&](NodeId observer) {
-      return unit == kNoUnit ? observer != gateway_ : plant_.layout.get_unit(observer) == unit;
-    };
-    const auto death = alarms_.find({Alarm::kNodeDead, node, 0});
-    if (death == alarms_.end() || std::ranges::none_of(death->second.observers, confirms_death)) return true;
+    if (is_node_hidden(node)) return true;
   }
   return false;
+}
+
+bool PlantModel::can_miss_trip(const UnitView& unit) const {
+  if (!is_role_silent(unit.sensors.front().node)) return false;
+  return (unit.summary.status && unit.summary.status->sensor_mask != 0) ||
+         std::ranges::any_of(unit.sensors, [this](const auto& sensor) { return is_node_hidden(sensor.node); });
 }
 
 bool PlantModel::is_declared_dead(NodeId node) const {
@@ -106,15 +116,20 @@ UnitSummary PlantModel::summarize_unit(UnitId unit) const {
         nodes, [&](const auto& node) { return node.status && !is_node_stale(node.node) && is_counted(node); }));
   };
   const auto is_driving = [](const auto& node) { return node.status->state == ControllerState::kDriving; };
-  const auto is_valid = [this](const auto& node) { return !alarms_.contains({Alarm::kSensorRejected, node.node, 0}); };
+  const unsigned used_mask = view.summary.status && is_driving(view.summary) ? view.summary.status->sensor_mask : ~0U;
+  const auto is_valid = [&](const auto& node) {
+    return (used_mask >> plant_.layout.get_role_index(node.node) & 1) != 0 &&
+           !alarms_.contains({Alarm::kSensorRejected, node.node, 0});
+  };
   const auto is_firing = [](const auto& node) { return node.status->hold_reason == HoldReason::kNone; };
-  UnitSummary summary{.is_stale = !view.summary.status || view.is_uncertain || is_node_stale(view.summary.node),
-                      .status = view.summary.status,
-                      .driving_controller_count = count_nodes(view.controllers, is_driving),
-                      .valid_sensor_count = count_nodes(view.sensors, is_valid),
-                      .firing_bridge_count = count_nodes(view.bridges, is_firing),
-                      .alarm_count = unit_alarms_[unit].count,
-                      .alarm_mask = unit_alarms_[unit].mask};
+  UnitSummary summary{
+      .is_stale = !view.summary.status || view.is_uncertain || is_node_stale(view.summary.node) || can_miss_trip(view),
+      .status = view.summary.status,
+      .driving_controller_count = count_nodes(view.controllers, is_driving),
+      .valid_sensor_count = count_nodes(view.sensors, is_valid),
+      .firing_bridge_count = count_nodes(view.bridges, is_firing),
+      .alarm_count = unit_alarms_[unit].count,
+      .alarm_mask = unit_alarms_[unit].mask};
   const Setpoint& acknowledged = acknowledgements_[unit].setpoint;
   if (summary.status && summary.status->setpoint.version < acknowledged.version)
     summary.status->setpoint = acknowledged;

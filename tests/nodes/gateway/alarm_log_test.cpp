@@ -140,6 +140,20 @@ TEST_P(AlarmLogTest, NodeThatDiesAfterAnOutageLeavesNoPathAlarm) {
   EXPECT_THAT(run.list_active(), ElementsAre("node_dead u01.s4"));
 }
 
+TEST_P(AlarmLogTest, TrunkIsNamedAlthoughOneControllerDeclaresItsUnitDead) {
+  const MonitoredRun run = run_events(900, R"({at_ms = 10, type = "link_down", target = "b.rack2/up"},
+    {at_ms = 300, type = "link_down", target = "a.hall/up"})");
+  EXPECT_THAT(run.list_rows(Alarm::kLinkDown), ElementsAre("+link_down b.rack2/up", "+link_down a.hall/up"));
+}
+
+TEST_P(AlarmLogTest, BreakerThatClosedUnobservedIsLoggedWhenItOpensAgain) {
+  const MonitoredRun run = run_events(1200, R"({at_ms = 10, type = "load_rejection", target = "u01", duration_ms = 200},
+    {at_ms = 150, type = "crash", target = "u01.s*", duration_ms = 100},
+    {at_ms = 600, type = "load_rejection", target = "u01"},
+    {at_ms = 1000, type = "crash", target = "u01.s[12]", duration_ms = 5})");
+  EXPECT_THAT(run.list_rows(Alarm::kBreakerOpen), ElementsAre("+breaker_open u01", "+breaker_open u01"));
+}
+
 TEST_P(AlarmLogTest, DeadNodesAreNotBlamedOnTheirLinks) {
   const MonitoredRun run =
       run_events(600, R"({at_ms = 10, type = "crash", target = ["u*.c4", "u01.b1"], duration_ms = 400})");

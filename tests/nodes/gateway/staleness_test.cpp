@@ -53,6 +53,22 @@ TEST(Staleness, ResumedGatewayDoesNotShowTheSetpointOfAJoiningController) {
   EXPECT_GT(count_current_steps(100, 4400, events, has_written_setpoint), 2000);
 }
 
+TEST(Staleness, UnitIsStaleWhileOnlyTheControllersHearItsSensors) {
+  const auto accept_summary = [](const UnitSummary&) { return true; };
+  constexpr std::string_view kCut = R"({at_ms = 10, type = "link_down", target = ["gateway1/a", "b.u01/up"]})";
+  EXPECT_EQ(count_current_steps(200, 500, kCut, accept_summary), 0);
+  for (const std::string_view event : {R"({at_ms = 10, type = "crash", target = "u01.s*"})",
+                                       R"({at_ms = 10, type = "isolate", target = "gateway1", from = "u01.s[1-5]"})"}) {
+    EXPECT_GE(count_current_steps(200, 500, event, accept_summary), 299) << event;
+  }
+}
+
+TEST(Staleness, SensorsThatTheControllersDoNotUseAreNotValid) {
+  constexpr std::string_view kEvent = R"({at_ms = 10, type = "slow", target = "u01.s[1-5]", delay_us = 30000})";
+  const auto has_one_sensor = [](const UnitSummary& summary) { return summary.valid_sensor_count == 1; };
+  EXPECT_GE(count_current_steps(200, 500, kEvent, has_one_sensor), 299);
+}
+
 TEST(Staleness, OnlyRunningControllerThatMissedAWriteLeavesTheUnitStale) {
   for (const std::string_view gateway_fault :
        {"", R"({at_ms = 300, type = "crash", target = "gateway1", duration_ms = 10})"}) {
