@@ -20,5 +20,5 @@ A repaired link can take that long to be used again. Each further attempt stalls
 
 ## Test
 
-`RejoinBackoff.DoublesFromTheSecondStallAndResetsAfterAHealthyInterval` covers the rule. The fault itself needs a packet
-filter, and has no test in the project.
+`RejoinBackoff.DoublesFromTheSecondStallAndResetsAfterAHealthyInterval` covers the rule. `mtu-black-hole-blocks-session.md` has a
+later fix that makes such a link work, and its tests.

@@ -44,6 +44,10 @@ class Proxy(threading.Thread):
         self.udp_blocked_host = ""
         # This host can send datagrams but receives none. Its connections stall, as they do without acknowledgements.
         self.unreachable_host = ""
+        # A connection to this host stalls for good at its first packet of over 1,400 bytes, in either direction.
+        self.black_hole_host = ""
+        # The same for so many bytes in a row, however small its segments are.
+        self.ignores_segment_size = False
         self.stop_event = threading.Event()
         self.max_datagram_size = 0
         self.process_ids: dict[str, int] = {}
@@ -95,6 +99,10 @@ class Proxy(threading.Thread):
                 client_host = self.find_client_host(client)
             return self.is_cut or (self.unreachable_host != "" and self.unreachable_host in (client_host, server_host))
 
+        def is_too_large(data: bytes) -> bool:
+            return server_host == self.black_hole_host and len(data) > 1400 and (
+                self.ignores_segment_size or client.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG) > 1400)
+
         def copy_bytes(source: socket.socket, destination: socket.socket) -> None:
             destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             with suppress(OSError):
@@ -102,6 +110,9 @@ class Proxy(threading.Thread):
                     data = source.recv(65536)
                     while is_stalled() and not self.stop_event.wait(0.01):
                         pass
+                    if is_too_large(data):
+                        while data:
+                            data = source.recv(65536)
                     if not data:
                         break
                     split_index = len(data) // 2 if self.generator.random() < self.fault_ratio else 0

@@ -195,3 +195,22 @@ def test_clear_does_not_end_the_crashes_of_a_failed_host(hosts):
     hosts.kill_host("c")
     wait_until(lambda: read_replay_events("a"), TIMEOUT_S)
     assert "no active fault" in run_peerex("clear", "--directory", "b", expected_status=2).stderr
+
+
+def test_trigger_on_a_host_that_cannot_store_its_agreement_ends_it_with_status_3(hosts):
+    hosts.start_hosts(*SHARES)
+    wait_for_run(hosts)
+    agreement_path = Path("a/operator/agreement.bin")
+    agreement_path.unlink()
+    agreement_path.mkdir()
+    run_peerex("fault", "trigger_record", "u01", "--directory", "b", expected_status=3)
+    assert hosts.processes["a"].wait(TIMEOUT_S) == 3
+
+
+def test_hosts_accept_each_other_whichever_level_of_the_plant_file_has_a_value(hosts):
+    hosts.scenario_arguments = [write_scenario("regulator.kpr = 10\nunit.u02.regulator.kpr = 11\n", "first.toml")]
+    hosts.start_hosts(*"abc")
+    hosts.scenario_arguments = [write_scenario("regulator.kpr = 11\nunit.u01.regulator.kpr = 10\n", "second.toml")]
+    hosts.start_hosts("d")
+    wait_until(lambda: "has another" in (log := Path("a.log").read_text()) or "has its simulator" in log, TIMEOUT_S)
+    assert "has another" not in Path("a.log").read_text()

@@ -56,7 +56,8 @@ def test_gateway_that_is_cut_off_is_stale_before_the_plant_continues():
         # The gateway's own process keeps running.
         hosts.processes["e"].send_signal(signal.SIGSTOP)
         wait_until(lambda: "host e failed" in Path("a.log").read_text(), TIMEOUT_S)
-        run_peerex("clear", "--directory", "a")
+        # The simulator answers only once the plant continues.
+        run_peerex("fault", "crash", "u01.b1", "--directory", "a")
         assert read_current_setpoint(hosts) is None
 
 

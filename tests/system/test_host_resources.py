@@ -75,3 +75,12 @@ def test_rack_that_was_killed_syncs_its_files_before_it_rejoins():
             # No node writes this file, so only the host can sync it.
             Path("rack/nodes/u01.c2/unsynced").touch()
             assert "rack/nodes/u01.c2/unsynced>" in run_traced_host(proxy, "rack")
+
+
+def test_open_file_limit_of_an_archives_host_loses_no_record():
+    write_dump_scenario(600)
+    with start_proxy({"control": "stations = [1]", "storage": 'nodes = ["archive*"]'}) as proxy:
+        with proxy.start_host("control") as control:
+            run_wrapped_host(proxy, "storage", "prlimit", "--nofile=24")
+            assert "limit of open files" in wait_for_exit(control)
+    assert read_report("control")["metrics"]["records_complete"] == 12

@@ -96,6 +96,22 @@ def test_failed_host_breaks_no_promise_and_rejoins(proxy, fault):
         assert report["digest"] == compute_inprocess_digest("control/replay.toml")
 
 
+def test_rack_that_returns_from_a_backup_has_empty_disks_as_in_its_replay(proxy):
+    write_dump_scenario(2000)
+    with proxy.start_host("control", "--speed", 0.25) as control, proxy.start_host("rack") as rack:
+        wait_for_marker("control")
+        kill_host(rack)
+        wait_for_fault("control", "u02.c2")
+        Path("rack").rename("backup")
+        shutil.copytree("backup", "rack")
+        with proxy.start_host("rack"):
+            wait_for_exit(control)
+    emptied_nodes = {event["target"] for event in read_replay_events("control") if event.get("disk") == "empty"}
+    assert emptied_nodes == {"u01.c2", "u02.c2"}
+    assert Path("rack/recovery/restored-nodes-1/u01.c2/setpoint.store").exists()
+    assert read_report("control")["digest"] == compute_inprocess_digest("control/replay.toml")
+
+
 def test_defect_of_a_remote_node_ends_the_run_with_its_name(proxy):
     write_dump_scenario(5000)
     with proxy.start_host("control", "--speed", 0.25) as control, proxy.start_host("rack"):

@@ -41,6 +41,8 @@ struct HostStatus {
   TimeNs silence_ns = 0;
   /// No datagram of the peer has arrived although its connection has been open for three connection timeouts.
   bool are_datagrams_blocked = false;
+  /// The session's connection has been replaced five times in quick succession, and the last time only recently.
+  bool is_connection_unstable = false;
   /// The peer's last attempt to connect had another run description or placement.
   bool has_mismatch = false;
   /// Between the hosts' std::chrono::steady_clock, which is CLOCK_MONOTONIC.
@@ -114,6 +116,10 @@ class HostNetwork {
   void check_authentication() const;
   /// Discards the session's unacknowledged messages and starts a new handshake, unless the session has already ended.
   void end_session(HostId peer, HostSessionId session);
+
+  /// Makes later connections to the peer use TCP segments that fit every IPv4 path, in both directions. That also
+  /// happens once a session's connection is replaced twice in quick succession.
+  void reduce_segment_size(HostId peer);
 
   /// Does not block. Returns false if `session` has ended, or if kMaxMessageSize would then be unacknowledged.
   bool send_message(HostId peer, HostSessionId session, HostStreamId stream, ByteView content);

@@ -14,6 +14,9 @@ constexpr TimeNs kMinConnectionTimeoutNs = kSecond;
 constexpr TimeNs kMaxChunkIntervalNs = kMinConnectionTimeoutNs / 4;
 /// Heartbeats stop counting after this many connection timeouts, because no message can reach the peer.
 constexpr int kMaxConnectionTimeoutCount = 3;
+/// A path that drops large packets passes each handshake, and then stalls at the same chunk.
+constexpr int kReplacementsBeforeSmallSegments = 2;
+constexpr int kReplacementsBeforeUnstable = 5;
 constexpr int kMaxChunksPerExchange = 8;
 constexpr HostStreamId kHeartbeatStream = ~HostStreamId{0};
 
@@ -36,6 +39,11 @@ TimeNs PeerLink::get_heartbeat_interval_ns(TimeNs failure_timeout_ns) {
 void PeerLink::adopt_connection(std::unique_ptr<TlsConnection> connection, TlsConnection::Role role,
                                 std::uint64_t session_token) {
   using enum TlsConnection::Role;
+  const bool is_quick_replacement =
+      std::exchange(connection_age_ns_, 0) < kMaxConnectionTimeoutCount * connection_timeout_ns_ &&
+      session_token == session_token_;
+  quick_replacement_count_ = is_quick_replacement ? quick_replacement_count_ + 1 : 0;
+  if (quick_replacement_count_ == kReplacementsBeforeSmallSegments) sockets_.reduce_segment_size(peer_);
   if (session_token != session_token_) {
     end_session();
     session_token_ = session_token;
@@ -151,6 +159,9 @@ void PeerLink::update_timers(TimeNs elapsed_ns) {
   // Silence of a connection that is not being read means nothing, unless the heartbeats have stopped too.
   connection_silence_ns_ = is_input_blocked_ && connection_ ? status_.silence_ns : connection_silence_ns_ + elapsed_ns;
   if (connection_silence_ns_ > connection_timeout_ns_) close_connection();
+  connection_age_ns_ += elapsed_ns;
+  status_.is_connection_unstable = quick_replacement_count_ >= kReplacementsBeforeUnstable &&
+                                   connection_age_ns_ < kMaxConnectionTimeoutCount * connection_timeout_ns_;
   if (connection_) datagram_silence_ns_ += elapsed_ns;
   status_.are_datagrams_blocked = datagram_silence_ns_ > kMaxConnectionTimeoutCount * connection_timeout_ns_;
   // Each packet can preempt a worker, so any chunk counts as a keepalive and any datagram as a heartbeat.

@@ -66,6 +66,10 @@ class PeerLink {
 
   std::unique_ptr<TlsConnection> connection_;
   TimeNs connection_silence_ns_ = 0;
+  /// The connections of this session in a row that replaced one younger than three connection timeouts.
+  int quick_replacement_count_ = 0;
+  /// The time since the last adopt_connection().
+  TimeNs connection_age_ns_ = 0;
   /// The time for which a connection has been open since the last datagram.
   TimeNs datagram_silence_ns_ = 0;
   bool is_input_blocked_ = false;

@@ -18,6 +18,13 @@ std::string read_run_id(const std::filesystem::path& directory) {
   return exists(id_path) ? read_file(id_path) : "";
 }
 
+/// Returns the first of `directory`/`prefix`-1, -2 and so on that does not exist.
+std::filesystem::path find_unused_path(const std::filesystem::path& directory, std::string_view prefix) {
+  for (int number = 1;; ++number) {
+    if (std::filesystem::path path = directory / fmt::format("{}-{}", prefix, number); !exists(path)) return path;
+  }
+}
+
 }  // namespace
 
 ResumableDirectory::ResumableDirectory(std::filesystem::path path, const Scenario& scenario, ExistingRun policy,
@@ -28,7 +35,12 @@ ResumableDirectory::ResumableDirectory(std::filesystem::path path, const Scenari
       lock_(lock_output_directory(path_, kLockTimeout)) {
   const bool is_finished = exists(path_ / kRecoveryDirectory / kFinishedName);
   if (!is_finished && policy != ExistingRun::kReplace) stored_state_ = agreement_file_.load_state();
-  if (stored_state_) return;
+  if (stored_state_) {
+    // No event describes a disk that is older than the crash, so the nodes of a restored rack return with empty ones.
+    if (agreement_file_.is_copy() && exists(path_ / "nodes") && !exists(path_ / "history"))
+      rename(path_ / "nodes", find_unused_path(path_ / kRecoveryDirectory, "restored-nodes"));
+    return;
+  }
   check_run_directory(path_, policy);
   if (!is_finished) return;
   is_replaced_ = true;
@@ -55,9 +67,8 @@ void ResumableDirectory::prepare_run(std::uint64_t run_id) {
 void ResumableDirectory::keep_interrupted_execution(int station) const {
   const std::filesystem::path source = get_execution_directory(scenario_, path_, station);
   if (!exists(source / "nodes") && !exists(source / "history")) return;
-  std::filesystem::path destination;
-  for (int number = 1; destination.empty() || exists(destination); ++number)
-    destination = path_ / kRecoveryDirectory / fmt::format("interrupted-{}-{}", get_station_name(station), number);
+  const std::filesystem::path destination =
+      find_unused_path(path_ / kRecoveryDirectory, "interrupted-" + get_station_name(station));
   if (source == path_) {
     move_run_entries(source, destination);
   } else {

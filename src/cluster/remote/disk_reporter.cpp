@@ -32,6 +32,7 @@ void DiskReporter::append_reports(std::vector<std::byte>& reply) {
     for (const auto& [completion_ns, number] : event.failed_requests) {
       DiskReport report{.node = static_cast<NodeId>(event.target),
                         .status = is_full ? StorageStatus::kNoSpace : StorageStatus::kIoError,
+                        .has_reached_open_file_limit = errors_.has_reached_open_file_limit(),
                         .request_number = number,
                         .completion_ns = completion_ns};
       event.cause.copy(report.cause.data(), report.cause.size());

@@ -10,7 +10,8 @@ struct DiskReport {
   NodeId node = kNoNode;
   /// kOk reports `write_count`, and any other status a failed request.
   StorageStatus status = StorageStatus::kOk;
-  std::uint8_t padding = 0;
+  /// See DiskErrorLog::has_reached_open_file_limit().
+  bool has_reached_open_file_limit = false;
   std::uint32_t request_number = 0;
   TimeNs completion_ns = 0;
   std::uint64_t write_count = 0;

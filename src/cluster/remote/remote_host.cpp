@@ -169,6 +169,7 @@ void RemoteHost::accept_disk_reports(ByteStreamReader reports) {
       const std::lock_guard lock(mutex_);
       nodes_.at(report.node).write_count = report.write_count;
     } else if (disk_errors_ != nullptr) {
+      if (report.has_reached_open_file_limit) disk_errors_->mark_open_file_limit();
       disk_errors_->add_failure(report.node, {report.completion_ns, report.request_number}, report.status,
                                 format_host_error(std::as_bytes(std::span(report.cause))));
     }
@@ -293,14 +294,21 @@ std::string RemoteHost::format_host_error(ByteView message) const {
 }
 
 bool RemoteHost::wait_for_reply() {
-  while (true) {
+  for (const Clock::time_point start_time = Clock::now();;) {
     if (std::optional<HostMessage> message = channel_.receive_message(); message && message->session == session_) {
       reply_ = std::move(message->content);
       return true;
     }
     if (FailureDetector(network_).has_failed(channel_.get_peer(), session_) || !is_served()) return false;
+    // A command may take as long as the host's disk needs, but only while its connection works.
+    if (has_stalled(start_time) && channel_.get_peer_status().is_connection_unstable) return false;
     if (stop_.stop_requested()) throw std::runtime_error("the run was stopped");
   }
+}
+
+bool RemoteHost::has_stalled(Clock::time_point start_time) const {
+  return Clock::now() - start_time >
+         std::chrono::nanoseconds(2 * network_.get_placement().failure_timeout_ns + 2 * kSecond);
 }
 
 void RemoteHost::finish_wait(HostSessionId session, Clock::time_point start_time, bool has_reply) {
@@ -308,10 +316,10 @@ void RemoteHost::finish_wait(HostSessionId session, Clock::time_point start_time
   max_wait_ms_ = std::max(max_wait_ms_, wait_ms);
   // Another worker may have found the failure first.
   if (has_reply || session != session_) return;
-  // A silent host fails after one failure timeout.
-  if (wait_ms > to_ms(2 * network_.get_placement().failure_timeout_ns + 2 * kSecond) &&
-      !FailureDetector(network_).has_failed(channel_.get_peer(), session))
+  if (has_stalled(start_time) && !FailureDetector(network_).has_failed(channel_.get_peer(), session)) {
     backoff_.record_stall(Clock::now());
+    network_.reduce_segment_size(channel_.get_peer());
+  }
   network_.end_session(channel_.get_peer(), session_.exchange(kNoHostSession));
   for (auto& [node, remote] : nodes_) {
     if (remote.state == NodeState::kOnHost) remote.state = NodeState::kLost;

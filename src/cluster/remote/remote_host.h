@@ -104,6 +104,8 @@ class RemoteHost {
   /// Returns the content of a reply, or throws the error that it holds.
   [[nodiscard]] ByteStreamReader open_reply(ByteView reply) const;
   [[nodiscard]] std::string format_host_error(ByteView message) const;
+  /// Returns whether a wait since `start_time` is much longer than that for a silent host.
+  [[nodiscard]] bool has_stalled(Clock::time_point start_time) const;
   /// Records a wait for the host in `session`, and the host's failure if it ended without a reply.
   void finish_wait(HostSessionId session, Clock::time_point start_time, bool has_reply);
 

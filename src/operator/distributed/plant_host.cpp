@@ -228,6 +228,11 @@ class PlantHost {
     return hosts;
   }
 
+  /// For the disk's threads, which must not throw. The main thread reports the error of takeover_.
+  std::vector<HostId> list_own_replica_hosts() try { return list_replica_hosts(self_); } catch (const std::exception&) {
+    return {};
+  }
+
   void replicate_spools(const ContinuedRun& run, const std::stop_token& stop) try {
     const HostId owner = run.placement.station_hosts[0];
     for (; !stop.stop_requested(); std::this_thread::sleep_for(kReplicationInterval)) {
@@ -251,7 +256,7 @@ class PlantHost {
     collect_spools(run);
     if (candidates_.size() > 1) {
       spool_sender_.set_run({{run.number, scenario.plant.timing.first_cycle,
-                              std::bind_front(&PlantHost::list_replica_hosts, this, self_), get_replica_count()}});
+                              std::bind_front(&PlantHost::list_own_replica_hosts, this), get_replica_count()}});
       options.before_writes = std::bind_front(&SpoolSender::send_segment, &spool_sender_);
     }
 
