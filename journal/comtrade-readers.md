@@ -22,3 +22,8 @@ different revisions). Neither was run.
 
 Nothing needed a change. Two things differ between the readers: that revision of `Parser.cs` computes n / rate, which is
 one sample late, and it would plot the gaps of a partial record as the negative full-scale value.
+
+## A run of one reader
+
+A model later ran python-comtrade 0.3.5, from its repository, on a complete and a partial record of a unit with ratings. It gave 38,400
+samples, the calendar dates of the `.cfg`, a peak of 11.28 kV for 13.8 kV, and NaN for the 1,292 samples of the gap. No test repeats this.

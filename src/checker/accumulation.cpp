@@ -218,28 +218,44 @@ bool is_provisional_loss(const RecordOutcome& record) {
                                                 record.reason == get_name(RecordLossReason::kSourceUnreachable));
 }
 
-/// Counts as complete each lost record that an archive has completed after its samples left the longest lead-in.
-void add_late_completions(CheckResult& total, const StoredRun& run, TimeInterval window) {
-  const Layout& layout = run.get_layout();
-  const auto get_key = [](const RecordOutcome& record) { return std::pair(record.trigger_cycle, record.sensor); };
-  const auto add_report = [&](TimeNs time_ns, const RecordObservation& row) {
-    const std::pair key(row.trigger_cycle, row.sensor);
-    const auto record = std::ranges::lower_bound(total.records, key, {}, get_key);
-    if (row.stage != RecordStage::kComplete || record == total.records.end() || get_key(*record) != key ||
-        !is_provisional_loss(*record)) {
-      return;
-    }
-    record->stage = RecordStage::kComplete;
-    record->reason.clear();
-    record->end_ns = time_ns;
-    record->sample_count = row.sample_count;
-    for (CheckMetrics* const metrics : {&total.metrics, &total.units.at(layout.get_unit(row.sensor)).metrics}) {
+/// Applies an archive's report to a record that was lost before it.
+void update_lost_record(CheckResult& total, UnitId unit, RecordOutcome& record, const ArchiveReport& report) {
+  const RecordObservation& row = report.row;
+  if (row.stage == RecordStage::kComplete) {
+    record.stage = RecordStage::kComplete;
+    record.reason.clear();
+    record.end_ns = report.time_ns;
+    record.sample_count = row.sample_count;
+    for (CheckMetrics* const metrics : {&total.metrics, &total.units.at(unit).metrics}) {
       --metrics->records_lost;
       ++metrics->records_complete;
     }
-  };
-  for (const NodeId archive : get_role_nodes(layout, NodeRole::kArchive))
-    visit_rows<RecordObservation>(run.get_history(), archive, window, add_report);
+  } else if (row.reason == RecordLossReason::kSuperseded ? record.reason == get_name(RecordLossReason::kNotArchived)
+                                                         : is_provisional_loss(record)) {
+    record.reason = get_name(row.reason);
+    record.sample_count = row.sample_count;
+  }
+}
+
+/// Corrects each lost record that an archive has reported after its samples left the window.
+void add_late_outcomes(CheckResult& total, const StoredRun& run, TimeInterval window) {
+  std::vector<ArchiveReport> reports;
+  for (const NodeId archive : get_role_nodes(run.get_layout(), NodeRole::kArchive)) {
+    visit_rows<RecordObservation>(
+        run.get_history(), archive, window, [&](TimeNs time_ns, const RecordObservation& row) {
+          if (row.stage != RecordStage::kTriggered && row.reason != RecordLossReason::kNotArchived)
+            reports.push_back({archive, time_ns, row});
+        });
+  }
+  std::ranges::stable_sort(reports, {}, &ArchiveReport::time_ns);
+  const auto get_key = [](const RecordOutcome& record) { return std::pair(record.trigger_cycle, record.sensor); };
+  for (const ArchiveReport& report : reports) {
+    const std::pair key(report.row.trigger_cycle, report.row.sensor);
+    const auto record = std::ranges::lower_bound(total.records, key, {}, get_key);
+    if (record == total.records.end() || get_key(*record) != key || record->stage != RecordStage::kLost) continue;
+    if (report.time_ns > record->end_ns)
+      update_lost_record(total, run.get_layout().get_unit(record->sensor), *record, report);
+  }
 }
 
 }  // namespace
@@ -274,7 +290,7 @@ CheckResult extend_result(const CheckResult& earlier, StoredRun& run, TimeInterv
   for (std::size_t unit = 0; unit < total.units.size(); ++unit)
     merge_unit(total.units[unit], lead_in.units[unit], current.units[unit], earlier.duration_ns);
   merge_lists(total, current);
-  add_late_completions(total, run, window);
+  add_late_outcomes(total, run, window);
   add_unjudged_records(total);
   total.carried = current.carried;
   total.plugin_stability_results = current.plugin_stability_results;

@@ -96,7 +96,9 @@ void carry_record_checksums(const UnitEvidence& evidence, CarriedEvidence& carri
     }
   }
   for (const ArchiveReport& report : station.archive_reports[evidence.unit]) {
-    if (is_final_outcome(report.row)) open_cycles[report.row.sensor].erase(report.row.trigger_cycle);
+    // A sensor can upload a record again whose copy was wiped.
+    if (is_final_outcome(report.row) && find_wipe_time(station.faults, report) == kNever)
+      open_cycles[report.row.sensor].erase(report.row.trigger_cycle);
   }
   for (const auto& [sensor, cycles] : open_cycles) {
     // A full spool keeps its oldest records.

@@ -63,6 +63,9 @@ std::vector<WaveformChecksum> summarise_checksums(const UnitEvidence& evidence, 
   const double sample_ms = 1e3 / evidence.station.plant.recorder.sample_rate_hz;
   std::vector<WaveformChecksum> blocks;
   for (const WaveformChecksum& block : read_checksums(evidence, sensor, trigger_cycle)) {
+    // A sensor whose clock drifts or steps back reads some blocks again, and keeps the first.
+    if (!blocks.empty() && block.first_sample_index < blocks.back().first_sample_index + blocks.back().sample_count)
+      continue;
     const double start_ms = static_cast<double>(block.first_sample_index) * sample_ms;
     const bool is_inside =
         start_ms > to_ms(capture.start_ns + margin_ns) && start_ms < to_ms(capture.end_ns - margin_ns);

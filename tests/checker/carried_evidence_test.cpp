@@ -41,6 +41,15 @@ struct LongRun : SyntheticRun {
   }
 };
 
+/// Its last check begins after the longest lead-in of a record that is triggered at the start.
+struct LateRecordRun : SyntheticRun {
+  explicit LateRecordRun(std::string_view scenario)
+      : SyntheticRun(scenario, {"duration_ms=126000", "plant.sensors_per_unit=3", "plant.bridges_per_unit=2",
+                                "recorder.pre_trigger_ms=20", "recorder.post_trigger_ms=30"}) {}
+
+  CheckResult check_windows() { return check_in_windows(*this, {122'000, 124'000, 126'000}); }
+};
+
 using testing::ElementsAre;
 using testing::IsEmpty;
 
@@ -171,13 +180,11 @@ TEST(CarriedEvidence, CountsARecordThatCompletesLongAfterItsLoss) {
 }
 
 TEST(CarriedEvidence, VerifiesTheFilesOfARecordThatCompletesAfterTheLongestLeadIn) {
-  SyntheticRun run("event = [{at_ms = 10, type = 'isolate', target = 'u01.s1', duration_ms = 44000}]",
-                   {"duration_ms=126000", "plant.sensors_per_unit=3", "plant.bridges_per_unit=2",
-                    "recorder.pre_trigger_ms=20", "recorder.post_trigger_ms=30"});
+  LateRecordRun run("event = [{at_ms = 10, type = 'isolate', target = 'u01.s1', duration_ms = 44000}]");
   run.add_lost_record("u01.s1", 100, 1200, RecordLossReason::kSourceUnreachable);
   run.add_complete_record("archive1", "u01.s1", 100, 125'000);
   const auto has_false_completion = [&] {
-    return list_violations(check_in_windows(run, {122'000, 124'000, 126'000})).contains("records false_complete fail");
+    return list_violations(run.check_windows()).contains("records false_complete fail");
   };
   EXPECT_FALSE(has_false_completion());
   const std::filesystem::path path = run.get_directory() / "nodes/archive1/records/u01_s1_100.dat";
@@ -185,6 +192,32 @@ TEST(CarriedEvidence, VerifiesTheFilesOfARecordThatCompletesAfterTheLongestLeadI
   data[24 * 300 + 10] ^= 1;
   replace_file(path, data);
   EXPECT_TRUE(has_false_completion());
+}
+
+TEST(CarriedEvidence, VerifiesALateRecordOfASensorThatReadABlockTwice) {
+  LateRecordRun run("event = [{at_ms = 10, type = 'isolate', target = 'u01.s1', duration_ms = 44000}]");
+  WaveformChecksum block;
+  run.edit_rows<WaveformChecksum>("u01.s1", 105, 106, [&](const WaveformChecksum& row) { block = row; });
+  run.add_row("u01.s1", 105.9, block);
+  run.add_lost_record("u01.s1", 100, 1200, RecordLossReason::kSourceUnreachable);
+  run.add_complete_record("archive1", "u01.s1", 100, 125'000);
+  EXPECT_FALSE(list_violations(run.check_windows()).contains("records false_complete fail"));
+}
+
+TEST(CarriedEvidence, CountsAndVerifiesARecordThatIsUploadedAgainLongAfterAWipe) {
+  LateRecordRun run(
+      "event = [{at_ms = 1000, type = 'crash', target = 'archive*', disk = 'empty', duration_ms = 123000}]");
+  for (const double time_ms : {150, 125'000}) run.add_complete_record("archive1", "u01.s1", 100, time_ms);
+  EXPECT_EQ(run.check_windows().metrics.records_complete, 1);
+  std::filesystem::resize_file(run.get_directory() / "nodes/archive1/records/u01_s1_100.dat", 24);
+  EXPECT_TRUE(list_violations(run.check_windows()).contains("records false_complete fail"));
+}
+
+TEST(CarriedEvidence, TakesTheReasonOfALossThatIsReportedAfterTheLongestLeadIn) {
+  LateRecordRun run("event = [{at_ms = 10, type = 'isolate', target = 'u01.s1', duration_ms = 44000}]");
+  run.add_lost_record("u01.s1", 100, 1200, RecordLossReason::kSourceUnreachable);
+  run.add_lost_record("u01.s1", 100, 125'000, RecordLossReason::kSampleGap);
+  EXPECT_EQ(run.check_windows().records.at(0).reason, "sample_gap");
 }
 
 TEST(CarriedEvidence, ExcusesAMissingFileOnlyIfTheArchiveHasTheNewerRecords) {
