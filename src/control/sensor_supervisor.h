@@ -24,6 +24,7 @@ class SensorSupervisor {
 
   /// Bit k: the voltage and powers of sensor k must not be used.
   [[nodiscard]] std::uint8_t get_excluded_mask() const { return frozen_mask_ | implausible_mask_; }
+  [[nodiscard]] std::uint8_t get_outvoted_mask() const { return outvoted_mask_; }
   /// Bit k: sensor k is excluded, invalid, outvoted or intermittent.
   [[nodiscard]] std::uint8_t get_rejected_mask() const {
     return get_excluded_mask() | outvoted_mask_ | intermittent_mask_;

@@ -26,16 +26,6 @@ double find_fired_command(const PeerState& own_state, const ReplicaInput& input)
   return input.driving_peers.empty() ? kNan : input.driving_peers.front()->command;
 }
 
-/// Returns the sensors that a joiner, or the peer that it follows, misses. Both leave those out, because a regulator
-/// can amplify the noise of one sensor beyond the tolerance of a match.
-std::uint8_t find_unshared_sensors(const ReplicaInput& input, bool is_joining) {
-  std::uint8_t mask = 0;
-  for (const PeerState* peer : input.joining_peers) mask |= peer->missing_sensor_mask;
-  if (is_joining && !input.driving_peers.empty())
-    mask |= select_reference_peer(input.driving_peers).missing_sensor_mask;
-  return mask;
-}
-
 /// Version 0 is no operator's setpoint but the plant file's, which can have changed since the store was written.
 std::optional<Setpoint> select_boot_setpoint(const SetpointStore& store, const UnitConfig& config) {
   const std::optional<Setpoint>& stored = store.get_setpoint();
@@ -77,16 +67,13 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
 
   const PeerState& state = replica_.get_state();
   const bool was_driving = state.is_driving();
-  if (!was_driving || replica_input.was_paused) {
+  const bool is_joining = !was_driving || replica_input.was_paused;
+  if (is_joining) {
     const auto& peers = replica_input.driving_peers.empty() ? replica_input.late_peers : replica_input.driving_peers;
     if (!peers.empty()) sensors_.adopt_verdicts(select_reference_peer(peers));
   }
   std::optional<SelectedMeasurement> selected = sensors_.read_measurement(core_);
-  if (selected) {
-    replica_input.missing_sensor_mask = sensors_.get_missing_mask(*selected);
-    const std::uint8_t omitted_mask = find_unshared_sensors(replica_input, !was_driving || replica_input.was_paused);
-    if (omitted_mask != 0) sensors_.omit_sensors(omitted_mask, input.cycle, *selected);
-  }
+  if (selected) replica_input.missing_sensor_mask = sensors_.share_sensors(replica_input, is_joining, *selected);
   sensors_.set_fired_command(find_fired_command(state, replica_input));
   const std::uint8_t sensor_mask = selected ? selected->sensor_mask : 0;
   replica_input.measurement = selected ? &selected->measurement : nullptr;

@@ -45,6 +45,24 @@ std::optional<SelectedMeasurement> SensorInputs::read_measurement(NodeCore& core
   return selected;
 }
 
+std::uint8_t SensorInputs::share_sensors(const ReplicaInput& input, bool is_joining,
+                                         SelectedMeasurement& selected) const {
+  // A driving controller keeps its vote against a wrong sensor, whatever a joiner hears.
+  double max_change_pu = max_noise_pu_;
+  std::uint8_t reference_mask = 0;
+  if (is_joining && !input.driving_peers.empty()) {
+    const PeerState& peer = select_reference_peer(input.driving_peers);
+    const bool has_vote = std::popcount(selected.sensor_mask) >= kMinVotingSampleCount;
+    // With a vote of its own, a joiner outvotes a wrong sensor as its peer does.
+    if (!has_vote || peer.sample_count < sensor_count_) reference_mask = peer.missing_sensor_mask;
+    if (!has_vote && peer.has_sensor_vote) max_change_pu = HUGE_VAL;
+  }
+  std::uint8_t omitted_mask = reference_mask;
+  for (const PeerState* peer : input.joining_peers) omitted_mask |= peer->missing_sensor_mask;
+  if (omitted_mask != 0) omit_sensors(omitted_mask, input.cycle, max_change_pu, selected);
+  return get_missing_mask(selected) | (is_joining ? reference_mask : supervisor_.get_outvoted_mask());
+}
+
 std::uint8_t SensorInputs::get_missing_mask(const SelectedMeasurement& selected) const {
   if (selected.sample_count == sensor_count_) return 0;
   std::uint8_t missing_mask = 0;
@@ -54,7 +72,8 @@ std::uint8_t SensorInputs::get_missing_mask(const SelectedMeasurement& selected)
   return missing_mask;
 }
 
-void SensorInputs::omit_sensors(std::uint8_t omitted_mask, Cycle cycle, SelectedMeasurement& selected) const {
+void SensorInputs::omit_sensors(std::uint8_t omitted_mask, Cycle cycle, double max_change_pu,
+                                SelectedMeasurement& selected) const {
   std::array<SensorSample, kMaxSensorsPerUnit> samples = samples_;
   for (std::size_t index = 0; index < sensor_count_; ++index) {
     if ((omitted_mask >> index & 1U) != 0) samples[index].cycle = kNoCycle;
@@ -62,7 +81,7 @@ void SensorInputs::omit_sensors(std::uint8_t omitted_mask, Cycle cycle, Selected
   const std::optional<SelectedMeasurement> shared = select_measurement(samples, cycle, get_excluded_mask());
   if (!shared || shared->oldest_sample_cycle < selected.oldest_sample_cycle) return;
   using Values = std::array<double, sizeof(Measurement) / sizeof(double)>;
-  const auto is_near = [&](double left, double right) { return std::abs(left - right) <= max_noise_pu_; };
+  const auto is_near = [&](double left, double right) { return std::abs(left - right) <= max_change_pu; };
   if (std::ranges::equal(std::bit_cast<Values>(shared->measurement), std::bit_cast<Values>(selected.measurement),
                          is_near))
     selected.measurement = shared->measurement;

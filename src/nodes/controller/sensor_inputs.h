@@ -4,7 +4,7 @@
 
 #include "control/sensor_supervisor.h"
 #include "nodes/common/node_core.h"
-#include "nodes/messages/control_messages.h"
+#include "nodes/controller/replica.h"
 
 namespace peerex {
 
@@ -26,12 +26,18 @@ class SensorInputs {
   }
   [[nodiscard]] bool has_own_probation() const { return supervisor_.has_own_probation(); }
   [[nodiscard]] std::uint8_t get_excluded_mask() const { return supervisor_.get_excluded_mask(); }
-  /// Bit k: `selected`, the last result of read_measurement(), has no sample of sensor k.
-  [[nodiscard]] std::uint8_t get_missing_mask(const SelectedMeasurement& selected) const;
-  /// Repeats the selection of `cycle` without the sensors in `omitted_mask`, unless that changes it by more than noise.
-  void omit_sensors(std::uint8_t omitted_mask, Cycle cycle, SelectedMeasurement& selected) const;
+  /// Leaves the sensors that the other side of a rejoin lacks out of `selected`, the last result of read_measurement(),
+  /// because a regulator can amplify the noise of one sensor beyond the tolerance of a match. Returns the value for
+  /// PeerState::missing_sensor_mask.
+  [[nodiscard]] std::uint8_t share_sensors(const ReplicaInput& input, bool is_joining,
+                                           SelectedMeasurement& selected) const;
 
  private:
+  /// Bit k: `selected` has no sample of sensor k.
+  [[nodiscard]] std::uint8_t get_missing_mask(const SelectedMeasurement& selected) const;
+  /// Repeats the selection of `cycle` without the sensors in `omitted_mask`, unless that changes a quantity by more
+  /// than `max_change_pu`.
+  void omit_sensors(std::uint8_t omitted_mask, Cycle cycle, double max_change_pu, SelectedMeasurement& selected) const;
   void update_alarms(const SelectedMeasurement& selected, NodeCore& core);
 
   NodeId controller_;
