@@ -5,8 +5,8 @@
 - **Cause:** the medians of five and of six sensors differ by noise, which the stabiliser amplified beyond the 0.002 of a match. The checker
   excused any controller that `isolate` touched.
 - **Fix:** the peer state names the sensors that its sender misses. During a rejoin both sides leave those out, so they compute on equal
-  samples. A driving controller does that only if no measurement moves by more than 4 × `sensor.noise_rms_pu`, so a joiner cannot take its
-  vote against a wrong sensor away. The checker judges `slow_rejoin` under a partial `isolate`.
+  samples. A driving controller does that only if no measurement moves by more than 4 × `sensor.noise_rms_pu`, which alone
+  [was not enough](joiner-makes-peers-follow-wrong-sensor.md). The checker judges `slow_rejoin` under a partial `isolate`.
 - **Rejected:** a wider tolerance, which would let a joiner kick the voltage.
 - **Left:** a joiner that shares no sensor with its peers has nothing equal to compute on.
 - **Cost:** eight spare bits of the peer state. Digests change for runs in which a joiner or its peer misses a sensor.

@@ -7,7 +7,8 @@
 - **Fix:** of two such states, that of the controller which hears more sensors counts; it is the one that a joiner follows. A wait without any
   right sensor, after several were wrong, is beyond the premise and is `outside`.
 - **Same mistake elsewhere:** a joiner adopted its peer's exclusions but not the probation of intermittent sensors. After a rolling restart, the next
-  burst moved the voltage by 1.4% instead of 0.9%. One bit of the peer state now puts all of the joiner's sensors on probation.
+  burst moved the voltage by 1.4% instead of 0.9%. One bit of the peer state now puts all of the joiner's sensors on probation
+  once it drives. Doing so during the match made it exclude a sensor that its peers used (seed 9106, run 877; `joiner_adopts_a_probation`).
   And a joiner with one right and one wrong sensor never matched peers that only outvoted the wrong one (SEXS, seed 9103, run 737).
   The peer state now names outvoted sensors too, and such a joiner leaves them out; `joiner_cannot_outvote_a_sensor` tests that.
 - **Cost:** digests change for such runs.

@@ -84,7 +84,6 @@ double SensorSupervisor::update_estimate(const Measurement& median, double comma
 
 void SensorSupervisor::update_probation(std::size_t sensor_count) {
   if (std::cmp_less(2 * std::popcount(implausible_mask_), sensor_count)) return;
-  is_probation_adopted_ = false;
   for (std::size_t index = 0; index < sensor_count; ++index) {
     if (has_bit(implausible_mask_, index)) states_[index].probation = 1;
   }
@@ -99,10 +98,9 @@ void SensorSupervisor::adopt_excluded_mask(std::uint8_t excluded_mask) {
   }
 }
 
-void SensorSupervisor::adopt_probation() {
-  if (has_own_probation()) return;
-  for (SensorState& state : states_) state.probation = 1;
-  has_progress_ = is_probation_adopted_ = true;
+void SensorSupervisor::set_adopted_probation(bool is_active) {
+  adopted_probation_ = is_active ? 1 : 0;
+  has_progress_ |= is_active;
 }
 
 bool SensorSupervisor::update_frozen_count(const SampleValues& values, SensorState& state) const {
@@ -139,7 +137,10 @@ SensorSupervisor::References SensorSupervisor::find_references(std::span<const S
 void SensorSupervisor::update_plausibility(std::span<const SensorSample> samples, std::uint8_t valid_mask,
                                            const Measurement& median, double estimate_pu) {
   const References references = find_references(samples, valid_mask & ~frozen_mask_, median.voltage_pu, estimate_pu);
-  has_progress_ = has_probation_ = false;
+  const auto expiry = static_cast<float>(cycle_s_ / kEvidenceLifetimeS);
+  adopted_probation_ = std::max(adopted_probation_ - expiry, 0.0F);
+  has_progress_ = adopted_probation_ > 0;
+  has_probation_ = false;
   for (std::size_t index = 0; index < samples.size(); ++index) {
     if (!has_bit(valid_mask, index)) continue;
     Measurement reading = median;
@@ -154,11 +155,10 @@ void SensorSupervisor::update_plausibility(std::span<const SensorSample> samples
       progress = has_recovered(reading, references) ? progress + static_cast<float>(cycle_s_ / kRecoveryTimeS) : 0;
     } else if (!std::isnan(estimate_pu)) {
       const double error_pu = compute_error_pu(reading, references, 1);
-      const auto expiry = static_cast<float>(cycle_s_ / kEvidenceLifetimeS);
       probation = std::max(probation - expiry, 0.0F);
       progress = error_pu > 0 ? progress + static_cast<float>(error_pu * cycle_s_ / kErrorIntegralPuS)
                               : std::max(progress - expiry, 0.0F);
-      if (error_pu > 0 && probation > 0) progress = 1;
+      if (error_pu > 0 && (probation > 0 || adopted_probation_ > 0)) progress = 1;
       assign_bit(intermittent_mask_, index, probation > 0 && (error_pu > 0 || has_bit(intermittent_mask_, index)));
     }
     if (progress >= 1) {

@@ -17,14 +17,13 @@ class SensorSupervisor {
   /// Replaces the verdicts with another supervisor's get_excluded_mask(). Inputs that this one found frozen stay
   /// excluded.
   void adopt_excluded_mask(std::uint8_t excluded_mask);
-  /// Puts every sensor on probation, for another supervisor's has_own_probation().
-  void adopt_probation();
+  /// Begins or ends a probation of every sensor, which stands for another supervisor's has_own_probation().
+  void set_adopted_probation(bool is_active);
   /// An adopted probation does not count, so that successive joiners cannot prolong one.
-  [[nodiscard]] bool has_own_probation() const { return has_probation_ && !is_probation_adopted_; }
+  [[nodiscard]] bool has_own_probation() const { return has_probation_; }
 
   /// Bit k: the voltage and powers of sensor k must not be used.
   [[nodiscard]] std::uint8_t get_excluded_mask() const { return frozen_mask_ | implausible_mask_; }
-  [[nodiscard]] std::uint8_t get_outvoted_mask() const { return outvoted_mask_; }
   /// Bit k: sensor k is excluded, invalid, outvoted or intermittent.
   [[nodiscard]] std::uint8_t get_rejected_mask() const {
     return get_excluded_mask() | outvoted_mask_ | intermittent_mask_;
@@ -72,7 +71,7 @@ class SensorSupervisor {
   std::uint8_t intermittent_mask_ = 0;
   bool has_progress_ = false;
   bool has_probation_ = false;
-  bool is_probation_adopted_ = false;
+  float adopted_probation_ = 0;
   float min_field_change_pu_;
   double tolerance_pu_;
   double cycle_s_;

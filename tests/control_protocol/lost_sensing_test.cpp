@@ -131,6 +131,24 @@ TEST(LostSensing, JoinerMatchesPeersThatHearOtherSensorsDespiteAHighNoiseGain) {
   }
 }
 
+TEST(LostSensing, JoinerWithTwoSensorsLeavesOutASlightlyWrongOne) {
+  for (const char* gain : {"1.002", "1.003", "1.004", "1.008", "1.02"}) {
+    const UnitRun run(
+        400, {make_event(100, "sensor_fault", "u01.s1", 0, fmt::format("mode = 'gain', gain = {}", gain)),
+              make_event(100, "isolate", "u01.c2", 0, "from = 'u01.s[3-6]'"), make_event(200, "pause", "u01.c2", 50)});
+    EXPECT_EQ(run.get_verdict(Promise::kRejoin), Verdict::kPass) << gain;
+  }
+}
+
+TEST(LostSensing, JoinerDoesNotMakeItsPeersFollowAWrongSensor) {
+  const UnitRun run(4000,
+                    {make_event(100, "sensor_fault", "u01.s1", 0, "mode = 'gain', gain = 1.003"),
+                     make_event(100, "isolate", "u01.c2", 0, "from = 'u01.s[2-6]'"),
+                     make_event(200, "pause", "u01.c2", 1, "repeat_count = 600, repeat_interval_ms = 5")},
+                    "sensor.noise_rms_pu = 0.001");
+  EXPECT_LT(get_max_voltage_error_pu(run), 0.001);
+}
+
 TEST(LostSensing, StopsAStartAtTheEndOfFlashing) {
   const UnitRun run(4000, {make_event(0, "sensor_fault", "u01.s*", 0, "mode = 'gain', gain = 0.667")}, kColdStart);
   EXPECT_THAT(run.get_alarm_changes("u01.c1", Alarm::kVoltageMeasurementLost), ElementsAre("+u01.c1"));

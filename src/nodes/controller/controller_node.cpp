@@ -68,10 +68,9 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
   const PeerState& state = replica_.get_state();
   const bool was_driving = state.is_driving();
   const bool is_joining = !was_driving || replica_input.was_paused;
-  if (is_joining) {
-    const auto& peers = replica_input.driving_peers.empty() ? replica_input.late_peers : replica_input.driving_peers;
-    if (!peers.empty()) sensors_.adopt_verdicts(select_reference_peer(peers));
-  }
+  const auto& peers = replica_input.driving_peers.empty() ? replica_input.late_peers : replica_input.driving_peers;
+  const PeerState* const reference_peer = is_joining && !peers.empty() ? &select_reference_peer(peers) : nullptr;
+  if (reference_peer != nullptr) sensors_.adopt_verdicts(*reference_peer);
   std::optional<SelectedMeasurement> selected = sensors_.read_measurement(core_);
   if (selected) replica_input.missing_sensor_mask = sensors_.share_sensors(replica_input, is_joining, *selected);
   sensors_.set_fired_command(find_fired_command(state, replica_input));
@@ -84,6 +83,8 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
   replica_input.has_old_samples = selected && selected->oldest_sample_cycle < input.cycle;
 
   replica_.begin_cycle(replica_input);
+  if (reference_peer != nullptr && reference_peer->has_sensor_probation && state.is_driving())
+    sensors_.adopt_probation();
   server_.serve_frames();
   const std::optional<RegulatorOutput> result = replica_.regulate(replica_input);
 

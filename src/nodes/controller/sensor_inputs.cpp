@@ -11,6 +11,9 @@ namespace {
 
 /// In multiples of sensor.noise_rms_pu, the distance between the medians of two sets of right sensors.
 constexpr double kMaxNoiseFactor = 4;
+/// The change of the voltage that sensors without a vote may cause, whatever the noise: half the plant's allowed
+/// distance from its twin.
+constexpr double kMaxUnvotedChangePu = 0.001;
 
 }  // namespace
 
@@ -47,20 +50,31 @@ std::optional<SelectedMeasurement> SensorInputs::read_measurement(NodeCore& core
 
 std::uint8_t SensorInputs::share_sensors(const ReplicaInput& input, bool is_joining,
                                          SelectedMeasurement& selected) const {
-  // A driving controller keeps its vote against a wrong sensor, whatever a joiner hears.
-  double max_change_pu = max_noise_pu_;
+  bool is_forced = false;
   std::uint8_t reference_mask = 0;
   if (is_joining && !input.driving_peers.empty()) {
     const PeerState& peer = select_reference_peer(input.driving_peers);
     const bool has_vote = std::popcount(selected.sensor_mask) >= kMinVotingSampleCount;
     // With a vote of its own, a joiner outvotes a wrong sensor as its peer does.
     if (!has_vote || peer.sample_count < sensor_count_) reference_mask = peer.missing_sensor_mask;
-    if (!has_vote && peer.has_sensor_vote) max_change_pu = HUGE_VAL;
+    is_forced = !has_vote && peer.has_sensor_vote;
   }
   std::uint8_t omitted_mask = reference_mask;
   for (const PeerState* peer : input.joining_peers) omitted_mask |= peer->missing_sensor_mask;
-  if (omitted_mask != 0) omit_sensors(omitted_mask, input.cycle, max_change_pu, selected);
-  return get_missing_mask(selected) | (is_joining ? reference_mask : supervisor_.get_outvoted_mask());
+  const bool may_have_joiner = !is_joining && input.driving_peers.size() + 1 < kControllersPerUnit;
+  const std::uint8_t outlier_mask = may_have_joiner ? get_outlier_mask(selected) : 0;
+  if (omitted_mask != 0) omit_sensors(omitted_mask, input.cycle, is_forced, selected);
+  return get_missing_mask(selected) | reference_mask | outlier_mask;
+}
+
+std::uint8_t SensorInputs::get_outlier_mask(const SelectedMeasurement& selected) const {
+  if (std::popcount(selected.sensor_mask) < kMinVotingSampleCount) return 0;
+  std::uint8_t outlier_mask = 0;
+  for (std::size_t index = 0; index < sensor_count_; ++index) {
+    if (std::abs(samples_[index].values[kVoltageIndex] - selected.measurement.voltage_pu) > max_noise_pu_)
+      outlier_mask |= 1U << index;
+  }
+  return outlier_mask;
 }
 
 std::uint8_t SensorInputs::get_missing_mask(const SelectedMeasurement& selected) const {
@@ -72,7 +86,7 @@ std::uint8_t SensorInputs::get_missing_mask(const SelectedMeasurement& selected)
   return missing_mask;
 }
 
-void SensorInputs::omit_sensors(std::uint8_t omitted_mask, Cycle cycle, double max_change_pu,
+void SensorInputs::omit_sensors(std::uint8_t omitted_mask, Cycle cycle, bool is_forced,
                                 SelectedMeasurement& selected) const {
   std::array<SensorSample, kMaxSensorsPerUnit> samples = samples_;
   for (std::size_t index = 0; index < sensor_count_; ++index) {
@@ -81,9 +95,13 @@ void SensorInputs::omit_sensors(std::uint8_t omitted_mask, Cycle cycle, double m
   const std::optional<SelectedMeasurement> shared = select_measurement(samples, cycle, get_excluded_mask());
   if (!shared || shared->oldest_sample_cycle < selected.oldest_sample_cycle) return;
   using Values = std::array<double, sizeof(Measurement) / sizeof(double)>;
-  const auto is_near = [&](double left, double right) { return std::abs(left - right) <= max_change_pu; };
-  if (std::ranges::equal(std::bit_cast<Values>(shared->measurement), std::bit_cast<Values>(selected.measurement),
-                         is_near))
+  const auto is_near = [&](double left, double right) { return std::abs(left - right) <= max_noise_pu_; };
+  const bool is_bias_bounded =
+      std::popcount(shared->sensor_mask) >= kMinVotingSampleCount ||
+      std::abs(shared->measurement.voltage_pu - selected.measurement.voltage_pu) <= kMaxUnvotedChangePu;
+  const bool is_noise = is_bias_bounded && std::ranges::equal(std::bit_cast<Values>(shared->measurement),
+                                                              std::bit_cast<Values>(selected.measurement), is_near);
+  if (is_noise || (is_forced && !std::isnan(shared->measurement.voltage_pu)))
     selected.measurement = shared->measurement;
 }
 

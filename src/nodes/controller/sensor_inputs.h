@@ -22,8 +22,10 @@ class SensorInputs {
   /// the evidence, and could not match its peers until it had collected its own.
   void adopt_verdicts(const PeerState& peer) {
     supervisor_.adopt_excluded_mask(peer.excluded_sensor_mask);
-    if (peer.has_sensor_probation) supervisor_.adopt_probation();
+    supervisor_.set_adopted_probation(false);
   }
+  /// Only once the joiner drives: a probation of all sensors can exclude one that its peers use, and prevent a match.
+  void adopt_probation() { supervisor_.set_adopted_probation(true); }
   [[nodiscard]] bool has_own_probation() const { return supervisor_.has_own_probation(); }
   [[nodiscard]] std::uint8_t get_excluded_mask() const { return supervisor_.get_excluded_mask(); }
   /// Leaves the sensors that the other side of a rejoin lacks out of `selected`, the last result of read_measurement(),
@@ -35,9 +37,11 @@ class SensorInputs {
  private:
   /// Bit k: `selected` has no sample of sensor k.
   [[nodiscard]] std::uint8_t get_missing_mask(const SelectedMeasurement& selected) const;
-  /// Repeats the selection of `cycle` without the sensors in `omitted_mask`, unless that changes a quantity by more
-  /// than `max_change_pu`.
-  void omit_sensors(std::uint8_t omitted_mask, Cycle cycle, double max_change_pu, SelectedMeasurement& selected) const;
+  /// Bit k: the voltage of sensor k differs from that of `selected` by more than noise.
+  [[nodiscard]] std::uint8_t get_outlier_mask(const SelectedMeasurement& selected) const;
+  /// Repeats the selection of `cycle` without the sensors in `omitted_mask`. Unless `is_forced`, that may change it
+  /// only by noise.
+  void omit_sensors(std::uint8_t omitted_mask, Cycle cycle, bool is_forced, SelectedMeasurement& selected) const;
   void update_alarms(const SelectedMeasurement& selected, NodeCore& core);
 
   NodeId controller_;

@@ -41,8 +41,8 @@ struct PeerState {
   std::uint8_t sample_count = 0;
   /// Bit k: the controller excludes sensor k in its next step.
   std::uint8_t excluded_sensor_mask = 0;
-  /// Bit k: the step had no sample of sensor k, or outvoted it. A joiner names instead the sensors that it misses or
-  /// leaves out for its peer, and none if it follows no peer.
+  /// Bit k: the step had no sample of sensor k, or outvoted it while a peer was absent. A joiner names instead the
+  /// sensors that it misses or leaves out for its peer, and none if it follows no peer.
   std::uint8_t missing_sensor_mask = 0;
   /// See SensorSupervisor::has_own_probation().
   bool has_sensor_probation = false;
