@@ -180,3 +180,30 @@ def test_replay_has_the_digest_of_a_run_whose_gateway_and_archive_were_cut_off()
         stop_plant(hosts)
     subprocess.run([PROGRAM, "run", "a/replay.toml", "--output", "replay", "--runtime", "inprocess", "--jobs", "1"])
     assert read_report("replay")["digest"] == read_report("a")["digest"]
+
+
+def test_host_without_nodes_gives_a_thawed_simulator_no_majority():
+    # These and the station's host would be a majority without any controller.
+    frozen_shares = {"a": 'nodes = ["gateway1"]', "b": 'nodes = ["gateway2"]', "c": 'nodes = ["archive*"]'}
+    shares = {**frozen_shares, "control": "stations = [1]", **{f"rack{k}": f"racks = [{k}]" for k in range(1, 5)}}
+    with prepare_hosts(shares, uses_proxy=False) as hosts:
+        def wait_for_gateway(run_number):
+            return wait_until(lambda: (status := fetch_status("127.0.0.2", hosts.http_port)) and not status["stale"]
+                              and status["run"]["number"] == run_number and status["plant_ms"] > 300 and status,
+                              TIMEOUT_S)
+
+        hosts.start_hosts(*shares)
+        wait_for_gateway(1)
+        hosts.processes["control"].terminate()
+        hosts.processes["control"].wait(TIMEOUT_S)
+        # A slow disk can let a rack take over instead, which changes nothing that is asserted.
+        frozen_hosts = {wait_for_gateway(2)["run"]["simulator_host"], "b", "c"}
+        hosts.start_hosts("control")
+        wait_until(lambda: "run 2 has its simulator" in Path("control.log").read_text(), TIMEOUT_S)
+        for name in frozen_hosts:
+            hosts.signal_host(name, signal.SIGSTOP)
+        wait_until(lambda: len(read_runs("control")) > 2, TIMEOUT_S)
+        for name in frozen_hosts:
+            hosts.signal_host(name, signal.SIGCONT)
+        run = wait_until(lambda: (run := read_runs("control")[1])["has_finished"] and run, TIMEOUT_S)
+        assert "outside" not in [interval["verdict"] for interval in run["intervals"]]

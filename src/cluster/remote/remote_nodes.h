@@ -18,8 +18,10 @@ class RemoteNodes {
   /// runs; thread-safe.
   [[nodiscard]] std::vector<HostId> take_failed_hosts();
 
-  /// Returns whether `host` has nodes in the run and has failed. Call it only from a callback of the simulation.
-  [[nodiscard]] bool has_failed(HostId host) const { return hosts_.contains(host) && hosts_.at(host)->has_failed(); }
+  /// Returns whether `host` is another host with nodes in the run.
+  [[nodiscard]] bool has_nodes(HostId host) const { return hosts_.contains(host); }
+  /// Requires has_nodes(). Call it only from a callback of the simulation.
+  [[nodiscard]] bool has_failed(HostId host) const { return hosts_.at(host)->has_failed(); }
 
  private:
   [[nodiscard]] std::unique_ptr<NodeExecutor> create_executor(const HostEnvironment& environment,

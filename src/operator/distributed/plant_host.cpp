@@ -264,7 +264,7 @@ class PlantHost {
       RemoteNodes remote_nodes(network_, 0, run_options, &run);
       run_options.simulation.on_cycle = [&, on_cycle = run_options.simulation.on_cycle](SimulationControl& control) {
         on_cycle(control);
-        record_majority_cycle(remote_nodes);
+        record_majority_cycle(remote_nodes, run);
       };
       return run_(run_scenario, run_options);
     };
@@ -276,9 +276,15 @@ class PlantHost {
     record_findings(result.check, true, result.has_unchecked_end);
   }
 
-  void record_majority_cycle(const RemoteNodes& remote_nodes) {
-    HostSet hosts;
-    for (std::size_t host = 0; host < placement_.hosts.size(); ++host) hosts[host] = !remote_nodes.has_failed(host);
+  void record_majority_cycle(const RemoteNodes& remote_nodes, const ContinuedRun& run) {
+    HostSet hosts = HostSet().set(self_);
+    for (std::size_t host = 0; host < placement_.hosts.size(); ++host) {
+      if (host == self_) continue;
+      // No step waits for a host without nodes, so it must drop out before those that fell silent together with it.
+      hosts[host] = remote_nodes.has_nodes(host) ? !remote_nodes.has_failed(host)
+                                                 : run.is_served_by(host) && network_.get_status(host).silence_ns <=
+                                                                                 placement_.failure_timeout_ns / 2;
+    }
     if (hosts != joined_hosts_) {
       const std::scoped_lock lock(joined_hosts_mutex_);
       joined_hosts_ = hosts;
