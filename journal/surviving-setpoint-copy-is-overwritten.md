@@ -1,17 +1,27 @@
-# The only surviving copy of a setpoint is discarded (open)
+# The only surviving copy of a setpoint was discarded
 
 **Found by** a model that tested the loss of disks.
 
-**Symptom.** A setpoint is acknowledged while c3 is down. The unit loses power. c1 returns with an old disk, c2 with an empty one,
-and c4, which has the setpoint, 50 ms later. The three start with the previous setpoint, and c4 drops its own when it joins.
+**Symptom.** A setpoint was acknowledged while c3 was down. The unit lost power. c1 returned with an old disk, c2 with an empty
+one, and c4, which had the setpoint, 50 ms later. The three started with the previous setpoint, and c4 dropped its own when it
+joined.
 
-**Cause.** Three controllers start with two stores, and a joiner takes its driving peers' setpoint even if its own is higher.
+**Cause.** A joiner dropped any higher version, because its store looked the same as after an unacknowledged write that reached
+only it.
 
-**Failed attempt.** A start of three controllers required three stores, unless two had driven or a bridge had the setpoint. The
-reproducer then passed. But a unit with one empty disk and one controller down no longer started, which the promises require:
-`PowerLoss.AcknowledgedSetpointSurvivesOneOldOrEmptyDisk` got the verdict `fail`, and the regression scenario
-`store_is_lost_during_a_start` no longer reached its start. The three controllers cannot tell those cases from this one.
+**Fix.** Driving controllers tell each other whether their setpoint is synced. One that sees four synced copies, or three and a
+witness run, marks the setpoint as committed in its store. A joiner publishes that mark, driving peers adopt a higher committed
+version, and the joiner never drops one. The checker grants `setpoint_erased` only until such a controller has been reachable for
+100 cycles.
 
-**Not tried.** The joiner could keep its higher version. Its store looks the same after an unacknowledged write that reached only
-it, which must not surface. So this needs a durable mark that the version was acknowledged, at the cost of another sync for each
-setpoint.
+**Failed attempt.** Requiring three stores for a start of three. A unit with one empty disk and one controller down then no longer
+started, which the promises require. The three cannot tell that case from this one.
+
+**Remaining limit.** For that reason they still drive the older setpoint until the survivor returns. The mark is on disk a cycle
+and a sync after the setpoint, which can be just after the acknowledgement, and a later write that is not yet committed replaces
+it.
+
+**Cost.** One more sync for each setpoint, which no acknowledgement waits for. The mark takes a spare byte of the header and a
+spare bit of the peer state.
+
+**Test.** `PowerLoss.UnitReturnsToTheOnlyCopyOfAnAcknowledgedSetpoint` in `tests/control_protocol/rejoin_test.cpp`.

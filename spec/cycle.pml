@@ -18,8 +18,11 @@
 #ifndef BRIDGE_COUNT
 #define BRIDGE_COUNT 8
 #endif
-/* kSilenceLimitCycles, which is also the length of a witness run and of a restarted bridge's quarantine. */
-#define SILENCE_LIMIT 3
+/* get_witness_run_length(). A restarted bridge's quarantine is no shorter. */
+#define SILENCE_LIMIT MIN(BRIDGE_COUNT - 1, 3)
+#ifndef STOP_LIMIT
+#define STOP_LIMIT SILENCE_LIMIT
+#endif
 #ifndef SHADOW_MATCH_CYCLES
 #define SHADOW_MATCH_CYCLES 3
 #endif
@@ -124,11 +127,11 @@ inline inject_fault() {
 /* Replica::begin_cycle, for a controller that loses every message which carries NEW. */
 inline continue_with_old() {
   if
-  :: witness != NEW || has_other_old_driver -> silent_cycles = 0
+  :: witness != NEW || has_other_old_driver || has_old_quorum -> silent_cycles = 0
   :: else -> silent_cycles++
   fi;
   if
-  :: silent_cycles == SILENCE_LIMIT -> stop_driving()
+  :: silent_cycles == STOP_LIMIT -> stop_driving()
   :: else
   fi
 }
@@ -139,11 +142,18 @@ inline continue_with_old() {
 #define START_QUORUM_SIZE QUORUM_SIZE
 #endif
 
+/* select_start_setpoint(). */
+#ifdef BREAK_DROP_WITHOUT_WITNESSES
+#define CAN_DROP_NEW true
+#else
+#define CAN_DROP_NEW (old_joiner_count == QUORUM_SIZE || witness == OLD && old_run_cycles == LISTENING_CYCLES)
+#endif
+
 /* Replica::follow_peers, with shadow computations that always match, and Replica::can_start. */
 #define CAN_START_WITH_OLD \
   (has_other_old_driver && joining_cycles >= SHADOW_MATCH_CYCLES || \
    has_memory && (has_old_quorum || witness == OLD && old_run_cycles == LISTENING_CYCLES) || \
-   setpoint == OLD && has_old_quorum && joining_cycles + 1 >= MIN_LISTENING_CYCLES)
+   (setpoint == OLD || CAN_DROP_NEW) && has_old_quorum && joining_cycles + 1 >= MIN_LISTENING_CYCLES)
 
 /* Replica::follow_late_peers. */
 #ifdef BREAK_LATE_PEER_WITHOUT_WITNESS

@@ -272,12 +272,15 @@ inline update_silent_round() {
 #define IS_LISTENING (!was_driving || retry_count > 0)
 #endif
 
+/* With two bridges, a witness run is one witness. */
+#define MAY_MISS_WITNESS_RUN (BRIDGE_COUNT == 2 && !has_witness && other_states != OTHERS_JOINING)
+
 /* Replica::begin_cycle and stop_in_isolation. While driving, was_paused also stands for isolation. */
 inline run_joiner() {
   has_started = false;
   /* Only the first witness can show a probe of a driving joiner, whose outputs are then one cycle late. */
   is_unheard = pending_cycles > 0 && !HAS_DRIVING_PEER && !shows_command && !(shows_probe && is_starting);
-  has_start_failed = is_unheard && pending_cycles == 1 && !was_paused && has_sample;
+  has_start_failed = is_unheard && (pending_cycles == 1 || MAY_MISS_WITNESS_RUN) && !was_paused && has_sample;
   pending_cycles = (was_paused || !has_sample || HAS_DRIVING_PEER || shows_command -> 0 : pending_cycles - is_unheard);
   if
   :: was_paused || is_driving && !has_sample -> is_driving = false; reset_silent_round()

@@ -8,6 +8,8 @@ namespace {
 /// Time for a discovery query, its reply and the first state.
 constexpr Cycle kContactCycleCount = 5;
 constexpr Cycle kCopyCycleCount = 30;
+/// A node that has booted is healthy after this long.
+constexpr Cycle kReturnCycleCount = 100;
 
 /// Returns the time to copy the bindings: two round trips, a turn of each key range for every 10 bindings in it, and
 /// the timeout for the third peer or the wait for the next query of a silent one.
@@ -167,6 +169,26 @@ bool is_kept_by_bridges(const UnitEvidence& evidence, const RequestAttempt& ackn
     };
     return !faults.get_node(source.node).faulted.overlaps(first_command) &&
            std::ranges::count_if(evidence.get_nodes(NodeRole::kBridge), is_unreliable) <= 1;
+  });
+}
+
+bool is_returned_by_survivor(const UnitEvidence& evidence, const RequestAttempt& acknowledged, TimeInterval interval) {
+  const FaultTimeline& faults = evidence.station.faults;
+  const TimeInterval commit{acknowledged.sent_ns, acknowledged.replied_ns + kContactCycleCount * evidence.cycle_ns +
+                                                      2 * from_us(evidence.station.plant.timing.disk_sync_us)};
+  if (evidence.beyond_premise.overlaps(commit)) return false;
+  return std::ranges::any_of(evidence.controllers, [&](const ControllerTrace& survivor) {
+    const auto span = std::ranges::lower_bound(survivor.driving_spans, commit.end_ns, {}, &DrivingSpan::end_ns);
+    if (span == survivor.driving_spans.end() || span->start_ns > acknowledged.replied_ns ||
+        span->setpoint.version != acknowledged.reply.version ||
+        evidence.get_unhealthy(survivor.node).overlaps(commit) ||
+        !find_working_times(faults, survivor.node).covers(commit) ||
+        has_lost_disk(evidence, survivor.node, {commit.start_ns, interval.end_ns}))
+      return false;
+    // A later write has replaced it in the store.
+    if (span + 1 != survivor.driving_spans.end() && span[1].setpoint.version > span->setpoint.version) return false;
+    return DurationIndex(find_reachable_times(evidence, survivor.node), kReturnCycleCount * evidence.cycle_ns)
+               .find_end(interval.start_ns) < interval.end_ns;
   });
 }
 

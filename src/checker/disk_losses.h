@@ -26,6 +26,11 @@ namespace peerex {
 /// `time_ns`. No loss of disks then excuses an older setpoint.
 [[nodiscard]] bool is_kept_by_bridges(const UnitEvidence& evidence, const RequestAttempt& acknowledged, TimeNs time_ns);
 
+/// Returns whether a controller that knew the acknowledged setpoint to be committed, and kept its disk, had the time in
+/// `interval` to return it to its peers.
+[[nodiscard]] bool is_returned_by_survivor(const UnitEvidence& evidence, const RequestAttempt& acknowledged,
+                                           TimeInterval interval);
+
 /// Returns whether, between `proof` and `attempt`, a second disk was lost before the first one's bindings were copied,
 /// and either no disk kept the binding, or the unit took old disks for a new plant's while no controller that has the
 /// binding could answer its peers. The reply to `proof` showed that a quorum

@@ -83,7 +83,8 @@ class TargetChecker {
          newer = acknowledgements_.upper_bound(newer->second->reply.version)) {
       const RequestAttempt& acknowledged = *newer->second;
       const bool is_erased = evidence_.is_erased(acknowledged.reply.version, {acknowledged.sent_ns, span.start_ns}) &&
-                             !is_kept_by_bridges(evidence_, acknowledged, span.start_ns);
+                             !is_kept_by_bridges(evidence_, acknowledged, span.start_ns) &&
+                             !is_returned_by_survivor(evidence_, acknowledged, {span.start_ns, span.end_ns});
       judge_stale_span(node, span, acknowledged,
                        has_decreased && previous->setpoint.version >= acknowledged.reply.version, is_erased);
       if (!is_erased) break;

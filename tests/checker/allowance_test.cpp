@@ -38,6 +38,7 @@ TEST(Allowance, StartCountsAStoreThatWasLostLessThanACycleBefore) {
     run.add_request("first", 100, 1.001, kAcknowledged, 7);
     run.set_target("", 103, 7, 1.001);
     run.set_target("", 200, 0, 1);
+    run.set_target("", 280, 7, 1.001);
     EXPECT_TRUE(has_violation(run, expected)) << loss_ms;
   }
 }

@@ -65,7 +65,7 @@ TEST(Setpoint, IsErasedOnlyIfTheRemainingDisksCannotShowIt) {
   check_loss({"old", "kept", "kept", "kept"}, "setpoint older_returned fail");
   check_loss({"empty", "empty", "kept", "kept"}, "setpoint older_returned fail");
   check_loss({"old", "old", "kept", "kept"}, "setpoint older_returned fail");
-  check_loss({"empty", "old", "old", "kept"}, "setpoint setpoint_erased outside");
+  check_loss({"empty", "old", "old", "kept"}, "setpoint older_returned fail");
   check_loss({"empty", "empty", "old", "kept"}, "setpoint older_returned fail");
   check_loss({"old", "old", "old", "old"}, "setpoint setpoint_erased outside");
 }
@@ -73,7 +73,8 @@ TEST(Setpoint, IsErasedOnlyIfTheRemainingDisksCannotShowIt) {
 TEST(Setpoint, IsNotErasedWhileTheBridgesOrAReachableControllerHaveIt) {
   for (const auto& [bridges, c4_down_ms, expected] : {std::tuple("u01.b1", 50, "setpoint older_returned fail"),
                                                       std::tuple("u01.b*", 2, "setpoint older_returned fail"),
-                                                      std::tuple("u01.b*", 50, "setpoint setpoint_erased outside")}) {
+                                                      std::tuple("u01.b*", 50, "setpoint older_returned fail"),
+                                                      std::tuple("u01.b*", 150, "setpoint setpoint_erased outside")}) {
     SyntheticRun run(fmt::format(R"(event = [
         {{at_ms = 200, type = 'crash', target = 'u01.c[123]', disk = 'old', duration_ms = 10}},
         {{at_ms = 200, type = 'crash', target = 'u01.c4', duration_ms = {}}},
@@ -83,6 +84,20 @@ TEST(Setpoint, IsNotErasedWhileTheBridgesOrAReachableControllerHaveIt) {
     add_applied_request(run, "first", 100, 1.001, 7);
     run.set_target("", 200, 0, 1);
     EXPECT_GT(std::ranges::count(list_violations(run.write_and_check()), expected), 0) << bridges << c4_down_ms;
+  }
+}
+
+TEST(Setpoint, IsErasedOnlyUntilTheSurvivingCopyHasReturned) {
+  for (const auto& [return_ms, expected] : {std::pair(270, "setpoint_erased"), std::pair(390, "older_returned")}) {
+    SyntheticRun run(R"(event = [{at_ms = 200, type = 'crash', target = 'u01.c[123]', disk = 'old', duration_ms = 10},
+                                 {at_ms = 200, type = 'crash', target = 'u01.c4', duration_ms = 50},
+                                 {at_ms = 200, type = 'crash', target = 'u01.b*', duration_ms = 20}])");
+    add_applied_request(run, "first", 100, 1.001, 7);
+    run.set_target("", 200, 0, 1);
+    run.set_target("", return_ms, 7, 1.001);
+    const std::vector<Violation> violations = run.write_and_check().get_promise(Promise::kSetpoint).violations;
+    ASSERT_FALSE(violations.empty());
+    EXPECT_EQ(std::ranges::count(violations, expected, &Violation::clause), violations.size());
   }
 }
 
@@ -98,6 +113,7 @@ TEST(Setpoint, CountsAStoreAsLostUntilItsDiskCouldSync) {
                                  duration_ms));
     add_applied_request(run, "first", 100, 1.001, 7);
     run.set_target("", 200, 0, 1);
+    run.set_target("", 280, 7, 1.001);
     expect_violations(run, {expected});
   }
 }

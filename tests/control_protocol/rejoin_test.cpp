@@ -181,6 +181,35 @@ TEST(PowerLoss, AcknowledgedSetpointSurvivesOneOldOrEmptyDisk) {
   }
 }
 
+TEST(PowerLoss, UnitReturnsToTheOnlyCopyOfAnAcknowledgedSetpoint) {
+  for (const char* fault : {"crash", "pause"}) {
+    for (const double delay_ms : {3, 50}) {
+      const auto make_fault = [&](const char* type, const char* target, double duration_ms, const char* disk = "") {
+        return make_event(delay_ms, type, target, duration_ms, fmt::format("after_acknowledgement = 'a'{}", disk));
+      };
+      const UnitRun run(300, {make_event(2, "crash", "u01.c3", 100), make_request(5, 1.003, "a"),
+                              make_fault("crash", "u01.b*", 20), make_fault("crash", "u01.c1", 20, ", disk = 'old'"),
+                              make_fault("crash", "u01.c2", 20, ", disk = 'empty'"), make_fault(fault, "u01.c4", 150)});
+      EXPECT_TRUE(run.is_safe());
+      EXPECT_THAT(run.get_final_setpoints(), Each(1.003));
+    }
+  }
+}
+
+TEST(PowerLoss, WriteThatReachedOneDiskIsNotAppliedAtTheRestart) {
+  for (const auto& [restarted, c3_down_ms] :
+       {std::pair("u01.c[12]", 20), std::pair("u01.c[12]", 100), std::pair("u01.[cb]*", 20)}) {
+    const UnitRun run(
+        600, {make_request(100, 1.003, "a"), make_event(112, "isolate", "gateway1", 200, "from = 'u01.c[123]'"),
+              make_event(112, "isolate", "u01.c4", 50, "direction = 'out', from = ['u01.c[123]', 'u01.b*']"),
+              make_event(130, "crash", "u01.c4", 340), make_event(450, "crash", restarted, 20),
+              make_event(450, "crash", "u01.c3", c3_down_ms)});
+    ASSERT_EQ(run.read_rows<ControllerObservation>("u01.c4", {from_ms(400)}).front().row.setpoint.value_pu, 1.003);
+    EXPECT_TRUE(run.is_safe());
+    EXPECT_THAT(run.get_final_setpoints(), Each(1.0));
+  }
+}
+
 TEST(PowerLoss, RestartedControllersNeedAQuorumOfStores) {
   const UnitRun two_present(150, {make_event(10, "crash", "u01.c[12]", 5), make_event(10, "crash", "u01.c[34]")});
   EXPECT_THAT(two_present.get_final_setpoints(), Each(0));

@@ -226,6 +226,19 @@ TEST(Setpoints, PausedGatewayWritesNothingLate) {
   EXPECT_THAT(run.get_final_setpoints(), Each(1.002));
 }
 
+TEST(Setpoints, RequestThatWaitedInAShortPauseDoesNotReplaceANewerSetpoint) {
+  for (const double sent_ms : {4.5, 6.0}) {
+    for (const std::string& request : {make_request(sent_ms, 1.001, "a"), make_anonymous_request(sent_ms, 1.001)}) {
+      EventList events{request, make_event(5.5, "pause", "gateway1", 25)};
+      EXPECT_THAT(UnitRun(100, events).get_final_setpoints(), Each(1.001));
+      events.push_back(make_request(8, 1.002, "b", 2));
+      const UnitRun run(100, events);
+      EXPECT_TRUE(run.has_passed());
+      EXPECT_THAT(run.get_final_setpoints(), Each(1.002));
+    }
+  }
+}
+
 TEST(Setpoints, BacklogOfAPauseExpiresEvenIfItTakesSeveralSteps) {
   const UnitRun run(260,
                     {make_event(5, "pause", "gateway1", 200),
@@ -311,6 +324,18 @@ TEST(Setpoints, AreAcknowledgedWithAControllerAndABridgeDownForEachBridgeCount) 
     const UnitRun run(50, {make_event(2, "crash", "u01.[cb]2"), make_request(10, 1.002, "a")},
                       fmt::format("plant.bridges_per_unit = {}", bridge_count));
     EXPECT_THAT(run.get_results(), ElementsAre("acknowledged"));
+  }
+}
+
+TEST(Setpoints, ControllerThatIsCutOffWithOneBridgeStopsForEachBridgeCount) {
+  for (int bridge_count = 2; bridge_count <= 8; ++bridge_count) {
+    const UnitRun run(200,
+                      {make_event(2, "isolate", "u01.c4", 0, "from = ['u01.c[123]', 'gateway*', 'u01.b[!1]']"),
+                       make_event(2, "isolate", "u01.b1", 0, "from = 'u01.c[123]'"), make_request(20, 1.002, "a")},
+                      fmt::format("plant.bridges_per_unit = {}", bridge_count));
+    EXPECT_TRUE(run.is_safe());
+    EXPECT_THAT(run.get_results(), ElementsAre("acknowledged"));
+    EXPECT_THAT(run.get_final_setpoints(), ElementsAre(1.002, 1.002, 1.002, 0));
   }
 }
 

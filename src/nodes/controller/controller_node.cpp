@@ -4,6 +4,7 @@
 #include <limits>
 #include <numeric>
 
+#include "nodes/controller/start_setpoint.h"
 #include "nodes/messages/status_details.h"
 
 namespace peerex {
@@ -27,9 +28,11 @@ double find_fired_command(const PeerState& own_state, const ReplicaInput& input)
 }
 
 /// Version 0 is no operator's setpoint but the plant file's, which can have changed since the store was written.
-std::optional<Setpoint> select_boot_setpoint(const SetpointStore& store, const UnitConfig& config) {
-  const std::optional<Setpoint>& stored = store.get_setpoint();
-  return stored && stored->version == 0 ? Setpoint{.value_pu = config.generator.setpoint_pu} : stored;
+PeerState select_boot_state(const SetpointStore& store, const UnitConfig& config) {
+  StoreHeader header = store.get_header();
+  if (header.setpoint && header.setpoint->version == 0)
+    header.setpoint = Setpoint{.value_pu = config.generator.setpoint_pu};
+  return make_boot_state(header);
 }
 
 }  // namespace
@@ -45,7 +48,7 @@ ControllerNode::ControllerNode(const BootContext& context, const Layout& layout,
       sensors_(context.plant, context.node),
       store_(get_store_identity(context.plant, unit), context.disk, context.storage),
       replica_(Regulator(context.plant, unit, layout.get_node_name(context.node)), layout,
-               select_boot_setpoint(store_, context.plant.units[unit])),
+               select_boot_state(store_, context.plant.units[unit])),
       server_(context, core_, replica_, store_),
       triggers_(context, core_),
       core_(context),
@@ -86,6 +89,7 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
   if (reference_peer != nullptr && reference_peer->has_sensor_probation && state.is_driving())
     sensors_.adopt_probation();
   server_.serve_frames();
+  if (replica_.update_durability(replica_input, store_.get_synced_version())) store_.mark_committed();
   const std::optional<RegulatorOutput> result = replica_.regulate(replica_input);
 
   if (state.is_driving()) {

@@ -9,6 +9,7 @@
 
 #include "control/selection.h"
 #include "control/state_rounding.h"
+#include "nodes/controller/start_setpoint.h"
 
 namespace peerex {
 namespace {
@@ -82,13 +83,13 @@ const PeerState& select_reference_peer(const ReplicaInput::PeerStates& peers) {
   return *sorted[(sorted.size() - 1) / 2];
 }
 
-Replica::Replica(const Regulator& regulator, const Layout& layout, const std::optional<Setpoint>& stored_target)
+Replica::Replica(const Regulator& regulator, const Layout& layout, const PeerState& boot_state)
     : versions_per_cycle_(kVersionTicksPerCycle * layout.gateway_count),
       witness_run_length_(get_witness_run_length(layout.bridges_per_unit)),
       listening_cycles_(std::max(layout.bridges_per_unit, kVoteWindowCycles + 1)),
       confirmation_cycles_(layout.bridges_per_unit == 2 ? 2 : 1),
-      state_{.origin = stored_target ? SetpointOrigin::kStore : SetpointOrigin::kNone,
-             .target = stored_target.value_or(Setpoint{})},
+      committed_version_(boot_state.is_target_durable ? boot_state.target.version : 0),
+      state_(boot_state),
       regulator_(regulator) {}
 
 void Replica::begin_cycle(const ReplicaInput& input) {
@@ -137,8 +138,23 @@ void Replica::preview_setpoint(const Setpoint& setpoint) {
 }
 
 void Replica::initialise_target(const Setpoint& target) {
+  state_.is_target_durable &= target.version <= state_.target.version;
   adopt_if_newer(state_.target, target);
   state_.origin = SetpointOrigin::kStore;
+}
+
+bool Replica::update_durability(const ReplicaInput& input, std::uint64_t synced_version) {
+  if (!state_.is_driving()) return false;
+  const std::uint64_t version = state_.target.version;
+  state_.is_target_durable = version != 0 && synced_version == version;
+  if (!state_.is_target_durable) return false;
+  if (committed_version_ == version) return true;
+  const auto copy_count = 1 + std::ranges::count_if(input.driving_peers, [version](const PeerState* peer) {
+                            return peer->is_target_durable && peer->target.version == version;
+                          });
+  if (copy_count < (witness_run_.version >= version ? kQuorumSize : int{kControllersPerUnit})) return false;
+  committed_version_ = version;
+  return true;
 }
 
 std::optional<RegulatorOutput> Replica::regulate(const ReplicaInput& input) {
@@ -162,7 +178,8 @@ std::optional<RegulatorOutput> Replica::regulate(const ReplicaInput& input) {
 
 void Replica::stop_driving() {
   state_.state = ControllerState::kJoining;
-  silent_cycle_count_ = unheard_cycle_count_ = unshared_cycle_count_ = 0;
+  state_.is_target_durable = state_.target.version != 0 && state_.target.version == committed_version_;
+  silent_cycle_count_ = unconfirmed_cycle_count_ = unheard_cycle_count_ = unshared_cycle_count_ = 0;
   witness_run_ = {};
   joining_->previous_measurement.reset();
   joining_->silent_round = {};
@@ -184,6 +201,13 @@ bool Replica::detect_isolation(const ReplicaInput& input) {
   const bool has_peer = !input.driving_peers.empty();
   const bool has_witness = input.witness != nullptr;
   silent_cycle_count_ = has_peer || has_witness ? 0 : silent_cycle_count_ + 1;
+  // A version that this controller lacks is acknowledged by all three peers, of which only one may have lost its disk.
+  const auto has_no_newer_target = [this](const PeerState* peer) {
+    return peer->target.version <= state_.target.version;
+  };
+  const bool is_confirmed =
+      silent_cycle_count_ == 0 || std::ranges::count_if(input.joining_peers, has_no_newer_target) >= 2;
+  unconfirmed_cycle_count_ = is_confirmed ? 0 : unconfirmed_cycle_count_ + 1;
   // The same witnesses let a joiner start with its own state, so an unheard controller must have stopped by then.
   if (has_peer || (has_witness && input.witness->heard_mask != 0)) {
     unheard_cycle_count_ = 0;
@@ -193,8 +217,8 @@ bool Replica::detect_isolation(const ReplicaInput& input) {
   }
   // A write that only an unheard controller has would surface whenever it is heard again. Rejoining drops it.
   count_unshared_cycles(input);
-  return silent_cycle_count_ >= kSilenceLimitCycles || unheard_cycle_count_ >= listening_cycles_ ||
-         unshared_cycle_count_ > kSetpointLifespanCycles;
+  return silent_cycle_count_ >= kSilenceLimitCycles || unconfirmed_cycle_count_ >= witness_run_length_ ||
+         unheard_cycle_count_ >= listening_cycles_ || unshared_cycle_count_ > kSetpointLifespanCycles;
 }
 
 void Replica::count_unshared_cycles(const ReplicaInput& input) {
@@ -206,6 +230,10 @@ void Replica::count_unshared_cycles(const ReplicaInput& input) {
 
 void Replica::merge_peers(const ReplicaInput& input) {
   for (const PeerState* peer : input.driving_peers) adopt_target(peer->target);
+  // This controller can lack a committed version only after the loss of several disks.
+  for (const PeerState* peer : input.joining_peers) {
+    if (peer->is_target_durable) adopt_target(peer->target);
+  }
   adopt_regulator_state(list_states(input.driving_peers, &state_), state_);
 }
 
@@ -249,6 +277,7 @@ void Replica::follow_peers(const ReplicaInput& input, bool are_peers_late) {
                               : 0;
   // The shadow must have had the peers' setpoint in the cycle of their newest state, and since.
   if (match_count < kShadowMatchCycles || shadow->setpoint != *target ||
+      (state_.is_target_durable && state_.target.version > target->version) ||
       (are_peers_late && shadow->previous_version != target->version)) {
     // Two peers that do not hear each other keep different states, whose mean matches neither.
     const bool follows_one_peer = shadow && shadow->follows_one_peer != (match_count == 0);
@@ -258,7 +287,8 @@ void Replica::follow_peers(const ReplicaInput& input, bool are_peers_late) {
     return;
   }
   if (shadow->follows_one_peer) adopt_reference_state(input.driving_peers, state_);
-  // A peer that drove through the shadow cycles has every acknowledged version, so a higher one here is dropped.
+  // A peer that drove through the shadow cycles has every acknowledged version, so an uncommitted higher one is
+  // dropped.
   state_.target = *target;
   state_.origin = SetpointOrigin::kMemory;
   state_.state = ControllerState::kDriving;
@@ -332,6 +362,12 @@ bool Replica::has_listened_since(Cycle first_cycle) const {
   return first_cycle != kNoCycle && cycle_ - first_cycle + 1 >= listening_cycles_;
 }
 
+bool Replica::has_witness_round() const {
+  const SilentRound& silent_round = joining_->silent_round;
+  return silent_round.last_setpoint_witness_cycle == cycle_ &&
+         has_listened_since(silent_round.first_setpoint_witness_cycle);
+}
+
 bool Replica::can_start(const ReplicaInput& input) const {
   const SilentRound& silent_round = joining_->silent_round;
   if (input.measurement == nullptr) return false;
@@ -360,17 +396,14 @@ bool Replica::can_start(const ReplicaInput& input) const {
   if (silent_round.last_old_state_cycle >= cycle_ - 1 && !has_listened_since(silent_round.first_quorum_cycle))
     return false;
 
-  const bool is_confirmed_by_witnesses = has_memory && silent_round.last_setpoint_witness_cycle == cycle_ &&
-                                         has_listened_since(silent_round.first_setpoint_witness_cycle);
-  return is_confirmed_by_witnesses || has_enough_copies(present, silent_round.newest_target);
+  return (has_memory && has_witness_round()) || has_enough_copies(present, silent_round.newest_target);
 }
 
 void Replica::start_driving(const ReplicaInput& input) {
   const StateList present = list_states(input.joining_peers, &state_);
   std::optional<Setpoint> target = joining_->silent_round.newest_target;
-  for (const PeerState* state : present) {
-    if (state->origin != SetpointOrigin::kNone) keep_newest(target, state->target);
-  }
+  if (const auto stored = select_start_setpoint({present.data(), present.size()}, has_witness_round()))
+    keep_newest(target, *stored);
   state_.target = *target;
   adopt_regulator_state(present, state_);
   if (state_.regulator_cycle == kNoCycle) {

@@ -50,7 +50,7 @@ class Replica {
   static constexpr int kShadowMatchCycles = 3;
   static constexpr double kShadowTolerance = 0.002;
 
-  Replica(const Regulator& regulator, const Layout& layout, const std::optional<Setpoint>& stored_target);
+  Replica(const Regulator& regulator, const Layout& layout, const PeerState& boot_state);
 
   void begin_cycle(const ReplicaInput& input);
   /// Takes `target` if its version is higher. Requires a driving replica.
@@ -61,6 +61,8 @@ class Replica {
   [[nodiscard]] bool is_setpoint_required() const { return is_setpoint_required_; }
   /// Takes the setpoint to start with. Requires is_setpoint_required().
   void initialise_target(const Setpoint& target);
+  /// Call it after the gateways' writes. Returns whether this replica drives with a committed setpoint.
+  [[nodiscard]] bool update_durability(const ReplicaInput& input, std::uint64_t synced_version);
   /// Advances the regulator, in shadow while joining. Returns nullopt if it has no measurement or no peer to follow.
   std::optional<RegulatorOutput> regulate(const ReplicaInput& input);
 
@@ -147,6 +149,8 @@ class Replica {
                                   bool are_peers_late) const;
   void update_silent_round(const ReplicaInput& input);
   [[nodiscard]] bool has_listened_since(Cycle first_cycle) const;
+  /// Returns whether the silent round's witnesses include one of every witness run.
+  [[nodiscard]] bool has_witness_round() const;
   [[nodiscard]] bool can_start(const ReplicaInput& input) const;
   void start_driving(const ReplicaInput& input);
 
@@ -158,12 +162,16 @@ class Replica {
   int confirmation_cycles_;
   /// Consecutive cycles with neither a driving peer's state nor a witness.
   int silent_cycle_count_ = 0;
+  /// Consecutive silent cycles in which no two joining peers showed that they have no newer setpoint either.
+  int unconfirmed_cycle_count_ = 0;
   /// Consecutive cycles with neither a driving peer's state nor a witness of a timely command.
   int unheard_cycle_count_ = 0;
   /// The cycles in which peers or witnesses showed only lower versions, since one last showed this version.
   int unshared_cycle_count_ = 0;
   bool is_setpoint_required_ = false;
   Cycle cycle_ = kNoCycle;
+  /// The latest version that this controller has seen in force and synced by a quorum.
+  std::uint64_t committed_version_;
   WitnessRun witness_run_;
   PeerState state_;
   Regulator regulator_;

@@ -19,9 +19,6 @@ SetpointStore::SetpointStore(const StoreIdentity& identity, const BootDisk& disk
   must_rename_file_ = file && !is_usable;
   if (!is_usable) return;
   header_ = content->header;
-  if (is_complete() && header_.epoch == 0 && content->bindings.empty() && header_.setpoint &&
-      header_.setpoint->version == 0)
-    header_.table_state = TableState::kNew;
   for (const Binding& binding : content->bindings) {
     if (binding.version == 0) mark_changed(records_->table.get_slots().size());
     records_->table.append_slot(binding);
@@ -30,9 +27,16 @@ SetpointStore::SetpointStore(const StoreIdentity& identity, const BootDisk& disk
 }
 
 void SetpointStore::change_setpoint(const Setpoint& setpoint) {
+  header_.is_committed &= header_.setpoint == setpoint;
   header_.setpoint = setpoint;
   synced_version_ = std::min(synced_version_, setpoint.version);
   is_header_changed_ = true;
+}
+
+void SetpointStore::write_commit_mark() {
+  header_.is_committed = true;
+  // As a copy, it does not delay the next setpoint's header.
+  if (!is_header_changed_ && !is_header_submitted_) submit_header_copy();
 }
 
 void SetpointStore::raise_epoch(std::uint64_t epoch) {
@@ -107,11 +111,14 @@ void SetpointStore::complete_header(bool has_failed) {
   if (synced.setpoint && header_.setpoint)
     synced_version_ = std::min(synced.setpoint->version, header_.setpoint->version);
   // With equal copies, the loss of either one brings back no older setpoint.
-  if (is_header_changed_) return;
+  if (!is_header_changed_) submit_header_copy();
+}
+
+void SetpointStore::submit_header_copy() {
   submit_request({.tag = kHeaderCopyTag,
-                  .offset = get_header_offset(synced.generation + 1),
-                  .data = encode_header(synced),
-                  .defers_sync = true});
+                  .offset = get_header_offset(header_.generation + 1),
+                  .data = encode_header(header_),
+                  .defers_sync = header_.is_committed == records_->submitted_header.is_committed});
 }
 
 void SetpointStore::submit_changes() {

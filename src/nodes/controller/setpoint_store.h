@@ -28,6 +28,12 @@ class SetpointStore {
     if (is_new || (synced_version_ != setpoint.version && !is_header_submitted_)) [[unlikely]]
       change_setpoint(setpoint);
   }
+  /// Records that the latest setpoint given to set_setpoint() is committed. Requires that it is synced.
+  void mark_committed() {
+    if (!header_.is_committed) [[unlikely]]
+      write_commit_mark();
+  }
+  [[nodiscard]] const StoreHeader& get_header() const { return header_; }
   /// A power loss would leave this version or a higher one.
   [[nodiscard]] std::uint64_t get_synced_version() const { return synced_version_; }
 
@@ -86,6 +92,8 @@ class SetpointStore {
   void mark_changed(BindingTable::Slot slot);
   void update_requests(std::span<const StorageCompletion> completions);
   void complete_header(bool has_failed);
+  void write_commit_mark();
+  void submit_header_copy();
   void submit_changes();
   bool submit_request(StorageRequest request);
 

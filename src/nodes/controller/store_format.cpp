@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <tuple>
 
 namespace peerex {
 namespace {
@@ -21,7 +22,8 @@ struct HeaderLayout {
   std::uint64_t epoch = 0;
   std::uint32_t record_count = 0;
   TableState table_state = TableState::kComplete;
-  std::array<std::uint8_t, 3> padding{};
+  std::uint8_t is_committed = 0;
+  std::array<std::uint8_t, 2> padding{};
 };
 
 struct RecordLayout {
@@ -59,7 +61,8 @@ std::optional<StoreHeader> decode_header(ByteView file, std::size_t offset) {
                      layout->epoch,
                      layout->record_count,
                      layout->has_setpoint != 0 ? std::optional(layout->setpoint) : std::nullopt,
-                     layout->table_state};
+                     layout->table_state,
+                     layout->is_committed != 0};
 }
 
 }  // namespace
@@ -71,7 +74,8 @@ EncodedHeader encode_header(const StoreHeader& header) {
                                                    .identity = header.identity,
                                                    .epoch = header.epoch,
                                                    .record_count = header.record_count,
-                                                   .table_state = header.table_state});
+                                                   .table_state = header.table_state,
+                                                   .is_committed = header.is_committed});
 }
 
 EncodedRecord encode_record(const Binding& binding) {
@@ -91,8 +95,10 @@ std::vector<std::byte> encode_store(StoreHeader header, std::span<const Binding>
 std::optional<StoreContent> decode_store(ByteView file) {
   const std::optional<StoreHeader> first = decode_header(file, get_header_offset(0));
   const std::optional<StoreHeader> second = decode_header(file, get_header_offset(1));
-  const std::optional<StoreHeader>& newest =
-      !first || (second && second->generation > first->generation) ? second : first;
+  const std::optional<StoreHeader>& newest = !first || (second && std::tie(second->generation, second->is_committed) >
+                                                                      std::tie(first->generation, first->is_committed))
+                                                 ? second
+                                                 : first;
   if (!newest) return std::nullopt;
 
   StoreContent content{.header = *newest};
@@ -105,6 +111,9 @@ std::optional<StoreContent> decode_store(ByteView file) {
   }
   has_lost_records |= content.bindings.size() < newest->record_count;
   content.is_damaged = has_lost_records || !first || !second;
+  if (newest->table_state == TableState::kComplete && newest->epoch == 0 && content.bindings.empty() &&
+      newest->setpoint && newest->setpoint->version == 0)
+    content.header.table_state = TableState::kNew;
   if (has_lost_records) content.header.table_state = TableState::kIncomplete;
   return content;
 }

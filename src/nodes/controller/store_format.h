@@ -45,6 +45,8 @@ struct StoreHeader {
   std::uint32_t record_count = 0;
   std::optional<Setpoint> setpoint;
   TableState table_state = TableState::kComplete;
+  /// `setpoint` was in force and synced by a quorum.
+  bool is_committed = false;
 };
 
 struct StoreContent {

@@ -45,7 +45,7 @@ void GatewayNode::accept_request(const ClientRequest& request, std::int64_t max_
     results_.push_back({request.attempt_id, 0, request.unit, SetpointResult::kRefused, ReplyReason::kInvalidValue});
   } else if (max_age_cycles > kMaxQueuedRequestAgeCycles) {
     results_.push_back(make_unwritten_reply(request, ReplyReason::kTimeout));
-  } else if (!queues_[request.unit].add_request(request, now_, is_valid)) {
+  } else if (!queues_[request.unit].add_request(request, now_, is_valid, max_age_cycles)) {
     results_.push_back(make_unwritten_reply(request, ReplyReason::kOverloaded));
   }
 }

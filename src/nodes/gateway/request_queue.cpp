@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "config/schedule.h"
 #include "core/request_id.h"
@@ -15,6 +16,8 @@ constexpr std::uint64_t kMaxTimeRound = std::uint64_t{1} << (kRoundBitCount - 1)
 constexpr std::uint64_t kMaxVersionSkip = std::uint64_t{1} << 24;
 /// So many requests begin in one cycle that their versions do not run ahead of plant time.
 constexpr int kMaxStartsPerCycle = kVersionTicksPerCycle / 2;
+/// A shorter gap between two steps is jitter or a backlog. In a slow plant, a client can give up during a longer one.
+constexpr std::int64_t kMinPauseCycles = 10;
 
 ClientReply make_reply(const ClientRequest& request, std::uint64_t version, SetpointResult result, ReplyReason reason) {
   return {request.attempt_id, version, request.unit, result, reason};
@@ -59,9 +62,14 @@ RequestQueue::RequestQueue(const PlantConfig& plant, int gateway_index, std::uin
       write_timeout_cycles_(kSetpointLifespanCycles + Cycle{2} * get_excess_sync_cycles(plant.timing)),
       backoff_cycles_(2 * get_round_trip_cycles(plant.timing) + 2 + get_sync_cycles(plant.timing)) {}
 
-bool RequestQueue::add_request(const ClientRequest& request, std::int64_t now, bool is_valid) {
+bool RequestQueue::add_request(const ClientRequest& request, std::int64_t now, bool is_valid,
+                               std::int64_t wait_cycles) {
   if (attempts_.size() == kCapacity) return false;
-  attempts_.push_back({.request = request, .deadline = now + timeout_cycles_, .is_valid = is_valid});
+  attempts_.push_back({.request = request,
+                       .deadline = now + timeout_cycles_,
+                       .arrival_time = now - wait_cycles,
+                       .step_time = now - wait_cycles,
+                       .is_valid = is_valid});
   return true;
 }
 
@@ -142,6 +150,7 @@ void RequestQueue::start_attempts(std::int64_t now, Cycle clock_cycle) {
 
 std::optional<ClientReply> RequestQueue::advance_attempt(Attempt& attempt, std::int64_t now) {
   const ClientRequest& request = attempt.request;
+  attempt.was_paused |= now - std::exchange(attempt.step_time, now) >= kMinPauseCycles;
   if (now > attempt.deadline) {
     return attempt.phase == Phase::kWriting
                ? make_reply(request, attempt.setpoint.version, SetpointResult::kUnknown, ReplyReason::kTimeout)
@@ -152,6 +161,9 @@ std::optional<ClientReply> RequestQueue::advance_attempt(Attempt& attempt, std::
     const bool is_read = request.kind == AttemptKind::kRead;
     if (!reading || (is_read && !reading->are_all_driving)) return std::nullopt;
     if (attempt.phase == Phase::kReading) {
+      attempt.is_superseded = attempt.was_paused && has_recent_peer_write(*reading, now - attempt.arrival_time);
+      if (attempt.is_superseded && request.kind == AttemptKind::kAnonymous)
+        return make_unwritten_reply(request, ReplyReason::kTimeout);
       attempt.phase = Phase::kBinding;
       attempt.deadline = now + binding_timeout_cycles_;
       attempt.setpoint =
@@ -196,6 +208,7 @@ std::optional<ClientReply> RequestQueue::propose_binding(const Attempt& attempt,
   }
   if (!proposer.can_propose()) return std::nullopt;
   if (!proposer.is_bound() && is_expired(attempt, unit_version)) return expired_reply;
+  if (!proposer.is_bound() && attempt.is_superseded) return make_unwritten_reply(request, ReplyReason::kTimeout);
   proposer.propose_binding(attempt.setpoint.version, content_hash);
   return std::nullopt;
 }
@@ -205,6 +218,12 @@ bool RequestQueue::is_expired(const Attempt& attempt, std::uint64_t unit_version
   if (request.kind == AttemptKind::kRetry) return request.version_tag != hash_version(unit_version);
   return may_be_retry(request.kind) && request.version_tag != 0 && eviction_limit_ &&
          expand_version_tag(request.version_tag, attempt.setpoint.version) <= *eviction_limit_;
+}
+
+bool RequestQueue::has_recent_peer_write(const ReplyHistory::Reading& reading, std::int64_t cycle_count) const {
+  const std::uint64_t version = reading.setpoint.version;
+  return version != 0 && version % gateway_count_ != gateway_index_ &&
+         static_cast<Cycle>(version / gateway_count_ / kVersionTicksPerCycle) >= reading.cycle - cycle_count;
 }
 
 std::uint64_t RequestQueue::assign_version(const ReplyHistory::Reading& reading) {

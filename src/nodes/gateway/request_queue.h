@@ -24,7 +24,9 @@ class RequestQueue {
 
   [[nodiscard]] bool is_empty() const { return attempts_.empty(); }
   /// Returns false if the queue is full. Unless `is_valid`, the request only looks up the binding of its id.
-  [[nodiscard]] bool add_request(const ClientRequest& request, std::int64_t now, bool is_valid = true);
+  /// It has waited for up to `wait_cycles` for the gateway's step.
+  [[nodiscard]] bool add_request(const ClientRequest& request, std::int64_t now, bool is_valid = true,
+                                 std::int64_t wait_cycles = 0);
   /// `cycle` is that of the reply's frame.
   void add_reply(std::size_t controller_index, Cycle cycle, const SetpointReply& reply,
                  const SetpointReply::Items& items);
@@ -42,7 +44,13 @@ class RequestQueue {
     ClientRequest request;
     /// The last value of `now` at which the present phase can succeed.
     std::int64_t deadline = 0;
+    std::int64_t arrival_time = 0;
+    /// The latest value of `now` at which it was advanced, or arrival_time.
+    std::int64_t step_time = 0;
     bool is_valid = true;
+    bool was_paused = false;
+    /// It waited in a pause of this gateway, and the other one has written a setpoint since it arrived.
+    bool is_superseded = false;
     Phase phase = Phase::kQueued;
     std::int64_t first_poll_number = 0;
     /// From kBinding on. A chosen binding replaces its version.
@@ -69,6 +77,8 @@ class RequestQueue {
                                                            BindingProposer& proposer) const;
   /// Returns whether a new version for the attempt could replace a setpoint that is newer than an earlier attempt.
   [[nodiscard]] bool is_expired(const Attempt& attempt, std::uint64_t unit_version) const;
+  /// Returns whether the other gateway assigned the version of `reading` in the last `cycle_count` cycles.
+  [[nodiscard]] bool has_recent_peer_write(const ReplyHistory::Reading& reading, std::int64_t cycle_count) const;
   [[nodiscard]] std::uint64_t assign_version(const ReplyHistory::Reading& reading);
   void finish_attempts(std::int64_t now, std::vector<ClientReply>& results);
   void start_attempts(std::int64_t now, Cycle clock_cycle);

@@ -25,9 +25,10 @@ struct Command {
 inline constexpr Topic kProbeTopic = Command::kTopic;
 
 enum class SetpointOrigin : std::uint8_t {
-  kNone,    ///< The controller booted without a valid store.
-  kStore,   ///< It booted with a store, which may be old.
-  kMemory,  ///< It has driven since it booted.
+  kNone,             ///< The controller booted without a valid store.
+  kStore,            ///< It booted with a store, which may be old.
+  kMemory,           ///< It has driven since it booted.
+  kIncompleteStore,  ///< It booted with a store that has lost its content, or that is a new plant's.
 };
 
 /// A controller's state at the end of the frame's cycle. Joining controllers publish it too.
@@ -46,6 +47,8 @@ struct PeerState {
   std::uint8_t missing_sensor_mask = 0;
   /// See SensorSupervisor::has_own_probation().
   bool has_sensor_probation = false;
+  /// While driving: `target` is synced. While joining: it was committed, that is, in force and synced by a quorum.
+  bool is_target_durable = false;
   /// While joining: the setpoint that the controller last drove with or read from its store.
   Setpoint target;
   double command = 0;

@@ -28,7 +28,7 @@ inline constexpr Cycle kSetpointLifespanCycles = 50;
 
 /// Returns the length of a witness run: the consecutive witnesses that must carry a version before three controllers
 /// may acknowledge it. A fourth that misses them all has stopped driving. A unit with fewer than four bridges gets a
-/// shorter witness run, so that it accepts setpoints with one bridge out.
+/// shorter witness run, so that it accepts setpoints with one bridge out, and its controllers stop sooner.
 [[nodiscard]] constexpr int get_witness_run_length(int bridge_count) {
   return std::clamp(bridge_count - 1, 1, kSilenceLimitCycles);
 }

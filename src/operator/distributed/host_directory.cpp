@@ -17,6 +17,7 @@ namespace peerex {
 using nlohmann::json;
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Setpoint, version, value_pu, mode)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PeerState, origin, is_target_durable, target)
 
 HostDirectory::HostDirectory(const PlantDirectory& directory, Scenario scenario, Placement placement, HostId self,
                              const PlantRunnerOptions& options)
@@ -155,7 +156,7 @@ json HostDirectory::read_stores(const PlantConfig& plant) const {
     create_durable_directories(get_directory().get_node_directory(layout, node));
     defects.push_back({{"node", node}, {"message", fmt::format("host {}: {}", placement_.hosts[self_].name, *defect)}});
   }
-  return {{"setpoints", read_stored_setpoints(get_directory(), plant)}, {"defects", std::move(defects)}};
+  return {{"boot_states", read_boot_states(get_directory(), plant)}, {"defects", std::move(defects)}};
 }
 
 void HostDirectory::record_exit(int exit_status, std::string_view verdict_text) {
@@ -164,15 +165,11 @@ void HostDirectory::record_exit(int exit_status, std::string_view verdict_text) 
   store_or_report_exit(get_directory(), state_, verdict_text);
 }
 
-std::string merge_stores(const json& stores, std::vector<Setpoint>& setpoints, Scenario& scenario) {
-  const std::vector<Setpoint> stored_setpoints = stores.at("setpoints");
-  if (setpoints.empty()) setpoints = stored_setpoints;
-  for (std::size_t unit = 0; unit < setpoints.size(); ++unit) {
-    // A host without a store of the unit returns the plant file's setpoint.
-    const Setpoint initial{.value_pu = scenario.plant.units[unit].generator.setpoint_pu};
-    if (setpoints[unit] == initial || stored_setpoints[unit].version > setpoints[unit].version)
-      setpoints[unit] = stored_setpoints[unit];
-  }
+std::string merge_stores(const json& stores, BootStates& states, Scenario& scenario) {
+  const BootStates host_states = stores.at("boot_states");
+  states.resize(host_states.size());
+  for (std::size_t unit = 0; unit < states.size(); ++unit)
+    states[unit].insert(states[unit].end(), host_states[unit].begin(), host_states[unit].end());
   std::string messages;
   for (const json& defect : stores.at("defects")) {
     scenario.events.push_back(make_lost_disk_event(scenario.plant, defect.at("node")));

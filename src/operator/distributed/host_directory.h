@@ -4,6 +4,7 @@
 
 #include "cluster/link/placement.h"
 #include "operator/runner/plant_runner.h"
+#include "operator/runner/setpoint_stores.h"
 
 namespace peerex {
 
@@ -34,7 +35,7 @@ class HostDirectory {
 
   /// Gives this host's nodes the disks of a new plant.
   void create_initial_files(const PlantConfig& plant) const;
-  /// Returns the stored "setpoints" of this host's controllers, and the "defects" of their stores.
+  /// Returns the "boot_states" of this host's controllers, and the "defects" of their stores.
   [[nodiscard]] nlohmann::json read_stores(const PlantConfig& plant) const;
   void record_exit(int exit_status, std::string_view verdict_text);
 
@@ -56,9 +57,8 @@ class HostDirectory {
   FileDescriptor control_listener_;
 };
 
-/// Takes the newer setpoints of a result of read_stores(), and adds each lost store to `scenario`. Returns a line about
+/// Appends the boot states of a result of read_stores(), and adds each lost store to `scenario`. Returns a line about
 /// each of those.
-[[nodiscard]] std::string merge_stores(const nlohmann::json& stores, std::vector<Setpoint>& setpoints,
-                                       Scenario& scenario);
+[[nodiscard]] std::string merge_stores(const nlohmann::json& stores, BootStates& states, Scenario& scenario);
 
 }  // namespace peerex

@@ -304,15 +304,15 @@ class PlantHost {
           return missing_hosts.none();
         },
         timeout_ns_);
-    std::vector<Setpoint> setpoints;
-    std::string messages = merge_stores(host_.read_stores(scenario.plant), setpoints, scenario);
+    BootStates states;
+    std::string messages = merge_stores(host_.read_stores(scenario.plant), states, scenario);
     for (std::size_t host = 0; host < placement_.hosts.size(); ++host) {
       if (!run.is_served_by(host)) continue;
       if (const auto stores = calls_.call_host(host, {{"call", "read_stores"}, {"run", run.number}}, timeout_ns_))
-        messages += merge_stores(*stores, setpoints, scenario);
+        messages += merge_stores(*stores, states, scenario);
     }
     if (!messages.empty()) options_.on_warning(messages);
-    return setpoints;
+    return select_stored_setpoints(states, scenario.plant);
   }
 
   void collect_spools(const ContinuedRun& run) {

@@ -8,6 +8,7 @@
 
 #include "control/regulator.h"
 #include "core/error.h"
+#include "nodes/controller/start_setpoint.h"
 #include "operator/runner/store_migration.h"
 #include "operator/view/plant_json.h"
 #include "storage/unreadable_files.h"
@@ -64,26 +65,48 @@ bool has_node_directory(const PlantDirectory& directory, const Layout& layout, U
                              [&](int index) { return exists(directory.get_node_directory(layout, first + index)); });
 }
 
+void validate_stored_setpoint(const PlantConfig& plant, UnitId unit, const Setpoint& setpoint) {
+  const RegulatorConfig& regulator = plant.units[unit].regulator;
+  if (is_valid_setpoint(regulator, setpoint.mode, setpoint.value_pu)) return;
+  throw InputError(
+      "{} has the stored setpoint {} in mode {}, but the plant file's limits accept only {}; start with the previous "
+      "limits, change the setpoint, and then narrow them",
+      get_unit_name(unit), setpoint.value_pu, get_name(setpoint.mode),
+      describe_setpoint_limits(regulator, setpoint.mode));
+}
+
 }  // namespace
 
-std::vector<Setpoint> read_stored_setpoints(const PlantDirectory& directory, const PlantConfig& plant) {
-  std::vector<Setpoint> setpoints;
+BootStates read_boot_states(const PlantDirectory& directory, const PlantConfig& plant) {
+  BootStates states(plant.layout.unit_count);
   for (int unit = 0; unit < plant.layout.unit_count; ++unit) {
-    const UnitConfig& config = plant.units[unit];
-    Setpoint& newest = setpoints.emplace_back(Setpoint{.value_pu = config.generator.setpoint_pu});
     for (int index = 0; index < int{kControllersPerUnit}; ++index) {
       const auto header = read_store_header(directory, get_store_path(directory, plant.layout, unit, index),
                                             get_store_identity(plant, unit));
-      if (header && header->setpoint && header->setpoint->version > newest.version) newest = *header->setpoint;
+      if (header && header->setpoint) states[unit].push_back(make_boot_state(*header));
     }
-    if (is_valid_setpoint(config.regulator, newest.mode, newest.value_pu)) continue;
-    throw InputError(
-        "{} has the stored setpoint {} in mode {}, but the plant file's limits accept only {}; start with the previous "
-        "limits, change the setpoint, and then narrow them",
-        get_unit_name(unit), newest.value_pu, get_name(newest.mode),
-        describe_setpoint_limits(config.regulator, newest.mode));
+  }
+  return states;
+}
+
+std::vector<Setpoint> select_stored_setpoints(const BootStates& states, const PlantConfig& plant) {
+  std::vector<Setpoint> setpoints;
+  for (int unit = 0; unit < plant.layout.unit_count; ++unit) {
+    std::vector<const PeerState*> present;
+    for (const PeerState& state : states[unit]) present.push_back(&state);
+    Setpoint& selected = setpoints.emplace_back(Setpoint{.value_pu = plant.units[unit].generator.setpoint_pu});
+    adopt_if_newer(selected, select_start_setpoint(present, false).value_or(Setpoint{}));
+    validate_stored_setpoint(plant, unit, selected);
+    // A start without one of the controllers can select a newer one.
+    for (const PeerState& state : states[unit]) {
+      if (state.target.version > selected.version) validate_stored_setpoint(plant, unit, state.target);
+    }
   }
   return setpoints;
+}
+
+std::vector<Setpoint> read_stored_setpoints(const PlantDirectory& directory, const PlantConfig& plant) {
+  return select_stored_setpoints(read_boot_states(directory, plant), plant);
 }
 
 std::int64_t find_plant_identifier(const PlantDirectory& directory, const Layout& layout) {

@@ -1,14 +1,21 @@
 #pragma once
 
 #include "config/scenario.h"
+#include "nodes/messages/control_messages.h"
 #include "operator/plant/plant_directory.h"
 
 // What a plant does with the controllers' stores of an earlier run, before any node boots.
 
 namespace peerex {
 
-/// Returns each unit's newest stored setpoint, or the plant file's if it has none.
-/// Throws InputError if one lies outside the plant file's limits.
+/// By unit: the states with which its controllers will boot, of those that have a stored setpoint.
+using BootStates = std::vector<std::vector<PeerState>>;
+
+[[nodiscard]] BootStates read_boot_states(const PlantDirectory& directory, const PlantConfig& plant);
+/// Returns the setpoint with which each unit will start, or the plant file's if it has none.
+/// Throws InputError if that one or a newer one lies outside the plant file's limits.
+[[nodiscard]] std::vector<Setpoint> select_stored_setpoints(const BootStates& states, const PlantConfig& plant);
+/// Returns select_stored_setpoints() of the directory's own stores.
 [[nodiscard]] std::vector<Setpoint> read_stored_setpoints(const PlantDirectory& directory, const PlantConfig& plant);
 
 /// Returns the directory's PlantConfig::identifier: the recorded one, else that of most stores, else a new one.

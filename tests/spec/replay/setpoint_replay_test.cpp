@@ -245,7 +245,8 @@ class Unit {
 
   /// `is_present` is in the model's order.
   void start_controller(std::size_t index, std::span<const std::uint64_t> is_present) {
-    CycleInputs inputs;
+    // The model has no bridge that remembers a setpoint.
+    CycleInputs inputs{.witness_validity = WitnessValidity::kNone};
     for (std::size_t rank = 0; rank < kControllersPerUnit; ++rank) {
       if (is_present[rank] != 0 && indices_[rank] != index)
         inputs.peers.push_back(SteppedReplica::make_joining_peer(controllers_[indices_[rank]]->get_version()));

@@ -17,6 +17,7 @@ struct CycleInputs {
   bool has_witness = true;
   bool shows_command = false;
   bool shows_probe = true;
+  WitnessValidity witness_validity = WitnessValidity::kExpired;
 };
 
 /// A Replica on a steady machine, with a cycle count of its own.
@@ -24,7 +25,7 @@ class SteppedReplica {
  public:
   /// Has just booted with `version` in its store.
   SteppedReplica(const PlantConfig& plant, std::uint64_t version)
-      : replica_(Regulator(plant, 0), plant.layout, make_setpoint(version)) {}
+      : replica_(Regulator(plant, 0), plant.layout, make_joining_peer(version)) {}
 
   [[nodiscard]] static Setpoint make_setpoint(std::uint64_t version) { return {.version = version, .value_pu = 1}; }
   [[nodiscard]] static PeerState make_joining_peer(std::uint64_t version,
@@ -50,7 +51,7 @@ class SteppedReplica {
   void run_cycle(const CycleInputs& inputs) {
     constexpr Measurement kMeasurement{1, 0.8, 0, 1.4, 1.4, 0, 1};
     const Witness witness{.target = make_setpoint(0),
-                          .validity = WitnessValidity::kExpired,
+                          .validity = inputs.witness_validity,
                           .heard_mask = inputs.shows_command,
                           .probe_mask = inputs.shows_probe};
     ReplicaInput input{.cycle = ++cycle_,
