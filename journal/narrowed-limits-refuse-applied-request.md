@@ -7,7 +7,7 @@ never applied.
 
 **Cause.** The gateway tested the present limits before it looked up the id.
 
-**Fix.** On used disks, a finite invalid value with a client's id is looked up, without a proposal or a write. If the id is bound
+**Fix.** On used disks, an invalid value that other limits accept, with a client's id is looked up, without a proposal or a write. If the id is bound
 to that value, the result is `unknown` with `request_id_expired`. Otherwise it is refused as before.
 
 **Cost.** That refusal takes a round trip, and is `unknown` without a quorum.

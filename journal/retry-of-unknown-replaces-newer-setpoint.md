@@ -9,7 +9,7 @@ the manual called safe, replaced it.
 
 **Fix.** An attempt can be declared a retry. If its id has no binding, it gets a version only while the unit still has the version
 that the id names, and is otherwise `request_id_expired`. An id that a gateway generated is always such a retry, and so is a
-generated id that is given to `peerex setpoint --request-id`. Other clients send `"attempt": "retry"`. The attempts within one
+generated id that is given to `peerex setpoint --request-id`. Other clients send `"attempt": "retry"` or `--attempt retry`. The attempts within one
 call of `peerex setpoint` or of the console stay unconditional: the user has no result yet, so every setpoint meanwhile is
 concurrent with theirs.
 

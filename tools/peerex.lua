@@ -39,8 +39,8 @@ local MESSAGES = {
     { 24, "double", "setpoint_pu" }, { 32, "uint8", "mode", MODES },
   },
   peer_state = {
-    { 0, "uint8", "state", enumerate({ "joining", "driving" }), mask = 0x0f },
-    { 1, "uint8", "origin", enumerate({ "none", "store", "memory" }), mask = 0x03 },
+    { 0, "uint8", "state", enumerate({ "joining", "driving" }), mask = 0x07 },
+    { 1, "uint8", "origin", enumerate({ "none", "store", "memory", "incomplete_store" }), mask = 0x03 },
     { 2, "uint8", "mode", MODES, mask = 0x0f }, { 4, "float", "command" }, { 8, "uint64", "setpoint_version" },
     { 16, "double", "setpoint_pu" }, { 24, "int64", "regulator_cycle" }, { 32, "bytes", "regulator" },
     { false, "uint8", "sensor_count" }, { 3, "uint8", "excluded_sensor_mask" },
@@ -49,6 +49,7 @@ local MESSAGES = {
     { 0, "uint8", "missing_sensor_mask_low", {}, mask = 0xf0 },
     { 2, "uint8", "missing_sensor_mask_high", {}, mask = 0xf0 },
     { 1, "uint8", "has_sensor_probation", enumerate({ "no", "yes" }), mask = 0x04 },
+    { 0, "uint8", "is_target_durable", enumerate({ "no", "yes" }), mask = 0x08 },
   },
   witness = {
     { 0, "uint64", "setpoint_version" }, { 8, "double", "setpoint_pu" }, { 16, "uint8", "mode", MODES },

@@ -17,13 +17,16 @@ constexpr Clause kInvalidAcknowledged{"invalid_acknowledged", true};
 constexpr Clause kAcknowledgedWithoutQuorum{"acknowledged_without_quorum", true};
 constexpr Clause kVersionNotNewer{"version_not_newer", true};
 constexpr Clause kRetryChangedVersion{"retry_changed_version", true};
+constexpr Clause kRetryReplacedNewer{"retry_replaced_newer", true};
 constexpr Clause kRetryRefused{"retry_refused", true};
 constexpr Clause kNotAcknowledged{"not_acknowledged"};
 
 constexpr int kQuorumSize = 3;
+/// With syncs of up to 2 cycles.
 constexpr Cycle kReplyCycleCount = 100;
-/// For each gateway.
-constexpr std::uint64_t kVersionsPerCycle = 16;
+/// Of the binding and of the setpoint, each of which can wait for that of an earlier request.
+constexpr int kSyncsPerRequest = 4;
+constexpr std::uint64_t kVersionsPerCycle = 32;
 constexpr double kMinMagnitudePu = 1e-6;
 
 bool is_valid_request(const RegulatorConfig& regulator, const ClientRequest& request) {
@@ -58,6 +61,8 @@ struct RequestGroup {
 struct IdAttempts {
   /// In the order of sending.
   std::vector<const RequestAttempt*> attempts;
+  /// By index in `attempts`: when that attempt and all earlier ones had ended.
+  std::vector<TimeNs> end_times_ns;
   std::map<std::pair<ControlMode, std::uint64_t>, RequestGroup> groups;
   /// When the first attempt with another mode or value than attempts.front() was sent.
   TimeNs second_group_ns = kNever;
@@ -72,6 +77,7 @@ struct IdAttempts {
 
   void add_attempt(const RequestAttempt& attempt) {
     attempts.push_back(&attempt);
+    end_times_ns.push_back(std::max(attempt.replied_ns, end_times_ns.empty() ? 0 : end_times_ns.back()));
     RequestGroup& group = groups[get_group_key(attempt)];
     if (group.first == nullptr) group.first = &attempt;
     if (group.first != attempts.front()) second_group_ns = std::min(second_group_ns, attempt.sent_ns);
@@ -184,7 +190,9 @@ class ReplyChecker {
   }
 
   [[nodiscard]] TimeNs get_reply_limit(const RequestAttempt& attempt) const {
-    return std::min(attempt.replied_ns, attempt.sent_ns + kReplyCycleCount * evidence_.cycle_ns);
+    const TimeNs sync_ns = from_us(evidence_.station.plant.timing.disk_sync_us);
+    const TimeNs excess_ns = kSyncsPerRequest * std::max<TimeNs>(sync_ns - 2 * evidence_.cycle_ns, 0);
+    return std::min(attempt.replied_ns, attempt.sent_ns + kReplyCycleCount * evidence_.cycle_ns + excess_ns);
   }
 
   [[nodiscard]] const IdAttempts& get_attempts_of_id(const RequestAttempt& attempt) const {
@@ -211,7 +219,8 @@ class ReplyChecker {
     }
     for (const auto& [version, acknowledgements] : group.acknowledgements) {
       const RequestAttempt& proof = *acknowledgements.front();
-      if (proof.replied_ns < attempt.sent_ns && !may_be_evicted(attempt, id) && !was_request_id_lost(proof, attempt))
+      if (proof.replied_ns < attempt.sent_ns && !may_be_evicted(attempt, id) && !was_request_id_lost(proof, attempt) &&
+          !evidence_.is_erased(version, {proof.sent_ns, attempt.replied_ns}))
         return false;
     }
     // Any three answers include two of these controllers, so their median is the version that the id names.
@@ -333,22 +342,48 @@ class ReplyChecker {
                       "acknowledged request_id {} although only {} controllers could have synced it",
                       attempt.request_id, able_count);
     }
-    if (&first != &attempt) return;
     while (acknowledged_count_ < acknowledgements_.size() &&
            acknowledgements_[acknowledged_count_]->replied_ns < attempt.sent_ns) {
-      highest_version_ = std::max(highest_version_, acknowledgements_[acknowledged_count_++]->reply.version);
+      const RequestAttempt* const earlier = acknowledgements_[acknowledged_count_++];
+      if (earlier->reply.version <= highest_version_) continue;
+      highest_version_ = earlier->reply.version;
+      highest_request_ = get_attempts_of_id(*earlier).attempts.front();
     }
-    if (attempt.reply.version <= highest_version_) {
+    if (attempt.request.kind == AttemptKind::kRetry) check_declared_retry(attempt);
+    if (&first == &attempt && attempt.reply.version <= highest_version_) {
       log_.add_breach(make_breach(kVersionNotNewer, attempt),
                       "acknowledged request_id {} with version {}, but it was sent after version {} was acknowledged",
                       attempt.request_id, attempt.reply.version, highest_version_);
     }
   }
 
+  /// Requires that `retry` is acknowledged, and that highest_version_ is that of the time at which it was sent.
+  void check_declared_retry(const RequestAttempt& retry) {
+    const IdAttempts& id = get_attempts_of_id(retry);
+    const auto sent_count =
+        std::ranges::lower_bound(id.attempts, retry.replied_ns, {}, &RequestAttempt::sent_ns) - id.attempts.begin();
+    // Another attempt can have written the version, unless all of them ended before the newer request began.
+    if (highest_request_ == nullptr || retry.reply.version <= highest_version_ || sent_count < 2 ||
+        id.attempts[sent_count - 1] != &retry || id.end_times_ns[sent_count - 2] >= highest_request_->sent_ns)
+      return;
+    // The retry of an earlier run's request is not newer.
+    if (evidence_.station.plant.has_used_disks && may_be_retry(highest_request_->request.kind)) return;
+    const TimeInterval interval{id.attempts.front()->sent_ns, retry.replied_ns};
+    Breach breach = make_breach(kRetryReplacedNewer, retry);
+    if (evidence_.is_erased(highest_version_, interval)) breach = {kSetpointErased, breach.node, breach.interval, true};
+    log_.add_breach(breach, "gave version {} to the declared retry of request_id {}, above the newer version {}",
+                    retry.reply.version, retry.request_id, highest_version_);
+  }
+
   /// An earlier run can have bound a request id to a version that it never wrote.
   [[nodiscard]] bool is_of_earlier_run(std::uint64_t version) const {
-    const Cycle cycle = static_cast<Cycle>(version / kVersionsPerCycle / evidence_.station.layout.gateway_count);
-    return cycle < evidence_.station.plant.timing.first_cycle - kWarmUpCycleCount;
+    const Cycle first_cycle = evidence_.station.plant.timing.first_cycle - kWarmUpCycleCount;
+    // Up to release 0.2.0, the versions of a plant with one gateway were half as high.
+    const auto legacy_cycle = static_cast<Cycle>(version / (kVersionsPerCycle / 2));
+    if (evidence_.station.layout.gateway_count == 1 && legacy_cycle >= first_cycle &&
+        legacy_cycle - first_cycle <= kWarmUpCycleCount + evidence_.station.window.end_ns / evidence_.cycle_ns)
+      return false;
+    return static_cast<Cycle>(version / kVersionsPerCycle) < first_cycle;
   }
 
   [[nodiscard]] std::uint64_t get_initial_version() const {
@@ -415,6 +450,8 @@ class ReplyChecker {
   std::vector<const RequestAttempt*> acknowledgements_;
   std::size_t acknowledged_count_ = 0;
   std::uint64_t highest_version_ = 0;
+  /// The first attempt of the request that has highest_version_.
+  const RequestAttempt* highest_request_ = nullptr;
   std::vector<IntervalSet> unable_to_sync_;
   AttemptSet refused_attempts_;
 };

@@ -1,6 +1,7 @@
 #include "cli/plant_command.h"
 #include "core/diagnostic.h"
 #include "core/error.h"
+#include "core/request_id.h"
 #include "operator/client/gateway_client.h"
 
 namespace peerex {
@@ -11,12 +12,22 @@ class SetpointCommand : public PlantCommand {
     options = {{"UNIT", &unit_name_, "Such as u07", true},
                {"VALUE", &value_pu_, "In pu of the mode's quantity", true},
                {"--mode", &mode_, "The quantity to regulate", false, std::nullopt, list_choices<ControlMode>()},
-               {"--request-id", &request_id_, "Repeats an earlier request safely (default: a new id)"}};
+               {"--request-id", &request_id_, "Identifies the request, so that it can be repeated (default: a new id)"},
+               {"--attempt",
+                &attempt_,
+                "Whether --request-id has been sent before; a retry never replaces a newer setpoint",
+                false,
+                std::nullopt,
+                {"first", "retry"}}};
   }
 
   int run_on_plant(const PlantDirectory& directory) override {
     nlohmann::json request{{"value_pu", value_pu_}, {"mode", mode_}};
     if (!request_id_.empty()) request["request_id"] = request_id_;
+    if (!attempt_.empty()) {
+      if (request_id_.empty()) throw InputError("--attempt requires --request-id");
+      request["attempt"] = attempt_;
+    }
     const nlohmann::json outcome = GatewayClient(directory).write_setpoint(unit_name_, std::move(request));
     if (outcome["result"] == "acknowledged") {
       const std::string value = mode_ == get_name(ControlMode::kOff)           ? "(in force while the breaker is open)"
@@ -26,15 +37,18 @@ class SetpointCommand : public PlantCommand {
       return 0;
     }
     const std::string reason = outcome["reason"];
+    if (outcome["result"] == "unknown" && outcome.contains("error"))
+      throw std::runtime_error(fmt::format("unknown ({}): {}", reason, outcome["error"].get<std::string>()));
     if (outcome["result"] == "unknown" && reason == get_name(ReplyReason::kRequestIdExpired)) {
       throw std::runtime_error(fmt::format(
           "unknown ({}): the request can no longer be repeated safely; check the unit's setpoint, and use a new id",
           reason));
     }
     if (outcome["result"] == "unknown") {
+      const std::string request_id = outcome["request_id"];
       throw std::runtime_error(
-          fmt::format("unknown ({}): the setpoint may or may not take effect; repeat it with --request-id {}", reason,
-                      outcome["request_id"].get<std::string>()));
+          fmt::format("unknown ({}): the setpoint may or may not take effect; repeat it with --request-id {}{}", reason,
+                      request_id, is_command_request_id(request_id) ? "" : " --attempt retry"));
     }
     const std::string message = fmt::format("refused ({}): {}", reason, outcome["error"].get<std::string>());
     if (reason == get_name(ReplyReason::kInvalidValue) || reason == get_name(ReplyReason::kRequestIdConflict))
@@ -47,6 +61,7 @@ class SetpointCommand : public PlantCommand {
   double value_pu_ = 0;
   std::string mode_ = "voltage";
   std::string request_id_;
+  std::string attempt_;
 };
 
 const CommandRegistration<SetpointCommand> kRegistration(

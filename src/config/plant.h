@@ -143,6 +143,8 @@ inline constexpr std::int64_t kMaxPlantIdentifier = 1'000'000'000'000'000;
 struct PlantConfig {
   /// Written into each setpoint store. `peerex up` draws one for each plant directory; 0 accepts any store.
   std::int64_t identifier = 0;
+  /// The nodes start with the disks of an earlier run. It is no key, but follows from Scenario::initial_state.
+  bool has_used_disks = false;
   int station_count = 1;
   double frequency_hz = 0;
   Layout layout;

@@ -243,6 +243,11 @@ inline constexpr std::size_t kPluginParameterCount = 8;
 
 /// [regulator]
 struct RegulatorConfig : RegulatorSettings {
+  static constexpr Range kVoltageLimitRange{0.5, 1.5};
+  static constexpr Range kFieldLimitRange{0, 20};
+  static constexpr Range kReactiveLimitRange{0, 2};
+  static constexpr Range kPowerFactorLimitRange{0.1, 1};
+
   StabiliserConfig stabiliser;
   LeadLagConfig lead_lag;
   /// A shared library whose control law replaces that of `model`; empty for none.
@@ -267,8 +272,8 @@ struct RegulatorConfig : RegulatorSettings {
     visit("anti_windup", anti_windup);
     visit("ks", ks, Range{0, 100});
     visit("droop_pu", droop_pu, Range{-0.2, 0.2});
-    visit("setpoint_min_pu", setpoint_min_pu, Range{0.5, 1.5});
-    visit("setpoint_max_pu", setpoint_max_pu, Range{0.5, 1.5});
+    visit("setpoint_min_pu", setpoint_min_pu, kVoltageLimitRange);
+    visit("setpoint_max_pu", setpoint_max_pu, kVoltageLimitRange);
     visit("ta", ta, Range{0, 1});
     visit("ramp_pu_s", ramp_pu_s, Range{0, 100});
     visit("transfer_ramp_pu_s", transfer_ramp_pu_s, Range{0.001, 10});
@@ -279,9 +284,9 @@ struct RegulatorConfig : RegulatorSettings {
     visit("reactive_current_gain", reactive_current_gain, Range{0.001, 10});
     visit("field_ramp_pu_s", field_ramp_pu_s, Range{0.001, 100});
     visit("reactive_power_gain_per_s", reactive_power_gain_per_s, Range{0.001, 10});
-    visit("field_setpoint_max_pu", field_setpoint_max_pu, Range{0, 20});
-    visit("reactive_setpoint_max_pu", reactive_setpoint_max_pu, Range{0, 2});
-    visit("power_factor_min", power_factor_min, Range{0.1, 1});
+    visit("field_setpoint_max_pu", field_setpoint_max_pu, kFieldLimitRange);
+    visit("reactive_setpoint_max_pu", reactive_setpoint_max_pu, kReactiveLimitRange);
+    visit("power_factor_min", power_factor_min, kPowerFactorLimitRange);
     visit("bridge_impedance_spread", bridge_impedance_spread, Range{0, 0.3});
     visit("plugin", plugin);
     constexpr auto kParameterKeys = make_names("plugin_p1", "plugin_p2", "plugin_p3", "plugin_p4", "plugin_p5",
@@ -293,5 +298,16 @@ struct RegulatorConfig : RegulatorSettings {
     limiters.visit_fields(visit);
   }
 };
+
+/// Returns a configuration that accepts every setpoint that any plant file can accept.
+[[nodiscard]] inline RegulatorConfig make_widest_setpoint_limits() {
+  RegulatorConfig config;
+  config.setpoint_min_pu = RegulatorConfig::kVoltageLimitRange.minimum;
+  config.setpoint_max_pu = RegulatorConfig::kVoltageLimitRange.maximum;
+  config.field_setpoint_max_pu = RegulatorConfig::kFieldLimitRange.maximum;
+  config.reactive_setpoint_max_pu = RegulatorConfig::kReactiveLimitRange.maximum;
+  config.power_factor_min = RegulatorConfig::kPowerFactorLimitRange.minimum;
+  return config;
+}
 
 }  // namespace peerex

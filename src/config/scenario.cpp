@@ -118,6 +118,7 @@ Scenario read_scenario(toml::table document, std::string_view text, const std::f
   root("stopped_early", scenario.is_stopped_early);
   root("plugin_checksums", scenario.plugin_checksums);
   scenario.plant = read_plant(root);
+  scenario.plant.has_used_disks = !initial_state.empty();
   reject_unused_delays(root, documents[0], scenario.plant, text);
   read_grid_profile(root, scenario);
   scenario.operators = read_operators(root.get_table("operators"), scenario.plant.layout);

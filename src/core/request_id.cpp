@@ -56,4 +56,12 @@ bool is_gateway_request_id(std::string_view request_id) {
   return version && request_id.starts_with(make_gateway_request_id(*version, ""));
 }
 
+std::string make_command_request_id(std::uint64_t version, std::string_view unique_suffix) {
+  return make_request_id(version, fmt::format("command-{}", unique_suffix));
+}
+
+bool is_command_request_id(std::string_view request_id) {
+  return request_id.starts_with(make_command_request_id(parse_version(request_id).value_or(0), ""));
+}
+
 }  // namespace peerex

@@ -31,5 +31,8 @@ using VersionTag = std::uint32_t;
 /// Returns "px-VERSION-gateway-SUFFIX". A client learns such an id from a reply, so a request that has one is a retry.
 [[nodiscard]] std::string make_gateway_request_id(std::uint64_t version, std::string_view unique_suffix);
 [[nodiscard]] bool is_gateway_request_id(std::string_view request_id);
+/// Returns "px-VERSION-command-SUFFIX". A user learns such an id from `peerex setpoint`, after its first attempt.
+[[nodiscard]] std::string make_command_request_id(std::uint64_t version, std::string_view unique_suffix);
+[[nodiscard]] bool is_command_request_id(std::string_view request_id);
 
 }  // namespace peerex

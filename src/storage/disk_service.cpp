@@ -66,6 +66,7 @@ void DiskService::cut_power(NodeId node, TimeNs time_ns, DiskState disk) {
   const DataDirectory directory(environment_, node);
   try {
     directory.replace_content(is_old ? environment_.get_initial_files(environment_.plant, node) : InitialFiles());
+    sync_directory(directory.get_path().parent_path());
   } catch (const std::system_error& error) {
     print_diagnostic("cannot replace {}, so its node restarts with what is left there: {}\n",
                      directory.get_path().string(), error.what());

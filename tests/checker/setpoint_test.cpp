@@ -178,6 +178,22 @@ TEST(Setpoint, RequiresARetryToKeepItsVersion) {
   expect_violations(run, {"setpoint retry_changed_version fail"});
 }
 
+TEST(Setpoint, FailsIfADeclaredRetryReplacesASetpointThatFollowedItsEarlierAttempts) {
+  for (const double newer_ms : {103, 110}) {
+    SyntheticRun run("event = [{at_ms = 99, type = 'isolate', target = 'gateway1', duration_ms = 2}]");
+    run.add_request("old", 100, 1.001, kUnknown, 0);
+    add_applied_request(run, "newer", newer_ms, 1.002, 8);
+    add_applied_request(run, "old", 130, 1.001, 9);
+    expect_violations(run, {});
+    run.edit_rows<RequestRow>("", 130, 131, [](RequestRow& row) { row.request.kind = AttemptKind::kRetry; });
+    if (newer_ms < 106) {
+      expect_violations(run, {});
+    } else {
+      expect_violations(run, {"setpoint retry_replaced_newer fail"});
+    }
+  }
+}
+
 TEST(Setpoint, AllowsConcurrentAttemptsNoSecondVersion) {
   SyntheticRun run;
   run.set_target("u01.c1", 102, 6, 1.001);

@@ -54,6 +54,44 @@ TEST(RequestIds, DeclaredRetryOfABoundIdKeepsItsVersion) {
   EXPECT_THAT(run.get_final_setpoints(), Each(1.002));
 }
 
+TEST(RequestIds, DeclaredRetryOfABindingThatLeadsPlantTimeDoesNotReplaceANewerSetpoint) {
+  // Only c4 accepts the binding of "old", and the read of "new" misses c4. The seed decides which version is higher.
+  const EventList events{make_event(20, "clock_error", "u01.*", 200, "offset_us = 5000000"),
+                         make_request(150, 1.001, "initial"),
+                         make_event(598, "isolate", "gateway2", 250, "from = 'u01.c1'"),
+                         make_request(600, 1.002, "old", 2) + ", retries = 'first'",
+                         make_event(604.17, "isolate", "gateway2", 250, "from = 'u01.c[23]'"),
+                         make_event(770, "pause", "u01.c4", 50),
+                         make_request(780, 1.005, "new"),
+                         make_request(990, 1.002, "old") + ", retries = 'retry'"};
+  for (int seed = 1; seed <= 6; ++seed)
+    EXPECT_THAT(UnitRun(1050, events, fmt::format("seed = {}", seed)).get_final_setpoints(), Each(1.005));
+}
+
+TEST(RequestIds, DeclaredRetryWritesAnUnwrittenBindingWhileTheUnitHasTheVersionThatItsIdNames) {
+  const std::string id = make_request_id(0, "a");
+  for (int crash_ms = 6; crash_ms < 26; crash_ms += 2) {
+    const UnitRun run(100, {make_request(5, 1.001, id), make_event(crash_ms, "crash", "gateway1"),
+                            make_request(60, 1.001, id, 2) + ", retries = 'retry'"});
+    EXPECT_EQ(run.get_results().back(), "acknowledged");
+    EXPECT_THAT(run.get_final_setpoints(), Each(1.001));
+  }
+}
+
+TEST(RequestIds, RequestThatWaitsForSlowSyncsAtTheEndIsNoBreach) {
+  const UnitRun run(400, {make_request(280, 1.001, "a")}, "timing.disk_sync_us = 60000");
+  ASSERT_EQ(run.get_attempts().front().replied_ns, kNever);
+  EXPECT_NE(run.get_verdict(Promise::kSetpoint), Verdict::kFail);
+}
+
+TEST(RequestIds, LaterVersionIsHigherAfterTheGatewayCountIsLowered) {
+  const auto get_version = [](double sent_ms, int gateway_count) {
+    const UnitRun run(150, {make_request(sent_ms, 1.001, "a")}, fmt::format("plant.gateway_count = {}", gateway_count));
+    return run.read_rows<ClientReply>("gateway1").at(0).row.version;
+  };
+  EXPECT_GT(get_version(101, 1), get_version(100, 2));
+}
+
 TEST(RequestIds, RetryWaitsForTheOnlyDiskThatHasItsBinding) {
   for (const char* disk : {"disk = 'empty'", "disk = 'old'"}) {
     const std::vector<EventList> losses{

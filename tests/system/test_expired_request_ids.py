@@ -1,8 +1,13 @@
 """Request ids that a unit's store no longer holds."""
 
 import csv
+import fcntl
+import json
+import os
 import struct
 import tarfile
+import threading
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
 import pytest
@@ -29,6 +34,20 @@ def test_upgrade_keeps_an_expired_id_behind_more_ids_than_a_store_holds():
             assert (status, reply.get("reason")) == (504, "request_id_expired")
             assert plant.fetch_json(SETPOINT_PATH)["value_pu"] == 1.004
             assert plant.send_request("units/u02/setpoint", request)[0] == 200
+
+
+@pytest.mark.parametrize("gateway_count", [1, 2])
+def test_upgrade_keeps_the_expired_ids_if_it_changes_the_gateway_count(gateway_count):
+    with tarfile.open(Path(__file__).with_name("plant_version_2.tar.xz")) as archive:
+        archive.extractall()
+    if gateway_count == 2:
+        # Doubled cycles give the ratio of versions to cycles of a plant that had one gateway.
+        path = Path("plant/operator/request-ids.v1")
+        ids = ID_FORMAT.iter_unpack(path.read_bytes())
+        path.write_bytes(b"".join(ID_FORMAT.pack(key, 2 * cycle) for key, cycle in ids))
+    with start_plant("--jobs", 1, "--set", f"plant.gateway_count={gateway_count}") as plant:
+        status, reply = plant.send_request(SETPOINT_PATH, {"value_pu": 1.001, "request_id": "evicted"})
+        assert (status, reply.get("reason")) == (504, "request_id_expired")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/evicted-request-id-reverts-setpoint.md")
@@ -58,10 +77,82 @@ def test_retries_after_unknown_do_not_replace_a_newer_setpoint():
             assert (status, reply.get("reason")) == (504, "request_id_expired")
         bound_request = {"value_pu": 1.001, "request_id": generated_id}
         assert plant.send_request(SETPOINT_PATH, bound_request, gateway_index=1)[0] == 200
-        plant.run_command("setpoint", "u01", 1.002, "--request-id", "px-0-unbound", expected_status=3)
+        plant.run_command("setpoint", "u01", 1.002, "--request-id", "px-0-command-unbound", expected_status=3)
         assert plant.send_request(SETPOINT_PATH, gateway_index=1)[1]["value_pu"] == 1.003
         for request in (own_request | {"attempt": 2}, {"value_pu": 1.002, "attempt": "retry"}):
             assert plant.send_request(SETPOINT_PATH, request)[0] == 400
+
+
+def test_retry_that_the_command_advises_does_not_replace_a_newer_setpoint():
+    with start_plant(*SMALL_PLANT) as plant:
+        plant.inject_fault("isolate", "gateway*", "from=u01.*")
+        wait_until(lambda: plant.fetch_json("status")["units"][0]["stale"], TIMEOUT_S)
+        advice = plant.run_command("setpoint", "u01", 1.002, "--request-id", "shift-42", expected_status=3).stderr
+        plant.run_command("clear", "--all")
+        wait_until(lambda: plant.send_request(SETPOINT_PATH, {"value_pu": 1.005})[0] == 200, TIMEOUT_S)
+        plant.run_command("setpoint", "u01", 1.002, *advice.split("repeat it with ")[1].split(), expected_status=3)
+        assert plant.fetch_json(SETPOINT_PATH)["value_pu"] == 1.005
+        result = plant.run_command("setpoint", "u01", 1.002, "--attempt", "retry", expected_status=2)
+        assert "--attempt requires --request-id" in result.stderr
+
+
+def test_command_applies_the_first_use_of_an_id_that_names_an_older_version():
+    with start_plant(*SMALL_PLANT) as plant:
+        plant.run_command("setpoint", "u01", 1.001)
+        plant.run_command("setpoint", "u01", 1.002, "--request-id", "px-0-shift-42")
+        plant.run_command("setpoint", "u01", 1.003, "--request-id", "px-0-shift-43", "--attempt", "first")
+        assert plant.fetch_json(SETPOINT_PATH)["value_pu"] == 1.003
+
+
+class EarlierReleaseGateway(BaseHTTPRequestHandler):
+    """Answers like a gateway of 0.2.0, which rejects the key "attempt"."""
+
+    def send_document(self, status: int, document: object) -> None:
+        body = json.dumps(document).encode()
+        self.send_response(status)
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
+
+    def do_GET(self) -> None:
+        self.send_document(200, {"units": []})
+
+    def do_POST(self) -> None:
+        if "attempt" in json.loads(self.rfile.read(int(self.headers["Content-Length"]))):
+            self.send_document(400, {"error": 'unknown key "attempt"; expected value_pu, mode or request_id'})
+        else:
+            self.send_document(200, {"result": "acknowledged", "version": 32})
+
+
+def test_command_writes_to_a_running_plant_of_an_earlier_release():
+    with tarfile.open(Path(__file__).with_name("plant_version_2.tar.xz")) as archive:
+        archive.extractall()
+    Path("plant/operator/token").write_text("0" * 32)
+    lock = os.open("plant/operator", os.O_RDONLY)
+    fcntl.flock(lock, fcntl.LOCK_EX)
+    with HTTPServer(("127.0.0.1", 0), EarlierReleaseGateway) as server:
+        path = Path("plant/operator/plant.json")
+        state = json.loads(path.read_text())
+        state["endpoints"] |= {"http_port": server.server_port, "gateway_count": 1}
+        path.write_text(json.dumps(state))
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        command = ["setpoint", "u01", 1.003, "--directory", "plant"]
+        assert "version 32" in run_peerex(*command).stdout
+        result = run_peerex(*command, "--request-id", "shift-42", "--attempt", "retry", expected_status=2)
+        assert "earlier release" in result.stderr
+        server.shutdown()
+    os.close(lock)
+
+
+def test_value_that_no_run_can_have_applied_is_refused_without_a_quorum():
+    for is_restart in (False, True):
+        with start_plant(*SMALL_PLANT) as plant:
+            plant.inject_fault("isolate", "gateway1", "from=u01.*")
+            wait_until(lambda: plant.fetch_json("status")["units"][0]["stale"], TIMEOUT_S)
+            assert plant.send_request(SETPOINT_PATH, {"value_pu": 5, "request_id": "shift-42"})[0] == 422
+            status, reply = plant.send_request(SETPOINT_PATH, {"value_pu": 1.4, "request_id": "shift-43"})
+            assert status == (504 if is_restart else 422)
+            assert "mode voltage accepts" in reply["error"]
 
 
 def test_narrowed_limits_refuse_only_requests_that_were_never_applied():

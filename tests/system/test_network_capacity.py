@@ -57,6 +57,12 @@ def test_slow_link_of_a_service_is_named(line, task, port):
     assert port in lans["b"]["tasks"][task]["port"]
 
 
+@pytest.mark.parametrize("rate_mbit_s, is_within_limit", [(3, False), (5, True)])
+def test_link_too_slow_for_the_polls_of_one_request_is_refused(rate_mbit_s, is_within_limit):
+    lines = ["plant.unit_count = 1", "plant.gateway_count = 1", f'link."gateway1/?".rate_mbit_s = {rate_mbit_s}']
+    assert analyze_plant(lines)["lans"]["a"]["tasks"]["setpoints"]["within_limit"] == is_within_limit
+
+
 def test_dump_that_the_sensors_cannot_send_names_no_link():
     text = """
         duration_ms = 1

@@ -13,6 +13,8 @@ namespace {
 
 /// A request takes up to six such one-way trips, and must end within its lifespan of 50 cycles.
 constexpr double kSetpointLimitCycles = 8;
+/// A gateway polls the unit in each of the cycles that a request with an id takes on idle links.
+constexpr double kRequestCycles = 20;
 /// The part of a status or heartbeat lease that one period leaves.
 constexpr double kLivelinessLimitCycles =
     get_topic_spec(Topic::kHeartbeat).qos.liveliness_lease_cycles - kHeartbeatPeriodCycles;
@@ -94,6 +96,14 @@ class BackgroundEstimator {
     return reply_count * get_frame_bytes(sizeof(SetpointReply)) + poll_count * get_frame_bytes(sizeof(SetpointPoll));
   }
 
+  /// Returns the poll and the replies of one cycle of one request. They have an item in half of its cycles.
+  [[nodiscard]] double get_request_bytes(PortId port) const {
+    return std::min<double>(get_flow_count(port, Topic::kSetpointRequest), 1) *
+               get_frame_bytes(sizeof(SetpointPoll) + sizeof(SetpointPoll::Item) / 2) +
+           std::min<double>(get_flow_count(port, Topic::kSetpointReply), kControllersPerUnit) *
+               get_frame_bytes(sizeof(SetpointReply) + sizeof(SetpointReply::Item) / 2);
+  }
+
   /// Returns the credits of one round. A flow of credits serves a unit, but each goes to one sensor.
   [[nodiscard]] double get_credit_bytes(PortId port) const {
     const bool is_to_node = get_port_ends(topology_, port).receiver < plant_.layout.get_node_count();
@@ -114,11 +124,13 @@ class BackgroundEstimator {
     const bool is_overloaded =
         traffic_class == TrafficClass::kStatus && get_spare_rate_mbit_s(port, TrafficClass::kDiscovery) == 0;
     if (spare_rate_mbit_s == 0 || is_overloaded) return kUnbounded;
+    double backlog_us = 0;
     // A request is repeated whole when a queue drops a part of its quorum.
     if (traffic_class == TrafficClass::kSetpoint) {
       frame_count *= std::ceil(burst_bytes / plant_.network.queue_capacity_bytes);
+      backlog_us = kRequestCycles * std::max(8 * get_request_bytes(port) / spare_rate_mbit_s - cycle_us_, 0.0);
     }
-    return 8 * frame_count * burst_bytes / spare_rate_mbit_s + ports_[port].fixed_delay_us;
+    return 8 * frame_count * burst_bytes / spare_rate_mbit_s + backlog_us + ports_[port].fixed_delay_us;
   }
 
   /// Returns the slowest path through the ports for which get_time_us() is not 0.

@@ -84,8 +84,7 @@ const PeerState& select_reference_peer(const ReplicaInput::PeerStates& peers) {
 }
 
 Replica::Replica(const Regulator& regulator, const Layout& layout, const PeerState& boot_state)
-    : versions_per_cycle_(kVersionTicksPerCycle * layout.gateway_count),
-      witness_run_length_(get_witness_run_length(layout.bridges_per_unit)),
+    : witness_run_length_(get_witness_run_length(layout.bridges_per_unit)),
       listening_cycles_(std::max(layout.bridges_per_unit, kVoteWindowCycles + 1)),
       confirmation_cycles_(layout.bridges_per_unit == 2 ? 2 : 1),
       committed_version_(boot_state.is_target_durable ? boot_state.target.version : 0),
@@ -408,7 +407,7 @@ void Replica::start_driving(const ReplicaInput& input) {
   adopt_regulator_state(present, state_);
   if (state_.regulator_cycle == kNoCycle) {
     // A version that is ahead of the clock is from an earlier run.
-    const auto version_cycle = static_cast<Cycle>(target->version / versions_per_cycle_);
+    const auto version_cycle = static_cast<Cycle>(target->version / kVersionsPerCycle);
     const bool has_age = target->version != 0 && version_cycle <= cycle_;
     state_.regulator = regulator_.make_initial_state(
         joining_->silent_round.operating_point.smooth_measurement(*input.measurement), *target,

@@ -154,7 +154,6 @@ class Replica {
   [[nodiscard]] bool can_start(const ReplicaInput& input) const;
   void start_driving(const ReplicaInput& input);
 
-  int versions_per_cycle_;
   int witness_run_length_;
   /// Any run of witnesses of this length includes every bridge, and outlasts a vote window.
   int listening_cycles_;

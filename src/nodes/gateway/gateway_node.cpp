@@ -41,7 +41,7 @@ void GatewayNode::accept_request(const ClientRequest& request, std::int64_t max_
   const bool is_valid = request.unit < queues_.size() &&
                         (request.kind == AttemptKind::kRead ||
                          is_valid_setpoint(plant_->units[request.unit].regulator, request.mode, request.value_pu));
-  if (request.unit >= queues_.size() || (!is_valid && !may_have_been_valid(request, plant_->timing))) {
+  if (request.unit >= queues_.size() || (!is_valid && !may_have_been_valid(request, *plant_))) {
     results_.push_back({request.attempt_id, 0, request.unit, SetpointResult::kRefused, ReplyReason::kInvalidValue});
   } else if (max_age_cycles > kMaxQueuedRequestAgeCycles) {
     results_.push_back(make_unwritten_reply(request, ReplyReason::kTimeout));

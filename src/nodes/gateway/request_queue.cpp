@@ -1,10 +1,10 @@
 #include "nodes/gateway/request_queue.h"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 #include "config/schedule.h"
+#include "control/regulator.h"
 #include "core/request_id.h"
 
 namespace peerex {
@@ -42,8 +42,9 @@ int get_excess_sync_cycles(const TimingConfig& timing) { return std::max(get_syn
 
 }  // namespace
 
-bool may_have_been_valid(const ClientRequest& request, const TimingConfig& timing) {
-  return timing.first_cycle != 0 && may_be_retry(request.kind) && std::isfinite(request.value_pu);
+bool may_have_been_valid(const ClientRequest& request, const PlantConfig& plant) {
+  return plant.has_used_disks && may_be_retry(request.kind) &&
+         is_valid_setpoint(make_widest_setpoint_limits(), request.mode, request.value_pu);
 }
 
 ClientReply make_unwritten_reply(const ClientRequest& request, ReplyReason reason) {
@@ -176,6 +177,10 @@ std::optional<ClientReply> RequestQueue::advance_attempt(Attempt& attempt, std::
       if (!chosen || !attempt.is_valid) return std::nullopt;
       if (chosen->content_hash != hash_content(request.mode, request.value_pu))
         return make_conflict_reply(request, *chosen);
+      // A binding that no quorum had yet can be above a version that was acknowledged after it, if it leads plant time.
+      if (request.kind == AttemptKind::kRetry && chosen->version > reading->setpoint.version &&
+          is_expired(attempt, reading->setpoint.version))
+        return make_reply(request, 0, SetpointResult::kUnknown, ReplyReason::kRequestIdExpired);
       attempt.setpoint.version = chosen->version;
     }
     attempt.phase = Phase::kWriting;
@@ -223,13 +228,13 @@ bool RequestQueue::is_expired(const Attempt& attempt, std::uint64_t unit_version
 bool RequestQueue::has_recent_peer_write(const ReplyHistory::Reading& reading, std::int64_t cycle_count) const {
   const std::uint64_t version = reading.setpoint.version;
   return version != 0 && version % gateway_count_ != gateway_index_ &&
-         static_cast<Cycle>(version / gateway_count_ / kVersionTicksPerCycle) >= reading.cycle - cycle_count;
+         static_cast<Cycle>(version / kVersionsPerCycle) >= reading.cycle - cycle_count;
 }
 
 std::uint64_t RequestQueue::assign_version(const ReplyHistory::Reading& reading) {
   const auto get_next_version = [&](std::uint64_t last_version, Cycle cycle) {
     return gateway_index_ +
-           get_next_number(last_version, cycle, kVersionTicksPerCycle, gateway_count_, kMaxTimeVersion);
+           get_next_number(last_version, cycle, kVersionsPerCycle / gateway_count_, gateway_count_, kMaxTimeVersion);
   };
   // Time keeps a restarted gateway from repeating a version that no quorum shows, unless the versions are ahead of it.
   if (last_version_ == 0 && reading.highest_version > get_next_version(0, reading.cycle + kVoteWindowCycles))

@@ -113,7 +113,7 @@ class RequestQueue {
 };
 
 /// Returns whether an earlier run, with other limits, can have applied an attempt of `request`.
-[[nodiscard]] bool may_have_been_valid(const ClientRequest& request, const TimingConfig& timing);
+[[nodiscard]] bool may_have_been_valid(const ClientRequest& request, const PlantConfig& plant);
 
 /// Returns the result of a request for which this attempt wrote nothing. It is kRefused only if no other attempt can
 /// be applied through the other gateway.

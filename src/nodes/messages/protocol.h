@@ -13,9 +13,10 @@ namespace peerex {
 inline constexpr int kQuorumSize = 3;
 inline constexpr int kMaxGatewayCount = 2;
 
-/// A new version is at least its cycle times this times the gateway count. It is more than a gateway can assign in one
-/// cycle, so that versions do not run ahead of plant time.
+/// More versions than a gateway can assign in one cycle, so that versions do not run ahead of plant time.
 inline constexpr int kVersionTicksPerCycle = 16;
+/// A new version is at least its cycle times this, so it exceeds those of a run with another gateway count.
+inline constexpr int kVersionsPerCycle = kVersionTicksPerCycle * kMaxGatewayCount;
 
 /// The replies of a quorum are at most this far apart, so that no voter restarts and drives again between them.
 inline constexpr int kVoteWindowCycles = 2;

@@ -32,6 +32,11 @@ constexpr std::size_t kMaxResponseBytes = 128 << 20;
   throw InputError("{}", message);
 }
 
+/// Returns whether `body` is the error of a gateway of release 0.2.0 about the key "attempt".
+bool is_attempt_key_unknown(const std::string& body) {
+  return json::parse(body).value("error", "").starts_with(R"(unknown key "attempt")");
+}
+
 /// Returns 0 if `status` has no setpoint of the unit.
 std::uint64_t find_version(const json& status, const std::string& unit_name) {
   for (const json& unit : status.at("units")) {
@@ -109,8 +114,9 @@ std::string GatewayClient::fetch_body(const std::string& path) {
 
 json GatewayClient::write_setpoint(const std::string& unit_name, json request) {
   // This call makes all attempts of an id that it generates, so it can tell that none of them wrote anything.
-  bool is_unwritten = !request.contains("request_id");
-  if (is_unwritten) {
+  const bool is_generated = !request.contains("request_id");
+  const bool is_declared_retry = request.value("attempt", "") == "retry";
+  if (is_generated) {
     // A stale version can be below the unit's eviction limit, and an id that names it would be expired at once.
     std::uint64_t version = find_version(status_, unit_name);
     if (is_unit_stale(status_, unit_name)) {
@@ -121,25 +127,38 @@ json GatewayClient::write_setpoint(const std::string& unit_name, json request) {
           version = std::max(version, find_version(json::parse(response->body), unit_name));
       }
     }
-    request["request_id"] = make_request_id(version, generate_token());
+    request["request_id"] = make_command_request_id(version, generate_token());
     request["attempt"] = "first";
-  } else if (parse_version_tag(request["request_id"].get<std::string>()) != 0) {
+  } else if (is_command_request_id(request["request_id"].get<std::string>())) {
     request["attempt"] = "retry";
   }
+  const std::string path = "units/" + encode_url_component(unit_name) + "/setpoint";
+  bool is_unwritten = true;
   json reason = get_name(ReplyReason::kTimeout);
   for (int attempt = 0; attempt < kSetpointAttemptCount; ++attempt, select_next_gateway()) {
     if (!is_unwritten && request.value("attempt", "") == "first") request.erase("attempt");
-    const auto response =
-        send_request("units/" + encode_url_component(unit_name) + "/setpoint", kRequestTimeout, format_json(request));
+    std::optional<Response> response = send_request(path, kRequestTimeout, format_json(request));
+    if (response && response->status == 400 && is_attempt_key_unknown(response->body)) {
+      if (is_declared_retry) {
+        throw InputError(
+            "--attempt retry: the running plant is of an earlier release, which cannot recognise a retry; check the "
+            "unit's setpoint, and omit --attempt");
+      }
+      request.erase("attempt");
+      response = send_request(path, kRequestTimeout, format_json(request));
+    }
     is_unwritten &= response.has_value();
     if (!response) continue;
     json outcome = json::parse(response->body);
     if (!outcome.contains("result")) throw_rejection(response->status, response->body);
     if (outcome["result"] != "unknown") return outcome;
+    // No attempt can write a value that the limits exclude.
+    if (outcome.value("error", "").starts_with("value_pu = ")) return outcome;
     reason = outcome.at("reason");
     is_unwritten &= reason == get_name(ReplyReason::kNoQuorum) || reason == get_name(ReplyReason::kOverloaded);
   }
-  if (!is_unwritten) return {{"result", "unknown"}, {"reason", reason}, {"request_id", request["request_id"]}};
+  if (!is_generated || !is_unwritten)
+    return {{"result", "unknown"}, {"reason", reason}, {"request_id", request["request_id"]}};
   return {{"result", "refused"}, {"reason", reason}, {"error", "no gateway can write the setpoint now"}};
 }
 

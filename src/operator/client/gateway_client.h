@@ -27,7 +27,7 @@ class GatewayClient {
   [[nodiscard]] nlohmann::json fetch_json(const std::string& path) { return nlohmann::json::parse(fetch_body(path)); }
 
   /// Returns the gateway's document. While the result is unknown, it repeats `request` through the next gateway.
-  /// It generates a request_id if `request` has none.
+  /// It generates a request_id if `request` has none. An unknown result has an "error" only if the value is invalid.
   [[nodiscard]] nlohmann::json write_setpoint(const std::string& unit_name, nlohmann::json request);
 
  private:

@@ -124,7 +124,8 @@ class PlantHost {
     log_message(fmt::format("run {} has its simulator on host {}", entry.number, front_end_.simulator_host));
     Scenario scenario = scenario_;
     scenario.plant.timing.first_cycle = entry.first_cycle;
-    if (entry.number > 1) rename_request_ids(scenario);
+    scenario.plant.has_used_disks = entry.number > 1;
+    if (scenario.plant.has_used_disks) rename_request_ids(scenario);
     if (takeover_.access_takeover(&Takeover::is_takeover)) {
       scenario.events.clear();
       scenario.operators.rate_per_s = 0;

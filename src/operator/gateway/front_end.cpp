@@ -81,7 +81,7 @@ Awaitable<SetpointOutcome> FrontEnd::submit_setpoint(SetpointSubmission submissi
       .reply_time_ns = start_ns};
   const bool is_valid = is_valid_setpoint(model_.get_plant().units[unit].regulator, mode, value_pu);
   const ClientRequest request{.value_pu = value_pu, .unit = unit, .mode = mode, .kind = get_attempt_kind(submission)};
-  const bool needs_controllers = is_valid || may_have_been_valid(request, model_.get_plant().timing);
+  const bool needs_controllers = is_valid || may_have_been_valid(request, model_.get_plant());
   if (needs_controllers && options_.legacy_request_ids.is_expired(unit, derive_seed(0, outcome.request_id))) {
     outcome.reply = {.result = SetpointResult::kUnknown, .reason = ReplyReason::kRequestIdExpired};
   } else if (needs_controllers) {

@@ -168,20 +168,24 @@ HttpResponse make_setpoint_response(const PlantConfig& plant, const SetpointSubm
   if (reply.result == SetpointResult::kAcknowledged) return make_json_response(body);
 
   body["reason"] = get_name(reply.reason);
+  const RegulatorConfig& regulator = plant.units[submission.unit].regulator;
+  if (!is_valid_setpoint(regulator, submission.mode, submission.value_pu)) {
+    const bool is_refused = reply.result == SetpointResult::kRefused;
+    body["error"] =
+        fmt::format("value_pu = {}: mode {} accepts {}{}{}", submission.value_pu, get_name(submission.mode),
+                    describe_setpoint_limits(regulator, submission.mode),
+                    is_implausibly_small(submission.value_pu)
+                        ? fmt::format(", but no magnitude between 0 and {}", kMinSetpointMagnitudePu)
+                        : "",
+                    is_refused ? "" : "; an earlier run with other limits may have applied this request_id");
+    return make_json_response(body, is_refused ? HttpStatus::unprocessable_entity : HttpStatus::gateway_timeout);
+  }
   if (reply.result == SetpointResult::kUnknown) {
     body["error"] = reply.reason == ReplyReason::kRequestIdExpired
                         ? "the request can no longer be repeated safely; check the unit, and use a new request_id"
                         : "the setpoint may or may not take effect; repeat the request with the same request_id and "
                           "\"attempt\": \"retry\"";
     return make_json_response(body, HttpStatus::gateway_timeout);
-  }
-  if (reply.reason == ReplyReason::kInvalidValue) {
-    body["error"] = fmt::format("value_pu = {}: mode {} accepts {}{}", submission.value_pu, get_name(submission.mode),
-                                describe_setpoint_limits(plant.units[submission.unit].regulator, submission.mode),
-                                is_implausibly_small(submission.value_pu)
-                                    ? fmt::format(", but no magnitude between 0 and {}", kMinSetpointMagnitudePu)
-                                    : "");
-    return make_json_response(body, HttpStatus::unprocessable_entity);
   }
   if (reply.reason == ReplyReason::kRequestIdConflict) {
     body["error"] = "request_id was already used with another value_pu or mode";

@@ -86,6 +86,7 @@ void PlantRunner::prepare_run(RunOptions& options) {
     options.on_warning(messages);
   if (!exists(directory.get_path() / "nodes")) return;
   rename_request_ids(scenario_);
+  scenario_.plant.has_used_disks = true;
   scenario_.initial_state = directory.get_path() / kInitialStateDirectory;
   options.prepare_directory = [this, warn = options.on_warning] {
     try {

@@ -59,10 +59,32 @@ tl::expected<StoreHeader, std::string> read_store_header(const PlantDirectory& d
   return tl::unexpected("belongs to " + (stored.unit == identity.unit ? "another plant" : get_unit_name(stored.unit)));
 }
 
-bool has_node_directory(const PlantDirectory& directory, const Layout& layout, UnitId unit) {
+/// Returns false if the unit has no files, or only those of a start that ended while it wrote the initial stores. The
+/// sensors get their directories after that.
+bool may_have_run(const PlantDirectory& directory, const PlantConfig& plant, UnitId unit) {
+  const Layout& layout = plant.layout;
   const NodeId first = layout.get_node(NodeRole::kController, unit, 0);
-  return std::ranges::any_of(std::views::iota(0, layout.get_nodes_per_unit()),
-                             [&](int index) { return exists(directory.get_node_directory(layout, first + index)); });
+  return std::ranges::any_of(std::views::iota(0, layout.get_nodes_per_unit()), [&](int index) {
+    const fs::path node_directory = directory.get_node_directory(layout, first + index);
+    if (!exists(node_directory)) return false;
+    if (layout.get_role(first + index) != NodeRole::kController) return true;
+    const fs::path path = node_directory / kSetpointStorePath;
+    std::error_code error;
+    if (fs::is_empty(node_directory, error) || fs::is_empty(path, error)) return false;
+    const auto header = read_store_header(directory, path, get_store_identity(plant, unit));
+    return !header || header->table_state != TableState::kNew;
+  });
+}
+
+/// A controller without a directory gets the store of a new plant. Requires that may_have_run() is false.
+void remove_unwritten_stores(const PlantDirectory& directory, const PlantConfig& plant, UnitId unit) {
+  for (int index = 0; index < int{kControllersPerUnit}; ++index) {
+    if (!find_store_defect(directory, plant, unit, index)) continue;
+    const fs::path path = get_store_path(directory, plant.layout, unit, index);
+    std::error_code error;
+    fs::remove(path, error);
+    fs::remove(path.parent_path(), error);
+  }
 }
 
 void validate_stored_setpoint(const PlantConfig& plant, UnitId unit, const Setpoint& setpoint) {
@@ -150,7 +172,10 @@ std::string add_lost_stores(const PlantDirectory& directory, Scenario& scenario)
   const int previous_unit_count = read_plant_identity(directory).unit_count;
   std::string messages;
   for (int unit = 0; unit < plant.layout.unit_count; ++unit) {
-    if (unit >= previous_unit_count && !has_node_directory(directory, plant.layout, unit)) continue;
+    if (unit >= previous_unit_count && !may_have_run(directory, plant, unit)) {
+      remove_unwritten_stores(directory, plant, unit);
+      continue;
+    }
     for (int index = 0; index < int{kControllersPerUnit}; ++index) {
       const std::optional<std::string> defect = find_store_defect(directory, plant, unit, index);
       if (!defect) continue;

@@ -78,26 +78,36 @@ std::map<fs::path, LegacyStore> read_legacy_stores(const PlantDirectory& directo
   return stores;
 }
 
-std::int64_t count_versions_per_cycle(const Layout& layout) {
-  return std::int64_t{kVersionTicksPerCycle} * layout.gateway_count;
+/// That depended on plant.gateway_count at the time, which can differ from the present one. The cycles of `ids` count
+/// from the Unix epoch, so any of them gives the ratio.
+std::int64_t count_versions_per_cycle(std::uint64_t version, std::span<const LegacyRequestId> ids) {
+  const bool had_one_gateway =
+      !ids.empty() && version / std::max<Cycle>(ids.back().cycle, 1) < kVersionTicksPerCycle * 3 / 2;
+  return std::int64_t{kVersionTicksPerCycle} * (had_one_gateway ? 1 : 2);
+}
+
+std::uint64_t find_oldest_version(const std::map<std::uint64_t, Binding>& bindings) {
+  return std::ranges::min(std::views::values(bindings), {}, &Binding::version).version;
 }
 
 /// Returns nullopt unless the table is full, because only then can it have evicted an id.
-std::optional<LegacyTable> describe_full_table(const std::map<std::uint64_t, Binding>& bindings, const Layout& layout) {
+std::optional<LegacyTable> describe_full_table(const std::map<std::uint64_t, Binding>& bindings,
+                                               std::span<const LegacyRequestId> ids) {
   if (bindings.size() < kLegacyTableCapacity) return std::nullopt;
-  const std::uint64_t oldest_version = std::ranges::min(std::views::values(bindings), {}, &Binding::version).version;
+  const std::uint64_t oldest_version = find_oldest_version(bindings);
   const auto keys = std::views::keys(bindings);
-  return LegacyTable{ceil_div(static_cast<std::int64_t>(oldest_version), count_versions_per_cycle(layout)),
+  return LegacyTable{ceil_div(static_cast<std::int64_t>(oldest_version), count_versions_per_cycle(oldest_version, ids)),
                      {keys.begin(), keys.end()}};
 }
 
 /// Adds the newest expired ids, for the scripted requests that no gateway's front end sees.
-void add_expired_ids(std::span<const LegacyRequestId> ids, const Layout& layout,
-                     std::map<std::uint64_t, Binding>& bindings) {
-  const std::optional<LegacyTable> table = describe_full_table(bindings, layout);
-  for (auto id = ids.rbegin(); table && id != ids.rend() && bindings.size() < BindingTable::kCapacity; ++id) {
+void add_expired_ids(std::span<const LegacyRequestId> ids, std::map<std::uint64_t, Binding>& bindings) {
+  const std::optional<LegacyTable> table = describe_full_table(bindings, ids);
+  if (!table) return;
+  const std::int64_t versions_per_cycle = count_versions_per_cycle(find_oldest_version(bindings), ids);
+  for (auto id = ids.rbegin(); id != ids.rend() && bindings.size() < BindingTable::kCapacity; ++id) {
     if (!table->is_expired(*id)) continue;
-    const std::uint64_t version = std::max<Cycle>(id->cycle, 1) * count_versions_per_cycle(layout);
+    const std::uint64_t version = std::max<Cycle>(id->cycle, 1) * versions_per_cycle;
     bindings.emplace(id->request_key, Binding{id->request_key, 1, version, kExpiredContentHash});
   }
 }
@@ -127,8 +137,9 @@ std::vector<std::byte> read_optional_file(const fs::path& path) {
 
 LegacyRequestIds index_legacy_request_ids(const PlantDirectory& directory, const PlantConfig& plant) {
   LegacyRequestIds ids(directory);
+  const std::vector<LegacyRequestId> listed_ids = read_legacy_request_ids(directory);
   for (int unit = 0; unit < plant.layout.unit_count; ++unit) {
-    if (auto table = describe_full_table(merge_tables(read_legacy_stores(directory, plant.layout, unit)), plant.layout))
+    if (auto table = describe_full_table(merge_tables(read_legacy_stores(directory, plant.layout, unit)), listed_ids))
       ids.add_table(directory, unit, std::move(*table));
   }
   return ids;
@@ -139,7 +150,7 @@ void migrate_stores(const PlantDirectory& directory, const PlantConfig& plant) {
   for (int unit = 0; unit < plant.layout.unit_count; ++unit) {
     const std::map<fs::path, LegacyStore> stores = read_legacy_stores(directory, plant.layout, unit);
     std::map<std::uint64_t, Binding> bindings = merge_tables(stores);
-    add_expired_ids(ids, plant.layout, bindings);
+    add_expired_ids(ids, bindings);
     const auto values = std::views::values(bindings);
     for (const auto& [path, store] : stores) {
       const std::vector<std::byte> file =
