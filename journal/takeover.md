@@ -32,7 +32,7 @@ seeds found nothing. So that the test is known to be able to fail, five rules we
 | The inheritance of triggers | Seed 1: a confirmed trigger is lost |
 | The first run's wait for every host's initial files | Seed 153: a new plant's files after a run |
 | A majority's report before a takeover | The owner that only a minority cannot hear is replaced |
-| The comparison of boot ids | No progress from seed 2 on. That hides whether the safety check would have fired |
+| The comparison of boot ids | No progress from seed 2 on. Removed only from the choice of a task, seed 126: a new plant's files after a run |
 
 ## What the system tests found
 
