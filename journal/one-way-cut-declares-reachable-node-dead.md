@@ -1,9 +1,13 @@
-# An observer whose probes are lost declares a node dead just after it could hear it again
+# An observer whose probes were lost declared a node dead just after it could hear it again
 
 - **Found by** a model that tested network faults.
-- **Symptom.** Up to 23 ms after a cut of 130 ms, with the other direction still cut.
-- **Cause.** The subject gets no probe, and its next status can be 50 cycles away.
-- **Fix.** None; the bug is open. Until that status the observer receives the same frames as if the subject had died. A longer lease
-  would pass the reproducer, but only moves the window to longer cuts. Shortening the window needs probes relayed by a third node,
-  which the protocol does not have.
-- **Test.** `tests/known_bugs/p3/one-way-cut-declares-reachable-node-dead/reproduce.py`, expected to fail.
+- **Symptom.** Up to 33 ms after a cut of 128 to 230 ms, with the other direction still cut.
+- **Cause.** The subject got no probe, and its next status could be 50 cycles away.
+- **Fix.** The first probe goes through a third node, and the subject then replies in every cycle. In 160 cuts for each of five pairs of nodes, the
+  latest declaration moved from 26 to 33 ms after the cut to under 3 ms. The checker allows 52 cycles only if a relay can have failed too; with no path
+  to the subject, its next periodic frame is the only evidence. Sending the relayed probe in addition to the direct ones, or through a service in a
+  mass expiry, exceeded the limit of frames in a step. Declaring just after a periodic frame is due would need no relay, but takes 202 cycles instead
+  of 175; that was not built.
+- **Cost.** Two kinds of announcement, and wire version 4. One direct probe less.
+- **Test.** `tests/system/test_liveliness.py`, and `Liveness.AllowsOneRoundTripIfAnyRelayReachesTheSubject`. `probe_just_misses_a_poll.toml` expected
+  such a declaration and now expects none; `probe_without_a_relay_just_misses_a_poll.toml` has its former expectation.

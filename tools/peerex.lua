@@ -3,7 +3,7 @@
 
 local protocol = Proto("peerex", "peerex publish-subscribe")
 
-local WIRE_VERSION = 3
+local WIRE_VERSION = 4
 local HEADER_BYTES = 32
 local MIN_PAYLOAD_BYTES = 42
 
@@ -91,7 +91,8 @@ local MESSAGES = {
   announcement = {
     { 0, "uint64", "argument" }, { 8, "uint64", "superseded_incarnation" },
     { 16, "uint16", "listening_cycles" }, { 18, "uint16", "reader_topics" },
-    { 20, "uint8", "kind", enumerate({ "reply", "join", "query" }) }, { 24, "bytes", "writers" },
+    { 20, "uint8", "kind", enumerate({ "reply", "join", "query", "relay_request", "relayed_probe" }) },
+    { 24, "bytes", "writers" },
   },
   record_chunk = {
     { 0, "uint16", "unit" }, { 2, "uint16", "sensor_index" }, { 8, "int64", "trigger_cycle" },
@@ -140,6 +141,7 @@ for version, peer_state in ipairs({ { 0, 1, 24, 48, 8, 16, 56, 64 }, { 0, 1, 2, 
     binding_transfer = move_fields(MESSAGES.binding_transfer, { false, false, 0, false, false, false, 16 }),
   }
 end
+OLD_MESSAGES[3] = { peer_state = move_fields(MESSAGES.peer_state, { 0, 1, 2, 4, 8, 16, 24, 32, false, 3, 1, 1 }) }
 
 local bad_checksum = ProtoExpert.new("peerex.bad_checksum", "Bad checksum", expert.group.CHECKSUM, expert.severity.ERROR)
 local undecodable = ProtoExpert.new("peerex.undecodable", "Truncated header or unknown version",
@@ -195,10 +197,11 @@ local function add_fields(tree, buffer, base_offset, layout)
   end
 end
 
--- Ethernet pads the frames of the topics that have no message, and the checksum does not cover the padding.
+-- Ethernet pads the frames without a message, as a joining controller's probe, and the checksum does not cover the padding.
 local function remove_padding(buffer)
   local topic = buffer:len() == MIN_PAYLOAD_BYTES and TOPICS[buffer(5, 1):uint()]
-  return (topic == "heartbeat" or topic == "liveliness") and buffer(0, HEADER_BYTES):tvb() or buffer
+  local is_padded = topic == "heartbeat" or topic == "liveliness" or topic == "command"
+  return is_padded and buffer(0, HEADER_BYTES):tvb() or buffer
 end
 
 function protocol.dissector(padded_buffer, packet, root)

@@ -2,6 +2,7 @@
 
 #include "checker/limits.h"
 #include "checker/promises.h"
+#include "config/path_delay.h"
 #include "config/schedule.h"
 
 namespace peerex {
@@ -16,32 +17,65 @@ constexpr Cycle kDetectionCycleCount = 20;
 constexpr Cycle kUnpromptedFrameCycleCount = 52;
 constexpr Cycle kClearingCycleCount = 150;
 
-/// The transit of a probe or its reply through idle links, switches and both network stacks.
+/// The transit of a probe or its reply through idle, short links, switches and both network stacks.
 constexpr TimeNs kProbeTransitNs = 50 * kMicrosecond;
+
+/// Returns the delay of the path between two nodes, or 0 if kProbeTransitNs covers it.
+TimeNs get_long_path_delay_ns(const PlantConfig& plant, NodeId first, NodeId second) {
+  const TimeNs delay_ns = get_path_delay_ns(plant, first, second);
+  return delay_ns > kProbeTransitNs ? delay_ns : 0;
+}
 
 /// Returns the round trip of a probe: no observer can learn sooner that a node is back. Each end polls and executes,
 /// each frame is in transit, and the probe waits up to one cycle for the subject's step.
-Cycle get_probe_cycle_count(const TimingConfig& timing) {
+Cycle get_probe_cycle_count(const TimingConfig& timing, TimeNs path_delay_ns) {
   const TimeNs execution_ns =
       from_us(std::max({timing.sensor_execution_us, timing.controller_execution_us, timing.bridge_execution_us}));
-  const TimeNs hop_ns = execution_ns + kProbeTransitNs + from_us(timing.background_poll_us);
+  const TimeNs hop_ns = execution_ns + kProbeTransitNs + path_delay_ns + from_us(timing.background_poll_us);
   return 1 + ceil_div(2 * hop_ns, from_us(timing.cycle_us));
 }
 
 /// What faults did to one observer's view of one subject.
 struct Observability {
-  Observability(const FaultTimeline& faults, NodeId observer_id, NodeId subject, const IntervalSet& unhealthy)
+  Observability(const FaultTimeline& faults, NodeId observer_id, NodeId subject_id, const IntervalSet& unhealthy)
       : observer(observer_id),
+        subject(subject_id),
         pauses(faults.get_node(observer).get_intervals(EventType::kPause)),
         silent(unhealthy | faults.find_outages(subject, observer)),
         cannot_probe(faults.find_outages(observer, subject) | faults.get_node(observer).throttled) {}
 
   NodeId observer;
+  NodeId subject;
   IntervalSet pauses;
   /// The subject was unhealthy or had no path to the observer.
   IntervalSet silent;
   IntervalSet cannot_probe;
 };
+
+/// Returns whether, throughout `times`, any common neighbour that the observer chose could relay a probe to the
+/// subject.
+bool can_relay_probe(const StationEvidence& station, const Observability& view, const IntervalSet& times) {
+  const Layout& layout = station.layout;
+  const UnitId observer_unit = layout.get_unit(view.observer);
+  const UnitId unit = observer_unit != kNoUnit ? observer_unit : layout.get_unit(view.subject);
+  // Controllers supervise the bridges by their witnesses, without a relay.
+  if (observer_unit != kNoUnit && layout.get_role(view.subject) == NodeRole::kBridge) return false;
+  for (NodeId node = 0; node < static_cast<NodeId>(layout.get_node_count()); ++node) {
+    const bool is_relay = node != view.observer && node != view.subject;
+    // The observer prefers the nodes of a unit to the services.
+    if (is_relay && (layout.get_unit(node) == kNoUnit || (unit != kNoUnit && layout.get_unit(node) != unit))) continue;
+    IntervalSet obstacles = station.faults.get_node(node).impaired;
+    if (is_relay) {
+      if (get_long_path_delay_ns(station.plant, view.observer, node) != 0 ||
+          get_long_path_delay_ns(station.plant, node, view.subject) != 0)
+        return false;
+      obstacles |= station.faults.find_mutual_outages(view.observer, node);
+      obstacles |= station.faults.find_outages(node, view.subject);
+    }
+    if (!(obstacles & times).empty()) return false;
+  }
+  return true;
+}
 
 /// Returns whether faults explain why the observer had heard nothing from the subject by `time_ns`.
 bool is_declaration_justified(const StationEvidence& station, const Observability& view, TimeNs time_ns) {
@@ -55,10 +89,16 @@ bool is_declaration_justified(const StationEvidence& station, const Observabilit
       preceding.start_ns -= pause->get_duration_ns();
     return IntervalSet{preceding} - station.faults.get_node(view.observer).stopped;
   };
-  const IntervalSet round_trip = get_preceding(get_probe_cycle_count(station.plant.timing));
+  const TimeNs path_delay_ns = get_long_path_delay_ns(station.plant, view.observer, view.subject);
+  const Cycle round_trip_cycle_count = get_probe_cycle_count(station.plant.timing, path_delay_ns);
+  const Cycle unprompted_cycle_count = kUnpromptedFrameCycleCount + ceil_div(path_delay_ns, station.cycle_ns);
+  const IntervalSet unprompted_wait = get_preceding(unprompted_cycle_count);
+  if ((view.silent & unprompted_wait).empty()) return false;
+  const IntervalSet round_trip = get_preceding(round_trip_cycle_count);
   if (!(view.silent & round_trip).empty()) return true;
-  return !(view.silent & get_preceding(kUnpromptedFrameCycleCount)).empty() &&
-         !(view.cannot_probe & round_trip).empty();
+  // The observer chooses the relay before its probes, among the nodes whose unprompted frames it has received.
+  return !(view.cannot_probe & round_trip).empty() &&
+         !can_relay_probe(station, view, get_preceding(unprompted_cycle_count + 3 * round_trip_cycle_count));
 }
 
 void check_declarations(const StationEvidence& station, NodeId subject, const IntervalSet& unhealthy,

@@ -12,6 +12,10 @@ enum class AnnouncementKind : std::uint8_t {
   kReply,  ///< Never answered.
   kJoin,   ///< Multicast after a boot or a LAN's return; answered by the nodes whose multicast the sender missed.
   kQuery,  ///< Unicast; always answered.
+  /// Unicast to a third node, which sends a kRelayedProbe to the suspect. The sender's own probes may not reach that.
+  kRelayRequest,
+  /// Unicast to the suspect, which then replies to the observer in each step until the observer's probing ends.
+  kRelayedProbe,
 };
 
 struct WriterAnnouncement {
@@ -38,7 +42,8 @@ struct Announcement {
   static constexpr Topic kTopic = Topic::kAnnouncement;
 
   /// In a query, the incarnation that the sender holds for the destination. In a reply, the node set of the neighbours
-  /// whose queries it answers, as far as they are in the block of the first. In a join, 0.
+  /// whose queries it answers, as far as they are in the block of the first. In a join, 0. In a relay request, the
+  /// suspect. In a relayed probe, the observer.
   std::uint64_t argument = 0;
   /// An incarnation of the sender's node that a query showed to be older than the sender, or 0.
   std::uint64_t superseded_incarnation = 0;

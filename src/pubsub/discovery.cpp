@@ -120,6 +120,8 @@ Discovery::Reception Discovery::process_announcement(const DecodedFrame& frame, 
   }
   if (announcement->kind == AnnouncementKind::kQuery && index < groups_[0].end_index) {
     queue_probe_reply(header.source);
+  } else if (announcement->kind > AnnouncementKind::kQuery) {
+    if (is_first_copy) handle_relay_message(*announcement, header.source);
   } else if (announcement->kind != AnnouncementKind::kReply) {
     queue_reply(index, *announcement, lan);
   }
@@ -177,7 +179,34 @@ void Discovery::queue_probe_reply(NodeId sender) {
   }
 }
 
+void Discovery::handle_relay_message(const Announcement& announcement, NodeId sender) {
+  const auto node = static_cast<NodeId>(announcement.argument);
+  if (node != announcement.argument || node == node_ || neighbours_.get_index(node) >= groups_[0].end_index) return;
+  if (announcement.kind == AnnouncementKind::kRelayRequest) {
+    if (has_spare_tokens(groups_[0]))
+      send_announcement({.argument = sender, .kind = AnnouncementKind::kRelayedProbe}, groups_[0], node, kBothLans);
+  } else if (announcement.kind == AnnouncementKind::kRelayedProbe) {
+    repeat_end_step_ = publisher_.get_step() + get_round_trip_cycles() + kTimelyProbeCount;
+    if (relayed_observers_.size() <= kMaxUnicastsPerStep && std::ranges::count(relayed_observers_, node) == 0)
+      relayed_observers_.push_back(node);
+  }
+}
+
+bool Discovery::request_relay(std::size_t relay_index, NodeId suspect) {
+  return send_announcement({.argument = suspect, .kind = AnnouncementKind::kRelayRequest}, groups_[0],
+                           neighbours_.get_node(relay_index), kBothLans);
+}
+
+void Discovery::announce_if_cut_off(bool has_received_frame) {
+  constexpr StepIndex kLeaseCycles = get_topic_spec(Topic::kHeartbeat).qos.liveliness_lease_cycles;
+  silent_step_count_ = has_received_frame ? 0 : silent_step_count_ + 1;
+  if (silent_step_count_ >= StepIndex{2} * kHeartbeatPeriodCycles && silent_step_count_ < 2 * kLeaseCycles)
+    send_announcement({}, groups_[0], kNoNode, kBothLans);
+}
+
 void Discovery::answer_probes() {
+  if (publisher_.get_step() >= repeat_end_step_) relayed_observers_.clear();
+  for (const NodeId observer : relayed_observers_) queue_probe_reply(observer);
   // A query's LAN may work in one direction only.
   if (probe_senders_.size() > kMaxUnicastsPerStep) {
     if (send_multicast(groups_[0], {.argument = probe_sender_bits_}, kBothLans)) probe_senders_.clear();
@@ -292,7 +321,7 @@ void Discovery::query_missing_nodes(Group& group) {
 
 StepIndex Discovery::run_timers() {
   const StepIndex step = publisher_.get_step();
-  StepIndex due_step = probe_senders_.empty() ? kNoStep : step;
+  StepIndex due_step = probe_senders_.empty() && relayed_observers_.empty() ? kNoStep : step;
   for (Group& group : groups_) {
     if (step >= group.join_step && send_multicast(group, {.kind = AnnouncementKind::kJoin}, group.join_lans)) {
       group.join_step = kNoStep;

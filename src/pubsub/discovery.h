@@ -10,6 +10,9 @@
 
 namespace peerex {
 
+/// The replies to at least this many probes are due before a death is declared.
+inline constexpr int kTimelyProbeCount = 4;
+
 /// Announces a participant's endpoints, and matches those of the nodes in its scope. A match never expires: only a
 /// newer incarnation replaces it. The protocol is described in docs/publish-subscribe.md.
 class Discovery {
@@ -43,6 +46,13 @@ class Discovery {
 
   /// Returns false if the shaper refused the query.
   bool send_query(std::size_t index);
+
+  /// Asks one neighbour to probe another for this node. Returns false if the shaper refused the request.
+  bool request_relay(std::size_t relay_index, NodeId suspect);
+
+  /// Call it in each step of a service. One that receives nothing gets no probe either, so while its leases expire it
+  /// multicasts a reply in every step. A unit's nodes do not, because hundreds can be cut off and return together.
+  void announce_if_cut_off(bool has_received_frame);
 
   /// A LAN that goes down makes every node missing on it; one that comes back is joined again. Call run_timers() in
   /// the same step.
@@ -98,6 +108,7 @@ class Discovery {
                                           const Announcement& announcement) const;
   void match_endpoints(std::size_t index, const DecodedFrame& frame, const Announcement& announcement);
   void queue_probe_reply(NodeId sender);
+  void handle_relay_message(const Announcement& announcement, NodeId sender);
   void queue_reply(std::size_t index, const Announcement& request, LanId lan);
   void schedule_join(LanMask lans, StepIndex step);
   bool send_announcement(Announcement announcement, const Group& group, NodeId destination, LanMask lans);
@@ -127,6 +138,11 @@ class Discovery {
   StaticVector<NodeId, kMaxUnicastsPerStep + 1> probe_senders_;
   /// Their node set, which includes those that the list could not hold.
   std::uint64_t probe_sender_bits_ = 0;
+  /// The observers of relayed probes. Each step before repeat_end_step_ treats them as senders of a query.
+  decltype(probe_senders_) relayed_observers_;
+  StepIndex repeat_end_step_ = 0;
+  /// The consecutive steps without a frame, for announce_if_cut_off().
+  StepIndex silent_step_count_ = 0;
   /// For each LAN, the step at which this node booted or found that the LAN had come back.
   std::array<StepIndex, kLanCount> listening_steps_{};
   /// One for each node in scope, by NeighbourTable index.

@@ -3,12 +3,12 @@
 #include <algorithm>
 #include <utility>
 
+#include "config/path_delay.h"
+
 namespace peerex {
 namespace {
 
 constexpr int kMaxProbesPerRound = 12;
-/// The replies to at least this many probes are due before a death is declared.
-constexpr int kTimelyProbeCount = 4;
 /// A probe counts against a suspect only if the observer heard another node this recently.
 constexpr int kMaxReferenceAgeCycles = 4;
 /// The paths behind a link all return within one status period. A much longer series is that of a flapping link.
@@ -17,6 +17,9 @@ constexpr int kMaxSeriesGapCycles = kStatusPeriodCycles;
 constexpr int kPathPollCycles = 8;
 constexpr int kAgeLimitIntervalCycles = 5000;
 static_assert(2 * StepStamp::kMaxAgeCycles + kAgeLimitIntervalCycles <= UINT16_MAX);
+
+/// The periodic frames of the other neighbours are at most 8 cycles apart.
+bool needs_relay(const Neighbour& neighbour) { return neighbour.lease_cycles > kStatusPeriodCycles; }
 
 void renew_lease(NeighbourActivity& activity, StepIndex step) {
   activity.assertion.set_step(step);
@@ -30,7 +33,9 @@ LivelinessMonitor::LivelinessMonitor(const ParticipantConfig& config, NeighbourT
       probing_cycles_(std::min(2 * get_transit_cycles(config.plant.timing) + kTimelyProbeCount, kMaxProbingCycles)),
       discovery_(discovery),
       alarms_(config.alarms),
-      node_(config.node) {
+      node_(config.node),
+      plant_(config.plant),
+      probe_counts_(neighbours.get_neighbours().size()) {
   for (std::size_t index = 0; index < neighbours.get_neighbours().size(); ++index) {
     const NodeId node = neighbours.get_node(index);
     const bool is_service = config.plant.layout.get_unit(node) == kNoUnit;
@@ -43,7 +48,7 @@ LivelinessMonitor::LivelinessMonitor(const ParticipantConfig& config, NeighbourT
 
 void LivelinessMonitor::restore_neighbour(std::size_t index, StepIndex step) {
   if (is_isolated_ && std::ranges::binary_search(reference_indices_, index)) set_isolated(false, step);
-  Neighbour& neighbour = neighbours_.get_neighbours()[index];
+  const Neighbour& neighbour = neighbours_.get_neighbours()[index];
   NeighbourActivity& activity = neighbours_.get_activities()[index];
   if (activity.state == NeighbourState::kDead) {
     alarms_.set_condition({.subject = neighbours_.get_node(index), .alarm = Alarm::kNodeDead, .active = 0});
@@ -52,7 +57,7 @@ void LivelinessMonitor::restore_neighbour(std::size_t index, StepIndex step) {
   if (neighbour.down_paths == 0) renew_lease(activity, step);
   if (activity.state != NeighbourState::kAlive) record_restoration(step, /*is_node=*/true);
   activity.state = NeighbourState::kAlive;
-  neighbour.probe_count = 0;
+  probe_counts_[index] = 0;
 }
 
 void LivelinessMonitor::record_restoration(StepIndex step, bool is_node) {
@@ -70,12 +75,11 @@ void LivelinessMonitor::set_isolated(bool is_isolated, StepIndex step) {
   is_isolated_ = is_isolated;
   alarms_.set_condition({.subject = node_, .alarm = Alarm::kObserverIsolated, .active = is_isolated});
   for (const std::size_t index : reference_indices_) {
-    Neighbour& neighbour = neighbours_.get_neighbours()[index];
     NeighbourActivity& activity = neighbours_.get_activities()[index];
     if (activity.state == NeighbourState::kDead) continue;
     // A suspect's first frame calls restore_neighbour(), which ends the isolation.
     activity.state = is_isolated ? NeighbourState::kSuspected : NeighbourState::kAlive;
-    neighbour.probe_count = 0;
+    probe_counts_[index] = 0;
     if (!is_isolated) renew_lease(activity, step);
   }
 }
@@ -124,9 +128,11 @@ StepIndex LivelinessMonitor::check_suspects(StepIndex step) {
   StepIndex reference_age_cycles = StepStamp::kMaxAgeCycles;
   StepIndex shortest_lease_cycles = kInfiniteCycles;
   bool needs_round_trip = false;
+  int suspect_count = 0;
   for (const std::size_t index : reference_indices_) {
     const NeighbourActivity& activity = neighbours_.get_activities()[index];
     if (activity.state == NeighbourState::kDead) continue;
+    if (activity.state == NeighbourState::kSuspected) ++suspect_count;
     needs_round_trip |=
         activity.state == NeighbourState::kSuspected && !neighbours_.get_neighbours()[index].has_control_lease();
     reference_age_cycles = std::min(reference_age_cycles, activity.assertion.get_age_cycles(step));
@@ -139,19 +145,19 @@ StepIndex LivelinessMonitor::check_suspects(StepIndex step) {
     return kNoStep;
   }
   if (reference_age_cycles > 0 || needs_round_trip) probe_reference();
-  probe_suspects(step, reference_age_cycles <= kMaxReferenceAgeCycles);
+  probe_suspects(step, reference_age_cycles <= kMaxReferenceAgeCycles, suspect_count > kMaxProbesPerRound);
   return step + 1;
 }
 
-void LivelinessMonitor::probe_suspects(StepIndex step, bool is_reference_heard) {
+void LivelinessMonitor::probe_suspects(StepIndex step, bool is_reference_heard, bool is_mass_expiry) {
   int probe_count = 0;
   for (const std::size_t index : reference_indices_) {
-    Neighbour& neighbour = neighbours_.get_neighbours()[index];
+    const Neighbour& neighbour = neighbours_.get_neighbours()[index];
     NeighbourActivity& activity = neighbours_.get_activities()[index];
     if (activity.state != NeighbourState::kSuspected) continue;
     // Irregular steps do not measure a round trip, and the receive queue can have overflowed between them. So the
     // suspect has one more period, which is less than a third of its lease, to be heard without a probe.
-    if (step - irregular_step_ <= neighbour.lease_cycles / 3) neighbour.probe_count = 0;
+    if (step - irregular_step_ <= neighbour.lease_cycles / 3) probe_counts_[index] = 0;
     // A node that sends rarely can have returned unnoticed, unless this node's probes get through.
     const bool are_probes_blocked = !neighbour.has_control_lease() && unanswered_references_.size() == probing_cycles_;
     // While nodes or paths return, replies queue in the network. One that flaps defers a death by at most one lease.
@@ -159,17 +165,53 @@ void LivelinessMonitor::probe_suspects(StepIndex step, bool is_reference_heard) 
     const bool is_recovering =
         !neighbour.has_control_lease() && step - (is_overdue ? mass_restoration_step_ : restoration_step_) <= 1;
     if (!is_reference_heard || are_probes_blocked || is_recovering) {
-      neighbour.probe_count = 0;
-    } else if (neighbour.probe_count == get_probing_cycles(neighbour)) {
+      probe_counts_[index] = 0;
+    } else if (is_probing_complete(index)) {
       activity.state = NeighbourState::kDead;
       alarms_.set_condition({.subject = neighbours_.get_node(index), .alarm = Alarm::kNodeDead, .active = 1});
       set_down_paths(index, 0);
     } else {
       // Only consecutive probes count: a suspect that misses a round starts again.
-      const bool is_probed = ++probe_count <= kMaxProbesPerRound && discovery_.send_query(index);
-      neighbour.probe_count = is_probed ? neighbour.probe_count + 1 : 0;
+      const bool is_probed = ++probe_count <= kMaxProbesPerRound && send_probe(index, step, is_mass_expiry);
+      probe_counts_[index] = is_probed ? probe_counts_[index] + 1 : 0;
     }
   }
+}
+
+bool LivelinessMonitor::send_probe(std::size_t index, StepIndex step, bool is_mass_expiry) {
+  const NodeId suspect = neighbours_.get_node(index);
+  if (probe_counts_[index] == 0 && needs_relay(neighbours_.get_neighbours()[index])) {
+    if (const std::optional<std::size_t> relay_index = find_relay(suspect, step, !is_mass_expiry))
+      return discovery_.request_relay(*relay_index, suspect);
+  }
+  return discovery_.send_query(index);
+}
+
+bool LivelinessMonitor::is_probing_complete(std::size_t index) const {
+  const Neighbour& neighbour = neighbours_.get_neighbours()[index];
+  int cycle_count = get_probing_cycles(neighbour);
+  if (probe_counts_[index] < cycle_count) return false;
+  if (neighbour.has_control_lease()) return true;
+  if (needs_relay(neighbour)) cycle_count = std::max(cycle_count, 3 * get_transit_cycles(plant_.timing));
+  const TimeNs path_delay_ns = get_path_delay_ns(plant_, node_, neighbours_.get_node(index));
+  return probe_counts_[index] >=
+         std::min<TimeNs>(cycle_count + 2 * path_delay_ns / from_us(plant_.timing.cycle_us), UINT16_MAX);
+}
+
+std::optional<std::size_t> LivelinessMonitor::find_relay(NodeId suspect, StepIndex step, bool allows_service) const {
+  const UnitId suspect_unit = plant_.layout.get_unit(suspect);
+  std::optional<std::size_t> relay_index;
+  std::pair best_rank(true, kNoStep);
+  for (const std::size_t index : reference_indices_) {
+    const NeighbourActivity& activity = neighbours_.get_activities()[index];
+    const UnitId unit = plant_.layout.get_unit(neighbours_.get_node(index));
+    const bool is_suitable = unit == kNoUnit ? allows_service : suspect_unit == kNoUnit || suspect_unit == unit;
+    const std::pair rank(unit == kNoUnit, activity.assertion.get_age_cycles(step));
+    if (activity.state != NeighbourState::kAlive || !is_suitable || rank >= best_rank) continue;
+    relay_index = index;
+    best_rank = rank;
+  }
+  return relay_index;
 }
 
 void LivelinessMonitor::probe_reference() {

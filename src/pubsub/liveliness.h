@@ -30,7 +30,7 @@ class LivelinessMonitor {
  private:
   /// A node with a control lease sends in every cycle, so it does not depend on a probe's round trip.
   static constexpr int kMinProbingCycles = 8;
-  /// The range of Neighbour::probe_count.
+  /// Limits how long before the end of a lease the probing starts.
   static constexpr int kMaxProbingCycles = 15;
 
   /// A suspect is probed in each of the last cycles of its lease. Otherwise a partition that healed between two
@@ -39,9 +39,17 @@ class LivelinessMonitor {
     return neighbour.has_control_lease() ? kMinProbingCycles : probing_cycles_;
   }
 
+  /// Returns whether the suspect's probes, and the relayed one, have had the time to be answered.
+  [[nodiscard]] bool is_probing_complete(std::size_t index) const;
+  /// The first probe of a suspect goes through a relay. In a mass expiry that is no service, because those have their
+  /// own suspects to probe. Returns false if the shaper refused the frame.
+  bool send_probe(std::size_t index, StepIndex step, bool is_mass_expiry);
+  /// Returns the live neighbour of this node and `suspect` that was heard last, and prefers the nodes of a unit.
+  [[nodiscard]] std::optional<std::size_t> find_relay(NodeId suspect, StepIndex step, bool allows_service) const;
+
   [[nodiscard]] StepIndex check_suspects(StepIndex step);
   void set_isolated(bool is_isolated, StepIndex step);
-  void probe_suspects(StepIndex step, bool is_reference_heard);
+  void probe_suspects(StepIndex step, bool is_reference_heard, bool is_mass_expiry);
   void probe_reference();
   void record_restoration(StepIndex step, bool is_node);
   void check_paths(std::size_t index, StepIndex step);
@@ -73,6 +81,9 @@ class LivelinessMonitor {
   /// The newest of the references that were probed since one last replied.
   StaticVector<std::uint16_t, kMaxProbingCycles> unanswered_references_;
   NodeId node_;
+  const PlantConfig& plant_;
+  /// For each neighbour, the consecutive steps in which it has been probed as a suspect.
+  std::vector<std::uint16_t> probe_counts_;
 };
 
 }  // namespace peerex

@@ -56,7 +56,6 @@ struct Neighbour {
   std::uint16_t lease_cycles = kInfiniteCycles;
   bool is_discovered : 1 = false;
   LanMask down_paths : kLanCount = 0;
-  std::uint8_t probe_count : 4 = 0;
   /// The low bits of the age that the last `liveliness` frame had on arrival.
   std::uint8_t liveliness_age_cycles = 0;
 

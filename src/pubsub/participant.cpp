@@ -5,7 +5,8 @@
 namespace peerex {
 
 Participant::Participant(const ParticipantConfig& config)
-    : publisher_(config),
+    : is_service_(config.plant.layout.get_unit(config.node) == kNoUnit),
+      publisher_(config),
       neighbours_(config),
       liveliness_(config, neighbours_, discovery_),
       overflow_frames_(std::make_unique_for_overwrite<std::array<AcceptedFrame, kMaxFramesPerStep>>()),

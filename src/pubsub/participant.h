@@ -49,6 +49,7 @@ class Participant {
     }
     if (get_step() >= timer_step_) prefetch_leases();
     if (!received.empty()) receive_frames(received);
+    if (is_service_) discovery_.announce_if_cut_off(!received.empty());
     if (get_step() >= timer_step_) run_timers();
   }
 
@@ -119,6 +120,7 @@ class Participant {
   TopicMask expired_topics_ = 0;
   std::uint16_t announcement_count_ = 0;
   LanMask down_lans_ = 0;
+  bool is_service_;
   std::array<std::uint16_t, kTopicCount> lifespans_cycles_{};
   std::array<AcceptedFrame, 12> inline_frames_{};
   Publisher publisher_;

@@ -266,6 +266,34 @@ TEST(Liveness, AllowsOneRoundTripAfterAnOutageUnlessTheObserverCannotProbe) {
   }
 }
 
+TEST(Liveness, AllowsOneRoundTripIfAnyRelayReachesTheSubject) {
+  for (const auto& [unreachable_nodes, limit_ms] : {std::pair("'u01.b1'", 206), std::pair("'u01.b1', 'u01.c2'", 252)}) {
+    for (const auto& [time_ms, verdict] :
+         {std::pair(limit_ms - 0.1, Verdict::kPass), std::pair(limit_ms + 0.1, Verdict::kFail)}) {
+      SyntheticRun run(fmt::format(R"(event = [
+          {{at_ms = 50, type = 'isolate', target = 'gateway1', direction = 'in', from = 'u01.b1', duration_ms = 150}},
+          {{at_ms = 50, type = 'isolate', target = 'gateway1', direction = 'out', from = [{}]}}])",
+                                   unreachable_nodes));
+      run.add_alarm("gateway1", Alarm::kNodeDead, "u01.b1", time_ms, time_ms + 1);
+      EXPECT_EQ(run.write_and_check().verdict, verdict) << unreachable_nodes;
+    }
+  }
+}
+
+TEST(Liveness, AddsTheDelayOfALongPath) {
+  // The probe's round trip is the shorter wait on the first path, and the next unprompted frame on the second.
+  for (const auto& [delay_us, limit_ms] : {std::pair(10'000, 226), std::pair(86'000, 339)}) {
+    for (const auto& [time_ms, verdict] :
+         {std::pair(limit_ms - 0.1, Verdict::kPass), std::pair(limit_ms + 0.1, Verdict::kFail)}) {
+      SyntheticRun run(fmt::format(R"(link."archive1/?".delay_us = {}
+          event = [{{at_ms = 50, type = 'isolate', target = 'archive1', from = 'u01.s1', duration_ms = 150}}])",
+                                   delay_us));
+      run.add_alarm("archive1", Alarm::kNodeDead, "u01.s1", time_ms, time_ms + 1);
+      EXPECT_EQ(run.write_and_check().verdict, verdict) << delay_us;
+    }
+  }
+}
+
 TEST(Liveness, KnowsOfAFaultInTheWarmUp) {
   SyntheticRun run(
       "event = [{at_ms = -100, during_warm_up = true, type = 'pause', target = 'u01.s1', duration_ms = 100}]");

@@ -1,8 +1,6 @@
-"""Open bugs of the console. Each test asserts the correct behaviour, and the marked ones are expected to fail."""
+"""The console after a restart of the plant, and after the loss of records."""
 
 from pathlib import Path
-
-import pytest
 
 from browser import open_console
 from program import wait_until
@@ -10,8 +8,6 @@ from running_plant import SHORT_RECORDS, SMALL_PLANT, start_plant
 from test_console_pages import make_port_options, wait_for_refresh
 
 
-@pytest.mark.known_bug
-@pytest.mark.xfail(strict=False, reason="known issue")
 def test_cancelling_a_fault_of_an_earlier_run_ends_no_other_fault():
     port_options = make_port_options()
     with start_plant(*SMALL_PLANT, *port_options) as first_plant, open_console(first_plant.console_url) as console:

@@ -265,6 +265,14 @@ def test_empty_capture_window_is_refused(arguments, message):
     assert message in result.stderr and not Path("run").exists()
 
 
+def test_dissector_decodes_the_padded_probe_of_a_joining_controller():
+    run_scenario("""duration_ms = 100
+        plant.unit_count = 1
+        event = [{ at_ms = 10, type = "crash", target = "u01.c1", duration_ms = 50 }]""", "--capture", "u01.c1/a")
+    assert read_capture('peerex.topic == 1 && frame.len == 60 && peerex.source_name == "u01.c1"', "frame.len")
+    assert read_capture("_ws.expert", "frame.len") == []
+
+
 def test_two_spellings_of_one_captured_link_are_refused():
     result = run_peerex("run", write_scenario("duration_ms = 10"), "--output", "run", "--capture", "u01.c3/a",
                         "--capture", "u01.c[3]/a", expected_status=2)

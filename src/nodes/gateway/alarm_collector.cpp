@@ -8,6 +8,8 @@ namespace {
 /// Bounds the rate of the replies. With the log's frames, it leaves a quarter of the flow's tokens for the publisher.
 constexpr int kMaxRequestsPerStep = 6;
 constexpr int kMaxLogFramesPerReply = get_topic_spec(Topic::kAlarm).burst_frames;
+/// Allows one lost request. With the wait for a status, a missed alarm makes a view stale sooner than silence does.
+constexpr StepIndex kMaxEventWaitCycles = StepIndex{2} * kStatusPeriodCycles;
 
 std::uint32_t hash_incarnation(std::uint64_t incarnation) { return static_cast<std::uint32_t>(incarnation); }
 
@@ -49,7 +51,9 @@ void AlarmCollector::begin_catch_up() {
 
 bool AlarmCollector::has_caught_up_state(NodeId observer) const {
   const Stream& stream = streams_[observer];
-  return stream.alarms.is_complete && stream.state_sequence >= stream.required_event_count;
+  const bool is_overdue = stream.state_sequence < stream.awaited_event_count &&
+                          core_.get_participant().get_step() - stream.awaited_since_step > kMaxEventWaitCycles;
+  return stream.alarms.is_complete && stream.state_sequence >= stream.required_event_count && !is_overdue;
 }
 
 bool AlarmCollector::has_caught_up_log(NodeId observer) const {
@@ -68,7 +72,7 @@ AlarmCollector::Stream& AlarmCollector::select_stream(NodeId observer, std::uint
 }
 
 void AlarmCollector::reset_state(Stream& stream) {
-  stream.state_sequence = 0;
+  stream.state_sequence = stream.awaited_event_count = 0;
   stream.alarms = {};
   ++revision_;
 }
@@ -82,6 +86,10 @@ void AlarmCollector::receive_status(const StatusMessage& status, const MessageIn
     } else if (!std::exchange(stream.alarms.is_complete, true)) {
       ++revision_;
     }
+  }
+  if (stream.state_sequence >= stream.awaited_event_count) {
+    stream.awaited_event_count = status.alarm_event_count;
+    stream.awaited_since_step = core_.get_participant().get_step();
   }
   if (status.alarm_event_count > std::min(stream.state_sequence, stream.log_sequence)) queue_request(info.source);
   const bool has_log =

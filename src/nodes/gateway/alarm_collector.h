@@ -31,7 +31,8 @@ class AlarmCollector {
 
   /// Call it before step() if the gateway may have missed frames.
   void begin_catch_up();
-  /// Return whether get_alarms(), or the log, has what the node had at its first status after begin_catch_up().
+  /// Return whether get_alarms(), or the log, has what the node had at its first status after begin_catch_up(). The
+  /// state has also not caught up while the events of a later status are overdue, as when this gateway cannot send.
   [[nodiscard]] bool has_caught_up_state(NodeId observer) const;
   [[nodiscard]] bool has_caught_up_log(NodeId observer) const;
 
@@ -48,6 +49,9 @@ class AlarmCollector {
     /// The events of the node and, of a gateway, the arrivals in its log, at its first status after begin_catch_up().
     std::uint64_t required_event_count = kUnknownCount;
     std::uint64_t required_arrival_count = kUnknownCount;
+    /// The event count of the oldest status that `alarms` has not reached, and the step that received it.
+    std::uint64_t awaited_event_count = 0;
+    StepIndex awaited_since_step = 0;
     ObserverAlarms alarms;
   };
 

@@ -10,6 +10,24 @@ constexpr StepIndex kInnerLinkDelayCycles = kStatusPeriodCycles + 20;
 /// The path alarms with a long lease clear up to one period after those with a short one.
 constexpr StepIndex kMaskingCycles = StepIndex{2} * kHeartbeatPeriodCycles;
 
+/// Returns the nodes whose paths are no evidence: they report nothing, or nothing is reported about them.
+std::vector<bool> find_unreachable_nodes(const AlarmCollector& collector, const std::vector<bool>& is_silent,
+                                         const std::vector<bool>& is_supported) {
+  std::vector<bool> is_unreachable = is_silent;
+  for (std::size_t observer = 0; observer < is_silent.size(); ++observer) {
+    if (is_silent[observer]) continue;
+    const ObserverAlarms& alarms = collector.get_alarms(observer);
+    if (!alarms.is_complete) is_unreachable[observer] = true;
+    for (const auto& [time_ns, sequence, change] : alarms.active_events) {
+      if (change.alarm == Alarm::kObserverIsolated) is_unreachable[change.subject] = true;
+      // One observer that is cut off on both LANs must not discard the evidence about all of its subjects.
+      if (change.alarm == Alarm::kNodeDead && !is_silent[change.subject])
+        is_unreachable[is_supported[change.subject] ? observer : change.subject] = true;
+    }
+  }
+  return is_unreachable;
+}
+
 }  // namespace
 
 bool is_behind(const LanTopology& lan, DeviceId device, DeviceId ancestor) {
@@ -65,43 +83,33 @@ void LinkMonitor::update_alarms(const AlarmCollector& collector, const std::vect
   if (std::exchange(counted_revision_, collector.get_revision()) != collector.get_revision() ||
       counted_silence_ != is_silent) {
     counted_silence_ = is_silent;
-    const std::vector<bool> is_unreachable = find_unreachable_nodes(collector, is_silent);
+    const std::vector<bool> is_supported = find_supported_nodes(collector, is_silent);
+    const std::vector<bool> is_unreachable = find_unreachable_nodes(collector, is_silent, is_supported);
     for (LanId lan = 0; lan < LanId{kLanCount}; ++lan) {
       count_paths(lan, collector, is_unreachable);
-      failed_links_[lan] = find_failed_links(lan, is_silent);
+      failed_links_[lan] = find_failed_links(lan, is_silent, is_supported);
     }
   }
   for (LanId lan = 0; lan < LanId{kLanCount}; ++lan) report_links(lan, failed_links_[lan], core);
 }
 
-std::vector<bool> LinkMonitor::find_unreachable_nodes(const AlarmCollector& collector,
-                                                      const std::vector<bool>& is_silent) const {
-  std::vector<bool> is_unreachable = is_silent;
-  std::vector<const Path*> dead_paths;
-  for (std::size_t observer = 0; observer < is_silent.size(); ++observer) {
-    if (is_silent[observer]) continue;
-    const ObserverAlarms& alarms = collector.get_alarms(observer);
-    if (!alarms.is_complete) is_unreachable[observer] = true;
-    for (const auto& [time_ns, sequence, change] : alarms.active_events) {
-      if (change.alarm == Alarm::kObserverIsolated) is_unreachable[change.subject] = true;
-      if (change.alarm != Alarm::kNodeDead || is_silent[change.subject]) continue;
-      if (const Path* path = find_path(observer, change.subject)) dead_paths.push_back(path);
-    }
-  }
-  if (dead_paths.empty()) return is_unreachable;
-
-  // For each subject: of the heard observers with its shortest lease, those that declare it dead minus the others.
+std::vector<bool> LinkMonitor::find_supported_nodes(const AlarmCollector& collector,
+                                                    const std::vector<bool>& is_silent) const {
   std::vector<int> vote_margins(is_silent.size());
   const auto add_votes = [&](const Path& path, int count) {
     if (!is_silent[path.observer] && path.lease_cycles == shortest_leases_cycles_[path.subject])
       vote_margins[path.subject] += count;
   };
-  for (const Path& path : paths_) add_votes(path, -1);
-  for (const Path* path : dead_paths) add_votes(*path, 2);
-  // One observer that is cut off on both LANs must not discard the evidence about all of its subjects.
-  for (const Path* path : dead_paths)
-    is_unreachable[vote_margins[path->subject] >= 0 ? path->subject : path->observer] = true;
-  return is_unreachable;
+  for (const Path& path : paths_) add_votes(path, 1);
+  for (std::size_t observer = 0; observer < is_silent.size(); ++observer) {
+    for (const AlarmEvent& event : collector.get_alarms(observer).active_events) {
+      if (event.change.alarm != Alarm::kNodeDead) continue;
+      if (const Path* path = find_path(observer, event.change.subject)) add_votes(*path, -2);
+    }
+  }
+  std::vector<bool> is_supported(is_silent.size());
+  for (std::size_t node = 0; node < is_silent.size(); ++node) is_supported[node] = vote_margins[node] > 0;
+  return is_supported;
 }
 
 const LinkMonitor::Path* LinkMonitor::find_path(NodeId observer, NodeId subject) const {
@@ -141,13 +149,15 @@ void LinkMonitor::count_paths(LanId lan, const AlarmCollector& collector, const 
   for (const Path& path : paths_) count_path(path, &PortCount::path_count);
 }
 
-std::vector<bool> LinkMonitor::find_failed_links(LanId lan, const std::vector<bool>& is_silent) const {
+std::vector<bool> LinkMonitor::find_failed_links(LanId lan, const std::vector<bool>& is_silent,
+                                                 const std::vector<bool>& is_supported) const {
   const std::vector<Device>& devices = plant_.topology[lan].devices;
   std::vector<bool> is_heard(devices.size());
   bool hears_other_node = false;
   for (NodeId node = 0; node < static_cast<NodeId>(is_silent.size()); ++node) {
-    if (is_silent[node]) continue;
-    hears_other_node |= node != node_;
+    // The cause of the silence of a node that its neighbours hear is nearer to this gateway.
+    if (is_silent[node] && !is_supported[node]) continue;
+    hears_other_node |= node != node_ && !is_silent[node];
     for (DeviceId device = node; device != kNoDevice; device = devices[device].parent) is_heard[device] = true;
   }
   std::vector<bool> has_failed(devices.size());

@@ -18,7 +18,7 @@ class LinkMonitor {
   explicit LinkMonitor(const BootContext& context);
   LinkMonitor(LinkMonitor&&) = delete;
 
-  /// `is_silent` is indexed by NodeId. O(paths), and O(nodes) while no path is down and no node is silent.
+  /// `is_silent` is indexed by NodeId. O(paths) if an alarm or the silence has changed, and otherwise O(nodes).
   void update_alarms(const AlarmCollector& collector, const std::vector<bool>& is_silent, NodeCore& core);
 
  private:
@@ -53,13 +53,14 @@ class LinkMonitor {
 
   template <typename Visitor>
   void visit_ports(LanId lan, const Path& path, Visitor visit);
-  /// Returns the nodes whose paths are no evidence: they report nothing, or nothing is reported about them.
-  [[nodiscard]] std::vector<bool> find_unreachable_nodes(const AlarmCollector& collector,
-                                                         const std::vector<bool>& is_silent) const;
+  /// Returns the nodes that most of their heard observers with the shortest lease have not declared dead.
+  [[nodiscard]] std::vector<bool> find_supported_nodes(const AlarmCollector& collector,
+                                                       const std::vector<bool>& is_silent) const;
   /// Returns nullptr unless `observer` supervises `subject`.
   [[nodiscard]] const Path* find_path(NodeId observer, NodeId subject) const;
   void count_paths(LanId lan, const AlarmCollector& collector, const std::vector<bool>& is_unreachable);
-  [[nodiscard]] std::vector<bool> find_failed_links(LanId lan, const std::vector<bool>& is_silent) const;
+  [[nodiscard]] std::vector<bool> find_failed_links(LanId lan, const std::vector<bool>& is_silent,
+                                                    const std::vector<bool>& is_supported) const;
   void report_links(LanId lan, const std::vector<bool>& has_failed, NodeCore& core);
 
   const PlantConfig& plant_;

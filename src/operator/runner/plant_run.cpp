@@ -162,7 +162,10 @@ PlantRunResult execute_plant_run(const Scenario& scenario, RunOptions options, s
     if (time_ns < 0 || stop_ns) return;
     checker.advance(control);
     service.serve_requests(control);
-    if (!std::exchange(is_ready, true)) {
+    // A gateway's ports are open once it has completed a step, which in a cold start is after time 0.
+    const bool have_gateways_booted =
+        scenario.start != StartMode::kCold || time_ns >= 2 * from_us(plant.timing.cycle_us);
+    if (have_gateways_booted && !std::exchange(is_ready, true)) {
       reserve_start_space(directory);
       if (hooks.on_ready) hooks.on_ready();
     }

@@ -146,6 +146,12 @@ TEST_P(AlarmLogTest, TrunkIsNamedAlthoughOneControllerDeclaresItsUnitDead) {
   EXPECT_THAT(run.list_rows(Alarm::kLinkDown), ElementsAre("+link_down b.rack2/up", "+link_down a.hall/up"));
 }
 
+TEST_P(AlarmLogTest, GatewayWithOneLanDoesNotNameTheOtherLansTrunk) {
+  const MonitoredRun run = run_events(700, R"({at_ms = 10, type = "link_down", target = ["gateway2/b", "a.hall/up"]})");
+  EXPECT_THAT(run.list_rows(Alarm::kLinkDown),
+              testing::AllOf(Contains("+link_down a.hall/up"), testing::Not(Contains("+link_down b.hall/up"))));
+}
+
 TEST_P(AlarmLogTest, BreakerThatClosedUnobservedIsLoggedWhenItOpensAgain) {
   const MonitoredRun run = run_events(1200, R"({at_ms = 10, type = "load_rejection", target = "u01", duration_ms = 200},
     {at_ms = 150, type = "crash", target = "u01.s*", duration_ms = 100},

@@ -63,6 +63,18 @@ TEST(Staleness, UnitIsStaleWhileOnlyTheControllersHearItsSensors) {
   }
 }
 
+TEST(Staleness, GatewayThatCannotRequestAMissedAlarmIsStaleUntilItCan) {
+  constexpr std::string_view kEvents = R"(
+      {at_ms = 10, type = "isolate", target = "gateway1", direction = "out", duration_ms = 600},
+      {at_ms = 50, type = "isolate", target = "gateway1", direction = "in", from = "u01.s*", duration_ms = 50},
+      {at_ms = 60, type = "load_rejection", target = "u01"})";
+  observe_gateway(260, 900, kEvents, [](double time_ms, const PlantModel& model) {
+    if (time_ms > 610 && time_ms < 800) return;
+    ASSERT_EQ(model.summarize_unit(0).is_stale, time_ms <= 610) << time_ms;
+    ASSERT_EQ(model.are_alarms_stale(), time_ms <= 610) << time_ms;
+  });
+}
+
 TEST(Staleness, SensorsThatTheControllersDoNotUseAreNotValid) {
   constexpr std::string_view kEvent = R"({at_ms = 10, type = "slow", target = "u01.s[1-5]", delay_us = 30000})";
   const auto has_one_sensor = [](const UnitSummary& summary) { return summary.valid_sensor_count == 1; };

@@ -1,0 +1,46 @@
+"""How long after the end of a cut an observer can still declare a node dead."""
+
+import csv
+
+import pytest
+
+from program import run_peerex, write_scenario
+
+START_MS, INTERVAL_MS = 300, 403.3
+
+
+def measure_declaration_delays(cut, other_event="", settings=""):
+    """Repeats a cut of 151 ms at 20 phases. Returns each declaration's observer, and its time in ms after the cut."""
+    scenario = write_scenario(f"""duration_ms = 8400
+        plant.unit_count = 1
+        {settings}
+        event = [{{ at_ms = {START_MS}, type = "isolate", {cut}, duration_ms = 151, repeat_count = 20, \
+                    repeat_interval_ms = {INTERVAL_MS} }}, {other_event}]""")
+    run_peerex("run", scenario, "--runtime", "inprocess", "--output", "run")
+    rows = csv.DictReader(run_peerex("export", "run", "alarms").stdout.splitlines())
+    return [(row["observer"], (float(row["time_us"]) / 1000 - START_MS) % INTERVAL_MS - 151)
+            for row in rows if (row["alarm"], row["active"]) == ("node_dead", "1")]
+
+
+@pytest.mark.parametrize("observer, subject", [("gateway1", "u01.b1"), ("u01.s1", "archive1"), ("u01.s1", "u01.c1"),
+                                               ("archive1", "gateway2")])
+def test_observer_whose_probes_are_lost_hears_a_returned_node_within_one_transit_time(observer, subject):
+    pair = f'target = "{observer}", from = "{subject}"'
+    delays = measure_declaration_delays(f'{pair}, direction = "in"',
+                                        f'{{ at_ms = 100, type = "isolate", {pair}, direction = "out" }}')
+    assert max(delay_ms for node, delay_ms in delays if node == observer) < 3
+
+
+@pytest.mark.parametrize("cut", [
+    'target = "archive1"',
+    pytest.param('target = "archive1", from = ["u01.*", "gateway?"]',
+                 marks=[pytest.mark.known_bug, pytest.mark.xfail(strict=True, reason="known issue")])])
+def test_service_is_heard_within_one_transit_time_after_its_cut(cut):
+    assert max(delay_ms for _, delay_ms in measure_declaration_delays(cut)) < 3
+
+
+@pytest.mark.parametrize("delay_ms", [5, 86])
+def test_probes_of_a_distant_archive_have_the_time_to_return(delay_ms):
+    delays = measure_declaration_delays('target = "archive1"',
+                                        settings=f'link."archive1/?".delay_us = {1000 * delay_ms}')
+    assert all(declaration_ms < 2 * delay_ms + 6 for _, declaration_ms in delays)
