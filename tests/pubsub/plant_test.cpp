@@ -79,16 +79,30 @@ TEST(PubsubPlant, CrashLoopLeavesControlLatencyUnchanged) {
 }
 
 TEST(PubsubPlant, RestartInsideTheLeaseSurvivesDelayedFramesOfOldIncarnations) {
-  const PlantRun run(R"(
+  // With policing, the first switch eliminates the duplicates of the control frames that u01.c2 sends.
+  for (const char* setting : {"network.policing = true", "network.policing = false"}) {
+    SCOPED_TRACE(setting);
+    const PlantRun run(std::string(setting) + R"(
     duration_ms = 300
     plant.unit_count = 1
     event = [{ at_ms = 0, type = "link_noise", target = "u01.c2/*", duplicate_ratio = 1, duplicate_delay_us = 80000 },
              { at_ms = 50, type = "crash", target = "u01.c2", duration_ms = 2, repeat_count = 3, repeat_interval_ms = 20 }])");
+    EXPECT_TRUE(run.has_passed());
+    EXPECT_EQ(count_deaths(run), 0);
+    const auto firings = run.read_rows<Firing>("u01.b1", {from_ms(115), kNever});
+    ASSERT_FALSE(firings.empty());
+    for (const auto& timed : firings) ASSERT_EQ(timed.row.heard_mask, 0b1111) << to_ms(timed.time_ns);
+  }
+}
+
+TEST(PubsubPlant, RestartSurvivesDelayedFramesOfOldIncarnationsOnEveryReceiversLink) {
+  const PlantRun run(R"(
+    duration_ms = 300
+    plant.unit_count = 1
+    event = [{ at_ms = 0, type = "link_noise", target = "u01.*/a", duplicate_ratio = 0.5, duplicate_delay_us = 30000 },
+             { at_ms = 50, type = "crash", target = ["u01.c2", "u01.s1"], duration_ms = 2, repeat_count = 3, repeat_interval_ms = 20 }])");
   EXPECT_TRUE(run.has_passed());
   EXPECT_EQ(count_deaths(run), 0);
-  const auto firings = run.read_rows<Firing>("u01.b1", {from_ms(115), kNever});
-  ASSERT_FALSE(firings.empty());
-  for (const auto& timed : firings) ASSERT_EQ(timed.row.heard_mask, 0b1111) << to_ms(timed.time_ns);
 }
 
 TEST(PubsubPlant, EndpointsWorkAfterOutagesAroundEveryTimeout) {

@@ -265,6 +265,14 @@ def test_empty_capture_window_is_refused(arguments, message):
     assert message in result.stderr and not Path("run").exists()
 
 
+def test_dissector_decodes_a_capture_of_wire_version_3():
+    capture = SOURCE_DIRECTORY / "tests/system/wire_version_3.pcap"
+    fields = ["version", "peer_state.state", "peer_state.sample_count", "peer_state.missing_sensor_mask_low"]
+    rows = read_capture("peerex.topic == 2", *(f"peerex.{field}" for field in fields), capture=capture)
+    assert [list(row) for row in rows] == 4 * [["3", "1", "6", ""]]
+    assert read_capture("_ws.expert", "frame.len", capture=capture) == []
+
+
 def test_dissector_decodes_the_padded_probe_of_a_joining_controller():
     run_scenario("""duration_ms = 100
         plant.unit_count = 1
