@@ -175,3 +175,30 @@ def test_snapshot_loses_no_breach_that_only_an_absent_host_knows():
         hosts.start_hosts("b")
         wait_for_run(hosts, 2)
         assert_down_reports_breach()
+
+
+def test_rack_that_missed_a_change_of_setpoint_and_limits_returns():
+    with prepare_hosts(SHARES, uses_proxy=False) as hosts:
+        hosts.start_hosts(*SHARES)
+        wait_for_run(hosts)
+        run_peerex("setpoint", "u01", 1.02, "--directory", "b")
+        stop_plant(hosts)
+        save_directory("d", is_snapshot=False)
+        limits = ["--set", "regulator.setpoint_max_pu=1.01"]
+        assert "stored setpoint 1.02" in run_peerex(*hosts.list_arguments("d"), *limits, expected_status=2).stderr
+
+        hosts.start_hosts(*SHARES)
+        wait_for_run(hosts, 2)
+        run_peerex("setpoint", "u01", 1.005, "--directory", "b")
+        stop_plant(hosts)
+        hosts.scenario_arguments = limits
+        hosts.start_hosts(*SHARES)
+        load = wait_for_run(hosts, 3)
+        hosts.kill_host("d")
+        restore_directory("d")
+        restart_hosts(hosts, "d")
+        wait_until(lambda: hosts.processes["d"].poll() is not None or "host d rejoined" in "".join(
+            Path(f"{name}.log").read_text() for name in "abc"), TIMEOUT_S)
+        assert hosts.processes["d"].poll() is None
+        wait_until(lambda: load.wait_for_document("status")["units"][0]["driving_controller_count"] == 4, TIMEOUT_S)
+        assert load.wait_for_document("units/u01/setpoint")["value_pu"] == 1.005

@@ -3,6 +3,7 @@
 #include <arpa/inet.h>
 
 #include "cluster/link/host_sockets.h"
+#include "cluster/takeover/host_calls.h"
 #include "core/error.h"
 #include "history/checksum.h"
 #include "nodes/factory/factory.h"
@@ -13,6 +14,13 @@
 #include "storage/data_directory.h"
 
 namespace peerex {
+
+namespace {
+
+constexpr TimeNs kPeerTimeoutNs = 2 * kSecond;
+constexpr std::chrono::milliseconds kPeerPollInterval{10};
+
+}  // namespace
 
 using nlohmann::json;
 
@@ -30,12 +38,11 @@ HostDirectory::HostDirectory(const PlantDirectory& directory, Scenario scenario,
                      directory.get_path().string());
   }
   state_ = resume_directory(directory, scenario_);
-  // Limits that exclude a stored setpoint are refused before they replace the stored scenario.
-  scenario_.plant.identifier = find_plant_identifier(directory, scenario_.plant.layout);
-  std::ignore = read_stored_setpoints(directory, scenario_.plant);
   // The hosts agree on the identifier later.
   scenario_.plant.identifier = 0;
   reserve_ports(options);
+  // Limits that exclude a stored setpoint are refused before they replace the stored scenario.
+  validate_stored_setpoints();
   release_start_space(directory);
   record_host();
 
@@ -46,6 +53,42 @@ HostDirectory::HostDirectory(const PlantDirectory& directory, Scenario scenario,
   store_scenario(directory, scenario_);
   state_ = {.endpoints = state_.endpoints};
   directory.write_state(state_);
+}
+
+void HostDirectory::validate_stored_setpoints() const {
+  Scenario scenario = scenario_;
+  scenario.plant.identifier = find_plant_identifier(get_directory(), scenario.plant.layout);
+  BootStates states = read_boot_states(get_directory(), scenario.plant);
+  const auto find_error = [&]() -> std::string {
+    try {
+      std::ignore = select_stored_setpoints(states, scenario.plant);
+      return {};
+    } catch (const InputError& error) {
+      return error.what();
+    }
+  };
+  if (find_error().empty()) return;
+  // The setpoint may have been replaced while this host was absent.
+  for (const json& stores : fetch_peer_stores()) std::ignore = merge_stores(stores, states, scenario);
+  if (const std::string error = find_error(); !error.empty())
+    throw InputError("{}. If that was done without this host, start it once the others run the plant", error);
+}
+
+std::vector<json> HostDirectory::fetch_peer_stores() const {
+  HostNetwork network(placement_, self_, describe_plant());
+  HostCalls calls(network, [](const json&) -> json { throw std::runtime_error("this host is not in a run"); });
+  const TimeNs deadline_ns = read_monotonic_clock_ns() + kPeerTimeoutNs;
+  std::vector<json> stores;
+  for (std::size_t host = 0; host < placement_.hosts.size(); ++host) {
+    if (host == self_) continue;
+    while (!network.get_status(host).has_passed_datagrams() && read_monotonic_clock_ns() < deadline_ns)
+      std::this_thread::sleep_for(kPeerPollInterval);
+    const std::optional<json> run = calls.call_host(host, {{"call", "get_run_number"}}, kPeerTimeoutNs);
+    if (!run) continue;
+    if (auto reply = calls.call_host(host, {{"call", "read_stores"}, {"run", *run}}, kPeerTimeoutNs))
+      stores.push_back(std::move(*reply));
+  }
+  return stores;
 }
 
 void HostDirectory::reserve_ports(const PlantRunnerOptions& options) {

@@ -11,7 +11,7 @@ namespace peerex {
 /// One host's directory and ports in a running plant on several hosts.
 class HostDirectory {
  public:
-  /// Claims them. Throws InputError. It starts no thread, so the caller may fork afterwards.
+  /// Claims them. Throws InputError. No thread outlasts it, so the caller may fork afterwards.
   HostDirectory(const PlantDirectory& directory, Scenario scenario, Placement placement, HostId self,
                 const PlantRunnerOptions& options);
 
@@ -43,6 +43,10 @@ class HostDirectory {
   [[nodiscard]] nlohmann::json describe_host() const;
   /// Throws InputError if the directory belongs to another host, placement or kind of plant.
   void record_host() const;
+  /// Throws InputError if the limits exclude a setpoint of this host's stores that no running peer has replaced.
+  void validate_stored_setpoints() const;
+  /// Returns read_stores() of each host that is in a run of the same plant, through a temporary HostNetwork.
+  [[nodiscard]] std::vector<nlohmann::json> fetch_peer_stores() const;
   void reserve_ports(const PlantRunnerOptions& options);
 
   Scenario scenario_;
