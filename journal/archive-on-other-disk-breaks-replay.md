@@ -4,6 +4,8 @@
 
 **Cause.** The initial state has hard links to the records, which cannot cross file systems.
 
-**Fix.** Such records are copied. **Cost.** `up` then needs time and space for that archive's records, for each of the five kept runs.
+**Fix.** Such records get symbolic links. A first fix copied them, and a model that tested it filled the plant's disk with the copies of five kept runs.
+
+**Cost.** Once retention has deleted such a record, the replay is refused with its name.
 
 **Test:** `test_replay_starts_from_an_archive_on_another_file_system`, which failed without the fix.

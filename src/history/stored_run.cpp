@@ -9,6 +9,8 @@
 namespace peerex {
 namespace {
 
+constexpr std::string_view kEventHeader = "\n[[event]]";
+
 void validate_window(TimeInterval window) {
   if (window.start_ns >= 0 && window.end_ns > window.start_ns && window.end_ns < kNever) return;
   throw EvidenceError("the history covers no plant time: retained_from_ns is {} and duration_ns is {}", window.start_ns,
@@ -16,12 +18,20 @@ void validate_window(TimeInterval window) {
 }
 
 /// Returns the size of an event file's `text` without the events that a power loss has cut or filled with NUL bytes.
-std::size_t find_intact_size(std::string_view text) {
-  const std::size_t written_size = std::min(text.find('\0'), text.size());
-  if (written_size == text.size() && text.ends_with('\n')) return written_size;
-  // The last event before the damage can lack some of its keys.
-  const std::size_t event_offset = text.substr(0, written_size).rfind("\n[[event]]");
-  return event_offset == std::string_view::npos ? written_size : event_offset;
+std::size_t find_intact_size(std::string_view text, const std::function<void(std::string_view)>& parse_text) {
+  const std::string_view written_text = text.substr(0, text.find('\0'));
+  if (written_text == text && text.ends_with('\n')) {
+    try {
+      parse_text(text);
+      return text.size();
+    } catch (const InputError&) {
+      // Without an event, the caller reports the error in the settings.
+      if (text.find(kEventHeader) == std::string_view::npos) return text.size();
+    }
+  }
+  // The last event before the damage can lack some of its keys, and the first a part of its header.
+  const std::size_t event_offset = written_text.rfind(kEventHeader);
+  return event_offset != std::string_view::npos ? event_offset : written_text.rfind('\n') + 1;
 }
 
 /// Finds a segment that was deleted together with its index log: a machine has a row in every cycle.
@@ -131,15 +141,24 @@ void StoredRun::recover_run() try {
   std::map<std::uint32_t, std::filesystem::path> paths = list_event_logs(directory_);
   paths[0] = get_event_file_path(directory_, 0);
   EventFileTexts texts;
+  PlantConfig plant;
   for (const auto& [first_index, path] : paths) {
     // Format version 1 has no checksums.
     if (history.format_version > 1 || exists(get_event_checksum_path(directory_, first_index))) {
       if (const auto message = find_event_file_damage(directory_, first_index)) damage_.push_back(*message);
     }
     std::string& text = texts[first_index] = read_file(path);
-    if (const std::size_t size = find_intact_size(text); size < text.size()) {
+    const auto parse_text = [&, is_log = first_index != 0](std::string_view candidate) {
+      if (is_log) {
+        std::ignore = parse_events(candidate, plant);
+      } else {
+        plant = parse_scenario(candidate).plant;
+      }
+    };
+    if (const std::size_t size = find_intact_size(text, parse_text); size < text.size()) {
       damage_.push_back(fmt::format("{} is incomplete. Missing: its events from byte {} on", path.string(), size));
       text.resize(size);
+      if (first_index == 0 && paths.size() > 1) plant = parse_scenario(text).plant;
     }
   }
   parse_event_files(texts);

@@ -197,6 +197,9 @@ std::string format_comparison(const StoredRun& first, const StoredRun& second, c
     text += format_first_difference(first, second, *comparison.first_difference);
   } else if (first.get_digest() == second.get_digest()) {
     text += fmt::format("The histories are identical; digest {}\n", first.get_digest());
+  } else if (first.get_window().start_ns == second.get_window().start_ns &&
+             first.get_window().end_ns == second.get_window().end_ns && comparison.window.start_ns == 0) {
+    text += "No compared row differs. The digests do, as when the scenarios list their events in another order\n";
   } else {
     text += "The histories differ only outside that time\n";
   }

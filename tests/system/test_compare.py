@@ -27,3 +27,9 @@ def test_the_position_of_an_event_in_its_file_is_no_difference():
     event = '[[event]]\ntype = "pause"\ntarget = "u01.c1"\nduration_ms = 20\nat_ms = '
     output = compare_scenarios(f"{event}100", f"{event}800\n{event}100")
     assert "First difference: at 800 ms" in output
+
+
+def test_reordered_events_are_not_called_a_difference_outside_the_run():
+    first, second = (f'[[event]]\ntype = "pause"\ntarget = "u01.c1"\nduration_ms = 20\nat_ms = {at_ms}\n'
+                     for at_ms in [100, 800])
+    assert "No compared row differs" in compare_scenarios(first + second, second + first)

@@ -1,6 +1,7 @@
 """What `up` and `check` do to the files of a plant's directory."""
 
 import fcntl
+import itertools
 import os
 import re
 import shutil
@@ -172,9 +173,10 @@ def test_export_of_a_killed_plant_survives_an_unwritten_end_of_its_events():
             plant.wait_for_time(plant.inject_fault("pause", node) + 100)
     rows = run_peerex("export", "plant", "machines").stdout
     content = Path("plant/replay.toml").read_bytes()
-    written_size = content.rindex(b"u02.c2")
-    for tail in [bytes(len(content) - written_size), b""]:
-        Path("plant/replay.toml").write_bytes(content[:written_size] + tail)
+    # The second size ends a line before a required key, and the third lies in the first event's header.
+    sizes = [content.rindex(b"u02.c2"), content.rindex(b"target"), content.index(b"[[event]]") + 4]
+    for written_size, padded_size in itertools.product(sizes, [0, len(content)]):
+        Path("plant/replay.toml").write_bytes(content[:written_size].ljust(padded_size, b"\0"))
         export = run_peerex("export", "plant", "machines", expected_status=3)
         assert export.stdout == rows and "replay.toml is incomplete" in export.stderr
 
@@ -195,7 +197,9 @@ def test_replay_starts_from_an_archive_on_another_file_system():
     with tempfile.TemporaryDirectory(dir="/dev/shm") as other_directory:
         Path("plant/nodes/archive1").symlink_to(shutil.move("plant/nodes/archive1", other_directory))
         run_plant_once()
-    assert read_report("plant")["digest"] in run_peerex("run", "plant/replay.toml", "--output", "replay").stdout
+        assert read_report("plant")["digest"] in run_peerex("run", "plant/replay.toml", "--output", "replay").stdout
+        assert all(path.is_symlink() for path in Path("plant/initial_state/nodes/archive1/records").iterdir())
+    assert "has been deleted" in run_peerex("run", "plant/replay.toml", "--output", "second", expected_status=2).stderr
 
 
 def test_up_refuses_a_first_cycle_that_leaves_no_range_for_later_runs():

@@ -133,8 +133,7 @@ class HostRun final : RunActions {
     for (int station = 0; station < std::ssize(state.assignments) && !state.has_ended(); ++station) {
       const StationAssignment& assignment = state.assignments[station];
       if (assignment.execution == (previous ? previous->assignments[station].execution : 0)) continue;
-      print_diagnostic("peerex: {} recomputes station {} in one process\n", describe_host(assignment.host),
-                       get_station_name(station));
+      print_diagnostic("peerex: {} recomputes station {}\n", describe_host(assignment.host), get_station_name(station));
     }
     if (network_ != nullptr) network_->set_phase(state.has_ended() ? HostPhase::kFinishing : HostPhase::kRunning);
     update_node_server(state, !previous);

@@ -11,11 +11,11 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kNewDisksHint = "delete this key to start from new disks";
 
-/// Makes a hard link, or a copy if the two paths are on different file systems.
-void link_or_copy_file(const fs::path& source, const fs::path& destination) {
+/// Makes a hard link, or a symbolic one between two file systems, where copies could fill the plant's disk.
+void link_file(const fs::path& source, const fs::path& destination) {
   std::error_code error;
   create_hard_link(source, destination, error);
-  if (error) copy_file(source, destination);
+  if (error) create_symlink(canonical(source), destination);
 }
 
 /// `links_records` applies to the complete records, which no node ever modifies.
@@ -29,9 +29,12 @@ void copy_state(const PlantDirectory& source, const PlantDirectory& destination,
     if (entry.is_directory()) {
       create_directories(path);
     } else if (entry.is_regular_file() && links_records && path.parent_path().filename() == "records") {
-      link_or_copy_file(entry.path(), path);
+      link_file(entry.path(), path);
     } else if (entry.is_regular_file()) {
       copy_file(entry.path(), path);
+    } else if (entry.is_symlink() && !links_records) {
+      throw InputError("initial_state: {} is a link to {}, which has been deleted", entry.path().string(),
+                       read_symlink(entry).string());
     }
   }
 }
