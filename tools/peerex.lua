@@ -39,7 +39,7 @@ local MESSAGES = {
     { 24, "double", "setpoint_pu" }, { 32, "uint8", "mode", MODES },
   },
   peer_state = {
-    { 0, "uint8", "state", enumerate({ "joining", "driving" }), mask = 0x07 },
+    { 0, "uint8", "state", enumerate({ "joining", "driving" }), mask = 0x03 },
     { 1, "uint8", "origin", enumerate({ "none", "store", "memory", "incomplete_store" }), mask = 0x03 },
     { 2, "uint8", "mode", MODES, mask = 0x0f }, { 4, "float", "command" }, { 8, "uint64", "setpoint_version" },
     { 16, "double", "setpoint_pu" }, { 24, "int64", "regulator_cycle" }, { 32, "bytes", "regulator" },
@@ -49,6 +49,7 @@ local MESSAGES = {
     { 0, "uint8", "missing_sensor_mask_low", {}, mask = 0xf0 },
     { 2, "uint8", "missing_sensor_mask_high", {}, mask = 0xf0 },
     { 1, "uint8", "has_sensor_probation", enumerate({ "no", "yes" }), mask = 0x04 },
+    { 0, "uint8", "is_target_latest", enumerate({ "no", "yes" }), mask = 0x04 },
     { 0, "uint8", "is_target_durable", enumerate({ "no", "yes" }), mask = 0x08 },
   },
   witness = {

@@ -63,6 +63,10 @@ bool has_enough_copies(const StateList& present, const std::optional<Setpoint>& 
   return present.size() >= kQuorumSize && copy_count >= 2;
 }
 
+bool has_latest_target(const ReplicaInput::PeerStates& peers) {
+  return std::ranges::any_of(peers, [](const PeerState* peer) { return peer->is_target_latest; });
+}
+
 bool is_current(const Witness* witness) { return witness != nullptr && witness->validity == WitnessValidity::kCurrent; }
 
 bool is_probe_witnessed(const ReplicaInput& input) {
@@ -138,6 +142,8 @@ void Replica::preview_setpoint(const Setpoint& setpoint) {
 
 void Replica::initialise_target(const Setpoint& target) {
   state_.is_target_durable &= target.version <= state_.target.version;
+  // A retry can bring an old version.
+  state_.is_target_latest |= static_cast<Cycle>(target.version / kVersionsPerCycle) >= cycle_ - kSetpointLifespanCycles;
   adopt_if_newer(state_.target, target);
   state_.origin = SetpointOrigin::kStore;
 }
@@ -145,6 +151,9 @@ void Replica::initialise_target(const Setpoint& target) {
 bool Replica::update_durability(const ReplicaInput& input, std::uint64_t synced_version) {
   if (!state_.is_driving()) return false;
   const std::uint64_t version = state_.target.version;
+  if (first_new_version_ == 0) [[unlikely]]
+    first_new_version_ = std::max<std::uint64_t>(version + 1, std::max<Cycle>(cycle_, 0) * kVersionsPerCycle);
+  state_.is_target_latest |= version >= first_new_version_;
   state_.is_target_durable = version != 0 && synced_version == version;
   if (!state_.is_target_durable) return false;
   if (committed_version_ == version) return true;
@@ -178,6 +187,8 @@ std::optional<RegulatorOutput> Replica::regulate(const ReplicaInput& input) {
 void Replica::stop_driving() {
   state_.state = ControllerState::kJoining;
   state_.is_target_durable = state_.target.version != 0 && state_.target.version == committed_version_;
+  state_.is_target_latest = false;
+  first_new_version_ = 0;
   silent_cycle_count_ = unconfirmed_cycle_count_ = unheard_cycle_count_ = unshared_cycle_count_ = 0;
   witness_run_ = {};
   joining_->previous_measurement.reset();
@@ -229,9 +240,10 @@ void Replica::count_unshared_cycles(const ReplicaInput& input) {
 
 void Replica::merge_peers(const ReplicaInput& input) {
   for (const PeerState* peer : input.driving_peers) adopt_target(peer->target);
+  state_.is_target_latest |= has_latest_target(input.driving_peers);
   // This controller can lack a committed version only after the loss of several disks.
   for (const PeerState* peer : input.joining_peers) {
-    if (peer->is_target_durable) adopt_target(peer->target);
+    if (peer->is_target_durable && !state_.is_target_latest) adopt_target(peer->target);
   }
   adopt_regulator_state(list_states(input.driving_peers, &state_), state_);
 }
@@ -276,7 +288,8 @@ void Replica::follow_peers(const ReplicaInput& input, bool are_peers_late) {
                               : 0;
   // The shadow must have had the peers' setpoint in the cycle of their newest state, and since.
   if (match_count < kShadowMatchCycles || shadow->setpoint != *target ||
-      (state_.is_target_durable && state_.target.version > target->version) ||
+      (state_.is_target_durable && state_.target.version > target->version &&
+       !has_latest_target(input.driving_peers)) ||
       (are_peers_late && shadow->previous_version != target->version)) {
     // Two peers that do not hear each other keep different states, whose mean matches neither.
     const bool follows_one_peer = shadow && shadow->follows_one_peer != (match_count == 0);

@@ -171,6 +171,8 @@ class Replica {
   Cycle cycle_ = kNoCycle;
   /// The latest version that this controller has seen in force and synced by a quorum.
   std::uint64_t committed_version_;
+  /// The lowest version that a gateway can have assigned since this controller began to drive. 0 while it joins.
+  std::uint64_t first_new_version_ = 0;
   WitnessRun witness_run_;
   PeerState state_;
   Regulator regulator_;

@@ -49,6 +49,9 @@ struct PeerState {
   bool has_sensor_probation = false;
   /// While driving: `target` is synced. While joining: it was committed, that is, in force and synced by a quorum.
   bool is_target_durable = false;
+  /// Controllers have driven without a gap since before `target` was assigned. A committed setpoint that they lack is
+  /// therefore older, even if its version leads plant time and is higher.
+  bool is_target_latest = false;
   /// While joining: the setpoint that the controller last drove with or read from its store.
   Setpoint target;
   double command = 0;

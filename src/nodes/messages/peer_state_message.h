@@ -12,7 +12,8 @@ namespace peerex {
 struct PeerStateMessage {
   static constexpr Topic kTopic = Topic::kPeerState;
 
-  ControllerState state : 3 = ControllerState::kJoining;
+  ControllerState state : 2 = ControllerState::kJoining;
+  bool is_target_latest : 1 = false;
   bool is_target_durable : 1 = false;
   std::uint8_t missing_sensor_mask_low : 4 = 0;
   SetpointOrigin origin : 2 = SetpointOrigin::kNone;
@@ -44,6 +45,7 @@ template <typename Target, typename Source>
 /// a tolerance, and never apply it.
 [[nodiscard]] inline PeerStateMessage encode_peer_state(const PeerState& state) {
   return PeerStateMessage{.state = state.state,
+                          .is_target_latest = state.is_target_latest,
                           .is_target_durable = state.is_target_durable,
                           .missing_sensor_mask_low = static_cast<std::uint8_t>(state.missing_sensor_mask & 0xfU),
                           .origin = state.origin,
@@ -71,6 +73,7 @@ template <typename Target, typename Source>
               static_cast<std::uint8_t>(message.missing_sensor_mask_high << 4U | message.missing_sensor_mask_low),
           .has_sensor_probation = message.has_sensor_probation,
           .is_target_durable = message.is_target_durable,
+          .is_target_latest = message.is_target_latest,
           .target = {message.setpoint_version, message.setpoint_pu, message.mode, {0, 0, 0, 0, 0, 0, 0}},
           .command = message.command,
           .regulator_cycle = message.regulator_cycle,
