@@ -18,4 +18,7 @@
 unit has no row. The physical reason: frames leave a host before its report does, so that evidence no longer exists. A controller
 that is isolated but has a row excuses nothing.
 
+A model that read this rule found it too wide: it covered the whole outage, and any missed cycle of a scripted `isolate`. It now needs an unbroken
+gap from the start of the isolation, of at most the 5,000 cycles that an evidence ring can hold (`Order.ExcusesOnlyTheRowsThatALostRealtimeHostCanHaveHeld`).
+
 **Test:** `Order.AcceptsACommandWhoseRowWasLostWithItsRealtimeHost` in `tests/checker/bridge_test.cpp`.

@@ -10,6 +10,8 @@ namespace {
 
 /// Exceeds the age of a valid command by the offset with which a controller's clock still lets it use samples.
 constexpr Cycle kMarginCycleCount = 8;
+/// A controller whose evidence ring is full publishes nothing, and the largest ring holds fewer cycles than this.
+constexpr Cycle kMaxUnreportedCycleCount = 5000;
 
 }  // namespace
 
@@ -52,8 +54,15 @@ bool PublishedCommands::contains(Cycle cycle, double command) const {
 bool PublishedCommands::is_host_lost(NodeId controller, Cycle cycle) const {
   if (evidence_.station.run.get_info().runtime != "realtime") return false;
   return std::ranges::any_of(evidence_.station.faults.get_node(controller).spans, [&](const EventSpan& span) {
-    return span.event->type == EventType::kIsolate && span.event->from.empty() &&
-           span.interval.contains(evidence_.get_cycle_start_ns(cycle));
+    const TimeNs time_ns = evidence_.get_cycle_start_ns(cycle);
+    if (span.event->type != EventType::kIsolate || !span.event->from.empty() || !span.interval.contains(time_ns) ||
+        time_ns - span.interval.start_ns > kMaxUnreportedCycleCount * evidence_.cycle_ns) {
+      return false;
+    }
+    // The event of a lost host starts one cycle before the controller's last row.
+    const TimeInterval unreported{span.interval.start_ns + 2 * evidence_.cycle_ns, time_ns};
+    return unreported.get_duration_ns() <= 0 ||
+           RowCursor<ControllerObservation>(evidence_.station.history, controller, unreported).read_next() == nullptr;
   });
 }
 

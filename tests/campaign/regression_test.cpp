@@ -30,10 +30,9 @@ TEST_P(RegressionScenario, ReachesItsSituationAndBreachesNothingThatMustHold) {
   const std::string path = fmt::format("{}/{}.toml", kRegressionDirectory, GetParam());
   const PlantRun run(load_scenario(path), {.on_warning = [](const std::string& line) { ADD_FAILURE() << line; }});
   EXPECT_TRUE(run.is_safe());
-  if (const Verdict verdict = run.get_result().verdict; verdict != Verdict::kPass) {
-    EXPECT_EQ(read_expectations(path, "# verdict: "), std::vector{std::string(get_name(verdict))})
-        << path << " does not pass, and has no such \"# verdict: \" comment";
-  }
+  const std::vector<std::string> verdicts = read_expectations(path, "# verdict: ");
+  EXPECT_EQ(get_name(run.get_result().verdict), verdicts.empty() ? "pass" : verdicts.front())
+      << "see the \"# verdict: \" comment of " << path;
   EXPECT_NE(run.get_result().recovery, Recovery::kNotRecovered) << run.get_result().recovery_message;
 
   const std::vector<std::string> expectations = read_expectations(path, "# expect: ");

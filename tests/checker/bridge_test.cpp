@@ -124,6 +124,18 @@ TEST(Order, AcceptsACommandWhoseRowWasLostWithItsRealtimeHost) {
   }
 }
 
+TEST(Order, ExcusesOnlyTheRowsThatALostRealtimeHostCanHaveHeld) {
+  // In the first case the isolated controller misses two cycles. In the second it has been silent for too long.
+  for (const auto& [first_lost_ms, command_ms] : {std::pair(398, 399), {101, 5399}}) {
+    SyntheticRun run("event = [{at_ms = 100, type = 'isolate', target = 'u01.c1'}]", {"duration_ms=5500"});
+    run.set_runtime("realtime");
+    run.erase_rows<ControllerObservation>("u01.c1", first_lost_ms, command_ms + 1);
+    run.edit_rows<Firing>("u01.b1", command_ms, command_ms + 1, [](Firing& row) { row.command = 0.26; });
+    // The synthetic run has no alarms.
+    expect_violations(run, {"liveness undetected_death fail", "order unpublished_command fail"});
+  }
+}
+
 TEST(Order, FailsForAValueThatNoControllerPublishedInThatCycle) {
   // The run is longer than one slice of published commands.
   SyntheticRun run("", {"duration_ms=16400", "plant.bridges_per_unit=2"});
