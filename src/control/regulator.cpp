@@ -44,8 +44,8 @@ constexpr double kSoftStartLeakS = 0.05;
 constexpr double kSoftStartSettlingS = 0.2;
 /// An unloaded machine that a regulator without state finds this far below its reference gets a soft start.
 constexpr double kSoftStartThresholdPu = 0.1;
-/// A low field-current setpoint can rest on the flashing source. The regulator's own threshold is lower by up to this
-/// much, so that noise does not restart the sequence there.
+/// A low field-current setpoint can rest on the flashing source. The threshold to re-enter flashing is lower by up to
+/// this much, so that noise does not restart the sequence there.
 constexpr double kFlashingNoiseMarginPu = 0.004;
 /// Keeps the rounding errors of the reference from shortening a transfer, which would speed it up.
 constexpr double kRoundingMarginPu = 1e-5;
@@ -250,7 +250,9 @@ RegulatorOutput Regulator::step(const Measurement& sample, const Setpoint& setpo
   if (is_de_exciting(measurement, setpoint)) return run_sequence(measurement, Limiter::kDeExcitation, state);
   if (has_voltage && has_ramp(state, kSoftStartRamp) && !measurement.is_breaker_closed()) {
     const double ratio = config_.get_flashing_ratio(setpoint);
-    if (voltage_pu < ratio * config_.flashing_end_pu - (1 - ratio) * kFlashingNoiseMarginPu)
+    // A sequence keeps the voltage reference at flashing_end_pu or above, and field-current control at the voltage.
+    const bool was_in_sequence = state[kVoltageReferenceIndex] > config_.flashing_end_pu - kRoundingMarginPu;
+    if (voltage_pu < ratio * config_.flashing_end_pu - (was_in_sequence ? 0 : (1 - ratio) * kFlashingNoiseMarginPu))
       return run_sequence(measurement, Limiter::kFieldFlashing, state);
   }
 

@@ -64,6 +64,7 @@ void SensorSupervisor::update(std::span<const SensorSample> samples, const Selec
   // The median of an even split lies between the two groups, and outvotes neither.
   const std::uint8_t blameless_mask = near_mask == 0 ? selected.sensor_mask : near_mask;
   outvoted_mask_ = (outvoted_mask_ | far_mask) & ~blameless_mask;
+  if (near_mask == 0 && std::popcount(selected.sensor_mask) == 2) readmit_recovering_sensors();
 
   const double estimate_pu = update_estimate(selected.measurement, command);
   const bool is_contradicted = std::abs(median_pu - estimate_pu) > kEstimateToleranceFactor * tolerance_pu_;
@@ -80,6 +81,14 @@ double SensorSupervisor::update_estimate(const Measurement& median, double comma
     estimate_age_s_ = 0;
   }
   return last_estimate_pu_;
+}
+
+void SensorSupervisor::readmit_recovering_sensors() {
+  for (std::size_t index = 0; index < states_.size(); ++index) {
+    if (!has_bit(implausible_mask_, index) || states_[index].progress == 0) continue;
+    assign_bit(implausible_mask_, index, false);
+    states_[index].progress = 0;
+  }
 }
 
 void SensorSupervisor::update_probation(std::size_t sensor_count) {

@@ -54,6 +54,8 @@ class SensorSupervisor {
   };
 
   [[nodiscard]] double update_estimate(const Measurement& median, double command);
+  /// Gives two sensors that disagree a third for their vote: an excluded one that was right in the previous cycle.
+  void readmit_recovering_sensors();
   void update_probation(std::size_t sensor_count);
   [[nodiscard]] bool update_frozen_count(const SampleValues& values, SensorState& state) const;
   [[nodiscard]] References find_references(std::span<const SensorSample> samples, std::uint8_t candidate_mask,

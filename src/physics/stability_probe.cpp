@@ -44,8 +44,9 @@ constexpr double kMaxRemainingRatio = 0.8;
 constexpr double kReversalCount = 10;
 /// Far above the rounding errors, and far below a response that has not decayed.
 constexpr double kMinReversalPu = 1e-8;
-/// The band of the voltage promise.
+/// The bands of the voltage promise.
 constexpr double kMaxDriftPu = 0.01;
+constexpr double kMaxFieldCurrentDriftPu = 0.05;
 
 struct ProbeSize {
   /// Of the pulse.
@@ -139,11 +140,12 @@ class ProbedStation {
     return responses;
   }
 
-  /// Returns the first unit whose voltage has left that of the load flow, which knows no limit inside an exciter.
+  /// Returns the first unit that has left the result of the load flow, which knows no limit inside an exciter.
   [[nodiscard]] std::optional<UnitId> find_drifted_unit() const {
     const auto found = std::ranges::find_if(units_, [](const Unit& unit) {
-      return unit.setpoint.mode != ControlMode::kFieldCurrent &&
-             std::abs(unit.measurement.voltage_pu - unit.initial_voltage_pu) > kMaxDriftPu;
+      if (unit.setpoint.mode == ControlMode::kFieldCurrent)
+        return std::abs(unit.measurement.field_current_pu - unit.setpoint.value_pu) > kMaxFieldCurrentDriftPu;
+      return std::abs(unit.measurement.voltage_pu - unit.initial_voltage_pu) > kMaxDriftPu;
     });
     return found == units_.end() ? std::nullopt : std::optional(static_cast<UnitId>(found - units_.begin()));
   }
@@ -264,8 +266,9 @@ ProbeResult probe_stability(const Scenario& scenario, std::span<const Setpoint> 
   ProbeResult result = measure_stability(station);
   if (const std::optional<UnitId> unit = station.find_drifted_unit(); unit && result.unstable_units.empty()) {
     throw InputError(
-        "{}: the voltage drifts by more than {} pu, as when regulator.vamax, vamin, vimax or vimin limits the exciter",
-        get_unit_name(*unit), kMaxDriftPu);
+        "{}: the voltage drifts out of the setpoint's band, as when regulator.vamax, vamin, vimax or vimin limits the "
+        "exciter",
+        get_unit_name(*unit));
   }
   return result;
 }

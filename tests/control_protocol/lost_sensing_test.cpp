@@ -149,6 +149,29 @@ TEST(LostSensing, JoinerDoesNotMakeItsPeersFollowAWrongSensor) {
   EXPECT_LT(get_max_voltage_error_pu(run), 0.001);
 }
 
+TEST(LostSensing, LossyControllerDoesNotMakeItsPeersSwingTheField) {
+  const UnitRun run(10000, {make_event(100, "link_noise", "u01.c2/*", 0, "loss_ratio = 0.8")},
+                    "regulator = {pss_model = 'IEEEST', ieeest_input = 'speed', ieeest_ks = 3, ieeest_t1 = 0.3, "
+                    "ieeest_t2 = 0.05, ieeest_t4 = 0}");
+  EXPECT_EQ(run.get_verdict(Promise::kVoltage), Verdict::kPass);
+}
+
+TEST(LostSensing, JoinerWithOneNoisySensorRejoinsEachTime) {
+  const UnitRun run(2300,
+                    {make_event(100, "isolate", "u01.c2", 0, "from = 'u01.s[2-6]'"),
+                     make_event(200, "pause", "u01.c2", 50, "repeat_count = 10, repeat_interval_ms = 200")},
+                    "sensor.noise_rms_pu = 0.002");
+  EXPECT_EQ(run.get_verdict(Promise::kRejoin), Verdict::kPass);
+}
+
+TEST(LostSensing, RecoveringSensorOutvotesTheNextWrongOneOfThree) {
+  const UnitRun run(300,
+                    {make_event(72, "sensor_fault", "u01.s1", 16, "mode = 'gain', gain = 1.1"),
+                     make_event(101, "sensor_fault", "u01.s2", 24, kZeroVoltage)},
+                    "plant.sensors_per_unit = 3");
+  EXPECT_LT(get_max_voltage_error_pu(run), 0.001);
+}
+
 TEST(LostSensing, StopsAStartAtTheEndOfFlashing) {
   const UnitRun run(4000, {make_event(0, "sensor_fault", "u01.s*", 0, "mode = 'gain', gain = 0.667")}, kColdStart);
   EXPECT_THAT(run.get_alarm_changes("u01.c1", Alarm::kVoltageMeasurementLost), ElementsAre("+u01.c1"));

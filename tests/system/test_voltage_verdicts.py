@@ -53,6 +53,16 @@ def test_short_run_does_not_pass_an_exciter_that_cannot_hold_the_setpoint():
     assert "the voltage drifts" in run_unit(1000, 'regulator = {model = "ESST1A", vamax = 1.38}', [], 3)
 
 
+def test_short_run_does_not_pass_an_exciter_that_cannot_hold_the_field_current():
+    assert "the voltage drifts" in run_unit(3000, 'regulator = {model = "ESST1A", vamax = 1.35}',
+                                            [make_setpoint(10, 1.42, "field_current")], 3)
+
+
+def test_field_flashing_from_rest_ends_above_the_noise():
+    run_unit(15000, f'regulator.model = "SCRX"\n{UNLOADED}',
+             [make_setpoint(10, 0, "off"), make_setpoint(9000, 0.006, "field_current")])
+
+
 def test_heat_that_a_restart_of_all_controllers_lost_does_not_fail_the_twin_much_later():
     run_unit(95000, "regulator = {oel_limit_pu = 1.3, oel_peak_time_s = 6}",
              ['{at_ms = 15000, type = "crash", target = "u01.c*", duration_ms = 20}'], 1)

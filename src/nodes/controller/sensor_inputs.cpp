@@ -11,9 +11,10 @@ namespace {
 
 /// In multiples of sensor.noise_rms_pu, the distance between the medians of two sets of right sensors.
 constexpr double kMaxNoiseFactor = 4;
-/// The change of the voltage that sensors without a vote may cause, whatever the noise: half the plant's allowed
-/// distance from its twin.
-constexpr double kMaxUnvotedChangePu = 0.001;
+/// Fewer sensors mean more noise and a weaker vote. So a driving controller leaves some out in at most one of this many
+/// cycles, after a burst of kMaxSharedCycleCount, however often a faulty peer rejoins.
+constexpr Cycle kSharingIntervalCycles = 32;
+constexpr Cycle kMaxSharedCycleCount = 16;
 
 }  // namespace
 
@@ -42,14 +43,15 @@ std::optional<SelectedMeasurement> SensorInputs::read_measurement(NodeCore& core
   if (!selected) return selected;
   supervisor_.update(std::span(samples_).first(sensor_count_), *selected, fired_command_);
   // The sample that excludes a sensor must not reach the regulator, or each burst of an intermittent fault would.
-  if ((get_excluded_mask() & ~excluded_mask) != 0)
-    selected = select_measurement(samples_, cycle, excluded_mask | get_excluded_mask()).value_or(*selected);
+  // A readmitted sensor counts at once only if it completes a vote.
+  const bool needs_third_sensor = std::popcount(selected->sensor_mask) == 2;
+  const std::uint8_t new_mask = get_excluded_mask() | (needs_third_sensor ? 0 : excluded_mask);
+  if (new_mask != excluded_mask) selected = select_measurement(samples_, cycle, new_mask).value_or(*selected);
   update_alarms(*selected, core);
   return selected;
 }
 
-std::uint8_t SensorInputs::share_sensors(const ReplicaInput& input, bool is_joining,
-                                         SelectedMeasurement& selected) const {
+std::uint8_t SensorInputs::share_sensors(const ReplicaInput& input, bool is_joining, SelectedMeasurement& selected) {
   bool is_forced = false;
   std::uint8_t reference_mask = 0;
   if (is_joining && !input.driving_peers.empty()) {
@@ -63,7 +65,13 @@ std::uint8_t SensorInputs::share_sensors(const ReplicaInput& input, bool is_join
   for (const PeerState* peer : input.joining_peers) omitted_mask |= peer->missing_sensor_mask;
   const bool may_have_joiner = !is_joining && input.driving_peers.size() + 1 < kControllersPerUnit;
   const std::uint8_t outlier_mask = may_have_joiner ? get_outlier_mask(selected) : 0;
-  if (omitted_mask != 0) omit_sensors(omitted_mask, input.cycle, is_forced, selected);
+  const Cycle empty_cycle = input.cycle + kMaxSharedCycleCount * kSharingIntervalCycles;
+  // A clock can step back.
+  sharing_refill_cycle_ = std::min(sharing_refill_cycle_, empty_cycle);
+  const bool has_budget = sharing_refill_cycle_ + kSharingIntervalCycles <= empty_cycle;
+  if (omitted_mask != 0 && (is_joining || has_budget) && omit_sensors(omitted_mask, input.cycle, is_forced, selected) &&
+      !is_joining)
+    sharing_refill_cycle_ = std::max(sharing_refill_cycle_, input.cycle) + kSharingIntervalCycles;
   return get_missing_mask(selected) | reference_mask | outlier_mask;
 }
 
@@ -86,23 +94,23 @@ std::uint8_t SensorInputs::get_missing_mask(const SelectedMeasurement& selected)
   return missing_mask;
 }
 
-void SensorInputs::omit_sensors(std::uint8_t omitted_mask, Cycle cycle, bool is_forced,
+bool SensorInputs::omit_sensors(std::uint8_t omitted_mask, Cycle cycle, bool is_forced,
                                 SelectedMeasurement& selected) const {
   std::array<SensorSample, kMaxSensorsPerUnit> samples = samples_;
   for (std::size_t index = 0; index < sensor_count_; ++index) {
     if ((omitted_mask >> index & 1U) != 0) samples[index].cycle = kNoCycle;
   }
   const std::optional<SelectedMeasurement> shared = select_measurement(samples, cycle, get_excluded_mask());
-  if (!shared || shared->oldest_sample_cycle < selected.oldest_sample_cycle) return;
+  if (!shared || shared->oldest_sample_cycle < selected.oldest_sample_cycle ||
+      shared->sample_count == selected.sample_count)
+    return false;
   using Values = std::array<double, sizeof(Measurement) / sizeof(double)>;
   const auto is_near = [&](double left, double right) { return std::abs(left - right) <= max_noise_pu_; };
-  const bool is_bias_bounded =
-      std::popcount(shared->sensor_mask) >= kMinVotingSampleCount ||
-      std::abs(shared->measurement.voltage_pu - selected.measurement.voltage_pu) <= kMaxUnvotedChangePu;
-  const bool is_noise = is_bias_bounded && std::ranges::equal(std::bit_cast<Values>(shared->measurement),
-                                                              std::bit_cast<Values>(selected.measurement), is_near);
-  if (is_noise || (is_forced && !std::isnan(shared->measurement.voltage_pu)))
-    selected.measurement = shared->measurement;
+  const bool is_noise = std::ranges::equal(std::bit_cast<Values>(shared->measurement),
+                                           std::bit_cast<Values>(selected.measurement), is_near);
+  if (!is_noise && (!is_forced || std::isnan(shared->measurement.voltage_pu))) return false;
+  selected.measurement = shared->measurement;
+  return true;
 }
 
 void SensorInputs::update_alarms(const SelectedMeasurement& selected, NodeCore& core) {

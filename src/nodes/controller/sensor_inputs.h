@@ -31,8 +31,7 @@ class SensorInputs {
   /// Leaves the sensors that the other side of a rejoin lacks out of `selected`, the last result of read_measurement(),
   /// because a regulator can amplify the noise of one sensor beyond the tolerance of a match. Returns the value for
   /// PeerState::missing_sensor_mask.
-  [[nodiscard]] std::uint8_t share_sensors(const ReplicaInput& input, bool is_joining,
-                                           SelectedMeasurement& selected) const;
+  [[nodiscard]] std::uint8_t share_sensors(const ReplicaInput& input, bool is_joining, SelectedMeasurement& selected);
 
  private:
   /// Bit k: `selected` has no sample of sensor k.
@@ -40,8 +39,8 @@ class SensorInputs {
   /// Bit k: the voltage of sensor k differs from that of `selected` by more than noise.
   [[nodiscard]] std::uint8_t get_outlier_mask(const SelectedMeasurement& selected) const;
   /// Repeats the selection of `cycle` without the sensors in `omitted_mask`. Unless `is_forced`, that may change it
-  /// only by noise.
-  void omit_sensors(std::uint8_t omitted_mask, Cycle cycle, bool is_forced, SelectedMeasurement& selected) const;
+  /// only by noise. Returns whether it did.
+  bool omit_sensors(std::uint8_t omitted_mask, Cycle cycle, bool is_forced, SelectedMeasurement& selected) const;
   void update_alarms(const SelectedMeasurement& selected, NodeCore& core);
 
   NodeId controller_;
@@ -50,6 +49,8 @@ class SensorInputs {
   std::uint8_t rejected_mask_ = 0;
   std::size_t sensor_count_;
   double max_noise_pu_;
+  /// When the budget for leaving sensors out is full again.
+  Cycle sharing_refill_cycle_ = kNoCycle;
   double fired_command_ = std::numeric_limits<double>::quiet_NaN();
   std::array<SensorSample, kMaxSensorsPerUnit> samples_;
   SensorSupervisor supervisor_;
