@@ -47,6 +47,12 @@ std::string read_file(const std::filesystem::path& path) {
   return content;
 }
 
+std::optional<std::string> try_read_file(const std::filesystem::path& path) try {
+  return read_file(path);
+} catch (const std::system_error&) {
+  return std::nullopt;
+}
+
 namespace {
 
 std::filesystem::path get_temporary_path(const std::filesystem::path& path) { return path.string() + ".tmp"; }

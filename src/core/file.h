@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -35,6 +36,8 @@ void write_all(const FileDescriptor& file, ByteView bytes);
 /// Writes all of `bytes` at `offset`. `operation` begins the message of an error.
 void write_at(const FileDescriptor& file, std::uint64_t offset, ByteView bytes, std::string_view operation = "write");
 [[nodiscard]] std::string read_file(const std::filesystem::path& path);
+/// Returns nullopt for any error.
+[[nodiscard]] std::optional<std::string> try_read_file(const std::filesystem::path& path);
 /// Writes a temporary file, syncs it and renames it, so that readers see the old or the new content in full.
 /// A power loss can restore the old content.
 void replace_file(const std::filesystem::path& path, std::string_view content, unsigned mode = 0666);

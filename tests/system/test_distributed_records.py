@@ -123,6 +123,18 @@ def test_replica_of_a_newer_spool_does_not_confirm_an_older_record():
         wait_until(lambda: list_states(load) == ["complete"] * 12, TIMEOUT_S)
 
 
+def test_record_completes_without_a_spool_if_the_simulator_host_has_both_archives():
+    shares = {**SHARES, "a": 'stations = [1]\nracks = [1]\nnodes = ["gateway1", "archive1", "archive2"]',
+              "c": "racks = [3]", "d": "racks = [4]"}
+    with prepare_hosts(shares, uses_proxy=False) as hosts:
+        hosts.start_hosts(*shares)
+        load = wait_for_run(hosts)
+        inject_fault("disk_fault", "u01.s1", "mode=full")
+        inject_fault("trigger_record", "u01")
+        advance_plant(load, 1000)
+        assert list_states(load) == ["complete"] * 6
+
+
 def test_takeover_keeps_over_1024_triggers_that_no_archive_has(hosts):
     # The hold-off is half of post_trigger_ms.
     hosts.scenario_arguments = [

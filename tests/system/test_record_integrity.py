@@ -184,6 +184,28 @@ def test_only_the_records_that_no_archive_has_after_a_lost_disk_are_listed_as_lo
     assert len(names) == 6
 
 
+def test_erased_records_are_listed_as_lost_after_a_kill_at_the_loss_of_the_disks():
+    store_records()
+    with start_plant("--speed", 0.2) as plant:
+        plant.wait_for_time(20)
+        plant.inject_fault("crash", "archive*", "disk=empty")
+        wait_until(lambda: not list(Path("plant/nodes").glob("archive?/index.bin")), TIMEOUT_S)
+    with start_plant() as plant:
+        assert [record["reason"] for record in list_records(plant)] == ["disk_error"] * 6
+
+
+def test_records_of_a_removed_unit_end_lost_if_they_are_pending_or_erased():
+    store_records()
+    with start_plant("--set", "recorder.post_trigger_ms=60000") as plant:
+        plant.wait_for_time(plant.inject_fault("trigger_record", "u02") + 200)
+    with start_plant("--set", "plant.unit_count=1", *SHORT_RECORDS, "--speed", 10) as plant:
+        for target in ("archive1", "archive2"):
+            assert [(record["state"], record["reason"]) for record in list_records(plant)] == [
+                ("lost", "source_unreachable")] * 6 + [("complete", "")] * 6
+            plant.wait_for_time(plant.inject_fault("crash", target, "disk=empty", "duration_ms=50") + 500)
+        assert [record["reason"] for record in list_records(plant)] == ["disk_error"] * 12
+
+
 def test_dump_to_distant_archives_meets_its_time_limit():
     scenario = write_scenario("""
         duration_ms = 7000

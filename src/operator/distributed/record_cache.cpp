@@ -191,7 +191,9 @@ json RecordCache::serve_file(const json& request) const {
   if (path != PlantDirectory("").get_unarchived_index_path() && std::ranges::none_of(archives_, has_path))
     throw InputError("{} is not a file of an archive on this host", path.string());
   std::optional<std::string> content = read_existing_file(directory_.get_path() / path);
-  if (content && path.filename() == kIndexPath && spool_sender_.has_run())
+  // If this host has every archive, they release the spools without waiting for any other host.
+  const bool has_remote_archive = std::ranges::count(archives_, self_, &Archive::host) < std::ssize(archives_);
+  if (content && path.filename() == kIndexPath && has_remote_archive && spool_sender_.has_run())
     content = mark_unreplicated_records(*content);
   json reply{{"exists", content.has_value()}};
   if (content && compute_checksum_text(*content) != request.at("checksum").get<std::string>())

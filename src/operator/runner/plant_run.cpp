@@ -146,8 +146,9 @@ PlantRunResult execute_plant_run(const Scenario& scenario, RunOptions options, s
     triggers.add_observation(observation);
   };
   simulation.on_disk_loss = [&](NodeId node) {
-    for (const RecordObservation& report : unarchived_index.add_erased_records(node))
-      triggers.add_unarchived_trigger(report);
+    const std::vector<RecordObservation> reports = unarchived_index.add_erased_records(node);
+    for (const RecordObservation& report : reports) triggers.add_unarchived_trigger(report);
+    if (!reports.empty()) write_record_files();
   };
   simulation.on_physics_step = std::bind_front(&PlantTrends::add_physics_step, &service.get_trends());
   simulation.on_deliveries = std::bind_front(&PlantTrends::add_deliveries, &service.get_trends());

@@ -1,6 +1,7 @@
 #include "operator/service/unarchived_index.h"
 
 #include "core/file.h"
+#include "nodes/archive/catalog.h"
 
 namespace peerex {
 
@@ -9,10 +10,22 @@ UnarchivedIndex::UnarchivedIndex(const PlantDirectory& directory, const PlantCon
       layout_(plant.layout),
       widest_layout_(get_widest_layout(layout_)),
       retention_count_(plant.recorder.retention_count) {
+  for (int index = 0; index < layout_.archive_count; ++index)
+    add_records_of_removed_sensors(directory, layout_.get_node(NodeRole::kArchive, kNoUnit, index));
   if (!exists(path_)) return;
   for (const CatalogEntry& entry : decode_entries(read_file(path_), widest_layout_))
     unarchived_records_.emplace(Record(entry.key.trigger_cycle, get_sensor_node(widest_layout_, entry.key)),
                                 entry.reason);
+}
+
+void UnarchivedIndex::add_records_of_removed_sensors(const PlantDirectory& directory, NodeId archive) {
+  const std::optional<std::string> content = try_read_file(directory.get_node_directory(layout_, archive) / kIndexPath);
+  for (const CatalogEntry& entry : decode_entries(content.value_or(""), widest_layout_)) {
+    if (is_valid(entry.key, layout_)) continue;
+    settled_records_[{entry.key.trigger_cycle, get_sensor_node(widest_layout_, entry.key)}] |=
+        get_archive_mask(archive);
+    if (settled_records_.size() > kMaxRecordCount) settled_records_.erase(settled_records_.begin());
+  }
 }
 
 unsigned UnarchivedIndex::get_archive_mask(NodeId node) const {

@@ -28,6 +28,8 @@ class UnarchivedIndex {
   /// A trigger cycle and a sensor of widest_layout_.
   using Record = std::pair<Cycle, NodeId>;
 
+  /// An archive reports no record of a sensor that the plant no longer has, so this reads its index or the copy of it.
+  void add_records_of_removed_sensors(const PlantDirectory& directory, NodeId archive);
   /// Returns 0 unless `node` is an archive.
   [[nodiscard]] unsigned get_archive_mask(NodeId node) const;
 

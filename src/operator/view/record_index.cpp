@@ -6,16 +6,19 @@
 namespace peerex {
 namespace {
 
-/// A running archive can delete a file at any time, and a fault can erase its disk.
-std::optional<std::string> try_read_file(const std::filesystem::path& path) try {
-  return read_file(path);
-} catch (const std::system_error&) {
-  return std::nullopt;
-}
-
 /// An outcome that may not be durable yet is listed as pending.
 RecordStage get_listed_stage(const CatalogEntry& entry) {
   return entry.is_unconfirmed != 0 ? RecordStage::kTriggered : entry.stage;
+}
+
+/// No archive changes such an entry while the plant lacks its sensor.
+CatalogEntry end_entry_of_removed_sensor(CatalogEntry entry) {
+  entry.is_unconfirmed = 0;
+  if (entry.stage == RecordStage::kTriggered) {
+    entry.stage = RecordStage::kLost;
+    entry.reason = RecordLossReason::kSourceUnreachable;
+  }
+  return entry;
 }
 
 /// An entry of version 1 has no settings, so its file is used if that is well formed.
@@ -32,7 +35,7 @@ RecordIndex::RecordIndex(const PlantDirectory& directory, const PlantConfig& pla
   const Layout& layout = plant.layout;
   const auto add_copies = [&](const std::filesystem::path& index_path, int archive_index) {
     for (const CatalogEntry& entry : decode_entries(try_read_file(index_path).value_or(""), layout_))
-      copies_.push_back({entry, archive_index});
+      copies_.push_back({is_valid(entry.key, layout) ? entry : end_entry_of_removed_sensor(entry), archive_index});
   };
   for (int index = 0; index < layout.archive_count; ++index) {
     archive_directories_.push_back(

@@ -117,8 +117,8 @@ void EventInjector::update_node(const EventTimeline::Transition& transition, con
                                                      : observed_pauses_.erase(transition.event_index) > 0;
 
   if (event.type == EventType::kCrash && transition.is_start) {
-    executor_.crash_node(id, now_ns, event.disk);
     if (event.disk != DiskState::kKept && plant_.on_disk_loss) plant_.on_disk_loss(id);
+    executor_.crash_node(id, now_ns, event.disk);
     std::erase_if(deferred_.evidence, is_own);
     std::erase_if(deferred_.frames, is_own);
     node.client_requests.clear();

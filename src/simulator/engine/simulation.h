@@ -68,7 +68,7 @@ struct SimulationOptions {
   std::function<void(SimulationControl&)> on_finish = [](SimulationControl&) {};
   /// If set, called from any worker for each RecordObservation that enters the history, with its reporter.
   std::function<void(NodeId, const RecordObservation&)> on_record_observation;
-  /// If set, called for each crash that does not keep the node's disk.
+  /// If set, called before each crash that does not keep the node's disk.
   std::function<void(NodeId)> on_disk_loss;
   /// If set, called for each unit and cycle from time 0, by the worker of the physics and by that of the unit's
   /// tracker.
