@@ -55,13 +55,13 @@ void LivelinessMonitor::restore_neighbour(std::size_t index, StepIndex step) {
   }
   // A path that is known to be down stays down until a frame arrives on it.
   if (neighbour.down_paths == 0) renew_lease(activity, step);
-  if (activity.state != NeighbourState::kAlive) record_restoration(step, /*is_node=*/true);
+  if (activity.state != NeighbourState::kAlive) record_restoration(step, /*can_flap=*/neighbour.has_control_lease());
   activity.state = NeighbourState::kAlive;
   probe_counts_[index] = 0;
 }
 
-void LivelinessMonitor::record_restoration(StepIndex step, bool is_node) {
-  if (is_node && std::exchange(node_restoration_step_, step) == step) mass_restoration_step_ = step;
+void LivelinessMonitor::record_restoration(StepIndex step, bool can_flap) {
+  if (!can_flap && std::exchange(node_restoration_step_, step) == step) mass_restoration_step_ = step;
   if (std::exchange(restoration_step_, step) != step) return;
   if (step - std::exchange(series_last_step_, step) > kMaxSeriesGapCycles) series_first_step_ = step;
   if (step - series_first_step_ <= kMaxSeriesCycles) mass_restoration_step_ = step;
@@ -235,7 +235,7 @@ inline void LivelinessMonitor::check_paths(std::size_t index, StepIndex step) {
   const StepIndex lag_cycles = receptions[0].get_age_cycles(step) - receptions[1].get_age_cycles(step);
   const LanMask down_paths =
       (lag_cycles >= neighbour.lease_cycles ? 0b01 : 0) | (-lag_cycles >= neighbour.lease_cycles ? 0b10 : 0);
-  if ((neighbour.down_paths & ~down_paths) != 0) record_restoration(step, /*is_node=*/false);
+  if ((neighbour.down_paths & ~down_paths) != 0) record_restoration(step, /*can_flap=*/true);
   if (down_paths != neighbour.down_paths) set_down_paths(index, down_paths);
 }
 

@@ -51,7 +51,8 @@ class LivelinessMonitor {
   void set_isolated(bool is_isolated, StepIndex step);
   void probe_suspects(StepIndex step, bool is_reference_heard, bool is_mass_expiry);
   void probe_reference();
-  void record_restoration(StepIndex step, bool is_node);
+  /// `can_flap`: it is a path or a node with a control lease, which can return again within one round of probes.
+  void record_restoration(StepIndex step, bool can_flap);
   void check_paths(std::size_t index, StepIndex step);
   void set_down_paths(std::size_t index, LanMask down_paths);
 
@@ -70,7 +71,7 @@ class LivelinessMonitor {
   Discovery& discovery_;
   AlarmSink& alarms_;
   StepIndex irregular_step_ = 0;
-  /// As restoration_step_, for nodes only.
+  /// As restoration_step_, for nodes with a longer lease only.
   StepIndex node_restoration_step_ = 0;
   /// The first and last step of the latest series of steps with several restorations.
   StepIndex series_first_step_ = 0;
