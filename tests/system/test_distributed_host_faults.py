@@ -5,12 +5,13 @@ import shutil
 import signal
 import struct
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
-from background import read_process_table, read_replay_events
+from background import read_process_table, read_replay_events, start_peerex
 from distributed_plant import SHARES, prepare_hosts, read_runs
-from program import PROGRAM, run_peerex, wait_until, write_scenario
+from program import PROGRAM, build_library, run_peerex, wait_until, write_scenario
 from test_distributed_plant import connect_clients
 
 TIMEOUT_S = 120
@@ -214,3 +215,21 @@ def test_hosts_accept_each_other_whichever_level_of_the_plant_file_has_a_value(h
     hosts.start_hosts("d")
     wait_until(lambda: "has another" in (log := Path("a.log").read_text()) or "has its simulator" in log, TIMEOUT_S)
     assert "has another" not in Path("a.log").read_text()
+
+
+def test_down_stops_all_hosts_although_their_disks_are_slow(hosts, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", build_library("hung_sync.c"))
+        patch.setenv("HUNG_SYNC_MARKER", str(Path("hung").resolve()))
+        hosts.start_hosts(*"acd")
+    hosts.start_hosts("b")
+    wait_for_run(hosts)
+    Path("hung").touch()
+    with start_peerex("down", "--directory", "b") as down:
+        # The fault lasts over six failure timeouts, and half as long as the disks' watchdog allows.
+        time.sleep(7.5)
+        Path("hung").unlink()
+        down.wait(TIMEOUT_S)
+    assert "Only host b has stopped" not in Path("b.log").read_text()
+    for process in hosts.processes.values():
+        process.wait(TIMEOUT_S)

@@ -31,6 +31,7 @@ constexpr std::chrono::milliseconds kPeerPollInterval{50};
 constexpr int kPollsPerWaitReport = 100;
 /// How many failure timeouts a host waits for an agreement or for a live peer, before it continues without.
 constexpr int kTimeoutCount = 3;
+constexpr TimeNs kSlowMajorityTimeoutNs = 30 * kSecond;
 
 bool has_task(const Takeover& takeover, HostTask task, std::uint64_t run_number) {
   return takeover.get_task() == task && takeover.get_state().get_run_number() == run_number;
@@ -436,7 +437,15 @@ class PlantHost {
 
   void stop_plant() {
     takeover_.access_takeover(&Takeover::request_stop);
-    if (!takeover_.wait_until(is_stop_agreed, timeout_ns_)) is_stopped_alone_ = true;
+    if (takeover_.wait_until(is_stop_agreed, timeout_ns_)) return;
+    // A live majority can need longer, with slow disks or competing proposals.
+    takeover_.wait_until(
+        [&](const Takeover& takeover) {
+          return is_stop_agreed(takeover) || is_leaving() ||
+                 !get_quorum_rule(placement_).is_quorum(takeover.get_live_hosts());
+        },
+        kSlowMajorityTimeoutNs);
+    if (!takeover_.access_takeover(is_stop_agreed)) is_stopped_alone_ = true;
   }
 
   [[nodiscard]] json describe_own_runs(const ClusterState& state) const {
