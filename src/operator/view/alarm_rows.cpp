@@ -32,12 +32,13 @@ class RowList {
 
  private:
   [[nodiscard]] bool is_same_change(const AlarmRow& row, const AlarmLogEntry& entry) const {
-    // A sensor that restarts reports the position of a contact again, although it has not changed.
+    const bool is_new_observer = std::ranges::count(row.observers, entry.observer) == 0;
+    // A sensor that restarts reports the position of a contact again, and one that was paused reports it late.
     const bool is_contact = row.key.alarm == Alarm::kBreakerOpen || row.key.alarm == Alarm::kUnitTripped ||
                             row.key.alarm == Alarm::kLostSynchronism;
-    if (is_contact && row.is_active && entry.change.is_initial != 0) return true;
-    return row.is_active == (entry.change.active != 0) && entry.time_ns - row.time_ns <= spread_ns_ &&
-           std::ranges::count(row.observers, entry.observer) == 0;
+    if (is_contact && row.is_active && entry.change.active != 0 && (is_new_observer || entry.change.is_initial != 0))
+      return true;
+    return row.is_active == (entry.change.active != 0) && entry.time_ns - row.time_ns <= spread_ns_ && is_new_observer;
   }
 
   const Layout& layout_;

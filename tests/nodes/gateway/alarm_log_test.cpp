@@ -152,6 +152,12 @@ TEST_P(AlarmLogTest, GatewayWithOneLanDoesNotNameTheOtherLansTrunk) {
               testing::AllOf(Contains("+link_down a.hall/up"), testing::Not(Contains("+link_down b.hall/up"))));
 }
 
+TEST_P(AlarmLogTest, SensorThatResumesLogsNoSecondBreakerOpening) {
+  const MonitoredRun run = run_events(700, R"({at_ms = 10, type = "pause", target = "u01.s3", duration_ms = 500},
+    {at_ms = 20, type = "load_rejection", target = "u01"})");
+  EXPECT_THAT(run.list_rows(Alarm::kBreakerOpen), ElementsAre("+breaker_open u01"));
+}
+
 TEST_P(AlarmLogTest, BreakerThatClosedUnobservedIsLoggedWhenItOpensAgain) {
   const MonitoredRun run = run_events(1200, R"({at_ms = 10, type = "load_rejection", target = "u01", duration_ms = 200},
     {at_ms = 150, type = "crash", target = "u01.s*", duration_ms = 100},
