@@ -1,5 +1,6 @@
 #include "checker/machine_trace.h"
 
+#include <bit>
 #include <numbers>
 
 #include "checker/limits.h"
@@ -75,8 +76,16 @@ class DisplacementTracker {
     // The effect of a loss before the window is unknown.
     IntervalSet stateless = control_losses_;
     for (const ControllerTrace& controller : evidence.controllers) stateless = stateless - controller.commanding;
-    first_state_loss_ns_ = stateless.find_next(-kNever).start_ns;
     trace_.diverged = stateless.widen(0, kMaxDisplacementNs);
+    IntervalSet heat_errors = stateless;
+    for (const NodeId sensor : evidence.get_nodes(NodeRole::kSensor))
+      heat_errors |= evidence.station.faults.get_node(sensor).get_intervals(EventType::kSensorFault);
+    if (!heat_errors.empty()) unequal_heat_ns_ = heat_errors.find_next(-kNever).start_ns + kControlLossSettlingNs;
+    for (const ControllerTrace& controller : evidence.controllers) {
+      for (const Limiter limiter : {Limiter::kOverExcitation, Limiter::kStatorCurrent})
+        thermal_limit_times_ |=
+            controller.limiting[std::countr_zero(get_mask(limiter))] - evidence.get_unhealthy(controller.node);
+    }
     if (limits_.contains(evidence.station.window.start_ns))
       settled_ns_ = evidence.station.window.start_ns + kSettlingNs;
   }
@@ -86,8 +95,10 @@ class DisplacementTracker {
     const double change_pu = std::abs(row.twin_reference_pu - std::exchange(reference_pu_, row.twin_reference_pu));
     const bool is_on_ramp = detect_ramp(row, change_pu);
     if (is_on_ramp) trace_.last_ramp_ns = time_ns;
-    // The heat that the controllers forgot shows only when the twin's limiter acts, which can be many minutes later.
-    if (time_ns >= first_state_loss_ns_ && (row.twin_limiter_mask & kThermalLimiterMask) != 0 &&
+    // A thermal limiter integrates, so heat that the controllers forgot, or a small bias from a wrong sensor, makes it
+    // act at another time than the twin's. That can be many minutes later.
+    if (time_ns >= unequal_heat_ns_ &&
+        ((row.twin_limiter_mask & kThermalLimiterMask) != 0 || thermal_limit_times_.contains(time_ns)) &&
         compute_twin_deviation_pct(row, plant_) > kTargetDeviationPct)
       trace_.diverged.add({time_ns, time_ns + kControlLossSettlingNs});
     if (!limits_.contains(time_ns)) return;
@@ -131,7 +142,8 @@ class DisplacementTracker {
   IntervalSet control_losses_;
   IntervalSet limits_;
   MachineTrace& trace_;
-  TimeNs first_state_loss_ns_ = kNever;
+  TimeNs unequal_heat_ns_ = kNever;
+  IntervalSet thermal_limit_times_;
   double reference_pu_ = 0;
   Cycle ramp_cycle_count_ = 0;
   double ramp_distance_pu_ = 0;

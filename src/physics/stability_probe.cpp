@@ -145,6 +145,10 @@ class ProbedStation {
     const auto found = std::ranges::find_if(units_, [](const Unit& unit) {
       if (unit.setpoint.mode == ControlMode::kFieldCurrent)
         return std::abs(unit.measurement.field_current_pu - unit.setpoint.value_pu) > kMaxFieldCurrentDriftPu;
+      // With droop, the regulated voltage drifts further than the terminal voltage.
+      if (unit.setpoint.mode == ControlMode::kVoltage &&
+          std::abs(unit.regulator.compute_steady_error(unit.measurement, unit.setpoint)) > kMaxDriftPu)
+        return true;
       return std::abs(unit.measurement.voltage_pu - unit.initial_voltage_pu) > kMaxDriftPu;
     });
     return found == units_.end() ? std::nullopt : std::optional(static_cast<UnitId>(found - units_.begin()));

@@ -172,6 +172,17 @@ TEST(LostSensing, RecoveringSensorOutvotesTheNextWrongOneOfThree) {
   EXPECT_LT(get_max_voltage_error_pu(run), 0.001);
 }
 
+TEST(LostSensing, ControllersThatDisagreeOnThreeWrongSensorsAllExcludeThem) {
+  constexpr const char* kLowGain = "mode = 'gain', gain = 0.8";
+  const std::string fault = make_event(1600, "sensor_fault", "u01.s[1-3]", 0, kLowGain);
+  std::vector restarts{make_event(100, "sensor_fault", "u01.s[1-3]", 100, kLowGain), fault};
+  for (const int index : {1, 2, 3, 4})
+    restarts.push_back(make_event(500 + 200 * index, "crash", fmt::format("u01.c{}", index), 5));
+  EXPECT_LT(get_max_voltage_error_pu(UnitRun(3000, restarts)), 0.01);
+  const UnitRun cut(3000, {make_event(100, "isolate", "u01.c[12]", 0, "from = 'u01.s1'"), fault});
+  EXPECT_LT(get_max_voltage_error_pu(cut), 0.01);
+}
+
 TEST(LostSensing, StopsAStartAtTheEndOfFlashing) {
   const UnitRun run(4000, {make_event(0, "sensor_fault", "u01.s*", 0, "mode = 'gain', gain = 0.667")}, kColdStart);
   EXPECT_THAT(run.get_alarm_changes("u01.c1", Alarm::kVoltageMeasurementLost), ElementsAre("+u01.c1"));

@@ -63,6 +63,25 @@ def test_field_flashing_from_rest_ends_above_the_noise():
              [make_setpoint(10, 0, "off"), make_setpoint(9000, 0.006, "field_current")])
 
 
+def test_short_run_does_not_pass_a_limited_exciter_with_droop():
+    settings = 'grid.fluctuation_pu = 0\nregulator = {model = "ESST1A", vamax = 1.35, droop_pu = 0.1}'
+    assert "the voltage drifts" in run_unit(2000, settings, [], 3)
+
+
+@pytest.mark.parametrize("gain", [0.997, 1.003])
+def test_one_wrong_sensor_may_shift_the_start_of_a_thermal_limiter(gain):
+    fault = f'{{at_ms = 100, type = "sensor_fault", target = "u01.s1", mode = "gain", gain = {gain}}}'
+    assert "Verdict: outside" in run_unit(90000, "regulator = {oel_limit_pu = 1.3, oel_peak_time_s = 6}", [fault], 1)
+
+
+@pytest.mark.xfail(strict=True, reason="the peers' budget for leaving sensors out is spent")
+def test_controller_with_one_noisy_sensor_rejoins_twenty_times_a_second():
+    run_unit(3000, "sensor.noise_rms_pu = 0.002",
+             ['{at_ms = 100, type = "isolate", target = "u01.c2", from = "u01.s[2-6]"}',
+              '{at_ms = 200, type = "pause", target = "u01.c2", duration_ms = 5, repeat_count = 40, '
+              'repeat_interval_ms = 50}'])
+
+
 def test_heat_that_a_restart_of_all_controllers_lost_does_not_fail_the_twin_much_later():
     run_unit(95000, "regulator = {oel_limit_pu = 1.3, oel_peak_time_s = 6}",
              ['{at_ms = 15000, type = "crash", target = "u01.c*", duration_ms = 20}'], 1)

@@ -1,6 +1,7 @@
 #include "nodes/controller/controller_node.h"
 
 #include <bit>
+#include <cmath>
 #include <limits>
 #include <numeric>
 
@@ -21,10 +22,20 @@ RegulatorSnapshot make_snapshot(Cycle cycle, const RegulatorState& state) {
 }
 
 /// Returns the unit's command of the previous cycle, or NaN unless the witness shows that commands reach the bridges.
-double find_fired_command(const PeerState& own_state, const ReplicaInput& input) {
+/// It repeats their vote: a controller that follows wrong sensors would otherwise judge them by a command that never
+/// fired.
+double find_fired_command(const PeerState& own_state, const ReplicaInput& input, double last_fired_command) {
   if (input.witness == nullptr || input.witness->heard_mask == 0) return kNan;
-  if (own_state.is_driving()) return own_state.command;
-  return input.driving_peers.empty() ? kNan : input.driving_peers.front()->command;
+  StaticVector<FiringCommand, kControllersPerUnit> commands;
+  // Rounded like the peers' commands, so that equal ones stay equal.
+  if (own_state.is_driving()) commands.push_back({.value = static_cast<float>(own_state.command)});
+  for (const PeerState* peer : input.driving_peers) commands.push_back({.value = peer->command});
+  if (commands.empty()) return kNan;
+  StaticVector<const FiringCommand*, kControllersPerUnit> candidates;
+  for (const FiringCommand& command : commands) candidates.push_back(&command);
+  return select_command({candidates.data(), candidates.size()},
+                        std::isnan(last_fired_command) ? commands.front().value : last_fired_command)
+      .value;
 }
 
 /// Version 0 is no operator's setpoint but the plant file's, which can have changed since the store was written.
@@ -72,11 +83,10 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
   const bool was_driving = state.is_driving();
   const bool is_joining = !was_driving || replica_input.was_paused;
   const auto& peers = replica_input.driving_peers.empty() ? replica_input.late_peers : replica_input.driving_peers;
-  const PeerState* const reference_peer = is_joining && !peers.empty() ? &select_reference_peer(peers) : nullptr;
-  if (reference_peer != nullptr) sensors_.adopt_verdicts(*reference_peer);
+  if (is_joining && !peers.empty()) sensors_.adopt_verdicts(select_reference_peer(peers));
   std::optional<SelectedMeasurement> selected = sensors_.read_measurement(core_);
   if (selected) replica_input.missing_sensor_mask = sensors_.share_sensors(replica_input, is_joining, *selected);
-  sensors_.set_fired_command(find_fired_command(state, replica_input));
+  sensors_.set_fired_command(find_fired_command(state, replica_input, sensors_.get_fired_command()));
   const std::uint8_t sensor_mask = selected ? selected->sensor_mask : 0;
   replica_input.measurement = selected ? &selected->measurement : nullptr;
   replica_input.sensor_count = static_cast<std::uint8_t>(std::popcount(sensor_mask));
@@ -86,7 +96,7 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
   replica_input.has_old_samples = selected && selected->oldest_sample_cycle < input.cycle;
 
   replica_.begin_cycle(replica_input);
-  if (reference_peer != nullptr && reference_peer->has_sensor_probation && state.is_driving())
+  if (is_joining && state.is_driving() && std::ranges::any_of(peers, &PeerState::has_sensor_probation))
     sensors_.adopt_probation();
   server_.serve_frames();
   if (replica_.update_durability(replica_input, store_.get_synced_version())) store_.mark_committed();
