@@ -189,7 +189,11 @@ FileDescriptor HostSockets::connect_to_host(HostId host) const {
 
 std::optional<FileDescriptor> HostSockets::accept_connection() const {
   const int descriptor = accept4(listener_.get(), nullptr, nullptr, kSocketFlags);
-  return descriptor < 0 ? std::nullopt : std::optional(FileDescriptor(descriptor));
+  if (descriptor < 0) return std::nullopt;
+  FileDescriptor result(descriptor);
+  // While a reply is stuck, the client's keepalives are still answered. The first one after this timeout is reset.
+  set_option(result, IPPROTO_TCP, TCP_USER_TIMEOUT, connection_timeout_ms_);
+  return result;
 }
 
 void HostSockets::send_datagram(HostId host, ByteView datagram) const {

@@ -143,6 +143,22 @@ TEST_F(HostNetworkTest, DedicatedConnectionThatDropsEveryPacketClosesWhileTheSes
   EXPECT_EQ(hosts_[1]->get_status(0).session, 1);
 }
 
+TEST_F(HostNetworkTest, DedicatedConnectionClosesIfOnlyTheLargeReplyIsDropped) {
+  placement_.failure_timeout_ns = kSecond;
+  connect_hosts();
+  std::unique_ptr<TlsConnection> client;
+  ASSERT_TRUE(wait_until([&] { return client || (client = hosts_[1]->open_connection(0, 1, 9)); }));
+  const AcceptedConnection server = hosts_[0]->accept_connection(9, kTimeoutNs).value();
+  std::array<sock_filter, 4> drop_large_packets{{BPF_STMT(BPF_LD | BPF_W | BPF_LEN, 0),
+                                                 BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, 1400, 0, 1),
+                                                 BPF_STMT(BPF_RET | BPF_K, 0), BPF_STMT(BPF_RET | BPF_K, 65'535)}};
+  const sock_fprog filter{drop_large_packets.size(), drop_large_packets.data()};
+  ASSERT_EQ(setsockopt(client->get_poll_request().fd, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter), 0);
+  server.connection->send_message(make_content(2000));
+  EXPECT_FALSE(client->receive_message(kTimeoutNs));
+  EXPECT_FALSE(client->is_open());
+}
+
 TEST_F(HostNetworkTest, HostWithAnotherKeyGetsNoSession) {
   start_host(0);
   placement_.key[31] = 1;
