@@ -85,6 +85,8 @@ def test_cancellation_for_another_run_ends_nothing():
         _, reply = plant.send_request("faults", {"type": "crash", "target": "u01.c1", "at_ms": 9_000_000})
         path = f"faults/{reply['id']}/cancel"
         assert plant.send_request(path, {"first_cycle": reply["first_cycle"] - 1})[0] == 400
+        for body in ["first_cycle=5", '{"first_cycle": 5', '{"firstCycle": 5}']:
+            assert plant.run_curl(path, "--data", body)[0] == 400, body
         assert plant.send_request(path, {"first_cycle": reply["first_cycle"]})[1]["faults"][0]["cancelled"]
 
 

@@ -236,10 +236,12 @@ Awaitable<HttpResponse> inject_fault(const HttpCall& call) {
 Awaitable<HttpResponse> cancel_fault(const HttpCall& call) {
   check_request_age(call);
   json arguments{{"id", parse_count("id", call.argument)}};
-  if (const json body = json::parse(call.request.body(), nullptr, false); body.contains("first_cycle")) {
-    if (!body["first_cycle"].is_number_integer())
+  const json body = call.request.body().empty() ? json::object() : parse_body(call.request);
+  for (const auto& [key, value] : body.items()) {
+    if (key != "first_cycle") throw InputError("unknown key \"{}\"; expected first_cycle", key);
+    if (!value.is_number_integer())
       throw InputError("first_cycle: expected the whole number that GET /api/v1/faults returned");
-    arguments["first_cycle"] = body["first_cycle"];
+    arguments[key] = value;
   }
   return forward_to_simulator(call.front_end, SimulatorCommand::kClear, std::move(arguments));
 }

@@ -116,7 +116,8 @@ UnitSummary PlantModel::summarize_unit(UnitId unit) const {
         nodes, [&](const auto& node) { return node.status && !is_node_stale(node.node) && is_counted(node); }));
   };
   const auto is_driving = [](const auto& node) { return node.status->state == ControllerState::kDriving; };
-  const unsigned used_mask = view.summary.status && is_driving(view.summary) ? view.summary.status->sensor_mask : ~0U;
+  const unsigned used_mask =
+      view.summary.status && !is_node_stale(view.summary.node) ? view.summary.status->sensor_mask : ~0U;
   const auto is_valid = [&](const auto& node) {
     return (used_mask >> plant_.layout.get_role_index(node.node) & 1) != 0 &&
            !alarms_.contains({Alarm::kSensorRejected, node.node, 0});

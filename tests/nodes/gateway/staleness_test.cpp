@@ -79,6 +79,10 @@ TEST(Staleness, SensorsThatTheControllersDoNotUseAreNotValid) {
   constexpr std::string_view kEvent = R"({at_ms = 10, type = "slow", target = "u01.s[1-5]", delay_us = 30000})";
   const auto has_one_sensor = [](const UnitSummary& summary) { return summary.valid_sensor_count == 1; };
   EXPECT_GE(count_current_steps(200, 500, kEvent, has_one_sensor), 299);
+  observe_gateway(200, 500, R"({at_ms = 10, type = "slow", target = "u01.s?", delay_us = 30000})",
+                  [](double time_ms, const PlantModel& model) {
+                    ASSERT_EQ(model.summarize_unit(0).valid_sensor_count, 0) << time_ms;
+                  });
 }
 
 TEST(Staleness, OnlyRunningControllerThatMissedAWriteLeavesTheUnitStale) {
