@@ -10,6 +10,9 @@ using testing::UnorderedElementsAre;
 constexpr const char* kOpenBreaker = "generator.breaker_closed = false";
 constexpr const char* kColdStart = "generator.breaker_closed = false\nstart = 'cold'";
 constexpr const char* kZeroVoltage = "mode = 'gain', gain = 0";
+constexpr const char* kNoisyStabiliser =
+    "regulator = {pss_model = 'IEEEST', ieeest_input = 'speed', ieeest_ks = 3, ieeest_t1 = 0.3, "
+    "ieeest_t2 = 0.05, ieeest_t4 = 0}";
 
 constexpr std::array kSensorFaults{kZeroVoltage,
                                    "mode = 'frozen'",
@@ -150,9 +153,7 @@ TEST(LostSensing, JoinerDoesNotMakeItsPeersFollowAWrongSensor) {
 }
 
 TEST(LostSensing, LossyControllerDoesNotMakeItsPeersSwingTheField) {
-  const UnitRun run(10000, {make_event(100, "link_noise", "u01.c2/*", 0, "loss_ratio = 0.8")},
-                    "regulator = {pss_model = 'IEEEST', ieeest_input = 'speed', ieeest_ks = 3, ieeest_t1 = 0.3, "
-                    "ieeest_t2 = 0.05, ieeest_t4 = 0}");
+  const UnitRun run(10000, {make_event(100, "link_noise", "u01.c2/*", 0, "loss_ratio = 0.8")}, kNoisyStabiliser);
   EXPECT_EQ(run.get_verdict(Promise::kVoltage), Verdict::kPass);
 }
 
@@ -181,6 +182,14 @@ TEST(LostSensing, ControllersThatDisagreeOnThreeWrongSensorsAllExcludeThem) {
   EXPECT_LT(get_max_voltage_error_pu(UnitRun(3000, restarts)), 0.01);
   const UnitRun cut(3000, {make_event(100, "isolate", "u01.c[12]", 0, "from = 'u01.s1'"), fault});
   EXPECT_LT(get_max_voltage_error_pu(cut), 0.01);
+}
+
+TEST(LostSensing, JoinerMatchesOnceItsPeersBudgetHasRefilled) {
+  const UnitRun run(700,
+                    {make_event(100, "isolate", "u01.c2", 0, "from = 'u01.s[2-6]'"),
+                     make_event(200, "pause", "u01.c2", 5, "repeat_count = 8, repeat_interval_ms = 20")},
+                    kNoisyStabiliser);
+  EXPECT_EQ(run.read_rows<ControllerObservation>("u01.c2").back().row.state, ControllerState::kDriving);
 }
 
 TEST(LostSensing, StopsAStartAtTheEndOfFlashing) {

@@ -15,6 +15,8 @@ constexpr double kMaxNoiseFactor = 4;
 /// cycles, after a burst of kMaxSharedCycleCount, however often a faulty peer rejoins.
 constexpr Cycle kSharingIntervalCycles = 32;
 constexpr Cycle kMaxSharedCycleCount = 16;
+/// A match needs consecutive cycles, so a spent budget first refills to this many.
+constexpr Cycle kMinSharedCycleCount = 6;
 
 }  // namespace
 
@@ -68,9 +70,10 @@ std::uint8_t SensorInputs::share_sensors(const ReplicaInput& input, bool is_join
   const Cycle empty_cycle = input.cycle + kMaxSharedCycleCount * kSharingIntervalCycles;
   // A clock can step back.
   sharing_refill_cycle_ = std::min(sharing_refill_cycle_, empty_cycle);
-  const bool has_budget = sharing_refill_cycle_ + kSharingIntervalCycles <= empty_cycle;
-  if (omitted_mask != 0 && (is_joining || has_budget) && omit_sensors(omitted_mask, input.cycle, is_forced, selected) &&
-      !is_joining)
+  has_budget_ =
+      sharing_refill_cycle_ + (has_budget_ ? 1 : kMinSharedCycleCount) * kSharingIntervalCycles <= empty_cycle;
+  if (omitted_mask != 0 && (is_joining || has_budget_) &&
+      omit_sensors(omitted_mask, input.cycle, is_forced, selected) && !is_joining)
     sharing_refill_cycle_ = std::max(sharing_refill_cycle_, input.cycle) + kSharingIntervalCycles;
   return get_missing_mask(selected) | reference_mask | outlier_mask;
 }

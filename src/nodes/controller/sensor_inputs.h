@@ -52,6 +52,7 @@ class SensorInputs {
   double max_noise_pu_;
   /// When the budget for leaving sensors out is full again.
   Cycle sharing_refill_cycle_ = kNoCycle;
+  bool has_budget_ = true;
   double fired_command_ = std::numeric_limits<double>::quiet_NaN();
   std::array<SensorSample, kMaxSensorsPerUnit> samples_;
   SensorSupervisor supervisor_;
