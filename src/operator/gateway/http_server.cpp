@@ -63,7 +63,7 @@ std::vector<std::string> list_console_origins(const GatewayEndpoints& endpoints,
 void check_origin(const GatewayEndpoints& endpoints, const HttpRequest& request, http::fields& headers) {
   const std::vector<std::string> origins = list_console_origins(endpoints, request[http::field::host]);
   headers.set("Content-Security-Policy",
-              fmt::format("default-src 'self'; style-src 'self' 'unsafe-inline'; connect-src {}; "
+              fmt::format("default-src 'self'; style-src 'self' 'unsafe-inline'; connect-src 'self' {}; "
                           "frame-ancestors 'none'; base-uri 'none'",
                           fmt::join(origins, " ")));
   if (request.count(http::field::origin) == 0) return;
