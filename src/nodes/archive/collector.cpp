@@ -44,7 +44,8 @@ Collector::Collector(const BootContext& context, Participant& participant, const
                             ? get_chunks_per_cycle(context.plant, context.plant.recorder.dump_rate_mbit_s)
                             : std::numeric_limits<float>::infinity()),
       max_flushes_per_step_(get_max_flushes_per_step(context.plant)),
-      max_repair_count_(get_max_repair_transfer_count(context.plant.recorder)) {
+      max_repair_count_(get_max_repair_transfer_count(context.plant.recorder)),
+      post_trigger_cycles_(get_post_trigger_cycles(context.plant)) {
   const int channel_count = 2 * layout_.unit_count * layout_.sensors_per_unit;
   channels_.reserve(channel_count);
   for (int index = 0; index < channel_count; ++index) {
@@ -158,10 +159,11 @@ void Collector::start_round() {
     if (is_repairing(*channel)) ++repair_count;
   }
   for (Channel& channel : std::span(channels_).first(channels_.size() / 2)) {
-    const bool is_sensor_silent =
-        channel.transfer && channel.transfer->deadline_step - step_count_ < kSourceTimeoutSteps - kOfferIntervalSteps;
-    if (!(is_sensor_silent || is_repairing(channel)) || repair_count >= max_repair_count_ || disk_.is_failing())
-      continue;
+    if (!channel.transfer || repair_count >= max_repair_count_ || disk_.is_failing()) continue;
+    const Transfer& transfer = *channel.transfer;
+    const bool is_sensor_silent = transfer.deadline_step - step_count_ < kSourceTimeoutSteps - kOfferIntervalSteps;
+    const bool is_capturing = participant_.get_cycle() - transfer.key.trigger_cycle < post_trigger_cycles_;
+    if (!is_sensor_silent && !is_capturing && !is_repairing(channel)) continue;
     Channel& spare_channel = get_spare_channel(channel);
     if (spare_channel.transfer || !exchange_.has_caught_up()) continue;
     open_next_transfer(spare_channel, channel.queues, Source::kPeer);
@@ -228,9 +230,11 @@ void Collector::send_credit(Channel& channel) {
   const Transfer& transfer = *channel.transfer;
   const bool is_from_peer = transfer.source == Source::kPeer;
   const bool is_sensor_waiting = !channel.queues[static_cast<std::size_t>(Source::kSensor)].empty();
-  const bool must_stop_repair =
-      is_from_peer && ((is_sensor_waiting && transfer.is_preemptible) || !exchange_.is_peer_reachable() ||
-                       transfer.record->peer_entry != transfer.expected_entry);
+  const bool must_give_way = is_from_peer && is_sensor_waiting && transfer.is_preemptible;
+  // A spare channel has no queues, so it never gives way.
+  if (must_give_way && !get_spare_channel(channel).transfer) return move_to_spare_channel(channel);
+  const bool must_stop_repair = is_from_peer && (must_give_way || !exchange_.is_peer_reachable() ||
+                                                 transfer.record->peer_entry != transfer.expected_entry);
   if (store_.has_failed(transfer.job_id) || must_stop_repair) {
     abort_transfer(channel);
   } else if (transfer.ending != Ending::kNone) {
@@ -243,6 +247,13 @@ void Collector::send_credit(Channel& channel) {
     Writer<RecordCredit>(participant_)
         .write(credit, {.unit = transfer.key.unit, .destination = get_sensor_node(layout_, transfer.key)});
   }
+}
+
+void Collector::move_to_spare_channel(Channel& channel) {
+  Channel& spare_channel = get_spare_channel(channel);
+  std::swap(channel.window, spare_channel.window);
+  std::swap(channel.transfer, spare_channel.transfer);
+  queue_flush(spare_channel);
 }
 
 void Collector::end_transfer(Channel& channel, Ending ending) {

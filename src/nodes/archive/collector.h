@@ -65,7 +65,8 @@ class Collector {
   };
 
   [[nodiscard]] Channel& get_channel(const RecordKey& key);
-  /// Returns the channel that takes the repairs of `channel` while that repairs or waits for a silent sensor.
+  /// Returns the channel that takes the repairs of `channel` while that repairs, or waits for a silent sensor or for
+  /// the end of a capture.
   [[nodiscard]] Channel& get_spare_channel(const Channel& channel);
   [[nodiscard]] std::optional<Source> choose_source(const CatalogRecord& record) const;
   void start_round();
@@ -74,6 +75,8 @@ class Collector {
   void open_first_transfer(Channel& channel, std::set<RecordKey>& queue, Source source);
   void open_transfer(Channel& channel, CatalogRecord& record, Source source);
   void send_credit(Channel& channel);
+  /// Frees `channel` without discarding the progress of its repair. Requires an idle spare channel.
+  void move_to_spare_channel(Channel& channel);
   void end_transfer(Channel& channel, Ending ending);
   void queue_flush(Channel& channel);
   void flush_channels();
@@ -91,6 +94,7 @@ class Collector {
   float chunks_per_cycle_;
   int max_flushes_per_step_;
   std::size_t max_repair_count_;
+  Cycle post_trigger_cycles_;
   std::int64_t step_count_ = 0;
   std::int64_t round_step_ = kNever;
   bool was_peer_reachable_ = false;

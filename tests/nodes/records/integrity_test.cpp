@@ -203,6 +203,31 @@ TEST_F(IntegrityTest, ARepairDoesNotWaitForTheTimeoutOfASilentSensor) {
   EXPECT_EQ(station_.get_outcome(0, 0, kTriggerCycle).stage, RecordStage::kComplete);
 }
 
+TEST(Repair, DoesNotWaitForTheEndOfACapture) {
+  RecordStation station({"recorder.post_trigger_ms=3000"});
+  station.run_cycles(kTriggerCycle);
+  station.close_trigger_contact();
+  station.run_cycles(3500);
+  station.close_trigger_contact();
+  station.run_cycles(100);
+  station.restart_with_empty_disk(station.get_archive(0));
+  station.run_cycles(1500);
+  EXPECT_EQ(station.get_outcome(0, 0, kTriggerCycle).stage, RecordStage::kComplete);
+}
+
+TEST(Repair, KeepsItsProgressWhenItsSensorHasANewRecord) {
+  // The three records take 2,681 ms at this rate.
+  RecordStation station({"recorder.dump_rate_mbit_s=1"});
+  station.run_cycles(kTriggerCycle);
+  station.close_trigger_contact();
+  station.run_cycles(3500);
+  station.restart_with_empty_disk(station.get_archive(0));
+  station.run_cycles(2400);
+  station.close_trigger_contact();
+  station.run_cycles(1000);
+  EXPECT_EQ(station.get_outcome(0, 0, kTriggerCycle).stage, RecordStage::kComplete);
+}
+
 TEST_F(IntegrityTest, ARepairKeepsTheSettingsOfTheTrigger) {
   finish_dump();
   restart_with_other_ratings();
