@@ -9,3 +9,6 @@
 - **Left:** the winding is overloaded for longer. No node has the lost heat.
 - **Cost:** none.
 - **Test:** `test_heat_that_a_restart_of_all_controllers_lost_does_not_fail_the_twin_much_later`.
+
+A second reader found that any sensor fault earned this exception, although NaN or a gain error above 5% is excluded at once and causes no bias.
+Those no longer count (`Voltage.ExcusesAThermalLimiterOnlyAfterASensorErrorThatTheVoteTolerates`). The exception still has no bound on the deviation; the voltage band applies.

@@ -21,6 +21,15 @@ constexpr TimeNs kOnsetNs = kSecond;
 /// long.
 constexpr TimeNs kMaxDisplacementNs = 60 * kSecond;
 constexpr unsigned kThermalLimiterMask = get_mask(Limiter::kOverExcitation) | get_mask(Limiter::kStatorCurrent);
+/// The sensor vote excludes a larger error at once.
+constexpr double kMaxToleratedGainError = 0.05;
+
+/// Returns whether `event` is a sensor fault that the controllers can take for a valid measurement.
+bool can_bias_measurement(const Event& event) {
+  if (event.type != EventType::kSensorFault || event.sensor_fault_mode == SensorFaultMode::kNan) return false;
+  return event.sensor_fault_mode == SensorFaultMode::kFrozen || event.ramp_ms > 0 ||
+         std::abs(event.gain - 1) <= kMaxToleratedGainError;
+}
 /// A reference that moves this fast in this many consecutive cycles is on a ramp.
 constexpr double kMinRampPuS = 0.0009;
 constexpr Cycle kMinRampCycleCount = 100;
@@ -78,8 +87,11 @@ class DisplacementTracker {
     for (const ControllerTrace& controller : evidence.controllers) stateless = stateless - controller.commanding;
     trace_.diverged = stateless.widen(0, kMaxDisplacementNs);
     IntervalSet heat_errors = stateless;
-    for (const NodeId sensor : evidence.get_nodes(NodeRole::kSensor))
-      heat_errors |= evidence.station.faults.get_node(sensor).get_intervals(EventType::kSensorFault);
+    for (const NodeId sensor : evidence.get_nodes(NodeRole::kSensor)) {
+      for (const EventSpan& span : evidence.station.faults.get_node(sensor).spans) {
+        if (can_bias_measurement(*span.event)) heat_errors |= IntervalSet{span.interval};
+      }
+    }
     if (!heat_errors.empty()) unequal_heat_ns_ = heat_errors.find_next(-kNever).start_ns + kControlLossSettlingNs;
     for (const ControllerTrace& controller : evidence.controllers) {
       for (const Limiter limiter : {Limiter::kOverExcitation, Limiter::kStatorCurrent})

@@ -53,6 +53,20 @@ TEST(Voltage, StaysWithinAFifthOfAPercentOfTheTwin) {
   EXPECT_EQ(list_voltage_violations(*run), "twin_deviation fail");
 }
 
+TEST(Voltage, ExcusesAThermalLimiterOnlyAfterASensorErrorThatTheVoteTolerates) {
+  for (const auto& [gain, expected] : {std::pair(1.003, ""), {0.5, "twin_deviation fail"}}) {
+    const auto run = make_synchronised_run(
+        fmt::format("event = [{{at_ms = 10, type = 'sensor_fault', target = 'u01.s1', mode = 'gain', gain = {}}}]",
+                    gain),
+        15'200);
+    set_voltage(*run, 15'100, 15'110, 1.003, 1);
+    run->edit_rows<MachineObservation>("u01", 15'100, 15'110, [](MachineObservation& row) {
+      row.twin_limiter_mask = get_mask(Limiter::kOverExcitation);
+    });
+    EXPECT_EQ(list_voltage_violations(*run), expected);
+  }
+}
+
 TEST(Voltage, ExcusesASetpointStepInProportionAndLessWithTime) {
   for (const int step_count : {1, 20}) {
     const auto run = make_synchronised_run(kWithoutStepLimiter, 1700);
