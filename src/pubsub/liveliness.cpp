@@ -35,7 +35,8 @@ LivelinessMonitor::LivelinessMonitor(const ParticipantConfig& config, NeighbourT
       alarms_(config.alarms),
       node_(config.node),
       plant_(config.plant),
-      probe_counts_(neighbours.get_neighbours().size()) {
+      probe_counts_(neighbours.get_neighbours().size()),
+      restoration_steps_(neighbours.get_neighbours().size()) {
   for (std::size_t index = 0; index < neighbours.get_neighbours().size(); ++index) {
     const NodeId node = neighbours.get_node(index);
     const bool is_service = config.plant.layout.get_unit(node) == kNoUnit;
@@ -55,13 +56,32 @@ void LivelinessMonitor::restore_neighbour(std::size_t index, StepIndex step) {
   }
   // A path that is known to be down stays down until a frame arrives on it.
   if (neighbour.down_paths == 0) renew_lease(activity, step);
-  if (activity.state != NeighbourState::kAlive) record_restoration(step, /*can_flap=*/neighbour.has_control_lease());
+  if (activity.state != NeighbourState::kAlive) record_node_restoration(index, step);
   activity.state = NeighbourState::kAlive;
   probe_counts_[index] = 0;
 }
 
-void LivelinessMonitor::record_restoration(StepIndex step, bool can_flap) {
-  if (!can_flap && std::exchange(node_restoration_step_, step) == step) mass_restoration_step_ = step;
+void LivelinessMonitor::record_node_restoration(std::size_t index, StepIndex step) {
+  record_restoration(step);
+  if (neighbours_.get_neighbours()[index].has_control_lease()) return;
+  if (std::exchange(node_restoration_step_, step) != step) {
+    restored_node_count_ = 0;
+    previous_restoration_step_ = step;
+  }
+  ++restored_node_count_;
+  previous_restoration_step_ = std::min(previous_restoration_step_, std::exchange(restoration_steps_[index], step));
+}
+
+bool LivelinessMonitor::is_network_recovering(std::size_t suspect_index, StepIndex step) const {
+  const StepIndex overdue_cycles = neighbours_.get_activities()[suspect_index].assertion.get_age_cycles(step) -
+                                   StepIndex{2} * neighbours_.get_neighbours()[suspect_index].lease_cycles;
+  if (overdue_cycles < 0) return step - restoration_step_ <= 1;
+  // Each node counts once against an overdue suspect, so nodes that flap together cannot defer its death for ever.
+  return step - mass_restoration_step_ <= 1 || (step - node_restoration_step_ <= 1 && restored_node_count_ >= 2 &&
+                                                previous_restoration_step_ < step - overdue_cycles);
+}
+
+void LivelinessMonitor::record_restoration(StepIndex step) {
   if (std::exchange(restoration_step_, step) != step) return;
   if (step - std::exchange(series_last_step_, step) > kMaxSeriesGapCycles) series_first_step_ = step;
   if (step - series_first_step_ <= kMaxSeriesCycles) mass_restoration_step_ = step;
@@ -160,10 +180,7 @@ void LivelinessMonitor::probe_suspects(StepIndex step, bool is_reference_heard, 
     if (step - irregular_step_ <= neighbour.lease_cycles / 3) probe_counts_[index] = 0;
     // A node that sends rarely can have returned unnoticed, unless this node's probes get through.
     const bool are_probes_blocked = !neighbour.has_control_lease() && unanswered_references_.size() == probing_cycles_;
-    // While nodes or paths return, replies queue in the network. One that flaps defers a death by at most one lease.
-    const bool is_overdue = activity.assertion.get_age_cycles(step) >= StepIndex{2} * neighbour.lease_cycles;
-    const bool is_recovering =
-        !neighbour.has_control_lease() && step - (is_overdue ? mass_restoration_step_ : restoration_step_) <= 1;
+    const bool is_recovering = !neighbour.has_control_lease() && is_network_recovering(index, step);
     if (!is_reference_heard || are_probes_blocked || is_recovering) {
       probe_counts_[index] = 0;
     } else if (is_probing_complete(index)) {
@@ -235,7 +252,7 @@ inline void LivelinessMonitor::check_paths(std::size_t index, StepIndex step) {
   const StepIndex lag_cycles = receptions[0].get_age_cycles(step) - receptions[1].get_age_cycles(step);
   const LanMask down_paths =
       (lag_cycles >= neighbour.lease_cycles ? 0b01 : 0) | (-lag_cycles >= neighbour.lease_cycles ? 0b10 : 0);
-  if ((neighbour.down_paths & ~down_paths) != 0) record_restoration(step, /*can_flap=*/true);
+  if ((neighbour.down_paths & ~down_paths) != 0) record_restoration(step);
   if (down_paths != neighbour.down_paths) set_down_paths(index, down_paths);
 }
 

@@ -51,8 +51,10 @@ class LivelinessMonitor {
   void set_isolated(bool is_isolated, StepIndex step);
   void probe_suspects(StepIndex step, bool is_reference_heard, bool is_mass_expiry);
   void probe_reference();
-  /// `can_flap`: it is a path or a node with a control lease, which can return again within one round of probes.
-  void record_restoration(StepIndex step, bool can_flap);
+  void record_restoration(StepIndex step);
+  void record_node_restoration(std::size_t index, StepIndex step);
+  /// Returns whether nodes or paths are returning, so that the replies of a suspect can be queued in the network.
+  [[nodiscard]] bool is_network_recovering(std::size_t suspect_index, StepIndex step) const;
   void check_paths(std::size_t index, StepIndex step);
   void set_down_paths(std::size_t index, LanMask down_paths);
 
@@ -71,8 +73,11 @@ class LivelinessMonitor {
   Discovery& discovery_;
   AlarmSink& alarms_;
   StepIndex irregular_step_ = 0;
-  /// As restoration_step_, for nodes with a longer lease only.
+  /// The last step in which nodes with a longer lease returned, their number, and the earliest of their previous
+  /// returns.
   StepIndex node_restoration_step_ = 0;
+  int restored_node_count_ = 0;
+  StepIndex previous_restoration_step_ = 0;
   /// The first and last step of the latest series of steps with several restorations.
   StepIndex series_first_step_ = 0;
   StepIndex series_last_step_ = 0;
@@ -85,6 +90,8 @@ class LivelinessMonitor {
   const PlantConfig& plant_;
   /// For each neighbour, the consecutive steps in which it has been probed as a suspect.
   std::vector<std::uint16_t> probe_counts_;
+  /// For each neighbour, the last step in which it returned, or 0.
+  std::vector<StepIndex> restoration_steps_;
 };
 
 }  // namespace peerex

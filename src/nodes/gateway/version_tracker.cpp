@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "config/path_delay.h"
 #include "nodes/gateway/plant_view.h"
 #include "nodes/messages/confirmation_period.h"
 
@@ -11,7 +12,22 @@ namespace {
 /// Less than the 5 cycles within which a gateway must show an acknowledged setpoint.
 constexpr int kMaxLagCycles = 4;
 /// Less than the shortest grace period, so that a frame can be one cycle late.
-constexpr int kNoticePeriodCycles = 4;
+constexpr std::int64_t kMaxNoticePeriodCycles = 4;
+/// One more than the shortest period, for the same reason.
+constexpr std::int64_t kMinNoticeTimeoutCycles = 2;
+
+/// Returns by how many whole cycles the path from `sender` to `receiver` exceeds that to the nearest controller.
+std::int64_t get_notice_delay_cycles(const PlantConfig& plant, NodeId sender, NodeId receiver) {
+  const TimeNs notice_delay_ns = get_path_delay_ns(plant, sender, receiver);
+  TimeNs write_delay_ns = notice_delay_ns;
+  for (UnitId unit = 0; unit < plant.layout.unit_count; ++unit) {
+    for (int index = 0; index < int{kControllersPerUnit}; ++index) {
+      const NodeId controller = plant.layout.get_node(NodeRole::kController, unit, index);
+      write_delay_ns = std::min(write_delay_ns, get_path_delay_ns(plant, sender, controller));
+    }
+  }
+  return (notice_delay_ns - write_delay_ns) / from_us(plant.timing.cycle_us);
+}
 
 }  // namespace
 
@@ -24,6 +40,11 @@ VersionTracker::VersionTracker(const BootContext& context, Participant& particip
       reply_timeout_cycles_(round_trip_cycles_ + 2 + kMaxLagCycles - kConfirmationPeriodCycles),
       // A notice takes half a round trip, and the acknowledgement of its write at least a whole one.
       grace_cycles_(round_trip_cycles_ / 2 + kMaxLagCycles),
+      notice_delay_cycles_(get_notice_delay_cycles(context.plant, peer_, context.node)),
+      notice_timeout_cycles_(std::max(grace_cycles_ - notice_delay_cycles_, kMinNoticeTimeoutCycles)),
+      // One cycle less than the peer's notice_timeout_cycles_, or shorter.
+      notice_period_cycles_(std::clamp(grace_cycles_ - get_notice_delay_cycles(context.plant, context.node, peer_) - 1,
+                                       kMinNoticeTimeoutCycles - 1, kMaxNoticePeriodCycles)),
       units_(context.plant.layout.unit_count) {}
 
 bool VersionTracker::step(std::int64_t now) {
@@ -45,7 +66,7 @@ bool VersionTracker::step(std::int64_t now) {
 bool VersionTracker::receive_notices() {
   // The frames of one step can be out of order.
   std::uint64_t expected_frame_count = peer_frame_count_;
-  bool is_complete = now_ - last_arrival_time_ <= grace_cycles_;
+  bool is_complete = now_ - last_arrival_time_ <= notice_timeout_cycles_;
   Reader<AlarmMessage>(participant_).for_each([&](const AlarmMessage& message, const MessageInfo& info) {
     if (message.kind != AlarmMessageKind::kWriteNotices) return;
     if (std::exchange(peer_incarnation_, info.incarnation) != info.incarnation) {
@@ -55,8 +76,11 @@ bool VersionTracker::receive_notices() {
     ++expected_frame_count;
     peer_frame_count_ = std::max(peer_frame_count_, message.end_index);
     last_arrival_time_ = now_;
+    // The frame can have taken a faster LAN than the one of notice_delay_cycles_.
+    const Cycle timely_cycle = participant_.get_cycle() - 1;
+    const Cycle delay_cycles = timely_cycle - std::clamp(info.cycle, timely_cycle - notice_delay_cycles_, timely_cycle);
     for (const WriteNotice& notice : decode_alarm_items<WriteNotice>(info.tail)) {
-      if (notice.unit < units_.size()) recent_writes_.emplace_back(now_ + grace_cycles_, notice);
+      if (notice.unit < units_.size()) recent_writes_.emplace_back(now_ + grace_cycles_ - delay_cycles, notice);
     }
   });
   return is_complete && peer_frame_count_ == expected_frame_count && peer_frame_count_ > 0;
@@ -145,7 +169,7 @@ void VersionTracker::send_notices() {
     const AlarmMessage message{.end_index = sent_frame_count_ + 1, .kind = AlarmMessageKind::kWriteNotices};
     if (!write_alarm_items<WriteNotice>(participant_, message, notices, peer_)) return;
     ++sent_frame_count_;
-    next_send_time_ = now_ + kNoticePeriodCycles;
+    next_send_time_ = now_ + notice_period_cycles_;
     unsent_units_.erase(unsent_units_.begin(), unsent_units_.begin() + std::ssize(notices));
   }
 }

@@ -86,6 +86,12 @@ class VersionTracker {
   /// A later reply leaves a gap after the confirmation of the previous poll.
   std::int64_t reply_timeout_cycles_;
   std::int64_t grace_cycles_;
+  /// How much longer than the peer's writes its notices can take, by the configured delays. It shortens the grace
+  /// period.
+  std::int64_t notice_delay_cycles_;
+  /// A longer gap between two of the peer's frames of notices means that one is missing.
+  std::int64_t notice_timeout_cycles_;
+  std::int64_t notice_period_cycles_;
   std::int64_t now_ = 0;
   std::int64_t next_send_time_ = 0;
   std::uint64_t sent_frame_count_ = 0;

@@ -82,6 +82,29 @@ TEST(Status, GatewayThatLosesAUnitAndTheOtherGatewaysNoticesSaysStale) {
   }
 }
 
+std::string make_delay_settings(int poll_us, std::string_view node, int lan_a_delay_us, int lan_b_delay_us) {
+  return fmt::format(
+      "plant.unit_count = 1\ntiming.background_poll_us = {0}\nlink.'{1}/a'.delay_us = {2}\nlink.'{1}/b'.delay_us = {3}",
+      poll_us, node, lan_a_delay_us, lan_b_delay_us);
+}
+
+TEST(Status, DistantGatewayAllowsForTheDelayOfNotices) {
+  constexpr std::string_view kUnitCut =
+      R"({at_ms = 150, type = "isolate", target = "gateway2", from = "u01.c?", duration_ms = 60},)";
+  for (const int poll_us : {350, 1875}) {
+    for (const int delay_us : {4900, 7500}) {
+      const std::string settings = make_delay_settings(poll_us, "gateway2", delay_us, delay_us);
+      EXPECT_LE(measure_status_lag(settings, kUnitCut), 4) << settings;
+      for (int start_ms = 152; start_ms < 166; start_ms += 3) {
+        const std::string faults = fmt::format(
+            R"({}{{at_ms = {}, type = "isolate", target = "gateway2", from = "gateway1", duration_ms = 20}},)",
+            kUnitCut, start_ms);
+        EXPECT_LT(measure_status_lag(settings, faults), 5) << settings << faults;
+      }
+    }
+  }
+}
+
 TEST(Status, GatewayThatHearsOnlyTheUnitsFollowsTheirSetpoints) {
   for (const int poll_us : {350, 875, 1875, 2875}) {
     EXPECT_LE(measure_status_lag(fmt::format("plant.unit_count = 1\ntiming.background_poll_us = {}", poll_us),
@@ -107,11 +130,11 @@ TEST(Status, LossOfTheOtherGatewayMakesUnitsStaleOnlyForARoundTrip) {
   EXPECT_THAT(stale_count, testing::AllOf(testing::Gt(0), testing::Le(7)));
 }
 
-TEST(Status, SetpointsOfTheOtherGatewayDoNotMakeAReachableUnitStale) {
+/// Returns in how many steps gateway2 shows u01 as stale while gateway1 acknowledges 50 setpoints.
+int count_stale_steps(std::string_view settings) {
   int stale_count = 0;
-  const MonitoredRun run(R"(
+  const MonitoredRun run(std::string(settings) + R"(
     duration_ms = 1500
-    plant.unit_count = 1
     event = [{at_ms = 100, type = "setpoint", target = "u01", gateway = "gateway1", value_pu = 1.001, repeat_count = 50, repeat_interval_ms = 25.3}])",
                          [&](int index, TimeNs time_ns, const PlantMonitor& monitor) {
                            const PlantView view = monitor.get_plant_view();
@@ -119,7 +142,14 @@ TEST(Status, SetpointsOfTheOtherGatewayDoNotMakeAReachableUnitStale) {
                                index == 1 && time_ns > 0 && view.nodes[view.units[0].summary.node].is_stale();
                          });
   EXPECT_EQ(run.get_run().get_result().metrics.setpoints_acknowledged, 50);
-  EXPECT_EQ(stale_count, 0);
+  return stale_count;
+}
+
+TEST(Status, SetpointsOfTheOtherGatewayDoNotMakeAReachableUnitStale) {
+  EXPECT_EQ(count_stale_steps("plant.unit_count = 1"), 0);
+  EXPECT_EQ(count_stale_steps(make_delay_settings(1875, "gateway2", 7000, 1)), 0);
+  EXPECT_EQ(count_stale_steps(make_delay_settings(1875, "gateway1", 4000, 4000)), 0);
+  EXPECT_EQ(count_stale_steps(make_delay_settings(1875, "gateway2", 1500, 1500)), 0);
 }
 
 TEST(Regulation, NamesTheModeInForceAndItsOwnMeasurement) {
