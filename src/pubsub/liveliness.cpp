@@ -88,7 +88,11 @@ void LivelinessMonitor::record_restoration(StepIndex step) {
 }
 
 void LivelinessMonitor::record_reply(std::size_t index) {
-  if (std::ranges::count(unanswered_references_, index) != 0) unanswered_references_.clear();
+  if (unanswered_references_.empty()) return;
+  // On a long path, a reply arrives after its probe has left the list.
+  if (std::ranges::count(unanswered_references_, index) != 0 ||
+      2 * get_path_delay_ns(plant_, node_, neighbours_.get_node(index)) >= from_us(plant_.timing.cycle_us))
+    unanswered_references_.clear();
 }
 
 void LivelinessMonitor::set_isolated(bool is_isolated, StepIndex step) {

@@ -44,3 +44,13 @@ def test_probes_of_a_distant_archive_have_the_time_to_return(delay_ms):
     delays = measure_declaration_delays('target = "archive1"',
                                         settings=f'link."archive1/?".delay_us = {1000 * delay_ms}')
     assert all(declaration_ms < 2 * delay_ms + 6 for _, declaration_ms in delays)
+
+
+@pytest.mark.parametrize("delay_ms", [3, 86])
+def test_distant_archive_declares_a_dead_sensor(delay_ms):
+    scenario = write_scenario(f"""duration_ms = 1200
+        plant.unit_count = 8
+        link."archive1/?".delay_us = {1000 * delay_ms}
+        event = [{{ at_ms = 300, type = "crash", target = "u01.s1" }}]""")
+    run_peerex("run", scenario, "--runtime", "inprocess", "--output", "run")
+    assert "archive1,u01.s1,node_dead,1" in run_peerex("export", "run", "alarms").stdout
