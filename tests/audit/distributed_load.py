@@ -5,6 +5,7 @@ python3 -m audit.distributed_load --token-file FILE --duration-s 120 GATEWAY1_AD
 
 import argparse
 import contextlib
+import itertools
 import json
 import math
 import random
@@ -125,7 +126,9 @@ class DistributedLoad:
 
     def list_records(self, gateway_index: int) -> dict[str, dict[str, Any]]:
         records: dict[str, dict[str, Any]] = {}
-        while body := self.fetch_body(gateway_index, f"records?offset={len(records)}"):
+        # The list grows at its front, so a page can repeat earlier ones and add no name.
+        offsets = itertools.count(0, RECORD_PAGE_SIZE)
+        while body := self.fetch_body(gateway_index, f"records?offset={next(offsets)}"):
             page = json.loads(body)["records"]
             records.update((record["name"], record) for record in page)
             if len(page) < RECORD_PAGE_SIZE:

@@ -44,9 +44,10 @@ class Proxy(threading.Thread):
         self.udp_blocked_host = ""
         # This host can send datagrams but receives none. Its connections stall, as they do without acknowledgements.
         self.unreachable_host = ""
-        # A connection to this host stalls for good at its first packet of over 1,400 bytes, in either direction.
+        # A connection to this host stalls for good at its first 1,400 bytes in a row, in either direction, if its
+        # segments can exceed 1,000 bytes.
         self.black_hole_host = ""
-        # The same for so many bytes in a row, however small its segments are.
+        # The same, however small its segments are.
         self.ignores_segment_size = False
         self.stop_event = threading.Event()
         self.max_datagram_size = 0
@@ -101,7 +102,7 @@ class Proxy(threading.Thread):
 
         def is_too_large(data: bytes) -> bool:
             return server_host == self.black_hole_host and len(data) > 1400 and (
-                self.ignores_segment_size or client.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG) > 1400)
+                self.ignores_segment_size or client.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG) > 1000)
 
         def copy_bytes(source: socket.socket, destination: socket.socket) -> None:
             destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)

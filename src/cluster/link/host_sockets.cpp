@@ -27,6 +27,8 @@ constexpr int kTcpRtoMinUs = 45;
 constexpr int kTcpDelayedAckMaxUs = 46;
 constexpr int kMinRetransmissionTimeoutUs = 20'000;
 constexpr int kMaxAcknowledgementDelayUs = 8'000;
+/// Fits an MTU of 1,280, which every tunnel that can carry IPv6 has. A SYN announces it, so it limits both directions.
+constexpr int kMaxSegmentSize = 1240;
 /// The default of RFC 9293, which fits the 576 bytes that every IPv4 path carries.
 constexpr int kMinSegmentSize = 536;
 /// The shortest that Linux allows.
@@ -177,7 +179,7 @@ void HostSockets::reduce_segment_size(HostId host) const {
 
 FileDescriptor HostSockets::connect_to_host(HostId host) const {
   FileDescriptor result = create_tcp_socket();
-  if (hosts_[host]->needs_small_segments) set_option(result, IPPROTO_TCP, TCP_MAXSEG, kMinSegmentSize);
+  set_option(result, IPPROTO_TCP, TCP_MAXSEG, hosts_[host]->needs_small_segments ? kMinSegmentSize : kMaxSegmentSize);
   set_option(result, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(result, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIntervalS);
   set_option(result, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalS);

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
 #include <linux/filter.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -150,13 +152,26 @@ TEST_F(HostNetworkTest, DedicatedConnectionClosesIfOnlyTheLargeReplyIsDropped) {
   ASSERT_TRUE(wait_until([&] { return client || (client = hosts_[1]->open_connection(0, 1, 9)); }));
   const AcceptedConnection server = hosts_[0]->accept_connection(9, kTimeoutNs).value();
   std::array<sock_filter, 4> drop_large_packets{{BPF_STMT(BPF_LD | BPF_W | BPF_LEN, 0),
-                                                 BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, 1400, 0, 1),
+                                                 BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, 1000, 0, 1),
                                                  BPF_STMT(BPF_RET | BPF_K, 0), BPF_STMT(BPF_RET | BPF_K, 65'535)}};
   const sock_fprog filter{drop_large_packets.size(), drop_large_packets.data()};
   ASSERT_EQ(setsockopt(client->get_poll_request().fd, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter), 0);
   server.connection->send_message(make_content(2000));
   EXPECT_FALSE(client->receive_message(kTimeoutNs));
   EXPECT_FALSE(client->is_open());
+}
+
+TEST_F(HostNetworkTest, SegmentsFitAnMtuOf1280InBothDirections) {
+  connect_hosts();
+  const std::unique_ptr<TlsConnection> client = hosts_[1]->open_connection(0, 1, 9);
+  ASSERT_NE(client, nullptr);
+  const AcceptedConnection server = hosts_[0]->accept_connection(9, kTimeoutNs).value();
+  for (const TlsConnection* connection : {client.get(), server.connection.get()}) {
+    int segment_size = 0;
+    socklen_t size = sizeof segment_size;
+    ASSERT_EQ(getsockopt(connection->get_poll_request().fd, IPPROTO_TCP, TCP_MAXSEG, &segment_size, &size), 0);
+    EXPECT_LE(segment_size, 1240);
+  }
 }
 
 TEST_F(HostNetworkTest, HostWithAnotherKeyGetsNoSession) {
