@@ -23,7 +23,7 @@ costs in simulation speed was not measured: the host's load average was 60 to 10
   history had only the 20 unknown results of the run's end. Asio's `async_wait` can complete with nothing to read, and
   that was taken for a missing reply. No functional test had shown it; `test_concurrent_requests_are_all_acknowledged`
   now does. After the fix 1 of 112,270 remained. The suspected cause, not proven, is an end of file that overtakes the
-  last packet, so the receiver now reads again after one. The next run had none in 191,638.
+  last packet, so the receiver now reads again after one. The next run had none in 191,638, and a later one none in 265,371.
 - **Acknowledgements that the history lacked.** A gateway first answered inside its step, to save a cycle. A crash before
   the step's release instant then left the client with `acknowledged` and the checker with `unknown`, so the checker did not
   hold the plant to that reply. With 16 clients and a crash every 40 ms, both of two runs showed it. Replies now leave in

@@ -47,6 +47,8 @@ void GatewayNode::accept_request(const ClientRequest& request, std::int64_t max_
     results_.push_back(make_unwritten_reply(request, ReplyReason::kTimeout));
   } else if (!queues_[request.unit].add_request(request, now_, is_valid, max_age_cycles)) {
     results_.push_back(make_unwritten_reply(request, ReplyReason::kOverloaded));
+  } else {
+    queues_[request.unit].set_reported_version(monitor_.get_version_tracker().get_reported_version(request.unit));
   }
 }
 

@@ -236,10 +236,11 @@ std::uint64_t RequestQueue::assign_version(const ReplyHistory::Reading& reading)
     return gateway_index_ +
            get_next_number(last_version, cycle, kVersionsPerCycle / gateway_count_, gateway_count_, kMaxTimeVersion);
   };
+  const std::uint64_t highest_version = std::max(reading.highest_version, reported_version_);
   // Time keeps a restarted gateway from repeating a version that no quorum shows, unless the versions are ahead of it.
-  if (last_version_ == 0 && reading.highest_version > get_next_version(0, reading.cycle + kVoteWindowCycles))
-    last_version_ = reading.highest_version + incarnation_ % kMaxVersionSkip;
-  last_version_ = get_next_version(std::max(last_version_, reading.highest_version), reading.cycle);
+  if (last_version_ == 0 && highest_version > get_next_version(0, reading.cycle + kVoteWindowCycles))
+    last_version_ = highest_version + incarnation_ % kMaxVersionSkip;
+  last_version_ = get_next_version(std::max(last_version_, highest_version), reading.cycle);
   return last_version_;
 }
 

@@ -30,6 +30,10 @@ class RequestQueue {
   /// `cycle` is that of the reply's frame.
   void add_reply(std::size_t controller_index, Cycle cycle, const SetpointReply& reply,
                  const SetpointReply::Items& items);
+  /// New versions will exceed `version`, the highest in any status of the unit, which a quorum lacks after several lost
+  /// disks.
+  void set_reported_version(std::uint64_t version) { reported_version_ = version; }
+
   /// Appends the finished requests to `results`, and returns the poll with number `now`. `clock_cycle` is the
   /// gateway's clock, from which a round is guessed that no controller has promised.
   [[nodiscard]] Poll advance_requests(std::int64_t now, Cycle clock_cycle, std::vector<ClientReply>& results);
@@ -100,6 +104,7 @@ class RequestQueue {
   /// A preempted round waits this long, in which the other attempt can finish.
   std::int64_t backoff_cycles_;
   std::uint64_t last_version_ = 0;
+  std::uint64_t reported_version_ = 0;
   /// The highest that this gateway has used or seen.
   std::uint64_t last_round_ = 0;
   Setpoint committed_setpoint_;

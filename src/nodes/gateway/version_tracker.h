@@ -46,6 +46,8 @@ class VersionTracker {
   void add_poll(UnitId unit, const SetpointPoll& poll);
   void send_notices();
 
+  /// Returns the highest version in any status of `unit` since this gateway started.
+  [[nodiscard]] std::uint64_t get_reported_version(UnitId unit) const { return units_[unit].reported_version; }
   /// Returns whether a controller of `unit` can have taken an overdue write after it published `status`.
   [[nodiscard]] bool is_superseded(UnitId unit, const NodeStatus& status) const;
 
