@@ -21,8 +21,7 @@ std::vector<bool> find_unreachable_nodes(const AlarmCollector& collector, const 
     for (const auto& [time_ns, sequence, change] : alarms.active_events) {
       if (change.alarm == Alarm::kObserverIsolated) is_unreachable[change.subject] = true;
       // One observer that is cut off on both LANs must not discard the evidence about all of its subjects.
-      if (change.alarm == Alarm::kNodeDead && !is_silent[change.subject])
-        is_unreachable[is_supported[change.subject] ? observer : change.subject] = true;
+      if (change.alarm == Alarm::kNodeDead && !is_supported[change.subject]) is_unreachable[change.subject] = true;
     }
   }
   return is_unreachable;
@@ -119,7 +118,7 @@ const LinkMonitor::Path* LinkMonitor::find_path(NodeId observer, NodeId subject)
 
 void LinkMonitor::count_paths(LanId lan, const AlarmCollector& collector, const std::vector<bool>& is_unreachable) {
   for (Link& link : links_[lan]) {
-    for (PortCount& port : link.ports) port.down_count = 0;
+    for (PortCount& port : link.ports) port.down_count = port.dead_count = 0;
     link.has_reachable_node = false;
   }
   for (NodeId node = 0; node < static_cast<NodeId>(is_unreachable.size()); ++node) {
@@ -134,11 +133,12 @@ void LinkMonitor::count_paths(LanId lan, const AlarmCollector& collector, const 
   bool has_down_path = false;
   for (NodeId observer = 0; observer < static_cast<NodeId>(is_unreachable.size()); ++observer) {
     for (const AlarmEvent& event : collector.get_alarms(observer).active_events) {
-      if (event.change.alarm != Alarm::kPathDown || event.change.lan != lan) continue;
+      const bool is_dead = event.change.alarm == Alarm::kNodeDead;
+      if (!is_dead && (event.change.alarm != Alarm::kPathDown || event.change.lan != lan)) continue;
       const Path* const path = find_path(observer, event.change.subject);
       if (path == nullptr) continue;
-      count_path(*path, &PortCount::down_count);
-      has_down_path = true;
+      count_path(*path, is_dead ? &PortCount::dead_count : &PortCount::down_count);
+      has_down_path |= !is_dead;
     }
   }
   if (!has_down_path || counted_unreachable_[lan] == is_unreachable) return;
@@ -166,7 +166,7 @@ std::vector<bool> LinkMonitor::find_failed_links(LanId lan, const std::vector<bo
     // Nearly all paths of an archive cross the trunk, so a node's own link gets no tolerance.
     const int min_down_pct = device < is_silent.size() ? 100 : 90;
     const auto has_port_failed = [&](const PortCount& port) {
-      return port.down_count > 0 && 100 * port.down_count >= min_down_pct * port.path_count;
+      return port.down_count > 0 && 100 * port.down_count >= min_down_pct * (port.path_count - port.dead_count);
     };
     has_failed[device] = std::ranges::any_of(link.ports, has_port_failed) ||
                          (link.has_switch_behind && !is_heard[device] && hears_other_node);

@@ -35,6 +35,8 @@ class LinkMonitor {
     std::uint16_t lease_cycles = kInfiniteCycles;
     int path_count = 0;
     int down_count = 0;
+    /// Their observers have declared the subject dead, which says nothing about one LAN.
+    int dead_count = 0;
   };
   struct Link {
     /// Towards the root, and from it.

@@ -146,6 +146,12 @@ TEST_P(AlarmLogTest, TrunkIsNamedAlthoughOneControllerDeclaresItsUnitDead) {
   EXPECT_THAT(run.list_rows(Alarm::kLinkDown), ElementsAre("+link_down b.rack2/up", "+link_down a.hall/up"));
 }
 
+TEST_P(AlarmLogTest, ControllersLinkIsNamedAlthoughItDeclaresOneSensorDead) {
+  const MonitoredRun run = run_events(700, R"({at_ms = 10, type = "link_down", target = "u02.s5/a"},
+    {at_ms = 300, type = "link_down", target = "u02.c2/b"})");
+  EXPECT_THAT(run.list_rows(Alarm::kLinkDown), ElementsAre("+link_down u02.s5/a", "+link_down u02.c2/b"));
+}
+
 TEST_P(AlarmLogTest, GatewayWithOneLanDoesNotNameTheOtherLansTrunk) {
   const MonitoredRun run = run_events(700, R"({at_ms = 10, type = "link_down", target = ["gateway2/b", "a.hall/up"]})");
   EXPECT_THAT(run.list_rows(Alarm::kLinkDown),
