@@ -381,7 +381,8 @@ std::optional<HostMessage> HostNetwork::receive_message(HostStreamId stream, Tim
 void HostNetwork::flush_messages() {
   const auto is_finished = [&](const PeerLink& link) {
     const Lock lock(endpoint_->mutex_);
-    return link.is_flushed() || link.get_status().silence_ns > placement_.failure_timeout_ns;
+    const HostStatus& status = link.get_status();
+    return link.is_flushed() || status.silence_ns > placement_.failure_timeout_ns || status.is_connection_unstable;
   };
   while (!std::ranges::all_of(endpoint_->links_, is_finished)) std::this_thread::sleep_for(kPollInterval);
 }

@@ -128,7 +128,8 @@ class HostNetwork {
   /// Returns the stream's next message or datagram from any peer, or nullopt after `timeout_ns`. A stream that is not
   /// read fills up; it then drops datagrams, and blocks all messages from a peer whose next message is for it.
   [[nodiscard]] std::optional<HostMessage> receive_message(HostStreamId stream, TimeNs timeout_ns);
-  /// Waits until each peer has acknowledged all messages or has been silent for the failure timeout.
+  /// Waits until each peer has acknowledged all messages, has been silent for the failure timeout, or has
+  /// HostStatus::is_connection_unstable.
   void flush_messages();
 
   /// Opens a dedicated connection, for round trips without a hand-over to another thread. Returns null if the session
