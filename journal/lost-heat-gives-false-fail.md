@@ -12,3 +12,4 @@
 
 A second reader found that any sensor fault earned this exception, although NaN or a gain error above 5% is excluded at once and causes no bias.
 Those no longer count (`Voltage.ExcusesAThermalLimiterOnlyAfterASensorErrorThatTheVoteTolerates`). The exception still has no bound on the deviation; the voltage band applies.
+A model that tested this narrowing got a false `fail` with SEXS, whose independent supply leaves no estimate by which to exclude a sensor. Any gain counts there.

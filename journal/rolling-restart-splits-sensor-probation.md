@@ -6,3 +6,11 @@
 - **Fix:** it repeats the bridges' vote on its own and its peers' commands. A joiner adopts the probation of any peer.
 - **Cost:** digests can change where controllers' commands differ.
 - **Test:** `LostSensing.ControllersThatDisagreeOnThreeWrongSensorsAllExcludeThem`.
+
+A model that tested that vote found two holes, each with one more fault and 8% of voltage. The vote counted a controller that the bridges do not hear, and a dead
+bridge's missing witness reset the value that breaks a tie. It now counts only the controllers that the witness heard, and keeps the last known command
+(`LostSensing.ControllersAgreeOnThreeWrongSensorsDespiteADeadBridgeOrAnUnheardController`, which failed without that).
+
+**Open.** A controller with `wrong_output` is heard, and its peer state has another command than the bridges got. With three wrong sensors of which one misses two
+controllers, the voltage then stays 8.5% high, where it moved 0.2% before the vote was repeated. The vote stays, because the bug that it fixes needs one fault fewer.
+A witness would have to carry the fired command.

@@ -21,14 +21,17 @@ constexpr TimeNs kOnsetNs = kSecond;
 /// long.
 constexpr TimeNs kMaxDisplacementNs = 60 * kSecond;
 constexpr unsigned kThermalLimiterMask = get_mask(Limiter::kOverExcitation) | get_mask(Limiter::kStatorCurrent);
-/// The sensor vote excludes a larger error at once.
+/// The controllers exclude a sensor whose error exceeds both of these, if they can estimate the voltage.
 constexpr double kMaxToleratedGainError = 0.05;
+constexpr double kMaxToleratedNoiseRatio = 24;
 
 /// Returns whether `event` is a sensor fault that the controllers can take for a valid measurement.
-bool can_bias_measurement(const Event& event) {
+bool can_bias_measurement(const Event& event, const PlantConfig& plant, UnitId unit) {
   if (event.type != EventType::kSensorFault || event.sensor_fault_mode == SensorFaultMode::kNan) return false;
   return event.sensor_fault_mode == SensorFaultMode::kFrozen || event.ramp_ms > 0 ||
-         std::abs(event.gain - 1) <= kMaxToleratedGainError;
+         plant.units[unit].regulator.has_independent_supply() ||
+         std::abs(event.gain - 1) <=
+             std::max(kMaxToleratedGainError, kMaxToleratedNoiseRatio * plant.sensor.noise_rms_pu);
 }
 /// A reference that moves this fast in this many consecutive cycles is on a ramp.
 constexpr double kMinRampPuS = 0.0009;
@@ -89,7 +92,8 @@ class DisplacementTracker {
     IntervalSet heat_errors = stateless;
     for (const NodeId sensor : evidence.get_nodes(NodeRole::kSensor)) {
       for (const EventSpan& span : evidence.station.faults.get_node(sensor).spans) {
-        if (can_bias_measurement(*span.event)) heat_errors |= IntervalSet{span.interval};
+        if (can_bias_measurement(*span.event, evidence.station.plant, evidence.unit))
+          heat_errors |= IntervalSet{span.interval};
       }
     }
     if (!heat_errors.empty()) unequal_heat_ns_ = heat_errors.find_next(-kNever).start_ns + kControlLossSettlingNs;

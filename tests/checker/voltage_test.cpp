@@ -54,10 +54,13 @@ TEST(Voltage, StaysWithinAFifthOfAPercentOfTheTwin) {
 }
 
 TEST(Voltage, ExcusesAThermalLimiterOnlyAfterASensorErrorThatTheVoteTolerates) {
-  for (const auto& [gain, expected] : {std::pair(1.003, ""), {0.5, "twin_deviation fail"}}) {
+  // SEXS has an independent supply, with which no gain error is excluded.
+  for (const auto& [model, gain, expected] :
+       {std::tuple("ESST1A", 1.003, ""), {"ESST1A", 0.5, "twin_deviation fail"}, {"SEXS", 0.5, ""}}) {
     const auto run = make_synchronised_run(
-        fmt::format("event = [{{at_ms = 10, type = 'sensor_fault', target = 'u01.s1', mode = 'gain', gain = {}}}]",
-                    gain),
+        fmt::format("regulator.model = '{}'\n"
+                    "event = [{{at_ms = 10, type = 'sensor_fault', target = 'u01.s1', mode = 'gain', gain = {}}}]",
+                    model, gain),
         15'200);
     set_voltage(*run, 15'100, 15'110, 1.003, 1);
     run->edit_rows<MachineObservation>("u01", 15'100, 15'110, [](MachineObservation& row) {

@@ -169,3 +169,11 @@ def test_distance_from_the_twin_names_sensor_noise():
 def test_station_is_not_blamed_for_a_pole_slip_in_another():
     fault = '{at_ms = 1000, type = "grid_fault", target = "s2", reactance_pu = 0.001, duration_ms = 500}'
     assert "Verdict: outside" in run_unit(9000, "plant.station_count = 2", [fault], 1)
+
+
+@pytest.mark.known_bug
+@pytest.mark.xfail(strict=True, reason="the controllers repeat the bridges' vote with a command that those never got")
+def test_three_wrong_sensors_are_excluded_beside_a_controller_with_a_wrong_output():
+    run_unit(3000, "", ['{at_ms = 100, type = "isolate", target = "u01.s1", from = "u01.c[34]"}',
+                        '{at_ms = 100, type = "wrong_output", target = "u01.c4", value_pu = 0.9}',
+                        '{at_ms = 608, type = "sensor_fault", target = "u01.s[1-3]", mode = "gain", gain = 0.8}'])

@@ -23,13 +23,22 @@ RegulatorSnapshot make_snapshot(Cycle cycle, const RegulatorState& state) {
 
 /// Returns the unit's command of the previous cycle, or NaN unless the witness shows that commands reach the bridges.
 /// It repeats their vote: a controller that follows wrong sensors would otherwise judge them by a command that never
-/// fired.
-double find_fired_command(const PeerState& own_state, const ReplicaInput& input, double last_fired_command) {
+/// fired. `driving_peer_mask` has the controller indices of input.driving_peers, which are in ascending order.
+double find_fired_command(const PeerState& own_state, const ReplicaInput& input, unsigned driving_peer_mask,
+                          double last_fired_command) {
   if (input.witness == nullptr || input.witness->heard_mask == 0) return kNan;
   StaticVector<FiringCommand, kControllersPerUnit> commands;
+  const unsigned own_mask = own_state.is_driving() ? input.own_mask : 0;
+  // A command that the witness has not heard had no vote. If it heard only unknown ones, the known ones approximate
+  // them.
+  const unsigned heard_mask = input.witness->heard_mask & (own_mask | driving_peer_mask);
+  const unsigned voter_mask = heard_mask != 0 ? heard_mask : own_mask | driving_peer_mask;
   // Rounded like the peers' commands, so that equal ones stay equal.
-  if (own_state.is_driving()) commands.push_back({.value = static_cast<float>(own_state.command)});
-  for (const PeerState* peer : input.driving_peers) commands.push_back({.value = peer->command});
+  if ((voter_mask & own_mask) != 0) commands.push_back({.value = static_cast<float>(own_state.command)});
+  for (const PeerState* peer : input.driving_peers) {
+    if ((voter_mask >> std::countr_zero(driving_peer_mask) & 1U) != 0) commands.push_back({.value = peer->command});
+    driving_peer_mask &= driving_peer_mask - 1;
+  }
   if (commands.empty()) return kNan;
   StaticVector<const FiringCommand*, kControllersPerUnit> candidates;
   for (const FiringCommand& command : commands) candidates.push_back(&command);
@@ -86,7 +95,9 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
   if (is_joining && !peers.empty()) sensors_.adopt_verdicts(select_reference_peer(peers));
   std::optional<SelectedMeasurement> selected = sensors_.read_measurement(core_);
   if (selected) replica_input.missing_sensor_mask = sensors_.share_sensors(replica_input, is_joining, *selected);
-  sensors_.set_fired_command(find_fired_command(state, replica_input, sensors_.get_fired_command()));
+  const double fired_command = find_fired_command(state, replica_input, peer_mask, last_fired_command_);
+  sensors_.set_fired_command(fired_command);
+  if (!std::isnan(fired_command)) last_fired_command_ = fired_command;
   const std::uint8_t sensor_mask = selected ? selected->sensor_mask : 0;
   replica_input.measurement = selected ? &selected->measurement : nullptr;
   replica_input.sensor_count = static_cast<std::uint8_t>(std::popcount(sensor_mask));

@@ -18,7 +18,6 @@ class SensorInputs {
   /// Call it after read_measurement() with the unit's command of the previous cycle, or with NaN if that is unknown.
   /// The next cycle's samples show the field voltage of that command.
   void set_fired_command(double command) { fired_command_ = command; }
-  [[nodiscard]] double get_fired_command() const { return fired_command_; }
   /// Call it before read_measurement() with a driving peer's get_excluded_mask(). A joining controller may have missed
   /// the evidence, and could not match its peers until it had collected its own.
   void adopt_verdicts(const PeerState& peer) {
