@@ -194,8 +194,7 @@ TEST(LostSensing, JoinerMatchesOnceItsPeersBudgetHasRefilled) {
 
 TEST(LostSensing, ControllersAgreeOnThreeWrongSensorsDespiteADeadBridgeOrAnUnheardController) {
   for (const std::string& event :
-       {make_event(100, "crash", "u01.b8", 0), make_event(100, "slow", "u01.c4", 0, "delay_us = 800"),
-        make_event(100, "isolate", "u01.c4", 0, "from = 'u01.b*'")}) {
+       {make_event(100, "crash", "u01.b8", 0), make_event(100, "isolate", "u01.c4", 0, "from = 'u01.b*'")}) {
     const UnitRun run(3000, {make_event(100, "isolate", "u01.s1", 0, "from = 'u01.c[34]'"),
                              make_event(608, "sensor_fault", "u01.s[1-3]", 0, "mode = 'gain', gain = 0.8"), event});
     EXPECT_LT(get_max_voltage_error_pu(run), 0.01) << event;

@@ -173,7 +173,8 @@ def test_station_is_not_blamed_for_a_pole_slip_in_another():
 
 @pytest.mark.known_bug
 @pytest.mark.xfail(strict=True, reason="the controllers repeat the bridges' vote with a command that those never got")
-def test_three_wrong_sensors_are_excluded_beside_a_controller_with_a_wrong_output():
+@pytest.mark.parametrize("fault", ['type = "wrong_output", value_pu = 0.9', 'type = "slow", delay_us = 800'])
+def test_three_wrong_sensors_are_excluded_beside_a_controller_whose_commands_do_not_count(fault):
     run_unit(3000, "", ['{at_ms = 100, type = "isolate", target = "u01.s1", from = "u01.c[34]"}',
-                        '{at_ms = 100, type = "wrong_output", target = "u01.c4", value_pu = 0.9}',
+                        f'{{at_ms = 100, target = "u01.c4", {fault}}}',
                         '{at_ms = 608, type = "sensor_fault", target = "u01.s[1-3]", mode = "gain", gain = 0.8}'])
