@@ -20,18 +20,20 @@ void validate_window(TimeInterval window) {
 /// Returns the size of an event file's `text` without the events that a power loss has cut or filled with NUL bytes.
 std::size_t find_intact_size(std::string_view text, const std::function<void(std::string_view)>& parse_text) {
   const std::string_view written_text = text.substr(0, text.find('\0'));
-  if (written_text == text && text.ends_with('\n')) {
+  const std::size_t event_offset = written_text.rfind(kEventHeader);
+  const bool has_event = event_offset != std::string_view::npos;
+  if (written_text == text && (text.ends_with('\n') || !has_event)) {
     try {
       parse_text(text);
       return text.size();
     } catch (const InputError&) {
-      // Without an event, the caller reports the error in the settings.
-      if (text.find(kEventHeader) == std::string_view::npos) return text.size();
+      // The caller reports an error that remains after the cut.
     }
   }
-  // The last event before the damage can lack some of its keys, and the first a part of its header.
-  const std::size_t event_offset = written_text.rfind(kEventHeader);
-  return event_offset != std::string_view::npos ? event_offset : written_text.rfind('\n') + 1;
+  // The last event before the damage can lack some of its keys, and the first a part of its header. No setting is cut.
+  if (has_event) return event_offset;
+  const std::size_t line_offset = written_text.rfind('\n') + 1;
+  return kEventHeader.substr(1).starts_with(written_text.substr(line_offset)) ? line_offset : text.size();
 }
 
 /// Finds a segment that was deleted together with its index log: a machine has a row in every cycle.

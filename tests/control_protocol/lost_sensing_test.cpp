@@ -201,6 +201,15 @@ TEST(LostSensing, ControllersAgreeOnThreeWrongSensorsDespiteADeadBridgeOrAnUnhea
   }
 }
 
+TEST(LostSensing, HealthyControllerRejoinsBesideOneThatKeepsJoiningWithOneSensor) {
+  const UnitRun run(
+      1500,
+      {make_event(100, "isolate", "u01.c2", 0, "from = 'u01.s[2-6]'"),
+       make_event(200, "clock_error", "u01.c2", 0, "offset_us = 600"), make_event(1020, "pause", "u01.c1", 5)},
+      kNoisyStabiliser);
+  EXPECT_LE(run.get_result().metrics.max_rejoin_cycles.value, 10);
+}
+
 TEST(LostSensing, StopsAStartAtTheEndOfFlashing) {
   const UnitRun run(4000, {make_event(0, "sensor_fault", "u01.s*", 0, "mode = 'gain', gain = 0.667")}, kColdStart);
   EXPECT_THAT(run.get_alarm_changes("u01.c1", Alarm::kVoltageMeasurementLost), ElementsAre("+u01.c1"));

@@ -64,7 +64,10 @@ std::uint8_t SensorInputs::share_sensors(const ReplicaInput& input, bool is_join
     is_forced = !has_vote && peer.has_sensor_vote;
   }
   std::uint8_t omitted_mask = reference_mask;
-  for (const PeerState* peer : input.joining_peers) omitted_mask |= peer->missing_sensor_mask;
+  // A joiner follows its reference peer, which leaves out what other joiners miss only while its budget lasts.
+  if (!is_joining || input.driving_peers.empty() || reference_mask != 0) {
+    for (const PeerState* peer : input.joining_peers) omitted_mask |= peer->missing_sensor_mask;
+  }
   const bool may_have_joiner = !is_joining && input.driving_peers.size() + 1 < kControllersPerUnit;
   const std::uint8_t outlier_mask = may_have_joiner ? get_outlier_mask(selected) : 0;
   const Cycle empty_cycle = input.cycle + kMaxSharedCycleCount * kSharingIntervalCycles;

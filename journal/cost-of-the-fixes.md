@@ -1,0 +1,13 @@
+# What the fixes of 0.3.0 cost the mission
+
+Commit 27dcea1 alternated three times with release 0.2.0 (e01da04) on an otherwise idle 32-core AMD EPYC virtual machine. Each time is that of the whole
+`peerex run scenarios/mission.toml`, in seconds. Every run passed.
+
+| Case | 0.2.0 | 0.3.0 | Ratio of the medians |
+|---|---|---|---|
+| 724 processes, 32 cores | 5.96, 5.80, 5.71 | 6.15, 6.44, 6.28 | 1.08 |
+| 724 processes, 8 cores | 12.36, 12.96, 12.82 | 12.38, 12.32, 13.02 | Within the ranges |
+| `inprocess` | 4.92, 2.44, 2.54 | 2.38, 2.45, 2.60 | Within the ranges |
+| That on one core | 13.47, 9.98, 10.93 | 10.81, 10.99, 12.51 | Within the ranges |
+
+The hypervisor withheld 8.8 CPU seconds from the first round of 0.2.0. The 8% was not attributed to single fixes; the stability test and the added syncs are candidates.
