@@ -11,7 +11,4 @@ A model that tested that vote found two holes, each with one more fault and 8% o
 bridge's missing witness reset the value that breaks a tie. It now counts only the controllers that the witness heard, and keeps the last known command
 (`LostSensing.ControllersAgreeOnThreeWrongSensorsDespiteADeadBridgeOrAnUnheardController`, which failed without that).
 
-**Open.** A controller with `wrong_output` is heard, and its peer state has another command than the bridges got. A `slow` one is heard too,
-although its commands are out of order. With three wrong sensors of which one misses two
-controllers, the voltage then stays 8.5% high, where it moved 0.2% before the vote was repeated. The vote stays, because the bug that it fixes needs one fault fewer.
-A witness would have to carry the fired command.
+That was still [not enough](replayed-vote-counts-unheard-controller.md), so the witness now reports the result of the vote.

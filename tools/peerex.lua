@@ -55,7 +55,7 @@ local MESSAGES = {
   witness = {
     { 0, "uint64", "setpoint_version" }, { 8, "double", "setpoint_pu" }, { 16, "uint8", "mode", MODES },
     { 24, "uint8", "validity", enumerate({ "none", "expired", "current" }) },
-    { 25, "uint8", "heard_mask" }, { 26, "uint8", "probe_mask" },
+    { 25, "uint8", "heard_mask" }, { 26, "uint8", "probe_mask" }, { 28, "float", "fired_command" },
   },
   setpoint_request = {
     { 0, "int64", "poll_number" }, { 8, "uint64", "setpoint_version" }, { 16, "double", "setpoint_pu" },

@@ -171,8 +171,6 @@ def test_station_is_not_blamed_for_a_pole_slip_in_another():
     assert "Verdict: outside" in run_unit(9000, "plant.station_count = 2", [fault], 1)
 
 
-@pytest.mark.known_bug
-@pytest.mark.xfail(strict=True, reason="the controllers repeat the bridges' vote with a command that those never got")
 @pytest.mark.parametrize("fault", ['type = "wrong_output", value_pu = 0.9', 'type = "slow", delay_us = 800'])
 def test_three_wrong_sensors_are_excluded_beside_a_controller_whose_commands_do_not_count(fault):
     run_unit(3000, "", ['{at_ms = 100, type = "isolate", target = "u01.s1", from = "u01.c[34]"}',

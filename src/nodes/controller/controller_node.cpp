@@ -22,29 +22,18 @@ RegulatorSnapshot make_snapshot(Cycle cycle, const RegulatorState& state) {
 }
 
 /// Returns the unit's command of the previous cycle, or NaN unless the witness shows that commands reach the bridges.
-/// It repeats their vote: a controller that follows wrong sensors would otherwise judge them by a command that never
-/// fired. `driving_peer_mask` has the controller indices of input.driving_peers, which are in ascending order.
-double find_fired_command(const PeerState& own_state, const ReplicaInput& input, unsigned driving_peer_mask,
-                          double last_fired_command) {
+/// Where the controllers' commands differ, the witness shows which one fired: a controller that follows wrong sensors
+/// would otherwise judge them by its own. The result is always a controller's command, because one bridge can be
+/// faulty.
+double find_fired_command(const PeerState& own_state, const ReplicaInput& input) {
   if (input.witness == nullptr || input.witness->heard_mask == 0) return kNan;
-  StaticVector<FiringCommand, kControllersPerUnit> commands;
-  const unsigned own_mask = own_state.is_driving() ? input.own_mask : 0;
-  // A command that the witness has not heard had no vote. If it heard only unknown ones, the known ones approximate
-  // them.
-  const unsigned heard_mask = input.witness->heard_mask & (own_mask | driving_peer_mask);
-  const unsigned voter_mask = heard_mask != 0 ? heard_mask : own_mask | driving_peer_mask;
+  const auto get_distance = [&](double command) { return std::abs(command - input.witness->fired_command); };
   // Rounded like the peers' commands, so that equal ones stay equal.
-  if ((voter_mask & own_mask) != 0) commands.push_back({.value = static_cast<float>(own_state.command)});
+  double nearest = own_state.is_driving() ? static_cast<float>(own_state.command) : kNan;
   for (const PeerState* peer : input.driving_peers) {
-    if ((voter_mask >> std::countr_zero(driving_peer_mask) & 1U) != 0) commands.push_back({.value = peer->command});
-    driving_peer_mask &= driving_peer_mask - 1;
+    if (std::isnan(nearest) || get_distance(peer->command) < get_distance(nearest)) nearest = peer->command;
   }
-  if (commands.empty()) return kNan;
-  StaticVector<const FiringCommand*, kControllersPerUnit> candidates;
-  for (const FiringCommand& command : commands) candidates.push_back(&command);
-  return select_command({candidates.data(), candidates.size()},
-                        std::isnan(last_fired_command) ? commands.front().value : last_fired_command)
-      .value;
+  return nearest;
 }
 
 /// Version 0 is no operator's setpoint but the plant file's, which can have changed since the store was written.
@@ -95,9 +84,7 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
   if (is_joining && !peers.empty()) sensors_.adopt_verdicts(select_reference_peer(peers));
   std::optional<SelectedMeasurement> selected = sensors_.read_measurement(core_);
   if (selected) replica_input.missing_sensor_mask = sensors_.share_sensors(replica_input, is_joining, *selected);
-  const double fired_command = find_fired_command(state, replica_input, peer_mask, last_fired_command_);
-  sensors_.set_fired_command(fired_command);
-  if (!std::isnan(fired_command)) last_fired_command_ = fired_command;
+  sensors_.set_fired_command(find_fired_command(state, replica_input));
   const std::uint8_t sensor_mask = selected ? selected->sensor_mask : 0;
   replica_input.measurement = selected ? &selected->measurement : nullptr;
   replica_input.sensor_count = static_cast<std::uint8_t>(std::popcount(sensor_mask));

@@ -42,8 +42,6 @@ class ControllerNode final : public Node {
   bool has_early_state_ = false;
   /// The version in the last status.
   std::uint64_t reported_version_ = 0;
-  /// The newest that was known, which breaks a tie as in the bridges.
-  double last_fired_command_ = std::numeric_limits<double>::quiet_NaN();
   RegulationAlarms alarms_;
   SensorInputs sensors_;
   SetpointStore store_;

@@ -79,7 +79,9 @@ struct Witness {
   std::uint8_t heard_mask = 0;
   /// Bit k: a probe of controller k arrived in this cycle, as timely as a command must be.
   std::uint8_t probe_mask = 0;
-  std::array<std::uint8_t, 5> padding{};
+  std::uint8_t padding = 0;
+  /// The command that the bridge fires or holds at the end of this cycle, without its trim. NaN before its first.
+  float fired_command = 0;
 };
 
 }  // namespace peerex
