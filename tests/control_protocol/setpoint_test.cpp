@@ -239,6 +239,13 @@ TEST(Setpoints, RequestThatWaitedInAShortPauseDoesNotReplaceANewerSetpoint) {
   }
 }
 
+TEST(Setpoints, ReadAfterAPauseDoesNotRaiseTheVersionOfARequestFromBeforeIt) {
+  const UnitRun run(100, {make_anonymous_request(4.5, 1.001), make_event(5.5, "pause", "gateway1", 45),
+                          make_request(8, 1.002, "b", 2),
+                          make_event(40, "setpoint", "u01", 0, "value_pu = 1, read = true, gateway = 'gateway1'")});
+  EXPECT_THAT(run.get_final_setpoints(), Each(1.002));
+}
+
 TEST(Setpoints, BacklogOfAPauseExpiresEvenIfItTakesSeveralSteps) {
   const UnitRun run(260,
                     {make_event(5, "pause", "gateway1", 200),

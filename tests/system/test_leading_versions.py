@@ -6,25 +6,34 @@ import pytest
 from program import run_peerex, write_scenario
 
 GATEWAY_RESTART = '{at_ms = 680, type = "crash", target = "gateway?", duration_ms = 20},'
+GATEWAY_DISK_LOSS = '{at_ms = 680, type = "crash", target = "gateway?", duration_ms = 20, disk = "empty"},'
+GATEWAY1_OUTAGE = '{at_ms = 2, type = "crash", target = "gateway1", duration_ms = 750},'
+CLOCKS_AHEAD = '{at_ms = 20, type = "clock_error", target = "u01.*", duration_ms = 200, offset_us = 5000000},'
+CLOCKS_BEHIND = '{at_ms = 690, type = "clock_error", target = "u01.*", duration_ms = 320, offset_us = -800000},'
 UNIT_RESTART = '{at_ms = 1000, type = "crash", target = ["u01.c[123]", "u01.b*"], duration_ms = 20},'
 
 
-def run_survivor_scenario(events: str) -> tuple[str, list[float]]:
-    """Returns the verdict and the final setpoints. Only c4 keeps 1.003, and it is down while 1.005 is written."""
-    scenario = write_scenario("""
-        duration_ms = 1200
-        plant.unit_count = 1
-        event = [""" + events + """
-          {at_ms = 2, type = "crash", target = "u01.c3", duration_ms = 698},
-          {at_ms = 20, type = "clock_error", target = "u01.*", duration_ms = 200, offset_us = 5000000},
-          {at_ms = 150, type = "setpoint", target = "u01", value_pu = 1.003, gateway = "gateway2"},
-          {at_ms = 680, type = "crash", target = "u01.b*", duration_ms = 20},
-          {at_ms = 680, type = "crash", target = "u01.c[12]", duration_ms = 20, disk = "old"},
-          {at_ms = 680, type = "crash", target = "u01.c4", duration_ms = 400},
-          {at_ms = 900, type = "setpoint", target = "u01", value_pu = 1.005, gateway = "gateway1"}]""")
+def run_events(events: str) -> tuple[str, list[float]]:
+    """Returns the verdict and the final setpoints."""
+    scenario = write_scenario(f"duration_ms = 1200\nplant.unit_count = 1\nevent = [{events}]")
     output = run_peerex("run", scenario, "--runtime", "inprocess", "--output", "run", expected_status=1).stdout
-    rows = list(csv.DictReader(run_peerex("export", "run", "controllers").stdout.splitlines()))
-    return output.partition("Verdict: ")[2].split()[0], [float(row["setpoint_pu"]) for row in rows[-4:]]
+    setpoints_pu = [float(row["setpoint_pu"]) for row in export_rows("controllers")[-4:]]
+    return output.partition("Verdict: ")[2].split()[0], setpoints_pu
+
+
+def export_rows(table: str) -> list[dict[str, str]]:
+    return list(csv.DictReader(run_peerex("export", "run", table).stdout.splitlines()))
+
+
+def run_survivor_scenario(events: str, clock_error: str = CLOCKS_AHEAD) -> tuple[str, list[float]]:
+    """Only c4 keeps 1.003, and it is down while 1.005 is written."""
+    return run_events(events + clock_error + """
+        {at_ms = 2, type = "crash", target = "u01.c3", duration_ms = 698},
+        {at_ms = 150, type = "setpoint", target = "u01", value_pu = 1.003, gateway = "gateway2"},
+        {at_ms = 680, type = "crash", target = "u01.b*", duration_ms = 20},
+        {at_ms = 680, type = "crash", target = "u01.c[12]", duration_ms = 20, disk = "old"},
+        {at_ms = 680, type = "crash", target = "u01.c4", duration_ms = 400},
+        {at_ms = 900, type = "setpoint", target = "u01", value_pu = 1.005, gateway = "gateway1"}""")
 
 
 @pytest.mark.parametrize("events", ["", UNIT_RESTART], ids=["unit_runs", "unit_restarts"])
@@ -32,10 +41,44 @@ def test_later_version_exceeds_a_leading_one_that_the_gateway_has_seen(events):
     assert run_survivor_scenario(events) == ("outside", [1.005] * 4)
 
 
+@pytest.mark.parametrize("clock_error", [CLOCKS_AHEAD, CLOCKS_BEHIND], ids=["ahead", "behind"])
+def test_later_setpoint_outlasts_a_leading_survivor_if_the_gateways_and_then_the_unit_restart(clock_error):
+    assert run_survivor_scenario(GATEWAY_RESTART + UNIT_RESTART, clock_error)[1] == [1.005] * 4
+    first, second = export_rows("setpoints")
+    assert int(first["version"]) < int(second["version"])
+
+
+@pytest.mark.parametrize("events", [
+    GATEWAY1_OUTAGE + '{at_ms = 260, type = "crash", target = "gateway2", duration_ms = 500},',
+    '{at_ms = 2, type = "disk_fault", target = "gateway?", duration_ms = 400, mode = "sync_error"},' + GATEWAY_RESTART,
+], ids=["only_on_the_peers_disk", "first_write_fails"])
+def test_restarted_gateway_knows_a_leading_version(events):
+    assert run_survivor_scenario(events + UNIT_RESTART) == ("outside", [1.005] * 4)
+
+
+def test_restarted_gateway_does_not_repeat_a_leading_version_that_no_quorum_shows():
+    # Only c4 accepts the binding of "a". The clocks show the same cycle at the read of "b", which misses c4.
+    run_events("""
+        {at_ms = 20, type = "clock_error", target = "u01.*", duration_ms = 200, offset_us = 500000},
+        {at_ms = 148, type = "isolate", target = "gateway2", duration_ms = 250, from = "u01.c1"},
+        {at_ms = 150, type = "setpoint", target = "u01", value_pu = 1.003, gateway = "gateway2", request_id = "a"},
+        {at_ms = 154.17, type = "isolate", target = "gateway2", duration_ms = 250, from = "u01.c[23]"},
+        {at_ms = 450, type = "crash", target = "gateway?", duration_ms = 20},
+        {at_ms = 640, type = "pause", target = "u01.c4", duration_ms = 50},
+        {at_ms = 650, type = "setpoint", target = "u01", value_pu = 1.005, gateway = "gateway2", request_id = "b"},
+        {at_ms = 900, type = "setpoint", target = "u01", value_pu = 1.003, gateway = "gateway2", request_id = "a"}""")
+    _, second, retry = export_rows("setpoints")
+    assert (second["result"], retry["result"]) == ("acknowledged", "acknowledged")
+    assert int(retry["version"]) < int(second["version"])
+
+
 def test_survivor_whose_version_leads_plant_time_does_not_replace_a_later_setpoint():
-    assert run_survivor_scenario(GATEWAY_RESTART)[1] == [1.005] * 4
+    assert run_survivor_scenario(GATEWAY_DISK_LOSS)[1] == [1.005] * 4
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/leading-survivor-replaces-later-setpoint.md")
-def test_later_setpoint_outlasts_a_leading_survivor_if_the_gateways_and_then_the_unit_restart():
-    assert run_survivor_scenario(GATEWAY_RESTART + UNIT_RESTART)[1] == [1.005] * 4
+@pytest.mark.parametrize("events", [
+    GATEWAY_DISK_LOSS, GATEWAY1_OUTAGE + '{at_ms = 170, type = "crash", target = "gateway2", duration_ms = 500},',
+], ids=["disks_lost", "crash_before_sync"])
+def test_later_setpoint_outlasts_a_leading_survivor_whose_version_no_gateway_has_stored(events):
+    assert run_survivor_scenario(events + UNIT_RESTART)[1] == [1.005] * 4

@@ -35,13 +35,13 @@ AlarmCollector::AlarmCollector(const BootContext& context, NodeCore& core)
   select_stream(node_, context.incarnation).alarms.is_complete = true;
 }
 
-void AlarmCollector::step(std::span<const StorageCompletion> completions) {
+void AlarmCollector::step(std::span<const StorageCompletion> completions, bool has_other_disk_error) {
   const Participant& participant = core_.get_participant();
   Reader<AlarmMessage>(participant).for_each(std::bind_front(&AlarmCollector::receive_message, this));
   Reader<StatusMessage>(participant).for_each(std::bind_front(&AlarmCollector::receive_status, this));
   read_own_events();
   send_requests();
-  store_.write_changes(completions, core_);
+  store_.write_changes(completions, core_, has_other_disk_error);
   if (core_.is_status_due()) core_.set_status_detail(get_bytes(get_log().get_arrival_count()));
 }
 

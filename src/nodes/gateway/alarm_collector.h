@@ -22,7 +22,8 @@ class AlarmCollector {
   AlarmCollector(const BootContext& context, NodeCore& core);
 
   /// Call it once in each step.
-  void step(std::span<const StorageCompletion> completions);
+  /// For `has_other_disk_error`, see AlarmStore::write_changes().
+  void step(std::span<const StorageCompletion> completions, bool has_other_disk_error);
 
   [[nodiscard]] const AlarmLog& get_log() const { return store_.get_log(); }
   [[nodiscard]] const ObserverAlarms& get_alarms(NodeId observer) const { return streams_[observer].alarms; }

@@ -78,15 +78,15 @@ void AlarmStore::mark_changed(std::size_t section, SlotRange slots) {
   range = {std::min(range.first, slots.first), std::max(range.last, slots.last)};
 }
 
-void AlarmStore::write_changes(std::span<const StorageCompletion> completions, NodeCore& core) {
+void AlarmStore::write_changes(std::span<const StorageCompletion> completions, NodeCore& core, bool has_other_disk_error) {
   for (const StorageCompletion& completion : completions) {
     if (completion.tag == kWriteTag) handle_completion(completion.status);
   }
   const StepIndex step = core.get_participant().get_step();
   const bool is_overdue = !pending_writes_.empty() &&
                           (step - pending_writes_.front().step) * from_us(plant_.timing.cycle_us) > kWriteTimeoutNs;
-  if (const bool has_error = is_disk_failing_ || is_overdue; std::exchange(has_error_, has_error) != has_error)
-    core.set_alarm(Alarm::kDiskError, node_, has_error);
+  const bool has_error = is_disk_failing_ || is_overdue || has_other_disk_error;
+  if (std::exchange(has_error_, has_error) != has_error) core.set_alarm(Alarm::kDiskError, node_, has_error);
   // A failing disk gets one batch at a time.
   if (!changed_blocks_.empty() && (!is_disk_failing_ || pending_writes_.empty())) submit_batch(step);
 }

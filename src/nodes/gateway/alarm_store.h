@@ -19,7 +19,8 @@ class AlarmStore {
   /// Ignores an entry with an invalid field.
   void add_entry(const AlarmLogEntry& entry);
   /// Call it once in each step. Raises disk_error while writes fail or are overdue, and repeats failed ones.
-  void write_changes(std::span<const StorageCompletion> completions, NodeCore& core);
+  /// `has_other_disk_error` raises that alarm for another file of the gateway.
+  void write_changes(std::span<const StorageCompletion> completions, NodeCore& core, bool has_other_disk_error);
 
   [[nodiscard]] const AlarmLog& get_log() const { return log_; }
 

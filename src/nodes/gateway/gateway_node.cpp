@@ -33,6 +33,7 @@ void GatewayNode::step(const StepInput& input, std::span<const StorageCompletion
     accept_request(request, input.request_wait_cycles);
   }
   send_polls();
+  get_version_store().write_changes(completions, now_);
   report_results(output);
   core_.end_step(output);
 }
@@ -45,10 +46,9 @@ void GatewayNode::accept_request(const ClientRequest& request, std::int64_t max_
     results_.push_back({request.attempt_id, 0, request.unit, SetpointResult::kRefused, ReplyReason::kInvalidValue});
   } else if (max_age_cycles > kMaxQueuedRequestAgeCycles) {
     results_.push_back(make_unwritten_reply(request, ReplyReason::kTimeout));
-  } else if (!queues_[request.unit].add_request(request, now_, is_valid, max_age_cycles)) {
+  } else if (!queues_[request.unit].add_request(request, now_, is_valid, max_age_cycles,
+                                                get_version_store().get_version(request.unit))) {
     results_.push_back(make_unwritten_reply(request, ReplyReason::kOverloaded));
-  } else {
-    queues_[request.unit].set_reported_version(monitor_.get_version_tracker().get_reported_version(request.unit));
   }
 }
 
@@ -68,6 +68,7 @@ void GatewayNode::send_polls() {
     const bool is_poll_due = confirming_node != kNoNode;
     if (queues_[unit].is_empty() && !is_poll_due) continue;
     const auto [header, items] = queues_[unit].advance_requests(now_, core_.get_participant().get_cycle(), results_);
+    get_version_store().raise_version(unit, queues_[unit].get_last_version());
     if (queues_[unit].is_empty() && !is_poll_due) continue;
     Writer<SetpointPoll>(core_.get_participant())
         .write_with_tail(

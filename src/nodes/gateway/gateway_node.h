@@ -21,6 +21,7 @@ class GatewayNode final : public Node {
   }
 
  private:
+  [[nodiscard]] VersionStore& get_version_store() { return monitor_.get_version_tracker().get_store(); }
   void accept_request(const ClientRequest& request, std::int64_t max_age_cycles);
   void read_replies();
   void send_polls();

@@ -42,7 +42,7 @@ void PlantMonitor::step(std::int64_t now, std::span<const StorageCompletion> com
   Reader<StatusMessage>(core_.get_participant()).for_each([this](const StatusMessage&, const MessageInfo& info) {
     receive_status(info);
   });
-  alarms_.step(completions);
+  alarms_.step(completions, versions_.get_store().has_disk_error());
   if (core_.get_participant().get_step() % kLinkCheckPeriodCycles == 0) check_links();
 }
 

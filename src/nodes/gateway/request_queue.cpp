@@ -64,12 +64,13 @@ RequestQueue::RequestQueue(const PlantConfig& plant, int gateway_index, std::uin
       backoff_cycles_(2 * get_round_trip_cycles(plant.timing) + 2 + get_sync_cycles(plant.timing)) {}
 
 bool RequestQueue::add_request(const ClientRequest& request, std::int64_t now, bool is_valid,
-                               std::int64_t wait_cycles) {
+                               std::int64_t wait_cycles, std::uint64_t known_version) {
   if (attempts_.size() == kCapacity) return false;
   attempts_.push_back({.request = request,
                        .deadline = now + timeout_cycles_,
                        .arrival_time = now - wait_cycles,
                        .step_time = now - wait_cycles,
+                       .known_version = known_version,
                        .is_valid = is_valid});
   return true;
 }
@@ -168,7 +169,8 @@ std::optional<ClientReply> RequestQueue::advance_attempt(Attempt& attempt, std::
       attempt.phase = Phase::kBinding;
       attempt.deadline = now + binding_timeout_cycles_;
       attempt.setpoint =
-          is_read ? reading->setpoint : Setpoint{assign_version(*reading), request.value_pu, request.mode};
+          is_read ? reading->setpoint
+                  : Setpoint{assign_version(*reading, attempt.known_version), request.value_pu, request.mode};
     }
     if (attempt.needs_binding()) {
       BindingProposer& proposer = find_round(request.request_key)->proposer;
@@ -231,12 +233,12 @@ bool RequestQueue::has_recent_peer_write(const ReplyHistory::Reading& reading, s
          static_cast<Cycle>(version / kVersionsPerCycle) >= reading.cycle - cycle_count;
 }
 
-std::uint64_t RequestQueue::assign_version(const ReplyHistory::Reading& reading) {
+std::uint64_t RequestQueue::assign_version(const ReplyHistory::Reading& reading, std::uint64_t known_version) {
   const auto get_next_version = [&](std::uint64_t last_version, Cycle cycle) {
     return gateway_index_ +
            get_next_number(last_version, cycle, kVersionsPerCycle / gateway_count_, gateway_count_, kMaxTimeVersion);
   };
-  const std::uint64_t highest_version = std::max(reading.highest_version, reported_version_);
+  const std::uint64_t highest_version = std::max(reading.highest_version, known_version);
   // Time keeps a restarted gateway from repeating a version that no quorum shows, unless the versions are ahead of it.
   if (last_version_ == 0 && highest_version > get_next_version(0, reading.cycle + kVoteWindowCycles))
     last_version_ = highest_version + incarnation_ % kMaxVersionSkip;

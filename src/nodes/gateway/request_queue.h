@@ -24,15 +24,15 @@ class RequestQueue {
 
   [[nodiscard]] bool is_empty() const { return attempts_.empty(); }
   /// Returns false if the queue is full. Unless `is_valid`, the request only looks up the binding of its id.
-  /// It has waited for up to `wait_cycles` for the gateway's step.
+  /// It has waited for up to `wait_cycles` for the gateway's step. A new version for it exceeds `known_version`, the
+  /// highest that the gateway knows of the unit, which a quorum can lack.
   [[nodiscard]] bool add_request(const ClientRequest& request, std::int64_t now, bool is_valid = true,
-                                 std::int64_t wait_cycles = 0);
+                                 std::int64_t wait_cycles = 0, std::uint64_t known_version = 0);
   /// `cycle` is that of the reply's frame.
   void add_reply(std::size_t controller_index, Cycle cycle, const SetpointReply& reply,
                  const SetpointReply::Items& items);
-  /// New versions will exceed `version`, the highest in any status of the unit, which a quorum lacks after several lost
-  /// disks.
-  void set_reported_version(std::uint64_t version) { reported_version_ = version; }
+  /// Returns the highest version that this object has assigned, or 0.
+  [[nodiscard]] std::uint64_t get_last_version() const { return last_version_; }
 
   /// Appends the finished requests to `results`, and returns the poll with number `now`. `clock_cycle` is the
   /// gateway's clock, from which a round is guessed that no controller has promised.
@@ -51,6 +51,8 @@ class RequestQueue {
     std::int64_t arrival_time = 0;
     /// The latest value of `now` at which it was advanced, or arrival_time.
     std::int64_t step_time = 0;
+    /// As of its arrival: a version that the gateway learns after a pause can be that of a newer setpoint.
+    std::uint64_t known_version = 0;
     bool is_valid = true;
     bool was_paused = false;
     /// It waited in a pause of this gateway, and the other one has written a setpoint since it arrived.
@@ -83,7 +85,7 @@ class RequestQueue {
   [[nodiscard]] bool is_expired(const Attempt& attempt, std::uint64_t unit_version) const;
   /// Returns whether the other gateway assigned the version of `reading` in the last `cycle_count` cycles.
   [[nodiscard]] bool has_recent_peer_write(const ReplyHistory::Reading& reading, std::int64_t cycle_count) const;
-  [[nodiscard]] std::uint64_t assign_version(const ReplyHistory::Reading& reading);
+  [[nodiscard]] std::uint64_t assign_version(const ReplyHistory::Reading& reading, std::uint64_t known_version);
   void finish_attempts(std::int64_t now, std::vector<ClientReply>& results);
   void start_attempts(std::int64_t now, Cycle clock_cycle);
   /// Returns nullptr if no attempt needs a binding for the key.
@@ -104,7 +106,6 @@ class RequestQueue {
   /// A preempted round waits this long, in which the other attempt can finish.
   std::int64_t backoff_cycles_;
   std::uint64_t last_version_ = 0;
-  std::uint64_t reported_version_ = 0;
   /// The highest that this gateway has used or seen.
   std::uint64_t last_round_ = 0;
   Setpoint committed_setpoint_;

@@ -45,7 +45,8 @@ VersionTracker::VersionTracker(const BootContext& context, Participant& particip
       // One cycle less than the peer's notice_timeout_cycles_, or shorter.
       notice_period_cycles_(std::clamp(grace_cycles_ - get_notice_delay_cycles(context.plant, context.node, peer_) - 1,
                                        kMinNoticeTimeoutCycles - 1, kMaxNoticePeriodCycles)),
-      units_(context.plant.layout.unit_count) {}
+      units_(context.plant.layout.unit_count),
+      store_(context) {}
 
 bool VersionTracker::step(std::int64_t now) {
   const std::int64_t previous_time = std::exchange(now_, now);
@@ -80,7 +81,9 @@ bool VersionTracker::receive_notices() {
     const Cycle timely_cycle = participant_.get_cycle() - 1;
     const Cycle delay_cycles = timely_cycle - std::clamp(info.cycle, timely_cycle - notice_delay_cycles_, timely_cycle);
     for (const WriteNotice& notice : decode_alarm_items<WriteNotice>(info.tail)) {
-      if (notice.unit < units_.size()) recent_writes_.emplace_back(now_ + grace_cycles_ - delay_cycles, notice);
+      if (notice.unit >= units_.size()) continue;
+      store_.raise_version(notice.unit, notice.version);
+      if (notice.cycle != kNoCycle) recent_writes_.emplace_back(now_ + grace_cycles_ - delay_cycles, notice);
     }
   });
   return is_complete && peer_frame_count_ == expected_frame_count && peer_frame_count_ > 0;
@@ -105,6 +108,7 @@ bool VersionTracker::add_status(NodeId controller, std::uint64_t version) {
   versions.needs_confirmation &= now_ <= missed_write_end_time_;
   if (versions.needs_confirmation && is_reply_overdue(versions, layout_.get_role_index(controller)))
     request_poll(controller);
+  store_.raise_version(layout_.get_unit(controller), version);
   const bool is_newer = version > versions.reported_version;
   if (is_newer) versions.reported_version = version;
   return is_newer || is_unconfirmed(versions) != was_unconfirmed;
@@ -166,11 +170,16 @@ void VersionTracker::send_notices() {
     AlarmItems<WriteNotice> notices;
     while (notices.size() < std::min(notices.capacity(), unsent_units_.size()))
       notices.push_back(units_[unsent_units_[notices.size()]].own_write);
+    const auto write_count = std::ssize(notices);
+    // The units take turns, so that a peer that was absent or has lost its disk learns every stored version.
+    const auto unit = static_cast<UnitId>(sent_frame_count_ % units_.size());
+    if (notices.size() < notices.capacity() && store_.get_version(unit) != 0)
+      notices.push_back({.version = store_.get_version(unit), .unit = unit});
     const AlarmMessage message{.end_index = sent_frame_count_ + 1, .kind = AlarmMessageKind::kWriteNotices};
     if (!write_alarm_items<WriteNotice>(participant_, message, notices, peer_)) return;
     ++sent_frame_count_;
     next_send_time_ = now_ + notice_period_cycles_;
-    unsent_units_.erase(unsent_units_.begin(), unsent_units_.begin() + std::ssize(notices));
+    unsent_units_.erase(unsent_units_.begin(), unsent_units_.begin() + write_count);
   }
 }
 

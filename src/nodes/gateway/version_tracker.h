@@ -4,7 +4,7 @@
 
 #include "nodes/common/alarm_messages.h"
 #include "nodes/common/status.h"
-#include "nodes/interface/node.h"
+#include "nodes/gateway/version_store.h"
 #include "nodes/messages/setpoint_messages.h"
 
 namespace peerex {
@@ -12,7 +12,7 @@ namespace peerex {
 /// A gateway has begun to write this version to the unit's controllers.
 struct WriteNotice {
   std::uint64_t version = 0;
-  /// SetpointPoll::write_cycle.
+  /// SetpointPoll::write_cycle. With kNoCycle there is no write: `version` is that of the sender's VersionStore.
   Cycle cycle = kNoCycle;
   UnitId unit = 0;
   std::array<std::uint8_t, 6> padding{};
@@ -46,8 +46,8 @@ class VersionTracker {
   void add_poll(UnitId unit, const SetpointPoll& poll);
   void send_notices();
 
-  /// Returns the highest version in any status of `unit` since this gateway started.
-  [[nodiscard]] std::uint64_t get_reported_version(UnitId unit) const { return units_[unit].reported_version; }
+  /// This object adds the versions of all statuses and of the other gateway's notices.
+  [[nodiscard]] VersionStore& get_store() { return store_; }
   /// Returns whether a controller of `unit` can have taken an overdue write after it published `status`.
   [[nodiscard]] bool is_superseded(UnitId unit, const NodeStatus& status) const;
 
@@ -103,6 +103,7 @@ class VersionTracker {
   /// Until this time, what arrives from a controller can precede a write whose notice was missed.
   std::int64_t missed_write_end_time_ = 0;
   std::vector<UnitVersions> units_;
+  VersionStore store_;
   /// The units whose own_write has not been sent, each once.
   std::vector<UnitId> unsent_units_;
   /// The writes that are not due yet, with the times at which they will be.
