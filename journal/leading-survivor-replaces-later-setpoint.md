@@ -17,11 +17,24 @@ stops working once the clock has reached the version.
 and the later setpoint's lower version breached `version_not_newer`. A gateway now assigns a version above every one that the unit's
 statuses have shown it.
 
-**Still open.** Both remain if the gateway has also restarted, or never heard the version. No reachable node then knows the version, so
-the breach of `version_not_newer` cannot be avoided. The store headers cannot order the two setpoints either: they are the same if the lower
-version came first and restored backups brought it back, and the survivor must then win. Storing the knowledge would fail for that
-reason, because the backups would have it too. A fix needs each setpoint's ancestry in the store and the peer state, which was not tried.
+**Third fix.** A gateway forgot those versions when it restarted, even if its peer knew them; a model that tested the promises showed
+the latter. Clocks that are behind at the later request had the same effect. Each gateway now writes the highest version that it has
+assigned or heard of each unit to `versions.store`, and repeats these to its peer, one unit in each frame of notices.
 
-**Cost.** A spare bit of the peer state.
+**Failed attempt.** Applying that version when the read ends, not when the request arrives. A request that had waited in a pause then
+replaced a newer setpoint; see `later-request-raises-version-of-paused-one.md`.
 
-**Test.** `tests/system/test_leading_versions.py`, with an expected failure for the open case.
+**Still open.** Both symptoms remain if the later request's gateway has the version neither on its disk nor from its peer. No node
+that took part then knows the version, so the breach of `version_not_newer` cannot be avoided. These were rejected on paper:
+
+- Awaiting the gateway's sync. The write can queue for 100 ms behind the alarm log's, which is all the time that a request has, and it
+  does not help against lost disks.
+- Limiting a version by the gateway's clock. One slow gateway would then lose the order by time, and clocks that are behind remain.
+- Storing a controller's knowledge that its setpoint is the latest. The headers are the same if the lower version came first and
+  restored backups brought it back, and the survivor must then win.
+- Ancestry. Only the survivor can tell those two cases apart, by whether the lower version preceded its own. Any number of setpoints can
+  lie between the two, so a bounded store decides only some cases.
+
+**Cost.** A spare bit of the peer state. One or two syncs on each gateway for a setpoint, which nothing awaits, and 24 bytes in each frame of notices.
+
+**Test.** `tests/system/test_leading_versions.py`, with expected failures for the open cases.
