@@ -96,6 +96,23 @@ def test_retry_that_the_command_advises_does_not_replace_a_newer_setpoint():
         assert "--attempt requires --request-id" in result.stderr
 
 
+def test_late_undeclared_retry_at_the_gateway_that_answered_unknown_does_not_replace_a_newer_setpoint():
+    with start_plant(*SMALL_PLANT) as plant:
+        plant.inject_fault("isolate", "gateway*", "from=u*.*")
+        wait_until(lambda: all(unit["stale"] for unit in plant.fetch_json("status")["units"]), TIMEOUT_S)
+        for unit in ("u01", "u02"):
+            plant.run_command("setpoint", unit, 1.002, "--request-id", "shift-42", expected_status=3)
+        plant.run_command("clear", "--all")
+        wait_until(lambda: plant.send_request(SETPOINT_PATH, {"value_pu": 1.005})[0] == 200, TIMEOUT_S)
+        retry_ms = plant.fetch_json(SETPOINT_PATH)["plant_ms"] + 1000
+        wait_until(lambda: plant.fetch_json(SETPOINT_PATH)["plant_ms"] > retry_ms, TIMEOUT_S)
+        for _ in range(2):
+            result = plant.run_command("setpoint", "u01", 1.002, "--request-id", "shift-42", expected_status=3)
+            assert "request_id_expired" in result.stderr
+        assert plant.fetch_json(SETPOINT_PATH)["value_pu"] == 1.005
+        plant.run_command("setpoint", "u02", 1.002, "--request-id", "shift-42")
+
+
 def test_command_applies_the_first_use_of_an_id_that_names_an_older_version():
     with start_plant(*SMALL_PLANT) as plant:
         plant.run_command("setpoint", "u01", 1.001)
@@ -115,7 +132,7 @@ class EarlierReleaseGateway(BaseHTTPRequestHandler):
         self.wfile.write(body)
 
     def do_GET(self) -> None:
-        self.send_document(200, {"units": []})
+        self.send_document(200, {"version": 32} if self.path.endswith(SETPOINT_PATH) else {"units": []})
 
     def do_POST(self) -> None:
         if "attempt" in json.loads(self.rfile.read(int(self.headers["Content-Length"]))):
@@ -140,6 +157,9 @@ def test_command_writes_to_a_running_plant_of_an_earlier_release():
         assert "version 32" in run_peerex(*command).stdout
         result = run_peerex(*command, "--request-id", "shift-42", "--attempt", "retry", expected_status=2)
         assert "earlier release" in result.stderr
+        run_peerex(*command, "--request-id", "px-32-command-current")
+        result = run_peerex(*command, "--request-id", "px-3-command-superseded", expected_status=3)
+        assert "request_id_expired" in result.stderr
         server.shutdown()
     os.close(lock)
 

@@ -78,7 +78,8 @@ void AlarmStore::mark_changed(std::size_t section, SlotRange slots) {
   range = {std::min(range.first, slots.first), std::max(range.last, slots.last)};
 }
 
-void AlarmStore::write_changes(std::span<const StorageCompletion> completions, NodeCore& core, bool has_other_disk_error) {
+void AlarmStore::write_changes(std::span<const StorageCompletion> completions, NodeCore& core,
+                               bool has_other_disk_error) {
   for (const StorageCompletion& completion : completions) {
     if (completion.tag == kWriteTag) handle_completion(completion.status);
   }

@@ -63,8 +63,8 @@ RequestQueue::RequestQueue(const PlantConfig& plant, int gateway_index, std::uin
       write_timeout_cycles_(kSetpointLifespanCycles + Cycle{2} * get_excess_sync_cycles(plant.timing)),
       backoff_cycles_(2 * get_round_trip_cycles(plant.timing) + 2 + get_sync_cycles(plant.timing)) {}
 
-bool RequestQueue::add_request(const ClientRequest& request, std::int64_t now, bool is_valid,
-                               std::int64_t wait_cycles, std::uint64_t known_version) {
+bool RequestQueue::add_request(const ClientRequest& request, std::int64_t now, bool is_valid, std::int64_t wait_cycles,
+                               std::uint64_t known_version) {
   if (attempts_.size() == kCapacity) return false;
   attempts_.push_back({.request = request,
                        .deadline = now + timeout_cycles_,

@@ -144,6 +144,12 @@ json GatewayClient::write_setpoint(const std::string& unit_name, json request) {
             "--attempt retry: the running plant is of an earlier release, which cannot recognise a retry; check the "
             "unit's setpoint, and omit --attempt");
       }
+      if (request["attempt"] == "retry") {
+        // That gateway takes an id without a binding for new, so a quorum read replaces its test of the version.
+        const std::string prefix = make_command_request_id(json::parse(fetch_body(path)).at("version"), "");
+        if (!request["request_id"].get<std::string>().starts_with(prefix))
+          return {{"result", "unknown"}, {"reason", get_name(ReplyReason::kRequestIdExpired)}};
+      }
       request.erase("attempt");
       response = send_request(path, kRequestTimeout, format_json(request));
     }
@@ -156,6 +162,8 @@ json GatewayClient::write_setpoint(const std::string& unit_name, json request) {
     if (outcome.value("error", "").starts_with("value_pu = ")) return outcome;
     reason = outcome.at("reason");
     is_unwritten &= reason == get_name(ReplyReason::kNoQuorum) || reason == get_name(ReplyReason::kOverloaded);
+    // The other gateway may not know that this is a retry.
+    if (reason == get_name(ReplyReason::kRequestIdExpired)) break;
   }
   if (!is_generated || !is_unwritten)
     return {{"result", "unknown"}, {"reason", reason}, {"request_id", request["request_id"]}};

@@ -80,9 +80,15 @@ Awaitable<SetpointOutcome> FrontEnd::submit_setpoint(SetpointSubmission submissi
       .request_id = request_id.empty() ? make_gateway_request_id(known_version, generate_token()) : request_id,
       .reply_time_ns = start_ns};
   const bool is_valid = is_valid_setpoint(model_.get_plant().units[unit].regulator, mode, value_pu);
-  const ClientRequest request{.value_pu = value_pu, .unit = unit, .mode = mode, .kind = get_attempt_kind(submission)};
+  ClientRequest request{.request_key = derive_seed(0, outcome.request_id),
+                        .value_pu = value_pu,
+                        .unit = unit,
+                        .mode = mode,
+                        .kind = get_attempt_kind(submission)};
+  if (request.kind == AttemptKind::kRetriable && unknown_requests_.is_superseded(request, known_version, start_ns))
+    request.kind = AttemptKind::kRetry;
   const bool needs_controllers = is_valid || may_have_been_valid(request, model_.get_plant());
-  if (needs_controllers && options_.legacy_request_ids.is_expired(unit, derive_seed(0, outcome.request_id))) {
+  if (needs_controllers && options_.legacy_request_ids.is_expired(unit, request.request_key)) {
     outcome.reply = {.result = SetpointResult::kUnknown, .reason = ReplyReason::kRequestIdExpired};
   } else if (needs_controllers) {
     const auto pending = co_await execute_request(request, outcome.request_id, arrival_time);
@@ -92,6 +98,8 @@ Awaitable<SetpointOutcome> FrontEnd::submit_setpoint(SetpointSubmission submissi
   }
   if (outcome.reply.result == SetpointResult::kAcknowledged)
     model_.add_acknowledgement(unit, {outcome.reply.version, value_pu, mode});
+  if (outcome.reply.result == SetpointResult::kUnknown && !request_id.empty() && request.kind != AttemptKind::kRetry)
+    unknown_requests_.add_result(request, known_version, outcome.reply_time_ns);
   // A client that never learns a generated id cannot have it applied after the refusal.
   if (outcome.reply.result == SetpointResult::kRefused) outcome.request_id = request_id;
   statistics_.add_result(outcome.reply.result, outcome.latency_ns);

@@ -10,6 +10,7 @@
 
 #include "operator/gateway/coroutine_mutex.h"
 #include "operator/gateway/serving_gateway.h"
+#include "operator/gateway/unknown_request_log.h"
 #include "operator/plant/control_socket.h"
 #include "operator/view/metrics.h"
 #include "operator/view/plant_model.h"
@@ -117,6 +118,7 @@ class FrontEnd {
   boost::lockfree::spsc_queue<std::shared_ptr<StepReport>, boost::lockfree::capacity<4096>> reports_;
   PlantModel model_;
   SetpointStatistics statistics_;
+  UnknownRequestLog unknown_requests_;
   nlohmann::json telemetry_ = nlohmann::json::object();
   boost::asio::io_context context_{1};
   /// An eventfd.

@@ -1,0 +1,27 @@
+#include "operator/gateway/unknown_request_log.h"
+
+namespace peerex {
+namespace {
+
+constexpr std::size_t kCapacity = 16'384;
+/// A sooner retry is a failover, which is concurrent with other clients' requests and must succeed on a busy unit.
+constexpr TimeNs kMaxFailoverDelayNs = kSecond;
+
+}  // namespace
+
+void UnknownRequestLog::add_result(const ClientRequest& request, std::uint64_t unit_version, TimeNs time_ns) {
+  const auto [entry, is_new] = entries_.try_emplace({request.unit, request.request_key}, Entry{unit_version});
+  entry->second.last_result_time_ns = time_ns;
+  if (is_new) keys_.push_back(entry->first);
+  if (keys_.size() <= kCapacity) return;
+  entries_.erase(keys_.front());
+  keys_.pop_front();
+}
+
+bool UnknownRequestLog::is_superseded(const ClientRequest& request, std::uint64_t unit_version, TimeNs time_ns) const {
+  const auto entry = entries_.find({request.unit, request.request_key});
+  return entry != entries_.end() && unit_version > entry->second.first_unit_version &&
+         time_ns - entry->second.last_result_time_ns > kMaxFailoverDelayNs;
+}
+
+}  // namespace peerex
