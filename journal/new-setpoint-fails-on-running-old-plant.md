@@ -7,7 +7,7 @@
 **Cause.** It always sent that key, which a gateway of 0.2.0 rejects. This was a regression.
 
 **Fix.** After that error it repeats the request without the key. With an explicit `--attempt retry` it reports instead that the
-plant cannot recognise a retry.
+plant cannot recognise a retry. For an id that it generated, see `command-retry-on-old-plant-replaces-newer-setpoint.md`.
 
 **Cost.** One more HTTP request on such a plant.
 

@@ -13,9 +13,17 @@ generated id that is given to `peerex setpoint --request-id`. Other clients send
 call of `peerex setpoint` or of the console stay unconditional: the user has no result yet, so every setpoint meanwhile is
 concurrent with theirs.
 
-**What cannot be fixed.** The undeclared retry of a client's own id, which the reproducer sends. Only the isolated gateway knows
+**Second fix.** A model that reread the argument below found that it does not cover a retry at the gateway that answered `unknown`. A
+gateway now remembers its last 16,384 such ids. It takes an undeclared attempt of one for a declared retry if over 1 s has passed since
+the last result and the unit has got a newer version. `peerex setpoint` tries both gateways, so both know its failed id, and it now stops
+at the first `request_id_expired`.
+
+**Rejected.** The same rule for a sooner retry. That is a failover, which is promised an acknowledgement, and on a busy unit nearly every one would expire.
+
+**What cannot be fixed.** The undeclared retry of a client's own id at the other gateway, which the reproducer sends. Only the isolated gateway knows
 of the first attempt. Every other node receives exactly what it would if there had been none, and in that case it must acknowledge
-the request. The manual now says so.
+the request. The same holds for an attempt that a dead gateway never read. The gateways neither store nor share their remembered ids:
+that would cover some more cases, but could give no guarantee either.
 
 **Cost.** One optional field in the HTTP request, and two more values of an event's `retries`.
 
