@@ -2,6 +2,5 @@
 
 - **Found by** a model that tested the fix of `failed-trunk-is-not-named`, which caused it.
 - **Cause.** That fix discarded every path of an observer whose declaration of death was in the minority.
-- **Fix.** Only the path between the two nodes is left out. Still open: if two failed switch links cut a controller off from most of its
-  nearest observers, its rack's uplink is named only if it failed first.
+- **Fix.** Only the path between the two nodes is left out. `rack-uplink-is-not-named.md` has the rest.
 - **Test.** `AlarmLogTest.ControllersLinkIsNamedAlthoughItDeclaresOneSensorDead`.

@@ -121,7 +121,8 @@ class Campaign {
       addition.failure_counts[defect.cause] = 1;
       addition.failures.push_back({run_index, defect, path, path});
     }
-    for (const CampaignFailure& failure : result_.add_runs(addition)) excess_paths_.push_back(failure.original_path);
+    for (const CampaignFailure& failure : result_.add_runs(addition))
+      excess_paths_.insert(excess_paths_.end(), {failure.original_path, failure.scenario_path});
     const auto failure = std::ranges::find(result_.failures, run_index, &CampaignFailure::run_index);
     if (failure == result_.failures.end()) return;
     const Scenario scenario = make_schedule(run_index).scenario;

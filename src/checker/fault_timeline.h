@@ -60,6 +60,8 @@ class FaultTimeline {
   [[nodiscard]] const IntervalSet& find_outages(NodeId sender, NodeId receiver) const;
   /// Returns the outages in either direction.
   [[nodiscard]] IntervalSet find_mutual_outages(NodeId first, NodeId second) const;
+  /// Returns the publish times at which a link or switch of the path on `lan` has a fault.
+  [[nodiscard]] IntervalSet find_lan_outages(LanId lan, NodeId sender, NodeId receiver) const;
 
  private:
   /// When a device's link drops frames towards the root and from it, and when the device, a switch, is down.
@@ -71,7 +73,6 @@ class FaultTimeline {
 
   void add_node_fault(const EventSpan& span);
   void add_network_fault(const EventSpan& span);
-  [[nodiscard]] IntervalSet find_lan_outages(LanId lan, NodeId sender, NodeId receiver) const;
   [[nodiscard]] IntervalSet find_isolations(NodeId node, Direction direction, NodeId other) const;
 
   const PlantConfig* plant_;

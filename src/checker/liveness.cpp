@@ -52,6 +52,18 @@ struct Observability {
   IntervalSet cannot_probe;
 };
 
+/// Like get_long_path_delay_ns(), but for the faster LAN if that worked in both directions throughout `times`.
+TimeNs find_working_path_delay_ns(const StationEvidence& station, const Observability& view, const IntervalSet& times) {
+  TimeNs delay_ns = get_long_path_delay_ns(station.plant, view.observer, view.subject);
+  for (LanId lan = 0; lan < LanId{kLanCount} && delay_ns != 0; ++lan) {
+    const IntervalSet outages = station.faults.find_lan_outages(lan, view.observer, view.subject) |
+                                station.faults.find_lan_outages(lan, view.subject, view.observer);
+    if ((outages & times).empty())
+      delay_ns = std::min(delay_ns, get_lan_path_delay_ns(station.plant, lan, view.observer, view.subject));
+  }
+  return delay_ns > kProbeTransitNs ? delay_ns : 0;
+}
+
 /// Returns whether, throughout `times`, any common neighbour that the observer chose could relay a probe to the
 /// subject.
 bool can_relay_probe(const StationEvidence& station, const Observability& view, const IntervalSet& times) {
@@ -89,7 +101,10 @@ bool is_declaration_justified(const StationEvidence& station, const Observabilit
       preceding.start_ns -= pause->get_duration_ns();
     return IntervalSet{preceding} - station.faults.get_node(view.observer).stopped;
   };
-  const TimeNs path_delay_ns = get_long_path_delay_ns(station.plant, view.observer, view.subject);
+  const Cycle max_round_trip_cycle_count =
+      get_probe_cycle_count(station.plant.timing, get_long_path_delay_ns(station.plant, view.observer, view.subject));
+  const TimeNs path_delay_ns =
+      find_working_path_delay_ns(station, view, get_preceding(kUnpromptedFrameCycleCount + max_round_trip_cycle_count));
   const Cycle round_trip_cycle_count = get_probe_cycle_count(station.plant.timing, path_delay_ns);
   const Cycle unprompted_cycle_count = kUnpromptedFrameCycleCount + ceil_div(path_delay_ns, station.cycle_ns);
   const IntervalSet unprompted_wait = get_preceding(unprompted_cycle_count);

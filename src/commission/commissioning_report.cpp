@@ -19,6 +19,7 @@ std::string format_value(const CommissioningFigure& figure) {
 
 std::string format_limit(const CommissioningFigure& figure) {
   if (figure.maximum) return fmt::format("at most {:.4g}", *figure.maximum);
+  if (figure.minimum && std::isnan(*figure.minimum)) return "at least an undetermined value";
   return figure.minimum ? fmt::format("at least {:.4g}", *figure.minimum) : "";
 }
 

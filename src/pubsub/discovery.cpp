@@ -57,6 +57,7 @@ Discovery::Discovery(const ParticipantConfig& config, NeighbourTable& neighbours
     }
   }
   records_.resize(groups_.back().end_index);
+  queried_incarnations_.resize(groups_[0].end_index);
   missing_lans_.resize(records_.size(), kBothLans);
   missing_lans_[neighbours.get_index(node_)] = 0;
   missing_node_counts_.fill(records_.size() - 1);
@@ -95,6 +96,7 @@ Discovery::Reception Discovery::process_announcement(const DecodedFrame& frame, 
   if (announcement->kind == AnnouncementKind::kQuery && announcement->argument != 0 &&
       announcement->argument != incarnation_) {
     superseded_incarnation_ = announcement->argument;
+    if (index < queried_incarnations_.size()) queried_incarnations_[index] = announcement->argument;
   }
 
   NodeRecord& record = records_[index];
@@ -260,6 +262,11 @@ void Discovery::schedule_join(LanMask lans, StepIndex step) {
 
 bool Discovery::send_announcement(Announcement announcement, const Group& group, NodeId destination, LanMask lans) {
   announcement.superseded_incarnation = superseded_incarnation_;
+  if (superseded_incarnation_ != 0 && destination != kNoNode) {
+    const std::size_t index = neighbours_.get_index(destination);
+    if (index < queried_incarnations_.size() && queried_incarnations_[index] != 0)
+      announcement.superseded_incarnation = queried_incarnations_[index];
+  }
   announcement.reader_topics = reader_topics_;
   return publisher_.write(Topic::kAnnouncement, get_bytes(announcement),
                           std::as_bytes(std::span(writers_.data(), writers_.size())),

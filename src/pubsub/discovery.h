@@ -153,6 +153,8 @@ class Discovery {
   /// The neighbours and, with discovery.scope = "plant", the other nodes.
   StaticVector<Group, 2> groups_;
   StaticVector<WriterAnnouncement, kTopicCount> writers_;
+  /// For each neighbour, the earlier incarnation of this node that its last query named, or 0.
+  std::vector<std::uint64_t> queried_incarnations_;
 };
 
 }  // namespace peerex

@@ -72,9 +72,13 @@ void LivelinessMonitor::record_node_restoration(std::size_t index, StepIndex ste
   previous_restoration_step_ = std::min(previous_restoration_step_, std::exchange(restoration_steps_[index], step));
 }
 
+StepIndex LivelinessMonitor::get_overdue_cycles(std::size_t index, StepIndex step) const {
+  return neighbours_.get_activities()[index].assertion.get_age_cycles(step) -
+         StepIndex{2} * neighbours_.get_neighbours()[index].lease_cycles;
+}
+
 bool LivelinessMonitor::is_network_recovering(std::size_t suspect_index, StepIndex step) const {
-  const StepIndex overdue_cycles = neighbours_.get_activities()[suspect_index].assertion.get_age_cycles(step) -
-                                   StepIndex{2} * neighbours_.get_neighbours()[suspect_index].lease_cycles;
+  const StepIndex overdue_cycles = get_overdue_cycles(suspect_index, step);
   if (overdue_cycles < 0) return step - restoration_step_ <= 1;
   // Each node counts once against an overdue suspect, so nodes that flap together cannot defer its death for ever.
   return step - mass_restoration_step_ <= 1 || (step - node_restoration_step_ <= 1 && restored_node_count_ >= 2 &&
@@ -168,13 +172,32 @@ StepIndex LivelinessMonitor::check_suspects(StepIndex step) {
     silent_lans_ = kBothLans;
     return kNoStep;
   }
-  if (reference_age_cycles > 0 || needs_round_trip) probe_reference();
-  probe_suspects(step, reference_age_cycles <= kMaxReferenceAgeCycles, suspect_count > kMaxProbesPerRound);
+  const std::optional<std::size_t> overdue_index = find_most_overdue_suspect(step);
+  if (reference_age_cycles > 0 || needs_round_trip) {
+    // Most references can be cut off and not yet suspected, so an overdue suspect does not wait for their turns.
+    if (!overdue_index || !probe_reference(step, kMaxReferenceAgeCycles)) probe_reference(step, kNoStep);
+  }
+  probe_suspects(step, reference_age_cycles <= kMaxReferenceAgeCycles, suspect_count > kMaxProbesPerRound,
+                 overdue_index);
   return step + 1;
 }
 
-void LivelinessMonitor::probe_suspects(StepIndex step, bool is_reference_heard, bool is_mass_expiry) {
-  int probe_count = 0;
+std::optional<std::size_t> LivelinessMonitor::find_most_overdue_suspect(StepIndex step) const {
+  std::optional<std::size_t> suspect_index;
+  StepIndex max_overdue_cycles = -1;
+  for (const std::size_t index : reference_indices_) {
+    if (neighbours_.get_activities()[index].state != NeighbourState::kSuspected) continue;
+    const StepIndex overdue_cycles = get_overdue_cycles(index, step);
+    if (overdue_cycles <= max_overdue_cycles) continue;
+    suspect_index = index;
+    max_overdue_cycles = overdue_cycles;
+  }
+  return suspect_index;
+}
+
+void LivelinessMonitor::probe_suspects(StepIndex step, bool is_reference_heard, bool is_mass_expiry,
+                                       std::optional<std::size_t> reserved_index) {
+  int probe_count = reserved_index ? 1 : 0;
   for (const std::size_t index : reference_indices_) {
     const Neighbour& neighbour = neighbours_.get_neighbours()[index];
     NeighbourActivity& activity = neighbours_.get_activities()[index];
@@ -193,7 +216,8 @@ void LivelinessMonitor::probe_suspects(StepIndex step, bool is_reference_heard, 
       set_down_paths(index, 0);
     } else {
       // Only consecutive probes count: a suspect that misses a round starts again.
-      const bool is_probed = ++probe_count <= kMaxProbesPerRound && send_probe(index, step, is_mass_expiry);
+      const bool is_probed =
+          (index == reserved_index || ++probe_count <= kMaxProbesPerRound) && send_probe(index, step, is_mass_expiry);
       probe_counts_[index] = is_probed ? probe_counts_[index] + 1 : 0;
     }
   }
@@ -235,18 +259,20 @@ std::optional<std::size_t> LivelinessMonitor::find_relay(NodeId suspect, StepInd
   return relay_index;
 }
 
-void LivelinessMonitor::probe_reference() {
+bool LivelinessMonitor::probe_reference(StepIndex step, StepIndex max_age_cycles) {
   for (std::size_t attempt = 0; attempt < reference_indices_.size(); ++attempt) {
     reference_cursor_ = (reference_cursor_ + 1) % reference_indices_.size();
     const std::size_t index = reference_indices_[reference_cursor_];
-    if (neighbours_.get_activities()[index].state == NeighbourState::kAlive) {
+    const NeighbourActivity& activity = neighbours_.get_activities()[index];
+    if (activity.state == NeighbourState::kAlive && activity.assertion.get_age_cycles(step) <= max_age_cycles) {
       discovery_.send_query(index);
       if (unanswered_references_.size() == probing_cycles_)
         unanswered_references_.erase(unanswered_references_.begin());
       unanswered_references_.push_back(index);
-      return;
+      return true;
     }
   }
+  return false;
 }
 
 inline void LivelinessMonitor::check_paths(std::size_t index, StepIndex step) {

@@ -49,8 +49,14 @@ class LivelinessMonitor {
 
   [[nodiscard]] StepIndex check_suspects(StepIndex step);
   void set_isolated(bool is_isolated, StepIndex step);
-  void probe_suspects(StepIndex step, bool is_reference_heard, bool is_mass_expiry);
-  void probe_reference();
+  /// Returns by how much the neighbour's silence exceeds two leases; negative if it does not.
+  [[nodiscard]] StepIndex get_overdue_cycles(std::size_t index, StepIndex step) const;
+  [[nodiscard]] std::optional<std::size_t> find_most_overdue_suspect(StepIndex step) const;
+  /// `reserved_index` is probed even if suspects with lower indices could take all of the round's probes.
+  void probe_suspects(StepIndex step, bool is_reference_heard, bool is_mass_expiry,
+                      std::optional<std::size_t> reserved_index);
+  /// Probes the next live reference that was heard within `max_age_cycles`. Returns false if there is none.
+  bool probe_reference(StepIndex step, StepIndex max_age_cycles);
   void record_restoration(StepIndex step);
   void record_node_restoration(std::size_t index, StepIndex step);
   /// Returns whether nodes or paths are returning, so that the replies of a suspect can be queued in the network.

@@ -108,8 +108,9 @@ CheckResult read_result(const Json& report) {
 
 std::string describe_station(const Json& station) {
   const CheckResult result = read_result(station);
-  std::string text =
-      describe_verdict(result) + (station.contains("recomputation") ? "; recomputed in one process" : "");
+  std::string text = describe_verdict(result);
+  if (station.contains("recomputation"))
+    text += station.value("runtime", "") == "inprocess" ? "; recomputed in one process" : "; recomputed";
   if (result.verdict == Verdict::kNoVerdict || station.value("local", false)) return text;
   return fmt::format("{} (as checked on host {})", text, station.value("host", ""));
 }

@@ -294,6 +294,18 @@ TEST(Liveness, AddsTheDelayOfALongPath) {
   }
 }
 
+TEST(Liveness, AddsTheDelayOfTheSlowerLanOnlyIfTheFasterHasFailed) {
+  for (const auto& [link, verdict] : {std::pair("archive1/a", Verdict::kPass), std::pair("archive1/b", Verdict::kFail),
+                                      std::pair("archive2/a", Verdict::kFail)}) {
+    SyntheticRun run(fmt::format(R"(link."archive1/b".delay_us = 10000
+        event = [{{at_ms = 50, type = 'isolate', target = 'archive1', from = 'u01.s1', duration_ms = 150}},
+                 {{at_ms = 50, type = 'link_down', target = '{}'}}])",
+                                 link));
+    run.add_alarm("archive1", Alarm::kNodeDead, "u01.s1", 220, 221);
+    EXPECT_EQ(run.write_and_check().verdict, verdict) << link;
+  }
+}
+
 TEST(Liveness, KnowsOfAFaultInTheWarmUp) {
   SyntheticRun run(
       "event = [{at_ms = -100, during_warm_up = true, type = 'pause', target = 'u01.s1', duration_ms = 100}]");

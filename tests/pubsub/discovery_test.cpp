@@ -180,6 +180,29 @@ TEST(Discovery, RestartBehindAFailedTrunkCausesNoStorm) {
   EXPECT_LE(station.announcement_count, 5 * station.nodes.size());
 }
 
+TEST(Discovery, ReplySupersedesTheIncarnationThatItsReceiverHolds) {
+  TestStation station(make_test_plant(1));
+  station.run_cycles(60);
+  constexpr NodeId kEndController = kController1 + 4;
+  // Each controller misses one more restart of the bridge than the next.
+  for (NodeId last = kController1; last < kEndController - 1; ++last) {
+    station.is_dropped = [=](NodeId source, NodeId receiver, LanId) {
+      return source == kBridge1 && receiver >= kController1 && receiver <= last;
+    };
+    station.boot_node(kBridge1);
+    station.run_cycles(30);
+  }
+  station.is_dropped = [](NodeId source, NodeId receiver, LanId) {
+    return receiver == kBridge1 && (source < kController1 || source >= kEndController);
+  };
+  station.nodes[kBridge1].clock_offset_cycles = -500;
+  for (auto& node : station.nodes) node.match_counts.clear();
+  station.boot_node(kBridge1);
+  station.run_cycles(8);
+  for (NodeId node = kController1; node < kEndController; ++node)
+    EXPECT_EQ(station.nodes[node].match_counts[kBridge1], 1) << node;
+}
+
 RC_GTEST_PROP(Discovery, ConvergesAfterRandomLossRestartsAndClockSteps, (std::uint64_t seed)) {
   static const PlantConfig plant = make_test_plant(1);
   Random random(seed);

@@ -54,3 +54,15 @@ def test_distant_archive_declares_a_dead_sensor(delay_ms):
         event = [{{ at_ms = 300, type = "crash", target = "u01.s1" }}]""")
     run_peerex("run", scenario, "--runtime", "inprocess", "--output", "run")
     assert "archive1,u01.s1,node_dead,1" in run_peerex("export", "run", "alarms").stdout
+
+
+@pytest.mark.known_bug
+@pytest.mark.xfail(strict=True, reason="journal/rack-uplink-is-not-named.md")
+def test_healthy_link_is_not_named_on_the_evidence_of_one_path():
+    scenario = write_scenario("""duration_ms = 1100
+        plant.unit_count = 3
+        event = [{ at_ms = 10, type = "link_down", target = "a.u01/up" },
+                 { at_ms = 300, type = "link_down", target = "b.rack3/up", direction = "out" },
+                 { at_ms = 500, type = "pause", target = "u01.c[12]", duration_ms = 250 }]""")
+    run_peerex("run", scenario, "--runtime", "inprocess", "--output", "run")
+    assert "u01.c4/a,link_down" not in run_peerex("export", "run", "alarms").stdout

@@ -402,4 +402,5 @@ def test_recomputation_is_repeated_if_one_of_its_nodes_is_killed():
         os.kill(read_process_table("run")["s1"], signal.SIGKILL)
         wait_until(lambda: "u01.b8" in read_nodes())
         os.kill(read_nodes()["u01.s5"], signal.SIGKILL)
-        wait_for_exit(launcher)
+        summary = wait_for_exit(launcher)
+    assert "; recomputed" in summary and "in one process" not in summary

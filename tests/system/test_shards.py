@@ -71,6 +71,13 @@ def test_missing_shards_are_named_and_give_no_verdict_until_the_merge_is_resumed
     assert read_document("merged")["verdict_counts"] == {"pass": 6}
 
 
+def test_resumed_merge_leaves_no_file_of_a_failure_that_it_no_longer_lists():
+    run_peerex("merge", *run_shards(FAILING_CAMPAIGN, (2,), 2, 1), "--output", "merged", expected_status=3)
+    run_peerex(*FAILING_CAMPAIGN, "--output", "merged", "--resume", expected_status=1)
+    run_peerex(*FAILING_CAMPAIGN, "--output", "whole", expected_status=1)
+    assert read_results("merged") == read_results("whole")
+
+
 def test_repeated_foreign_and_damaged_shards_are_named_and_nothing_is_written():
     shards = run_shards(PASSING_SWEEP, (1, 2), 3)
     shutil.copytree("shard2", "copy")

@@ -10,9 +10,25 @@ constexpr StepIndex kInnerLinkDelayCycles = kStatusPeriodCycles + 20;
 /// The path alarms with a long lease clear up to one period after those with a short one.
 constexpr StepIndex kMaskingCycles = StepIndex{2} * kHeartbeatPeriodCycles;
 
+/// Returns an observer's node_dead alarms, and its path_down alarms about other subjects. One about a dead subject is
+/// only waiting to clear.
+std::vector<AlarmChange> list_path_evidence(const ObserverAlarms& alarms, std::size_t node_count) {
+  std::vector<AlarmChange> changes;
+  if (alarms.active_events.empty()) return changes;
+  std::vector<bool> is_dead(node_count);
+  for (const auto& [time_ns, sequence, change] : alarms.active_events) {
+    if (change.alarm == Alarm::kNodeDead) is_dead[change.subject] = true;
+  }
+  for (const auto& [time_ns, sequence, change] : alarms.active_events) {
+    if (change.alarm == Alarm::kNodeDead || (change.alarm == Alarm::kPathDown && !is_dead[change.subject]))
+      changes.push_back(change);
+  }
+  return changes;
+}
+
 /// Returns the nodes whose paths are no evidence: they report nothing, or nothing is reported about them.
 std::vector<bool> find_unreachable_nodes(const AlarmCollector& collector, const std::vector<bool>& is_silent,
-                                         const std::vector<bool>& is_supported) {
+                                         const std::vector<bool>& is_live) {
   std::vector<bool> is_unreachable = is_silent;
   for (std::size_t observer = 0; observer < is_silent.size(); ++observer) {
     if (is_silent[observer]) continue;
@@ -21,7 +37,7 @@ std::vector<bool> find_unreachable_nodes(const AlarmCollector& collector, const 
     for (const auto& [time_ns, sequence, change] : alarms.active_events) {
       if (change.alarm == Alarm::kObserverIsolated) is_unreachable[change.subject] = true;
       // One observer that is cut off on both LANs must not discard the evidence about all of its subjects.
-      if (change.alarm == Alarm::kNodeDead && !is_supported[change.subject]) is_unreachable[change.subject] = true;
+      if (change.alarm == Alarm::kNodeDead && !is_live[change.subject]) is_unreachable[change.subject] = true;
     }
   }
   return is_unreachable;
@@ -83,7 +99,8 @@ void LinkMonitor::update_alarms(const AlarmCollector& collector, const std::vect
       counted_silence_ != is_silent) {
     counted_silence_ = is_silent;
     const std::vector<bool> is_supported = find_supported_nodes(collector, is_silent);
-    const std::vector<bool> is_unreachable = find_unreachable_nodes(collector, is_silent, is_supported);
+    const std::vector<bool> is_unreachable =
+        find_unreachable_nodes(collector, is_silent, find_live_nodes(collector, is_silent, is_supported));
     for (LanId lan = 0; lan < LanId{kLanCount}; ++lan) {
       count_paths(lan, collector, is_unreachable);
       failed_links_[lan] = find_failed_links(lan, is_silent, is_supported);
@@ -111,6 +128,22 @@ std::vector<bool> LinkMonitor::find_supported_nodes(const AlarmCollector& collec
   return is_supported;
 }
 
+std::vector<bool> LinkMonitor::find_live_nodes(const AlarmCollector& collector, const std::vector<bool>& is_silent,
+                                               const std::vector<bool>& is_supported) const {
+  std::vector<bool> is_live = is_supported;
+  std::vector<std::array<int, kLanCount>> alarm_counts(is_silent.size());
+  for (std::size_t observer = 0; observer < is_silent.size(); ++observer) {
+    if (is_silent[observer]) continue;
+    for (const AlarmChange& change : list_path_evidence(collector.get_alarms(observer), is_silent.size())) {
+      if (change.alarm != Alarm::kPathDown || is_live[change.subject]) continue;
+      const Path* const path = find_path(observer, change.subject);
+      if (path == nullptr || path->lease_cycles != shortest_leases_cycles_[change.subject]) continue;
+      if (++alarm_counts[change.subject][change.lan] >= 2) is_live[change.subject] = true;
+    }
+  }
+  return is_live;
+}
+
 const LinkMonitor::Path* LinkMonitor::find_path(NodeId observer, NodeId subject) const {
   const auto path = std::ranges::lower_bound(observer_paths_[observer], subject, {}, &Path::subject);
   return path == observer_paths_[observer].end() || path->subject != subject ? nullptr : &*path;
@@ -132,10 +165,10 @@ void LinkMonitor::count_paths(LanId lan, const AlarmCollector& collector, const 
   };
   bool has_down_path = false;
   for (NodeId observer = 0; observer < static_cast<NodeId>(is_unreachable.size()); ++observer) {
-    for (const AlarmEvent& event : collector.get_alarms(observer).active_events) {
-      const bool is_dead = event.change.alarm == Alarm::kNodeDead;
-      if (!is_dead && (event.change.alarm != Alarm::kPathDown || event.change.lan != lan)) continue;
-      const Path* const path = find_path(observer, event.change.subject);
+    for (const AlarmChange& change : list_path_evidence(collector.get_alarms(observer), is_unreachable.size())) {
+      const bool is_dead = change.alarm == Alarm::kNodeDead;
+      if (!is_dead && change.lan != lan) continue;
+      const Path* const path = find_path(observer, change.subject);
       if (path == nullptr) continue;
       count_path(*path, is_dead ? &PortCount::dead_count : &PortCount::down_count);
       has_down_path |= !is_dead;

@@ -58,6 +58,9 @@ class LinkMonitor {
   /// Returns the nodes that most of their heard observers with the shortest lease have not declared dead.
   [[nodiscard]] std::vector<bool> find_supported_nodes(const AlarmCollector& collector,
                                                        const std::vector<bool>& is_silent) const;
+  /// Returns the supported nodes, and those that two such observers hear on the same single LAN.
+  [[nodiscard]] std::vector<bool> find_live_nodes(const AlarmCollector& collector, const std::vector<bool>& is_silent,
+                                                  const std::vector<bool>& is_supported) const;
   /// Returns nullptr unless `observer` supervises `subject`.
   [[nodiscard]] const Path* find_path(NodeId observer, NodeId subject) const;
   void count_paths(LanId lan, const AlarmCollector& collector, const std::vector<bool>& is_unreachable);

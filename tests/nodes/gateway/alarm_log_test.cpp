@@ -146,6 +146,12 @@ TEST_P(AlarmLogTest, TrunkIsNamedAlthoughOneControllerDeclaresItsUnitDead) {
   EXPECT_THAT(run.list_rows(Alarm::kLinkDown), ElementsAre("+link_down b.rack2/up", "+link_down a.hall/up"));
 }
 
+TEST_P(AlarmLogTest, UplinkIsNamedAlthoughATrunkHasFailedBeforeIt) {
+  const MonitoredRun run = run_events(900, R"({at_ms = 10, type = "link_down", target = "a.hall/up"},
+    {at_ms = 300, type = "link_down", target = "b.rack2/up"})");
+  EXPECT_THAT(run.list_rows(Alarm::kLinkDown), ElementsAre("+link_down a.hall/up", "+link_down b.rack2/up"));
+}
+
 TEST_P(AlarmLogTest, ControllersLinkIsNamedAlthoughItDeclaresOneSensorDead) {
   const MonitoredRun run = run_events(700, R"({at_ms = 10, type = "link_down", target = "u02.s5/a"},
     {at_ms = 300, type = "link_down", target = "u02.c2/b"})");
