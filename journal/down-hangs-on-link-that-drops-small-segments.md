@@ -20,5 +20,4 @@ None.
 
 ## Test
 
-None in the project. The tester's script, which needs root and a packet filter, showed the bug in 5 of 5 runs and passed its one
-run after the fix. Two attempts with the tests' proxy timed out with and without the fix, for a reason that was not found.
+`HostNetworkTest.FlushEndsIfEveryConnectionDropsTheMessage`, with a socket filter.

@@ -14,18 +14,16 @@ same chunk. The simulator's wait for a command had no limit.
 
 ## Fix
 
-After two quick replacements of a session's connection, or one stalled step, later connections to that host use segments of 536
-bytes, so the link works. Failing the host instead was rejected: the simulator's host would keep a majority and lose both
-gateways.
+Connections use segments of 536 bytes, so the link works. Failing the host instead was rejected: the simulator's host would keep a
+majority and lose both gateways.
 
-For a filter that even small segments do not pass, a wait for a command ends after five quick replacements. That host then
-fails, and its rejoin is delayed as in `mtu-black-hole-of-one-rack-stops-plant.md`. Such a filter on the simulator's own host
-causes no takeover.
+For a filter that even those segments do not pass, a wait for a command ends after five quick replacements of the connection. That
+host then fails, and its rejoin is delayed as in `mtu-black-hole-of-one-rack-stops-plant.md`.
 
 ## Cost
 
-The connections of that pair of hosts need up to three times as many packets until one of them restarts.
+See `mtu-black-hole-of-simulator-host-crashes-all-racks.md`.
 
 ## Test
 
-The first two tests of `tests/system/test_distributed_links.py`, whose proxy stalls a connection by its segment size.
+`tests/system/test_distributed_links.py`, whose proxy stalls a connection by its segment size.

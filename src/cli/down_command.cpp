@@ -30,7 +30,8 @@ class DownCommand : public PlantCommand {
     std::string log = read_log();
     if (log.starts_with(earlier_log)) log.erase(0, earlier_log.size());
     const std::optional<ExitReport> report = receive_exit_report(connection.get());
-    if (report && log.find("Verdict: ") == std::string::npos) log += report->message;
+    if (report && log.find("Verdict: ") == std::string::npos && log.find(report->message) == std::string::npos)
+      log += report->message;
     fmt::print("{}The {} in {} has stopped.\n", log, exists(directory.get_host_path()) ? "host" : "plant",
                directory.get_path().string());
     const int exit_status = report ? report->exit_status : directory.read_state().exit_status;

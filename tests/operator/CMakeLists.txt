@@ -1,1 +1,1 @@
-peerex_add_tests(operator peerex_operator_service)
+peerex_add_tests(operator peerex_operator_distributed peerex_operator_service)

@@ -1,5 +1,6 @@
 """Joins hosts on loopback through a proxy that can damage their traffic."""
 
+import functools
 import itertools
 import random
 import select
@@ -12,6 +13,11 @@ from pathlib import Path
 
 from background import start_peerex
 from program import run_peerex, write_scenario
+
+# IPv4, and TCP with timestamps.
+PACKET_HEADER_SIZE = 52
+# That of a host with failure_timeout_ms = 1000. Its kernel never applies it, because the proxy acknowledges all data.
+TCP_USER_TIMEOUT_S = 5
 
 
 def bind_port() -> tuple[socket.socket, socket.socket]:
@@ -44,11 +50,10 @@ class Proxy(threading.Thread):
         self.udp_blocked_host = ""
         # This host can send datagrams but receives none. Its connections stall, as they do without acknowledgements.
         self.unreachable_host = ""
-        # A connection to this host stalls for good at its first 1,400 bytes in a row, in either direction, if its
-        # segments can exceed 1,000 bytes.
+        # A connection to this host stalls for good at its first 1,400 bytes in a row, in either direction.
         self.black_hole_host = ""
-        # The same, however small its segments are.
-        self.ignores_segment_size = False
+        # A connection of such a host stalls at its first packet of more bytes, until the sender's TCP_USER_TIMEOUT.
+        self.host_mtus: dict[str, int] = {}
         self.stop_event = threading.Event()
         self.max_datagram_size = 0
         self.process_ids: dict[str, int] = {}
@@ -92,17 +97,16 @@ class Proxy(threading.Thread):
         return ""
 
     def forward_connection(self, client: socket.socket, server_host: str) -> None:
-        client_host = None
+        @functools.cache
+        def list_hosts() -> tuple[str, str]:
+            return self.find_client_host(client), server_host
 
         def is_stalled() -> bool:
-            nonlocal client_host
-            if self.unreachable_host and client_host is None:
-                client_host = self.find_client_host(client)
-            return self.is_cut or (self.unreachable_host != "" and self.unreachable_host in (client_host, server_host))
+            return self.is_cut or (self.unreachable_host != "" and self.unreachable_host in list_hosts())
 
-        def is_too_large(data: bytes) -> bool:
-            return server_host == self.black_hole_host and len(data) > 1400 and (
-                self.ignores_segment_size or client.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG) > 1000)
+        def exceeds_mtu(data: bytes) -> bool:
+            packet_size = min(len(data), client.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG)) + PACKET_HEADER_SIZE
+            return any(packet_size > mtu and host in list_hosts() for host, mtu in self.host_mtus.items())
 
         def copy_bytes(source: socket.socket, destination: socket.socket) -> None:
             destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -111,7 +115,11 @@ class Proxy(threading.Thread):
                     data = source.recv(65536)
                     while is_stalled() and not self.stop_event.wait(0.01):
                         pass
-                    if is_too_large(data):
+                    if exceeds_mtu(data):
+                        self.stop_event.wait(TCP_USER_TIMEOUT_S)
+                        source.shutdown(socket.SHUT_RDWR)
+                        break
+                    if server_host == self.black_hole_host and len(data) > 1400:
                         while data:
                             data = source.recv(65536)
                     if not data:

@@ -207,3 +207,14 @@ def test_host_without_nodes_gives_a_thawed_simulator_no_majority():
             hosts.signal_host(name, signal.SIGCONT)
         run = wait_until(lambda: (run := read_runs("control")[1])["has_finished"] and run, TIMEOUT_S)
         assert "outside" not in [interval["verdict"] for interval in run["intervals"]]
+
+
+def test_down_prints_the_verdict_once_on_a_host_without_the_simulator():
+    with prepare_hosts(THREE_HOSTS, uses_proxy=False) as hosts:
+        hosts.start_hosts("a", "b")
+        run_peerex(*hosts.list_arguments("c"))
+        try:
+            wait_for_run(hosts)
+        finally:
+            output = subprocess.run([PROGRAM, "down", "--directory", "c"], capture_output=True, text=True).stdout
+        assert output.count("Verdict") == 1, output

@@ -354,8 +354,6 @@ void HostNetwork::end_session(HostId peer, HostSessionId session) {
   endpoint_->wake_thread();
 }
 
-void HostNetwork::reduce_segment_size(HostId peer) { endpoint_->sockets_.reduce_segment_size(peer); }
-
 bool HostNetwork::send_message(HostId peer, HostSessionId session, HostStreamId stream, ByteView content) {
   const Lock lock(endpoint_->mutex_);
   PeerLink& link = endpoint_->links_[peer];

@@ -117,10 +117,6 @@ class HostNetwork {
   /// Discards the session's unacknowledged messages and starts a new handshake, unless the session has already ended.
   void end_session(HostId peer, HostSessionId session);
 
-  /// Makes later connections to the peer use TCP segments that fit every IPv4 path, in both directions. That also
-  /// happens once a session's connection is replaced twice in quick succession.
-  void reduce_segment_size(HostId peer);
-
   /// Does not block. Returns false if `session` has ended, or if kMaxMessageSize would then be unacknowledged.
   bool send_message(HostId peer, HostSessionId session, HostStreamId stream, ByteView content);
   /// Sends at most kMaxDatagramSize bytes once, if there is a session. They arrive at most once, in any order.

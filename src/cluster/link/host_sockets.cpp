@@ -27,10 +27,8 @@ constexpr int kTcpRtoMinUs = 45;
 constexpr int kTcpDelayedAckMaxUs = 46;
 constexpr int kMinRetransmissionTimeoutUs = 20'000;
 constexpr int kMaxAcknowledgementDelayUs = 8'000;
-/// Fits an MTU of 1,280, which every tunnel that can carry IPv6 has. A SYN announces it, so it limits both directions.
-constexpr int kMaxSegmentSize = 1240;
-/// The default of RFC 9293, which fits the 576 bytes that every IPv4 path carries.
-constexpr int kMinSegmentSize = 536;
+/// The default of RFC 9293, which fits an MTU of 576. A SYN announces it, so it limits both directions.
+constexpr int kMaxSegmentSize = 536;
 /// The shortest that Linux allows.
 constexpr int kKeepaliveIntervalS = 1;
 
@@ -89,7 +87,6 @@ struct HostSockets::ResolvedHost {
   HostAddress host;
   std::atomic<in_addr_t> address = INADDR_ANY;
   std::atomic<bool> is_resolving = false;
-  std::atomic<bool> needs_small_segments = false;
 };
 
 std::string resolve_host(const HostAddress& host) { return format_address(resolve_address(host, true)); }
@@ -170,16 +167,9 @@ std::optional<sockaddr_in> HostSockets::find_socket_address(HostId host) const {
   return sockaddr_in{AF_INET, htons(hosts_[host]->host.port), {address}};
 }
 
-void HostSockets::reduce_segment_size(HostId host) const {
-  if (hosts_[host]->needs_small_segments.exchange(true)) return;
-  print_diagnostic(
-      "peerex: connections to host {} stall; its path may drop large packets, so they now use small ones\n",
-      hosts_[host]->host.name);
-}
-
 FileDescriptor HostSockets::connect_to_host(HostId host) const {
   FileDescriptor result = create_tcp_socket();
-  set_option(result, IPPROTO_TCP, TCP_MAXSEG, hosts_[host]->needs_small_segments ? kMinSegmentSize : kMaxSegmentSize);
+  set_option(result, IPPROTO_TCP, TCP_MAXSEG, kMaxSegmentSize);
   set_option(result, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(result, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIntervalS);
   set_option(result, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalS);

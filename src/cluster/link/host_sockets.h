@@ -37,8 +37,6 @@ class HostSockets {
   [[nodiscard]] in_addr_t get_address(HostId host) const;
   /// Resolves the host's name again on another thread, at most once a second. A failure keeps the last address.
   void refresh_address(HostId host) const;
-  /// See HostNetwork::reduce_segment_size().
-  void reduce_segment_size(HostId host) const;
   /// Starts to connect. A failure shows in the first read. The kernel probes an idle connection, and closes one whose
   /// data or probes stay unacknowledged for well over the failure timeout.
   [[nodiscard]] FileDescriptor connect_to_host(HostId host) const;

@@ -15,7 +15,6 @@ constexpr TimeNs kMaxChunkIntervalNs = kMinConnectionTimeoutNs / 4;
 /// Heartbeats stop counting after this many connection timeouts, because no message can reach the peer.
 constexpr int kMaxConnectionTimeoutCount = 3;
 /// A path that drops large packets passes each handshake, and then stalls at the same chunk.
-constexpr int kReplacementsBeforeSmallSegments = 2;
 constexpr int kReplacementsBeforeUnstable = 5;
 constexpr int kMaxChunksPerExchange = 8;
 constexpr HostStreamId kHeartbeatStream = ~HostStreamId{0};
@@ -43,7 +42,6 @@ void PeerLink::adopt_connection(std::unique_ptr<TlsConnection> connection, TlsCo
       std::exchange(connection_age_ns_, 0) < kMaxConnectionTimeoutCount * connection_timeout_ns_ &&
       session_token == session_token_;
   quick_replacement_count_ = is_quick_replacement ? quick_replacement_count_ + 1 : 0;
-  if (quick_replacement_count_ == kReplacementsBeforeSmallSegments) sockets_.reduce_segment_size(peer_);
   if (session_token != session_token_) {
     end_session();
     session_token_ = session_token;

@@ -16,6 +16,8 @@ namespace peerex {
 namespace {
 
 constexpr std::chrono::nanoseconds kFailureCheckInterval{kReceiveTimeoutNs};
+/// In plant time. A link that drops large packets can still pass the first few steps after a rejoin.
+constexpr TimeNs kStallRecoveryNs = 100 * kMillisecond;
 
 }  // namespace
 
@@ -122,6 +124,7 @@ bool RemoteHost::collect_steps(int worker_index, StepSink& sink, TimeNs timeout_
   {
     const std::lock_guard lock(mutex_);
     finish_wait(worker.session, worker.send_time, has_outputs);
+    if (has_outputs && time_ns_ > stall_time_ns_ + kStallRecoveryNs) is_stalled_ = false;
   }
   if (has_outputs) {
     deliver_outputs(worker, ByteStreamReader(*reply), sink);
@@ -318,7 +321,10 @@ void RemoteHost::finish_wait(HostSessionId session, Clock::time_point start_time
   if (has_reply || session != session_) return;
   if (has_stalled(start_time) && !FailureDetector(network_).has_failed(channel_.get_peer(), session)) {
     backoff_.record_stall(Clock::now());
-    network_.reduce_segment_size(channel_.get_peer());
+    is_stalled_ = true;
+    stall_time_ns_ = time_ns_;
+    print_diagnostic("peerex: a connection to host {} has stalled although its heartbeats arrive; check the link\n",
+                     channel_.get_peer_name());
   }
   network_.end_session(channel_.get_peer(), session_.exchange(kNoHostSession));
   for (auto& [node, remote] : nodes_) {

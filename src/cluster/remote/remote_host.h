@@ -40,6 +40,8 @@ class RemoteHost {
   /// Lets a failed host rejoin if it is back, and then returns the nodes whose data it has lost, wholly or in part.
   [[nodiscard]] std::map<NodeId, DiskState> try_rejoin(TimeNs time_ns);
   [[nodiscard]] bool has_failed() const { return session_ == kNoHostSession; }
+  /// Returns whether the host has failed although its heartbeats arrived, and has not recovered since. Thread-safe.
+  [[nodiscard]] bool is_stalled() const { return is_stalled_; }
   /// Returns whether the host has failed at any time since the previous call. Thread-safe.
   [[nodiscard]] bool take_failure() { return has_new_failure_.exchange(false) || has_failed(); }
   /// Ends the host's nodes. Returns nullopt if the host has failed.
@@ -128,10 +130,12 @@ class RemoteHost {
   /// kNoHostSession while the host has failed.
   std::atomic<HostSessionId> session_ = kNoHostSession;
   std::atomic<bool> has_new_failure_ = false;
+  std::atomic<bool> is_stalled_ = false;
   std::map<NodeId, RemoteNode> nodes_;
   /// A command has been sent since the last reply. Steps take other connections, so they could overtake it.
   bool has_unconfirmed_command_ = false;
   TimeNs time_ns_ = 0;
+  TimeNs stall_time_ns_ = 0;
   double max_wait_ms_ = 0;
   int failure_count_ = 0;
   int rejoin_count_ = 0;

@@ -22,6 +22,8 @@ class RemoteNodes {
   [[nodiscard]] bool has_nodes(HostId host) const { return hosts_.contains(host); }
   /// Requires has_nodes(). Call it only from a callback of the simulation.
   [[nodiscard]] bool has_failed(HostId host) const { return hosts_.at(host)->has_failed(); }
+  /// See RemoteHost::is_stalled(). Requires has_nodes(host).
+  [[nodiscard]] bool is_stalled(HostId host) const { return hosts_.at(host)->is_stalled(); }
 
  private:
   [[nodiscard]] std::unique_ptr<NodeExecutor> create_executor(const HostEnvironment& environment,

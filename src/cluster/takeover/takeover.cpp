@@ -14,9 +14,11 @@ void Takeover::request_stop() {
   if (!has_stopped() && !stop_request_ns_) stop_request_ns_ = now_ns_;
 }
 
-void Takeover::advance(TimeNs now_ns, HostSet live_hosts) {
+void Takeover::advance(TimeNs now_ns, HostSet live_hosts, HostSet unstable_hosts) {
   now_ns_ = now_ns;
   live_hosts_ = live_hosts;
+  unstable_hosts_ = unstable_hosts;
+  check_stalled_hosts(unstable_hosts);
   std::erase_if(reports_, [&](const auto& entry) { return !live_hosts_.test(entry.first); });
   // The majority takes over, and clients of the minority must not read from a second plant.
   if (owns_newest_run() && !options_.quorum.is_quorum(live_hosts_)) abandoned_run_ = state_.get_run_number();
@@ -34,6 +36,11 @@ void Takeover::advance(TimeNs now_ns, HostSet live_hosts) {
   if (std::exchange(majority_run_, majority_run) != majority_run) majority_since_ns_ = now_ns;
 }
 
+void Takeover::check_stalled_hosts(const HostSet& stalled_hosts) {
+  if (!owns_newest_run() || stalled_hosts.none() || options_.quorum.is_quorum(live_hosts_ & ~stalled_hosts)) return;
+  stalled_run_ = abandoned_run_ = state_.get_run_number();
+}
+
 HostReport Takeover::make_report() const {
   return {.boot_id = options_.boot_id,
           .requested_run = needs_new_run() ? state_.get_run_number() + 1 : 0,
@@ -41,7 +48,7 @@ HostReport Takeover::make_report() const {
           .served_run = served_run_,
           .first_run = first_run_,
           .stop_request_age_ns = has_stopped() ? now_ns_ - stop_request_ns_.value_or(now_ns_) : 0,
-          .can_simulate = can_simulate(),
+          .can_simulate = can_simulate() && !has_newest_run_stalled(),
           .has_stopped = has_stopped()};
 }
 
@@ -132,15 +139,18 @@ bool Takeover::needs_new_run() const {
   if (state_.runs.empty()) return std::ranges::all_of(state_.hosts, &HostEntry::has_initial_files);
   const RunEntry& run = state_.runs.back();
   if (run.has_finished || run.stop_count != state_.stop_count) return true;
-  // A stop waits for the check of an owner that is still there.
+  // A stop waits for the check of an owner that is still there and can report its result.
   const auto is_ended = [&](std::uint64_t boot_id, std::uint64_t abandoned_run, bool is_checking) {
     return boot_id != run.owner_boot_id || (state_.is_stop_requested ? !is_checking : abandoned_run >= run.number);
   };
-  if (run.owner == options_.self) return is_ended(options_.boot_id, abandoned_run_, progress_.number == run.number);
+  if (run.owner == options_.self)
+    return is_ended(options_.boot_id, abandoned_run_, progress_.number == run.number && !has_newest_run_stalled());
   if (!live_hosts_.test(run.owner)) return true;
   const auto report = reports_.find(run.owner);
-  return report != reports_.end() &&
-         is_ended(report->second.boot_id, report->second.abandoned_run, report->second.requested_run <= run.number);
+  if (report == reports_.end()) return false;
+  // The owner's proposal has arrived, but the decision cannot reach it.
+  if (unstable_hosts_.test(run.owner) && report->second.requested_run == run.number) return true;
+  return is_ended(report->second.boot_id, report->second.abandoned_run, report->second.requested_run <= run.number);
 }
 
 bool Takeover::has_lost_owner() const {
@@ -170,9 +180,10 @@ bool Takeover::should_start_run() const {
   if (!has_seen_run_ && find_requesters().count() < options_.quorum.host_count && now_ns_ < boot_ns_ + kStartTimeoutNs)
     return false;
   // Each preferred candidate gets its turn first.
-  const auto rank =
-      std::count_if(options_.candidates.begin(), std::ranges::find(options_.candidates, options_.self),
-                    [&](HostId peer) { return reports_.contains(peer) && reports_.at(peer).can_simulate; });
+  const std::vector<HostId>& candidates = options_.candidates;
+  const auto rank = std::count_if(
+      candidates.begin(), has_newest_run_stalled() ? candidates.end() : std::ranges::find(candidates, options_.self),
+      [&](HostId peer) { return reports_.contains(peer) && reports_.at(peer).can_simulate; });
   return now_ns_ >= majority_since_ns_ + rank * options_.failure_timeout_ns / 2;
 }
 

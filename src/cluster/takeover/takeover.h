@@ -83,8 +83,9 @@ class Takeover {
 
   void set_agreed_state(ClusterState state) { state_ = std::move(state); }
   void add_report(HostId sender, const HostReport& report);
-  /// Call it often. `live_hosts` are this host and those that the failure detector hears.
-  void advance(TimeNs now_ns, HostSet live_hosts);
+  /// Call it often. `live_hosts` are this host and those that the failure detector hears. `unstable_hosts` have
+  /// HostStatus::is_connection_unstable.
+  void advance(TimeNs now_ns, HostSet live_hosts, HostSet unstable_hosts = {});
 
   [[nodiscard]] HostReport make_report() const;
   /// Returns the successor of the agreed state that this host needs, if any. A new run starts no lower than
@@ -117,6 +118,9 @@ class Takeover {
   [[nodiscard]] RunProgress& get_progress() { return progress_; }
   /// Lets another host take over, although this one still checks its run.
   void abandon_run() { abandoned_run_ = std::max(abandoned_run_, progress_.number); }
+  /// Abandons this host's run if the live hosts without `stalled_hosts`, whose connections carry no data, are no
+  /// quorum. Every other candidate then precedes this host for the next run.
+  void check_stalled_hosts(const HostSet& stalled_hosts);
   /// Makes this process start no more runs.
   void withdraw_candidacy() { is_withdrawn_ = true; }
   void request_stop();
@@ -131,6 +135,7 @@ class Takeover {
   /// then continues its run unless a majority has agreed on the next.
   [[nodiscard]] bool is_waiting_for_owner() const;
   [[nodiscard]] bool can_simulate() const;
+  [[nodiscard]] bool has_newest_run_stalled() const { return stalled_run_ == state_.get_run_number(); }
   /// Returns this host, and the peers that request the next run.
   [[nodiscard]] HostSet find_requesters() const;
   [[nodiscard]] bool should_start_run() const;
@@ -142,6 +147,7 @@ class Takeover {
   TimeNs now_ns_;
   ClusterState state_;
   HostSet live_hosts_;
+  HostSet unstable_hosts_;
   /// The newest of each live peer.
   std::map<HostId, HostReport> reports_;
   /// The run that a majority requests, or 0, and since when.
@@ -151,6 +157,8 @@ class Takeover {
 
   RunProgress progress_;
   std::uint64_t abandoned_run_ = 0;
+  /// The last run that check_stalled_hosts() has abandoned.
+  std::optional<std::uint64_t> stalled_run_;
   std::uint64_t served_run_ = 0;
   std::uint64_t first_run_ = 0;
   bool has_initial_files_ = false;

@@ -93,16 +93,19 @@ void TakeoverService::update_takeover(const Decision& decision, TimeNs now_ns) {
     proposal_ns_.reset();
   }
   HostSet live_hosts;
+  HostSet unstable_hosts;
   for (std::size_t host = 0; host < network_.get_placement().hosts.size(); ++host) {
+    const HostStatus status = network_.get_status(host);
+    unstable_hosts[host] = status.is_connection_unstable;
     // Reports and leases are datagrams, so a host that is heard only through its connection cannot take part.
-    live_hosts[host] = host == network_.get_own_id() ||
-                       (FailureDetector(network_).is_heard(host) && !network_.get_status(host).are_datagrams_blocked);
+    live_hosts[host] =
+        host == network_.get_own_id() || (FailureDetector(network_).is_heard(host) && !status.are_datagrams_blocked);
   }
 
   std::unique_lock lock(mutex_);
   if (state) takeover_.set_agreed_state(*state);
   receive_reports();
-  takeover_.advance(now_ns, live_hosts);
+  takeover_.advance(now_ns, live_hosts, unstable_hosts);
   const std::uint64_t active_run = takeover_.get_active_run();
   if (std::exchange(active_runs_[network_.get_own_id()], active_run) != active_run) next_report_ns_ = 0;
   lease_.set_run(active_run, active_run == 0 ? 0 : takeover_.get_state().runs.back().owner);

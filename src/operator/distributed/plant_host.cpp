@@ -280,8 +280,10 @@ class PlantHost {
 
   void record_majority_cycle(const RemoteNodes& remote_nodes, const ContinuedRun& run) {
     HostSet hosts = HostSet().set(self_);
+    HostSet stalled_hosts;
     for (std::size_t host = 0; host < placement_.hosts.size(); ++host) {
       if (host == self_) continue;
+      stalled_hosts[host] = candidates_.size() > 1 && remote_nodes.has_nodes(host) && remote_nodes.is_stalled(host);
       // No step waits for a host without nodes, so it must drop out before those that fell silent together with it.
       hosts[host] = remote_nodes.has_nodes(host) ? !remote_nodes.has_failed(host)
                                                  : run.is_served_by(host) && network_.get_status(host).silence_ns <=
@@ -291,8 +293,11 @@ class PlantHost {
       const std::scoped_lock lock(joined_hosts_mutex_);
       joined_hosts_ = hosts;
     }
-    if (get_quorum_rule(placement_).is_quorum(hosts))
-      majority_cycle_ = takeover_.access_takeover([](Takeover& takeover) { return takeover.get_progress().cycle; });
+    takeover_.access_takeover([&](Takeover& takeover) {
+      takeover.check_stalled_hosts(stalled_hosts);
+      if (get_quorum_rule(placement_).is_quorum(hosts & ~stalled_hosts))
+        majority_cycle_ = takeover.get_progress().cycle;
+    });
   }
 
   /// Returns each unit's newest setpoint on the hosts that answer, and adds their lost stores to `scenario`.
@@ -512,7 +517,7 @@ int run_plant_host(HostDirectory& host, const RunOptions& options, std::size_t m
   PlantHost plant_host(host, options, max_event_count, run);
   const Verdict verdict = plant_host.run_tasks(on_ready);
   const int exit_status = get_exit_status(verdict);
-  host.record_exit(exit_status, fmt::format("Verdict: {}\n", get_name(verdict)));
+  host.record_exit(exit_status, format_total_verdict(get_name(verdict)));
   return exit_status;
 }
 

@@ -51,7 +51,9 @@ std::string format_runs(const json& document) {
                           is_unchecked ? " (the host has not checked this history)" : "");
     }
   }
-  return text + fmt::format("Verdict since `up`: {}\n", document["verdict"].get<std::string>());
+  return text + format_total_verdict(document["verdict"].get<std::string>());
 }
+
+std::string format_total_verdict(std::string_view verdict) { return fmt::format("Verdict since `up`: {}\n", verdict); }
 
 }  // namespace peerex

@@ -15,5 +15,7 @@ namespace peerex {
 
 /// Returns a line for each interval of a document of describe_runs(), and one for the verdict.
 [[nodiscard]] std::string format_runs(const nlohmann::json& document);
+/// Returns the last line of format_runs().
+[[nodiscard]] std::string format_total_verdict(std::string_view verdict);
 
 }  // namespace peerex

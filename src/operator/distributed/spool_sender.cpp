@@ -1,5 +1,6 @@
 #include "operator/distributed/spool_sender.h"
 
+#include <algorithm>
 #include <cstring>
 
 namespace peerex {
@@ -24,6 +25,13 @@ void SpoolSender::set_run(std::optional<Run> run) {
   const std::scoped_lock lock(mutex_);
   run_ = std::move(run);
   replicated_cycles_.clear();
+  failed_hosts_.clear();
+}
+
+std::vector<HostId> SpoolSender::order_hosts(std::vector<HostId> hosts) const {
+  const std::scoped_lock lock(mutex_);
+  std::ranges::stable_partition(hosts, [&](HostId host) { return !failed_hosts_.contains(host); });
+  return hosts;
 }
 
 bool SpoolSender::has_run() const {
@@ -45,10 +53,16 @@ std::shared_ptr<void> SpoolSender::send_segment(NodeId node, std::string_view pa
 
   std::size_t replica_count = 0;
   send_permits_.acquire();
-  for (const HostId host : run.list_hosts()) {
-    if (replica_count < run.replica_count &&
-        spools_.send_segment(host, run.number, *file, writes.back().offset, *segment))
+  for (const HostId host : order_hosts(run.list_hosts())) {
+    if (replica_count == run.replica_count) break;
+    const bool is_stored = spools_.send_segment(host, run.number, *file, writes.back().offset, *segment);
+    const std::scoped_lock result_lock(mutex_);
+    if (is_stored) {
       ++replica_count;
+      failed_hosts_.erase(host);
+    } else {
+      failed_hosts_.insert(host);
+    }
   }
   send_permits_.release();
 

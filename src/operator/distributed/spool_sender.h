@@ -43,6 +43,9 @@ class SpoolSender {
   /// A record that is older than this many replicated ones of its sensor counts as replicated.
   static constexpr std::size_t kMaxReplicatedCycleCount = 1024;
 
+  /// Moves failed_hosts_ to the end, because each attempt can stall the plant for a whole call timeout.
+  [[nodiscard]] std::vector<HostId> order_hosts(std::vector<HostId> hosts) const;
+
   const Layout& layout_;
   const SpoolReplication& spools_;
   std::counting_semaphore<kMaxSegmentCount> send_permits_{kMaxSegmentCount};
@@ -52,6 +55,8 @@ class SpoolSender {
   std::list<SpoolFile> pending_replicas_;
   /// For each sensor, the newest triggers whose whole spools another host has stored.
   std::map<NodeId, std::set<Cycle>> replicated_cycles_;
+  /// The hosts that have not stored the last segment that they were sent.
+  std::set<HostId> failed_hosts_;
 };
 
 }  // namespace peerex

@@ -9,6 +9,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <future>
 #include <random>
 #include <thread>
 
@@ -31,6 +32,26 @@ std::vector<std::byte> make_content(std::size_t size) {
   std::vector<std::byte> content(size);
   std::ranges::generate(content, [random = std::minstd_rand(size)]() mutable { return std::byte(random() >> 8); });
   return content;
+}
+
+/// Drops each packet of over 500 bytes that `socket`, or a socket that it accepts, receives.
+void filter_large_packets(int socket) {
+  std::array<sock_filter, 4> drop_large_packets{{BPF_STMT(BPF_LD | BPF_W | BPF_LEN, 0),
+                                                 BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, 500, 0, 1),
+                                                 BPF_STMT(BPF_RET | BPF_K, 0), BPF_STMT(BPF_RET | BPF_K, 65'535)}};
+  const sock_fprog filter{drop_large_packets.size(), drop_large_packets.data()};
+  ASSERT_EQ(setsockopt(socket, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter), 0);
+}
+
+/// Returns this process's first listening socket, or -1.
+int find_listener() {
+  for (int descriptor = 0; descriptor < FD_SETSIZE; ++descriptor) {
+    int is_listening = 0;
+    socklen_t size = sizeof is_listening;
+    getsockopt(descriptor, SOL_SOCKET, SO_ACCEPTCONN, &is_listening, &size);
+    if (is_listening != 0) return descriptor;
+  }
+  return -1;
 }
 
 class HostNetworkTest : public testing::Test {
@@ -151,17 +172,26 @@ TEST_F(HostNetworkTest, DedicatedConnectionClosesIfOnlyTheLargeReplyIsDropped) {
   std::unique_ptr<TlsConnection> client;
   ASSERT_TRUE(wait_until([&] { return client || (client = hosts_[1]->open_connection(0, 1, 9)); }));
   const AcceptedConnection server = hosts_[0]->accept_connection(9, kTimeoutNs).value();
-  std::array<sock_filter, 4> drop_large_packets{{BPF_STMT(BPF_LD | BPF_W | BPF_LEN, 0),
-                                                 BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, 1000, 0, 1),
-                                                 BPF_STMT(BPF_RET | BPF_K, 0), BPF_STMT(BPF_RET | BPF_K, 65'535)}};
-  const sock_fprog filter{drop_large_packets.size(), drop_large_packets.data()};
-  ASSERT_EQ(setsockopt(client->get_poll_request().fd, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter), 0);
+  filter_large_packets(client->get_poll_request().fd);
   server.connection->send_message(make_content(2000));
   EXPECT_FALSE(client->receive_message(kTimeoutNs));
   EXPECT_FALSE(client->is_open());
 }
 
-TEST_F(HostNetworkTest, SegmentsFitAnMtuOf1280InBothDirections) {
+TEST_F(HostNetworkTest, FlushEndsIfEveryConnectionDropsTheMessage) {
+  placement_.failure_timeout_ns = 2 * kSecond;
+  start_host(1);
+  filter_large_packets(find_listener());
+  start_host(0);
+  const HostSessionId session = hosts_[0]->wait_for_session(1);
+  ASSERT_TRUE(hosts_[0]->send_message(1, session, 5, make_content(2000)));
+  const std::future<void> flush = std::async(std::launch::async, [&] { hosts_[0]->flush_messages(); });
+  EXPECT_EQ(flush.wait_for(std::chrono::nanoseconds(kTimeoutNs)), std::future_status::ready);
+  EXPECT_FALSE(hosts_[1]->receive_message(5, 0));
+  hosts_[0]->end_session(1, session);
+}
+
+TEST_F(HostNetworkTest, SegmentsFitAnMtuOf576InBothDirections) {
   connect_hosts();
   const std::unique_ptr<TlsConnection> client = hosts_[1]->open_connection(0, 1, 9);
   ASSERT_NE(client, nullptr);
@@ -170,7 +200,7 @@ TEST_F(HostNetworkTest, SegmentsFitAnMtuOf1280InBothDirections) {
     int segment_size = 0;
     socklen_t size = sizeof segment_size;
     ASSERT_EQ(getsockopt(connection->get_poll_request().fd, IPPROTO_TCP, TCP_MAXSEG, &segment_size, &size), 0);
-    EXPECT_LE(segment_size, 1240);
+    EXPECT_LE(segment_size, 536);
   }
 }
 

@@ -228,6 +228,52 @@ TEST(Takeover, RestartOfAllHostsIsNoTakeoverIfTheOwnerBootsLast) {
   EXPECT_FALSE(hosts.get_takeover(hosts.get_newest_run().owner).is_takeover());
 }
 
+TEST(Takeover, OwnerAbandonsItsRunOnlyIfAMajorityHasStalled) {
+  SimulatedHosts hosts(5, 1);
+  hosts.run_for(5 * kSecond);
+  hosts.get_takeover(0).check_stalled_hosts(0b00110);
+  hosts.run_for(5 * kSecond);
+  EXPECT_EQ(hosts.get_run_count(), 1);
+  hosts.get_takeover(0).check_stalled_hosts(0b01110);
+  hosts.run_for(5 * kSecond);
+  EXPECT_EQ(hosts.get_run_count(), 2);
+  EXPECT_EQ(hosts.get_newest_run().owner, 1);
+}
+
+TEST(Takeover, StalledOwnerStartsTheNextRunIfNoOtherHostCan) {
+  SimulatedHosts hosts(3, 1);
+  hosts.run_for(5 * kSecond);
+  for (const HostId host : {1, 2}) hosts.get_takeover(host).withdraw_candidacy();
+  hosts.get_takeover(0).check_stalled_hosts(0b110);
+  hosts.run_for(5 * kSecond);
+  EXPECT_EQ(hosts.get_run_count(), 2);
+}
+
+TEST(Takeover, StopDoesNotWaitForTheCheckOfAStalledOwner) {
+  SimulatedHosts hosts(3, 1);
+  hosts.run_for(5 * kSecond);
+  Takeover owner = hosts.get_takeover(0);
+  ClusterState state = owner.get_state();
+  state.is_stop_requested = true;
+  owner.set_agreed_state(state);
+  owner.abandon_run();
+  EXPECT_EQ(owner.make_report().requested_run, 0);
+  owner.advance(6 * kSecond, 0b111, 0b110);
+  EXPECT_EQ(owner.make_report().requested_run, 2);
+}
+
+TEST(Takeover, ReplacesAnOwnerThatCannotLearnOfItsRun) {
+  SimulatedHosts hosts(3, 1);
+  hosts.run_for(5 * kSecond);
+  Takeover peer = hosts.get_takeover(1);
+  peer.advance(6 * kSecond, 0b111, 0b001);
+  EXPECT_EQ(peer.make_report().requested_run, 0);
+  peer.add_report(0, {.boot_id = hosts.get_newest_run().owner_boot_id, .requested_run = 1});
+  EXPECT_EQ(peer.make_report().requested_run, 2);
+  peer.advance(7 * kSecond, 0b111);
+  EXPECT_EQ(peer.make_report().requested_run, 0);
+}
+
 TEST(Takeover, RemembersABreachBeyondTheListedRuns) {
   SimulatedHosts hosts(4, 1);
   hosts.run_for(5 * kSecond);
