@@ -6,6 +6,7 @@ import struct
 import time
 from contextlib import contextmanager
 
+import pytest
 from background import read_process_table
 from program import wait_until
 from running_plant import SMALL_PLANT, TIMEOUT_S, start_plant
@@ -62,6 +63,20 @@ def test_later_data_on_a_connection_does_not_renew_an_old_request():
         for client in http_clients:
             with client:
                 assert client.makefile("rb").read().startswith(b"HTTP/1.1 503")
+        assert plant.fetch_json(SETPOINT_PATH, 1)["value_pu"] == 1.02
+
+
+@pytest.mark.parametrize("interface", ["modbus", "http"])
+def test_write_that_arrives_shortly_before_the_resume_does_not_replace_a_newer_setpoint(interface):
+    with start_plant(*SMALL_PLANT, "--allow-modbus-writes") as plant:
+        with pause_gateway(plant):
+            client = connect_client(plant.modbus_port if interface == "modbus" else plant.http_port)
+            client.sendall(MODBUS_WRITE if interface == "modbus" else
+                           encode_post(plant, SETPOINT_PATH, {"value_pu": 0.97, "request_id": "old"}))
+            assert plant.send_request(SETPOINT_PATH, {"value_pu": 1.02}, 1)[0] == 200
+        with client:
+            reply = client.makefile("rb").read(9 if interface == "modbus" else 12)
+        assert reply.endswith(bytes([0x90, 6]) if interface == "modbus" else b" 504")
         assert plant.fetch_json(SETPOINT_PATH, 1)["value_pu"] == 1.02
 
 

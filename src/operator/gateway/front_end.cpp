@@ -13,6 +13,7 @@
 #include "core/request_id.h"
 #include "nodes/gateway/request_queue.h"
 #include "operator/plant/token.h"
+#include "operator/view/resume_clock.h"
 
 namespace peerex {
 namespace {
@@ -38,6 +39,10 @@ AttemptKind get_attempt_kind(const SetpointSubmission& submission) {
   return is_gateway_request_id(submission.request_id) ? AttemptKind::kRetry : submission.declared_kind;
 }
 
+std::uint64_t get_known_version(const PlantModel& model, UnitId unit) {
+  return model.summarize_unit(unit).status.value_or(ControllerStatus{}).setpoint.version;
+}
+
 }  // namespace
 
 Awaitable<void> sleep_for(std::chrono::milliseconds duration) {
@@ -48,6 +53,7 @@ Awaitable<void> sleep_for(std::chrono::milliseconds duration) {
 FrontEnd::FrontEnd(const PlantConfig& plant, NodeId gateway, const FrontEndOptions& options)
     : options_(options),
       model_(plant, gateway),
+      versions_before_pause_(plant.layout.unit_count),
       report_signal_(context_, check_system_call(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")) {
   spawn_task(receive_reports());
   spawn_task(poll_telemetry());
@@ -74,7 +80,7 @@ void FrontEnd::spawn_task(Awaitable<void> task) {
 Awaitable<SetpointOutcome> FrontEnd::submit_setpoint(SetpointSubmission submission) {
   const auto& [unit, mode, value_pu, request_id, arrival_time, returns_request_id, declared_kind] = submission;
   const TimeNs start_ns = step_time_ns_;
-  const std::uint64_t known_version = model_.summarize_unit(unit).status.value_or(ControllerStatus{}).setpoint.version;
+  const std::uint64_t known_version = get_known_version(model_, unit);
   SetpointOutcome outcome{
       .reply = {.result = SetpointResult::kRefused, .reason = ReplyReason::kInvalidValue},
       .request_id = request_id.empty() ? make_gateway_request_id(known_version, generate_token()) : request_id,
@@ -88,8 +94,12 @@ Awaitable<SetpointOutcome> FrontEnd::submit_setpoint(SetpointSubmission submissi
   if (request.kind == AttemptKind::kRetriable && unknown_requests_.is_superseded(request, known_version, start_ns))
     request.kind = AttemptKind::kRetry;
   const bool needs_controllers = is_valid || may_have_been_valid(request, model_.get_plant());
+  bool is_superseded = false;
+  if (needs_controllers) is_superseded = co_await is_superseded_in_pause(unit, arrival_time);
   if (needs_controllers && options_.legacy_request_ids.is_expired(unit, request.request_key)) {
     outcome.reply = {.result = SetpointResult::kUnknown, .reason = ReplyReason::kRequestIdExpired};
+  } else if (is_superseded) {
+    outcome.reply = make_unwritten_reply(request, ReplyReason::kTimeout);
   } else if (needs_controllers) {
     const auto pending = co_await execute_request(request, outcome.request_id, arrival_time);
     outcome.reply = *pending->reply;
@@ -111,6 +121,23 @@ Awaitable<std::optional<Setpoint>> FrontEnd::read_setpoint(UnitId unit, WallTime
   const auto pending = co_await execute_request(request, generate_token(), arrival_time);
   if (pending->reply->result != SetpointResult::kAcknowledged) co_return std::nullopt;
   co_return pending->committed_setpoint;
+}
+
+Awaitable<bool> FrontEnd::is_superseded_in_pause(UnitId unit, WallTime arrival_time) {
+  record_versions_before_pause();
+  if (arrival_time > resume_time_) co_return false;
+  const WallTime resume_time = resume_time_;
+  const std::uint64_t previous_version = versions_before_pause_[unit];
+  const std::optional<Setpoint> setpoint = co_await read_setpoint(unit, arrival_time);
+  // After another stop, the result of the read can be outdated.
+  co_return !setpoint || setpoint->version > previous_version || get_resume_time() != resume_time;
+}
+
+void FrontEnd::record_versions_before_pause() {
+  const WallTime previous_time = std::exchange(resume_time_, get_resume_time());
+  if (resume_time_ <= previous_time + kMaxRequestAge) return;
+  for (std::size_t unit = 0; unit < versions_before_pause_.size(); ++unit)
+    versions_before_pause_[unit] = get_known_version(model_, unit);
 }
 
 Awaitable<std::shared_ptr<FrontEnd::PendingRequest>> FrontEnd::execute_request(ClientRequest request,
@@ -200,6 +227,7 @@ Awaitable<void> FrontEnd::poll_gateway_addresses() {
 }
 
 void FrontEnd::apply_report(StepReport& report) {
+  record_versions_before_pause();
   model_.add_alarm_entries(report.alarm_entries);
   if (report.view) model_.update_view(std::move(*report.view), report.time_ns, report.wall_time);
   const auto get_content = [](const ClientRequest& request) {

@@ -101,6 +101,10 @@ class FrontEnd {
     Setpoint committed_setpoint;
   };
 
+  /// Returns whether a request has waited in a stopped process, and `unit` may have got a setpoint since the stop.
+  [[nodiscard]] Awaitable<bool> is_superseded_in_pause(UnitId unit, WallTime arrival_time);
+  /// Call it before each change of the model's setpoints, and before reading versions_before_pause_.
+  void record_versions_before_pause();
   /// Returns the finished request, which has a reply.
   [[nodiscard]] Awaitable<std::shared_ptr<PendingRequest>> execute_request(ClientRequest request,
                                                                            std::string request_id,
@@ -119,6 +123,10 @@ class FrontEnd {
   PlantModel model_;
   SetpointStatistics statistics_;
   UnknownRequestLog unknown_requests_;
+  /// The last result of get_resume_time().
+  WallTime resume_time_;
+  /// By UnitId, the model's version before every stop of this process in which an unexpired request can have waited.
+  std::vector<std::uint64_t> versions_before_pause_;
   nlohmann::json telemetry_ = nlohmann::json::object();
   boost::asio::io_context context_{1};
   /// An eventfd.
