@@ -4,6 +4,6 @@
 
 **Cause.** The healthy joiner left out the sensors that the other joiner misses. The driving peers did not, because that joiner had spent their budget.
 
-**Fix.** A joiner whose reference peer uses all sensors uses them all too. If that peer also misses one, the joiner still narrows as before; that case was not tried.
+**Fix.** A joiner whose reference peer uses all sensors uses them all too. That was [incomplete](healthy-joiner-stays-wide-while-peers-narrow.md).
 
 **Cost.** None. **Test:** `LostSensing.HealthyControllerRejoinsBesideOneThatKeepsJoiningWithOneSensor`, which failed without the fix.

@@ -8,5 +8,5 @@
   first refills to 6 cycles: a tester showed that single ones gave no match for 2,647 cycles (`JoinerMatchesOnceItsPeersBudgetHasRefilled`).
 - **Failed attempt:** a limit of 0.001 pu on the change of the voltage. It left the speed's noise, and at a noise of 0.002 pu a rejoin took up to 69 cycles.
 - **Cost:** a controller that misses sensors and rejoins more than about six times a second waits up to 200 cycles for help, and with amplified noise can breach `slow_rejoin`.
-  Its peers cannot both use its sensors and keep their own median, and the machine comes first.
+  [A later fix](frequent-joiner-waits-for-budget.md) removed that cost for a joiner that hears three driving peers.
 - **Tests:** `JoinerDoesNotMakeItsPeersFollowAWrongSensor`, `LossyControllerDoesNotMakeItsPeersSwingTheField` and `JoinerWithOneNoisySensorRejoinsEachTime` of `LostSensing`.

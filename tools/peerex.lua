@@ -41,7 +41,7 @@ local MESSAGES = {
   peer_state = {
     { 0, "uint8", "state", enumerate({ "joining", "driving" }), mask = 0x03 },
     { 1, "uint8", "origin", enumerate({ "none", "store", "memory", "incomplete_store" }), mask = 0x03 },
-    { 2, "uint8", "mode", MODES, mask = 0x0f }, { 4, "float", "command" }, { 8, "uint64", "setpoint_version" },
+    { 2, "uint8", "mode", MODES, mask = 0x07 }, { 4, "float", "command" }, { 8, "uint64", "setpoint_version" },
     { 16, "double", "setpoint_pu" }, { 24, "int64", "regulator_cycle" }, { 32, "bytes", "regulator" },
     { false, "uint8", "sensor_count" }, { 3, "uint8", "excluded_sensor_mask" },
     { 1, "uint8", "has_sensor_vote", enumerate({ "no", "yes" }), mask = 0x08 },
@@ -51,6 +51,7 @@ local MESSAGES = {
     { 1, "uint8", "has_sensor_probation", enumerate({ "no", "yes" }), mask = 0x04 },
     { 0, "uint8", "is_target_latest", enumerate({ "no", "yes" }), mask = 0x04 },
     { 0, "uint8", "is_target_durable", enumerate({ "no", "yes" }), mask = 0x08 },
+    { 2, "uint8", "hears_all_peers", enumerate({ "no", "yes" }), mask = 0x08 },
   },
   witness = {
     { 0, "uint64", "setpoint_version" }, { 8, "double", "setpoint_pu" }, { 16, "uint8", "mode", MODES },

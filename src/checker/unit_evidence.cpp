@@ -74,19 +74,28 @@ IntervalSet find_witness_shortages(const UnitEvidence& evidence) {
   return find_overlaps(policed, 2);
 }
 
-/// Returns by how many cycles the newest command that `node` has applied is ahead of `time_ns`. That takes a clock
-/// error that the sensors and controllers share. `order` makes a bridge refuse their commands for so long.
-Cycle count_cycles_ahead(const UnitEvidence& evidence, NodeId node, TimeNs time_ns) {
+/// Returns when `order` lets `node` apply commands again after `fault`. That is later than fault.end_ns only if its
+/// last command is ahead of true time, which takes a clock error that the sensors and controllers shared.
+TimeNs find_order_recovery_time(const UnitEvidence& evidence, NodeId node, TimeInterval fault) {
   const StationEvidence& station = evidence.station;
-  const TimeInterval recent{time_ns - kMaxOutOfOrderCycleCount * evidence.cycle_ns, time_ns};
-  if (station.layout.get_role(node) != NodeRole::kBridge ||
-      !station.faults.get_node(node).get_intervals(EventType::kClockError).overlaps(recent))
-    return 0;
-  const Cycle true_cycle = evidence.find_next_cycle(time_ns);
+  if (station.layout.get_role(node) != NodeRole::kBridge || fault.end_ns >= station.window.end_ns ||
+      !station.faults.get_node(node).get_intervals(EventType::kClockError).overlaps(fault))
+    return fault.end_ns;
+  const Cycle true_cycle = evidence.find_next_cycle(fault.end_ns);
   Cycle newest_cycle = true_cycle;
-  visit_rows<Firing>(station.history, node, recent,
+  visit_rows<Firing>(station.history, node, fault,
                      [&](TimeNs, const Firing& row) { newest_cycle = std::max(true_cycle, row.command_cycle); });
-  return std::min(newest_cycle - true_cycle, kMaxOutOfOrderCycleCount);
+  // The bridge counts cycles with commands. It may lack those only until the controllers have had time to start.
+  const TimeNs max_wait_ns = (kStartUpCycleCount + kMaxOutOfOrderCycleCount) * evidence.cycle_ns;
+  const IntervalSet waiting = (evidence.unable_to_start | IntervalSet{fault}).widen(0, max_wait_ns);
+  const TimeNs limit_ns =
+      std::min(fault.end_ns + (newest_cycle - true_cycle) * evidence.cycle_ns, waiting.find_next(fault.end_ns).end_ns);
+  Cycle refusal_count = 0;
+  const auto completes_count = [&](const Firing& row) {
+    refusal_count = row.hold_reason == HoldReason::kOutOfOrder ? refusal_count + 1 : 0;
+    return refusal_count == kMaxOutOfOrderCycleCount;
+  };
+  return find_first_time<Firing>(station.history, node, {fault.end_ns, limit_ns}, completes_count).value_or(limit_ns);
 }
 
 }  // namespace
@@ -247,14 +256,13 @@ IntervalSet UnitEvidence::find_unhealthy_field_node(NodeId node) const {
   IntervalSet unhealthy;
   for (const TimeInterval& fault : faults.faulted) {
     // A fault that interrupts a rejoin does not shorten the time for it.
-    const bool has_restarted = faults.crashed.overlaps(
-        {unhealthy.contains(fault.start_ns) ? unhealthy.find_next(fault.start_ns).start_ns : fault.start_ns,
-         fault.end_ns});
+    const TimeInterval outage{
+        unhealthy.contains(fault.start_ns) ? unhealthy.find_next(fault.start_ns).start_ns : fault.start_ns,
+        fault.end_ns};
+    const TimeNs restart_end_ns = fault.end_ns + (faults.crashed.overlaps(outage) ? kRestartCycleCount * cycle_ns : 0);
     const TimeInterval rejoin_window{
         fault.end_ns + (affects_next_step.overlaps({fault.end_ns - cycle_ns, fault.end_ns}) ? cycle_ns : 0),
-        fault.end_ns +
-            (has_restarted ? kRestartCycleCount : kResumeCycleCount + count_cycles_ahead(*this, node, fault.end_ns)) *
-                cycle_ns};
+        std::max(restart_end_ns, find_order_recovery_time(*this, node, outage) + kResumeCycleCount * cycle_ns)};
     unhealthy.add({fault.start_ns, find_rejoin_time(node, rejoin_window)});
   }
   return unhealthy;

@@ -9,6 +9,7 @@ from running_plant import start_plant
 
 UNLOADED = "generator.breaker_closed = false\n"
 ISLAND_EVENTS = [f'{{at_ms = 1100, type = "line_trip", line = {line}}}' for line in (1, 2)]
+CUT_FROM_TWO_PEERS = 'type = "isolate", target = "u01.c2", from = "u01.c[34]"'
 STABLE_TUNING = "temporary_droop_pu = 0.8, tr = 12"
 UNSTABLE_TUNING = "temporary_droop_pu = 0.1, tr = 0.5"
 
@@ -74,12 +75,42 @@ def test_one_wrong_sensor_may_shift_the_start_of_a_thermal_limiter(gain):
     assert "Verdict: outside" in run_unit(90000, "regulator = {oel_limit_pu = 1.3, oel_peak_time_s = 6}", [fault], 1)
 
 
-@pytest.mark.xfail(strict=True, reason="the peers' budget for leaving sensors out is spent")
 def test_controller_with_one_noisy_sensor_rejoins_twenty_times_a_second():
     run_unit(3000, "sensor.noise_rms_pu = 0.002",
              ['{at_ms = 100, type = "isolate", target = "u01.c2", from = "u01.s[2-6]"}',
               '{at_ms = 200, type = "pause", target = "u01.c2", duration_ms = 5, repeat_count = 40, '
               'repeat_interval_ms = 50}'])
+
+
+@pytest.mark.parametrize("error_ms, events", [(1022, []), (200, ['{at_ms = 50, type = "crash", target = "u01.s6"}'])])
+def test_healthy_controller_rejoins_beside_one_that_misses_sensors(error_ms, events):
+    run_unit(1500, "sensor.noise_rms_pu = 0.002",
+             ['{at_ms = 100, type = "isolate", target = "u01.c2", from = "u01.s[2-6]"}',
+              f'{{at_ms = {error_ms}, type = "clock_error", target = "u01.c2", offset_us = 600}}',
+              '{at_ms = 1020, type = "pause", target = "u01.c1", duration_ms = 5}', *events])
+
+
+@pytest.mark.parametrize("sensors, fault, interval_ms", [
+    ("3-6", 'type = "sensor_fault", target = "u01.s2", mode = "gain", gain = 1.016', 20),
+    ("2-6", CUT_FROM_TWO_PEERS, 250)])
+def test_noisy_joiner_matches_despite_a_marginal_sensor_or_unheard_peers(sensors, fault, interval_ms):
+    run_unit(4500, "sensor.noise_rms_pu = 0.004",
+             [f'{{at_ms = 100, type = "isolate", target = "u01.c2", from = "u01.s[{sensors}]"}}',
+              f"{{at_ms = 100, {fault}}}",
+              f'{{at_ms = 200, type = "pause", target = "u01.c2", duration_ms = 5, '
+              f'repeat_count = {4000 // interval_ms}, repeat_interval_ms = {interval_ms}}}'])
+
+
+@pytest.mark.xfail(strict=True, reason="the peer's budget for leaving sensors out is spent")
+def test_controller_with_one_noisy_sensor_and_one_peer_rejoins_twenty_times_a_second():
+    test_noisy_joiner_matches_despite_a_marginal_sensor_or_unheard_peers("2-6", CUT_FROM_TWO_PEERS, 50)
+
+
+def test_lossy_joiner_with_one_sensor_does_not_swing_the_field():
+    run_unit(5000, 'seed = 24\nregulator = {pss_model = "IEEEST", ieeest_input = "speed", ieeest_ks = 3, '
+                   "ieeest_t1 = 0.3, ieeest_t2 = 0.05, ieeest_t4 = 0}",
+             ['{at_ms = 100, type = "isolate", target = "u01.c2", from = "u01.s[2-6]"}',
+              '{at_ms = 200, type = "link_noise", target = "u01.c2/*", loss_ratio = 0.8}'])
 
 
 def test_heat_that_a_restart_of_all_controllers_lost_does_not_fail_the_twin_much_later():
@@ -109,6 +140,15 @@ def test_step_of_all_clocks_is_beyond_the_premise_until_the_bridges_can_fire():
     step = '{at_ms = 100, type = "clock_error", target = "*", offset_us = 60000, duration_ms = 500}'
     run_unit(3000, "", [step])
     assert json.loads(Path("run/report.json").read_text())["recovery"] == "recovered"
+
+
+@pytest.mark.parametrize("fault", ['at_ms = 40, type = "crash", target = "u01.b*", duration_ms = 5',
+                                   'at_ms = 130, type = "crash", target = "u01.c[1-3]", duration_ms = 300',
+                                   'at_ms = 130, type = "pause", target = "u01.b*", duration_ms = 200',
+                                   'at_ms = 200, type = "pause", target = "u01.b1", duration_ms = 200'])
+def test_bridges_count_out_of_order_commands_only_while_they_receive_them(fault):
+    step = '{at_ms = 10, type = "clock_error", target = "u01.*", offset_us = 5000000, duration_ms = 150}'
+    assert "Verdict: outside" in run_unit(3000, "", [step, f"{{{fault}}}"], 1)
 
 
 @pytest.mark.parametrize("events", [[], ['{at_ms = 0, type = "crash", target = "u01.s[12]", duration_ms = 50}']])

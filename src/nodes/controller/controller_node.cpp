@@ -76,6 +76,7 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
   replica_input.was_paused = input.step_interval_ns > max_step_interval_ns_;
   replica_input.driving_state_cycle = peer_states.driving_state_cycle;
   std::uint8_t peer_mask = classify_peers(peer_states, replica_input);
+  replica_input.driving_peer_mask = peer_mask;
 
   const PeerState& state = replica_.get_state();
   const bool was_driving = state.is_driving();

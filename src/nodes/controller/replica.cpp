@@ -180,6 +180,7 @@ std::optional<RegulatorOutput> Replica::regulate(const ReplicaInput& input) {
   state_.excluded_sensor_mask = input.excluded_sensor_mask;
   state_.missing_sensor_mask = input.missing_sensor_mask;
   state_.has_sensor_probation = input.has_sensor_probation;
+  state_.hears_all_peers = input.driving_peers.size() + 1 == kControllersPerUnit;
   state_.regulator_cycle = cycle_;
   return output;
 }
@@ -245,7 +246,7 @@ void Replica::merge_peers(const ReplicaInput& input) {
   for (const PeerState* peer : input.joining_peers) {
     if (peer->is_target_durable && !state_.is_target_latest) adopt_target(peer->target);
   }
-  adopt_regulator_state(list_states(input.driving_peers, &state_), state_);
+  if (!input.keeps_own_state) adopt_regulator_state(list_states(input.driving_peers, &state_), state_);
 }
 
 void Replica::update_witness_run(const Witness* witness) {

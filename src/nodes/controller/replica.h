@@ -22,6 +22,8 @@ struct ReplicaInput {
   std::uint8_t excluded_sensor_mask = 0;
   std::uint8_t missing_sensor_mask = 0;
   bool has_sensor_probation = false;
+  /// Skips the vote on the regulator state, for a joiner that may hear only this controller and so cannot repeat it.
+  bool keeps_own_state = false;
   /// The measurement includes samples of the previous cycle.
   bool has_old_samples = false;
   /// The peers' states, and the witness (or nullptr), of the previous cycle.
@@ -34,6 +36,8 @@ struct ReplicaInput {
   Cycle driving_state_cycle = kNoCycle;
   /// This controller's bit in the witness's masks.
   std::uint8_t own_mask = 0;
+  /// The bits of driving_peers.
+  std::uint8_t driving_peer_mask = 0;
   /// The step interval shows a pause, although a clock step may have left no gap in `cycle`.
   bool was_paused = false;
 };

@@ -17,6 +17,26 @@ constexpr Cycle kSharingIntervalCycles = 32;
 constexpr Cycle kMaxSharedCycleCount = 16;
 /// A match needs consecutive cycles, so a spent budget first refills to this many.
 constexpr Cycle kMinSharedCycleCount = 6;
+/// Three drivers spend none of it on a joiner whose links are too lossy to follow them for this many cycles in a row.
+constexpr Cycle kMinRequestCycleCount = 2;
+
+/// Returns the number of driving peers with a lower controller index.
+int get_driver_rank(const ReplicaInput& input) {
+  return std::popcount(input.driving_peer_mask & (input.own_mask - 1U));
+}
+
+/// Returns the joiner whose missing sensors this driving controller leaves out, or nullptr. A joiner needs to match
+/// only one peer, so the first driver serves the joiner that misses the fewest, and the second the other one.
+const PeerState* select_served_joiner(const ReplicaInput& input) {
+  ReplicaInput::PeerStates followers;
+  for (const PeerState* peer : input.joining_peers) {
+    if (peer->regulator_cycle == input.cycle - 1) followers.push_back(peer);
+  }
+  if (followers.empty()) return nullptr;
+  const auto [first, last] = std::ranges::minmax(
+      followers, {}, [](const PeerState* peer) { return std::popcount(peer->missing_sensor_mask); });
+  return get_driver_rank(input) == 0 ? first : last;
+}
 
 }  // namespace
 
@@ -53,32 +73,52 @@ std::optional<SelectedMeasurement> SensorInputs::read_measurement(NodeCore& core
   return selected;
 }
 
-std::uint8_t SensorInputs::share_sensors(const ReplicaInput& input, bool is_joining, SelectedMeasurement& selected) {
-  bool is_forced = false;
-  std::uint8_t reference_mask = 0;
-  if (is_joining && !input.driving_peers.empty()) {
-    const PeerState& peer = select_reference_peer(input.driving_peers);
-    const bool has_vote = std::popcount(selected.sensor_mask) >= kMinVotingSampleCount;
+std::uint8_t SensorInputs::share_sensors(ReplicaInput& input, bool is_joining, SelectedMeasurement& selected) {
+  if (is_joining) return get_missing_mask(selected) | share_with_reference_peer(input, selected);
+  reference_mask_ = 0;
+  if (input.driving_peers.size() + 1 == kControllersPerUnit) return get_missing_mask(selected);
+  const std::uint8_t outlier_mask = get_outlier_mask(selected);
+  share_with_joiner(input, selected);
+  return get_missing_mask(selected) | outlier_mask;
+}
+
+std::uint8_t SensorInputs::share_with_reference_peer(const ReplicaInput& input, SelectedMeasurement& selected) {
+  if (input.driving_peers.empty()) return reference_mask_ = 0;
+  const PeerState& peer = select_reference_peer(input.driving_peers);
+  const bool has_vote = std::popcount(selected.sensor_mask) >= kMinVotingSampleCount;
+  if (has_vote) {
     // With a vote of its own, a joiner outvotes a wrong sensor as its peer does.
-    if (!has_vote || peer.sample_count < sensor_count_) reference_mask = peer.missing_sensor_mask;
-    is_forced = !has_vote && peer.has_sensor_vote;
+    reference_mask_ = peer.sample_count < sensor_count_ ? peer.missing_sensor_mask : 0;
+  } else {
+    // An error near max_noise_pu_ makes a sensor an outlier only in some cycles, and a match needs a constant set.
+    reference_mask_ |= peer.missing_sensor_mask;
+    if ((selected.sensor_mask & ~reference_mask_) == 0) reference_mask_ = peer.missing_sensor_mask;
   }
-  std::uint8_t omitted_mask = reference_mask;
-  // A joiner follows its reference peer, which leaves out what other joiners miss only while its budget lasts.
-  if (!is_joining || input.driving_peers.empty() || reference_mask != 0) {
-    for (const PeerState* peer : input.joining_peers) omitted_mask |= peer->missing_sensor_mask;
+  if (reference_mask_ != 0) omit_sensors(reference_mask_, input.cycle, !has_vote && peer.has_sensor_vote, selected);
+  return reference_mask_;
+}
+
+void SensorInputs::share_with_joiner(ReplicaInput& input, SelectedMeasurement& selected) {
+  const PeerState* const joiner = select_served_joiner(input);
+  if (joiner == nullptr || joiner->missing_sensor_mask == 0) return;
+  if (std::exchange(last_request_cycle_, input.cycle) != input.cycle - 1) first_request_cycle_ = input.cycle;
+  constexpr int kDriverCount = kControllersPerUnit - 1;
+  const bool is_only_joiner = input.driving_peers.size() + 1 == kDriverCount;
+  if (is_only_joiner && joiner->hears_all_peers) {
+    // Taking turns needs no budget, because the other two drivers outvote this command and state.
+    if ((input.cycle - get_driver_rank(input)) % kDriverCount == 0)
+      omit_sensors(joiner->missing_sensor_mask, input.cycle, false, selected);
+    return;
   }
-  const bool may_have_joiner = !is_joining && input.driving_peers.size() + 1 < kControllersPerUnit;
-  const std::uint8_t outlier_mask = may_have_joiner ? get_outlier_mask(selected) : 0;
+  if (is_only_joiner && input.cycle - first_request_cycle_ < kMinRequestCycleCount) return;
   const Cycle empty_cycle = input.cycle + kMaxSharedCycleCount * kSharingIntervalCycles;
   // A clock can step back.
   sharing_refill_cycle_ = std::min(sharing_refill_cycle_, empty_cycle);
   has_budget_ =
       sharing_refill_cycle_ + (has_budget_ ? 1 : kMinSharedCycleCount) * kSharingIntervalCycles <= empty_cycle;
-  if (omitted_mask != 0 && (is_joining || has_budget_) &&
-      omit_sensors(omitted_mask, input.cycle, is_forced, selected) && !is_joining)
-    sharing_refill_cycle_ = std::max(sharing_refill_cycle_, input.cycle) + kSharingIntervalCycles;
-  return get_missing_mask(selected) | reference_mask | outlier_mask;
+  if (!has_budget_ || !omit_sensors(joiner->missing_sensor_mask, input.cycle, false, selected)) return;
+  sharing_refill_cycle_ = std::max(sharing_refill_cycle_, input.cycle) + kSharingIntervalCycles;
+  input.keeps_own_state = is_only_joiner;
 }
 
 std::uint8_t SensorInputs::get_outlier_mask(const SelectedMeasurement& selected) const {

@@ -31,9 +31,13 @@ class SensorInputs {
   /// Leaves the sensors that the other side of a rejoin lacks out of `selected`, the last result of read_measurement(),
   /// because a regulator can amplify the noise of one sensor beyond the tolerance of a match. Returns the value for
   /// PeerState::missing_sensor_mask.
-  [[nodiscard]] std::uint8_t share_sensors(const ReplicaInput& input, bool is_joining, SelectedMeasurement& selected);
+  [[nodiscard]] std::uint8_t share_sensors(ReplicaInput& input, bool is_joining, SelectedMeasurement& selected);
 
  private:
+  /// The joiner's side of share_sensors(). Returns reference_mask_.
+  std::uint8_t share_with_reference_peer(const ReplicaInput& input, SelectedMeasurement& selected);
+  /// The driving controller's side. It sets input.keeps_own_state.
+  void share_with_joiner(ReplicaInput& input, SelectedMeasurement& selected);
   /// Bit k: `selected` has no sample of sensor k.
   [[nodiscard]] std::uint8_t get_missing_mask(const SelectedMeasurement& selected) const;
   /// Bit k: the voltage of sensor k differs from that of `selected` by more than noise.
@@ -51,7 +55,12 @@ class SensorInputs {
   double max_noise_pu_;
   /// When the budget for leaving sensors out is full again.
   Cycle sharing_refill_cycle_ = kNoCycle;
+  /// The bounds of the latest series of cycles in which a joiner missed sensors.
+  Cycle first_request_cycle_ = kNoCycle;
+  Cycle last_request_cycle_ = kNoCycle;
   bool has_budget_ = true;
+  /// The sensors that this controller, while it joins, leaves out for its reference peer.
+  std::uint8_t reference_mask_ = 0;
   double fired_command_ = std::numeric_limits<double>::quiet_NaN();
   std::array<SensorSample, kMaxSensorsPerUnit> samples_;
   SensorSupervisor supervisor_;

@@ -20,7 +20,8 @@ struct PeerStateMessage {
   bool has_sensor_probation : 1 = false;
   bool has_sensor_vote : 1 = false;
   std::uint8_t sample_count : 4 = 0;
-  ControlMode mode : 4 = ControlMode::kVoltage;
+  ControlMode mode : 3 = ControlMode::kVoltage;
+  bool hears_all_peers : 1 = false;
   std::uint8_t missing_sensor_mask_high : 4 = 0;
   std::uint8_t excluded_sensor_mask = 0;
   float command = 0;
@@ -53,6 +54,7 @@ template <typename Target, typename Source>
                           .has_sensor_vote = state.has_sensor_vote,
                           .sample_count = state.sample_count,
                           .mode = state.target.mode,
+                          .hears_all_peers = state.hears_all_peers,
                           .missing_sensor_mask_high = static_cast<std::uint8_t>(state.missing_sensor_mask >> 4U),
                           .excluded_sensor_mask = state.excluded_sensor_mask,
                           .command = static_cast<float>(state.command),
@@ -72,6 +74,7 @@ template <typename Target, typename Source>
           .missing_sensor_mask =
               static_cast<std::uint8_t>(message.missing_sensor_mask_high << 4U | message.missing_sensor_mask_low),
           .has_sensor_probation = message.has_sensor_probation,
+          .hears_all_peers = message.hears_all_peers,
           .is_target_durable = message.is_target_durable,
           .is_target_latest = message.is_target_latest,
           .target = {message.setpoint_version, message.setpoint_pu, message.mode, {0, 0, 0, 0, 0, 0, 0}},
