@@ -62,6 +62,8 @@ def draw_random_scenario(seed: int) -> tuple[list[dict[str, Any]], list[str]]:
         faults.append(fault | {"target": pattern.format(generator.choice(lans))})
     events = [fault | {"at_ms": round(generator.uniform(150, 700), 2),
                        "duration_ms": round(0.3 * 1000 ** generator.random(), 2)} for fault in faults]
+    # A switch eliminates the duplicates of control frames, so only those of a node's own link reach it.
+    events += [event | {"target": f"*/{event['target'][0]}"} for event in events if "duplicate_ratio" in event]
     events.append({"type": "grid_fault", "at_ms": 200, "duration_ms": 100, "reactance_pu": 0.1})
     duration_ms = 2500
     if seed % 8 == 7:

@@ -9,7 +9,7 @@ from .batch_promises import check_batches
 from .capture import read_sample_arrivals
 from .checker import audit_run, check_unit, list_failures
 from .evidence import Run, UnitHistory, export_table
-from .scenarios import ARCHIVE_OUTAGES, SHORT_RECORDS, run_random_scenario, run_scenario
+from .scenarios import ARCHIVE_OUTAGES, SHORT_RECORDS, draw_random_scenario, run_random_scenario, run_scenario
 from .workload import Workload
 
 
@@ -32,6 +32,21 @@ def test_promises_hold_in_random_scenario(run_directory, seed):
     # The machines still swing when these short runs end.
     assert seed % 2 or verdicts.pop("voltage") == ("undecided", "undecided")
     assert seed % 2 or set(verdicts.values()) == {("pass", "pass")}
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("links, policing", [("*/?", "true"), ("?.*/up", "false")])
+def test_promises_hold_while_late_duplicates_reach_the_nodes(run_directory, seed, links, policing):
+    events, settings = draw_random_scenario(seed)
+    # Only policing contains babble.
+    events = [event for event in events if policing == "true" or event["type"] != "babble"]
+    events.append({"type": "link_noise", "target": links, "at_ms": 100, "duration_ms": 900,
+                   "duplicate_ratio": 0.5, "duplicate_delay_us": 30000})
+    run_scenario(run_directory, events, [*settings, f"network.policing={policing}"],
+                 "--runtime", "inprocess", "--capture", "u02.c2/a")
+    assert list_failures(audit_run(run_directory, [])) == []
+    arrivals = read_sample_arrivals(next(run_directory.glob("captures/*.pcap")))
+    assert sum(time_us > 1000 * cycle + 30000 for cycle, _, time_us in arrivals) > 1000
 
 
 def test_sweeps_and_shards_equal_full_runs(run_directory):

@@ -92,6 +92,9 @@ class Workload:
                                 ("switch_reboot", f"{lan}.room"), ("switch_reboot", f"{lan}.*"),
                                 ("link_noise loss_ratio=0.2 corrupt_ratio=0.1 duplicate_ratio=0.2", f"{lan}.*/up")])
         ends_ms = [self.inject_fault(fault, [target], 250)]
+        if "duplicate_ratio" in fault:
+            # A switch eliminates the duplicates of control frames, so only those of a node's own link reach it.
+            self.plant.run_command("fault", "link_noise", f"*/{lan}", "duplicate_ratio=0.6", "duration_ms=250")
         for node in nodes:
             # archive1 keeps its disk: no design can keep a record if every copy is erased before it is repaired.
             faults = [fault for fault in NODE_FAULTS if node != "archive1" or "disk=" not in fault]

@@ -193,13 +193,16 @@ TEST_P(RandomSchedule, GivesTheCausalDigestOnOneThreadAndOnFive) {
 INSTANTIATE_TEST_SUITE_P(Runs, RandomSchedule, testing::Range(0, 8));
 
 TEST(Duplicates, OutliveTheWindowInWhichAnotherThreadReceivesThem) {
-  const Scenario scenario = parse_scenario(R"(
-    duration_ms = 200
-    plant.unit_count = 8
-    event = [{ at_ms = 0, type = "link_noise", target = "?.*/up", duplicate_ratio = 0.5, duplicate_delay_us = 20 }])");
-  const RunOptions slow_receivers{
-      .runtime = Runtime::kLockstep, .edit_assignment = use_five_workers, .policy = {{10 * kMicrosecond}}};
-  EXPECT_EQ(PlantRun(scenario, slow_receivers).get_result().digest, PlantRun(scenario).get_result().digest);
+  // With policing, a switch eliminates the duplicates of control frames.
+  for (const std::string setting : {"network.policing = true", "network.policing = false"}) {
+    const Scenario scenario = parse_scenario(setting + R"(
+      duration_ms = 200
+      plant.unit_count = 8
+      event = [{ at_ms = 0, type = "link_noise", target = "?.*/up", duplicate_ratio = 0.5, duplicate_delay_us = 20 }])");
+    const RunOptions slow_receivers{
+        .runtime = Runtime::kLockstep, .edit_assignment = use_five_workers, .policy = {{10 * kMicrosecond}}};
+    EXPECT_EQ(PlantRun(scenario, slow_receivers).get_result().digest, PlantRun(scenario).get_result().digest);
+  }
 }
 
 // Short enough for the test preset `sanitize-threads`, which selects it by name.
