@@ -11,3 +11,4 @@
   `LanFault.SwitchEliminatesControlDuplicatesExceptThoseOfTheLastLink`. Two `LanFault` tests that count duplicates behind a switch now
   turn `policing` off, with unchanged assertions. Two regression scenarios whose duplicates a switch now removes have variants on the
   nodes' own links.
+  The second checker's workloads duplicate frames on those links too, and one of its tests counts the late duplicates that reach a controller.
