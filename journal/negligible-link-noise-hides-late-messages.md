@@ -5,6 +5,6 @@
 - **Cause:** any loss makes a path an outage, and the checker exempted every failed delivery in an outage, also one that arrived late.
 - **Fix:** an outage drops frames and delays none, so it exempts only lost messages. A late one is `late` and enters the worst latency. It is `outside`,
   because both LANs have a fault. The second checker has the same rule.
-- **Not changed:** a message that never arrives over a lossy path is exempt at any ratio, because the history does not say what dropped it. `freshness` judges its effect.
+- **Later:** `negligible-link-noise-hides-lost-messages.md` covers lost messages, and makes this case `fail`.
 - **Cost:** none.
 - **Test:** `Deadline.CountsALateMessageOnALossyPath`.

@@ -26,6 +26,11 @@ void append_all(std::vector<Element>& destination, const std::vector<Element>& s
   destination.insert(destination.end(), source.begin(), source.end());
 }
 
+TimeInterval get_final_cycles(const UnitEvidence& evidence) {
+  const TimeNs end_ns = evidence.station.window.end_ns;
+  return {end_ns - kFinalCycleCount * evidence.cycle_ns, end_ns};
+}
+
 /// Returns the setpoints in force.
 std::vector<SetpointChange> check_bridges(const UnitEvidence& evidence, UnitAssessment& assessment,
                                           CarriedEvidence& carried) {
@@ -33,6 +38,9 @@ std::vector<SetpointChange> check_bridges(const UnitEvidence& evidence, UnitAsse
   PromiseLog freshness_log(station, evidence.unit, assessment.get_promise(Promise::kFreshness));
   PromiseLog order_log(station, evidence.unit, assessment.get_promise(Promise::kOrder));
   check_start_up(evidence, assessment.in_service_ns, freshness_log);
+  const TimeInterval final_cycles = get_final_cycles(evidence);
+  if (!station.run.has_later_rows() && assessment.in_service_ns <= final_cycles.start_ns)
+    check_final_control(evidence, final_cycles, freshness_log);
   PublishedCommands commands(evidence);
   SetpointCollector setpoints;
   struct BridgeCheckers {
@@ -77,8 +85,7 @@ std::int64_t count_discovery_deliveries(const StationEvidence& station, auto nod
 /// Returns what is still wrong with the unit at the end of the run, or an empty string.
 std::string find_final_defect(const UnitEvidence& evidence, const UnitAssessment& assessment,
                               const VoltageFindings& voltage) {
-  const TimeNs end_ns = evidence.station.window.end_ns;
-  const TimeInterval final_cycles{end_ns - kFinalCycleCount * evidence.cycle_ns, end_ns};
+  const TimeInterval final_cycles = get_final_cycles(evidence);
   for (const ControllerTrace& trace : evidence.controllers) {
     if (evidence.find_command_gaps(trace).overlaps(final_cycles)) {
       return fmt::format("{} is not driving", evidence.get_node_name(trace.node));

@@ -1,3 +1,4 @@
+#include <cmath>
 #include <unordered_map>
 
 #include "checker/limits.h"
@@ -14,6 +15,28 @@ constexpr Clause kNotSent{"not_sent"};
 constexpr Cycle kUnsettledCycleCount = 2;
 /// A shorter silence of all controllers is a matter of `freshness` alone.
 constexpr Cycle kMaxSilentCycleCount = 2;
+
+/// A cumulative-sum test of whether one pair's losses are more frequent than their probability explains.
+class LossRateTest {
+ public:
+  explicit LossRateTest(Cycle first_cycle = 0) : last_loss_cycle_(first_cycle) {}
+
+  /// Returns whether faults that lose a message with `probability` explain a loss in `cycle`.
+  bool add_loss(Cycle cycle, double probability) {
+    if (probability == 0 || probability == 1) return probability == 1;
+    const Cycle gap_cycles = std::max<Cycle>(cycle - std::exchange(last_loss_cycle_, cycle), 1);
+    score_ = std::max(score_ - std::log(static_cast<double>(gap_cycles) * probability) - kDrift, 0.0);
+    return score_ <= kMaxScore;
+  }
+
+ private:
+  /// With a drift above ln(pi), random losses take the score from 0 to kMaxScore with a probability below e^-30.
+  static constexpr double kDrift = 1.2;
+  static constexpr double kMaxScore = 60;
+
+  Cycle last_loss_cycle_;
+  double score_ = 0;
+};
 
 class DeadlineChecker {
  public:
@@ -52,10 +75,13 @@ class DeadlineChecker {
     if (station_.run.has_later_rows() && time_ns >= station_.window.end_ns - kUnsettledCycleCount * evidence_.cycle_ns)
       return;
     if (time_ns < in_service_ns_) return;
-    const Pair& pair = get_pair(failure.sender, failure.receiver);
+    Pair& pair = get_pair(failure.sender, failure.receiver);
     const bool is_lost = failure.latency_ns == DeliveryFailure::kLost;
     // An outage drops frames and delays none, so it does not explain a message that arrived late.
-    if (pair.unhealthy.contains(time_ns) || (is_lost && pair.outages.contains(time_ns))) {
+    if (pair.unhealthy.contains(time_ns) ||
+        (is_lost &&
+         pair.loss_rate.add_loss(evidence_.find_nearest_cycle(time_ns),
+                                 station_.faults.find_loss_probability(failure.sender, failure.receiver, time_ns)))) {
       --pair_count_;
       return;
     }
@@ -81,9 +107,9 @@ class DeadlineChecker {
 
  private:
   struct Pair {
-    /// The publish times at which the sender or the receiver is unhealthy, and those at which no path works.
+    /// The publish times at which the sender or the receiver is unhealthy.
     IntervalSet unhealthy;
-    IntervalSet outages;
+    LossRateTest loss_rate;
     std::string description;
   };
 
@@ -110,7 +136,7 @@ class DeadlineChecker {
                   [&] { return receiver == kNoNode ? get_name() : evidence_.get_node_name(receiver); });
   }
 
-  const Pair& get_pair(NodeId sender, NodeId receiver) {
+  Pair& get_pair(NodeId sender, NodeId receiver) {
     const auto [entry, is_new] = pairs_.try_emplace(std::uint32_t{sender} << 16 | receiver);
     if (!is_new) return entry->second;
     const Layout& layout = station_.layout;
@@ -120,7 +146,8 @@ class DeadlineChecker {
     std::string_view topic = layout.get_role(receiver) == NodeRole::kBridge ? "command" : "peer state";
     if (layout.get_role(sender) == NodeRole::kSensor) topic = "sample";
     const IntervalSet unhealthy = evidence_.get_unhealthy(sender) | evidence_.get_unhealthy(receiver);
-    entry->second = {unhealthy.widen(deadline_ns_, 0), station_.faults.find_outages(sender, receiver),
+    entry->second = {unhealthy.widen(deadline_ns_, 0),
+                     LossRateTest(evidence_.find_next_cycle(station_.window.start_ns)),
                      fmt::format("{} from {}", topic, layout.get_node_name(sender))};
     return entry->second;
   }

@@ -5,6 +5,9 @@
 namespace peerex {
 namespace {
 
+/// Noise of up to this ratio on both LANs loses about one message in 10^12, so the path works.
+constexpr double kNegligibleLossRatio = 1e-6;
+
 /// Returns the devices from `device` to the root.
 std::vector<DeviceId> find_ancestry(const LanTopology& topology, DeviceId device) {
   std::vector<DeviceId> ancestry;
@@ -28,6 +31,8 @@ std::vector<EventSpan> read_event_spans(const StoredRun& run) {
   std::vector<std::optional<std::size_t>> span_indices(events.size());
   visit_rows<EventRow>(run.get_history(), 0, {0, run.get_window().end_ns}, [&](TimeNs time_ns, const EventRow& row) {
     const Event* const found = run.find_event(row.event_index);
+    // The run's damage already names the events that a power loss has cut off.
+    if (found == nullptr && !run.get_damage().empty()) return;
     if (found == nullptr || span_indices[found - events.data()].has_value() == (row.active != 0)) {
       throw EvidenceError("the event row at {} ns, with event_index {} and active {}, does not fit replay.toml",
                           time_ns, row.event_index, row.active);
@@ -109,15 +114,24 @@ void FaultTimeline::add_network_fault(const EventSpan& span) {
   const TimeInterval publish_times{span.interval.start_ns - deadline_ns_, span.interval.end_ns};
   lan_faults_[event.lan].add(publish_times);
   DeviceFaults& device = devices_[event.lan][event.target];
+  const double ratio = event.type == EventType::kLinkNoise ? std::min(event.loss_ratio + event.corrupt_ratio, 1.0) : 1;
+  const auto add_loss = [&](std::vector<FrameLoss>& losses) {
+    // The ratios of overlapping events add up.
+    const auto loss = std::ranges::find_if(losses, [&](const FrameLoss& other) {
+      return other.ratio == ratio && (ratio == 1 || !other.publish_times.overlaps(publish_times));
+    });
+    (loss != losses.end() ? *loss : losses.emplace_back(FrameLoss{ratio})).publish_times.add(publish_times);
+  };
   if (event.type == EventType::kSwitchReboot) {
-    device.rebooting.add(publish_times);
+    add_loss(device.rebooting);
     return;
   }
-  if (event.direction != Direction::kIn) device.upstream.add(publish_times);
-  if (event.direction != Direction::kOut) device.downstream.add(publish_times);
+  if (event.direction != Direction::kIn) add_loss(device.upstream);
+  if (event.direction != Direction::kOut) add_loss(device.downstream);
 }
 
-IntervalSet FaultTimeline::find_lan_outages(LanId lan, NodeId sender, NodeId receiver) const {
+template <typename Visitor>
+void FaultTimeline::visit_path_losses(LanId lan, NodeId sender, NodeId receiver, Visitor visit) const {
   std::vector<DeviceId> ascent = find_ancestry(plant_->topology[lan], sender);
   std::vector<DeviceId> descent = find_ancestry(plant_->topology[lan], receiver);
   DeviceId common_switch = ascent.back();
@@ -127,10 +141,35 @@ IntervalSet FaultTimeline::find_lan_outages(LanId lan, NodeId sender, NodeId rec
     descent.pop_back();
   }
   const std::vector<DeviceFaults>& devices = devices_[lan];
-  IntervalSet outages = devices[common_switch].rebooting;
-  for (const DeviceId device : ascent) (outages |= devices[device].upstream) |= devices[device].rebooting;
-  for (const DeviceId device : descent) (outages |= devices[device].downstream) |= devices[device].rebooting;
+  std::ranges::for_each(devices[common_switch].rebooting, visit);
+  for (const auto& [path, direction] :
+       {std::pair(&ascent, &DeviceFaults::upstream), std::pair(&descent, &DeviceFaults::downstream)}) {
+    for (const DeviceId device : *path) {
+      std::ranges::for_each(devices[device].*direction, visit);
+      std::ranges::for_each(devices[device].rebooting, visit);
+    }
+  }
+}
+
+IntervalSet FaultTimeline::find_lan_outages(LanId lan, NodeId sender, NodeId receiver, double min_ratio) const {
+  IntervalSet outages;
+  visit_path_losses(lan, sender, receiver, [&](const FrameLoss& loss) {
+    if (loss.ratio > min_ratio) outages |= loss.publish_times;
+  });
   return outages;
+}
+
+double FaultTimeline::find_loss_probability(NodeId sender, NodeId receiver, TimeNs publish_ns) const {
+  double probability = 1;
+  for (LanId lan = 0; lan < LanId{kLanCount}; ++lan) {
+    if (!lan_faults_[lan].contains(publish_ns)) return 0;
+    double ratio = 0;
+    visit_path_losses(lan, sender, receiver, [&](const FrameLoss& loss) {
+      if (loss.publish_times.contains(publish_ns)) ratio += loss.ratio;
+    });
+    probability *= std::min(ratio, 1.0);
+  }
+  return probability;
 }
 
 IntervalSet FaultTimeline::find_isolations(NodeId node, Direction direction, NodeId other) const {
@@ -152,8 +191,10 @@ const IntervalSet& FaultTimeline::find_outages(NodeId sender, NodeId receiver) c
   lock.unlock();
   IntervalSet outages = find_isolations(sender, Direction::kOut, receiver);
   outages |= find_isolations(receiver, Direction::kIn, sender);
-  if (has_faults_on_both_lans_)
-    outages |= find_lan_outages(0, sender, receiver) & find_lan_outages(1, sender, receiver);
+  if (has_faults_on_both_lans_) {
+    outages |= find_lan_outages(0, sender, receiver) & find_lan_outages(1, sender, receiver, kNegligibleLossRatio);
+    outages |= find_lan_outages(1, sender, receiver) & find_lan_outages(0, sender, receiver, kNegligibleLossRatio);
+  }
   lock.lock();
   return outages_.try_emplace({sender, receiver}, std::move(outages)).first->second;
 }

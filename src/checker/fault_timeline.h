@@ -60,19 +60,29 @@ class FaultTimeline {
   [[nodiscard]] const IntervalSet& find_outages(NodeId sender, NodeId receiver) const;
   /// Returns the outages in either direction.
   [[nodiscard]] IntervalSet find_mutual_outages(NodeId first, NodeId second) const;
-  /// Returns the publish times at which a link or switch of the path on `lan` has a fault.
-  [[nodiscard]] IntervalSet find_lan_outages(LanId lan, NodeId sender, NodeId receiver) const;
+  /// Returns the publish times at which a link or switch of the path on `lan` has a fault that loses more than
+  /// `min_ratio` of the frames.
+  [[nodiscard]] IntervalSet find_lan_outages(LanId lan, NodeId sender, NodeId receiver, double min_ratio = 0) const;
+  /// Returns an upper bound of the probability that the faults of links and switches lose both copies of a frame.
+  [[nodiscard]] double find_loss_probability(NodeId sender, NodeId receiver, TimeNs publish_ns) const;
 
  private:
-  /// When a device's link drops frames towards the root and from it, and when the device, a switch, is down.
+  /// When faults drop or corrupt `ratio` of the frames.
+  struct FrameLoss {
+    double ratio = 1;
+    IntervalSet publish_times;
+  };
+  /// The losses on a device's link towards the root and from it, and while the device, a switch, is down.
   struct DeviceFaults {
-    IntervalSet upstream;
-    IntervalSet downstream;
-    IntervalSet rebooting;
+    std::vector<FrameLoss> upstream;
+    std::vector<FrameLoss> downstream;
+    std::vector<FrameLoss> rebooting;
   };
 
   void add_node_fault(const EventSpan& span);
   void add_network_fault(const EventSpan& span);
+  template <typename Visitor>
+  void visit_path_losses(LanId lan, NodeId sender, NodeId receiver, Visitor visit) const;
   [[nodiscard]] IntervalSet find_isolations(NodeId node, Direction direction, NodeId other) const;
 
   const PlantConfig* plant_;

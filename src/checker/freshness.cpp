@@ -6,6 +6,7 @@ namespace {
 
 constexpr Clause kMissedCycle{"missed_cycle"};
 constexpr Clause kNotStarted{"not_started"};
+constexpr Clause kNotControlled{"not_controlled"};
 
 constexpr std::string_view kNoFiring = "no_firing";
 
@@ -42,12 +43,34 @@ void check_start_up(const UnitEvidence& evidence, TimeNs in_service_ns, PromiseL
     log.add_breach({kNotStarted, kNoNode, interval}, "the unit could start for {} cycles but did not; the limit is {}",
                    interval.get_duration_ns() / evidence.cycle_ns, kStartUpCycleCount);
   }
-  if (in_service_ns != kNever || is_overdue) return;
-  if (window.get_duration_ns() > limit_ns) {
+  if (is_overdue) return;
+  if (in_service_ns != kNever) {
+    const TimeInterval wait{window.start_ns, in_service_ns};
+    if (wait.get_duration_ns() <= limit_ns || !evidence.station.plant.units[evidence.unit].generator.breaker_closed)
+      return;
+    log.add_breach({kNotStarted, kNoNode, wait, true},
+                   "faults kept the synchronised unit from starting for {} cycles, in which only the model's ideal "
+                   "source held its field",
+                   wait.get_duration_ns() / evidence.cycle_ns);
+  } else if (window.get_duration_ns() > limit_ns) {
     log.add_breach({kNotStarted, kNoNode, window, true}, "faults kept the unit from starting");
   } else {
     log.add_open_question("the unit has not started yet");
   }
+}
+
+void check_final_control(const UnitEvidence& evidence, TimeInterval final_cycles, PromiseLog& log) {
+  for (const NodeId bridge : evidence.get_nodes(NodeRole::kBridge)) {
+    // A healthy bridge's misses are breaches of their own.
+    if (!evidence.get_unhealthy(bridge).covers(final_cycles)) return;
+    RowCursor<Firing> cursor(evidence.station.history, bridge, final_cycles);
+    while (const Timed<Firing>* const timed = cursor.read_next()) {
+      if (!timed->row.is_held()) return;
+    }
+  }
+  log.add_breach({kNotControlled, kNoNode, final_cycles, true},
+                 "no bridge has applied a command in the last {} cycles of the run",
+                 final_cycles.get_duration_ns() / evidence.cycle_ns);
 }
 
 FreshnessChecker::FreshnessChecker(const UnitEvidence& evidence, NodeId bridge, UnitAssessment& assessment,

@@ -18,13 +18,13 @@ class OscillationDetector {
 
   /// Ignores swings up to `min_swing` from peak to peak. Returns the size of a swing that is confirmed by this sample
   /// and is the last of an undamped series.
-  std::optional<double> add_sample(TimeNs time_ns, double value, double min_swing) {
+  std::optional<double> add_sample(TimeNs time_ns, double value, double min_swing, TimeNs max_swing_ns = kMaxSwingNs) {
     if (!has_sample_) extreme_ = value;
     has_sample_ = true;
     const double advance = direction_ * (value - extreme_);
     if (advance >= 0) extreme_ = value;
     if (!(-advance > min_swing)) return std::nullopt;
-    if (time_ns - std::exchange(turn_ns_, time_ns) > kMaxSwingNs) {
+    if (time_ns - std::exchange(turn_ns_, time_ns) > max_swing_ns) {
       clear_swings();
     } else {
       std::shift_left(swings_.begin(), swings_.end(), 1);

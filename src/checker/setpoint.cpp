@@ -211,12 +211,34 @@ class TargetChecker {
   std::unordered_map<std::uint64_t, Setpoint> origins_;
 };
 
+/// A run says nothing about events with after_acknowledgement whose request was never acknowledged.
+void check_awaited_requests(const UnitEvidence& evidence, PromiseLog& log) {
+  const StationEvidence& station = evidence.station;
+  std::set<std::string_view> awaited_ids;
+  for (const Event& event : station.run.get_scenario().events) {
+    if (!event.after_acknowledgement.empty()) awaited_ids.insert(event.after_acknowledgement);
+  }
+  if (awaited_ids.empty()) return;
+  for (const EventSpan& span : station.faults.get_spans()) awaited_ids.erase(span.event->after_acknowledgement);
+  for (const RequestAttempt& attempt : station.attempts | std::views::join) {
+    if (attempt.is_acknowledged()) awaited_ids.erase(attempt.request_id);
+  }
+  for (const RequestAttempt& attempt : station.attempts[evidence.unit]) {
+    if (!awaited_ids.contains(attempt.request_id)) continue;
+    log.add_open_question(
+        fmt::format("{}, because its after_acknowledgement names the request {}, which was not acknowledged",
+                    kEventNotStartedText, attempt.request_id));
+    return;
+  }
+}
+
 }  // namespace
 
 void check_setpoint(const UnitEvidence& evidence, UnitAssessment& assessment) {
   PromiseLog log(evidence.station, evidence.unit, assessment.get_promise(Promise::kSetpoint));
   AttemptSet refused_attempts = check_setpoint_replies(evidence, assessment.metrics, log);
   TargetChecker(evidence, std::move(refused_attempts), assessment.metrics, log).check_all_spans();
+  check_awaited_requests(evidence, log);
 }
 
 }  // namespace peerex

@@ -270,10 +270,13 @@ double DisturbanceAllowance::add_row(TimeNs time_ns, const MachineObservation& r
   fault_gain_pu_ = disturbances_.grid_faults.contains(time_ns)
                        ? fault_gain_pu_ + (is_switching ? std::max(gain_pu, transient_dip_pu) : 0)
                        : 0;
-  allowance_pu_ = std::max({allowance_pu_ * decay_factor_ + gain_pu, fault_gain_pu_, minimum_pu_});
+  double floor_pu = fault_gain_pu_;
   for (const Episode& failure : failures_) {
-    if (failure.interval.contains(time_ns)) allowance_pu_ = std::max(allowance_pu_, failure.max_value);
+    if (failure.interval.contains(time_ns)) floor_pu = std::max(floor_pu, failure.max_value);
   }
+  const double event_pu = std::max((allowance_pu_ - fluctuation_part_pu_) * decay_factor_ + gain_pu, floor_pu);
+  allowance_pu_ = std::max({allowance_pu_ * decay_factor_ + gain_pu, floor_pu, minimum_pu_});
+  fluctuation_part_pu_ = allowance_pu_ - event_pu;
   return allowance_pu_ + (row.breaker_closed != 0 ? profile_pu : 0);
 }
 

@@ -65,6 +65,8 @@ class DisturbanceAllowance {
 
   /// Takes consecutive rows. Returns the allowance for this one, in pu of terminal voltage.
   double add_row(TimeNs time_ns, const MachineObservation& row);
+  /// Returns the part of the last row's allowance that only grid.fluctuation_pu accounts for.
+  [[nodiscard]] double get_fluctuation_part_pu() const { return fluctuation_part_pu_; }
   /// Returns the last row's speed against the grid's frequency.
   [[nodiscard]] double get_slip_pu() const { return slip_pu_; }
   /// What the allowance has gained since the present grid fault began, which can be before the first row.
@@ -89,6 +91,7 @@ class DisturbanceAllowance {
   double decay_factor_;
   double minimum_pu_;
   double allowance_pu_;
+  double fluctuation_part_pu_ = 0;
   double fault_gain_pu_ = 0;
   std::vector<Episode> failures_;
   std::size_t segment_index_ = 0;

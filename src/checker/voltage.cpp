@@ -305,8 +305,7 @@ class VoltageChecker {
     const double speed_pu = row.breaker_closed != 0 ? slip_pu : 0;
     const std::optional<double> speed_swing_pu = state_.speed_oscillation.add_sample(
         cycle.start_ns, speed_pu, kMinSpeedSwingPu + 2 * kSpeedPerVoltage * allowance_pu);
-    const std::optional<double> field_swing_pu = state_.field_voltage_oscillation.add_sample(
-        cycle.start_ns, row.field_voltage_pu, kMinFieldVoltageSwingPu + kFieldVoltagePerVoltage * allowance_pu);
+    const std::optional<double> field_swing_pu = track_field_swings(cycle.start_ns, row.field_voltage_pu, allowance_pu);
     track_free_swings(cycle.start_ns, row.voltage_pu, speed_pu, allowance_pu);
     if ((!is_too_fast && !voltage_swing_pu && !speed_swing_pu && !field_swing_pu) || is_failing(cycle.start_ns)) return;
     const std::optional<std::string> fault_cause = find_fault_cause(cycle.start_ns, deviation_pct);
@@ -333,6 +332,18 @@ class VoltageChecker {
                       100 * voltage_swing_pu.value_or(speed_swing_pu.value_or(0)), OscillationDetector::kPeriodCount,
                       cause);
     }
+  }
+
+  /// Returns the last swing of an undamped series. A fluctuation of the grid excuses none that is twice as fast as its
+  /// own.
+  std::optional<double> track_field_swings(TimeNs time_ns, double field_voltage_pu, double allowance_pu) {
+    const double min_swing_pu = kMinFieldVoltageSwingPu + kFieldVoltagePerVoltage * allowance_pu;
+    const std::optional<double> swing_pu =
+        state_.field_voltage_oscillation.add_sample(time_ns, field_voltage_pu, min_swing_pu);
+    const std::optional<double> fast_swing_pu = fast_field_oscillation_.add_sample(
+        time_ns, field_voltage_pu, min_swing_pu - kFieldVoltagePerVoltage * allowance_.get_fluctuation_part_pu(),
+        max_fast_swing_ns_);
+    return swing_pu ? swing_pu : fast_swing_pu;
   }
 
   /// Once nothing disturbs the unit any more, its swings must decay, also those that the allowance still covers.
@@ -383,6 +394,9 @@ class VoltageChecker {
   VoltageState state_;
   OscillationDetector free_voltage_oscillation_;
   OscillationDetector free_speed_oscillation_;
+  OscillationDetector fast_field_oscillation_;
+  TimeNs max_fast_swing_ns_ =
+      std::min(OscillationDetector::kMaxSwingNs, from_ms(evidence_.station.plant.grid.fluctuation_period_ms / 4));
   RecentVariance voltage_variance_;
   RecentVariance twin_variance_;
   double previous_allowance_pu_ = 0;

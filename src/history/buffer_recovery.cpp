@@ -19,7 +19,9 @@ bool is_consistent(const RowBufferHeader& header, ByteView lanes) {
     const bool is_unused = load_value<TimeNs>(&lanes[lane * row_size]) == kUnusedRowTimeNs;
     if (lane < header.stream_count ? !is_valid_stream : !is_unused) return false;
   }
-  return header.stream_count <= kBufferLaneCount;
+  // In earlier versions these bytes are padding, so a checksum there shows a damaged format_version.
+  return header.stream_count <= kBufferLaneCount &&
+         (header.format_version >= kRowChecksumFormatVersion || header.row_crc32cs == RowBufferHeader().row_crc32cs);
 }
 
 }  // namespace

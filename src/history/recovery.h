@@ -34,7 +34,7 @@ struct RowBufferHeader {
 
 static_assert(sizeof(RowBufferHeader) == 64);
 
-inline constexpr std::uint32_t kRowChecksumFormatVersion = 3;
+inline constexpr std::uint32_t kRowChecksumFormatVersion = 4;
 
 /// Fills the unused rows of the buffer file, which therefore have a negative time.
 inline constexpr std::byte kUnusedRowByte{0xff};

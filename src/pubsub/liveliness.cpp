@@ -174,8 +174,8 @@ StepIndex LivelinessMonitor::check_suspects(StepIndex step) {
   }
   const std::optional<std::size_t> overdue_index = find_most_overdue_suspect(step);
   if (reference_age_cycles > 0 || needs_round_trip) {
-    // Most references can be cut off and not yet suspected, so an overdue suspect does not wait for their turns.
-    if (!overdue_index || !probe_reference(step, kMaxReferenceAgeCycles)) probe_reference(step, kNoStep);
+    // Most references can be cut off and not yet suspected, so an overdue suspect waits only for one on its path.
+    if (!overdue_index || !probe_reference(neighbours_.get_node(*overdue_index))) probe_reference(kNoNode);
   }
   probe_suspects(step, reference_age_cycles <= kMaxReferenceAgeCycles, suspect_count > kMaxProbesPerRound,
                  overdue_index);
@@ -259,12 +259,17 @@ std::optional<std::size_t> LivelinessMonitor::find_relay(NodeId suspect, StepInd
   return relay_index;
 }
 
-bool LivelinessMonitor::probe_reference(StepIndex step, StepIndex max_age_cycles) {
+bool LivelinessMonitor::probe_reference(NodeId sibling) {
+  const auto is_eligible = [&](NodeId node) {
+    return sibling == kNoNode || std::ranges::all_of(plant_.topology, [&](const LanTopology& lan) {
+             return lan.devices[node].parent == lan.devices[sibling].parent;
+           });
+  };
   for (std::size_t attempt = 0; attempt < reference_indices_.size(); ++attempt) {
     reference_cursor_ = (reference_cursor_ + 1) % reference_indices_.size();
     const std::size_t index = reference_indices_[reference_cursor_];
     const NeighbourActivity& activity = neighbours_.get_activities()[index];
-    if (activity.state == NeighbourState::kAlive && activity.assertion.get_age_cycles(step) <= max_age_cycles) {
+    if (activity.state == NeighbourState::kAlive && is_eligible(neighbours_.get_node(index))) {
       discovery_.send_query(index);
       if (unanswered_references_.size() == probing_cycles_)
         unanswered_references_.erase(unanswered_references_.begin());

@@ -55,8 +55,8 @@ class LivelinessMonitor {
   /// `reserved_index` is probed even if suspects with lower indices could take all of the round's probes.
   void probe_suspects(StepIndex step, bool is_reference_heard, bool is_mass_expiry,
                       std::optional<std::size_t> reserved_index);
-  /// Probes the next live reference that was heard within `max_age_cycles`. Returns false if there is none.
-  bool probe_reference(StepIndex step, StepIndex max_age_cycles);
+  /// Probes the next live reference on the switches of `sibling`, or anywhere for kNoNode. Returns false without one.
+  bool probe_reference(NodeId sibling);
   void record_restoration(StepIndex step);
   void record_node_restoration(std::size_t index, StepIndex step);
   /// Returns whether nodes or paths are returning, so that the replies of a suspect can be queued in the network.

@@ -112,9 +112,11 @@ std::string describe_promises(const CheckResult& result) {
   const PromiseResult& voltage = result.get_promise(Promise::kVoltage);
   if (result.verdict == Verdict::kUndecided && is_twin_stopped(voltage))
     return fmt::format("{}; not judged to the end: {}", kTwinStoppedText, list_promises(Verdict::kUndecided));
-  if (const std::string_view cause = find_permanent_cause(voltage);
-      result.verdict == Verdict::kUndecided && !cause.empty())
-    return fmt::format("{}; undecided: {}", cause, list_promises(Verdict::kUndecided));
+  for (const Promise promise : kPromises) {
+    if (const std::string_view cause = find_permanent_cause(result.get_promise(promise));
+        result.verdict == Verdict::kUndecided && !cause.empty())
+      return fmt::format("{}; undecided: {}", cause, list_promises(Verdict::kUndecided));
+  }
   if (result.verdict == Verdict::kUndecided)
     return fmt::format("the run ended before {} could be judged; run longer", list_promises(Verdict::kUndecided));
   const std::string not_exercised = list_promises(Verdict::kNotExercised);
@@ -146,7 +148,8 @@ std::vector<std::string> list_machine_findings(const CheckResult& result) {
 }
 
 std::string_view find_permanent_cause(const PromiseResult& result) {
-  for (const std::string_view cause : {kTwinStoppedText, kUnstableText, kNoEquilibriumText, kProbePluginFailedText}) {
+  for (const std::string_view cause :
+       {kTwinStoppedText, kUnstableText, kNoEquilibriumText, kProbePluginFailedText, kEventNotStartedText}) {
     const auto has_cause = [&](const OpenQuestion& question) { return question.message.starts_with(cause); };
     if (std::ranges::any_of(result.open_questions, has_cause)) return cause;
   }

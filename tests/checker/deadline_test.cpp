@@ -102,7 +102,7 @@ TEST(Deadline, FailsIfNoControllerPublishesForMoreThanTwoCycles) {
 TEST(Deadline, CountsALateMessageOnALossyPath) {
   SyntheticRun run("event = [{at_ms = 0, type = 'link_noise', target = '?.hall/up', loss_ratio = 1e-9}]");
   run.add_delivery_failure("u01.s1", "u01.c2", 100.05, 542'000);
-  EXPECT_EQ(expect_violations(run, {"deadline late outside"}).metrics.max_control_latency_us.value, 542);
+  EXPECT_EQ(expect_violations(run, {"deadline late fail"}).metrics.max_control_latency_us.value, 542);
 }
 
 }  // namespace

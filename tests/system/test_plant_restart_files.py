@@ -171,14 +171,15 @@ def test_export_of_a_killed_plant_survives_an_unwritten_end_of_its_events():
     with start_plant(*SMALL_PLANT) as plant:
         for node in ["u01.c2", "u02.c2"]:
             plant.wait_for_time(plant.inject_fault("pause", node) + 100)
-    rows = run_peerex("export", "plant", "machines").stdout
+    rows = {table: run_peerex("export", "plant", table).stdout for table in ["machines", "controllers"]}
     content = Path("plant/replay.toml").read_bytes()
     # The second size ends a line before a required key, and the third lies in the first event's header.
     sizes = [content.rindex(b"u02.c2"), content.rindex(b"target"), content.index(b"[[event]]") + 4]
     for written_size, padded_size in itertools.product(sizes, [0, len(content)]):
         Path("plant/replay.toml").write_bytes(content[:written_size].ljust(padded_size, b"\0"))
-        export = run_peerex("export", "plant", "machines", expected_status=3)
-        assert export.stdout == rows and "replay.toml is incomplete" in export.stderr
+        for table, expected_rows in rows.items():
+            export = run_peerex("export", "plant", table, expected_status=3)
+            assert export.stdout == expected_rows and "replay.toml is incomplete" in export.stderr
 
 
 def test_glob_of_some_units_is_not_stored_as_plant_wide():
@@ -199,6 +200,10 @@ def test_replay_starts_from_an_archive_on_another_file_system():
         run_plant_once()
         assert read_report("plant")["digest"] in run_peerex("run", "plant/replay.toml", "--output", "replay").stdout
         assert all(path.is_symlink() for path in Path("plant/initial_state/nodes/archive1/records").iterdir())
+        record_path = next(Path("plant/nodes/archive1/records").glob("*.dat"))
+        record_path.write_bytes(record_path.read_bytes()[:100])
+        result = run_peerex("run", "plant/replay.toml", "--output", "changed", expected_status=2)
+        assert "has been rewritten" in result.stderr
     assert "has been deleted" in run_peerex("run", "plant/replay.toml", "--output", "second", expected_status=2).stderr
 
 

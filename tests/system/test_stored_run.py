@@ -196,6 +196,14 @@ def test_killed_run_with_history_format_version_2_exports_its_rows():
     assert [int(row["time_us"]) for row in rows] == list(range(0, 67_000, 1000))
 
 
+def test_killed_run_of_the_previous_release_exports_its_rows():
+    directory = "killed_run_of_release_0_2_0"
+    shutil.unpack_archive(Path(__file__).parent / f"{directory}.tar.xz")
+    assert [int(row["time_us"]) for row in export_rows(directory, "machines")] == list(range(0, 41_000, 1000))
+    assert [(row["value_pu"], row["result"]) for row in export_rows(directory, "setpoints")] == [
+        ("1.01", "acknowledged")]
+
+
 def test_passing_run_of_the_previous_release_passes_its_check():
     shutil.unpack_archive(Path(__file__).parent / "run_of_release_0_2_0.tar.xz")
     assert "only its digest and verdict were compared" in run_peerex("check", "run_of_release_0_2_0").stdout

@@ -1,5 +1,7 @@
 #include "operator/runner/initial_state.h"
 
+#include <sys/stat.h>
+
 #include "core/error.h"
 #include "operator/runner/setpoint_stores.h"
 #include "operator/runner/store_migration.h"
@@ -18,6 +20,15 @@ void link_file(const fs::path& source, const fs::path& destination) {
   if (error) create_symlink(canonical(source), destination);
 }
 
+/// Returns whether the target of the symbolic link `path` was written after the link was made, as by a record's repair.
+bool is_target_newer(const fs::path& path) {
+  struct stat link_status {};
+  struct stat target_status {};
+  return lstat(path.c_str(), &link_status) == 0 && stat(path.c_str(), &target_status) == 0 &&
+         std::pair(target_status.st_mtim.tv_sec, target_status.st_mtim.tv_nsec) >
+             std::pair(link_status.st_mtim.tv_sec, link_status.st_mtim.tv_nsec);
+}
+
 /// `links_records` applies to the complete records, which no node ever modifies.
 void copy_state(const PlantDirectory& source, const PlantDirectory& destination, bool links_records) {
   create_directories(destination.get_state_directory());
@@ -30,6 +41,9 @@ void copy_state(const PlantDirectory& source, const PlantDirectory& destination,
       create_directories(path);
     } else if (entry.is_regular_file() && links_records && path.parent_path().filename() == "records") {
       link_file(entry.path(), path);
+    } else if (entry.is_symlink() && path.parent_path().filename() == "records" && is_target_newer(entry)) {
+      throw InputError("initial_state: {} is a link to {}, which has been rewritten", entry.path().string(),
+                       read_symlink(entry).string());
     } else if (entry.is_regular_file()) {
       copy_file(entry.path(), path);
     } else if (entry.is_symlink() && !links_records) {

@@ -152,7 +152,11 @@ class Simulation : SimulationControl {
     if (injector_.has_control_babble()) plant_.last_babble_ns = segment_start_ns_;
     // A step that waits holds the LANs back, so its successor must not need them, and no unit may still need them to
     // deliver a control frame.
+    // A bridge that latches after its nominal firing instant reads a step of the physics that needs its previous
+    // firing.
+    const TimingConfig& timing = plant_.scenario.plant.timing;
     const bool pairs_steps = predicts_control && policy.pairs_steps &&
+                             timing.clock_error_us < timing.bridge_execution_us &&
                              plant_.background_poll_ns >= get_round_duration_ns(plant_.scenario.plant);
     // The last packets before an event are not predicted, and the physics lets their publishers run two cycles ahead.
     const bool ends_predictions = plant_.prediction_end_ns < end_ns + plant_.control_window_ns;

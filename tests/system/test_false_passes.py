@@ -1,0 +1,57 @@
+"""Runs in which the plant is not healthy, or the scenario has not happened, do not pass."""
+
+import pytest
+from background import read_report
+from program import run_peerex, write_scenario
+from test_voltage_verdicts import run_unit
+
+RAISE_EVENT = '{{at_ms = 100, type = "setpoint", target = "u01", value_pu = {}, request_id = "raise"}}'
+
+
+def make_trunk_noise(loss_ratio):
+    return f'{{at_ms = 0, type = "link_noise", target = "?.hall/up", loss_ratio = {loss_ratio}}}'
+
+
+@pytest.mark.parametrize("loss_ratio, verdict", [(1e-12, "fail"), (1e-3, "outside"), (0.1, "outside")])
+def test_link_noise_does_not_excuse_the_losses_of_a_full_queue(loss_ratio, verdict):
+    scenario = write_scenario(f"""duration_ms = 300
+        plant.unit_count = 8
+        timing.stagger = false
+        network.queue_capacity_bytes = 4096
+        event = [{make_trunk_noise(loss_ratio)}]""")
+    run_peerex("run", scenario, "--output", "run", "--runtime", "inprocess", expected_status=1)
+    violations = read_report("run")["promises"]["deadline"]["violations"]
+    assert ("lost", verdict) in {(violation["clause"], violation["verdict"]) for violation in violations}
+
+
+def test_negligible_link_noise_does_not_excuse_a_deviation_from_the_twin():
+    assert "from the twin's" in run_unit(3000, "sensor.noise_rms_pu = 0.02", [make_trunk_noise(1e-12)], 1)
+
+
+@pytest.mark.parametrize("period_ms", [1000, 9000])
+def test_grid_fluctuation_does_not_excuse_faster_swings_of_the_field_voltage(period_ms):
+    settings = f"""grid.fluctuation_period_ms = {period_ms}
+        regulator = {{pss_model = "IEEEST", ieeest_input = "speed", ieeest_ks = 1, \
+                     ieeest_t1 = 0.2, ieeest_t2 = 0.02, ieeest_t3 = 0.2, ieeest_t4 = 0.02}}"""
+    assert "the field voltage swings" in run_unit(3000, settings, [], 1)
+
+
+@pytest.mark.parametrize("crash_ms, expected_status", [(100, 0), (500, 1)])
+def test_synchronised_unit_must_not_wait_for_its_cold_start(crash_ms, expected_status):
+    crash = f'{{at_ms = 0, type = "crash", target = "u01.b*", duration_ms = {crash_ms}}}'
+    summary = run_unit(2000, 'start = "cold"', [crash], expected_status)
+    assert ("ideal source" in summary) == bool(expected_status)
+
+
+@pytest.mark.parametrize("duration, expected_status", [(", duration_ms = 100", 0), ("", 1)])
+def test_unit_must_end_under_control(duration, expected_status):
+    cut = f'{{at_ms = 50, type = "isolate", target = "u01.b*"{duration}}}'
+    summary = run_unit(2000, "", [cut, RAISE_EVENT.format(1.005)], expected_status)
+    assert ("no bridge has applied a command" in summary) == bool(expected_status)
+
+
+@pytest.mark.parametrize("value_pu, expected_status", [(1.005, 0), (1.12, 3)])
+def test_event_that_waits_for_a_refused_request_leaves_the_run_undecided(value_pu, expected_status):
+    crash = '{at_ms = 0, type = "crash", target = "u01.c1", after_acknowledgement = "raise"}'
+    summary = run_unit(1500, "", [RAISE_EVENT.format(value_pu), crash], expected_status)
+    assert ("an event never started" in summary) == bool(expected_status) and "run longer" not in summary
