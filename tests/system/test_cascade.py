@@ -192,6 +192,16 @@ def test_hosts_without_udp_exchange_over_tcp():
     assert read_report("upper")["digest"] == compute_inprocess_digest("scenario.toml")
 
 
+def test_datagrams_of_a_cascade_fit_an_mtu_of_576():
+    write_scenario("duration_ms = 100\nplant = { station_count = 2, unit_count = 1 }\n")
+    with start_proxy({"upper": "stations = [1]", "lower": "stations = [2]"}) as proxy:
+        with proxy.start_hosts(settings=LONG_TIMEOUT) as hosts:
+            for host in hosts.values():
+                wait_for_exit(host)
+    # The headers of IPv4 and UDP have 28 bytes.
+    assert 0 < proxy.max_datagram_size <= 576 - 28
+
+
 def test_hosts_loss_and_reordering_leave_the_digest_unchanged():
     shares = {"upper": "stations = [1, 3]", "middle": "stations = [2]", "rack": "of_station = 2\nracks = [1]"}
     with start_proxy(shares) as proxy:

@@ -4,12 +4,14 @@ import json
 import shutil
 import signal
 import subprocess
+import sys
 import urllib.request
 from pathlib import Path
 
 import pytest
 from background import read_report
 from distributed_plant import SHARES, prepare_hosts, read_runs
+from namespaces import require_namespace
 from program import PROGRAM, run_peerex, wait_until
 from test_distributed_host_faults import TIMEOUT_S, stop_plant, wait_for_run
 
@@ -218,3 +220,29 @@ def test_down_prints_the_verdict_once_on_a_host_without_the_simulator():
         finally:
             output = subprocess.run([PROGRAM, "down", "--directory", "c"], capture_output=True, text=True).stdout
         assert output.count("Verdict") == 1, output
+
+
+def check_origins_with_a_second_address():
+    """Requires a network namespace of its own."""
+    subprocess.run("PATH=$PATH:/usr/sbin:/sbin; ip link set lo up && ip address add 10.77.0.9/32 dev lo", shell=True,
+                   check=True)
+    with prepare_hosts(SHARES, uses_proxy=False) as hosts:
+        def fetch_from_gateway2(origin_address, origin_port=hosts.http_port):
+            return fetch_status("10.77.0.9", hosts.http_port + 1, {"Origin": f"http://{origin_address}:{origin_port}"})
+
+        hosts.scenario_arguments = ["--address", "0.0.0.0"]
+        hosts.start_hosts(*SHARES)
+        wait_until(lambda: fetch_from_gateway2("10.77.0.9"))
+        assert not fetch_from_gateway2("10.77.0.8") and not fetch_from_gateway2("127.0.0.1")
+        assert not fetch_from_gateway2("10.77.0.9", hosts.http_port + 2)
+        hosts.kill_host("a")
+        wait_for_run(hosts, 2)
+        wait_until(lambda: fetch_from_gateway2("10.77.0.9"))
+
+
+def test_gateway_accepts_a_console_at_a_second_address_of_the_other(monkeypatch):
+    unshare = ["unshare", "--net", "--map-root-user"]
+    require_namespace(unshare)
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parent))
+    script = f"import {__name__}; {__name__}.check_origins_with_a_second_address()"
+    subprocess.run([*unshare, sys.executable, "-c", script], check=True)

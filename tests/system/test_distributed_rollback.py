@@ -202,3 +202,30 @@ def test_rack_that_missed_a_change_of_setpoint_and_limits_returns():
         assert hosts.processes["d"].poll() is None
         wait_until(lambda: load.wait_for_document("status")["units"][0]["driving_controller_count"] == 4, TIMEOUT_S)
         assert load.wait_for_document("units/u01/setpoint")["value_pu"] == 1.005
+
+
+def test_rack_that_missed_a_change_of_setpoint_and_limits_does_not_block_the_start():
+    with prepare_hosts(SHARES, uses_proxy=False) as hosts:
+        hosts.start_hosts(*SHARES)
+        load = wait_for_run(hosts)
+        run_peerex("setpoint", "u01", 1.02, "--directory", "b")
+        wait_for_run(hosts, 1, load.wait_for_document("status")["plant_ms"] + 300)
+        run_peerex("fault", "crash", "u01.c4", "--directory", "b")
+        wait_for_run(hosts, 1, load.wait_for_document("status")["plant_ms"] + 100)
+        run_peerex("setpoint", "u01", 1.005, "--directory", "b")
+        stop_plant(hosts)
+        # With copied directories, no run starts without host d.
+        for name in SHARES:
+            save_directory(name, is_snapshot=False)
+            restore_directory(name)
+        hosts.scenario_arguments = ["--set", "regulator.setpoint_max_pu=1.01"]
+        assert "stored setpoint 1.02" in run_peerex(*hosts.list_arguments("d"), expected_status=2).stderr
+        restart_hosts(hosts, *"abc")
+        for name in "abc":
+            wait_for_log(name, "is running")
+        restart_hosts(hosts, "d")
+        wait_until(lambda: hosts.processes["d"].poll() is not None or "is running" in Path("d.log").read_text())
+        assert hosts.processes["d"].poll() is None
+        load = wait_for_run(hosts, 2)
+        wait_until(lambda: load.wait_for_document("status")["units"][0]["driving_controller_count"] == 4, TIMEOUT_S)
+        assert load.wait_for_document("units/u01/setpoint")["value_pu"] == 1.005

@@ -55,6 +55,18 @@ def test_refused_fork_ends_only_its_rack(monkeypatch):
     assert read_report("control")["hosts"][0]["failure_count"] == 1
 
 
+def test_refused_fork_on_the_stations_host_leaves_the_station_to_the_others(monkeypatch):
+    write_scenario(f"duration_ms = 600\nplant.unit_count = 2\n{MARKER_EVENT}"
+                   '[[event]]\nat_ms = 300\ntype = "crash"\ntarget = "u01.s1"\nduration_ms = 10\n')
+    with start_proxy(RACK_SHARES) as proxy, proxy.start_hosts(names=["rack1", "rack2"]) as racks:
+        monkeypatch.setenv("LD_PRELOAD", build_library("refused_fork.c"))
+        with proxy.start_host("control", "--speed", 0.1) as control:
+            wait_for_marker("control")
+            Path("refuse_fork").touch()
+            assert "leaves station s1 to the others" in wait_for_exit(control, expected_status=3)
+        assert "Verdict: pass" in "".join(map(wait_for_exit, racks.values()))
+
+
 def test_copies_of_a_remote_archive_are_synced():
     write_dump_scenario(600)
     with start_proxy({"control": "stations = [1]", "storage": 'nodes = ["archive1"]'}) as proxy:

@@ -2,8 +2,10 @@
 
 import json
 import os
+import re
 import signal
 import socket
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timedelta
@@ -13,7 +15,7 @@ import pytest
 
 from background import compute_inprocess_digest, read_replay_events, read_report, start_peerex, wait_for_exit
 from browser import open_console
-from program import run_peerex, wait_until, write_scenario
+from program import PROGRAM, run_peerex, wait_until, write_scenario
 from running_plant import SHORT_RECORDS, SMALL_PLANT, start_plant
 
 
@@ -320,3 +322,27 @@ def test_foreground_plant_uses_the_default_directory_and_stops_on_interrupt():
         process.send_signal(signal.SIGINT)
         wait_for_exit(process)
     assert read_report("runs/plant")["verdict"] == "pass"
+
+
+def test_crash_with_an_empty_disk_syncs_the_directory_of_all_nodes():
+    def count_syncs(disk):
+        scenario = write_scenario("duration_ms = 300\nplant.unit_count = 1\nevent = [{ at_ms = 20, duration_ms = 10, "
+                                  f'type = "crash", target = "u01.c1", disk = "{disk}" }}]\n')
+        subprocess.run(["strace", "-f", "--seccomp-bpf", "-y", "-o", "trace", "-e", "fsync", PROGRAM, "run", scenario,
+                        "--output", disk, "--jobs", "1"], check=True)
+        return Path("trace").read_text().count("/nodes>")
+
+    assert count_syncs("empty") > count_syncs("kept")
+
+
+def test_gateways_listen_when_a_cold_start_prints_their_addresses():
+    # Each listen() is delayed, so that a gateway cannot open its ports between the message and the connection.
+    tracer = ["strace", "-f", "--seccomp-bpf", "-o", "trace", "-e", "listen", "-e", "inject=listen:delay_enter=300ms"]
+    command = ["up", "--foreground", "--directory", "plant", "--set", "start=cold", *map(str, SMALL_PLANT)]
+    with subprocess.Popen([*tracer, PROGRAM, *command], stdout=subprocess.PIPE, text=True) as process:
+        try:
+            ports = (match[1] for line in process.stdout if (match := re.match(r"Console: http://.*:(\d+)", line)))
+            for _ in range(2):
+                socket.create_connection(("127.0.0.1", int(next(ports)))).close()
+        finally:
+            subprocess.run([PROGRAM, "down", "--directory", "plant"])

@@ -137,6 +137,8 @@ std::optional<StationOutput> LocalStations::receive_output(int station) {
   std::array<char, kMaxOutputSize> packet;
   if (const ssize_t size = recv(sockets->host_end.get(), packet.data(), packet.size(), MSG_DONTWAIT); size > 0)
     return StationOutput{station, static_cast<OutputType>(packet[0]), std::string(packet.data() + 1, size - 1)};
+  if (sockets != &thread_sockets_ && supervisor_->get_state(station) == ChildState::kForkFailed)
+    return StationOutput{station, OutputType::kHostError, "the system refused a process for its simulator"};
   if (failure.empty()) return std::nullopt;
   return StationOutput{station, OutputType::kInterrupted, std::move(failure)};
 }
@@ -145,7 +147,7 @@ std::string LocalStations::find_process_failure(int station) {
   supervisor_->check_server(station);
   const ChildState state = supervisor_->get_state(station);
   if (state == ChildState::kKilled) return "its simulator was killed";
-  if (state == ChildState::kFailed || state == ChildState::kForkFailed) return "its simulator failed";
+  if (state == ChildState::kFailed) return "its simulator failed";
   Clock::time_point& running_time = stations_[station].running_time;
   const Clock::time_point now = Clock::now();
   if (state == ChildState::kRunning) running_time = now;

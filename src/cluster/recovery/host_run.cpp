@@ -21,6 +21,8 @@ constexpr TimeNs kPollTimeoutNs = 10 * kMillisecond;
 /// How often one host recomputes a station whose simulator has failed on it.
 constexpr int kMaxRetryCount = 2;
 constexpr int kProbesPerDiskTimeout = 15;
+/// Fits an MTU of 576 instead of 1,500. A path that drops a datagram for its size also drops each repetition.
+constexpr std::size_t kMaxRunDatagramSize = HostNetwork::kMaxDatagramSize - (1500 - 576);
 constexpr HostStreamId kRunStream = make_stream_id(HostProtocol::kCascade);
 
 Placement make_single_host_placement(const PlantConfig& plant) {
@@ -246,7 +248,7 @@ class HostRun final : RunActions {
     if (receivers.none() || network_ == nullptr) return;
     const std::string bytes = encode_run_message(message);
     // Exchanges and statuses are repeated anyway, and a datagram saves the two packets that acknowledge a message.
-    const bool fits_datagram = !message.requests_data && bytes.size() <= HostNetwork::kMaxDatagramSize;
+    const bool fits_datagram = !message.requests_data && bytes.size() <= kMaxRunDatagramSize;
     for (std::size_t host = 0; host < placement_.hosts.size(); ++host) {
       if (!receivers[host]) continue;
       if (fits_datagram && network_->get_status(host).has_passed_datagrams()) {

@@ -15,15 +15,18 @@ class TaskGroup {
  public:
   static constexpr std::size_t kMaxTaskCount = 512;
 
-  /// Discards `task` if kMaxTaskCount tasks are running. An exception ends only the task.
+  /// Discards `task` if kMaxTaskCount tasks are running or the system refuses a thread. An exception ends only the
+  /// task.
   template <typename Function>
-  void start_task(Function task) {
+  void start_task(Function task) try {
     tasks_.remove_if(
         [](const auto& other) { return other.wait_for(std::chrono::seconds(0)) == std::future_status::ready; });
     // The future would keep what the task has captured.
     if (tasks_.size() < kMaxTaskCount)
       tasks_.push_back(
           std::async(std::launch::async, [task = std::move(task)]() mutable { Function(std::move(task))(); }));
+  } catch (const std::system_error&) {
+    return;
   }
 
  private:

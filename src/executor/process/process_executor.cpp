@@ -75,7 +75,7 @@ class WorkerDriver final : public ReplyHandler {
           fmt::format("the process of node {} failed at plant time {:.3f} ms",
                       layout_.get_node_name(activation.front().node), to_ms(activation.front().true_time_ns));
       // A refused fork() is a fault of this host, which the other hosts of a run survive.
-      if (state == ChildState::kForkFailed) throw std::runtime_error(message);
+      if (state == ChildState::kForkFailed) throw std::system_error(EAGAIN, std::generic_category(), message);
       throw NodeProcessError(message);
     }
     for (const StepRequest& request : activation)

@@ -1,6 +1,7 @@
 #include "operator/distributed/host_directory.h"
 
 #include <arpa/inet.h>
+#include <ifaddrs.h>
 
 #include "cluster/link/host_sockets.h"
 #include "cluster/takeover/host_calls.h"
@@ -57,8 +58,7 @@ HostDirectory::HostDirectory(const PlantDirectory& directory, Scenario scenario,
 
 void HostDirectory::validate_stored_setpoints() const {
   Scenario scenario = scenario_;
-  scenario.plant.identifier = find_plant_identifier(get_directory(), scenario.plant.layout);
-  BootStates states = read_boot_states(get_directory(), scenario.plant);
+  BootStates states = inspect_stores().at("boot_states");
   const auto find_error = [&]() -> std::string {
     try {
       std::ignore = select_stored_setpoints(states, scenario.plant);
@@ -71,7 +71,7 @@ void HostDirectory::validate_stored_setpoints() const {
   // The setpoint may have been replaced while this host was absent.
   for (const json& stores : fetch_peer_stores()) std::ignore = merge_stores(stores, states, scenario);
   if (const std::string error = find_error(); !error.empty())
-    throw InputError("{}. If that was done without this host, start it once the others run the plant", error);
+    throw InputError("{}. If that was done without this host, start it after the others", error);
 }
 
 std::vector<json> HostDirectory::fetch_peer_stores() const {
@@ -83,9 +83,7 @@ std::vector<json> HostDirectory::fetch_peer_stores() const {
     if (host == self_) continue;
     while (!network.get_status(host).has_passed_datagrams() && read_monotonic_clock_ns() < deadline_ns)
       std::this_thread::sleep_for(kPeerPollInterval);
-    const std::optional<json> run = calls.call_host(host, {{"call", "get_run_number"}}, kPeerTimeoutNs);
-    if (!run) continue;
-    if (auto reply = calls.call_host(host, {{"call", "read_stores"}, {"run", *run}}, kPeerTimeoutNs))
+    if (auto reply = calls.call_host(host, {{"call", "inspect_stores"}}, kPeerTimeoutNs))
       stores.push_back(std::move(*reply));
   }
   return stores;
@@ -97,7 +95,8 @@ void HostDirectory::reserve_ports(const PlantRunnerOptions& options) {
   endpoints = {.address = options.address.value_or(resolve_host(placement_.hosts[self_])),
                .http_port = options.http_port.value_or(endpoints.http_port),
                .modbus_port = options.modbus_port.value_or(endpoints.modbus_port),
-               .gateway_count = layout.gateway_count};
+               .gateway_count = layout.gateway_count,
+               .console_addresses = endpoints.console_addresses};
   if (const std::filesystem::path path = get_directory().get_host_path(); exists(path))
     json::parse(read_file(path)).value("listen_addresses", json::array()).get_to(listen_addresses_);
   listen_addresses_[self_] = options.address ? inet_addr(options.address->c_str()) : INADDR_ANY;
@@ -135,6 +134,25 @@ bool HostDirectory::update_gateway_addresses(HostId host, std::uint32_t listen_a
   return has_changed;
 }
 
+std::vector<std::string> HostDirectory::list_console_addresses() const {
+  if (inet_addr(front_end_.endpoints.address.c_str()) != INADDR_ANY) return {};
+  ifaddrs* interfaces = nullptr;
+  check_system_call(getifaddrs(&interfaces), "getifaddrs");
+  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(interfaces, freeifaddrs);
+  std::vector<std::string> addresses;
+  for (const ifaddrs* entry = interfaces; entry != nullptr; entry = entry->ifa_next) {
+    if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET) continue;
+    const in_addr_t address = reinterpret_cast<const sockaddr_in*>(entry->ifa_addr)->sin_addr.s_addr;
+    // In a browser, a loopback address names the browser's own machine.
+    if (!is_loopback_address(address)) addresses.push_back(format_address(address));
+  }
+  return addresses;
+}
+
+bool HostDirectory::update_console_addresses(int gateway_index, const std::vector<std::string>& addresses) {
+  return std::exchange(state_.endpoints.console_addresses[gateway_index], addresses) != addresses;
+}
+
 json HostDirectory::describe_host() const {
   json assignment{placement_.station_hosts, placement_.node_hosts};
   for (const HostAddress& host : placement_.hosts) assignment.push_back(host.name);
@@ -142,7 +160,8 @@ json HostDirectory::describe_host() const {
           {"name", placement_.hosts[self_].name},
           {"assignment_checksum", compute_checksum_text(assignment.dump())},
           {"listen_addresses", listen_addresses_},
-          {"gateway_addresses", state_.endpoints.gateway_addresses}};
+          {"gateway_addresses", state_.endpoints.gateway_addresses},
+          {"console_addresses", state_.endpoints.console_addresses}};
 }
 
 void HostDirectory::store_host_file() const {
@@ -200,6 +219,12 @@ json HostDirectory::read_stores(const PlantConfig& plant) const {
     defects.push_back({{"node", node}, {"message", fmt::format("host {}: {}", placement_.hosts[self_].name, *defect)}});
   }
   return {{"boot_states", read_boot_states(get_directory(), plant)}, {"defects", std::move(defects)}};
+}
+
+json HostDirectory::inspect_stores() const {
+  PlantConfig plant = scenario_.plant;
+  plant.identifier = find_plant_identifier(get_directory(), plant.layout);
+  return {{"boot_states", read_boot_states(get_directory(), plant)}, {"defects", json::array()}};
 }
 
 void HostDirectory::record_exit(int exit_status, std::string_view verdict_text) {

@@ -30,6 +30,10 @@ class HostDirectory {
   /// Takes a peer's get_listen_address() and the address that its name has now, for the commands and for the gateways
   /// that start later. Returns whether a gateway's address has changed, so that store_host_file() is due.
   [[nodiscard]] bool update_gateway_addresses(HostId host, std::uint32_t listen_address, std::uint32_t host_address);
+  /// Returns this machine's addresses other than loopback if its gateways listen on 0.0.0.0. Thread-safe.
+  [[nodiscard]] std::vector<std::string> list_console_addresses() const;
+  /// Takes list_console_addresses() of a gateway's host. Returns whether store_host_file() is due.
+  [[nodiscard]] bool update_console_addresses(int gateway_index, const std::vector<std::string>& addresses);
   [[nodiscard]] const GatewayEndpoints& get_endpoints() const { return state_.endpoints; }
   void store_host_file() const;
 
@@ -37,15 +41,17 @@ class HostDirectory {
   void create_initial_files(const PlantConfig& plant) const;
   /// Returns the "boot_states" of this host's controllers, and the "defects" of their stores.
   [[nodiscard]] nlohmann::json read_stores(const PlantConfig& plant) const;
+  /// Like read_stores() without the defects, for a caller that need not know the agreed identifier.
+  [[nodiscard]] nlohmann::json inspect_stores() const;
   void record_exit(int exit_status, std::string_view verdict_text);
 
  private:
   [[nodiscard]] nlohmann::json describe_host() const;
   /// Throws InputError if the directory belongs to another host, placement or kind of plant.
   void record_host() const;
-  /// Throws InputError if the limits exclude a setpoint of this host's stores that no running peer has replaced.
+  /// Throws InputError if the limits exclude a setpoint of this host's stores that no started peer has replaced.
   void validate_stored_setpoints() const;
-  /// Returns read_stores() of each host that is in a run of the same plant, through a temporary HostNetwork.
+  /// Returns inspect_stores() of each host that has started with the same plant, through a temporary HostNetwork.
   [[nodiscard]] std::vector<nlohmann::json> fetch_peer_stores() const;
   void reserve_ports(const PlantRunnerOptions& options);
 

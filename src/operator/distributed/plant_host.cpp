@@ -28,6 +28,7 @@ using nlohmann::json;
 constexpr TimeNs kSignalPollIntervalNs = 50 * kMillisecond;
 constexpr std::chrono::milliseconds kReplicationInterval{100};
 constexpr std::chrono::milliseconds kPeerPollInterval{50};
+constexpr std::chrono::seconds kAddressFetchInterval{1};
 constexpr int kPollsPerWaitReport = 100;
 /// How many failure timeouts a host waits for an agreement or for a live peer, before it continues without.
 constexpr int kTimeoutCount = 3;
@@ -179,8 +180,13 @@ class PlantHost {
     update_gateway_addresses();
     on_ready(are_addresses_known);
     HostSet blocked_hosts;
+    std::chrono::steady_clock::time_point next_fetch_time;
     for (int poll_count = 1; !stop.stop_requested(); ++poll_count) {
       update_gateway_addresses();
+      if (host_.has_gateway() && std::chrono::steady_clock::now() >= next_fetch_time) {
+        fetch_console_addresses();
+        next_fetch_time = std::chrono::steady_clock::now() + kAddressFetchInterval;
+      }
       report_blocked_datagrams(blocked_hosts);
       if (takeover_.access_takeover(&Takeover::get_active_run) != 0) {
         poll_count = 0;
@@ -192,6 +198,17 @@ class PlantHost {
   } catch (const std::exception&) {
     // The error is that of takeover_, which the main thread reports.
     return;
+  }
+
+  void fetch_console_addresses() {
+    for (int index = 0; index < host_.get_scenario().plant.layout.gateway_count; ++index) {
+      const HostId host = host_.get_gateway_host(index);
+      if (host == self_) continue;
+      const auto addresses = calls_.call_host(host, {{"call", "list_console_addresses"}}, Takeover::kConnectTimeoutNs);
+      const std::scoped_lock lock(address_mutex_);
+      if (addresses && host_.update_console_addresses(index, *addresses))
+        try_write(options_, [&] { host_.store_host_file(); });
+    }
   }
 
   /// Thread-safe. Returns the gateways' present endpoints.
@@ -417,6 +434,8 @@ class PlantHost {
   json handle_call(const json& call) {
     if (call.at("call") == "call_simulator") return queue_.serve_call(call);
     if (call.at("call") == "read_file") return records_.serve_file(call);
+    if (call.at("call") == "inspect_stores") return host_.inspect_stores();
+    if (call.at("call") == "list_console_addresses") return host_.list_console_addresses();
     if (call.at("call") == "get_run_number")
       return takeover_.access_takeover([](const Takeover& takeover) { return takeover.get_state().get_run_number(); });
     // A list of spools makes the other hosts remove their other replicas, so it must be complete. They also do not copy

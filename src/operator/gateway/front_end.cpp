@@ -218,7 +218,9 @@ Awaitable<void> FrontEnd::poll_gateway_addresses() {
   while (true) {
     co_await sleep_for(kTelemetryPollInterval);
     try {
-      options_.endpoints.gateway_addresses = options_.directory.read_state().endpoints.gateway_addresses;
+      GatewayEndpoints endpoints = options_.directory.read_state().endpoints;
+      options_.endpoints.gateway_addresses = std::move(endpoints.gateway_addresses);
+      options_.endpoints.console_addresses = std::move(endpoints.console_addresses);
     } catch (const std::runtime_error&) {
       // The addresses that were read last stay in use.
       continue;

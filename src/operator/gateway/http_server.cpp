@@ -56,6 +56,10 @@ std::vector<std::string> list_console_origins(const GatewayEndpoints& endpoints,
     if (!has_placement || error || address.is_loopback()) origins.push_back(format_origin(name, port));
     if (has_placement) origins.push_back(format_origin(endpoints.get_address(index), port));
   }
+  for (const auto& [index, addresses] : endpoints.console_addresses) {
+    for (const std::string& other_address : addresses)
+      origins.push_back(format_origin(other_address, endpoints.http_port + index));
+  }
   return origins;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -16,6 +17,8 @@ struct GatewayEndpoints {
   int gateway_count = 0;
   /// In a plant on several hosts, the IPv4 address of each gateway's host; otherwise empty.
   std::vector<std::string> gateway_addresses;
+  /// By gateway index, all addresses of a gateway that listens on 0.0.0.0 in a plant on several hosts.
+  std::map<int, std::vector<std::string>> console_addresses;
 
   [[nodiscard]] const std::string& get_address(int gateway_index) const {
     return gateway_addresses.empty() ? address : gateway_addresses[gateway_index];

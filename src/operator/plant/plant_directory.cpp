@@ -100,10 +100,11 @@ PlantState PlantDirectory::read_state() const try {
                      state["format_version"].dump());
   }
   PlantState result = state;
-  if (exists(get_host_path()))
-    nlohmann::json::parse(read_file(get_host_path()))
-        .at("gateway_addresses")
-        .get_to(result.endpoints.gateway_addresses);
+  if (exists(get_host_path())) {
+    const auto host = nlohmann::json::parse(read_file(get_host_path()));
+    host.at("gateway_addresses").get_to(result.endpoints.gateway_addresses);
+    host.value("console_addresses", nlohmann::json::array()).get_to(result.endpoints.console_addresses);
+  }
   result.has_finished = state.value("has_finished", result.exit_status != PlantState().exit_status);
   return result;
 } catch (const nlohmann::json::exception& error) {
