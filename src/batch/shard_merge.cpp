@@ -5,6 +5,7 @@
 #include <map>
 
 #include "core/error.h"
+#include "history/run_origin.h"
 
 namespace peerex {
 namespace {
@@ -104,6 +105,14 @@ ShardMerge::ShardMerge(const std::vector<fs::path>& directories, const fs::path&
   if (errors.empty()) return;
   errors.insert(errors.end(), gaps_.begin(), gaps_.end());
   throw InputError("cannot merge:\n  {}", fmt::join(errors, "\n  "));
+}
+
+nlohmann::json ShardMerge::make_origin(const std::string& scenario_path) const {
+  nlohmann::json origin = make_run_origin(scenario_path);
+  const std::string program = shards_.front().document.definition.value("program", "");
+  origin["version"] = program.substr(0, program.find(' '));
+  origin["is_merged"] = true;
+  return origin;
 }
 
 BatchRun ShardMerge::start_merged_run(

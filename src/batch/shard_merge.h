@@ -21,6 +21,9 @@ class ShardMerge {
   /// A line for the missing shards and for each unfinished one. With any, the merged batch has no verdict.
   [[nodiscard]] const std::vector<std::string>& get_gaps() const { return gaps_; }
 
+  /// Like make_run_origin(), for a merge that happens now of results that the shards' release has judged.
+  [[nodiscard]] nlohmann::json make_origin(const std::string& scenario_path) const;
+
   /// Claims the output directory for the whole batch, and copies there the files that `list_files` returns for each
   /// shard. `empty_results` describes no task. The run has the shards' finished tasks, and has not saved them.
   /// Throws InputError if a file is missing.

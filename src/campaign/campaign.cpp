@@ -235,7 +235,7 @@ BatchDocument merge_campaign(const ShardMerge& merge, const BatchOptions& option
   });
   run.set_result_source([&] { return result.format_json(run.get_document().wall_s); });
   return run.finish_batch(merge.get_gaps().empty(), [&](const BatchDocument& document) {
-    return format_campaign_html(document, make_run_origin(result.definition.scenario_path), merge.get_gaps());
+    return format_campaign_html(document, merge.make_origin(result.definition.scenario_path), merge.get_gaps());
   });
 }
 

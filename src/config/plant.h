@@ -161,6 +161,8 @@ struct PlantConfig {
   UnitConfig common_unit;
   /// The dotted keys that each unit's own tables set.
   std::map<std::size_t, std::set<std::string>> own_unit_keys;
+  /// Likewise for [link] tables by Device::link_name, and for [[switch]] tables by SwitchConfig::name.
+  std::map<std::string, std::set<std::string>> own_network_keys;
 
   /// The keys of [plant].
   template <typename Visitor>

@@ -98,7 +98,13 @@ std::vector<UnitConfig> read_units(TableReader& root, const Layout& layout) {
   return units;
 }
 
-Topology read_topology(TableReader& root, const PlantConfig& plant) {
+void add_own_network_keys(TableReader& table, const std::string& name, PlantConfig& plant) {
+  for (const char* key : {"rate_mbit_s", "delay_us", "node_rate_mbit_s", "node_delay_us"}) {
+    if (table.contains(key)) plant.own_network_keys[name].insert(key);
+  }
+}
+
+Topology read_topology(TableReader& root, PlantConfig& plant) {
   TopologyKind kind{};
   root.get_table("network")("topology", kind);
   std::vector<TableReader> tables = root.get_tables("switch", kMaxSwitchTableCount);
@@ -121,6 +127,7 @@ Topology read_topology(TableReader& root, const PlantConfig& plant) {
     table.set_path("switch." + config.name);
     for (const Target node : node_names.read_targets(table, "nodes")) config.nodes.push_back(node.index);
     table.read_section(config);
+    add_own_network_keys(table, config.name, plant);
     for (const char* key : {"rate_mbit_s", "delay_us"}) {
       if (config.uplink.empty() && table.contains(key))
         table.reject(key, fmt::format("the switch has no uplink; node_{} sets the links of its nodes", key));
@@ -184,7 +191,9 @@ PlantConfig read_plant(TableReader& root) {
   plant.topology = read_topology(root, plant);
   apply_named_tables(root.get_table("link"), NameTable::list_links(plant.topology),
                      [&](TableReader table, Target link) {
-                       visit_link_fields(plant.topology[link.lan].devices[link.index], table);
+                       Device& device = plant.topology[link.lan].devices[link.index];
+                       visit_link_fields(device, table);
+                       add_own_network_keys(table, device.link_name, plant);
                        table.reject_unknown_keys();
                      });
   return plant;

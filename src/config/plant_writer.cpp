@@ -62,6 +62,15 @@ std::string format_units(const PlantConfig& plant, const UnitConfig& reference) 
   return text;
 }
 
+/// Removes the keys that the input has set for the link or switch `name`, so that they are written whatever their
+/// values.
+TableWriter select_inherited_keys(TableWriter defaults, const PlantConfig& plant, const std::string& name) {
+  if (const auto entry = plant.own_network_keys.find(name); entry != plant.own_network_keys.end()) {
+    for (const std::string& key : entry->second) defaults.remove_key(key);
+  }
+  return defaults;
+}
+
 std::string format_topology(const PlantConfig& plant) {
   const TopologyKind kind = parse_enum<TopologyKind>(plant.network.topology).value();
   const bool is_custom = kind == TopologyKind::kCustom;
@@ -70,7 +79,8 @@ std::string format_topology(const PlantConfig& plant) {
 
   const TableWriter defaults = write_switch(get_default_switch(plant.network), plant.layout);
   for (const SwitchConfig& config : switches)
-    text += "\n[[switch]]\n" + format_difference(write_switch(config, plant.layout), defaults);
+    text += "\n[[switch]]\n" +
+            format_difference(write_switch(config, plant.layout), select_inherited_keys(defaults, plant, config.name));
 
   const Topology default_topology =
       is_custom ? build_topology(switches, plant.layout).value() : generate_topology(kind, plant.layout, plant.network);
@@ -79,8 +89,11 @@ std::string format_topology(const PlantConfig& plant) {
     for (std::size_t index = 0; index < devices.size(); ++index) {
       const Device& device = devices[index];
       const Device& default_device = default_topology[lan].devices.at(index);
-      if (device.delay_ns == default_device.delay_ns && device.rate_mbit_s == default_device.rate_mbit_s) continue;
-      text += format_difference(write_link(device), write_link(default_device),
+      if (device.delay_ns == default_device.delay_ns && device.rate_mbit_s == default_device.rate_mbit_s &&
+          !plant.own_network_keys.contains(device.link_name))
+        continue;
+      text += format_difference(write_link(device),
+                                select_inherited_keys(write_link(default_device), plant, device.link_name),
                                 "link." + format_toml_string(device.link_name));
     }
   }

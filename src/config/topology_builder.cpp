@@ -144,11 +144,17 @@ std::vector<SwitchConfig> extract_lan_switches(const PlantConfig& plant, LanId l
     switches[index].rate_mbit_s = device.rate_mbit_s;
     switches[index].delay_us = to_us(device.delay_ns);
   }
-  for (int node = 0; node < node_count; ++node) {
-    SwitchConfig& config = switches[devices[node].parent - node_count];
-    config.nodes.push_back(node);
-    config.node_rate_mbit_s = devices[config.nodes.front()].rate_mbit_s;
-    config.node_delay_us = to_us(devices[config.nodes.front()].delay_ns);
+  for (int node = 0; node < node_count; ++node) switches[devices[node].parent - node_count].nodes.push_back(node);
+  for (SwitchConfig& config : switches) {
+    const auto find_inheriting_device = [&](const char* key) -> const Device* {
+      for (const NodeId node : config.nodes) {
+        const auto entry = plant.own_network_keys.find(devices[node].link_name);
+        if (entry == plant.own_network_keys.end() || !entry->second.contains(key)) return &devices[node];
+      }
+      return nullptr;
+    };
+    if (const Device* device = find_inheriting_device("rate_mbit_s")) config.node_rate_mbit_s = device->rate_mbit_s;
+    if (const Device* device = find_inheriting_device("delay_us")) config.node_delay_us = to_us(device->delay_ns);
   }
   return switches;
 }

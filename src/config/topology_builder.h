@@ -78,7 +78,8 @@ struct TopologyError {
 /// Generates the switches of a built-in topology and builds them. Requires kind != kCustom.
 [[nodiscard]] Topology generate_topology(TopologyKind kind, const Layout& layout, const NetworkConfig& network);
 
-/// The inverse of build_topology(), except that all node links of a switch get the values of its first one.
+/// The inverse of build_topology(), except that all node links of a switch get the values of its first one
+/// without a [link] table.
 [[nodiscard]] std::vector<SwitchConfig> extract_switches(const PlantConfig& plant);
 
 }  // namespace peerex

@@ -175,7 +175,7 @@ StepIndex LivelinessMonitor::check_suspects(StepIndex step) {
   const std::optional<std::size_t> overdue_index = find_most_overdue_suspect(step);
   if (reference_age_cycles > 0 || needs_round_trip) {
     // Most references can be cut off and not yet suspected, so an overdue suspect waits only for one on its path.
-    if (!overdue_index || !probe_reference(neighbours_.get_node(*overdue_index))) probe_reference(kNoNode);
+    if (!overdue_index || !probe_reference(step, overdue_index)) probe_reference(step, std::nullopt);
   }
   probe_suspects(step, reference_age_cycles <= kMaxReferenceAgeCycles, suspect_count > kMaxProbesPerRound,
                  overdue_index);
@@ -259,17 +259,24 @@ std::optional<std::size_t> LivelinessMonitor::find_relay(NodeId suspect, StepInd
   return relay_index;
 }
 
-bool LivelinessMonitor::probe_reference(NodeId sibling) {
-  const auto is_eligible = [&](NodeId node) {
-    return sibling == kNoNode || std::ranges::all_of(plant_.topology, [&](const LanTopology& lan) {
-             return lan.devices[node].parent == lan.devices[sibling].parent;
-           });
+bool LivelinessMonitor::is_fresh_reference_for(std::size_t index, std::size_t suspect_index, StepIndex step) const {
+  const auto has_same_trunk = [&](const LanTopology& lan) {
+    const auto get_upstream_switch = [&](std::size_t node_index) {
+      return lan.devices[lan.devices[neighbours_.get_node(node_index)].parent].parent;
+    };
+    return get_upstream_switch(index) == get_upstream_switch(suspect_index);
   };
+  return neighbours_.get_activities()[index].assertion.get_age_cycles(step) <= kMaxReferenceAgeCycles &&
+         std::ranges::all_of(plant_.topology, has_same_trunk);
+}
+
+bool LivelinessMonitor::probe_reference(StepIndex step, std::optional<std::size_t> suspect_index) {
   for (std::size_t attempt = 0; attempt < reference_indices_.size(); ++attempt) {
     reference_cursor_ = (reference_cursor_ + 1) % reference_indices_.size();
     const std::size_t index = reference_indices_[reference_cursor_];
     const NeighbourActivity& activity = neighbours_.get_activities()[index];
-    if (activity.state == NeighbourState::kAlive && is_eligible(neighbours_.get_node(index))) {
+    if (activity.state == NeighbourState::kAlive &&
+        (!suspect_index || is_fresh_reference_for(index, *suspect_index, step))) {
       discovery_.send_query(index);
       if (unanswered_references_.size() == probing_cycles_)
         unanswered_references_.erase(unanswered_references_.begin());

@@ -55,8 +55,10 @@ class LivelinessMonitor {
   /// `reserved_index` is probed even if suspects with lower indices could take all of the round's probes.
   void probe_suspects(StepIndex step, bool is_reference_heard, bool is_mass_expiry,
                       std::optional<std::size_t> reserved_index);
-  /// Probes the next live reference on the switches of `sibling`, or anywhere for kNoNode. Returns false without one.
-  bool probe_reference(NodeId sibling);
+  /// Returns whether a reference has just been heard, and its switch has the same upstream switch as the suspect's.
+  [[nodiscard]] bool is_fresh_reference_for(std::size_t index, std::size_t suspect_index, StepIndex step) const;
+  /// Probes the next live reference, which with `suspect_index` must be fresh for it. Returns false without one.
+  bool probe_reference(StepIndex step, std::optional<std::size_t> suspect_index);
   void record_restoration(StepIndex step);
   void record_node_restoration(std::size_t index, StepIndex step);
   /// Returns whether nodes or paths are returning, so that the replies of a suspect can be queued in the network.

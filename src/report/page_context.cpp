@@ -95,8 +95,10 @@ void add_origin_line(const nlohmann::json& origin, HtmlPage& page) {
   std::string date = origin.value("date", "");
   boost::replace_first(date, "T", " ");
   boost::replace_first(date, "Z", " UTC");
-  page.add_paragraph(fmt::format("Scenario: {}. Started on {} with peerex {}.",
-                                 scenario.empty() ? "no file; see Settings below" : scenario, date,
+  const std::string start =
+      origin.value("is_merged", false) ? fmt::format("Merged on {} from shards that ran", date) : "Started on " + date;
+  page.add_paragraph(fmt::format("Scenario: {}. {} with peerex {}.",
+                                 scenario.empty() ? "no file; see Settings below" : scenario, start,
                                  origin.value("version", "")));
 }
 

@@ -230,7 +230,7 @@ BatchDocument merge_sweep(const ShardMerge& merge, const BatchOptions& options) 
   }
   run.set_result_source([&] { return result.format_json(); });
   return run.finish_batch(merge.get_gaps().empty(), [&](const BatchDocument& document) {
-    return format_sweep_html(document, make_run_origin(result.plan.scenario_path), merge.get_gaps());
+    return format_sweep_html(document, merge.make_origin(result.plan.scenario_path), merge.get_gaps());
   });
 }
 

@@ -47,6 +47,23 @@ TEST(Topology, CustomSwitchesAndLinkGlobs) {
   expect_same_paths_after_round_trip(scenario);
 }
 
+TEST(Topology, OverrideHasTheSameEffectOnAStoredScenarioAsOnItsSource) {
+  for (const char* const source : {"link.'?.hall/up'.rate_mbit_s = 1000", R"(network.topology = "custom"
+         switch = [{name = "room", nodes = ["gateway?", "archive?"], node_rate_mbit_s = 1000},
+                   {name = "hall", uplink = "room", rate_mbit_s = 1000, nodes = "u*"}]
+         link."u01.c1/?".rate_mbit_s = 100
+         link."u01.c3/a".rate_mbit_s = 1000)"}) {
+    const auto list_rates = [](const std::string& text) {
+      const Scenario scenario = parse_scenario(text, std::array<std::string, 1>{"network.link_rate_mbit_s=2000"});
+      std::vector<double> rates_mbit_s;
+      for (const LanTopology& lan : scenario.plant.topology)
+        std::ranges::transform(lan.devices, std::back_inserter(rates_mbit_s), &Device::rate_mbit_s);
+      return rates_mbit_s;
+    };
+    EXPECT_EQ(list_rates(format_scenario(parse_scenario(source))), list_rates(source)) << source;
+  }
+}
+
 TEST(Topology, GeneratedTopologyHasACustomForm) {
   Scenario scenario = parse_scenario("plant.unit_count = 2");
   scenario.plant.network.topology = "custom";

@@ -146,6 +146,7 @@ def test_stored_shards_of_each_format_still_merge(name):
     shards = sorted((SOURCE_DIRECTORY / "tests/system/shards" / name).iterdir())
     run_peerex("merge", *shards, "--output", "merged", expected_status=1)
     assert read_document("merged")["verdict"] == "fail" and any(Path("merged").rglob("*.toml"))
+    assert "from shards that ran with peerex 0.2.0" in next(Path("merged").glob("*.html")).read_text()
 
 
 def test_a_campaign_of_format_version_1_is_kept_unless_forced():
