@@ -6,6 +6,7 @@ import signal
 import struct
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -233,3 +234,25 @@ def test_down_stops_all_hosts_although_their_disks_are_slow(hosts, monkeypatch):
     assert "Only host b has stopped" not in Path("b.log").read_text()
     for process in hosts.processes.values():
         process.wait(TIMEOUT_S)
+
+
+def test_relayed_requests_do_not_delay_the_exit_of_a_failed_simulator(hosts):
+    hosts.start_hosts(*SHARES)
+    wait_for_run(hosts)
+    exit_statuses = []
+
+    def send_requests():
+        while hosts.processes["a"].poll() is None:
+            exit_statuses.append(subprocess.run([PROGRAM, "clear", "--directory", "b"], capture_output=True).returncode)
+
+    with ThreadPoolExecutor(8) as executor:
+        try:
+            for _ in range(8):
+                executor.submit(send_requests)
+            wait_until(lambda: len(exit_statuses) > 16, TIMEOUT_S)
+            os.kill(read_process_table("a")["u01.s1"], signal.SIGSEGV)
+            # A request that the simulator never answers has a timeout of 30 s.
+            assert hosts.processes["a"].wait(25) == 3
+        finally:
+            hosts.signal_host("a", signal.SIGKILL)
+    wait_for_run(hosts, 2)

@@ -80,7 +80,7 @@ class PlantHost {
     set_running_plant_options(front_end_, scenario_.plant.timing, options_);
   }
 
-  Verdict run_tasks(const ReadyFunction& on_ready) {
+  Verdict run_tasks(const ReadyFunction& on_ready) try {
     std::jthread peer_monitor(std::bind_front(&PlantHost::monitor_peers, this, on_ready));
     while (!is_leaving()) {
       const auto is_assigned = [](const Takeover& takeover) { return takeover.get_task() != HostTask::kWait; };
@@ -99,6 +99,13 @@ class PlantHost {
     if (takeover_.access_takeover(&Takeover::get_task) != HostTask::kExit)
       fmt::print("Only host {} has stopped; other hosts may still run the plant.\n", placement_.hosts[self_].name);
     return parse_enum<Verdict>(runs["verdict"].get<std::string>()).value();
+  } catch (const std::exception&) {
+    // The destructor waits for the calls in progress, and the other hosts would wait for as long as heartbeats arrive.
+    queue_.set_run(0);
+    network_.set_phase(HostPhase::kFinishing);
+    for (std::size_t host = 0; host < placement_.hosts.size(); ++host)
+      network_.end_session(host, network_.get_status(host).session);
+    throw;
   }
 
  private:
