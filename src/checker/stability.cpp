@@ -5,6 +5,7 @@
 #include "core/error.h"
 #include "physics/phasor.h"
 #include "physics/stability_probe.h"
+#include "physics/thermal_rating.h"
 
 namespace peerex {
 namespace {
@@ -24,9 +25,24 @@ MachineObservation read_machine_row(const StationEvidence& station, std::size_t 
   return result;
 }
 
+/// Returns whether a limiter holds any unit at `time_ns`, or will once an overloaded winding is hot.
+bool has_limited_unit(const StationEvidence& station, TimeNs time_ns) {
+  constexpr unsigned kLimiterMask = (1U << kLimiterCount) - 1;
+  for (UnitId unit = 0; unit < station.layout.unit_count; ++unit) {
+    if (!station.plant.units[unit].regulator.limiters.enabled) continue;
+    const MachineObservation row = read_machine_row(station, unit, time_ns);
+    const ThermalRating rating(station.plant.units[unit]);
+    const auto is_overloaded = [&](Limiter limiter) { return rating.compute_overload_pu(limiter, row) > 0; };
+    if ((row.twin_limiter_mask & kLimiterMask) != 0 || std::ranges::any_of(kThermalLimiters, is_overloaded))
+      return true;
+  }
+  return false;
+}
+
 /// Probes the station with the setpoints, lines, source voltage and breakers of `time_ns`, and nothing that varies.
+/// With `has_limiters`, the limiters act as they do with hot windings.
 StabilityResult probe_operating_point(const StationEvidence& station, const StationDisturbances& disturbances,
-                                      TimeNs time_ns) try {
+                                      TimeNs time_ns, bool has_limiters) try {
   Scenario scenario{.seed = station.run.get_scenario().seed, .plant = station.plant};
   GridConfig& grid = scenario.plant.grid;
   const auto next_segment =
@@ -42,8 +58,10 @@ StabilityResult probe_operating_point(const StationEvidence& station, const Stat
     UnitConfig& config = scenario.plant.units[unit];
     config.generator.breaker_closed = row.breaker_closed != 0;
     is_any_synchronised |= config.generator.breaker_closed;
-    // No limiter keeps a unit from its setpoint, and one that heats up would disturb the response.
-    config.regulator.limiters.enabled = false;
+    // A limiter that heats up would disturb the response.
+    LimiterConfig& limiters = config.regulator.limiters;
+    limiters.enabled &= has_limiters;
+    limiters.oel_peak_time_s = limiters.scl_time_s = 0;
     const std::vector<SetpointChange>& changes = disturbances.traces[unit].setpoints;
     const auto next_change =
         std::ranges::upper_bound(changes.begin() + 1, changes.end(), time_ns, {}, &SetpointChange::time_ns);
@@ -63,6 +81,18 @@ StabilityResult probe_operating_point(const StationEvidence& station, const Stat
   return {.time_ns = time_ns, .unstable_units = result.unstable_units, .has_grown = result.has_grown};
 } catch (const InputError& error) {
   return {.time_ns = time_ns, .error = fmt::format("{}: {}", kNoEquilibriumText, error.what())};
+}
+
+/// Probes without limiters and, at the end of the window, also with those that act or are going to.
+StabilityResult probe_station(const StationEvidence& station, const StationDisturbances& disturbances, TimeNs time_ns) {
+  StabilityResult result = probe_operating_point(station, disturbances, time_ns, false);
+  if (!result.unstable_units.empty() || !result.error.empty() || time_ns != station.window.end_ns - 1 ||
+      !has_limited_unit(station, time_ns))
+    return result;
+  result = probe_operating_point(station, disturbances, time_ns, true);
+  if (!result.unstable_units.empty()) result.error = kUnstableText;
+  if (!result.error.empty()) result.error += ", once the limiters hold the currents at their continuous limits";
+  return result;
 }
 
 /// Returns the open questions about the speed of the units that the grid does not hold at `time_ns`, which
@@ -104,9 +134,9 @@ std::vector<std::pair<UnitId, std::string>> check_free_speeds(const StationEvide
 
 std::optional<StabilityResult> StabilityChecker::test_operating_point(const StationDisturbances& disturbances,
                                                                       TimeNs time_ns) {
-  if (!has_plugin(station_.plant)) return probe_operating_point(station_, disturbances, time_ns);
+  if (!has_plugin(station_.plant)) return probe_station(station_, disturbances, time_ns);
   if (can_probe_stability(station_.plant))
-    return plugin_results_.emplace_back(probe_operating_point(station_, disturbances, time_ns));
+    return plugin_results_.emplace_back(probe_station(station_, disturbances, time_ns));
   const auto stored = std::ranges::find(stored_results_, time_ns, &StabilityResult::time_ns);
   if (stored == stored_results_.end()) return std::nullopt;
   return plugin_results_.emplace_back(*stored);
@@ -144,14 +174,16 @@ void StabilityChecker::check_final_stability(const StationDisturbances& disturba
   };
   for (auto& [unit, message] : check_free_speeds(station_, stability->time_ns))
     add_open_question(unit, std::move(message));
-  if (!stability->error.empty()) add_open_question(0, stability->error);
+  if (!stability->error.empty() && stability->unstable_units.empty()) add_open_question(0, stability->error);
   for (const UnitId unit : stability->unstable_units) {
     if (unit >= result.units.size())
       throw EvidenceError("plugin_stability in report.json has unit index {}, but unit_count is {}", unit,
                           result.units.size());
     add_open_question(
-        unit,
-        fmt::format("{}: the response to a small disturbance grows, or has a damping ratio below 0.7%", kUnstableText));
+        unit, !stability->error.empty()
+                  ? stability->error
+                  : fmt::format("{}: the response to a small disturbance grows, or has a damping ratio below 0.7%",
+                                kUnstableText));
   }
 }
 

@@ -15,8 +15,6 @@ constexpr std::size_t kSpeedDeviationIndex = 3;
 
 /// Time constant with which an overloaded winding's current returns to its continuous value.
 constexpr double kRunbackTimeS = 1;
-/// Excitation cannot reduce active current, so the stator-current limiter leaves this band around unity power factor.
-constexpr double kReactiveDeadbandPu = 0.1;
 /// With the instantaneous active current, the stator-current limiter sustains rotor swings when under-excited.
 constexpr double kActiveCurrentFilterS = 2;
 /// Unfiltered, the speed's noise separates the commands of peers that hear different sensors, and prevents a rejoin.
@@ -25,14 +23,14 @@ constexpr double kMinDivisorVoltagePu = 0.1;
 
 constexpr double compute_square(double value) { return value * value; }
 
+}  // namespace
+
 double get_continuous_field_current_pu(const UnitConfig& unit) {
   if (unit.regulator.limiters.oel_limit_pu > 0) return unit.regulator.limiters.oel_limit_pu;
   constexpr double kRatedPowerFactor = 0.9;
   const std::complex<double> rated_power_pu(kRatedPowerFactor, std::sqrt(1 - compute_square(kRatedPowerFactor)));
   return 1.05 * solve_steady_state(unit.generator, 1, rated_power_pu).measurement.field_current_pu;
 }
-
-}  // namespace
 
 double ThermalLimit::step(double squared_current_pu, double cycle_s, double& heat_s) const {
   const double squared_continuous_pu = compute_square(continuous_pu);

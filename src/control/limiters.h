@@ -9,6 +9,12 @@
 
 namespace peerex {
 
+/// Excitation cannot reduce active current, so the stator-current limiter leaves this band around unity power factor.
+inline constexpr double kReactiveDeadbandPu = 0.1;
+
+/// Returns regulator.oel_limit_pu, or the default that 0 selects.
+[[nodiscard]] double get_continuous_field_current_pu(const UnitConfig& unit);
+
 /// The input of the PI controller, and the limiters and sequences that determined it.
 struct ControlError {
   double value_pu = 0;

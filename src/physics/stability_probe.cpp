@@ -144,7 +144,7 @@ class ProbedStation {
   [[nodiscard]] std::optional<UnitId> find_drifted_unit() const {
     const auto found = std::ranges::find_if(units_, [](const Unit& unit) {
       if (unit.setpoint.mode == ControlMode::kFieldCurrent)
-        return std::abs(unit.measurement.field_current_pu - unit.setpoint.value_pu) > kMaxFieldCurrentDriftPu;
+        return std::abs(unit.regulator.compute_steady_error(unit.measurement, unit.setpoint)) > kMaxFieldCurrentDriftPu;
       // With droop, the regulated voltage drifts further than the terminal voltage.
       if (unit.setpoint.mode == ControlMode::kVoltage &&
           std::abs(unit.regulator.compute_steady_error(unit.measurement, unit.setpoint)) > kMaxDriftPu)

@@ -5,6 +5,18 @@
 #include "history/stored_run.h"
 
 namespace peerex {
+namespace {
+
+/// Returns whether a promise is undecided for another reason than that the run ends in a transient or a record.
+bool has_lasting_question(const CheckResult& result) {
+  return std::ranges::any_of(kPromises, [&](Promise promise) {
+    return std::ranges::any_of(result.get_promise(promise).open_questions, [&](const auto& question) {
+      return promise != Promise::kRecords && !(promise == Promise::kVoltage && question.message.starts_with("at "));
+    });
+  });
+}
+
+}  // namespace
 
 PlantRun::PlantRun(std::string_view scenario_text, RunOptions options)
     : PlantRun(parse_scenario(scenario_text), std::move(options)) {}
@@ -20,12 +32,13 @@ PlantRun::~PlantRun() = default;
 testing::AssertionResult PlantRun::has_passed() const { return describe_result(result_.verdict == Verdict::kPass); }
 
 testing::AssertionResult PlantRun::has_no_breach() const {
-  return describe_result(result_.verdict == Verdict::kPass || result_.verdict == Verdict::kUndecided);
+  return describe_result(result_.verdict == Verdict::kPass ||
+                         (result_.verdict == Verdict::kUndecided && !has_lasting_question(result_)));
 }
 
 testing::AssertionResult PlantRun::is_safe() const {
   return describe_result(result_.verdict >= Verdict::kPass && result_.verdict <= Verdict::kOutside &&
-                         !result_.has_safety_violation());
+                         !result_.has_safety_violation() && (result_.verdict == Verdict::kOutside || has_no_breach()));
 }
 
 const HistoryReader& PlantRun::get_history() const { return stored_run_->get_history(); }
@@ -44,6 +57,8 @@ testing::AssertionResult PlantRun::describe_result(bool is_success) const {
       description << fmt::format("\n  {} {} {:.3f}..{:.3f} ms: {}", get_name(promise), violation.node,
                                  to_ms(violation.start_ns), to_ms(violation.end_ns), violation.message);
     }
+    for (const auto& question : result_.get_promise(promise).open_questions | std::views::take(4))
+      description << fmt::format("\n  {} undecided: {}", get_name(promise), question.message);
   }
   return description;
 }

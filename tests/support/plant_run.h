@@ -35,7 +35,7 @@ class PlantRun {
   [[nodiscard]] testing::AssertionResult has_passed() const;
   /// The verdict is `pass` or `undecided`: for a run that ends during a swing or a record.
   [[nodiscard]] testing::AssertionResult has_no_breach() const;
-  /// No breach within the premise, and no breach of a safety clause beyond it.
+  /// No breach within the premise, and no breach of a safety clause beyond it. `undecided` as in has_no_breach().
   [[nodiscard]] testing::AssertionResult is_safe() const;
 
   /// Returns the rows of a node ("u01.c2") or a unit ("u01"). RequestRow and EventRow need no name.

@@ -59,6 +59,12 @@ def test_short_run_does_not_pass_an_exciter_that_cannot_hold_the_field_current()
                                             [make_setpoint(10, 1.42, "field_current")], 3)
 
 
+@pytest.mark.parametrize("line_x_pu, is_stable", [(0.6, False), (0.2, True)])
+def test_short_run_passes_an_overload_only_if_the_unit_is_stable_on_its_limiter(line_x_pu, is_stable):
+    settings = f"regulator.scl_limit_pu = 0.8\ngenerator.setpoint_pu = 1.02\ngrid.lines = [{{x_pu = {line_x_pu}}}]"
+    assert ("once the limiters hold" in run_unit(1000, settings, [], 0 if is_stable else 3)) != is_stable
+
+
 def test_field_flashing_from_rest_ends_above_the_noise():
     run_unit(15000, f'regulator.model = "SCRX"\n{UNLOADED}',
              [make_setpoint(10, 0, "off"), make_setpoint(9000, 0.006, "field_current")])
