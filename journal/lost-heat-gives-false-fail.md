@@ -11,5 +11,5 @@
 - **Test:** `test_heat_that_a_restart_of_all_controllers_lost_does_not_fail_the_twin_much_later`.
 
 A second reader found that any sensor fault earned this exception, although NaN or a gain error above 5% is excluded at once and causes no bias.
-Those no longer count (`Voltage.ExcusesAThermalLimiterOnlyAfterASensorErrorThatTheVoteTolerates`). The exception still has no bound on the deviation; the voltage band applies.
+Those no longer count (`Voltage.ExcusesAThermalLimiterOnlyAfterASensorErrorThatTheVoteTolerates`). The deviation was [bounded later](thermal-limiter-excuse-is-unbounded.md).
 A model that tested this narrowing got a false `fail` with SEXS, whose independent supply leaves no estimate by which to exclude a sensor. Any gain counts there.

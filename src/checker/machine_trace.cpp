@@ -1,10 +1,10 @@
 #include "checker/machine_trace.h"
 
-#include <bit>
 #include <numbers>
 
 #include "checker/limits.h"
 #include "checker/setpoint_envelope.h"
+#include "physics/thermal_rating.h"
 
 namespace peerex {
 namespace {
@@ -20,14 +20,14 @@ constexpr TimeNs kOnsetNs = kSecond;
 /// A unit that lost time on a rate-limited ramp, or the state of a thermal limiter, differs from its twin for this
 /// long.
 constexpr TimeNs kMaxDisplacementNs = 60 * kSecond;
-constexpr unsigned kThermalLimiterMask = get_mask(Limiter::kOverExcitation) | get_mask(Limiter::kStatorCurrent);
+/// A thermal limiter holds a current at most this far below its rating: the band of a regulated current.
+constexpr double kMaxUnderloadPu = 0.05;
 /// The controllers exclude a sensor whose error exceeds both of these, if they can estimate the voltage.
 constexpr double kMaxToleratedGainError = 0.05;
 constexpr double kMaxToleratedNoiseRatio = 24;
 
-/// Returns whether `event` is a sensor fault that the controllers can take for a valid measurement.
+/// Returns whether the controllers can take the frozen input or gain error of `event` for a valid measurement.
 bool can_bias_measurement(const Event& event, const PlantConfig& plant, UnitId unit) {
-  if (event.type != EventType::kSensorFault || event.sensor_fault_mode == SensorFaultMode::kNan) return false;
   return event.sensor_fault_mode == SensorFaultMode::kFrozen || event.ramp_ms > 0 ||
          plant.units[unit].regulator.has_independent_supply() ||
          std::abs(event.gain - 1) <=
@@ -84,23 +84,30 @@ class DisplacementTracker {
         cycle_ns_(evidence.cycle_ns),
         control_losses_(find_control_losses(evidence, trace.setpoints)),
         limits_(control_losses_.widen(0, kMaxDisplacementNs)),
-        trace_(trace) {
+        trace_(trace),
+        start_ns_(evidence.station.window.start_ns),
+        rating_(plant_.units[evidence.unit]) {
     // The effect of a loss before the window is unknown.
     IntervalSet stateless = control_losses_;
     for (const ControllerTrace& controller : evidence.controllers) stateless = stateless - controller.commanding;
     trace_.diverged = stateless.widen(0, kMaxDisplacementNs);
     IntervalSet heat_errors = stateless;
+    IntervalSet sensor_faults;
     for (const NodeId sensor : evidence.get_nodes(NodeRole::kSensor)) {
-      for (const EventSpan& span : evidence.station.faults.get_node(sensor).spans) {
-        if (can_bias_measurement(*span.event, evidence.station.plant, evidence.unit))
-          heat_errors |= IntervalSet{span.interval};
+      for (const auto& [event, interval] : evidence.station.faults.get_node(sensor).spans) {
+        if (event->type != EventType::kSensorFault || event->sensor_fault_mode == SensorFaultMode::kNan) continue;
+        (can_bias_measurement(*event, plant_, evidence.unit) ? heat_errors : sensor_faults).add(interval);
       }
     }
-    if (!heat_errors.empty()) unequal_heat_ns_ = heat_errors.find_next(-kNever).start_ns + kControlLossSettlingNs;
+    // Any other error biases the median only until the sensor is excluded, which adds up if it recurs.
+    heat_errors |= sensor_faults - IntervalSet{sensor_faults.find_next(-kNever)};
+    if (!heat_errors.empty()) trace_.unequal_heat_ns = heat_errors.find_next(-kNever).start_ns + kControlLossSettlingNs;
+    trace_.thermal_deviations_pct.resize(trace_.widths_pu.size());
     for (const ControllerTrace& controller : evidence.controllers) {
-      for (const Limiter limiter : {Limiter::kOverExcitation, Limiter::kStatorCurrent})
-        thermal_limit_times_ |=
-            controller.limiting[std::countr_zero(get_mask(limiter))] - evidence.get_unhealthy(controller.node);
+      for (std::size_t index = 0; index < kThermalLimiters.size(); ++index) {
+        thermal_limit_times_[index] |= controller.limiting[static_cast<std::size_t>(kThermalLimiters[index])] -
+                                       evidence.get_unhealthy(controller.node);
+      }
     }
     if (limits_.contains(evidence.station.window.start_ns))
       settled_ns_ = evidence.station.window.start_ns + kSettlingNs;
@@ -111,12 +118,7 @@ class DisplacementTracker {
     const double change_pu = std::abs(row.twin_reference_pu - std::exchange(reference_pu_, row.twin_reference_pu));
     const bool is_on_ramp = detect_ramp(row, change_pu);
     if (is_on_ramp) trace_.last_ramp_ns = time_ns;
-    // A thermal limiter integrates, so heat that the controllers forgot, or a small bias from a wrong sensor, makes it
-    // act at another time than the twin's. That can be many minutes later.
-    if (time_ns >= unequal_heat_ns_ &&
-        ((row.twin_limiter_mask & kThermalLimiterMask) != 0 || thermal_limit_times_.contains(time_ns)) &&
-        compute_twin_deviation_pct(row, plant_) > kTargetDeviationPct)
-      trace_.diverged.add({time_ns, time_ns + kControlLossSettlingNs});
+    add_thermal_deviation(time_ns, row);
     if (!limits_.contains(time_ns)) return;
     const auto follows_loss = [&](TimeNs delay_ns) {
       return control_losses_.overlaps({time_ns - delay_ns, time_ns + 1});
@@ -138,6 +140,22 @@ class DisplacementTracker {
   }
 
  private:
+  /// A thermal limiter integrates, so heat that the controllers forgot, or a small bias from a wrong sensor, makes it
+  /// act at another time than the twin's. That can be many minutes later. It only ever removes an overload.
+  void add_thermal_deviation(TimeNs time_ns, const MachineObservation& row) {
+    for (std::size_t index = 0; index < kThermalLimiters.size(); ++index) {
+      const bool is_twin_limited = (row.twin_limiter_mask & get_mask(kThermalLimiters[index])) != 0;
+      if (!is_twin_limited && !thermal_limit_times_[index].contains(time_ns)) continue;
+      const double overload_pu = rating_.compute_overload_pu(kThermalLimiters[index], row);
+      if (!(overload_pu >= -kMaxUnderloadPu)) continue;
+      double deviation_pct = compute_twin_deviation_pct(row, plant_);
+      // 1 pu of current moves the voltage by at most 1 pu, as on the air-gap line.
+      if (is_twin_limited) deviation_pct = std::min(deviation_pct, 100 * std::abs(overload_pu));
+      double& max_deviation_pct = trace_.thermal_deviations_pct[(time_ns - start_ns_) / kWidthIntervalNs];
+      max_deviation_pct = std::max(max_deviation_pct, deviation_pct);
+    }
+  }
+
   /// Returns how long the unit needs for its distance from the twin, at the mean rate of the twin's present ramp.
   [[nodiscard]] TimeNs compute_ramp_lag_ns(const MachineObservation& row) const {
     const double lag_ns = std::abs(row.voltage_pu - row.twin_voltage_pu) / ramp_distance_pu_ *
@@ -158,8 +176,9 @@ class DisplacementTracker {
   IntervalSet control_losses_;
   IntervalSet limits_;
   MachineTrace& trace_;
-  TimeNs unequal_heat_ns_ = kNever;
-  IntervalSet thermal_limit_times_;
+  TimeNs start_ns_;
+  ThermalRating rating_;
+  std::array<IntervalSet, kThermalLimiters.size()> thermal_limit_times_;
   double reference_pu_ = 0;
   Cycle ramp_cycle_count_ = 0;
   double ramp_distance_pu_ = 0;

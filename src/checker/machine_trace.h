@@ -53,6 +53,10 @@ struct MachineTrace {
   std::vector<Episode> bus_displacements;
   /// From a breach of the premise that moved the voltage or lost the regulator state, while its effects can last.
   IntervalSet diverged;
+  /// From this time on, faults can have given the thermal limiters another heat than the twin's.
+  TimeNs unequal_heat_ns = kNever;
+  /// The largest distance from the twin that unequal heat would explain, in each kWidthIntervalNs of the window.
+  std::vector<double> thermal_deviations_pct;
   /// When a setpoint change of at least kMinCausePu was in progress.
   IntervalSet large_setpoint_changes;
   /// The largest EnvelopeSample::width_pu in each kWidthIntervalNs of the window.

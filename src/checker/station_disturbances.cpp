@@ -83,6 +83,23 @@ bool is_negligible_switching(const StationEvidence& station, TimeNs time_ns) {
   });
 }
 
+/// Returns the largest MachineTrace::thermal_deviations_pct of any unit within the last kControlLossSettlingNs. A unit
+/// with unequal heat shifts load to its neighbours, so theirs is unequal too.
+std::vector<double> compute_thermal_allowances_pct(std::span<const MachineTrace> traces, TimeNs start_ns) {
+  const TimeNs unequal_heat_ns = std::ranges::min_element(traces, {}, &MachineTrace::unequal_heat_ns)->unequal_heat_ns;
+  std::vector<double> allowances_pct(traces.front().thermal_deviations_pct.size());
+  for (std::ptrdiff_t index = 0; index < std::ssize(allowances_pct); ++index) {
+    if (start_ns + index * kWidthIntervalNs < unequal_heat_ns) continue;
+    double deviation_pct = 0;
+    for (const MachineTrace& trace : traces)
+      deviation_pct = std::max(deviation_pct, trace.thermal_deviations_pct[index]);
+    for (double& allowance_pct :
+         allowances_pct | std::views::drop(index) | std::views::take(kControlLossSettlingNs / kWidthIntervalNs))
+      allowance_pct = std::max(allowance_pct, deviation_pct);
+  }
+  return allowances_pct;
+}
+
 }  // namespace
 
 double SourceSegment::get_voltage_pu(TimeNs time_ns, double recorded_pu) const {
@@ -96,7 +113,8 @@ StationDisturbances::StationDisturbances(const StationEvidence& station, std::sp
       source_segments(list_source_segments(station)),
       start_ns_(station.window.start_ns),
       rating_ratios_(compute_rating_ratios(station.plant)),
-      total_widths_pu_(traces.front().widths_pu.size()) {
+      total_widths_pu_(traces.front().widths_pu.size()),
+      thermal_allowances_pct_(compute_thermal_allowances_pct(traces, start_ns_)) {
   IntervalSet causes;
   IntervalSet negligible_causes;
   const bool has_twin_failure =

@@ -34,6 +34,11 @@ struct StationDisturbances {
   /// Returns the setpoint changes of the units other than `unit`, as a mean of EnvelopeSample::width_pu over all units,
   /// weighted by their ratings.
   [[nodiscard]] double get_neighbour_width_pu(UnitId unit, TimeNs time_ns) const;
+  /// Returns the distance from the twin that a thermal limiter explains, which faults made act at another time than the
+  /// twin's. It moves no neighbour further than its own unit.
+  [[nodiscard]] double get_thermal_allowance_pct(TimeNs time_ns) const {
+    return thermal_allowances_pct_[(time_ns - start_ns_) / kWidthIntervalNs];
+  }
 
   std::span<const MachineTrace> traces;
   /// Holds the first row after each change of a fault, a line or a breaker.
@@ -53,6 +58,7 @@ struct StationDisturbances {
   TimeNs start_ns_;
   std::vector<double> rating_ratios_;
   std::vector<double> total_widths_pu_;
+  std::vector<double> thermal_allowances_pct_;
   /// Indexed by UnitId.
   std::vector<IntervalSet> explained_times_;
 };

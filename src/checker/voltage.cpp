@@ -170,8 +170,9 @@ class VoltageChecker {
     // A station does not know of the faults in the other stations of its cascade, which move its bus too.
     const bool is_twin_judged =
         row.twin_stopped == 0 && (is_beyond_band || !is_in_cascade_) && !disturbances_.twin_diverged.contains(time_ns);
-    if (is_twin_judged) log_.add_value("twin_deviation_pct", deviation_pct, kMaxTwinDeviationPct);
-    if (is_twin_judged && deviation_pct > kMaxTwinDeviationPct) {
+    const double unexcused_pct = std::max(deviation_pct - disturbances_.get_thermal_allowance_pct(time_ns), 0.0);
+    if (is_twin_judged) log_.add_value("twin_deviation_pct", unexcused_pct, kMaxTwinDeviationPct);
+    if (is_twin_judged && unexcused_pct > kMaxTwinDeviationPct) {
       // After a switching, the cycle in which the sensors first show it separates the plant from the twin too.
       log_.add_breach({kTwinDeviation, kNoNode, cycle},
                       "voltage {:.4f} pu is {:.3f}% from the twin's {:.4f} pu; the limit is {}%{}", row.voltage_pu,

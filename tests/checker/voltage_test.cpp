@@ -53,21 +53,42 @@ TEST(Voltage, StaysWithinAFifthOfAPercentOfTheTwin) {
   EXPECT_EQ(list_voltage_violations(*run), "twin_deviation fail");
 }
 
+/// Returns a run with a wrong sensor, whose voltage is 0.6% from that of a limited twin from 15.2 s on, for 10 ms.
+auto make_thermally_limited_run(std::string_view model, std::string_view fault_fields, float overload_pu) {
+  auto run = make_synchronised_run(
+      fmt::format("regulator = {{model = '{}', oel_limit_pu = 2}}\n"
+                  "event = [{{at_ms = 10, type = 'sensor_fault', target = 'u01.s1', mode = 'gain', {}}}]",
+                  model, fault_fields),
+      15'500);
+  set_voltage(*run, 15'200, 15'210, 1.006, 1);
+  run->edit_rows<MachineObservation>("u01", 15'200, 15'210, [&](MachineObservation& row) {
+    row.twin_limiter_mask = get_mask(Limiter::kOverExcitation);
+    row.field_current_pu = 2 + overload_pu;
+  });
+  return run;
+}
+
 TEST(Voltage, ExcusesAThermalLimiterOnlyAfterASensorErrorThatTheVoteTolerates) {
   // SEXS has an independent supply, with which no gain error is excluded.
-  for (const auto& [model, gain, expected] :
-       {std::tuple("ESST1A", 1.003, ""), {"ESST1A", 0.5, "twin_deviation fail"}, {"SEXS", 0.5, ""}}) {
-    const auto run = make_synchronised_run(
-        fmt::format("regulator.model = '{}'\n"
-                    "event = [{{at_ms = 10, type = 'sensor_fault', target = 'u01.s1', mode = 'gain', gain = {}}}]",
-                    model, gain),
-        15'200);
-    set_voltage(*run, 15'100, 15'110, 1.003, 1);
-    run->edit_rows<MachineObservation>("u01", 15'100, 15'110, [](MachineObservation& row) {
-      row.twin_limiter_mask = get_mask(Limiter::kOverExcitation);
-    });
-    EXPECT_EQ(list_voltage_violations(*run), expected);
+  for (const auto& [model, fault_fields, expected] :
+       {std::tuple("ESST1A", "gain = 1.003", ""),
+        {"ESST1A", "gain = 0.5", "twin_deviation fail"},
+        {"ESST1A", "gain = 0.5, duration_ms = 5, repeat_count = 2, repeat_interval_ms = 50", ""},
+        {"SEXS", "gain = 0.5", ""}}) {
+    EXPECT_EQ(list_voltage_violations(*make_thermally_limited_run(model, fault_fields, 0.1F)), expected);
   }
+}
+
+TEST(Voltage, ExcusesAThermalLimiterOnlyByTheOverloadThatItRemoves) {
+  for (const auto& [overload_pu, expected] :
+       {std::pair(0.0041F, ""), {0.0039F, "twin_deviation fail"}, {-0.06F, "twin_deviation fail"}}) {
+    EXPECT_EQ(list_voltage_violations(*make_thermally_limited_run("ESST1A", "gain = 1.003", overload_pu)), expected);
+  }
+  const auto run = make_thermally_limited_run("ESST1A", "gain = 1.003", 0.1F);
+  set_voltage(*run, 15'400, 15'410, 1.0079, 1);
+  EXPECT_EQ(list_voltage_violations(*run), "");
+  set_voltage(*run, 15'400, 15'410, 1.0081, 1);
+  EXPECT_EQ(list_voltage_violations(*run), "twin_deviation fail");
 }
 
 TEST(Voltage, ExcusesASetpointStepInProportionAndLessWithTime) {

@@ -81,6 +81,14 @@ def test_one_wrong_sensor_may_shift_the_start_of_a_thermal_limiter(gain):
     assert "Verdict: outside" in run_unit(90000, "regulator = {oel_limit_pu = 1.3, oel_peak_time_s = 6}", [fault], 1)
 
 
+def test_intermittent_sensor_error_may_shift_the_start_of_a_thermal_limiter():
+    fault = ('{at_ms = 100, type = "sensor_fault", target = "u01.s1", mode = "gain", gain = 0.5, duration_ms = 50, '
+             "repeat_count = 300, repeat_interval_ms = 250}")
+    settings = ("seed = 8\nsensor.noise_rms_pu = 0.002\nplant.sensors_per_unit = 3\nplant.bridges_per_unit = 4\n"
+                "regulator = {oel_limit_pu = 1.3, oel_peak_time_s = 6}")
+    assert "Verdict: outside" in run_unit(100000, settings, [fault], 1)
+
+
 def test_controller_with_one_noisy_sensor_rejoins_twenty_times_a_second():
     run_unit(3000, "sensor.noise_rms_pu = 0.002",
              ['{at_ms = 100, type = "isolate", target = "u01.c2", from = "u01.s[2-6]"}',
