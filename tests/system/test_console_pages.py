@@ -176,6 +176,26 @@ def test_unit_with_an_outvoted_controller_has_no_full_redundancy():
         assert read_reading(console, "Units with full redundancy").startswith("1")
 
 
+def test_setpoint_retry_does_not_replace_a_newer_setpoint():
+    # The first attempt is lost after another write of the same console has been acknowledged.
+    script = """
+        return import("./api.js").then((api) => {
+          api.storeToken(arguments[0]);
+          const send = window.fetch;
+          window.fetch = async (url, options) => {
+            if (options?.method !== "POST") return send(url, options);
+            window.fetch = send;
+            await api.writeSetpoint("u01", "voltage", 1.01, 0);
+            throw new TypeError("lost");
+          };
+          return api.writeSetpoint("u01", "voltage", 0.99, 0);
+        });"""
+    with start_plant(*SMALL_PLANT) as plant, open_console(plant.get_url("/")) as console:
+        console.wait_for_text("#connection", "gateway1")
+        assert console.driver.execute_script(script, plant.token).get("reason") == "request_id_expired"
+        assert plant.fetch_json("units/u01/setpoint")["value_pu"] == 1.01
+
+
 def test_setpoint_retry_skips_the_addresses_that_a_tunnel_cannot_reach():
     # The page gets the statuses of a plant on several hosts, and no attempt at gateway2 has a result.
     script = """

@@ -160,10 +160,11 @@ export async function writeSetpoint(unitName, mode, valuePu, version) {
     if (attempt > 0) origin = (await findOtherGateway(origin))?.origin ?? origin;
     const reply = await postJson(
       `units/${unitName}/setpoint`,
-      { mode, value_pu: valuePu, request_id: requestId, ...(isUnwritten() && { attempt: "first" }) },
+      { mode, value_pu: valuePu, request_id: requestId, attempt: isUnwritten() ? "first" : "retry" },
       origin,
     );
     if (reply && (attempt === 0 ? reply.result !== "unknown" : reply.result === "acknowledged")) return reply;
+    if (reply?.reason === "request_id_expired") return reply;
     reasons.push(reply?.reason);
     hasReply ||= reply !== null;
   }

@@ -10,6 +10,7 @@ const OFF_NOTE = "The unit stays excited and holds its voltage until its breaker
 const CAUSES = {
   no_quorum: "Fewer than three of the unit's four controllers answer.",
   overloaded: "Too many setpoints are waiting for this unit.",
+  request_id_expired: "It was not repeated, because the unit's setpoint has changed meanwhile.",
   timeout: "The controllers did not answer in time.",
 };
 

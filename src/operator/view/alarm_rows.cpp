@@ -1,6 +1,7 @@
 #include "operator/view/alarm_rows.h"
 
 #include <ranges>
+#include <unordered_map>
 
 #include "config/alarm_names.h"
 #include "nodes/gateway/link_monitor.h"
@@ -11,6 +12,11 @@ namespace {
 /// All reports of one change, and the link_down that follows from them, are within this: the longest lease, and the
 /// time to infer the link.
 constexpr Cycle kReportSpreadCycles = 300;
+
+/// Returns whether a link of `link_lan` can be a cause of `alarm`, whose own LAN is `alarm_lan`.
+bool can_follow_from_link(Alarm alarm, LanId alarm_lan, LanId link_lan) {
+  return alarm == Alarm::kNodeDead || (alarm == Alarm::kPathDown && alarm_lan == link_lan);
+}
 
 /// Merges the reports of different observers about one change.
 class RowList {
@@ -55,13 +61,15 @@ class LinkWindow {
   AlarmRow* find_row(const PlantConfig& plant, const AlarmLogEntry& entry) {
     for (; !later_rows_.empty() && later_rows_[0].time_ns <= entry.time_ns + spread_ns_;
          later_rows_ = later_rows_.subspan(1)) {
-      links_[later_rows_[0].key].push_back(later_rows_.data());
+      const auto [link, is_new] = links_.try_emplace(later_rows_[0].key);
+      link->second.push_back(later_rows_.data());
+      if (is_new) links_by_device_[link->first.lan].emplace(link->first.subject, &*link);
     }
     candidate_keys_.clear();
     candidate_rows_.clear();
-    for (const auto& [key, rows] : links_) {
-      if (AlarmRow* row = select_row(rows, entry)) {
-        candidate_keys_.push_back(key);
+    for (const Link* link : list_path_links(plant, entry)) {
+      if (AlarmRow* row = select_row(link->second, entry)) {
+        candidate_keys_.push_back(link->first);
         candidate_rows_.push_back(row);
       }
     }
@@ -77,6 +85,25 @@ class LinkWindow {
   }
 
  private:
+  using Link = std::pair<const AlarmKey, std::vector<AlarmRow*>>;
+
+  /// Returns the links from the observer and the subject of `entry` to the root, in the order of their keys. No other
+  /// link can explain it.
+  const std::vector<const Link*>& list_path_links(const PlantConfig& plant, const AlarmLogEntry& entry) {
+    path_links_.clear();
+    for (LanId lan = 0; lan < LanId{kLanCount}; ++lan) {
+      if (!can_follow_from_link(entry.change.alarm, entry.change.lan, lan)) continue;
+      for (const NodeId node : {entry.observer, entry.change.subject}) {
+        for (DeviceId device = node; device != kNoDevice; device = plant.topology[lan].devices[device].parent) {
+          for (auto [link, end] = links_by_device_[lan].equal_range(device); link != end; ++link)
+            path_links_.push_back(link->second);
+        }
+      }
+    }
+    std::ranges::sort(path_links_, {}, &Link::first);
+    return path_links_;
+  }
+
   /// Returns the nearest of one link's rows that changes as `entry` does, or the row since which the link is down.
   [[nodiscard]] AlarmRow* select_row(const std::vector<AlarmRow*>& rows, const AlarmLogEntry& entry) const {
     const auto get_distance_ns = [&](const AlarmRow* row) { return std::abs(row->time_ns - entry.time_ns); };
@@ -96,6 +123,8 @@ class LinkWindow {
   std::span<AlarmRow> later_rows_;
   TimeNs spread_ns_;
   std::map<AlarmKey, std::vector<AlarmRow*>> links_;
+  std::array<std::unordered_multimap<DeviceId, const Link*>, kLanCount> links_by_device_;
+  std::vector<const Link*> path_links_;
   std::vector<AlarmKey> candidate_keys_;
   std::vector<AlarmRow*> candidate_rows_;
 };
@@ -132,7 +161,7 @@ std::vector<AlarmKey> list_causes(const PlantConfig& plant, std::span<const Alar
                                   NodeId observer) {
   std::vector<AlarmKey> causes;
   for (LanId lan = 0; lan < LanId{kLanCount}; ++lan) {
-    if (key.alarm != Alarm::kNodeDead && (key.alarm != Alarm::kPathDown || key.lan != lan)) continue;
+    if (!can_follow_from_link(key.alarm, key.lan, lan)) continue;
     const auto link = std::ranges::find_if(down_links, [&](const AlarmKey& candidate) {
       return candidate.lan == lan && is_behind(plant.topology[lan], observer, candidate.subject) !=
                                          is_behind(plant.topology[lan], key.subject, candidate.subject);

@@ -1,0 +1,15 @@
+# Polls of a full alarm log made a gateway refuse setpoints
+
+**Found by** a model that tested the clients.
+
+**Symptom.** With a full log, changing alarms and six consoles, about half of 20 setpoints were refused, and a poll took up to 8.9 s.
+
+**Cause.** Each `GET /alarms` after a change groups the whole log, on the thread that also serves setpoints. For each entry it visited every
+link that had ever failed, so setpoints waited for over their limit of 1 s.
+
+**Fix.** It visits only the links from the entry's observer and subject to the root. On a loaded machine the same case then had no
+refusal, and its slowest poll took 0.3 s.
+
+**Remaining limit.** The grouping is still linear in the log, and enough clients can occupy that thread.
+
+**Test.** None in the project fails without the fix, which changes only the time. The tests of the alarms' rows are unchanged.
