@@ -9,9 +9,8 @@ the manual called safe, replaced it.
 
 **Fix.** An attempt can be declared a retry. If its id has no binding, it gets a version only while the unit still has the version
 that the id names, and is otherwise `request_id_expired`. An id that a gateway generated is always such a retry, and so is a
-generated id that is given to `peerex setpoint --request-id`. Other clients send `"attempt": "retry"` or `--attempt retry`. The attempts within one
-call of `peerex setpoint` or of the console stay unconditional: the user has no result yet, so every setpoint meanwhile is
-concurrent with theirs.
+generated id that is given to `peerex setpoint --request-id`. Other clients send `"attempt": "retry"` or `--attempt retry`. For the attempts within one
+call of `peerex setpoint` or of the console, see `console-retry-replaces-newer-setpoint.md`.
 
 **Second fix.** A model that reread the argument below found that it does not cover a retry at the gateway that answered `unknown`. A
 gateway now remembers its last 16,384 such ids. It takes an undeclared attempt of one for a declared retry if over 1 s has passed since
