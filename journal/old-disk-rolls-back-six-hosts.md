@@ -29,6 +29,17 @@ A second model checked this argument. It holds only while C's state is consisten
 release 0.2.0, which show that they lack an identity; the last two rules above follow from that. The rest could be avoided only if a
 rebooted host never counted before all others had answered, so that the plant would not survive one lost host and one reboot.
 
+A third model found that the argument proves less than the manual excused: the others must start without B, but need not forget what
+B knows once it returns. B's state was silently replaced by the higher version, and its breach with it. A host now proposes again each
+check of a run that a later state lacks. What remains, by B's fate:
+
+| B | Result | Why |
+|---|---|---|
+| Returns with a later check of a run that the others list | The verdict is restored | |
+| Returns with runs that contradict theirs | It exits with 2 and keeps its `runs.json` | One number would name two runs, which clients have both seen |
+| Never returns, or without its disk | Its knowledge is lost; a run that the others list as unchecked gives `no_verdict`, not `pass` | It is on no disk that can be read |
+| Returns with a trigger that no archive or spool has | The trigger is lost | Not repaired: the state does not tell a forgotten trigger from one that was removed after its outcome |
+
 ## Cost
 
 A host with a copied directory counts only after its catch-up. If all directories were moved to other disks, or written by release
@@ -38,4 +49,5 @@ A host with a copied directory counts only after its catch-up. If all directorie
 
 `Agreement.BootedHostsDoNotCatchUpFromTheOldDiskOfTheTieBreaker`, and
 `test_old_copy_of_a_directory_does_not_count_towards_a_majority` in `tests/system/test_distributed_membership.py`.
-`tests/system/test_distributed_rollback.py` has the directories of 0.2.0, the detectable snapshot, and the other as an expected failure.
+`tests/system/test_distributed_rollback.py` has the directories of 0.2.0, the detectable snapshot and the return of B. B without its disk is
+an expected failure. `Takeover.ProposesACheckAgainThatALaterStateLacks` covers the new rule.

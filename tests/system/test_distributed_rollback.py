@@ -154,8 +154,9 @@ def test_snapshot_from_before_a_known_boot_does_not_count_towards_a_majority():
         wait_for_run(hosts, 3)
 
 
-@pytest.mark.xfail(reason="hosts a and c cannot tell this from the loss of host b before the verdict")
-def test_snapshot_loses_no_breach_that_only_an_absent_host_knows():
+@pytest.mark.parametrize("loses_disk", [False, pytest.param(True, marks=pytest.mark.xfail(
+    reason="no disk is left that has the verdict"))])
+def test_snapshot_loses_no_breach_that_only_an_absent_host_knows(loses_disk):
     with prepare_hosts(THREE_HOSTS, uses_proxy=False) as hosts:
         hosts.start_hosts(*THREE_HOSTS)
         load = wait_for_run(hosts)
@@ -167,7 +168,7 @@ def test_snapshot_loses_no_breach_that_only_an_absent_host_knows():
         hosts.signal_host("a", signal.SIGTERM)
         hosts.processes["a"].wait(TIMEOUT_S)
         wait_until(lambda: read_verdict("b") == "outside", TIMEOUT_S)
-        hosts.kill_host("b")
+        hosts.kill_host("b", loses_disk)
 
         restore_directory("a")
         restart_hosts(hosts, "a", "c")

@@ -4,6 +4,24 @@
 #include <utility>
 
 namespace peerex {
+namespace {
+
+/// Returns whether both entries are of one run, and `entry` has the later check.
+bool has_later_check(const RunEntry& entry, const RunEntry& other) {
+  return entry.number == other.number && entry.owner_boot_id == other.owner_boot_id &&
+         std::pair(entry.has_finished, entry.checked_cycle_count) >
+             std::pair(other.has_finished, other.checked_cycle_count);
+}
+
+}  // namespace
+
+void Takeover::set_agreed_state(ClusterState state) {
+  forgotten_checks_.insert(forgotten_checks_.end(), state_.runs.begin(), state_.runs.end());
+  state_ = std::move(state);
+  std::erase_if(forgotten_checks_, [&](const RunEntry& entry) {
+    return std::ranges::none_of(state_.runs, [&](const RunEntry& run) { return has_later_check(entry, run); });
+  });
+}
 
 void Takeover::add_report(HostId sender, const HostReport& report) {
   reports_[sender] = report;
@@ -54,6 +72,7 @@ HostReport Takeover::make_report() const {
 
 std::optional<ClusterState> Takeover::make_proposal(Cycle clock_cycle) const {
   ClusterState next = state_;
+  restore_forgotten_checks(next);
   if (!is_registered()) {
     if (next.hosts.empty()) next.identifier = options_.identifier;
     next.hosts.resize(options_.quorum.host_count);
@@ -199,6 +218,19 @@ void Takeover::merge_progress(ClusterState& state) const {
   state.triggers = progress_.triggers;
   if (!progress_.has_finished && progress_.cycle + kCycleLease / 2 >= run->cycle_limit)
     run->cycle_limit = progress_.cycle + kCycleLease;
+}
+
+void Takeover::restore_forgotten_checks(ClusterState& state) const {
+  for (const RunEntry& entry : forgotten_checks_) {
+    // An owner that has not rebooted repeats its own progress.
+    if (state.hosts[entry.owner].boot_id == entry.owner_boot_id && live_hosts_.test(entry.owner)) continue;
+    for (RunEntry& run : state.runs) {
+      if (!has_later_check(entry, run)) continue;
+      const Verdict earlier_verdict = combine_verdicts(run.earlier_verdict, entry.earlier_verdict);
+      run = entry;
+      run.earlier_verdict = earlier_verdict;
+    }
+  }
 }
 
 void Takeover::append_run(ClusterState& state, Cycle clock_cycle) const {

@@ -81,7 +81,7 @@ class Takeover {
 
   Takeover(Options options, TimeNs now_ns) : options_(std::move(options)), boot_ns_(now_ns), now_ns_(now_ns) {}
 
-  void set_agreed_state(ClusterState state) { state_ = std::move(state); }
+  void set_agreed_state(ClusterState state);
   void add_report(HostId sender, const HostReport& report);
   /// Call it often. `live_hosts` are this host and those that the failure detector hears. `unstable_hosts` have
   /// HostStatus::is_connection_unstable.
@@ -140,12 +140,16 @@ class Takeover {
   [[nodiscard]] HostSet find_requesters() const;
   [[nodiscard]] bool should_start_run() const;
   void merge_progress(ClusterState& state) const;
+  void restore_forgotten_checks(ClusterState& state) const;
   void append_run(ClusterState& state, Cycle clock_cycle) const;
 
   Options options_;
   TimeNs boot_ns_;
   TimeNs now_ns_;
   ClusterState state_;
+  /// Entries of earlier states with a later check than state_ has. That happens only after a host's disk was rolled
+  /// back.
+  std::vector<RunEntry> forgotten_checks_;
   HostSet live_hosts_;
   HostSet unstable_hosts_;
   /// The newest of each live peer.

@@ -30,7 +30,8 @@ TakeoverService::TakeoverService(HostNetwork& network, Options options)
     : network_(network),
       options_(std::move(options)),
       file_{options_.state_path, "running plant"},
-      agreement_(network, make_stream_id(HostProtocol::kAgreement), file_, file_.load_state(),
+      boot_state_(file_.load_state()),
+      agreement_(network, make_stream_id(HostProtocol::kAgreement), file_, boot_state_,
                  {.read_identifier = [](std::string_view value) -> std::uint64_t {
                     return decode_cluster_state(value).identifier;
                   },
@@ -76,6 +77,8 @@ std::map<HostId, std::uint32_t> TakeoverService::get_listen_addresses() {
 }
 
 void TakeoverService::run_thread(const std::stop_token& stop) try {
+  // A peer's state may have replaced it already, and lack some of its checks.
+  if (boot_state_) update_takeover(boot_state_->decision, read_monotonic_clock_ns());
   while (!stop.stop_requested()) {
     const Decision decision = agreement_.wait_for_decision(version_, kUpdateIntervalNs).decision;
     update_takeover(decision, read_monotonic_clock_ns());

@@ -55,6 +55,7 @@ class TakeoverService {
   HostNetwork& network_;
   Options options_;
   AgreementFile file_;
+  std::optional<AcceptorState> boot_state_;
   AgreementService agreement_;
 
   std::mutex mutex_;

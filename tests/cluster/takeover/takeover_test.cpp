@@ -274,6 +274,25 @@ TEST(Takeover, ReplacesAnOwnerThatCannotLearnOfItsRun) {
   EXPECT_EQ(peer.make_report().requested_run, 0);
 }
 
+TEST(Takeover, ProposesACheckAgainThatALaterStateLacks) {
+  SimulatedHosts hosts(3, 1);
+  hosts.run_for(5 * kSecond);
+  Takeover peer = hosts.get_takeover(1);
+  ClusterState rolled_back_state = peer.get_state();
+  ClusterState checked_state = rolled_back_state;
+  checked_state.runs[0].checked_cycle_count += 100;
+  checked_state.runs[0].verdict = Verdict::kFail;
+  peer.set_agreed_state(checked_state);
+  peer.set_agreed_state(rolled_back_state);
+  EXPECT_FALSE(peer.make_proposal(0));
+  rolled_back_state.hosts[0].boot_id += 2;
+  peer.set_agreed_state(rolled_back_state);
+  const ClusterState proposal = peer.make_proposal(0).value();
+  EXPECT_EQ(proposal.runs, checked_state.runs);
+  peer.set_agreed_state(proposal);
+  EXPECT_FALSE(peer.make_proposal(0));
+}
+
 TEST(Takeover, RemembersABreachBeyondTheListedRuns) {
   SimulatedHosts hosts(4, 1);
   hosts.run_for(5 * kSecond);
