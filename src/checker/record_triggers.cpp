@@ -91,14 +91,19 @@ void check_trigger_causes(const UnitEvidence& evidence, const UnitTriggers& trig
   for (const auto& [onset, description] : find_trigger_causes(evidence)) {
     const TimeInterval interval{onset.start_ns - kArmingCycleCount * evidence.cycle_ns,
                                 onset.end_ns + kHoldOffCycleCount * evidence.cycle_ns};
-    if (interval.end_ns > end_ns || !has_sensor_pair(evidence, interval)) continue;
+    const bool is_pending = interval.end_ns > end_ns;
+    if ((is_pending && evidence.station.run.has_later_rows()) || !has_sensor_pair(evidence, interval)) continue;
     // Retention has deleted the reports of the trigger.
     const TimeNs window_start_ns = evidence.station.window.start_ns;
     if (window_start_ns > 0 && onset.start_ns < window_start_ns + 2 * kHoldOffCycleCount * evidence.cycle_ns) continue;
-    log.add_checks(1);
+    log.add_checks(is_pending ? 0 : 1);
     const Cycle tolerance = kHoldOffCycleCount + kDetectionCycleCount;
     const auto trigger = triggers.lower_bound(evidence.find_next_cycle(onset.start_ns) - tolerance);
     if (trigger != triggers.end() && trigger->first <= evidence.find_next_cycle(onset.end_ns) + tolerance) continue;
+    if (is_pending) {
+      log.add_open_question(fmt::format("no node has yet reported a trigger for {}", description));
+      continue;
+    }
     log.add_breach({kTriggerMissed, kNoNode, onset, evidence.beyond_premise.overlaps(interval)},
                    "no node reported a trigger for {}", description);
   }

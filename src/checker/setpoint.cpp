@@ -211,23 +211,46 @@ class TargetChecker {
   std::unordered_map<std::uint64_t, Setpoint> origins_;
 };
 
-/// A run says nothing about events with after_acknowledgement whose request was never acknowledged.
+/// A run says nothing about an event with after_acknowledgement that has not started, although its request was sent.
 void check_awaited_requests(const UnitEvidence& evidence, PromiseLog& log) {
   const StationEvidence& station = evidence.station;
-  std::set<std::string_view> awaited_ids;
+  // The repetitions of an event share a key, and only the first must start.
+  const auto get_key = [](const Event& event) {
+    return std::tuple(std::string_view(event.after_acknowledgement), event.type, event.target);
+  };
+  std::set<decltype(get_key(Event()))> waiting_keys;
   for (const Event& event : station.run.get_scenario().events) {
-    if (!event.after_acknowledgement.empty()) awaited_ids.insert(event.after_acknowledgement);
+    if (!event.after_acknowledgement.empty()) waiting_keys.insert(get_key(event));
   }
-  if (awaited_ids.empty()) return;
-  for (const EventSpan& span : station.faults.get_spans()) awaited_ids.erase(span.event->after_acknowledgement);
-  for (const RequestAttempt& attempt : station.attempts | std::views::join) {
-    if (attempt.is_acknowledged()) awaited_ids.erase(attempt.request_id);
+  if (waiting_keys.empty()) return;
+  std::set<std::string_view> sent_ids;
+  for (const auto& [event, interval] : station.faults.get_spans()) {
+    waiting_keys.erase(get_key(*event));
+    if (event->type == EventType::kSetpoint && event->target == evidence.unit) sent_ids.insert(event->request_id);
   }
-  for (const RequestAttempt& attempt : station.attempts[evidence.unit]) {
-    if (!awaited_ids.contains(attempt.request_id)) continue;
-    log.add_open_question(
-        fmt::format("{}, because its after_acknowledgement names the request {}, which was not acknowledged",
-                    kEventNotStartedText, attempt.request_id));
+  for (const auto& [request_id, type, target] : waiting_keys) {
+    if (!sent_ids.contains(request_id)) continue;
+    log.add_open_question(fmt::format("{}: a {} awaits the request {}, which was not acknowledged in time",
+                                      kEventNotStartedText, get_name(type), request_id));
+    return;
+  }
+}
+
+/// A request that would leave the unit unsettled if it were acknowledged must not pass because it is still in flight.
+void check_final_requests(const UnitEvidence& evidence, PromiseLog& log) {
+  constexpr Cycle kInFlightCycleCount = 100;
+  constexpr double kSettledChangePu = 0.01;
+  const TimeNs earliest_ns = evidence.station.window.end_ns - kInFlightCycleCount * evidence.cycle_ns;
+  for (const RequestAttempt& attempt : evidence.station.attempts[evidence.unit]) {
+    if (attempt.has_reply() || attempt.sent_ns < earliest_ns) continue;
+    const auto is_far_from_request = [&](const ControllerTrace& trace) {
+      if (trace.driving_spans.empty() || !trace.commanding.overlaps({attempt.sent_ns, kNever})) return false;
+      const Setpoint& setpoint = trace.driving_spans.back().setpoint;
+      return setpoint.mode != attempt.request.mode ||
+             std::abs(setpoint.value_pu - attempt.request.value_pu) > kSettledChangePu;
+    };
+    if (std::ranges::none_of(evidence.controllers, is_far_from_request)) continue;
+    log.add_open_question(fmt::format("the request {} is still in progress", attempt.request_id));
     return;
   }
 }
@@ -239,6 +262,7 @@ void check_setpoint(const UnitEvidence& evidence, UnitAssessment& assessment) {
   AttemptSet refused_attempts = check_setpoint_replies(evidence, assessment.metrics, log);
   TargetChecker(evidence, std::move(refused_attempts), assessment.metrics, log).check_all_spans();
   check_awaited_requests(evidence, log);
+  check_final_requests(evidence, log);
 }
 
 }  // namespace peerex

@@ -84,7 +84,8 @@ Scenario RunArguments::load_scenario() const {
   Scenario scenario = scenario_.load_scenario();
   reject_input_in_run(scenario_.path, run_.output_directory);
   if (scenario.duration_ns == kNever)
-    throw InputError("{}: duration_ms = inf: a run needs a finite duration", scenario_.path.string());
+    throw InputError("{}: duration_ms = inf: a run needs a finite duration; pass --set duration_ms=N",
+                     scenario_.path.string());
   if (scenario.plant.station_count > 1 && parse_enum<Runtime>(runtime_) == Runtime::kRealtime) {
     throw InputError(
         "plant.station_count = {}: --runtime realtime runs one station; use lockstep or inprocess, with --speed",

@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "batch/batch_run.h"
 #include "cli/plant_command.h"
 #include "cli/run_command.h"
 #include "cluster/takeover/run_placement.h"
@@ -80,7 +81,10 @@ class UpCommand : public PlantCommand {
 
   int run_on_plant(const PlantDirectory& directory) override {
     Scenario scenario = load_plant_scenario(directory);
-    if (!uses_stored_scenario(directory)) load_plugins(scenario, overrides_);
+    const bool names_plugin = std::ranges::any_of(overrides_, [](const std::string& assignment) {
+      return get_override_key(assignment).ends_with("regulator.plugin");
+    });
+    if (!uses_stored_scenario(directory) || names_plugin) load_plugins(scenario, overrides_);
     record_plugin_checksums(scenario);
     // A detached plant would hold its caller's pipes and locks until `down`.
     if (!is_foreground_) closefrom(STDERR_FILENO + 1);

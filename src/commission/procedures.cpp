@@ -48,7 +48,7 @@ ProcedureRun judge_run(const Trace& trace, VoltagePromise voltage_promise) {
   return run;
 }
 
-/// A run that ends before the unit has settled is repeated with this much more time.
+/// A run that ends before the unit has settled is repeated with this much more time, or with twice that of a record.
 constexpr double kUndecidedExtensionS = 20;
 
 struct ProcedureContext {
@@ -62,8 +62,9 @@ struct ProcedureContext {
     ProcedureRun run = judge_run(trace, voltage_promise);
     if (run.verdict == Verdict::kUndecided) {
       // The longer run begins with the same history, so the figures still come from `trace`.
-      run = judge_run(run_experiment(experiment, duration_s + kUndecidedExtensionS, runs_directory / name),
-                      voltage_promise);
+      const double extension_s =
+          std::max(kUndecidedExtensionS, 2 * experiment.scenario.plant.recorder.post_trigger_ms / 1e3);
+      run = judge_run(run_experiment(experiment, duration_s + extension_s, runs_directory / name), voltage_promise);
     }
     result.runs.push_back(std::move(run));
     return trace;

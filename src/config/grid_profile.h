@@ -26,6 +26,9 @@ struct GridProfile {
   std::vector<GridProfileRow> rows;
   /// The longest run that has all its rows. Only a stored scenario's profile lacks later rows.
   TimeNs end_ns = kNever;
+  /// The settings that the profile's voltage replaces. A stored scenario keeps them for another profile.
+  double replaced_voltage_pu = 1;
+  double replaced_fluctuation_pu = 0;
 
   [[nodiscard]] bool has_voltage() const { return rows.front().voltage_pu != 0; }
   [[nodiscard]] bool has_frequency() const { return rows.front().frequency_hz != 0; }

@@ -131,11 +131,19 @@ bool resembles_name(const std::string& cell, std::string_view name) {
   static const std::regex kVoltageName(
       "(^|[^a-z])kv($|[^a-z])|spannung|spanning|spenning|spänning|(^|[^a-z])tens(io|ió|ão)|电压|電圧",
       std::regex::icase);
+  // Such as "Vab (pu)", "U_L1 (pu)", "Bus 3 (pu)", "ETERM (pu)" and "m:u1 in p.u.", but not the unit's name in
+  // "u01_pu".
+  static const std::regex kPerUnitVoltage(
+      R"((^|[^a-z])([uv]([abcnrst]{1,2}|ll|[1-3]{1,2})?|bus|eterm)[^a-z0-9](.*[^a-z])?p\.?u($|[^a-z]))",
+      std::regex::icase);
+  static const std::regex kFrequencyName("^f$|fr(e|é)[kq]|frecu", std::regex::icase);
   const bool is_short = cell.size() < kMaxErrorValueBytes;
   if (is_short && std::regex_search(cell, kFlagName)) return false;
-  const bool has_unit = get_unit(name) == "hz" ? boost::icontains(cell, "hz")
-                                               : is_short && (std::regex_search(cell, kVoltageSymbol) ||
-                                                              std::regex_search(cell, kVoltageName));
+  const bool has_unit =
+      get_unit(name) == "hz"
+          ? boost::icontains(cell, "hz") || (is_short && std::regex_search(cell, kFrequencyName))
+          : is_short && (std::regex_search(cell, kVoltageSymbol) || std::regex_search(cell, kPerUnitVoltage) ||
+                         std::regex_search(cell, kVoltageName));
   return has_unit || boost::icontains(cell, name.substr(0, 4)) || is_misspelling(cell, name);
 }
 
@@ -264,8 +272,13 @@ class ProfileParser {
       return;
     }
     // Other columns are ignored, which must not hide one with another unit or spelling.
-    for (const std::string& cell : header_) {
-      if (!resembles_name(cell, name)) continue;
+    CsvReader next_row = reader_;
+    const auto units = next_row.read_row() ? next_row.get_cells() : std::span<const std::string>();
+    for (std::size_t index = 0; index < header_.size(); ++index) {
+      const std::string& cell = header_[index];
+      const bool has_unit =
+          index < units.size() && (matches_name(units[index], get_unit(name)) || matches_name(units[index], "kv"));
+      if (!resembles_name(has_unit ? fmt::format("{} {}", cell, units[index]) : cell, name)) continue;
       reject(fmt::format("column \"{}\": expected the name {} and its unit; otherwise remove the column",
                          abbreviate_text(cell), name));
     }

@@ -51,6 +51,8 @@ void read_grid_profile(TableReader& root, Scenario& scenario) {
       fmt::format("the run uses {} rows of the profile, and the limit is {}; shorten one or resample it", row_count,
                   GridProfile::kMaxUsedRowCount));
   grid.profile_file.clear();
+  profile.replaced_voltage_pu = grid.voltage_pu;
+  profile.replaced_fluctuation_pu = grid.fluctuation_pu;
   scenario.grid_profile = std::make_shared<const GridProfile>(std::move(profile));
   const GridSource initial = GridSourceCursor(scenario).read_source(0);
   if (scenario.grid_profile->has_frequency()) grid.initial_speed_deviation_pu = initial.speed_deviation_pu;

@@ -204,7 +204,12 @@ std::string format_scenario(const Scenario& scenario) {
   if (!scenario.plugin_checksums.empty())
     header.add_value("plugin_checksums", format_toml_strings(scenario.plugin_checksums));
 
-  std::string text = header.format_table() + format_plant(scenario.plant);
+  PlantConfig plant = scenario.plant;
+  if (scenario.grid_profile && scenario.grid_profile->has_voltage()) {
+    plant.grid.voltage_pu = scenario.grid_profile->replaced_voltage_pu;
+    plant.grid.fluctuation_pu = scenario.grid_profile->replaced_fluctuation_pu;
+  }
+  std::string text = header.format_table() + format_plant(plant);
   text += format_difference(write_operators(scenario.operators),
                             write_operators({.units = list_all_units(scenario.plant.layout)}), "operators");
   if (!scenario.station_losses_ns.empty()) text += "\n[station_loss_ms]\n";

@@ -85,8 +85,27 @@ TEST(ProfileCsv, IgnoresFlagsAndOtherQuantities) {
 
 TEST(ProfileCsv, RefusesAVoltageColumnThatIsNamedByItsSymbol) {
   for (const std::string name :
-       {"U (pu)", "V_pu", "vm_pu", "V_bus [kV]", "Ut [p.u.]", "Spannung (pu)", "Tensión (pu)", "Bus 7 (kV)"})
+       {"U (pu)", "V_pu", "vm_pu", "V_bus [kV]", "Ut [p.u.]", "Spannung (pu)", "Tensión (pu)", "Bus 7 (kV)", "Vab (pu)",
+        "U12 [p.u.]", "U_L1 (pu)", "Bus 3 (pu)", "ETERM (pu)", "m:u1 in p.u."})
     EXPECT_THROW(normalise_csv("time_ms,frequency_hz," + name + "\n0,50.0,0.2\n"), InputError) << name;
+}
+
+TEST(ProfileCsv, RefusesAColumnThatItsUnitOrAnotherLanguageIdentifies) {
+  for (const char* const text :
+       {"time_s,voltage_pu,G1\ns,pu,Hz\n0,1.0,48\n", "time_s,frequency_hz,U\ns,Hz,pu\n0,50.0,0.2\n",
+        "time_s,frequency_hz,Vbus\ns,Hz,kV\n0,50.0,20\n", "time_s,voltage_pu,Fréquence\n0,1.0,48\n",
+        "time_s,voltage_pu,Frekvens\n0,1.0,48\n"})
+    EXPECT_THROW(normalise_csv(text), InputError) << text;
+}
+
+TEST(GridProfile, StoredScenarioKeepsTheSettingsThatItsVoltageReplaces) {
+  const std::string text = format_scenario(parse_scenario(R"(grid.voltage_pu = 0.99
+      grid_profile.csv = "time_ms,voltage_pu\n0,0.93\n")"));
+  const GridConfig grid =
+      parse_scenario(text, std::array<std::string, 1>{R"(grid_profile.csv="time_ms,frequency_hz\n0,50.0\n")"})
+          .plant.grid;
+  EXPECT_EQ(grid.voltage_pu, 0.99);
+  EXPECT_GT(grid.fluctuation_pu, 0);
 }
 
 TEST(ProfileCsv, ReadsRowsThatBeginWithAnErrorValueOrAQuotedNumberSign) {

@@ -101,3 +101,8 @@ def test_swing_that_ends_at_once_has_a_high_damping_ratio():
 def test_mode_transfer_does_not_depend_on_the_setpoint_limits():
     scenario = write_scenario("regulator = {power_factor_min = 0.98, reactive_setpoint_max_pu = 0.1}\n")
     run_peerex("commission", scenario, "--procedure", "mode_transfer", "--output", "narrow")
+
+
+def test_long_records_do_not_fail_a_procedure():
+    scenario = write_scenario("plant.unit_count = 1\nrecorder.post_trigger_ms = 30000")
+    assert "1 of 1" in run_peerex("commission", scenario, "--procedure", "load_rejection", "--output", "out").stdout

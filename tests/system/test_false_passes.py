@@ -55,3 +55,19 @@ def test_event_that_waits_for_a_refused_request_leaves_the_run_undecided(value_p
     crash = '{at_ms = 0, type = "crash", target = "u01.c1", after_acknowledgement = "raise"}'
     summary = run_unit(1500, "", [RAISE_EVENT.format(value_pu), crash], expected_status)
     assert ("an event never started" in summary) == bool(expected_status) and "run longer" not in summary
+
+
+@pytest.mark.parametrize("settings, expected_status", [("", 0), ("regulator = {kpr = 1, kir = 1}", 1)])
+def test_event_at_time_0_excuses_only_its_own_size(settings, expected_status):
+    run_unit(15000, settings, ['{at_ms = 0, type = "load_rejection", target = "u01"}'], expected_status)
+
+
+@pytest.mark.parametrize("event", ['at_ms = 995, type = "setpoint", value_pu = 1.05',
+                                   'at_ms = 999, type = "trigger_record"'])
+def test_event_whose_effect_has_not_begun_leaves_the_run_undecided(event):
+    assert "run longer" in run_unit(1000, "", [f'{{{event}, target = "u01"}}'], 3)
+
+
+def test_event_that_an_acknowledgement_schedules_after_the_end_leaves_the_run_undecided():
+    crash = '{at_ms = 1450, type = "crash", target = "u01.c1", after_acknowledgement = "raise"}'
+    assert "an event never started" in run_unit(1500, "", [RAISE_EVENT.format(1.005), crash], 3)

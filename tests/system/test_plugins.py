@@ -404,3 +404,10 @@ def test_recomputation_is_repeated_if_one_of_its_nodes_is_killed():
         os.kill(read_nodes()["u01.s5"], signal.SIGKILL)
         summary = wait_for_exit(launcher)
     assert "; recomputed" in summary and "in one process" not in summary
+
+
+def test_plant_starts_again_with_a_plugin_that_only_an_override_names():
+    build_plugin(EXAMPLE)
+    for _ in range(2):
+        with start_plant("--set", "plant.unit_count=1", "--set", "regulator.plugin=law.so") as plant:
+            assert "acknowledged" in plant.run_command("setpoint", "u01", 1.001).stdout

@@ -1,7 +1,11 @@
-"""Runs end with any accepted timing settings."""
+"""Runs end, and can be replayed, with unusual timing."""
+
+import os
+import signal
 
 import pytest
-from program import run_peerex, write_scenario
+from background import read_process_table, read_report, start_peerex, wait_for_exit
+from program import run_peerex, wait_until, write_scenario
 
 
 @pytest.mark.parametrize("execution_us, clock_error_us", [(10, 20), (5, 10)])
@@ -10,3 +14,16 @@ def test_run_ends_if_the_clock_error_exceeds_a_bridges_step(execution_us, clock_
         plant.unit_count = 1
         timing = {{bridge_execution_us = {execution_us}, clock_error_us = {clock_error_us}}}""")
     assert "Verdict: pass" in run_peerex("run", scenario, "--output", "run").stdout
+
+
+@pytest.mark.parametrize("delay_us", [5000, 5300])
+def test_kill_of_a_slow_node_is_replayed(delay_us):
+    scenario = write_scenario(f"""duration_ms = 2000
+        plant.unit_count = 1
+        event = [{{at_ms = 0, type = "slow", target = "u01.c1", delay_us = {delay_us}}},
+                 {{at_ms = 50, type = "crash", target = "u01.b8"}}]""")
+    with start_peerex("run", scenario, "--output", "run", "--speed", 0.5) as process:
+        table = wait_until(lambda: "u01.b8" not in (nodes := read_process_table("run")) and nodes)
+        os.kill(table["u01.c1"], signal.SIGKILL)
+        wait_for_exit(process)
+    assert read_report("run")["digest"] in run_peerex("run", "run/replay.toml", "--output", "replay").stdout

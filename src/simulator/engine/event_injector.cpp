@@ -121,6 +121,7 @@ void EventInjector::update_node(const EventTimeline::Transition& transition, con
     executor_.crash_node(id, now_ns, event.disk);
     std::erase_if(deferred_.evidence, is_own);
     std::erase_if(deferred_.frames, is_own);
+    if (node.unit != kNoUnit) plant_.trackers[node.unit].discard_messages(id, now_ns);
     node.client_requests.clear();
     node.manual_trigger = false;
   } else if (previous.is_crashed && !condition.is_crashed) {
