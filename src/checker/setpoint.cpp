@@ -243,6 +243,11 @@ void check_final_requests(const UnitEvidence& evidence, PromiseLog& log) {
   const TimeNs earliest_ns = evidence.station.window.end_ns - kInFlightCycleCount * evidence.cycle_ns;
   for (const RequestAttempt& attempt : evidence.station.attempts[evidence.unit]) {
     if (attempt.has_reply() || attempt.sent_ns < earliest_ns) continue;
+    const auto is_its_event = [&](const EventSpan& span) {
+      return span.event->type == EventType::kSetpoint && span.event->request_id == attempt.request_id;
+    };
+    // The traffic of [operators] is in flight however long the run is.
+    if (std::ranges::none_of(evidence.station.faults.get_spans(), is_its_event)) continue;
     const auto is_far_from_request = [&](const ControllerTrace& trace) {
       if (trace.driving_spans.empty() || !trace.commanding.overlaps({attempt.sent_ns, kNever})) return false;
       const Setpoint& setpoint = trace.driving_spans.back().setpoint;

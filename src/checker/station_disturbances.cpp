@@ -3,6 +3,8 @@
 #include <set>
 
 #include "checker/limits.h"
+#include "core/error.h"
+#include "physics/station.h"
 
 namespace peerex {
 namespace {
@@ -100,6 +102,21 @@ std::vector<double> compute_thermal_allowances_pct(std::span<const MachineTrace>
   return allowances_pct;
 }
 
+std::vector<MachineObservation> compute_initial_rows(Scenario scenario, std::span<const MachineTrace> traces) try {
+  scenario.events.clear();
+  // The equilibrium does not depend on the control law, and a check loads no plug-in.
+  for (UnitConfig& unit : scenario.plant.units) unit.regulator.plugin.clear();
+  std::vector<Setpoint> setpoints;
+  for (const MachineTrace& trace : traces) setpoints.push_back(trace.setpoints.front().setpoint);
+  std::vector<UnitSnapshot> snapshots(traces.size());
+  StationPhysics(scenario, -1, setpoints).step(std::vector<UnitFiring>(traces.size()), snapshots);
+  std::vector<MachineObservation> rows(traces.size());
+  std::ranges::transform(snapshots, rows.begin(), &UnitSnapshot::machine);
+  return rows;
+} catch (const InputError&) {
+  return {};
+}
+
 }  // namespace
 
 double SourceSegment::get_voltage_pu(TimeNs time_ns, double recorded_pu) const {
@@ -161,6 +178,8 @@ StationDisturbances::StationDisturbances(const StationEvidence& station, std::sp
         total_widths_pu_, trace.widths_pu, total_widths_pu_.begin(),
         [&](double total_pu, double width_pu) { return total_pu + rating_ratios_[unit] * width_pu; });
   }
+  if (start_ns_ == 0 && switchings.overlaps({0, station.cycle_ns}))
+    initial_rows = compute_initial_rows(station.run.get_scenario(), traces);
   causes = causes.widen(0, kFailureWindowNs) | profile_causes;
   // The twin has the plant's control law, so it also shares a failure that needs no cause.
   if (causes.contains(first_twin_failure_ns)) {
@@ -241,6 +260,11 @@ DisturbanceAllowance::DisturbanceAllowance(const StationEvidence& station, const
       source_cursor_(station.run.get_scenario()) {
   for (const MachineTrace& trace : disturbances.traces)
     failures_.insert(failures_.end(), trace.failures.begin(), trace.failures.end());
+  if (disturbances.initial_rows.empty()) return;
+  const MachineObservation& initial = disturbances.initial_rows[unit];
+  voltage_pu_ = initial.voltage_pu;
+  compensated_voltage_pu_ = compensate_voltage(initial, droop_pu_);
+  power_pu_ = initial.active_power_pu;
 }
 
 double DisturbanceAllowance::RecentSpan::add_change(double change, double decay_factor) {
@@ -268,13 +292,13 @@ double DisturbanceAllowance::add_row(TimeNs time_ns, const MachineObservation& r
   double gain_pu = is_event_change ? std::abs(source_change_pu) : 0;
   const double compensated_voltage_pu = compensate_voltage(row, droop_pu_);
   double transient_dip_pu = 0;
-  if (is_switching && has_previous_row_) {
+  if (is_switching && (has_previous_row_ || !disturbances_.initial_rows.empty())) {
     const double step_pu =
         std::max(std::abs(row.voltage_pu - voltage_pu_), std::abs(compensated_voltage_pu - compensated_voltage_pu_));
     gain_pu += compute_switching_size_pu(step_pu, row.active_power_pu - power_pu_);
     transient_dip_pu = compute_transient_dip_pu(step_pu, transient_ratio_);
   } else if (is_switching) {
-    // An event at time 0 precedes the first row, so its size cannot be measured.
+    // The event precedes the window's first row, so its size cannot be measured.
     gain_pu += kUnknownAllowancePu;
   }
   has_previous_row_ = true;

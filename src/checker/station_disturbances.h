@@ -44,6 +44,8 @@ struct StationDisturbances {
   /// Holds the first row after each change of a fault, a line or a breaker.
   IntervalSet switchings;
   IntervalSet grid_faults;
+  /// Each unit's state before time 0, if a switching precedes the first row and the load flow has a solution.
+  std::vector<MachineObservation> initial_rows;
   /// In time order; the first starts at -kNever.
   std::vector<SourceSegment> source_segments;
   /// When the twin's station is in another state than the plant's, for a reason that is judged by itself.

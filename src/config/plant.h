@@ -161,7 +161,7 @@ struct PlantConfig {
   UnitConfig common_unit;
   /// The dotted keys that each unit's own tables set.
   std::map<std::size_t, std::set<std::string>> own_unit_keys;
-  /// Likewise for [link] tables by Device::link_name, and for [[switch]] tables by SwitchConfig::name.
+  /// Likewise for [link] tables by Device::link_name, and for [[switch]] tables by Device::name.
   std::map<std::string, std::set<std::string>> own_network_keys;
 
   /// The keys of [plant].

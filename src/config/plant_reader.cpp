@@ -127,7 +127,10 @@ Topology read_topology(TableReader& root, PlantConfig& plant) {
     table.set_path("switch." + config.name);
     for (const Target node : node_names.read_targets(table, "nodes")) config.nodes.push_back(node.index);
     table.read_section(config);
-    add_own_network_keys(table, config.name, plant);
+    for (const LanSelection lan : {LanSelection::kA, LanSelection::kB}) {
+      if (config.lan == lan || config.lan == LanSelection::kBoth)
+        add_own_network_keys(table, get_switch_name(lan, config.name), plant);
+    }
     for (const char* key : {"rate_mbit_s", "delay_us"}) {
       if (config.uplink.empty() && table.contains(key))
         table.reject(key, fmt::format("the switch has no uplink; node_{} sets the links of its nodes", key));

@@ -80,7 +80,11 @@ std::string format_topology(const PlantConfig& plant) {
   const TableWriter defaults = write_switch(get_default_switch(plant.network), plant.layout);
   for (const SwitchConfig& config : switches)
     text += "\n[[switch]]\n" +
-            format_difference(write_switch(config, plant.layout), select_inherited_keys(defaults, plant, config.name));
+            format_difference(
+                write_switch(config, plant.layout),
+                select_inherited_keys(
+                    defaults, plant,
+                    get_switch_name(config.lan == LanSelection::kBoth ? LanSelection::kA : config.lan, config.name)));
 
   const Topology default_topology =
       is_custom ? build_topology(switches, plant.layout).value() : generate_topology(kind, plant.layout, plant.network);

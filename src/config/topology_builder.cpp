@@ -66,7 +66,7 @@ class LanBuilder {
     if (find_switch(name) != kNoDevice)
       return {{index, "name", fmt::format("duplicate switch name on LAN {}", get_name(lan_))}};
     switch_names_.push_back(name);
-    devices_.push_back({fmt::format("{}.{}", get_name(lan_), name)});
+    devices_.push_back({get_switch_name(lan_, name)});
     return std::nullopt;
   }
 
@@ -161,6 +161,10 @@ std::vector<SwitchConfig> extract_lan_switches(const PlantConfig& plant, LanId l
 
 }  // namespace
 
+std::string get_switch_name(LanSelection lan, std::string_view name) {
+  return fmt::format("{}.{}", get_name(lan), name);
+}
+
 SwitchConfig get_default_switch(const NetworkConfig& network) {
   return {.rate_mbit_s = network.link_rate_mbit_s,
           .delay_us = network.unit_uplink_delay_us,
@@ -217,7 +221,15 @@ tl::expected<Topology, TopologyError> build_topology(const std::vector<SwitchCon
 
 std::vector<SwitchConfig> extract_switches(const PlantConfig& plant) {
   const std::array lan_switches{extract_lan_switches(plant, 0), extract_lan_switches(plant, 1)};
-  if (lan_switches[0] == lan_switches[1]) return lan_switches[0];
+  const auto has_same_own_keys = [&](const SwitchConfig& config) {
+    const auto get_keys = [&](LanSelection lan) {
+      const auto entry = plant.own_network_keys.find(get_switch_name(lan, config.name));
+      return entry == plant.own_network_keys.end() ? std::set<std::string>() : entry->second;
+    };
+    return get_keys(LanSelection::kA) == get_keys(LanSelection::kB);
+  };
+  if (lan_switches[0] == lan_switches[1] && std::ranges::all_of(lan_switches[0], has_same_own_keys))
+    return lan_switches[0];
   std::vector<SwitchConfig> switches;
   for (LanId lan = 0; lan < kLanCount; ++lan) {
     for (const SwitchConfig& config : lan_switches[lan])

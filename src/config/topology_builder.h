@@ -67,6 +67,9 @@ struct TopologyError {
   std::string message;
 };
 
+/// Returns Device::name for SwitchConfig::name: "a.hall".
+[[nodiscard]] std::string get_switch_name(LanSelection lan, std::string_view name);
+
 /// Returns the values of the keys that a [[switch]] table omits.
 [[nodiscard]] SwitchConfig get_default_switch(const NetworkConfig& network);
 

@@ -52,7 +52,13 @@ TEST(Topology, OverrideHasTheSameEffectOnAStoredScenarioAsOnItsSource) {
          switch = [{name = "room", nodes = ["gateway?", "archive?"], node_rate_mbit_s = 1000},
                    {name = "hall", uplink = "room", rate_mbit_s = 1000, nodes = "u*"}]
          link."u01.c1/?".rate_mbit_s = 100
-         link."u01.c3/a".rate_mbit_s = 1000)"}) {
+         link."u01.c3/a".rate_mbit_s = 1000)",
+                                   R"(network.topology = "custom"
+         switch = [{name = "room", lan = "a", nodes = "*", node_rate_mbit_s = 1000},
+                   {name = "room", lan = "b", nodes = "*"}])",
+                                   R"(network.topology = "custom"
+         switch = [{name = "room", lan = "a", nodes = "*"}, {name = "hall", lan = "b"},
+                   {name = "room", lan = "b", uplink = "hall", rate_mbit_s = 1000, nodes = "*"}])"}) {
     const auto list_rates = [](const std::string& text) {
       const Scenario scenario = parse_scenario(text, std::array<std::string, 1>{"network.link_rate_mbit_s=2000"});
       std::vector<double> rates_mbit_s;
