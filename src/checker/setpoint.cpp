@@ -244,7 +244,8 @@ void check_final_requests(const UnitEvidence& evidence, PromiseLog& log) {
   for (const RequestAttempt& attempt : evidence.station.attempts[evidence.unit]) {
     if (attempt.has_reply() || attempt.sent_ns < earliest_ns) continue;
     const auto is_its_event = [&](const EventSpan& span) {
-      return span.event->type == EventType::kSetpoint && span.event->request_id == attempt.request_id;
+      return span.event->type == EventType::kSetpoint && span.event->target == evidence.unit &&
+             span.interval.start_ns >= earliest_ns && span.event->value_pu == attempt.request.value_pu;
     };
     // The traffic of [operators] is in flight however long the run is.
     if (std::ranges::none_of(evidence.station.faults.get_spans(), is_its_event)) continue;
