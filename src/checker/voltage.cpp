@@ -157,8 +157,10 @@ class VoltageChecker {
     const bool is_beyond_band = sample.voltage_error_pct > kMaxErrorPct;
     const double excess_pu = sample.excess_pu - allowance_pu;
     log_.add_value("unexcused_error_pct", kMaxErrorPct + 100 * excess_pu, kMaxErrorPct);
-    state_.below_setpoint.excess_pu *= sample.decay_factor;
-    state_.above_setpoint.excess_pu *= sample.decay_factor;
+    if (!trace_.restarting.contains(time_ns)) {
+      state_.below_setpoint.excess_pu *= sample.decay_factor;
+      state_.above_setpoint.excess_pu *= sample.decay_factor;
+    }
     if (excess_pu > 0) {
       add_band_breach(cycle, sample, excess_pu, deviation_pct);
     } else if (is_beyond_band && !is_failing(time_ns)) {

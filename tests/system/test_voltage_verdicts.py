@@ -65,6 +65,22 @@ def test_short_run_passes_an_overload_only_if_the_unit_is_stable_on_its_limiter(
     assert ("once the limiters hold" in run_unit(1000, settings, [], 0 if is_stable else 3)) != is_stable
 
 
+def test_limiter_explains_the_ramp_after_a_restart_of_all_controllers():
+    crash = '{at_ms = 15000, type = "crash", target = "u01.c*", duration_ms = 20}'
+    settings = ("regulator = {oel_limit_pu = 1.3, oel_peak_time_s = 0.5, field_current_gain = 0.05, "
+                "field_ramp_pu_s = 0.05}")
+    assert "Verdict: outside" in run_unit(18000, settings, [make_setpoint(100, 1.6, "field_current"), crash], 1)
+
+
+@pytest.mark.parametrize("rate_per_s, expected_verdict", [(1000, "pass"), (3000, "outside")])
+def test_joiner_that_hears_no_gateway_needs_a_cycle_without_a_new_setpoint(rate_per_s, expected_verdict):
+    events = ['{at_ms = 100, type = "isolate", target = "u01.c2", from = "gateway*"}',
+              '{at_ms = 300, type = "pause", target = "u01.c2", duration_ms = 50, repeat_count = 3, '
+              "repeat_interval_ms = 500}"]
+    assert f"Verdict: {expected_verdict}" in run_unit(
+        2000, f"operators = {{rate_per_s = {rate_per_s}, step_pu = 1e-5}}", events, int(expected_verdict != "pass"))
+
+
 def test_field_flashing_from_rest_ends_above_the_noise():
     run_unit(15000, f'regulator.model = "SCRX"\n{UNLOADED}',
              [make_setpoint(10, 0, "off"), make_setpoint(9000, 0.006, "field_current")])
