@@ -5,6 +5,7 @@
 #include <set>
 
 #include "checker/checker.h"
+#include "checker/disk_losses.h"
 #include "checker/findings_format.h"
 #include "checker/interval_set.h"
 #include "checker/limits.h"
@@ -27,12 +28,14 @@ constexpr TimeNs kTriggerDelayNs = 5 * kSecond;
 constexpr TimeNs kRowMarginNs = 500 * kMillisecond;
 /// Of each list of intervals and of the records. The counts and verdicts are not capped.
 constexpr std::size_t kMaxListSize = 10'000;
+/// The capacity of an archive.
+constexpr std::size_t kMaxRecordLocationCount = 1 << 18;
 /// Its evidence is a file, which can be damaged after an earlier check.
 constexpr std::string_view kRecordFileClause = "false_complete";
 
 template <typename Element>
-void keep_newest(std::vector<Element>& elements) {
-  if (elements.size() > kMaxListSize) elements.erase(elements.begin(), elements.end() - kMaxListSize);
+void keep_newest(std::vector<Element>& elements, std::size_t max_size = kMaxListSize) {
+  if (elements.size() > max_size) elements.erase(elements.begin(), elements.end() - max_size);
 }
 
 bool is_machine_failure(const Violation& violation) {
@@ -218,6 +221,14 @@ bool is_provisional_loss(const RecordOutcome& record) {
                                                 record.reason == get_name(RecordLossReason::kSourceUnreachable));
 }
 
+/// Moves `record_count` records from records_complete to records_lost, or back if it is negative.
+void add_lost_count(CheckResult& total, UnitId unit, int record_count) {
+  for (CheckMetrics* const metrics : {&total.metrics, &total.units.at(unit).metrics}) {
+    metrics->records_lost += record_count;
+    metrics->records_complete -= record_count;
+  }
+}
+
 /// Applies an archive's report to a record that was lost before it.
 void update_lost_record(CheckResult& total, UnitId unit, RecordOutcome& record, const ArchiveReport& report) {
   const RecordObservation& row = report.row;
@@ -226,10 +237,7 @@ void update_lost_record(CheckResult& total, UnitId unit, RecordOutcome& record, 
     record.reason.clear();
     record.end_ns = report.time_ns;
     record.sample_count = row.sample_count;
-    for (CheckMetrics* const metrics : {&total.metrics, &total.units.at(unit).metrics}) {
-      --metrics->records_lost;
-      ++metrics->records_complete;
-    }
+    add_lost_count(total, unit, -1);
   } else if (row.reason == RecordLossReason::kSuperseded ? record.reason == get_name(RecordLossReason::kNotArchived)
                                                          : is_provisional_loss(record)) {
     record.reason = get_name(row.reason);
@@ -237,8 +245,17 @@ void update_lost_record(CheckResult& total, UnitId unit, RecordOutcome& record, 
   }
 }
 
-/// Corrects each lost record that an archive has reported after its samples left the window.
-void add_late_outcomes(CheckResult& total, const StoredRun& run, TimeInterval window) {
+/// A trigger cycle and a sensor.
+using OutcomeKey = std::pair<Cycle, NodeId>;
+
+RecordOutcome* find_outcome(CheckResult& total, const OutcomeKey& key) {
+  const auto get_key = [](const RecordOutcome& record) { return std::pair(record.trigger_cycle, record.sensor); };
+  const auto record = std::ranges::lower_bound(total.records, key, {}, get_key);
+  return record != total.records.end() && get_key(*record) == key ? &*record : nullptr;
+}
+
+/// Returns the outcomes that the archives synced in `window`, in time order.
+std::vector<ArchiveReport> read_archive_outcomes(const StoredRun& run, TimeInterval window) {
   std::vector<ArchiveReport> reports;
   for (const NodeId archive : get_role_nodes(run.get_layout(), NodeRole::kArchive)) {
     visit_rows<RecordObservation>(
@@ -248,13 +265,75 @@ void add_late_outcomes(CheckResult& total, const StoredRun& run, TimeInterval wi
         });
   }
   std::ranges::stable_sort(reports, {}, &ArchiveReport::time_ns);
-  const auto get_key = [](const RecordOutcome& record) { return std::pair(record.trigger_cycle, record.sensor); };
+  return reports;
+}
+
+/// Corrects each lost record that an archive has reported after its samples left the window.
+void add_late_outcomes(CheckResult& total, const Layout& layout, std::span<const ArchiveReport> reports) {
   for (const ArchiveReport& report : reports) {
-    const std::pair key(report.row.trigger_cycle, report.row.sensor);
-    const auto record = std::ranges::lower_bound(total.records, key, {}, get_key);
-    if (record == total.records.end() || get_key(*record) != key || record->stage != RecordStage::kLost) continue;
-    if (report.time_ns > record->end_ns)
-      update_lost_record(total, run.get_layout().get_unit(record->sensor), *record, report);
+    RecordOutcome* const record = find_outcome(total, {report.row.trigger_cycle, report.row.sensor});
+    if (record != nullptr && record->stage == RecordStage::kLost && report.time_ns > record->end_ns)
+      update_lost_record(total, layout.get_unit(record->sensor), *record, report);
+  }
+}
+
+struct RecordCopies {
+  std::uint32_t archive_mask = 0;
+  /// Whether an archive had the record at the end of the previous check.
+  bool was_complete = false;
+  TimeNs last_report_ns = 0;
+};
+
+/// Stores the record locations at the end of the run's selected window in `current`. Returns the records that no longer
+/// have a copy, and whose samples precede that window.
+std::map<OutcomeKey, RecordCopies> update_record_locations(const CheckResult& earlier, CheckResult& current,
+                                                           const StoredRun& run,
+                                                           std::span<const ArchiveReport> reports) {
+  const FaultTimeline faults(run);
+  const auto get_kept_mask = [&](const ArchiveReport& report) {
+    return find_wipe_time(faults, report) == kNever ? 1U << run.get_layout().get_role_index(report.archive) : 0;
+  };
+  std::uint32_t kept_mask = 0;
+  for (const NodeId archive : get_role_nodes(run.get_layout(), NodeRole::kArchive))
+    kept_mask |= get_kept_mask({.archive = archive, .time_ns = earlier.duration_ns});
+  std::map<OutcomeKey, RecordCopies> records;
+  if (earlier.carried) {
+    for (const CarriedEvidence::RecordLocation& location : earlier.carried->record_locations)
+      records[{location.trigger_cycle, location.sensor}] = {location.archive_mask & kept_mask, true};
+  }
+  for (const ArchiveReport& report : reports) {
+    if (report.row.stage != RecordStage::kComplete || report.row.trigger_cycle < run.get_plant().timing.first_cycle)
+      continue;
+    RecordCopies& copies = records[{report.row.trigger_cycle, report.row.sensor}];
+    copies.archive_mask |= get_kept_mask(report);
+    copies.last_report_ns = report.time_ns;
+  }
+  if (current.carried) {
+    auto carried = std::make_shared<CarriedEvidence>(*current.carried);
+    for (const auto& [key, copies] : records) {
+      if (copies.archive_mask != 0)
+        carried->record_locations.push_back({key.first, key.second, 0, copies.archive_mask});
+    }
+    keep_newest(carried->record_locations, kMaxRecordLocationCount);
+    current.carried = std::move(carried);
+  }
+  std::erase_if(records, [](const auto& record) { return record.second.archive_mask != 0; });
+  for (const RecordOutcome& record : current.records) records.erase({record.trigger_cycle, record.sensor});
+  return records;
+}
+
+void add_wiped_records(CheckResult& total, const Layout& layout, const std::map<OutcomeKey, RecordCopies>& records) {
+  for (const auto& [key, copies] : records) {
+    RecordOutcome* const record = find_outcome(total, key);
+    if (record != nullptr ? record->stage != RecordStage::kComplete : !copies.was_complete) continue;
+    add_lost_count(total, layout.get_unit(key.second), 1);
+    if (record == nullptr) continue;
+    *record = {.sensor = record->sensor,
+               .trigger_cycle = record->trigger_cycle,
+               .trigger_ns = record->trigger_ns,
+               .end_ns = std::max(record->end_ns, copies.last_report_ns),
+               .stage = RecordStage::kLost,
+               .reason = "archives_wiped"};
   }
 }
 
@@ -282,6 +361,8 @@ CheckResult extend_result(const CheckResult& earlier, StoredRun& run, TimeInterv
     return check_stored_run(run, job_count, earlier.carried.get(), stability_results);
   };
   CheckResult current = check_until(window.end_ns);
+  const std::vector<ArchiveReport> reports = read_archive_outcomes(run, window);
+  const auto wiped_records = update_record_locations(earlier, current, run, reports);
   if (window.start_ns == 0) return current;
   const CheckResult lead_in = check_until(earlier.duration_ns);
 
@@ -290,7 +371,8 @@ CheckResult extend_result(const CheckResult& earlier, StoredRun& run, TimeInterv
   for (std::size_t unit = 0; unit < total.units.size(); ++unit)
     merge_unit(total.units[unit], lead_in.units[unit], current.units[unit], earlier.duration_ns);
   merge_lists(total, current);
-  add_late_outcomes(total, run, window);
+  add_late_outcomes(total, run.get_layout(), reports);
+  add_wiped_records(total, run.get_layout(), wiped_records);
   add_unjudged_records(total);
   total.carried = current.carried;
   total.plugin_stability_results = current.plugin_stability_results;

@@ -66,6 +66,13 @@ struct CarriedEvidence {
 
     [[nodiscard]] std::pair<NodeId, Cycle> get_key() const { return {sensor, trigger_cycle}; }
   };
+  struct RecordLocation {
+    Cycle trigger_cycle = 0;
+    NodeId sensor = kNoNode;
+    std::uint16_t padding = 0;
+    /// Bit n: archive n has reported the record complete, and has not lost its disk since.
+    std::uint32_t archive_mask = 0;
+  };
 
   /// node_dead and bridge_holding.
   std::vector<ActiveAlarm> alarms;
@@ -79,6 +86,8 @@ struct CarriedEvidence {
   std::vector<VoltageState> voltage_states;
   /// Of the records that can still complete, sorted by key. Empty in the findings of a release that did not store them.
   std::vector<RecordChecksum> record_checksums;
+  /// Of the run's newest complete records. Empty in the findings of a release that did not store them.
+  std::vector<RecordLocation> record_locations;
 };
 
 /// Returns the record's entries of CarriedEvidence::record_checksums, in the order of its samples.

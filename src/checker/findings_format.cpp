@@ -14,7 +14,8 @@ constexpr int kFindingsFormatVersion = 1;
 
 static_assert(sizeof(CarriedEvidence::ActiveAlarm) == 24 && sizeof(CarriedEvidence::Attempt) == 80 &&
                   sizeof(CarriedEvidence::LastFiring) == 80 && sizeof(ArchiveReport) == 48 &&
-                  sizeof(CarriedEvidence::RecordChecksum) == 32 && sizeof(VoltageState) == 568,
+                  sizeof(CarriedEvidence::RecordLocation) == 16 && sizeof(CarriedEvidence::RecordChecksum) == 32 &&
+                  sizeof(VoltageState) == 568,
               "kFindingsFormatVersion must change too");
 
 /// Calls visit(name, elements) for each list.
@@ -25,6 +26,7 @@ void visit_lists(auto& carried, auto visit) {
   visit("record_copies", carried.record_copies);
   visit("voltage_states", carried.voltage_states);
   visit("record_checksums", carried.record_checksums);
+  visit("record_locations", carried.record_locations);
 }
 
 }  // namespace
@@ -83,8 +85,9 @@ CheckResult decode_findings(std::string_view bytes) try {
   if (!document.contains("carried")) return result;
   CarriedEvidence carried;
   visit_lists(carried, [&]<typename Element>(const char* name, std::vector<Element>& elements) {
-    constexpr bool kIsOptional =
-        std::is_same_v<Element, VoltageState> || std::is_same_v<Element, CarriedEvidence::RecordChecksum>;
+    constexpr bool kIsOptional = std::is_same_v<Element, VoltageState> ||
+                                 std::is_same_v<Element, CarriedEvidence::RecordChecksum> ||
+                                 std::is_same_v<Element, CarriedEvidence::RecordLocation>;
     if (kIsOptional && !document.at("carried").contains(name)) return;
     const auto& list = document.at("carried").at(name).get_binary();
     elements.resize(list.size() / sizeof(Element));

@@ -110,7 +110,7 @@ std::optional<RunFile> StoredRun::open_node_file(const std::filesystem::path& pa
 
 bool StoredRun::has_later_changes(const std::filesystem::path& data_directory) const {
   std::error_code no_link;
-  return open_node_file(get_later_changes_notice_path(data_directory)) ||
+  return open_node_file(get_later_changes_notice_path(data_directory)) || open_node_file(kEarlierRunMarkerName) ||
          (!find_file_ && read_symlink(directory_ / "nodes", no_link) == kEarlierRunNodesTarget);
 }
 

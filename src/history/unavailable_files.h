@@ -18,5 +18,7 @@ namespace peerex {
 
 /// `nodes` of a running plant's earlier run is a symbolic link with this target, which later runs have changed.
 inline constexpr const char* kEarlierRunNodesTarget = "../../nodes";
+/// This empty file identifies an earlier run also in a copy that has replaced the link with a directory.
+inline constexpr const char* kEarlierRunMarkerName = "earlier_run";
 
 }  // namespace peerex

@@ -213,6 +213,20 @@ TEST(CarriedEvidence, CountsAndVerifiesARecordThatIsUploadedAgainLongAfterAWipe)
   EXPECT_TRUE(list_violations(run.check_windows()).contains("records false_complete fail"));
 }
 
+TEST(CarriedEvidence, CountsAnOldRecordAsLostOnlyWhenItsLastCopyIsWiped) {
+  LongRun run(R"(event = [{at_ms = 30000, type = 'crash', target = 'archive1', disk = 'empty', duration_ms = 10},
+                          {at_ms = 45000, type = 'crash', target = 'archive2', disk = 'empty', duration_ms = 10}])");
+  for (const char* const sensor : {"u01.s1", "u01.s2", "u01.s3"}) {
+    for (const char* const archive : {"archive1", "archive2"}) run.add_complete_record(archive, sensor, 100, 150);
+  }
+  run.add_complete_record("archive1", "u01.s1", 100, 30'100);
+  EXPECT_EQ(check_in_windows(run, {22'000, 42'000}).metrics.records_lost, 0);
+  const CheckResult result = check_in_windows(run, {22'000, 42'000, 46'000, kDurationMs});
+  EXPECT_EQ(result.metrics.records_complete, 1);
+  EXPECT_EQ(result.metrics.records_lost, 2);
+  EXPECT_EQ(result.records.at(1).reason, "archives_wiped");
+}
+
 TEST(CarriedEvidence, TakesTheReasonOfALossThatIsReportedAfterTheLongestLeadIn) {
   LateRecordRun run("event = [{at_ms = 10, type = 'isolate', target = 'u01.s1', duration_ms = 44000}]");
   run.add_lost_record("u01.s1", 100, 1200, RecordLossReason::kSourceUnreachable);

@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -316,3 +317,55 @@ def test_parallel_downloads_from_slow_archives_all_succeed(monkeypatch):
         urls = [f"http://127.0.0.3:{hosts.http_port + 1}/api/v1/records/{name}.dat" for name in load.list_records(1)]
         with ThreadPoolExecutor(36) as pool:
             assert set(pool.map(lambda url: len(OPENER.open(url, timeout=TIMEOUT_S).read()), urls * 6)) == {1920 * 24}
+
+
+def test_record_that_takes_over_4_s_to_copy_between_hosts_is_downloaded():
+    with prepare_hosts(SHARES, uses_proxy=False) as hosts:
+        hosts.start_hosts(*SHARES)
+        load = wait_for_run(hosts)
+        inject_fault("pause", "archive2")
+        inject_fault("trigger_record", "u01")
+        advance_plant(load, 1000)
+        inject_fault("pause", "archive1")
+        advance_plant(load, 100)
+        path = next(Path("d/nodes/archive1/records").glob("*.dat"))
+        content = path.read_bytes()
+        path.rename("record.dat")
+        os.mkfifo(path)
+        with ThreadPoolExecutor(1) as pool:
+            # With the read end open too, neither the open nor the write waits for the host.
+            with open(os.open(path, os.O_RDWR), "wb") as pipe:
+                url = f"http://127.0.0.3:{hosts.http_port + 1}/api/v1/records/{path.name}"
+                download = pool.submit(lambda: OPENER.open(url, timeout=TIMEOUT_S).read())
+                pipe.write(content)
+                # The duration of the copy, which is the fault.
+                time.sleep(5.5)
+                Path("record.dat").rename(path)
+            assert download.result() == content
+
+
+def test_records_stay_listed_if_their_only_archive_is_lost_with_the_simulator():
+    with prepare_hosts(SHARES_WITH_ARCHIVE_ON_SIMULATOR, uses_proxy=False) as hosts:
+        hosts.start_hosts(*SHARES)
+        load = wait_for_run(hosts)
+        inject_fault("crash", "archive2")
+        for _ in range(SPOOL_SLOT_COUNT + 1):
+            inject_fault("trigger_record", "u01")
+            advance_plant(load, 200)
+        advance_plant(load, 500)
+        hosts.kill_host("a")
+        wait_for_run(hosts, 2, 1000)
+        assert sorted(list_states(load)) == ["complete"] * 6 * SPOOL_SLOT_COUNT + ["lost"] * 6
+
+
+def test_records_of_archives_that_are_emptied_in_a_stopped_plant_are_listed_as_lost(hosts):
+    hosts.start_hosts(*SHARES)
+    load = wait_for_run(hosts)
+    archive_record()
+    advance_plant(load, 500)
+    wait_until(lambda: not list(Path().glob("?/operator/spools/*/*.bin")), TIMEOUT_S)
+    stop_plant(hosts)
+    for path in ("d/nodes/archive1", "c/nodes/archive2"):
+        shutil.rmtree(path)
+    hosts.start_hosts(*SHARES)
+    assert list_states(wait_for_run(hosts, 2)) == ["lost"] * 6

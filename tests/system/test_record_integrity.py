@@ -1,6 +1,8 @@
 """What clients get of a record after a power loss, damage to its files, or a change of the plant file."""
 
+import json
 import os
+import shutil
 import tarfile
 from pathlib import Path
 
@@ -128,12 +130,16 @@ def test_more_sensors_add_no_record_to_a_trigger_that_no_archive_knew():
             plant.run_command("down")
 
 
-def test_check_of_the_previous_run_passes_after_retention_has_deleted_its_records():
+def store_expiring_records():
     for _ in range(2):
         with start_plant(*SMALL_PLANT, *SHORT_RECORDS, "--set", "recorder.retention_count=1", "--speed", 10) as plant:
             plant.wait_for_time(plant.inject_fault("trigger_record", "u02") + 1500)
             plant.run_command("down")
     assert len(read_stored_files()) == 12
+
+
+def test_check_of_the_previous_run_passes_after_retention_has_deleted_its_records():
+    store_expiring_records()
     run_peerex("check", "plant/operator/previous")
 
 
@@ -199,7 +205,7 @@ def test_records_of_a_removed_unit_end_lost_if_they_are_pending_or_erased():
     with start_plant("--set", "recorder.post_trigger_ms=60000") as plant:
         plant.wait_for_time(plant.inject_fault("trigger_record", "u02") + 200)
     with start_plant("--set", "plant.unit_count=1", *SHORT_RECORDS, "--speed", 10) as plant:
-        for target in ("archive1", "archive2"):
+        for target in ("archive1", "archive2", "archive*"):
             assert [(record["state"], record["reason"]) for record in list_records(plant)] == [
                 ("lost", "source_unreachable")] * 6 + [("complete", "")] * 6
             plant.wait_for_time(plant.inject_fault("crash", target, "disk=empty", "duration_ms=50") + 500)
@@ -214,3 +220,71 @@ def test_dump_to_distant_archives_meets_its_time_limit():
         link."archive?/?".delay_us = 30000
         event = [{at_ms = 600, type = "trigger_record", target = "u*"}]""")
     assert "12 complete" in run_peerex("run", scenario, "--runtime", "inprocess", "--output", "run").stdout
+
+
+def test_records_of_archives_that_are_emptied_between_runs_are_listed_as_lost():
+    store_records()
+    for archive in ("archive1", "archive2"):
+        shutil.rmtree(Path("plant/nodes", archive))
+    with start_plant("--speed", 10) as plant:
+        plant.wait_for_time(1000)
+        assert [record["state"] for record in list_records(plant)] == ["lost"] * 6
+
+
+def test_records_are_complete_again_when_the_archives_directories_return():
+    records, _ = store_records()
+    paths = list(Path("plant/nodes").glob("archive?"))
+    for path in paths:
+        path.rename(path.name)
+    with start_plant("--speed", 10) as plant:
+        assert [record["reason"] for record in list_records(plant)] == ["disk_error"] * 6
+        plant.run_command("down")
+    for path in paths:
+        shutil.rmtree(path, ignore_errors=True)
+        Path(path.name).rename(path)
+    with start_plant("--speed", 10) as plant:
+        assert list_records(plant) == records
+
+
+def test_old_list_of_settled_records_does_not_bring_back_expired_records():
+    store_records()
+    path = Path("plant/operator/settled.bin")
+    old_content = path.read_bytes()
+    with start_plant("--set", "recorder.retention_count=1", "--speed", 10) as plant:
+        plant.wait_for_time(plant.inject_fault("trigger_record", "u02") + 1500)
+        plant.run_command("down")
+    # A kill can leave such a file.
+    path.write_bytes(old_content)
+    with start_plant("--set", "recorder.retention_count=0") as plant:
+        assert [record["state"] for record in list_records(plant)] == ["complete"] * 6
+
+
+@pytest.mark.parametrize("override", ["plant.unit_count=1", "plant.sensors_per_unit=4"])
+def test_records_of_a_removed_unit_or_sensor_are_repaired(override):
+    records, files = store_records()
+    with start_plant("--set", override, "--set", "generator.rating_mva=150", "--speed", 10) as plant:
+        for archive in ("archive1", "archive2"):
+            plant.wait_for_time(plant.inject_fault("crash", archive, "disk=empty", "duration_ms=50") + 2000)
+            assert read_stored_files(archive) == files
+            assert list_records(plant) == records
+        assert plant.fetch_json("alarms")["active"] == []
+        plant.run_command("down")
+
+
+def test_down_counts_records_as_lost_that_are_wiped_after_their_history_was_deleted():
+    scenario = write_scenario("""
+        plant = {unit_count = 1, bridges_per_unit = 4, sensors_per_unit = 3}
+        timing.cycle_us = 3000
+        recorder.sample_rate_hz = 1100
+        event = [{at_ms = 900, type = "trigger_record", target = "u01"},
+                 {at_ms = 75000, type = "crash", target = "archive*", disk = "empty", duration_ms = 300}]""")
+    with start_plant(scenario, *SHORT_RECORDS, "--history-mib", 1, "--speed", 1000, "--jobs", 1) as plant:
+        plant.wait_for_time(85000)
+        plant.run_command("down")
+    assert json.loads(Path("plant/report.json").read_text())["metrics"]["records_lost"] == 3
+
+
+def test_check_of_a_copied_previous_run_passes_after_retention_has_deleted_its_records():
+    store_expiring_records()
+    shutil.copytree("plant/operator/previous", "copy", symlinks=False)
+    run_peerex("check", "copy")

@@ -29,7 +29,7 @@ class ArchiveNode final : public Node {
         post_trigger_cycles_(get_post_trigger_cycles(context.plant)),
         core_(context),
         disk_(context, core_),
-        catalog_(layout_, context.disk.read_file(kIndexPath).value_or(std::vector<std::byte>())),
+        catalog_(get_widest_layout(layout_), context.disk.read_file(kIndexPath).value_or(std::vector<std::byte>())),
         store_(context, disk_, catalog_),
         exchange_(context.plant, core_.get_participant(), catalog_),
         collector_(context, core_.get_participant(), disk_, catalog_, store_, exchange_),
@@ -37,7 +37,7 @@ class ArchiveNode final : public Node {
         scrubber_(layout_, catalog_, disk_),
         has_unreadable_file_(context.disk.has_unreadable_file()) {
     for (const auto& [key, record] : catalog_.get_records()) {
-      unreported_triggers_.insert({.unit = key.unit, .trigger_cycle = key.trigger_cycle});
+      queue_trigger_report(key);
       if (record.entry.stage == RecordStage::kLost) earlier_losses_.insert(key);
       // A power loss can interrupt the deletion of an expired record.
       if (record.was_damaged && !is_superseded(catalog_.get_records(), key, RecordStage::kComplete, retention_count_))
@@ -66,6 +66,13 @@ class ArchiveNode final : public Node {
   }
 
  private:
+  /// The records of a sensor that only an earlier plant file had are repaired, but never reported or deleted.
+  [[nodiscard]] bool is_sensor_removed(const RecordKey& key) const { return !is_valid(key, layout_); }
+
+  void queue_trigger_report(const RecordKey& key) {
+    if (!is_sensor_removed(key)) unreported_triggers_.insert({.unit = key.unit, .trigger_cycle = key.trigger_cycle});
+  }
+
   void repair_record(const Scrubber::Finding& finding) {
     CatalogRecord& record = *finding.record;
     if (finding.defect == FileDefect::kNone) return forget_damage(record.entry.key);
@@ -111,7 +118,7 @@ class ArchiveNode final : public Node {
       collector_.receive_chunk(chunk, info.tail, false);
     });
     for_each_repair_message<RecordChunk>(participant, [this](const RecordChunk& chunk, const MessageInfo& info) {
-      if (is_valid(chunk.key, layout_)) collector_.receive_chunk(chunk, info.tail, true);
+      if (is_valid(chunk.key, get_widest_layout(layout_))) collector_.receive_chunk(chunk, info.tail, true);
     });
   }
 
@@ -193,14 +200,15 @@ class ArchiveNode final : public Node {
   /// Returns nullptr if the record is unknown and the catalog is full, or the record would expire in `expected_stage`.
   CatalogRecord* expect_record(const RecordKey& key, RecordStage expected_stage) {
     if (CatalogRecord* record = catalog_.find_record(key)) return record;
-    if (is_superseded(catalog_.get_records(), key, expected_stage, retention_count_)) return nullptr;
+    if (!is_sensor_removed(key) && is_superseded(catalog_.get_records(), key, expected_stage, retention_count_))
+      return nullptr;
     CatalogRecord* record = catalog_.add_record(key, store_.choose_settings(key));
     if (std::exchange(is_overflowing_, record == nullptr) != (record == nullptr)) {
       core_.set_alarm(Alarm::kCapacityExceeded, node_, is_overflowing_);
     }
     if (record == nullptr) return nullptr;
     record->first_disk_fault_step = disk_fault_step_count_;
-    unreported_triggers_.insert({.unit = key.unit, .trigger_cycle = key.trigger_cycle});
+    queue_trigger_report(key);
     collector_.schedule_record(*record);
     return record;
   }
@@ -294,6 +302,7 @@ class ArchiveNode final : public Node {
     for (auto& [key, record] : catalog_.get_records()) {
       if (record.has_synced_outcome() || record.first_disk_fault_step > disk_fault_step_count_ - kDiskTimeoutSteps)
         continue;
+      if (is_sensor_removed(key)) continue;
       if (output.notifications.size() == end_size) return;
       output.notifications.emplace_back(make_loss_report(layout_, key, RecordLossReason::kNotArchived));
       record.first_disk_fault_step = kNever;
@@ -303,6 +312,8 @@ class ArchiveNode final : public Node {
 
   void report_outcome(const CatalogEntry& entry, StepOutput& output) {
     const RecordKey& key = entry.key;
+    forget_damage(key);
+    if (is_sensor_removed(key)) return;
     const NodeId sensor = get_sensor_node(layout_, key);
     output.notifications.emplace_back(RecordObservation{.trigger_cycle = key.trigger_cycle,
                                                         .first_sample_index = entry.extent.first_sample_index,
@@ -311,7 +322,6 @@ class ArchiveNode final : public Node {
                                                         .sensor = sensor,
                                                         .stage = entry.stage,
                                                         .reason = entry.reason});
-    forget_damage(key);
     if (retention_count_ > 0) retention_keys_.push_back(key);
     if (key.trigger_cycle < first_cycle_ && get_sensor_count(key) < layout_.sensors_per_unit)
       earlier_run_keys_.push_back(key);
@@ -357,6 +367,8 @@ class ArchiveNode final : public Node {
     if (settings.first_cycle > key.trigger_cycle) return;
     for (key.sensor_index = settings.sensor_count; key.sensor_index < layout_.sensors_per_unit; ++key.sensor_index) {
       const CatalogRecord* record = catalog_.find_record(key);
+      // The simulator lists a stored trigger as not_archived for each present sensor.
+      if (record == nullptr) superseded_keys_.insert(key);
       if (record == nullptr || record->is_busy || !record->has_synced_outcome() || record->entry.rows.row_count > 0)
         continue;
       catalog_.erase_record(key);

@@ -86,7 +86,8 @@ std::string format_entry_config(const CatalogEntry& entry) {
 }
 
 std::string get_stored_path(const Layout& layout, const RecordKey& key, RecordStage stage) {
-  std::string path = get_record_path(layout, get_sensor_node(layout, key), key.trigger_cycle);
+  const Layout widest_layout = get_widest_layout(layout);
+  std::string path = get_record_path(widest_layout, get_sensor_node(widest_layout, key), key.trigger_cycle);
   if (stage != RecordStage::kComplete) path.replace(0, path.find('/'), "partial");
   return path;
 }

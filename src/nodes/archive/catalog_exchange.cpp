@@ -59,7 +59,8 @@ void CatalogExchange::receive_page(const CatalogPage& page, const MessageInfo& i
   reachable_until_step_ = step_count_ + kPeerTimeoutSteps;
   if (page.after_revision != peer_revision_) return;
   for (std::size_t offset = 0; offset < info.tail.size(); offset += sizeof(CatalogEntry)) {
-    if (const auto entry = decode_entry(info.tail.subspan(offset), plant_.layout)) entries.push_back(*entry);
+    if (const auto entry = decode_entry(info.tail.subspan(offset), get_widest_layout(plant_.layout)))
+      entries.push_back(*entry);
   }
   peer_revision_ = page.last_revision;
   // A busy peer may never have an empty page.

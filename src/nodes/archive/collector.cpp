@@ -46,7 +46,7 @@ Collector::Collector(const BootContext& context, Participant& participant, const
       max_flushes_per_step_(get_max_flushes_per_step(context.plant)),
       max_repair_count_(get_max_repair_transfer_count(context.plant.recorder)),
       post_trigger_cycles_(get_post_trigger_cycles(context.plant)) {
-  const int channel_count = 2 * layout_.unit_count * layout_.sensors_per_unit;
+  const int channel_count = 2 * (layout_.unit_count * layout_.sensors_per_unit + 1);
   channels_.reserve(channel_count);
   for (int index = 0; index < channel_count; ++index) {
     channels_.push_back(
@@ -60,6 +60,7 @@ Collector::Collector(const BootContext& context, Participant& participant, const
 }
 
 Collector::Channel& Collector::get_channel(const RecordKey& key) {
+  if (!is_valid(key, layout_)) return get_removed_sensor_channel();
   return channels_[key.unit * layout_.sensors_per_unit + key.sensor_index];
 }
 
@@ -80,7 +81,8 @@ std::optional<Collector::Source> Collector::choose_source(const CatalogRecord& r
     return Source::kPeer;
   }
   const bool is_pending = record.entry.stage == RecordStage::kTriggered;
-  if (is_pending || (record.entry.is_final == 0 && !record.is_sensor_unreachable)) return Source::kSensor;
+  const bool can_sensor_improve = is_pending || (record.entry.is_final == 0 && !record.is_sensor_unreachable);
+  if (can_sensor_improve && is_valid(record.entry.key, layout_)) return Source::kSensor;
   return can_peer_improve ? std::optional(Source::kPeer) : std::nullopt;
 }
 
@@ -148,7 +150,8 @@ void Collector::start_round() {
   std::size_t repair_count = std::ranges::count_if(channels_, is_repairing);
   std::vector<Channel*> idle_channels;
   for (Channel& channel : channels_) {
-    if (!channel.transfer && !disk_.is_failing()) idle_channels.push_back(&channel);
+    if (!channel.transfer && !disk_.is_failing() && &channel != &get_removed_sensor_channel())
+      idle_channels.push_back(&channel);
   }
   // A channel repairs its records one by one, so the longest queue decides when all have ended.
   std::ranges::stable_sort(idle_channels, std::greater(), [](const Channel* channel) {
@@ -158,7 +161,7 @@ void Collector::start_round() {
     open_channel(*channel, repair_count < max_repair_count_);
     if (is_repairing(*channel)) ++repair_count;
   }
-  for (Channel& channel : std::span(channels_).first(channels_.size() / 2)) {
+  for (Channel& channel : std::span(channels_).first(channels_.size() / 2 - 1)) {
     if (!channel.transfer || repair_count >= max_repair_count_ || disk_.is_failing()) continue;
     const Transfer& transfer = *channel.transfer;
     const bool is_sensor_silent = transfer.deadline_step - step_count_ < kSourceTimeoutSteps - kOfferIntervalSteps;
@@ -168,6 +171,11 @@ void Collector::start_round() {
     if (spare_channel.transfer || !exchange_.has_caught_up()) continue;
     open_next_transfer(spare_channel, channel.queues, Source::kPeer);
     if (spare_channel.transfer) ++repair_count;
+  }
+  // The records of removed sensors have no time limit, so they wait for all others.
+  if (!disk_.is_failing() &&
+      std::ranges::none_of(channels_, [](const Channel& channel) { return channel.transfer.has_value(); })) {
+    open_channel(get_removed_sensor_channel(), true);
   }
   int sender_count = 0;
   round_step_ = kNever;

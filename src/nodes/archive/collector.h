@@ -65,6 +65,8 @@ class Collector {
   };
 
   [[nodiscard]] Channel& get_channel(const RecordKey& key);
+  /// Returns the one channel of all sensors that only an earlier plant file had.
+  [[nodiscard]] Channel& get_removed_sensor_channel() { return channels_[channels_.size() / 2 - 1]; }
   /// Returns the channel that takes the repairs of `channel` while that repairs, or waits for a silent sensor or for
   /// the end of a capture.
   [[nodiscard]] Channel& get_spare_channel(const Channel& channel);

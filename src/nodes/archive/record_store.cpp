@@ -78,21 +78,22 @@ bool RecordStore::migrate_settings(const BootDisk& disk, CatalogRecord& record) 
 }
 
 int RecordStore::count_trigger_sensors(RecordKey key) const {
-  key.sensor_index = plant_.layout.sensors_per_unit - 1;
+  key.sensor_index = kMaxSensorsPerUnit - 1;
   while (catalog_.find_record(key) == nullptr) --key.sensor_index;
   return key.sensor_index + 1;
 }
 
 RecordSettings RecordStore::choose_settings(RecordKey key) const {
   const RecordSettings* earliest = nullptr;
-  for (key.sensor_index = 0; key.sensor_index < plant_.layout.sensors_per_unit; ++key.sensor_index) {
+  for (key.sensor_index = 0; key.sensor_index < kMaxSensorsPerUnit; ++key.sensor_index) {
     const CatalogRecord* record = catalog_.find_record(key);
     if (record == nullptr || !record->entry.settings.is_set()) continue;
     const RecordSettings& settings = record->entry.settings;
     if (settings.first_cycle <= key.trigger_cycle) return settings;
     if (earliest == nullptr || settings.first_cycle < earliest->first_cycle) earliest = &settings;
   }
-  return earliest != nullptr ? *earliest : get_record_settings(plant_, key.unit);
+  if (earliest != nullptr) return *earliest;
+  return get_record_settings(plant_, key.unit < plant_.layout.unit_count ? key.unit : 0);
 }
 
 void RecordStore::rewrite_config(CatalogRecord& record) {

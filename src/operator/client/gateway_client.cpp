@@ -192,6 +192,9 @@ std::optional<GatewayClient::Response> GatewayClient::send_request(const std::st
     http::async_write(socket, request, [&](auto...) { http::async_read(socket, buffer, parser, [](auto...) {}); });
   });
   context.run_for(timeout);
+  // The gateway may be copying files from other hosts, for which it has timeouts of its own.
+  while (!context.stopped() && path.starts_with("records") && send_request("status", kProbeTimeout))
+    context.run_for(timeout);
   if (!parser.is_done()) return std::nullopt;
   return Response{parser.get().result_int(), std::move(parser.get().body())};
 }

@@ -14,6 +14,11 @@ namespace fs = std::filesystem;
 using nlohmann::json;
 
 constexpr TimeNs kFetchTimeoutNs = 4 * kSecond;
+/// The host has just sent the archive's index, so a record file that takes longer does not show a hung disk.
+constexpr TimeNs kRecordFetchTimeoutNs = 10 * kSecond;
+/// The first reply for a larger file has only its size, from which the timeout of a second call follows.
+constexpr std::size_t kMaxFirstReplyBytes = 64 << 10;
+constexpr std::int64_t kMinCopyBytesPerSecond = 32'000;
 constexpr int kMaxPassCount = 4;
 
 std::optional<std::string> read_existing_file(const fs::path& path) try {
@@ -25,6 +30,18 @@ std::optional<std::string> read_existing_file(const fs::path& path) try {
 
 json make_read_call(const fs::path& path, const std::string& copy_checksum) {
   return {{"call", "read_file"}, {"path", path.string()}, {"checksum", copy_checksum}};
+}
+
+std::optional<json> request_file(HostCalls& calls, HostId host, const fs::path& path,
+                                 const std::string& copy_checksum) {
+  const TimeNs timeout_ns = path.extension() == ".bin" ? kFetchTimeoutNs : kRecordFetchTimeoutNs;
+  json call = make_read_call(path, copy_checksum);
+  call["max_size"] = kMaxFirstReplyBytes;
+  std::optional<json> reply = calls.call_host(host, call, timeout_ns);
+  if (!reply || !reply->contains("size")) return reply;
+  call.erase("max_size");
+  return calls.call_host(host, call,
+                         timeout_ns + reply->at("size").get<std::int64_t>() * (kSecond / kMinCopyBytesPerSecond));
 }
 
 }  // namespace
@@ -152,8 +169,7 @@ RecordCache::FetchResult RecordCache::copy_local_index(const Archive& archive) {
 RecordCache::FetchResult RecordCache::fetch_file(HostId host, const fs::path& path, const fs::path& local_path) try {
   const std::uint64_t fetch_number = ++fetch_count_;
   const std::optional<std::string> copy = read_existing_file(local_path);
-  const std::optional<json> reply =
-      calls_.call_host(host, make_read_call(path, copy ? compute_checksum_text(*copy) : ""), kFetchTimeoutNs);
+  const std::optional<json> reply = request_file(calls_, host, path, copy ? compute_checksum_text(*copy) : "");
   if (!reply) return FetchResult::kFailed;
   const std::scoped_lock lock(mutex_);
   const FetchResult result = reply->at("exists") ? FetchResult::kCopied : FetchResult::kMissing;
@@ -196,8 +212,12 @@ json RecordCache::serve_file(const json& request) const {
   if (content && path.filename() == kIndexPath && has_remote_archive && spool_sender_.has_run())
     content = mark_unreplicated_records(*content);
   json reply{{"exists", content.has_value()}};
-  if (content && compute_checksum_text(*content) != request.at("checksum").get<std::string>())
+  if (!content || compute_checksum_text(*content) == request.at("checksum").get<std::string>()) return reply;
+  if (content->size() > request.value("max_size", content->size())) {
+    reply["size"] = content->size();
+  } else {
     reply["content"] = std::move(*content);
+  }
   return reply;
 }
 

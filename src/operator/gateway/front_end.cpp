@@ -22,6 +22,8 @@ namespace asio = boost::asio;
 using asio::use_awaitable;
 
 constexpr std::chrono::seconds kSimulatorTimeout{5};
+/// Exceeds the sum of the timeouts that RecordCache gives the largest files of both archives.
+constexpr std::chrono::seconds kRecordCopyTimeout{7200};
 /// The gateway replies within about 100 cycles, so this expires only if plant time has almost stopped.
 constexpr std::chrono::seconds kReplyTimeout{20};
 constexpr std::chrono::milliseconds kTelemetryPollInterval{500};
@@ -183,7 +185,8 @@ Awaitable<nlohmann::json> FrontEnd::call_simulator(SimulatorCommand command, nlo
   const auto descriptor =
       std::make_shared<asio::posix::stream_descriptor>(context_, check_system_call(dup(connection.get()), "dup"));
   // The timer's handler also runs when the timer is destroyed, which is after this coroutine's last wait.
-  asio::steady_timer timer(context_, kSimulatorTimeout);
+  asio::steady_timer timer(context_,
+                           command == SimulatorCommand::kFetchRecords ? kRecordCopyTimeout : kSimulatorTimeout);
   timer.async_wait([descriptor](const boost::system::error_code& /*error*/) { descriptor->close(); });
   std::optional<std::string> packet;
   // A wait can complete spuriously.

@@ -43,6 +43,7 @@ void keep_previous_run(const PlantDirectory& directory, bool moves_log) {
   create_directory(destination);
   // `check` and `export` find the record files through this link.
   if (!is_symlink(destination / "nodes")) create_directory_symlink(kEarlierRunNodesTarget, destination / "nodes");
+  std::ignore = open_file(destination / kEarlierRunMarkerName, O_WRONLY | O_CREAT);
   // The original marks the directory as a run until the next run replaces it.
   if (!exists(destination / "replay.toml")) create_hard_link(source / "replay.toml", destination / "replay.toml");
   for (const std::filesystem::path& path :

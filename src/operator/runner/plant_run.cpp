@@ -124,11 +124,15 @@ PlantRunResult execute_plant_run(const Scenario& scenario, RunOptions options, s
   const auto get_cycle = [&](TimeNs time_ns) {
     return plant.timing.first_cycle + ceil_div(time_ns, from_us(plant.timing.cycle_us));
   };
-  UnarchivedIndex unarchived_index(directory, plant);
+  std::function<void()> copy_indices;
+  if (hooks.checks.fetch_records) copy_indices = std::bind_front(hooks.checks.fetch_records, plant.timing.first_cycle);
+  UnarchivedIndex unarchived_index(directory, plant, copy_indices);
   TriggerJournal triggers(directory, plant, hooks.triggers);
   for (const RecordObservation& report : triggers.list_unarchived_records())
     unarchived_index.add_observation(kNoNode, report);
   const auto write_record_files = [&] {
+    if (hooks.triggers.store_triggers)
+      triggers.set_unreplicated_triggers(unarchived_index.list_unreplicated_triggers());
     try_write(options, [&] { triggers.write_changes(); });
     try_write(options, [&] { unarchived_index.write_changes(); });
   };

@@ -82,6 +82,12 @@ void TriggerJournal::add_unarchived_trigger(const RecordObservation& report) {
   if (replication_.store_triggers) insert_trigger({report.unit, report.trigger_cycle});
 }
 
+void TriggerJournal::set_unreplicated_triggers(std::set<Trigger> triggers) {
+  const std::scoped_lock lock(mutex_);
+  has_changed_ |= triggers != unreplicated_triggers_;
+  unreplicated_triggers_ = std::move(triggers);
+}
+
 void TriggerJournal::insert_trigger(const Trigger& trigger) {
   const Slot slot = make_slot(trigger);
   if (std::ranges::find(slots_, slot) != slots_.end()) return;
@@ -97,11 +103,11 @@ void TriggerJournal::write_changes() {
   const std::scoped_lock lock(mutex_);
   if (!has_changed_) return;
   if (replication_.store_triggers) {
-    std::vector<Trigger> triggers;
+    std::set<Trigger> triggers = unreplicated_triggers_;
     for (const Slot& slot : slots_) {
-      if (is_used(slot)) triggers.emplace_back(slot.unit, slot.trigger_cycle);
+      if (is_used(slot)) triggers.emplace(slot.unit, slot.trigger_cycle);
     }
-    replication_.store_triggers(triggers);
+    replication_.store_triggers({triggers.begin(), triggers.end()});
   } else {
     overwrite_file(path_, std::as_bytes(std::span(slots_)));
   }

@@ -34,6 +34,9 @@ class TriggerJournal {
   [[nodiscard]] bool add_trigger(UnitId unit, Cycle cycle);
   /// Adds the trigger of a not_archived report if the journal is replicated, because UnarchivedIndex is not.
   void add_unarchived_trigger(const RecordObservation& report);
+  /// Sets the triggers whose records only one archive holds. A replicated journal stores them too, because that archive
+  /// can be lost together with the simulator.
+  void set_unreplicated_triggers(std::set<Trigger> triggers);
   /// Makes the added triggers durable, also on a full disk. Throws std::system_error.
   void write_changes();
 
@@ -60,6 +63,7 @@ class TriggerJournal {
   /// For each unit, the cycles of its newest accepted triggers.
   std::vector<std::set<Cycle>> accepted_cycles_;
   std::vector<Slot> slots_;
+  std::set<Trigger> unreplicated_triggers_;
   bool has_changed_ = true;
 };
 

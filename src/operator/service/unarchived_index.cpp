@@ -1,31 +1,90 @@
 #include "operator/service/unarchived_index.h"
 
+#include <bit>
+
 #include "core/file.h"
+#include "history/unavailable_files.h"
 #include "nodes/archive/catalog.h"
 
 namespace peerex {
+namespace {
 
-UnarchivedIndex::UnarchivedIndex(const PlantDirectory& directory, const PlantConfig& plant)
-    : path_(directory.get_unarchived_index_path()),
-      layout_(plant.layout),
-      widest_layout_(get_widest_layout(layout_)),
-      retention_count_(plant.recorder.retention_count) {
-  for (int index = 0; index < layout_.archive_count; ++index)
-    add_records_of_removed_sensors(directory, layout_.get_node(NodeRole::kArchive, kNoUnit, index));
-  if (!exists(path_)) return;
-  for (const CatalogEntry& entry : decode_entries(read_file(path_), widest_layout_))
-    unarchived_records_.emplace(Record(entry.key.trigger_cycle, get_sensor_node(widest_layout_, entry.key)),
-                                entry.reason);
+constexpr std::size_t kMaxUnreplicatedTriggerCount = 1024;
+
+void erase_oldest_records(auto& records) {
+  while (records.size() > UnarchivedIndex::kMaxRecordCount) records.erase(records.begin());
 }
 
-void UnarchivedIndex::add_records_of_removed_sensors(const PlantDirectory& directory, NodeId archive) {
-  const std::optional<std::string> content = try_read_file(directory.get_node_directory(layout_, archive) / kIndexPath);
-  for (const CatalogEntry& entry : decode_entries(content.value_or(""), widest_layout_)) {
-    if (is_valid(entry.key, layout_)) continue;
-    settled_records_[{entry.key.trigger_cycle, get_sensor_node(widest_layout_, entry.key)}] |=
-        get_archive_mask(archive);
-    if (settled_records_.size() > kMaxRecordCount) settled_records_.erase(settled_records_.begin());
+}  // namespace
+
+UnarchivedIndex::UnarchivedIndex(const PlantDirectory& directory, const PlantConfig& plant,
+                                 const std::function<void()>& copy_indices)
+    : path_(directory.get_unarchived_index_path()),
+      settled_path_(directory.get_state_directory() / "settled.bin"),
+      layout_(plant.layout),
+      widest_layout_(get_widest_layout(layout_)),
+      retention_count_(plant.recorder.retention_count),
+      stored_records_(read_settled_records(settled_path_, widest_layout_)) {
+  for (const CatalogEntry& entry : decode_entries(exists(path_) ? read_file(path_) : "", widest_layout_))
+    unarchived_records_.emplace(get_record(entry.key), entry.reason);
+  if (copy_indices && !stored_records_.empty()) copy_indices();
+  std::array<std::optional<NewestCycles>, kMaxArchiveCount> newest_cycles;
+  for (int index = 0; index < layout_.archive_count; ++index)
+    newest_cycles[index] = load_archive_index(directory, index);
+  for (auto [key, mask] : stored_records_) {
+    const Record record = get_record(key);
+    // Retention may have deleted the record after settled_path_ was written.
+    bool may_have_expired = false;
+    for (std::size_t index = 0; index < kMaxArchiveCount; ++index) {
+      const std::optional<NewestCycles>& cycles = newest_cycles[index];
+      if (!cycles || (mask >> index & 1) == 0) continue;
+      mask &= ~(1U << index);
+      may_have_expired |= cycles->contains(record.second) && cycles->at(record.second) > record.first;
+    }
+    if (mask != 0) settled_records_[record] |= mask;
+    if (!may_have_expired && !settled_records_.contains(record))
+      has_changed_ |= unarchived_records_.emplace(record, RecordLossReason::kDiskError).second;
   }
+  erase_oldest_records(settled_records_);
+  erase_oldest_records(unarchived_records_);
+}
+
+UnarchivedIndex::Record UnarchivedIndex::get_record(const RecordKey& key) const {
+  return {key.trigger_cycle, get_sensor_node(widest_layout_, key)};
+}
+
+RecordKey UnarchivedIndex::get_key(const Record& record) const {
+  return {.unit = widest_layout_.get_unit(record.second),
+          .sensor_index = static_cast<std::uint16_t>(widest_layout_.get_role_index(record.second)),
+          .trigger_cycle = record.first};
+}
+
+std::optional<UnarchivedIndex::NewestCycles> UnarchivedIndex::load_archive_index(const PlantDirectory& directory,
+                                                                                 int archive_index) {
+  const NodeId archive = layout_.get_node(NodeRole::kArchive, kNoUnit, archive_index);
+  const std::filesystem::path path = directory.get_node_directory(layout_, archive);
+  NewestCycles newest_cycles;
+  for (const CatalogEntry& entry : decode_entries(try_read_file(path / kIndexPath).value_or(""), widest_layout_)) {
+    if (entry.stage == RecordStage::kTriggered && is_valid(entry.key, layout_)) continue;
+    const Record record = get_record(entry.key);
+    settled_records_[record] |= get_archive_mask(archive);
+    Cycle& newest_cycle = newest_cycles.try_emplace(record.second, record.first).first->second;
+    newest_cycle = std::max(newest_cycle, record.first);
+  }
+  std::error_code error;
+  return exists(get_unavailable_notice_path(path), error) ? std::nullopt : std::optional(std::move(newest_cycles));
+}
+
+const std::vector<SettledRecord>& UnarchivedIndex::list_retained_records() {
+  if (retained_records_) return *retained_records_;
+  std::vector<SettledRecord>& records = retained_records_.emplace();
+  std::map<NodeId, int> newer_counts;
+  for (auto position = settled_records_.end(); position != settled_records_.begin();) {
+    const auto& [record, mask] = *--position;
+    const bool may_have_expired = retention_count_ > 0 && newer_counts[record.second]++ >= retention_count_;
+    if (mask != 0 && !may_have_expired) records.push_back({get_key(record), mask});
+  }
+  return records;
 }
 
 unsigned UnarchivedIndex::get_archive_mask(NodeId node) const {
@@ -43,13 +102,14 @@ bool UnarchivedIndex::add_observation(NodeId reporter, const RecordObservation& 
     unsigned& mask = settled_records_[record];
     mask = observation.reason == RecordLossReason::kSuperseded ? mask & ~get_archive_mask(reporter)
                                                                : mask | get_archive_mask(reporter);
+    retained_records_.reset();
     has_changed_ |= unarchived_records_.erase(record) != 0;
   } else if (!settled_records_.contains(record)) {
     is_added = unarchived_records_.emplace(record, observation.reason).second;
     has_changed_ |= is_added;
   }
-  if (unarchived_records_.size() > kMaxRecordCount) unarchived_records_.erase(unarchived_records_.begin());
-  if (settled_records_.size() > kMaxRecordCount) settled_records_.erase(settled_records_.begin());
+  erase_oldest_records(unarchived_records_);
+  erase_oldest_records(settled_records_);
   return is_added;
 }
 
@@ -58,33 +118,44 @@ std::vector<RecordObservation> UnarchivedIndex::add_erased_records(NodeId node) 
   std::vector<RecordObservation> triggers;
   if (lost_mask == 0) return triggers;
   const std::scoped_lock lock(mutex_);
-  std::map<NodeId, int> newer_counts;
-  for (auto position = settled_records_.end(); position != settled_records_.begin();) {
-    auto& [record, mask] = *--position;
-    const bool may_have_expired = retention_count_ > 0 && newer_counts[record.second]++ >= retention_count_;
-    if (std::exchange(mask, mask & ~lost_mask) != lost_mask || may_have_expired) continue;
-    unarchived_records_[record] = RecordLossReason::kDiskError;
-    triggers.push_back({.trigger_cycle = record.first, .unit = widest_layout_.get_unit(record.second)});
+  for (const auto& [key, mask] : list_retained_records()) {
+    if (mask != lost_mask) continue;
+    unarchived_records_[get_record(key)] = RecordLossReason::kDiskError;
+    triggers.push_back({.trigger_cycle = key.trigger_cycle, .unit = key.unit});
     has_changed_ = true;
   }
-  while (unarchived_records_.size() > kMaxRecordCount) unarchived_records_.erase(unarchived_records_.begin());
+  for (auto& [record, mask] : settled_records_) mask &= ~lost_mask;
+  retained_records_.reset();
+  erase_oldest_records(unarchived_records_);
+  return triggers;
+}
+
+std::set<std::pair<UnitId, Cycle>> UnarchivedIndex::list_unreplicated_triggers() {
+  const std::scoped_lock lock(mutex_);
+  std::set<std::pair<UnitId, Cycle>> triggers;
+  for (const auto& [key, mask] : list_retained_records()) {
+    if (std::popcount(mask) < layout_.archive_count) triggers.emplace(key.unit, key.trigger_cycle);
+    if (triggers.size() == kMaxUnreplicatedTriggerCount) break;
+  }
   return triggers;
 }
 
 void UnarchivedIndex::write_changes() {
   const std::scoped_lock lock(mutex_);
-  if (!has_changed_) return;
-  std::string content;
-  for (const auto& [record, reason] : unarchived_records_) {
-    const auto [trigger_cycle, sensor] = record;
-    const RecordKey key{.unit = widest_layout_.get_unit(sensor),
-                        .sensor_index = static_cast<std::uint16_t>(widest_layout_.get_role_index(sensor)),
-                        .trigger_cycle = trigger_cycle};
-    const CatalogEntry entry = seal_entry({.stage = RecordStage::kLost, .reason = reason, .key = key});
-    content.append(reinterpret_cast<const char*>(&entry), sizeof entry);
+  if (has_changed_) {
+    std::string content;
+    for (const auto& [record, reason] : unarchived_records_) {
+      const CatalogEntry entry = seal_entry({.stage = RecordStage::kLost, .reason = reason, .key = get_key(record)});
+      content.append(reinterpret_cast<const char*>(&entry), sizeof entry);
+    }
+    replace_file_durably(path_, content);
+    has_changed_ = false;
   }
-  replace_file_durably(path_, content);
-  has_changed_ = false;
+  // An erased record leaves this file only after it has entered the other.
+  if (const std::vector<SettledRecord>& records = list_retained_records(); records != stored_records_) {
+    write_settled_records(settled_path_, records);
+    stored_records_ = records;
+  }
 }
 
 }  // namespace peerex

@@ -1,10 +1,13 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "nodes/archive/catalog_entry.h"
 #include "operator/plant/plant_directory.h"
+#include "operator/service/settled_records_file.h"
 
 namespace peerex {
 
@@ -14,26 +17,38 @@ class UnarchivedIndex {
  public:
   static constexpr std::size_t kMaxRecordCount = 65'536;
 
-  /// Loads the records of earlier runs.
-  UnarchivedIndex(const PlantDirectory& directory, const PlantConfig& plant);
+  /// Loads the records of earlier runs, and adds those that the archives have lost since. `copy_indices` updates the
+  /// copies of the indices of archives on other hosts; it is empty on one machine.
+  UnarchivedIndex(const PlantDirectory& directory, const PlantConfig& plant, const std::function<void()>& copy_indices);
 
   /// Returns whether it has added a record.
   bool add_observation(NodeId reporter, const RecordObservation& observation);
   /// Adds, as lost with disk_error, the records that only the lost disk of `node` had. Returns their triggers.
   [[nodiscard]] std::vector<RecordObservation> add_erased_records(NodeId node);
-  /// Replaces the file if it is out of date. Throws std::system_error.
+  /// Returns the newest 1,024 triggers that have a record which one archive holds and the other lacks.
+  [[nodiscard]] std::set<std::pair<UnitId, Cycle>> list_unreplicated_triggers();
+  /// Replaces the files that are out of date. Throws std::system_error.
   void write_changes();
 
  private:
   /// A trigger cycle and a sensor of widest_layout_.
   using Record = std::pair<Cycle, NodeId>;
 
-  /// An archive reports no record of a sensor that the plant no longer has, so this reads its index or the copy of it.
-  void add_records_of_removed_sensors(const PlantDirectory& directory, NodeId archive);
+  /// For each sensor of widest_layout_, the newest trigger cycle in an archive's index.
+  using NewestCycles = std::map<NodeId, Cycle>;
+
+  [[nodiscard]] Record get_record(const RecordKey& key) const;
+  [[nodiscard]] RecordKey get_key(const Record& record) const;
+  /// Reads the archive's index or the copy of it, because an archive reports nothing while it is down, and no record of
+  /// a sensor that the plant no longer has. Returns nullopt if the copy is out of date.
+  std::optional<NewestCycles> load_archive_index(const PlantDirectory& directory, int archive_index);
+  /// Returns the records that an archive holds and that retention cannot have deleted, newest first. Requires mutex_.
+  const std::vector<SettledRecord>& list_retained_records();
   /// Returns 0 unless `node` is an archive.
   [[nodiscard]] unsigned get_archive_mask(NodeId node) const;
 
   std::filesystem::path path_;
+  std::filesystem::path settled_path_;
   Layout layout_;
   /// Includes the sensors that only an earlier plant file had.
   Layout widest_layout_;
@@ -43,6 +58,10 @@ class UnarchivedIndex {
   /// The records that have had an outcome, each with the mask of the archives that hold it. A node that reaches no
   /// archive reports those too.
   std::map<Record, unsigned> settled_records_;
+  /// The result of list_retained_records(); reset by each change of settled_records_.
+  std::optional<std::vector<SettledRecord>> retained_records_;
+  /// The content of settled_path_.
+  std::vector<SettledRecord> stored_records_;
   bool has_changed_ = false;
 };
 

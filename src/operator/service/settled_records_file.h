@@ -1,0 +1,23 @@
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "nodes/records/record.h"
+
+namespace peerex {
+
+/// A record that has an outcome. Bit n of `archive_mask` is set if archive n holds it.
+struct SettledRecord {
+  RecordKey key;
+  unsigned archive_mask = 0;
+
+  bool operator==(const SettledRecord&) const = default;
+};
+
+/// Omits each entry that is damaged or whose key is invalid in `layout`. An unreadable file has no entries.
+[[nodiscard]] std::vector<SettledRecord> read_settled_records(const std::filesystem::path& path, const Layout& layout);
+/// Replaces the file durably. Throws std::system_error.
+void write_settled_records(const std::filesystem::path& path, const std::vector<SettledRecord>& records);
+
+}  // namespace peerex
