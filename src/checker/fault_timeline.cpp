@@ -192,8 +192,11 @@ const IntervalSet& FaultTimeline::find_outages(NodeId sender, NodeId receiver) c
   IntervalSet outages = find_isolations(sender, Direction::kOut, receiver);
   outages |= find_isolations(receiver, Direction::kIn, sender);
   if (has_faults_on_both_lans_) {
-    outages |= find_lan_outages(0, sender, receiver) & find_lan_outages(1, sender, receiver, kNegligibleLossRatio);
-    outages |= find_lan_outages(1, sender, receiver) & find_lan_outages(0, sender, receiver, kNegligibleLossRatio);
+    constexpr double kMinRatio = kNegligibleLossRatio * kNegligibleLossRatio;
+    outages |=
+        find_lan_outages(0, sender, receiver, kMinRatio) & find_lan_outages(1, sender, receiver, kNegligibleLossRatio);
+    outages |=
+        find_lan_outages(1, sender, receiver, kMinRatio) & find_lan_outages(0, sender, receiver, kNegligibleLossRatio);
   }
   lock.lock();
   return outages_.try_emplace({sender, receiver}, std::move(outages)).first->second;

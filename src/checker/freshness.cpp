@@ -46,8 +46,12 @@ void check_start_up(const UnitEvidence& evidence, TimeNs in_service_ns, PromiseL
   if (is_overdue) return;
   if (in_service_ns != kNever) {
     const TimeInterval wait{window.start_ns, in_service_ns};
-    if (wait.get_duration_ns() <= limit_ns || !evidence.station.plant.units[evidence.unit].generator.breaker_closed)
-      return;
+    if (wait.get_duration_ns() <= limit_ns) return;
+    bool was_synchronised = false;
+    visit_rows<MachineObservation>(
+        evidence.station.history, evidence.unit, {wait.start_ns + limit_ns, wait.end_ns},
+        [&](TimeNs, const MachineObservation& row) { was_synchronised |= row.breaker_closed != 0; });
+    if (!was_synchronised) return;
     log.add_breach({kNotStarted, kNoNode, wait, true},
                    "faults kept the synchronised unit from starting for {} cycles, in which only the model's ideal "
                    "source held its field",

@@ -261,10 +261,12 @@ std::optional<std::size_t> LivelinessMonitor::find_relay(NodeId suspect, StepInd
 
 bool LivelinessMonitor::is_fresh_reference_for(std::size_t index, std::size_t suspect_index, StepIndex step) const {
   const auto has_same_trunk = [&](const LanTopology& lan) {
-    const auto get_upstream_switch = [&](std::size_t node_index) {
-      return lan.devices[lan.devices[neighbours_.get_node(node_index)].parent].parent;
+    const auto get_trunk = [&](std::size_t node_index) {
+      DeviceId device = neighbours_.get_node(node_index);
+      while (lan.devices[lan.devices[device].parent].parent != kNoDevice) device = lan.devices[device].parent;
+      return device;
     };
-    return get_upstream_switch(index) == get_upstream_switch(suspect_index);
+    return get_trunk(index) == get_trunk(suspect_index);
   };
   return neighbours_.get_activities()[index].assertion.get_age_cycles(step) <= kMaxReferenceAgeCycles &&
          std::ranges::all_of(plant_.topology, has_same_trunk);

@@ -55,7 +55,7 @@ class LivelinessMonitor {
   /// `reserved_index` is probed even if suspects with lower indices could take all of the round's probes.
   void probe_suspects(StepIndex step, bool is_reference_heard, bool is_mass_expiry,
                       std::optional<std::size_t> reserved_index);
-  /// Returns whether a reference has just been heard, and its switch has the same upstream switch as the suspect's.
+  /// Returns whether a reference has just been heard, and reaches the root switch by the suspect's link.
   [[nodiscard]] bool is_fresh_reference_for(std::size_t index, std::size_t suspect_index, StepIndex step) const;
   /// Probes the next live reference, which with `suspect_index` must be fresh for it. Returns false without one.
   bool probe_reference(StepIndex step, std::optional<std::size_t> suspect_index);

@@ -66,3 +66,13 @@ def test_healthy_link_is_not_named_on_the_evidence_of_one_path():
                  { at_ms = 500, type = "pause", target = "u01.c[12]", duration_ms = 250 }]""")
     run_peerex("run", scenario, "--runtime", "inprocess", "--output", "run")
     assert "u01.c4/a,link_down" not in run_peerex("export", "run", "alarms").stdout
+
+
+def test_replies_from_another_trunk_do_not_make_congested_nodes_dead():
+    scenario = write_scenario("""duration_ms = 2000
+        plant.unit_count = 8
+        network.topology = "custom"
+        switch = [{name = "room", nodes = ["gateway?", "archive?"]}, {name = "rack", uplink = "room", nodes = "u*.c*"},
+                  {name = "hall", uplink = "room", rate_mbit_s = 48, nodes = "u*.[sb]*"}]
+        event = [{at_ms = 36, type = "crash", target = "archive1"}]""")
+    assert " 0 falsely declared dead" in run_peerex("run", scenario, "--runtime", "inprocess", "--output", "run").stdout

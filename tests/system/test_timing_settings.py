@@ -27,3 +27,13 @@ def test_kill_of_a_slow_node_is_replayed(delay_us):
         os.kill(table["u01.c1"], signal.SIGKILL)
         wait_for_exit(process)
     assert read_report("run")["digest"] in run_peerex("run", "run/replay.toml", "--output", "replay").stdout
+
+
+def test_unit_whose_breaker_has_opened_may_start_late():
+    scenario = write_scenario("""duration_ms = 25000
+        start = "cold"
+        plant.unit_count = 1
+        generator.active_power_pu = 0.1
+        event = [{at_ms = 0, type = "crash", target = "u01.b*", duration_ms = 500},
+                 {at_ms = 0, type = "load_rejection", target = "u01"}]""")
+    assert "Verdict: pass" in run_peerex("run", scenario, "--runtime", "inprocess", "--output", "run").stdout
