@@ -77,11 +77,6 @@ void carry_record_copies(const UnitEvidence& evidence, CarriedEvidence& carried)
   });
 }
 
-bool is_final_outcome(const RecordObservation& row) {
-  return row.stage != RecordStage::kTriggered && row.reason != RecordLossReason::kNotArchived &&
-         row.reason != RecordLossReason::kSourceUnreachable;
-}
-
 void carry_record_checksums(const UnitEvidence& evidence, CarriedEvidence& carried) {
   const StationEvidence& station = evidence.station;
   std::map<NodeId, std::set<Cycle>> open_cycles;

@@ -17,6 +17,12 @@ struct TriggerKnowledge {
 /// A unit's triggers by their cycle.
 using UnitTriggers = std::map<Cycle, std::vector<TriggerKnowledge>>;
 
+/// Returns whether an archive that reports `row` releases the sensor's copy.
+[[nodiscard]] inline bool is_final_outcome(const RecordObservation& row) {
+  return row.stage != RecordStage::kTriggered && row.reason != RecordLossReason::kNotArchived &&
+         row.reason != RecordLossReason::kSourceUnreachable;
+}
+
 /// Returns every trigger that a sensor, a controller or an archive reported.
 [[nodiscard]] UnitTriggers read_triggers(const UnitEvidence& evidence);
 

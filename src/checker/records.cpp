@@ -5,6 +5,7 @@
 #include "checker/record_backlog.h"
 #include "checker/record_content.h"
 #include "checker/record_retention.h"
+#include "checker/record_spool.h"
 #include "checker/record_triggers.h"
 #include "config/record_time_limit.h"
 #include "history/unavailable_files.h"
@@ -25,8 +26,6 @@ constexpr TimeNs kCompetitionNs = 30 * kSecond;
 constexpr TimeNs kRingReserveNs = kSecond;
 /// An archive notices a disk fault only when a write has failed.
 constexpr Cycle kDiskFaultDetectionCycleCount = 500;
-/// Of a backlog, only the records in a sensor's spool precede a record that no archive has. Repairs give way to it.
-constexpr std::int64_t kSpoolRecordCount = 8;
 
 /// One sensor's record of one trigger.
 struct RecordEvidence {
@@ -44,8 +43,9 @@ struct RecordEvidence {
 
 class RecordChecker {
  public:
-  RecordChecker(const UnitEvidence& evidence, PromiseLog& log)
+  RecordChecker(const UnitEvidence& evidence, const UnitTriggers& triggers, PromiseLog& log)
       : evidence_(evidence),
+        triggers_(triggers),
         station_(evidence.station),
         faults_(station_.faults),
         log_(log),
@@ -176,7 +176,10 @@ class RecordChecker {
   /// frames with a healthy `node`.
   [[nodiscard]] std::ptrdiff_t count_available_archives(const RecordEvidence& record, NodeId node,
                                                         TimeNs end_ns) const {
-    const TimeInterval lifetime{record.capture.start_ns - evidence_.cycle_ns, end_ns};
+    return count_available_archives(node, {record.capture.start_ns - evidence_.cycle_ns, end_ns});
+  }
+
+  [[nodiscard]] std::ptrdiff_t count_available_archives(NodeId node, TimeInterval lifetime) const {
     if (evidence_.get_unhealthy(node).overlaps(lifetime)) return 0;
     return std::ranges::count_if(get_role_nodes(station_.layout, NodeRole::kArchive), [&](NodeId archive) {
       return archive == node ||
@@ -215,6 +218,16 @@ class RecordChecker {
            });
   }
 
+  /// Returns whether the sensor's spool can have been full between the trigger and `report_ns`.
+  [[nodiscard]] bool may_spool_be_full(const RecordEvidence& record, TimeNs report_ns) {
+    const TimeNs trigger_ns = evidence_.get_cycle_start_ns(record.trigger_cycle);
+    const TimeInterval release_interval{trigger_ns - kSpoolReleaseCycleCount * evidence_.cycle_ns, report_ns};
+    // A fault delays the release of records that an archive already has.
+    if (count_available_archives(record.sensor, release_interval) < station_.layout.archive_count) return true;
+    const SpoolOccupancy& spool = spools_.try_emplace(record.sensor, evidence_, triggers_, record.sensor).first->second;
+    return spool.may_be_full({trigger_ns, report_ns});
+  }
+
   /// `report_times` spans the first and the last report of the loss.
   void check_loss(const RecordEvidence& record, NodeId reporter, RecordLossReason reason, TimeInterval report_times) {
     const TimeInterval instant{report_times.start_ns, report_times.start_ns};
@@ -230,7 +243,8 @@ class RecordChecker {
     const bool is_due_to_retention = reason == RecordLossReason::kSuperseded && record.is_expired;
     if (reason == RecordLossReason::kTriggerMissed && is_delayed_by_fault(record)) return;
     const bool is_possible = reason != RecordLossReason::kSuperseded || station_.plant.recorder.retention_count > 0;
-    if (reason == RecordLossReason::kSpoolFull || is_due_to_retention || (has_fault && is_possible)) return;
+    if (reason == RecordLossReason::kSpoolFull && may_spool_be_full(record, report_times.end_ns)) return;
+    if (is_due_to_retention || (has_fault && is_possible)) return;
     log_.add_breach(
         make_breach(kLostWithoutFault, record, instant),
         "the record of trigger_cycle {} was lost ({}) although the sensor and the archives were healthy and reachable",
@@ -302,6 +316,7 @@ class RecordChecker {
       }
       const IntervalSet able = (fault_free & knows_trigger) - evidence_.get_unhealthy(archive) -
                                faults_.find_mutual_outages(record.sensor, archive);
+      // Of a backlog, only the records in a sensor's spool precede a record that no archive has. Repairs give way.
       if (const auto overrun = judge_delays(record, archive, able, kSpoolRecordCount)) {
         log_.add_breach(make_breach(kStalled, record, overrun->interval),
                         "the record of trigger_cycle {} stayed pending for {:.0f} ms in which {} could end it; the "
@@ -380,10 +395,12 @@ class RecordChecker {
   }
 
   const UnitEvidence& evidence_;
+  const UnitTriggers& triggers_;
   const StationEvidence& station_;
   const FaultTimeline& faults_;
   PromiseLog& log_;
   RetentionEvidence retention_;
+  std::map<NodeId, SpoolOccupancy> spools_;
   int unchecked_count_ = 0;
 };
 
@@ -413,7 +430,7 @@ std::vector<RecordOutcome> check_records(const UnitEvidence& evidence, UnitAsses
     reports[{row.trigger_cycle, row.sensor}].push_back(&report);
     if (row.stage == RecordStage::kComplete) complete_cycles[row.sensor].insert(row.trigger_cycle);
   }
-  RecordChecker checker(evidence, log);
+  RecordChecker checker(evidence, triggers, log);
   std::vector<RecordOutcome> outcomes;
   for (const auto& [trigger_cycle, knowledge] : triggers) {
     // The history has no checksums for the records of an earlier run.

@@ -1,9 +1,33 @@
 #include "checker/request_log.h"
 
 #include <algorithm>
+#include <map>
 #include <unordered_map>
 
 namespace peerex {
+namespace {
+
+constexpr std::size_t kQueueCapacity = 128;
+
+/// By gateway and unit: from the sending of each request to its reply, in the order of sending.
+using RequestQueues = std::map<std::pair<NodeId, UnitId>, std::vector<TimeInterval>>;
+
+bool was_queued(const ClientReply& reply) { return reply.reason != ReplyReason::kOverloaded; }
+
+/// `attempts` includes the reads, and `queues` has the requests that precede them.
+void set_queue_starts(std::span<RequestAttempt> attempts, RequestQueues& queues) {
+  for (RequestAttempt& attempt : attempts) {
+    std::vector<TimeInterval>& queue = queues[{attempt.gateway, attempt.request.unit}];
+    if (was_queued(attempt.reply)) {
+      queue.push_back({attempt.sent_ns, attempt.replied_ns});
+      continue;
+    }
+    std::erase_if(queue, [&](const TimeInterval& request) { return request.end_ns < attempt.replied_ns; });
+    if (queue.size() >= kQueueCapacity) attempt.queue_start_ns = queue[queue.size() - kQueueCapacity].start_ns;
+  }
+}
+
+}  // namespace
 
 std::vector<RequestAttempt> read_request_attempts(const StoredRun& run, std::vector<RequestAttempt> attempts) {
   const Layout& layout = run.get_layout();
@@ -24,12 +48,16 @@ std::vector<RequestAttempt> read_request_attempts(const StoredRun& run, std::vec
                         .gateway = row.gateway,
                         .sent_ns = time_ns});
   });
+  RequestQueues queues;
   for (int index = 0; index < layout.gateway_count; ++index) {
     const NodeId gateway = layout.get_node(NodeRole::kGateway, kNoUnit, index);
     visit_rows<ClientReply>(run.get_history(), gateway, window, [&](TimeNs time_ns, const ClientReply& reply) {
       const auto found = attempt_indices.find(reply.attempt_id);
       const bool precedes_window = found == attempt_indices.end() && window.start_ns > 0;
-      if (precedes_window) return;
+      if (precedes_window) {
+        if (was_queued(reply)) queues[{gateway, reply.unit}].push_back({window.start_ns, time_ns});
+        return;
+      }
       if (found == attempt_indices.end() || attempts[found->second].has_reply()) {
         throw EvidenceError("the reply of {} at {} ns has attempt_id {}, which no unanswered request has",
                             layout.get_node_name(gateway), time_ns, reply.attempt_id);
@@ -38,6 +66,7 @@ std::vector<RequestAttempt> read_request_attempts(const StoredRun& run, std::vec
       attempts[found->second].reply = reply;
     });
   }
+  set_queue_starts(attempts, queues);
   std::erase_if(attempts, [](const RequestAttempt& attempt) { return attempt.request.kind == AttemptKind::kRead; });
   return attempts;
 }

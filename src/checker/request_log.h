@@ -16,6 +16,9 @@ struct RequestAttempt {
   /// kNever without a reply; the result is then kUnknown.
   TimeNs replied_ns = kNever;
   ClientReply reply;
+  /// For the reason kOverloaded: when the oldest of the 128 unanswered requests before it was sent. kNever if there
+  /// were fewer for this unit and gateway.
+  TimeNs queue_start_ns = kNever;
 
   [[nodiscard]] bool has_reply() const { return replied_ns != kNever; }
   [[nodiscard]] bool is_acknowledged() const { return reply.result == SetpointResult::kAcknowledged; }

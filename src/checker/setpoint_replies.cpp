@@ -404,7 +404,14 @@ class ReplyChecker {
            !faults_.get_node(gateway).faulted.overlaps({(*(end - 1))->sent_ns, interval.end_ns});
   }
 
+  /// A crash empties the gateway's queue without replies.
+  [[nodiscard]] bool was_queue_full(const RequestAttempt& attempt) const {
+    return attempt.queue_start_ns != kNever &&
+           !faults_.get_node(attempt.gateway).crashed.overlaps({attempt.queue_start_ns, attempt.replied_ns});
+  }
+
   void check_progress(const RequestAttempt& attempt) {
+    if (was_queue_full(attempt)) return;
     const TimeInterval interval{attempt.sent_ns, get_reply_limit(attempt)};
     if (interval.end_ns >= evidence_.station.window.end_ns || !is_gateway_healthy(attempt.gateway, interval)) return;
     int healthy_count = 0;

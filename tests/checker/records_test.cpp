@@ -194,6 +194,19 @@ TEST(Records, ShowsARecordInTransferAsPendingAlthoughAnIsolatedNodeReportedIt) {
   EXPECT_EQ(expect_violations(run, {}).metrics.records_pending, 3);
 }
 
+TEST(Records, AcceptsSpoolFullOnlyWithEightUnreleasedRecords) {
+  const auto check_loss = [](int record_count, Cycle lost_cycle, const std::set<std::string>& expected) {
+    TriggeredRun run("", 1200);
+    for (int index = 0; index < record_count; ++index) run.add_all_copies(kSensors, kTriggerCycle + index);
+    for (const char* const sensor : kSensors)
+      run.add_lost_record(sensor, lost_cycle, static_cast<double>(lost_cycle) + 30, RecordLossReason::kSpoolFull);
+    expect_violations(run, expected);
+  };
+  check_loss(8, 120, {});
+  check_loss(7, 120, {"records lost_without_fault fail"});
+  check_loss(8, 1000, {"records lost_without_fault fail"});
+}
+
 TEST(Records, RequiresTheRepairOfAWipedArchive) {
   TriggeredRun run("event = [{at_ms = 200, type = 'crash', target = 'archive2', disk = 'empty', duration_ms = 10}]",
                    2400);

@@ -309,6 +309,27 @@ TEST(Setpoint, RequiresProgressOfARestartedGatewayFromItsFirstAcknowledgement) {
   expect_violations(run, {"setpoint not_acknowledged fail"});
 }
 
+TEST(Setpoint, AcceptsOverloadedOnlyWith128RequestsInThatGatewaysQueue) {
+  const auto check_refusal = [](std::uint64_t read_count, std::string_view read_gateway, double read_reply_ms,
+                                const std::set<std::string>& expected) {
+    SyntheticRun run;
+    for (std::uint64_t index = 0; index < read_count; ++index) {
+      run.add_row("", 100,
+                  RequestRow{.request = {.attempt_id = index, .kind = AttemptKind::kRead},
+                             .gateway = run.get_id(read_gateway)});
+      run.add_row(read_gateway, read_reply_ms, ClientReply{index, 0, 0, kAcknowledged});
+    }
+    run.add_request("excess", 110, 1.001, kRefused, 0);
+    run.edit_rows<ClientReply>("gateway1", 115, 117,
+                               [](ClientReply& reply) { reply.reason = ReplyReason::kOverloaded; });
+    expect_violations(run, expected);
+  };
+  check_refusal(128, "gateway1", 120, {});
+  check_refusal(127, "gateway1", 120, {"setpoint not_acknowledged fail"});
+  check_refusal(128, "gateway2", 120, {"setpoint not_acknowledged fail"});
+  check_refusal(128, "gateway1", 105, {"setpoint not_acknowledged fail"});
+}
+
 TEST(Setpoint, RequiresAnAcknowledgementOnlyWithThreeHealthyPeers) {
   SyntheticRun run(
       "event = [{at_ms = 50, type = 'crash', target = 'u01.c1'}, {at_ms = 200, type = 'crash', target = 'u01.c2'}]");

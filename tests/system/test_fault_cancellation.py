@@ -97,3 +97,12 @@ def test_future_events_of_the_scenario_do_not_count_against_requests():
     with start_plant(scenario, *SMALL_PLANT) as plant:
         assert wait_until(lambda: plant.send_request("faults")[1].get("total_count")) > 16_384
         plant.inject_fault("pause", "u01.c1", "duration_ms=5")
+
+
+def test_list_of_faults_shows_each_confirmed_change():
+    with start_plant(*SMALL_PLANT) as plant:
+        for gateway_index in (0, 1):
+            _, reply = plant.send_request("faults", {"type": "crash", "target": "u01.c1", "at_ms": 9_000_000})
+            assert plant.fetch_json("faults", gateway_index)["faults"] == reply["faults"]
+            plant.run_command("clear", "--id", reply["id"])
+            assert plant.fetch_json("faults", gateway_index)["faults"] == []

@@ -76,7 +76,8 @@ def test_http_checks_token_host_and_origin(unchanged_plant):
 
 
 def test_http_accepts_an_ipv6_host_and_an_absolute_target(unchanged_plant):
-    for host, expected_status in [("[::1]", 200), ("[::1]:9000", 200), ("[2001:db8::1]", 403), ("[::1", 403)]:
+    for host, expected_status in [("[::1]", 200), ("[::1]:9000", 200), ("[2001:db8::1]", 403), ("[::1", 403),
+                                  ("[::1].example.test", 403), ("localhost:80.example.test", 403)]:
         assert unchanged_plant.run_curl("status", "--header", f"Host: {host}")[0] == expected_status, host
     # A policy cannot name an IPv6 address, so the page needs 'self'.
     assert "connect-src 'self'" in unchanged_plant.run_curl("/", "--head", "--header", "Host: [::1]")[1]

@@ -64,6 +64,16 @@ def test_confirmed_trigger_survives_a_kill():
         assert "accepted the trigger" in plant.run_command("fault", "trigger_record", "u01", expected_status=2).stderr
 
 
+def test_trigger_that_only_some_units_accept_is_confirmed_for_those():
+    with start_plant("--set", "plant.unit_count=3", "--jobs", 1) as plant:
+        plant.wait_for_time(plant.inject_fault("crash", "u0[13].*"))
+        status, reply = plant.send_request("faults", {"type": "trigger_record", "target": "u*"})
+        assert status == 500 and "u01, u03" in reply["error"] and "confirmed for the other units" in reply["error"]
+        plant.kill_processes()
+    with start_plant("--jobs", 1) as plant:
+        assert len(json.loads(plant.run_command("records", "--json", "--unit", "u02").stdout)) == 6
+
+
 def test_records_that_an_earlier_run_lost_raise_no_alarm():
     with start_plant(*SMALL_PLANT, *SHORT_RECORDS, "--speed", 100) as plant:
         plant.inject_fault("pause", "u01.s1", "duration_ms=5", "repeat_count=200", "repeat_interval_ms=20")

@@ -218,6 +218,14 @@ Awaitable<HttpResponse> forward_to_simulator(FrontEnd& front_end, SimulatorComma
   co_return make_json_response(reply);
 }
 
+Awaitable<HttpResponse> list_faults(const HttpCall& call) {
+  try {
+    co_return co_await forward_to_simulator(call.front_end, SimulatorCommand::kListFaults, nullptr);
+  } catch (const std::runtime_error& error) {
+    throw HttpError(HttpStatus::service_unavailable, error.what());
+  }
+}
+
 void check_request_age(const HttpCall& call) {
   if (std::chrono::steady_clock::now() <= call.arrival_time + kMaxRequestAge) return;
   throw HttpError(
@@ -288,7 +296,6 @@ json get_plant_document(const HttpCall& call) { return get_status(call.front_end
 json get_unit_document(const HttpCall& call) { return get_unit_status(call.front_end, call.argument); }
 json get_alarms_document(const HttpCall& call) { return describe_alarms(call.front_end.get_model()); }
 json get_network_document(const HttpCall& call) { return require_telemetry(call.front_end, "network"); }
-json get_faults_document(const HttpCall& call) { return require_telemetry(call.front_end, "faults"); }
 
 constexpr auto kRoutes = std::to_array<HttpRoute>({
     {http::verb::get, "/api/v1/status", serve_json<get_plant_document>},
@@ -302,7 +309,7 @@ constexpr auto kRoutes = std::to_array<HttpRoute>({
     {http::verb::get, "/api/v1/network/trend", get_network_trend},
     {http::verb::get, "/api/v1/records", list_records},
     {http::verb::get, "/api/v1/records/*", download_record},
-    {http::verb::get, "/api/v1/faults", serve_json<get_faults_document>},
+    {http::verb::get, "/api/v1/faults", list_faults},
     {http::verb::post, "/api/v1/faults", inject_fault},
     {http::verb::post, "/api/v1/faults/*/cancel", cancel_fault},
     {http::verb::get, "/metrics", get_metrics},

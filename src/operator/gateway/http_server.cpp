@@ -41,6 +41,9 @@ std::vector<std::string> list_console_origins(const GatewayEndpoints& endpoints,
   // An IPv6 address, as of a tunnel's local end, is in brackets.
   const bool is_ipv6 = host.starts_with('[') && host.find(']') != std::string_view::npos;
   const std::string name(host.substr(0, is_ipv6 ? host.find(']') + 1 : host.find(':')));
+  const std::string_view suffix = host.substr(name.size());
+  if (!suffix.empty() && (suffix[0] != ':' || suffix.find_first_not_of("0123456789", 1) != std::string_view::npos))
+    throw HttpError(HttpStatus::forbidden, fmt::format("Host \"{}\": only a port may follow \"{}\"", host, name));
   boost::system::error_code error;
   const asio::ip::address address = asio::ip::make_address(is_ipv6 ? name.substr(1, name.size() - 2) : name, error);
   const bool is_local_only = asio::ip::make_address_v4(endpoints.address).is_loopback();

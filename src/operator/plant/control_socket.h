@@ -18,10 +18,11 @@ enum class SimulatorCommand : std::uint8_t {
   kStop,
   kClear,
   kTrend,
-  kFetchRecords
+  kFetchRecords,
+  kListFaults
 };
 constexpr auto get_enum_names(SimulatorCommand) {
-  return make_names("setpoint", "fault", "telemetry", "echo", "stop", "clear", "trend", "fetch_records");
+  return make_names("setpoint", "fault", "telemetry", "echo", "stop", "clear", "trend", "fetch_records", "list_faults");
 }
 
 inline constexpr int kControlProtocolVersion = 1;

@@ -179,13 +179,17 @@ std::vector<FaultSchedule::Fault> FaultSchedule::end_faults(SimulationControl& c
   return faults;
 }
 
-json FaultSchedule::list_faults(SimulationControl& control) {
+void FaultSchedule::update_faults(SimulationControl& control) {
   const TimeNs time_ns = control.get_time_ns();
   add_conditional_faults(control);
   std::erase_if(faults_, [time_ns](const Fault& fault) {
     return fault.event.start_ns < time_ns && get_end_time_ns(fault.event) <= time_ns;
   });
-  return describe_faults(faults_, time_ns);
+}
+
+json FaultSchedule::list_faults(SimulationControl& control) {
+  update_faults(control);
+  return describe_faults(faults_, control.get_time_ns());
 }
 
 json FaultSchedule::describe_faults(std::span<const Fault> faults, TimeNs time_ns) const {

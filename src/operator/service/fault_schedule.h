@@ -21,6 +21,8 @@ class FaultSchedule {
   nlohmann::json add_faults(SimulationControl& control, std::vector<Event> events);
   /// Ends or cancels the faults that a kClear request selects, and returns their description.
   nlohmann::json clear_faults(SimulationControl& control, const nlohmann::json& request);
+  /// Adds the conditional faults that have started, and removes the faults that have ended.
+  void update_faults(SimulationControl& control);
   [[nodiscard]] nlohmann::json list_faults(SimulationControl& control);
 
  private:

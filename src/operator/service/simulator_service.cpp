@@ -44,6 +44,7 @@ void SimulatorService::serve_requests(SimulationControl& control) {
   if (telemetry_.empty() || (Clock::now() >= telemetry_wall_time_ + kTelemetryInterval &&
                              control.get_time_ns() >= telemetry_time_ns_ + kMinTelemetryIntervalNs)) {
     update_telemetry(control);
+    faults_.update_faults(control);
   }
   faults_.advance(control);
   for (TriggerRequest& request : std::exchange(trigger_requests_, {})) {
@@ -63,12 +64,19 @@ void SimulatorService::serve_requests(SimulationControl& control) {
 bool SimulatorService::confirm_triggers(TriggerRequest& request, TimeNs time_ns) {
   const TimingConfig& timing = plant_.timing;
   const Cycle cycle = request.start_ns / from_us(timing.cycle_us);
-  std::erase_if(request.units, [&](UnitId unit) { return triggers_.add_trigger(unit, timing.first_cycle + cycle); });
+  const auto add_trigger = [&](UnitId unit) { return triggers_.add_trigger(unit, timing.first_cycle + cycle); };
+  request.has_accepted_unit |= std::erase_if(request.units, add_trigger) > 0;
   if (!request.units.empty()) {
     if (time_ns < (cycle + kTriggerTimeoutCycleCount) * from_us(timing.cycle_us)) return false;
-    send_error(request.socket.get(), fmt::format("no node of {} accepted the trigger within {} cycles",
-                                                 get_unit_name(request.units.front()), kTriggerTimeoutCycleCount));
-    return true;
+    std::vector<std::string> unit_names;
+    std::ranges::transform(request.units, std::back_inserter(unit_names), get_unit_name);
+    const std::string message = fmt::format("no node of {} accepted the trigger within {} cycles",
+                                            fmt::join(unit_names, ", "), kTriggerTimeoutCycleCount);
+    if (!request.has_accepted_unit) {
+      send_error(request.socket.get(), message);
+      return true;
+    }
+    request.reply = format_unavailable_reply(message + "; it is confirmed for the other units");
   }
   try {
     triggers_.write_changes();
@@ -108,6 +116,8 @@ std::string SimulatorService::handle_request(SimulationControl& control, const j
       return inject_fault(control, request, socket);
     case SimulatorCommand::kClear:
       return format_json(faults_.clear_faults(control, request));
+    case SimulatorCommand::kListFaults:
+      return format_json(faults_.list_faults(control));
     case SimulatorCommand::kTelemetry:
       return telemetry_;
     case SimulatorCommand::kTrend:
@@ -190,8 +200,7 @@ void SimulatorService::update_telemetry(SimulationControl& control) {
   }
   telemetry_ = format_json({{"speed", to_seconds(interval_ns) / wall_interval.count()},
                             {"history_error", control.get_history().get_write_error()},
-                            {"network", std::move(network)},
-                            {"faults", faults_.list_faults(control)}});
+                            {"network", std::move(network)}});
 }
 
 }  // namespace peerex

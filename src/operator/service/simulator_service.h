@@ -42,6 +42,7 @@ class SimulatorService {
     /// Those that have not accepted the trigger yet.
     std::vector<UnitId> units;
     TimeNs start_ns = 0;
+    bool has_accepted_unit = false;
   };
 
   /// Returns whether it has answered the request.
