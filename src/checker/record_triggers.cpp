@@ -92,7 +92,7 @@ void check_trigger_causes(const UnitEvidence& evidence, const UnitTriggers& trig
     const TimeInterval interval{onset.start_ns - kArmingCycleCount * evidence.cycle_ns,
                                 onset.end_ns + kHoldOffCycleCount * evidence.cycle_ns};
     const bool is_pending = interval.end_ns > end_ns;
-    if ((is_pending && evidence.station.run.has_later_rows()) || !has_sensor_pair(evidence, interval)) continue;
+    if (is_pending && evidence.station.run.has_later_rows()) continue;
     // Retention has deleted the reports of the trigger.
     const TimeNs window_start_ns = evidence.station.window.start_ns;
     if (window_start_ns > 0 && onset.start_ns < window_start_ns + 2 * kHoldOffCycleCount * evidence.cycle_ns) continue;
@@ -104,8 +104,9 @@ void check_trigger_causes(const UnitEvidence& evidence, const UnitTriggers& trig
       log.add_open_question(fmt::format("no node has yet reported a trigger for {}", description));
       continue;
     }
-    log.add_breach({kTriggerMissed, kNoNode, onset, evidence.beyond_premise.overlaps(interval)},
-                   "no node reported a trigger for {}", description);
+    const bool is_beyond_premise = evidence.beyond_premise.overlaps(interval) || !has_sensor_pair(evidence, interval);
+    log.add_breach({kTriggerMissed, kNoNode, onset, is_beyond_premise}, "no node reported a trigger for {}",
+                   description);
   }
 }
 

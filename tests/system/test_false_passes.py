@@ -71,3 +71,11 @@ def test_event_whose_effect_has_not_begun_leaves_the_run_undecided(event):
 def test_event_that_an_acknowledgement_schedules_after_the_end_leaves_the_run_undecided():
     crash = '{at_ms = 1450, type = "crash", target = "u01.c1", after_acknowledgement = "raise"}'
     assert "an event never started" in run_unit(1500, "", [RAISE_EVENT.format(1.005), crash], 3)
+
+
+@pytest.mark.parametrize("pause_ms, verdict", [(0.1, "pass"), (5, "outside")])
+def test_trigger_in_a_pause_of_the_whole_unit_is_recorded_or_reported(pause_ms, verdict):
+    events = [f'{{at_ms = 100.85, type = "pause", target = "u01.*", duration_ms = {pause_ms}}}',
+              '{at_ms = 100.9, type = "trigger_record", target = "u01"}']
+    run_unit(1500, "recorder.post_trigger_ms = 100", events, int(verdict != "pass"))
+    assert read_report("run")["promises"]["records"]["verdict"] == verdict

@@ -11,6 +11,7 @@
 #include "simulator/engine/packet_arena.h"
 #include "simulator/timeline/delivery_tracker.h"
 #include "simulator/timeline/node_condition.h"
+#include "simulator/timeline/trigger_contact.h"
 
 namespace peerex {
 namespace {
@@ -85,10 +86,14 @@ class NodeProcess {
     EventTimeline& timeline = events_.update_timeline();
     while (timeline.get_next_time_ns() <= time_ns) {
       timeline.apply_next([&](const EventTimeline::Transition& transition, const Event& event) {
+        const bool was_paused = condition_.is_paused;
         condition_ = get_node_condition(node_, timeline.get_active_events());
         if (event.type == EventType::kClockError) timer_.set_clock_fault(condition_.clock_error, transition.time_ns);
         if (event.type == EventType::kSensorFault) transducer_->set_fault(condition_.sensor_fault, transition.time_ns);
-        if (event.type == EventType::kTriggerRecord && condition_.is_running()) request_.input.manual_trigger = true;
+        const bool is_trigger = event.type == EventType::kTriggerRecord;
+        if (is_trigger) trigger_contact_.close_contact(transition.time_ns, from_us(plant_.timing.cycle_us));
+        if ((is_trigger || was_paused) && condition_.is_running())
+          request_.input.manual_trigger |= trigger_contact_.is_closed(transition.time_ns);
       });
     }
   }
@@ -246,6 +251,7 @@ class NodeProcess {
   NodeTimer timer_;
   EventFollower events_;
   NodeCondition condition_;
+  TriggerContact trigger_contact_;
   PlantSocket socket_;
   PacketArena arena_;
   Inbox inbox_{from_us(plant_.timing.background_poll_us)};

@@ -101,6 +101,7 @@ void EventInjector::apply_transition(const EventTimeline::Transition& transition
     send_request(event, static_cast<int>(transition.event_index % plant_.scenario.plant.layout.gateway_count));
   }
   if (event.type == EventType::kTriggerRecord) {
+    trigger_contacts_[event.target].close_contact(transition.time_ns, plant_.cycle_ns);
     for (SimulatedNode& node : plant_.nodes)
       node.manual_trigger |= node.unit == event.target && node.condition.is_running();
   }
@@ -147,6 +148,7 @@ void EventInjector::update_node(const EventTimeline::Transition& transition, con
       if (is_own(evidence) && std::exchange(evidence.firing, std::nullopt)) node.is_firing_cancelled = true;
     }
   } else if (!previous.is_running()) {
+    node.manual_trigger |= !previous.is_crashed && trigger_contacts_[node.unit].is_closed(now_ns);
     resume_node(id, now_ns);
   }
 }

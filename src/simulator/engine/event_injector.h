@@ -8,6 +8,7 @@
 #include "simulator/timeline/operator_traffic.h"
 #include "simulator/timeline/replay_log.h"
 #include "simulator/timeline/setpoint_clients.h"
+#include "simulator/timeline/trigger_contact.h"
 
 namespace peerex {
 
@@ -84,6 +85,7 @@ class EventInjector {
   bool has_control_babble_ = false;
   std::vector<std::uint64_t> boot_counts_;
   std::map<NodeId, ProcessFault> process_faults_;
+  std::map<UnitId, TriggerContact> trigger_contacts_;
   /// The pause events that mirror an outside SIGSTOP; the executor must not signal their processes.
   std::set<std::uint32_t> observed_pauses_;
 };
