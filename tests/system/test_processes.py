@@ -141,3 +141,14 @@ def test_low_limit_of_open_files_is_named_or_leaves_the_digest_unchanged():
                           preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limit))) as launcher:
             output = launcher.communicate(timeout=600)[0]
         assert digest in output or (launcher.returncode == 3 and "open files" in output and "Digest" not in output)
+
+
+@pytest.mark.parametrize("crash_ms", [1, 300])
+def test_stopped_fork_server_does_not_block_a_crash_or_a_restart(crash_ms):
+    scenario = write_scenario(f'duration_ms = 600\nplant.unit_count = 2\n{MARKER_EVENT}[[event]]\ntype = "crash"\n'
+                              f'target = "u02.c1"\nat_ms = {crash_ms}\nduration_ms = {350 - crash_ms}\n')
+    with start_peerex("run", scenario, "--output", "run", "--speed", 0.25) as process:
+        wait_for_marker("run")
+        node_status = Path(f"/proc/{read_process_table('run')['u02.c2']}/stat").read_text()
+        os.kill(int(node_status.rpartition(") ")[2].split()[1]), signal.SIGSTOP)
+        assert process.wait(120) == 0

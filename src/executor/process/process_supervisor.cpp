@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <csignal>
 
 #include "core/cpus.h"
 #include "core/error.h"
@@ -16,8 +17,18 @@ namespace {
 
 /// A fork takes about 0.5 ms, so a large plant starts from several servers in parallel.
 constexpr std::size_t kChildrenPerServer = 96;
+constexpr int kResumeIntervalMs = 1000;
 
 [[noreturn]] void throw_server_error() { throw std::runtime_error("a fork server has died, and its nodes with it"); }
+
+/// SIGSTOP pauses a node, but a stopped server would block every start and crash of its nodes.
+void resume_server(pid_t process_id) { kill(process_id, SIGCONT); }
+
+/// Waits until the server has replied or exited.
+void wait_for_server(const FileDescriptor& socket, pid_t process_id) {
+  pollfd request{socket.get(), POLLIN};
+  while (TEMP_FAILURE_RETRY(poll(&request, 1, kResumeIntervalMs)) == 0) resume_server(process_id);
+}
 
 }  // namespace
 
@@ -40,7 +51,10 @@ ProcessSupervisor::ProcessSupervisor(const SupervisorOptions& options)
 }
 
 ProcessSupervisor::~ProcessSupervisor() {
-  for (const Server& server : servers_) shutdown(server.socket.get(), SHUT_WR);
+  for (const Server& server : servers_) {
+    shutdown(server.socket.get(), SHUT_WR);
+    resume_server(server.process_id);
+  }
   for (const Server& server : servers_) TEMP_FAILURE_RETRY(waitpid(server.process_id, nullptr, 0));
 }
 
@@ -63,8 +77,12 @@ TimeNs ProcessSupervisor::get_cpu_time_ns(std::size_t index) const {
 }
 
 void ProcessSupervisor::check_server(std::size_t index) const {
-  pollfd hangup{servers_[index / kChildrenPerServer].socket.get(), POLLHUP};
+  const Server& server = servers_[index / kChildrenPerServer];
+  pollfd hangup{server.socket.get(), POLLHUP};
   if (poll(&hangup, 1, 0) > 0) throw_server_error();
+  siginfo_t stop{};
+  if (waitid(P_PID, server.process_id, &stop, WSTOPPED | WNOHANG) == 0 && stop.si_pid != 0)
+    resume_server(server.process_id);
 }
 
 void ProcessSupervisor::send_command(ForkServerAction action, std::size_t index, std::uint64_t argument) {
@@ -73,6 +91,7 @@ void ProcessSupervisor::send_command(ForkServerAction action, std::size_t index,
   const ForkServerCommand command{action, static_cast<std::uint32_t>(index), argument};
   if (TEMP_FAILURE_RETRY(send(server.socket.get(), &command, sizeof command, MSG_NOSIGNAL)) < 0) throw_server_error();
   if (action == ForkServerAction::kStart || action == ForkServerAction::kPublishTable) return;
+  wait_for_server(server.socket, server.process_id);
   char reply = 0;
   if (TEMP_FAILURE_RETRY(recv(server.socket.get(), &reply, 1, 0)) <= 0) throw_server_error();
 }
