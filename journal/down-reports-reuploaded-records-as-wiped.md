@@ -10,7 +10,7 @@
 **Fix.** A later completion corrects any loss, and a later loss replaces a provisional reason. The checksums of a record whose copy is wiped
 are kept, so that the new files are verified.
 
-**Not fixed.** A record whose copies are all wiped after its samples have left the window stays `complete` in the counts. The list shows it as lost.
+The opposite case is in `down-counts-wiped-records-as-complete.md`.
 
 **Tests.** `CarriedEvidence.CountsAndVerifiesARecordThatIsUploadedAgainLongAfterAWipe` and
 `CarriedEvidence.TakesTheReasonOfALossThatIsReportedAfterTheLongestLeadIn`, which failed without the fix.
