@@ -14,7 +14,7 @@ call of `peerex setpoint` or of the console, see `console-retry-replaces-newer-s
 
 **Second fix.** A model that reread the argument below found that it does not cover a retry at the gateway that answered `unknown`. A
 gateway now remembers its last 16,384 such ids. It takes an undeclared attempt of one for a declared retry if over 1 s has passed since
-the last result and the unit has got a newer version. `peerex setpoint` tries both gateways, so both know its failed id, and it now stops
+the first result and the unit has got a newer version. `peerex setpoint` tries both gateways, so both know its failed id, and it now stops
 at the first `request_id_expired`.
 
 **Rejected.** The same rule for a sooner retry. That is a failover, which is promised an acknowledgement, and on a busy unit nearly every one would expire.

@@ -14,6 +14,8 @@ from running_plant import SMALL_PLANT, TIMEOUT_S, start_plant
 SETPOINT_PATH = "units/u01/setpoint"
 # Above the limit of 1 s on a request's age.
 REQUEST_AGE_S = 1.2
+# Above the limit of 250 ms on the wait in a pause.
+PAUSE_WAIT_S = 0.3
 MODBUS_READ = struct.pack(">HHHBBHH", 1, 0, 6, 1, 4, 0, 2)
 MODBUS_WRITE = struct.pack(">HHHBBHHBf", 2, 0, 11, 1, 16, 0, 2, 4, 0.98)
 HTTP_READ = b"GET /api/v1/faults HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n"
@@ -78,6 +80,27 @@ def test_write_that_arrives_shortly_before_the_resume_does_not_replace_a_newer_s
             reply = client.makefile("rb").read(9 if interface == "modbus" else 12)
         assert reply.endswith(bytes([0x90, 6]) if interface == "modbus" else b" 504")
         assert plant.fetch_json(SETPOINT_PATH, 1)["value_pu"] == 1.02
+
+
+def test_write_that_waited_for_a_client_timeout_in_a_pause_is_refused():
+    with start_plant(*SMALL_PLANT, "--allow-modbus-writes") as plant, connect_client(plant.modbus_port) as modbus:
+        with pause_gateway(plant):
+            modbus.sendall(MODBUS_WRITE)
+            time.sleep(PAUSE_WAIT_S)
+        assert modbus.makefile("rb").read(9)[7:] == bytes([0x90, 6])
+
+
+def test_write_in_one_of_frequent_pauses_is_accepted_after_an_earlier_one():
+    with start_plant(*SMALL_PLANT, "--allow-modbus-writes") as plant:
+        def write_in_pause():
+            with pause_gateway(plant):
+                client = connect_client(plant.modbus_port)
+                client.sendall(MODBUS_WRITE)
+            with client:
+                return client.makefile("rb").read(8)[7] == 16
+
+        # On a loaded machine, a pause can outlast the limit on the wait.
+        wait_until(lambda: all(write_in_pause() for _ in range(3)))
 
 
 def test_pipelined_write_on_an_idle_connection_is_accepted():

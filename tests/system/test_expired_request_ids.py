@@ -11,6 +11,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
 import pytest
+from background import is_process_alive, read_process_table
 from program import run_peerex, wait_until
 from running_plant import SMALL_PLANT, TIMEOUT_S, start_plant
 
@@ -111,6 +112,30 @@ def test_late_undeclared_retry_at_the_gateway_that_answered_unknown_does_not_rep
             assert "request_id_expired" in result.stderr
         assert plant.fetch_json(SETPOINT_PATH)["value_pu"] == 1.005
         plant.run_command("setpoint", "u02", 1.002, "--request-id", "shift-42")
+
+
+@pytest.mark.parametrize("has_newer_setpoint", [False, True])
+def test_periodic_undeclared_retries_at_a_restarted_gateway_expire_only_after_a_newer_setpoint(has_newer_setpoint):
+    request = {"value_pu": 1.002, "request_id": "shift-42"}
+    with start_plant(*SMALL_PLANT) as plant:
+        def send_attempt():
+            try:
+                return plant.send_request(SETPOINT_PATH, request)[1]
+            except OSError:
+                return None
+
+        assert plant.send_request(SETPOINT_PATH, {"value_pu": 1.001}, gateway_index=1)[0] == 200
+        plant.inject_fault("isolate", "gateway1")
+        process_id = read_process_table(plant.directory)["gateway1"]
+        plant.inject_fault("crash", "gateway1", "duration_ms=20")
+        wait_until(lambda: not is_process_alive(process_id), TIMEOUT_S)
+        end_ms = wait_until(send_attempt, TIMEOUT_S)["plant_ms"] + 1100
+        if has_newer_setpoint:
+            assert plant.send_request(SETPOINT_PATH, {"value_pu": 1.005}, gateway_index=1)[0] == 200
+        wait_until(lambda: send_attempt()["plant_ms"] > end_ms, TIMEOUT_S)
+        plant.run_command("clear", "--all")
+        wait_until(lambda: not plant.fetch_json("status")["units"][0]["stale"], TIMEOUT_S)
+        assert send_attempt().get("reason") == ("request_id_expired" if has_newer_setpoint else None)
 
 
 def test_command_applies_the_first_use_of_an_id_that_names_an_older_version():

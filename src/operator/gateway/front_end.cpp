@@ -26,6 +26,9 @@ constexpr std::chrono::seconds kSimulatorTimeout{5};
 constexpr std::chrono::seconds kRecordCopyTimeout{7200};
 /// The gateway replies within about 100 cycles, so this expires only if plant time has almost stopped.
 constexpr std::chrono::seconds kReplyTimeout{20};
+/// Half of the default timeout of libmodbus. The next write of a client that has given up can wait in a pause of the
+/// other gateway, where no quorum read shows it.
+constexpr std::chrono::milliseconds kMaxWaitInPause{250};
 constexpr std::chrono::milliseconds kTelemetryPollInterval{500};
 
 RetryPolicy get_retry_policy(AttemptKind kind) {
@@ -39,6 +42,11 @@ AttemptKind get_attempt_kind(const SetpointSubmission& submission) {
   if (submission.request_id.empty())
     return submission.returns_request_id ? AttemptKind::kOnly : AttemptKind::kAnonymous;
   return is_gateway_request_id(submission.request_id) ? AttemptKind::kRetry : submission.declared_kind;
+}
+
+/// Returns the lowest version that is assigned at `time_ns`.
+std::uint64_t get_time_version(const TimingConfig& timing, TimeNs time_ns) {
+  return std::max<Cycle>(timing.first_cycle + time_ns / from_us(timing.cycle_us), 0) * kVersionsPerCycle;
 }
 
 std::uint64_t get_known_version(const PlantModel& model, UnitId unit) {
@@ -55,7 +63,7 @@ Awaitable<void> sleep_for(std::chrono::milliseconds duration) {
 FrontEnd::FrontEnd(const PlantConfig& plant, NodeId gateway, const FrontEndOptions& options)
     : options_(options),
       model_(plant, gateway),
-      versions_before_pause_(plant.layout.unit_count),
+      last_arrival_times_(plant.layout.unit_count),
       report_signal_(context_, check_system_call(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")) {
   spawn_task(receive_reports());
   spawn_task(poll_telemetry());
@@ -110,8 +118,12 @@ Awaitable<SetpointOutcome> FrontEnd::submit_setpoint(SetpointSubmission submissi
   }
   if (outcome.reply.result == SetpointResult::kAcknowledged)
     model_.add_acknowledgement(unit, {outcome.reply.version, value_pu, mode});
-  if (outcome.reply.result == SetpointResult::kUnknown && !request_id.empty() && request.kind != AttemptKind::kRetry)
-    unknown_requests_.add_result(request, known_version, outcome.reply_time_ns);
+  if (outcome.reply.result == SetpointResult::kUnknown && !request_id.empty() && request.kind != AttemptKind::kRetry) {
+    // A gateway that has not heard the unit since its boot can tell an older setpoint only by its version's time.
+    const std::uint64_t unit_version =
+        model_.summarize_unit(unit).status ? known_version : get_time_version(model_.get_plant().timing, start_ns);
+    unknown_requests_.add_result(request, unit_version, outcome.reply_time_ns);
+  }
   // A client that never learns a generated id cannot have it applied after the refusal.
   if (outcome.reply.result == SetpointResult::kRefused) outcome.request_id = request_id;
   statistics_.add_result(outcome.reply.result, outcome.latency_ns);
@@ -127,19 +139,25 @@ Awaitable<std::optional<Setpoint>> FrontEnd::read_setpoint(UnitId unit, WallTime
 
 Awaitable<bool> FrontEnd::is_superseded_in_pause(UnitId unit, WallTime arrival_time) {
   record_versions_before_pause();
-  if (arrival_time > resume_time_) co_return false;
-  const WallTime resume_time = resume_time_;
-  const std::uint64_t previous_version = versions_before_pause_[unit];
+  last_arrival_times_[unit] = std::max(last_arrival_times_[unit], arrival_time);
+  const auto pause = versions_before_pauses_.lower_bound(arrival_time);
+  if (pause == versions_before_pauses_.end()) co_return false;
+  const WallTime resume_time = versions_before_pauses_.rbegin()->first;
+  if (resume_time > arrival_time + kMaxWaitInPause) co_return true;
+  const std::uint64_t previous_version = pause->second[unit];
   const std::optional<Setpoint> setpoint = co_await read_setpoint(unit, arrival_time);
   // After another stop, the result of the read can be outdated.
-  co_return !setpoint || setpoint->version > previous_version || get_resume_time() != resume_time;
+  co_return !setpoint || setpoint->version > previous_version || get_resume_time() != resume_time ||
+      last_arrival_times_[unit] > arrival_time;
 }
 
 void FrontEnd::record_versions_before_pause() {
-  const WallTime previous_time = std::exchange(resume_time_, get_resume_time());
-  if (resume_time_ <= previous_time + kMaxRequestAge) return;
-  for (std::size_t unit = 0; unit < versions_before_pause_.size(); ++unit)
-    versions_before_pause_[unit] = get_known_version(model_, unit);
+  const auto [pause, is_new] = versions_before_pauses_.try_emplace(get_resume_time());
+  if (!is_new) return;
+  for (UnitId unit = 0; unit < model_.get_plant().layout.unit_count; ++unit)
+    pause->second.push_back(get_known_version(model_, unit));
+  versions_before_pauses_.erase(versions_before_pauses_.begin(),
+                                versions_before_pauses_.lower_bound(pause->first - kMaxWaitInPause));
 }
 
 Awaitable<std::shared_ptr<FrontEnd::PendingRequest>> FrontEnd::execute_request(ClientRequest request,

@@ -101,9 +101,9 @@ class FrontEnd {
     Setpoint committed_setpoint;
   };
 
-  /// Returns whether a request has waited in a stopped process, and `unit` may have got a setpoint since the stop.
+  /// Returns whether a request has waited in a stopped process, and a newer write for `unit` may exist.
   [[nodiscard]] Awaitable<bool> is_superseded_in_pause(UnitId unit, WallTime arrival_time);
-  /// Call it before each change of the model's setpoints, and before reading versions_before_pause_.
+  /// Call it before each change of the model's setpoints, and before reading versions_before_pauses_.
   void record_versions_before_pause();
   /// Returns the finished request, which has a reply.
   [[nodiscard]] Awaitable<std::shared_ptr<PendingRequest>> execute_request(ClientRequest request,
@@ -123,10 +123,10 @@ class FrontEnd {
   PlantModel model_;
   SetpointStatistics statistics_;
   UnknownRequestLog unknown_requests_;
-  /// The last result of get_resume_time().
-  WallTime resume_time_;
-  /// By UnitId, the model's version before every stop of this process in which an unexpired request can have waited.
-  std::vector<std::uint64_t> versions_before_pause_;
+  /// For each recent result of get_resume_time(), the model's versions before that stop, by UnitId.
+  std::map<WallTime, std::vector<std::uint64_t>> versions_before_pauses_;
+  /// By UnitId, the latest arrival time of a write.
+  std::vector<WallTime> last_arrival_times_;
   nlohmann::json telemetry_ = nlohmann::json::object();
   boost::asio::io_context context_{1};
   /// An eventfd.

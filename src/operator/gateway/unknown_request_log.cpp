@@ -10,8 +10,7 @@ constexpr TimeNs kMaxFailoverDelayNs = kSecond;
 }  // namespace
 
 void UnknownRequestLog::add_result(const ClientRequest& request, std::uint64_t unit_version, TimeNs time_ns) {
-  const auto [entry, is_new] = entries_.try_emplace({request.unit, request.request_key}, Entry{unit_version});
-  entry->second.last_result_time_ns = time_ns;
+  const auto [entry, is_new] = entries_.try_emplace({request.unit, request.request_key}, Entry{unit_version, time_ns});
   if (is_new) keys_.push_back(entry->first);
   if (keys_.size() <= kCapacity) return;
   entries_.erase(keys_.front());
@@ -21,7 +20,7 @@ void UnknownRequestLog::add_result(const ClientRequest& request, std::uint64_t u
 bool UnknownRequestLog::is_superseded(const ClientRequest& request, std::uint64_t unit_version, TimeNs time_ns) const {
   const auto entry = entries_.find({request.unit, request.request_key});
   return entry != entries_.end() && unit_version > entry->second.first_unit_version &&
-         time_ns - entry->second.last_result_time_ns > kMaxFailoverDelayNs;
+         time_ns - entry->second.first_result_time_ns > kMaxFailoverDelayNs;
 }
 
 }  // namespace peerex

@@ -16,7 +16,7 @@ class UnknownRequestLog {
  public:
   /// Records that an attempt has ended as unknown. Evicts the oldest id if the log is full.
   void add_result(const ClientRequest& request, std::uint64_t unit_version, TimeNs time_ns);
-  /// Returns whether the client had stopped repeating `request`, and the unit has got a newer setpoint since the first
+  /// Returns whether `request` is too late for a failover, and the unit has got a newer setpoint since the first
   /// recorded attempt.
   [[nodiscard]] bool is_superseded(const ClientRequest& request, std::uint64_t unit_version, TimeNs time_ns) const;
 
@@ -26,7 +26,7 @@ class UnknownRequestLog {
 
   struct Entry {
     std::uint64_t first_unit_version = 0;
-    TimeNs last_result_time_ns = 0;
+    TimeNs first_result_time_ns = 0;
   };
 
   std::map<Key, Entry> entries_;
