@@ -7,6 +7,8 @@ import os
 import struct
 import tarfile
 import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
@@ -166,18 +168,43 @@ class EarlierReleaseGateway(BaseHTTPRequestHandler):
             self.send_document(200, {"result": "acknowledged", "version": 32})
 
 
-def test_command_writes_to_a_running_plant_of_an_earlier_release():
+@contextmanager
+def serve_mock_gateway(handler: type[BaseHTTPRequestHandler]) -> Iterator[None]:
     with tarfile.open(Path(__file__).with_name("plant_version_2.tar.xz")) as archive:
         archive.extractall()
     Path("plant/operator/token").write_text("0" * 32)
     lock = os.open("plant/operator", os.O_RDONLY)
     fcntl.flock(lock, fcntl.LOCK_EX)
-    with HTTPServer(("127.0.0.1", 0), EarlierReleaseGateway) as server:
+    with HTTPServer(("127.0.0.1", 0), handler) as server:
         path = Path("plant/operator/plant.json")
         state = json.loads(path.read_text())
         state["endpoints"] |= {"http_port": server.server_port, "gateway_count": 1}
         path.write_text(json.dumps(state))
         threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield
+        server.shutdown()
+    os.close(lock)
+
+
+def test_command_declares_its_retry_after_a_timeout():
+    attempts = []
+
+    class StalledGateway(EarlierReleaseGateway):
+        def do_POST(self) -> None:
+            attempts.append(json.loads(self.rfile.read(int(self.headers["Content-Length"]))).get("attempt"))
+            if len(attempts) == 1:
+                # Returns when the command closes the connection.
+                self.rfile.read()
+            else:
+                self.send_document(200, {"result": "acknowledged", "version": 32})
+
+    with serve_mock_gateway(StalledGateway):
+        run_peerex("setpoint", "u01", 1.003, "--directory", "plant")
+    assert attempts == ["first", "retry"]
+
+
+def test_command_writes_to_a_running_plant_of_an_earlier_release():
+    with serve_mock_gateway(EarlierReleaseGateway):
         command = ["setpoint", "u01", 1.003, "--directory", "plant"]
         assert "version 32" in run_peerex(*command).stdout
         result = run_peerex(*command, "--request-id", "shift-42", "--attempt", "retry", expected_status=2)
@@ -185,8 +212,6 @@ def test_command_writes_to_a_running_plant_of_an_earlier_release():
         run_peerex(*command, "--request-id", "px-32-command-current")
         result = run_peerex(*command, "--request-id", "px-3-command-superseded", expected_status=3)
         assert "request_id_expired" in result.stderr
-        server.shutdown()
-    os.close(lock)
 
 
 def test_value_that_no_run_can_have_applied_is_refused_without_a_quorum():

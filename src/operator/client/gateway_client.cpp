@@ -133,10 +133,13 @@ json GatewayClient::write_setpoint(const std::string& unit_name, json request) {
     request["attempt"] = "retry";
   }
   const std::string path = "units/" + encode_url_component(unit_name) + "/setpoint";
+  const auto start_time = std::chrono::steady_clock::now();
   bool is_unwritten = true;
   json reason = get_name(ReplyReason::kTimeout);
   for (int attempt = 0; attempt < kSetpointAttemptCount; ++attempt, select_next_gateway()) {
     if (!is_unwritten && request.value("attempt", "") == "first") request.erase("attempt");
+    // By now the user may have written a newer setpoint elsewhere.
+    if (is_generated && std::chrono::steady_clock::now() >= start_time + kRequestTimeout) request["attempt"] = "retry";
     std::optional<Response> response = send_request(path, kRequestTimeout, format_json(request));
     if (response && response->status == 400 && is_attempt_key_unknown(response->body)) {
       if (is_declared_retry) {
