@@ -35,6 +35,8 @@ that took part then knows the version, so the breach of `version_not_newer` cann
 - Ancestry. Only the survivor can tell those two cases apart, by whether the lower version preceded its own. Any number of setpoints can
   lie between the two, so a bounded store decides only some cases.
 
-**Cost.** A spare bit of the peer state. One or two syncs on each gateway for a setpoint, which nothing awaits, and 24 bytes in each frame of notices.
+**Cost.** A spare bit of the peer state. One or two syncs on each gateway for a setpoint, and 24 bytes in each frame of notices.
+No request awaits those syncs in plant time. But plant time waits for every real sync, so a gateway's stalled disk now holds the plant at the
+next setpoint, not only at the next alarm; a model that tested this fix showed that.
 
 **Test.** `tests/system/test_leading_versions.py`, with expected failures for the open cases.

@@ -100,7 +100,7 @@ def test_write_in_one_of_frequent_pauses_is_accepted_after_an_earlier_one():
                 return client.makefile("rb").read(8)[7] == 16
 
         # On a loaded machine, a pause can outlast the limit on the wait.
-        wait_until(lambda: all(write_in_pause() for _ in range(3)))
+        wait_until(lambda: all(write_in_pause() for _ in range(3)), TIMEOUT_S)
 
 
 def test_pipelined_write_on_an_idle_connection_is_accepted():
