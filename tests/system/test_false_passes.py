@@ -24,8 +24,9 @@ def test_link_noise_does_not_excuse_the_losses_of_a_full_queue(loss_ratio, verdi
     assert ("lost", verdict) in {(violation["clause"], violation["verdict"]) for violation in violations}
 
 
-def test_negligible_link_noise_does_not_excuse_a_deviation_from_the_twin():
-    assert "from the twin's" in run_unit(3000, "sensor.noise_rms_pu = 0.02", [make_trunk_noise(1e-12)], 1)
+@pytest.mark.parametrize("events", [[], ['{at_ms = 0, type = "link_down", target = "a.hall/up"}']])
+def test_negligible_link_noise_does_not_excuse_a_deviation_from_the_twin(events):
+    assert "from the twin's" in run_unit(3000, "sensor.noise_rms_pu = 0.02", [make_trunk_noise(1e-12), *events], 1)
 
 
 @pytest.mark.parametrize("period_ms", [1000, 9000])

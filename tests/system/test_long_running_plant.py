@@ -19,6 +19,7 @@ def test_verdict_covers_a_breach_whose_history_is_deleted():
     report = read_report("plant")
     retained_from_us = float(plant.export_table("machines")[0]["time_us"])
     assert 1e6 < retained_from_us and report["plant_ms"] - retained_from_us / 1e3 < 45_000
+    assert "retention has deleted" in run_peerex("export", "plant", "alarms").stderr
     assert "the verdict is now outside" in Path("plant/operator/log").read_text()
     run_peerex("run", scenario, *SMALL_PLANT, "--runtime", "inprocess", "--set", "duration_ms=2000", "--output", "run",
                expected_status=1)
