@@ -176,10 +176,12 @@ void StoredRun::recover_run() try {
         "{} has a damaged time: {} rows cannot cover {:.3f} to {:.3f} ms. Without that file the other rows can be read",
         get_row_buffer_path(directory_).string(), history.row_count, to_ms(start_ns), to_ms(end_ns));
   }
-  if (const auto missing = find_missing_interval(history, cycle_ns); missing && damage_.empty()) {
-    damage_.push_back(fmt::format("{} lacks a segment or a part of one. Missing: rows between {:.3f} and {:.3f} ms",
-                                  get_history_directory(directory_).string(), to_ms(missing->start_ns),
-                                  to_ms(missing->end_ns)));
+  if (const auto missing = find_missing_interval(history, cycle_ns)) {
+    const bool has_cause = !damage_.empty();
+    if (!has_cause) damage_.push_back(get_history_directory(directory_).string() + " lacks a segment or a part of one");
+    damage_.back() +=
+        fmt::format("{}. Missing: rows between {:.3f} and {:.3f} ms", has_cause ? ". The history has a gap" : "",
+                    to_ms(missing->start_ns), to_ms(missing->end_ns));
   }
   history_ = std::make_unique<HistoryReader>(std::move(history), get_history_directory(directory_));
 } catch (const std::runtime_error& error) {

@@ -246,6 +246,14 @@ TEST_F(KilledRun, ReportsASegmentThatWasDeletedWithItsIndex) {
   EXPECT_TRUE(reports_damage("lacks a segment"));
 }
 
+TEST_F(KilledRun, ReportsAMissingSegmentBesideOtherDamage) {
+  remove(segment_path);
+  remove(index_path);
+  write_at(open_file(buffer_path, O_WRONLY), sizeof(RowBufferHeader), get_bytes(kUnusedRowTimeNs));
+  EXPECT_TRUE(reports_damage("times out of order"));
+  EXPECT_TRUE(reports_damage("Missing: rows between"));
+}
+
 TEST_F(KilledRun, ReadsRecoveryFormatVersion1) {
   for (const std::filesystem::path& path : std::filesystem::directory_iterator(segment_path.parent_path())) {
     if (path.extension() != kIndexLogExtension) continue;
