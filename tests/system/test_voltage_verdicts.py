@@ -9,6 +9,8 @@ from running_plant import start_plant
 
 UNLOADED = "generator.breaker_closed = false\n"
 ISLAND_EVENTS = [f'{{at_ms = 1100, type = "line_trip", line = {line}}}' for line in (1, 2)]
+NOISY_STABILISER = ('regulator = {pss_model = "IEEEST", ieeest_input = "speed", ieeest_ks = 3, ieeest_t1 = 0.3, '
+                    "ieeest_t2 = 0.05, ieeest_t4 = 0}")
 CUT_FROM_TWO_PEERS = 'type = "isolate", target = "u01.c2", from = "u01.c[34]"'
 STABLE_TUNING = "temporary_droop_pu = 0.8, tr = 12"
 UNSTABLE_TUNING = "temporary_droop_pu = 0.1, tr = 0.5"
@@ -136,9 +138,29 @@ def test_controller_with_one_noisy_sensor_and_one_peer_rejoins_twenty_times_a_se
     test_noisy_joiner_matches_despite_a_marginal_sensor_or_unheard_peers("2-6", CUT_FROM_TWO_PEERS, 50)
 
 
+def make_isolation(node: str, peers: str, direction: str = "both") -> str:
+    return f'{{at_ms = 100, type = "isolate", target = "u01.{node}", from = "u01.{peers}", direction = "{direction}"}}'
+
+
+@pytest.mark.parametrize("sensors, isolations", [
+    ("s[2-6]", [("c2", "c4", "out")]), ("s[3-6]", [("s1", "c4")]),
+    pytest.param("s[3-6]", [("c2", "c[34]", "out"), ("s2", "c[14]")], marks=pytest.mark.xfail(
+        strict=True, reason="the joiner follows the peer with the most sensors, which does not hear it"))])
+def test_noisy_joiner_matches_although_a_driver_cannot_take_its_turn(sensors, isolations):
+    pause = ('{at_ms = 200, type = "pause", target = "u01.c2", duration_ms = 50, repeat_count = 6, '
+             "repeat_interval_ms = 500}")
+    run_unit(3000, "sensor.noise_rms_pu = 0.002",
+             [make_isolation("c2", sensors), pause, *(make_isolation(*isolation) for isolation in isolations)])
+
+
+def test_turns_for_a_joiner_stop_if_a_bridge_fires_them():
+    run_unit(3000, f"plant.bridges_per_unit = 2\n{NOISY_STABILISER}",
+             [make_isolation("c2", "s[2-6]"), make_isolation("b1", "c[234]"),
+              '{at_ms = 200, type = "clock_error", target = "u01.c2", offset_us = 600}'])
+
+
 def test_lossy_joiner_with_one_sensor_does_not_swing_the_field():
-    run_unit(5000, 'seed = 24\nregulator = {pss_model = "IEEEST", ieeest_input = "speed", ieeest_ks = 3, '
-                   "ieeest_t1 = 0.3, ieeest_t2 = 0.05, ieeest_t4 = 0}",
+    run_unit(5000, f"seed = 24\n{NOISY_STABILISER}",
              ['{at_ms = 100, type = "isolate", target = "u01.c2", from = "u01.s[2-6]"}',
               '{at_ms = 200, type = "link_noise", target = "u01.c2/*", loss_ratio = 0.8}'])
 

@@ -19,6 +19,15 @@ constexpr Cycle kMaxSharedCycleCount = 16;
 constexpr Cycle kMinSharedCycleCount = 6;
 /// Three drivers spend none of it on a joiner whose links are too lossy to follow them for this many cycles in a row.
 constexpr Cycle kMinRequestCycleCount = 2;
+/// A joiner that a whole burst has not helped gets only turns until it has asked for this long.
+constexpr Cycle kMaxRequestCycleCount = 4096;
+/// A driver takes no turn for this long after one that was not outvoted, as beside a wrong peer or a cut-off bridge.
+constexpr Cycle kTurnSuspensionCycles = 512;
+
+bool has_fired_no_peer_command(const ReplicaInput& input) {
+  return input.witness != nullptr && (input.witness->heard_mask & input.own_mask) != 0 &&
+         std::ranges::count(input.driving_peers, double{input.witness->fired_command}, &PeerState::command) == 0;
+}
 
 /// Returns the number of driving peers with a lower controller index.
 int get_driver_rank(const ReplicaInput& input) {
@@ -99,26 +108,39 @@ std::uint8_t SensorInputs::share_with_reference_peer(const ReplicaInput& input, 
 }
 
 void SensorInputs::share_with_joiner(ReplicaInput& input, SelectedMeasurement& selected) {
+  if (last_turn_cycle_ == input.cycle - 1 && has_fired_no_peer_command(input)) fired_turn_cycle_ = input.cycle;
   const PeerState* const joiner = select_served_joiner(input);
   if (joiner == nullptr || joiner->missing_sensor_mask == 0) return;
-  if (std::exchange(last_request_cycle_, input.cycle) != input.cycle - 1) first_request_cycle_ = input.cycle;
+  if (requests_.last_cycle != input.cycle - 1 || requests_.cycle_count == kMaxRequestCycleCount) requests_ = {};
+  requests_.last_cycle = input.cycle;
+  ++requests_.cycle_count;
+
   constexpr int kDriverCount = kControllersPerUnit - 1;
-  const bool is_only_joiner = input.driving_peers.size() + 1 == kDriverCount;
-  if (is_only_joiner && joiner->hears_all_peers) {
+  if (input.driving_peers.size() + 1 != kDriverCount) {
+    spend_budget(*joiner, input.cycle, selected);
+  } else if (!joiner->hears_all_peers) {
+    input.keeps_own_state =
+        requests_.cycle_count > kMinRequestCycleCount && spend_budget(*joiner, input.cycle, selected);
+  } else if (requests_.cycle_count > kDriverCount && requests_.budget_cycle_count < kMaxSharedCycleCount &&
+             spend_budget(*joiner, input.cycle, selected)) {
+    // A round of turns gives no match if one driver does not hear the joiner, or one of its sensors.
+    ++requests_.budget_cycle_count;
+  } else if ((input.cycle - get_driver_rank(input)) % kDriverCount == 0 &&
+             (input.cycle < fired_turn_cycle_ || input.cycle >= fired_turn_cycle_ + kTurnSuspensionCycles)) {
     // Taking turns needs no budget, because the other two drivers outvote this command and state.
-    if ((input.cycle - get_driver_rank(input)) % kDriverCount == 0)
-      omit_sensors(joiner->missing_sensor_mask, input.cycle, false, selected);
-    return;
+    if (omit_sensors(joiner->missing_sensor_mask, input.cycle, false, selected)) last_turn_cycle_ = input.cycle;
   }
-  if (is_only_joiner && input.cycle - first_request_cycle_ < kMinRequestCycleCount) return;
-  const Cycle empty_cycle = input.cycle + kMaxSharedCycleCount * kSharingIntervalCycles;
+}
+
+bool SensorInputs::spend_budget(const PeerState& joiner, Cycle cycle, SelectedMeasurement& selected) {
+  const Cycle empty_cycle = cycle + kMaxSharedCycleCount * kSharingIntervalCycles;
   // A clock can step back.
   sharing_refill_cycle_ = std::min(sharing_refill_cycle_, empty_cycle);
   has_budget_ =
       sharing_refill_cycle_ + (has_budget_ ? 1 : kMinSharedCycleCount) * kSharingIntervalCycles <= empty_cycle;
-  if (!has_budget_ || !omit_sensors(joiner->missing_sensor_mask, input.cycle, false, selected)) return;
-  sharing_refill_cycle_ = std::max(sharing_refill_cycle_, input.cycle) + kSharingIntervalCycles;
-  input.keeps_own_state = is_only_joiner;
+  if (!has_budget_ || !omit_sensors(joiner.missing_sensor_mask, cycle, false, selected)) return false;
+  sharing_refill_cycle_ = std::max(sharing_refill_cycle_, cycle) + kSharingIntervalCycles;
+  return true;
 }
 
 std::uint8_t SensorInputs::get_outlier_mask(const SelectedMeasurement& selected) const {

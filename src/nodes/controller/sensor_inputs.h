@@ -34,10 +34,20 @@ class SensorInputs {
   [[nodiscard]] std::uint8_t share_sensors(ReplicaInput& input, bool is_joining, SelectedMeasurement& selected);
 
  private:
+  /// Consecutive cycles in which a joiner missed sensors.
+  struct RequestSeries {
+    Cycle last_cycle = kNoCycle;
+    Cycle cycle_count = 0;
+    /// Those in which the budget replaced the turns.
+    Cycle budget_cycle_count = 0;
+  };
+
   /// The joiner's side of share_sensors(). Returns reference_mask_.
   std::uint8_t share_with_reference_peer(const ReplicaInput& input, SelectedMeasurement& selected);
   /// The driving controller's side. It sets input.keeps_own_state.
   void share_with_joiner(ReplicaInput& input, SelectedMeasurement& selected);
+  /// Leaves out the sensors that `joiner` misses, if the budget allows. Returns whether it did.
+  bool spend_budget(const PeerState& joiner, Cycle cycle, SelectedMeasurement& selected);
   /// Bit k: `selected` has no sample of sensor k.
   [[nodiscard]] std::uint8_t get_missing_mask(const SelectedMeasurement& selected) const;
   /// Bit k: the voltage of sensor k differs from that of `selected` by more than noise.
@@ -55,9 +65,10 @@ class SensorInputs {
   double max_noise_pu_;
   /// When the budget for leaving sensors out is full again.
   Cycle sharing_refill_cycle_ = kNoCycle;
-  /// The bounds of the latest series of cycles in which a joiner missed sensors.
-  Cycle first_request_cycle_ = kNoCycle;
-  Cycle last_request_cycle_ = kNoCycle;
+  RequestSeries requests_;
+  Cycle last_turn_cycle_ = kNoCycle;
+  /// When a witness last showed that this controller's turn was not outvoted.
+  Cycle fired_turn_cycle_ = kNoCycle;
   bool has_budget_ = true;
   /// The sensors that this controller, while it joins, leaves out for its reference peer.
   std::uint8_t reference_mask_ = 0;
