@@ -93,6 +93,8 @@ FreshnessChecker::FreshnessChecker(const UnitEvidence& evidence, NodeId bridge, 
 }
 
 void FreshnessChecker::add_firing(Cycle cycle, const Firing& firing) {
+  // A bridge begins a new order after a command that a wrong clock had put ahead of true time.
+  if (last_command_cycle_ >= cycle && firing.command_cycle < cycle) last_command_cycle_ = kNoCycle;
   if (cycle >= next_cycle_ && cycle < end_cycle_) {
     add_missing_rows(cycle);
     add_cycle(find_miss_reason(firing, last_command_cycle_));

@@ -25,24 +25,26 @@ IntervalSet find_voltage_shortages(const UnitEvidence& evidence, NodeId controll
   return find_overlaps(excluded, 2) - has_voltage;
 }
 
-/// Returns when the peers take a new setpoint in each of many consecutive cycles, and a gateway cannot reach
+/// Returns when the peers take a new setpoint in each of many consecutive cycles, and a gateway reaches them but not
 /// `controller`. It then learns each one a cycle after them, and so never has the equal setpoint that a match requires.
 IntervalSet find_unheard_setpoint_streams(const UnitEvidence& evidence, NodeId controller) {
-  IntervalSet outages;
-  for (int index = 0; index < evidence.station.layout.gateway_count; ++index) {
-    outages |= evidence.station.faults.find_outages(
-        evidence.station.layout.get_node(NodeRole::kGateway, kNoUnit, index), controller);
-  }
-  IntervalSet streams;
+  const StationEvidence& station = evidence.station;
+  IntervalSet unheard_streams;
   for (const ControllerTrace& peer : evidence.controllers) {
     IntervalSet changes;
     for (const DrivingSpan& span : peer.driving_spans)
       changes.add({span.start_ns, span.start_ns + evidence.cycle_ns * 3 / 2});
+    IntervalSet streams;
     for (const TimeInterval& interval : changes) {
       if (interval.get_duration_ns() > kMinStreamCycleCount * evidence.cycle_ns) streams.add(interval);
     }
+    for (int index = 0; index < station.layout.gateway_count; ++index) {
+      const NodeId gateway = station.layout.get_node(NodeRole::kGateway, kNoUnit, index);
+      unheard_streams |= (streams & station.faults.find_outages(gateway, controller)) -
+                         station.faults.find_outages(gateway, peer.node) - station.faults.get_node(gateway).stopped;
+    }
   }
-  return streams & outages;
+  return unheard_streams;
 }
 
 class RejoinChecker {

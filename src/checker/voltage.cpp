@@ -300,7 +300,9 @@ class VoltageChecker {
   }
 
   void check_damping(TimeInterval cycle, const MachineObservation& row, double allowance_pu, double deviation_pct) {
-    const double max_speed_pu = kSpeedBandPu + kSpeedPerVoltage * allowance_pu;
+    // A limiter that takes the unit off its setpoint moves the load angle as a setpoint change does.
+    const double limited_pu = state_.below_setpoint.excess_pu + state_.above_setpoint.excess_pu;
+    const double max_speed_pu = kSpeedBandPu + kSpeedPerVoltage * (allowance_pu + limited_pu);
     const double slip_pu = allowance_.get_slip_pu();
     const bool is_too_fast = row.breaker_closed != 0 && !(std::abs(slip_pu) <= max_speed_pu);
     const std::optional<double> voltage_swing_pu =

@@ -159,6 +159,27 @@ def test_turns_for_a_joiner_stop_if_a_bridge_fires_them():
               '{at_ms = 200, type = "clock_error", target = "u01.c2", offset_us = 600}'])
 
 
+def test_gateway_that_reaches_no_controller_does_not_excuse_a_slow_rejoin():
+    # The joiner cannot match, because the only peer that hears it lacks one of its sensors.
+    events = ['{at_ms = 50, type = "isolate", target = "gateway2"}', make_isolation("c2", "s[3-6]"),
+              make_isolation("c2", "c[34]", "out"), make_isolation("s2", "c[14]"),
+              '{at_ms = 300, type = "pause", target = "u01.c2", duration_ms = 5}']
+    run_unit(1500, "sensor.noise_rms_pu = 0.004\noperators = {rate_per_s = 4000, step_pu = 1e-5}", events, 1)
+    assert json.loads(Path("run/report.json").read_text())["promises"]["rejoin"]["verdict"] == "fail"
+
+
+def test_first_command_of_a_new_order_is_no_repetition():
+    run_unit(1500, "seed = 3",
+             ['{at_ms = 10, type = "clock_error", target = "u01.*", offset_us = 150000, duration_ms = 20}',
+              '{at_ms = 81, type = "pause", target = "u01.b1", duration_ms = 5}'])
+
+
+def test_runback_of_a_limiter_explains_the_swing_of_the_load_angle():
+    settings = ("seed = 2428\ngenerator = {active_power_pu = 0.95, setpoint_pu = 1.06}\ngrid.fluctuation_pu = 0\n"
+                "regulator = {droop_pu = 0.05, scl_time_s = 0.5, scl_limit_pu = 0.865}")
+    assert "Verdict: outside" in run_unit(12000, settings, [], 1)
+
+
 def test_lossy_joiner_with_one_sensor_does_not_swing_the_field():
     run_unit(5000, f"seed = 24\n{NOISY_STABILISER}",
              ['{at_ms = 100, type = "isolate", target = "u01.c2", from = "u01.s[2-6]"}',
@@ -194,13 +215,15 @@ def test_step_of_all_clocks_is_beyond_the_premise_until_the_bridges_can_fire():
     assert json.loads(Path("run/report.json").read_text())["recovery"] == "recovered"
 
 
-@pytest.mark.parametrize("fault", ['at_ms = 40, type = "crash", target = "u01.b*", duration_ms = 5',
-                                   'at_ms = 130, type = "crash", target = "u01.c[1-3]", duration_ms = 300',
-                                   'at_ms = 130, type = "pause", target = "u01.b*", duration_ms = 200',
-                                   'at_ms = 200, type = "pause", target = "u01.b1", duration_ms = 200'])
-def test_bridges_count_out_of_order_commands_only_while_they_receive_them(fault):
+@pytest.mark.parametrize("fault, expected_verdict", [
+    ('at_ms = 40, type = "crash", target = "u01.b*", duration_ms = 5', "pass"),
+    ('at_ms = 130, type = "crash", target = "u01.c[1-3]", duration_ms = 300', "pass"),
+    ('at_ms = 130, type = "pause", target = "u01.b*", duration_ms = 200', "outside"),
+    ('at_ms = 200, type = "pause", target = "u01.b1", duration_ms = 200', "pass")])
+def test_bridges_count_out_of_order_commands_only_while_they_receive_them(fault, expected_verdict):
     step = '{at_ms = 10, type = "clock_error", target = "u01.*", offset_us = 5000000, duration_ms = 150}'
-    assert "Verdict: outside" in run_unit(3000, "", [step, f"{{{fault}}}"], 1)
+    summary = run_unit(3000, "", [step, f"{{{fault}}}"], int(expected_verdict != "pass"))
+    assert f"Verdict: {expected_verdict}" in summary
 
 
 @pytest.mark.parametrize("events", [[], ['{at_ms = 0, type = "crash", target = "u01.s[12]", duration_ms = 50}']])
