@@ -48,9 +48,10 @@ class Hosts:
         self.modbus_port = self.http_port + 2
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.scenario_arguments: list[object] = []
+        self.failure_timeout_ms = 1000
 
     def list_arguments(self, name: str) -> list[object]:
-        placement = self.proxy.write_placement(name, "failure_timeout_ms = 1000", {})
+        placement = self.proxy.write_placement(name, f"failure_timeout_ms = {self.failure_timeout_ms}", {})
         if not self.uses_proxy:
             numbers = itertools.count(2)
             placement.write_text(re.sub(r"127\.0\.0\.\d", lambda _: f"127.0.0.{next(numbers)}", placement.read_text()))

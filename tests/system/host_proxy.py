@@ -1,10 +1,13 @@
 """Joins hosts on loopback through a proxy that can damage their traffic."""
 
 import functools
+import glob
 import itertools
+import os
 import random
 import select
 import socket
+import struct
 import subprocess
 import threading
 from collections.abc import Iterable, Iterator
@@ -33,6 +36,31 @@ def bind_port() -> tuple[socket.socket, socket.socket]:
             udp_socket.close()
 
 
+def find_peer_inode(connection: socket.socket) -> int | None:
+    """Returns the inode of the local socket at the other end, from sock_diag(7). `ss -p` reads the descriptors of all
+    processes, which on a loaded machine takes longer than a host waits for a handshake."""
+    netlink_sock_diag, sock_diag_by_family, request_flag, inode_offset = 4, 20, 1, 84
+    (source, source_port), (destination, destination_port) = connection.getpeername(), connection.getsockname()
+    request = (struct.pack("=BBxxi", socket.AF_INET, socket.IPPROTO_TCP, -1)
+               + struct.pack("!HH16s16s4xq", source_port, destination_port, socket.inet_aton(source),
+                             socket.inet_aton(destination), -1))
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, netlink_sock_diag) as netlink:
+        netlink.send(struct.pack("=IHH8x", 16 + len(request), sock_diag_by_family, request_flag) + request)
+        reply = netlink.recv(4096)
+    is_found = struct.unpack_from("=4xH", reply)[0] == sock_diag_by_family
+    return struct.unpack_from("=I", reply, inode_offset)[0] if is_found else None
+
+
+def withhold_bytes(source: socket.socket, data: bytes) -> bytes:
+    """Returns no bytes once `source` is closed, or all of them once it is idle. Only a connection for steps gets idle.
+    It must continue, because its host would wait for ever for the reply to data that the proxy has acknowledged."""
+    while select.select([source], [], [], TCP_USER_TIMEOUT_S)[0]:
+        if not (later_data := source.recv(65536)):
+            return b""
+        data += later_data
+    return data
+
+
 class Proxy(threading.Thread):
     """Forwards datagrams and connections from 127.0.0.1:PORT to the host at 127.0.0.2:PORT."""
 
@@ -50,7 +78,7 @@ class Proxy(threading.Thread):
         self.udp_blocked_host = ""
         # This host can send datagrams but receives none. Its connections stall, as they do without acknowledgements.
         self.unreachable_host = ""
-        # A connection to this host stalls for good at its first 1,400 bytes in a row, in either direction.
+        # A session's connection to this host stalls for good at its first 1,400 bytes in a row, in either direction.
         self.black_hole_host = ""
         # A connection of such a host stalls at its first packet of more bytes, until the sender's TCP_USER_TIMEOUT.
         self.host_mtus: dict[str, int] = {}
@@ -91,9 +119,12 @@ class Proxy(threading.Thread):
     def find_client_host(self, client: socket.socket) -> str:
         """Returns the name of the host that has the other end of `client`, or an empty string."""
         with suppress(OSError):
-            command = ["ss", "-Htnp", "src", ":%d" % client.getpeername()[1], "dst", ":%d" % client.getsockname()[1]]
-            owners = subprocess.run(command, capture_output=True, text=True).stdout
-            return next((name for name, pid in self.process_ids.items() if f"pid={pid}," in owners), "")
+            target = f"socket:[{find_peer_inode(client)}]"
+            for name, process_id in list(self.process_ids.items()):
+                for path in glob.glob(f"/proc/{process_id}/fd/*"):
+                    with suppress(OSError):
+                        if os.readlink(path) == target:
+                            return name
         return ""
 
     def forward_connection(self, client: socket.socket, server_host: str) -> None:
@@ -110,6 +141,7 @@ class Proxy(threading.Thread):
 
         def copy_bytes(source: socket.socket, destination: socket.socket) -> None:
             destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            carries_steps = False
             with suppress(OSError):
                 while True:
                     data = source.recv(65536)
@@ -119,9 +151,8 @@ class Proxy(threading.Thread):
                         self.stop_event.wait(TCP_USER_TIMEOUT_S)
                         source.shutdown(socket.SHUT_RDWR)
                         break
-                    if server_host == self.black_hole_host and len(data) > 1400:
-                        while data:
-                            data = source.recv(65536)
+                    if server_host == self.black_hole_host and len(data) > 1400 and not carries_steps:
+                        carries_steps = bool(data := withhold_bytes(source, data))
                     if not data:
                         break
                     split_index = len(data) // 2 if self.generator.random() < self.fault_ratio else 0

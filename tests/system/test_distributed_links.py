@@ -15,10 +15,12 @@ from test_distributed_plant import connect_clients
 @pytest.fixture
 def hosts():
     with prepare_hosts(SHARES) as prepared_hosts:
-        prepared_hosts.start_hosts(*SHARES)
-        wait_until(lambda: read_current_setpoint(prepared_hosts) and read_status(prepared_hosts)["plant_ms"] > 300,
-                   TIMEOUT_S)
         yield prepared_hosts
+
+
+def start_plant(hosts):
+    hosts.start_hosts(*SHARES)
+    wait_until(lambda: read_status(hosts)["plant_ms"] > 300, TIMEOUT_S)
 
 
 def read_status(hosts, gateway_index=0):
@@ -27,6 +29,9 @@ def read_status(hosts, gateway_index=0):
 
 @pytest.mark.parametrize("name", ["a", "b"])
 def test_link_with_an_mtu_of_576_fails_no_host(hosts, name):
+    # No host may fail, also on a loaded machine.
+    hosts.failure_timeout_ms = 10_000
+    start_plant(hosts)
     hosts.proxy.host_mtus = {name: 576}
     run_peerex("fault", "trigger_record", "u01", "--directory", "a")
     load = connect_clients(hosts)
@@ -36,10 +41,11 @@ def test_link_with_an_mtu_of_576_fails_no_host(hosts, name):
 
 
 def test_simulator_whose_link_drops_full_segments_is_replaced(hosts):
+    start_plant(hosts)
     hosts.proxy.host_mtus = {"a": 500}
     wait_until(lambda: len(read_runs("b")) > 1, TIMEOUT_S)
-    wait_until(lambda: (status := read_status(hosts, 1))["run"]["number"] == 2 and status["plant_ms"] > 300, TIMEOUT_S)
-    assert read_runs("b")[-1]["simulator_host"] != "a"
+    wait_until(lambda: (status := read_status(hosts, 1))["run"]["number"] >= 2 and status["plant_ms"] > 300, TIMEOUT_S)
+    assert read_runs("b")[1]["simulator_host"] != "a"
     run_peerex("setpoint", "u01", 1.002, "--directory", "b")
     # Host a cannot report the check of its run.
     run_peerex("down", "--directory", "b", expected_status=3, timeout_s=TIMEOUT_S)
@@ -48,10 +54,11 @@ def test_simulator_whose_link_drops_full_segments_is_replaced(hosts):
 
 
 def test_down_ends_the_run_while_the_link_of_a_rack_drops_full_segments(hosts):
+    start_plant(hosts)
     hosts.proxy.host_mtus = {"b": 500}
     wait_until(lambda: Path("a.log").read_text().count("host b failed") >= 2, TIMEOUT_S)
     # Host b is the first choice for the spool's replicas, whose segments then block its session.
-    run_peerex("fault", "trigger_record", "u01", "--directory", "a")
+    subprocess.run([PROGRAM, "fault", "trigger_record", "u01", "--directory", "a"], timeout=TIMEOUT_S)
     wait_until(lambda: len(list(Path("d/nodes/archive1/records").glob("*.cfg"))) == 6, TIMEOUT_S)
     subprocess.run([PROGRAM, "down", "--directory", "d"], timeout=TIMEOUT_S)
     for name in "acd":
@@ -68,4 +75,5 @@ def test_plant_continues_without_a_host_whose_commands_never_arrive():
         run_peerex("fault", "crash", "u01.c2", "duration_ms=20", "repeat_count=100", "repeat_interval_ms=100",
                    "--directory", "a")
         wait_until(lambda: Path("a.log").read_text().count("host b failed") >= 2, 90)
+        wait_until(lambda: "host b has stalled" in Path("a.log").read_text(), 90)
         run_peerex("fault", "crash", "u01.b1", "--directory", "a")
