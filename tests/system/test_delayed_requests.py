@@ -1,6 +1,8 @@
 """Requests that wait in the socket of a paused gateway."""
 
 import json
+import os
+import signal
 import socket
 import struct
 import time
@@ -8,7 +10,7 @@ from contextlib import contextmanager
 
 import pytest
 from background import read_process_table
-from program import wait_until
+from program import build_library, wait_until
 from running_plant import SMALL_PLANT, TIMEOUT_S, start_plant
 
 SETPOINT_PATH = "units/u01/setpoint"
@@ -31,16 +33,17 @@ def connect_client(port):
     return socket.create_connection(("127.0.0.1", port), TIMEOUT_S)
 
 
+def is_stopped(process_id):
+    with open(f"/proc/{process_id}/stat") as file:
+        return file.read().rpartition(") ")[2].startswith("T")
+
+
 @contextmanager
 def pause_gateway(plant):
     process_id = read_process_table(plant.directory)["gateway1"]
 
-    def is_stopped():
-        with open(f"/proc/{process_id}/stat") as file:
-            return file.read().rpartition(") ")[2].startswith("T")
-
     plant.inject_fault("pause", "gateway1")
-    wait_until(is_stopped, TIMEOUT_S)
+    wait_until(lambda: is_stopped(process_id), TIMEOUT_S)
     yield
     plant.run_command("clear")
 
@@ -108,3 +111,14 @@ def test_pipelined_write_on_an_idle_connection_is_accepted():
         time.sleep(REQUEST_AGE_S)
         modbus.sendall(MODBUS_WRITE + MODBUS_READ)
         assert modbus.makefile("rb").read(8)[7] == 16
+
+
+def test_write_is_dropped_if_the_gateway_stops_between_its_check_and_its_submission(monkeypatch):
+    monkeypatch.setenv("LD_PRELOAD", build_library("stop_before_send.c"))
+    with start_plant(*SMALL_PLANT, "--allow-modbus-writes") as plant, connect_client(plant.modbus_port) as modbus:
+        process_id = read_process_table(plant.directory)["gateway1"]
+        modbus.sendall(MODBUS_WRITE)
+        wait_until(lambda: is_stopped(process_id), TIMEOUT_S)
+        os.kill(process_id, signal.SIGCONT)
+        assert modbus.makefile("rb").read(8)[7] == 0x90
+        assert plant.fetch_json(SETPOINT_PATH, 1)["value_pu"] == 1

@@ -104,6 +104,7 @@ Awaitable<SetpointOutcome> FrontEnd::submit_setpoint(SetpointSubmission submissi
   if (request.kind == AttemptKind::kRetriable && unknown_requests_.is_superseded(request, known_version, start_ns))
     request.kind = AttemptKind::kRetry;
   const bool needs_controllers = is_valid || may_have_been_valid(request, model_.get_plant());
+  const WallTime decision_time = std::chrono::steady_clock::now();
   bool is_superseded = false;
   if (needs_controllers) is_superseded = co_await is_superseded_in_pause(unit, arrival_time);
   if (needs_controllers && options_.legacy_request_ids.is_expired(unit, request.request_key)) {
@@ -111,7 +112,7 @@ Awaitable<SetpointOutcome> FrontEnd::submit_setpoint(SetpointSubmission submissi
   } else if (is_superseded) {
     outcome.reply = make_unwritten_reply(request, ReplyReason::kTimeout);
   } else if (needs_controllers) {
-    const auto pending = co_await execute_request(request, outcome.request_id, arrival_time);
+    const auto pending = co_await execute_request(request, outcome.request_id, arrival_time, decision_time);
     outcome.reply = *pending->reply;
     outcome.reply_time_ns = pending->reply_time_ns.value_or(step_time_ns_);
     outcome.latency_ns = std::max<TimeNs>(outcome.reply_time_ns - start_ns, 0);
@@ -132,7 +133,7 @@ Awaitable<SetpointOutcome> FrontEnd::submit_setpoint(SetpointSubmission submissi
 
 Awaitable<std::optional<Setpoint>> FrontEnd::read_setpoint(UnitId unit, WallTime arrival_time) {
   const ClientRequest request{.unit = unit, .kind = AttemptKind::kRead};
-  const auto pending = co_await execute_request(request, generate_token(), arrival_time);
+  const auto pending = co_await execute_request(request, generate_token(), arrival_time, std::nullopt);
   if (pending->reply->result != SetpointResult::kAcknowledged) co_return std::nullopt;
   co_return pending->committed_setpoint;
 }
@@ -162,7 +163,8 @@ void FrontEnd::record_versions_before_pause() {
 
 Awaitable<std::shared_ptr<FrontEnd::PendingRequest>> FrontEnd::execute_request(ClientRequest request,
                                                                                std::string request_id,
-                                                                               WallTime arrival_time) {
+                                                                               WallTime arrival_time,
+                                                                               std::optional<WallTime> decision_time) {
   request.request_key = derive_seed(0, request_id);
   const auto pending =
       std::make_shared<PendingRequest>(PendingRequest{request, asio::steady_timer(context_, kReplyTimeout)});
@@ -174,6 +176,7 @@ Awaitable<std::shared_ptr<FrontEnd::PendingRequest>> FrontEnd::execute_request(C
                                  {"is_read", request.kind == AttemptKind::kRead},
                                  {"gateway", model_.get_gateway()},
                                  {"expiry_time", (arrival_time + kMaxRequestAge).time_since_epoch().count()}};
+  pending->decision_time = decision_time;
   pending_requests_.push_back(pending);
   const ClientReply reply = co_await forward_request(pending, arguments);
   pending->reply = reply;
@@ -184,7 +187,8 @@ Awaitable<std::shared_ptr<FrontEnd::PendingRequest>> FrontEnd::execute_request(C
 Awaitable<ClientReply> FrontEnd::forward_request(std::shared_ptr<PendingRequest> pending, nlohmann::json arguments) {
   const ClientReply unknown_reply{.result = SetpointResult::kUnknown, .reason = ReplyReason::kTimeout};
   try {
-    const nlohmann::json reply = co_await call_simulator(SimulatorCommand::kSetpoint, std::move(arguments));
+    const nlohmann::json reply =
+        co_await call_simulator(SimulatorCommand::kSetpoint, std::move(arguments), pending->decision_time);
     if (reply.at("is_expired")) co_return make_unwritten_reply(pending->request, ReplyReason::kTimeout);
   } catch (const std::runtime_error&) {
     co_return unknown_reply;
@@ -194,12 +198,17 @@ Awaitable<ClientReply> FrontEnd::forward_request(std::shared_ptr<PendingRequest>
   co_return pending->reply.value_or(unknown_reply);
 }
 
-Awaitable<nlohmann::json> FrontEnd::call_simulator(SimulatorCommand command, nlohmann::json arguments) {
+Awaitable<nlohmann::json> FrontEnd::call_simulator(SimulatorCommand command, nlohmann::json arguments,
+                                                   std::optional<WallTime> decision_time) {
   if (options_.run_number != 0) arguments["run"] = options_.run_number;
   if (changes_faults(command))
     arguments["expiry_time"] = (std::chrono::steady_clock::now() + kSimulatorTimeout).time_since_epoch().count();
-  const FileDescriptor connection =
-      send_simulator_request(options_.directory, command, std::move(arguments), SOCK_NONBLOCK);
+  const FileDescriptor connection = [&] {
+    const SendGuard guard;
+    return send_simulator_request(options_.directory, command, std::move(arguments), SOCK_NONBLOCK, [&](int socket) {
+      if (decision_time) SendGuard::watch_socket(socket, *decision_time);
+    });
+  }();
   const auto descriptor =
       std::make_shared<asio::posix::stream_descriptor>(context_, check_system_call(dup(connection.get()), "dup"));
   // The timer's handler also runs when the timer is destroyed, which is after this coroutine's last wait.

@@ -89,7 +89,9 @@ class FrontEnd {
   [[nodiscard]] Awaitable<std::optional<Setpoint>> read_setpoint(UnitId unit, WallTime arrival_time);
   [[nodiscard]] CoroutineMutex& get_record_copy_mutex() { return record_copy_mutex_; }
   /// Throws as send_simulator_request() and receive_simulator_reply() do.
-  [[nodiscard]] Awaitable<nlohmann::json> call_simulator(SimulatorCommand command, nlohmann::json arguments);
+  /// The request is not sent if the process has been stopped since `decision_time`.
+  [[nodiscard]] Awaitable<nlohmann::json> call_simulator(SimulatorCommand command, nlohmann::json arguments,
+                                                         std::optional<WallTime> decision_time = std::nullopt);
 
  private:
   struct PendingRequest {
@@ -99,6 +101,8 @@ class FrontEnd {
     std::optional<ClientReply> reply;
     std::optional<TimeNs> reply_time_ns;
     Setpoint committed_setpoint;
+    /// When a write was checked against the pauses.
+    std::optional<WallTime> decision_time;
   };
 
   /// Returns whether a request has waited in a stopped process, and a newer write for `unit` may exist.
@@ -108,7 +112,8 @@ class FrontEnd {
   /// Returns the finished request, which has a reply.
   [[nodiscard]] Awaitable<std::shared_ptr<PendingRequest>> execute_request(ClientRequest request,
                                                                            std::string request_id,
-                                                                           WallTime arrival_time);
+                                                                           WallTime arrival_time,
+                                                                           std::optional<WallTime> decision_time);
   [[nodiscard]] Awaitable<ClientReply> forward_request(std::shared_ptr<PendingRequest> pending,
                                                        nlohmann::json arguments);
   [[nodiscard]] Awaitable<void> receive_reports();

@@ -44,13 +44,14 @@ FileDescriptor accept_control_connection(const FileDescriptor& listener) {
 }
 
 FileDescriptor send_simulator_request(const PlantDirectory& directory, SimulatorCommand command,
-                                      nlohmann::json arguments, int flags) {
+                                      nlohmann::json arguments, int flags, const std::function<void(int)>& on_connect) {
   arguments["version"] = kControlProtocolVersion;
   arguments["command"] = get_name(command);
   const std::string packet = format_json(arguments);
   const SocketAddress name(directory);
   FileDescriptor connection = create_socket(flags);
   check_system_call(connect(connection.get(), name.get_pointer(), sizeof name.address), "cannot reach the simulator");
+  on_connect(connection.get());
   check_system_call(send_control_packet(connection.get(), packet) ? 0 : -1, "cannot send to the simulator");
   return connection;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <nlohmann/json.hpp>
 #include <optional>
 
@@ -42,9 +43,11 @@ struct EchoFrameHeader {
 /// Returns a non-blocking connection, or an invalid descriptor if none is waiting.
 [[nodiscard]] FileDescriptor accept_control_connection(const FileDescriptor& listener);
 
-/// Connects with the socket type flags `flags`, and sends a request. Throws std::system_error.
-[[nodiscard]] FileDescriptor send_simulator_request(const PlantDirectory& directory, SimulatorCommand command,
-                                                    nlohmann::json arguments = {}, int flags = 0);
+/// Connects with the socket type flags `flags`, passes the socket to `on_connect`, and sends a request. Throws
+/// std::system_error.
+[[nodiscard]] FileDescriptor send_simulator_request(
+    const PlantDirectory& directory, SimulatorCommand command, nlohmann::json arguments = {}, int flags = 0,
+    const std::function<void(int)>& on_connect = [](int) {});
 /// Throws InputError if the simulator refused the request, and std::runtime_error if `packet` is empty or the simulator
 /// was unavailable.
 nlohmann::json parse_simulator_reply(std::string_view packet);
