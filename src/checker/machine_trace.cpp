@@ -150,8 +150,10 @@ class DisplacementTracker {
       const double overload_pu = rating_.compute_overload_pu(kThermalLimiters[index], row);
       if (!(overload_pu >= -kMaxUnderloadPu)) continue;
       double deviation_pct = compute_twin_deviation_pct(row, plant_);
-      // 1 pu of current moves the voltage by at most 1 pu, as on the air-gap line.
-      if (is_twin_limited) deviation_pct = std::min(deviation_pct, 100 * std::abs(overload_pu));
+      // 1 pu of current moves the voltage by at most 1 pu at rated speed, as on the air-gap line.
+      const double max_distance_pu = std::abs(overload_pu) * (1 + std::max(row.speed_deviation_pu, 0.0F));
+      const double distance_pu = std::abs(row.voltage_pu - row.twin_voltage_pu);
+      if (is_twin_limited && distance_pu > max_distance_pu) deviation_pct *= max_distance_pu / distance_pu;
       double& max_deviation_pct = trace_.thermal_deviations_pct[(time_ns - start_ns_) / kWidthIntervalNs];
       max_deviation_pct = std::max(max_deviation_pct, deviation_pct);
     }

@@ -194,6 +194,13 @@ def test_heat_that_a_restart_of_all_controllers_lost_does_not_fail_the_twin_much
     assert report["promises"]["voltage"]["verdict"] == "pass"
 
 
+def test_lost_heat_explains_the_whole_overload_of_an_unloaded_unit_below_rated_voltage():
+    settings = ("generator = {breaker_closed = false, s10 = 0, s12 = 0, setpoint_pu = 0.9}\n"
+                "regulator = {oel_limit_pu = 0.85, oel_peak_time_s = 3.4}")
+    crash = '{at_ms = 50000, type = "crash", target = "u01.c*", duration_ms = 20}'
+    assert "Verdict: outside" in run_unit(115000, settings, [crash], 1)
+
+
 def test_soft_start_follows_a_field_current_below_the_flashing_level():
     run_unit(35000, UNLOADED, [make_setpoint(100, 0.05, "field_current"), make_setpoint(20000, 1, "voltage")])
 
