@@ -5,6 +5,7 @@
 #include "checker/disk_losses.h"
 #include "checker/promises.h"
 #include "checker/setpoint_replies.h"
+#include "config/event_file.h"
 
 // The clauses about what the controllers drove towards. setpoint_replies.cpp has those about what clients were told.
 
@@ -215,8 +216,11 @@ class TargetChecker {
 void check_awaited_requests(const UnitEvidence& evidence, PromiseLog& log) {
   const StationEvidence& station = evidence.station;
   // The repetitions of an event share a key, and only the first must start.
-  const auto get_key = [](const Event& event) {
-    return std::tuple(std::string_view(event.after_acknowledgement), event.type, event.target);
+  const auto get_key = [&](const Event& event) {
+    Event repetition = event;
+    repetition.start_ns = repetition.duration_ns = 0;
+    return std::tuple(std::string_view(event.after_acknowledgement), event.type,
+                      format_event(repetition, station.plant));
   };
   std::set<decltype(get_key(Event()))> waiting_keys;
   for (const Event& event : station.run.get_scenario().events) {
@@ -225,10 +229,10 @@ void check_awaited_requests(const UnitEvidence& evidence, PromiseLog& log) {
   if (waiting_keys.empty()) return;
   std::set<std::string_view> sent_ids;
   for (const auto& [event, interval] : station.faults.get_spans()) {
-    waiting_keys.erase(get_key(*event));
+    if (!event->after_acknowledgement.empty()) waiting_keys.erase(get_key(*event));
     if (event->type == EventType::kSetpoint && event->target == evidence.unit) sent_ids.insert(event->request_id);
   }
-  for (const auto& [request_id, type, target] : waiting_keys) {
+  for (const auto& [request_id, type, text] : waiting_keys) {
     if (!sent_ids.contains(request_id)) continue;
     log.add_open_question(fmt::format("{}: a {} awaits the request {}, which was not acknowledged in time",
                                       kEventNotStartedText, get_name(type), request_id));
@@ -239,7 +243,7 @@ void check_awaited_requests(const UnitEvidence& evidence, PromiseLog& log) {
 /// A request that would leave the unit unsettled if it were acknowledged must not pass because it is still in flight.
 void check_final_requests(const UnitEvidence& evidence, PromiseLog& log) {
   constexpr Cycle kInFlightCycleCount = 100;
-  constexpr double kSettledChangePu = 0.01;
+  constexpr double kRoundingPu = 1e-9;
   const TimeNs earliest_ns = evidence.station.window.end_ns - kInFlightCycleCount * evidence.cycle_ns;
   for (const RequestAttempt& attempt : evidence.station.attempts[evidence.unit]) {
     if (attempt.has_reply() || attempt.sent_ns < earliest_ns) continue;
@@ -252,8 +256,10 @@ void check_final_requests(const UnitEvidence& evidence, PromiseLog& log) {
     const auto is_far_from_request = [&](const ControllerTrace& trace) {
       if (trace.driving_spans.empty() || !trace.commanding.overlaps({attempt.sent_ns, kNever})) return false;
       const Setpoint& setpoint = trace.driving_spans.back().setpoint;
+      const bool has_wide_band =
+          setpoint.mode == ControlMode::kReactivePower || setpoint.mode == ControlMode::kFieldCurrent;
       return setpoint.mode != attempt.request.mode ||
-             std::abs(setpoint.value_pu - attempt.request.value_pu) > kSettledChangePu;
+             std::abs(setpoint.value_pu - attempt.request.value_pu) > (has_wide_band ? 0.05 : 0.01) + kRoundingPu;
     };
     if (std::ranges::none_of(evidence.controllers, is_far_from_request)) continue;
     log.add_open_question(fmt::format("the request {} is still in progress", attempt.request_id));

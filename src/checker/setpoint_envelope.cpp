@@ -74,6 +74,7 @@ SetpointEnvelope::SetpointEnvelope(const UnitConfig& config, TimeNs cycle_ns, st
       pending_changes_(changes.subspan(1)),
       setpoint_(changes.front().setpoint),
       starts_settled_(starts_settled),
+      starts_synchronised_(starts_settled && config.generator.breaker_closed),
       earlier_state_(earlier_state) {}
 
 EnvelopeSample SetpointEnvelope::add_row(TimeNs time_ns, const MachineObservation& row) {
@@ -142,7 +143,8 @@ void SetpointEnvelope::start(const MachineObservation& row, double voltage_pu) {
   state_.field_current.restart(row.field_current_pu, row.field_current_pu);
   if (is_at_setpoint) return;
   const double target_pu = setpoint_.mode == ControlMode::kVoltage ? setpoint_.value_pu : 1;
-  const bool is_de_excited = row.breaker_closed == 0 && voltage_pu < target_pu - kSoftStartThresholdPu;
+  const bool is_de_excited =
+      !starts_synchronised_ && row.breaker_closed == 0 && voltage_pu < target_pu - kSoftStartThresholdPu;
   begin_sequence(is_de_excited ? Sequence::kSoftStart : Sequence::kTransfer);
 }
 

@@ -117,6 +117,8 @@ class SetpointEnvelope {
   std::span<const SetpointChange> pending_changes_;
   Setpoint setpoint_;
   bool starts_settled_;
+  /// Even if an event at time 0 has opened the breaker before the first row.
+  bool starts_synchronised_;
   const State* earlier_state_;
   State state_;
 };

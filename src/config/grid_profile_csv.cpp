@@ -121,7 +121,8 @@ bool matches_name(std::string cell, std::string_view name) {
 std::string_view get_unit(std::string_view name) { return name.substr(name.rfind('_') + 1); }
 
 /// Returns whether the column `cell` can hold the quantity of the column `name`, with another unit or spelling.
-bool resembles_name(const std::string& cell, std::string_view name) {
+/// `unit` is its cell in the row of units, or empty.
+bool resembles_name(std::string cell, std::string_view unit, std::string_view name) {
   static const std::regex kFlagName("(alarm|flag|quality|status|trip)[^a-z]*$", std::regex::icase);
   // Such as "U (pu)", "vm_pu" and "V_bus [kV]".
   static const std::regex kVoltageSymbol(
@@ -134,11 +135,12 @@ bool resembles_name(const std::string& cell, std::string_view name) {
   // Such as "Vab (pu)", "U_L1 (pu)", "Bus 3 (pu)", "ETERM (pu)" and "m:u1 in p.u.", but not the unit's name in
   // "u01_pu".
   static const std::regex kPerUnitVoltage(
-      R"((^|[^a-z])([uv]([abcnrst]{1,2}|ll|[1-3]{1,2})?|bus|eterm)[^a-z0-9](.*[^a-z])?p\.?u($|[^a-z]))",
+      R"((^|[^a-z])([uv]([abcnrst]{1,2}|ll|[ _]l[1-3]+|(12|23|31) |1 in)|bus ?[0-9]*|eterm)[^a-z0-9]*p\.?u($|[^a-z]))",
       std::regex::icase);
   static const std::regex kFrequencyName("^f$|fr(e|é)[kq]|frecu", std::regex::icase);
   const bool is_short = cell.size() < kMaxErrorValueBytes;
   if (is_short && std::regex_search(cell, kFlagName)) return false;
+  if (!unit.empty()) (cell += " ") += unit;
   const bool has_unit =
       get_unit(name) == "hz"
           ? boost::icontains(cell, "hz") || (is_short && std::regex_search(cell, kFrequencyName))
@@ -278,7 +280,7 @@ class ProfileParser {
       const std::string& cell = header_[index];
       const bool has_unit =
           index < units.size() && (matches_name(units[index], get_unit(name)) || matches_name(units[index], "kv"));
-      if (!resembles_name(has_unit ? fmt::format("{} {}", cell, units[index]) : cell, name)) continue;
+      if (!resembles_name(cell, has_unit ? units[index] : "", name)) continue;
       reject(fmt::format("column \"{}\": expected the name {} and its unit; otherwise remove the column",
                          abbreviate_text(cell), name));
     }

@@ -78,6 +78,8 @@ TEST(ProfileCsv, IgnoresFlagsAndOtherQuantities) {
        {"time_ms,frequency_hz,undervoltage_alarm\n0,50.0,1\n", "time_ms,frequency_hz,quality\n0,50,192\n",
         "time_ms,frequency_hz,error\n0,50,0\n", "time_ms,Frequency（Hz）\n0,50\n",
         "time_ms,frequency_hz,P (pu),u01_pu,valve_pu\n0,50.0,1,1,1\n",
+        "time_ms,frequency_hz,u12_power_pu,u12_pu,U1 P (pu),bus_load_pu\n0,50.0,1,1,1,1\n",
+        "time_ms,frequency_hz,Voltage quality\nms,Hz,pu\n0,50.0,1\n",
         "time_ms,frequency_hz,S (kVA),extension\n0,50.0,1,1\n"}) {
     EXPECT_EQ(normalise_csv(text), "time_ms,frequency_hz\n0,50\n") << text;
   }

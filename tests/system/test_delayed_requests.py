@@ -122,3 +122,18 @@ def test_write_is_dropped_if_the_gateway_stops_between_its_check_and_its_submiss
         os.kill(process_id, signal.SIGCONT)
         assert modbus.makefile("rb").read(8)[7] == 0x90
         assert plant.fetch_json(SETPOINT_PATH, 1)["value_pu"] == 1
+
+
+def test_write_that_waited_in_a_stall_of_the_plant_does_not_replace_its_successor():
+    with start_plant(*SMALL_PLANT, "--allow-modbus-writes") as plant:
+        with connect_client(plant.modbus_port + 1) as first, connect_client(plant.http_port) as second:
+            os.kill(plant.process_id, signal.SIGSTOP)
+            wait_until(lambda: is_stopped(plant.process_id), TIMEOUT_S)
+            first.sendall(MODBUS_WRITE)
+            time.sleep(2 * PAUSE_WAIT_S)
+            second.sendall(encode_post(plant, SETPOINT_PATH, {"value_pu": 1.01}))
+            # The gateway's one thread has read that request once it has answered a later one.
+            plant.fetch_json("status")
+            os.kill(plant.process_id, signal.SIGCONT)
+            assert first.makefile("rb").read(8)[7] == 0x90
+        assert plant.fetch_json(SETPOINT_PATH)["value_pu"] >= 1

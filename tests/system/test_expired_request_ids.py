@@ -140,6 +140,22 @@ def test_periodic_undeclared_retries_at_a_restarted_gateway_expire_only_after_a_
         assert send_attempt().get("reason") == ("request_id_expired" if has_newer_setpoint else None)
 
 
+def test_periodic_undeclared_retry_survives_an_earlier_setpoint_that_its_gateway_had_missed():
+    with start_plant(*SMALL_PLANT) as plant:
+        def send_attempt():
+            return plant.send_request(SETPOINT_PATH, {"value_pu": 1.002, "request_id": "shift-42"})[1]
+
+        wait_until(lambda: not plant.fetch_json("status")["units"][0]["stale"], TIMEOUT_S)
+        plant.inject_fault("isolate", "gateway1")
+        wait_until(lambda: plant.fetch_json("status")["units"][0]["stale"], TIMEOUT_S)
+        assert plant.send_request(SETPOINT_PATH, {"value_pu": 1.001}, gateway_index=1)[0] == 200
+        end_ms = send_attempt()["plant_ms"] + 1100
+        wait_until(lambda: send_attempt()["plant_ms"] > end_ms, TIMEOUT_S)
+        plant.run_command("clear", "--all")
+        wait_until(lambda: not plant.fetch_json("status")["units"][0]["stale"], TIMEOUT_S)
+        assert send_attempt()["result"] == "acknowledged"
+
+
 def test_command_applies_the_first_use_of_an_id_that_names_an_older_version():
     with start_plant(*SMALL_PLANT) as plant:
         plant.run_command("setpoint", "u01", 1.001)

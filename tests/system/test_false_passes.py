@@ -3,7 +3,7 @@
 import pytest
 from background import read_report
 from program import run_peerex, write_scenario
-from test_voltage_verdicts import run_unit
+from test_voltage_verdicts import make_setpoint, run_unit
 
 RAISE_EVENT = '{{at_ms = 100, type = "setpoint", target = "u01", value_pu = {}, request_id = "raise"}}'
 
@@ -80,3 +80,14 @@ def test_trigger_in_a_pause_of_the_whole_unit_is_recorded_or_reported(pause_ms, 
               '{at_ms = 100.9, type = "trigger_record", target = "u01"}']
     run_unit(1500, "recorder.post_trigger_ms = 100", events, int(verdict != "pass"))
     assert read_report("run")["promises"]["records"]["verdict"] == verdict
+
+
+def test_conditional_event_does_not_stand_for_another_of_its_type():
+    events = [f'{{at_ms = {at_ms}, type = "grid_voltage", value_pu = {value_pu}, after_acknowledgement = "raise"}}'
+              for at_ms, value_pu in [(0, 1.001), (1450, 0.2)]]
+    assert "an event never started" in run_unit(1500, "", [RAISE_EVENT.format(1.005), *events], 3)
+
+
+@pytest.mark.parametrize("mode, values_pu", [("voltage", [1.0, 1.01]), ("reactive_power", [0.07, 0.09])])
+def test_request_within_the_band_of_its_mode_may_be_in_flight_at_the_end(mode, values_pu):
+    run_unit(20000, "", [make_setpoint(at_ms, value_pu, mode) for at_ms, value_pu in zip([100, 19998], values_pu)])

@@ -6,6 +6,7 @@ import signal
 import pytest
 from background import read_process_table, read_report, start_peerex, wait_for_exit
 from program import run_peerex, wait_until, write_scenario
+from running_plant import start_plant
 
 
 @pytest.mark.parametrize("execution_us, clock_error_us", [(10, 20), (5, 10)])
@@ -37,3 +38,26 @@ def test_unit_whose_breaker_has_opened_may_start_late():
         event = [{at_ms = 0, type = "crash", target = "u01.b*", duration_ms = 500},
                  {at_ms = 0, type = "load_rejection", target = "u01"}]""")
     assert "Verdict: pass" in run_peerex("run", scenario, "--runtime", "inprocess", "--output", "run").stdout
+
+
+def test_load_rejection_at_time_0_is_no_soft_start():
+    with start_plant("--set", "plant.unit_count=1") as plant:
+        assert plant.send_request("units/u01/setpoint", {"mode": "reactive_power", "value_pu": -0.3})[0] == 200
+        plant.run_command("down", expected_status=3)
+    scenario = write_scenario('plant.unit_count = 1\nevent = [{at_ms = 0, type = "load_rejection", target = "u01"}]')
+    with start_plant(scenario, "--speed", 1000) as plant:
+        plant.wait_for_time(30_000)
+        assert "Verdict: pass" in plant.run_command("down").stdout
+
+
+@pytest.mark.known_bug
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/stopped-slow-node-replay-differs.md")
+def test_stop_of_a_slow_node_is_replayed():
+    scenario = write_scenario("""plant.unit_count = 1
+        event = [{at_ms = 0, type = "slow", target = "u01.c1", delay_us = 5000}]""")
+    with start_plant(scenario) as plant:
+        for signal_number in [signal.SIGSTOP, signal.SIGCONT]:
+            os.kill(read_process_table("plant")["u01.c1"], signal_number)
+            plant.wait_for_time(plant.read_status()["plant_ms"] + 500)
+        plant.run_command("down")
+    assert read_report("plant")["digest"] in run_peerex("run", "plant/replay.toml", "--output", "replay").stdout

@@ -120,9 +120,11 @@ Awaitable<SetpointOutcome> FrontEnd::submit_setpoint(SetpointSubmission submissi
   if (outcome.reply.result == SetpointResult::kAcknowledged)
     model_.add_acknowledgement(unit, {outcome.reply.version, value_pu, mode});
   if (outcome.reply.result == SetpointResult::kUnknown && !request_id.empty() && request.kind != AttemptKind::kRetry) {
-    // A gateway that has not heard the unit since its boot can tell an older setpoint only by its version's time.
+    // A gateway that does not hear the unit can tell an older setpoint only by its version's time.
     const std::uint64_t unit_version =
-        model_.summarize_unit(unit).status ? known_version : get_time_version(model_.get_plant().timing, start_ns);
+        model_.summarize_unit(unit).is_stale
+            ? std::max(known_version, get_time_version(model_.get_plant().timing, start_ns))
+            : known_version;
     unknown_requests_.add_result(request, unit_version, outcome.reply_time_ns);
   }
   // A client that never learns a generated id cannot have it applied after the refusal.

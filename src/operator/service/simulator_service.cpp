@@ -56,9 +56,25 @@ void SimulatorService::serve_requests(SimulationControl& control) {
     if (socket.get() < 0) break;
     connections_.push_back({std::move(socket), Clock::now() + kRequestTimeout});
   }
+  // After a stall, an abandoned write and its successor can be waiting together, in any order.
+  std::vector<std::pair<Connection, json>> requests;
   for (Connection& connection : std::exchange(connections_, {})) {
-    if (!serve_connection(control, connection)) connections_.push_back(std::move(connection));
+    if (const std::optional<std::string> packet = receive_control_packet(connection.socket.get())) {
+      record_write(requests.emplace_back(std::move(connection), json::parse(*packet, nullptr, false)).second);
+    } else if (Clock::now() <= connection.deadline) {
+      connections_.push_back(std::move(connection));
+    }
   }
+  for (auto& [connection, request] : requests) serve_request(control, connection, request);
+}
+
+void SimulatorService::record_write(const json& request) try {
+  if (!request.contains("is_read") || request["is_read"] != false) return;
+  TimeNs& expiry_ns = newest_write_expiries_ns_[request.at("unit")];
+  expiry_ns = std::max(expiry_ns, request.at("expiry_time").get<TimeNs>());
+} catch (const json::exception&) {
+  // serve_request() reports a malformed request.
+  return;
 }
 
 bool SimulatorService::confirm_triggers(TriggerRequest& request, TimeNs time_ns) {
@@ -88,19 +104,16 @@ bool SimulatorService::confirm_triggers(TriggerRequest& request, TimeNs time_ns)
   return true;
 }
 
-bool SimulatorService::serve_connection(SimulationControl& control, Connection& connection) {
+void SimulatorService::serve_request(SimulationControl& control, Connection& connection, const json& request) {
   const int socket = connection.socket.get();
-  const std::optional<std::string> packet = receive_control_packet(socket);
-  if (!packet) return Clock::now() > connection.deadline;
   try {
-    const std::string reply = handle_request(control, json::parse(*packet), connection.socket);
+    const std::string reply = handle_request(control, request, connection.socket);
     if (!reply.empty()) send_control_packet(socket, reply);
   } catch (const InputError& error) {
     send_error(socket, error.what());
   } catch (const json::exception& error) {
     send_error(socket, error.what());
   }
-  return true;
 }
 
 std::string SimulatorService::handle_request(SimulationControl& control, const json& request, FileDescriptor& socket) {
@@ -141,7 +154,12 @@ std::string SimulatorService::handle_request(SimulationControl& control, const j
 }
 
 json SimulatorService::inject_setpoint(SimulationControl& control, const json& request) {
-  const bool is_expired = has_expired(request);
+  // Each write expires a fixed time after its arrival at a gateway.
+  constexpr TimeNs kMinClientTimeoutNs = 250 * kMillisecond;
+  const bool is_superseded =
+      request.at("is_read") == false &&
+      newest_write_expiries_ns_[request.at("unit")] - kMinClientTimeoutNs > request.value("expiry_time", kNever);
+  const bool is_expired = is_superseded || has_expired(request);
   if (!is_expired) {
     control.inject_event({.type = EventType::kSetpoint,
                           .target = request.at("unit"),

@@ -47,8 +47,8 @@ class SimulatorService {
 
   /// Returns whether it has answered the request.
   bool confirm_triggers(TriggerRequest& request, TimeNs time_ns);
-  /// Returns false while the connection's request is still to come.
-  bool serve_connection(SimulationControl& control, Connection& connection);
+  void record_write(const nlohmann::json& request);
+  void serve_request(SimulationControl& control, Connection& connection, const nlohmann::json& request);
   /// Returns the reply, or an empty string if that comes later. Takes `socket` if the connection stays open.
   std::string handle_request(SimulationControl& control, const nlohmann::json& request, FileDescriptor& socket);
   nlohmann::json inject_setpoint(SimulationControl& control, const nlohmann::json& request);
@@ -59,6 +59,7 @@ class SimulatorService {
   const PlantConfig& plant_;
   const ConnectionSource& accept_connection_;
   std::vector<Connection> connections_;
+  std::map<UnitId, TimeNs> newest_write_expiries_ns_;
   EchoServer echo_server_;
   TriggerJournal& triggers_;
   std::vector<TriggerRequest> trigger_requests_;

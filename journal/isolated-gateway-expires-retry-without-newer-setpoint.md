@@ -1,0 +1,6 @@
+# An isolated gateway expired a retry although nobody had written since its first attempt
+
+- **Found by** a model that tested the fix of `undeclared-retry-rule-differs-from-manual.md`, which caused it.
+- **Cause.** It remembered the version from before its isolation, so an earlier write seemed newer.
+- **Fix.** While the unit is stale, it remembers its clock's version.
+- **Test.** `test_periodic_undeclared_retry_survives_an_earlier_setpoint_that_its_gateway_had_missed`.
